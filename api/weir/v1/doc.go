@@ -1,0 +1,29 @@
+// Package weirv1 is weir's gRPC and HTTP API: the code generated from the proto files in this directory,
+// the codec that both ends use, and the mapping between Error and gRPC statuses. Applications in Go
+// normally use package client instead.
+//
+// Run tools/generate.sh after a change to a proto file.
+package weirv1
+
+import (
+	_ "embed"
+	"time"
+)
+
+const (
+	// MaxMessageBytes is the size limit of one gRPC message, in both directions.
+	MaxMessageBytes = 32 << 20
+	// DefaultMaxAppendBytes is the default size limit of one append's records.
+	DefaultMaxAppendBytes = 1 << 20
+	// DefaultAppendTimeout applies to an append that carries no deadline.
+	DefaultAppendTimeout = 2 * time.Second
+	// AppendHeartbeatInterval is the longest time between two responses of an AppendStream.
+	AppendHeartbeatInterval = 100 * time.Millisecond
+	// TailHeartbeatInterval is the longest time between two responses of a Tail stream.
+	TailHeartbeatInterval = time.Second
+)
+
+// OpenAPI is the OpenAPI 2.0 description of the HTTP routes, in JSON.
+//
+//go:embed weir.swagger.json
+var OpenAPI []byte
