@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/status"
+
+	"github.com/saltmarsh/weir/internal/config"
+)
+
+// globalOptions holds the flags that every command takes. They are valid once a command runs.
+type globalOptions struct {
+	servers []string
+	json    bool
+}
+
+// Main runs the command in os.Args and returns the process's exit status. The first SIGINT or SIGTERM
+// cancels the command's context, and a second one ends the process.
+func Main() int {
+	ctx, stopNotifying := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stopNotifying()
+	context.AfterFunc(ctx, stopNotifying)
+	if err := NewRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "weir:", describeError(err))
+		return 1
+	}
+	return 0
+}
+
+// NewRootCommand returns the weir command with all of its subcommands.
+func NewRootCommand() *cobra.Command {
+	options := &globalOptions{}
+	root := &cobra.Command{
+		Use:           "weir",
+		Short:         "A replicated log service that stays responsive when replicas are slow",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	flags := root.PersistentFlags()
+	flags.StringSliceVar(&options.servers, "servers", listDefaultServers(), "gRPC addresses of some of the cluster's nodes (WEIR_SERVERS)")
+	flags.BoolVar(&options.json, "json", false, "print only JSON on stdout")
+	root.PersistentPreRunE = func(*cobra.Command, []string) error {
+		if err := config.ApplyEnvironment(flags); err != nil {
+			return err
+		}
+		return options.normalize()
+	}
+	root.AddCommand(
+		newDevCommand(options),
+		newVersionCommand(options),
+	)
+	return root
+}
+
+// listDefaultServers returns the addresses of a default `weir dev`.
+func listDefaultServers() []string {
+	servers := make([]string, 3)
+	for index := range servers {
+		servers[index] = config.FormatLoopbackAddress(config.DefaultBasePort + index*config.PortsPerNode)
+	}
+	return servers
+}
+
+func (o *globalOptions) normalize() (err error) {
+	if o.servers, err = config.NormalizeAddresses(o.servers); err != nil {
+		return fmt.Errorf("--servers: %w", err)
+	}
+	if len(o.servers) == 0 {
+		return errors.New("--servers names no address")
+	}
+	return nil
+}
+
+// newGroupCommand returns a command that only holds subcommands. Unlike cobra's default, it fails on an
+// unknown subcommand.
+func newGroupCommand(name, description string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use:   name,
+		Short: description,
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(subcommands...)
+	return command
+}
+
+// describeError returns the message of err, without gRPC's prefix if err is a bare status error.
+func describeError(err error) string {
+	if statusError, ok := err.(interface{ GRPCStatus() *status.Status }); ok {
+		return statusError.GRPCStatus().Message()
+	}
+	return err.Error()
+}

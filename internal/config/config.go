@@ -1,0 +1,189 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+)
+
+const fileFlagName = "config"
+
+// A node listens on PortsPerNode consecutive ports by default: gRPC, peer and HTTP.
+const (
+	DefaultBasePort = 7400
+	PortsPerNode    = 3
+)
+
+const (
+	minBacklogLimitBytes   = 2 * MiB
+	minBacklogLimitEntries = 16
+	minMemoryLimit         = 64 * MiB
+)
+
+// Node holds the settings of one node process.
+type Node struct {
+	Identity
+	Settings
+}
+
+// Identity holds the settings that differ between the nodes of a cluster.
+type Identity struct {
+	Name                 string
+	DataDirectory        string
+	Address              string
+	PeerAddress          string
+	HTTPAddress          string
+	AdvertiseHost        string
+	Join                 []string
+	AllowInsecureNetwork bool
+}
+
+// Settings holds the settings that the nodes of a cluster can have in common.
+type Settings struct {
+	Zone                string
+	BacklogLimitBytes   ByteSize
+	BacklogLimitEntries int
+	MemoryLimit         ByteSize
+	MaxAppendBytes      ByteSize
+	RepairAfter         time.Duration
+	ShutdownTimeout     time.Duration
+	FaultInjection      bool
+	LogLevel            slog.Level
+}
+
+// FormatLoopbackAddress returns the loopback address with the given port.
+func FormatLoopbackAddress(port int) string {
+	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
+}
+
+// NewFlagSet returns the flags that set n, and sets n to the defaults.
+func (n *Node) NewFlagSet() *pflag.FlagSet {
+	flags := n.Settings.NewFlagSet()
+	flags.StringVar(&n.Name, "name", "", "name of the node, unique in the cluster (default: the host name)")
+	flags.StringVar(&n.DataDirectory, "data-dir", "weir-data", "directory that holds the node's data")
+	flags.StringVar(&n.Address, "address", FormatLoopbackAddress(DefaultBasePort), "listen address for gRPC clients")
+	flags.StringVar(&n.PeerAddress, "peer-address", FormatLoopbackAddress(DefaultBasePort+1), "listen address for other nodes")
+	flags.StringVar(&n.HTTPAddress, "http-address", FormatLoopbackAddress(DefaultBasePort+2), "listen address for HTTP/JSON, health checks and metrics")
+	flags.StringVar(&n.AdvertiseHost, "advertise-host", "", "host by which clients and other nodes reach this node (default: the host of each listen address)")
+	flags.StringSliceVar(&n.Join, "join", nil, "gRPC addresses of nodes of the cluster to join")
+	flags.BoolVar(&n.AllowInsecureNetwork, "insecure", false, "allow listening beyond loopback without TLS and authentication")
+	return flags
+}
+
+// NewFlagSet returns the flags that set s, and sets s to the defaults.
+func (s *Settings) NewFlagSet() *pflag.FlagSet {
+	flags := pflag.NewFlagSet("node settings", pflag.ContinueOnError)
+	s.BacklogLimitBytes, s.MemoryLimit, s.MaxAppendBytes = 64*MiB, GiB, MiB
+	flags.String(fileFlagName, "", "YAML file whose keys are the names of node settings")
+	flags.StringVar(&s.Zone, "zone", "", "failure domain of the node; a log's replicas are spread over zones")
+	flags.Var(&s.BacklogLimitBytes, "backlog-limit-bytes", "most bytes that a replica holds beyond its durably applied index (at least 2MiB)")
+	flags.IntVar(&s.BacklogLimitEntries, "backlog-limit-entries", 100_000, "most entries that a replica holds beyond its durably applied index")
+	flags.Var(&s.MemoryLimit, "memory-limit", "memory budget of the node, from which its caches and buffers derive")
+	flags.Var(&s.MaxAppendBytes, "max-append-bytes", "largest append; at most half of --backlog-limit-bytes")
+	flags.DurationVar(&s.RepairAfter, "repair-after", 5*time.Minute, "time after which the replicas of an unreachable node are replaced")
+	flags.DurationVar(&s.ShutdownTimeout, "shutdown-timeout", 5*time.Second, "longest wait for leadership transfers after SIGTERM")
+	flags.BoolVar(&s.FaultInjection, "fault-injection", false, "accept the requests of 'weir fault'; for tests only")
+	flags.TextVar(&s.LogLevel, "log-level", slog.LevelInfo, "lowest `level` of diagnostic messages: debug, info, warn or error")
+	return flags
+}
+
+// Validate reports every setting that is out of range.
+func (s *Settings) Validate() error {
+	var errs []error
+	if s.BacklogLimitBytes < minBacklogLimitBytes {
+		errs = append(errs, fmt.Errorf("backlog-limit-bytes=%v is below the minimum %v", s.BacklogLimitBytes, minBacklogLimitBytes))
+	} else if s.MaxAppendBytes < KiB || s.MaxAppendBytes > s.BacklogLimitBytes/2 {
+		errs = append(errs, fmt.Errorf("max-append-bytes=%v must be between %v and half of backlog-limit-bytes=%v", s.MaxAppendBytes, KiB, s.BacklogLimitBytes))
+	}
+	if s.BacklogLimitEntries < minBacklogLimitEntries {
+		errs = append(errs, fmt.Errorf("backlog-limit-entries=%d is below the minimum %d", s.BacklogLimitEntries, minBacklogLimitEntries))
+	}
+	if s.MemoryLimit < minMemoryLimit {
+		errs = append(errs, fmt.Errorf("memory-limit=%v is below the minimum %v", s.MemoryLimit, minMemoryLimit))
+	}
+	if s.RepairAfter <= 0 {
+		errs = append(errs, fmt.Errorf("repair-after=%v must be positive", s.RepairAfter))
+	}
+	if s.ShutdownTimeout < 0 {
+		errs = append(errs, fmt.Errorf("shutdown-timeout=%v must not be negative", s.ShutdownTimeout))
+	}
+	return errors.Join(errs...)
+}
+
+// Validate reports every setting that is out of range, and every listen address that would expose the
+// node beyond loopback without permission.
+func (n *Node) Validate() error {
+	errs := []error{
+		n.Settings.Validate(),
+		n.validateListenAddress("address", n.Address),
+		n.validateListenAddress("peer-address", n.PeerAddress),
+		n.validateListenAddress("http-address", n.HTTPAddress),
+	}
+	if n.DataDirectory == "" {
+		errs = append(errs, errors.New("data-dir must not be empty"))
+	}
+	if _, err := NormalizeAddresses(n.Join); err != nil {
+		errs = append(errs, fmt.Errorf("join: %w", err))
+	}
+	return errors.Join(errs...)
+}
+
+func (n *Node) validateListenAddress(flagName, address string) error {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return fmt.Errorf("%s=%q is not HOST:PORT", flagName, address)
+	}
+	if IsLoopbackHost(host) {
+		return nil
+	}
+	if !n.AllowInsecureNetwork {
+		return fmt.Errorf("%s=%q is not a loopback address: without TLS and authentication, that requires --insecure", flagName, address)
+	}
+	if isWildcard := host == "" || net.ParseIP(host).IsUnspecified(); isWildcard && n.AdvertiseHost == "" {
+		return fmt.Errorf("%s=%q listens on every interface: set --advertise-host to the host by which others reach this node", flagName, address)
+	}
+	return nil
+}
+
+// AdvertisedAddress returns the address by which others reach a listener that was configured as
+// configuredAddress and is bound to boundAddress. The ports differ when the configured one is 0.
+func (n *Node) AdvertisedAddress(configuredAddress string, boundAddress net.Addr) string {
+	host, _, _ := net.SplitHostPort(configuredAddress)
+	_, port, _ := net.SplitHostPort(boundAddress.String())
+	if n.AdvertiseHost != "" && !IsLoopbackHost(host) {
+		host = n.AdvertiseHost
+	}
+	return net.JoinHostPort(host, port)
+}
+
+// IsLoopbackHost reports whether host is "localhost" or a loopback IP address. It resolves no names.
+func IsLoopbackHost(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return strings.EqualFold(host, "localhost") || err == nil && ip.IsLoopback()
+}
+
+// NormalizeAddresses trims white space, drops empty items and checks that the others are HOST:PORT.
+func NormalizeAddresses(addresses []string) ([]string, error) {
+	var normalized []string
+	for _, address := range addresses {
+		if address = strings.TrimSpace(address); address == "" {
+			continue
+		}
+		_, port, err := net.SplitHostPort(address)
+		if err == nil {
+			_, err = strconv.ParseUint(port, 10, 16)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%q is not HOST:PORT", address)
+		}
+		normalized = append(normalized, address)
+	}
+	return normalized, nil
+}

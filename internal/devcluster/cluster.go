@@ -1,0 +1,282 @@
+package devcluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/saltmarsh/weir/internal/config"
+)
+
+const (
+	// ManifestFileName is the file in the cluster's directory that lists the nodes once they are ready.
+	ManifestFileName = "cluster.json"
+	// initializedFileName records that the cluster was founded, so that a later Start never founds it again.
+	initializedFileName = "initialized"
+
+	maxNodeCount = 1000
+	startTimeout = 2 * time.Minute
+)
+
+// Options configures Start.
+type Options struct {
+	// Binary is the path of the weir executable. The default is the running executable.
+	Binary string
+	// Directory holds each node's data directory and diagnostic log, and the manifest.
+	Directory string
+	// NodeCount is the number of nodes, which are named n1, n2, ...
+	NodeCount int
+	// BasePort is the first of NodeCount*config.PortsPerNode consecutive ports. Zero selects free ports.
+	BasePort int
+	// Zones, if not empty, are assigned to the nodes in rotation.
+	Zones []string
+	// NodeArguments are passed to every `weir serve`.
+	NodeArguments []string
+	// OnExit, if not nil, is called when a node's process exits for a reason other than Stop or Kill.
+	OnExit func(node *Node, state *os.ProcessState)
+}
+
+// Cluster is a set of node processes. Its JSON form is the manifest.
+type Cluster struct {
+	// Nodes is in name order. Only AddNode modifies it, and must not run concurrently with readers.
+	Nodes []*Node `json:"nodes"`
+
+	options       Options
+	directoryLock *os.File
+}
+
+// Start starts the nodes, founds the cluster unless the directory already holds one, waits until every
+// node is ready and writes the manifest. ctx limits only the start: the caller must call Stop.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	if err := options.complete(); err != nil {
+		return nil, err
+	}
+	directoryLock, err := lockDirectory(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{options: options, directoryLock: directoryLock}
+	for index := range options.NodeCount {
+		cluster.Nodes = append(cluster.Nodes, cluster.newNode(index, options.BasePort+index*config.PortsPerNode))
+	}
+	if err := cluster.start(ctx); err != nil {
+		cluster.Stop()
+		return nil, err
+	}
+	return cluster, nil
+}
+
+func (o *Options) complete() (err error) {
+	if o.NodeCount < 1 || o.NodeCount > maxNodeCount {
+		return fmt.Errorf("node count %d is outside 1 to %d", o.NodeCount, maxNodeCount)
+	}
+	portCount := o.NodeCount * config.PortsPerNode
+	if o.BasePort < 0 || o.BasePort > 65536-portCount {
+		return fmt.Errorf("base port %d is outside 0 to %d", o.BasePort, 65536-portCount)
+	}
+	if o.BasePort == 0 {
+		if o.BasePort, err = findFreePorts(portCount); err != nil {
+			return err
+		}
+	} else if err := checkPortsFree(o.BasePort, portCount); err != nil {
+		return fmt.Errorf("%w; select other ports with --base-port", err)
+	}
+	if o.Binary == "" {
+		if o.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	o.Directory, err = filepath.Abs(o.Directory)
+	return err
+}
+
+func lockDirectory(path string) (*os.File, error) {
+	if err := os.MkdirAll(path, 0o755); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		_ = directory.Close()
+		return nil, fmt.Errorf("directory %s is in use by another cluster: %w", path, err)
+	}
+	return directory, nil
+}
+
+func (c *Cluster) newNode(index, firstPort int) *Node {
+	name := fmt.Sprintf("n%d", index+1)
+	node := &Node{
+		Name:          name,
+		Address:       config.FormatLoopbackAddress(firstPort),
+		PeerAddress:   config.FormatLoopbackAddress(firstPort + 1),
+		HTTPAddress:   config.FormatLoopbackAddress(firstPort + 2),
+		DataDirectory: filepath.Join(c.options.Directory, name),
+		LogPath:       filepath.Join(c.options.Directory, name+".log"),
+		onExit:        c.options.OnExit,
+	}
+	// The first five nodes are enough seeds: they include the catalog's founding replicas.
+	seeds := make([]string, min(c.options.NodeCount, 5))
+	for seedIndex := range seeds {
+		seeds[seedIndex] = config.FormatLoopbackAddress(c.options.BasePort + seedIndex*config.PortsPerNode)
+	}
+	node.Command = append([]string{
+		c.options.Binary, "serve",
+		"--name=" + name,
+		"--data-dir=" + node.DataDirectory,
+		"--address=" + node.Address,
+		"--peer-address=" + node.PeerAddress,
+		"--http-address=" + node.HTTPAddress,
+		"--join=" + strings.Join(seeds, ","),
+	}, c.options.NodeArguments...)
+	if zones := c.options.Zones; len(zones) > 0 {
+		node.Command = append(node.Command, "--zone="+zones[index%len(zones)])
+	}
+	return node
+}
+
+func (c *Cluster) start(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := os.Remove(c.ManifestPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, node := range c.Nodes {
+		if err := node.Start(); err != nil {
+			return err
+		}
+	}
+	if err := c.waitForEndpoint(ctx, "/healthz"); err != nil {
+		return err
+	}
+	if err := c.initializeOnce(ctx); err != nil {
+		return err
+	}
+	if err := c.waitForEndpoint(ctx, "/readyz"); err != nil {
+		return err
+	}
+	return c.writeManifest()
+}
+
+func (c *Cluster) waitForEndpoint(ctx context.Context, path string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, node := range c.Nodes {
+		group.Go(func() error { return node.waitForEndpoint(ctx, path) })
+	}
+	return group.Wait()
+}
+
+func (c *Cluster) initializeOnce(ctx context.Context) error {
+	markerPath := filepath.Join(c.options.Directory, initializedFileName)
+	if _, err := os.Stat(markerPath); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	command := exec.CommandContext(ctx, c.options.Binary, "cluster", "init", "--servers="+strings.Join(c.Addresses(), ","))
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("weir cluster init: %w: %s", err, output)
+	}
+	return os.WriteFile(markerPath, nil, 0o644)
+}
+
+// writeManifest renames a complete file into place, because scripts poll for the manifest.
+func (c *Cluster) writeManifest() error {
+	content, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		return err
+	}
+	temporaryPath := c.ManifestPath() + ".tmp"
+	if err := os.WriteFile(temporaryPath, append(content, '\n'), 0o644); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, c.ManifestPath())
+}
+
+// ManifestPath returns the path of the file that lists the nodes.
+func (c *Cluster) ManifestPath() string {
+	return filepath.Join(c.options.Directory, ManifestFileName)
+}
+
+// Addresses returns the gRPC address of each node.
+func (c *Cluster) Addresses() []string {
+	addresses := make([]string, len(c.Nodes))
+	for index, node := range c.Nodes {
+		addresses[index] = node.Address
+	}
+	return addresses
+}
+
+// FindNode returns the node with the given name, or nil.
+func (c *Cluster) FindNode(name string) *Node {
+	for _, node := range c.Nodes {
+		if node.Name == name {
+			return node
+		}
+	}
+	return nil
+}
+
+// AddNode starts one more node on free ports, and waits until it has joined the cluster.
+func (c *Cluster) AddNode(ctx context.Context) (*Node, error) {
+	firstPort, err := findFreePorts(config.PortsPerNode)
+	if err != nil {
+		return nil, err
+	}
+	node := c.newNode(len(c.Nodes), firstPort)
+	c.Nodes = append(c.Nodes, node)
+	if err := node.Start(); err != nil {
+		return nil, err
+	}
+	if err := node.WaitUntilReady(ctx); err != nil {
+		return nil, err
+	}
+	return node, c.writeManifest()
+}
+
+// Stop stops every node, without leadership transfers, and releases the directory. It deletes no data.
+func (c *Cluster) Stop() {
+	var stopped sync.WaitGroup
+	for _, node := range c.Nodes {
+		stopped.Go(func() { node.stopWithSignal(os.Interrupt) })
+	}
+	stopped.Wait()
+	_ = c.directoryLock.Close()
+}
+
+// findFreePorts returns the first of portCount consecutive free ports. They lie below the kernel's
+// ephemeral range, so that no outgoing connection takes the port of a node that is restarting.
+func findFreePorts(portCount int) (int, error) {
+	const lowestPort, portLimit, attemptCount = 10000, 32000, 100
+	var err error
+	for range attemptCount {
+		firstPort := lowestPort + rand.IntN(portLimit-lowestPort-portCount)
+		if err = checkPortsFree(firstPort, portCount); err == nil {
+			return firstPort, nil
+		}
+	}
+	return 0, fmt.Errorf("no range of %d free ports: %w", portCount, err)
+}
+
+func checkPortsFree(firstPort, portCount int) error {
+	for port := firstPort; port < firstPort+portCount; port++ {
+		listener, err := net.Listen("tcp", config.FormatLoopbackAddress(port))
+		if err != nil {
+			return err
+		}
+		_ = listener.Close()
+	}
+	return nil
+}
