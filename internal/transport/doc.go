@@ -1,0 +1,31 @@
+// Package transport carries Raft messages, heartbeats and snapshot streams between nodes over TCP,
+// optionally inside mutual TLS.
+//
+// # Lanes
+//
+// A node dials one control connection and one replication connection to each peer and only writes to
+// them, so votes and heartbeats never queue behind entries. Snapshot streams are separate, bidirectional
+// connections that are dialed on demand.
+//
+// # Delivery
+//
+// Sending never blocks. Messages of one Outbox to one lane of one peer arrive in order, at most once. They
+// are dropped when the lane is disconnected or its queue is full. Every such loss is followed by
+// Handler.HandleLinkReset on both nodes as soon as the lane works again, so the protocol above needs no
+// periodic messages. A restart of either node also causes a link reset.
+//
+// # Witnessed WAL positions
+//
+// Every frame of Raft messages carries the sender's durable WAL position, and the receiver records the
+// highest before it delivers the frame. Handshakes return that record. A node that started below a position
+// that one of its earlier processes announced has lost acknowledged writes: its peers refuse it, and its
+// own transport stops and reports ErrDataLoss. No message or heartbeat passes in either direction until
+// every peer has answered a handshake or Config.WitnessTimeout has elapsed.
+//
+// # Goroutines
+//
+// One goroutine accepts connections, one reads each inbound connection and calls the Handler, and one dials
+// and writes each outbound lane. An Outbox belongs to one goroutine, and so does each direction of a
+// Stream. Everything else is safe for concurrent use. Established lanes have no timeouts, because a
+// deadline also expires while this process is paused; package liveness decides when a lane is dead.
+package transport

@@ -1,0 +1,160 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// handshakeTimeout limits dialing, and separately the TLS handshake and the exchange of hellos.
+const handshakeTimeout = 2 * time.Second
+
+// errRejected means that the process at a peer's address answered but is not usable as that peer.
+var errRejected = errors.New("handshake rejected")
+
+// connection is a socket with its optional TLS layer.
+type connection struct {
+	net.Conn
+	socket net.Conn
+}
+
+// close closes the socket directly, because closing the TLS layer can block on a peer that does not read.
+func (c *connection) close() { _ = c.socket.Close() }
+
+func (c *connection) writeHello(h hello) error {
+	_, err := c.Write(appendFrame(nil, frameHello, h.encode()))
+	return err
+}
+
+// readHello reads the peer's hello. Its buffer can be discarded afterwards, because the dialer sends
+// nothing between its hello and the reply, and the acceptor sends nothing unrequested after the reply.
+func (c *connection) readHello() (hello, error) {
+	kind, body, err := newFrameReader(c, maxHelloBytes).readFrame(maxHelloBytes)
+	if err != nil {
+		return hello{}, err
+	}
+	if kind != frameHello {
+		return hello{}, fmt.Errorf("%w: first frame has type=%d, expected a hello", ErrMalformed, kind)
+	}
+	return decodeHello(body)
+}
+
+func (t *Transport) newHello(to ids.NodeID, lane Lane) hello {
+	p := t.findPeer(to)
+	return hello{
+		helloHeader: helloHeader{
+			Magic: [4]byte([]byte(helloMagic)), Version: protocolVersion, Lane: lane,
+			Configured: p != nil && p.configured.Load(), From: t.config.Node, To: to,
+			BootEpoch: t.bootEpoch, StartPosition: t.startPosition, Witness: t.witnesses.find(to),
+		},
+		clusterID: t.config.ClusterID,
+		address:   t.config.AdvertisedAddress,
+	}
+}
+
+// checkHello judges the hello of the other end, and stops the transport if it proves a local data loss.
+func (t *Transport) checkHello(h hello) (verdict, error) {
+	switch {
+	case h.Version != protocolVersion:
+		return verdictWrongVersion, fmt.Errorf("%w: peer has protocol version=%d, expected %d",
+			errRejected, h.Version, protocolVersion)
+	case h.clusterID != t.config.ClusterID:
+		return verdictWrongCluster, fmt.Errorf("%w: peer has clusterID=%q, expected %q",
+			errRejected, h.clusterID, t.config.ClusterID)
+	case h.To != t.config.Node || h.From == t.config.Node:
+		return verdictWrongNode, fmt.Errorf("%w: hello from node=%d to node=%d reached node=%d",
+			errRejected, h.From, h.To, t.config.Node)
+	case h.Witness.provesDataLoss(t.bootEpoch, t.startPosition):
+		err := fmt.Errorf("%w: node=%d witnessed WAL position=%d, but this node started at position=%d",
+			ErrDataLoss, h.From, h.Witness.Position, t.startPosition)
+		t.stopForDataLoss(err)
+		return verdictDataLoss, err
+	}
+	t.recordAnswer(h.From)
+	if w := t.witnesses.find(h.From); w.provesDataLoss(h.BootEpoch, h.StartPosition) {
+		return verdictDataLoss, fmt.Errorf("%w: node=%d started at WAL position=%d, below witnessed position=%d",
+			errRejected, h.From, h.StartPosition, w.Position)
+	}
+	return verdictAccepted, nil
+}
+
+// dialPeer opens and registers a connection. The caller ends it with t.connections.release.
+func (t *Transport) dialPeer(ctx context.Context, p *peer, lane Lane) (*connection, error) {
+	address := *p.address.Load()
+	dialer := net.Dialer{Timeout: handshakeTimeout}
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{Conn: socket, socket: socket}
+	if config := t.config.ClientTLS; config != nil {
+		if config.ServerName == "" {
+			config = config.Clone()
+			config.ServerName, _, _ = net.SplitHostPort(address) // DialContext has validated address.
+		}
+		c.Conn = tls.Client(socket, config)
+	}
+	defer context.AfterFunc(ctx, c.close)()
+	err = t.connections.register(c, route{peer: p.id, sends: true, receives: lane == laneSnapshot})
+	if err == nil {
+		err = t.exchangeHellos(c, p.id, lane)
+	}
+	if err != nil {
+		t.connections.release(c)
+		return nil, fmt.Errorf("connect to node=%d at address=%s: %w", p.id, address, err)
+	}
+	return c, nil
+}
+
+// exchangeHellos runs the dialer's half of the handshake.
+func (t *Transport) exchangeHellos(c *connection, to ids.NodeID, lane Lane) error {
+	if err := c.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	if err := c.writeHello(t.newHello(to, lane)); err != nil {
+		return err
+	}
+	reply, err := c.readHello()
+	if err != nil {
+		return err
+	}
+	if _, err := t.checkHello(reply); err != nil {
+		return err
+	}
+	if reply.From != to || reply.Verdict != verdictAccepted {
+		return fmt.Errorf("%w: node=%d answered with verdict=%d", errRejected, reply.From, reply.Verdict)
+	}
+	return c.SetDeadline(time.Time{})
+}
+
+// answerHello runs the acceptor's half of the handshake and registers c.
+func (t *Transport) answerHello(c *connection) (*peer, hello, error) {
+	defer context.AfterFunc(t.ctx, c.close)()
+	if err := c.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, hello{}, err
+	}
+	request, err := c.readHello()
+	if err != nil {
+		return nil, hello{}, err
+	}
+	err = t.connections.register(c, route{peer: request.From, receives: true, sends: request.Lane == laneSnapshot})
+	if err != nil {
+		return nil, hello{}, err
+	}
+	var p *peer
+	reply := t.newHello(request.From, request.Lane)
+	if reply.Verdict, err = t.checkHello(request); err == nil {
+		if p = t.admitPeer(request); p == nil {
+			reply.Verdict, err = verdictUnknownPeer, fmt.Errorf("%w: node=%d is not a peer", errRejected, request.From)
+		}
+	}
+	if err := errors.Join(err, c.writeHello(reply)); err != nil {
+		return nil, hello{}, err
+	}
+	return p, request, c.SetDeadline(time.Time{})
+}

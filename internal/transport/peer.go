@@ -1,0 +1,122 @@
+package transport
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// peer is the state of the connections with one other node.
+type peer struct {
+	id     ids.NodeID
+	ctx    context.Context
+	cancel context.CancelFunc
+	links  [LaneCount]*link
+
+	address    atomic.Pointer[string]
+	configured atomic.Bool
+	bootEpoch  atomic.Uint64
+	refused    atomic.Bool
+	heartbeat  atomic.Pointer[[]byte]
+	inbound    [LaneCount]atomic.Pointer[connection]
+	activity   [LaneCount]atomic.Uint64
+	delivering [LaneCount]atomic.Int32
+
+	// Guarded by Transport.mutex.
+	configuredAddress string
+	admittedAt        time.Time
+}
+
+func (t *Transport) newPeer(id ids.NodeID) *peer {
+	p := &peer{id: id}
+	p.ctx, p.cancel = context.WithCancel(t.ctx)
+	for lane := range Lane(LaneCount) {
+		p.links[lane] = &link{
+			transport: t, peer: p, lane: lane,
+			queued: make(chan struct{}, 1), dialRequested: make(chan struct{}, 1),
+		}
+	}
+	return p
+}
+
+func (p *peer) startLinks() {
+	for _, l := range p.links {
+		l.transport.goroutines.Go(l.run)
+	}
+}
+
+func (p *peer) setAddress(address string) {
+	p.address.Store(&address)
+	p.requestDial()
+}
+
+// requestDial ends the retry delay of the disconnected lanes.
+func (p *peer) requestDial() {
+	for _, l := range p.links {
+		notify(l.dialRequested)
+	}
+}
+
+// PeerSample is what the transport has observed of one peer. Package liveness compares successive samples.
+type PeerSample struct {
+	Node ids.NodeID
+	// BootEpoch identifies the peer's process. It is zero until the peer has connected.
+	BootEpoch uint64
+	// Activity holds a counter per lane that changes whenever bytes arrive, and also while the Handler is
+	// applying backpressure to the lane. It is zero until then.
+	Activity [LaneCount]uint64
+	// Heartbeat is the latest payload of the peer's SendHeartbeat, or nil. It must not be modified.
+	Heartbeat []byte
+	// Refused says that the last dial proved that the peer is not running at its address.
+	Refused bool
+}
+
+// SamplePeers appends a sample of every peer to samples.
+func (t *Transport) SamplePeers(samples []PeerSample) []PeerSample {
+	for _, p := range *t.peers.Load() {
+		sample := PeerSample{Node: p.id, BootEpoch: p.bootEpoch.Load(), Refused: p.refused.Load()}
+		if heartbeat := p.heartbeat.Load(); heartbeat != nil {
+			sample.Heartbeat = *heartbeat
+		}
+		for lane := range LaneCount {
+			if p.delivering[lane].Load() > 0 {
+				p.activity[lane].Add(1)
+			}
+			sample.Activity[lane] = p.activity[lane].Load()
+		}
+		samples = append(samples, sample)
+	}
+	return samples
+}
+
+// Refusals is signalled when PeerSample.Refused becomes true for some peer. It has one consumer.
+func (t *Transport) Refusals() <-chan struct{} { return t.refusals }
+
+// SendHeartbeat queues payload on one lane without blocking. On LaneControl the payload becomes the peer's
+// PeerSample.Heartbeat; on LaneReplication it only causes activity, and is skipped if data is queued.
+func (t *Transport) SendHeartbeat(to ids.NodeID, lane Lane, payload []byte) {
+	p := t.findPeer(to)
+	if p == nil || lane == LaneReplication && p.links[lane].getQueuedBytes() > 0 {
+		return
+	}
+	p.links[lane].enqueue(appendFrame(nil, frameHeartbeat, payload))
+}
+
+// ResetLane closes the outbound connection of a lane, which is then dialed again, unless the connection is
+// younger than minAge.
+func (t *Transport) ResetLane(to ids.NodeID, lane Lane, minAge time.Duration) {
+	if p := t.findPeer(to); p != nil {
+		p.links[lane].closeIfOlder(minAge)
+	}
+}
+
+// QueuedBytes returns the unsent bytes on the replication lane to a peer. Frames that would take it past
+// Config.QueueLimitBytes are dropped.
+func (t *Transport) QueuedBytes(to ids.NodeID) int {
+	if p := t.findPeer(to); p != nil {
+		return p.links[LaneReplication].getQueuedBytes()
+	}
+	return 0
+}

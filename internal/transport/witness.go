@@ -1,0 +1,86 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const witnessFormatVersion = 1
+
+// witness is the highest durable WAL position that a node has announced, and the process that announced it.
+type witness struct {
+	BootEpoch, Position uint64
+}
+
+// provesDataLoss reports whether the process bootEpoch, which started at startPosition, lacks writes that
+// an earlier process had made durable. The comparison uses the position at start because the current
+// position of a rolled-back WAL soon passes the witnessed one.
+func (w witness) provesDataLoss(bootEpoch, startPosition uint64) bool {
+	return w.BootEpoch != bootEpoch && w.Position > startPosition
+}
+
+// witnessRecord is the persisted form of one witness.
+type witnessRecord struct {
+	Node    ids.NodeID
+	Witness witness
+}
+
+// witnessTable holds a witness for every node that has sent messages, current peer or not.
+type witnessTable struct {
+	mutex   sync.Mutex
+	entries map[ids.NodeID]witness
+}
+
+func (w *witnessTable) find(node ids.NodeID) witness {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.entries[node]
+}
+
+func (w *witnessTable) record(node ids.NodeID, announced witness) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if announced.Position > w.entries[node].Position {
+		w.entries[node] = announced
+	}
+}
+
+func (w *witnessTable) encode() []byte {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	encoded := []byte{witnessFormatVersion}
+	for _, node := range slices.Sorted(maps.Keys(w.entries)) {
+		// binary.Append fails only for types without a fixed size.
+		encoded, _ = binary.Append(encoded, binary.LittleEndian, witnessRecord{node, w.entries[node]})
+	}
+	return encoded
+}
+
+func decodeWitnesses(encoded []byte) (map[ids.NodeID]witness, error) {
+	entries := make(map[ids.NodeID]witness)
+	if len(encoded) == 0 {
+		return entries, nil
+	}
+	if encoded[0] != witnessFormatVersion {
+		return nil, fmt.Errorf("witness table has format version=%d, expected %d", encoded[0], witnessFormatVersion)
+	}
+	for rest := encoded[1:]; len(rest) > 0; {
+		var record witnessRecord
+		recordBytes, err := binary.Decode(rest, binary.LittleEndian, &record)
+		if err != nil {
+			return nil, fmt.Errorf("witness table of %d bytes is truncated: %w", len(encoded), err)
+		}
+		entries[record.Node], rest = record.Witness, rest[recordBytes:]
+	}
+	return entries, nil
+}
+
+// EncodeWitnesses returns the WAL positions that this node has witnessed, for Config.Witnesses after a
+// restart. The owner persists the result periodically, when it differs from the previous one. Heartbeats
+// announce no position, so the result is constant while all logs are idle.
+func (t *Transport) EncodeWitnesses() []byte { return t.witnesses.encode() }
