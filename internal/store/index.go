@@ -1,0 +1,129 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/saltmarsh/weir/internal/record"
+)
+
+const (
+	checksumSize = 8
+	// blockHeaderSize covers the block's size, version, start count and key count, each a uint32.
+	blockHeaderSize = 16
+	// annotationHeaderSize covers an annotation's record offset and its size.
+	annotationHeaderSize = 9
+)
+
+// keyEntry holds a 32-bit key hash in its high half and, in its low half, the distance in bytes from the
+// start of the segment to the frame that holds the key.
+type keyEntry uint64
+
+func hashKey(key []byte) uint32 { return uint32(xxh3.Hash(key)) }
+
+func (k keyEntry) keyHash() uint32    { return uint32(k >> 32) }
+func (k keyEntry) fileOffset() uint64 { return uint64(uint32(k)) }
+
+// index describes a run of frames within one segment: one block or several consecutive blocks.
+type index struct {
+	// starts holds the start of each block.
+	starts []Position
+	end    Position
+	// keys is in stream order.
+	keys []keyEntry
+	// annotations is a sequence of (offset uint64, size uint8, bytes).
+	annotations []byte
+}
+
+// addFrame indexes the frame at start in the segment that begins at stream byte segmentByte.
+func (x *index) addFrame(segmentByte uint64, start Position, f frame) {
+	if len(x.starts) == 0 {
+		x.starts = append(x.starts, start)
+	}
+	x.end = f.end(start)
+	for records := record.NewIterator(f.records()); records.Next(); {
+		if key := records.Key(); len(key) > 0 {
+			x.keys = append(x.keys, keyEntry(hashKey(key))<<32|keyEntry(start.Byte-segmentByte))
+		}
+	}
+	if annotation := f.annotation(); len(annotation) > 0 {
+		x.annotations = binary.LittleEndian.AppendUint64(x.annotations, start.Offset)
+		x.annotations = append(append(x.annotations, byte(len(annotation))), annotation...)
+	}
+}
+
+// appendBlock appends the encoding of x to buffer: a header, starts, end, keys, annotations, a checksum.
+func appendBlock(buffer []byte, x *index) []byte {
+	first := len(buffer)
+	size := blockHeaderSize + (len(x.starts)+1)*PositionSize + 8*len(x.keys) + len(x.annotations) + checksumSize
+	for _, field := range [...]int{size, formatVersion, len(x.starts), len(x.keys)} {
+		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(field))
+	}
+	for _, start := range x.starts {
+		buffer = AppendPosition(buffer, start)
+	}
+	buffer = AppendPosition(buffer, x.end)
+	buffer = append(appendKeys(buffer, x.keys), x.annotations...)
+	return binary.LittleEndian.AppendUint64(buffer, xxh3.Hash(buffer[first:]))
+}
+
+// addBlock decodes the block that begins buffer and adds it to x, provided that it is valid, begins at
+// x.end and ends at or before stream byte limit. It returns the block's size, or 0 if it added nothing.
+// A block of another version counts as invalid, since an index can be rebuilt.
+func (x *index) addBlock(buffer []byte, limit uint64) int {
+	if len(buffer) < blockHeaderSize {
+		return 0
+	}
+	getField := func(i int) uint64 { return uint64(binary.LittleEndian.Uint32(buffer[4*i:])) }
+	size, startCount := getField(0), getField(2)
+	keysAt := blockHeaderSize + (startCount+1)*PositionSize
+	annotationsAt := keysAt + 8*getField(3)
+	if getField(1) != formatVersion || startCount == 0 || size > uint64(len(buffer)) || annotationsAt+checksumSize > size {
+		return 0
+	}
+	body := buffer[:size-checksumSize]
+	end := getPosition(body[keysAt-PositionSize:])
+	if xxh3.Hash(body) != binary.LittleEndian.Uint64(buffer[len(body):]) ||
+		getPosition(body[blockHeaderSize:]) != x.end || end.Byte > limit {
+		return 0
+	}
+	for i := range startCount {
+		x.starts = append(x.starts, getPosition(body[blockHeaderSize+i*PositionSize:]))
+	}
+	x.end = end
+	x.keys = decodeKeys(x.keys, body[keysAt:annotationsAt])
+	x.annotations = append(x.annotations, body[annotationsAt:]...)
+	return int(size)
+}
+
+func appendKeys(buffer []byte, keys []keyEntry) []byte {
+	for _, key := range keys {
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(key))
+	}
+	return buffer
+}
+
+func decodeKeys(keys []keyEntry, buffer []byte) []keyEntry {
+	for ; len(buffer) >= 8; buffer = buffer[8:] {
+		keys = append(keys, keyEntry(binary.LittleEndian.Uint64(buffer)))
+	}
+	return keys
+}
+
+// decodeAnnotations returns the encoded annotations whose offset is in [from, limit).
+func decodeAnnotations(encoded []byte, from, limit uint64) ([][]byte, error) {
+	var annotations [][]byte
+	for len(encoded) > 0 {
+		if len(encoded) < annotationHeaderSize || len(encoded) < annotationHeaderSize+int(encoded[8]) {
+			return nil, fmt.Errorf("%w: annotation list has %d trailing bytes", ErrCorrupt, len(encoded))
+		}
+		offset, size := binary.LittleEndian.Uint64(encoded), annotationHeaderSize+int(encoded[8])
+		if offset >= from && offset < limit {
+			annotations = append(annotations, encoded[annotationHeaderSize:size])
+		}
+		encoded = encoded[size:]
+	}
+	return annotations, nil
+}

@@ -1,0 +1,200 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/record"
+)
+
+const (
+	minReadBytes = 4 << 10
+	maxReadBytes = 4 << 20
+)
+
+// Query selects records by offset and bounds the size of a result.
+type Query struct {
+	// From and Until select the offsets in [From, Until).
+	From, Until uint64
+	// A result has at most MaxRecords records and MaxBytes of encoded records, except that the first record
+	// is always returned.
+	MaxRecords, MaxBytes int
+}
+
+// collector gathers the result of a query.
+type collector struct {
+	Query
+	records []record.Stored
+	size    int
+	isFull  bool
+}
+
+// add adds r if it is selected and fits.
+func (c *collector) add(r record.Stored) {
+	if c.isFull || r.Offset < c.From || r.Offset >= c.Until {
+		return
+	}
+	if c.size += r.EncodedSize(); c.size <= c.MaxBytes || len(c.records) == 0 {
+		c.records = append(c.records, r)
+	}
+	c.isFull = c.size >= c.MaxBytes || len(c.records) >= c.MaxRecords
+}
+
+// visitRecords calls visit for each record of f that has key, or for all if key is nil.
+func (f frame) visitRecords(key []byte, visit func(record.Stored)) error {
+	records, offset := record.NewIterator(f.records()), f.offset()
+	for ; records.Next(); offset++ {
+		if key == nil || bytes.Equal(records.Key(), key) {
+			visit(record.Stored{Record: records.Record(), Offset: offset, Timestamp: f.timestamp()})
+		}
+	}
+	if count := offset - f.offset(); records.Err() != nil || count != uint64(f.recordCount()) {
+		return fmt.Errorf("%w: frame at offset %d has %d valid records, expected %d", ErrCorrupt, f.offset(), count, f.recordCount())
+	}
+	return nil
+}
+
+// Read returns consecutive records from query.From, below limit. If it meets damage after the first
+// record, it returns the records before it, and the next call returns the error.
+func (s *Store) Read(query Query, limit Position) ([]record.Stored, error) {
+	result := collector{Query: query}
+	result.Until = min(query.Until, limit.Offset)
+	if query.From >= result.Until {
+		return nil, nil
+	}
+	position, err := s.SeekOffset(query.From, limit)
+	for err == nil && !result.isFull && position.Offset < result.Until {
+		position, err = s.collectRecords(&result, position, limit)
+	}
+	if len(result.records) > 0 {
+		return result.records, nil
+	}
+	return nil, err
+}
+
+// collectRecords reads once from position from. The records alias the buffer, so it allocates one that
+// fits the rest of the query, judging by the segment's mean record size.
+func (s *Store) collectRecords(result *collector, from, limit Position) (Position, error) {
+	v, err := s.getViewAt(from, limit)
+	if err != nil {
+		return from, err
+	}
+	meanBytes := (v.end.Byte-v.start.Byte)/max(v.end.Offset-v.start.Offset, 1) + 1
+	recordCount := min(result.Until-from.Offset, uint64(max(result.MaxRecords-len(result.records), 0)), maxReadBytes)
+	size := min(meanBytes*recordCount, uint64(max(result.MaxBytes-result.size, 0)), maxReadBytes) + minReadBytes
+	var recordErr error
+	_, end, _, err := v.readFrames(from, v.limit, make([]byte, min(size, v.limit-from.Byte)), func(start Position, f frame) bool {
+		if result.isFull || start.Offset >= result.Until {
+			return false
+		}
+		recordErr = f.visitRecords(nil, result.add)
+		return recordErr == nil
+	})
+	return end, s.explainError(errors.Join(recordErr, err), v)
+}
+
+// LookupKey returns the records below limit that have key, newest first.
+func (s *Store) LookupKey(key []byte, query Query, limit Position) ([]record.Stored, error) {
+	if len(key) == 0 || query.Until <= query.From {
+		return nil, nil
+	}
+	if query.Until < limit.Offset {
+		// Start at the end of the frame that holds the last selected offset.
+		start, err := s.SeekOffset(query.Until-1, limit)
+		if err != nil {
+			return nil, err
+		}
+		if limit, err = s.findFrameEnd(start, limit); err != nil {
+			return nil, err
+		}
+	}
+	result, keyHash := collector{Query: query}, hashKey(key)
+	err := s.visitSegments(query.From, limit, func(v view) (bool, error) {
+		x, err := s.loadIndex(v, getBucket(keyHash))
+		previous := ^keyEntry(0)
+		for i := len(x.keys) - 1; i >= 0 && err == nil && !result.isFull; i-- {
+			entry := x.keys[i]
+			// A frame with several records of one key has several equal entries.
+			if entry.keyHash() == keyHash && entry != previous && v.start.Byte+entry.fileOffset() < v.limit {
+				err, previous = v.collectKey(&result, key, entry.fileOffset()), entry
+			}
+		}
+		return !result.isFull, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return result.records, nil
+}
+
+func (s *Store) findFrameEnd(start, limit Position) (Position, error) {
+	v, err := s.getViewAt(start, limit)
+	if err != nil {
+		return start, err
+	}
+	end, err := v.scan(start, v.limit, func(p Position, _ frame) bool { return p == start })
+	return end, s.explainError(err, v)
+}
+
+// collectKey adds the records with key in the frame at fileOffset, newest first.
+func (v view) collectKey(result *collector, key []byte, fileOffset uint64) error {
+	available := v.limit - v.start.Byte - fileOffset
+	data, err := v.data.readAt(make([]byte, min(minReadBytes, available)), fileOffset)
+	size := getFrameSize(data)
+	if err == nil && size > uint64(len(data)) && size <= available {
+		data, err = v.data.readAt(make([]byte, size), fileOffset)
+	}
+	if err != nil {
+		return err
+	}
+	f := frame(data[:min(size, uint64(len(data)))])
+	if uint64(len(f)) < size || f.verifyChecksum() != nil || f.offset() < v.start.Offset || f.offset() >= v.end.Offset {
+		return fmt.Errorf("%s: %w: invalid frame at file offset %d", v.data.path, ErrCorrupt, fileOffset)
+	}
+	var matches []record.Stored
+	// The copy keeps a small record from pinning a large frame.
+	err = f.visitRecords(key, func(r record.Stored) {
+		decoded, _ := record.DecodeBatch(record.Append(nil, r.Record))
+		r.Record = decoded[0]
+		matches = append(matches, r)
+	})
+	for _, match := range slices.Backward(matches) {
+		result.add(match)
+	}
+	return err
+}
+
+// Export returns verified frames from position from to at most limit, in buffer if the first frame fits.
+// If from is before the store's start, the chunk begins there instead.
+func (s *Store) Export(from, limit Position, buffer []byte) (Chunk, error) {
+	chunk := Chunk{Start: from, SourceEnd: limit.Byte}
+	if from.Byte >= limit.Byte {
+		if from.Byte == limit.Byte && from != limit {
+			return Chunk{}, fmt.Errorf("%w: log=%d ends at %+v, requested %+v", ErrDiverged, s.name.Log, limit, from)
+		}
+		return chunk, nil
+	}
+	v, err := s.getView(limit, func(p Position) bool { return p.Byte > from.Byte })
+	if err != nil {
+		return Chunk{}, err
+	}
+	if from.Byte < v.start.Byte {
+		if chunk.Start = v.start; v.start.Byte == v.limit {
+			return chunk, nil
+		}
+	}
+	chunk.Frames, _, _, err = v.readFrames(chunk.Start, v.limit, buffer[:cap(buffer)], nil)
+	if len(chunk.Frames) > 0 {
+		return chunk, nil
+	}
+	if err = s.explainError(err, v); errors.Is(err, ErrTrimmed) {
+		return s.Export(from, limit, buffer)
+	}
+	// The failure is either damage here or a position of another history.
+	if checkErr := s.CheckPosition(chunk.Start); errors.Is(checkErr, ErrDiverged) {
+		err = checkErr
+	}
+	return Chunk{}, err
+}

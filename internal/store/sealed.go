@@ -1,0 +1,84 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A sealed index file is a table of sectionCount+1 uint32 file offsets, followed by the sections, each
+// with a checksum. The checksum's seed binds a section to its number, the segment's bounds and the format
+// version, which also verifies the table. A lookup reads one table entry and one section.
+const (
+	bucketCount       = 256
+	summarySection    = bucketCount
+	annotationSection = bucketCount + 1
+	sectionCount      = bucketCount + 2
+	sectionTableSize  = 4 * (sectionCount + 1)
+)
+
+func getBucket(keyHash uint32) int { return int(keyHash % bucketCount) }
+
+func getSectionSeed(start, end Position, section int) uint64 {
+	buffer := AppendPosition(AppendPosition(make([]byte, 0, 2*PositionSize), start), end)
+	return xxh3.HashSeed(buffer, formatVersion<<32|uint64(section))
+}
+
+// encodeSealedIndex encodes x, which covers the whole segment that begins at start.
+func encodeSealedIndex(start Position, x *index) []byte {
+	var sections [sectionCount][]byte
+	for i, key := range x.keys {
+		bucket := getBucket(key.keyHash())
+		sections[bucket] = appendKeys(sections[bucket], x.keys[i:i+1])
+	}
+	sections[summarySection] = appendBlock(nil, &index{starts: x.starts, end: x.end})
+	sections[annotationSection] = x.annotations
+
+	encoded := make([]byte, sectionTableSize)
+	for i, section := range sections {
+		binary.LittleEndian.PutUint32(encoded[4*i:], uint32(len(encoded)))
+		encoded = append(encoded, section...)
+		encoded = binary.LittleEndian.AppendUint64(encoded, xxh3.HashSeed(section, getSectionSeed(start, x.end, i)))
+	}
+	binary.LittleEndian.PutUint32(encoded[4*sectionCount:], uint32(len(encoded)))
+	return encoded
+}
+
+// readSection returns an index in which only the given section's field is set.
+func (s *segment) readSection(end Position, section int) (*index, error) {
+	invalid := func() error { return fmt.Errorf("%s: %w: invalid section %d", s.sealed.path, ErrCorrupt, section) }
+	bounds, err := s.sealed.readAt(make([]byte, 8), uint64(4*section))
+	if err != nil {
+		return nil, err
+	} else if len(bounds) < 8 {
+		return nil, invalid()
+	}
+	low, high := uint64(binary.LittleEndian.Uint32(bounds)), uint64(binary.LittleEndian.Uint32(bounds[4:]))
+	// No section exceeds eight bytes per stream byte, which bounds the allocation if the table is damaged.
+	if high < low+checksumSize || high-low > 8*(end.Byte-s.start.Byte)+sectionTableSize {
+		return nil, invalid()
+	}
+	data, err := s.sealed.readAt(make([]byte, high-low), low)
+	if err != nil {
+		return nil, err
+	} else if uint64(len(data)) < high-low {
+		return nil, invalid()
+	}
+	body := data[:len(data)-checksumSize]
+	if xxh3.HashSeed(body, getSectionSeed(s.start, end, section)) != binary.LittleEndian.Uint64(data[len(body):]) {
+		return nil, invalid()
+	}
+	x := &index{end: s.start}
+	switch section {
+	case summarySection:
+		if x.addBlock(body, end.Byte) == 0 {
+			return nil, invalid()
+		}
+	case annotationSection:
+		x.annotations = body
+	default:
+		x.keys = decodeKeys(nil, body)
+	}
+	return x, nil
+}

@@ -1,0 +1,160 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+)
+
+// isPast says whether a position lies after a target. It is false for a prefix of the stream's positions.
+type isPast func(Position) bool
+
+// view is a segment with a copy of its changing fields, for use without the store's mutex.
+type view struct {
+	*segment
+	end      Position
+	isSealed bool
+	// marks is nil unless the segment is active.
+	marks []Position
+	// limit is the stream byte up to which the reader may read this segment.
+	limit uint64
+}
+
+// findSegment returns the index of the last segment that does not start past the target, or 0.
+func (s *Store) findSegment(past isPast) int {
+	return max(sort.Search(len(s.segments), func(i int) bool { return past(s.segments[i].start) })-1, 0)
+}
+
+// getView returns the last segment that starts neither past the target nor after limit, or the first one.
+func (s *Store) getView(limit Position, past isPast) (view, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.isClosed {
+		return view{}, ErrClosed
+	}
+	current := s.segments[s.findSegment(func(p Position) bool { return p.Byte > limit.Byte || past(p) })]
+	if current.start.Byte > limit.Byte {
+		return view{}, ErrTrimmed
+	}
+	v := view{segment: current, end: current.end, isSealed: current.isSealed, limit: min(current.end.Byte, limit.Byte)}
+	if current == s.getActive() {
+		v.marks = s.marks
+	}
+	return v, nil
+}
+
+// getViewAt returns the segment that holds the frame at position.
+func (s *Store) getViewAt(position, limit Position) (view, error) {
+	v, err := s.getView(limit, func(p Position) bool { return p.Byte > position.Byte })
+	if err == nil && position.Byte < v.start.Byte {
+		err = ErrTrimmed
+	}
+	return v, err
+}
+
+// explainError reports a read that failed because its segment was trimmed meanwhile as ErrTrimmed.
+func (s *Store) explainError(err error, v view) error {
+	if err != nil && v.start.Byte < s.Extent().Start.Byte {
+		return ErrTrimmed
+	}
+	return err
+}
+
+// loadIndex returns an index of v in which at least the given section is set.
+func (s *Store) loadIndex(v view, section int) (*index, error) {
+	if v.isSealed {
+		if x, err := v.readSection(v.end, section); err == nil {
+			return x, nil
+		}
+		s.mutex.Lock()
+		v.segment.isSealed = false
+		s.mutex.Unlock()
+	}
+	x, err := v.buildIndex(v.limit, s.directory.options.BlockBytes)
+	return x, s.explainError(err, v)
+}
+
+// seek returns the start of the first frame that ends past the target, or limit if there is none. The
+// result is the store's start if that is past the target itself.
+func (s *Store) seek(limit Position, past isPast) (Position, error) {
+	if !past(limit) {
+		return limit, nil
+	}
+	v, err := s.getView(limit, past)
+	if err != nil {
+		return Position{}, err
+	}
+	marks := v.marks
+	if marks == nil {
+		// A partial index is still useful. The scan below reports the damage if it matters.
+		x, _ := s.loadIndex(v, summarySection)
+		marks = x.starts
+	}
+	from := v.start
+	if i := sort.Search(len(marks), func(i int) bool { return past(marks[i]) }); i > 0 {
+		from = marks[i-1]
+	}
+	position, err := v.scan(from, v.limit, func(start Position, f frame) bool { return !past(f.end(start)) })
+	return position, s.explainError(err, v)
+}
+
+// SeekOffset returns the start of the frame that holds offset, or limit if offset is not below it.
+func (s *Store) SeekOffset(offset uint64, limit Position) (Position, error) {
+	position, err := s.seek(limit, func(p Position) bool { return p.Offset > offset })
+	if err == nil && position.Offset > offset {
+		err = fmt.Errorf("%w: offset=%d firstOffset=%d", ErrTrimmed, offset, position.Offset)
+	}
+	return position, err
+}
+
+// SeekTime returns the start of the first retained frame whose timestamp is at least timestamp, or limit.
+func (s *Store) SeekTime(timestamp int64, limit Position) (Position, error) {
+	return s.seek(limit, func(p Position) bool { return p.Timestamp >= timestamp })
+}
+
+// CheckPosition returns ErrDiverged unless position, which is not beyond the store's end, is on the stream.
+func (s *Store) CheckPosition(position Position) error {
+	actual, err := s.SeekOffset(position.Offset, s.Extent().End)
+	if err == nil && actual != position {
+		err = fmt.Errorf("%w: log=%d has position %+v, expected %+v", ErrDiverged, s.name.Log, actual, position)
+	}
+	return err
+}
+
+// visitSegments calls visit for the segments below limit that hold offsets from firstOffset on, newest
+// first, until it returns false.
+func (s *Store) visitSegments(firstOffset uint64, limit Position, visit func(view) (bool, error)) error {
+	for end := limit; end.Offset > firstOffset; {
+		v, err := s.getView(limit, func(p Position) bool { return p.Byte >= end.Byte })
+		if err != nil {
+			return err
+		}
+		if v.start.Byte >= end.Byte {
+			return ErrTrimmed
+		}
+		if more, err := visit(v); !more || err != nil {
+			return s.explainError(err, v)
+		}
+		end = v.start
+	}
+	return nil
+}
+
+// ScanAnnotations calls visit for the annotations of the frames from firstOffset to limit, newest first,
+// until it returns false.
+func (s *Store) ScanAnnotations(firstOffset uint64, limit Position, visit func(annotation []byte) bool) error {
+	return s.visitSegments(firstOffset, limit, func(v view) (bool, error) {
+		x, indexErr := s.loadIndex(v, annotationSection)
+		annotations, err := decodeAnnotations(x.annotations, firstOffset, limit.Offset)
+		if err := errors.Join(indexErr, err); err != nil {
+			return false, err
+		}
+		for _, annotation := range slices.Backward(annotations) {
+			if !visit(annotation) {
+				return false, nil
+			}
+		}
+		return true, nil
+	})
+}
