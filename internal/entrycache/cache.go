@@ -1,0 +1,95 @@
+package entrycache
+
+import "sync/atomic"
+
+// maxVisits bounds the work of one update while nothing can be evicted.
+const maxVisits = 32
+
+// Evictor is the holder of a member's payloads.
+type Evictor interface {
+	// EvictPayloads drops about byteCount bytes of durable payloads, oldest first, and returns the bytes
+	// dropped. Uncommitted payloads, which are certain to be needed again, go only if force is true.
+	EvictPayloads(byteCount int64, force bool) int64
+}
+
+// Cache is the payload budget of one shard.
+type Cache struct {
+	limitBytes  int64
+	sizeBytes   atomic.Int64
+	memberCount int
+	// queue is the sentinel of a circular list of the members that hold payloads.
+	queue Member
+}
+
+// New returns a cache that holds limitBytes.
+func New(limitBytes int64) *Cache {
+	cache := &Cache{limitBytes: limitBytes}
+	cache.queue.previous, cache.queue.next = &cache.queue, &cache.queue
+	return cache
+}
+
+// SizeBytes returns the payload in memory. Any goroutine may call it.
+func (c *Cache) SizeBytes() int64 { return c.sizeBytes.Load() }
+
+// Member is one replica's part of a Cache.
+type Member struct {
+	cache          *Cache
+	evictor        Evictor
+	sizeBytes      int64
+	previous, next *Member
+}
+
+// NewMember returns an empty member. Setting its size to zero is all that is needed to discard it.
+func (c *Cache) NewMember(evictor Evictor) *Member { return &Member{cache: c, evictor: evictor} }
+
+// SetSize records the payload that the member holds, and evicts from any member if the cache is too large.
+func (m *Member) SetSize(sizeBytes int64) {
+	m.resize(sizeBytes)
+	// Eviction begins below the limit, so that uncommitted payloads are forced out only as a last resort.
+	cache := m.cache
+	highWatermark, lowWatermark := cache.limitBytes-cache.limitBytes/8, cache.limitBytes-cache.limitBytes/7
+	if cache.SizeBytes() > highWatermark {
+		cache.evictUntil(lowWatermark, false)
+		cache.evictUntil(cache.limitBytes, true)
+	}
+}
+
+func (c *Cache) evictUntil(targetBytes int64, force bool) {
+	for range min(c.memberCount, maxVisits) {
+		excessBytes := c.SizeBytes() - targetBytes
+		if excessBytes <= 0 {
+			return
+		}
+		member := c.queue.next
+		member.unlink()
+		member.link()
+		// The member may have grown since its last SetSize, which will correct the count.
+		member.resize(max(member.sizeBytes-member.evictor.EvictPayloads(excessBytes, force), 0))
+	}
+}
+
+func (m *Member) resize(sizeBytes int64) {
+	switch {
+	case sizeBytes == m.sizeBytes:
+		return
+	case sizeBytes == 0:
+		m.unlink()
+	case m.sizeBytes == 0:
+		m.link()
+	}
+	m.cache.sizeBytes.Add(sizeBytes - m.sizeBytes)
+	m.sizeBytes = sizeBytes
+}
+
+func (m *Member) link() {
+	sentinel := &m.cache.queue
+	m.previous, m.next = sentinel.previous, sentinel
+	m.previous.next, sentinel.previous = m, m
+	m.cache.memberCount++
+}
+
+func (m *Member) unlink() {
+	m.previous.next, m.next.previous = m.next, m.previous
+	m.previous, m.next = nil, nil
+	m.cache.memberCount--
+}

@@ -1,0 +1,146 @@
+package flow
+
+// maxGuarantee is the part of an advertised credit that a follower honours although the pool has filled
+// since. A leader proposes on the strength of the advertisement, so withdrawing all of it would turn what
+// should be busy errors into timeouts.
+var maxGuarantee = Amount{Bytes: 64 << 10, Entries: 64}
+
+// Account is one replica's share of a Pool. It is not safe for concurrent use.
+type Account struct {
+	pool *Pool
+	// isExempt lifts the node's limits and leaves only the replica's own.
+	isExempt  bool
+	hasSlot   bool
+	backlog   Amount
+	pinned    Amount
+	guarantee Amount
+	used      [resourceCount]int64
+}
+
+// NewAccount returns an empty account. An exempt account is never refused for the node's sake, not even on
+// a full disk: the catalog needs that to commit the deletes that free space.
+func (p *Pool) NewAccount(isExempt bool) Account { return Account{pool: p, isExempt: isExempt} }
+
+// Close returns everything that the account holds.
+func (a *Account) Close() {
+	a.SetBacklog(Amount{})
+	a.SetPinned(Amount{})
+	for resource := range resourceCount {
+		a.SetUsed(resource, 0)
+	}
+	a.ReleaseReserve()
+}
+
+// Backlog returns the value of the last SetBacklog.
+func (a *Account) Backlog() Amount { return a.backlog }
+
+// SetBacklog records the client entries beyond the replica's durably applied index.
+func (a *Account) SetBacklog(backlog Amount) {
+	if backlog == a.backlog {
+		return
+	}
+	delta := backlog.Subtract(a.backlog)
+	a.backlog = backlog
+	a.guarantee = a.guarantee.Subtract(delta.Max(Amount{})).Max(Amount{})
+	a.pool.backlog.add(delta)
+	raiseTo(&a.pool.peak.bytes, backlog.Bytes)
+	raiseTo(&a.pool.peak.entries, backlog.Entries)
+}
+
+// SetPinned records the checkpointed entries that a leader keeps in the WAL for its followers.
+func (a *Account) SetPinned(pinned Amount) {
+	if pinned != a.pinned {
+		a.pool.pinned.add(pinned.Subtract(a.pinned))
+		a.pinned = pinned
+	}
+}
+
+// PinLimit returns how much the replica may pin now.
+func (a *Account) PinLimit() Amount {
+	free := a.pool.pinLimit.Subtract(a.pool.pinned.load()).Max(Amount{})
+	return free.Min(a.pool.limits.ReplicaBacklog.Divide(2))
+}
+
+// Used returns the value of the last SetUsed.
+func (a *Account) Used(resource Resource) int64 { return a.used[resource] }
+
+// SetUsed records the replica's use of resource.
+func (a *Account) SetUsed(resource Resource, bytes int64) {
+	if delta := bytes - a.used[resource]; delta != 0 {
+		a.pool.used[resource].Add(delta)
+		a.used[resource] = bytes
+	}
+}
+
+// AvailableBytes returns how much more of resource the replica may use. It can be negative.
+func (a *Account) AvailableBytes(resource Resource) int64 {
+	if a.isExempt {
+		return a.pool.budgets[resource] - a.used[resource]
+	}
+	free := a.pool.budgets[resource] - a.pool.used[resource].Load()
+	return min(free, thresholdFactors[resource]*free-a.used[resource])
+}
+
+// Allowance returns the backlog up to which the replica, as a leader, admits appends: its own limit, or
+// what is free in the pool if that is less.
+func (a *Account) Allowance() Amount {
+	if a.isExempt {
+		return a.pool.limits.ReplicaBacklog
+	}
+	return a.getFree(a.pool.ordinaryLimit).Min(a.pool.limits.ReplicaBacklog)
+}
+
+// LeaderCredit returns how much the replica may propose.
+func (a *Account) LeaderCredit(isDiskFull bool) Amount {
+	if isDiskFull && !a.isExempt {
+		return Amount{}
+	}
+	return a.limitCredit(a.Allowance().Subtract(a.backlog))
+}
+
+// FollowerCredit returns how much the replica may accept from its leader. The threshold is twice a leader's,
+// so that when all nodes are equally slow it is the leader that refuses, before it proposes. useReserve means
+// that the leader has not yet committed in its term; the caller then calls ReleaseReserve once it has.
+func (a *Account) FollowerCredit(isDiskFull, useReserve bool) Amount {
+	if a.isExempt {
+		return a.LeaderCredit(isDiskFull)
+	}
+	var credit Amount
+	switch {
+	case isDiskFull:
+	case useReserve:
+		credit = a.getFree(a.pool.sharedReserveLimit)
+	default:
+		free := a.getFree(a.pool.ordinaryLimit)
+		credit = free.Add(free).Subtract(a.backlog).Min(free)
+		a.guarantee = a.guarantee.Max(credit.Min(maxGuarantee))
+		credit = credit.Max(a.guarantee.Min(free))
+	}
+	if useReserve && !a.hasSlot && !(Amount{a.pool.limits.MaxEntryBytes, 1}).Fits(credit) {
+		a.hasSlot = a.pool.tryAcquireSlot()
+	}
+	if useReserve && a.hasSlot {
+		credit = a.getFree(a.pool.limits.NodeBacklog)
+	}
+	return a.limitCredit(credit)
+}
+
+// HoldsReserve reports whether the replica holds one of the node's few reserve slots.
+func (a *Account) HoldsReserve() bool { return a.hasSlot }
+
+// ReleaseReserve lets another replica have the reserve slot, if this one holds it.
+func (a *Account) ReleaseReserve() {
+	if a.hasSlot {
+		a.hasSlot = false
+		a.pool.freeSlots.Add(1)
+	}
+}
+
+func (a *Account) getFree(limit Amount) Amount { return limit.Subtract(a.pool.Backlog()).Max(Amount{}) }
+
+// limitCredit applies the limits that nothing overrides.
+func (a *Account) limitCredit(credit Amount) Amount {
+	credit = credit.Min(a.pool.limits.ReplicaBacklog.Subtract(a.backlog))
+	credit.Bytes = min(credit.Bytes, a.AvailableBytes(Undurable))
+	return credit.Max(Amount{})
+}

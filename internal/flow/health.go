@@ -1,0 +1,45 @@
+package flow
+
+import "time"
+
+const (
+	// slowFsyncDelay is well above the fsync of a busy healthy disk.
+	slowFsyncDelay = 100 * time.Millisecond
+	// slowApplyDelay is the wait for apply at which a node is known to be falling behind.
+	slowApplyDelay = 2 * time.Second
+	// SlowBacklogPercent is the part of a backlog limit past which a leader looks for a successor.
+	SlowBacklogPercent = 50
+)
+
+// Health is what a node knows about itself or, from heartbeats, about a peer.
+type Health struct {
+	// FsyncDelay is the recent WAL fsync time, including the age of an fsync that has not returned.
+	FsyncDelay time.Duration
+	// ApplyDelay is how long committed entries wait for an apply worker.
+	ApplyDelay time.Duration
+	// BacklogPercent is the node's Pool.BacklogPercent.
+	BacklogPercent int
+	// DiskFull means that only the space reserved for votes and deletes is left.
+	DiskFull bool
+	// Unavailable means that the node is suspected, unknown, or shutting down.
+	Unavailable bool
+}
+
+// IsDegraded reports whether the node should give up its leaderships if a healthier node exists.
+func (h Health) IsDegraded() bool {
+	return h.DiskFull || h.FsyncDelay >= slowFsyncDelay || h.ApplyDelay >= slowApplyDelay || h.BacklogPercent >= SlowBacklogPercent
+}
+
+// IsClearlyHealthierThan reports whether leadership should move from a node with health leader to h. h must
+// be far below every threshold, or far below the leader wherever it is not, so that equally slow nodes
+// never exchange leaderships.
+func (h Health) IsClearlyHealthierThan(leader Health) bool {
+	// A healthy node holds some backlog between checkpoints, so that margin is smaller.
+	const margin, backlogMargin = 4, 2
+	if h.Unavailable || h.DiskFull || !leader.IsDegraded() {
+		return false
+	}
+	return h.FsyncDelay*margin <= max(leader.FsyncDelay, slowFsyncDelay) &&
+		h.ApplyDelay*margin <= max(leader.ApplyDelay, slowApplyDelay) &&
+		h.BacklogPercent*backlogMargin <= max(leader.BacklogPercent, SlowBacklogPercent)
+}

@@ -1,0 +1,129 @@
+package flow
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Resource names a byte budget of the node other than the backlog.
+type Resource uint8
+
+const (
+	// Undurable is payload that waits for the WAL.
+	Undurable Resource = iota
+	// Uncommitted is payload that a leader has proposed and not yet committed.
+	Uncommitted
+	// Waiting is payload that waits for admission.
+	Waiting
+	// Applying is payload that apply tasks refer to, which the entry cache cannot evict.
+	Applying
+	// Keys is the memory of live idempotency keys.
+	Keys
+	resourceCount
+)
+
+// thresholdFactors is the multiple of a budget's free part that one replica may hold. A lone replica gets
+// factor/(factor+1) of the budget. Keys are held for minutes, so one hot log needs most of their budget.
+var thresholdFactors = [resourceCount]int64{Undurable: 2, Uncommitted: 2, Waiting: 2, Applying: 2, Keys: 16}
+
+// counter fills a cache line, because all shards update it.
+type counter struct {
+	atomic.Int64
+	_ [56]byte
+}
+
+// amountCounter is an Amount that is updated atomically in each unit.
+type amountCounter struct {
+	bytes, entries atomic.Int64
+	_              [48]byte
+}
+
+func (c *amountCounter) load() Amount { return Amount{c.bytes.Load(), c.entries.Load()} }
+
+func (c *amountCounter) add(delta Amount) {
+	c.bytes.Add(delta.Bytes)
+	c.entries.Add(delta.Entries)
+}
+
+func raiseTo(peak *atomic.Int64, value int64) {
+	for current := peak.Load(); value > current && !peak.CompareAndSwap(current, value); {
+		current = peak.Load()
+	}
+}
+
+// Pool holds the budgets that all replicas of a node share. It is safe for concurrent use.
+//
+// The node's backlog limit has three levels. Ordinary entries stay below ordinaryLimit. The suffix of a new
+// leader, which must be replicated before anything can commit, may go up to sharedReserveLimit. If many
+// such suffixes fill that without any being complete, the holder of a reserve slot may use the rest.
+type Pool struct {
+	limits             Limits
+	budgets            [resourceCount]int64
+	ordinaryLimit      Amount
+	sharedReserveLimit Amount
+	pinLimit           Amount
+
+	backlog   amountCounter
+	pinned    amountCounter
+	peak      amountCounter
+	used      [resourceCount]counter
+	freeSlots counter
+}
+
+// NewPool returns the pool of a node with the given limits.
+func NewPool(limits Limits) *Pool {
+	node, replica := limits.NodeBacklog, limits.ReplicaBacklog
+	reserve := node.Divide(8).Max(replica.Add(replica)).Min(node.Divide(2))
+	slotSpace := reserve.Divide(2).Max(replica.Min(reserve))
+	pool := &Pool{
+		limits:             limits,
+		ordinaryLimit:      node.Subtract(reserve),
+		sharedReserveLimit: node.Subtract(slotSpace),
+		pinLimit:           node.Divide(4),
+		budgets: [resourceCount]int64{
+			Undurable:   max(limits.UndurableBytes, 2*limits.MaxEntryBytes),
+			Uncommitted: max(limits.UncommittedBytes, 2*limits.MaxEntryBytes),
+			Waiting:     max(limits.UncommittedBytes/2, 2*limits.MaxEntryBytes),
+			Applying:    limits.EntryCacheBytes / 8,
+			Keys:        limits.KeyBytes,
+		},
+	}
+	pool.freeSlots.Store(max(1, min(slotSpace.Bytes/max(replica.Bytes, 1), slotSpace.Entries/max(replica.Entries, 1))))
+	return pool
+}
+
+// Limits returns the node's limits, which the caller must not change.
+func (p *Pool) Limits() *Limits { return &p.limits }
+
+// Backlog returns the sum of all replicas' backlogs.
+func (p *Pool) Backlog() Amount { return p.backlog.load() }
+
+// BacklogPercent returns Backlog as a percentage of the node's limit.
+func (p *Pool) BacklogPercent() int { return p.Backlog().PercentOf(p.limits.NodeBacklog) }
+
+// PeakReplicaBacklog returns the highest backlog that any replica has reached, in each unit.
+func (p *Pool) PeakReplicaBacklog() Amount { return p.peak.load() }
+
+// UsedBytes returns the sum of all replicas' use of resource.
+func (p *Pool) UsedBytes(resource Resource) int64 { return p.used[resource].Load() }
+
+// CheckpointInterval returns how long applied entries may wait for a checkpoint. It shrinks as the pool
+// fills, so that entries that are already applied do not make the node look slow.
+func (p *Pool) CheckpointInterval() time.Duration {
+	switch percent := p.BacklogPercent(); {
+	case percent >= 20:
+		return p.limits.CheckpointInterval / 5
+	case percent >= 10:
+		return p.limits.CheckpointInterval / 2
+	}
+	return p.limits.CheckpointInterval
+}
+
+func (p *Pool) tryAcquireSlot() bool {
+	for free := p.freeSlots.Load(); free > 0; free = p.freeSlots.Load() {
+		if p.freeSlots.CompareAndSwap(free, free-1) {
+			return true
+		}
+	}
+	return false
+}

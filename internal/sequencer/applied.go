@@ -1,0 +1,74 @@
+package sequencer
+
+import "fmt"
+
+// AppliedState is the sequencer at the applied index, without the idempotency keys. The zero value is
+// the state of an empty log.
+type AppliedState struct {
+	logState
+}
+
+// Effect is what the store must do for one entry.
+type Effect struct {
+	// Records holds the encoded records to store at Result.Offset, or nil. It aliases the entry's data.
+	Records []byte
+	// Key must be stored with the records if HasKey is true.
+	Key    Key
+	HasKey bool
+	// Trimmed means that FirstOffset may have advanced.
+	Trimmed bool
+}
+
+// DecodeAppliedState is the inverse of Encode. Empty data is an empty log.
+func DecodeAppliedState(data []byte) (*AppliedState, error) {
+	state := &AppliedState{}
+	if err := state.decode(data); err != nil {
+		return nil, err
+	}
+	return state, nil
+}
+
+// Encode appends the state's encoding to destination. Equal states have equal encodings.
+func (s *AppliedState) Encode(destination []byte) []byte { return s.encode(destination) }
+
+// Apply advances the state over one committed entry and the result that State.Sequence gave for it. It
+// ignores entries with OutcomeNone. It panics if result does not follow from the entries applied before.
+func (s *AppliedState) Apply(index, term uint64, data []byte, result Result) Effect {
+	var payload Payload
+	if result.Outcome == OutcomeNone || payload.Decode(data) != nil {
+		if result.Outcome != OutcomeNone && result.Outcome != OutcomeInvalid {
+			panic(fmt.Sprintf("apply of a malformed payload: index=%d outcome=%q bytes=%d", index, result.Outcome, len(data)))
+		}
+		return Effect{}
+	}
+	s.advanceTime(term, payload.stamp)
+	switch payload.Command {
+	case CommandAppend:
+		return s.applyAppend(index, &payload, result)
+	case CommandSetCursor, CommandDeleteCursor:
+		s.executeCursorCommand(&payload)
+	case CommandTrim:
+		s.trim(result.Offset)
+		return Effect{Trimmed: true}
+	}
+	return Effect{}
+}
+
+func (s *AppliedState) applyAppend(index uint64, payload *Payload, result Result) (effect Effect) {
+	owner, expected := s.producers.check(&payload.Producer, index, s.logTime)
+	if expected.Outcome == OutcomeNone {
+		expected = result
+		if result.Outcome == OutcomeStored {
+			expected = s.storeRecords(payload)
+			effect.Records = payload.Body
+			if payload.HasKey() {
+				effect.Key, effect.HasKey = s.createKey(payload, result.Offset), true
+			}
+		}
+		s.producers.recordResult(owner, &payload.Producer, result)
+	}
+	if expected != result {
+		panic(fmt.Sprintf("applied state diverged from commit state: index=%d result=%+v expected=%+v", index, result, expected))
+	}
+	return effect
+}

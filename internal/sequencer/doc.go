@@ -1,0 +1,22 @@
+// Package sequencer decides what each committed entry means: it assigns dense offsets, drops duplicates,
+// checks conditions, and executes cursor and retention commands. It also owns the entry payload format.
+//
+// The package is pure and deterministic. Replicas that feed it the same entries get the same results, so
+// every limit that affects a result is a constant, and every timeout is measured in log time.
+//
+// # Two states
+//
+// State runs at commit, ahead of apply, and is owned by the replica's goroutine. AppliedState follows it
+// at the pace of apply, is owned by whoever applies the log, and is what a checkpoint holds. A checkpoint
+// of State would be wrong: entries replayed after a restart would look like duplicates.
+//
+// Idempotency keys are too numerous for checkpoints. AppliedState.Apply hands each new Key to its caller,
+// which stores it with the records and passes the stored keys to RestoreState. Retention never trims a
+// record whose key is still live.
+//
+// # Log time
+//
+// A leader stamps each entry with its monotonic clock. Log time advances by the difference between
+// consecutive stamps of one term, and not at all between terms. It therefore never runs faster than real
+// time, whatever happens to wall clocks, and nothing expires early.
+package sequencer

@@ -1,0 +1,216 @@
+package sequencer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// ErrMalformed means that a payload, key or state does not follow its format.
+var ErrMalformed = errors.New("malformed sequencer data")
+
+// Command says what an entry does.
+type Command uint8
+
+const (
+	// CommandAppend stores a batch of records.
+	CommandAppend Command = iota + 1
+	// CommandSetCursor creates or moves a named cursor.
+	CommandSetCursor
+	// CommandDeleteCursor removes a named cursor.
+	CommandDeleteCursor
+	// CommandTrim removes the records below an offset.
+	CommandTrim
+	// CommandAdvanceTime only advances log time, so that an idle log expires its keys.
+	CommandAdvanceTime
+)
+
+// Payload layout, little endian. The optional sections follow the base in this order, then the body.
+//
+//	base      version u8, command u8, flags u16, recordCount u32, timestamp i64, stamp i64
+//	key       hash [16], payloadHash u64, windowSeconds u32
+//	producer  id u64, epoch u32, sequence u64, firstUnacknowledged u64, beginIndex u64
+//	offset    u64: the expected offset of an append, or the operand of a cursor or trim command
+const (
+	payloadVersion = 1
+
+	baseBytes     = 24
+	keyBytes      = 28
+	producerBytes = 36
+	offsetBytes   = 8
+
+	flagKey      = 1 << 0
+	flagProducer = 1 << 1
+	flagOffset   = 1 << 2
+	knownFlags   = flagKey | flagProducer | flagOffset
+
+	// MaxHeaderBytes is the most that AppendHeader adds.
+	MaxHeaderBytes = baseBytes + keyBytes + producerBytes + offsetBytes
+)
+
+// Producer identifies one append of one client. The zero value means no deduplication.
+type Producer struct {
+	// ID is chosen at random by the client and is not zero.
+	ID uint64
+	// Epoch increases when the client abandons an append. A new epoch fences the earlier ones.
+	Epoch uint32
+	// Sequence numbers the appends of one epoch to one log, from FirstSequence and without gaps. An append
+	// that fails its condition or conflicts on its key consumes its number; one that gets busy does not.
+	Sequence uint64
+	// FirstUnacknowledged is the lowest sequence whose result the client still lacks. The log forgets
+	// the results below it.
+	FirstUnacknowledged uint64
+	// BeginIndex is any commit index of the log that was known before the epoch's first append was
+	// sent. Zero is valid until the log evicts its first producer.
+	BeginIndex uint64
+}
+
+// KeyHash is the hash of an idempotency key. The zero value means no key.
+type KeyHash [16]byte
+
+// HashKey returns the hash of an idempotency key, or the zero hash if key is empty.
+func HashKey(key string) KeyHash {
+	if key == "" {
+		return KeyHash{}
+	}
+	return xxh3.HashString128(key).Bytes()
+}
+
+// Header is the part of an append that the client controls.
+type Header struct {
+	RecordCount       uint32
+	Producer          Producer
+	Key               KeyHash
+	HasExpectedOffset bool
+	ExpectedOffset    uint64
+}
+
+// Payload is a decoded entry. Body aliases the entry's data.
+type Payload struct {
+	Header
+	Command Command
+	// Timestamp is the leader's wall clock in Unix nanoseconds. Records get Result.Timestamp instead.
+	Timestamp int64
+	// Body holds the encoded records of an append, or the name of a cursor.
+	Body []byte
+
+	stamp            time.Duration
+	payloadHash      uint64
+	keyWindowSeconds uint32
+}
+
+// AppendHeader appends the header of an append to destination. The caller adds the encoded records.
+func AppendHeader(destination []byte, header *Header) []byte {
+	return appendHeader(destination, CommandAppend, header)
+}
+
+// EncodeSetCursor returns the payload that moves the cursor name to offset.
+func EncodeSetCursor(name string, offset uint64) []byte {
+	return append(appendHeader(nil, CommandSetCursor, &Header{HasExpectedOffset: true, ExpectedOffset: offset}), name...)
+}
+
+// EncodeDeleteCursor returns the payload that removes the cursor name.
+func EncodeDeleteCursor(name string) []byte {
+	return append(appendHeader(nil, CommandDeleteCursor, &Header{}), name...)
+}
+
+// EncodeTrim returns the payload that removes the records below offset.
+func EncodeTrim(offset uint64) []byte {
+	return appendHeader(nil, CommandTrim, &Header{HasExpectedOffset: true, ExpectedOffset: offset})
+}
+
+// EncodeAdvanceTime returns the payload that only advances log time.
+func EncodeAdvanceTime() []byte {
+	return appendHeader(nil, CommandAdvanceTime, &Header{})
+}
+
+func appendHeader(data []byte, command Command, header *Header) []byte {
+	var flags uint16
+	if header.Key != (KeyHash{}) {
+		flags |= flagKey
+	}
+	if header.Producer.ID != 0 {
+		flags |= flagProducer
+	}
+	if header.HasExpectedOffset {
+		flags |= flagOffset
+	}
+	order := binary.LittleEndian
+	data = append(data, payloadVersion, byte(command))
+	data = order.AppendUint16(data, flags)
+	data = order.AppendUint32(data, header.RecordCount)
+	data = order.AppendUint64(order.AppendUint64(data, 0), 0)
+	if flags&flagKey != 0 {
+		data = append(data, header.Key[:]...)
+		data = order.AppendUint32(order.AppendUint64(data, 0), 0)
+	}
+	if flags&flagProducer != 0 {
+		data = order.AppendUint64(data, header.Producer.ID)
+		data = order.AppendUint32(data, header.Producer.Epoch)
+		data = order.AppendUint64(data, header.Producer.Sequence)
+		data = order.AppendUint64(data, header.Producer.FirstUnacknowledged)
+		data = order.AppendUint64(data, header.Producer.BeginIndex)
+	}
+	if flags&flagOffset != 0 {
+		data = order.AppendUint64(data, header.ExpectedOffset)
+	}
+	return data
+}
+
+// Decode fills p from data, without copying. It does not inspect the records.
+func (p *Payload) Decode(data []byte) error {
+	if len(data) < baseBytes {
+		return fmt.Errorf("%w: payload has %d bytes, minimum is %d", ErrMalformed, len(data), baseBytes)
+	}
+	order := binary.LittleEndian
+	command, flags := Command(data[1]), order.Uint16(data[2:])
+	if data[0] != payloadVersion || command < CommandAppend || command > CommandAdvanceTime || flags&^knownFlags != 0 {
+		return fmt.Errorf("%w: unknown payload version=%d command=%d flags=%#x", ErrMalformed, data[0], command, flags)
+	}
+	headerBytes := baseBytes + int(flags&1)*keyBytes + int(flags>>1&1)*producerBytes + int(flags>>2&1)*offsetBytes
+	if len(data) < headerBytes {
+		return fmt.Errorf("%w: payload has %d bytes, its header needs %d", ErrMalformed, len(data), headerBytes)
+	}
+	*p = Payload{Command: command, Timestamp: int64(order.Uint64(data[8:])), stamp: time.Duration(order.Uint64(data[16:]))}
+	p.RecordCount = order.Uint32(data[4:])
+	rest := data[baseBytes:]
+	if flags&flagKey != 0 {
+		p.Key, p.payloadHash, p.keyWindowSeconds = KeyHash(rest), order.Uint64(rest[16:]), order.Uint32(rest[24:])
+		rest = rest[keyBytes:]
+	}
+	if flags&flagProducer != 0 {
+		p.Producer = Producer{
+			ID: order.Uint64(rest), Epoch: order.Uint32(rest[8:]), Sequence: order.Uint64(rest[12:]),
+			FirstUnacknowledged: order.Uint64(rest[20:]), BeginIndex: order.Uint64(rest[28:]),
+		}
+		rest = rest[producerBytes:]
+	}
+	if flags&flagOffset != 0 {
+		p.HasExpectedOffset, p.ExpectedOffset = true, order.Uint64(rest)
+		rest = rest[offsetBytes:]
+	}
+	p.Body = rest
+	return nil
+}
+
+// HasKey reports whether the append carries an idempotency key.
+func (h *Header) HasKey() bool { return h.Key != KeyHash{} }
+
+// Stamp writes the leader's clocks, and the window and payload hash of an idempotency key, into data,
+// from which p was decoded. The leader calls it just before it proposes data.
+func (p *Payload) Stamp(data []byte, unixNanos int64, now, keyWindow time.Duration) {
+	order := binary.LittleEndian
+	order.PutUint64(data[8:], uint64(unixNanos))
+	order.PutUint64(data[16:], uint64(now))
+	if p.HasKey() {
+		order.PutUint64(data[baseBytes+16:], xxh3.Hash(p.Body))
+		order.PutUint32(data[baseBytes+24:], roundUpToSeconds(keyWindow))
+	}
+}
+
+func roundUpToSeconds(duration time.Duration) uint32 {
+	return uint32((duration + time.Second - 1) / time.Second)
+}

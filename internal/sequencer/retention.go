@@ -1,0 +1,142 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A mark is added whenever the retained size or age has grown by 1/marksPerRetention, which is
+	// therefore about how far a log can exceed its retention.
+	marksPerRetention = 16
+	maxMarks          = 48
+	minMarkBytes      = 4 << 10
+	minMarkInterval   = time.Second
+)
+
+// Retention says which records a log may remove. A zero field sets no limit. A record is removed only
+// after it is beyond a limit, never before.
+type Retention struct {
+	// MaxBytes is the size of the newest records that size retention keeps.
+	MaxBytes uint64
+	// MaxAge is measured in log time.
+	MaxAge time.Duration
+}
+
+// mark is an offset at which the log can be trimmed: the records below offset have the given total size,
+// and the last of them was stored at logTime.
+type mark struct {
+	offset  uint64
+	bytes   uint64
+	logTime time.Duration
+}
+
+// maybeAddMark runs before each append is stored.
+func (s *logState) maybeAddMark() {
+	if s.end.offset == s.firstOffset {
+		return
+	}
+	if len(s.marks) > 0 {
+		last := s.marks[len(s.marks)-1]
+		byteSpacing := max(s.RetainedBytes()/marksPerRetention, minMarkBytes)
+		timeSpacing := max((s.logTime-s.marks[0].logTime)/marksPerRetention, minMarkInterval)
+		if s.end.bytes-last.bytes < byteSpacing && s.logTime-last.logTime < timeSpacing {
+			return
+		}
+	}
+	s.marks = append(s.marks, s.end)
+	if len(s.marks) > maxMarks {
+		s.removeDensestMark()
+	}
+}
+
+// removeDensestMark removes the mark whose neighbours are closest, relative to the total size and age.
+func (s *logState) removeDensestMark() {
+	const resolution = 1 << 16
+	first, last := s.marks[0], s.marks[len(s.marks)-1]
+	byteUnit, timeUnit := (last.bytes-first.bytes)/resolution+1, (last.logTime-first.logTime)/resolution+1
+	densest, smallestGap := 1, ^uint64(0)
+	for i := 1; i < len(s.marks)-1; i++ {
+		before, after := s.marks[i-1], s.marks[i+1]
+		if gap := max((after.bytes-before.bytes)/byteUnit, uint64((after.logTime-before.logTime)/timeUnit)); gap < smallestGap {
+			densest, smallestGap = i, gap
+		}
+	}
+	s.marks = slices.Delete(s.marks, densest, densest+1)
+}
+
+// trim advances the first offset to the highest mark that is not above offset.
+func (s *logState) trim(offset uint64) {
+	if offset >= s.end.offset {
+		s.firstOffset, s.firstBytes, s.marks = s.end.offset, s.end.bytes, nil
+		return
+	}
+	count := 0
+	for ; count < len(s.marks) && s.marks[count].offset <= offset; count++ {
+		s.firstOffset, s.firstBytes = s.marks[count].offset, s.marks[count].bytes
+	}
+	s.marks = slices.Delete(s.marks, 0, count)
+}
+
+// getTrimLimit returns the highest offset that a trim may reach. Keys are stored with their records, so
+// the record of a live key stays.
+func (s *State) getTrimLimit() uint64 {
+	if s.keys.count > 0 {
+		return s.keys.getOldest().Offset
+	}
+	return s.end.offset
+}
+
+// Maintenance is the next control entry that a leader must propose.
+type Maintenance struct {
+	// Needed is false if nothing will become due without another append.
+	Needed bool
+	// Delay is the time until the entry is due. Zero means now.
+	Delay time.Duration
+	// TrimOffset is the operand of a trim command. Zero means that advancing time is enough.
+	TrimOffset uint64
+}
+
+// PlanMaintenance returns what the leader of term must propose to enforce retention and to expire keys.
+// now is that leader's monotonic clock.
+func (s *State) PlanMaintenance(retention Retention, term uint64, now time.Duration) Maintenance {
+	logTime := s.logTime
+	if term == s.stampTerm {
+		logTime += max(now-s.stamp, 0)
+	}
+	var plan Maintenance
+	schedule := func(dueTime time.Duration) {
+		delay := max(dueTime-logTime, 0)
+		if term != s.stampTerm {
+			// Log time stands still until this term has a stamped entry.
+			delay = 0
+		}
+		if !plan.Needed || delay < plan.Delay {
+			plan.Needed, plan.Delay = true, delay
+		}
+	}
+	trimLimit := s.getTrimLimit()
+	for i := 0; i <= len(s.marks); i++ {
+		candidate := s.end
+		if i < len(s.marks) {
+			candidate = s.marks[i]
+		}
+		if candidate.offset == s.firstOffset || candidate.offset > trimLimit {
+			break
+		}
+		beyondSize := retention.MaxBytes > 0 && s.end.bytes-candidate.bytes >= retention.MaxBytes
+		beyondAge := retention.MaxAge > 0 && logTime-candidate.logTime >= retention.MaxAge
+		if !beyondSize && !beyondAge {
+			if retention.MaxAge > 0 {
+				schedule(candidate.logTime + retention.MaxAge)
+			}
+			break
+		}
+		plan = Maintenance{Needed: true, TrimOffset: candidate.offset}
+	}
+	if s.keys.count > 0 {
+		// Appends expire keys as they arrive. An idle log needs one entry, when its newest key expires.
+		schedule(time.Duration(s.lastKeyExpiry) * time.Second)
+	}
+	return plan
+}

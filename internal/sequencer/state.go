@@ -1,0 +1,197 @@
+package sequencer
+
+import (
+	"maps"
+	"time"
+)
+
+const (
+	// MaxCursors is the number of named cursors that a log can have.
+	MaxCursors = 256
+	// MaxCursorNameBytes is the longest cursor name.
+	MaxCursorNameBytes = 255
+)
+
+// logState is what State and AppliedState have in common: everything except the idempotency keys.
+type logState struct {
+	// stampTerm and stamp come from the latest entry with a payload.
+	stampTerm uint64
+	stamp     time.Duration
+	logTime   time.Duration
+
+	// end describes all records ever stored, and firstOffset and firstBytes those trimmed.
+	end         mark
+	firstOffset uint64
+	firstBytes  uint64
+	marks       []mark
+	timestamp   int64
+
+	// lastKeyExpiry keeps keys in expiry order when the window is shortened.
+	lastKeyExpiry uint32
+	producers     producerTable
+	cursors       map[string]uint64
+}
+
+// NextOffset returns the offset that the next stored record gets.
+func (s *logState) NextOffset() uint64 { return s.end.offset }
+
+// FirstOffset returns the lowest offset that retention has not removed.
+func (s *logState) FirstOffset() uint64 { return s.firstOffset }
+
+// TotalBytes returns the encoded size of all records ever stored.
+func (s *logState) TotalBytes() uint64 { return s.end.bytes }
+
+// RetainedBytes returns the encoded size of the records from FirstOffset on.
+func (s *logState) RetainedBytes() uint64 { return s.end.bytes - s.firstBytes }
+
+// LogTime returns the log time of the latest entry.
+func (s *logState) LogTime() time.Duration { return s.logTime }
+
+// Cursor returns the offset of the cursor name.
+func (s *logState) Cursor(name string) (offset uint64, found bool) {
+	offset, found = s.cursors[name]
+	return offset, found
+}
+
+// Cursors returns a copy of all cursors, or nil if there is none.
+func (s *logState) Cursors() map[string]uint64 {
+	if len(s.cursors) == 0 {
+		return nil
+	}
+	return maps.Clone(s.cursors)
+}
+
+// IsKeyLive reports whether key belongs to this state: its append is included and it has not expired.
+func (s *logState) IsKeyLive(key *Key) bool {
+	return key.Offset < s.end.offset && !hasExpired(key.ExpirySeconds, s.logTime)
+}
+
+func (s *logState) advanceTime(term uint64, stamp time.Duration) {
+	if term == s.stampTerm && stamp <= s.stamp {
+		return
+	}
+	if term == s.stampTerm {
+		s.logTime += stamp - s.stamp
+	}
+	s.stampTerm, s.stamp = term, stamp
+	s.producers.evictIdle(s.logTime)
+}
+
+// storeRecords accounts for the records of an accepted append.
+func (s *logState) storeRecords(payload *Payload) Result {
+	s.maybeAddMark()
+	s.timestamp = max(s.timestamp, payload.Timestamp)
+	result := Result{Outcome: OutcomeStored, Offset: s.end.offset, Timestamp: s.timestamp, RecordCount: payload.RecordCount}
+	s.end = mark{
+		offset:  s.end.offset + uint64(payload.RecordCount),
+		bytes:   s.end.bytes + uint64(len(payload.Body)),
+		logTime: s.logTime,
+	}
+	return result
+}
+
+func (s *logState) createKey(payload *Payload, offset uint64) Key {
+	s.lastKeyExpiry = max(s.lastKeyExpiry, roundUpToSeconds(s.logTime)+max(payload.keyWindowSeconds, 1))
+	return Key{Hash: payload.Key, PayloadHash: payload.payloadHash, Offset: offset, ExpirySeconds: s.lastKeyExpiry}
+}
+
+func (s *logState) executeCursorCommand(payload *Payload) Result {
+	if len(payload.Body) == 0 || len(payload.Body) > MaxCursorNameBytes || payload.ExpectedOffset > s.end.offset {
+		return Result{Outcome: OutcomeInvalid, Offset: s.end.offset}
+	}
+	name := string(payload.Body)
+	if payload.Command == CommandDeleteCursor {
+		delete(s.cursors, name)
+		return Result{Outcome: OutcomeExecuted}
+	}
+	if _, found := s.cursors[name]; !found && len(s.cursors) >= MaxCursors {
+		return Result{Outcome: OutcomeCursorLimit}
+	}
+	if s.cursors == nil {
+		s.cursors = make(map[string]uint64)
+	}
+	s.cursors[name] = payload.ExpectedOffset
+	return Result{Outcome: OutcomeExecuted, Offset: payload.ExpectedOffset}
+}
+
+// State is the sequencer at the commit index. The zero value is the state of an empty log.
+type State struct {
+	logState
+	keys keyTable
+}
+
+// RestoreState returns the state that an AppliedState encoded. keys must hold, in offset order, at least
+// the keys that were live in that state; the others are ignored. Empty data is an empty log.
+func RestoreState(data []byte, keys []Key) (*State, error) {
+	state := &State{}
+	if err := state.decode(data); err != nil {
+		return nil, err
+	}
+	for i := range keys {
+		if state.IsKeyLive(&keys[i]) {
+			state.keys.insert(&keys[i])
+		}
+	}
+	return state, nil
+}
+
+// KeyCount returns the number of live idempotency keys.
+func (s *State) KeyCount() int { return s.keys.count }
+
+// ContainsKey reports whether hash is a live idempotency key.
+func (s *State) ContainsKey(hash KeyHash) bool {
+	_, found := s.keys.find(hash)
+	return found
+}
+
+// Sequence decides the committed client or control entry with the given index, term and data. The caller
+// passes every such entry exactly once, in log order.
+func (s *State) Sequence(index, term uint64, data []byte) Result {
+	var payload Payload
+	if payload.Decode(data) != nil {
+		return Result{Outcome: OutcomeInvalid}
+	}
+	s.advanceTime(term, payload.stamp)
+	s.keys.expire(s.logTime)
+	switch payload.Command {
+	case CommandAppend:
+		owner, result := s.producers.check(&payload.Producer, index, s.logTime)
+		if result.Outcome == OutcomeNone {
+			result = s.decideAppend(&payload)
+			s.producers.recordResult(owner, &payload.Producer, result)
+		}
+		return result
+	case CommandSetCursor, CommandDeleteCursor:
+		return s.executeCursorCommand(&payload)
+	case CommandTrim:
+		s.trim(min(payload.ExpectedOffset, s.getTrimLimit()))
+		return Result{Outcome: OutcomeTrimmed, Offset: s.firstOffset}
+	default:
+		return Result{Outcome: OutcomeExecuted}
+	}
+}
+
+// decideAppend checks the key before the condition, so that the retry of a conditional append that was
+// stored returns its offset.
+func (s *State) decideAppend(payload *Payload) Result {
+	if payload.RecordCount == 0 {
+		return Result{Outcome: OutcomeInvalid}
+	}
+	if payload.HasKey() {
+		if key, found := s.keys.find(payload.Key); found {
+			if key.PayloadHash != payload.payloadHash {
+				return Result{Outcome: OutcomeKeyConflict, Offset: key.Offset}
+			}
+			return Result{Outcome: OutcomeDuplicate, Offset: key.Offset}
+		}
+	}
+	if payload.HasExpectedOffset && payload.ExpectedOffset != s.end.offset {
+		return Result{Outcome: OutcomeConditionFailed, Offset: s.end.offset}
+	}
+	result := s.storeRecords(payload)
+	if payload.HasKey() {
+		key := s.createKey(payload, result.Offset)
+		s.keys.insert(&key)
+	}
+	return result
+}
