@@ -39,12 +39,15 @@ type Transport struct {
 	answeredPeers map[ids.NodeID]bool
 	started       bool
 
-	sentBytes, receivedBytes, droppedFrames, linkResets atomic.Uint64
+	sentBytes, receivedBytes, droppedFrames, linkResets, replicationFrames atomic.Uint64
 }
 
 // Stats holds counters since the start of the transport. Bytes exclude snapshot streams.
 type Stats struct {
 	SentBytes, ReceivedBytes, DroppedFrames, LinkResets uint64
+	// ReplicationFrames counts the received frames of appends and their responses. It is constant while no
+	// replica on this node takes part in a write.
+	ReplicationFrames uint64
 }
 
 // New returns a transport that is idle until the first call of SetPeers.
@@ -225,7 +228,10 @@ func (t *Transport) logConnectionError(err error) {
 
 // Stats returns the current counters.
 func (t *Transport) Stats() Stats {
-	return Stats{t.sentBytes.Load(), t.receivedBytes.Load(), t.droppedFrames.Load(), t.linkResets.Load()}
+	return Stats{
+		SentBytes: t.sentBytes.Load(), ReceivedBytes: t.receivedBytes.Load(), DroppedFrames: t.droppedFrames.Load(),
+		LinkResets: t.linkResets.Load(), ReplicationFrames: t.replicationFrames.Load(),
+	}
 }
 
 func (t *Transport) stop(cause error) {

@@ -1,13 +1,26 @@
 package snapshot
 
 import (
+	"context"
 	"log/slog"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/liveness"
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/store"
 	"github.com/saltmarsh/weir/internal/transport"
 )
+
+// Store is the part of *apply.Engine that transfers use. Its methods are documented there.
+type Store interface {
+	Snapshot(log ids.LogID) (checkpoint replica.Checkpoint, end store.Position, err error)
+	Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
+	ImportPosition(log ids.LogID) (store.Position, error)
+	Import(ctx context.Context, log ids.LogID, chunk store.Chunk) (store.Position, error)
+	DiscardImport(log ids.LogID) error
+	Install(ctx context.Context, log ids.LogID, checkpoint replica.Checkpoint) error
+}
 
 // Config configures a Manager.
 type Config struct {

@@ -1,0 +1,116 @@
+package snapshot
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	budgetInterval = 100 * time.Millisecond
+	// The lowest budget is minBytesPerSecond plus writeRateFactor times the write rate of the logs in
+	// recovery, so that every recovery converges.
+	minBytesPerSecond = 4 << 20
+	writeRateFactor   = 1.5
+	// initialBytesPerSecond is the budget with which a node begins to transfer beside foreground writes.
+	initialBytesPerSecond = 128 << 20
+	budgetDecreaseFactor  = 0.7
+	budgetIncreaseFactor  = 1.1
+	// budgetBurstBytes lets a transfer make up for the time that it spent on disk and network.
+	budgetBurstBytes = 4 * chunkBytes
+	// toleratedFsyncDelay is the WAL fsync delay below which transfers never yield.
+	toleratedFsyncDelay = 10 * time.Millisecond
+)
+
+// budgetInput is what one direction of a node experienced during one budgetInterval.
+type budgetInput struct {
+	movedBytes uint64
+	// transferring says that a transfer is running, also if it moved nothing in this interval.
+	transferring bool
+	fsyncDelay   time.Duration
+	// hasForeground says that replicas on this node took part in writes.
+	hasForeground bool
+	hasUrgent     bool
+	// writeRate is the sum over the logs in recovery, in bytes per second.
+	writeRate float64
+}
+
+// budgetController computes a transfer rate by multiplicative increase and decrease. It is pure.
+type budgetController struct {
+	maxRate, rate float64
+	// baselineDelay estimates the fsync delay without transfers. Yielding cannot cure a disk that is slow
+	// by itself, so only a delay well above the baseline counts.
+	baselineDelay time.Duration
+	// averageRate smooths the measured rate, which is zero in an interval without a whole chunk.
+	averageRate float64
+}
+
+func (c *budgetController) updateRate(input budgetInput) float64 {
+	c.averageRate += (float64(input.movedBytes)/budgetInterval.Seconds() - c.averageRate) / 2
+	idle := !input.transferring && input.movedBytes == 0
+	if idle {
+		c.baselineDelay += (input.fsyncDelay - c.baselineDelay) / 8
+	}
+	c.baselineDelay = min(c.baselineDelay, input.fsyncDelay)
+	switch {
+	case idle:
+		c.rate = initialBytesPerSecond
+	case input.hasUrgent:
+		c.rate = 0
+	case input.hasForeground && input.fsyncDelay > max(toleratedFsyncDelay, 2*c.baselineDelay):
+		c.rate = min(c.rate, c.averageRate) * budgetDecreaseFactor
+	default:
+		c.rate = c.rate*budgetIncreaseFactor + minBytesPerSecond/4
+	}
+	c.rate = min(max(c.rate, minBytesPerSecond+writeRateFactor*input.writeRate), c.maxRate)
+	return c.rate
+}
+
+// budget paces one direction of a node's transfers.
+type budget struct {
+	limiter    *rate.Limiter
+	totalBytes atomic.Uint64
+
+	// Owned by the goroutine that calls adjustRate.
+	controller    budgetController
+	previousBytes uint64
+}
+
+func newBudget(maxRate float64) *budget {
+	initialRate := min(initialBytesPerSecond, maxRate)
+	return &budget{
+		limiter:    rate.NewLimiter(rate.Limit(initialRate), budgetBurstBytes),
+		controller: budgetController{maxRate: maxRate, rate: initialRate},
+	}
+}
+
+// reserveBytes counts byteCount and returns how long the transfer must wait before it moves more.
+func (b *budget) reserveBytes(byteCount int, urgent bool) (delay time.Duration) {
+	b.totalBytes.Add(uint64(byteCount))
+	for now := time.Now(); byteCount > 0 && !urgent; byteCount -= budgetBurstBytes {
+		delay = b.limiter.ReserveN(now, min(byteCount, budgetBurstBytes)).DelayFrom(now)
+	}
+	return delay
+}
+
+// adjustRate completes input with the bytes moved since the last call and applies the new rate.
+func (b *budget) adjustRate(input budgetInput) {
+	totalBytes := b.totalBytes.Load()
+	input.movedBytes, b.previousBytes = totalBytes-b.previousBytes, totalBytes
+	b.limiter.SetLimit(rate.Limit(b.controller.updateRate(input)))
+}
+
+// sleepFor waits for duration and returns the error of ctx if that ends first.
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 {
+		return nil
+	}
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,24 @@
+// Package snapshot brings a replica up to date by pulling the bytes that it lacks from another replica.
+//
+// # Protocol
+//
+// A log's state is a byte stream that is identical on all replicas, so a transfer has no state apart from
+// the receiver's position. The receiver sends that position; the source answers with chunks for about one
+// second, and the receiver asks again, the same source or another. No restart, partition or change of
+// leader therefore discards verified bytes. The source follows the moving end of its stream. Once the
+// remainder is small it fixes a checkpoint, sends the bytes up to it and then the checkpoint, which the
+// receiver installs. Transfers time out on lack of progress, never on duration.
+//
+// # Scheduling
+//
+// A fixed number of recoveries transfer at once, in turns, over pooled streams. A recovery gives up its
+// transfer slot before it installs, so thousands of small recoveries wait for the same fsyncs. Urgent
+// recoveries have their own slots and ignore the budget. The budget, one per direction, shrinks while
+// transfers delay the fsyncs of foreground writes, but never below the write rate of the logs in recovery.
+//
+// # Goroutines
+//
+// Each recovery and each accepted stream has one goroutine, and one more adjusts the budgets. At most one
+// goroutine imports into a log at a time. Manager.mutex guards all shared state and is never held across
+// I/O, so shards may call StartRecovery, CancelRecovery and Progress from their event loops.
+package snapshot

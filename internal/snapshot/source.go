@@ -1,0 +1,200 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/store"
+	"github.com/saltmarsh/weir/internal/transport"
+)
+
+const (
+	chunkBytes = 512 << 10
+	// finalGapBytes is the remainder below which the source stops following the end of its stream.
+	finalGapBytes = 4 << 20
+	// pullDuration is how long a source serves one request before it lets the receiver decide again.
+	pullDuration = time.Second
+	// maxServedPulls limits the chunk buffers of a source. Urgent pulls may use twice as many.
+	maxServedPulls   = 48
+	maxServedStreams = 1024
+	// receiverTimeout is long because a receiver with a slow disk stops reading for a while. It also ends
+	// abandoned streams, and must exceed streamIdleTimeout.
+	receiverTimeout = 30 * time.Second
+)
+
+var chunkBuffers = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+
+func (m *Manager) acceptStreams() {
+	streamSlots := make(chan struct{}, maxServedStreams)
+	for {
+		stream, err := m.config.Transport.AcceptStream(m.ctx)
+		if err != nil {
+			return
+		}
+		select {
+		case streamSlots <- struct{}{}:
+			m.goroutines.Go(func() {
+				if err := m.serveStream(stream); errors.Is(err, transport.ErrMalformed) {
+					m.warnings.Do(func() {
+						m.config.Logger.Warn("snapshot request rejected", "peer", stream.Peer(), "error", err)
+					})
+				}
+				<-streamSlots
+			})
+		default:
+			stream.Close()
+		}
+	}
+}
+
+// serveStream answers requests until the stream fails.
+func (m *Manager) serveStream(stream *transport.Stream) error {
+	defer stream.Close()
+	defer context.AfterFunc(m.ctx, stream.Close)()
+	stream.SetProgressTimeout(receiverTimeout)
+	for {
+		body, err := stream.ReadFrame()
+		if err != nil {
+			return err
+		}
+		request, err := decodeRequest(body)
+		if err != nil {
+			return err
+		}
+		pull := &servedPull{manager: m, stream: stream, request: request, position: request.From}
+		if err := pull.serve(); err != nil {
+			return err
+		}
+	}
+}
+
+// servedPull is the source's side of one request.
+type servedPull struct {
+	manager   *Manager
+	stream    *transport.Stream
+	request   pullRequest
+	pullCount int
+	position  store.Position // the end of the chunks sent so far
+	buffer    *[chunkBytes]byte
+}
+
+// serve sends all replies to the request. It returns an error only if the stream is unusable; a failed write
+// of a chunk shows as the failure of the last write.
+func (p *servedPull) serve() error {
+	kind, payload, err := p.sendAdmitted()
+	if errors.Is(err, store.ErrDiverged) {
+		kind = replyDiverged
+	} else if err != nil {
+		kind, payload = replyFailed, []byte(err.Error())
+	}
+	return p.writeReply(replyHeader{Kind: kind}, payload)
+}
+
+// sendAdmitted sends the chunks if the source has room for another pull, and returns the last reply.
+func (p *servedPull) sendAdmitted() (replyKind, []byte, error) {
+	m := p.manager
+	limit := maxServedPulls
+	if p.request.Urgent {
+		limit *= 2
+	}
+	m.mutex.Lock()
+	if p.pullCount = len(m.pulls) + 1; p.pullCount <= limit {
+		m.pulls[p] = struct{}{}
+	}
+	m.mutex.Unlock()
+	if p.pullCount > limit {
+		return 0, nil, fmt.Errorf("source is serving its limit of %d pulls", limit)
+	}
+	p.buffer = chunkBuffers.Get().(*[chunkBytes]byte)
+	defer func() {
+		chunkBuffers.Put(p.buffer)
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		delete(m.pulls, p)
+	}()
+	if p.request.SingleChunk {
+		_, err := p.sendChunk(^uint64(0))
+		return replyContinue, nil, err
+	}
+	return p.sendRounds()
+}
+
+// sendRounds sends the stream up to successive checkpoints until one is close or the time is used up.
+func (p *servedPull) sendRounds() (replyKind, []byte, error) {
+	deadline := time.Now().Add(pullDuration)
+	for {
+		checkpoint, end, err := p.manager.config.Store.Snapshot(p.request.Log)
+		if err != nil {
+			return 0, nil, err
+		}
+		if end.Byte < p.position.Byte {
+			return replyBehind, nil, nil
+		}
+		final := end.Byte-p.position.Byte <= finalGapBytes
+		for p.position.Byte < end.Byte {
+			if !final && time.Now().After(deadline) {
+				return replyContinue, nil, nil
+			}
+			skipped, err := p.sendChunk(end.Byte)
+			if err != nil {
+				return 0, nil, err
+			}
+			// Retention may have removed bytes that this checkpoint needs, so a newer one must follow.
+			final = final && !skipped
+		}
+		switch {
+		case !final:
+			continue
+		case p.position != end:
+			return 0, nil, store.ErrDiverged
+		case checkpoint.Index < p.request.TargetIndex:
+			return replyBehind, nil, nil
+		}
+		return replyCheckpoint, replica.AppendCheckpoint(nil, &checkpoint), nil
+	}
+}
+
+// sendChunk sends the next chunk, which ends at or before the frame boundary endByte unless retention made
+// the source skip forward.
+func (p *servedPull) sendChunk(endByte uint64) (skipped bool, err error) {
+	m := p.manager
+	chunk, err := m.config.Store.Export(p.request.Log, p.position, p.buffer[:0])
+	if err != nil {
+		return false, err
+	}
+	if skipped = chunk.Start.Byte > p.position.Byte; !skipped {
+		if len(chunk.Frames) == 0 {
+			return false, fmt.Errorf("source has no bytes at position=%d", p.position.Byte)
+		}
+		chunk.Frames = chunk.Frames[:min(uint64(len(chunk.Frames)), endByte-chunk.Start.Byte)]
+	}
+	if p.position, err = chunk.Verify(); err != nil {
+		return false, err
+	}
+	// The receiver must not take a wait for the budget for a lack of progress.
+	waitInterval := m.config.ProgressTimeout / 4
+	delay := m.sendBudget.reserveBytes(len(chunk.Frames), p.request.Urgent)
+	for ; delay > waitInterval; delay -= waitInterval {
+		if err := errors.Join(p.writeReply(replyHeader{Kind: replyWait}, nil), sleepFor(m.ctx, waitInterval)); err != nil {
+			return false, err
+		}
+	}
+	if err := sleepFor(m.ctx, delay); err != nil {
+		return false, err
+	}
+	return skipped, p.writeReply(replyHeader{Kind: replyChunk, Start: chunk.Start, SourceEnd: chunk.SourceEnd}, chunk.Frames)
+}
+
+// writeReply sends one frame. After a failure it closes the stream, which may end inside a frame.
+func (p *servedPull) writeReply(header replyHeader, payload []byte) error {
+	header.PullCount = uint16(p.pullCount)
+	err := p.stream.WriteFrame(encodeFixed(header), payload)
+	if err != nil {
+		p.stream.Close()
+	}
+	return err
+}
