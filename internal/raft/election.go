@@ -1,0 +1,261 @@
+package raft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	// fastPreVoteCount is the number of consecutive pre-votes after which they are sent less often.
+	fastPreVoteCount = 30
+	// maxElectionBackoff limits the doubling of the election timeout, which lets slow disks elect a leader.
+	maxElectionBackoff = 4
+)
+
+// ballot is one voter's answer.
+type ballot struct {
+	voter ids.ReplicaID
+	flags Flags
+}
+
+type electionState struct {
+	// deadline is the time of the next pre-vote or, for a candidate, of the next vote request.
+	deadline time.Duration
+	// expiry is the end of a candidacy. It is never until the first request has been sent.
+	expiry time.Duration
+	// graceUntil is the time before which the candidate that this replica voted for is not disturbed.
+	graceUntil time.Duration
+	ballots    []ballot
+	// nonce tells this process's pre-vote responses from those that an earlier process requested.
+	nonce                       uint64
+	preVoteCount, electionCount int
+	// owesVote is true while a granted vote waits for the hard state write.
+	owesVote bool
+	// grantedTerm is the newest term in which this process granted a vote.
+	grantedTerm uint64
+}
+
+func (e *electionState) findBallot(voter ids.ReplicaID) int {
+	return slices.IndexFunc(e.ballots, func(b ballot) bool { return b.voter == voter })
+}
+
+func (e *electionState) recordBallot(voter ids.ReplicaID, flags Flags) {
+	if position := e.findBallot(voter); position >= 0 {
+		e.ballots[position].flags = flags
+		return
+	}
+	e.ballots = append(e.ballots, ballot{voter, flags})
+}
+
+// hasBallotWithout reports whether voter has answered with none of the excluded flags.
+func (e *electionState) hasBallotWithout(voter ids.ReplicaID, excluded Flags) bool {
+	position := e.findBallot(voter)
+	return position >= 0 && !e.ballots[position].flags.Has(excluded)
+}
+
+func (r *Raft) isUnanimous() bool {
+	isMissing := func(id ids.ReplicaID) bool { return !r.election.hasBallotWithout(id, FlagReject) }
+	c := r.configuration()
+	return !slices.ContainsFunc(c.Voters, isMissing) && !slices.ContainsFunc(c.OutgoingVoters, isMissing)
+}
+
+func (r *Raft) hasWon() bool {
+	return r.isUnanimous() || !r.suspect && r.configuration().HasQuorum(func(id ids.ReplicaID) bool {
+		return r.election.hasBallotWithout(id, FlagReject|FlagSuspect)
+	})
+}
+
+func (r *Raft) isAvailable(id ids.ReplicaID) bool {
+	return id == r.id || !r.host.IsSuspected(id.Node())
+}
+
+// canCampaign includes a voter whose removal is not committed: it may hold the only log that can win.
+func (r *Raft) canCampaign() bool {
+	newest := r.log.newest()
+	isVoter := newest.configuration.IsVoter(r.id) ||
+		newest.index > r.commit && r.ConfigurationAt(newest.index-1).IsVoter(r.id)
+	return isVoter && newest.configuration.HasQuorum(r.isAvailable)
+}
+
+func (r *Raft) isUpToDate(m *Message) bool {
+	return m.LogTerm > r.log.lastTerm() || m.LogTerm == r.log.lastTerm() && m.Index >= r.log.last
+}
+
+// computeCampaignDelay staggers the voters that notice a failure together. The order rotates with the log
+// ID, so that a failed node's logs spread over its peers.
+func (r *Raft) computeCampaignDelay() time.Duration {
+	voters := r.configuration().Voters
+	rank := 0
+	for i := range voters {
+		id := voters[(i+int(uint64(r.logID)%uint64(len(voters))))%len(voters)]
+		if id == r.id {
+			break
+		}
+		if r.isAvailable(id) {
+			rank++
+		}
+	}
+	if r.host.LocalStatus().Health != 0 {
+		rank += len(voters)
+	}
+	return time.Duration(rank)*r.options.CampaignInterval/2 + r.randomize(r.options.CampaignInterval/50)
+}
+
+// flushElection sends a vote that has become durable, and runs the campaign timer while there is no leader.
+func (r *Raft) flushElection() {
+	e := &r.election
+	if e.owesVote && r.writes.isStateDurable() {
+		e.owesVote = false
+		r.sendBallot(MessageVoteResponse, r.vote, true, r.term, 0)
+		e.graceUntil = r.now + r.options.ElectionTimeout
+		e.deadline = r.now + r.randomize(r.options.ElectionTimeout)
+	}
+	switch {
+	case r.role == RoleCandidate:
+	case r.Leader() != 0:
+		r.role, e.deadline, e.preVoteCount, e.electionCount = RoleFollower, never, 0, 0
+	case !r.canCampaign():
+		r.role, e.deadline = RoleFollower, never
+	case e.deadline == never:
+		e.deadline = r.now + r.computeCampaignDelay()
+	}
+}
+
+func (r *Raft) tickElection() {
+	e := &r.election
+	if r.now < e.deadline {
+		return
+	}
+	e.deadline = r.now + r.randomize(r.options.CampaignInterval)
+	if r.role == RoleCandidate && r.now < e.expiry {
+		r.requestBallots(MessageVote, r.term)
+		return
+	}
+	if r.role == RoleCandidate {
+		r.role = RoleFollower
+	}
+	if r.Leader() != 0 || !r.canCampaign() || !r.writes.isStateDurable() {
+		return
+	}
+	if e.preVoteCount++; e.preVoteCount > fastPreVoteCount {
+		e.deadline = r.now + r.randomize(r.options.ElectionTimeout)
+	}
+	// Grants of earlier rounds stay valid, so that a round trip may exceed CampaignInterval.
+	if r.role != RolePreCandidate {
+		r.role, e.ballots = RolePreCandidate, append(e.ballots[:0], ballot{voter: r.id})
+	}
+	if r.hasWon() {
+		r.becomeCandidate()
+		return
+	}
+	r.requestBallots(MessagePreVote, r.term+1)
+}
+
+func (r *Raft) becomeCandidate() {
+	r.becomeFollower(r.term + 1)
+	r.role, r.vote = RoleCandidate, r.id
+	e := &r.election
+	e.ballots, e.deadline, e.expiry = append(e.ballots[:0], ballot{voter: r.id}), never, never
+}
+
+// flushCandidate starts the election once the candidate's term and vote are durable. A candidate that
+// asked earlier could win, crash, and win the same term again.
+func (r *Raft) flushCandidate() {
+	e := &r.election
+	if e.expiry != never || !r.writes.isStateDurable() {
+		return
+	}
+	if r.hasWon() {
+		r.becomeLeader()
+		return
+	}
+	e.expiry = r.now + r.randomize(r.options.ElectionTimeout<<min(e.electionCount, maxElectionBackoff))
+	e.deadline = r.now + r.randomize(r.options.CampaignInterval)
+	e.electionCount++
+	r.requestBallots(MessageVote, r.term)
+}
+
+func (r *Raft) requestBallots(messageType MessageType, term uint64) {
+	c := r.configuration()
+	for _, id := range c.Members() {
+		if id == r.id || !c.IsVoter(id) || messageType == MessageVote && r.election.findBallot(id) >= 0 {
+			continue
+		}
+		m := r.newMessage(messageType, id)
+		m.Term, m.Index, m.LogTerm, m.Sequence = term, r.log.last, r.log.lastTerm(), r.election.nonce
+		r.host.Send(m)
+	}
+}
+
+func (r *Raft) sendBallot(messageType MessageType, to ids.ReplicaID, granted bool, term, nonce uint64) {
+	m := r.newMessage(messageType, to)
+	m.Term, m.Sequence, m.Flags = term, nonce, flagIf(!granted, FlagReject)|flagIf(r.suspect, FlagSuspect)
+	r.host.Send(m)
+}
+
+func (r *Raft) handlePreVote(m *Message) {
+	if m.Term > r.term && m.From == r.following.leader {
+		r.retireLeader()
+	}
+	if r.role != RoleLeader {
+		r.VerifyLeader(r.now)
+	} else if p := r.findFollower(m.From); p != nil {
+		p.probeDue = true
+	}
+	isElectionRunning := r.role == RoleCandidate || r.election.owesVote ||
+		r.now < r.election.graceUntil && m.From != r.vote && r.following.leader == 0 && !r.following.retired
+	if m.Term > r.term && r.Leader() == 0 && !isElectionRunning && r.isUpToDate(m) {
+		r.sendBallot(MessagePreVoteResponse, m.From, true, m.Term, m.Sequence)
+		return
+	}
+	r.sendBallot(MessagePreVoteResponse, m.From, false, r.term, m.Sequence)
+}
+
+func (r *Raft) handlePreVoteResponse(m *Message) {
+	isForNextTerm := m.Term == r.term+1 || m.Flags.Has(FlagReject)
+	if r.role != RolePreCandidate || !isForNextTerm || m.Sequence != r.election.nonce || !r.configuration().IsVoter(m.From) {
+		return
+	}
+	r.election.recordBallot(m.From, m.Flags)
+	if r.Leader() == 0 && r.hasWon() {
+		r.becomeCandidate()
+	}
+}
+
+// handleVote applies no leader stickiness: the candidate has passed a pre-vote or received a transfer.
+func (r *Raft) handleVote(m *Message) {
+	isFree := r.vote == 0 || r.vote == m.From
+	if m.Term < r.term || !isFree || !r.isUpToDate(m) {
+		r.sendBallot(MessageVoteResponse, m.From, false, r.term, 0)
+		return
+	}
+	if r.vote == 0 {
+		r.vote, r.writes.hardStateDirty = m.From, true
+		r.election.grantedTerm = r.term
+	}
+	r.role, r.election.owesVote = RoleFollower, true
+}
+
+func (r *Raft) handleVoteResponse(m *Message) {
+	e := &r.election
+	if m.Term != r.term || r.role != RoleCandidate && r.role != RoleLeader || !r.configuration().IsVoter(m.From) {
+		return
+	}
+	e.recordBallot(m.From, m.Flags)
+	canGrant := func(id ids.ReplicaID) bool {
+		return e.hasBallotWithout(id, FlagReject) || e.findBallot(id) < 0 && r.isAvailable(id)
+	}
+	switch {
+	case r.role == RoleLeader:
+		// Late votes are judged by the configuration of the election, which an append may have replaced.
+		if r.log.newest().index <= r.leading.firstIndex {
+			r.leading.unanimous = r.isUnanimous()
+		}
+	case r.hasWon():
+		r.becomeLeader()
+	case m.Flags.Has(FlagReject) && !r.configuration().HasQuorum(canGrant):
+		r.role, e.deadline = RoleFollower, r.now+r.randomize(r.options.CampaignInterval)
+	}
+}

@@ -1,0 +1,202 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// followingState is a replica's relation to the leader of the current term.
+type followingState struct {
+	leader ids.ReplicaID
+	// retired is true once the leader has stated that it no longer leads this term.
+	retired    bool
+	useReserve bool
+	// verified is the index up to which the log is known to equal the leader's.
+	verified     uint64
+	leaderCommit uint64
+
+	// acknowledged is the index in the newest response, and epoch that of the newest accepted append.
+	acknowledged, epoch uint64
+	owesResponse        bool
+	rejection           rejection
+
+	// queryDeadline is the time of the next leader query, and queryExpiry the time to give up.
+	queryDeadline, queryExpiry time.Duration
+	nextVerification           time.Duration
+}
+
+// rejection is a refused append whose response has not been sent.
+type rejection struct {
+	pending                    bool
+	epoch, hintIndex, hintTerm uint64
+}
+
+func (r *Raft) resetFollowing() { r.following = followingState{queryDeadline: never} }
+
+func (r *Raft) retireLeader() {
+	r.resetFollowing()
+	r.following.retired = true
+}
+
+// Recovery returns the leader's current request for a snapshot pull, or the zero value.
+func (r *Raft) Recovery() Recovery { return r.recovery }
+
+// ReportStatus makes a follower send its credit and LocalStatus at the next Flush. Call it when credit
+// returns or health changes.
+func (r *Raft) ReportStatus() { r.following.owesResponse = true }
+
+// VerifyLeader makes a follower check that its leader still leads, at most once per ProbeInterval. A live
+// node is no proof of that, so call it whenever a client is redirected.
+func (r *Raft) VerifyLeader(now time.Duration) {
+	if r.now = now; now >= r.following.nextVerification {
+		r.startLeaderQuery()
+	}
+}
+
+func (r *Raft) startLeaderQuery() {
+	f := &r.following
+	if r.role == RoleLeader || r.Leader() == 0 {
+		return
+	}
+	if f.queryDeadline == never {
+		f.queryExpiry = r.now + r.options.ResponseTimeout
+	}
+	f.queryDeadline, f.nextVerification = r.now, r.now+r.options.ProbeInterval
+}
+
+func (r *Raft) tickLeaderQuery() {
+	f := &r.following
+	switch {
+	case r.now < f.queryDeadline:
+	case r.now >= f.queryExpiry:
+		f.leader, f.queryDeadline = 0, never
+	default:
+		f.queryDeadline = r.now + r.options.ProbeInterval
+		r.host.Send(r.newMessage(MessageLeaderQuery, f.leader))
+	}
+}
+
+// handleLeaderMessage processes a message from the leader of the current term.
+func (r *Raft) handleLeaderMessage(m *Message) {
+	f := &r.following
+	if r.suspect && m.Flags.Has(FlagUnanimous) && r.election.grantedTerm == r.term && r.vote == m.From {
+		r.suspect = false
+	}
+	// A suspect replica may have forgotten a higher term, so its response could confirm a deposed leader.
+	if r.suspect || f.retired {
+		return
+	}
+	if r.role == RoleCandidate {
+		r.role = RoleFollower
+	}
+	f.leader, f.queryDeadline = m.From, never
+	f.leaderCommit = max(f.leaderCommit, m.Commit)
+	if m.Type == MessageAppend {
+		r.handleAppend(m)
+	}
+	r.commit = max(r.commit, min(f.leaderCommit, f.verified))
+
+	if m.Type == MessageHeartbeat && m.Sequence != 0 {
+		response := r.newMessage(MessageHeartbeatResponse, m.From)
+		response.Sequence = m.Sequence
+		r.host.Send(response)
+	}
+	if m.Type == MessageTimeoutNow && r.configuration().IsVoter(r.id) {
+		r.becomeCandidate()
+	}
+}
+
+func (r *Raft) handleAppend(m *Message) {
+	f := &r.following
+	f.useReserve = m.Flags.Has(FlagUseReserve)
+	if m.RecoveryIndex > r.commit {
+		r.recovery = Recovery{max(r.recovery.TargetIndex, m.RecoveryIndex), m.Flags.Has(FlagUrgent)}
+	}
+	index, term, entries := m.Index, m.LogTerm, m.Entries
+	for len(entries) > 0 && index < r.log.base {
+		index, term, entries = entries[0].Index, entries[0].Term, entries[1:]
+	}
+	if index < r.log.base {
+		// The response reports the commit index, from which the leader continues.
+		f.epoch, f.owesResponse = m.Sequence, true
+		return
+	}
+	if !r.log.contains(index, term) {
+		r.rejectAppend(m, max(r.log.findMatchCandidate(index, term), r.log.base))
+		return
+	}
+	for len(entries) > 0 && r.log.contains(entries[0].Index, entries[0].Term) {
+		index, entries = entries[0].Index, entries[1:]
+	}
+	if len(entries) > 0 && index < r.commit {
+		// A snapshot from a later term has shown that this leader is stale.
+		return
+	}
+	count := r.countAcceptable(index, entries)
+	if count > 0 {
+		r.log.truncateAfter(index)
+		r.writes.invalidateAfter(index)
+		for i := range entries[:count] {
+			r.log.append(entries[i])
+		}
+		index, r.recovery = r.log.last, Recovery{}
+	}
+	f.verified, f.epoch = max(f.verified, index), m.Sequence
+	if count < len(entries) {
+		r.rejectAppend(m, index)
+	}
+	// A probe is answered without waiting for entry writes, so that a slow disk is not taken for silence.
+	f.owesResponse = f.owesResponse || count == 0
+}
+
+// computeCredit returns how much the log may hold beyond index, including what it already holds there.
+func (r *Raft) computeCredit(index uint64) Credit {
+	available := r.host.AvailableCredit(r.following.useReserve)
+	return Credit{max(available.Bytes, 0), max(available.Entries, 0)}.Add(r.log.clientSize(index, r.log.last))
+}
+
+// countAcceptable returns how many of entries, which replace the log after index, fit in the credit.
+func (r *Raft) countAcceptable(index uint64, entries []Entry) int {
+	if len(entries) == 0 {
+		return 0
+	}
+	credit := r.computeCredit(index)
+	for i := range entries {
+		if entries[i].Kind != EntryClient {
+			continue
+		}
+		if credit = credit.Sub(Credit{int64(entries[i].Size), 1}); !credit.Covers(Credit{}) {
+			return i
+		}
+	}
+	return len(entries)
+}
+
+func (r *Raft) rejectAppend(m *Message, hintIndex uint64) {
+	r.following.rejection = rejection{true, m.Sequence, hintIndex, r.log.termAt(hintIndex)}
+}
+
+// flushFollower sends at most one append response for the whole batch.
+func (r *Raft) flushFollower() {
+	f := &r.following
+	if r.recovery.TargetIndex <= r.commit {
+		r.recovery = Recovery{}
+	}
+	if f.queryDeadline <= r.now {
+		r.tickLeaderQuery()
+	}
+	index := min(max(f.verified, r.commit), r.writes.durable)
+	hasNews := index > f.acknowledged || f.owesResponse || f.rejection.pending
+	if f.leader == 0 || !hasNews || !r.writes.isStateDurable() {
+		return
+	}
+	credit, status := r.computeCredit(index), r.host.LocalStatus()
+	m := r.newMessage(MessageAppendResponse, f.leader)
+	m.Index, m.LogTerm, m.Sequence, m.Credit, m.Status = index, r.log.termAt(index), f.epoch, credit, status
+	if f.rejection.pending {
+		m.Flags, m.Sequence, m.HintIndex, m.HintTerm = FlagReject, f.rejection.epoch, f.rejection.hintIndex, f.rejection.hintTerm
+	}
+	f.acknowledged, f.owesResponse, f.rejection = index, false, rejection{}
+	r.host.Send(m)
+}

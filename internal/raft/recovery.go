@@ -1,0 +1,76 @@
+package raft
+
+// This file holds the leader's side of replicating -> paused -> recovering -> replicating.
+
+// isRequired reports whether the log has no quorum of replicating voters without p.
+func (r *Raft) isRequired(p *progress) bool {
+	return r.configuration().IsVoter(p.id) &&
+		!r.hasQuorumWith(func(other *progress) bool { return other != p && other.isReplicating() })
+}
+
+// computeSnapshotIndex returns an index that the leader can serve a snapshot of and continue from.
+func (r *Raft) computeSnapshotIndex() uint64 {
+	return max(r.host.LocalStatus().Checkpointed, r.log.base)
+}
+
+// shouldPause is true if p's next entry has been compacted, or if p is out of credit and far behind a
+// quorum that does not need it.
+func (r *Raft) shouldPause(p *progress) bool {
+	if p.next <= r.log.base {
+		return true
+	}
+	return p.next <= r.commit && p.creditReported && !p.hasCreditFor(r.log.at(p.next)) &&
+		!r.options.PauseLag.Covers(r.log.clientSize(p.next-1, r.commit)) &&
+		p.next <= r.computeSnapshotIndex() && !r.isRequired(p)
+}
+
+// updateRecovery pauses p if necessary, and tells a follower in recovery when the quorum needs it.
+func (r *Raft) updateRecovery(p *progress) {
+	if p.state == FollowerReplicating {
+		if !r.shouldPause(p) {
+			return
+		}
+		p.state, p.recovery.TargetIndex = FollowerPaused, r.computeSnapshotIndex()
+		p.restartProbing()
+	}
+	if urgent := r.isRequired(p); urgent != p.recovery.Urgent {
+		p.recovery.Urgent, p.probeDue = urgent, true
+	}
+}
+
+// advanceRecovery resumes replication after a response from p, or starts another round if p has reached
+// its target and is still too far behind. Later rounds are short, so the leader pins its log for them.
+func (r *Raft) advanceRecovery(p *progress) {
+	snapshotIndex := r.computeSnapshotIndex()
+	lag := r.log.clientSize(p.match, r.commit)
+	isNear := p.match >= snapshotIndex || r.options.PauseLag.Covers(lag.Add(lag)) ||
+		p.creditLimit.Covers(r.log.totalAt(r.log.last)) ||
+		p.state == FollowerRecovering && p.match >= p.recovery.TargetIndex
+	switch {
+	case p.match >= r.log.base && isNear:
+		p.state, p.recovery, p.next = FollowerReplicating, Recovery{}, p.match+1
+		p.restartProbing()
+	case p.reportedCommit >= p.recovery.TargetIndex && p.reportedCommit < snapshotIndex:
+		p.state, p.recovery.TargetIndex = FollowerRecovering, snapshotIndex
+		p.restartProbing()
+	}
+}
+
+// limitToPins lowers a compaction index to what reachable followers still need, within MaxPin.
+func (r *Raft) limitToPins(index uint64) uint64 {
+	limit := index
+	for i := range r.leading.followers {
+		p := &r.leading.followers[i]
+		pin := max(p.match, r.log.base)
+		if p.state == FollowerRecovering {
+			pin = p.recovery.TargetIndex
+		}
+		if !p.isReachable() || p.state == FollowerPaused || pin < r.log.base || pin >= limit {
+			continue
+		}
+		if r.options.MaxPin.Covers(Credit{r.log.clientSize(pin, index).Bytes, int64(index - pin)}) {
+			limit = pin
+		}
+	}
+	return limit
+}

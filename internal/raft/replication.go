@@ -1,0 +1,244 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// maxMessageEntries limits the entries in one message.
+const maxMessageEntries = 4096
+
+// progress is the leader's state for one follower.
+type progress struct {
+	id          ids.ReplicaID
+	state       FollowerState
+	match, next uint64
+	// While probing, only empty appends are sent, until the follower accepts one of the current epoch.
+	// The epoch rises whenever next is in doubt, so that one loss causes one retransmission.
+	probing, probeDue bool
+	epoch             uint64
+
+	// creditLimit is the running total of the log (see slot) up to which the follower has credit.
+	creditLimit Credit
+	// creditReported is true once creditLimit is known, and creditRequested while admission needs more.
+	creditReported, creditRequested bool
+	status                          LocalStatus
+
+	sentCommit, reportedCommit uint64
+	readRound                  uint64
+	recovery                   Recovery
+
+	suspected, unresponsive bool
+	probeDeadline           time.Duration
+	// timeoutCount counts the probe timeouts since match last advanced.
+	timeoutCount int
+	// silentSince is the time of the oldest unanswered probe.
+	silentSince time.Duration
+}
+
+func (p *progress) isReachable() bool { return !p.suspected && !p.unresponsive }
+
+func (p *progress) isReplicating() bool { return p.isReachable() && p.state == FollowerReplicating }
+
+func (p *progress) restartProbing() {
+	p.epoch++
+	p.probing, p.probeDue, p.probeDeadline, p.timeoutCount = true, true, never, 0
+}
+
+func (r *Raft) handleAppendResponse(p *progress, m *Message) {
+	p.silentSince, p.unresponsive = never, false
+	// After a snapshot, a follower reports an entry that it never compared with this leader's.
+	if m.Index >= p.match && r.log.contains(m.Index, m.LogTerm) {
+		if m.Index > p.match {
+			p.match, p.next = m.Index, max(p.next, m.Index+1)
+			p.probeDeadline, p.timeoutCount = never, 0
+		}
+		p.creditLimit, p.creditReported, p.creditRequested = r.log.totalAt(m.Index).Add(m.Credit), true, false
+	}
+	p.status, p.reportedCommit = m.Status, m.Commit
+	switch {
+	case p.state != FollowerReplicating:
+		r.advanceRecovery(p)
+	case m.Sequence != p.epoch:
+	case !m.Flags.Has(FlagReject):
+		p.probing = false
+	default:
+		next := max(r.log.findMatchCandidate(m.HintIndex, m.HintTerm), p.match) + 1
+		// A rejection that changes nothing is retried by the timer, so that it cannot cause a busy loop.
+		if next < p.next || !p.probing {
+			p.next = min(p.next, next)
+			p.restartProbing()
+		}
+	}
+}
+
+// flushReplication sends p what it can take, and runs its timers while it owes a response.
+func (r *Raft) flushReplication(p *progress) {
+	if p.suspected {
+		p.probeDeadline, p.silentSince = never, never
+		return
+	}
+	r.updateRecovery(p)
+	if p.state == FollowerReplicating && !p.probing {
+		r.sendEntries(p, nil)
+	}
+	if p.probeDue {
+		r.sendProbe(p)
+	}
+	if r.needsCommitNotice(p) {
+		r.leading.commitDeadline = min(r.leading.commitDeadline, r.now+r.options.CommitNoticeDelay)
+	}
+	switch {
+	case p.unresponsive:
+		p.probeDeadline = min(p.probeDeadline, r.now+r.options.ResponseTimeout)
+	case p.match < r.log.last || p.probing || p.creditRequested || r.owesReadResponse(p):
+		interval := min(r.options.ProbeInterval<<min(p.timeoutCount, 8), r.options.ResponseTimeout/2)
+		p.probeDeadline = min(p.probeDeadline, r.now+interval)
+	case p.reportedCommit < r.commit:
+		// A commit notice has no response. Usually the next append's response confirms it first.
+		p.probeDeadline = min(p.probeDeadline, r.now+r.options.ResponseTimeout)
+	default:
+		p.probeDeadline = never
+	}
+}
+
+func (r *Raft) needsCommitNotice(p *progress) bool {
+	return p.isReplicating() && !p.probing && p.sentCommit < min(r.commit, p.next-1)
+}
+
+// handleProbeTimeout probes instead of resending entries, since a slow disk is likelier than a loss.
+func (r *Raft) handleProbeTimeout(p *progress) {
+	if p.silentSince == never {
+		p.silentSince = r.now
+	} else if r.now-p.silentSince >= r.options.ResponseTimeout && !p.unresponsive {
+		p.unresponsive = true
+		p.restartProbing()
+	}
+	p.timeoutCount++
+	p.probeDue, p.probeDeadline, r.leading.loadFailed = true, never, false
+	if r.owesReadResponse(p) {
+		r.sendHeartbeat(p.id, r.reads.sent)
+	}
+}
+
+func (r *Raft) sendProbe(p *progress) {
+	if p.state == FollowerReplicating {
+		r.sendAppend(p, p.next-1, nil)
+	} else {
+		r.sendAppend(p, max(p.match, r.log.base), nil)
+	}
+}
+
+func (r *Raft) sendAppend(p *progress, previousIndex uint64, entries []Entry) {
+	m := r.newMessage(MessageAppend, p.id)
+	m.Index, m.LogTerm, m.Entries = previousIndex, r.log.termAt(previousIndex), entries
+	m.Sequence, m.RecoveryIndex = p.epoch, p.recovery.TargetIndex
+	m.Flags = flagIf(r.leading.unanimous, FlagUnanimous) | flagIf(!r.HasCommittedInTerm(), FlagUseReserve) |
+		flagIf(p.recovery.Urgent, FlagUrgent)
+	p.sentCommit, p.probeDue = r.commit, false
+	r.host.Send(m)
+	m.Entries = nil
+}
+
+func (p *progress) hasCreditFor(s *slot) bool {
+	return s.Kind != EntryClient || p.creditLimit.Covers(s.total)
+}
+
+// findBatchEnd returns the last index of the next message to p, or p.next-1 if nothing may be sent.
+func (r *Raft) findBatchEnd(p *progress) uint64 {
+	end := p.next - 1
+	sentBytes := r.log.totalAt(end).Bytes
+	if sentBytes-r.log.totalAt(p.match).Bytes >= r.options.MaxInflightBytes {
+		return end
+	}
+	limit := min(r.log.last, end+maxMessageEntries)
+	for batchBytes := int64(0); end < limit; end++ {
+		s := r.log.at(end + 1)
+		if batchBytes += int64(s.Size); !p.hasCreditFor(s) || end >= p.next && batchBytes > r.options.MaxMessageBytes {
+			break
+		}
+	}
+	return end
+}
+
+// sendEntries sends until the credit, the inflight window or the payloads in memory and in loaded end.
+func (r *Raft) sendEntries(p *progress, loaded []Entry) {
+	for p.next <= r.log.last {
+		end := r.findBatchEnd(p)
+		for index := p.next; index <= end; index++ {
+			entry := r.log.at(index).Entry
+			if entry.IsEvicted() {
+				if entry.Data = findPayload(loaded, &entry); entry.Data == nil {
+					break
+				}
+			}
+			r.entries = append(r.entries, entry)
+		}
+		if len(r.entries) == 0 {
+			if end >= p.next && !r.loadActive && !r.leading.loadFailed {
+				r.loadActive = true
+				r.host.LoadEntries(p.next, min(end, r.writes.durable), int(r.options.MaxMessageBytes))
+			}
+			return
+		}
+		r.sendAppend(p, p.next-1, r.entries)
+		p.next += uint64(len(r.entries))
+		r.releaseScratchEntries()
+	}
+}
+
+// findPayload returns entry's payload from loaded, which may predate a truncation of the log.
+func findPayload(loaded []Entry, entry *Entry) []byte {
+	if len(loaded) == 0 || entry.Index < loaded[0].Index || entry.Index-loaded[0].Index >= uint64(len(loaded)) {
+		return nil
+	}
+	if candidate := &loaded[entry.Index-loaded[0].Index]; candidate.Index == entry.Index && candidate.Term == entry.Term {
+		return candidate.Data
+	}
+	return nil
+}
+
+// OnEntriesLoaded completes Host.LoadEntries. It sends the entries at once and does not cache them.
+func (r *Raft) OnEntriesLoaded(entries []Entry) {
+	// loadActive stays set meanwhile, so that the next load starts in Flush.
+	for i := range r.leading.followers {
+		if p := &r.leading.followers[i]; p.isReplicating() && !p.probing && p.next > r.log.base {
+			r.sendEntries(p, entries)
+		}
+	}
+	r.loadActive, r.leading.loadFailed = false, len(entries) == 0
+}
+
+// CheckQuorumCredit reports whether a quorum can accept one more client entry of size bytes. The leader
+// counts as having credit. If not, the followers that lack it are probed, in case their report was lost.
+func (r *Raft) CheckQuorumCredit(size int) bool {
+	if r.role != RoleLeader {
+		return false
+	}
+	total := r.log.totalAt(r.log.last).Add(Credit{int64(size), 1})
+	hasCredit := func(p *progress) bool { return p.isReplicating() && p.creditLimit.Covers(total) }
+	if r.hasQuorumWith(hasCredit) {
+		return true
+	}
+	for i := range r.leading.followers {
+		p := &r.leading.followers[i]
+		p.creditRequested = !hasCredit(p)
+	}
+	return false
+}
+
+// AppendFollowers appends a leader's view of the other members to buffer, in the order of their IDs.
+func (r *Raft) AppendFollowers(buffer []FollowerStatus) []FollowerStatus {
+	for i := range r.leading.followers {
+		p := &r.leading.followers[i]
+		status := FollowerStatus{
+			ID: p.id, State: p.state, Match: p.match, Reachable: p.isReachable(), Required: r.isRequired(p), LocalStatus: p.status,
+		}
+		if p.creditReported {
+			status.Credit = p.creditLimit.Sub(r.log.totalAt(r.log.last))
+		}
+		buffer = append(buffer, status)
+	}
+	return buffer
+}

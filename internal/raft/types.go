@@ -1,0 +1,239 @@
+package raft
+
+import (
+	"errors"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// EntryKind tells what an entry's Data holds and whether the entry consumes credit.
+type EntryKind uint8
+
+// The values are part of the wire and disk formats.
+const (
+	EntryClient  EntryKind = iota // an append; the only kind that consumes credit
+	EntryNoop                     // the first entry of a leader's term
+	EntryConfig                   // an encoded Configuration, effective on append
+	EntryControl                  // a state machine command that bypasses credit
+)
+
+// Entry is one element of the replicated log.
+type Entry struct {
+	Index uint64
+	Term  uint64
+	Kind  EntryKind
+	// Size is the length of the payload, also after eviction.
+	Size uint32
+	// Data is immutable once proposed. It is nil when a client entry's payload has been evicted.
+	Data []byte
+}
+
+// IsEvicted reports whether the payload must be read from the WAL.
+func (e *Entry) IsEvicted() bool { return e.Data == nil && e.Size > 0 }
+
+// HardState is the state that a replica persists beside its entries. Commit is a lower bound, written
+// only when Term or Vote changes.
+type HardState struct {
+	Term   uint64
+	Vote   ids.ReplicaID
+	Commit uint64
+}
+
+// Snapshot describes the committed log prefix that the state machine durably covers.
+type Snapshot struct {
+	Index         uint64
+	Term          uint64
+	Configuration Configuration
+}
+
+// Credit is an amount of client entries, in payload bytes and in entries.
+type Credit struct {
+	Bytes   int64
+	Entries int64
+}
+
+// Add returns the sum of c and other.
+func (c Credit) Add(other Credit) Credit {
+	return Credit{c.Bytes + other.Bytes, c.Entries + other.Entries}
+}
+
+// Sub returns c minus other. The result may be negative.
+func (c Credit) Sub(other Credit) Credit {
+	return Credit{c.Bytes - other.Bytes, c.Entries - other.Entries}
+}
+
+// Covers reports whether c is at least other in both bytes and entries.
+func (c Credit) Covers(other Credit) bool {
+	return c.Bytes >= other.Bytes && c.Entries >= other.Entries
+}
+
+// LocalStatus is the state of a replica's state machine, which a follower reports to its leader.
+type LocalStatus struct {
+	Applied      uint64
+	Checkpointed uint64 // durably applied index
+	// Health is 0 for a healthy replica; higher is slower. The core forwards it to the leader, and
+	// delays the campaign of a replica whose Health is not 0.
+	Health uint8
+}
+
+// Role is a replica's role in its current term.
+type Role uint8
+
+// The roles. A learner has RoleFollower.
+const (
+	RoleFollower Role = iota
+	RolePreCandidate
+	RoleCandidate
+	RoleLeader
+)
+
+// String returns the role's lower-case name.
+func (r Role) String() string {
+	return [...]string{"follower", "pre-candidate", "candidate", "leader"}[r]
+}
+
+// FollowerState tells how a leader brings one follower up to date.
+type FollowerState uint8
+
+// The follower states.
+const (
+	// FollowerReplicating receives entries as far as its credit allows.
+	FollowerReplicating FollowerState = iota
+	// FollowerPaused receives no entries, pulls a snapshot, and pins nothing on the leader.
+	FollowerPaused
+	// FollowerRecovering pulls a further snapshot while the leader pins the entries after its target.
+	FollowerRecovering
+)
+
+// String returns the state's lower-case name.
+func (s FollowerState) String() string { return [...]string{"replicating", "paused", "recovering"}[s] }
+
+// FollowerStatus is a leader's view of one other member.
+type FollowerStatus struct {
+	ID    ids.ReplicaID
+	State FollowerState
+	// Match is the highest index known to be durable on the follower and equal to the leader's entry.
+	Match uint64
+	// Credit is the follower's credit beyond the leader's last index. It is negative if the follower
+	// cannot accept all the entries that the leader already has.
+	Credit Credit
+	// Reachable is false if the follower's node is suspected or the follower does not respond.
+	Reachable bool
+	// Required is true if the other reachable, replicating voters do not form a quorum.
+	Required bool
+	LocalStatus
+}
+
+// Recovery is a leader's request that this replica pull a snapshot.
+type Recovery struct {
+	// TargetIndex is the lowest useful snapshot index, or 0 if no snapshot is needed. The leader's
+	// checkpoint covers it. It may rise while a transfer is running.
+	TargetIndex uint64
+	// Urgent is true if the log has no quorum without this replica.
+	Urgent bool
+}
+
+// Host connects the core to its surroundings. No method may block or call a mutating method of Raft.
+// A Message, and any slice of entries, is valid only during the call; Entry.Data stays valid.
+//
+// Writes become durable in call order. Each returns a sequence number, greater than 0 and not lower than
+// any before it, that the host later passes to Raft.OnDurable.
+type Host interface {
+	// Send transmits message, or drops it.
+	Send(message *Message)
+	// WriteEntries replaces the log from entries[0].Index onward.
+	WriteEntries(entries []Entry) (sequence uint64)
+	// WriteHardState replaces the hard state.
+	WriteHardState(state HardState) (sequence uint64)
+	// WriteSnapshot is called from InstallSnapshot. It atomically records the snapshot's checkpoint and
+	// drops the entries up to its index, or all entries if keepSuffix is false.
+	WriteSnapshot(snapshot Snapshot, keepSuffix bool) (sequence uint64)
+	// LoadEntries reads the entries from low to high, both inclusive, or a non-empty prefix of about
+	// maxBytes. The host calls Raft.OnEntriesLoaded exactly once, with no entries on failure.
+	LoadEntries(low, high uint64, maxBytes int)
+	// AvailableCredit returns how much this replica may append beyond its last index. useReserve is
+	// true while the leader is waiting for the first commit of its term.
+	AvailableCredit(useReserve bool) Credit
+	// LocalStatus returns the state machine's progress and health.
+	LocalStatus() LocalStatus
+	// IsSuspected reports whether the failure detector suspects node.
+	IsSuspected(node ids.NodeID) bool
+}
+
+// Errors of the operations that need a leader. After any of them nothing was appended.
+var (
+	ErrNotLeader            = errors.New("raft: replica is not the leader")
+	ErrTransferring         = errors.New("raft: leadership transfer in progress")
+	ErrConfigurationPending = errors.New("raft: previous configuration or the leader's no-op is not committed")
+	ErrInvalidConfiguration = errors.New("raft: invalid configuration")
+	ErrInvalidTransferee    = errors.New("raft: transferee is not a reachable, replicating voter")
+)
+
+// Options holds the timeouts and limits. A zero field takes the default given in its comment.
+type Options struct {
+	// CampaignInterval is the minimum time between pre-votes; the maximum is twice that. Default 50ms.
+	CampaignInterval time.Duration
+	// ElectionTimeout is the minimum time allowed for one election. Default 300ms.
+	ElectionTimeout time.Duration
+	// ProbeInterval is the time after which a leader probes a follower that owes a response. It doubles
+	// up to ResponseTimeout while the follower makes no progress. Default 150ms.
+	ProbeInterval time.Duration
+	// ResponseTimeout is the silence after which a probed follower or a queried leader counts as
+	// unreachable. Default 1s.
+	ResponseTimeout time.Duration
+	// CommitNoticeDelay is how long a new commit index waits for an append to carry it. Default 5ms.
+	CommitNoticeDelay time.Duration
+	// TransferTimeout limits a leadership transfer. Default 500ms.
+	TransferTimeout time.Duration
+	// MaxMessageBytes limits the payload of a message, which holds at least one entry. Default 512 KiB.
+	MaxMessageBytes int64
+	// MaxInflightBytes limits the unacknowledged payload per follower. Default 16 MiB.
+	MaxInflightBytes int64
+	// PauseLag is the distance behind the commit index beyond which a follower without credit is
+	// paused. It resumes within half that distance. Default 8 MiB or 12,500 entries.
+	PauseLag Credit
+	// MaxPin limits the checkpointed entries that a leader retains for a follower. Default 32 MiB or
+	// 50,000 entries.
+	MaxPin Credit
+}
+
+func setDefault[T comparable](field *T, value T) {
+	var zero T
+	if *field == zero {
+		*field = value
+	}
+}
+
+func (o Options) withDefaults() Options {
+	setDefault(&o.CampaignInterval, 50*time.Millisecond)
+	setDefault(&o.ElectionTimeout, 300*time.Millisecond)
+	setDefault(&o.ProbeInterval, 150*time.Millisecond)
+	setDefault(&o.ResponseTimeout, time.Second)
+	setDefault(&o.CommitNoticeDelay, 5*time.Millisecond)
+	setDefault(&o.TransferTimeout, 500*time.Millisecond)
+	setDefault(&o.MaxMessageBytes, 512<<10)
+	setDefault(&o.MaxInflightBytes, 16<<20)
+	setDefault(&o.PauseLag, Credit{8 << 20, 12_500})
+	setDefault(&o.MaxPin, Credit{32 << 20, 50_000})
+	return o
+}
+
+// Config holds a replica's identity and durable state.
+type Config struct {
+	Log ids.LogID
+	ID  ids.ReplicaID
+	// Seed, with Log and ID, determines the randomized timeouts.
+	Seed    uint64
+	Options Options
+
+	HardState HardState
+	// Snapshot is the newest checkpoint. A founding member without a checkpoint has index 0 and the
+	// log's initial configuration, at every start. A replica that was added later has the zero value.
+	Snapshot Snapshot
+	// Entries follow Snapshot.Index without a gap. Client entries may be evicted.
+	Entries []Entry
+	// Suspect marks a disk that may have been rolled back. The replica follows no leader, and its vote
+	// counts only in a unanimous election, which clears the mark (see Raft.IsSuspect).
+	Suspect bool
+}
