@@ -37,15 +37,15 @@ func NewLimits(memoryBytes int64) Limits {
 	// index, and their arrays are on average two thirds full.
 	const bytesPerBacklogEntry = 192
 	return Limits{
-		ReplicaBacklog:   Amount{Bytes: 64 << 20, Entries: 100_000},
-		NodeBacklog:      Amount{Bytes: 2 << 30, Entries: memoryBytes / 4 / bytesPerBacklogEntry},
-		UndurableBytes:   memoryBytes / 16,
-		UncommittedBytes: memoryBytes / 16,
-		EntryCacheBytes:  memoryBytes / 4,
-		KeyBytes:         memoryBytes / 4,
-		MaxEntryBytes:    1<<20 + 4<<10,
-		MaxAdmissionWait: 100 * time.Millisecond,
-CheckpointInterval: 5 * time.Second,
+		ReplicaBacklog:     Amount{Bytes: 64 << 20, Entries: 100_000},
+		NodeBacklog:        Amount{Bytes: 2 << 30, Entries: memoryBytes / 4 / bytesPerBacklogEntry},
+		UndurableBytes:     memoryBytes / 16,
+		UncommittedBytes:   memoryBytes / 16,
+		EntryCacheBytes:    memoryBytes / 4,
+		KeyBytes:           memoryBytes / 4,
+		MaxEntryBytes:      1<<20 + 4<<10,
+		MaxAdmissionWait:   100 * time.Millisecond,
+		CheckpointInterval: 5 * time.Second,
 	}
 }
 

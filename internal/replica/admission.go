@@ -1,0 +1,209 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/raft"
+	"github.com/saltmarsh/weir/internal/sequencer"
+)
+
+const (
+	// admissionPollInterval is how often waiting appends look for room that other replicas have freed.
+	admissionPollInterval = 10 * time.Millisecond
+	// waitingOverheadBytes is charged for each waiting append, so that tiny ones are bounded too.
+	waitingOverheadBytes = 128
+	// uncommittedWindowDivisor keeps the uncommitted suffix to this fraction of the backlog limit, so that
+	// after a failover the followers can take all of it.
+	uncommittedWindowDivisor = 4
+	// refusalTimeout is how long a refused append causes the refusal of its producer's later ones.
+	refusalTimeout = 250 * time.Millisecond
+)
+
+// refusal is why an append cannot be proposed now. The zero value admits it.
+type refusal struct {
+	code       Code
+	retryAfter time.Duration
+	// canWait means that the cause may pass within flow.Limits.MaxAdmissionWait.
+	canWait bool
+}
+
+var (
+	refuseNotLeader = refusal{code: CodeNotLeader}
+	// refuseTransient is for causes that pass within a round trip or an fsync.
+	refuseTransient = refusal{code: CodeBusy, retryAfter: 50 * time.Millisecond, canWait: true}
+	// refuseBacklog is for causes that pass at the pace of apply.
+	refuseBacklog  = refusal{code: CodeBusy, retryAfter: 200 * time.Millisecond, canWait: true}
+	refuseLate     = refusal{code: CodeBusy, retryAfter: 100 * time.Millisecond}
+	refuseKeys     = refusal{code: CodeBusy, retryAfter: time.Second}
+	refuseDiskFull = refusal{code: CodeDiskFull, retryAfter: time.Second, canWait: true}
+)
+
+type waitingAppend struct {
+	data     []byte
+	token    Token
+	deadline time.Duration
+	// waitDeadline is when the append gets busy.
+	waitDeadline time.Duration
+}
+
+// refusedAppend is the lowest refused sequence of one producer.
+type refusedAppend struct {
+	epoch    uint32
+	sequence uint64
+	refusal  refusal
+	time     time.Duration
+}
+
+type admissionState struct {
+	waiting queue[waitingAppend]
+	// refused keeps appends that the sequencer would reject as a gap from using up credit under overload.
+	refused         map[uint64]refusedAppend
+	lastRefusalTime time.Duration
+}
+
+// Propose appends a sequencer payload. The replica takes ownership of data. deadline is on the host's clock.
+func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
+	var payload sequencer.Payload
+	if int64(len(data)) > r.limits.MaxEntryBytes || payload.Decode(data) != nil {
+		r.host.CompleteAppend(token, AppendResult{Code: CodeInvalid})
+		return
+	}
+	now := r.host.Now()
+	// An append may wait for a quarter of its time, so that it can still commit or be retried afterwards.
+	request := waitingAppend{data: data, token: token, deadline: deadline, waitDeadline: now + min(r.limits.MaxAdmissionWait, (deadline-now)/4)}
+	cause := refuseTransient
+	if r.admission.waiting.length == 0 {
+		if cause = r.tryPropose(now, &request, &payload); cause.code == CodeOK {
+			return
+		}
+	}
+	waitingBytes := int64(len(data)) + waitingOverheadBytes
+	if !cause.canWait || r.account.AvailableBytes(flow.Waiting) < waitingBytes {
+		r.refuse(now, token, &payload.Producer, cause)
+		return
+	}
+	r.account.SetUsed(flow.Waiting, r.account.Used(flow.Waiting)+waitingBytes)
+	r.admission.waiting.push(request)
+}
+
+func (r *Replica) popWaiting() waitingAppend {
+	request := r.admission.waiting.pop()
+	r.account.SetUsed(flow.Waiting, r.account.Used(flow.Waiting)-int64(len(request.data))-waitingOverheadBytes)
+	return request
+}
+
+// admitWaiting proposes or refuses the waiting appends in order of arrival.
+func (r *Replica) admitWaiting(now time.Duration) {
+	for r.admission.waiting.length > 0 {
+		request := r.admission.waiting.get(0)
+		var payload sequencer.Payload
+		_ = payload.Decode(request.data) // Propose has validated it.
+		cause := r.tryPropose(now, request, &payload)
+		if cause.canWait && now < request.waitDeadline {
+			r.scheduleTick(min(request.waitDeadline, now+admissionPollInterval))
+			return
+		}
+		if token := r.popWaiting().token; cause.code != CodeOK {
+			r.refuse(now, token, &payload.Producer, cause)
+		}
+	}
+}
+
+func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload *sequencer.Payload) refusal {
+	size := int64(len(request.data))
+	if cause := r.checkAdmission(now, size, request.deadline, payload); cause.code != CodeOK {
+		return cause
+	}
+	payload.Stamp(request.data, r.host.WallClock(), now, r.settings.KeyWindow)
+	index, err := r.core.Propose(raft.EntryClient, request.data)
+	if err != nil {
+		return refuseTransient
+	}
+	r.needsCoreFlush = true
+	r.trackProposal(proposal{index: index, term: r.core.Term(), time: now, deadline: request.deadline, token: request.token})
+	r.updateAccount()
+	r.recovery.throttle.consume(size)
+	r.credit.isStarved = false
+	if previous, found := r.admission.refused[payload.Producer.ID]; found && payload.Producer.Sequence >= previous.sequence {
+		delete(r.admission.refused, payload.Producer.ID)
+	}
+	return refusal{}
+}
+
+func (r *Replica) checkAdmission(now time.Duration, size int64, deadline time.Duration, payload *sequencer.Payload) refusal {
+	if !r.isLeader() {
+		return refuseNotLeader
+	}
+	if cause, found := r.findEarlierRefusal(now, &payload.Producer); found {
+		cause.canWait = false
+		return cause
+	}
+	// The oldest uncommitted append has waited this long, so a new one probably will too.
+	var commitDelay time.Duration
+	if r.proposals.pending.length > 0 {
+		commitDelay = now - r.proposals.pending.get(0).time
+	}
+	if now+commitDelay >= deadline {
+		return refuseLate
+	}
+	if !r.core.HasCommittedInTerm() || r.core.Transferee() != 0 {
+		return refuseTransient
+	}
+	if payload.HasKey() && r.account.AvailableBytes(flow.Keys) < sequencer.KeyMemoryBytes && !r.state.ContainsKey(payload.Key) {
+		return refuseKeys
+	}
+	entry := flow.Amount{Bytes: size, Entries: 1}
+	uncommitted := r.getClientSize(r.core.CommitIndex(), r.core.LastIndex())
+	if uncommitted.Entries > 0 && !uncommitted.Add(entry).Fits(r.limits.ReplicaBacklog.Divide(uncommittedWindowDivisor)) {
+		return refuseTransient
+	}
+	if r.account.AvailableBytes(flow.Uncommitted) < size {
+		return refuseTransient
+	}
+	isDiskFull := r.getLocalHealth().DiskFull
+	if !entry.Fits(r.account.LeaderCredit(isDiskFull)) {
+		r.credit.isStarved = true
+		if isDiskFull {
+			return refuseDiskFull
+		}
+		return refuseBacklog
+	}
+	if !r.core.CheckQuorumCredit(int(size)) {
+		configuration, _ := r.core.Configuration()
+		if !configuration.HasQuorum(func(id ids.ReplicaID) bool { return !r.host.GetHealth(id.Node()).DiskFull }) {
+			return refuseDiskFull
+		}
+		return refuseBacklog
+	}
+	if !r.recovery.throttle.hasTokens(now) {
+		return refuseBacklog
+	}
+	return refusal{}
+}
+
+func (r *Replica) findEarlierRefusal(now time.Duration, producer *sequencer.Producer) (refusal, bool) {
+	if r.admission.refused == nil {
+		return refusal{}, false
+	}
+	if now-r.admission.lastRefusalTime >= refusalTimeout {
+		r.admission.refused = nil
+	}
+	earlier, found := r.admission.refused[producer.ID]
+	return earlier.refusal, found && now-earlier.time < refusalTimeout && earlier.epoch == producer.Epoch &&
+		producer.FirstUnacknowledged <= earlier.sequence && earlier.sequence < producer.Sequence
+}
+
+func (r *Replica) refuse(now time.Duration, token Token, producer *sequencer.Producer, cause refusal) {
+	if cause.code == CodeNotLeader {
+		r.core.VerifyLeader(now)
+	} else if _, found := r.findEarlierRefusal(now, producer); !found && producer.ID != 0 && len(r.admission.refused) < sequencer.MaxProducers {
+		if r.admission.refused == nil {
+			r.admission.refused = make(map[uint64]refusedAppend)
+		}
+		r.admission.refused[producer.ID] = refusedAppend{epoch: producer.Epoch, sequence: producer.Sequence, refusal: cause, time: now}
+		r.admission.lastRefusalTime = now
+	}
+	r.host.CompleteAppend(token, AppendResult{Code: cause.code, RetryAfter: cause.retryAfter, Leader: r.getLeaderHint(now)})
+}

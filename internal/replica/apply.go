@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/raft"
+)
+
+const (
+	// applyDelay is how long committed entries wait to share a task. Nothing that a client sees waits for it.
+	applyDelay = 50 * time.Millisecond
+	// starvedCheckpointInterval replaces the pool's interval while the replica is short of credit.
+	starvedCheckpointInterval = 250 * time.Millisecond
+	// checkpointDivisor is the fraction of its allowance at which a replica is checkpointed.
+	checkpointDivisor = 4
+	// keptTaskCapacity is the largest task slice that is reused.
+	keptTaskCapacity = 256
+)
+
+var (
+	// applyBatch is the amount that is submitted without waiting for applyDelay.
+	applyBatch   = flow.Amount{Bytes: 256 << 10, Entries: 1024}
+	maxApplyTask = flow.Amount{Bytes: 1 << 20, Entries: 4096}
+)
+
+type applyState struct {
+	appliedIndex, appliedOffset uint64
+	checkpointIndex             uint64
+	compactedIndex              uint64
+
+	task       []CommittedEntry
+	isApplying bool
+	// submitTime is when the entries that wait for a task are due, if isWaiting.
+	submitTime time.Duration
+	isWaiting  bool
+
+	// dirtyTime is when appliedIndex passed checkpointIndex.
+	dirtyTime             time.Duration
+	isCheckpointRequested bool
+}
+
+func (r *Replica) submitApplyTask(now time.Duration) {
+	a := &r.apply
+	// A checkpoint must not cover entries that the WAL may yet lose, so apply follows the local disk.
+	lastIndex := min(r.sequencedIndex, r.core.DurableIndex())
+	if lastIndex <= a.appliedIndex || a.isApplying || r.recovery.isInstalling {
+		return
+	}
+	if !a.isWaiting {
+		a.isWaiting, a.submitTime = true, now+applyDelay
+	}
+	batch := applyBatch.Min(r.limits.ReplicaBacklog.Divide(16))
+	if !r.credit.isStarved && r.getClientSize(a.appliedIndex, lastIndex).Fits(batch) && !r.isDue(now, a.submitTime) {
+		return
+	}
+	// A task that waits for a slow worker keeps its payloads out of the cache's reach. Past their budget,
+	// the worker reads them from the WAL.
+	payloadBudget := r.account.AvailableBytes(flow.Applying)
+	limit := maxApplyTask.Min(r.limits.ReplicaBacklog.Divide(checkpointDivisor))
+	var size flow.Amount
+	var payloadBytes int64
+	for position := range int(lastIndex - a.appliedIndex) {
+		entry := r.getUnappliedEntry(position)
+		if size = size.Add(flow.Amount{Bytes: int64(entry.Size), Entries: 1}); position > 0 && !size.Fits(limit) {
+			break
+		}
+		if entry.Kind == raft.EntryClient && payloadBytes+int64(len(entry.Data)) > payloadBudget {
+			entry.Data = nil
+		}
+		payloadBytes += int64(len(entry.Data))
+		a.task = append(a.task, entry)
+	}
+	taskEnd := a.appliedIndex + uint64(len(a.task))
+	// Entries that did not fit keep the due time that has been set.
+	a.isApplying, a.isWaiting = true, taskEnd < lastIndex
+	r.account.SetUsed(flow.Applying, payloadBytes)
+	r.host.Apply(ApplyTask{Entries: a.task, Configuration: r.core.ConfigurationAt(taskEnd)})
+}
+
+// OnApplied answers Host.Apply. index is that of the task's last entry.
+func (r *Replica) OnApplied(index uint64) {
+	a := &r.apply
+	a.isApplying = false
+	clear(a.task)
+	if a.task = a.task[:0]; cap(a.task) > keptTaskCapacity {
+		a.task = nil
+	}
+	r.account.SetUsed(flow.Applying, 0)
+	r.advanceApplied(index)
+
+	// Applied payloads are needed again only for a follower that trails.
+	evictIndex := a.appliedIndex
+	if r.isLeader() {
+		for _, follower := range r.getFollowers() {
+			if follower.Reachable && follower.State == raft.FollowerReplicating {
+				evictIndex = min(evictIndex, follower.Match)
+			}
+		}
+	}
+	r.core.EvictPayloads(evictIndex, math.MaxInt64)
+}
+
+// advanceApplied raises the applied index to index, which is at most the sequenced index.
+func (r *Replica) advanceApplied(index uint64) {
+	a := &r.apply
+	if a.appliedIndex == a.checkpointIndex {
+		a.dirtyTime = r.host.Now()
+	}
+	for ; a.appliedIndex < index; a.appliedIndex++ {
+		a.appliedOffset = r.decisions.pop().nextOffset
+	}
+}
+
+// maybeRequestCheckpoint trades fsyncs against credit: a checkpoint is what returns it.
+func (r *Replica) maybeRequestCheckpoint(now time.Duration) {
+	a := &r.apply
+	if a.appliedIndex == a.checkpointIndex || a.isCheckpointRequested || r.recovery.isInstalling {
+		return
+	}
+	interval := r.pool.CheckpointInterval()
+	if r.credit.isStarved || r.recovery.request.TargetIndex > 0 {
+		interval = min(interval, starvedCheckpointInterval)
+	}
+	dirty := r.getClientSize(a.checkpointIndex, a.appliedIndex)
+	if dirty.PercentOf(r.limits.ReplicaBacklog) >= 100/checkpointDivisor || r.isDue(now, a.dirtyTime+interval) {
+		a.isCheckpointRequested = true
+		r.host.RequestCheckpoint()
+	}
+}
+
+// OnCheckpoint reports a durable checkpoint, whether or not the replica requested it.
+func (r *Replica) OnCheckpoint(index uint64) {
+	r.apply.isCheckpointRequested = false
+	r.advanceCheckpoint(index)
+}
+
+func (r *Replica) advanceCheckpoint(index uint64) {
+	if index <= r.apply.checkpointIndex {
+		return
+	}
+	r.apply.checkpointIndex, r.apply.dirtyTime = index, r.host.Now()
+	r.credit.isStarved = false
+	r.updateBacklog()
+	r.core.ReportStatus()
+	r.decisions.shrink()
+	r.proposals.pending.shrink()
+	r.admission.waiting.shrink()
+	r.reads.pending.shrink()
+}
+
+// compactLog drops checkpointed entries, less those that a leader pins for its followers within the
+// node's budget.
+func (r *Replica) compactLog() {
+	a := &r.apply
+	if a.compactedIndex >= a.checkpointIndex || r.recovery.isInstalling {
+		return
+	}
+	r.core.SetMaxPin(raft.Credit(r.account.PinLimit()))
+	if index := r.core.Compact(a.checkpointIndex); index > a.compactedIndex {
+		a.compactedIndex = index
+		r.host.ReleaseEntries(index)
+		// The core may have paused a follower, which it tells at its next flush.
+		r.needsCoreFlush = r.needsCoreFlush || r.isLeader()
+	}
+	r.account.SetPinned(r.getClientSize(a.compactedIndex, a.checkpointIndex))
+}

@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/raft"
+)
+
+// coreHost is a Replica in its roles of raft.Host and entrycache.Evictor, which are not part of its API.
+type coreHost Replica
+
+func (h *coreHost) Send(message *raft.Message) { h.host.Send(message) }
+
+func (h *coreHost) WriteEntries(entries []raft.Entry) uint64 { return h.host.WriteEntries(entries) }
+
+func (h *coreHost) WriteHardState(state raft.HardState) uint64 { return h.host.WriteHardState(state) }
+
+func (h *coreHost) WriteSnapshot(snapshot raft.Snapshot, keepSuffix bool) uint64 {
+	return (*Replica)(h).writeSnapshot(snapshot, keepSuffix)
+}
+
+func (h *coreHost) LoadEntries(low, high uint64, maxBytes int) {
+	h.loads.requests.push(loadRequest{low: low, high: high + 1, maxBytes: maxBytes, isForCore: true})
+}
+
+func (h *coreHost) AvailableCredit(useReserve bool) raft.Credit {
+	return raft.Credit((*Replica)(h).advertiseCredit(useReserve))
+}
+
+func (h *coreHost) LocalStatus() raft.LocalStatus {
+	return raft.LocalStatus{Applied: h.apply.appliedIndex, Checkpointed: h.apply.checkpointIndex, Health: (*Replica)(h).getHealthHint()}
+}
+
+func (h *coreHost) IsSuspected(node ids.NodeID) bool { return slices.Contains(h.suspectedNodes, node) }
+
+func (h *coreHost) EvictPayloads(byteCount int64, force bool) int64 {
+	if force {
+		return h.core.EvictPayloads(h.core.LastIndex(), byteCount)
+	}
+	return h.core.EvictPayloads(h.sequencedIndex, byteCount)
+}

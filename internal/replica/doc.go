@@ -1,0 +1,23 @@
+// Package replica joins consensus, flow control and the sequencer into one member of one log.
+//
+// A Replica is pure: it has no goroutine, clock or I/O, and acts only through its Host. One goroutine, a
+// shard of a node or the simulator, drives it: any number of inputs, then Flush, then NextDeadline.
+//
+// # Indexes
+//
+//	compacted <= checkpoint <= applied <= sequenced <= commit <= last
+//
+// An append is acknowledged when it is sequenced, which needs neither apply nor the leader's own disk. Apply
+// gets the entries that are both sequenced and locally durable. The backlog is the client entries in
+// (checkpoint, last], and never exceeds flow.Limits.ReplicaBacklog.
+//
+// # Policies
+//
+//   - admission.go: which appends a leader proposes, delays or refuses.
+//   - apply.go: when entries are applied, checkpointed, evicted and compacted.
+//   - leadership.go: when a slow leader hands over, and how voters are replaced.
+//   - maintenance.go: when a leader proposes trims and key expiry.
+//   - credit.go: how much a follower accepts.
+//   - recovery.go: snapshot requests and installation.
+//   - throttle.go: the optional limit on writers during a long transfer.
+package replica

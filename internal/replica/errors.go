@@ -1,0 +1,12 @@
+package replica
+
+import "errors"
+
+var (
+	// ErrNotLeader means that only the leader can do what was asked.
+	ErrNotLeader = errors.New("replica is not the leader")
+	// ErrNoTarget means that no suitable voter can take over leadership.
+	ErrNoTarget = errors.New("no voter can take over leadership")
+	// ErrMalformedCheckpoint means that bytes are not the encoding of a Checkpoint.
+	ErrMalformedCheckpoint = errors.New("malformed checkpoint")
+)

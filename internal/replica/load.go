@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/raft"
+)
+
+const (
+	sequencerLoadBytes = 512 << 10
+	loadRetryDelay     = 20 * time.Millisecond
+)
+
+// loadRequest asks for the entries in [low, high).
+type loadRequest struct {
+	low, high uint64
+	maxBytes  int
+	isForCore bool
+}
+
+// loadState serializes the WAL reads of the core, which has at most one per follower, and of the sequencer.
+type loadState struct {
+	requests   queue[loadRequest]
+	isInFlight bool
+	// hasSequencerRequest means that requests holds the sequencer's.
+	hasSequencerRequest bool
+	retryTime           time.Duration
+	// loaded holds the answer to the sequencer until the next Flush.
+	loaded []raft.Entry
+}
+
+// findPayload returns the loaded payload of entry, or nil. The log may have changed since the load began,
+// but an equal index and term imply an equal payload.
+func (l *loadState) findPayload(entry *raft.Entry) []byte {
+	if len(l.loaded) == 0 {
+		return nil
+	}
+	if position := entry.Index - l.loaded[0].Index; position < uint64(len(l.loaded)) && l.loaded[position].Term == entry.Term {
+		return l.loaded[position].Data
+	}
+	return nil
+}
+
+func (r *Replica) requestSequencerLoad(now time.Duration, low, high uint64) {
+	if !r.loads.hasSequencerRequest && r.isDue(now, r.loads.retryTime) {
+		r.loads.hasSequencerRequest = true
+		r.loads.requests.push(loadRequest{low: low, high: max(low+1, min(high, r.core.DurableIndex()+1)), maxBytes: sequencerLoadBytes})
+	}
+}
+
+func (r *Replica) startLoad() {
+	if r.loads.requests.length > 0 && !r.loads.isInFlight {
+		r.loads.isInFlight = true
+		request := r.loads.requests.get(0)
+		r.host.LoadEntries(request.low, request.high, request.maxBytes)
+	}
+}
+
+// OnEntriesLoaded answers Host.LoadEntries. entries is empty if the WAL no longer has the first one. The
+// replica keeps the payloads, but not the slice.
+func (r *Replica) OnEntriesLoaded(entries []raft.Entry) {
+	r.loads.isInFlight = false
+	if r.loads.requests.pop().isForCore {
+		r.core.OnEntriesLoaded(entries)
+		return
+	}
+	r.loads.hasSequencerRequest = false
+	r.loads.loaded = slices.Clone(entries)
+	if len(entries) == 0 {
+		r.loads.retryTime = r.host.Now() + loadRetryDelay
+	}
+}
