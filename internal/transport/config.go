@@ -79,8 +79,8 @@ type Config struct {
 	Node ids.NodeID
 	// Listener accepts plain TCP connections from peers. The transport closes it.
 	Listener net.Listener
-	// AdvertisedAddress is where peers reach Listener. It is sent in handshakes, so peers follow a change
-	// of address before the catalog does. The default is the address of Listener.
+	// AdvertisedAddress is where peers reach Listener. Peers try it when the address in their catalog
+	// fails, so they follow a change of address while the catalog is down. The default is the address of Listener.
 	AdvertisedAddress string
 	// ServerTLS and ClientTLS enable TLS and must be set together. ServerTLS must require and verify a
 	// peer certificate. An empty ClientTLS.ServerName defaults to the host of the dialed address.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
@@ -85,7 +86,7 @@ func (t *Transport) checkHello(h hello) (verdict, error) {
 
 // dialPeer opens and registers a connection. The caller ends it with t.connections.release.
 func (t *Transport) dialPeer(ctx context.Context, p *peer, lane Lane) (*connection, error) {
-	address := *p.address.Load()
+	address := p.selectAddress()
 	dialer := net.Dialer{Timeout: handshakeTimeout}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -146,6 +147,7 @@ func (t *Transport) answerHello(c *connection) (*peer, hello, error) {
 	if err != nil {
 		return nil, hello{}, err
 	}
+	request.address = resolveWildcard(request.address, c.RemoteAddr())
 	var p *peer
 	reply := t.newHello(request.From, request.Lane)
 	if reply.Verdict, err = t.checkHello(request); err == nil {
@@ -157,4 +159,14 @@ func (t *Transport) answerHello(c *connection) (*peer, hello, error) {
 		return nil, hello{}, err
 	}
 	return p, request, c.SetDeadline(time.Time{})
+}
+
+// resolveWildcard replaces an unspecified host in advertised, such as 0.0.0.0, with the host of remote.
+func resolveWildcard(advertised string, remote net.Addr) string {
+	address, err := netip.ParseAddrPort(advertised)
+	source, isTCP := remote.(*net.TCPAddr)
+	if err != nil || !isTCP || !address.Addr().IsUnspecified() {
+		return advertised
+	}
+	return netip.AddrPortFrom(source.AddrPort().Addr().Unmap(), address.Port()).String()
 }

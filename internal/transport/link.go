@@ -53,12 +53,6 @@ func (l *link) getQueuedBytes() int {
 	return len(l.pending) + l.writingBytes
 }
 
-func (l *link) isConnected() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.connection != nil
-}
-
 func (l *link) closeIfOlder(minAge time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -98,6 +92,9 @@ func (l *link) run() {
 			refused := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, errRejected)
 			if !p.refused.Swap(refused) && refused {
 				notify(t.refusals)
+			}
+			if err != nil {
+				p.useAdvertised.Store(!p.useAdvertised.Load())
 			}
 		}
 		if err != nil {

@@ -15,7 +15,11 @@ type peer struct {
 	cancel context.CancelFunc
 	links  [LaneCount]*link
 
-	address    atomic.Pointer[string]
+	// configuredAddress comes from SetPeers and advertisedAddress from the peer's latest handshake. At
+	// least one is set. Each failed dial of the control lane switches to the other.
+	configuredAddress, advertisedAddress atomic.Pointer[string]
+	useAdvertised                        atomic.Bool
+
 	configured atomic.Bool
 	bootEpoch  atomic.Uint64
 	refused    atomic.Bool
@@ -24,9 +28,7 @@ type peer struct {
 	activity   [LaneCount]atomic.Uint64
 	delivering [LaneCount]atomic.Int32
 
-	// Guarded by Transport.mutex.
-	configuredAddress string
-	admittedAt        time.Time
+	admittedAt time.Time // guarded by Transport.mutex
 }
 
 func (t *Transport) newPeer(id ids.NodeID) *peer {
@@ -47,9 +49,12 @@ func (p *peer) startLinks() {
 	}
 }
 
-func (p *peer) setAddress(address string) {
-	p.address.Store(&address)
-	p.requestDial()
+func (p *peer) selectAddress() string {
+	configured, advertised := p.configuredAddress.Load(), p.advertisedAddress.Load()
+	if configured == nil || advertised != nil && p.useAdvertised.Load() {
+		return *advertised
+	}
+	return *configured
 }
 
 // requestDial ends the retry delay of the disconnected lanes.

@@ -106,10 +106,9 @@ func (t *Transport) SetPeers(addresses map[ids.NodeID]string) {
 			peers[id], added = p, append(added, p)
 		}
 		p.configured.Store(true)
-		// An unchanged address must not replace a newer one that the peer advertised in a handshake.
-		if p.configuredAddress != address || p.address.Load() == nil {
-			p.configuredAddress = address
-			p.setAddress(address)
+		if previous := p.configuredAddress.Swap(&address); previous == nil || *previous != address {
+			p.useAdvertised.Store(false)
+			p.requestDial()
 		}
 	}
 	t.peers.Store(&peers)
@@ -136,6 +135,7 @@ func (t *Transport) admitPeer(request hello) *peer {
 			return nil
 		}
 		p = t.newPeer(request.From)
+		p.advertisedAddress.Store(&request.address)
 		peers := maps.Clone(*t.peers.Load())
 		peers[p.id] = p
 		t.peers.Store(&peers)
@@ -143,10 +143,8 @@ func (t *Transport) admitPeer(request hello) *peer {
 	}
 	p.bootEpoch.Store(request.BootEpoch)
 	p.admittedAt = time.Now()
-	if p.links[LaneControl].isConnected() {
-		return p // The current address works, and may be a proxy that the peer does not know about.
-	}
-	p.setAddress(request.address)
+	p.advertisedAddress.Store(&request.address)
+	p.requestDial()
 	return p
 }
 
