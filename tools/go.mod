@@ -1,6 +1,6 @@
 module github.com/saltmarsh/weir/tools
 
-go 1.26.8
+go 1.26.4
 
 tool (
 	github.com/bufbuild/buf/cmd/buf

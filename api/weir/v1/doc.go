@@ -13,6 +13,8 @@ import (
 const (
 	// MaxMessageBytes is the size limit of one gRPC message, in both directions.
 	MaxMessageBytes = 32 << 20
+	// FirstSequence is the Producer.Sequence of an epoch's first append.
+	FirstSequence = 0
 	// DefaultMaxAppendBytes is the default size limit of one append's records.
 	DefaultMaxAppendBytes = 1 << 20
 	// DefaultAppendTimeout applies to an append that carries no deadline.

@@ -225,9 +225,11 @@ type Producer struct {
 	// Counts from 0 in each epoch, without gaps.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// A commit index of the log from before the producer's first append; 0 is always safe.
-	BeginIndex    uint64 `protobuf:"varint,4,opt,name=begin_index,json=beginIndex,proto3" json:"begin_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BeginIndex uint64 `protobuf:"varint,4,opt,name=begin_index,json=beginIndex,proto3" json:"begin_index,omitempty"`
+	// The lowest sequence that the producer may still retry. The log forgets the results below it.
+	FirstUnacknowledged uint64 `protobuf:"varint,5,opt,name=first_unacknowledged,json=firstUnacknowledged,proto3" json:"first_unacknowledged,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Producer) Reset() {
@@ -284,6 +286,13 @@ func (x *Producer) GetSequence() uint64 {
 func (x *Producer) GetBeginIndex() uint64 {
 	if x != nil {
 		return x.BeginIndex
+	}
+	return 0
+}
+
+func (x *Producer) GetFirstUnacknowledged() uint64 {
+	if x != nil {
+		return x.FirstUnacknowledged
 	}
 	return 0
 }
@@ -1717,13 +1726,14 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12)\n" +
 	"\aheaders\x18\x04 \x03(\v2\x0f.weir.v1.HeaderR\aheaders\x120\n" +
-	"\x14timestamp_unix_nanos\x18\x05 \x01(\x03R\x12timestampUnixNanos\"m\n" +
+	"\x14timestamp_unix_nanos\x18\x05 \x01(\x03R\x12timestampUnixNanos\"\xa0\x01\n" +
 	"\bProducer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vbegin_index\x18\x04 \x01(\x04R\n" +
-	"beginIndex\"\xe6\x01\n" +
+	"beginIndex\x121\n" +
+	"\x14first_unacknowledged\x18\x05 \x01(\x04R\x13firstUnacknowledged\"\xe6\x01\n" +
 	"\rAppendRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12)\n" +
 	"\arecords\x18\x02 \x03(\v2\x0f.weir.v1.RecordR\arecords\x12'\n" +

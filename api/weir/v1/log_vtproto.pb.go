@@ -225,6 +225,11 @@ func (m *Producer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstUnacknowledged != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUnacknowledged))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.BeginIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeginIndex))
 		i--
@@ -1591,6 +1596,9 @@ func (m *Producer) SizeVT() (n int) {
 	if m.BeginIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeginIndex))
 	}
+	if m.FirstUnacknowledged != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstUnacknowledged))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2667,6 +2675,25 @@ func (m *Producer) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BeginIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUnacknowledged", wireType)
+			}
+			m.FirstUnacknowledged = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUnacknowledged |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6377,6 +6404,25 @@ func (m *Producer) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BeginIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUnacknowledged", wireType)
+			}
+			m.FirstUnacknowledged = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUnacknowledged |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

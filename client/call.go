@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+// callLeader runs call against the leader of log, and repeats it after temporary failures until ctx ends.
+// call must be safe to repeat.
+func (c *Client) callLeader(ctx context.Context, log string, call func(target) error) error {
+	logRoute := &c.getProducer(log).route
+	startTime := c.getTime()
+	var lastFailure *weirv1.Error
+	for failureCount := 1; !c.closed.Load(); failureCount++ {
+		selected, failure, _ := logRoute.selectTarget(startTime)
+		if failure == nil {
+			err := call(selected)
+			if err == nil {
+				return nil
+			}
+			if ctx.Err() != nil {
+				return newTimeoutError(ctx.Err(), lastFailure)
+			}
+			failure = classifyCallError(selected.session.node.address, err)
+			if !isPermanent(failure) && failure.Code != weirv1.ErrorCode_ERROR_CODE_BUSY {
+				logRoute.recordFailure(selected.session.node, failure.LeaderAddress, failureCount)
+			}
+		}
+		if isPermanent(failure) {
+			return convertFailure(failure)
+		}
+		lastFailure = failure
+		if !waitForDelay(ctx, getRetryDelay(failure)+computeBackoff(failureCount-1)) {
+			return newTimeoutError(ctx.Err(), lastFailure)
+		}
+	}
+	return ErrClosed
+}
+
+// callUnary is callLeader for one unary method, within the request timeout. An attempt has a timeout of its
+// own, which doubles, because a live node may have forwarded the call to a frozen leader.
+func callUnary[Response any](ctx context.Context, c *Client, log string,
+	call func(context.Context, weirv1.LogServiceClient) (Response, error),
+) (response Response, err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.requestTimeout)
+	defer cancel()
+	attemptTimeout := 2 * c.config.silenceTimeout
+	err = c.callLeader(ctx, log, func(selected target) (err error) {
+		attemptContext, cancelAttempt := context.WithDeadline(ctx, time.Now().Add(attemptTimeout))
+		defer cancelAttempt()
+		if response, err = call(attemptContext, selected.session.service); attemptContext.Err() != nil {
+			attemptTimeout *= 2
+		}
+		return err
+	})
+	return response, err
+}

@@ -1,0 +1,25 @@
+// Package client is the Go client of weir.
+//
+//	c, err := client.New([]string{"127.0.0.1:7400"})
+//	if err != nil { ... }
+//	defer c.Close()
+//	result, err := c.Append(ctx, "payments", client.Record{Value: payload})
+//
+// A Client is safe for concurrent use, and one is enough for a process. It finds each log's leader, batches
+// the appends of all logs into one stream per node, and retries inside the deadline. A retry never stores
+// a second copy, and the appends that are stored keep the order in which they were submitted to their log.
+// A failed append does not stop later ones.
+//
+// # Outcomes
+//
+// An append that fails with ErrTimeout may or may not be stored. An append that fails with any other
+// error is not stored and never will be. To repeat an append after ErrTimeout, or from another process,
+// give it an idempotency key.
+//
+// # Structure
+//
+// A producer (one per log) numbers appends and owns their retries. A route (one per log) tracks the
+// presumed leader. A node (one per address) owns at most one session: a connection with an append stream,
+// whose heartbeats decide whether the node is usable for any call. Locks are taken in that order:
+// producer, route, session. Callbacks run with no lock held.
+package client

@@ -1,0 +1,128 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+const (
+	streamWindowBytes     = 2 << 20
+	connectionWindowBytes = 16 << 20
+	socketBufferBytes     = 256 << 10
+)
+
+// Option changes a default of New.
+type Option func(*config)
+
+type config struct {
+	appendTimeout  time.Duration
+	requestTimeout time.Duration
+	silenceTimeout time.Duration
+	bufferBytes    int64
+	retriesEnabled bool
+	tls            *tls.Config
+	token          string
+}
+
+// WithAppendTimeout limits the duration of one append, retries included. An earlier deadline of the
+// append's context takes precedence. The default is 2s.
+func WithAppendTimeout(timeout time.Duration) Option {
+	return func(c *config) { c.appendTimeout = timeout }
+}
+
+// WithRequestTimeout limits the duration of one read, key lookup or cursor call, retries included. The
+// default is 10s. It does not apply to Admin, or to a Reader that waits for new records.
+func WithRequestTimeout(timeout time.Duration) Option {
+	return func(c *config) { c.requestTimeout = timeout }
+}
+
+// WithSilenceTimeout sets how long a node may send nothing before the client disconnects and tries the
+// other replicas. An append that a live node leaves unanswered is retried after twice this time. The
+// default is 500ms and the minimum is 200ms, two heartbeat intervals.
+func WithSilenceTimeout(timeout time.Duration) Option {
+	return func(c *config) { c.silenceTimeout = timeout }
+}
+
+// WithBufferBytes limits the total size of the appends that have not completed. One log can use half of
+// it. Past either limit, an append fails at once with ErrBusy. The default is 256 MiB.
+func WithBufferBytes(limitBytes int64) Option {
+	return func(c *config) { c.bufferBytes = limitBytes }
+}
+
+// WithoutRetries makes each append fail at its first busy or unknown result, and sends appends without
+// sequence numbers, so that a redirect can reorder them. It is off by default because a failover then
+// fails appends. Turn it on to measure a server's overload behaviour; see journal/client-retries.md.
+func WithoutRetries() Option {
+	return func(c *config) { c.retriesEnabled = false }
+}
+
+// WithTLS connects with TLS. A nil tlsConfig selects the default, plain TCP.
+func WithTLS(tlsConfig *tls.Config) Option {
+	return func(c *config) { c.tls = tlsConfig }
+}
+
+// WithToken sends token as a bearer token with every call. Without WithTLS, it travels unencrypted.
+func WithToken(token string) Option {
+	return func(c *config) { c.token = token }
+}
+
+func newConfig(options []Option) (config, error) {
+	c := config{
+		appendTimeout:  weirv1.DefaultAppendTimeout,
+		requestTimeout: 10 * time.Second,
+		silenceTimeout: 500 * time.Millisecond,
+		bufferBytes:    256 << 20,
+		retriesEnabled: true,
+	}
+	for _, option := range options {
+		option(&c)
+	}
+	const minSilenceTimeout = 2 * weirv1.AppendHeartbeatInterval
+	switch {
+	case c.appendTimeout <= 0:
+		return c, fmt.Errorf("%w: append timeout %v is not positive", ErrInvalid, c.appendTimeout)
+	case c.requestTimeout <= 0:
+		return c, fmt.Errorf("%w: request timeout %v is not positive", ErrInvalid, c.requestTimeout)
+	case c.silenceTimeout < minSilenceTimeout:
+		return c, fmt.Errorf("%w: silence timeout %v is below %v", ErrInvalid, c.silenceTimeout, minSilenceTimeout)
+	case c.bufferBytes <= 0:
+		return c, fmt.Errorf("%w: buffer size %d is not positive", ErrInvalid, c.bufferBytes)
+	}
+	return c, nil
+}
+
+func (c *config) buildDialOptions() []grpc.DialOption {
+	transport := insecure.NewCredentials()
+	if c.tls != nil {
+		transport = credentials.NewTLS(c.tls)
+	}
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(transport),
+		grpc.WithDisableServiceConfig(),
+		grpc.WithDisableRetry(),
+		grpc.WithStaticStreamWindowSize(streamWindowBytes),
+		grpc.WithStaticConnWindowSize(connectionWindowBytes),
+		grpc.WithWriteBufferSize(socketBufferBytes),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes)),
+	}
+	if c.token != "" {
+		options = append(options, grpc.WithPerRPCCredentials(bearerToken(c.token)))
+	}
+	return options
+}
+
+type bearerToken string
+
+func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + string(t)}, nil
+}
+
+func (bearerToken) RequireTransportSecurity() bool { return false }

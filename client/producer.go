@@ -1,0 +1,296 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+const (
+	// maxWindow bounds the pipelined appends of one log. The log remembers the results of 16,384.
+	maxWindow = 8192
+	// timerResolution bounds how often a producer scans its queue for expired appends.
+	timerResolution = 5 * time.Millisecond
+	never           = time.Duration(math.MaxInt64)
+)
+
+// producer sends the appends of one log in order, and retries them.
+//
+// It works in rounds. A round pipelines the queue to one node. At the first temporary failure the round
+// is interrupted: the producer waits for the outstanding results and a backoff, and then starts the next
+// round from the head of the queue. retry.go has the rules that make this safe.
+type producer struct {
+	client *Client
+	route  route
+
+	mutex sync.Mutex
+	// queue is in submission order, and this round has passed its first sentCount elements.
+	queue         []*pendingAppend
+	sentCount     int
+	inFlightCount int
+	bufferedBytes int64
+
+	id           uint64
+	epoch        uint32
+	nextSequence uint64
+	// withdrawnSequence is the lowest sequence of this epoch that will never be stored.
+	withdrawnSequence uint64
+	beginIndex        uint64
+	// nextBeginIndex replaces beginIndex in the next epoch.
+	nextBeginIndex uint64
+	// epochEnded means that the next unnumbered append starts an epoch, once the numbered ones are settled.
+	epochEnded bool
+
+	// target.session is nil until the round has selected a node. target.logID outlives the round.
+	target      target
+	interrupted bool
+	resumeTime  time.Duration
+	// window limits inFlightCount. It halves when the log is busy and grows by one with each success.
+	window int
+	// probing limits inFlightCount to one until a node has proved to be the leader.
+	probing bool
+	// failureCount is the number of rounds since the last success, and lastFailure the reason.
+	failureCount int
+	lastFailure  *weirv1.Error
+
+	timer     *time.Timer
+	timerTime time.Duration
+	// firstCompleted heads the list of appends whose callbacks unlock must run.
+	firstCompleted, lastCompleted *pendingAppend
+}
+
+func newProducer(c *Client, log string) *producer {
+	return &producer{client: c, route: route{client: c, log: log}, epochEnded: true, window: maxWindow, timerTime: never}
+}
+
+// unlock releases the mutex and runs the callbacks of the appends that completed while it was held.
+func (p *producer) unlock() {
+	completed := p.firstCompleted
+	p.firstCompleted, p.lastCompleted = nil, nil
+	p.mutex.Unlock()
+	for completed != nil {
+		current, callback := completed, completed.callback
+		completed, current.nextCompleted, current.callback = current.nextCompleted, nil, nil
+		callback(current.result, current.err)
+	}
+}
+
+func (p *producer) submitAppend(pending *pendingAppend) {
+	p.mutex.Lock()
+	defer p.unlock()
+	limitBytes := p.client.config.bufferBytes
+	logBytes := p.bufferedBytes
+	p.bufferedBytes += pending.bufferBytes
+	clientBytes := p.client.bufferedBytes.Add(pending.bufferBytes) - pending.bufferBytes
+	switch {
+	case p.client.closed.Load():
+		p.completeAppend(pending, stateWithdrawn, AppendResult{}, ErrClosed)
+	case clientBytes >= limitBytes || logBytes > limitBytes/2:
+		err := fmt.Errorf("%w: the client's buffer of %d bytes holds %d, %d of them for log %q", ErrBusy, limitBytes, clientBytes, logBytes, p.route.log)
+		p.completeAppend(pending, stateWithdrawn, AppendResult{}, err)
+	default:
+		p.queue = append(p.queue, pending)
+		p.scheduleTimer(pending.deadline, pending.submitTime)
+		p.advance(pending.submitTime)
+	}
+}
+
+// completeAppend moves pending to state, and reports the outcome if the application still waits for it.
+func (p *producer) completeAppend(pending *pendingAppend, state appendState, result AppendResult, err error) {
+	wasActive := pending.state == stateActive
+	pending.state = state
+	if state == stateWithdrawn && pending.numbered {
+		p.withdrawnSequence = min(p.withdrawnSequence, pending.sequence)
+	}
+	if state == stateOrphaned {
+		pending.batch = pending.batch.clone()
+	} else {
+		pending.batch = Batch{}
+	}
+	if !wasActive {
+		return
+	}
+	p.bufferedBytes -= pending.bufferBytes
+	p.client.bufferedBytes.Add(-pending.bufferBytes)
+	pending.result, pending.err = result, err
+	if p.lastCompleted == nil {
+		p.firstCompleted = pending
+	} else {
+		p.lastCompleted.nextCompleted = pending
+	}
+	p.lastCompleted = pending
+}
+
+// advance does whatever the state allows. Every event ends with it.
+func (p *producer) advance(now time.Duration) {
+	for {
+		p.dropSettledPrefix()
+		if p.interrupted {
+			if p.inFlightCount > 0 {
+				return
+			}
+			if now < p.resumeTime {
+				p.scheduleTimer(p.resumeTime, now)
+				return
+			}
+			p.startRound()
+		}
+		if p.sendQueue(now); !p.interrupted {
+			return
+		}
+	}
+}
+
+func (p *producer) dropSettledPrefix() {
+	count := 0
+	for count < len(p.queue) && p.queue[count].isSettled() {
+		count++
+	}
+	clear(p.queue[:count])
+	if count == len(p.queue) && cap(p.queue) <= maxWindow {
+		p.queue = p.queue[:0]
+	} else {
+		p.queue = p.queue[count:]
+	}
+	p.sentCount = max(p.sentCount-count, 0)
+}
+
+func (p *producer) sendQueue(now time.Duration) {
+	for p.sentCount < min(len(p.queue), maxWindow) && p.inFlightCount < p.window && (!p.probing || p.inFlightCount == 0) {
+		pending := p.queue[p.sentCount]
+		switch {
+		case pending.isSettled():
+			p.sentCount++
+			p.dropSettledPrefix()
+		case pending.state == stateActive && now >= pending.deadline:
+			p.abandonAppend(pending, context.DeadlineExceeded, now)
+		case p.shouldShed(pending, now):
+			p.abandonAppend(pending, context.DeadlineExceeded, now)
+		case p.target.session == nil:
+			p.selectTarget(pending, now)
+		case !p.assignSequence(pending):
+			return
+		default:
+			p.sendAppend(pending, now)
+		}
+		if p.interrupted {
+			return
+		}
+	}
+}
+
+// assignSequence returns false if pending must wait for the appends of the previous epoch, which the
+// first append of a new epoch would fence.
+func (p *producer) assignSequence(pending *pendingAppend) bool {
+	if pending.numbered || !p.client.config.retriesEnabled {
+		return true
+	}
+	if p.epochEnded {
+		if p.sentCount > 0 {
+			return false
+		}
+		if p.id == 0 || p.epoch == math.MaxUint32 {
+			p.id, p.epoch = rand.Uint64()|1, 0
+		}
+		p.epoch++
+		p.nextSequence, p.withdrawnSequence = weirv1.FirstSequence, math.MaxUint64
+		p.beginIndex, p.epochEnded = p.nextBeginIndex, false
+	}
+	pending.numbered, pending.sequence = true, p.nextSequence
+	p.nextSequence++
+	return true
+}
+
+func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
+	envelope := appendEnvelope{
+		logID:               p.target.logID,
+		timeout:             pending.deadline - now,
+		producerID:          p.id,
+		epoch:               p.epoch,
+		sequence:            pending.sequence,
+		firstUnacknowledged: p.queue[0].sequence,
+		beginIndex:          p.beginIndex,
+	}
+	if pending.state == stateOrphaned {
+		envelope.timeout = p.client.config.appendTimeout
+	}
+	sent := attempt{pending: pending, number: pending.attemptCount + 1, expiry: now + envelope.timeout + attemptRetention}
+	if failure := p.target.session.enqueueAttempt(sent, &envelope); failure != nil {
+		p.interruptRound(failure, now)
+		return
+	}
+	pending.attemptCount, pending.sendTime, pending.inFlight = sent.number, now, true
+	p.sentCount++
+	p.inFlightCount++
+	p.scheduleTimer(now+p.getStallTimeout(), now)
+}
+
+func (p *producer) getStallTimeout() time.Duration { return 2 * p.client.config.silenceTimeout }
+
+// scheduleTimer makes handleTimer run no later than wakeTime. The timer is never cancelled, so a
+// healthy log resets it about once per stall timeout, not once per append.
+func (p *producer) scheduleTimer(wakeTime, now time.Duration) {
+	if wakeTime >= p.timerTime {
+		return
+	}
+	p.timerTime = wakeTime
+	if p.timer == nil {
+		p.timer = time.AfterFunc(wakeTime-now, p.handleTimer)
+	} else {
+		p.timer.Reset(wakeTime - now)
+	}
+}
+
+func (p *producer) handleTimer() {
+	p.mutex.Lock()
+	defer p.unlock()
+	now := p.client.getTime()
+	p.timerTime = never
+	wakeTime, stalled := never, false
+	for _, pending := range p.queue {
+		if pending.state == stateActive {
+			if now >= pending.deadline {
+				p.abandonAppend(pending, context.DeadlineExceeded, now)
+			} else {
+				wakeTime = min(wakeTime, pending.deadline)
+			}
+		}
+		if pending.inFlight {
+			stallTime := pending.sendTime + p.getStallTimeout()
+			stalled = stalled || now >= stallTime
+			wakeTime = min(wakeTime, stallTime)
+		}
+	}
+	if stalled {
+		p.handleStall(now)
+	}
+	p.scheduleTimer(max(wakeTime, now+timerResolution), now)
+	p.advance(now)
+}
+
+func (p *producer) cancelAppend(pending *pendingAppend, reason error) {
+	p.mutex.Lock()
+	defer p.unlock()
+	if pending.state == stateActive {
+		now := p.client.getTime()
+		p.abandonAppend(pending, reason, now)
+		p.advance(now)
+	}
+}
+
+func (p *producer) close() {
+	p.mutex.Lock()
+	defer p.unlock()
+	for _, pending := range p.queue {
+		p.failAppend(pending, ErrClosed)
+	}
+	p.dropSettledPrefix()
+	if p.timer != nil {
+		p.timer.Stop()
+	}
+}

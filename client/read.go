@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"math"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+// StoredRecord is a record together with its position in a log. Its byte slices share memory with the
+// other records of the same response, so clone a small record before retaining it.
+type StoredRecord struct {
+	Record
+	Offset uint64
+	// Timestamp is assigned by the leader and never decreases within a log.
+	Timestamp time.Time
+}
+
+// Position is where a read starts. The zero value is the oldest record that retention has kept.
+type Position struct {
+	offset    *uint64
+	unixNanos *int64
+}
+
+// AtOffset returns the position of the record with the given offset.
+func AtOffset(offset uint64) Position { return Position{offset: &offset} }
+
+// AtTime returns the position of the first record whose timestamp is not before start.
+func AtTime(start time.Time) Position {
+	// Unlike UnixNano, Sub saturates for times that 64 bits cannot hold.
+	return Position{unixNanos: new(int64(start.Sub(time.Unix(0, 0))))}
+}
+
+// Page is the result of one Read.
+type Page struct {
+	Records []StoredRecord
+	// NextOffset continues the read.
+	NextOffset uint64
+	// FirstOffset is the oldest offset that retention has kept.
+	FirstOffset uint64
+	// EndOffset is the offset that the next appended record will get.
+	EndOffset uint64
+}
+
+// Read returns up to limit records, or about 1 MiB, from start. A limit of 0 selects 1,000. The result
+// reflects every append that was acknowledged before the call. At the end of the log it has no records.
+func (c *Client) Read(ctx context.Context, log string, start Position, limit int) (Page, error) {
+	request := &weirv1.ReadRequest{Log: log, From: start.offset, FromTimeUnixNanos: start.unixNanos, Limit: clampLimit(limit)}
+	response, err := c.fetchPage(ctx, request)
+	if err != nil {
+		return Page{}, err
+	}
+	return Page{
+		Records:     convertRecords(response.Records),
+		NextOffset:  response.NextOffset,
+		FirstOffset: response.FirstOffset,
+		EndOffset:   response.EndOffset,
+	}, nil
+}
+
+func (c *Client) fetchPage(ctx context.Context, request *weirv1.ReadRequest) (*weirv1.ReadResponse, error) {
+	return callUnary(ctx, c, request.Log, func(ctx context.Context, service weirv1.LogServiceClient) (*weirv1.ReadResponse, error) {
+		return service.Read(ctx, request)
+	})
+}
+
+// LookupKey returns the newest records with key, newest first. A limit of 0 selects 100. It is linearizable.
+func (c *Client) LookupKey(ctx context.Context, log string, key []byte, limit int) ([]StoredRecord, error) {
+	return c.lookupKey(ctx, &weirv1.LookupKeyRequest{Log: log, Key: key, Limit: clampLimit(limit)})
+}
+
+// LookupKeyBefore is LookupKey for the records below beforeOffset. It pages through a key's history.
+func (c *Client) LookupKeyBefore(ctx context.Context, log string, key []byte, beforeOffset uint64, limit int) ([]StoredRecord, error) {
+	return c.lookupKey(ctx, &weirv1.LookupKeyRequest{Log: log, Key: key, Limit: clampLimit(limit), BeforeOffset: &beforeOffset})
+}
+
+func (c *Client) lookupKey(ctx context.Context, request *weirv1.LookupKeyRequest) ([]StoredRecord, error) {
+	response, err := callUnary(ctx, c, request.Log, func(ctx context.Context, service weirv1.LogServiceClient) (*weirv1.LookupKeyResponse, error) {
+		return service.LookupKey(ctx, request)
+	})
+	return convertRecords(response.GetRecords()), err
+}
+
+func clampLimit(limit int) uint32 { return uint32(min(max(limit, 0), math.MaxInt32)) }
+
+func convertRecords(messages []*weirv1.StoredRecord) []StoredRecord {
+	if len(messages) == 0 {
+		return nil
+	}
+	records := make([]StoredRecord, len(messages))
+	for index, message := range messages {
+		record := &records[index]
+		record.Key, record.Value = message.Key, message.Value
+		record.Offset, record.Timestamp = message.Offset, time.Unix(0, message.TimestampUnixNanos)
+		for _, header := range message.Headers {
+			record.Headers = append(record.Headers, Header{Key: header.Key, Value: header.Value})
+		}
+	}
+	return records
+}

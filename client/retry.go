@@ -1,0 +1,230 @@
+package client
+
+// This file decides what a producer does after a failure. It rests on three rules of the log:
+//
+//  1. A repeated (epoch, sequence) returns the first result and stores nothing.
+//  2. A sequence is stored only directly after the one before it.
+//  3. A higher epoch fences every lower one.
+//
+// An append that may be stored keeps its number, so that rule 1 protects its retry. An append that cannot
+// be stored gets a new number in a new epoch. No number is ever given to two appends, so by rule 2 an
+// append that was refused in every attempt also proves that the later appends of its epoch are not stored.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult) {
+	p.mutex.Lock()
+	defer p.unlock()
+	now := p.client.getTime()
+	pending, failure := sent.pending, result.Error
+	isCurrent := pending.inFlight && sent.number == pending.attemptCount
+	switch {
+	case failure == nil:
+		p.decideAppend(pending, AppendResult{Offset: result.Offset, Duplicate: result.Duplicate}, nil)
+	case failure.Code == weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED, failure.Code == weirv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_CONFLICT:
+		p.decideAppend(pending, AppendResult{}, convertFailure(failure))
+	case isCurrent:
+		p.endAttempt(pending)
+		p.handleFailure(pending, failure, now)
+	}
+	p.advance(now)
+}
+
+func (p *producer) endAttempt(pending *pendingAppend) {
+	if pending.inFlight {
+		pending.inFlight = false
+		p.inFlightCount--
+	}
+}
+
+// decideAppend accepts the log's decision from any attempt, since by rule 1 all attempts get the same one.
+func (p *producer) decideAppend(pending *pendingAppend, result AppendResult, err error) {
+	p.endAttempt(pending)
+	p.completeAppend(pending, stateDecided, result, err)
+	p.window = min(p.window+1, maxWindow)
+	if !p.interrupted {
+		p.probing, p.failureCount = false, 0
+		if len(p.queue) <= p.sentCount {
+			p.lastFailure = nil
+		}
+	}
+}
+
+func (p *producer) handleFailure(pending *pendingAppend, failure *weirv1.Error, now time.Duration) {
+	retriesEnabled := p.client.config.retriesEnabled
+	switch failure.Code {
+	case weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		weirv1.ErrorCode_ERROR_CODE_SEQUENCE_GAP, weirv1.ErrorCode_ERROR_CODE_PRODUCER_FENCED:
+	case weirv1.ErrorCode_ERROR_CODE_NOT_FOUND:
+		// The ID is gone, but the name may belong to a new log. The next lookup decides.
+		p.route.discardReplicas()
+	case weirv1.ErrorCode_ERROR_CODE_BUSY:
+		if !retriesEnabled {
+			p.failAppend(pending, convertFailure(failure))
+			return
+		}
+	case weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED:
+		p.nextBeginIndex = max(p.nextBeginIndex, failure.CommitIndex)
+		if pending.uncertain {
+			p.failAppend(pending, failure)
+		}
+	default:
+		pending.uncertain = pending.uncertain || !isPermanent(failure)
+		if isPermanent(failure) || !retriesEnabled {
+			p.failAppend(pending, convertFailure(failure))
+		}
+	}
+	p.interruptRound(failure, now)
+}
+
+// failAppend ends all retries of pending. The application gets err only if no attempt can be stored.
+func (p *producer) failAppend(pending *pendingAppend, err error) {
+	if pending.isSettled() {
+		return
+	}
+	state := stateWithdrawn
+	if pending.mayBeStored() {
+		// stateDecided, unlike stateWithdrawn, proves nothing about the appends that follow.
+		state, err = stateDecided, fmt.Errorf("%w: an attempt may have been stored: %s", ErrTimeout, err.Error())
+	}
+	p.endAttempt(pending)
+	p.completeAppend(pending, state, AppendResult{}, err)
+}
+
+// abandonAppend completes an active append whose caller has stopped waiting.
+func (p *producer) abandonAppend(pending *pendingAppend, reason error, now time.Duration) {
+	switch {
+	case pending.mayBeStored():
+		p.completeAppend(pending, stateOrphaned, AppendResult{}, newTimeoutError(reason, p.lastFailure))
+	case errors.Is(reason, context.DeadlineExceeded) && p.lastFailure.GetCode() == weirv1.ErrorCode_ERROR_CODE_BUSY:
+		p.completeAppend(pending, stateWithdrawn, AppendResult{}, convertFailure(p.lastFailure))
+	default:
+		p.completeAppend(pending, stateWithdrawn, AppendResult{}, newTimeoutError(reason, p.lastFailure))
+	}
+	// startRound must see an append that has a number but no attempt in flight.
+	if pending.numbered && !pending.inFlight && !p.interrupted {
+		p.interrupted, p.resumeTime = true, now
+	}
+}
+
+// handleStall gives up on the attempts that a node with a live heartbeat has not answered. A late
+// acknowledgement is still accepted.
+func (p *producer) handleStall(now time.Duration) {
+	failure := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "%s: no result for %v", p.target.session.node.address, p.getStallTimeout())
+	for _, pending := range p.queue {
+		if pending.inFlight {
+			p.endAttempt(pending)
+			p.handleFailure(pending, failure, now)
+		}
+	}
+}
+
+// interruptRound stops sending. The first failure of a round selects the backoff and the next node, because
+// the later ones are usually its consequences.
+func (p *producer) interruptRound(failure *weirv1.Error, now time.Duration) {
+	if p.interrupted {
+		return
+	}
+	p.interrupted, p.resumeTime = true, now
+	p.failureCount++
+	if failure.Code != weirv1.ErrorCode_ERROR_CODE_SEQUENCE_GAP || p.lastFailure == nil {
+		p.lastFailure = failure
+	}
+	// Two rounds may follow at once, since a redirect normally leads straight to the leader.
+	if p.failureCount > 2 || p.target.session == nil {
+		p.resumeTime += computeBackoff(p.failureCount - 1)
+	}
+	switch failure.Code {
+	case weirv1.ErrorCode_ERROR_CODE_BUSY:
+		p.window = max(min(p.window, p.inFlightCount+1)/2, 1)
+		p.resumeTime = now + getRetryDelay(failure) + computeBackoff(p.failureCount)
+		p.shedAppends(now)
+	case weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		weirv1.ErrorCode_ERROR_CODE_TIMEOUT, weirv1.ErrorCode_ERROR_CODE_INTERNAL:
+		p.probing = true
+		if p.target.session != nil {
+			p.route.recordFailure(p.target.session.node, failure.LeaderAddress, p.failureCount)
+		}
+	}
+}
+
+// shouldShed reports whether pending, in a busy log, would be sent so late that it races with its
+// deadline. That would turn a certain ErrBusy into an uncertain ErrTimeout.
+func (p *producer) shouldShed(pending *pendingAppend, sendTime time.Duration) bool {
+	return p.lastFailure.GetCode() == weirv1.ErrorCode_ERROR_CODE_BUSY &&
+		pending.state == stateActive && !pending.mayBeStored() && pending.isNearDeadline(sendTime)
+}
+
+// shedAppends fails, without waiting for it, the oldest appends that the next round would shed.
+func (p *producer) shedAppends(now time.Duration) {
+	for _, pending := range p.queue {
+		if p.shouldShed(pending, p.resumeTime) {
+			p.abandonAppend(pending, context.DeadlineExceeded, now)
+		} else if pending.state == stateActive && !pending.mayBeStored() {
+			return
+		}
+	}
+}
+
+// startRound ends the epoch, except for the leading appends that may be stored. No attempt is in flight.
+func (p *producer) startRound() {
+	keptCount := 0
+	for index, pending := range p.queue {
+		if !pending.numbered || pending.sequence >= p.withdrawnSequence || (pending.state != stateDecided && !pending.uncertain) {
+			break
+		}
+		if pending.state == stateActive {
+			keptCount = index + 1
+		}
+	}
+	p.releaseSequences(keptCount)
+	p.interrupted, p.sentCount, p.target.session = false, 0, nil
+}
+
+// releaseSequences takes the numbers from the appends after the first keptCount, and drops those that
+// nobody waits for.
+func (p *producer) releaseSequences(keptCount int) {
+	released := p.queue[keptCount:min(len(p.queue), maxWindow)]
+	for _, pending := range released {
+		pending.numbered, pending.uncertain = false, false
+		if pending.state == stateOrphaned {
+			p.completeAppend(pending, stateWithdrawn, AppendResult{}, nil)
+		}
+	}
+	p.epochEnded = true
+	p.dropSettledPrefix()
+}
+
+// selectTarget sets p.target, or fails appends, or interrupts the round. first is the next append to send.
+func (p *producer) selectTarget(first *pendingAppend, now time.Duration) {
+	selected, failure, validUntil := p.route.selectTarget(first.submitTime)
+	switch {
+	case isPermanent(failure):
+		p.failAppends(convertFailure(failure), func(pending *pendingAppend) bool { return pending.submitTime <= validUntil })
+		p.interrupted, p.resumeTime = true, now
+	case failure != nil:
+		p.interruptRound(failure, now)
+	case selected.logID != p.target.logID:
+		// The name belongs to a new log, in which old sequence numbers and indexes mean nothing.
+		p.failAppends(fmt.Errorf("log %q was deleted", p.route.log), (*pendingAppend).mayBeStored)
+		p.releaseSequences(0)
+		p.id, p.nextBeginIndex, p.target = 0, 0, selected
+	default:
+		p.target = selected
+	}
+}
+
+func (p *producer) failAppends(err error, matches func(*pendingAppend) bool) {
+	for _, pending := range p.queue {
+		if matches(pending) {
+			p.failAppend(pending, err)
+		}
+	}
+}

@@ -1,0 +1,222 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+const (
+	// refreshInterval limits how often one log's route is fetched while calls to it fail.
+	refreshInterval  = 200 * time.Millisecond
+	maxRoutesPerCall = 1000
+)
+
+// route tracks the replicas and the presumed leader of one log.
+type route struct {
+	client *Client
+	log    string
+
+	mutex    sync.Mutex
+	logID    uint64
+	replicas []*node
+	leader   *node
+	// nextReplica is the index in replicas of the next node to try without a hint.
+	nextReplica int
+	refreshing  bool
+	// lookupFailure is the result of the latest lookup, which began at lookupTime.
+	lookupFailure *weirv1.Error
+	lookupTime    time.Duration
+}
+
+// target is where to send a request.
+type target struct {
+	session *session
+	logID   uint64
+}
+
+// selectTarget returns the presumed leader, or else any live replica, without blocking. A caller that
+// gets a temporary failure asks again after a backoff. A permanent failure holds for the requests that
+// began by validUntil, such as a lookup that says that the log did not exist at that time.
+func (r *route) selectTarget(startTime time.Duration) (selected target, failure *weirv1.Error, validUntil time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.replicas) == 0 {
+		if isPermanent(r.lookupFailure) && startTime <= r.lookupTime {
+			return target{}, r.lookupFailure, r.lookupTime
+		}
+		r.requestRefresh()
+		if r.lookupFailure != nil && !isPermanent(r.lookupFailure) {
+			return target{}, r.lookupFailure, 0
+		}
+		return target{}, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no route to log %q yet", r.log), 0
+	}
+	for range len(r.replicas) + 1 {
+		if live := r.leader.getSession(); live != nil {
+			return target{session: live, logID: r.logID}, nil, 0
+		}
+		failure = r.leader.describeOutage()
+		r.rotateLeader()
+	}
+	r.maybeRequestRefresh()
+	return target{}, failure, r.client.getTime()
+}
+
+// recordFailure moves the presumed leader away from failed, to leaderAddress if that is not empty.
+func (r *route) recordFailure(failed *node, leaderAddress string, failureCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case len(r.replicas) == 0:
+	case leaderAddress != "" && leaderAddress != failed.address:
+		r.leader = r.client.getNode(leaderAddress)
+	case r.leader == failed:
+		r.rotateLeader()
+	}
+	// One redirect is routine. More suggest that the replicas have moved or that the log is gone.
+	if failureCount > 1 {
+		r.maybeRequestRefresh()
+	}
+}
+
+// discardReplicas makes the next selectTarget wait for a lookup.
+func (r *route) discardReplicas() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.replicas, r.leader = nil, nil
+}
+
+func (r *route) rotateLeader() {
+	previous := r.leader
+	for range 2 {
+		if r.leader == previous {
+			r.nextReplica %= len(r.replicas)
+			r.leader = r.replicas[r.nextReplica]
+			r.nextReplica++
+		}
+	}
+}
+
+func (r *route) maybeRequestRefresh() {
+	if r.client.getTime()-r.lookupTime >= refreshInterval {
+		r.requestRefresh()
+	}
+}
+
+func (r *route) requestRefresh() {
+	if !r.refreshing {
+		r.refreshing = true
+		r.client.resolver.enqueueRoute(r)
+	}
+}
+
+// applyLookup stores the result of a lookup that began at lookupTime.
+func (r *route) applyLookup(result *weirv1.Route, lookupTime time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.refreshing, r.lookupFailure, r.lookupTime = false, result.Error, lookupTime
+	if isPermanent(result.Error) {
+		r.replicas, r.leader = nil, nil
+	}
+	// Log IDs increase, so a lower one comes from a node whose catalog is out of date.
+	if result.Error != nil || len(result.ReplicaAddresses) == 0 || (result.LogId < r.logID && len(r.replicas) > 0) {
+		return
+	}
+	r.replicas = r.replicas[:0]
+	for _, address := range result.ReplicaAddresses {
+		r.replicas = append(r.replicas, r.client.getNode(address))
+	}
+	if r.leader == nil || result.LogId != r.logID {
+		r.logID, r.leader = result.LogId, r.replicas[0]
+		if result.LeaderAddress != "" {
+			r.leader = r.client.getNode(result.LeaderAddress)
+		}
+	}
+}
+
+// routeResolver fetches the routes of many logs in one call. Its queue holds each route at most once.
+type routeResolver struct {
+	client *Client
+	wakeup signal
+	// nextNode rotates the lookups over the nodes, so that one stale catalog cannot hide a log.
+	nextNode int
+
+	mutex sync.Mutex
+	queue []*route
+}
+
+func (r *routeResolver) enqueueRoute(stale *route) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.queue = append(r.queue, stale)
+	r.wakeup.notify()
+}
+
+func (r *routeResolver) run() {
+	for r.wakeup.wait(r.client.lifetime) {
+		r.mutex.Lock()
+		queue := r.queue
+		r.queue = nil
+		r.mutex.Unlock()
+		for len(queue) > 0 {
+			count := min(len(queue), maxRoutesPerCall)
+			r.resolveRoutes(queue[:count])
+			queue = queue[count:]
+		}
+	}
+}
+
+func (r *routeResolver) resolveRoutes(routes []*route) {
+	request := &weirv1.GetRoutesRequest{}
+	for _, stale := range routes {
+		request.Logs = append(request.Logs, stale.log)
+	}
+	lookupTime := r.client.getTime()
+	results, failure := r.fetchRoutes(request)
+	for index, stale := range routes {
+		if failure != nil {
+			stale.applyLookup(&weirv1.Route{Error: failure}, lookupTime)
+		} else {
+			stale.applyLookup(results[index], lookupTime)
+		}
+	}
+}
+
+func (r *routeResolver) fetchRoutes(request *weirv1.GetRoutesRequest) ([]*weirv1.Route, *weirv1.Error) {
+	live, failure := r.selectSession()
+	if failure != nil {
+		return nil, failure
+	}
+	ctx, cancel := context.WithTimeout(r.client.lifetime, 2*r.client.config.silenceTimeout)
+	defer cancel()
+	response, err := live.service.GetRoutes(ctx, request)
+	if err != nil {
+		return nil, classifyCallError(live.node.address, err)
+	}
+	if len(response.Routes) != len(request.Logs) {
+		return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INTERNAL, "%s: GetRoutes returned %d routes for %d logs",
+			live.node.address, len(response.Routes), len(request.Logs))
+	}
+	return response.Routes, nil
+}
+
+// selectSession prefers the sessions that exist, and connects to every known node only if there is none.
+func (r *routeResolver) selectSession() (*session, *weirv1.Error) {
+	nodes := r.client.listNodes()
+	for range nodes {
+		r.nextNode++
+		if live := nodes[r.nextNode%len(nodes)].session.Load(); live != nil {
+			return live, nil
+		}
+	}
+	var failure *weirv1.Error
+	for _, candidate := range nodes {
+		candidate.demand.notify()
+		if outage := candidate.describeOutage(); failure == nil || isPermanent(outage) {
+			failure = outage
+		}
+	}
+	return nil, failure
+}

@@ -1,0 +1,179 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+const (
+	// maxUnsentBytes bounds the requests that wait for a node that has stopped reading.
+	maxUnsentBytes = 32 << 20
+	// watchdogTicksPerTimeout is the resolution of the silence timeout.
+	watchdogTicksPerTimeout = 10
+	// attemptRetention is how long after its deadline an attempt's result is still expected.
+	attemptRetention = 5 * time.Second
+)
+
+// attempt is one transmission of an append.
+type attempt struct {
+	pending *pendingAppend
+	// number is pending.attemptCount at the time of the transmission.
+	number uint32
+	// expiry is the time at which the session forgets the attempt.
+	expiry time.Duration
+}
+
+// session is one connection to a node, with its append stream. Each session has a new TCP connection: the
+// old one may be deep in retransmission backoff when a partition heals.
+type session struct {
+	node *node
+	// service is set before the session is published in node.session.
+	service weirv1.LogServiceClient
+	wakeup  signal
+	heard   atomic.Bool
+
+	mutex         sync.Mutex
+	ended         bool
+	encoder       batchEncoder
+	lastRequestID uint64
+	attempts      map[uint64]attempt
+}
+
+func newSession(target *node) *session {
+	return &session{node: target, wakeup: newSignal(), attempts: make(map[uint64]attempt)}
+}
+
+// run returns the failure that ended the session. Closing the connection also ends every other call on it.
+func (s *session) run() *weirv1.Error {
+	address := s.node.address
+	connection, err := grpc.NewClient("passthrough:///"+address, s.node.client.config.buildDialOptions()...)
+	if err != nil {
+		return classifyCallError(address, err)
+	}
+	s.service = weirv1.NewLogServiceClient(connection)
+	ctx, cancel := context.WithCancelCause(s.node.client.lifetime)
+	var goroutines sync.WaitGroup
+	goroutines.Go(func() { s.watchHeartbeats(ctx, cancel) })
+	stream, err := s.service.AppendStream(ctx)
+	if err == nil {
+		goroutines.Go(func() { s.sendBatches(ctx, stream) })
+		err = s.receiveResults(stream)
+	}
+	cancel(err)
+	goroutines.Wait()
+	_ = connection.Close() // It fails only if the connection is already closed.
+	return classifyCallError(address, context.Cause(ctx))
+}
+
+// watchHeartbeats counts ticks instead of reading the clock, so that a pause of this process is not
+// mistaken for silence of the node.
+func (s *session) watchHeartbeats(ctx context.Context, cancel context.CancelCauseFunc) {
+	interval := s.node.client.config.silenceTimeout / watchdogTicksPerTimeout
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	silence, timeout := time.Duration(0), max(connectTimeout, s.node.client.config.silenceTimeout)
+	for tickCount := 1; silence < timeout; tickCount++ {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		silence += interval
+		if s.heard.Swap(false) {
+			silence, timeout = 0, s.node.client.config.silenceTimeout
+		}
+		if tickCount%(4*watchdogTicksPerTimeout) == 0 {
+			s.forgetExpiredAttempts()
+		}
+	}
+	cancel(weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "%s: silent for %v", s.node.address, timeout))
+}
+
+func (s *session) forgetExpiredAttempts() {
+	now := s.node.client.getTime()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.attempts, func(_ uint64, sent attempt) bool { return sent.expiry < now })
+}
+
+// enqueueAttempt copies the append into the next batch. If it returns a failure, nothing was sent.
+func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope) *weirv1.Error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ended {
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s: disconnected", s.node.address)
+	}
+	if s.encoder.byteCount >= maxUnsentBytes {
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_BUSY, "%s: %d bytes wait to be sent", s.node.address, s.encoder.byteCount)
+	}
+	if s.encoder.byteCount == 0 {
+		s.wakeup.notify()
+	}
+	s.lastRequestID++
+	s.attempts[s.lastRequestID] = sent
+	s.encoder.addAppend(s.lastRequestID, envelope, &sent.pending.batch)
+	return nil
+}
+
+// sendBatches adds no delay: a batch is whatever was enqueued while the previous one was being sent.
+func (s *session) sendBatches(ctx context.Context, stream weirv1.LogService_AppendStreamClient) {
+	var batches []*encodedBatch
+	for s.wakeup.wait(ctx) {
+		s.mutex.Lock()
+		batches = s.encoder.swapBatches(batches)
+		s.mutex.Unlock()
+		for _, batch := range batches {
+			if stream.SendMsg(batch) != nil {
+				return // receiveResults gets the stream's status.
+			}
+		}
+	}
+}
+
+func (s *session) receiveResults(stream weirv1.LogService_AppendStreamClient) error {
+	var response weirv1.AppendStreamResponse
+	var answered []attempt
+	for {
+		if err := stream.RecvMsg(&response); err != nil {
+			return err
+		}
+		s.heard.Store(true)
+		if s.node.session.Load() == nil {
+			s.node.session.Store(s)
+		}
+		s.mutex.Lock()
+		for _, result := range response.Results {
+			answered = append(answered, s.attempts[result.RequestId])
+			delete(s.attempts, result.RequestId)
+		}
+		s.mutex.Unlock()
+		for index, sent := range answered {
+			if sent.pending != nil {
+				sent.pending.producer.handleResult(sent, response.Results[index])
+			}
+		}
+		clear(answered)
+		answered = answered[:0]
+	}
+}
+
+// failAttempts gives every unanswered attempt an unknown outcome, whatever the stream's status was.
+func (s *session) failAttempts(cause *weirv1.Error) {
+	s.mutex.Lock()
+	s.ended = true
+	unanswered := slices.Collect(maps.Values(s.attempts))
+	s.attempts, s.encoder = nil, batchEncoder{}
+	s.mutex.Unlock()
+	result := &weirv1.AppendResult{Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_TIMEOUT, Message: cause.Message}}
+	for _, sent := range unanswered {
+		sent.pending.producer.handleResult(sent, result)
+	}
+}

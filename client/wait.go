@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	minBackoff = time.Millisecond
+	// maxBackoff is short because a failover and the retry after it must fit in one append's deadline.
+	maxBackoff = 50 * time.Millisecond
+)
+
+// computeBackoff returns the delay after failureCount consecutive failures: exponential, with jitter.
+func computeBackoff(failureCount int) time.Duration {
+	limit := min(minBackoff<<min(failureCount, 10), maxBackoff)
+	return limit/2 + rand.N(limit/2)
+}
+
+// waitForDelay returns false if ctx ends before delay has passed.
+func waitForDelay(ctx context.Context, delay time.Duration) bool {
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// signal wakes one goroutine. Notifications that it has not yet consumed merge into one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// wait returns false if ctx ends first.
+func (s signal) wait(ctx context.Context) bool {
+	select {
+	case <-s:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

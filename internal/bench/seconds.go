@@ -1,0 +1,91 @@
+package bench
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// secondState collects the outcomes of the appends that are due in one second.
+type secondState struct {
+	index          int
+	groups         []accumulator
+	remainingCount atomic.Int64
+	completed      chan struct{}
+}
+
+func (s *secondState) recordOutcome(groupIndex int, result outcome, latency time.Duration) {
+	s.groups[groupIndex].record(result, latency)
+	if s.remainingCount.Add(-1) == 0 {
+		close(s.completed)
+	}
+}
+
+// secondTable holds the seconds that have not been reported.
+type secondTable struct {
+	run     *run
+	mutex   sync.Mutex
+	seconds map[int]*secondState
+}
+
+func newSecondTable(r *run) *secondTable {
+	return &secondTable{run: r, seconds: make(map[int]*secondState)}
+}
+
+func (t *secondTable) getSecond(index int) *secondState {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	second := t.seconds[index]
+	if second == nil {
+		second = &secondState{index: index, groups: make([]accumulator, len(t.run.groupNames)), completed: make(chan struct{})}
+		start := time.Duration(index) * time.Second
+		end := min(start+time.Second, t.run.config.Duration)
+		second.remainingCount.Store(int64(t.run.schedule.countDueBefore(end) - t.run.schedule.countDueBefore(start)))
+		t.seconds[index] = second
+	}
+	return second
+}
+
+// reportSeconds returns when every append has completed, or when ctx ends.
+func (t *secondTable) reportSeconds(ctx context.Context) (total Breakdown, intervals []Interval) {
+	config := &t.run.config
+	totals := make([]accumulator, len(t.run.groupNames))
+	for index := 0; time.Duration(index)*time.Second < config.Duration; index++ {
+		second := t.getSecond(index)
+		select {
+		case <-second.completed:
+		case <-ctx.Done():
+			return Breakdown{}, nil
+		}
+		t.mutex.Lock()
+		delete(t.seconds, index)
+		t.mutex.Unlock()
+		for groupIndex := range totals {
+			totals[groupIndex].merge(&second.groups[groupIndex])
+		}
+		interval := Interval{Second: index, Breakdown: t.summarizeGroups(second.groups)}
+		intervals = append(intervals, interval)
+		if config.OnSecond != nil {
+			config.OnSecond(interval)
+		}
+	}
+	return t.summarizeGroups(totals), intervals
+}
+
+func (t *secondTable) summarizeGroups(groups []accumulator) Breakdown {
+	var breakdown Breakdown
+	var total accumulator
+	for groupIndex, name := range t.run.groupNames {
+		total.merge(&groups[groupIndex])
+		if name == "" {
+			continue
+		}
+		if breakdown.Groups == nil {
+			breakdown.Groups = make(map[string]Statistics)
+		}
+		breakdown.Groups[name] = groups[groupIndex].summarize(t.run.config.Histograms)
+	}
+	breakdown.Statistics = total.summarize(t.run.config.Histograms)
+	return breakdown
+}

@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/bench"
+	"github.com/saltmarsh/weir/internal/config"
+)
+
+func newBenchCommand(options *globalOptions) *cobra.Command {
+	var settings bench.Config
+	var noRetries, showProgress bool
+	recordBytes, bufferBytes := config.KiB, config.GiB
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Offer open-loop load and report latency",
+		Long: "Offer open-loop load to the logs bench-0 (the busiest), bench-1 and so on, which are created if absent.\n" +
+			"Latency counts from the time at which an append was due. The exit status is 0 unless the load could\n" +
+			"not run or verification failed.",
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.IntVar(&settings.Logs, "logs", 100, "number of logs")
+	flags.StringVar(&settings.LogPrefix, "log-prefix", bench.DefaultLogPrefix, "start of the logs' names")
+	flags.IntVar(&settings.Replicas, "replicas", 3, "replica count of the logs that are created")
+	flags.IntVar(&settings.Rate, "rate", 10_000, "appends per second over all logs")
+	flags.DurationVar(&settings.Duration, "duration", 30*time.Second, "duration of the load")
+	flags.Var(&recordBytes, "record-bytes", "size of each record's value, at least 16")
+	flags.Float64Var(&settings.Zipf, "zipf", 0.8, "exponent of the load's distribution over the logs; 0 is uniform")
+	flags.DurationVar(&settings.Deadline, "deadline", weirv1.DefaultAppendTimeout, "deadline of each append")
+	flags.BoolVar(&settings.Verify, "verify", false, "read back every acknowledged record after the load")
+	flags.IntVar(&settings.Keys, "keys", 0, "give each record one of this many keys")
+	flags.BoolVar(&settings.IdempotencyKeys, "idempotency-keys", false, "give each append an idempotency key")
+	flags.IntVar(&settings.TailReaders, "tail-readers", 0, "number of logs, from the busiest, that get a tailing reader")
+	flags.IntVar(&settings.ReadRate, "read-rate", 0, "linearizable reads per second")
+	flags.BoolVar(&settings.GroupByLeader, "group-by-leader", false, "also report the logs that each node led when the load began")
+	flags.BoolVar(&settings.Histograms, "histograms", false, "include the histograms that 'weir bench merge' needs in the JSON")
+	flags.TimeVar(&settings.StartTime, "start-at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 time at which the load begins")
+	flags.Var(&bufferBytes, "buffer-bytes", "the client's limit on outstanding appends")
+	flags.BoolVar(&noRetries, "no-retries", false, "report busy at once, so that the full rate reaches overloaded servers")
+	flags.BoolVar(&showProgress, "progress", false, "print one line per second on stderr")
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		clientOptions := []client.Option{client.WithAppendTimeout(settings.Deadline), client.WithBufferBytes(int64(bufferBytes))}
+		if noRetries {
+			clientOptions = append(clientOptions, client.WithoutRetries())
+		}
+		cluster, err := options.newClient(clientOptions...)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		settings.RecordBytes, settings.AllowReordering = int(recordBytes), noRetries
+		settings.OnStart = func() { command.PrintErrln("load started") }
+		if showProgress {
+			settings.OnSecond = func(interval bench.Interval) {
+				command.PrintErrf("second %d: acknowledged %d, missed %d, p50 %.1f ms, p99 %.1f ms, max %.1f ms\n",
+					interval.Second, interval.Acknowledged, interval.CountMissed(), interval.P50Ms, interval.P99Ms, interval.MaxMs)
+			}
+		}
+		result, err := bench.Run(command.Context(), cluster, settings)
+		if err != nil {
+			return err
+		}
+		return options.printBenchResult(command, result)
+	}
+	command.AddCommand(newBenchMergeCommand(options))
+	return command
+}
+
+func newBenchMergeCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Combine the outputs of concurrent runs of 'weir bench --json --histograms'",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			results := make([]*bench.Result, len(paths))
+			for index, path := range paths {
+				contents, err := os.ReadFile(path)
+				if err != nil {
+					return err
+				}
+				results[index] = &bench.Result{}
+				if err := json.Unmarshal(contents, results[index]); err != nil {
+					return fmt.Errorf("%s: %w", path, err)
+				}
+			}
+			merged, err := bench.MergeResults(results...)
+			if err != nil {
+				return err
+			}
+			return options.printBenchResult(command, merged)
+		},
+	}
+}
+
+// printBenchResult prints result, and then fails if the run saw a wrong answer.
+func (o *globalOptions) printBenchResult(command *cobra.Command, result *bench.Result) error {
+	err := o.printResult(command, result, func(text *textOutput) {
+		text.addRow("", "OFFERED", "ACKNOWLEDGED", "BUSY", "TIMED OUT", "FAILED", "P50 MS", "P99 MS", "P99.9 MS", "MAX MS")
+		addStatistics := func(name string, s *bench.Statistics) {
+			if s != nil {
+				text.addRow(name, s.Offered, s.Acknowledged, s.Busy, s.TimedOut, s.Failed, s.P50Ms, s.P99Ms, s.P999Ms, s.MaxMs)
+			}
+		}
+		addStatistics("appends", &result.Statistics)
+		for _, leader := range slices.Sorted(maps.Keys(result.Groups)) {
+			addStatistics("  led by "+leader, new(result.Groups[leader]))
+		}
+		addStatistics("tail", result.Tail)
+		addStatistics("reads", result.Reads)
+		text.addLine("%.0f acknowledged per second; client CPU %.1f s, CPU steal %.1f%%, highest send lag %.1f ms",
+			result.AcknowledgedPerSecond, result.ClientCPUSeconds, result.CPUStealPercent, result.MaxSendLagMs)
+		if result.FirstError != "" {
+			text.addLine("first error: %q", result.FirstError)
+		}
+		if v := result.Verify; v != nil {
+			text.addLine("verify: checked %d, lost %d, duplicated %d, misplaced %d, removed by retention %d",
+				v.Checked, v.Lost, v.Duplicated, v.Misplaced, v.Trimmed)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return result.CheckCorrectness()
+}

@@ -1,0 +1,186 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/saltmarsh/weir/client"
+)
+
+const readPageRecords = 10_000
+
+type readOptions struct {
+	start client.Position
+	// limit is the number of records left to print.
+	limit  int
+	cursor string
+}
+
+func newReadCommand(options *globalOptions) *cobra.Command {
+	var settings readOptions
+	command := &cobra.Command{
+		Use:   "read LOG",
+		Short: "Print each record's value on a line",
+		Long: "Print each record's value on a line, from the oldest retained record to the current end of the log.\n" +
+			"With --json, print one object per record, with the key and the value in base64.",
+		Args: cobra.ExactArgs(1),
+	}
+	flags := command.Flags()
+	from := flags.Uint64("from", 0, "first offset to print")
+	since := flags.Time("since", time.Time{}, []string{time.RFC3339Nano}, "start at the first record not older than this RFC 3339 time")
+	follow := flags.BoolP("follow", "f", false, "wait for new records until interrupted")
+	key := flags.String("key", "", "print only the newest records with this key, oldest first")
+	flags.IntVar(&settings.limit, "limit", 0, "maximum number of records; 0 means all, or 100 with --key")
+	flags.StringVar(&settings.cursor, "cursor", "", "start at this cursor if it exists, and advance it past what is printed")
+	command.MarkFlagsMutuallyExclusive("from", "since", "key")
+	command.MarkFlagsMutuallyExclusive("key", "follow")
+	command.MarkFlagsMutuallyExclusive("key", "cursor")
+
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if settings.limit < 0 {
+			return errors.New("--limit is negative")
+		}
+		if flags.Changed("from") {
+			settings.start = client.AtOffset(*from)
+		} else if flags.Changed("since") {
+			settings.start = client.AtTime(*since)
+		}
+		cluster, err := options.newClient()
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		printer := &recordPrinter{
+			readOptions: settings, cluster: cluster, log: arguments[0],
+			json: options.json, output: bufio.NewWriterSize(command.OutOrStdout(), 64<<10),
+		}
+		ctx := command.Context()
+		if flags.Changed("key") {
+			return printer.printKey(ctx, []byte(*key))
+		}
+		return printer.printLog(ctx, *follow)
+	}
+	return command
+}
+
+// recordPrinter runs one read command.
+type recordPrinter struct {
+	readOptions
+	cluster *client.Client
+	log     string
+	json    bool
+	output  *bufio.Writer
+}
+
+func (p *recordPrinter) printKey(ctx context.Context, key []byte) error {
+	records, err := p.cluster.LookupKey(ctx, p.log, key, p.limit)
+	if err != nil {
+		return err
+	}
+	slices.Reverse(records)
+	p.limit = len(records)
+	return p.printRecords(ctx, records)
+}
+
+func (p *recordPrinter) printLog(ctx context.Context, follow bool) error {
+	if p.limit == 0 {
+		p.limit = math.MaxInt
+	}
+	if p.cursor != "" {
+		cursor, err := p.cluster.GetCursor(ctx, p.log, p.cursor)
+		if err == nil {
+			p.start = client.AtOffset(cursor.Offset)
+		} else if !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+	}
+	// This also precedes following, which would wait forever for an unreachable cluster.
+	if err := p.printToEnd(ctx); err != nil || !follow {
+		return err
+	}
+	reader := p.cluster.NewReader(p.log, p.start)
+	defer reader.Close()
+	for p.limit > 0 {
+		records, err := reader.Next(ctx)
+		if err == nil {
+			err = p.printRecords(ctx, records)
+		}
+		if ctx.Err() != nil {
+			return nil // An interrupt is the normal way to stop following.
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// printToEnd stops at the end that the log had at the first read, so that it finishes under load.
+func (p *recordPrinter) printToEnd(ctx context.Context) error {
+	for endOffset := uint64(math.MaxUint64); p.limit > 0; {
+		page, err := p.cluster.Read(ctx, p.log, p.start, min(p.limit, readPageRecords))
+		if err != nil || len(page.Records) == 0 {
+			return err
+		}
+		if err := p.printRecords(ctx, page.Records); err != nil {
+			return err
+		}
+		p.start, endOffset = client.AtOffset(page.NextOffset), min(endOffset, page.EndOffset)
+		if page.NextOffset >= endOffset {
+			break
+		}
+	}
+	return nil
+}
+
+// printRecords advances the cursor only after the records are written, so none is skipped after a crash.
+func (p *recordPrinter) printRecords(ctx context.Context, records []client.StoredRecord) error {
+	records = records[:min(len(records), p.limit)]
+	p.limit -= len(records)
+	encoder := json.NewEncoder(p.output)
+	for index := range records {
+		// A bufio.Writer keeps its first error for Flush.
+		if p.json {
+			_ = encoder.Encode(newRecordJSON(&records[index]))
+		} else {
+			_, _ = p.output.Write(records[index].Value)
+			_ = p.output.WriteByte('\n')
+		}
+	}
+	if err := p.output.Flush(); err != nil || p.cursor == "" || len(records) == 0 {
+		return err
+	}
+	return p.cluster.SetCursor(ctx, p.log, p.cursor, records[len(records)-1].Offset+1)
+}
+
+type recordJSON struct {
+	Offset    uint64       `json:"offset"`
+	Timestamp time.Time    `json:"timestamp"`
+	Key       []byte       `json:"key"`
+	Value     []byte       `json:"value"`
+	Headers   []headerJSON `json:"headers,omitempty"`
+}
+
+type headerJSON struct {
+	Key   string `json:"key"`
+	Value []byte `json:"value"`
+}
+
+func newRecordJSON(record *client.StoredRecord) recordJSON {
+	// A nil slice would be encoded as null.
+	converted := recordJSON{
+		Offset: record.Offset, Timestamp: record.Timestamp.UTC(),
+		Key: append([]byte{}, record.Key...), Value: append([]byte{}, record.Value...),
+	}
+	for _, header := range record.Headers {
+		converted.Headers = append(converted.Headers, headerJSON(header))
+	}
+	return converted
+}
