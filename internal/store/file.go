@@ -14,7 +14,7 @@ import (
 
 // fileCache bounds the handles that stay open between calls.
 type fileCache struct {
-	fs      vfs.FS
+	fs       vfs.FS
 	maxCount int
 
 	mutex sync.Mutex

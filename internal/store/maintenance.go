@@ -31,6 +31,7 @@ func (s *Store) Sync() error {
 	}
 	if s.unsyncedBlocks >= maxUnsyncedBlocks {
 		dirty, s.unsyncedBlocks = append(dirty, s.getActive().blocks), 0
+		s.directory.isDirty.Store(true)
 	}
 	s.mutex.Unlock()
 

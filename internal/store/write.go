@@ -66,7 +66,7 @@ func (x *indexer) writeBlock(active *segment) {
 // publishEnd shows readers the frames up to end.
 func (s *Store) publishEnd(end Position, isDirty bool) {
 	active := s.getActive()
-	if isDirty && active.end == active.start || s.indexer.newBlockCount > 0 && len(s.marks) <= 1 {
+	if isDirty && active.end == active.start {
 		s.directory.isDirty.Store(true)
 	}
 	s.mutex.Lock()

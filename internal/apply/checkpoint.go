@@ -1,0 +1,217 @@
+package apply
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/store"
+	"github.com/saltmarsh/weir/internal/wal"
+)
+
+const (
+	// largeCheckpointBytes separates the logs that need credit back soon from those that only hold old WAL.
+	largeCheckpointBytes = 512 << 10
+	// entryOverheadBytes makes many small entries count as a large checkpoint too.
+	entryOverheadBytes = 64
+)
+
+// syncQueues alternates between two queues, so that a busy log's checkpoint does not wait behind those of
+// thousands of quiet logs, and neither kind starves.
+type syncQueues struct {
+	large, small logQueue
+	preferSmall  bool
+}
+
+func (q *syncQueues) pop() *appliedLog {
+	q.preferSmall = !q.preferSmall
+	if len(q.small) > 0 && (q.preferSmall || len(q.large) == 0) {
+		return q.small.pop()
+	}
+	if len(q.large) > 0 {
+		return q.large.pop()
+	}
+	return nil
+}
+
+// checkpointJob is one log's checkpoint on its way through a sync worker and the committer.
+type checkpointJob struct {
+	log           *appliedLog
+	durableIndex  uint64
+	importedBytes uint64
+
+	primary *store.Store
+	index   uint64
+	start   store.Position
+	// encoded is nil if the WAL has a checkpoint of index already.
+	encoded []byte
+}
+
+// RequestCheckpoint schedules a checkpoint of the applied index without blocking. Listener.OnCheckpoint
+// always follows, once for any number of requests that are made before the checkpoint begins.
+func (e *Engine) RequestCheckpoint(id ids.LogID) {
+	e.updateLog(id, func(log *appliedLog) {
+		log.needsCheckpoint = true
+		e.scheduleCheckpoint(log)
+	})
+}
+
+func (l *appliedLog) canCheckpoint() bool {
+	return l.needsCheckpoint && !l.isSuspended && !l.isCheckpointing && !l.isDeleted
+}
+
+// scheduleCheckpoint requires e.mutex.
+func (e *Engine) scheduleCheckpoint(log *appliedLog) {
+	if log.isInSyncQueue || !log.canCheckpoint() {
+		return
+	}
+	log.isInSyncQueue = true
+	if log.dirtyBytes+log.importedBytes-log.syncedImportBytes >= largeCheckpointBytes {
+		e.syncQueues.large.push(log)
+	} else {
+		e.syncQueues.small.push(log)
+	}
+	e.syncReady.Signal()
+}
+
+// takeCheckpointJob waits for work. It returns nil once the engine has stopped.
+func (e *Engine) takeCheckpointJob() *checkpointJob {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for !e.isStopped {
+		log := e.syncQueues.pop()
+		if log == nil {
+			e.syncReady.Wait()
+		} else if log.isInSyncQueue = false; log.canCheckpoint() {
+			log.needsCheckpoint, log.isCheckpointing, log.dirtyBytes = false, true, 0
+			return &checkpointJob{log: log, durableIndex: log.durableIndex, importedBytes: log.importedBytes}
+		}
+	}
+	return nil
+}
+
+func (e *Engine) runSyncWorker() {
+	for job := e.takeCheckpointJob(); job != nil; job = e.takeCheckpointJob() {
+		if !job.captureState() {
+			e.finishCheckpoint(job)
+			continue
+		}
+		if err := job.syncStores(); err != nil {
+			_ = e.fail(fmt.Errorf("checkpoint log %d: %w", job.log.id, err))
+			return
+		}
+		e.mutex.Lock()
+		e.synced = append(e.synced, job)
+		e.commitReady.Signal()
+		e.mutex.Unlock()
+	}
+}
+
+// captureState returns false if the log was closed in the middle of a slice.
+func (j *checkpointJob) captureState() bool {
+	log := j.log
+	log.stateMutex.Lock()
+	defer log.stateMutex.Unlock()
+	if log.isAhead {
+		return false
+	}
+	j.primary, j.index, j.start = log.primary, log.state.index, log.state.extent.Start
+	if j.index > j.durableIndex {
+		checkpoint := log.state.createCheckpoint()
+		j.encoded = replica.AppendCheckpoint(nil, &checkpoint)
+	}
+	return true
+}
+
+func (j *checkpointJob) syncStores() error {
+	if staged := j.log.staged.Load(); staged != nil {
+		// Import closes a staged store when it replaces it.
+		if err := staged.Sync(); err != nil && !errors.Is(err, store.ErrClosed) {
+			return err
+		}
+	}
+	return j.primary.Sync()
+}
+
+// takeSyncedJobs waits for work. It returns nil once the engine has stopped.
+func (e *Engine) takeSyncedJobs() (jobs []*checkpointJob) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for len(e.synced) == 0 && !e.isStopped {
+		e.commitReady.Wait()
+	}
+	if !e.isStopped {
+		jobs, e.synced = e.synced, nil
+	}
+	return jobs
+}
+
+func (e *Engine) runCommitter() {
+	for jobs := e.takeSyncedJobs(); jobs != nil; jobs = e.takeSyncedJobs() {
+		if err := e.commitCheckpoints(jobs); err != nil {
+			_ = e.fail(fmt.Errorf("commit %d checkpoints: %w", len(jobs), err))
+			return
+		}
+		for _, job := range jobs {
+			job.log.reportCheckpoint(job.index)
+			if job.primary.Extent().Start == job.start && job.log.staged.Load() == nil {
+				e.finishCheckpoint(job)
+				continue
+			}
+			// Unlinking large files is slow, so it must not delay the next batch.
+			e.goroutines.Go(func() {
+				e.removeObsoleteFiles(job)
+				e.finishCheckpoint(job)
+			})
+		}
+	}
+}
+
+// commitCheckpoints costs at most one directory fsync and one WAL fsync, whatever the number of jobs.
+func (e *Engine) commitCheckpoints(jobs []*checkpointJob) error {
+	if err := e.directory.Sync(); err != nil {
+		return err
+	}
+	batch := wal.NewBatch()
+	for _, job := range jobs {
+		if job.encoded != nil {
+			batch.AddCheckpoint(job.log.id, job.log.replica, job.index, job.encoded)
+		}
+	}
+	if batch.IsEmpty() {
+		return nil
+	}
+	return e.options.WAL.Write(batch)
+}
+
+// removeObsoleteFiles removes trimmed segments, and a staged store that apply has overtaken.
+func (e *Engine) removeObsoleteFiles(job *checkpointJob) {
+	log := job.log
+	err := job.primary.RemoveBefore(job.start)
+	// An install that holds importMutex is waiting for this checkpoint.
+	if log.importMutex.TryLock() {
+		if log.getImportStore() == job.primary {
+			err = errors.Join(err, log.replaceStaged(nil))
+		}
+		log.importMutex.Unlock()
+	}
+	e.logRemovalError(log, err)
+}
+
+// logRemovalError only logs, because the next Open removes the files that stay behind.
+func (e *Engine) logRemovalError(log *appliedLog, err error) {
+	if err != nil {
+		e.options.Logger.Warn("cannot remove obsolete segments", "log", log.id, "error", err)
+	}
+}
+
+func (e *Engine) finishCheckpoint(job *checkpointJob) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	log := job.log
+	log.isCheckpointing = false
+	log.durableIndex, log.syncedImportBytes = max(log.durableIndex, job.index), job.importedBytes
+	e.scheduleCheckpoint(log)
+	e.logChanged.Broadcast()
+}

@@ -1,0 +1,24 @@
+// Package apply moves the committed entries of all replicas on a node into their stores, makes that
+// durable with checkpoints, and serves reads and snapshots from the result.
+//
+// # Goroutines
+//
+// The calls that an event loop makes (Open, Submit, RequestCheckpoint, FinishInstall, Delete) take one
+// mutex that is never held across I/O, and complete through callbacks. The work is done by:
+//
+//   - apply workers, which serve logs round robin, a bounded slice at a time, and never fsync;
+//   - sync workers, each of which captures one log's state and syncs its segments;
+//   - one committer, which writes the checkpoints of all synced logs as one WAL batch.
+//
+// A slow fsync therefore delays only checkpoints, and the other sync workers pass a hung one. Reads and
+// snapshot transfers run on the caller's goroutine. Reads see an immutable view and take no lock of the log.
+//
+// # Invariants
+//
+//   - A checkpoint holds the index, term, configuration, sequencer state and stream extent of one applied
+//     index, and reaches the WAL only after that extent is durable.
+//   - Files are removed only after a durable WAL record has stopped referring to them.
+//   - No checkpoint is in flight while a snapshot is installed or a log is deleted.
+//   - A failed fsync is never retried. It stops the engine through Options.OnFailure.
+//   - A full disk stalls apply and loses nothing.
+package apply
