@@ -12,7 +12,10 @@ type coreHost Replica
 
 func (h *coreHost) Send(message *raft.Message) { h.host.Send(message) }
 
-func (h *coreHost) WriteEntries(entries []raft.Entry) uint64 { return h.host.WriteEntries(entries) }
+func (h *coreHost) WriteEntries(entries []raft.Entry) uint64 {
+	h.recovery.isPaused = false
+	return h.host.WriteEntries(entries)
+}
 
 func (h *coreHost) WriteHardState(state raft.HardState) uint64 { return h.host.WriteHardState(state) }
 

@@ -19,7 +19,7 @@ type loadRequest struct {
 	isForCore bool
 }
 
-// loadState serializes the WAL reads of the core, which has at most one per follower, and of the sequencer.
+// loadState serializes the WAL reads of the core and of the sequencer, each of which has at most one.
 type loadState struct {
 	requests   queue[loadRequest]
 	isInFlight bool

@@ -12,7 +12,7 @@ type recoveryState struct {
 	// request and leader are the parameters of the transfer that the host runs, if TargetIndex is not zero.
 	request raft.Recovery
 	leader  ids.ReplicaID
-	// isPaused lasts from the first request until the leader makes no further one.
+	// isPaused lasts from a request until the next entry arrives, so that several rounds count as one pause.
 	isPaused   bool
 	pauseCount uint64
 	// rateHint is the health hint that carries the rate of a long transfer, or zero.
@@ -32,15 +32,10 @@ type recoveryState struct {
 func (r *Replica) updateRecovery() {
 	state := &r.recovery
 	request, leader := r.core.Recovery(), r.core.Leader()
-	if isPaused := request.TargetIndex > 0; isPaused != state.isPaused {
-		if state.isPaused = isPaused; isPaused {
-			state.pauseCount++
-			r.host.Notify(EventPaused)
-		}
-	}
-	if request.TargetIndex <= r.apply.appliedIndex {
-		// Apply has reached the target by itself, and the next checkpoint satisfies the leader.
-		request = raft.Recovery{}
+	if request.TargetIndex > 0 && !state.isPaused {
+		state.isPaused = true
+		state.pauseCount++
+		r.host.Notify(EventPaused)
 	}
 	if state.isInstalling || request == state.request && (leader == state.leader || request.TargetIndex == 0) {
 		return

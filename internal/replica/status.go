@@ -89,11 +89,8 @@ func (r *Replica) Status() Status {
 		CommittedBytes: committedBytes, AppliedBytes: committedBytes - min(unappliedBytes, committedBytes),
 		Backlog: r.account.Backlog(), PauseCount: r.recovery.pauseCount, Cursors: r.state.Cursors(),
 	}
-	switch {
-	case r.recovery.request.TargetIndex > 0 || r.recovery.isInstalling:
+	if r.recovery.request.TargetIndex > 0 || r.recovery.isInstalling {
 		status.State = StateRecovering
-	case r.recovery.isPaused:
-		status.State = StatePaused
 	}
 	switch r.core.Role() {
 	case raft.RolePreCandidate, raft.RoleCandidate:

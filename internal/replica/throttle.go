@@ -28,7 +28,7 @@ func (r *Replica) getHealthHint() uint8 {
 	switch {
 	case r.recovery.rateHint != 0:
 		return r.recovery.rateHint
-	case r.recovery.isPaused || r.getLocalHealth().IsDegraded() ||
+	case r.recovery.request.TargetIndex > 0 || r.getLocalHealth().IsDegraded() ||
 		r.account.Backlog().PercentOf(r.limits.ReplicaBacklog) >= flow.SlowBacklogPercent:
 		return hintSlow
 	}
