@@ -1,0 +1,239 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/sequencer"
+)
+
+const (
+	defaultTimeout = 2 * time.Second
+	// inboxRetryDelay is the retry delay of an append that found its shard's inbox full.
+	inboxRetryDelay = 50 * time.Millisecond
+)
+
+// Append is one atomic batch of records.
+type Append struct {
+	Log            ids.LogID
+	Records        []*weirv1.Record
+	IdempotencyKey string
+	ExpectedOffset *uint64
+	Producer       *weirv1.Producer
+	// Timeout is the time left until the client's deadline. The default is 2 s.
+	Timeout time.Duration
+	// RequestID is returned in the result.
+	RequestID uint64
+}
+
+// AppendResult is the answer to one Append.
+type AppendResult struct {
+	RequestID uint64
+	// Offset is that of the first record, and Duplicate means that an earlier request stored it.
+	Offset    uint64
+	Duplicate bool
+	// Err is nil, a *NotLeaderError or a *weirv1.Error. It may be shared, and must not be modified.
+	Err error
+}
+
+// AppendSink receives exactly one result per append. Its value must be comparable.
+type AppendSink interface {
+	// CompleteAppends runs on a shard's goroutine or the submitter's. It must not block or keep results.
+	CompleteAppends(results []AppendResult)
+}
+
+// submission is the token owner of the proposals that one call queued.
+type submission struct {
+	sink      AppendSink
+	startTime time.Duration
+}
+
+// SubmitAppends proposes appends, those of one log in order. It never blocks and keeps no reference to appends.
+func (n *Node) SubmitAppends(appends []Append, sink AppendSink) {
+	owner := &submission{sink: sink, startTime: n.now()}
+	var invalid []AppendResult
+	proposals := make([]proposal, 0, len(appends))
+	for i := range appends {
+		request := &appends[i]
+		data, err := n.encodeAppend(request)
+		if err != nil {
+			invalid = append(invalid, AppendResult{RequestID: request.RequestID, Err: err})
+			continue
+		}
+		timeout := request.Timeout
+		if timeout == 0 {
+			timeout = defaultTimeout
+		}
+		proposals = append(proposals, proposal{
+			log: request.Log, data: data, deadline: owner.startTime + timeout,
+			token: replica.Token{Owner: owner, ID: request.RequestID},
+		})
+	}
+	if len(invalid) > 0 {
+		sink.CompleteAppends(invalid)
+	}
+	n.queueProposals(proposals, sink)
+}
+
+// queueProposals hands proposals to their shards, and overwrites the slice.
+func (n *Node) queueProposals(proposals []proposal, sink AppendSink) {
+	var refusals []AppendResult
+	var storage [64]proposal
+	for group := storage[:0]; len(proposals) > 0; group = group[:0] {
+		target := n.findShard(proposals[0].log)
+		proposals = slices.DeleteFunc(proposals, func(p proposal) bool {
+			isInGroup := n.findShard(p.log) == target
+			if isInGroup {
+				group = append(group, p)
+			}
+			return isInGroup
+		})
+		if refused := target.inbox.addProposals(group); len(refused) > 0 {
+			err := newBusyError("the node's append queue is full", inboxRetryDelay)
+			if n.ctx.Err() != nil {
+				err = errClosed
+			}
+			for _, p := range refused {
+				refusals = append(refusals, AppendResult{RequestID: p.token.ID, Err: err})
+			}
+		}
+	}
+	if len(refusals) > 0 {
+		n.metrics.appendsBusy.Add(float64(len(refusals)))
+		sink.CompleteAppends(refusals)
+	}
+}
+
+// encodeAppend returns the entry payload of request. This is the only copy of the records on a leader before
+// the WAL and the peers' frames.
+func (n *Node) encodeAppend(request *Append) ([]byte, error) {
+	if len(request.Records) == 0 {
+		return nil, newInvalidError("an append needs at least one record")
+	}
+	var storage [4]record.Record
+	records := storage[:0]
+	for _, source := range request.Records {
+		converted := record.Record{Key: source.GetKey(), Value: source.GetValue()}
+		for _, header := range source.GetHeaders() {
+			converted.Headers = append(converted.Headers, record.Header{Name: []byte(header.GetKey()), Value: header.GetValue()})
+		}
+		records = append(records, converted)
+	}
+	sizeBytes := record.BatchSize(records)
+	if sizeBytes > n.config.MaxAppendBytes {
+		return nil, newInvalidError("the append's records take %d bytes, the limit is %d", sizeBytes, n.config.MaxAppendBytes)
+	}
+	producer := request.Producer
+	header := sequencer.Header{
+		RecordCount: uint32(len(records)),
+		Key:         sequencer.HashKey(request.IdempotencyKey),
+		Producer: sequencer.Producer{
+			ID: producer.GetId(), Epoch: producer.GetEpoch(), Sequence: producer.GetSequence(),
+			FirstUnacknowledged: producer.GetFirstUnacknowledged(), BeginIndex: producer.GetBeginIndex(),
+		},
+	}
+	if request.ExpectedOffset != nil {
+		header.HasExpectedOffset, header.ExpectedOffset = true, *request.ExpectedOffset
+	}
+	var headerStorage [sequencer.MaxHeaderBytes]byte
+	encodedHeader := sequencer.AppendHeader(headerStorage[:0], &header)
+	data := append(make([]byte, 0, len(encodedHeader)+sizeBytes), encodedHeader...)
+	return record.AppendBatch(data, records), nil
+}
+
+// resultChannel is the sink of a single request. Its buffer holds the result.
+type resultChannel chan AppendResult
+
+func (c resultChannel) CompleteAppends(results []AppendResult) { c <- results[0] }
+
+// Append proposes request and waits for its result. The timeout is that of ctx unless request has one.
+func (n *Node) Append(ctx context.Context, request Append) (AppendResult, error) {
+	data, err := n.encodeAppend(&request)
+	if err != nil {
+		return AppendResult{}, err
+	}
+	if request.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, request.Timeout)
+		defer cancel()
+	}
+	return n.proposeAndWait(ctx, request.Log, data)
+}
+
+func (n *Node) proposeAndWait(ctx context.Context, log ids.LogID, data []byte) (AppendResult, error) {
+	sink := make(resultChannel, 1)
+	token := replica.Token{Owner: &submission{sink: sink, startTime: n.now()}}
+	n.queueProposals([]proposal{{log: log, data: data, deadline: n.computeDeadline(ctx), token: token}}, sink)
+	select {
+	case result := <-sink:
+		return result, result.Err
+	case <-ctx.Done():
+		return AppendResult{}, errUnknownOutcome
+	}
+}
+
+// computeDeadline returns the deadline of ctx on the node's clock.
+func (n *Node) computeDeadline(ctx context.Context) time.Duration {
+	if deadline, found := ctx.Deadline(); found {
+		return deadline.Sub(n.startTime)
+	}
+	return n.now() + defaultTimeout
+}
+
+func (s *shard) completeAppend(token replica.Token, result *replica.AppendResult) {
+	owner := token.Owner.(*submission)
+	converted := AppendResult{RequestID: token.ID, Err: convertCode(result.Code, result.Leader, result.RetryAfter)}
+	switch result.Code {
+	case replica.CodeOK:
+		converted.Offset, converted.Err = result.Result.Offset, convertOutcome(result)
+		converted.Duplicate = result.Result.Outcome == sequencer.OutcomeDuplicate
+		s.latencies.record(s.now, s.now-owner.startTime)
+		s.node.metrics.appendSeconds.Observe((s.now - owner.startTime).Seconds())
+	case replica.CodeBusy, replica.CodeDiskFull:
+		s.node.metrics.appendsBusy.Inc()
+	case replica.CodeTimeout:
+		s.node.metrics.appendsTimedOut.Inc()
+	default:
+	}
+	s.completions.add(owner.sink, converted)
+}
+
+// completionBuffer groups the results of one iteration by sink. The zero value is empty.
+type completionBuffer struct {
+	groups  []completionGroup
+	indexes map[AppendSink]int
+}
+
+type completionGroup struct {
+	sink    AppendSink
+	results []AppendResult
+}
+
+func (b *completionBuffer) add(sink AppendSink, result AppendResult) {
+	index, found := b.indexes[sink]
+	if !found {
+		if b.indexes == nil {
+			b.indexes = make(map[AppendSink]int)
+		}
+		index = len(b.groups)
+		b.indexes[sink] = index
+		b.groups = slices.Grow(b.groups, 1)[:index+1] // Reuses the results array of an earlier iteration.
+		b.groups[index].sink = sink
+	}
+	b.groups[index].results = append(b.groups[index].results, result)
+}
+
+func (b *completionBuffer) flush() {
+	for i := range b.groups {
+		group := &b.groups[i]
+		group.sink.CompleteAppends(group.results)
+		delete(b.indexes, group.sink)
+		group.sink, group.results = nil, group.results[:0]
+	}
+	b.groups = b.groups[:0]
+}

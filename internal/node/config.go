@@ -1,0 +1,67 @@
+package node
+
+import (
+	"cmp"
+	"crypto/tls"
+	"log/slog"
+	"runtime"
+
+	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sequencer"
+)
+
+const (
+	defaultMaxAppendBytes = 1 << 20
+	coresPerShard         = 4
+	maxShards             = 4
+)
+
+// Config configures a Node. A zero limit takes its default.
+type Config struct {
+	ClusterID [16]byte
+	NodeID    ids.NodeID
+	// Directory holds the WAL and the store. The caller has locked it.
+	Directory string
+	// PeerAddress is the listen address for other nodes. Open binds it and Close releases it.
+	PeerAddress string
+	// AdvertisedPeerAddress is where other nodes reach PeerAddress. The default is the bound address.
+	AdvertisedPeerAddress string
+	// Peers has the peer addresses known at start. The node asks these peers for the WAL position that they
+	// witnessed before it sends or accepts any message.
+	Peers map[ids.NodeID]string
+	// PeerTLS enables mutual TLS between nodes. It serves both ends of a connection.
+	PeerTLS *tls.Config
+	// Suspect means that the directory may be an old copy; see package raft.
+	Suspect bool
+
+	BacklogLimitBytes   int64
+	BacklogLimitEntries int
+	MemoryLimit         int64
+	MaxAppendBytes      int
+	// ThrottleWriters sets flow.Limits.ThrottleWriters.
+	ThrottleWriters bool
+	FaultInjection  bool
+	Logger          *slog.Logger
+}
+
+func (c Config) withDefaults() Config {
+	c.MemoryLimit = cmp.Or(c.MemoryLimit, flow.DefaultMemoryBytes)
+	c.MaxAppendBytes = cmp.Or(c.MaxAppendBytes, defaultMaxAppendBytes)
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	return c
+}
+
+func (c Config) deriveLimits() flow.Limits {
+	limits := flow.NewLimits(c.MemoryLimit)
+	limits.ReplicaBacklog.Bytes = cmp.Or(c.BacklogLimitBytes, limits.ReplicaBacklog.Bytes)
+	limits.ReplicaBacklog.Entries = cmp.Or(int64(c.BacklogLimitEntries), limits.ReplicaBacklog.Entries)
+	limits.MaxEntryBytes = int64(c.MaxAppendBytes + sequencer.MaxHeaderBytes)
+	limits.ThrottleWriters = c.ThrottleWriters
+	return limits
+}
+
+// computeShardCount prefers few shards, because each one sends its own frames and WAL batches.
+func computeShardCount() int {
+	return min(max(runtime.GOMAXPROCS(0)/coresPerShard, 1), maxShards)
+}

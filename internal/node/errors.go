@@ -1,0 +1,123 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/apply"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/sequencer"
+	"github.com/saltmarsh/weir/internal/store"
+)
+
+// ErrStateLost means that the directory lacks state that this node once made durable. The node must not run
+// under its NodeID again.
+var ErrStateLost = errors.New("data directory has lost durable state")
+
+var (
+	errClosed = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node is stopping")
+	// errUnknownOutcome is shared by all appends that time out, so nobody may modify it.
+	errUnknownOutcome = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT,
+		"outcome unknown: the deadline passed or leadership changed before the commit")
+)
+
+// NotLeaderError means that a request was not proposed, because this node does not lead the log. Every other
+// error of an append or a read is a *weirv1.Error.
+type NotLeaderError struct {
+	// Leader is 0 if the leader is unknown, or if the node hosts no replica of the log.
+	Leader ids.NodeID
+}
+
+// Error names the leader.
+func (e *NotLeaderError) Error() string {
+	if e.Leader == 0 {
+		return "node does not lead the log, and knows no leader"
+	}
+	return fmt.Sprintf("node does not lead the log: leader=%d", e.Leader)
+}
+
+func newInvalidError(format string, arguments ...any) error {
+	return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, format, arguments...)
+}
+
+func newBusyError(cause string, retryAfter time.Duration) error {
+	return &weirv1.Error{
+		Code:         weirv1.ErrorCode_ERROR_CODE_BUSY,
+		Message:      cause,
+		RetryAfterMs: uint32(max(retryAfter.Milliseconds(), 1)),
+	}
+}
+
+func newOutOfRangeError(offset uint64, position replica.Position) error {
+	err := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE,
+		"offset=%d was removed by retention: first_offset=%d", offset, position.FirstOffset)
+	err.FirstOffset, err.NextOffset = position.FirstOffset, position.NextOffset
+	return err
+}
+
+// convertCode returns the error for a request that a replica ended with code, or nil for replica.CodeOK.
+func convertCode(code replica.Code, leader ids.ReplicaID, retryAfter time.Duration) error {
+	switch code {
+	case replica.CodeOK:
+		return nil
+	case replica.CodeBusy:
+		return newBusyError("the log's backlog is at its limit", retryAfter)
+	case replica.CodeDiskFull:
+		return newBusyError("the log's disks are full", retryAfter)
+	case replica.CodeNotLeader:
+		return &NotLeaderError{Leader: leader.Node()}
+	case replica.CodeInvalid:
+		return newInvalidError("the append is malformed or exceeds the size limit")
+	default:
+		return errUnknownOutcome
+	}
+}
+
+// convertOutcome returns the error for a committed entry that the sequencer rejected, or nil.
+func convertOutcome(result *replica.AppendResult) error {
+	var err *weirv1.Error
+	switch offset := result.Result.Offset; result.Result.Outcome {
+	case sequencer.OutcomeConditionFailed:
+		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED, "expected_offset differs from next_offset=%d", offset)
+		err.NextOffset = offset
+	case sequencer.OutcomeKeyConflict:
+		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_CONFLICT, "the idempotency key stored another payload at offset=%d", offset)
+	case sequencer.OutcomeSequenceGap:
+		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_SEQUENCE_GAP, "an earlier sequence number of the producer is missing")
+	case sequencer.OutcomeProducerFenced:
+		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_PRODUCER_FENCED, "the producer has started a later epoch")
+	case sequencer.OutcomeProducerExpired:
+		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED, "the log no longer remembers the producer")
+		err.CommitIndex = result.Index
+	case sequencer.OutcomeCursorLimit:
+		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, "the log has the maximum of %d cursors", sequencer.MaxCursors)
+	case sequencer.OutcomeInvalid:
+		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE, "the cursor's offset is beyond next_offset=%d", offset)
+		err.NextOffset = offset
+	default:
+		return nil
+	}
+	return err
+}
+
+// convertReadError returns the client's error for a failed read of the store or the WAL.
+func convertReadError(err error) error {
+	_, isNotLeader := errors.AsType[*NotLeaderError](err)
+	_, isConverted := errors.AsType[*weirv1.Error](err)
+	switch {
+	case err == nil || isNotLeader || isConverted:
+		return err
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "read ended early: %v", err)
+	case errors.Is(err, store.ErrCorrupt):
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the records are being repaired from another replica: %v", err)
+	case errors.Is(err, apply.ErrUnknownLog), errors.Is(err, store.ErrClosed):
+		return &NotLeaderError{}
+	default:
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INTERNAL, "read failed: %v", err)
+	}
+}

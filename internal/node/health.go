@@ -1,0 +1,160 @@
+package node
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/liveness"
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/wal"
+)
+
+const (
+	healthInterval    = 100 * time.Millisecond
+	diskSpaceInterval = 250 * time.Millisecond
+	// witnessInterval is how often the WAL positions witnessed from peers become durable.
+	witnessInterval = time.Second
+	witnessKey      = "node.witnesses"
+	// reservedDiskBytes is the free space below which the node takes no more client entries, so that apply,
+	// votes and deletes can still write.
+	reservedDiskBytes = 64 << 20
+)
+
+// healthTable is the health of this node and its peers at one instant. It is immutable.
+type healthTable map[ids.NodeID]flow.Health
+
+func (t healthTable) find(node ids.NodeID) flow.Health {
+	if health, found := t[node]; found {
+		return health
+	}
+	return flow.Health{Unavailable: true}
+}
+
+// measureHealth returns what the node reports in its heartbeats. It does not block.
+func (n *Node) measureHealth() liveness.Health {
+	health := liveness.Health{
+		FsyncDelay: n.wal.SyncDelay(),
+		ApplyDelay: n.engine.Delay(),
+		// The entry limit may be the nearer one, so the backlog travels as a share of the byte limit.
+		BacklogLimitBytes: n.pool.Limits().NodeBacklog.Bytes,
+		DiskFreeBytes:     n.diskFreeBytes.Load(),
+	}
+	health.BacklogBytes = max(n.pool.Backlog().Bytes, health.BacklogLimitBytes/100*int64(n.pool.BacklogPercent()))
+	if n.wal.IsFull() {
+		health.DiskFreeBytes = 0
+	}
+	for _, s := range n.shards {
+		if busySince := s.busySince.Load(); busySince != 0 {
+			health.ShardStall = max(health.ShardStall, n.now()-time.Duration(busySince))
+		}
+	}
+	return health
+}
+
+func convertHealth(health liveness.Health) flow.Health {
+	return flow.Health{
+		FsyncDelay:     health.FsyncDelay,
+		ApplyDelay:     health.ApplyDelay,
+		BacklogPercent: int(health.BacklogBytes * 100 / max(health.BacklogLimitBytes, 1)),
+		DiskFull:       health.DiskFreeBytes < reservedDiskBytes,
+	}
+}
+
+// refreshHealth publishes a new healthTable, and returns the node's own health.
+func (n *Node) refreshHealth() flow.Health {
+	n.healthMutex.Lock()
+	defer n.healthMutex.Unlock()
+	table := healthTable{}
+	if monitor := n.monitor.Load(); monitor != nil {
+		for peer, status := range monitor.Peers() {
+			health := flow.Health{Unavailable: true}
+			if status.Alive {
+				health = convertHealth(status.Health)
+			}
+			table[peer] = health
+		}
+	}
+	table[n.config.NodeID] = convertHealth(n.measureHealth())
+	n.health.Store(&table)
+	return table[n.config.NodeID]
+}
+
+func (n *Node) handlePeerChange(peer ids.NodeID, status liveness.PeerStatus) {
+	n.refreshHealth()
+	if status.IsSuspected() {
+		n.broadcast(func(r *replica.Replica) { r.OnPeerSuspected(peer) })
+	} else {
+		n.broadcast(func(r *replica.Replica) { r.OnPeerAlive(peer) })
+	}
+}
+
+// monitorHealth lets idle leaders move away while the node is degraded.
+func (n *Node) monitorHealth() {
+	n.repeat(healthInterval, func() {
+		if n.refreshHealth().IsDegraded() {
+			n.broadcast((*replica.Replica).CheckHealth)
+		}
+	})
+}
+
+// measureDiskSpace may block on a hung disk, so it has a goroutine of its own.
+func (n *Node) measureDiskSpace() {
+	usage, err := n.fileSystem.Usage(n.config.Directory)
+	if err != nil {
+		usage.FreeBytes = math.MaxInt64 // Unknown. A write that lacks space still reports it.
+	}
+	n.diskFreeBytes.Store(usage.FreeBytes)
+}
+
+func (n *Node) persistWitnesses() {
+	persisted := n.transport.EncodeWitnesses()
+	n.repeat(witnessInterval, func() {
+		if witnesses := n.transport.EncodeWitnesses(); !bytes.Equal(witnesses, persisted) {
+			batch := wal.NewBatch()
+			batch.SetValue(witnessKey, witnesses)
+			if n.wal.Write(batch) == nil {
+				persisted = witnesses
+			}
+		}
+	})
+}
+
+// Health summarises the state of a node for operators.
+type Health struct {
+	// AppendP99 covers the appends that this node's leaders committed in the last one to two seconds.
+	FsyncDelay, ApplyDelay, AppendP99                      time.Duration
+	BacklogBytes, DiskFreeBytes, WALBytes, EntryCacheBytes uint64
+	SuspectedNodes                                         []ids.NodeID
+}
+
+// Health returns the node's current health.
+func (n *Node) Health() Health {
+	measured := n.measureHealth()
+	health := Health{
+		FsyncDelay:      measured.FsyncDelay,
+		ApplyDelay:      measured.ApplyDelay,
+		AppendP99:       n.computeAppendP99(),
+		BacklogBytes:    uint64(n.pool.Backlog().Bytes),
+		DiskFreeBytes:   uint64(measured.DiskFreeBytes),
+		WALBytes:        uint64(n.wal.SizeBytes()),
+		EntryCacheBytes: uint64(n.computeCacheBytes()),
+	}
+	for peer, status := range n.monitor.Load().Peers() {
+		if status.IsSuspected() {
+			health.SuspectedNodes = append(health.SuspectedNodes, peer)
+		}
+	}
+	slices.Sort(health.SuspectedNodes)
+	return health
+}
+
+func (n *Node) computeCacheBytes() (sizeBytes int64) {
+	for _, s := range n.shards {
+		sizeBytes += s.cache.SizeBytes()
+	}
+	return sizeBytes
+}

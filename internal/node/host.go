@@ -1,0 +1,141 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/raft"
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/sequencer"
+	"github.com/saltmarsh/weir/internal/wal"
+)
+
+// hostedReplica is the replica.Host of one replica and the apply.Listener of its log. The fields after leader
+// belong to the shard's goroutine.
+type hostedReplica struct {
+	shard  *shard
+	log    ids.LogID
+	id     ids.ReplicaID
+	leader atomic.Uint32
+
+	// replica is nil before the start and after the stop.
+	replica           *replica.Replica
+	isDirty           bool
+	deadline          time.Duration
+	timerIndex        int
+	lastWriteSequence uint64
+	offsetWaiters     map[*offsetWaiter]struct{}
+}
+
+// touch returns the replica for an input, and makes the shard flush it at the end of the iteration.
+func (h *hostedReplica) touch() *replica.Replica {
+	if !h.isDirty {
+		h.isDirty = true
+		h.shard.dirty = append(h.shard.dirty, h)
+	}
+	return h.replica
+}
+
+// post queues an input from any goroutine. It is dropped if the replica has stopped by then.
+func (h *hostedReplica) post(input func(r *replica.Replica)) {
+	h.shard.inbox.addTask(func() {
+		if h.replica != nil {
+			input(h.touch())
+		}
+	})
+}
+
+func (h *hostedReplica) Now() time.Duration { return h.shard.now }
+
+func (h *hostedReplica) WallClock() int64 { return h.shard.wallClock }
+
+func (h *hostedReplica) GetHealth(node ids.NodeID) flow.Health { return h.shard.health.find(node) }
+
+func (h *hostedReplica) Send(message *raft.Message) { h.shard.outbox.Send(message) }
+
+func (h *hostedReplica) WriteEntries(entries []raft.Entry) uint64 {
+	h.shard.batch.AddEntries(h.log, h.id, entries)
+	return h.shard.trackWrite(h)
+}
+
+func (h *hostedReplica) WriteHardState(state raft.HardState) uint64 {
+	h.shard.batch.AddHardState(h.log, h.id, state)
+	return h.shard.trackWrite(h)
+}
+
+func (h *hostedReplica) WriteSnapshot(checkpoint *replica.Checkpoint, keepSuffix bool) uint64 {
+	h.shard.batch.AddSnapshot(h.log, h.id, checkpoint.Index, replica.AppendCheckpoint(nil, checkpoint), keepSuffix)
+	return h.shard.trackWrite(h)
+}
+
+func (h *hostedReplica) LoadEntries(low, high uint64, maxBytes int) {
+	node := h.shard.node
+	node.background.Go(func() {
+		if node.loadSlots.Acquire(node.ctx, 1) != nil {
+			return
+		}
+		entries, err := node.wal.ReadEntries(h.log, low, high, int64(maxBytes))
+		if err != nil && !errors.Is(err, wal.ErrUnavailable) {
+			node.reportFailure(fmt.Errorf("read entries [%d, %d) of log=%d: %w", low, high, h.log, err))
+		}
+		// The slot also bounds the loaded entries that wait in the inbox.
+		h.post(func(r *replica.Replica) { r.OnEntriesLoaded(entries) })
+		h.shard.inbox.addTask(func() { node.loadSlots.Release(1) })
+	})
+}
+
+func (h *hostedReplica) ReleaseEntries(index uint64) { h.shard.node.wal.Release(h.log, index) }
+
+func (h *hostedReplica) Apply(task replica.ApplyTask) { h.shard.node.engine.Submit(h.log, task) }
+
+func (h *hostedReplica) RequestCheckpoint() { h.shard.node.engine.RequestCheckpoint(h.log) }
+
+func (h *hostedReplica) FinishInstall(accepted bool) {
+	h.shard.node.engine.FinishInstall(h.log, accepted)
+}
+
+func (h *hostedReplica) CompleteAppend(token replica.Token, result replica.AppendResult) {
+	h.shard.completeAppend(token, &result)
+}
+
+func (h *hostedReplica) CompleteRead(token replica.Token, result replica.ReadResult) {
+	token.Owner.(*inspection).complete(h.replica, result)
+}
+
+func (h *hostedReplica) Notify(event replica.Event) {
+	metrics := h.shard.node.metrics
+	switch event {
+	case replica.EventLeaderChanged:
+		if h.replica != nil {
+			h.leader.Store(uint32(h.replica.Leader().Node()))
+			h.wakeOffsetWaiters()
+		}
+	case replica.EventCommitted:
+		h.wakeOffsetWaiters()
+	case replica.EventElection:
+		metrics.elections.Inc()
+	case replica.EventLeaderTransfer:
+		metrics.leaderTransfers.Inc()
+	case replica.EventPaused:
+		metrics.pauses.Inc()
+	case replica.EventSnapshotInstalled:
+		metrics.snapshotsInstalled.Inc()
+	case replica.EventConfigurationChanged:
+	}
+}
+
+func (h *hostedReplica) OnApplied(_ ids.LogID, index uint64) {
+	h.post(func(r *replica.Replica) { r.OnApplied(index) })
+}
+
+func (h *hostedReplica) OnCheckpoint(_ ids.LogID, index uint64) {
+	h.post(func(r *replica.Replica) { r.OnCheckpoint(index) })
+}
+
+func (h *hostedReplica) OnSnapshotReady(_ ids.LogID, checkpoint replica.Checkpoint, keys []sequencer.Key) {
+	h.post(func(r *replica.Replica) { r.OnSnapshotReady(checkpoint, keys) })
+}

@@ -1,0 +1,139 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/raft"
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/transport"
+)
+
+const (
+	// inboxLimitBytes bounds the queued proposals of a shard, and separately the messages of each lane. A
+	// queue below the limit accepts any one item.
+	inboxLimitBytes = 4 << 20
+	// itemOverheadBytes is charged for each message and proposal, so that small ones are bounded too.
+	itemOverheadBytes = 256
+)
+
+// proposal is an encoded append or command on its way to a replica.
+type proposal struct {
+	log      ids.LogID
+	data     []byte
+	deadline time.Duration
+	token    replica.Token
+}
+
+// inputs is the work for one iteration of a shard's event loop.
+type inputs struct {
+	messages      [transport.LaneCount][]raft.Message
+	messageBytes  [transport.LaneCount]int
+	proposals     []proposal
+	proposalBytes int
+	// tasks are bounded by their callers, each of which waits for its task or has one per replica.
+	tasks           []func()
+	durableSequence uint64
+}
+
+func (i *inputs) reset() {
+	for lane := range i.messages {
+		clear(i.messages[lane])
+		i.messages[lane], i.messageBytes[lane] = i.messages[lane][:0], 0
+	}
+	clear(i.proposals)
+	clear(i.tasks)
+	i.proposals, i.proposalBytes, i.tasks, i.durableSequence = i.proposals[:0], 0, i.tasks[:0], 0
+}
+
+// inbox passes inputs from any goroutine to one shard.
+type inbox struct {
+	mutex sync.Mutex
+	// drained wakes the callers of addMessages that wait for room.
+	drained  sync.Cond
+	pending  *inputs
+	isClosed bool
+	// ready is signalled after each addition.
+	ready chan struct{}
+}
+
+func newInbox() *inbox {
+	b := &inbox{pending: &inputs{}, ready: make(chan struct{}, 1)}
+	b.drained.L = &b.mutex
+	return b
+}
+
+func (b *inbox) unlockAndSignal() {
+	b.mutex.Unlock()
+	select {
+	case b.ready <- struct{}{}:
+	default:
+	}
+}
+
+// addMessages queues the messages that isOwned selects. It waits while the lane's queue is full.
+func (b *inbox) addMessages(lane transport.Lane, messages []raft.Message, isOwned func(ids.LogID) bool) {
+	b.mutex.Lock()
+	defer b.unlockAndSignal()
+	for b.pending.messageBytes[lane] >= inboxLimitBytes && !b.isClosed {
+		b.drained.Wait()
+	}
+	if b.isClosed {
+		return
+	}
+	for i := range messages {
+		message := &messages[i]
+		if !isOwned(message.Log) {
+			continue
+		}
+		b.pending.messages[lane] = append(b.pending.messages[lane], *message)
+		b.pending.messageBytes[lane] += itemOverheadBytes
+		for j := range message.Entries {
+			b.pending.messageBytes[lane] += len(message.Entries[j].Data)
+		}
+	}
+}
+
+// addProposals queues a prefix of proposals and returns the rest, for which there is no room.
+func (b *inbox) addProposals(proposals []proposal) (refused []proposal) {
+	b.mutex.Lock()
+	defer b.unlockAndSignal()
+	for len(proposals) > 0 && b.pending.proposalBytes < inboxLimitBytes && !b.isClosed {
+		b.pending.proposals = append(b.pending.proposals, proposals[0])
+		b.pending.proposalBytes += len(proposals[0].data) + itemOverheadBytes
+		proposals = proposals[1:]
+	}
+	return proposals
+}
+
+// addTask queues task and reports whether it will run.
+func (b *inbox) addTask(task func()) bool {
+	b.mutex.Lock()
+	defer b.unlockAndSignal()
+	if !b.isClosed {
+		b.pending.tasks = append(b.pending.tasks, task)
+	}
+	return !b.isClosed
+}
+
+func (b *inbox) setDurableSequence(sequence uint64) {
+	b.mutex.Lock()
+	defer b.unlockAndSignal()
+	b.pending.durableSequence = sequence
+}
+
+// swap returns the pending inputs and replaces them with empty. isLast means that no more will follow.
+func (b *inbox) swap(empty *inputs) (taken *inputs, isLast bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	taken, b.pending = b.pending, empty
+	b.drained.Broadcast()
+	return taken, b.isClosed
+}
+
+func (b *inbox) close() {
+	b.mutex.Lock()
+	defer b.unlockAndSignal()
+	b.isClosed = true
+}

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// metrics holds the node's instruments. None has a label per log, so their number is constant.
+type metrics struct {
+	registry *prometheus.Registry
+
+	pauses, snapshotsInstalled, elections, leaderTransfers prometheus.Counter
+	appendsBusy, appendsTimedOut                           prometheus.Counter
+	repairedBytes, scrubFailures                           prometheus.Counter
+	appendSeconds, fsyncSeconds                            prometheus.Histogram
+}
+
+func newMetrics(n *Node) *metrics {
+	registry := prometheus.NewRegistry()
+	factory := promauto.With(registry)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	newHistogram := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(125e-6, 2, 16)})
+	}
+	addGauge := func(name, help string, read func() int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	addGauge("weir_replica_backlog_peak_bytes", "Highest backlog in bytes of any replica on the node since start.",
+		func() int64 { return n.pool.PeakReplicaBacklog().Bytes })
+	addGauge("weir_replica_backlog_peak_entries", "Highest backlog in entries of any replica on the node since start.",
+		func() int64 { return n.pool.PeakReplicaBacklog().Entries })
+	addGauge("weir_backlog_bytes", "Bytes that the node's replicas hold beyond their durably applied indexes.",
+		func() int64 { return n.pool.Backlog().Bytes })
+	addGauge("weir_wal_size_bytes", "Disk space of the write-ahead log.", func() int64 { return n.wal.SizeBytes() })
+	addGauge("weir_entry_cache_bytes", "Entry payloads in memory.", n.computeCacheBytes)
+	addGauge("weir_disk_free_bytes", "Free space of the data directory's file system.", n.diskFreeBytes.Load)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "weir_apply_delay_seconds", Help: "Time that committed entries wait for apply."},
+		func() float64 { return n.engine.Delay().Seconds() })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "weir_snapshot_received_bytes_total", Help: "Bytes received by snapshot transfers."},
+		func() float64 { return float64(n.snapshots.Stats().ReceivedBytes) })
+	registry.MustRegister(replicaCollector{n})
+	return &metrics{
+		registry:           registry,
+		pauses:             newCounter("weir_replica_pauses_total", "Times that a replica on the node stopped replicating and needed a snapshot."),
+		snapshotsInstalled: newCounter("weir_snapshots_installed_total", "Snapshots installed on the node."),
+		elections:          newCounter("weir_elections_total", "Campaigns after a suspected failure."),
+		leaderTransfers:    newCounter("weir_leader_transfers_total", "Leadership transfers that the node's leaders began."),
+		appendsBusy:        newCounter("weir_appends_busy_total", "Appends refused by flow control."),
+		appendsTimedOut:    newCounter("weir_appends_timed_out_total", "Appends that ended with an unknown outcome."),
+		repairedBytes:      newCounter("weir_store_repaired_bytes_total", "Damaged stored bytes rewritten from other replicas."),
+		scrubFailures:      newCounter("weir_store_scrub_failures_total", "Replicas whose stored bytes could not be verified or repaired."),
+		appendSeconds:      newHistogram("weir_append_duration_seconds", "Time from the arrival of an append at its leader to its commit."),
+		fsyncSeconds:       newHistogram("weir_wal_fsync_duration_seconds", "Duration of a group commit of the write-ahead log."),
+	}
+}
+
+// Describe implements prometheus.Collector.
+func (n *Node) Describe(descriptions chan<- *prometheus.Desc) {
+	n.metrics.registry.Describe(descriptions)
+}
+
+// Collect implements prometheus.Collector.
+func (n *Node) Collect(samples chan<- prometheus.Metric) { n.metrics.registry.Collect(samples) }

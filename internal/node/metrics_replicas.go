@@ -1,0 +1,70 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/saltmarsh/weir/internal/replica"
+)
+
+// replicaGauge is a metric that folds the statuses of all replicas on the node.
+type replicaGauge struct {
+	description *prometheus.Desc
+	fold        func(value uint64, status *replica.Status) uint64
+}
+
+func newReplicaCount(name, help string, isCounted func(status *replica.Status) bool) replicaGauge {
+	return replicaGauge{prometheus.NewDesc(name, help, nil, nil), func(count uint64, status *replica.Status) uint64 {
+		if isCounted(status) {
+			count++
+		}
+		return count
+	}}
+}
+
+var replicaGauges = []replicaGauge{
+	newReplicaCount("weir_replicas", "Replicas that run on the node.", func(*replica.Status) bool { return true }),
+	newReplicaCount("weir_leaders", "Logs that the node leads.", func(s *replica.Status) bool { return s.Role == replica.RoleLeader }),
+	newReplicaCount("weir_replicas_leaderless", "Replicas on the node that know no leader.", func(s *replica.Status) bool { return s.Leader == 0 }),
+	newReplicaCount("weir_replicas_recovering", "Replicas on the node that are paused or receive a snapshot.",
+		func(s *replica.Status) bool { return s.State != replica.StateReplicating }),
+	newReplicaCount("weir_logs_without_spare", "Replicated logs that the node leads and that one more failure would stop.",
+		func(s *replica.Status) bool { return len(s.Followers) > 0 && !s.HasSpare }),
+	{
+		prometheus.NewDesc("weir_follower_lag_max_bytes", "Highest lag of any follower of the logs that the node leads.", nil, nil),
+		func(highest uint64, status *replica.Status) uint64 {
+			for _, follower := range status.Followers {
+				highest = max(highest, follower.LagBytes)
+			}
+			return highest
+		},
+	},
+	{
+		prometheus.NewDesc("weir_cursor_lag_max_records", "Highest lag of any cursor of the logs that the node hosts.", nil, nil),
+		func(highest uint64, status *replica.Status) uint64 {
+			for _, offset := range status.Cursors {
+				highest = max(highest, status.NextOffset-offset)
+			}
+			return highest
+		},
+	},
+}
+
+// replicaCollector computes all replicaGauges from one pass over the replicas.
+type replicaCollector struct{ node *Node }
+
+func (c replicaCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, gauge := range replicaGauges {
+		descriptions <- gauge.description
+	}
+}
+
+func (c replicaCollector) Collect(samples chan<- prometheus.Metric) {
+	statuses := c.node.ReplicaStatuses()
+	for _, gauge := range replicaGauges {
+		var value uint64
+		for i := range statuses {
+			value = gauge.fold(value, &statuses[i].Status)
+		}
+		samples <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, float64(value))
+	}
+}

@@ -1,0 +1,252 @@
+package node
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/saltmarsh/weir/internal/apply"
+	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/liveness"
+	"github.com/saltmarsh/weir/internal/snapshot"
+	"github.com/saltmarsh/weir/internal/transport"
+	"github.com/saltmarsh/weir/internal/vfs"
+	"github.com/saltmarsh/weir/internal/wal"
+)
+
+const (
+	// maxConcurrentLoads bounds the WAL reads of evicted entries, each of about 1 MiB at most.
+	maxConcurrentLoads = 16
+	// readBudgetDivisor is the inverse of the share of the memory limit that running reads may use.
+	readBudgetDivisor = 16
+)
+
+// Node hosts the replicas of one machine.
+type Node struct {
+	config Config
+	// startTime is the zero of the node's monotonic clock. It lies before Open, so the clock never reads 0.
+	startTime time.Time
+	// ctx ends when Close begins. background tracks the goroutines that are not shards.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+	failures   chan error
+
+	fileSystem vfs.FS
+	pool       *flow.Pool
+	wal        *wal.WAL
+	engine     *apply.Engine
+	transport  *transport.Transport
+	monitor    atomic.Pointer[liveness.Monitor]
+	snapshots  *snapshot.Manager
+	metrics    *metrics
+
+	shards      []*shard
+	shardLoops  sync.WaitGroup
+	loadSlots   *semaphore.Weighted
+	readBudget  *semaphore.Weighted
+	damagedLogs chan ids.LogID
+
+	// lifecycleMutex serialises the creation and deletion of replicas, and guards the next two fields.
+	lifecycleMutex     sync.Mutex
+	hasStartedReplicas bool
+	// recovered has the state of the replicas that the WAL holds and that have not been started.
+	recovered map[ids.LogID]*wal.LogState
+	// replicas maps ids.LogID to *hostedReplica.
+	replicas  sync.Map
+	isSuspect atomic.Bool
+
+	// healthMutex orders the writers of health.
+	healthMutex   sync.Mutex
+	health        atomic.Pointer[healthTable]
+	diskFreeBytes atomic.Int64
+
+	// faultFS is nil without Config.FaultInjection. faultMutex guards applyThrottle.
+	faultFS       *vfs.FaultFS
+	faultMutex    sync.Mutex
+	applyThrottle apply.Throttle
+	clockOffset   atomic.Int64
+
+	closeOnce sync.Once
+	closeErr  error
+}
+
+// Open recovers config.Directory and starts a node without running replicas; see CreateReplicas. The error wraps
+// ErrStateLost if the WAL is corrupt.
+func Open(config Config) (*Node, error) {
+	config = config.withDefaults()
+	n := &Node{
+		config:      config,
+		startTime:   time.Now().Add(-time.Second),
+		failures:    make(chan error, 1),
+		fileSystem:  vfs.OS,
+		damagedLogs: make(chan ids.LogID, repairQueueLength),
+		pool:        flow.NewPool(config.deriveLimits()),
+		loadSlots:   semaphore.NewWeighted(maxConcurrentLoads),
+		readBudget:  semaphore.NewWeighted(max(config.MemoryLimit/readBudgetDivisor, maxReadBytes)),
+	}
+	if config.FaultInjection {
+		n.faultFS = vfs.NewFaultFS(vfs.OS)
+		n.fileSystem = n.faultFS
+	}
+	n.metrics = newMetrics(n)
+	witnesses, err := n.openStorage()
+	if err != nil {
+		return nil, err
+	}
+	if err := n.openTransport(witnesses); err != nil {
+		return nil, errors.Join(err, n.engine.Close(), n.wal.Close())
+	}
+	n.start()
+	return n, nil
+}
+
+func (n *Node) openStorage() (witnesses []byte, err error) {
+	var recovered *wal.Recovered
+	n.wal, recovered, err = wal.Open(wal.Options{
+		FS:                 n.fileSystem,
+		Directory:          filepath.Join(n.config.Directory, "wal"),
+		OnCheckpointNeeded: n.requestCheckpoints,
+		OnSync:             func(duration time.Duration, _ int) { n.metrics.fsyncSeconds.Observe(duration.Seconds()) },
+		OnFatal:            n.reportFailure,
+	})
+	if err != nil {
+		return nil, markStateLoss(fmt.Errorf("open the WAL: %w", err))
+	}
+	n.recovered = recovered.Logs
+	n.isSuspect.Store(n.config.Suspect || recovered.IsCopied)
+	n.engine, err = apply.New(apply.Options{
+		FS:        n.fileSystem,
+		Directory: filepath.Join(n.config.Directory, "store"),
+		WAL:       n.wal,
+		OnFailure: n.reportFailure,
+		Logger:    n.config.Logger,
+	})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open the store: %w", err), n.wal.Close())
+	}
+	return recovered.Values[witnessKey], nil
+}
+
+func (n *Node) openTransport(witnesses []byte) error {
+	listener, err := net.Listen("tcp", n.config.PeerAddress)
+	if err != nil {
+		return fmt.Errorf("listen for peers: %w", err)
+	}
+	n.transport, err = transport.New(transport.Config{
+		ClusterID:         hex.EncodeToString(n.config.ClusterID[:]),
+		Node:              n.config.NodeID,
+		Listener:          listener,
+		AdvertisedAddress: n.config.AdvertisedPeerAddress,
+		ServerTLS:         n.config.PeerTLS,
+		ClientTLS:         n.config.PeerTLS,
+		Handler:           peerHandler{n},
+		DurablePosition:   n.wal.DurablePosition,
+		Witnesses:         witnesses,
+		Logger:            n.config.Logger,
+	})
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	return nil
+}
+
+func (n *Node) start() {
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	shardCount := computeShardCount()
+	for range shardCount {
+		n.shards = append(n.shards, newShard(n, n.pool.Limits().EntryCacheBytes/int64(shardCount)))
+	}
+	n.measureDiskSpace()
+	n.refreshHealth()
+	n.monitor.Store(liveness.Start(liveness.Config{
+		Transport: n.transport, LocalHealth: n.measureHealth, OnChange: n.handlePeerChange, Logger: n.config.Logger,
+	}))
+	n.snapshots = snapshot.New(snapshot.Config{
+		Transport: n.transport, Store: n.engine, PeerStatus: n.monitor.Load().Peer, FsyncDelay: n.wal.SyncDelay,
+		Logger: n.config.Logger,
+	})
+	for _, s := range n.shards {
+		n.shardLoops.Go(s.run)
+	}
+	n.transport.SetPeers(n.config.Peers)
+	n.background.Go(n.monitorHealth)
+	n.background.Go(n.persistWitnesses)
+	n.background.Go(func() { n.repeat(diskSpaceInterval, n.measureDiskSpace) })
+	n.background.Go(func() { n.repeat(progressInterval, n.reportRecoveryProgress) })
+	n.background.Go(func() { n.repeat(scrubInterval, n.scrubReplicas) })
+	n.background.Go(n.repairDamagedLogs)
+	if n.IsSuspect() {
+		n.background.Go(func() { n.repeat(progressInterval, n.maybeClearSuspicion) })
+	}
+}
+
+// Close answers all pending requests, stops the node and releases its files and its peer address.
+func (n *Node) Close() error {
+	n.closeOnce.Do(func() {
+		n.cancel()
+		n.monitor.Load().Close()
+		for _, s := range n.shards {
+			s.inbox.close()
+		}
+		n.shardLoops.Wait()
+		n.transport.Close()
+		n.snapshots.Close()
+		engineErr := n.engine.Close()
+		n.background.Wait()
+		n.closeErr = errors.Join(engineErr, n.wal.Close())
+	})
+	return n.closeErr
+}
+
+// Failed delivers the first fatal error. If it wraps ErrStateLost, the caller closes the node and rejoins under
+// a new NodeID. After any other error, such as a failed fsync, the process must exit.
+func (n *Node) Failed() <-chan error { return n.failures }
+
+func (n *Node) reportFailure(err error) {
+	select {
+	case n.failures <- markStateLoss(err):
+	default:
+	}
+}
+
+func markStateLoss(err error) error {
+	if errors.Is(err, wal.ErrCorrupt) || errors.Is(err, transport.ErrDataLoss) {
+		return fmt.Errorf("%w: %w", ErrStateLost, err)
+	}
+	return err
+}
+
+// requestCheckpoints frees the oldest WAL segments.
+func (n *Node) requestCheckpoints(logs []ids.LogID) {
+	for _, log := range logs {
+		if hosted := n.findReplica(log); hosted != nil {
+			hosted.RequestCheckpoint()
+		}
+	}
+}
+
+func (n *Node) now() time.Duration { return time.Since(n.startTime) }
+
+// repeat calls action every interval until the node closes.
+func (n *Node) repeat(interval time.Duration, action func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			action()
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}

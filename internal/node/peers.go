@@ -1,0 +1,32 @@
+package node
+
+import (
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/raft"
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/transport"
+)
+
+// SetPeers replaces the nodes to which this node keeps connections: those that share a log with it.
+func (n *Node) SetPeers(addresses map[ids.NodeID]string) { n.transport.SetPeers(addresses) }
+
+// peerHandler is the node's transport.Handler.
+type peerHandler struct{ node *Node }
+
+func (h peerHandler) HandleMessages(_ ids.NodeID, lane transport.Lane, messages []raft.Message) {
+	var hasMessages [maxShards]bool
+	for i := range messages {
+		hasMessages[h.node.findShardIndex(messages[i].Log)] = true
+	}
+	for index, s := range h.node.shards {
+		if hasMessages[index] {
+			s.inbox.addMessages(lane, messages, func(log ids.LogID) bool { return h.node.findShardIndex(log) == index })
+		}
+	}
+}
+
+func (h peerHandler) HandleLinkReset(peer ids.NodeID) {
+	h.node.broadcast(func(r *replica.Replica) { r.OnLinkReset(peer) })
+}
+
+func (h peerHandler) HandleDataLoss(err error) { h.node.reportFailure(err) }

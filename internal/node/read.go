@@ -1,0 +1,232 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/sequencer"
+	"github.com/saltmarsh/weir/internal/store"
+	"github.com/saltmarsh/weir/internal/wal"
+)
+
+const (
+	defaultReadRecords = 1000
+	defaultReadBytes   = 1 << 20
+	maxReadBytes       = 4 << 20
+	// wholeTail is the size argument that selects every unapplied entry.
+	wholeTail = math.MaxInt32
+)
+
+// ReadRequest selects consecutive records of one log.
+type ReadRequest struct {
+	Log ids.LogID
+	// From is the first offset, and FromTime the lowest timestamp in Unix nanoseconds. With neither, the read
+	// starts at the oldest retained record.
+	From     *uint64
+	FromTime *int64
+	// Limit is the most records (default 1,000), and MaxBytes about the most bytes (default 1 MiB, at most 4 MiB).
+	Limit, MaxBytes int
+	// Linearizable needs the leader. Otherwise the local replica returns what it knows to be committed.
+	Linearizable bool
+}
+
+// ReadResult holds the records of a read. NextOffset continues it, and the log has [FirstOffset, EndOffset).
+type ReadResult struct {
+	Records                            []record.Stored
+	NextOffset, EndOffset, FirstOffset uint64
+}
+
+// logView is the committed state of a log at one instant: the store below AppliedOffset, and a part of the tail.
+type logView struct {
+	replica.Position
+	log  ids.LogID
+	tail []replica.CommittedEntry
+}
+
+// readView calls read with a view whose tail starts at fromOffset. It repeats the call with a newer view if
+// retention or a checkpoint removed data that read needed.
+func (n *Node) readView(ctx context.Context, log ids.LogID, isLinearizable bool, fromOffset uint64, tailBytes int, read func(view *logView) error) error {
+	for {
+		view := &logView{log: log}
+		err := n.inspectReplica(ctx, log, isLinearizable, func(r *replica.Replica) {
+			view.Position, view.tail = r.Position(), r.Tail(nil, fromOffset, tailBytes)
+		})
+		if err == nil {
+			err = read(view)
+		}
+		if isOutdated := errors.Is(err, wal.ErrUnavailable) || errors.Is(err, store.ErrTrimmed); !isOutdated {
+			n.reportDamage(log, err)
+			return convertReadError(err)
+		}
+	}
+}
+
+// readDisk runs read once the read budget has room for sizeBytes.
+func (n *Node) readDisk(ctx context.Context, sizeBytes int, read func() error) error {
+	if err := n.readBudget.Acquire(ctx, int64(sizeBytes)); err != nil {
+		return err
+	}
+	defer n.readBudget.Release(int64(sizeBytes))
+	return read()
+}
+
+// Read returns records in offset order. It merges the store with the committed, unapplied entries, so it does
+// not wait for apply.
+func (n *Node) Read(ctx context.Context, request ReadRequest) (ReadResult, error) {
+	request.Limit = cmp.Or(request.Limit, defaultReadRecords)
+	request.MaxBytes = min(cmp.Or(request.MaxBytes, defaultReadBytes), maxReadBytes)
+	var from uint64
+	switch {
+	case request.FromTime != nil:
+		var err error
+		if from, err = n.findOffsetByTime(ctx, request.Log, request.Linearizable, *request.FromTime); err != nil {
+			return ReadResult{}, err
+		}
+	case request.From != nil:
+		from = *request.From
+	}
+	var result ReadResult
+	err := n.readView(ctx, request.Log, request.Linearizable, from, request.MaxBytes, func(view *logView) error {
+		if from < view.FirstOffset && request.From != nil {
+			return newOutOfRangeError(from, view.Position)
+		}
+		result = ReadResult{NextOffset: max(from, view.FirstOffset), EndOffset: view.NextOffset, FirstOffset: view.FirstOffset}
+		if from < view.FirstOffset && view.FirstOffset > view.AppliedOffset {
+			from = view.FirstOffset
+			return store.ErrTrimmed // The view's tail starts too early.
+		}
+		return n.collectRecords(ctx, view, &request, &result)
+	})
+	return result, err
+}
+
+// collectRecords adds the records from result.NextOffset on to result.
+func (n *Node) collectRecords(ctx context.Context, view *logView, request *ReadRequest, result *ReadResult) error {
+	sizeBytes := 0
+	if result.NextOffset < view.AppliedOffset {
+		if err := n.readDisk(ctx, request.MaxBytes, func() (err error) {
+			result.Records, err = n.engine.Read(view.log, result.NextOffset, view.AppliedOffset, request.Limit, request.MaxBytes)
+			return err
+		}); err != nil {
+			return err
+		}
+		if result.NextOffset += uint64(len(result.Records)); result.NextOffset < view.AppliedOffset {
+			return nil
+		}
+		for i := range result.Records {
+			sizeBytes += result.Records[i].EncodedSize()
+		}
+	}
+	return n.scanTail(ctx, view, func(stored record.Stored) bool {
+		if stored.Offset != result.NextOffset {
+			return stored.Offset < result.NextOffset
+		}
+		sizeBytes += stored.EncodedSize()
+		if count := len(result.Records); count >= request.Limit || count > 0 && sizeBytes > request.MaxBytes {
+			return false
+		}
+		result.Records = append(result.Records, stored)
+		result.NextOffset++
+		return true
+	})
+}
+
+// scanTail calls visit for each record of view.tail, in order, until it returns false. It reads evicted
+// payloads from the WAL, one chunk at a time.
+func (n *Node) scanTail(ctx context.Context, view *logView, visit func(stored record.Stored) bool) error {
+	for i := range view.tail {
+		if view.tail[i].IsEvicted() {
+			if err := n.readDisk(ctx, defaultReadBytes, func() error { return n.loadPayloads(view.log, view.tail[i:]) }); err != nil {
+				return err
+			}
+		}
+		entry := view.tail[i]
+		view.tail[i].Data = nil
+		var payload sequencer.Payload
+		if err := payload.Decode(entry.Data); err != nil {
+			return fmt.Errorf("log=%d index=%d: %w", view.log, entry.Index, err)
+		}
+		iterator := record.NewIterator(payload.Body)
+		for offset := entry.Result.Offset; iterator.Next(); offset++ {
+			if !visit(record.Stored{Record: iterator.Record(), Offset: offset, Timestamp: entry.Result.Timestamp}) {
+				return nil
+			}
+		}
+		if err := iterator.Err(); err != nil {
+			return fmt.Errorf("log=%d index=%d: %w", view.log, entry.Index, err)
+		}
+	}
+	return nil
+}
+
+// loadPayloads fills in the payloads of a non-empty prefix of tail.
+func (n *Node) loadPayloads(log ids.LogID, tail []replica.CommittedEntry) error {
+	entries, err := n.wal.ReadEntries(log, tail[0].Index, tail[len(tail)-1].Index+1, defaultReadBytes)
+	if err != nil {
+		return err
+	}
+	for i := range tail {
+		if position := tail[i].Index - tail[0].Index; position < uint64(len(entries)) {
+			tail[i].Data = entries[position].Data
+		} else {
+			break
+		}
+	}
+	return nil
+}
+
+// findOffsetByTime returns the first offset whose timestamp is at least timestamp, or the end of the log.
+func (n *Node) findOffsetByTime(ctx context.Context, log ids.LogID, isLinearizable bool, timestamp int64) (offset uint64, err error) {
+	err = n.readView(ctx, log, isLinearizable, 0, wholeTail, func(view *logView) error {
+		return n.readDisk(ctx, defaultReadBytes, func() (err error) {
+			var found bool
+			if offset, found, err = n.engine.FindOffsetByTime(log, timestamp); found || err != nil {
+				return err
+			}
+			offset = view.NextOffset
+			if i := slices.IndexFunc(view.tail, func(e replica.CommittedEntry) bool { return e.Result.Timestamp >= timestamp }); i >= 0 {
+				offset = view.tail[i].Result.Offset
+			}
+			return nil
+		})
+	})
+	return offset, err
+}
+
+// LookupKey returns at most limit records that have key and an offset below beforeOffset, newest first. It is
+// linearizable. Fewer records than limit may also mean that the response has reached 4 MiB.
+func (n *Node) LookupKey(ctx context.Context, log ids.LogID, key []byte, beforeOffset uint64, limit int) (matches []record.Stored, err error) {
+	err = n.readView(ctx, log, true, 0, wholeTail, func(view *logView) error {
+		matches = nil
+		sizeBytes, isTruncated := 0, false
+		if err := n.scanTail(ctx, view, func(stored record.Stored) bool {
+			if stored.Offset < beforeOffset && stored.Offset >= view.FirstOffset && bytes.Equal(stored.Key, key) {
+				matches, sizeBytes = append(matches, stored), sizeBytes+stored.EncodedSize()
+				for len(matches) > limit || len(matches) > 1 && sizeBytes > maxReadBytes {
+					matches, sizeBytes, isTruncated = matches[1:], sizeBytes-matches[0].EncodedSize(), true
+				}
+			}
+			return stored.Offset < beforeOffset
+		}); err != nil {
+			return err
+		}
+		slices.Reverse(matches)
+		if isTruncated || len(matches) == limit || sizeBytes >= maxReadBytes {
+			return nil
+		}
+		return n.readDisk(ctx, defaultReadBytes, func() error {
+			applied, err := n.engine.LookupKey(log, key, min(beforeOffset, view.AppliedOffset), limit-len(matches), maxReadBytes-sizeBytes)
+			matches = append(matches, slices.DeleteFunc(applied, func(s record.Stored) bool { return s.Offset < view.FirstOffset })...)
+			return err
+		})
+	})
+	return matches, err
+}

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/snapshot"
+	"github.com/saltmarsh/weir/internal/wal"
+)
+
+// progressInterval is how often recovering replicas learn the rate of their transfers.
+const progressInterval = time.Second
+
+func (h *hostedReplica) StartRecovery(recovery replica.Recovery) {
+	request := snapshot.Request{Log: h.log, TargetIndex: recovery.TargetIndex, Leader: recovery.Leader.Node(), Urgent: recovery.Urgent}
+	for _, source := range recovery.Sources {
+		request.Sources = append(request.Sources, source.Node())
+	}
+	h.shard.node.snapshots.StartRecovery(request)
+}
+
+func (h *hostedReplica) CancelRecovery() { h.shard.node.snapshots.CancelRecovery(h.log) }
+
+func (n *Node) reportRecoveryProgress() {
+	for _, progress := range n.snapshots.ListProgress() {
+		if hosted := n.findReplica(progress.Log); hosted != nil {
+			hosted.post(func(r *replica.Replica) { r.OnRecoveryProgress(uint64(progress.TransferRate), progress.RemainingBytes) })
+		}
+	}
+}
+
+func (n *Node) findRecovery(log ids.LogID) *RecoveryStatus {
+	progress, found := n.snapshots.Progress(log)
+	if !found {
+		return nil
+	}
+	status := &RecoveryStatus{
+		Source: progress.Source, ReceivedBytes: progress.ReceivedBytes, RemainingBytes: progress.RemainingBytes,
+		BytesPerSecond: progress.TransferRate, RemainingTime: progress.TimeLeft,
+	}
+	if progress.Diverging {
+		status.RemainingTime = -time.Second
+	}
+	return status
+}
+
+// IsSuspect reports whether the directory may be an old copy. It becomes false, durably, once each replica has
+// taken part in a unanimous election or has been deleted.
+func (n *Node) IsSuspect() bool { return n.isSuspect.Load() }
+
+func (n *Node) maybeClearSuspicion() {
+	if !n.IsSuspect() {
+		return
+	}
+	n.lifecycleMutex.Lock()
+	defer n.lifecycleMutex.Unlock()
+	if !n.hasStartedReplicas || len(n.recovered) > 0 ||
+		slices.ContainsFunc(n.ReplicaStatuses(), func(status ReplicaStatus) bool { return status.Suspect }) || n.ctx.Err() != nil {
+		return
+	}
+	batch := wal.NewBatch()
+	batch.ClearCopied()
+	if n.wal.Write(batch) == nil {
+		n.isSuspect.Store(false)
+	}
+}

@@ -1,0 +1,270 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/raft"
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/sequencer"
+	"github.com/saltmarsh/weir/internal/wal"
+)
+
+// ReplicaSpec describes a replica that the catalog has placed on this node.
+type ReplicaSpec struct {
+	Log     ids.LogID
+	Replica ids.ReplicaID
+	// InitialVoters is nil for a replica that is added to an existing log.
+	InitialVoters []ids.ReplicaID
+	Settings      *weirv1.LogSettings
+}
+
+func convertSettings(settings *weirv1.LogSettings) replica.Settings {
+	return replica.Settings{
+		Retention: sequencer.Retention{
+			MaxBytes: settings.GetRetentionBytes(),
+			MaxAge:   time.Duration(settings.GetRetentionMs()) * time.Millisecond,
+		},
+		KeyWindow: time.Duration(settings.GetIdempotencyWindowMs()) * time.Millisecond,
+	}
+}
+
+// CreateReplicas starts replicas, from their recovered state if there is any, and updates the settings of those
+// that are running. A recovered replica does not run until it is named here. Another replica of the same log is
+// deleted first.
+func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
+	n.lifecycleMutex.Lock()
+	defer n.lifecycleMutex.Unlock()
+	var errs []error
+	started, startCount := make(chan error, len(specs)), 0
+	for _, spec := range specs {
+		if id := n.findHostedID(spec.Log); id != 0 && id != spec.Replica {
+			if err := n.deleteReplica(spec.Log); err != nil {
+				errs = append(errs, err)
+				continue
+			}
+		}
+		if hosted := n.findReplica(spec.Log); hosted != nil {
+			settings := convertSettings(spec.Settings)
+			hosted.post(func(r *replica.Replica) { r.SetSettings(settings) })
+			continue
+		}
+		n.startReplica(spec, started)
+		startCount++
+	}
+	for range startCount {
+		select {
+		case err := <-started:
+			errs = append(errs, err)
+		case <-n.ctx.Done():
+			return errClosed
+		}
+	}
+	n.hasStartedReplicas = true
+	return errors.Join(errs...)
+}
+
+// startReplica opens the store of spec.Log, starts the replica, and sends one result to started. A replica that
+// cannot start from its durable state is a failure of the node.
+func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
+	s := n.findShard(spec.Log)
+	hosted := &hostedReplica{shard: s, log: spec.Log, id: spec.Replica, timerIndex: notScheduled}
+	finish := func(err error) {
+		if err != nil {
+			err = fmt.Errorf("start replica=%v of log=%d: %w", spec.Replica, spec.Log, err)
+			n.reportFailure(err)
+		}
+		started <- err
+	}
+	config, err := n.buildReplicaConfig(spec)
+	if err != nil {
+		finish(err)
+		return
+	}
+	delete(n.recovered, spec.Log)
+	n.replicas.Store(spec.Log, hosted)
+	n.engine.Open(spec.Log, spec.Replica, config.Checkpoint, hosted, func(keys []sequencer.Key, err error) {
+		if err != nil {
+			finish(err)
+			return
+		}
+		config.Keys = keys
+		s.inbox.addTask(func() { finish(s.runReplica(hosted, config)) })
+	})
+}
+
+func (n *Node) buildReplicaConfig(spec ReplicaSpec) (replica.Config, error) {
+	config := replica.Config{
+		Log: spec.Log, ID: spec.Replica, Settings: convertSettings(spec.Settings),
+		Pool: n.pool, Cache: n.findShard(spec.Log).cache, Seed: rand.Uint64(),
+		Checkpoint: replica.Checkpoint{Configuration: raft.Configuration{Voters: slices.Clone(spec.InitialVoters)}},
+	}
+	state := n.recovered[spec.Log]
+	// A founding replica without state may have lost it too. A replica that is added later has none to lose.
+	config.Suspect = n.isSuspect.Load() && (state != nil || spec.InitialVoters != nil)
+	if state == nil {
+		return config, nil
+	}
+	config.HardState, config.Entries = state.HardState, state.Entries
+	var err error
+	if state.Checkpoint != nil {
+		config.Checkpoint, err = replica.DecodeCheckpoint(state.Checkpoint)
+	}
+	return config, err
+}
+
+func (s *shard) runReplica(hosted *hostedReplica, config replica.Config) error {
+	var err error
+	if hosted.replica, err = replica.New(config, hosted); err != nil {
+		return err
+	}
+	s.replicas[hosted.log] = hosted
+	r := hosted.touch()
+	hosted.leader.Store(uint32(r.Leader().Node()))
+	for peer, status := range s.node.monitor.Load().Peers() {
+		if status.IsSuspected() {
+			r.OnPeerSuspected(peer)
+		}
+	}
+	return nil
+}
+
+func (s *shard) stopReplica(hosted *hostedReplica) {
+	hosted.replica.Close()
+	hosted.replica = nil
+	hosted.leader.Store(0)
+	hosted.wakeOffsetWaiters()
+	hosted.CancelRecovery()
+	s.timers.cancel(hosted)
+	delete(s.replicas, hosted.log)
+}
+
+// DeleteReplica stops the local replica of log, if there is one, and removes its data.
+func (n *Node) DeleteReplica(log ids.LogID) error {
+	n.lifecycleMutex.Lock()
+	defer n.lifecycleMutex.Unlock()
+	return n.deleteReplica(log)
+}
+
+func (n *Node) deleteReplica(log ids.LogID) error {
+	if state := n.recovered[log]; state != nil {
+		// The log is not open, so RemoveOrphans removes its files.
+		delete(n.recovered, log)
+		batch := wal.NewBatch()
+		batch.AddDelete(log, state.Replica)
+		return n.wal.Write(batch)
+	}
+	hosted := n.findReplica(log)
+	if hosted == nil {
+		return nil
+	}
+	deleted := make(chan error, 1)
+	if err := hosted.shard.call(func() {
+		if hosted.replica != nil {
+			hosted.shard.stopReplica(hosted)
+		}
+		// No record of the replica may follow the WAL's delete record.
+		hosted.shard.submitWrites()
+	}); err != nil {
+		return err
+	}
+	n.replicas.Delete(log)
+	n.engine.Delete(log, hosted.id, false, func(err error) { deleted <- err })
+	select {
+	case err := <-deleted:
+		return err
+	case <-n.ctx.Done():
+		return errClosed
+	}
+}
+
+// RemoveOrphans removes the files of logs that have no running replica. It does nothing while a recovered
+// replica is neither started nor deleted.
+func (n *Node) RemoveOrphans() error {
+	n.lifecycleMutex.Lock()
+	defer n.lifecycleMutex.Unlock()
+	if len(n.recovered) > 0 {
+		return nil
+	}
+	return n.engine.RemoveOrphans()
+}
+
+// HostedReplicas returns the node's replicas, including the recovered ones that were not started.
+func (n *Node) HostedReplicas() map[ids.LogID]ids.ReplicaID {
+	n.lifecycleMutex.Lock()
+	defer n.lifecycleMutex.Unlock()
+	hostedIDs := make(map[ids.LogID]ids.ReplicaID)
+	for log, state := range n.recovered {
+		hostedIDs[log] = state.Replica
+	}
+	for _, value := range n.replicas.Range {
+		hosted := value.(*hostedReplica)
+		hostedIDs[hosted.log] = hosted.id
+	}
+	return hostedIDs
+}
+
+// findHostedID returns the ID of the running or recovered replica of log, or 0.
+func (n *Node) findHostedID(log ids.LogID) ids.ReplicaID {
+	if state := n.recovered[log]; state != nil {
+		return state.Replica
+	}
+	if hosted := n.findReplica(log); hosted != nil {
+		return hosted.id
+	}
+	return 0
+}
+
+func (n *Node) findReplica(log ids.LogID) *hostedReplica {
+	value, _ := n.replicas.Load(log)
+	hosted, _ := value.(*hostedReplica)
+	return hosted
+}
+
+// Leader returns the leader that the local replica of log knows, or 0. It does not block.
+func (n *Node) Leader(log ids.LogID) ids.NodeID {
+	if hosted := n.findReplica(log); hosted != nil {
+		return ids.NodeID(hosted.leader.Load())
+	}
+	return 0
+}
+
+// ChangeConfiguration makes the local replica, if it leads, move towards voters. It is idempotent and does not
+// wait for the change.
+func (n *Node) ChangeConfiguration(log ids.LogID, voters []ids.ReplicaID) error {
+	return n.callReplica(log, func(hosted *hostedReplica) error {
+		return hosted.convertLeaderError(hosted.touch().ChangeConfiguration(voters))
+	})
+}
+
+// TransferLeadership starts a transfer to the replica on target, or to the best follower if target is 0.
+func (n *Node) TransferLeadership(log ids.LogID, target ids.NodeID) error {
+	return n.callReplica(log, func(hosted *hostedReplica) error {
+		var transferee ids.ReplicaID
+		if target != 0 {
+			voters := hosted.replica.Status().Configuration.Voters
+			index := slices.IndexFunc(voters, func(voter ids.ReplicaID) bool { return voter.Node() == target })
+			if index < 0 {
+				return newInvalidError("node=%d hosts no voter of log=%d", target, log)
+			}
+			transferee = voters[index]
+		}
+		return hosted.convertLeaderError(hosted.touch().TransferLeadership(transferee))
+	})
+}
+
+func (h *hostedReplica) convertLeaderError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, replica.ErrNotLeader):
+		return &NotLeaderError{Leader: h.replica.Leader().Node()}
+	default:
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, "log=%d: %v", h.log, err)
+	}
+}

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/apply"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/store"
+)
+
+const (
+	// scrubInterval is the pause between two background passes over all replicas.
+	scrubInterval = time.Hour
+	// scrubBytesPerSecond keeps a background pass well below the disk's rate. It verifies 1.4 TB a day.
+	scrubBytesPerSecond = 16 << 20
+	// repairQueueLength bounds the logs that wait for repair. A later read reports a dropped one again.
+	repairQueueLength = 64
+	// repairRetryDelay keeps the readers of a log that no peer can repair from occupying the disk.
+	repairRetryDelay = time.Second
+)
+
+// scrubReplicas verifies the stored bytes of every replica, and repairs damage from peers.
+func (n *Node) scrubReplicas() {
+	for log := range n.replicas.Range {
+		n.scrubReplica(log.(ids.LogID), scrubBytesPerSecond)
+	}
+}
+
+// reportDamage schedules a repair of log if err says that its stored bytes are corrupt.
+func (n *Node) reportDamage(log ids.LogID, err error) {
+	if errors.Is(err, store.ErrCorrupt) {
+		select {
+		case n.damagedLogs <- log:
+		default:
+		}
+	}
+}
+
+func (n *Node) repairDamagedLogs() {
+	repairTimes := map[ids.LogID]time.Duration{}
+	for {
+		select {
+		case log := <-n.damagedLogs:
+			if n.now()-repairTimes[log] >= repairRetryDelay {
+				n.scrubReplica(log, 0)
+				repairTimes[log] = n.now()
+			}
+		case <-n.ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) scrubReplica(log ids.LogID, bytesPerSecond float64) {
+	repairedBytes, err := n.engine.Scrub(n.ctx, log, bytesPerSecond, func(from store.Position) (store.Chunk, error) {
+		var sources []ids.NodeID
+		for _, status := range n.ReplicaStatuses(log) {
+			for _, voter := range status.Configuration.Voters {
+				if voter != status.ID {
+					sources = append(sources, voter.Node())
+				}
+			}
+		}
+		return n.snapshots.FetchChunk(n.ctx, log, sources, from)
+	})
+	n.metrics.repairedBytes.Add(float64(repairedBytes))
+	if err != nil && n.ctx.Err() == nil && !errors.Is(err, apply.ErrUnknownLog) && !errors.Is(err, store.ErrTrimmed) {
+		n.metrics.scrubFailures.Inc()
+		n.config.Logger.Error("cannot verify or repair stored records", "log", log, "error", err)
+	}
+}

@@ -1,0 +1,218 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/entrycache"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/raft"
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/transport"
+	"github.com/saltmarsh/weir/internal/wal"
+)
+
+// shard drives a subset of the node's replicas. Only inbox, cache and busySince are for other goroutines.
+type shard struct {
+	node  *Node
+	inbox *inbox
+	cache *entrycache.Cache
+	// busySince is the start of the running iteration, or 0 while the shard waits.
+	busySince atomic.Int64
+
+	replicas map[ids.LogID]*hostedReplica
+	// dirty lists the replicas that had an input in this iteration.
+	dirty  []*hostedReplica
+	timers timerQueue
+
+	// now, wallClock and health are read once per iteration.
+	now       time.Duration
+	wallClock int64
+	health    *healthTable
+
+	outbox *transport.Outbox
+	// batch collects the writes that have the number batchSequence.
+	batch         *wal.Batch
+	batchSequence uint64
+	// pendingWrites lists the replicas that wait for a batch, in sequence order.
+	pendingWrites []pendingWrite
+	completions   completionBuffer
+	latencies     *latencyWindow
+}
+
+type pendingWrite struct {
+	hosted   *hostedReplica
+	sequence uint64
+}
+
+func newShard(node *Node, cacheBytes int64) *shard {
+	return &shard{
+		node:          node,
+		inbox:         newInbox(),
+		cache:         entrycache.New(cacheBytes),
+		replicas:      make(map[ids.LogID]*hostedReplica),
+		outbox:        node.transport.NewOutbox(),
+		batch:         wal.NewBatch(),
+		batchSequence: 1,
+		latencies:     newLatencyWindow(),
+	}
+}
+
+// run is the event loop. It returns after the inbox is closed and every request has its answer.
+func (s *shard) run() {
+	timer := time.NewTimer(replica.NoDeadline)
+	defer timer.Stop()
+	timerDeadline := replica.NoDeadline
+	for batch, isLast := (&inputs{}), false; !isLast; {
+		select {
+		case <-s.inbox.ready:
+		case <-timer.C:
+			timerDeadline = replica.NoDeadline
+		}
+		batch, isLast = s.inbox.swap(batch)
+		s.processInputs(batch)
+		batch.reset()
+		if next := s.timers.nextDeadline(); next < timerDeadline {
+			timerDeadline = next
+			timer.Reset(next - s.node.now())
+		}
+	}
+	for _, hosted := range s.replicas {
+		s.stopReplica(hosted)
+	}
+	s.completions.flush()
+}
+
+func (s *shard) processInputs(batch *inputs) {
+	now := time.Now()
+	s.now, s.wallClock = now.Sub(s.node.startTime), now.UnixNano()+s.node.clockOffset.Load()
+	s.health = s.node.health.Load()
+	s.busySince.Store(int64(s.now))
+	defer s.busySince.Store(0)
+
+	if batch.durableSequence != 0 {
+		s.completeWrites(batch.durableSequence)
+	}
+	for _, task := range batch.tasks {
+		task()
+	}
+	for _, messages := range batch.messages {
+		for i := range messages {
+			s.stepMessage(&messages[i])
+		}
+	}
+	for i := range batch.proposals {
+		s.propose(&batch.proposals[i])
+	}
+	for hosted := s.timers.popDue(s.now); hosted != nil; hosted = s.timers.popDue(s.now) {
+		hosted.touch().Tick()
+	}
+	s.flushReplicas()
+	s.outbox.Flush()
+	s.submitWrites()
+	s.completions.flush()
+}
+
+// stepMessage drops a message for a replica that is not running. Its sender retransmits.
+func (s *shard) stepMessage(message *raft.Message) {
+	if hosted := s.replicas[message.Log]; hosted != nil && hosted.id == message.To {
+		hosted.touch().Step(message)
+	}
+}
+
+func (s *shard) propose(p *proposal) {
+	if hosted := s.replicas[p.log]; hosted != nil {
+		hosted.touch().Propose(p.data, p.deadline, p.token)
+	} else {
+		s.completeAppend(p.token, &replica.AppendResult{Code: replica.CodeNotLeader})
+	}
+}
+
+func (s *shard) flushReplicas() {
+	for _, hosted := range s.dirty {
+		hosted.isDirty = false
+		if hosted.replica != nil {
+			hosted.replica.Flush()
+			s.timers.schedule(hosted, hosted.replica.NextDeadline())
+		}
+	}
+	clear(s.dirty)
+	s.dirty = s.dirty[:0]
+}
+
+// trackWrite notes that hosted has added a record to the open batch, and returns the batch's sequence number.
+func (s *shard) trackWrite(hosted *hostedReplica) uint64 {
+	if hosted.lastWriteSequence != s.batchSequence {
+		hosted.lastWriteSequence = s.batchSequence
+		s.pendingWrites = append(s.pendingWrites, pendingWrite{hosted, s.batchSequence})
+	}
+	return s.batchSequence
+}
+
+func (s *shard) submitWrites() {
+	if s.batch.IsEmpty() {
+		return
+	}
+	sequence := s.batchSequence
+	s.node.wal.Submit(s.batch, func(err error) {
+		// After an error the WAL fails every batch, and reports the cause through its OnFatal hook.
+		if err == nil {
+			s.inbox.setDurableSequence(sequence)
+		}
+	})
+	s.batch, s.batchSequence = wal.NewBatch(), sequence+1
+}
+
+func (s *shard) completeWrites(durableSequence uint64) {
+	count := 0
+	for ; count < len(s.pendingWrites) && s.pendingWrites[count].sequence <= durableSequence; count++ {
+		if write := s.pendingWrites[count]; write.hosted.replica != nil {
+			write.hosted.touch().OnDurable(write.sequence)
+		}
+	}
+	remainingCount := copy(s.pendingWrites, s.pendingWrites[count:])
+	clear(s.pendingWrites[remainingCount:])
+	s.pendingWrites = s.pendingWrites[:remainingCount]
+}
+
+// call runs task on the shard and waits for it. It returns errClosed if the shard has stopped.
+func (s *shard) call(task func()) error {
+	done := make(chan struct{})
+	if !s.inbox.addTask(func() { task(); close(done) }) {
+		return errClosed
+	}
+	<-done
+	return nil
+}
+
+// callReplica runs task on the shard of log and returns its error, or *NotLeaderError without a running replica.
+func (n *Node) callReplica(log ids.LogID, task func(hosted *hostedReplica) error) error {
+	s := n.findShard(log)
+	var taskErr error = &NotLeaderError{}
+	if err := s.call(func() {
+		if hosted := s.replicas[log]; hosted != nil {
+			taskErr = task(hosted)
+		}
+	}); err != nil {
+		return err
+	}
+	return taskErr
+}
+
+// broadcast queues a call of input for every running replica.
+func (n *Node) broadcast(input func(r *replica.Replica)) {
+	for _, s := range n.shards {
+		s.inbox.addTask(func() {
+			for _, hosted := range s.replicas {
+				input(hosted.touch())
+			}
+		})
+	}
+}
+
+func (n *Node) findShardIndex(log ids.LogID) int {
+	// Multiplicative hashing, because placement assigns leaders in a cycle of consecutive log IDs.
+	return int(uint64(log) * 0x9E3779B97F4A7C15 >> 40 % uint64(len(n.shards)))
+}
+
+func (n *Node) findShard(log ids.LogID) *shard { return n.shards[n.findShardIndex(log)] }

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/replica"
+)
+
+// applyPollInterval is how often ComputeHash checks whether apply has caught up.
+const applyPollInterval = 20 * time.Millisecond
+
+// ReplicaStatus describes one running replica.
+type ReplicaStatus struct {
+	replica.Status
+	Log         ids.LogID
+	StoredBytes uint64
+	// Recovery is nil unless a snapshot transfer is running.
+	Recovery *RecoveryStatus
+}
+
+// RecoveryStatus describes a snapshot transfer.
+type RecoveryStatus struct {
+	Source                        ids.NodeID
+	ReceivedBytes, RemainingBytes uint64
+	BytesPerSecond                float64
+	// RemainingTime is negative if the transfer is not gaining on the writers.
+	RemainingTime time.Duration
+}
+
+// ReplicaStatuses returns the statuses of the running replicas of logs, or of all logs without an argument.
+func (n *Node) ReplicaStatuses(logs ...ids.LogID) []ReplicaStatus {
+	var statuses []ReplicaStatus
+	for _, s := range n.shards {
+		// A stopped shard has no running replica.
+		_ = s.call(func() {
+			if len(logs) == 0 {
+				for log, hosted := range s.replicas {
+					statuses = append(statuses, ReplicaStatus{Status: hosted.replica.Status(), Log: log})
+				}
+			}
+			for _, log := range logs {
+				if hosted := s.replicas[log]; hosted != nil {
+					statuses = append(statuses, ReplicaStatus{Status: hosted.replica.Status(), Log: log})
+				}
+			}
+		})
+	}
+	for i := range statuses {
+		status := &statuses[i]
+		if applied, err := n.engine.Status(status.Log); err == nil {
+			status.StoredBytes = applied.StoredBytes
+		}
+		status.Recovery = n.findRecovery(status.Log)
+	}
+	return statuses
+}
+
+// ComputeHash waits until the replica has applied appliedIndex, verifies its retained bytes on disk, and returns
+// the running hash of the records below endOffset. The hash does not depend on what retention has removed.
+func (n *Node) ComputeHash(ctx context.Context, log ids.LogID, appliedIndex, _, endOffset uint64) ([]byte, error) {
+	for {
+		applied, err := n.engine.Status(log)
+		if err != nil {
+			return nil, err
+		}
+		if applied.AppliedIndex >= appliedIndex {
+			break
+		}
+		select {
+		case <-time.After(applyPollInterval):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("replica has applied index=%d, expected %d: %w", applied.AppliedIndex, appliedIndex, ctx.Err())
+		}
+	}
+	hash, err := n.engine.ComputeHash(ctx, log, endOffset)
+	if err != nil {
+		n.reportDamage(log, err)
+		return nil, err
+	}
+	return binary.BigEndian.AppendUint64(nil, hash), nil
+}

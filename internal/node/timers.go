@@ -1,0 +1,77 @@
+package node
+
+import (
+	"container/heap"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/replica"
+)
+
+// timerResolution is the grid to which deadlines are rounded up. It bounds the timer wake-ups of a shard, and
+// lets the commit notices of many logs share a frame.
+const timerResolution = 4 * time.Millisecond
+
+const notScheduled = -1
+
+// timerQueue is a min-heap of the replicas that have a deadline.
+type timerQueue []*hostedReplica
+
+func (q timerQueue) Len() int           { return len(q) }
+func (q timerQueue) Less(i, j int) bool { return q[i].deadline < q[j].deadline }
+
+func (q timerQueue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].timerIndex, q[j].timerIndex = i, j
+}
+
+func (q *timerQueue) Push(item any) {
+	hosted := item.(*hostedReplica)
+	hosted.timerIndex = len(*q)
+	*q = append(*q, hosted)
+}
+
+func (q *timerQueue) Pop() any {
+	last := len(*q) - 1
+	hosted := (*q)[last]
+	(*q)[last], *q = nil, (*q)[:last]
+	hosted.timerIndex = notScheduled
+	return hosted
+}
+
+// schedule makes hosted due no later than deadline. It never postpones a timer: an early Tick is harmless and
+// costs less than moving the timer on every append.
+func (q *timerQueue) schedule(hosted *hostedReplica, deadline time.Duration) {
+	if deadline == replica.NoDeadline {
+		return
+	}
+	deadline = deadline.Truncate(timerResolution) + timerResolution
+	switch {
+	case hosted.timerIndex == notScheduled:
+		hosted.deadline = deadline
+		heap.Push(q, hosted)
+	case deadline < hosted.deadline:
+		hosted.deadline = deadline
+		heap.Fix(q, hosted.timerIndex)
+	}
+}
+
+func (q *timerQueue) cancel(hosted *hostedReplica) {
+	if hosted.timerIndex != notScheduled {
+		heap.Remove(q, hosted.timerIndex)
+	}
+}
+
+func (q timerQueue) nextDeadline() time.Duration {
+	if len(q) == 0 {
+		return replica.NoDeadline
+	}
+	return q[0].deadline
+}
+
+// popDue removes and returns a replica whose deadline has passed, or nil.
+func (q *timerQueue) popDue(now time.Duration) *hostedReplica {
+	if q.nextDeadline() > now {
+		return nil
+	}
+	return heap.Pop(q).(*hostedReplica)
+}
