@@ -1,0 +1,186 @@
+package catalog
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// State is one version of the catalog. Neither it nor the values that it returns may be modified.
+// The zero State is the catalog of a node that belongs to no cluster.
+type State struct {
+	ClusterID string
+	// Version is the number of deltas applied since the cluster was initialised.
+	Version    uint64
+	NextNodeID ids.NodeID
+	NextLogID  ids.LogID
+
+	nodes        map[ids.NodeID]*Node
+	logs         map[ids.LogID]*Log
+	logsByName   map[string]*Log // user logs only
+	tokensByHash map[string]*Token
+
+	sortOnce   sync.Once
+	sortedLogs []*Log
+}
+
+// NewState returns version 0 of a new cluster, in which founder is node 1 and the catalog's only voter.
+func NewState(clusterID string, founder Node, tokens ...Token) *State {
+	founder.ID, founder.State = 1, NodeActive
+	state := (&State{ClusterID: clusterID}).clone()
+	state.applyDelta(&Delta{
+		PutNodes:  []Node{founder},
+		PutLogs:   []Log{NewLog(ids.CatalogLog, CatalogLogName, []ids.NodeID{founder.ID})},
+		PutTokens: tokens,
+	})
+	return state
+}
+
+// Node returns the node with the given ID, or nil.
+func (s *State) Node(id ids.NodeID) *Node { return s.nodes[id] }
+
+// NodeName returns the node's name, "" for zero, or a placeholder for a node that is not in the catalog.
+func (s *State) NodeName(id ids.NodeID) string {
+	if node := s.nodes[id]; node != nil {
+		return node.Name
+	}
+	if id == 0 {
+		return ""
+	}
+	return fmt.Sprintf("#%d", id)
+}
+
+// NodeByName returns the node that has the name and has not been replaced, or nil.
+func (s *State) NodeByName(name string) *Node {
+	for _, node := range s.nodes {
+		if node.Name == name && node.State != NodeReplaced {
+			return node
+		}
+	}
+	return nil
+}
+
+// Nodes returns all nodes in ID order, including replaced ones that logs still refer to.
+func (s *State) Nodes() []*Node {
+	return slices.SortedFunc(maps.Values(s.nodes), func(a, b *Node) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// Log returns the log with the given ID, which may be ids.CatalogLog, or nil.
+func (s *State) Log(id ids.LogID) *Log { return s.logs[id] }
+
+// LogByName returns the user log with the given name, or nil.
+func (s *State) LogByName(name string) *Log { return s.logsByName[name] }
+
+// FindLog is LogByName with an error that names the log.
+func (s *State) FindLog(name string) (*Log, error) {
+	if log := s.logsByName[name]; log != nil {
+		return log, nil
+	}
+	if err := ValidateName("log", name); err != nil {
+		return nil, err
+	}
+	return nil, fmt.Errorf("%w: %q", ErrLogNotFound, name)
+}
+
+// FindNode is NodeByName with an error that names the node.
+func (s *State) FindNode(name string) (*Node, error) {
+	if node := s.NodeByName(name); node != nil {
+		return node, nil
+	}
+	return nil, fmt.Errorf("%w: %q", ErrNodeNotFound, name)
+}
+
+// NodeIDs returns the IDs of all nodes in increasing order.
+func (s *State) NodeIDs() []ids.NodeID { return slices.Sorted(maps.Keys(s.nodes)) }
+
+// AllLogs returns the catalog's own log followed by the user logs, in ID order.
+func (s *State) AllLogs() []*Log {
+	s.sortOnce.Do(func() {
+		s.sortedLogs = slices.SortedFunc(maps.Values(s.logs), func(a, b *Log) int { return cmp.Compare(a.ID, b.ID) })
+	})
+	return s.sortedLogs
+}
+
+// Logs returns the user logs in ID order.
+func (s *State) Logs() []*Log {
+	logs := s.AllLogs()
+	if len(logs) > 0 && logs[0].ID == ids.CatalogLog {
+		return logs[1:]
+	}
+	return logs
+}
+
+// IsLogDeleted reports whether the log was deleted, as opposed to existing or being newer than s.
+func (s *State) IsLogDeleted(id ids.LogID) bool { return id < s.NextLogID && s.logs[id] == nil }
+
+// IsReplicaRemoved reports whether s proves that the replica's data may be deleted. It is false for a
+// replica that was added after s, so it is safe to call on an outdated State.
+func (s *State) IsReplicaRemoved(id ids.LogID, replica ids.ReplicaID) bool {
+	log := s.logs[id]
+	if log == nil {
+		return s.IsLogDeleted(id)
+	}
+	return replica.Generation() < log.NextGeneration && log.ReplicaOn(replica.Node()) != replica
+}
+
+// HashSecret returns the form in which a token's secret is stored. Secrets are random, so a fast hash suffices.
+func HashSecret(secret string) string {
+	sum := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(sum[:])
+}
+
+// TokenByHash returns the token whose secret has the given HashSecret, or nil.
+func (s *State) TokenByHash(hash string) *Token { return s.tokensByHash[hash] }
+
+// TokenByName returns the token with the given name, or nil.
+func (s *State) TokenByName(name string) *Token {
+	for _, token := range s.tokensByHash {
+		if token.Name == name {
+			return token
+		}
+	}
+	return nil
+}
+
+// Tokens returns all tokens in name order.
+func (s *State) Tokens() []*Token {
+	return slices.SortedFunc(maps.Values(s.tokensByHash), func(a, b *Token) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+func (s *State) clone() *State {
+	return &State{
+		ClusterID: s.ClusterID, Version: s.Version, NextNodeID: s.NextNodeID, NextLogID: s.NextLogID,
+		nodes: cloneMap(s.nodes), logs: cloneMap(s.logs),
+		logsByName: cloneMap(s.logsByName), tokensByHash: cloneMap(s.tokensByHash),
+	}
+}
+
+// cloneMap is maps.Clone, except that the result is never nil.
+func cloneMap[K comparable, V any](source map[K]V) map[K]V {
+	if source == nil {
+		return map[K]V{}
+	}
+	return maps.Clone(source)
+}
+
+// CompareNodeNames orders nodes by name, shorter names first, so that "n2" precedes "n10".
+func CompareNodeNames(a, b *Node) int {
+	return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID))
+}
+
+// CountStayingNodes returns the number of nodes that are neither being decommissioned nor replaced.
+func (s *State) CountStayingNodes() int {
+	count := 0
+	for _, node := range s.nodes {
+		if !node.IsLeaving() {
+			count++
+		}
+	}
+	return count
+}

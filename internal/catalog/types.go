@@ -1,0 +1,211 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// Errors of catalog lookups and changes.
+var (
+	ErrLogNotFound     = errors.New("log not found")
+	ErrNodeNotFound    = errors.New("node not found")
+	ErrTokenNotFound   = errors.New("token not found")
+	ErrAlreadyExists   = errors.New("already exists")
+	ErrInvalidArgument = errors.New("invalid argument")
+	// ErrPrecondition means that the change is valid, but not in the cluster's present state.
+	ErrPrecondition = errors.New("precondition failed")
+)
+
+// CatalogLogName is the name under which the catalog's own log is reported. No user log can have it.
+const CatalogLogName = "_catalog"
+
+// MaxNameLength is the length limit of log, node, zone and token names, in bytes.
+const MaxNameLength = 200
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+
+// ValidateName checks a name of the given kind, such as "log" or "node".
+func ValidateName(kind, name string) error {
+	if len(name) > MaxNameLength {
+		return fmt.Errorf("%w: %s name has %d bytes, the limit is %d", ErrInvalidArgument, kind, len(name), MaxNameLength)
+	}
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%w: %s name %q must start with a letter or digit and contain only letters, digits, '.', '_' and '-'",
+			ErrInvalidArgument, kind, name)
+	}
+	return nil
+}
+
+// ValidateReplicaCount checks a log's replica count.
+func ValidateReplicaCount(replicaCount int) error {
+	if replicaCount != 1 && replicaCount != 3 && replicaCount != 5 {
+		return fmt.Errorf("%w: replica count is %d, expected 1, 3 or 5", ErrInvalidArgument, replicaCount)
+	}
+	return nil
+}
+
+// NodeState is a node's administrative state. It says nothing about liveness.
+type NodeState string
+
+// The administrative states of a node.
+const (
+	// NodeActive nodes receive replicas and leaders.
+	NodeActive NodeState = "active"
+	// NodeDraining nodes keep their replicas, but receive no new ones and give up their leaders.
+	NodeDraining NodeState = "draining"
+	// NodeDecommissioning nodes lose their replicas and are then removed from the catalog.
+	NodeDecommissioning NodeState = "decommissioning"
+	// NodeReplaced nodes have lost their disk and joined again under a new ID with the same name.
+	NodeReplaced NodeState = "replaced"
+)
+
+// Node describes one node.
+type Node struct {
+	ID   ids.NodeID `json:"id"`
+	Name string     `json:"name"`
+	Zone string     `json:"zone,omitempty"`
+	// DiskID is the random ID of the node's data directory. It makes a repeated join idempotent.
+	DiskID string `json:"disk_id"`
+	// Address is the advertised gRPC address.
+	Address     string    `json:"address"`
+	PeerAddress string    `json:"peer_address"`
+	HTTPAddress string    `json:"http_address,omitempty"`
+	State       NodeState `json:"state"`
+}
+
+// IsLeaving reports whether the node is to lose its replicas and be removed.
+func (n *Node) IsLeaving() bool { return n.State == NodeDecommissioning || n.State == NodeReplaced }
+
+// Settings holds the limits of one log.
+type Settings struct {
+	// RetentionBytes and RetentionAge limit how much of the log is kept. Zero means no limit.
+	RetentionBytes uint64        `json:"retention_bytes,omitempty"`
+	RetentionAge   time.Duration `json:"retention_age,omitempty"`
+	// IdempotencyWindow is how long an idempotency key is remembered. Zero selects the default.
+	IdempotencyWindow time.Duration `json:"idempotency_window,omitempty"`
+}
+
+// Log describes one log.
+type Log struct {
+	ID   ids.LogID `json:"id"`
+	Name string    `json:"name"`
+	// ReplicaCount is the requested number of voters. The controller makes Voters match it.
+	ReplicaCount int `json:"count"`
+	// InitialVoters is the Raft configuration before the first entry. Its first member campaigns first.
+	InitialVoters []ids.ReplicaID `json:"initial"`
+	// Voters is the target Raft configuration. It is the committed one unless Moving is set.
+	Voters []ids.ReplicaID `json:"voters"`
+	// Retiring replicas are not in Voters, but may still be in the Raft configuration.
+	Retiring []ids.ReplicaID `json:"retiring,omitempty"`
+	// Moving is set from a change of Voters until the log has committed that configuration.
+	Moving bool `json:"moving,omitempty"`
+	// NextGeneration is the generation of the next replica to be added.
+	NextGeneration uint32   `json:"next_generation"`
+	Settings       Settings `json:"settings,omitzero"`
+}
+
+// Replicas yields every replica that must exist: the voters, then the retiring replicas.
+func (l *Log) Replicas() iter.Seq[ids.ReplicaID] {
+	return func(yield func(ids.ReplicaID) bool) {
+		for _, group := range [...][]ids.ReplicaID{l.Voters, l.Retiring} {
+			for _, replica := range group {
+				if !yield(replica) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ReplicaOn returns the log's replica on node, or zero.
+func (l *Log) ReplicaOn(node ids.NodeID) ids.ReplicaID {
+	for replica := range l.Replicas() {
+		if replica.Node() == node {
+			return replica
+		}
+	}
+	return 0
+}
+
+// VoterNodes returns the nodes that host Voters, in the same order.
+func (l *Log) VoterNodes() []ids.NodeID {
+	nodes := make([]ids.NodeID, len(l.Voters))
+	for i, voter := range l.Voters {
+		nodes[i] = voter.Node()
+	}
+	return nodes
+}
+
+// NewLog returns a log with one initial voter on each of nodes.
+func NewLog(id ids.LogID, name string, nodes []ids.NodeID) Log {
+	log := Log{ID: id, Name: name, ReplicaCount: len(nodes), NextGeneration: 1}.StartMove(nodes)
+	log.InitialVoters, log.Moving = log.Voters, false
+	return log
+}
+
+// StartMove returns a copy of the log whose voters are on nodes. Existing replicas on those nodes are
+// kept, even retiring ones, and all other replicas retire. It may be applied to a log that is moving.
+func (l Log) StartMove(nodes []ids.NodeID) Log {
+	moved := l
+	moved.Voters, moved.Retiring, moved.Moving = nil, nil, true
+	for _, node := range nodes {
+		replica := l.ReplicaOn(node)
+		if replica == 0 {
+			replica = ids.NewReplicaID(node, moved.NextGeneration)
+			moved.NextGeneration++
+		}
+		moved.Voters = append(moved.Voters, replica)
+	}
+	for replica := range l.Replicas() {
+		if !slices.Contains(moved.Voters, replica) {
+			moved.Retiring = append(moved.Retiring, replica)
+		}
+	}
+	return moved
+}
+
+// RenewReplica returns a copy of the log in which an empty replica on the same node takes the position of
+// voter. The node deletes the old replica at once.
+func (l Log) RenewReplica(voter ids.ReplicaID) Log {
+	l.Voters, l.Moving = slices.Clone(l.Voters), true
+	l.Voters[slices.Index(l.Voters, voter)] = ids.NewReplicaID(voter.Node(), l.NextGeneration)
+	l.NextGeneration++
+	return l
+}
+
+// FinishMove returns a copy of the log without its retiring replicas, whose nodes then delete their data.
+// The caller must have seen Voters committed as the log's Raft configuration.
+func (l Log) FinishMove() Log {
+	l.Retiring, l.Moving = nil, false
+	return l
+}
+
+// Right is a class of operations that a token may perform.
+type Right string
+
+// The rights that a token can be granted.
+const (
+	RightAppend Right = "append"
+	RightRead   Right = "read"
+	RightAdmin  Right = "admin"
+)
+
+// Grant gives a right on the logs whose names start with Prefix. An empty Prefix covers the cluster.
+type Grant struct {
+	Right  Right  `json:"right"`
+	Prefix string `json:"prefix,omitempty"`
+}
+
+// Token is a client credential. The secret itself is never stored.
+type Token struct {
+	Name string `json:"name"`
+	// Hash is HashSecret of the secret.
+	Hash   string  `json:"hash"`
+	Grants []Grant `json:"grants"`
+}

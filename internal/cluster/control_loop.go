@@ -1,0 +1,101 @@
+package cluster
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/catalog"
+	"github.com/saltmarsh/weir/internal/controller"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	idleRoundInterval   = time.Second
+	movingRoundInterval = 100 * time.Millisecond
+	// minRoundInterval limits the rounds that catalog changes start.
+	minRoundInterval = 20 * time.Millisecond
+)
+
+// runController runs controller rounds whenever this node leads the catalog.
+func (s *session) runController(ctx context.Context) error {
+	start := time.Now()
+	var active *controller.Controller
+	for {
+		changed, interval := s.catalog.changed.next(), idleRoundInterval
+		if state, err := s.confirmLeadership(ctx); err != nil {
+			active = nil
+			if s.reconciled.Load() == nil || s.Catalog().Log(ids.CatalogLog).Moving {
+				interval = movingRoundInterval
+			}
+		} else {
+			if active == nil {
+				active = controller.New(s.config.RepairAfter)
+			}
+			reports := s.collectReports(ctx, state)
+			plan := active.PlanRound(time.Since(start), state, reports)
+			s.executePlan(ctx, state, &plan)
+			if plan.Moving {
+				interval = movingRoundInterval
+			}
+		}
+		select {
+		case <-changed:
+		case <-time.After(interval):
+		case <-ctx.Done():
+		}
+		if !sleep(ctx, minRoundInterval) {
+			return nil
+		}
+	}
+}
+
+// confirmLeadership returns the newest catalog if this node leads it with a majority.
+func (s *session) confirmLeadership(ctx context.Context) (*catalog.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	err := s.readCatalogLog(ctx)
+	return s.Catalog(), err
+}
+
+func (s *session) collectReports(ctx context.Context, state *catalog.State) controller.Reports {
+	reports, _ := callClusterService(ctx, s.Cluster, state.NodeIDs(), attemptTimeout,
+		func(ctx context.Context, client nodeClient) (*clusterv1.ReconcileLeadersResponse, error) {
+			return client.ReconcileLeaders(ctx, &clusterv1.ReconcileLeadersRequest{Recipient: client.recipient, Version: state.Version})
+		})
+	return reports
+}
+
+// executePlan does not retry: whatever fails is planned again in the next round.
+func (s *session) executePlan(ctx context.Context, state *catalog.State, plan *controller.Plan) {
+	if !plan.Delta.IsEmpty() {
+		if committed, err := s.proposeDelta(ctx, state.Version, plan.Delta); committed {
+			s.logPlan(state, &plan.Delta)
+		} else if err != nil && ctx.Err() == nil {
+			s.logger.Warn("the controller cannot update the catalog", "error", err)
+		}
+	}
+	callClusterService(ctx, s.Cluster, slices.Collect(maps.Keys(plan.Transfers)), attemptTimeout,
+		func(ctx context.Context, client nodeClient) (*clusterv1.TransferLeadersResponse, error) {
+			leader := ids.NodeID(client.recipient.NodeId)
+			s.logger.Info("moving leaders", "from", state.NodeName(leader), "log_count", len(plan.Transfers[leader]))
+			return client.TransferLeaders(ctx, &clusterv1.TransferLeadersRequest{Recipient: client.recipient, Transfers: plan.Transfers[leader]})
+		})
+}
+
+func (s *session) logPlan(state *catalog.State, delta *catalog.Delta) {
+	startedCount := 0
+	for _, log := range delta.PutLogs {
+		if log.Moving {
+			startedCount++
+		}
+	}
+	if len(delta.PutLogs) > 0 {
+		s.logger.Info("moving replicas", "started_count", startedCount, "finished_count", len(delta.PutLogs)-startedCount)
+	}
+	for _, id := range delta.DeleteNodes {
+		s.logger.Info("removed a node from the catalog", "name", state.NodeName(id), "node_id", id)
+	}
+}

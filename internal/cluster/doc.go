@@ -1,0 +1,25 @@
+// Package cluster makes a node a member of a cluster.
+//
+// It owns the data directory's lock and identity, founds or joins a cluster, opens the node, follows
+// the catalog, makes the node's replicas match it, and runs the controller while the node leads the
+// catalog's log. None of this is on the data path: a node restarts and serves from its durable copy of
+// the catalog while the catalog has no majority.
+//
+// The data directory holds:
+//
+//	lock            held by the running process
+//	identity.json   the disk ID and, after joining, the cluster ID and node ID
+//	identity.stamp  the inode and ctime of identity.json, which a copied or restored directory fails to match
+//	catalog         the copy of the catalog
+//	node-DISKID/    the WAL and the logs
+//
+// Invariants:
+//   - Only Init founds a cluster.
+//   - A catalog version is durable before replicas are created or removed for it. Otherwise a restart
+//     could create a removed replica again, empty, under an ID that has already voted.
+//   - A disk that lost state never runs under its old node ID. It joins again in a new subdirectory, and
+//     the old one is deleted only once every log has replaced the old ID.
+//
+// One goroutine runs sessions, one per node ID. A session's goroutines each own one job; they share only
+// the catalogCache and the node. All exported methods are goroutine-safe.
+package cluster

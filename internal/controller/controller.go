@@ -1,0 +1,77 @@
+package controller
+
+import (
+	"time"
+
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// Reports holds the answer of each node that was reachable in a round.
+type Reports map[ids.NodeID]*clusterv1.ReconcileLeadersResponse
+
+// Plan is the result of a round.
+type Plan struct {
+	// Delta must be committed on the version that the round was given, or not at all.
+	Delta catalog.Delta
+	// Transfers lists the leadership transfers to request, by present leader.
+	Transfers map[ids.NodeID][]*clusterv1.LeaderTransfer
+	// Moving tells that moves are in progress, so the next round should follow soon.
+	Moving bool
+}
+
+// Controller holds the history between rounds. It is not goroutine-safe.
+type Controller struct {
+	repairAfter time.Duration
+	nodes       map[ids.NodeID]*nodeHistory
+	logs        map[ids.LogID]*logHistory
+
+	nextReplicaBalanceAt time.Duration
+	// leadersBalancedAt is the last time at which leader load was within leaderStartTolerance.
+	leadersBalancedAt time.Duration
+	balancingLeaders  bool
+}
+
+// New returns a controller that replaces the replicas of a node that is unreachable for repairAfter.
+func New(repairAfter time.Duration) *Controller {
+	return &Controller{repairAfter: repairAfter, nodes: map[ids.NodeID]*nodeHistory{}, logs: map[ids.LogID]*logHistory{}}
+}
+
+// round holds the inputs and the result of one call of PlanRound.
+type round struct {
+	*Controller
+	now   time.Duration
+	state *catalog.State
+	plan  Plan
+}
+
+// PlanRound runs one round. now is monotonic.
+func (c *Controller) PlanRound(now time.Duration, state *catalog.State, reports Reports) Plan {
+	r := &round{Controller: c, now: now, state: state}
+	r.plan.Transfers = map[ids.NodeID][]*clusterv1.LeaderTransfer{}
+	r.recordNodes(reports)
+	r.recordLogs(reports)
+	r.planReplicas()
+	r.planNodeRemovals()
+	r.planLeaders()
+	return r.plan
+}
+
+// planNodeRemovals removes the decommissioning and replaced nodes that host no replica.
+func (r *round) planNodeRemovals() {
+	for _, node := range r.state.Nodes() {
+		if node.IsLeaving() && !r.hostsReplica(node.ID) {
+			r.plan.Delta.DeleteNodes = append(r.plan.Delta.DeleteNodes, node.ID)
+		}
+	}
+}
+
+func (r *round) hostsReplica(node ids.NodeID) bool {
+	for _, log := range r.state.AllLogs() {
+		if log.ReplicaOn(node) != 0 {
+			return true
+		}
+	}
+	return false
+}

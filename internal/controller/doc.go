@@ -1,0 +1,10 @@
+// Package controller decides which replicas and leaders move. It is pure: each round takes the time, the
+// catalog and the nodes' reports, and returns a catalog delta and leadership transfers.
+//
+// It runs on the catalog's leader. Moves in progress are recorded in the catalog, so they survive a
+// change of controller. Everything else is history that a new controller builds again, and without it a
+// controller only waits longer before it acts.
+//
+// A move adds its new replica as a learner and removes the old one only after the log has committed the
+// new configuration, so no move lowers a log's fault tolerance. A log with no leader is never changed.
+package controller
