@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -8,11 +9,52 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // printJSON writes value to the command's output stream as one line of JSON.
 func printJSON(command *cobra.Command, value any) error {
+	if message, isProto := value.(proto.Message); isProto {
+		value = convertMessage(message.ProtoReflect())
+	}
 	return json.NewEncoder(command.OutOrStdout()).Encode(value)
+}
+
+// convertMessage returns every field of message by its proto name. Neither stock encoder fits scripts:
+// protojson writes 64-bit integers as strings, and encoding/json omits zero values.
+func convertMessage(message protoreflect.Message) map[string]any {
+	if !message.IsValid() {
+		return nil
+	}
+	fields := message.Descriptor().Fields()
+	object := make(map[string]any, fields.Len())
+	for fieldIndex := range fields.Len() {
+		field := fields.Get(fieldIndex)
+		if !field.IsList() {
+			object[string(field.Name())] = convertValue(field, message.Get(field))
+			continue
+		}
+		list := message.Get(field).List()
+		items := make([]any, list.Len())
+		for itemIndex := range items {
+			items[itemIndex] = convertValue(field, list.Get(itemIndex))
+		}
+		object[string(field.Name())] = items
+	}
+	return object
+}
+
+func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) any {
+	if field.Kind() == protoreflect.MessageKind {
+		return convertMessage(value.Message())
+	}
+	if field.Kind() == protoreflect.EnumKind {
+		if enumValue := field.Enum().Values().ByNumber(value.Enum()); enumValue != nil {
+			return enumValue.Name()
+		}
+	}
+	return value.Interface()
 }
 
 // printResult prints value with --json, and otherwise the text that formatText produces.
@@ -46,3 +88,6 @@ func (t *textOutput) addRow(cells ...any) {
 func formatBytes[T int64 | uint64](byteCount T) string {
 	return humanize.IBytes(uint64(byteCount))
 }
+
+// formatOptional returns text, or a dash that keeps an empty table cell visible.
+func formatOptional(text string) string { return cmp.Or(text, "-") }

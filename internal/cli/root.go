@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/saltmarsh/weir/internal/config"
+	"github.com/saltmarsh/weir/internal/daemon"
 )
 
 // globalOptions holds the flags that every command takes. They are valid once a command runs.
@@ -23,9 +24,17 @@ type globalOptions struct {
 // Main runs the command in os.Args and returns the process's exit status. The first SIGINT or SIGTERM
 // cancels the command's context, and a second one ends the process.
 func Main() int {
-	ctx, stopNotifying := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stopNotifying()
-	context.AfterFunc(ctx, stopNotifying)
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	go func() {
+		if <-signals == syscall.SIGTERM {
+			cancel(daemon.ErrTerminated)
+		}
+		cancel(nil)
+		signal.Stop(signals)
+	}()
 	if err := NewRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "weir:", describeError(err))
 		return 1
@@ -52,7 +61,19 @@ func NewRootCommand() *cobra.Command {
 		return options.normalize()
 	}
 	root.AddCommand(
+		newAppendCommand(options),
+		newBenchCommand(options),
+		newClusterCommand(options),
+		newCursorCommand(options),
+		newDemoCommand(options),
 		newDevCommand(options),
+		newFaultCommand(options),
+		newLogCommand(options),
+		newNodeCommand(options),
+		newReadCommand(options),
+		newServeCommand(options),
+		newStatusCommand(options),
+		newVerifyCommand(options),
 		newVersionCommand(options),
 	)
 	return root

@@ -25,6 +25,7 @@ const (
 	minBacklogLimitBytes   = 2 * MiB
 	minBacklogLimitEntries = 16
 	minMemoryLimit         = 64 * MiB
+	maxAppendBytesLimit    = 4 * MiB
 )
 
 // Node holds the settings of one node process.
@@ -54,6 +55,7 @@ type Settings struct {
 	MaxAppendBytes      ByteSize
 	RepairAfter         time.Duration
 	ShutdownTimeout     time.Duration
+	ThrottleWriters     bool
 	FaultInjection      bool
 	LogLevel            slog.Level
 }
@@ -86,9 +88,10 @@ func (s *Settings) NewFlagSet() *pflag.FlagSet {
 	flags.Var(&s.BacklogLimitBytes, "backlog-limit-bytes", "most bytes that a replica holds beyond its durably applied index (at least 2MiB)")
 	flags.IntVar(&s.BacklogLimitEntries, "backlog-limit-entries", 100_000, "most entries that a replica holds beyond its durably applied index")
 	flags.Var(&s.MemoryLimit, "memory-limit", "memory budget of the node, from which its caches and buffers derive")
-	flags.Var(&s.MaxAppendBytes, "max-append-bytes", "largest append; at most half of --backlog-limit-bytes")
+	flags.Var(&s.MaxAppendBytes, "max-append-bytes", "largest append; at most 4MiB and half of --backlog-limit-bytes")
 	flags.DurationVar(&s.RepairAfter, "repair-after", 5*time.Minute, "time after which the replicas of an unreachable node are replaced")
 	flags.DurationVar(&s.ShutdownTimeout, "shutdown-timeout", 5*time.Second, "longest wait for leadership transfers after SIGTERM")
+	flags.BoolVar(&s.ThrottleWriters, "throttle-writers", false, "slow the writers of a log whose recovering replica is not gaining on them: redundancy before availability")
 	flags.BoolVar(&s.FaultInjection, "fault-injection", false, "accept the requests of 'weir fault'; for tests only")
 	flags.TextVar(&s.LogLevel, "log-level", slog.LevelInfo, "lowest `level` of diagnostic messages: debug, info, warn or error")
 	return flags
@@ -99,8 +102,8 @@ func (s *Settings) Validate() error {
 	var errs []error
 	if s.BacklogLimitBytes < minBacklogLimitBytes {
 		errs = append(errs, fmt.Errorf("backlog-limit-bytes=%v is below the minimum %v", s.BacklogLimitBytes, minBacklogLimitBytes))
-	} else if s.MaxAppendBytes < KiB || s.MaxAppendBytes > s.BacklogLimitBytes/2 {
-		errs = append(errs, fmt.Errorf("max-append-bytes=%v must be between %v and half of backlog-limit-bytes=%v", s.MaxAppendBytes, KiB, s.BacklogLimitBytes))
+	} else if upperBound := min(s.BacklogLimitBytes/2, maxAppendBytesLimit); s.MaxAppendBytes < KiB || s.MaxAppendBytes > upperBound {
+		errs = append(errs, fmt.Errorf("max-append-bytes=%v must be between %v and %v with backlog-limit-bytes=%v", s.MaxAppendBytes, KiB, upperBound, s.BacklogLimitBytes))
 	}
 	if s.BacklogLimitEntries < minBacklogLimitEntries {
 		errs = append(errs, fmt.Errorf("backlog-limit-entries=%d is below the minimum %d", s.BacklogLimitEntries, minBacklogLimitEntries))
@@ -136,9 +139,9 @@ func (n *Node) Validate() error {
 }
 
 func (n *Node) validateListenAddress(flagName, address string) error {
-	host, _, err := net.SplitHostPort(address)
+	host, err := parseHost(address)
 	if err != nil {
-		return fmt.Errorf("%s=%q is not HOST:PORT", flagName, address)
+		return fmt.Errorf("%s: %w", flagName, err)
 	}
 	if IsLoopbackHost(host) {
 		return nil
@@ -152,11 +155,9 @@ func (n *Node) validateListenAddress(flagName, address string) error {
 	return nil
 }
 
-// AdvertisedAddress returns the address by which others reach a listener that was configured as
-// configuredAddress and is bound to boundAddress. The ports differ when the configured one is 0.
-func (n *Node) AdvertisedAddress(configuredAddress string, boundAddress net.Addr) string {
-	host, _, _ := net.SplitHostPort(configuredAddress)
-	_, port, _ := net.SplitHostPort(boundAddress.String())
+// AdvertisedAddress returns the address by which others reach the valid listenAddress.
+func (n *Node) AdvertisedAddress(listenAddress string) string {
+	host, port, _ := net.SplitHostPort(listenAddress)
 	if n.AdvertiseHost != "" && !IsLoopbackHost(host) {
 		host = n.AdvertiseHost
 	}
@@ -176,14 +177,19 @@ func NormalizeAddresses(addresses []string) ([]string, error) {
 		if address = strings.TrimSpace(address); address == "" {
 			continue
 		}
-		_, port, err := net.SplitHostPort(address)
-		if err == nil {
-			_, err = strconv.ParseUint(port, 10, 16)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%q is not HOST:PORT", address)
+		if _, err := parseHost(address); err != nil {
+			return nil, err
 		}
 		normalized = append(normalized, address)
 	}
 	return normalized, nil
+}
+
+// parseHost returns the host of an address of the form HOST:PORT.
+func parseHost(address string) (string, error) {
+	host, portText, err := net.SplitHostPort(address)
+	if port, portErr := strconv.ParseUint(portText, 10, 16); err != nil || portErr != nil || port == 0 {
+		return "", fmt.Errorf("%q is not HOST:PORT with a port from 1 to 65535", address)
+	}
+	return host, nil
 }

@@ -17,7 +17,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protojson"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/config"
 )
 
@@ -163,33 +165,58 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.waitForEndpoint(ctx, "/healthz"); err != nil {
 		return err
 	}
-	if err := c.initializeOnce(ctx); err != nil {
+	isNew, err := c.initializeOnce(ctx)
+	if err != nil {
 		return err
 	}
 	if err := c.waitForEndpoint(ctx, "/readyz"); err != nil {
 		return err
 	}
+	if isNew {
+		if err := c.Nodes[0].waitForEndpoint(ctx, "/v1/status", c.checkFormation); err != nil {
+			return err
+		}
+	}
 	return c.writeManifest()
+}
+
+// checkFormation accepts the status of a new cluster once its catalog has grown from the founding node to
+// enough voters to survive the loss of a node.
+func (c *Cluster) checkFormation(statusJSON []byte) error {
+	var status weirv1.GetStatusResponse
+	if err := protojson.Unmarshal(statusJSON, &status); err != nil {
+		return err
+	}
+	voterCount := 0
+	for _, node := range status.Nodes {
+		if node.GetNode().GetCatalogVoter() {
+			voterCount++
+		}
+	}
+	if status.Health != "healthy" || len(status.Nodes) != len(c.Nodes) || len(c.Nodes) >= 3 && voterCount < 3 {
+		return fmt.Errorf("the cluster is %s with %d nodes and %d catalog voters: %v", status.Health, len(status.Nodes), voterCount, status.Problems)
+	}
+	return nil
 }
 
 func (c *Cluster) waitForEndpoint(ctx context.Context, path string) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, node := range c.Nodes {
-		group.Go(func() error { return node.waitForEndpoint(ctx, path) })
+		group.Go(func() error { return node.waitForEndpoint(ctx, path, nil) })
 	}
 	return group.Wait()
 }
 
-func (c *Cluster) initializeOnce(ctx context.Context) error {
+func (c *Cluster) initializeOnce(ctx context.Context) (isNew bool, err error) {
 	markerPath := filepath.Join(c.options.Directory, initializedFileName)
 	if _, err := os.Stat(markerPath); !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return false, err
 	}
 	command := exec.CommandContext(ctx, c.options.Binary, "cluster", "init", "--servers="+strings.Join(c.Addresses(), ","))
 	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("weir cluster init: %w: %s", err, output)
+		return false, fmt.Errorf("weir cluster init: %w: %s", err, output)
 	}
-	return os.WriteFile(markerPath, nil, 0o644)
+	return true, os.WriteFile(markerPath, nil, 0o644)
 }
 
 // writeManifest renames a complete file into place, because scripts poll for the manifest.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -115,11 +116,17 @@ func (n *Node) stopWithSignal(signal os.Signal) {
 }
 
 // WaitUntilReady waits until the node's /readyz succeeds. It fails at once if the process exits.
-func (n *Node) WaitUntilReady(ctx context.Context) error { return n.waitForEndpoint(ctx, "/readyz") }
+func (n *Node) WaitUntilReady(ctx context.Context) error {
+	return n.waitForEndpoint(ctx, "/readyz", nil)
+}
 
-func (n *Node) waitForEndpoint(ctx context.Context, path string) error {
+// waitForEndpoint polls an HTTP path until it answers 200 with a body that checkBody, if not nil, accepts.
+func (n *Node) waitForEndpoint(ctx context.Context, path string, checkBody func([]byte) error) error {
 	for {
-		err := n.probeEndpoint(ctx, path)
+		body, err := n.FetchHTTP(ctx, path)
+		if err == nil && checkBody != nil {
+			err = checkBody(body)
+		}
 		if err == nil {
 			return nil
 		}
@@ -133,21 +140,23 @@ func (n *Node) waitForEndpoint(ctx context.Context, path string) error {
 	}
 }
 
-func (n *Node) probeEndpoint(ctx context.Context, path string) error {
+// FetchHTTP returns the body of a GET of path, such as /metrics. Any status but 200 is an error.
+func (n *Node) FetchHTTP(ctx context.Context, path string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTPAddress+path, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	request.Close = true
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	_ = response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("status %s", response.Status)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("status %s: %s", response.Status, body)
 	}
-	return nil
+	return body, err
 }
 
 // ReadLogTail returns the last lines of the node's diagnostic log, or the error that prevented reading it.

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
+)
+
+const (
+	defaultCallTimeout = 30 * time.Second
+	// progressInterval is the time between two polls of a long operation.
+	progressInterval = 500 * time.Millisecond
+)
+
+// newClient returns a client of the cluster at --servers. The caller closes it.
+func (o *globalOptions) newClient(extraOptions ...client.Option) (*client.Client, error) {
+	return client.New(o.servers, extraOptions...)
+}
+
+// clientAction is the body of a command that calls the cluster. ctx ends at the command's --timeout.
+type clientAction func(ctx context.Context, cluster *client.Client, arguments []string) error
+
+// adminAction is a clientAction that needs only the admin service.
+type adminAction func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error
+
+// setClientAction makes command run action with a client, and adds the flag --timeout to it.
+func (o *globalOptions) setClientAction(command *cobra.Command, defaultTimeout time.Duration, action clientAction) *cobra.Command {
+	timeout := command.Flags().Duration("timeout", defaultTimeout, "time limit of the command; 0 means none")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		cluster, err := o.newClient()
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		ctx := command.Context()
+		if *timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, *timeout)
+			defer cancel()
+		}
+		return action(ctx, cluster, arguments)
+	}
+	return command
+}
+
+// setAdminAction is setClientAction for an adminAction.
+func (o *globalOptions) setAdminAction(command *cobra.Command, defaultTimeout time.Duration, action adminAction) *cobra.Command {
+	return o.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) error {
+		return action(ctx, cluster.Admin(), arguments)
+	})
+}
+
+// waitWithProgress calls poll until it returns an empty progress message or an error, and prints each new
+// message on the command's error stream.
+func waitWithProgress(ctx context.Context, command *cobra.Command, poll func() (progress string, err error)) error {
+	for lastProgress := ""; ; {
+		progress, err := poll()
+		if err != nil || progress == "" {
+			return err
+		}
+		if progress != lastProgress {
+			command.PrintErrln(progress)
+			lastProgress = progress
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("stopped waiting, and the operation continues in the cluster: %w", ctx.Err())
+		case <-time.After(progressInterval):
+		}
+	}
+}

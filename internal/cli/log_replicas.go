@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+func addWaitFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("wait", true, "wait for the operation and show its progress; it continues if the command is interrupted")
+}
+
+// addRequiredFlag adds a string flag that the user must set.
+func addRequiredFlag(command *cobra.Command, name, usage string) *string {
+	value := command.Flags().String(name, "", usage+" (required)")
+	cobra.CheckErr(command.MarkFlagRequired(name))
+	return value
+}
+
+// waitForReplicas waits until a log has exactly replicaCount replicas, all of them voters and none on the
+// node removedNode. A replicaCount of 0 selects the log's own setting.
+func waitForReplicas(ctx context.Context, command *cobra.Command, admin weirv1.AdminServiceClient, name string, replicaCount int, removedNode string) error {
+	return waitWithProgress(ctx, command, func() (string, error) {
+		log, err := admin.DescribeLog(ctx, &weirv1.DescribeLogRequest{Name: name})
+		if err != nil {
+			return "", err
+		}
+		expectedCount := cmp.Or(replicaCount, int(log.ReplicaCount))
+		isComplete := len(log.Replicas) == expectedCount && log.Leader != ""
+		var descriptions []string
+		for _, replica := range log.Replicas {
+			if replica.Node == removedNode || replica.Node == log.Leader && int(replica.VoterCount) != expectedCount {
+				isComplete = false
+			}
+			descriptions = append(descriptions, fmt.Sprintf("%s %s, lag %s", replica.Node, cmp.Or(replica.Role, replica.State), formatBytes(replica.LagBytes)))
+		}
+		if isComplete {
+			return "", nil
+		}
+		return "waiting: " + strings.Join(descriptions, "; "), nil
+	})
+}
+
+func newLogMoveCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "move NAME --from NODE --to NODE", Short: "Move one replica of a log to another node", Args: cobra.ExactArgs(1)}
+	fromNode := addRequiredFlag(command, "from", "node that loses the replica")
+	toNode := addRequiredFlag(command, "to", "node that gains the replica")
+	shouldWait := addWaitFlag(command)
+	return options.setAdminAction(command, 0, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
+		request := &weirv1.MoveReplicaRequest{Log: arguments[0], FromNode: *fromNode, ToNode: *toNode}
+		if _, err := admin.MoveReplica(ctx, request); err != nil {
+			return err
+		}
+		if !*shouldWait {
+			return options.printMessage(command, request, "moving the replica of %s from %s to %s", request.Log, *fromNode, *toNode)
+		}
+		if err := waitForReplicas(ctx, command, admin, request.Log, 0, *fromNode); err != nil {
+			return err
+		}
+		return options.printMessage(command, request, "moved the replica of %s from %s to %s", request.Log, *fromNode, *toNode)
+	})
+}
+
+func newLogTransferLeaderCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "transfer-leader NAME --to NODE", Short: "Make another replica the leader of a log", Args: cobra.ExactArgs(1)}
+	toNode := addRequiredFlag(command, "to", "node of the new leader")
+	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
+		request := &weirv1.TransferLeaderRequest{Log: arguments[0], ToNode: *toNode}
+		if _, err := admin.TransferLeader(ctx, request); err != nil {
+			return err
+		}
+		return options.printMessage(command, request, "%s leads %s", *toNode, request.Log)
+	})
+}
+
+func newLogRecoverCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover NAME [--yes]",
+		Short: "Rebuild a log that has lost its majority for good; acknowledged records may be lost",
+		Long: "Rebuild a log that has lost its majority for good from its best surviving replica. Without --yes, the\n" +
+			"command changes nothing and reports which acknowledged records may be lost.",
+		Args: cobra.ExactArgs(1),
+	}
+	isConfirmed := command.Flags().Bool("yes", false, "accept the possible loss of acknowledged records")
+	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
+		name := arguments[0]
+		response, err := admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: name, Confirm: *isConfirmed})
+		if err != nil {
+			return err
+		}
+		if !response.Recovered {
+			return fmt.Errorf("the best surviving replica of log %q is on %s, and acknowledged records from offset %d on may be lost: "+
+				"repeat the command with --yes to recover from it", name, response.Node, response.NextOffset)
+		}
+		return options.printMessage(command, response, "recovered log %s from %s; acknowledged records from offset %d on may have been lost",
+			name, response.Node, response.NextOffset)
+	})
+}

@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+func newNodeCommand(options *globalOptions) *cobra.Command {
+	return newGroupCommand("node", "Manage nodes",
+		newNodeListCommand(options), newNodeDrainCommand(options), newNodeDecommissionCommand(options))
+}
+
+func newNodeListCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the nodes of the cluster", Args: cobra.NoArgs}
+	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {
+		response, err := admin.ListNodes(ctx, &weirv1.ListNodesRequest{})
+		if err != nil {
+			return err
+		}
+		return options.printResult(command, response, func(text *textOutput) {
+			text.addRow("NODE", "ID", "ZONE", "STATE", "REPLICAS", "CATALOG VOTER", "GRPC", "HTTP")
+			for _, node := range response.Nodes {
+				text.addRow(node.Name, node.Id, formatOptional(node.Zone), node.State, node.ReplicaCount, node.CatalogVoter, node.Address, node.HttpAddress)
+			}
+		})
+	})
+}
+
+func newNodeDrainCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drain NAME",
+		Short: "Move leaders off a node and give it no new replicas, for maintenance",
+		Args:  cobra.ExactArgs(1),
+	}
+	shouldCancel := command.Flags().Bool("cancel", false, "return the node to service")
+	shouldWait := addWaitFlag(command)
+	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
+		request := &weirv1.DrainNodeRequest{Node: arguments[0], Cancel: *shouldCancel}
+		if _, err := admin.DrainNode(ctx, request); err != nil {
+			return err
+		}
+		if request.Cancel {
+			return options.printMessage(command, request, "%s is active", request.Node)
+		}
+		if !*shouldWait {
+			return options.printMessage(command, request, "%s is draining", request.Node)
+		}
+		err := waitWithProgress(ctx, command, func() (string, error) {
+			status, err := admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
+			for _, node := range status.GetNodes() {
+				if node.Node.GetName() == request.Node && node.LeaderCount > 0 {
+					return fmt.Sprintf("waiting: %s leads %d logs", request.Node, node.LeaderCount), nil
+				}
+			}
+			return "", err
+		})
+		if err != nil {
+			return err
+		}
+		return options.printMessage(command, request, "%s leads no logs", request.Node)
+	})
+}
+
+func newNodeDecommissionCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "decommission NAME",
+		Short: "Move every replica off a node and remove it from the cluster",
+		Args:  cobra.ExactArgs(1),
+	}
+	shouldWait := addWaitFlag(command)
+	return options.setAdminAction(command, 0, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
+		request := &weirv1.DecommissionNodeRequest{Node: arguments[0]}
+		if _, err := admin.DecommissionNode(ctx, request); err != nil {
+			return err
+		}
+		if !*shouldWait {
+			return options.printMessage(command, request, "%s is being decommissioned", request.Node)
+		}
+		err := waitWithProgress(ctx, command, func() (string, error) {
+			response, err := admin.ListNodes(ctx, &weirv1.ListNodesRequest{})
+			index := slices.IndexFunc(response.GetNodes(), func(node *weirv1.Node) bool { return node.Name == request.Node })
+			if index < 0 {
+				return "", err
+			}
+			return fmt.Sprintf("waiting: %s holds %d replicas", request.Node, response.Nodes[index].ReplicaCount), nil
+		})
+		if err != nil {
+			return err
+		}
+		return options.printMessage(command, request, "%s has left the cluster and can be stopped", request.Node)
+	})
+}

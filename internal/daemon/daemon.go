@@ -1,0 +1,158 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"runtime/debug"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/saltmarsh/weir/internal/admin"
+	"github.com/saltmarsh/weir/internal/cluster"
+	"github.com/saltmarsh/weir/internal/config"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/server"
+)
+
+// ErrTerminated, as the cause with which Run's context is cancelled, requests leadership transfers before
+// the node stops.
+var ErrTerminated = errors.New("termination requested")
+
+// Run serves until ctx ends or the node fails.
+func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err error) {
+	if err := settings.Validate(); err != nil {
+		return err
+	}
+	if settings.Name == "" {
+		if settings.Name, err = os.Hostname(); err != nil {
+			return fmt.Errorf("no --name given, and the host name is unknown: %w", err)
+		}
+	}
+	logger = logger.With("node", settings.Name)
+	configureGarbageCollector(int64(settings.MemoryLimit))
+
+	grpcListener, err := net.Listen("tcp", settings.Address)
+	if err != nil {
+		return fmt.Errorf("--address: %w", err)
+	}
+	defer grpcListener.Close()
+	httpListener, err := net.Listen("tcp", settings.HTTPAddress)
+	if err != nil {
+		return fmt.Errorf("--http-address: %w", err)
+	}
+	defer httpListener.Close()
+
+	member, err := cluster.Open(newClusterConfig(settings, logger))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, member.Close()) }()
+
+	serveContext, stopServing := context.WithCancel(context.Background())
+	defer stopServing()
+	serveResult := make(chan error, 1)
+	go func() {
+		serveResult <- newServer(settings, member, logger).Serve(serveContext, grpcListener, httpListener)
+	}()
+	logger.Info("listening", "address", settings.Address, "peer_address", settings.PeerAddress, "http_address", settings.HTTPAddress)
+
+	select {
+	case err = <-serveResult:
+		return err
+	case err = <-member.Failed():
+	case <-ctx.Done():
+		if errors.Is(context.Cause(ctx), ErrTerminated) {
+			transferLeaderships(member, settings, logger)
+		}
+	}
+	logger.Info("stopping")
+	stopServing()
+	return errors.Join(err, <-serveResult)
+}
+
+// configureGarbageCollector applies the node's memory limit, unless the runtime's own variables are set.
+func configureGarbageCollector(limitBytes int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		// The runtime's limit is soft, and excludes the executable and memory that it has yet to return.
+		debug.SetMemoryLimit(limitBytes / 100 * 80)
+	}
+	if os.Getenv("GOGC") == "" {
+		// The live heap is small while apply keeps up, and the memory limit bounds it when it is not.
+		debug.SetGCPercent(400)
+	}
+}
+
+func newClusterConfig(settings config.Node, logger *slog.Logger) cluster.Config {
+	joinAddresses, _ := config.NormalizeAddresses(settings.Join) // Validate has checked them.
+	return cluster.Config{
+		Name:          settings.Name,
+		Zone:          settings.Zone,
+		DataDirectory: settings.DataDirectory,
+		Address:       settings.AdvertisedAddress(settings.Address),
+		PeerAddress:   settings.AdvertisedAddress(settings.PeerAddress),
+		HTTPAddress:   settings.AdvertisedAddress(settings.HTTPAddress),
+		Join:          joinAddresses,
+		RepairAfter:   settings.RepairAfter,
+		Logger:        logger,
+		Node: node.Config{
+			PeerAddress:           settings.PeerAddress,
+			BacklogLimitBytes:     int64(settings.BacklogLimitBytes),
+			BacklogLimitEntries:   settings.BacklogLimitEntries,
+			MemoryLimit:           int64(settings.MemoryLimit),
+			MaxAppendBytes:        int(settings.MaxAppendBytes),
+			ThrottleWriters:       settings.ThrottleWriters,
+			AdvertisedPeerAddress: settings.AdvertisedAddress(settings.PeerAddress),
+			FaultInjection:        settings.FaultInjection,
+			Logger:                logger,
+		},
+	}
+}
+
+func newServer(settings config.Node, member *cluster.Cluster, logger *slog.Logger) *server.Server {
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), nodeCollector{member})
+	adminService := admin.New(member)
+	adminService.Version = ReadVersion()
+	clientServer := server.New(server.Config{
+		Cluster: member,
+		LocalNode: func() server.Node {
+			if localNode := member.Node(); localNode != nil {
+				return localNode
+			}
+			return nil
+		},
+		Admin:           adminService,
+		Metrics:         metrics,
+		MaxAppendBytes:  int(settings.MaxAppendBytes),
+		ReadBufferBytes: int64(settings.MemoryLimit / 32),
+		Logger:          logger,
+	})
+	member.Register(clientServer.GRPCServer())
+	return clientServer
+}
+
+func transferLeaderships(member *cluster.Cluster, settings config.Node, logger *slog.Logger) {
+	ctx, cancel := context.WithTimeout(context.Background(), settings.ShutdownTimeout)
+	defer cancel()
+	logger.Info("transferring leaderships")
+	if err := member.TransferLeaderships(ctx); err != nil {
+		logger.Warn("stopping with leaderships left, whose logs will elect new leaders", "error", err)
+	}
+}
+
+// nodeCollector collects the metrics of the member's current node, which is replaced when it rejoins.
+type nodeCollector struct{ member *cluster.Cluster }
+
+// Describe sends nothing, which makes the collector unchecked: it has no metrics until the node opens.
+func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
+	if localNode := c.member.Node(); localNode != nil {
+		localNode.Collect(metrics)
+	}
+}

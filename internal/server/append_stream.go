@@ -1,0 +1,186 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+)
+
+const (
+	// maxPendingAppends bounds the appends of one stream whose results are not yet sent. At the limit the
+	// server stops reading the stream, and HTTP/2 flow control stops the client.
+	maxPendingAppends = 1 << 16
+	// maxSubmitBatch is the most appends that one call hands to the node.
+	maxSubmitBatch = 1024
+	// maxResultBatch keeps a response of error results far below a client's message size limit.
+	maxResultBatch = 4096
+)
+
+var errInvalidLogID = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "log_id is not the ID of a user log; get it from GetRoutes")
+
+// appendStream is the state of one AppendStream call. It is the node.AppendSink of its appends.
+type appendStream struct {
+	service *logService
+	stream  grpc.BidiStreamingServer[weirv1.AppendStreamRequest, weirv1.AppendStreamResponse]
+	// pendingAppends has one unit acquired for each append from its submission until its result is sent.
+	pendingAppends *semaphore.Weighted
+
+	mutex         sync.Mutex
+	queuedResults []node.AppendResult
+	// resultsQueued is signalled when queuedResults becomes non-empty.
+	resultsQueued chan struct{}
+
+	// The sending goroutine reuses these for every response.
+	spareResults  []node.AppendResult
+	resultStorage []weirv1.AppendResult
+	response      weirv1.AppendStreamResponse
+}
+
+func (s *logService) AppendStream(stream grpc.BidiStreamingServer[weirv1.AppendStreamRequest, weirv1.AppendStreamResponse]) error {
+	call := &appendStream{
+		service:        s,
+		stream:         stream,
+		pendingAppends: semaphore.NewWeighted(maxPendingAppends),
+		resultsQueued:  make(chan struct{}, 1),
+	}
+	receiveResult := make(chan error, 1)
+	// Returning from the handler cancels the stream's context, which ends this goroutine.
+	go func() { receiveResult <- call.receiveAppends() }()
+	return call.sendResponses(receiveResult)
+}
+
+// receiveAppends submits appends until the stream fails, or the client closes its side and has been sent
+// every result.
+func (a *appendStream) receiveAppends() error {
+	ctx := a.stream.Context()
+	var batch []node.Append
+	for {
+		request, err := a.stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return a.pendingAppends.Acquire(ctx, maxPendingAppends)
+		}
+		if err != nil {
+			return err
+		}
+		for appends := range slices.Chunk(request.Appends, maxSubmitBatch) {
+			if batch, err = a.submitAppends(ctx, appends, batch[:0]); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// submitAppends hands appends to the node. It uses batch as scratch space and returns it for reuse.
+func (a *appendStream) submitAppends(ctx context.Context, appends []*weirv1.StreamAppend, batch []node.Append) ([]node.Append, error) {
+	if err := a.pendingAppends.Acquire(ctx, int64(len(appends))); err != nil {
+		return nil, err
+	}
+	localNode := a.service.localNode()
+	for _, request := range appends {
+		switch {
+		case ids.LogID(request.LogId) <= ids.CatalogLog:
+			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: errInvalidLogID}})
+		case localNode == nil:
+			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: errNotMember}})
+		default:
+			timeout := weirv1.DefaultAppendTimeout
+			if request.TimeoutMs != 0 {
+				timeout = time.Duration(request.TimeoutMs) * time.Millisecond
+			}
+			batch = append(batch, node.Append{
+				Log:            ids.LogID(request.LogId),
+				Records:        request.Records,
+				IdempotencyKey: request.IdempotencyKey,
+				ExpectedOffset: request.ExpectedOffset,
+				Producer:       request.Producer,
+				Timeout:        timeout,
+				RequestID:      request.RequestId,
+			})
+		}
+	}
+	if len(batch) > 0 {
+		localNode.SubmitAppends(batch, a)
+		clear(batch) // An idle stream must not retain its last request.
+	}
+	return batch, nil
+}
+
+// CompleteAppends implements node.AppendSink. It runs on shard goroutines and never blocks.
+func (a *appendStream) CompleteAppends(results []node.AppendResult) {
+	a.mutex.Lock()
+	wasEmpty := len(a.queuedResults) == 0
+	a.queuedResults = append(a.queuedResults, results...)
+	a.mutex.Unlock()
+	if wasEmpty {
+		select {
+		case a.resultsQueued <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// sendResponses sends results as they are queued, and a heartbeat after an interval without any.
+func (a *appendStream) sendResponses(receiveResult <-chan error) error {
+	// Two ticks fit in the interval, so a tick that follows a response can be skipped.
+	ticker := time.NewTicker(weirv1.AppendHeartbeatInterval / 2)
+	defer ticker.Stop()
+	err := a.sendResults(nil)
+	for hasSentSinceTick := true; err == nil; {
+		select {
+		case <-a.resultsQueued:
+			err, hasSentSinceTick = a.sendQueuedResults(), true
+		case <-ticker.C:
+			if !hasSentSinceTick {
+				err = a.sendResults(nil)
+			}
+			hasSentSinceTick = !hasSentSinceTick
+		case err := <-receiveResult:
+			return err
+		case <-a.service.stopping:
+			return errors.Join(a.sendQueuedResults(), errStopping)
+		}
+	}
+	return err
+}
+
+func (a *appendStream) sendQueuedResults() error {
+	a.mutex.Lock()
+	results := a.queuedResults
+	a.queuedResults = a.spareResults[:0]
+	a.mutex.Unlock()
+	a.spareResults = results
+	for batch := range slices.Chunk(results, maxResultBatch) {
+		if err := a.sendResults(batch); err != nil {
+			return err
+		}
+		a.pendingAppends.Release(int64(len(batch)))
+	}
+	return nil
+}
+
+// sendResults sends one response. Send has encoded the response when it returns, so its memory is reusable.
+func (a *appendStream) sendResults(results []node.AppendResult) error {
+	if len(a.resultStorage) < len(results) {
+		a.resultStorage = make([]weirv1.AppendResult, min(2*len(results), maxResultBatch))
+	}
+	a.response.Results = a.response.Results[:0]
+	for index, result := range results {
+		message := &a.resultStorage[index]
+		message.RequestId, message.Offset, message.Duplicate, message.Error = result.RequestID, result.Offset, result.Duplicate, nil
+		if result.Err != nil {
+			message.Error = convertError(a.service.cluster.Catalog(), result.Err)
+		}
+		a.response.Results = append(a.response.Results, message)
+	}
+	return a.stream.Send(&a.response)
+}

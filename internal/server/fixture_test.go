@@ -1,0 +1,205 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/record"
+)
+
+const (
+	testLogName           = "orders"
+	testLogID   ids.LogID = 2
+)
+
+// fixture is four real servers over one fake log, which has replicas on nodes 1 to 3. Node 1 leads.
+type fixture struct {
+	state   *catalog.State
+	members map[ids.NodeID]*fakeMember
+	leader  atomic.Uint32
+
+	mutex   sync.Mutex
+	records []record.Stored
+	// interceptAppend, if set, runs on the leader in place of an append.
+	interceptAppend func() error
+	// appendCount counts the appends that reached the leader.
+	appendCount int
+}
+
+// fakeMember is the Cluster and the Node of one server.
+type fakeMember struct {
+	Node
+	fixture    *fixture
+	id         ids.NodeID
+	server     *Server
+	connection *grpc.ClientConn
+	client     weirv1.LogServiceClient
+	httpURL    string
+	isJoined   atomic.Bool
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{members: make(map[ids.NodeID]*fakeMember)}
+	f.leader.Store(1)
+	delta := &catalog.Delta{PutLogs: []catalog.Log{catalog.NewLog(testLogID, testLogName, []ids.NodeID{1, 2, 3})}}
+	var startFunctions []func()
+	for id := ids.NodeID(1); id <= 4; id++ {
+		grpcListener, httpListener := listenOnLoopback(t), listenOnLoopback(t)
+		delta.PutNodes = append(delta.PutNodes, catalog.Node{ID: id, Name: fmt.Sprintf("n%d", id), Address: grpcListener.Addr().String()})
+		connection, err := grpc.NewClient(grpcListener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+		require.NoError(t, err)
+		member := &fakeMember{
+			fixture: f, id: id, connection: connection, client: weirv1.NewLogServiceClient(connection),
+			httpURL: "http://" + httpListener.Addr().String(),
+		}
+		member.isJoined.Store(true)
+		member.server = New(Config{
+			Cluster: member, LocalNode: member.getLocalNode, Admin: weirv1.UnimplementedAdminServiceServer{}, Metrics: prometheus.NewRegistry(),
+			MaxAppendBytes: 1 << 20, ReadBufferBytes: 4 << 20, Logger: slog.New(slog.DiscardHandler),
+		})
+		f.members[id] = member
+		startFunctions = append(startFunctions, func() {
+			serveResult := make(chan error, 1)
+			go func() { serveResult <- member.server.Serve(t.Context(), grpcListener, httpListener) }()
+			t.Cleanup(func() {
+				assert.NoError(t, connection.Close())
+				assert.NoError(t, <-serveResult)
+			})
+		})
+	}
+	f.state = catalog.NewState("test", delta.PutNodes[0]).Apply(delta)
+	for _, startServer := range startFunctions {
+		startServer()
+	}
+	return f
+}
+
+func listenOnLoopback(t *testing.T) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	return listener
+}
+
+func (f *fixture) setAppendInterceptor(intercept func() error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.interceptAppend = intercept
+}
+
+func (f *fixture) getAppendCount() int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.appendCount
+}
+
+func newAppendRequest(value string) *weirv1.AppendRequest {
+	return &weirv1.AppendRequest{Log: testLogName, Records: []*weirv1.Record{{Value: []byte(value)}}}
+}
+
+func requireErrorCode(t *testing.T, expectedCode weirv1.ErrorCode, err error) {
+	t.Helper()
+	require.Equal(t, expectedCode, weirv1.ExtractError(err).GetCode(), "err=%v", err)
+}
+
+func (m *fakeMember) getLocalNode() Node {
+	if !m.isJoined.Load() {
+		return nil
+	}
+	return m
+}
+
+func (m *fakeMember) Catalog() *catalog.State { return m.fixture.state }
+func (m *fakeMember) NodeID() ids.NodeID      { return m.id }
+func (m *fakeMember) Ready() bool             { return m.isJoined.Load() }
+
+func (m *fakeMember) ResolveLog(_ context.Context, name string) (*catalog.Log, error) {
+	return m.fixture.state.FindLog(name)
+}
+
+func (m *fakeMember) Connection(id ids.NodeID) (*grpc.ClientConn, error) {
+	return m.fixture.members[id].connection, nil
+}
+
+func (m *fakeMember) Leader(log ids.LogID) ids.NodeID {
+	if log != testLogID || m.fixture.state.Log(log).ReplicaOn(m.id) == 0 {
+		return 0
+	}
+	return ids.NodeID(m.fixture.leader.Load())
+}
+
+func (m *fakeMember) checkLeadership(log ids.LogID) error {
+	if leader := m.Leader(log); leader != m.id {
+		return &node.NotLeaderError{Leader: leader}
+	}
+	return nil
+}
+
+func (m *fakeMember) Append(_ context.Context, request node.Append) (node.AppendResult, error) {
+	result := node.AppendResult{RequestID: request.RequestID, Err: m.checkLeadership(request.Log)}
+	if result.Err != nil {
+		return result, result.Err
+	}
+	f := m.fixture
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.appendCount++
+	if f.interceptAppend != nil {
+		result.Err = f.interceptAppend()
+		return result, result.Err
+	}
+	result.Offset = uint64(len(f.records))
+	for _, appended := range request.Records {
+		f.records = append(f.records, record.Stored{Offset: uint64(len(f.records)), Record: record.Record{Key: appended.Key, Value: appended.Value}})
+	}
+	return result, nil
+}
+
+func (m *fakeMember) SubmitAppends(appends []node.Append, sink node.AppendSink) {
+	results := make([]node.AppendResult, len(appends))
+	for index, request := range appends {
+		results[index], _ = m.Append(context.Background(), request)
+	}
+	go sink.CompleteAppends(results)
+}
+
+func (m *fakeMember) Read(_ context.Context, request node.ReadRequest) (node.ReadResult, error) {
+	if err := m.checkLeadership(request.Log); err != nil {
+		return node.ReadResult{}, err
+	}
+	m.fixture.mutex.Lock()
+	defer m.fixture.mutex.Unlock()
+	result := node.ReadResult{EndOffset: uint64(len(m.fixture.records))}
+	if request.From != nil {
+		result.NextOffset = *request.From
+	}
+	for ; result.NextOffset < result.EndOffset && len(result.Records) < request.Limit; result.NextOffset++ {
+		result.Records = append(result.Records, m.fixture.records[result.NextOffset])
+	}
+	return result, nil
+}
+
+func (m *fakeMember) WaitForOffset(ctx context.Context, log ids.LogID, offset uint64) error {
+	for ctx.Err() == nil {
+		if result, err := m.Read(ctx, node.ReadRequest{Log: log}); err != nil || result.EndOffset > offset {
+			return err
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+func TestEveryNodeAcceptsUnaryCalls(t *testing.T) {
+	f := newFixture(t)
+	expectedOffset := uint64(0)
+	for _, leader := range []uint32{1, 3} {
+		f.leader.Store(leader)
+		for id := ids.NodeID(1); id <= 4; id++ {
+			appended, err := f.members[id].client.Append(t.Context(), newAppendRequest("a"))
+			require.NoError(t, err, "leader=%d node=%d", leader, id)
+			require.Equal(t, expectedOffset, appended.Offset)
+			expectedOffset++
+			page, err := f.members[id].client.Read(t.Context(), &weirv1.ReadRequest{Log: testLogName})
+			require.NoError(t, err)
+			require.Len(t, page.Records, int(expectedOffset))
+		}
+	}
+}
+
+func TestForwardedCallIsNotForwardedAgain(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.members[2].client.Append(metadata.AppendToOutgoingContext(t.Context(), forwardedHeader, "1"), newAppendRequest("a"))
+	requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, err)
+	require.Equal(t, f.state.Node(1).Address, weirv1.ExtractError(err).LeaderAddress)
+}
+
+func TestAppendWithUnknownOutcomeIsNotSentAgain(t *testing.T) {
+	f := newFixture(t)
+	f.setAppendInterceptor(func() error {
+		f.leader.Store(3)
+		f.members[1].server.grpcServer.Stop()
+		return nil
+	})
+	_, err := f.members[2].client.Append(t.Context(), newAppendRequest("a"))
+	requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_TIMEOUT, err)
+	require.Equal(t, 1, f.getAppendCount())
+}
+
+func TestAppendThatWasNeverSentFollowsTheNewLeader(t *testing.T) {
+	f := newFixture(t)
+	f.members[1].server.grpcServer.Stop()
+	time.AfterFunc(100*time.Millisecond, func() { f.leader.Store(3) })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := f.members[2].client.Append(ctx, newAppendRequest("a"))
+	require.NoError(t, err)
+	require.Equal(t, 1, f.getAppendCount())
+}
+
+func TestGetRoutes(t *testing.T) {
+	f := newFixture(t)
+	response, err := f.members[2].client.GetRoutes(t.Context(), &weirv1.GetRoutesRequest{Logs: []string{"../x", testLogName, "absent", "_catalog"}})
+	require.NoError(t, err)
+	require.Equal(t, weirv1.ErrorCode_ERROR_CODE_INVALID, response.Routes[0].Error.GetCode())
+	require.Equal(t, uint64(testLogID), response.Routes[1].LogId)
+	require.Equal(t, f.state.Node(1).Address, response.Routes[1].LeaderAddress)
+	require.Len(t, response.Routes[1].ReplicaAddresses, 3)
+	require.Equal(t, weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, response.Routes[2].Error.GetCode())
+	require.Equal(t, weirv1.ErrorCode_ERROR_CODE_INVALID, response.Routes[3].Error.GetCode())
+}

@@ -1,0 +1,110 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"strconv"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/config"
+)
+
+// newHTTPHandler returns the handler of every HTTP route for a listener bound to listenAddress.
+func (s *Server) newHTTPHandler(listenAddress net.Addr) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/v1/", s.newGateway())
+	mux.HandleFunc("GET /openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		_, _ = writer.Write(weirv1.OpenAPI)
+	})
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(writer, "ok\n")
+	})
+	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
+		if !s.isReady() {
+			http.Error(writer, "not ready: the node is stopping or has not joined a cluster", http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = io.WriteString(writer, "ok\n")
+	})
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.config.Metrics, promhttp.HandlerOpts{
+		ErrorHandling: promhttp.ContinueOnError,
+		ErrorLog:      slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+	}))
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+
+	handler := http.NewCrossOriginProtection().Handler(mux)
+	if host, _, _ := net.SplitHostPort(listenAddress.String()); config.IsLoopbackHost(host) {
+		handler = requireLoopbackHost(handler)
+	}
+	return handler
+}
+
+// requireLoopbackHost refuses a request for any other host name. A web page whose name resolves to
+// loopback (DNS rebinding) is same-origin for the browser, so it passes the cross-origin check.
+func requireLoopbackHost(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if host := (&url.URL{Host: request.Host}).Hostname(); !config.IsLoopbackHost(host) {
+			http.Error(writer, fmt.Sprintf("Host %q is not a loopback host, and the node listens on loopback", host), http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// newGateway returns the handler that transcodes HTTP/JSON requests into gRPC calls.
+func (s *Server) newGateway() http.Handler {
+	// Unknown fields are errors: a misspelled idempotencyKey must not be ignored.
+	marshaler := &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{EmitUnpopulated: true}}
+	gateway := runtime.NewServeMux(
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, marshaler),
+		runtime.WithErrorHandler(writeHTTPError),
+		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
+		runtime.WithDisablePathLengthFallback(),
+		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
+	)
+	if err := errors.Join(
+		weirv1.RegisterLogServiceHandlerClient(context.Background(), gateway, weirv1.NewLogServiceClient(s.localConnection)),
+		weirv1.RegisterAdminServiceHandlerClient(context.Background(), gateway, weirv1.NewAdminServiceClient(s.localConnection)),
+	); err != nil {
+		panic(fmt.Sprintf("register HTTP routes: %v", err))
+	}
+	// The limit leaves room for base64 and for the JSON around many small records.
+	limitBytes := 4 * int64(max(s.config.MaxAppendBytes, weirv1.DefaultMaxAppendBytes))
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ContentLength > limitBytes {
+			writeHTTPError(request.Context(), gateway, marshaler, writer, request, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID,
+				"request body has %d bytes, the limit is %d", request.ContentLength, limitBytes))
+			return
+		}
+		if request.ContentLength != 0 {
+			body := http.MaxBytesReader(writer, request.Body, limitBytes)
+			request = request.WithContext(request.Context()) // A shallow copy: net/http keeps the original body.
+			request.Body = io.NopCloser(transform.NewReader(body, unicode.BOMOverride(transform.Nop)))
+		}
+		gateway.ServeHTTP(writer, request)
+	})
+}
+
+// writeHTTPError adds Retry-After, in whole seconds, to the gateway's response for a busy error.
+func writeHTTPError(ctx context.Context, gateway *runtime.ServeMux, marshaler runtime.Marshaler, writer http.ResponseWriter, request *http.Request, err error) {
+	if apiError := weirv1.ExtractError(err); apiError.GetCode() == weirv1.ErrorCode_ERROR_CODE_BUSY {
+		writer.Header().Set("Retry-After", strconv.Itoa(max(1, (int(apiError.GetRetryAfterMs())+999)/1000)))
+	}
+	runtime.DefaultHTTPErrorHandler(ctx, gateway, marshaler, writer, request, err)
+}

@@ -1,0 +1,186 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+)
+
+// routeSynchronizeTimeout limits how long unknown names delay the routes of known ones.
+const routeSynchronizeTimeout = time.Second
+
+// logService implements weirv1.LogServiceServer.
+type logService struct {
+	weirv1.UnimplementedLogServiceServer
+
+	cluster        Cluster
+	localNode      func() Node
+	maxAppendBytes int
+	stopping       <-chan struct{}
+
+	readBuffer      *semaphore.Weighted
+	unaryCallCount  atomic.Int64
+	tailStreamCount atomic.Int64
+	leaders         leaderCache
+}
+
+func newLogService(config Config, stopping <-chan struct{}) *logService {
+	return &logService{
+		cluster:        config.Cluster,
+		localNode:      config.LocalNode,
+		maxAppendBytes: config.MaxAppendBytes,
+		stopping:       stopping,
+		readBuffer:     semaphore.NewWeighted(config.ReadBufferBytes),
+	}
+}
+
+// resolveLog returns the local node and the catalog's entry for a user log.
+func (s *logService) resolveLog(ctx context.Context, name string) (Node, *catalog.Log, error) {
+	localNode := s.localNode()
+	if localNode == nil {
+		return nil, nil, errNotMember
+	}
+	if log := s.cluster.Catalog().LogByName(name); log != nil {
+		return localNode, log, nil
+	}
+	if err := catalog.ValidateName("log", name); err != nil {
+		return nil, nil, err
+	}
+	log, err := s.cluster.ResolveLog(ctx, name)
+	if errors.Is(err, catalog.ErrLogNotFound) {
+		return nil, nil, newLogNotFoundError(name)
+	}
+	if err != nil {
+		return nil, nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "log %q is unknown to this node, and the catalog is unavailable: %v", name, err)
+	}
+	return localNode, log, nil
+}
+
+func newLogNotFoundError(name string) *weirv1.Error {
+	return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "log %q not found", name)
+}
+
+// GetRoutes synchronizes with the catalog at most once, however many of the names are unknown.
+func (s *logService) GetRoutes(ctx context.Context, request *weirv1.GetRoutesRequest) (*weirv1.GetRoutesResponse, error) {
+	localNode := s.localNode()
+	if localNode == nil {
+		return nil, errNotMember
+	}
+	state := s.cluster.Catalog()
+	var synchronizeError error
+	if index := slices.IndexFunc(request.Logs, func(name string) bool {
+		return state.LogByName(name) == nil && catalog.ValidateName("log", name) == nil
+	}); index >= 0 {
+		ctx, cancel := context.WithTimeout(ctx, routeSynchronizeTimeout)
+		defer cancel()
+		if _, _, err := s.resolveLog(ctx, request.Logs[index]); weirv1.ExtractError(err).GetCode() != weirv1.ErrorCode_ERROR_CODE_NOT_FOUND {
+			synchronizeError = err
+		}
+		state = s.cluster.Catalog()
+	}
+	response := &weirv1.GetRoutesResponse{MaxAppendBytes: uint32(s.maxAppendBytes)}
+	for _, name := range request.Logs {
+		route := &weirv1.Route{Log: name}
+		response.Routes = append(response.Routes, route)
+		if log := state.LogByName(name); log != nil {
+			route.LogId = uint64(log.ID)
+			route.LeaderAddress = findAddress(state, localNode.Leader(log.ID))
+			for replica := range log.Replicas() {
+				if address := findAddress(state, replica.Node()); address != "" && !slices.Contains(route.ReplicaAddresses, address) {
+					route.ReplicaAddresses = append(route.ReplicaAddresses, address)
+				}
+			}
+		} else if err := catalog.ValidateName("log", name); err != nil {
+			route.Error = convertError(state, err)
+		} else if synchronizeError != nil {
+			route.Error = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "log %q is unknown to this node, and the catalog is unavailable", name)
+		} else {
+			route.Error = newLogNotFoundError(name)
+		}
+	}
+	return response, nil
+}
+
+func (s *logService) Append(ctx context.Context, request *weirv1.AppendRequest) (*weirv1.AppendResponse, error) {
+	return leaderCall[*weirv1.AppendResponse]{
+		logName:    request.Log,
+		isWrite:    true,
+		callRemote: bindRequest(weirv1.LogServiceClient.Append, request),
+		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.AppendResponse, error) {
+			result, err := localNode.Append(ctx, node.Append{
+				Log:            log,
+				Records:        request.Records,
+				IdempotencyKey: request.IdempotencyKey,
+				ExpectedOffset: request.ExpectedOffset,
+				Producer:       request.Producer,
+			})
+			if err == nil {
+				err = result.Err
+			}
+			return &weirv1.AppendResponse{Offset: result.Offset, Duplicate: result.Duplicate}, err
+		},
+	}.run(ctx, s)
+}
+
+func (s *logService) SetCursor(ctx context.Context, request *weirv1.SetCursorRequest) (*weirv1.SetCursorResponse, error) {
+	return leaderCall[*weirv1.SetCursorResponse]{
+		logName:    request.Log,
+		isWrite:    true,
+		callRemote: bindRequest(weirv1.LogServiceClient.SetCursor, request),
+		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.SetCursorResponse, error) {
+			if err := catalog.ValidateName("cursor", request.Name); err != nil {
+				return nil, err
+			}
+			return &weirv1.SetCursorResponse{}, localNode.SetCursor(ctx, log, request.Name, request.Offset)
+		},
+	}.run(ctx, s)
+}
+
+func (s *logService) DeleteCursor(ctx context.Context, request *weirv1.DeleteCursorRequest) (*weirv1.DeleteCursorResponse, error) {
+	return leaderCall[*weirv1.DeleteCursorResponse]{
+		logName:    request.Log,
+		isWrite:    true,
+		callRemote: bindRequest(weirv1.LogServiceClient.DeleteCursor, request),
+		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.DeleteCursorResponse, error) {
+			if err := catalog.ValidateName("cursor", request.Name); err != nil {
+				return nil, err
+			}
+			return &weirv1.DeleteCursorResponse{}, localNode.DeleteCursor(ctx, log, request.Name)
+		},
+	}.run(ctx, s)
+}
+
+func (s *logService) ListCursors(ctx context.Context, request *weirv1.ListCursorsRequest) (*weirv1.ListCursorsResponse, error) {
+	return leaderCall[*weirv1.ListCursorsResponse]{
+		logName:    request.Log,
+		callRemote: bindRequest(weirv1.LogServiceClient.ListCursors, request),
+		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.ListCursorsResponse, error) {
+			cursors, err := localNode.ListCursors(ctx, log)
+			return &weirv1.ListCursorsResponse{Cursors: cursors}, err
+		},
+	}.run(ctx, s)
+}
+
+func (s *logService) GetCursor(ctx context.Context, request *weirv1.GetCursorRequest) (*weirv1.GetCursorResponse, error) {
+	list, err := s.ListCursors(ctx, &weirv1.ListCursorsRequest{Log: request.Log})
+	if err != nil {
+		return nil, err
+	}
+	index, isFound := slices.BinarySearchFunc(list.Cursors, request.Name, func(cursor *weirv1.Cursor, name string) int {
+		return strings.Compare(cursor.Name, name)
+	})
+	if !isFound {
+		return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "cursor %q of log %q not found", request.Name, request.Log)
+	}
+	return &weirv1.GetCursorResponse{Cursor: list.Cursors[index]}, nil
+}

@@ -1,0 +1,189 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"math"
+
+	"google.golang.org/grpc"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/record"
+)
+
+const (
+	defaultReadLimit = 1000
+	maxReadLimit     = 65536
+	defaultReadBytes = 1 << 20
+	maxReadBytes     = 8 << 20
+	// minReadBytes is the response size that needs no reservation, so that stuck readers cannot starve others.
+	minReadBytes = 16 << 10
+
+	defaultLookupLimit = 100
+	maxLookupLimit     = 10000
+
+	maxTailStreams = 16384
+)
+
+// newReadRequest validates the fields that Read and Tail have in common.
+func newReadRequest(log ids.LogID, request *weirv1.ReadRequest) (node.ReadRequest, error) {
+	if request.From != nil && request.FromTimeUnixNanos != nil {
+		return node.ReadRequest{}, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "from and from_time_unix_nanos exclude each other")
+	}
+	if request.LogId != 0 && ids.LogID(request.LogId) != log {
+		// A higher ID means that the client has seen a later catalog than this node has.
+		if ids.LogID(request.LogId) > log {
+			return node.ReadRequest{}, &node.NotLeaderError{}
+		}
+		return node.ReadRequest{}, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "log %q with log_id=%d was deleted", request.Log, request.LogId)
+	}
+	return node.ReadRequest{
+		Log:          log,
+		From:         request.From,
+		FromTime:     request.FromTimeUnixNanos,
+		Limit:        int(min(cmp.Or(request.Limit, defaultReadLimit), maxReadLimit)),
+		MaxBytes:     int(min(cmp.Or(request.MaxBytes, defaultReadBytes), maxReadBytes)),
+		Linearizable: true,
+	}, nil
+}
+
+// readWithinBudget reads records and passes them to consume, while it holds their size in the node's read
+// buffer budget. If the budget is exhausted, it reads fewer bytes instead of waiting.
+func (s *logService) readWithinBudget(ctx context.Context, localNode Node, request node.ReadRequest, consume func(node.ReadResult) error) error {
+	if reservedBytes := int64(request.MaxBytes); s.readBuffer.TryAcquire(reservedBytes) {
+		defer s.readBuffer.Release(reservedBytes)
+	} else {
+		request.MaxBytes = min(request.MaxBytes, minReadBytes)
+	}
+	result, err := localNode.Read(ctx, request)
+	if err != nil {
+		return err
+	}
+	return consume(result)
+}
+
+func (s *logService) Read(ctx context.Context, request *weirv1.ReadRequest) (*weirv1.ReadResponse, error) {
+	return leaderCall[*weirv1.ReadResponse]{
+		logName:    request.Log,
+		callRemote: bindRequest(weirv1.LogServiceClient.Read, request),
+		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (response *weirv1.ReadResponse, err error) {
+			readRequest, err := newReadRequest(log, request)
+			if err != nil {
+				return nil, err
+			}
+			err = s.readWithinBudget(ctx, localNode, readRequest, func(result node.ReadResult) error {
+				response = &weirv1.ReadResponse{
+					Records:     convertRecords(result.Records),
+					NextOffset:  result.NextOffset,
+					EndOffset:   result.EndOffset,
+					FirstOffset: result.FirstOffset,
+				}
+				return nil
+			})
+			return response, err
+		},
+	}.run(ctx, s)
+}
+
+func (s *logService) LookupKey(ctx context.Context, request *weirv1.LookupKeyRequest) (*weirv1.LookupKeyResponse, error) {
+	if len(request.Key) == 0 {
+		return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "key must not be empty")
+	}
+	beforeOffset := uint64(math.MaxUint64)
+	if request.BeforeOffset != nil {
+		beforeOffset = *request.BeforeOffset
+	}
+	limit := int(min(cmp.Or(request.Limit, defaultLookupLimit), maxLookupLimit))
+	return leaderCall[*weirv1.LookupKeyResponse]{
+		logName:    request.Log,
+		callRemote: bindRequest(weirv1.LogServiceClient.LookupKey, request),
+		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.LookupKeyResponse, error) {
+			records, err := localNode.LookupKey(ctx, log, request.Key, beforeOffset, limit)
+			return &weirv1.LookupKeyResponse{Records: convertRecords(records)}, err
+		},
+	}.run(ctx, s)
+}
+
+func (s *logService) Tail(request *weirv1.TailRequest, stream grpc.ServerStreamingServer[weirv1.TailResponse]) error {
+	defer s.tailStreamCount.Add(-1)
+	if s.tailStreamCount.Add(1) > maxTailStreams {
+		return newBusyError("the node is serving %d tail streams, which is its limit", maxTailStreams)
+	}
+	return convertCallError(s.cluster.Catalog(), s.tailLog(request, stream))
+}
+
+// tailLog returns only on an error.
+func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStreamingServer[weirv1.TailResponse]) error {
+	ctx := stream.Context()
+	localNode, log, err := s.resolveLog(ctx, request.Log)
+	if err != nil {
+		return err
+	}
+	readRequest, err := newReadRequest(log.ID, &weirv1.ReadRequest{
+		Log: request.Log, LogId: request.LogId, From: request.From, FromTimeUnixNanos: request.FromTimeUnixNanos,
+		Limit: maxReadLimit, MaxBytes: request.MaxBytes,
+	})
+	if err != nil {
+		return err
+	}
+	var nextOffset, endOffset uint64
+	sendResult := func(result node.ReadResult) error {
+		nextOffset, endOffset = max(result.NextOffset, request.GetFrom()), result.EndOffset
+		// A start time in the future stays the condition until a record satisfies it.
+		if readRequest.FromTime == nil || len(result.Records) > 0 {
+			readRequest.From, readRequest.FromTime = new(nextOffset), nil
+		}
+		return stream.Send(&weirv1.TailResponse{Records: convertRecords(result.Records), NextOffset: nextOffset, EndOffset: endOffset})
+	}
+	for {
+		if err := s.readWithinBudget(ctx, localNode, readRequest, sendResult); err != nil {
+			return err
+		}
+		// Only the start needs a read barrier: committed records never change.
+		readRequest.Linearizable = false
+		if nextOffset >= endOffset {
+			if err := s.waitForRecord(localNode, log.ID, nextOffset, endOffset, stream); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// waitForRecord sends heartbeats on stream until the record at offset is committed.
+func (s *logService) waitForRecord(localNode Node, log ids.LogID, offset, endOffset uint64, stream grpc.ServerStreamingServer[weirv1.TailResponse]) error {
+	for {
+		select {
+		case <-s.stopping:
+			return errStopping
+		default:
+		}
+		ctx, cancel := context.WithTimeout(stream.Context(), weirv1.TailHeartbeatInterval*9/10)
+		err := localNode.WaitForOffset(ctx, log, offset)
+		isHeartbeatDue := ctx.Err() != nil
+		cancel()
+		if err == nil || !isHeartbeatDue {
+			return err
+		}
+		if err := stream.Send(&weirv1.TailResponse{NextOffset: offset, EndOffset: endOffset}); err != nil {
+			return err
+		}
+	}
+}
+
+// convertRecords returns the API form of records, which aliases their keys and values.
+func convertRecords(records []record.Stored) []*weirv1.StoredRecord {
+	storage := make([]weirv1.StoredRecord, len(records))
+	converted := make([]*weirv1.StoredRecord, len(records))
+	for index := range records {
+		source, target := &records[index], &storage[index]
+		target.Offset, target.TimestampUnixNanos = source.Offset, source.Timestamp
+		target.Key, target.Value = source.Key, source.Value
+		for _, header := range source.Headers {
+			target.Headers = append(target.Headers, &weirv1.Header{Key: string(header.Name), Value: header.Value})
+		}
+		converted[index] = target
+	}
+	return converted
+}

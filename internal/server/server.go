@@ -1,0 +1,163 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/record"
+)
+
+const (
+	// Fixed flow-control windows turn off gRPC's bandwidth probing, which adds a ping to most batches.
+	streamWindowBytes     = 8 << 20
+	connectionWindowBytes = 16 << 20
+	socketBufferBytes     = 256 << 10
+
+	// drainTimeout is how long calls in progress may continue once the server stops.
+	drainTimeout = 500 * time.Millisecond
+)
+
+// Node is the part of *node.Node that serves logs.
+type Node interface {
+	SubmitAppends(appends []node.Append, sink node.AppendSink)
+	Append(ctx context.Context, request node.Append) (node.AppendResult, error)
+	Read(ctx context.Context, request node.ReadRequest) (node.ReadResult, error)
+	WaitForOffset(ctx context.Context, log ids.LogID, offset uint64) error
+	LookupKey(ctx context.Context, log ids.LogID, key []byte, beforeOffset uint64, limit int) ([]record.Stored, error)
+	SetCursor(ctx context.Context, log ids.LogID, name string, offset uint64) error
+	DeleteCursor(ctx context.Context, log ids.LogID, name string) error
+	ListCursors(ctx context.Context, log ids.LogID) ([]*weirv1.Cursor, error)
+	Leader(log ids.LogID) ids.NodeID
+}
+
+// Cluster is the part of *cluster.Cluster that locates logs and nodes.
+type Cluster interface {
+	Catalog() *catalog.State
+	ResolveLog(ctx context.Context, name string) (*catalog.Log, error)
+	NodeID() ids.NodeID
+	Connection(node ids.NodeID) (*grpc.ClientConn, error)
+	Ready() bool
+}
+
+// Config holds a Server's dependencies and limits. All fields are required.
+type Config struct {
+	Cluster Cluster
+	// LocalNode returns nil until the process has joined a cluster, and another Node after each rejoin.
+	LocalNode      func() Node
+	Admin          weirv1.AdminServiceServer
+	Metrics        prometheus.Gatherer
+	MaxAppendBytes int
+	// ReadBufferBytes bounds the memory of large read responses in progress.
+	ReadBufferBytes int64
+	Logger          *slog.Logger
+}
+
+// Server serves gRPC and HTTP.
+type Server struct {
+	config     Config
+	grpcServer *grpc.Server
+	// stopping is closed when the server begins to stop, which ends the streaming calls.
+	stopping        chan struct{}
+	localConnection *localConnection
+}
+
+// New returns a server with the log, admin, health and reflection services.
+func New(config Config) *Server {
+	server := &Server{config: config, stopping: make(chan struct{})}
+	server.grpcServer = grpc.NewServer(
+		grpc.ForceServerCodecV2(weirv1.Codec{}),
+		grpc.MaxRecvMsgSize(weirv1.MaxMessageBytes),
+		grpc.InitialWindowSize(streamWindowBytes),
+		grpc.InitialConnWindowSize(connectionWindowBytes),
+		grpc.ReadBufferSize(socketBufferBytes),
+		grpc.WriteBufferSize(socketBufferBytes),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 20 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.UnaryInterceptor(server.interceptUnaryCall),
+	)
+	server.localConnection = newLocalConnection(server.interceptUnaryCall)
+	logs := newLogService(config, server.stopping)
+	for _, registrar := range []grpc.ServiceRegistrar{server.grpcServer, server.localConnection} {
+		weirv1.RegisterLogServiceServer(registrar, logs)
+		weirv1.RegisterAdminServiceServer(registrar, config.Admin)
+	}
+	grpc_health_v1.RegisterHealthServer(server.grpcServer, &healthService{isReady: server.isReady})
+	reflection.Register(server.grpcServer)
+	return server
+}
+
+// GRPCServer returns the gRPC server, on which the caller may register more services before Serve.
+func (s *Server) GRPCServer() *grpc.Server { return s.grpcServer }
+
+// Serve serves until ctx ends or a listener fails, and then closes both listeners. Call it once.
+func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
+	httpServer := &http.Server{
+		Handler:           s.newHTTPHandler(httpListener.Addr()),
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       2 * time.Minute,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		if err := s.grpcServer.Serve(grpcListener); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
+			return fmt.Errorf("serve gRPC: %w", err)
+		}
+		return nil
+	})
+	group.Go(func() error {
+		if err := httpServer.Serve(httpListener); !errors.Is(err, http.ErrServerClosed) {
+			return fmt.Errorf("serve HTTP: %w", err)
+		}
+		return nil
+	})
+	<-ctx.Done()
+	close(s.stopping)
+	forceStop := time.AfterFunc(drainTimeout, func() {
+		_ = httpServer.Close()
+		s.grpcServer.Stop()
+	})
+	defer forceStop.Stop()
+	group.Go(func() error {
+		drainContext, cancel := context.WithTimeout(context.Background(), 2*drainTimeout)
+		defer cancel()
+		_ = httpServer.Shutdown(drainContext) // forceStop closes the connections that remain.
+		return nil
+	})
+	s.grpcServer.GracefulStop()
+	return group.Wait()
+}
+
+func (s *Server) isReady() bool {
+	select {
+	case <-s.stopping:
+		return false
+	default:
+		return s.config.Cluster.Ready()
+	}
+}
+
+// interceptUnaryCall runs around every unary call, whether it arrived by gRPC or by HTTP.
+func (s *Server) interceptUnaryCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	response, err := handler(ctx, request)
+	if err != nil {
+		return nil, convertCallError(s.config.Cluster.Catalog(), err)
+	}
+	return response, nil
+}

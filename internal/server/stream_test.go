@@ -1,0 +1,103 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// exchangeAppends sends one request, closes the sending side and returns the results by request ID.
+func exchangeAppends(t *testing.T, member *fakeMember, appends ...*weirv1.StreamAppend) map[uint64]*weirv1.AppendResult {
+	stream, err := member.client.AppendStream(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&weirv1.AppendStreamRequest{Appends: appends}))
+	require.NoError(t, stream.CloseSend())
+	results := make(map[uint64]*weirv1.AppendResult)
+	for {
+		response, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			require.Len(t, results, len(appends))
+			return results
+		}
+		require.NoError(t, err)
+		for _, result := range response.Results {
+			require.Nil(t, results[result.RequestId], "second result for requestID=%d", result.RequestId)
+			results[result.RequestId] = result
+		}
+	}
+}
+
+func TestAppendStreamKeepsOrderBeyondPendingLimit(t *testing.T) {
+	f := newFixture(t)
+	appends := make([]*weirv1.StreamAppend, maxPendingAppends+maxSubmitBatch+1)
+	for index := range appends {
+		appends[index] = &weirv1.StreamAppend{RequestId: uint64(index), LogId: uint64(testLogID), Records: []*weirv1.Record{{}}}
+	}
+	for requestID, result := range exchangeAppends(t, f.members[1], appends...) {
+		if result.Error != nil || result.Offset != requestID {
+			t.Fatalf("requestID=%d: result=%v", requestID, result)
+		}
+	}
+}
+
+func TestAppendStreamRedirectsAndProtectsTheCatalog(t *testing.T) {
+	f := newFixture(t)
+	results := exchangeAppends(t, f.members[2],
+		&weirv1.StreamAppend{RequestId: 1, LogId: uint64(testLogID)},
+		&weirv1.StreamAppend{RequestId: 2, LogId: uint64(ids.CatalogLog)})
+	require.Equal(t, weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, results[1].Error.GetCode())
+	require.Equal(t, f.state.Node(1).Address, results[1].Error.GetLeaderAddress())
+	require.Equal(t, weirv1.ErrorCode_ERROR_CODE_INVALID, results[2].Error.GetCode())
+}
+
+func TestAppendStreamSendsHeartbeatsBeforeTheNodeJoins(t *testing.T) {
+	f := newFixture(t)
+	f.members[1].isJoined.Store(false)
+	stream, err := f.members[1].client.AppendStream(t.Context())
+	require.NoError(t, err)
+	for range 3 {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.Empty(t, response.Results)
+	}
+	results := exchangeAppends(t, f.members[1], &weirv1.StreamAppend{LogId: uint64(testLogID)})
+	require.Equal(t, weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, results[0].Error.GetCode())
+}
+
+func TestTailFollowsAppendsUntilLeadershipMoves(t *testing.T) {
+	f := newFixture(t)
+	client := f.members[1].client
+	stream, err := client.Tail(t.Context(), &weirv1.TailRequest{Log: testLogName, From: new(uint64(1))})
+	require.NoError(t, err)
+	for range 2 { // The start of the stream, then a heartbeat.
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		require.Empty(t, response.Records)
+		require.Equal(t, uint64(1), response.NextOffset)
+	}
+	for _, value := range []string{"a", "b", "c"} {
+		_, err := client.Append(t.Context(), newAppendRequest(value))
+		require.NoError(t, err)
+	}
+	var values []string
+	for len(values) < 2 {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		for _, stored := range response.Records {
+			values = append(values, string(stored.Value))
+		}
+	}
+	require.Equal(t, []string{"b", "c"}, values)
+
+	f.leader.Store(2)
+	for err == nil {
+		_, err = stream.Recv()
+	}
+	requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, err)
+	require.Equal(t, f.state.Node(2).Address, weirv1.ExtractError(err).LeaderAddress)
+}
