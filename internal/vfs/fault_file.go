@@ -1,0 +1,96 @@
+package vfs
+
+import "io"
+
+// faultFile is an open file of a FaultFS.
+type faultFile struct {
+	File
+	fileSystem *FaultFS
+	path       string
+	flags      Flags
+	state      *fileState
+}
+
+func (f *faultFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	if f.fileSystem.hasLostPower.Load() {
+		// The read may have seen a partly undone file.
+		return 0, ErrPowerLoss
+	}
+	return count, err
+}
+
+// runChange runs action, the only change to this file in progress, after it has accounted for the space that
+// the file needs at the size that computeSize returns.
+func (f *faultFile) runChange(computeSize func(currentBytes int64) int64, action func() error) error {
+	return f.fileSystem.runPowered(func() error {
+		f.state.mutex.Lock()
+		defer f.state.mutex.Unlock()
+		sizeBytes := computeSize(f.state.sizeBytes)
+		if err := f.fileSystem.takeSpace(f.path, sizeBytes-f.state.sizeBytes); err != nil {
+			return err
+		}
+		err := action()
+		if err != nil {
+			if actualBytes, sizeErr := f.Size(); sizeErr == nil {
+				sizeBytes = actualBytes
+			}
+		}
+		f.state.setSize(sizeBytes)
+		return err
+	})
+}
+
+func (f *faultFile) WriteAt(buffer []byte, offset int64) (count int, err error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	f.fileSystem.waitForRate(len(buffer))
+	end := offset + int64(len(buffer))
+	err = f.runChange(func(currentBytes int64) int64 { return max(currentBytes, end) }, func() error {
+		if offset < f.state.sizeBytes {
+			if err := f.recordOverwrite(offset, len(buffer)); err != nil {
+				return err
+			}
+		}
+		count, err = f.File.WriteAt(buffer, offset)
+		return err
+	})
+	return count, err
+}
+
+func (f *faultFile) recordOverwrite(offset int64, sizeBytes int) error {
+	change := overwrite{offset: offset, sizeBytes: sizeBytes}
+	if f.flags&Recycled == 0 {
+		if f.state.savedBytes+sizeBytes > maxSavedBytes {
+			// This write survives a power loss, like one that the kernel has already written back.
+			return nil
+		}
+		change.oldData = NewAlignedBuffer(sizeBytes)
+		if _, err := f.File.ReadAt(change.oldData, offset); err != nil && err != io.EOF {
+			return err
+		}
+		f.state.savedBytes += sizeBytes
+	}
+	f.state.overwrites = append(f.state.overwrites, change)
+	return nil
+}
+
+func (f *faultFile) Truncate(sizeBytes int64) error {
+	return f.runChange(func(int64) int64 { return sizeBytes }, func() error { return f.File.Truncate(sizeBytes) })
+}
+
+func (f *faultFile) Allocate(sizeBytes int64) error {
+	return f.runChange(func(currentBytes int64) int64 { return max(currentBytes, sizeBytes) },
+		func() error { return f.File.Allocate(sizeBytes) })
+}
+
+func (f *faultFile) Sync() error { return f.fileSystem.runSync(f.File.Sync, f.state.beginSync()) }
+
+func (f *faultFile) Close() error {
+	err := f.File.Close()
+	if err == nil {
+		f.fileSystem.unsynced.closeFile(f.state)
+	}
+	return err
+}

@@ -1,0 +1,109 @@
+package vfs
+
+import (
+	"io"
+	"io/fs"
+	"syscall"
+	"unsafe"
+)
+
+// memFile is an open file of a MemFS, whose mutex guards it.
+type memFile struct {
+	fileSystem *MemFS
+	node       *memNode
+	path       string
+	flags      Flags
+	isClosed   bool
+	holdsLock  bool
+}
+
+func (f *memFile) run(operation Operation, action func() error) error {
+	return f.fileSystem.run(operation, f.path, func() error {
+		if f.isClosed {
+			return fs.ErrClosed
+		}
+		if (operation == OpWrite || operation == OpTruncate) && !f.flags.isWritable() {
+			return syscall.EBADF
+		}
+		return action()
+	})
+}
+
+func (f *memFile) isValidRange(buffer []byte, offset int64) bool {
+	address := uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))
+	isAligned := (address|uintptr(len(buffer))|uintptr(offset))%BlockBytes == 0
+	return offset >= 0 && (isAligned || len(buffer) == 0 || f.flags&Direct == 0)
+}
+
+func (f *memFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	err = f.run(OpRead, func() error {
+		if !f.isValidRange(buffer, offset) {
+			return syscall.EINVAL
+		}
+		if count = copy(buffer, f.node.data[min(int(offset), len(f.node.data)):]); count < len(buffer) {
+			return io.EOF
+		}
+		return nil
+	})
+	return count, err
+}
+
+func (f *memFile) WriteAt(buffer []byte, offset int64) (count int, err error) {
+	err = f.run(OpWrite, func() error {
+		if !f.isValidRange(buffer, offset) {
+			return syscall.EINVAL
+		}
+		if len(buffer) == 0 {
+			return nil
+		}
+		end := int(offset) + len(buffer)
+		if end > len(f.node.data) {
+			f.node.resize(end)
+		}
+		f.node.markDirty(int(offset), end)
+		count = copy(f.node.data[offset:], buffer)
+		return nil
+	})
+	return count, err
+}
+
+func (f *memFile) Size() (sizeBytes int64, err error) {
+	err = f.run("", func() error {
+		sizeBytes = int64(len(f.node.data))
+		return nil
+	})
+	return sizeBytes, err
+}
+
+func (f *memFile) Truncate(sizeBytes int64) error {
+	return f.run(OpTruncate, func() error {
+		f.node.resize(int(sizeBytes))
+		return nil
+	})
+}
+
+func (f *memFile) Allocate(sizeBytes int64) error {
+	return f.run(OpWrite, func() error {
+		f.node.resize(max(int(sizeBytes), len(f.node.data)))
+		return nil
+	})
+}
+
+func (f *memFile) Sync() error {
+	return f.run(OpSync, func() error {
+		f.node.sync(false)
+		return nil
+	})
+}
+
+func (f *memFile) StartWriteback(_, _ int64) {}
+
+func (f *memFile) Close() error {
+	return f.run("", func() error {
+		f.isClosed = true
+		if f.holdsLock {
+			f.node.isLocked = false
+		}
+		return nil
+	})
+}

@@ -1,0 +1,150 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// OS is the operating system's file system. It creates files and directories for their owner only.
+var OS FS = osFS{}
+
+type osFS struct{}
+
+func (osFS) Open(path string, flags Flags) (File, error) {
+	osFlags := os.O_RDONLY
+	if flags.isWritable() {
+		osFlags = os.O_RDWR
+	}
+	if flags&Create != 0 {
+		osFlags |= os.O_CREATE
+	}
+	if flags&Truncate != 0 {
+		osFlags |= os.O_TRUNC
+	}
+	directFlag := 0
+	if flags&Direct != 0 {
+		directFlag = openDirectFlag
+	}
+	file, err := os.OpenFile(path, osFlags|directFlag, 0o600)
+	if directFlag != 0 && errors.Is(err, unix.EINVAL) {
+		file, err = os.OpenFile(path, osFlags, 0o600)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+func (osFS) MkdirAll(directory string) error      { return os.MkdirAll(directory, 0o700) }
+func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+func (osFS) Remove(path string) error             { return os.Remove(path) }
+func (osFS) RemoveAll(path string) error          { return os.RemoveAll(path) }
+
+func (osFS) List(directory string) ([]string, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		names[i] = entry.Name()
+	}
+	return names, nil
+}
+
+func (osFS) Stat(path string) (FileInfo, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(path, &stat); err != nil {
+		return FileInfo{}, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return FileInfo{
+		Size:        stat.Size,
+		IsDirectory: stat.Mode&unix.S_IFMT == unix.S_IFDIR,
+		Inode:       stat.Ino,
+		ChangeTime:  time.Unix(stat.Ctim.Unix()),
+	}, nil
+}
+
+func (osFS) SyncDirectory(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (osFS) SyncAll(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(osFile{file}.syncFileSystem(), file.Close())
+}
+
+func (osFS) Lock(path string) (io.Closer, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	err = osFile{file}.callSystem("flock", func(fd int) error { return unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB) })
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		err = fmt.Errorf("%w: path=%s", ErrLocked, path)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (osFS) Usage(directory string) (Usage, error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(directory, &stat); err != nil {
+		return Usage{}, &fs.PathError{Op: "statfs", Path: directory, Err: err}
+	}
+	blockBytes := int64(stat.Bsize)
+	return Usage{FreeBytes: int64(stat.Bavail) * blockBytes, TotalBytes: int64(stat.Blocks) * blockBytes}, nil
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// extend lengthens the file to sizeBytes without reserving space.
+func (f osFile) extend(sizeBytes int64) error {
+	currentBytes, err := f.Size()
+	if err != nil || currentBytes >= sizeBytes {
+		return err
+	}
+	return f.Truncate(sizeBytes)
+}
+
+// callSystem runs a system call on the descriptor, which a concurrent Close cannot release meanwhile, and
+// repeats it after EINTR.
+func (f osFile) callSystem(name string, call func(fd int) error) error {
+	connection, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var callErr error
+	err = connection.Control(func(fd uintptr) {
+		for callErr = call(int(fd)); callErr == unix.EINTR; {
+			callErr = call(int(fd))
+		}
+	})
+	if err = errors.Join(err, callErr); err != nil {
+		return &fs.PathError{Op: name, Path: f.Name(), Err: err}
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+package vfs
+
+import (
+	"errors"
+	"io"
+	"path/filepath"
+	"syscall"
+	"time"
+	"unsafe"
+)
+
+// BlockBytes is the alignment of the offset, length and buffer address of I/O on a file opened with Direct.
+const BlockBytes = 4096
+
+var (
+	// ErrNoSpace means that the disk is full. The operation may be retried once space is free.
+	ErrNoSpace error = syscall.ENOSPC
+	// ErrLocked means that another process holds the lock.
+	ErrLocked = errors.New("file is locked by another process")
+)
+
+// Flags selects how FS.Open opens a file. Create and Truncate imply ReadWrite.
+type Flags uint8
+
+const (
+	// ReadOnly opens an existing file for reading.
+	ReadOnly Flags = 0
+	// ReadWrite opens an existing file for reading and writing.
+	ReadWrite Flags = 1 << iota
+	// Create creates the file if it does not exist.
+	Create
+	// Truncate empties the file.
+	Truncate
+	// Direct bypasses the page cache where the file system supports that, and is ignored elsewhere. All
+	// I/O must be aligned to BlockBytes; see NewAlignedBuffer.
+	Direct
+	// Recycled declares that writes replace only bytes that are no longer needed. FaultFS then undoes an
+	// unsynced write with zeros, which saves reading the old bytes before each write.
+	Recycled
+)
+
+func (f Flags) isWritable() bool { return f&(ReadWrite|Create|Truncate) != 0 }
+
+// FileInfo describes a file or directory.
+type FileInfo struct {
+	Size        int64
+	IsDirectory bool
+	// Inode and ChangeTime (ctime) differ in a copy of the file.
+	Inode      uint64
+	ChangeTime time.Time
+}
+
+// Usage describes the space of a file system.
+type Usage struct {
+	FreeBytes  int64
+	TotalBytes int64
+}
+
+// FS is a file system.
+type FS interface {
+	// Open opens the regular file at path.
+	Open(path string, flags Flags) (File, error)
+	// MkdirAll creates directory and its missing parents. CreateDirectory also makes them durable.
+	MkdirAll(directory string) error
+	// List returns the sorted names of the entries of directory.
+	List(directory string) ([]string, error)
+	// Stat describes the file or directory at path.
+	Stat(path string) (FileInfo, error)
+	// Rename moves a file or directory, atomically replacing a file at newPath.
+	Rename(oldPath, newPath string) error
+	// Remove removes a file or an empty directory.
+	Remove(path string) error
+	// RemoveAll removes path and everything under it. A missing path is not an error.
+	RemoveAll(path string) error
+	// SyncDirectory makes the creations, renames and removals in directory durable.
+	SyncDirectory(directory string) error
+	// SyncAll makes every completed operation on the file system that holds directory durable (syncfs).
+	SyncAll(directory string) error
+	// Lock creates the file at path if necessary and locks it until Close or process exit. It returns
+	// ErrLocked without waiting if the lock is held.
+	Lock(path string) (io.Closer, error)
+	// Usage returns the space of the file system that holds directory.
+	Usage(directory string) (Usage, error)
+}
+
+// File is an open regular file. It has no cursor: all I/O names its offset.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Size returns the length of the file in bytes.
+	Size() (int64, error)
+	// Truncate sets the length of the file.
+	Truncate(sizeBytes int64) error
+	// Allocate extends the file with zeros to at least sizeBytes and reserves the disk space.
+	Allocate(sizeBytes int64) error
+	// Sync makes the contents and length durable (fdatasync), including writes through other handles.
+	Sync() error
+	// StartWriteback starts writing a range to disk without waiting, which shortens a later Sync. It
+	// guarantees nothing.
+	StartWriteback(offset, lengthBytes int64)
+}
+
+// NewAlignedBuffer returns sizeBytes of zeros at an address that is a multiple of BlockBytes.
+func NewAlignedBuffer(sizeBytes int) []byte {
+	buffer := make([]byte, sizeBytes+BlockBytes)
+	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) & (BlockBytes - 1))
+	return buffer[start : start+sizeBytes : start+sizeBytes]
+}
+
+// ReadFile returns the contents of the file at path.
+func ReadFile(fileSystem FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path, ReadOnly)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	sizeBytes, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, sizeBytes)
+	if count, err := file.ReadAt(data, 0); count < len(data) {
+		return nil, err
+	}
+	return data, nil
+}
+
+// WriteFileAtomic durably replaces the file at path with data. A crash leaves the old or the new contents,
+// and possibly the file path+".tmp".
+func WriteFileAtomic(fileSystem FS, path string, data []byte) error {
+	temporaryPath := path + ".tmp"
+	file, err := fileSystem.Open(temporaryPath, Create|Truncate)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(data, 0); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err = fileSystem.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return fileSystem.SyncDirectory(filepath.Dir(path))
+}
+
+// CreateDirectory durably creates directory and its missing parents.
+func CreateDirectory(fileSystem FS, directory string) error {
+	directory = filepath.Clean(directory)
+	parent := filepath.Dir(directory)
+	if _, err := fileSystem.Stat(parent); err != nil && parent != directory {
+		if err := CreateDirectory(fileSystem, parent); err != nil {
+			return err
+		}
+	}
+	if err := fileSystem.MkdirAll(directory); err != nil {
+		return err
+	}
+	return fileSystem.SyncDirectory(parent)
+}

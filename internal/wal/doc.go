@@ -1,0 +1,29 @@
+// Package wal is a node's write-ahead log: one sequence of records, shared by all replicas, that holds their
+// entries, hard states and checkpoints, and a few node-level values.
+//
+// # Layout
+//
+// Each group commit writes one frame: a header and the records of whole batches, padded to a block boundary.
+// Frames fill segments, which are pre-written files that are recycled in first-in, first-out order. A file's
+// name means nothing; the sequence number in its first frame says which segment it holds.
+//
+// # Invariants
+//
+//   - A block that holds durable data is never written again until its segment is retired, so a torn write
+//     cannot damage acknowledged data.
+//   - A frame is written only after the previous one is durable. An invalid frame that is followed by a valid
+//     header is therefore corruption, and only the last frame can be torn. Close, and an idle period of
+//     100 ms, write an empty frame so that the last real frame has a successor too.
+//   - A segment is retired only after a durable frame declares that recovery starts later. Only the oldest
+//     segment is retired, so a record that discards others (a truncation, a deletion) outlives them.
+//   - An entry stays until it is overwritten, its log is deleted, or it is both released and covered by a
+//     durable checkpoint. Live records in the oldest segment are copied forward when they pin too much.
+//   - Space is allocated before it is used, so a full disk delays a batch and never fails it.
+//   - A failed write or fsync fails the WAL for good and is never retried.
+//
+// # Goroutines
+//
+// The writer (writer.go) owns the active segment and runs the callbacks. The allocator (pool.go) prepares spare
+// segments. The reclaimer (reclaim.go) requests checkpoints and copies records forward. They share the index
+// (index.go) with callers; no lock is held during I/O.
+package wal
