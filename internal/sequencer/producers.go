@@ -8,7 +8,7 @@ import (
 
 const (
 	// FirstSequence is the sequence of an epoch's first append.
-	FirstSequence = 1
+	FirstSequence = 0
 	// MaxProducers is the number of producers that a log remembers. One more evicts the least recently used.
 	MaxProducers = 1024
 	// ProducerIdleTimeout is the log time after which an unused producer is evicted.
