@@ -153,13 +153,19 @@ func (e *Engine) DiscardImport(id ids.LogID) error {
 			return err
 		}
 		defer e.resume(log)
-		e.logRemovalError(log, log.replaceStaged(nil))
-		log.wasTruncated.Store(true)
-		if err := log.primary.Truncate(log.view.Load().extent.End); err != nil {
-			return e.fail(fmt.Errorf("truncate log %d: %w", id, err))
-		}
-		return nil
+		return e.discardUnapplied(log)
 	})
+}
+
+// discardUnapplied runs while the log is suspended.
+func (e *Engine) discardUnapplied(log *appliedLog) error {
+	e.logRemovalError(log, log.replaceStaged(nil))
+	log.wasTruncated.Store(true)
+	err := log.primary.Truncate(log.view.Load().extent.End)
+	if err != nil && !errors.Is(err, store.ErrClosed) {
+		return e.fail(fmt.Errorf("truncate log %d: %w", log.id, err))
+	}
+	return err
 }
 
 // Install syncs the imported bytes, hands checkpoint to Listener.OnSnapshotReady and returns after
@@ -174,7 +180,12 @@ func (e *Engine) Install(ctx context.Context, id ids.LogID, checkpoint replica.C
 			return err
 		}
 		defer e.resume(log)
-		return e.installState(log, state)
+		err := e.installState(log, state)
+		if errors.Is(err, store.ErrDiverged) || errors.Is(err, store.ErrCorrupt) {
+			// No further transfer would replace the imported bytes that are wrong.
+			err = errors.Join(err, e.discardUnapplied(log))
+		}
+		return err
 	})
 }
 
@@ -194,7 +205,7 @@ func (e *Engine) installState(log *appliedLog, state appliedState) error {
 	}
 	keys, err := state.loadKeys(target)
 	if err != nil {
-		return markDiverged(err)
+		return err
 	}
 
 	// The replica may read up to the snapshot's end as soon as it has been told of it.
@@ -225,20 +236,11 @@ func (l *appliedLog) findCoveringStore(state *appliedState) (*store.Store, error
 			continue
 		}
 		if extent := candidate.Extent(); extent.Start.Offset <= state.sequencer.FirstOffset() && extent.End.Byte >= state.extent.End.Byte {
-			return candidate, markDiverged(candidate.CheckPosition(state.extent.End))
+			return candidate, candidate.CheckPosition(state.extent.End)
 		}
 	}
 	return nil, fmt.Errorf("%w: firstOffset=%d end=%+v imported=%+v",
 		ErrIncompleteSnapshot, state.sequencer.FirstOffset(), state.extent.End, l.getImportStore().Extent())
-}
-
-// markDiverged makes the receiver discard imported bytes that were damaged on its own disk, because no
-// further transfer would replace them.
-func markDiverged(err error) error {
-	if errors.Is(err, store.ErrCorrupt) {
-		return errors.Join(store.ErrDiverged, err)
-	}
-	return err
 }
 
 func (e *Engine) waitForAnswer(log *appliedLog, index uint64) error {

@@ -55,12 +55,6 @@ func decodeStoreState(data []byte) (state storeState, err error) {
 	return state, nil
 }
 
-// SnapshotEnd returns the stream position that a receiver must reach before it installs checkpoint.
-func SnapshotEnd(checkpoint replica.Checkpoint) (store.Position, error) {
-	state, err := decodeStoreState(checkpoint.Store)
-	return state.extent.End, err
-}
-
 // appliedState is everything that a checkpoint holds, in decoded form.
 type appliedState struct {
 	index, term   uint64

@@ -1,0 +1,55 @@
+package record
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var sampleRecords = []Record{
+	{},
+	{Value: []byte("line\r\n\x00")},
+	{Key: []byte("k"), Value: bytes.Repeat([]byte{0xff}, 128)},
+	{Key: bytes.Repeat([]byte{1}, 127), Headers: []Header{{Name: []byte("a"), Value: []byte("1")}, {Name: []byte("a")}, {}}},
+}
+
+func TestBatchRoundTrip(t *testing.T) {
+	batch := AppendBatch(nil, sampleRecords)
+	require.Len(t, batch, BatchSize(sampleRecords))
+	decoded, err := DecodeBatch(batch)
+	require.NoError(t, err)
+	require.Equal(t, sampleRecords, decoded)
+}
+
+func TestTruncatedRecordIsMalformed(t *testing.T) {
+	for _, r := range sampleRecords {
+		encoded := Append(nil, r)
+		for size := 1; size < len(encoded); size++ {
+			_, err := CountRecords(encoded[:size])
+			require.ErrorIs(t, err, ErrMalformed, "size=%d", size)
+		}
+	}
+}
+
+func TestCountRecordsDoesNotAllocate(t *testing.T) {
+	batch := AppendBatch(nil, sampleRecords)
+	var count int
+	require.Zero(t, testing.AllocsPerRun(10, func() { count, _ = CountRecords(batch) }))
+	require.Len(t, sampleRecords, count)
+}
+
+func FuzzDecodeBatch(f *testing.F) {
+	f.Add(AppendBatch(nil, sampleRecords))
+	f.Add([]byte{0, 0, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1})
+	f.Fuzz(func(t *testing.T, batch []byte) {
+		records, err := DecodeBatch(batch)
+		if err != nil {
+			require.ErrorIs(t, err, ErrMalformed)
+			return
+		}
+		again, err := DecodeBatch(AppendBatch(nil, records))
+		require.NoError(t, err)
+		require.Equal(t, records, again)
+	})
+}

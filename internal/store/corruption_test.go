@@ -1,0 +1,160 @@
+package store
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+
+	"github.com/saltmarsh/weir/internal/vfs"
+)
+
+const damageFrameCount = 55
+
+func createSyncedStore(t testing.TB) (*vfs.MemFS, *model) {
+	fs, m := vfs.NewMemFS(), newModel(1, damageFrameCount)
+	_, s := openStore(t, fs, Extent{})
+	m.writeFrames(t, s, 0, damageFrameCount)
+	syncStore(t, s)
+	s.Close()
+	require.NoError(t, fs.SyncAll(testPath))
+	return fs, m
+}
+
+// checkDamage opens a store whose file fileName was changed. No read may return a wrong result, damage to an
+// index must go unnoticed, and Repair must restore everything.
+func checkDamage(t *testing.T, fs *vfs.MemFS, m *model, fileName string) (repairCount int) {
+	t.Helper()
+	extent := Extent{End: m.getEnd()}
+	_, s := openStore(t, fs, extent)
+	m.checkReads(t, s, extent, func(err error) {
+		require.ErrorIs(t, err, ErrCorrupt)
+		require.Equal(t, dataSuffix, filepath.Ext(fileName), "error: %v", err)
+	})
+	syncStore(t, s)
+	for from := extent.Start; from != extent.End; {
+		var err error
+		if from, err = s.Verify(from, extent.End, make([]byte, 700)); err != nil {
+			require.ErrorIs(t, err, ErrCorrupt)
+			_, err = s.Repair(m.getChunk(slices.Index(m.positions, from), damageFrameCount), extent.End)
+			require.NoError(t, err)
+			repairCount++
+			require.Less(t, repairCount, 5)
+		}
+	}
+	syncStore(t, s)
+	_, s = openStore(t, fs.CrashClone(nil), extent)
+	m.requireReads(t, s, extent)
+	return repairCount
+}
+
+func TestBitFlipIsNeverServed(t *testing.T) {
+	original, m := createSyncedStore(t)
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, fileName := range listFiles(t, original) {
+		path := filepath.Join(testPath, fileName)
+		data, err := vfs.ReadFile(original, path)
+		require.NoError(t, err)
+		for i := 0; i < len(data); i += 1 + random.IntN(80) {
+			fs, damaged := original.CrashClone(nil), slices.Clone(data)
+			damaged[i] ^= 1 << random.IntN(8)
+			require.NoError(t, vfs.WriteFileAtomic(fs, path, damaged))
+			repairCount := checkDamage(t, fs, m, fileName)
+			require.Equal(t, filepath.Ext(fileName) == dataSuffix, repairCount == 1, "file=%s byte=%d", fileName, i)
+		}
+	}
+}
+
+func TestMissingOrShortFileIsRepaired(t *testing.T) {
+	original, m := createSyncedStore(t)
+	for _, fileName := range listFiles(t, original) {
+		path := filepath.Join(testPath, fileName)
+		fs := original.CrashClone(nil)
+		require.NoError(t, fs.Remove(path))
+		checkDamage(t, fs, m, fileName)
+
+		fs = original.CrashClone(nil)
+		data, err := vfs.ReadFile(fs, path)
+		require.NoError(t, err)
+		require.NoError(t, vfs.WriteFileAtomic(fs, path, data[:len(data)/2]))
+		checkDamage(t, fs, m, fileName)
+	}
+}
+
+func TestOpenRefusesFilesOfAnotherHistory(t *testing.T) {
+	fs := vfs.NewMemFS()
+	directory, s := openStore(t, fs, Extent{})
+	newModel(1, 6).writeFrames(t, s, 0, 6)
+	s.Close()
+	_, err := directory.Open(testName, Extent{End: newModel(2, 1).getEnd()})
+	require.ErrorIs(t, err, ErrDiverged)
+}
+
+func TestUnknownFrameVersion(t *testing.T) {
+	frames := newModel(1, 1).stream
+	frames[40]++
+	binary.LittleEndian.PutUint64(frames, xxh3.Hash(frames[8:]))
+	_, err := Chunk{Frames: frames}.Verify()
+	require.ErrorIs(t, err, ErrVersion)
+}
+
+// FuzzStoreFile replaces one file of a store with arbitrary bytes.
+func FuzzStoreFile(f *testing.F) {
+	original, m := createSyncedStore(f)
+	fileNames := listFiles(f, original)
+	for i, fileName := range fileNames {
+		data, err := vfs.ReadFile(original, filepath.Join(testPath, fileName))
+		require.NoError(f, err)
+		f.Add(uint8(i), data)
+	}
+	f.Fuzz(func(t *testing.T, fileNumber uint8, data []byte) {
+		fs, fileName := original.CrashClone(nil), fileNames[int(fileNumber)%len(fileNames)]
+		require.NoError(t, vfs.WriteFileAtomic(fs, filepath.Join(testPath, fileName), data))
+		checkDamage(t, fs, m, fileName)
+	})
+}
+
+// FuzzFrame gives the input a valid checksum, so that it reaches the code behind that check.
+func FuzzFrame(f *testing.F) {
+	f.Add(newModel(1, 1).stream)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if data = slices.Clone(data); len(data) >= 8 {
+			binary.LittleEndian.PutUint64(data, xxh3.Hash(data[8:]))
+		}
+		_, s := openStore(t, vfs.NewMemFS(), Extent{})
+		end, err := s.Write(Chunk{Frames: data})
+		if err != nil {
+			require.Equal(t, Extent{}, s.Extent())
+			return
+		}
+		query := Query{Until: end.Offset, MaxRecords: 100, MaxBytes: 1 << 20}
+		if _, err := s.Read(query, end); err != nil {
+			require.ErrorIs(t, err, ErrCorrupt)
+		}
+		if _, err := s.LookupKey(getTestKey(1), query, end); err != nil {
+			require.ErrorIs(t, err, ErrCorrupt)
+		}
+	})
+}
+
+// FuzzIndexBlock also gives the input a valid checksum.
+func FuzzIndexBlock(f *testing.F) {
+	var x index
+	x.addFrame(0, Position{}, newModel(1, 1).stream)
+	block := appendBlock(nil, &x)
+	f.Add(block[:len(block)-checksumSize])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		block := binary.LittleEndian.AppendUint64(slices.Clone(body), xxh3.Hash(body))
+		var decoded index
+		if size := decoded.addBlock(block, 1<<40); size > 0 {
+			require.Equal(t, block[:size], appendBlock(nil, &decoded))
+			if _, err := decodeAnnotations(decoded.annotations, 0, 1<<40); err != nil {
+				require.ErrorIs(t, err, ErrCorrupt)
+			}
+		}
+	})
+}
