@@ -5,6 +5,19 @@ package flow
 // should be busy errors into timeouts.
 var maxGuarantee = Amount{Bytes: 64 << 10, Entries: 64}
 
+// Reserve says how much of the node's reserve a follower may use.
+type Reserve uint8
+
+const (
+	// NoReserve is for ordinary entries.
+	NoReserve Reserve = iota
+	// SharedReserve is for the entries that precede a new leader's no-op.
+	SharedReserve
+	// SlotReserve also lets the follower take a reserve slot. It is for a follower whose own apply has
+	// nothing left to free, so that logs with stalled apply cannot use up the last room.
+	SlotReserve
+)
+
 // Account is one replica's share of a Pool. It is not safe for concurrent use.
 type Account struct {
 	pool *Pool
@@ -30,6 +43,9 @@ func (a *Account) Close() {
 	}
 	a.ReleaseReserve()
 }
+
+// IsExempt returns the argument of NewAccount.
+func (a *Account) IsExempt() bool { return a.isExempt }
 
 // Backlog returns the value of the last SetBacklog.
 func (a *Account) Backlog() Amount { return a.backlog }
@@ -81,45 +97,36 @@ func (a *Account) AvailableBytes(resource Resource) int64 {
 	return min(free, thresholdFactors[resource]*free-a.used[resource])
 }
 
-// Allowance returns the backlog up to which the replica, as a leader, admits appends: its own limit, or
-// what is free in the pool if that is less.
-func (a *Account) Allowance() Amount {
+// LeaderCredit returns how much the replica may propose. Its backlog may grow to what is free in the pool.
+func (a *Account) LeaderCredit() Amount {
 	if a.isExempt {
-		return a.pool.limits.ReplicaBacklog
+		return a.limitCredit(a.pool.limits.ReplicaBacklog)
 	}
-	return a.getFree(a.pool.ordinaryLimit).Min(a.pool.limits.ReplicaBacklog)
-}
-
-// LeaderCredit returns how much the replica may propose.
-func (a *Account) LeaderCredit(isDiskFull bool) Amount {
-	if isDiskFull && !a.isExempt {
-		return Amount{}
-	}
-	return a.limitCredit(a.Allowance().Subtract(a.backlog))
+	return a.limitCredit(a.getFree(a.pool.ordinaryLimit).Subtract(a.backlog))
 }
 
 // FollowerCredit returns how much the replica may accept from its leader. The threshold is twice a leader's,
-// so that when all nodes are equally slow it is the leader that refuses, before it proposes. useReserve means
-// that the leader has not yet committed in its term; the caller then calls ReleaseReserve once it has.
-func (a *Account) FollowerCredit(isDiskFull, useReserve bool) Amount {
+// so that when all nodes are equally slow it is the leader that refuses, before it proposes. After SlotReserve,
+// the caller calls ReleaseReserve once the leader has committed in its term.
+func (a *Account) FollowerCredit(isDiskFull bool, reserve Reserve) Amount {
 	if a.isExempt {
-		return a.LeaderCredit(isDiskFull)
+		return a.LeaderCredit()
 	}
 	var credit Amount
 	switch {
 	case isDiskFull:
-	case useReserve:
+	case reserve != NoReserve:
 		credit = a.getFree(a.pool.sharedReserveLimit)
 	default:
 		free := a.getFree(a.pool.ordinaryLimit)
 		credit = free.Add(free).Subtract(a.backlog).Min(free)
 		a.guarantee = a.guarantee.Max(credit.Min(maxGuarantee))
-		credit = credit.Max(a.guarantee.Min(free))
+		credit = credit.Max(a.guarantee.Min(a.getFree(a.pool.sharedReserveLimit)))
 	}
-	if useReserve && !a.hasSlot && !(Amount{a.pool.limits.MaxEntryBytes, 1}).Fits(credit) {
+	if reserve == SlotReserve && !a.hasSlot && !(Amount{a.pool.limits.MaxEntryBytes, 1}).Fits(credit) {
 		a.hasSlot = a.pool.tryAcquireSlot()
 	}
-	if useReserve && a.hasSlot {
+	if reserve != NoReserve && a.hasSlot {
 		credit = a.getFree(a.pool.limits.NodeBacklog)
 	}
 	return a.limitCredit(credit)

@@ -61,6 +61,8 @@ type admissionState struct {
 	// refused keeps appends that the sequencer would reject as a gap from using up credit under overload.
 	refused         map[uint64]refusedAppend
 	lastRefusalTime time.Duration
+	// diskCheckTime is when hasDiskSpace must ask the host again.
+	diskCheckTime time.Duration
 }
 
 // Propose appends a sequencer payload. The replica takes ownership of data. deadline is on the host's clock.
@@ -125,7 +127,6 @@ func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload 
 	r.trackProposal(proposal{index: index, term: r.core.Term(), time: now, deadline: request.deadline, token: request.token})
 	r.updateAccount()
 	r.recovery.throttle.consume(size)
-	r.credit.isStarved = false
 	if previous, found := r.admission.refused[payload.Producer.ID]; found && payload.Producer.Sequence >= previous.sequence {
 		delete(r.admission.refused, payload.Producer.ID)
 	}
@@ -162,25 +163,30 @@ func (r *Replica) checkAdmission(now time.Duration, size int64, deadline time.Du
 	if r.account.AvailableBytes(flow.Uncommitted) < size {
 		return refuseTransient
 	}
-	isDiskFull := r.getLocalHealth().DiskFull
-	if !entry.Fits(r.account.LeaderCredit(isDiskFull)) {
-		r.credit.isStarved = true
-		if isDiskFull {
-			return refuseDiskFull
-		}
+	if !r.hasDiskSpace(now) {
+		return refuseDiskFull
+	}
+	if r.credit.isStarved = !entry.Fits(r.account.LeaderCredit()); r.credit.isStarved {
 		return refuseBacklog
 	}
-	if !r.core.CheckQuorumCredit(int(size)) {
-		configuration, _ := r.core.Configuration()
-		if !configuration.HasQuorum(func(id ids.ReplicaID) bool { return !r.host.GetHealth(id.Node()).DiskFull }) {
-			return refuseDiskFull
-		}
-		return refuseBacklog
-	}
-	if !r.recovery.throttle.hasTokens(now) {
+	if !r.core.CheckQuorumCredit(int(size)) || !r.recovery.throttle.hasTokens(now) {
 		return refuseBacklog
 	}
 	return refusal{}
+}
+
+// hasDiskSpace reports whether the leader and a quorum can store entries. Credit alone does not tell,
+// because a follower reports it only in a response, which may be from before its disk filled.
+func (r *Replica) hasDiskSpace(now time.Duration) bool {
+	if now < r.admission.diskCheckTime || r.account.IsExempt() {
+		return true
+	}
+	hasSpace := func(id ids.ReplicaID) bool { return !r.host.GetHealth(id.Node()).DiskFull }
+	if configuration, _ := r.core.Configuration(); !hasSpace(r.id) || !configuration.HasQuorum(hasSpace) {
+		return false
+	}
+	r.admission.diskCheckTime = now + admissionPollInterval
+	return true
 }
 
 func (r *Replica) findEarlierRefusal(now time.Duration, producer *sequencer.Producer) (refusal, bool) {

@@ -13,7 +13,7 @@ const (
 	applyDelay = 50 * time.Millisecond
 	// starvedCheckpointInterval replaces the pool's interval while the replica is short of credit.
 	starvedCheckpointInterval = 250 * time.Millisecond
-	// checkpointDivisor is the fraction of its allowance at which a replica is checkpointed.
+	// checkpointDivisor is the fraction of its limit at which a replica is checkpointed.
 	checkpointDivisor = 4
 	// keptTaskCapacity is the largest task slice that is reused.
 	keptTaskCapacity = 256

@@ -47,9 +47,27 @@ func (r *Replica) isShortOfCredit(credit flow.Amount) bool {
 	return credit.Bytes < min(normal.Bytes, r.limits.MaxEntryBytes) || credit.Entries < max(min(normal.Entries, 1024), 1)
 }
 
-func (r *Replica) advertiseCredit(useReserve bool) flow.Amount {
+func (r *Replica) computeFollowerCredit(useReserve bool) flow.Amount {
 	r.updateBacklog()
-	credit := r.account.FollowerCredit(r.getLocalHealth().DiskFull, useReserve)
+	reserve := flow.NoReserve
+	// The reserve is for the entries before the leader's no-op. If the acknowledgement of the no-op still
+	// advertised it, the leader would admit appends that this replica then refuses.
+	if useReserve && !r.isOfCurrentTerm(r.core.LastIndex()) {
+		reserve = flow.SharedReserve
+		if r.getClientSize(r.apply.checkpointIndex, r.core.CommitIndex()).Entries == 0 {
+			reserve = flow.SlotReserve
+		}
+	}
+	return r.account.FollowerCredit(r.getLocalHealth().DiskFull, reserve)
+}
+
+func (r *Replica) isOfCurrentTerm(index uint64) bool {
+	term, _ := r.core.TermAt(index)
+	return term == r.core.Term()
+}
+
+func (r *Replica) advertiseCredit(useReserve bool) flow.Amount {
+	credit := r.computeFollowerCredit(useReserve)
 	r.credit.advertised, r.credit.useReserve, r.credit.lastAnswerTime = credit, useReserve, r.host.Now()
 	r.credit.isStarved = r.isShortOfCredit(credit)
 	return credit
@@ -61,8 +79,7 @@ func (r *Replica) checkCredit(now time.Duration) {
 		return
 	}
 	r.credit.checkTime = now + creditCheckInterval
-	r.updateBacklog()
-	credit := r.account.FollowerCredit(r.getLocalHealth().DiskFull, false)
+	credit := r.computeFollowerCredit(r.credit.useReserve)
 	if credit.IsPositive() && (!r.isShortOfCredit(credit) || !credit.Divide(2).Fits(r.credit.advertised)) {
 		r.core.ReportStatus()
 	}
@@ -83,8 +100,7 @@ func (r *Replica) scheduleCreditCheck(now time.Duration) {
 	if !r.account.HoldsReserve() {
 		return
 	}
-	commitTerm, _ := r.core.TermAt(r.core.CommitIndex())
-	if !r.credit.useReserve || commitTerm == r.core.Term() || r.isDue(now, r.credit.lastAnswerTime+reserveTimeout) {
+	if !r.credit.useReserve || r.isOfCurrentTerm(r.core.CommitIndex()) || r.isDue(now, r.credit.lastAnswerTime+reserveTimeout) {
 		r.account.ReleaseReserve()
 	}
 }

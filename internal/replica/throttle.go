@@ -38,8 +38,13 @@ func (r *Replica) getHealthHint() uint8 {
 // OnRecoveryProgress reports, about once a second, the transfer's rate and the bytes that it still lacks.
 func (r *Replica) OnRecoveryProgress(bytesPerSecond, remainingBytes uint64) {
 	var hint uint8
-	// Near the end the rate follows the writers, and a stopped transfer gains nothing from slower ones.
-	if r.recovery.request.TargetIndex > 0 && remainingBytes > uint64(r.limits.ReplicaBacklog.Bytes) && bytesPerSecond >= minHintBytesPerSecond {
+	switch {
+	case r.recovery.request.TargetIndex == 0 || bytesPerSecond < minHintBytesPerSecond:
+		// A stopped transfer gains nothing from slower writers.
+	case remainingBytes <= uint64(r.limits.ReplicaBacklog.Bytes):
+		// Near the end the rate follows the writers. Lifting the limit here would let them pull away again.
+		hint = r.recovery.rateHint
+	default:
 		steps := math.Log2(float64(bytesPerSecond)/minHintBytesPerSecond) * hintStepsPerDoubling
 		hint = uint8(min(hintFirstRate+steps, math.MaxUint8))
 	}

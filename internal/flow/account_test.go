@@ -1,0 +1,135 @@
+package flow
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func createTestPool() *Pool {
+	limits := NewLimits(DefaultMemoryBytes)
+	limits.ReplicaBacklog, limits.NodeBacklog = Amount{4 << 20, 4000}, Amount{64 << 20, 64_000}
+	return NewPool(limits)
+}
+
+func createAccounts(pool *Pool, count int) []Account {
+	accounts := make([]Account, count)
+	for i := range accounts {
+		accounts[i] = pool.NewAccount(false)
+	}
+	return accounts
+}
+
+// fillAccounts gives each account in turn one entry, until none has credit.
+func fillAccounts(accounts []Account, getCredit func(*Account) Amount) {
+	entry := Amount{16 << 10, 1}
+	for hasGrown := true; hasGrown; {
+		hasGrown = false
+		for i := range accounts {
+			if account := &accounts[i]; entry.Fits(getCredit(account)) {
+				account.SetBacklog(account.Backlog().Add(entry))
+				hasGrown = true
+			}
+		}
+	}
+}
+
+func TestLoneReplicaReachesItsOwnLimit(t *testing.T) {
+	pool := createTestPool()
+	accounts := createAccounts(pool, 1)
+	fillAccounts(accounts, (*Account).LeaderCredit)
+	require.Equal(t, pool.Limits().ReplicaBacklog.Bytes, accounts[0].Backlog().Bytes)
+	require.Equal(t, accounts[0].Backlog(), pool.PeakReplicaBacklog())
+}
+
+func TestLargestBacklogsLoseCreditFirst(t *testing.T) {
+	pool := createTestPool()
+	accounts := createAccounts(pool, 100)
+	fillAccounts(accounts, (*Account).LeaderCredit)
+	quiet := pool.NewAccount(false)
+	require.Greater(t, quiet.LeaderCredit().Bytes, int64(256<<10))
+	require.Greater(t, accounts[0].FollowerCredit(false, NoReserve).Bytes, int64(256<<10), "a leader must refuse before its followers")
+	require.Equal(t, time.Second, pool.CheckpointInterval())
+}
+
+func TestReserveCompletesSomeSuffixes(t *testing.T) {
+	pool := createTestPool()
+	accounts := createAccounts(pool, 100)
+	fillAccounts(accounts, func(a *Account) Amount { return a.FollowerCredit(false, SlotReserve) })
+	var holder *Account
+	for i := range accounts {
+		if accounts[i].HoldsReserve() {
+			require.Nil(t, holder, "the pool has one slot")
+			holder = &accounts[i]
+		}
+	}
+	require.Equal(t, pool.Limits().ReplicaBacklog.Bytes, holder.Backlog().Bytes)
+	holder.Close()
+	other := pool.NewAccount(false)
+	require.Greater(t, other.FollowerCredit(false, SlotReserve).Bytes, int64(3<<20))
+}
+
+func TestFullDiskLeavesOnlyExemptAccountsAndTheReserve(t *testing.T) {
+	pool := createTestPool()
+	ordinary, exempt := pool.NewAccount(false), pool.NewAccount(true)
+	require.False(t, ordinary.FollowerCredit(true, NoReserve).IsPositive())
+	require.True(t, ordinary.FollowerCredit(true, SlotReserve).IsPositive())
+	require.True(t, exempt.FollowerCredit(true, NoReserve).IsPositive())
+}
+
+func TestCreditNeverExceedsTheLimits(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		pool := createTestPool()
+		accounts := createAccounts(pool, 40)
+		for range 200 {
+			account := &accounts[rapid.IntRange(0, len(accounts)-1).Draw(t, "account")]
+			switch action := rapid.IntRange(0, 9).Draw(t, "action"); {
+			case action == 0:
+				account.Close()
+			case action < 4:
+				account.SetBacklog(account.Backlog().Add(account.LeaderCredit()))
+			default:
+				account.SetBacklog(account.Backlog().Add(account.FollowerCredit(false, Reserve(action%3))))
+			}
+			require.True(t, account.Backlog().Fits(pool.Limits().ReplicaBacklog))
+			require.True(t, pool.Backlog().Fits(pool.Limits().NodeBacklog))
+		}
+	})
+}
+
+func TestCloseReturnsEverything(t *testing.T) {
+	pool := createTestPool()
+	var group sync.WaitGroup
+	for range 4 {
+		group.Go(func() {
+			account := pool.NewAccount(false)
+			for i := range int64(1000) {
+				account.SetBacklog(Amount{i, i})
+				account.SetPinned(Amount{i, i})
+				account.SetUsed(Resource(i)%resourceCount, i)
+			}
+			account.Close()
+		})
+	}
+	group.Wait()
+	require.Zero(t, pool.Backlog())
+	require.Zero(t, pool.pinned.load())
+	for resource := range resourceCount {
+		require.Zero(t, pool.UsedBytes(resource))
+	}
+}
+
+func TestHealthComparison(t *testing.T) {
+	healthy := Health{FsyncDelay: 2 * time.Millisecond, ApplyDelay: time.Millisecond, BacklogPercent: 10}
+	for _, slow := range []Health{{FsyncDelay: 200 * time.Millisecond}, {ApplyDelay: 3 * time.Second}, {BacklogPercent: 60}, {DiskFull: true}} {
+		require.True(t, healthy.IsClearlyHealthierThan(slow), "%+v", slow)
+		require.False(t, slow.IsClearlyHealthierThan(slow), "%+v", slow)
+		require.False(t, slow.IsClearlyHealthierThan(healthy), "%+v", slow)
+		require.False(t, Health{Unavailable: true}.IsClearlyHealthierThan(slow), "%+v", slow)
+	}
+	require.False(t, Health{}.IsClearlyHealthierThan(healthy))
+	require.False(t, Health{ApplyDelay: 3 * time.Second}.IsClearlyHealthierThan(Health{FsyncDelay: time.Second}))
+}
