@@ -177,6 +177,9 @@ func (p *producer) shedAppends(now time.Duration) {
 func (p *producer) startRound() {
 	keptCount := 0
 	for index, pending := range p.queue {
+		if !pending.numbered && pending.isSettled() {
+			continue // It expired before it had a number, so it leaves no gap.
+		}
 		if !pending.numbered || pending.sequence >= p.withdrawnSequence || (pending.state != stateDecided && !pending.uncertain) {
 			break
 		}

@@ -1,0 +1,112 @@
+package clienttest
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/sequencer"
+)
+
+// logState is one log. The cluster's mutex guards it.
+type logState struct {
+	name        string
+	id          uint64
+	leaderIndex int
+	sequencer   sequencer.State
+	lastIndex   uint64
+	firstOffset uint64
+	records     []*weirv1.StoredRecord
+	payload     []byte
+}
+
+var outcomeCodes = map[sequencer.Outcome]weirv1.ErrorCode{
+	sequencer.OutcomeConditionFailed: weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+	sequencer.OutcomeKeyConflict:     weirv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_CONFLICT,
+	sequencer.OutcomeSequenceGap:     weirv1.ErrorCode_ERROR_CODE_SEQUENCE_GAP,
+	sequencer.OutcomeProducerFenced:  weirv1.ErrorCode_ERROR_CODE_PRODUCER_FENCED,
+	sequencer.OutcomeProducerExpired: weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED,
+	sequencer.OutcomeCursorLimit:     weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
+	sequencer.OutcomeInvalid:         weirv1.ErrorCode_ERROR_CODE_INVALID,
+}
+
+func (l *logState) commitPayload(payload []byte) (sequencer.Result, *weirv1.Error) {
+	const term, idempotencyWindow = 1, 2 * time.Minute
+	var decoded sequencer.Payload
+	if decoded.Decode(payload) == nil {
+		decoded.Stamp(payload, time.Now().UnixNano(), 0, idempotencyWindow)
+	}
+	l.lastIndex++
+	result := l.sequencer.Sequence(l.lastIndex, term, payload)
+	if code, failed := outcomeCodes[result.Outcome]; failed {
+		return result, &weirv1.Error{Code: code, Message: result.Outcome.String(), NextOffset: result.Offset, CommitIndex: l.lastIndex}
+	}
+	return result, nil
+}
+
+func (l *logState) storeAppend(request *weirv1.StreamAppend) *weirv1.AppendResult {
+	producer := request.Producer
+	l.payload = sequencer.AppendHeader(l.payload[:0], &sequencer.Header{
+		RecordCount: uint32(len(request.Records)),
+		Producer: sequencer.Producer{
+			ID: producer.GetId(), Epoch: producer.GetEpoch(), Sequence: producer.GetSequence(),
+			FirstUnacknowledged: producer.GetFirstUnacknowledged(), BeginIndex: producer.GetBeginIndex(),
+		},
+		Key:               sequencer.HashKey(request.IdempotencyKey),
+		HasExpectedOffset: request.ExpectedOffset != nil,
+		ExpectedOffset:    request.GetExpectedOffset(),
+	})
+	headerBytes := len(l.payload)
+	for _, source := range request.Records {
+		l.payload = record.Append(l.payload, record.Record{Key: source.Key, Value: source.Value})
+	}
+	if size := len(l.payload) - headerBytes; size > weirv1.DefaultMaxAppendBytes {
+		return &weirv1.AppendResult{Error: weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "the append's %d bytes exceed the limit", size)}
+	}
+	result, failure := l.commitPayload(l.payload)
+	if result.Outcome == sequencer.OutcomeStored {
+		for _, source := range request.Records {
+			l.records = append(l.records, &weirv1.StoredRecord{
+				Offset: l.getEndOffset(), TimestampUnixNanos: result.Timestamp,
+				Key: source.Key, Value: source.Value, Headers: source.Headers,
+			})
+		}
+	}
+	return &weirv1.AppendResult{Offset: result.Offset, Duplicate: result.Outcome == sequencer.OutcomeDuplicate, Error: failure}
+}
+
+func (l *logState) getEndOffset() uint64 { return uint64(len(l.records)) }
+
+func (l *logState) readRecords(request *weirv1.ReadRequest) (*weirv1.ReadResponse, error) {
+	start := l.firstOffset
+	if request.From != nil {
+		start = *request.From
+	} else if request.FromTimeUnixNanos != nil {
+		index, _ := slices.BinarySearchFunc(l.records, *request.FromTimeUnixNanos, func(stored *weirv1.StoredRecord, unixNanos int64) int {
+			return cmp.Compare(stored.TimestampUnixNanos, unixNanos)
+		})
+		start = max(start, uint64(index))
+	}
+	if start < l.firstOffset {
+		return nil, &weirv1.Error{
+			Code: weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE, Message: "retention has removed the offset",
+			FirstOffset: l.firstOffset, NextOffset: l.getEndOffset(),
+		}
+	}
+	response := &weirv1.ReadResponse{NextOffset: start, EndOffset: l.getEndOffset(), FirstOffset: l.firstOffset}
+	for size := 0; response.NextOffset < response.EndOffset && size < 1<<20 && len(response.Records) < int(cmp.Or(request.Limit, 1000)); response.NextOffset++ {
+		stored := l.records[response.NextOffset]
+		response.Records, size = append(response.Records, stored), size+stored.SizeVT()
+	}
+	return response, nil
+}
+
+func (l *logState) describeCursor(name string) *weirv1.Cursor {
+	offset, found := l.sequencer.Cursor(name)
+	if !found {
+		return nil
+	}
+	return &weirv1.Cursor{Name: name, Offset: offset, LagRecords: l.getEndOffset() - offset}
+}
