@@ -74,3 +74,7 @@ func (r *Raft) limitToPins(index uint64) uint64 {
 	}
 	return limit
 }
+
+// SetMaxPin replaces Options.MaxPin, so that the node can share one budget among its logs. With a zero
+// limit, Compact drops everything that it is given and pauses the followers that needed it.
+func (r *Raft) SetMaxPin(limit Credit) { r.options.MaxPin = limit }
