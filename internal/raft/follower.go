@@ -186,6 +186,10 @@ func (r *Raft) flushFollower() {
 	if f.queryDeadline <= r.now {
 		r.tickLeaderQuery()
 	}
+	// A removed leader may be deleted before it hands over, which its live node would never reveal.
+	if c := r.configuration(); f.queryDeadline == never && !c.IsVoter(f.leader) && c.IsVoter(r.id) && r.Leader() != 0 {
+		f.queryDeadline, f.queryExpiry = r.now+r.options.ProbeInterval, r.now+r.options.ResponseTimeout
+	}
 	index := min(max(f.verified, r.commit), r.writes.durable)
 	hasNews := index > f.acknowledged || f.owesResponse || f.rejection.pending
 	if f.leader == 0 || !hasNews || !r.writes.isStateDurable() {

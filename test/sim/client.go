@@ -1,0 +1,188 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/raft"
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/sequencer"
+)
+
+const (
+	requestTimeout = 2 * time.Second
+	requestIDBytes = 8
+	producerCount  = 3
+)
+
+// request is one attempt to append or read.
+type request struct {
+	id                    uint64
+	host                  *host
+	isComplete, isWritten bool
+	result                replica.AppendResult
+	// minimumIndex is what had been acknowledged when a read began.
+	minimumIndex uint64
+	// producer is the client's state, if the append has one.
+	producer *sequencer.Producer
+}
+
+func (r *request) hasSucceeded() bool { return r.isComplete && r.result.Code == replica.CodeOK }
+
+func (s *simulation) runClients() {
+	if !s.hasClients {
+		return
+	}
+	log := s.logs[min(s.random.IntN(s.logCount), s.random.IntN(s.logCount))]
+	if h := s.selectHost(log); h != nil && s.chance(0.25) {
+		s.submitRead(h)
+	} else if h != nil {
+		for range choose(s, 1, 1, 1, 2, 3, 8) {
+			s.submitAppend(h)
+		}
+		h.requestFlush()
+	}
+	s.schedule(s.drawDuration(2*s.requestInterval), s.runClients)
+}
+
+// selectHost usually returns a replica that considers itself the leader, which may be stale.
+func (s *simulation) selectHost(log *logState) *host {
+	hosts := log.listRunningHosts()
+	leaders := slices.DeleteFunc(slices.Clone(hosts), func(h *host) bool { return h.core.Role() != raft.RoleLeader })
+	if len(leaders) > 0 && s.chance(0.95) {
+		hosts = leaders
+	}
+	if len(hosts) == 0 {
+		return nil
+	}
+	return choose(s, hosts...)
+}
+
+func (s *simulation) addRequest(h *host) (*request, replica.Token) {
+	r := &request{id: uint64(len(s.requests)), host: h, minimumIndex: h.log.acknowledgedIndex}
+	s.requests = append(s.requests, r)
+	return r, replica.Token{Owner: r}
+}
+
+func (s *simulation) submitRead(h *host) *request {
+	r, token := s.addRequest(h)
+	h.replica.ReadBarrier(h.Now()+requestTimeout, token)
+	h.requestFlush()
+	return r
+}
+
+// submitAppend proposes a payload that ends with the request's ID. The caller requests the Flush.
+func (s *simulation) submitAppend(h *host) *request {
+	r, token := s.addRequest(h)
+	header := sequencer.Header{RecordCount: uint32(1 + s.random.IntN(3))}
+	switch kind := s.random.IntN(8); {
+	case !s.hasClients:
+	case kind == 0:
+		header.Key = sequencer.HashKey(strconv.Itoa(s.random.IntN(20)))
+	case kind == 1:
+		header.HasExpectedOffset, header.ExpectedOffset = true, h.log.state.NextOffset()
+	case kind <= 3:
+		// Until its append is acknowledged, a producer repeats the same sequence number.
+		r.producer = &h.log.producers[s.random.IntN(producerCount)]
+		header.Producer = *r.producer
+	}
+	data := sequencer.AppendHeader(make([]byte, 0, s.limits.MaxEntryBytes), &header)
+	data = data[:len(data)+s.random.IntN(choose(s, 16, maxPayloadBytes))]
+	data = binary.LittleEndian.AppendUint64(data, r.id)
+	h.replica.Propose(data, h.Now()+choose(s, requestTimeout, requestTimeout, requestTimeout/20), token)
+	return r
+}
+
+// findRequest returns the request that proposed data, or nil if data is not an append.
+func (s *simulation) findRequest(data []byte) *request {
+	var payload sequencer.Payload
+	if payload.Decode(data) != nil || payload.Command != sequencer.CommandAppend {
+		return nil
+	}
+	return s.requests[binary.LittleEndian.Uint64(data[len(data)-requestIDBytes:])]
+}
+
+func (h *host) completeRequest(token replica.Token, result replica.AppendResult) *request {
+	r := token.Owner.(*request)
+	if r.isComplete {
+		h.failf("host contract: request=%d is answered twice", r.id)
+	}
+	r.isComplete, r.result = true, result
+	return r
+}
+
+func (h *host) CompleteAppend(token replica.Token, result replica.AppendResult) {
+	r := h.completeRequest(token, result)
+	h.checkRefusal(r)
+	switch result.Code {
+	case replica.CodeOK:
+		h.counters["acknowledged append"]++
+		h.completed = append(h.completed, r)
+	case replica.CodeBusy:
+		h.counters["busy"]++
+	case replica.CodeTimeout:
+		h.counters["timeout"]++
+	default:
+	}
+}
+
+func (s *simulation) checkRefusal(r *request) {
+	if code := r.result.Code; r.isWritten && code != replica.CodeOK && code != replica.CodeTimeout {
+		s.failf("I8: request=%d was refused with code=%d and stored", r.id, code)
+	}
+}
+
+func (h *host) checkAcknowledgement(r *request) {
+	index := r.result.Index
+	if index > h.log.getCommitIndex() {
+		h.failf("P3: request=%d is acknowledged at index=%d, committed=%d", r.id, index, h.log.getCommitIndex())
+	}
+	entry := &h.log.committed[index]
+	if h.findRequest(entry.Data) != r || entry.result != r.result.Result {
+		h.failf("P1: request=%d is acknowledged at index=%d with result=%+v; the entry there has term=%d result=%+v",
+			r.id, index, r.result.Result, entry.Term, entry.result)
+	}
+	h.log.acknowledgedIndex = max(h.log.acknowledgedIndex, index)
+	if r.producer != nil && entry.result.Outcome == sequencer.OutcomeStored {
+		r.producer.Sequence++
+		r.producer.FirstUnacknowledged++
+	}
+}
+
+func (h *host) CompleteRead(token replica.Token, result replica.ReadResult) {
+	r := h.completeRequest(token, replica.AppendResult{Code: result.Code})
+	if result.Code != replica.CodeOK {
+		return
+	}
+	h.counters["read"]++
+	if result.Index < r.minimumIndex {
+		h.failf("P2: replica=%v serves a stale read at index=%d after index=%d was acknowledged", h.member.id, result.Index, r.minimumIndex)
+	}
+	h.log.acknowledgedIndex = max(h.log.acknowledgedIndex, result.Index)
+}
+
+// checkProgress requires every log to acknowledge an append and a read within progressTimeout.
+func (s *simulation) checkProgress() {
+	const retryInterval = 250 * time.Millisecond
+	appends, reads := make([][]*request, s.logCount), make([][]*request, s.logCount)
+	for deadline := s.now + progressTimeout; ; s.runUntil(s.now + retryInterval) {
+		isComplete := true
+		for i, log := range s.logs {
+			if slices.ContainsFunc(appends[i], (*request).hasSucceeded) && slices.ContainsFunc(reads[i], (*request).hasSucceeded) {
+				continue
+			}
+			if isComplete = false; s.now >= deadline {
+				s.failf("P5: log=%d acknowledged no append and read within %v", log.id, progressTimeout)
+			}
+			// Only a leader is asked, since a request to a follower would make it look for one.
+			if h := log.findLeader(); h != nil {
+				appends[i], reads[i] = append(appends[i], s.submitAppend(h)), append(reads[i], s.submitRead(h))
+			}
+		}
+		if isComplete {
+			return
+		}
+	}
+}

@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// maxFaultDuration is below settleDuration, so that every fault has ended when progress is required.
+const maxFaultDuration = 2 * time.Second
+
+// fault disturbs the cluster, usually through victim, and schedules the end of the disturbance.
+type fault func(s *simulation, victim *node)
+
+var allFaults = []fault{
+	crashNode, crashNode, crashAllNodes, pauseNode, isolateNode, isolateNode, partitionNetwork, cutRandomLinks,
+	cutReplicationLanes, misjudgeNode, degradeNetwork, stallDisk, slowDownApply, slowDownApply, fillDisk, stepWallClock,
+	transferLeadership, changeMembership, changeMembership, wipeDisk, rollBackDisk, deliverLateSnapshot, deliverLateSnapshot,
+}
+
+// startFaults enables a random subset of the faults, so that some runs concentrate on a few of them.
+func (s *simulation) startFaults() {
+	probability := choose(s, 0.2, 0.5, 1)
+	s.enabledFaults = []fault{choose(s, allFaults...)}
+	for _, f := range allFaults {
+		if s.chance(probability) {
+			s.enabledFaults = append(s.enabledFaults, f)
+		}
+	}
+	s.scheduleFault()
+}
+
+func (s *simulation) scheduleFault() {
+	s.schedule(s.drawDuration(2*s.faultInterval), func() {
+		if !s.hasFaults {
+			return
+		}
+		victim := choose(s, s.nodes...)
+		if leader := choose(s, s.logs...).findLeader(); leader != nil && s.chance(0.4) {
+			victim = leader.node
+		}
+		choose(s, s.enabledFaults...)(s, victim)
+		s.scheduleFault()
+	})
+}
+
+// maybeTriggerFault aims a fault at the short window after a protocol step, which random times rarely hit.
+func (s *simulation) maybeTriggerFault(victim *node, weight float64) {
+	if !s.hasFaults || !s.chance(s.triggerProbability*weight) {
+		return
+	}
+	s.schedule(s.drawDuration(choose[time.Duration](s, 0, 1, 4)*(s.networkDelay+s.fsyncDelay)), func() {
+		if s.hasFaults {
+			choose[fault](s, crashNode, crashNode, isolateNode, cutRandomLinks, pauseNode)(s, victim)
+		}
+	})
+}
+
+func (s *simulation) stopFaults() {
+	s.logf("faults stop")
+	s.hasFaults = false
+	s.scheduleDetection()
+}
+
+func (s *simulation) scheduleRepair(repair func()) {
+	s.schedule(s.drawDuration(choose(s, s.networkDelay, maxFaultDuration/5, maxFaultDuration)), repair)
+}
+
+// disturbLinks sets the field that getField selects, on the links for which it returns one.
+func (s *simulation) disturbLinks(name string, getField func(l *link, from, to *node) *bool) {
+	var fields []*bool
+	for _, from := range s.nodes {
+		for _, to := range s.nodes {
+			if field := getField(s.getLink(from, to), from, to); field != nil && from != to {
+				*field, fields = true, append(fields, field)
+			}
+		}
+	}
+	s.record(name, len(fields))
+	s.scheduleDetection()
+	s.scheduleRepair(func() {
+		s.logf("%s ends", name)
+		for _, field := range fields {
+			*field = false
+		}
+		s.scheduleDetection()
+	})
+}
+
+func selectIf(condition bool, field *bool) *bool {
+	if condition {
+		return field
+	}
+	return nil
+}
+
+func crashNode(s *simulation, victim *node) {
+	victim.crash()
+	s.scheduleRepair(victim.start)
+}
+
+func crashAllNodes(s *simulation, _ *node) {
+	for _, n := range s.nodes {
+		crashNode(s, n)
+	}
+}
+
+func pauseNode(s *simulation, victim *node) {
+	if victim.isRunning() {
+		s.record("process pause", victim.id)
+		victim.isPaused = true
+		s.scheduleDetection()
+		s.scheduleRepair(victim.resume)
+	}
+}
+
+func isolateNode(s *simulation, victim *node) {
+	direction := s.random.IntN(4)
+	s.disturbLinks("isolation", func(l *link, from, to *node) *bool {
+		return selectIf(from == victim && direction != 0 || to == victim && direction != 1, &l.isCut)
+	})
+}
+
+func partitionNetwork(s *simulation, _ *node) {
+	sides := s.random.Uint32()
+	s.disturbLinks("partition", func(l *link, from, to *node) *bool { return selectIf(sides>>from.id&1 != sides>>to.id&1, &l.isCut) })
+}
+
+func cutRandomLinks(s *simulation, _ *node) {
+	s.disturbLinks("link cut", func(l *link, _, _ *node) *bool { return selectIf(s.chance(0.3), &l.isCut) })
+}
+
+func cutReplicationLanes(s *simulation, victim *node) {
+	s.disturbLinks("replication lane cut", func(l *link, from, _ *node) *bool { return selectIf(from == victim, &l.isReplicationCut) })
+}
+
+func misjudgeNode(s *simulation, victim *node) {
+	s.disturbLinks("false suspicion", func(l *link, from, _ *node) *bool { return selectIf(from == victim && s.chance(0.8), &l.isMisjudged) })
+}
+
+func degradeNetwork(s *simulation, _ *node) {
+	n := &s.network
+	n.lossProbability, n.duplicateProbability, n.delayProbability = choose(s, 0, 0.05, 0.3), choose(s, 0, 0.2), choose(s, 0, 0.02, 0.2)
+	s.record("degraded network", n.lossProbability)
+	s.schedule(maxFaultDuration*3/4, func() { n.lossProbability, n.duplicateProbability, n.delayProbability = 0, 0, 0 })
+}
+
+func stallDisk(s *simulation, victim *node) {
+	s.record("disk stall", victim.id)
+	victim.extraFsyncDelay = choose(s, 200*time.Millisecond, time.Second)
+	s.scheduleRepair(func() { victim.extraFsyncDelay = 0 })
+	if victim.isRunning() {
+		victim.notifyHosts(func(h *host) { h.replica.CheckHealth() })
+	}
+}
+
+func slowDownApply(s *simulation, victim *node) {
+	s.record("slow apply", victim.id)
+	victim.extraApplyDelay = choose(s, 300*time.Millisecond, time.Second)
+	s.schedule(maxFaultDuration, func() { victim.extraApplyDelay = 0 })
+}
+
+func fillDisk(s *simulation, victim *node) {
+	s.record("full disk", victim.id)
+	victim.isDiskFull = true
+	s.scheduleRepair(func() { victim.isDiskFull = false })
+}
+
+func stepWallClock(s *simulation, victim *node) {
+	victim.wallClockOffset = s.drawDuration(2*time.Hour) - time.Hour
+}
+
+func transferLeadership(s *simulation, _ *node) {
+	log := choose(s, s.logs...)
+	if leader := log.findLeader(); leader != nil && leader.replica.TransferLeadership(choose(s, log.members...).id) == nil {
+		leader.requestFlush()
+	}
+}
+
+func changeMembership(s *simulation, _ *node) { s.changeTarget(choose(s, s.logs...)) }
+
+// wipeDisk destroys a node. Its replacement has a new ID.
+func wipeDisk(s *simulation, victim *node) {
+	if s.canLoseDisk(victim) {
+		s.record("wiped disk", victim.id)
+		victim.crash()
+		victim.isWiped = true
+		s.replaceLostMembers(victim)
+	}
+}
+
+// rollBackDisk copies a node's disk and restores the copy later. The node keeps its ID and starts as suspect.
+func rollBackDisk(s *simulation, victim *node) {
+	members := slices.Clone(victim.members)
+	var backups []disk
+	for _, m := range members {
+		backups = append(backups, m.disk.clone())
+	}
+	s.scheduleRepair(func() {
+		if !s.hasFaults || !s.canLoseDisk(victim) || !slices.Equal(members, victim.members) {
+			return
+		}
+		s.record("disk rollback", victim.id)
+		crashNode(s, victim)
+		for i, m := range members {
+			m.lostDisks, m.disk, m.isSuspect = append(m.lostDisks, m.disk), backups[i], true
+		}
+		s.replaceLostMembers(victim)
+	})
+}
+
+// deliverLateSnapshot completes a transfer that nobody is waiting for any more, to a replica in any role.
+func deliverLateSnapshot(s *simulation, _ *node) {
+	hosts := choose(s, s.logs...).listRunningHosts()
+	if len(hosts) == 0 {
+		return
+	}
+	receiver, checkpoint := choose(s, hosts...), choose(s, hosts...).captureCheckpoint()
+	if store := &receiver.store; store.offered == nil && !store.isCheckpointing && checkpoint.Index > store.applied.Index {
+		receiver.installSnapshot(checkpoint)
+		receiver.requestFlush()
+	}
+}

@@ -1,0 +1,216 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/raft"
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/sequencer"
+)
+
+// member is one replica across restarts.
+type member struct {
+	log  *logState
+	node *node
+	id   ids.ReplicaID
+	disk disk
+	// lostDisks holds the contents from before each rollback, which earlier acknowledgements vouched for.
+	lostDisks []disk
+	isSuspect bool
+	isDeleted bool
+	// host is nil while the replica is not running.
+	host *host
+}
+
+// host implements replica.Host for one replica in one process.
+type host struct {
+	*simulation
+	member  *member
+	log     *logState
+	node    *node
+	replica *replica.Replica
+	core    *raft.Raft
+
+	// written is the disk as it will be once the pending writes are durable.
+	written disk
+	store   storeState
+
+	isFlushScheduled bool
+	timerTime        time.Duration
+	isLoading        bool
+	// checkedIndex is the commit index, and leaderTerm the term of leadership, that were last checked.
+	checkedIndex, leaderTerm uint64
+	// completed holds the acknowledged appends that wait for the check at the end of the Flush.
+	completed []*request
+}
+
+func (m *member) open() {
+	s := m.node.simulation
+	h := &host{simulation: s, member: m, log: m.log, node: m.node, written: m.disk.clone(), timerTime: replica.NoDeadline}
+	checkpoint := m.disk.checkpoint
+	h.restoreStore(checkpoint)
+	entries := slices.Clone(m.disk.getEntries(checkpoint.Index))
+	for i := range entries {
+		if entries[i].Kind == raft.EntryClient {
+			entries[i].Data = nil
+		}
+	}
+	var err error
+	h.replica, err = replica.New(replica.Config{
+		Log: m.log.id, ID: m.id, Settings: m.log.settings, Pool: m.node.pool, Cache: m.node.cache, Seed: s.random.Uint64(),
+		Suspect: m.isSuspect, RaftOptions: s.options,
+		Checkpoint: checkpoint, Keys: m.log.getKeys(checkpoint.Index), HardState: m.disk.hardState, Entries: entries,
+	}, h)
+	if err != nil {
+		s.failf("restart: %v", err)
+	}
+	m.host, h.core = h, h.replica.Core()
+	for i, isSuspected := range m.node.suspects {
+		if isSuspected {
+			h.replica.OnPeerSuspected(ids.NodeID(i + 1))
+		}
+	}
+	h.flush()
+}
+
+func (h *host) isOpen() bool { return h.member.host == h }
+
+// scheduleInput gives the replica an input after delay, if it is still running.
+func (h *host) scheduleInput(delay time.Duration, input func()) {
+	h.node.schedule(delay, func() {
+		if h.isOpen() {
+			input()
+			h.requestFlush()
+		}
+	})
+}
+
+// requestFlush ends an input. The Flush may wait for further inputs, as it does on a busy shard.
+func (h *host) requestFlush() {
+	switch {
+	case len(h.completed) > 0 || !h.isFlushScheduled && !h.chance(h.batchProbability):
+		h.flush()
+	case !h.isFlushScheduled:
+		h.isFlushScheduled = true
+		h.node.schedule(h.drawDuration(h.networkDelay), func() {
+			if h.isFlushScheduled = false; h.isOpen() {
+				h.flush()
+			}
+		})
+	}
+}
+
+func (h *host) flush() {
+	h.replica.Flush()
+	h.checkStep()
+	h.member.isSuspect = h.core.IsSuspect()
+	deadline := h.replica.NextDeadline()
+	if deadline >= h.timerTime {
+		return
+	}
+	h.timerTime = deadline
+	h.node.schedule(deadline-h.Now(), func() {
+		if h.isOpen() && h.timerTime == deadline {
+			h.timerTime = replica.NoDeadline
+			h.replica.Tick()
+			h.requestFlush()
+		}
+	})
+}
+
+func (h *host) Now() time.Duration { return h.now - h.node.bootTime }
+
+func (h *host) WallClock() int64 { return int64(time.Hour + h.now + h.node.wallClockOffset) }
+
+func (h *host) GetHealth(id ids.NodeID) flow.Health {
+	health := h.nodes[id-1].getHealth()
+	health.Unavailable = h.node.suspects[id-1]
+	return health
+}
+
+func (h *host) Send(message *raft.Message) {
+	h.checkMessage(message)
+	h.sendMessage(h.node, message)
+	if message.Type == raft.MessageVote || message.Type == raft.MessageVoteResponse {
+		h.maybeTriggerFault(h.node, 0.3)
+	}
+}
+
+func (h *host) WriteEntries(entries []raft.Entry) uint64 {
+	if h.trace != nil {
+		last := entries[len(entries)-1]
+		h.logf("write log=%d replica=%v entries=%d..%d term=%d", h.log.id, h.member.id, entries[0].Index, last.Index, last.Term)
+	}
+	h.checkEntryWrite(entries)
+	sequence := h.node.submitWrite(walWrite{host: h, entries: slices.Clone(entries)})
+	h.checkBacklog(&h.written)
+	return sequence
+}
+
+func (h *host) WriteHardState(state raft.HardState) uint64 {
+	if h.trace != nil {
+		h.logf("write log=%d replica=%v %+v", h.log.id, h.member.id, state)
+	}
+	return h.node.submitWrite(walWrite{host: h, update: func(d *disk) { d.hardState = state }})
+}
+
+func (h *host) WriteSnapshot(pointer *replica.Checkpoint, keepSuffix bool) uint64 {
+	checkpoint := *pointer
+	if keepSuffix {
+		h.record("snapshot keeps suffix", h.member.id)
+	} else {
+		h.record("snapshot replaces log", h.member.id)
+		h.checkDropAfter(checkpoint.Index, nil)
+	}
+	return h.node.submitWrite(walWrite{host: h, update: func(d *disk) { d.writeSnapshot(checkpoint, keepSuffix) }})
+}
+
+func (h *host) LoadEntries(low, high uint64, maxBytes int) {
+	if h.isLoading || low >= high {
+		h.failf("host contract: replica=%v loads [%d, %d) with isLoading=%t", h.member.id, low, high, h.isLoading)
+	}
+	h.isLoading = true
+	h.counters["entry load"]++
+	var loaded []raft.Entry
+	if d := &h.member.disk; low > d.released {
+		for _, entry := range d.getEntries(low - 1) {
+			if maxBytes -= int(entry.Size); entry.Index >= high || maxBytes < 0 && len(loaded) > 0 {
+				break
+			}
+			loaded = append(loaded, entry)
+		}
+	}
+	h.scheduleInput(h.drawDuration(h.fsyncDelay+h.node.extraFsyncDelay), func() {
+		h.isLoading = false
+		h.replica.OnEntriesLoaded(loaded)
+	})
+}
+
+func (h *host) ReleaseEntries(index uint64) {
+	d := &h.member.disk
+	if index > d.checkpoint.Index {
+		h.failf("I6: replica=%v releases index=%d beyond its durable checkpoint=%d", h.member.id, index, d.checkpoint.Index)
+	}
+	d.released = max(d.released, index)
+}
+
+func (h *host) Notify(event replica.Event) {
+	switch event {
+	case replica.EventPaused:
+		h.record("pause", h.member.id)
+	case replica.EventLeaderTransfer:
+		h.record("leadership transfer", h.member.id)
+	default:
+	}
+}
+
+func (h *host) restoreStore(checkpoint replica.Checkpoint) {
+	state, err := sequencer.DecodeAppliedState(checkpoint.Sequencer)
+	if err != nil {
+		h.failf("checkpoint: replica=%v index=%d: %v", h.member.id, checkpoint.Index, err)
+	}
+	h.store.applied, h.store.state = checkpoint, state
+}

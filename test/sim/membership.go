@@ -1,0 +1,174 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/raft"
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/sequencer"
+)
+
+const controllerInterval = 100 * time.Millisecond
+
+// logState is one log: its history, its replicas, and the catalog's part in its membership.
+type logState struct {
+	oracle
+	id       ids.LogID
+	settings replica.Settings
+	// members holds every replica that the log has had, indexed by generation-1.
+	members   []*member
+	target    []ids.ReplicaID
+	producers [producerCount]sequencer.Producer
+	// isChanging is true while the controller runs.
+	isChanging bool
+}
+
+func (s *simulation) createLog(id ids.LogID) {
+	log := &logState{id: id, settings: replica.Settings{KeyWindow: choose(s, time.Second, 5*time.Second)}}
+	if s.chance(0.2) {
+		log.settings.Retention = sequencer.Retention{MaxBytes: 4 << 10}
+	}
+	for i := range log.producers {
+		log.producers[i] = sequencer.Producer{ID: uint64(i + 1), Sequence: sequencer.FirstSequence, FirstUnacknowledged: sequencer.FirstSequence}
+	}
+	for _, position := range s.random.Perm(len(s.nodes))[:s.voterCount] {
+		log.target = append(log.target, log.addMember(s.nodes[position]).id)
+	}
+	initial := raft.Configuration{Voters: slices.Clone(log.target)}
+	for _, m := range log.members {
+		m.disk.checkpoint.Configuration = initial
+	}
+	log.oracle = newOracle(initial)
+	s.logs = append(s.logs, log)
+}
+
+func (log *logState) addMember(n *node) *member {
+	m := &member{log: log, node: n, id: ids.NewReplicaID(n.id, uint32(len(log.members)+1))}
+	log.members, n.members = append(log.members, m), append(n.members, m)
+	if n.isUp {
+		n.schedule(n.simulation.drawDuration(200*time.Millisecond), func() {
+			if !m.isDeleted {
+				m.open()
+			}
+		})
+	}
+	return m
+}
+
+func (log *logState) findMember(id ids.ReplicaID) *member { return log.members[id.Generation()-1] }
+
+func (log *logState) listRunningHosts() (hosts []*host) {
+	for _, m := range log.members {
+		if m.host != nil && m.node.isRunning() {
+			hosts = append(hosts, m.host)
+		}
+	}
+	return hosts
+}
+
+// findLeader returns the running leader with the highest term, or nil.
+func (log *logState) findLeader() (leader *host) {
+	for _, h := range log.listRunningHosts() {
+		if h.core.Role() == raft.RoleLeader && (leader == nil || h.core.Term() > leader.core.Term()) {
+			leader = h
+		}
+	}
+	return leader
+}
+
+func (m *member) isLost() bool { return m.node.isWiped || m.isSuspect }
+
+// addTargetVoter creates a replica on a random node that has none, and reports whether there was such a node.
+func (s *simulation) addTargetVoter(log *logState) bool {
+	free := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
+		return n.isWiped || slices.ContainsFunc(n.members, func(m *member) bool { return m.log == log })
+	})
+	if len(free) > 0 {
+		log.target = append(log.target, log.addMember(choose(s, free...)).id)
+	}
+	return len(free) > 0
+}
+
+// changeTarget replaces, adds or removes up to three voters at once, even during another change.
+func (s *simulation) changeTarget(log *logState) {
+	for range choose(s, 0, 1, 1, 2, 3) {
+		if len(log.target) > 0 {
+			position := s.random.IntN(len(log.target))
+			log.target = slices.Delete(log.target, position, position+1)
+		}
+	}
+	for range choose(s, 0, 1, 1, 2, 3) {
+		s.addTargetVoter(log)
+	}
+	log.ensureTargetVoter()
+	s.startController(log)
+}
+
+// ensureTargetVoter refills an empty target with a replica that was about to be removed.
+func (log *logState) ensureTargetVoter() {
+	for _, m := range log.members {
+		if len(log.target) == 0 && !m.isDeleted && !m.isLost() {
+			log.target = append(log.target, m.id)
+		}
+	}
+}
+
+func (s *simulation) startController(log *logState) {
+	if !log.isChanging {
+		log.isChanging = true
+		s.runController(log)
+	}
+}
+
+// runController repeats ChangeConfiguration until the target has committed, then deletes the other replicas.
+func (s *simulation) runController(log *logState) {
+	if leader := log.findLeader(); leader != nil {
+		if position := slices.IndexFunc(log.target, func(id ids.ReplicaID) bool { return log.findMember(id).isLost() }); position >= 0 {
+			log.target = slices.Delete(log.target, position, position+1)
+			s.addTargetVoter(log)
+			log.ensureTargetVoter()
+		}
+		if err := leader.replica.ChangeConfiguration(log.target); err != nil {
+			s.failf("ChangeConfiguration: log=%d target=%v: %v", log.id, log.target, err)
+		}
+		leader.flush()
+		configuration, index := leader.core.Configuration()
+		if leader.core.HasCommittedInTerm() && leader.core.Term() == log.getNewest().commitTerm &&
+			index <= leader.core.CommitIndex() && configuration.Equal(raft.Configuration{Voters: log.target}) {
+			log.deleteRemovedMembers()
+			log.isChanging = false
+			return
+		}
+	}
+	s.schedule(controllerInterval, func() { s.runController(log) })
+}
+
+func (log *logState) deleteRemovedMembers() {
+	for _, m := range log.members {
+		if m.isDeleted || slices.Contains(log.target, m.id) {
+			continue
+		}
+		m.node.simulation.record("replica deletion", m.id)
+		if m.host != nil {
+			m.host.replica.Close()
+		}
+		m.isDeleted, m.host = true, nil
+		m.node.members = slices.DeleteFunc(m.node.members, func(other *member) bool { return other == m })
+	}
+}
+
+// canLoseDisk reports whether every log of n keeps a majority of intact voters without it.
+func (s *simulation) canLoseDisk(n *node) bool {
+	return len(s.nodes) < maxNodeCount && len(n.members) > 0 &&
+		!slices.ContainsFunc(n.members, func(m *member) bool { return m.log.isChanging || len(m.log.target) < 3 })
+}
+
+// replaceLostMembers adds a node, and moves the replicas of n, which has lost its disk, elsewhere.
+func (s *simulation) replaceLostMembers(n *node) {
+	s.addNode().start()
+	for _, m := range slices.Clone(n.members) {
+		s.startController(m.log)
+	}
+}

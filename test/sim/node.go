@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/entrycache"
+	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// node is one machine: a process with one shard, a WAL, a clock and a failure detector.
+type node struct {
+	simulation *simulation
+	id         ids.NodeID
+	members    []*member
+
+	// isWiped means that the node never starts again.
+	isUp, isWiped bool
+	bootCount     int
+	bootTime      time.Duration
+	// While isPaused, the process's events wait in deferred.
+	isPaused bool
+	deferred []func()
+
+	pool     *flow.Pool
+	cache    *entrycache.Cache
+	suspects [maxNodeCount]bool
+
+	pendingWrites []walWrite
+	writeSequence uint64
+	isSyncing     bool
+
+	extraFsyncDelay, extraApplyDelay, wallClockOffset time.Duration
+	isDiskFull                                        bool
+}
+
+func (s *simulation) addNode() *node {
+	n := &node{simulation: s, id: ids.NodeID(len(s.nodes) + 1)}
+	s.nodes = append(s.nodes, n)
+	return n
+}
+
+func (n *node) isRunning() bool { return n.isUp && !n.isPaused }
+
+func (n *node) execute(action func()) {
+	if n.isPaused {
+		n.deferred = append(n.deferred, action)
+	} else {
+		action()
+	}
+}
+
+// schedule runs action in the current process after delay, unless the process has crashed by then.
+func (n *node) schedule(delay time.Duration, action func()) {
+	bootCount := n.bootCount
+	n.simulation.schedule(delay, func() {
+		if n.isUp && n.bootCount == bootCount {
+			n.execute(action)
+		}
+	})
+}
+
+func (n *node) findHost(log ids.LogID) *host {
+	if position := slices.IndexFunc(n.members, func(m *member) bool { return m.log.id == log }); position >= 0 {
+		return n.members[position].host
+	}
+	return nil
+}
+
+func (n *node) notifyHosts(notify func(*host)) {
+	for _, m := range n.members {
+		if h := m.host; h != nil {
+			notify(h)
+			h.requestFlush()
+		}
+	}
+}
+
+func (n *node) start() {
+	if n.isUp || n.isWiped {
+		return
+	}
+	s := n.simulation
+	s.logf("start node=%d", n.id)
+	n.isUp, n.bootTime, n.suspects = true, s.now, [maxNodeCount]bool{}
+	n.bootCount++
+	n.pool, n.cache = flow.NewPool(s.limits), entrycache.New(s.limits.EntryCacheBytes)
+	for _, m := range n.members {
+		m.open()
+	}
+	for _, peer := range s.nodes {
+		if peer != n {
+			s.noteLoss(peer, n)
+		}
+	}
+	s.scheduleDetection()
+}
+
+func (n *node) crash() {
+	if !n.isUp {
+		return
+	}
+	s := n.simulation
+	s.record("crash", n.id)
+	n.loseUnsyncedWrites()
+	n.isUp, n.isPaused, n.deferred = false, false, nil
+	for _, m := range n.members {
+		m.host = nil
+	}
+	s.scheduleDetection()
+}
+
+func (n *node) resume() {
+	deferred := n.deferred
+	n.isPaused, n.deferred = false, nil
+	for _, action := range deferred {
+		action()
+	}
+	n.simulation.scheduleDetection()
+}
+
+func (n *node) getHealth() flow.Health {
+	health := flow.Health{FsyncDelay: n.extraFsyncDelay, ApplyDelay: n.extraApplyDelay, DiskFull: n.isDiskFull}
+	if n.pool != nil {
+		health.BacklogPercent = n.pool.BacklogPercent()
+	}
+	return health
+}
