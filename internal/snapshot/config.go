@@ -31,8 +31,6 @@ type Config struct {
 	PeerStatus func(node ids.NodeID) liveness.PeerStatus
 	// FsyncDelay returns the recent duration of a WAL fsync. Transfers slow down while they raise it.
 	FsyncDelay func() time.Duration
-	// OnInstalled is optional. It is called after each installed snapshot and must not block.
-	OnInstalled func(log ids.LogID)
 	// MaxBytesPerSecond limits each direction of the node's transfers. The default is 512 MiB/s.
 	MaxBytesPerSecond float64
 	// ProgressTimeout is how long a transfer may move no bytes before it changes source. The default is 3 s.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/replica"
 	"github.com/saltmarsh/weir/internal/store"
 	"github.com/saltmarsh/weir/internal/transport"
 )
@@ -23,9 +24,9 @@ var (
 )
 
 // pullChunks sends one request to source and passes each chunk, which is valid only during the call, to
-// handleChunk. It returns the encoded checkpoint, or nil if the source has more to send.
+// handleChunk. It returns the checkpoint, or nil if the source has more to send.
 func (m *Manager) pullChunks(ctx context.Context, source ids.NodeID, request pullRequest,
-	handleChunk func(store.Chunk) error) ([]byte, error) {
+	handleChunk func(store.Chunk) error) (*replica.Checkpoint, error) {
 	stream, err := m.streams.acquireStream(ctx, source)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errStreamFailed, err)
@@ -49,7 +50,11 @@ func (m *Manager) pullChunks(ctx context.Context, source ids.NodeID, request pul
 	m.recordSourceLoad(source, int(header.PullCount))
 	switch header.Kind {
 	case replyCheckpoint:
-		return payload, nil
+		checkpoint, err := replica.DecodeCheckpoint(payload)
+		if err != nil {
+			return nil, err
+		}
+		return &checkpoint, nil
 	case replyContinue:
 		return nil, nil
 	case replyBehind:

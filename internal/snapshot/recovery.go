@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/apply"
@@ -45,16 +46,12 @@ func (r *recovery) run() {
 	r.failureCounts = make(map[ids.NodeID]int)
 	for {
 		ctx, cancel := context.WithCancelCause(r.manager.ctx)
-		request, requestCount, requested := r.beginTurn(cancel)
+		request, requested := r.beginTurn(cancel)
 		if !requested {
 			cancel(nil)
 			return
 		}
-		switch err := r.runTurn(ctx, request); {
-		case err == nil || ctx.Err() != nil:
-		case errors.Is(err, apply.ErrUnknownLog):
-			r.finish(func() bool { return r.requestCount != requestCount })
-		default:
+		if err := r.runTurn(ctx, request); err != nil && ctx.Err() == nil {
 			r.recordFailure(request.Log, err)
 			r.retryDelay = min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
 			_ = sleepFor(ctx, r.retryDelay) // An interruption only shortens the delay.
@@ -64,23 +61,16 @@ func (r *recovery) run() {
 }
 
 // beginTurn returns the current request, or removes the recovery if there is none.
-func (r *recovery) beginTurn(interrupt context.CancelCauseFunc) (request Request, requestCount uint64, requested bool) {
+func (r *recovery) beginTurn(interrupt context.CancelCauseFunc) (request Request, requested bool) {
 	m := r.manager
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if !r.requested || m.ctx.Err() != nil {
 		delete(m.recoveries, r.request.Log)
-		return Request{}, 0, false
+		return Request{}, false
 	}
 	r.interrupt = interrupt
-	return r.request, r.requestCount, true
-}
-
-// finish ends the recovery unless isStillNeeded, which runs under the mutex, returns true.
-func (r *recovery) finish(isStillNeeded func() bool) {
-	r.manager.mutex.Lock()
-	defer r.manager.mutex.Unlock()
-	r.requested = r.requested && isStillNeeded()
+	return r.request, true
 }
 
 func (r *recovery) recordFailure(log ids.LogID, err error) {
@@ -104,44 +94,47 @@ func (r *recovery) runTurn(ctx context.Context, request Request) error {
 	if err := slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	encoded, err := r.transferFromBestSource(ctx)
-	weight := min(int64(len(encoded))+installOverheadBytes, installLimitBytes)
-	if encoded != nil {
-		err = m.installBytes.Acquire(ctx, weight)
-	}
-	slots.Release(1)
-	if encoded == nil || err != nil {
-		return err
-	}
-	defer m.installBytes.Release(weight)
-	return r.installCheckpoint(request.Log, encoded)
-}
-
-// transferFromBestSource returns an encoded checkpoint that the imported bytes cover, or nil.
-func (r *recovery) transferFromBestSource(ctx context.Context) (encoded []byte, err error) {
+	releaseSlot := sync.OnceFunc(func() { slots.Release(1) })
+	defer releaseSlot()
 	source, request := r.claimSource()
 	if source == 0 {
-		return nil, errNoSource
+		return errNoSource
 	}
-	for start := time.Now(); encoded == nil && err == nil && time.Since(start) < turnDuration; {
-		encoded, err = r.pullOnce(ctx, source)
+	checkpoint, err := r.transferChunks(ctx, source, request)
+	if checkpoint != nil {
+		weight := min(int64(len(checkpoint.Sequencer))+installOverheadBytes, installLimitBytes)
+		if err = m.installBytes.Acquire(ctx, weight); err == nil {
+			releaseSlot()
+			err = r.installCheckpoint(request.Log, *checkpoint)
+			m.installBytes.Release(weight)
+		}
 	}
-	r.releaseSource(errors.Is(err, errStreamFailed) && ctx.Err() == nil)
 	if err == nil {
 		clear(r.failureCounts)
-		return encoded, nil
+		return nil
 	}
+	// A failed installation counts too, or a source with an unusable checkpoint would be chosen forever.
 	if ctx.Err() == nil {
 		r.failureCounts[source]++
 	}
-	// Only the leader's word discards progress, because one damaged follower must not be able to.
+	return fmt.Errorf("snapshot from node=%d: %w", source, err)
+}
+
+// transferChunks pulls from the claimed source and releases it. It returns a checkpoint that the imported
+// bytes cover, or nil if the turn ended first.
+func (r *recovery) transferChunks(ctx context.Context, source ids.NodeID, request Request) (checkpoint *replica.Checkpoint, err error) {
+	for start := time.Now(); checkpoint == nil && err == nil && time.Since(start) < turnDuration; {
+		checkpoint, err = r.pullOnce(ctx, source)
+	}
+	r.releaseSource(errors.Is(err, errStreamFailed) && ctx.Err() == nil)
+	// Only a divergence from the leader discards progress, so that one damaged follower cannot cause it.
 	if errors.Is(err, store.ErrDiverged) && source == request.Leader {
 		err = errors.Join(err, r.manager.config.Store.DiscardImport(request.Log))
 	}
-	return nil, fmt.Errorf("pull from node=%d: %w", source, err)
+	return checkpoint, err
 }
 
-func (r *recovery) pullOnce(ctx context.Context, source ids.NodeID) ([]byte, error) {
+func (r *recovery) pullOnce(ctx context.Context, source ids.NodeID) (*replica.Checkpoint, error) {
 	m := r.manager
 	m.mutex.Lock()
 	request := pullRequest{
@@ -168,29 +161,26 @@ func (r *recovery) pullOnce(ctx context.Context, source ids.NodeID) ([]byte, err
 
 // installCheckpoint offers the checkpoint to the store and ends the recovery unless the replica has asked
 // for more in the meantime.
-func (r *recovery) installCheckpoint(log ids.LogID, encoded []byte) error {
+func (r *recovery) installCheckpoint(log ids.LogID, checkpoint replica.Checkpoint) error {
 	m := r.manager
-	checkpoint, err := replica.DecodeCheckpoint(encoded)
-	if err != nil {
-		return err
-	}
 	m.mutex.Lock()
 	requestCount := r.requestCount
 	m.mutex.Unlock()
 	// The replica may cancel the recovery as a result of this very installation, so only Close aborts it.
-	err = m.config.Store.Install(m.ctx, log, checkpoint)
+	err := m.config.Store.Install(m.ctx, log, checkpoint)
+	if errors.Is(err, store.ErrDiverged) {
+		// The imported bytes fail verification on this node's disk, and no later chunk would replace them.
+		err = errors.Join(err, m.config.Store.DiscardImport(log))
+	}
 	refused := errors.Is(err, apply.ErrStaleSnapshot)
 	if err != nil && !refused {
 		return fmt.Errorf("install checkpoint at index=%d: %w", checkpoint.Index, err)
 	}
 	if !refused {
 		m.installedCount.Add(1)
-		if m.config.OnInstalled != nil {
-			m.config.OnInstalled(log)
-		}
 	}
-	r.finish(func() bool {
-		return r.request.TargetIndex > checkpoint.Index || refused && r.requestCount != requestCount
-	})
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	r.requested = r.requested && (r.request.TargetIndex > checkpoint.Index || refused && r.requestCount != requestCount)
 	return err
 }
