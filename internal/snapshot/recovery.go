@@ -172,15 +172,14 @@ func (r *recovery) installCheckpoint(log ids.LogID, checkpoint replica.Checkpoin
 		// The imported bytes fail verification on this node's disk, and no later chunk would replace them.
 		err = errors.Join(err, m.config.Store.DiscardImport(log))
 	}
-	refused := errors.Is(err, apply.ErrStaleSnapshot)
-	if err != nil && !refused {
+	if err != nil && !errors.Is(err, apply.ErrStaleSnapshot) {
 		return fmt.Errorf("install checkpoint at index=%d: %w", checkpoint.Index, err)
 	}
-	if !refused {
+	if err == nil {
 		m.installedCount.Add(1)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	r.requested = r.requested && (r.request.TargetIndex > checkpoint.Index || refused && r.requestCount != requestCount)
+	r.requested = r.requested && (r.request.TargetIndex > checkpoint.Index || r.requestCount != requestCount)
 	return err
 }

@@ -127,7 +127,10 @@ func TestReceiverSkipsWhatRetentionRemoved(t *testing.T) {
 	writer := newLogWriter(testLog)
 	writer.appendRecords(5, 1024, leader, follower, receiver)
 	writer.appendRecords(200, largeValueBytes, leader, follower)
-	writer.applyPayloads([][]byte{sequencer.EncodeTrim(190)}, leader, follower)
+	// Retention removes whole segments. The first trim ends the active segment, and the second removes it.
+	writer.applyPayloads([][]byte{sequencer.EncodeTrim(100)}, leader, follower)
+	writer.appendRecords(60, largeValueBytes, leader, follower)
+	writer.applyPayloads([][]byte{sequencer.EncodeTrim(250)}, leader, follower)
 
 	receiver.requestRecovery(testLog, writer.index)
 	receiver.waitUntilRecovered(t)
