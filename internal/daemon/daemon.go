@@ -126,11 +126,11 @@ func newServer(settings config.Node, member *cluster.Cluster, logger *slog.Logge
 			}
 			return nil
 		},
-		Admin:           adminService,
-		Metrics:         metrics,
-		MaxAppendBytes:  int(settings.MaxAppendBytes),
-		ReadBufferBytes: int64(settings.MemoryLimit / 32),
-		Logger:          logger,
+		Admin:          adminService,
+		Metrics:        metrics,
+		MaxAppendBytes: int(settings.MaxAppendBytes),
+		BufferBytes:    int64(settings.MemoryLimit / 32),
+		Logger:         logger,
 	})
 	member.Register(clientServer.GRPCServer())
 	return clientServer

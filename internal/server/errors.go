@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"errors"
 
 	"google.golang.org/grpc/codes"
@@ -9,6 +8,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/catalog"
+	"github.com/saltmarsh/weir/internal/cluster"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 )
@@ -48,19 +48,10 @@ func convertError(state *catalog.State, err error) *weirv1.Error {
 			LeaderAddress: findAddress(state, notLeader.Leader),
 		}
 	}
-	if carried := weirv1.ExtractError(err); carried != nil {
-		return carried
+	if converted := weirv1.ExtractError(cluster.ConvertError(err)); converted != nil {
+		return converted
 	}
-	code := weirv1.ErrorCode_ERROR_CODE_INTERNAL
-	switch {
-	case errors.Is(err, catalog.ErrLogNotFound):
-		code = weirv1.ErrorCode_ERROR_CODE_NOT_FOUND
-	case errors.Is(err, catalog.ErrInvalidArgument):
-		code = weirv1.ErrorCode_ERROR_CODE_INVALID
-	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
-		code = weirv1.ErrorCode_ERROR_CODE_TIMEOUT
-	}
-	return weirv1.Errorf(code, "%v", err)
+	return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INTERNAL, "%v", err)
 }
 
 // findAddress returns the gRPC address of a node, or "" if the node is zero or unknown.

@@ -84,19 +84,16 @@ func (s *Server) newGateway() http.Handler {
 	); err != nil {
 		panic(fmt.Sprintf("register HTTP routes: %v", err))
 	}
-	// The limit leaves room for base64 and for the JSON around many small records.
-	limitBytes := 4 * int64(max(s.config.MaxAppendBytes, weirv1.DefaultMaxAppendBytes))
+	bodies := newBodyLimiter(s.config.MaxAppendBytes, s.config.BufferBytes)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.ContentLength > limitBytes {
-			writeHTTPError(request.Context(), gateway, marshaler, writer, request, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID,
-				"request body has %d bytes, the limit is %d", request.ContentLength, limitBytes))
+		body, releaseBody, err := bodies.admitBody(writer, request)
+		if err != nil {
+			writeHTTPError(request.Context(), gateway, marshaler, writer, request, err)
 			return
 		}
-		if request.ContentLength != 0 {
-			body := http.MaxBytesReader(writer, request.Body, limitBytes)
-			request = request.WithContext(request.Context()) // A shallow copy: net/http keeps the original body.
-			request.Body = io.NopCloser(transform.NewReader(body, unicode.BOMOverride(transform.Nop)))
-		}
+		defer releaseBody()
+		request = request.WithContext(request.Context()) // A shallow copy: net/http keeps the original body.
+		request.Body = io.NopCloser(transform.NewReader(body, unicode.BOMOverride(transform.Nop)))
 		gateway.ServeHTTP(writer, request)
 	})
 }

@@ -40,7 +40,7 @@ func newLogService(config Config, stopping <-chan struct{}) *logService {
 		localNode:      config.LocalNode,
 		maxAppendBytes: config.MaxAppendBytes,
 		stopping:       stopping,
-		readBuffer:     semaphore.NewWeighted(config.ReadBufferBytes),
+		readBuffer:     semaphore.NewWeighted(config.BufferBytes),
 	}
 }
 

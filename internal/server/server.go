@@ -63,9 +63,9 @@ type Config struct {
 	Admin          weirv1.AdminServiceServer
 	Metrics        prometheus.Gatherer
 	MaxAppendBytes int
-	// ReadBufferBytes bounds the memory of large read responses in progress.
-	ReadBufferBytes int64
-	Logger          *slog.Logger
+	// BufferBytes bounds the large read responses in progress and, separately, the large HTTP request bodies.
+	BufferBytes int64
+	Logger      *slog.Logger
 }
 
 // Server serves gRPC and HTTP.

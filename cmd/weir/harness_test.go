@@ -1,0 +1,132 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/devcluster"
+)
+
+// The tests of this package run the binary as users do, against real node processes.
+
+const (
+	commandTimeout = 2 * time.Minute
+	pollInterval   = 20 * time.Millisecond
+)
+
+var binaryPath string
+
+func TestMain(m *testing.M) {
+	os.Exit(buildAndRunTests(m))
+}
+
+func buildAndRunTests(m *testing.M) int {
+	outputDirectory, err := os.MkdirTemp("", "weir-binary-")
+	if err == nil {
+		defer os.RemoveAll(outputDirectory)
+		binaryPath, err = devcluster.BuildBinary(context.Background(), outputDirectory)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	return m.Run()
+}
+
+func startCluster(t *testing.T, nodeCount int, nodeArguments ...string) *devcluster.Cluster {
+	t.Helper()
+	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
+		Binary: binaryPath, Directory: t.TempDir(), NodeCount: nodeCount, NodeArguments: nodeArguments,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		cluster.Stop()
+		for _, node := range cluster.Nodes {
+			if t.Failed() {
+				t.Logf("diagnostic log of %s:\n%s", node.Name, node.ReadLogTail())
+			}
+		}
+	})
+	return cluster
+}
+
+// commandRunner runs weir commands with WEIR_SERVERS set to servers.
+type commandRunner struct {
+	t       *testing.T
+	servers []string
+	stdin   string
+}
+
+func (r commandRunner) withStdin(stdin string) commandRunner {
+	r.stdin = stdin
+	return r
+}
+
+func (r commandRunner) run(arguments ...string) (stdout, stderr string, err error) {
+	ctx, cancel := context.WithTimeout(r.t.Context(), commandTimeout)
+	defer cancel()
+	var stdoutBuffer, stderrBuffer bytes.Buffer
+	command := exec.CommandContext(ctx, binaryPath, arguments...)
+	command.Env = append(os.Environ(), "WEIR_SERVERS="+strings.Join(r.servers, ","))
+	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(r.stdin), &stdoutBuffer, &stderrBuffer
+	err = command.Run()
+	return stdoutBuffer.String(), stderrBuffer.String(), err
+}
+
+// requireSuccess returns the command's stdout.
+func (r commandRunner) requireSuccess(arguments ...string) string {
+	r.t.Helper()
+	stdout, stderr, err := r.run(arguments...)
+	require.NoError(r.t, err, "weir %v\nstdout: %s\nstderr: %s", arguments, stdout, stderr)
+	return stdout
+}
+
+// requireFailure requires exit status 1 and a message that contains expectedMessage.
+func (r commandRunner) requireFailure(expectedMessage string, arguments ...string) {
+	r.t.Helper()
+	stdout, stderr, err := r.run(arguments...)
+	require.EqualError(r.t, err, "exit status 1", "weir %v\nstdout: %s\nstderr: %s", arguments, stdout, stderr)
+	require.Contains(r.t, stderr, expectedMessage, "weir %v", arguments)
+}
+
+// decodeJSON runs the command with --json and decodes its whole stdout into result.
+func (r commandRunner) decodeJSON(result any, arguments ...string) {
+	r.t.Helper()
+	require.NoError(r.t, json.Unmarshal([]byte(r.requireSuccess(append(arguments, "--json")...)), result))
+}
+
+// logDescription is the documented part of `weir log describe --json`.
+type logDescription struct {
+	Name       string
+	Leader     string
+	NextOffset uint64 `json:"next_offset"`
+	Replicas   []map[string]any
+}
+
+func (r commandRunner) describeLog(name string) (description logDescription) {
+	r.t.Helper()
+	r.decodeJSON(&description, "log", "describe", name)
+	return description
+}
+
+// postRecords posts body to a log's records and returns the HTTP status and the response's body.
+func postRecords(t *testing.T, node *devcluster.Node, logName, body string) (int, string) {
+	t.Helper()
+	response, err := http.Post("http://"+node.HTTPAddress+"/v1/logs/"+logName+"/records", "application/json", strings.NewReader(body))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return response.StatusCode, string(content)
+}

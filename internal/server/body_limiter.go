@@ -1,0 +1,51 @@
+package server
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+
+	"golang.org/x/sync/semaphore"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+// smallBodyBytes is the body size that needs no reservation, so that large uploads cannot starve others.
+const smallBodyBytes = 16 << 10
+
+// bodyLimiter bounds the size of one HTTP request body, and the total size of the large ones in progress.
+type bodyLimiter struct {
+	limitBytes int64
+	budget     *semaphore.Weighted
+}
+
+func newBodyLimiter(maxAppendBytes int, budgetBytes int64) *bodyLimiter {
+	// The limit leaves room for base64 and for the JSON around many small records.
+	limitBytes := 4 * int64(max(maxAppendBytes, weirv1.DefaultMaxAppendBytes))
+	return &bodyLimiter{limitBytes: limitBytes, budget: semaphore.NewWeighted(max(budgetBytes, limitBytes))}
+}
+
+// admitBody returns the request's body and a function that the caller runs once it has answered. It fails
+// with INVALID above the size limit, and with BUSY while the budget is exhausted.
+func (l *bodyLimiter) admitBody(writer http.ResponseWriter, request *http.Request) (body io.Reader, release func(), err error) {
+	sizeBytes := request.ContentLength
+	if sizeBytes > l.limitBytes {
+		return nil, nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "request body has %d bytes, the limit is %d", sizeBytes, l.limitBytes)
+	}
+	body = http.MaxBytesReader(writer, request.Body, l.limitBytes)
+	if sizeBytes < 0 {
+		// A chunked body counts as the largest possible, unless it ends within the small size.
+		buffered := bufio.NewReaderSize(body, smallBodyBytes)
+		if _, err := buffered.Peek(smallBodyBytes); err == nil {
+			sizeBytes = l.limitBytes
+		}
+		body = buffered
+	}
+	if sizeBytes < smallBodyBytes {
+		return body, func() {}, nil
+	}
+	if !l.budget.TryAcquire(sizeBytes) {
+		return nil, nil, newBusyError("the node's buffer for large HTTP requests has no room for %d bytes", sizeBytes)
+	}
+	return body, func() { l.budget.Release(sizeBytes) }, nil
+}
