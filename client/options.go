@@ -17,7 +17,11 @@ const (
 	streamWindowBytes     = 2 << 20
 	connectionWindowBytes = 16 << 20
 	socketBufferBytes     = 256 << 10
+	maxBatchInterval      = 100 * time.Millisecond
 )
+
+// DefaultBatchInterval is the default of WithBatchInterval.
+const DefaultBatchInterval = 250 * time.Microsecond
 
 // Option changes a default of New.
 type Option func(*config)
@@ -26,6 +30,7 @@ type config struct {
 	appendTimeout  time.Duration
 	requestTimeout time.Duration
 	silenceTimeout time.Duration
+	batchInterval  time.Duration
 	bufferBytes    int64
 	retriesEnabled bool
 	tls            *tls.Config
@@ -49,6 +54,13 @@ func WithRequestTimeout(timeout time.Duration) Option {
 // default is 500ms and the minimum is 200ms, two heartbeat intervals.
 func WithSilenceTimeout(timeout time.Duration) Option {
 	return func(c *config) { c.silenceTimeout = timeout }
+}
+
+// WithBatchInterval sets the minimum time between two writes of appends to one node. An append that
+// follows a pause of this length is sent at once. The default is 250µs and the maximum is 100ms; 0 gives
+// the lowest latency at about twice the CPU time. journal/client-batching.md has the measurements.
+func WithBatchInterval(interval time.Duration) Option {
+	return func(c *config) { c.batchInterval = interval }
 }
 
 // WithBufferBytes limits the total size of the appends that have not completed. One log can use half of
@@ -79,6 +91,7 @@ func newConfig(options []Option) (config, error) {
 		appendTimeout:  weirv1.DefaultAppendTimeout,
 		requestTimeout: 10 * time.Second,
 		silenceTimeout: 500 * time.Millisecond,
+		batchInterval:  DefaultBatchInterval,
 		bufferBytes:    256 << 20,
 		retriesEnabled: true,
 	}
@@ -93,6 +106,8 @@ func newConfig(options []Option) (config, error) {
 		return c, fmt.Errorf("%w: request timeout %v is not positive", ErrInvalid, c.requestTimeout)
 	case c.silenceTimeout < minSilenceTimeout:
 		return c, fmt.Errorf("%w: silence timeout %v is below %v", ErrInvalid, c.silenceTimeout, minSilenceTimeout)
+	case c.batchInterval < 0 || c.batchInterval > maxBatchInterval:
+		return c, fmt.Errorf("%w: batch interval %v is not between 0 and %v", ErrInvalid, c.batchInterval, maxBatchInterval)
 	case c.bufferBytes <= 0:
 		return c, fmt.Errorf("%w: buffer size %d is not positive", ErrInvalid, c.bufferBytes)
 	}

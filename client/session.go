@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"maps"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,12 +55,14 @@ func newSession(target *node) *session {
 // run returns the failure that ended the session. Closing the connection also ends every other call on it.
 func (s *session) run() *weirv1.Error {
 	address := s.node.address
-	connection, err := grpc.NewClient("passthrough:///"+address, s.node.client.config.buildDialOptions()...)
+	ctx, cancel := context.WithCancelCause(s.node.client.lifetime)
+	defer cancel(nil)
+	options := append(s.node.client.config.buildDialOptions(), grpc.WithContextDialer(newBoundDialer(ctx)))
+	connection, err := grpc.NewClient("passthrough:///"+address, options...)
 	if err != nil {
 		return classifyCallError(address, err)
 	}
 	s.service = weirv1.NewLogServiceClient(connection)
-	ctx, cancel := context.WithCancelCause(s.node.client.lifetime)
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { s.watchHeartbeats(ctx, cancel) })
 	stream, err := s.service.AppendStream(ctx)
@@ -71,6 +74,18 @@ func (s *session) run() *weirv1.Error {
 	goroutines.Wait()
 	_ = connection.Close() // It fails only if the connection is already closed.
 	return classifyCallError(address, context.Cause(ctx))
+}
+
+// newBoundDialer returns a dialer whose sockets close when lifetime ends. ClientConn.Close alone would
+// first wait for seconds to write a GOAWAY frame to a frozen node, with every call still blocked.
+func newBoundDialer(lifetime context.Context) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			context.AfterFunc(lifetime, func() { _ = socket.Close() })
+		}
+		return socket, err
+	}
 }
 
 // watchHeartbeats counts ticks instead of reading the clock, so that a pause of this process is not
@@ -123,10 +138,13 @@ func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope) *weirv1
 	return nil
 }
 
-// sendBatches adds no delay: a batch is whatever was enqueued while the previous one was being sent.
+// sendBatches sends at most once per batch interval, and at once if the stream has been idle that long.
 func (s *session) sendBatches(ctx context.Context, stream weirv1.LogService_AppendStreamClient) {
 	var batches []*encodedBatch
+	var nextSendTime time.Duration
 	for s.wakeup.wait(ctx) {
+		time.Sleep(nextSendTime - s.node.client.getTime())
+		nextSendTime = s.node.client.getTime() + s.node.client.config.batchInterval
 		s.mutex.Lock()
 		batches = s.encoder.swapBatches(batches)
 		s.mutex.Unlock()

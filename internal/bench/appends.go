@@ -11,6 +11,10 @@ import (
 // ratePerGenerator is well below what one goroutine can submit.
 const ratePerGenerator = 200_000
 
+// generatorTick is the resolution of the schedule. Waking for every append would cost more CPU than the
+// append itself. The wait for the tick counts as latency.
+const generatorTick = 200 * time.Microsecond
+
 var errNeverSent = errors.New("never sent: the generator was behind its schedule by more than the deadline")
 
 // appendRequest is the reusable state of one append, so that the generator allocates nothing.
@@ -44,7 +48,7 @@ func (r *run) generateAppends(ctx context.Context, generatorIndex uint64, second
 	for number := generatorIndex; number < totalCount && ctx.Err() == nil; number += step {
 		dueTime := r.schedule.getDueTime(number)
 		lag := time.Since(r.startTime) - dueTime
-		if lag < 0 && !waitUntil(ctx, r.startTime.Add(dueTime)) {
+		if lag < 0 && !waitUntil(ctx, r.startTime.Add((dueTime + generatorTick - 1).Truncate(generatorTick))) {
 			return
 		}
 		raiseTo(&r.maxSendLag, int64(lag))

@@ -46,11 +46,14 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	flags.BoolVar(&settings.Histograms, "histograms", false, "include the histograms that 'weir bench merge' needs in the JSON")
 	flags.TimeVar(&settings.StartTime, "start-at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 time at which the load begins")
 	flags.Var(&bufferBytes, "buffer-bytes", "the client's limit on outstanding appends")
+	batchInterval := flags.Duration("batch-interval", client.DefaultBatchInterval, "minimum time between two writes to one node")
 	flags.BoolVar(&noRetries, "no-retries", false, "report busy at once, so that the full rate reaches overloaded servers")
 	flags.BoolVar(&showProgress, "progress", false, "print one line per second on stderr")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		clientOptions := []client.Option{client.WithAppendTimeout(settings.Deadline), client.WithBufferBytes(int64(bufferBytes))}
+		clientOptions := []client.Option{
+			client.WithAppendTimeout(settings.Deadline), client.WithBufferBytes(int64(bufferBytes)), client.WithBatchInterval(*batchInterval),
+		}
 		if noRetries {
 			clientOptions = append(clientOptions, client.WithoutRetries())
 		}
