@@ -92,20 +92,35 @@ func (e *Engine) takeCheckpointJob() *checkpointJob {
 }
 
 func (e *Engine) runSyncWorker() {
-	for job := e.takeCheckpointJob(); job != nil; job = e.takeCheckpointJob() {
-		if !job.captureState() {
-			e.finishCheckpoint(job)
-			continue
+	for {
+		// The job is chosen after the wait, so that a busy log does not queue behind the waiting workers.
+		e.syncPacer.acquire()
+		job := e.takeCheckpointJob()
+		if job == nil {
+			e.syncPacer.release()
+			return
 		}
-		if err := job.syncStores(); err != nil {
+		if err := e.syncPacer.run(func() error { return e.syncJob(job) }); err != nil {
 			_ = e.fail(fmt.Errorf("checkpoint log %d: %w", job.log.id, err))
 			return
 		}
-		e.mutex.Lock()
-		e.synced = append(e.synced, job)
-		e.commitReady.Signal()
-		e.mutex.Unlock()
 	}
+}
+
+// syncJob syncs the segments of job and hands it to the committer.
+func (e *Engine) syncJob(job *checkpointJob) error {
+	if !job.captureState() {
+		e.finishCheckpoint(job)
+		return nil
+	}
+	if err := job.syncStores(); err != nil {
+		return err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.synced = append(e.synced, job)
+	e.commitReady.Signal()
+	return nil
 }
 
 // captureState returns false if the log was closed in the middle of a slice.

@@ -19,7 +19,7 @@ import (
 const (
 	minWorkers = 4
 	maxWorkers = 8
-	// syncWorkers is the number of concurrent segment fsyncs. See journal/checkpoints.md.
+	// syncWorkers is the most concurrent segment fsyncs. See journal/checkpoints.md.
 	syncWorkers = 32
 	// maxConcurrentOpens bounds the logs that recover their files at once.
 	maxConcurrentOpens = 16
@@ -72,6 +72,7 @@ type Engine struct {
 	directory  *store.Directory
 	goroutines sync.WaitGroup
 	openSlots  chan struct{}
+	syncPacer  syncPacer
 	// orphanMutex keeps RemoveOrphans from deleting the files of a log that is being opened.
 	orphanMutex sync.RWMutex
 
@@ -101,6 +102,7 @@ func New(options Options) (*Engine, error) {
 	}
 	e := &Engine{
 		options: options, directory: directory,
+		syncPacer: newSyncPacer(),
 		openSlots: make(chan struct{}, maxConcurrentOpens),
 		logs:      map[ids.LogID]*appliedLog{},
 	}

@@ -1,0 +1,31 @@
+package apply
+
+import "time"
+
+// syncStagger is several times the duration of a segment fsync on a healthy disk.
+const syncStagger = 5 * time.Millisecond
+
+// syncPacer admits one segment fsync at a time while fsyncs are fast, and one more for each syncStagger that
+// the latest one has been running. Concurrent fsyncs fill the disk's queue ahead of the WAL's writes, so they
+// are worth their price only on a disk with a high latency. See journal/checkpoint-pacing.md.
+type syncPacer struct {
+	// token is taken by the latest fsync, and returned when it ends or syncStagger has passed.
+	token chan struct{}
+}
+
+func newSyncPacer() syncPacer { return syncPacer{token: make(chan struct{}, 1)} }
+
+// acquire waits until an fsync may start.
+func (p syncPacer) acquire() { p.token <- struct{}{} }
+
+func (p syncPacer) release() { <-p.token }
+
+// run calls sync and releases the token, which the caller has acquired.
+func (p syncPacer) run(sync func() error) error {
+	timer := time.AfterFunc(syncStagger, p.release)
+	err := sync()
+	if timer.Stop() {
+		p.release()
+	}
+	return err
+}
