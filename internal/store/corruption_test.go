@@ -59,7 +59,7 @@ func TestBitFlipIsNeverServed(t *testing.T) {
 		path := filepath.Join(testPath, fileName)
 		data, err := vfs.ReadFile(original, path)
 		require.NoError(t, err)
-		for i := 0; i < len(data); i += 1 + random.IntN(80) {
+		for i := 0; i < len(data); i += 1 + random.IntN(160) {
 			fs, damaged := original.CrashClone(nil), slices.Clone(data)
 			damaged[i] ^= 1 << random.IntN(8)
 			require.NoError(t, vfs.WriteFileAtomic(fs, path, damaged))

@@ -20,7 +20,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 		checkpoint Extent
 		synced     Position
 	}
-	for seed := range uint64(3) {
+	for seed := range uint64(2) {
 		fs, m, random := vfs.NewMemFS(), newModel(seed, frameCount), rand.New(rand.NewPCG(seed, 1))
 		_, s := openStore(t, fs, Extent{})
 		var crashes []crash

@@ -35,6 +35,8 @@ type index struct {
 	keys []keyEntry
 	// annotations is a sequence of (offset uint64, size uint8, bytes).
 	annotations []byte
+	// isNeeded, unless nil, selects the sections (see sealed.go) whose keys and annotations addBlock keeps.
+	isNeeded func(section int) bool
 }
 
 // addFrame indexes the frame at start in the segment that begins at stream byte segmentByte.
@@ -93,8 +95,10 @@ func (x *index) addBlock(buffer []byte, limit uint64) int {
 		x.starts = append(x.starts, getPosition(body[blockHeaderSize+i*PositionSize:]))
 	}
 	x.end = end
-	x.keys = decodeKeys(x.keys, body[keysAt:annotationsAt])
-	x.annotations = append(x.annotations, body[annotationsAt:]...)
+	x.addKeys(body[keysAt:annotationsAt])
+	if x.isNeeded == nil || x.isNeeded(annotationSection) {
+		x.annotations = append(x.annotations, body[annotationsAt:]...)
+	}
 	return int(size)
 }
 
@@ -105,11 +109,12 @@ func appendKeys(buffer []byte, keys []keyEntry) []byte {
 	return buffer
 }
 
-func decodeKeys(keys []keyEntry, buffer []byte) []keyEntry {
-	for ; len(buffer) >= 8; buffer = buffer[8:] {
-		keys = append(keys, keyEntry(binary.LittleEndian.Uint64(buffer)))
+func (x *index) addKeys(encoded []byte) {
+	for ; len(encoded) >= 8; encoded = encoded[8:] {
+		if key := keyEntry(binary.LittleEndian.Uint64(encoded)); x.isNeeded == nil || x.isNeeded(getBucket(key.keyHash())) {
+			x.keys = append(x.keys, key)
+		}
 	}
-	return keys
 }
 
 // decodeAnnotations returns the encoded annotations whose offset is in [from, limit).

@@ -51,7 +51,7 @@ func (s *Store) Sync() error {
 // seal writes the sealed index of a closed, durable segment. Only a failed fsync is an error: after any
 // other failure the segment stays readable through its block file.
 func (s *Store) seal(closed *segment) error {
-	x, err := closed.buildIndex(closed.end.Byte, s.directory.options.BlockBytes)
+	x, err := closed.buildIndex(closed.end.Byte, s.directory.options.BlockBytes, nil)
 	if err == nil {
 		err = closed.sealed.writeAt(encodeSealedIndex(closed.start, x), 0)
 	}

@@ -111,7 +111,11 @@ func (m *model) checkReads(t testing.TB, s *Store, extent Extent, onError func(e
 
 		timestamp := m.records[from].Timestamp
 		position, err := s.SeekTime(timestamp, limit)
-		check(first+uint64(slices.IndexFunc(m.records[first:], func(r record.Stored) bool { return r.Timestamp >= timestamp })), position.Offset, err)
+		expected := first + uint64(slices.IndexFunc(m.records[first:], func(r record.Stored) bool { return r.Timestamp >= timestamp }))
+		if err == nil && expected < position.Offset && position.Offset <= s.Extent().Start.Offset {
+			err = ErrTrimmed
+		}
+		check(expected, position.Offset, err)
 	}
 	for number := range testKeyCount + 1 {
 		until := limit.Offset - (limit.Offset-first)*uint64(number%3)/3

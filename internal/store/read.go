@@ -84,8 +84,10 @@ func (s *Store) collectRecords(result *collector, from, limit Position) (Positio
 	meanBytes := (v.end.Byte-v.start.Byte)/max(v.end.Offset-v.start.Offset, 1) + 1
 	recordCount := min(result.Until-from.Offset, uint64(max(result.MaxRecords-len(result.records), 0)), maxReadBytes)
 	size := min(meanBytes*recordCount, uint64(max(result.MaxBytes-result.size, 0)), maxReadBytes) + minReadBytes
+	size = min(size, v.limit-from.Byte)
+	result.records = slices.Grow(result.records, int(min(2*size/meanBytes+1, recordCount)))
 	var recordErr error
-	_, end, _, err := v.readFrames(from, v.limit, make([]byte, min(size, v.limit-from.Byte)), func(start Position, f frame) bool {
+	_, end, _, err := v.readFrames(from, v.limit, make([]byte, size), func(start Position, f frame) bool {
 		if result.isFull || start.Offset >= result.Until {
 			return false
 		}

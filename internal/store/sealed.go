@@ -78,7 +78,8 @@ func (s *segment) readSection(end Position, section int) (*index, error) {
 	case annotationSection:
 		x.annotations = body
 	default:
-		x.keys = decodeKeys(nil, body)
+		x.keys = make([]keyEntry, 0, len(body)/8)
+		x.addKeys(body)
 	}
 	return x, nil
 }

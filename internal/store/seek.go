@@ -71,7 +71,7 @@ func (s *Store) loadIndex(v view, section int) (*index, error) {
 		v.segment.isSealed = false
 		s.mutex.Unlock()
 	}
-	x, err := v.buildIndex(v.limit, s.directory.options.BlockBytes)
+	x, err := v.buildIndex(v.limit, s.directory.options.BlockBytes, func(other int) bool { return other == section })
 	return x, s.explainError(err, v)
 }
 

@@ -83,8 +83,8 @@ func (s *segment) scan(from Position, limit uint64, visit frameVisitor) (Positio
 }
 
 // readBlocks returns the valid blocks that end at or before stream byte limit, and their size in the file.
-func (s *segment) readBlocks(limit uint64) (x *index, fileSize uint64) {
-	x = &index{end: s.start}
+func (s *segment) readBlocks(limit uint64, isNeeded func(section int) bool) (x *index, fileSize uint64) {
+	x = &index{end: s.start, isNeeded: isNeeded}
 	// A read error leaves the index empty, and the caller scans the frames instead.
 	size, _ := s.blocks.getSize()
 	data, _ := s.blocks.readAt(make([]byte, size), 0)
@@ -99,8 +99,8 @@ func (s *segment) readBlocks(limit uint64) (x *index, fileSize uint64) {
 
 // buildIndex returns the index up to stream byte limit, from the block file as far as that is valid and
 // from the frames after it. On an error the index covers the frames before the damage.
-func (s *segment) buildIndex(limit, blockBytes uint64) (*index, error) {
-	x, _ := s.readBlocks(limit)
+func (s *segment) buildIndex(limit, blockBytes uint64, isNeeded func(section int) bool) (*index, error) {
+	x, _ := s.readBlocks(limit, isNeeded)
 	nextBlock := x.end.Byte
 	_, err := s.scan(x.end, limit, func(start Position, f frame) bool {
 		if start.Byte >= nextBlock {

@@ -109,7 +109,7 @@ func (s *Store) recoverActive(durable Position, limit uint64) error {
 	if err != nil {
 		return err
 	}
-	blocks, blockFileSize := active.readBlocks(durable.Byte)
+	blocks, blockFileSize := active.readBlocks(durable.Byte, nil)
 	if err := errors.Join(active.blocks.shrink(blockFileSize), active.sealed.shrink(0)); err != nil {
 		return err
 	}
