@@ -10,7 +10,9 @@ import (
 type followingState struct {
 	leader ids.ReplicaID
 	// retired is true once the leader has stated that it no longer leads this term.
-	retired    bool
+	retired bool
+	// unanimous is true if every voter, this process included, voted for the leader.
+	unanimous  bool
 	useReserve bool
 	// verified is the index up to which the log is known to equal the leader's.
 	verified     uint64
@@ -80,11 +82,11 @@ func (r *Raft) tickLeaderQuery() {
 // handleLeaderMessage processes a message from the leader of the current term.
 func (r *Raft) handleLeaderMessage(m *Message) {
 	f := &r.following
-	if r.suspect && m.Flags.Has(FlagUnanimous) && r.election.grantedTerm == r.term && r.vote == m.From {
-		r.suspect = false
+	if m.Flags.Has(FlagUnanimous) && r.election.grantedTerm == r.term {
+		f.unanimous = true
 	}
 	// A suspect replica may have forgotten a higher term, so its response could confirm a deposed leader.
-	if r.suspect || f.retired {
+	if r.suspect && !f.unanimous || f.retired {
 		return
 	}
 	if r.role == RoleCandidate {
@@ -194,6 +196,10 @@ func (r *Raft) flushFollower() {
 	hasNews := index > f.acknowledged || f.owesResponse || f.rejection.pending
 	if f.leader == 0 || !hasNews || !r.writes.isStateDurable() {
 		return
+	}
+	// A suspect replica has regained whatever it lost only when it holds an entry of the unanimous leader.
+	if r.log.termAt(index) == r.term {
+		r.suspect = false
 	}
 	credit, status := r.computeCredit(index), r.host.LocalStatus()
 	m := r.newMessage(MessageAppendResponse, f.leader)

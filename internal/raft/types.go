@@ -233,7 +233,7 @@ type Config struct {
 	Snapshot Snapshot
 	// Entries follow Snapshot.Index without a gap. Client entries may be evicted.
 	Entries []Entry
-	// Suspect marks a disk that may have been rolled back. The replica follows no leader, and its vote
-	// counts only in a unanimous election, which clears the mark (see Raft.IsSuspect).
+	// Suspect marks a disk that may have been rolled back. The replica's vote counts only in a unanimous
+	// election, and it follows only the winner of one. The mark ends once it has caught up with that leader.
 	Suspect bool
 }
