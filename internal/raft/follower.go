@@ -124,15 +124,18 @@ func (r *Raft) handleAppend(m *Message) {
 		f.epoch, f.owesResponse = m.Sequence, true
 		return
 	}
+	// A leader that conflicts with a committed entry gets no response. It is stale, and the entry came in
+	// a snapshot from a later term.
 	if !r.log.contains(index, term) {
-		r.rejectAppend(m, max(r.log.findMatchCandidate(index, term), r.log.base))
+		if index > r.commit {
+			r.rejectAppend(m, max(r.log.findMatchCandidate(index, term), r.log.base))
+		}
 		return
 	}
 	for len(entries) > 0 && r.log.contains(entries[0].Index, entries[0].Term) {
 		index, entries = entries[0].Index, entries[1:]
 	}
 	if len(entries) > 0 && index < r.commit {
-		// A snapshot from a later term has shown that this leader is stale.
 		return
 	}
 	count := r.countAcceptable(index, entries)

@@ -149,6 +149,7 @@ func (r *Raft) TransferLeadership(now time.Duration, target ids.ReplicaID) error
 		return fmt.Errorf("%w: target=%v", ErrInvalidTransferee, target)
 	}
 	r.leading.transferee, r.leading.timeoutNowSent = target, false
+	p.probeDue = p.probeDue || p.match < r.log.last
 	r.leading.transferDeadline = now + r.options.TransferTimeout
 	return nil
 }

@@ -125,24 +125,42 @@ func (s *simulation) startController(log *logState) {
 // runController repeats ChangeConfiguration until the target has committed, then deletes the other replicas.
 func (s *simulation) runController(log *logState) {
 	if leader := log.findLeader(); leader != nil {
-		if position := slices.IndexFunc(log.target, func(id ids.ReplicaID) bool { return log.findMember(id).isLost() }); position >= 0 {
-			log.target = slices.Delete(log.target, position, position+1)
-			s.addTargetVoter(log)
-			log.ensureTargetVoter()
-		}
+		s.repairLostVoter(log, leader)
 		if err := leader.replica.ChangeConfiguration(log.target); err != nil {
 			s.failf("ChangeConfiguration: log=%d target=%v: %v", log.id, log.target, err)
 		}
 		leader.flush()
 		configuration, index := leader.core.Configuration()
 		if leader.core.HasCommittedInTerm() && leader.core.Term() == log.getNewest().commitTerm &&
-			index <= leader.core.CommitIndex() && configuration.Equal(raft.Configuration{Voters: log.target}) {
+			index <= leader.core.CommitIndex() && configuration.Equal(raft.Configuration{Voters: log.target}) && log.findLostVoter() < 0 {
 			log.deleteRemovedMembers()
 			log.isChanging = false
 			return
 		}
 	}
 	s.schedule(controllerInterval, func() { s.runController(log) })
+}
+
+// findLostVoter returns the position in target of a wiped or suspect replica, or -1.
+func (log *logState) findLostVoter() int {
+	return slices.IndexFunc(log.target, func(id ids.ReplicaID) bool { return log.findMember(id).isLost() })
+}
+
+// repairLostVoter replaces a lost voter. For a suspect one it usually causes an election instead, which
+// clears the suspicion if it is unanimous.
+func (s *simulation) repairLostVoter(log *logState, leader *host) {
+	position := log.findLostVoter()
+	switch {
+	case position < 0:
+	case !log.findMember(log.target[position]).node.isWiped && s.chance(0.9):
+		if s.chance(0.3) {
+			_ = leader.replica.TransferLeadership(0) // A refusal is retried.
+		}
+	default:
+		log.target = slices.Delete(log.target, position, position+1)
+		s.addTargetVoter(log)
+		log.ensureTargetVoter()
+	}
 }
 
 func (log *logState) deleteRemovedMembers() {

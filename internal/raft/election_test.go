@@ -1,0 +1,99 @@
+package raft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (c *testCluster) listLeaders(numbers ...int) (leaders []*testReplica) {
+	for _, number := range numbers {
+		if c.replicas[number].HasCommittedInTerm() {
+			leaders = append(leaders, c.replicas[number])
+		}
+	}
+	return leaders
+}
+
+func TestFailoverTakesOneTerm(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.connect(2, 3)
+	c.setSuspected(2, 1, true)
+	c.setSuspected(3, 1, true)
+	c.advance(5 * time.Millisecond)
+	require.Len(t, c.listLeaders(2, 3), 1)
+	require.Equal(t, uint64(2), c.replicas[2].Term())
+}
+
+func TestOneSuspiciousFollowerDoesNotDeposeLeader(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.setSuspected(3, 1, true)
+	c.advance(3 * time.Second)
+	require.Equal(t, RoleLeader, c.replicas[1].Role())
+	require.Equal(t, uint64(1), c.replicas[3].Term())
+
+	c.setSuspected(3, 1, false)
+	c.advance(2 * time.Second)
+	c.requireIdle()
+}
+
+func TestRestartedLeaderIsReplacedWithoutSuspicion(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.replicas[1].restart()
+	c.replicas[2].OnLinkReset(c.now, 1)
+	c.replicas[3].OnLinkReset(c.now, 1)
+	c.advance(100 * time.Millisecond)
+	require.Len(t, c.listLeaders(1, 2, 3), 1)
+}
+
+func TestLeaderStepsDownWhenOnlyReplicationIsCut(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.drop(func(m *Message) bool { return m.From == toID(1) && !m.Type.IsControl() })
+	c.replicas[1].propose(1)
+	c.advance(2 * time.Second)
+	require.Len(t, c.listLeaders(2, 3), 1)
+}
+
+func TestDeletedLeaderIsReplaced(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.drop(func(m *Message) bool { return m.Type == MessageTimeoutNow })
+	require.NoError(t, c.replicas[1].ProposeConfiguration(toIDs(2, 3), nil))
+	c.settle()
+	delete(c.replicas, 1)
+	c.advance(2 * time.Second)
+	require.Len(t, c.listLeaders(2, 3), 1)
+}
+
+func TestSlowDisksElectLeader(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	for _, r := range c.replicas {
+		r.restart()
+		r.isStalled = true
+	}
+	for range 20 {
+		c.advance(time.Second)
+		for _, r := range c.listReplicas() {
+			r.syncWrites()
+		}
+	}
+	require.Len(t, c.listLeaders(1, 2, 3), 1)
+}
+
+func TestLeadershipTransfer(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	leader := c.replicas[1]
+	require.ErrorIs(t, leader.TransferLeadership(c.now, toID(4)), ErrInvalidTransferee)
+	c.connect(1, 2)
+	require.NoError(t, leader.TransferLeadership(c.now, toID(3)))
+	_, err := leader.Propose(EntryClient, nil)
+	require.ErrorIs(t, err, ErrTransferring)
+	c.advance(600 * time.Millisecond)
+	index := leader.propose(1)
+
+	c.filter = nil
+	require.NoError(t, leader.TransferLeadership(c.now, toID(3)))
+	c.advance(200 * time.Millisecond)
+	require.Len(t, c.listLeaders(3), 1)
+	require.Equal(t, index+1, c.replicas[3].CommitIndex())
+}
