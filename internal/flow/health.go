@@ -27,7 +27,15 @@ type Health struct {
 
 // IsDegraded reports whether the node should give up its leaderships if a healthier node exists.
 func (h Health) IsDegraded() bool {
-	return h.DiskFull || h.FsyncDelay >= slowFsyncDelay || h.ApplyDelay >= slowApplyDelay || h.BacklogPercent >= SlowBacklogPercent
+	return h.HasDiskFault() || h.IsApplyBehind()
+}
+
+// HasDiskFault reports whether the node's disk is slow or full.
+func (h Health) HasDiskFault() bool { return h.DiskFull || h.FsyncDelay >= slowFsyncDelay }
+
+// IsApplyBehind reports whether the node applies more slowly than its logs commit.
+func (h Health) IsApplyBehind() bool {
+	return h.ApplyDelay >= slowApplyDelay || h.BacklogPercent >= SlowBacklogPercent
 }
 
 // IsClearlyHealthierThan reports whether leadership should move from a node with health leader to h. h must

@@ -90,11 +90,11 @@ func (r *Replica) OnApplied(index uint64) {
 	r.account.SetUsed(flow.Applying, 0)
 	r.advanceApplied(index)
 
-	// Applied payloads are needed again only for a follower that trails.
+	// Applied payloads are needed again only for a follower that trails and can take them.
 	evictIndex := a.appliedIndex
 	if r.isLeader() {
 		for _, follower := range r.getFollowers() {
-			if follower.Reachable && follower.State == raft.FollowerReplicating {
+			if follower.Reachable && follower.State == raft.FollowerReplicating && hasCredit(&follower) {
 				evictIndex = min(evictIndex, follower.Match)
 			}
 		}
@@ -157,7 +157,9 @@ func (r *Replica) compactLog() {
 	if a.compactedIndex >= a.checkpointIndex || r.recovery.isInstalling {
 		return
 	}
-	r.core.SetMaxPin(raft.Credit(r.account.PinLimit()))
+	if r.isLeader() {
+		r.core.SetMaxPin(raft.Credit(r.computePinLimit()))
+	}
 	if index := r.core.Compact(a.checkpointIndex); index > a.compactedIndex {
 		a.compactedIndex = index
 		r.host.ReleaseEntries(index)
@@ -166,3 +168,19 @@ func (r *Replica) compactLog() {
 	}
 	r.account.SetPinned(r.getClientSize(a.compactedIndex, a.checkpointIndex))
 }
+
+// computePinLimit returns zero if the only followers behind the checkpoint are out of credit. Compaction then
+// pauses them, and their snapshots free their nodes' pools. Pinning for them would leave thousands of
+// replicas behind for good, each by too little to be paused for its lag.
+func (r *Replica) computePinLimit() flow.Amount {
+	for _, follower := range r.getFollowers() {
+		if follower.Match < r.apply.checkpointIndex && follower.Reachable && (follower.State == raft.FollowerRecovering ||
+			follower.State == raft.FollowerReplicating && (follower.Required || hasCredit(&follower))) {
+			return r.account.PinLimit()
+		}
+	}
+	return flow.Amount{}
+}
+
+// hasCredit reports whether follower can accept all the entries that the leader has.
+func hasCredit(follower *raft.FollowerStatus) bool { return follower.Credit.Covers(raft.Credit{}) }

@@ -286,3 +286,35 @@ func TestLargestAppendFitsTheSmallestBacklog(t *testing.T) {
 	require.Equal(t, CodeInvalid, c.appendAndWait([]byte("no header")).Code)
 	c.requireConvergence()
 }
+
+func TestFirstNodeToDrainDoesNotGetEveryLog(t *testing.T) {
+	limits := createTestLimits()
+	limits.NodeBacklog.Bytes = 32 << 20
+	c := startCluster(t, limits, 16)
+	for _, node := range c.nodes {
+		node.applyRate = 500 * recordBytes
+	}
+	writer := c.startLoad(firstLog, 16, 3000)
+	c.runFor(12 * time.Second)
+	c.getNode(2).applyRate = unlimitedRate
+	c.runFor(2 * time.Second)
+	c.getNode(1).applyRate, c.getNode(3).applyRate = unlimitedRate, unlimitedRate
+	c.requireConvergence(writer)
+	require.Zero(t, c.eventCounts[EventLeaderTransfer])
+}
+
+// No single log falls far enough behind to be paused for its lag.
+func TestFullPoolIsFreedBySnapshots(t *testing.T) {
+	const logCount = 32
+	limits := flow.NewLimits(flow.DefaultMemoryBytes)
+	limits.ReplicaBacklog.Bytes, limits.NodeBacklog.Bytes, limits.CheckpointInterval = 16<<20, 64<<20, time.Second
+	c := startCluster(t, limits, logCount)
+	c.getNode(3).applyRate = 100 * recordBytes
+	writer := c.startLoad(firstLog, logCount, 4000)
+	c.runFor(12 * time.Second)
+	require.GreaterOrEqual(t, c.eventCounts[EventSnapshotInstalled], logCount/4)
+	require.Less(t, c.getNode(1).peakCacheBytes, int64(1<<20), "the leader must not cache for a follower without credit")
+	c.getNode(3).applyRate = unlimitedRate
+	c.requireConvergence(writer)
+	require.Zero(t, writer.countFailures())
+}

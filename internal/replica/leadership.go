@@ -21,6 +21,9 @@ const (
 	slowDuration = 150 * time.Millisecond
 	// transferInterval is the least time between gaining leadership or trying a transfer, and the next try.
 	transferInterval = time.Second
+	// drainDuration is how long after all followers were behind in apply the leader's own apply is no
+	// reason to hand over. Without it, the node that drains first after a common slowdown gets every log.
+	drainDuration = 10 * time.Second
 	// healthierRatio is how many times smaller a successor's backlog must be.
 	healthierRatio = 4
 )
@@ -38,6 +41,7 @@ type leadershipState struct {
 	isSlow           bool
 	slowTime         time.Duration
 	nextTransferTime time.Duration
+	drainEndTime     time.Duration
 
 	// targetVoters is the argument of an unfinished ChangeConfiguration.
 	targetVoters []ids.ReplicaID
@@ -115,7 +119,10 @@ func (r *Replica) checkLeaderSpeed(now time.Duration) {
 	}
 	// A full disk is certain, and refuses every append.
 	if health.DiskFull || now >= l.slowTime+slowDuration {
-		if now >= l.nextTransferTime && r.core.Transferee() == 0 {
+		if !slices.ContainsFunc(r.getFollowers(), func(f raft.FollowerStatus) bool { return !r.host.GetHealth(f.ID.Node()).IsApplyBehind() }) {
+			l.drainEndTime = now + drainDuration
+		}
+		if now >= l.nextTransferTime && r.core.Transferee() == 0 && (health.HasDiskFault() || now >= l.drainEndTime) {
 			target := r.selectSuccessor(func(follower *raft.FollowerStatus) bool { return r.isHealthier(follower, health, isBacklogged) })
 			if target != 0 && r.TransferLeadership(target) == nil {
 				l.nextTransferTime = now + transferInterval

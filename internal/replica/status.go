@@ -44,7 +44,9 @@ type Status struct {
 	Configuration, CommittedConfiguration raft.Configuration
 
 	LastIndex, CommitIndex, AppliedIndex, CheckpointIndex uint64
-	FirstOffset, AppliedOffset, NextOffset                uint64
+	// LastTerm is the term of the entry at LastIndex.
+	LastTerm                               uint64
+	FirstOffset, AppliedOffset, NextOffset uint64
 	// CommittedBytes and AppliedBytes count the records ever committed and applied here. The lag of a replica
 	// is the leader's CommittedBytes minus that replica's AppliedBytes.
 	CommittedBytes, AppliedBytes uint64
@@ -89,6 +91,7 @@ func (r *Replica) Status() Status {
 		CommittedBytes: committedBytes, AppliedBytes: committedBytes - min(unappliedBytes, committedBytes),
 		Backlog: r.account.Backlog(), PauseCount: r.recovery.pauseCount, Cursors: r.state.Cursors(),
 	}
+	status.LastTerm, _ = r.core.TermAt(status.LastIndex)
 	if r.recovery.request.TargetIndex > 0 || r.recovery.isInstalling {
 		status.State = StateRecovering
 	}

@@ -1,0 +1,5 @@
+package replica
+
+// ForceSoleVoter makes this replica the only voter of its log, which may lose committed entries; see
+// raft.Raft.ForceSoleVoter.
+func (r *Replica) ForceSoleVoter() { r.core.ForceSoleVoter(r.host.Now()) }
