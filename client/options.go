@@ -58,7 +58,7 @@ func WithSilenceTimeout(timeout time.Duration) Option {
 
 // WithBatchInterval sets the minimum time between two writes of appends to one node. An append that
 // follows a pause of this length is sent at once. The default is 250µs and the maximum is 100ms; 0 gives
-// the lowest latency at about twice the CPU time. journal/client-batching.md has the measurements.
+// the lowest latency and costs more CPU time. journal/client-batching.md has the measurements.
 func WithBatchInterval(interval time.Duration) Option {
 	return func(c *config) { c.batchInterval = interval }
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // ratePerGenerator is well below what one goroutine can submit.
-const ratePerGenerator = 200_000
+const ratePerGenerator = 100_000
 
 // generatorTick is the resolution of the schedule. Waking for every append would cost more CPU than the
 // append itself. The wait for the tick counts as latency.
@@ -48,7 +48,7 @@ func (r *run) generateAppends(ctx context.Context, generatorIndex uint64, second
 	for number := generatorIndex; number < totalCount && ctx.Err() == nil; number += step {
 		dueTime := r.schedule.getDueTime(number)
 		lag := time.Since(r.startTime) - dueTime
-		if lag < 0 && !waitUntil(ctx, r.startTime.Add((dueTime + generatorTick - 1).Truncate(generatorTick))) {
+		if lag < 0 && !waitUntil(ctx, r.startTime.Add((dueTime+generatorTick-1).Truncate(generatorTick))) {
 			return
 		}
 		raiseTo(&r.maxSendLag, int64(lag))

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
@@ -103,21 +105,16 @@ func (r *run) prepareLogs(ctx context.Context) error {
 	return err
 }
 
-// createLogs does not need the catalog's majority, or the admin right, if the last of names exists.
+// createLogs ignores a missing admin right, because the logs may exist already.
 func (r *run) createLogs(ctx context.Context, names []string) error {
-	callContext, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	request := &weirv1.CreateLogsRequest{Names: names, ReplicaCount: uint32(r.config.Replicas), IfAbsent: true}
-	_, err := r.client.Admin().CreateLogs(callContext, request)
-	if err == nil {
-		return nil
+	_, err := r.client.Admin().CreateLogs(ctx, request)
+	if err != nil && status.Code(err) != codes.PermissionDenied {
+		return fmt.Errorf("create logs: %s", status.Convert(err).Message())
 	}
-	if weirv1.ExtractError(err) != nil {
-		if _, readErr := r.client.Read(ctx, names[len(names)-1], client.Position{}, 1); readErr == nil {
-			return nil
-		}
-	}
-	return fmt.Errorf("create logs: %w", err)
+	return nil
 }
 
 func (r *run) findLeader(ctx context.Context, log string) (string, error) {

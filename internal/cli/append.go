@@ -62,8 +62,9 @@ func newAppendCommand(options *globalOptions) *cobra.Command {
 func (o *globalOptions) appendLines(command *cobra.Command, cluster *client.Client, log string, settings appendOptions) error {
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
-	lines := startLineReader(ctx, command.InOrStdin(), settings.idempotencyKey != "")
+	lines := startLineReader(ctx, command.InOrStdin(), settings.idempotencyKey != "", len(settings.key)+1)
 	batch := client.Batch{IdempotencyKey: settings.idempotencyKey, ExpectedOffset: settings.expectedOffset}
+	key := []byte(settings.key)
 	var output []byte
 	for lineNumber := 1; ; lineNumber += len(batch.Records) {
 		values, err := lines.receiveLines(ctx)
@@ -74,7 +75,6 @@ func (o *globalOptions) appendLines(command *cobra.Command, cluster *client.Clie
 			return fmt.Errorf("read line %d of stdin: %w", lineNumber, err)
 		}
 		batch.Records = batch.Records[:0]
-		key := []byte(settings.key)
 		for _, value := range values {
 			batch.Records = append(batch.Records, client.Record{Key: key, Value: value})
 		}
@@ -107,12 +107,13 @@ type lineReader struct {
 }
 
 // startLineReader ends a batch when it is full or when the next line has not arrived yet, so that an
-// interactive line is not delayed. With isAtomic, the whole input is one batch.
-func startLineReader(ctx context.Context, input io.Reader, isAtomic bool) *lineReader {
+// interactive line is not delayed. With isAtomic, the whole input is one batch. Each line counts as
+// overheadBytes more than its length.
+func startLineReader(ctx context.Context, input io.Reader, isAtomic bool, overheadBytes int) *lineReader {
 	reader := &lineReader{batches: make(chan [][]byte, 1)}
 	go func() {
 		defer close(reader.batches)
-		reader.err = splitLines(input, isAtomic, func(batch [][]byte) bool {
+		reader.err = splitLines(input, isAtomic, overheadBytes, func(batch [][]byte) bool {
 			select {
 			case reader.batches <- batch:
 				return true
@@ -137,7 +138,7 @@ func (r *lineReader) receiveLines(ctx context.Context) ([][]byte, error) {
 }
 
 // splitLines passes batches to yield until it returns false. It returns io.EOF at the end of the input.
-func splitLines(input io.Reader, isAtomic bool, yield func([][]byte) bool) error {
+func splitLines(input io.Reader, isAtomic bool, overheadBytes int, yield func([][]byte) bool) error {
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(make([]byte, lineBatchBytes), maxLineBytes)
 	// Unlike bufio.ScanLines, this keeps a carriage return: a payload is never altered.
@@ -154,7 +155,7 @@ func splitLines(input io.Reader, isAtomic bool, yield func([][]byte) bool) error
 	batchBytes := 0
 	for scanner.Scan() {
 		batch = append(batch, bytes.Clone(scanner.Bytes()))
-		batchBytes += len(scanner.Bytes()) + 1
+		batchBytes += len(scanner.Bytes()) + overheadBytes
 		if isAtomic {
 			if batchBytes > maxLineBytes {
 				return fmt.Errorf("the input of one atomic append exceeds %d bytes", maxLineBytes)

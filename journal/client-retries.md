@@ -1,0 +1,35 @@
+# Client retries: no duplicate, no reordering, honest errors
+
+## Problem
+
+The client pipelines thousands of appends per log and must retry them through a failover inside 2 s. The log deduplicates by (producer, epoch, sequence), rejects gaps, and fences old epochs. The hard case: append A reaches its deadline while B, sent after it, has an unknown outcome and time left. A new epoch for B can store it twice. The old number needs A's sequence to be filled.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fail every uncertain append when the oldest expires | Simple and safe, but it turns up to a whole window of appends with time left into timeouts. Rejected by reasoning, not measured. |
+| Fence the epoch, then ask which sequences were stored | Needs another committed command, and results of old epochs in every checkpoint. Not built. |
+| Report A's timeout, but keep resending A while B needs it | Chosen. A timeout already means "may be stored". It costs one copy of A's payload, on this path only. |
+
+A producer works in rounds. At the first temporary failure it stops sending and waits for the outstanding results. The next round keeps the numbers of the leading appends that may be stored, and gives all others new numbers in a new epoch. Reusing the number of a refused append would save epochs, but an append that was refused in every attempt only proves that its successors are not stored if its number is never used again.
+
+Appends go only to a node whose stream has delivered a heartbeat, so trying a dead or frozen node does not make an outcome unknown. After a redirect or a failure, one append probes the node before the rest follow.
+
+## Busy
+
+The window halves on busy and grows by one per success. An append in a busy log is given up as busy once three quarters of its timeout have passed; otherwise the head of a standing queue is always sent just before its deadline, and a certain busy becomes an uncertain timeout.
+
+Measured with 3 nodes, 4 logs, 10,000 appends/s of 1 KiB, apply limited to 5 MB/s on every node and a 2 MiB backlog limit, for 8 s: once the backlog was full, 4,755 to 5,328 acknowledged per second against a cap of about 4,800; in all 31,814 busy, 0 timeouts, maximum latency 1.57 s. The cost is the standing queue: the median acknowledged append took 1.4 s.
+
+That backoff also keeps an overload from reaching the servers, which hides what an overload test is meant to show. `WithoutRetries` (`weir bench --no-retries`) sends every append once, without a sequence number. It is off by default because a failover then fails appends.
+
+## What went wrong
+
+- **A duplicate, found by `TestRandomFaults` in 5 of its first 8 seeds.** An append that expired before it had a number stayed in the queue between numbered ones. The next round took it for a gap and renumbered its uncertain successors. All the scripted tests passed with this bug. After the fix, 200 seeds pass (`go test ./client -run RandomFaults -seeds 200`), and `TestUnsentExpiredAppendLeavesNoGap` keeps the case.
+- **Wrong guess: `ClientConn.Close` is quick.** With a leader under SIGSTOP at 40,000 appends/s, the slowest append took 1,023 ms, which is the stall timeout and not the 500 ms silence timeout, and 7,119 of 108,433 tailed records were later than 2 s. Close first tries to write a GOAWAY frame, the frozen node's socket was full, and every call on the connection stayed blocked meanwhile. The session now closes the socket itself first. In the next run the slowest append took 853 ms and no tailed record was late. The in-memory cluster could not show this, because its frozen nodes still read their sockets.
+- The client and the sequencer briefly disagreed on whether sequences start at 0 or 1. The in-memory cluster now uses the production sequencer, so the client's tests fail on any such drift.
+
+## Still slow
+
+A unary read that a live follower forwards to a frozen leader waits for its attempt timeout of 1 s. Read p99 was 1.17 s in the SIGSTOP run.
