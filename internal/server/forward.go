@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -75,8 +74,8 @@ func (c leaderCall[Response]) run(ctx context.Context, service *logService) (res
 		}
 		if leader != 0 && leader != service.cluster.NodeID() {
 			response, canRetry, err := c.forward(ctx, service, leader, isFirstAttempt)
-			if err != nil && weirv1.ExtractError(err).GetCode() == weirv1.ErrorCode_ERROR_CODE_TIMEOUT || canRetry {
-				service.leaders.store(log.ID, 0)
+			if err == nil {
+				service.leaders.store(log.ID, leader)
 			}
 			if !canRetry {
 				return response, err
@@ -132,15 +131,12 @@ func (c leaderCall[Response]) forward(ctx context.Context, service *logService, 
 }
 
 // guessLeader returns the leader that the local replica knows or, if the log has no replica here, the
-// one that the last probe found. It returns 0 if there is neither.
+// one that answered recently. It returns 0 if there is neither.
 func (s *logService) guessLeader(log *catalog.Log, localHint ids.NodeID) ids.NodeID {
 	if localHint != 0 || log.ReplicaOn(s.cluster.NodeID()) != 0 {
 		return localHint
 	}
-	if cached := s.leaders.load(log.ID); log.ReplicaOn(cached) != 0 {
-		return cached
-	}
-	return 0
+	return s.leaders.load(log.ID)
 }
 
 // probeLeader asks every replica of log at once, and returns the first node that names itself as the
@@ -180,13 +176,3 @@ func (s *logService) isLeaderOf(ctx context.Context, candidate ids.NodeID, log *
 	return err == nil && len(response.Routes) == 1 && response.Routes[0].LeaderAddress == findAddress(s.cluster.Catalog(), candidate)
 }
 
-// leaderCache is a direct-mapped cache of the leaders of logs. A collision only yields a wrong guess.
-type leaderCache [1 << 14]atomic.Uint32
-
-func (c *leaderCache) load(log ids.LogID) ids.NodeID {
-	return ids.NodeID(c[int(log)%len(c)].Load())
-}
-
-func (c *leaderCache) store(log ids.LogID, leader ids.NodeID) {
-	c[int(log)%len(c)].Store(uint32(leader))
-}
