@@ -65,7 +65,9 @@ func startNode(t testing.TB, id ids.NodeID, setup nodeSetup) *testNode {
 	logger := slog.New(slog.DiscardHandler)
 	n := &testNode{id: id, applied: make(map[ids.LogID]chan struct{}), installed: make(map[ids.LogID]uint64)}
 	var err error
-	n.wal, _, err = wal.Open(wal.Options{FS: setup.fileSystem, Directory: filepath.Join("/", setup.directory, "wal")})
+	n.wal, _, err = wal.Open(wal.Options{
+		FS: setup.fileSystem, Directory: filepath.Join("/", setup.directory, "wal"), MinSegmentBytes: 256 << 10,
+	})
 	require.NoError(t, err)
 	n.engine, err = apply.New(apply.Options{
 		FS: setup.fileSystem, Directory: filepath.Join("/", setup.directory, "logs"), WAL: n.wal, Logger: logger,

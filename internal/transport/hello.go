@@ -69,7 +69,7 @@ func decodeHello(body []byte) (hello, error) {
 	}
 	headerBytes, err := binary.Decode(body, binary.LittleEndian, &h.helloHeader)
 	if err != nil {
-		return h, fmt.Errorf("%w: hello header: %v", ErrMalformed, err)
+		return h, fmt.Errorf("%w: hello header: %w", ErrMalformed, err)
 	}
 	rest := body[headerBytes:]
 	for _, text := range []*string{&h.clusterID, &h.address} {

@@ -139,7 +139,7 @@ func decodeMessages(body []byte, from, to ids.NodeID, messages []raft.Message) (
 		message := &messages[len(messages)-1]
 		var err error
 		if rest, err = raft.DecodeMessage(rest, message); err != nil {
-			return 0, nil, fmt.Errorf("%w: %v", ErrMalformed, err)
+			return 0, nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 		}
 		if message.From.Node() != from || message.To.Node() != to {
 			return 0, nil, fmt.Errorf("%w: message from replica=%s to replica=%s on the connection from node=%d to node=%d",

@@ -52,7 +52,8 @@ func TestBlockedReplicationLaneIsBoundedAndReportsLoss(t *testing.T) {
 	a.sendMessage(b, raft.MessageVote, 5000, nil)
 	waitUntil(t, "the vote passes the blocked lane", func() bool { return b.hasReceived(5000) })
 	waitUntil(t, "backpressure counts as activity", func() bool {
-		return b.SamplePeers(nil)[0].Activity[LaneReplication] != b.SamplePeers(nil)[0].Activity[LaneReplication]
+		first, second := b.SamplePeers(nil)[0], b.SamplePeers(nil)[0]
+		return first.Activity[LaneReplication] != second.Activity[LaneReplication]
 	})
 	b.replicationGate.Unlock()
 
