@@ -1,6 +1,9 @@
 package vfs
 
-import "io"
+import (
+	"errors"
+	"io"
+)
 
 // faultFile is an open file of a FaultFS.
 type faultFile struct {
@@ -67,7 +70,7 @@ func (f *faultFile) recordOverwrite(offset int64, sizeBytes int) error {
 			return nil
 		}
 		change.oldData = NewAlignedBuffer(sizeBytes)
-		if _, err := f.File.ReadAt(change.oldData, offset); err != nil && err != io.EOF {
+		if _, err := f.File.ReadAt(change.oldData, offset); err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
 		f.state.savedBytes += sizeBytes

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -164,7 +165,7 @@ func (m *MemFS) run(operation Operation, path string, action func() error) (err 
 	if err == nil {
 		err = action()
 	}
-	if err != nil && err != io.EOF {
+	if err != nil && !errors.Is(err, io.EOF) {
 		return &fs.PathError{Op: string(operation), Path: path, Err: err}
 	}
 	return err

@@ -107,7 +107,7 @@ func (osFS) Usage(directory string) (Usage, error) {
 	if err := unix.Statfs(directory, &stat); err != nil {
 		return Usage{}, &fs.PathError{Op: "statfs", Path: directory, Err: err}
 	}
-	blockBytes := int64(stat.Bsize)
+	blockBytes := int64(stat.Bsize) //nolint:unconvert // The type of Bsize depends on the platform.
 	return Usage{FreeBytes: int64(stat.Bavail) * blockBytes, TotalBytes: int64(stat.Blocks) * blockBytes}, nil
 }
 
@@ -139,7 +139,7 @@ func (f osFile) callSystem(name string, call func(fd int) error) error {
 	}
 	var callErr error
 	err = connection.Control(func(fd uintptr) {
-		for callErr = call(int(fd)); callErr == unix.EINTR; {
+		for callErr = call(int(fd)); errors.Is(callErr, unix.EINTR); {
 			callErr = call(int(fd))
 		}
 	})

@@ -23,20 +23,14 @@ type Batch struct {
 	entries   []raft.Entry
 	sizeBytes int64
 	onDurable func(error)
-	// isInternal is set on the WAL's own batches, which do not advance DurablePosition.
-	isInternal bool
+	// changesLog is true if the batch advances DurablePosition.
+	changesLog bool
 }
 
 var batchPool = sync.Pool{New: func() any { return new(Batch) }}
 
 // NewBatch returns an empty batch from a pool, to which Submit returns it.
 func NewBatch() *Batch { return batchPool.Get().(*Batch) }
-
-func newInternalBatch() *Batch {
-	batch := NewBatch()
-	batch.isInternal = true
-	return batch
-}
 
 // complete runs the callback and returns the batch to the pool.
 func (b *Batch) complete(err error) {
@@ -58,6 +52,7 @@ func (b *Batch) SizeBytes() int64 { return b.sizeBytes }
 func (b *Batch) addRecord(r record) {
 	b.records = append(b.records, r)
 	b.sizeBytes += r.computeSize()
+	b.changesLog = b.changesLog || (r.source == nil && !r.kind.isValue())
 }
 
 // AddEntries appends consecutive entries to log, discarding its entries from entries[0].Index on. Every

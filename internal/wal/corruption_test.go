@@ -36,12 +36,12 @@ func overwriteBytes(t testing.TB, fileSystem vfs.FS, path string, offset int, da
 	require.NoError(t, errors.Join(err, file.Close()))
 }
 
-// createKilledWAL returns the files, with recycled segments, of a process that was killed while idle.
-func createKilledWAL(t *testing.T) (killed *vfs.MemFS, expected model) {
+// createKilledWAL returns the files of a process that was killed while idle.
+func createKilledWAL(t *testing.T, batchCount int) (killed *vfs.MemFS, expected model) {
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem := vfs.NewMemFS()
 		w, _ := openWAL(t, newTestOptions(fileSystem))
-		expected = writeRandomBatches(t, w, newModel(), rand.New(rand.NewPCG(3, 3)), 60)
+		expected = writeRandomBatches(t, w, newModel(), rand.New(rand.NewPCG(3, 3)), batchCount)
 		time.Sleep(time.Second)
 		killed = fileSystem.CrashClone(nil)
 	})
@@ -62,7 +62,14 @@ func isCorruptionReported(t *testing.T, fileSystem vfs.FS, expected model) bool 
 // The test damages every block of every file in turn: a bit in the frame header's position, a bit in the
 // payload's position, a bit anywhere, and a zeroed sector.
 func TestDamageIsNeverMistakenForTornTail(t *testing.T) {
-	killed, expected := createKilledWAL(t)
+	// The counts cover one segment, several segments and recycled segments.
+	for _, batchCount := range []int{1, 4, 9, 14, 60} {
+		killed, expected := createKilledWAL(t, batchCount)
+		damageEveryBlock(t, killed, expected)
+	}
+}
+
+func damageEveryBlock(t *testing.T, killed *vfs.MemFS, expected model) {
 	random := rand.New(rand.NewPCG(4, 4))
 	files, reportedCount := readFiles(t, killed), 0
 	for _, path := range slices.Sorted(maps.Keys(files)) {
@@ -82,7 +89,7 @@ func TestDamageIsNeverMistakenForTornTail(t *testing.T) {
 			}
 		}
 	}
-	require.Greater(t, reportedCount, 20)
+	require.Positive(t, reportedCount)
 }
 
 func TestMissingFileIsCorruption(t *testing.T) {
@@ -100,19 +107,39 @@ func TestMissingFileIsCorruption(t *testing.T) {
 	}
 }
 
-func TestTornTailIsDiscardedAndLowersNoPosition(t *testing.T) {
-	fileSystem := vfs.NewMemFS()
-	w, _ := openWAL(t, newTestOptions(fileSystem))
-	require.NoError(t, w.Write(makeEntryBatch(1, 1, 1, 10)))
-	clones := make(chan *vfs.MemFS, 1)
-	w.Submit(makeEntryBatch(1, 2, 1, 10_000), func(error) { clones <- fileSystem.CrashClone(nil) })
-	torn, path := <-clones, formatSegmentPath(testDirectory, 1)
-	overwriteBytes(t, torn, path, bytes.Index(readFiles(t, torn)[path], bytes.Repeat([]byte{2}, 512))+1024, make([]byte, 512))
+// zeroEntrySector damages the payload of an entry from makeEntries.
+func zeroEntrySector(t *testing.T, fileSystem vfs.FS, index byte) {
+	for path, data := range readFiles(t, fileSystem) {
+		if offset := bytes.Index(data, bytes.Repeat([]byte{index}, 1024)); offset >= 0 {
+			overwriteBytes(t, fileSystem, path, offset+512, make([]byte, 512))
+		}
+	}
+}
 
-	w, recovered := openWAL(t, newTestOptions(torn))
-	require.True(t, recovered.HasTornTail)
-	require.Len(t, recovered.Logs[1].Entries, 1)
-	require.EqualValues(t, 1, w.DurablePosition())
+// The larger entry starts a new segment, whose sequence number then goes to another file.
+func TestTornTailIsDiscarded(t *testing.T) {
+	for _, sizeBytes := range []int{10_000, 24_000} {
+		fileSystem := vfs.NewMemFS()
+		w, _ := openWAL(t, newTestOptions(fileSystem))
+		require.NoError(t, w.Write(makeEntryBatch(1, 1, 1, 2000)))
+		clones := make(chan *vfs.MemFS, 1)
+		w.Submit(makeEntryBatch(1, 2, 1, sizeBytes), func(error) { clones <- fileSystem.CrashClone(nil) })
+		torn := <-clones
+		zeroEntrySector(t, torn, 2)
+
+		alsoCorrupt := torn.CrashClone(nil)
+		zeroEntrySector(t, alsoCorrupt, 1)
+		_, _, err := Open(newTestOptions(alsoCorrupt))
+		require.ErrorIs(t, err, ErrCorrupt)
+
+		w, recovered := openWAL(t, newTestOptions(torn))
+		require.True(t, recovered.HasTornTail)
+		require.Len(t, recovered.Logs[1].Entries, 1)
+		require.EqualValues(t, 1, w.DurablePosition())
+		w.Submit(makeEntryBatch(1, 2, 1, 2*testSegmentBytes), func(error) { clones <- torn.CrashClone(nil) })
+		_, recovered = openWAL(t, newTestOptions(<-clones))
+		require.Len(t, recovered.Logs[1].Entries, 2)
+	}
 }
 
 func TestReadOfDamagedRecordIsFatal(t *testing.T) {
@@ -128,7 +155,7 @@ func TestReadOfDamagedRecordIsFatal(t *testing.T) {
 }
 
 func TestUnknownVersionIsRefused(t *testing.T) {
-	killed, _ := createKilledWAL(t)
+	killed, _ := createKilledWAL(t, 1)
 	metadata := encodeMetadata(1)[:metadataBytes-8]
 	metadata[len(metadataMagic)]++
 	metadata = littleEndian.AppendUint64(metadata, xxh3.Hash(metadata))

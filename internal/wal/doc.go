@@ -21,6 +21,9 @@
 //   - Space is allocated before it is used, so a full disk delays a batch and never fails it.
 //   - A failed write or fsync fails the WAL for good and is never retried.
 //
+// Two losses look like a torn tail, and only a peer that saw a higher DurablePosition can reveal them: damage to
+// a last frame that has no successor yet, and the removal of the newest segment's file.
+//
 // # Goroutines
 //
 // The writer (writer.go) owns the active segment and runs the callbacks. The allocator (pool.go) prepares spare

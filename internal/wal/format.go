@@ -134,6 +134,8 @@ const (
 	kindDeleteValue
 )
 
+func (k recordKind) isValue() bool { return k == kindSetValue || k == kindDeleteValue }
+
 // record is the decoded form of every kind of record.
 type record struct {
 	kind    recordKind
@@ -175,7 +177,7 @@ func (r *record) appendTo(buffer []byte, start address) []byte {
 	buffer = append(buffer, byte(r.kind))
 	buffer = littleEndian.AppendUint64(buffer, uint64(r.log))
 	buffer = littleEndian.AppendUint64(buffer, uint64(r.replica))
-	if r.kind == kindSetValue || r.kind == kindDeleteValue {
+	if r.kind.isValue() {
 		r.index = uint64(len(r.key))
 	}
 	buffer = littleEndian.AppendUint64(buffer, r.index)

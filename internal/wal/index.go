@@ -103,7 +103,7 @@ func (x *index) replaceLocation(target *location, replacement location) {
 // apply takes a durable record into account. It returns the record's log, or nil if it has none, was
 // deleted or the record is ignored.
 func (x *index) apply(r *record) *logIndex {
-	if r.kind == kindSetValue || r.kind == kindDeleteValue {
+	if r.kind.isValue() {
 		x.countLive(x.values[r.key], -1)
 		delete(x.values, r.key)
 		if r.kind == kindSetValue {

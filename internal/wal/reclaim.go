@@ -81,7 +81,7 @@ func (c *reclaimer) reclaimSegments() error {
 		}
 	}
 	if c.PendingBytes() == 0 && (c.canRetireSegment() || (c.SyncDelay() > slowSyncDelay && !c.IsFull())) {
-		return c.Write(newInternalBatch())
+		return c.Write(NewBatch())
 	}
 	return nil
 }
@@ -161,7 +161,7 @@ func (c *reclaimer) copyForward(source *segment) (err error) {
 	if c.buffer, err = source.readRange(c.buffer, 0, source.usedBytes); err != nil {
 		return err
 	}
-	c.batch = newInternalBatch()
+	c.batch = NewBatch()
 	var locations []location
 	for _, log := range c.index.listLogs() {
 		c.index.mutex.Lock()
@@ -241,6 +241,6 @@ func (c *reclaimer) maybeWriteBatch() error {
 		return nil
 	}
 	batch := c.batch
-	c.batch = newInternalBatch()
+	c.batch = NewBatch()
 	return c.Write(batch)
 }

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"math"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -68,15 +69,97 @@ func TestStalledLogDoesNotPinTheWAL(t *testing.T) {
 
 func TestWALShrinksAfterBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, _ := openWAL(t, newTestOptions(vfs.NewMemFS()))
+		fileSystem := vfs.NewMemFS()
+		w, _ := openWAL(t, newTestOptions(fileSystem))
 		for index := uint64(1); index <= 200; index++ {
 			require.NoError(t, w.Write(makeEntryBatch(1, index, 1, 12_000)))
 		}
 		require.Greater(t, w.SizeBytes(), int64(200*12_000))
-		writeCheckpoint(t, w, 1, 200)
 		w.Release(1, 200)
-		time.Sleep(time.Second)
+		writeCheckpoint(t, w, 1, 200)
+		for range 10 {
+			synctest.Wait()
+			// The worst crash keeps the removals.
+			require.NoError(t, fileSystem.SyncDirectory(testDirectory))
+			openWAL(t, newTestOptions(fileSystem.CrashClone(nil)))
+			time.Sleep(sealDelay / 2)
+		}
 		require.LessOrEqual(t, w.SizeBytes(), int64(8*testSegmentBytes))
+	})
+}
+
+// Slow fsyncs and a constant stream of batches make copies race with truncations, deletions and newer hard states.
+func TestCopiesNeverReplaceNewerRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := vfs.NewMemFS()
+		fileSystem := vfs.NewFaultFS(memory)
+		options := newTestOptions(fileSystem)
+		options.CheckpointBytes = 1
+		w, _ := openWAL(t, options)
+		fileSystem.SetFaults(vfs.Faults{FsyncDelay: 10 * time.Millisecond})
+		random, expected := rand.New(rand.NewPCG(6, 6)), newModel()
+		for range 60 {
+			for range 50 {
+				var batch *Batch
+				batch, expected = expected.generateBatch(random)
+				w.Submit(batch, nil)
+				time.Sleep(time.Duration(random.IntN(8)) * time.Millisecond)
+			}
+			require.NoError(t, w.Write(NewBatch()))
+			expected.releaseCheckpoints(w)
+			require.NoError(t, expected.compareEntries(w))
+			require.False(t, isCorruptionReported(t, memory.CrashClone(nil), expected))
+		}
+	})
+}
+
+// The truncation is pending when the copy of entry 1 is read, and is written in the same frame as the copy or in
+// the frame before it.
+func TestCopyDoesNotRestoreTruncatedEntry(t *testing.T) {
+	for _, isSameFrame := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			fileSystem := vfs.NewFaultFS(vfs.NewMemFS())
+			w, _ := openWAL(t, Options{FS: fileSystem, Directory: testDirectory})
+			require.NoError(t, w.Write(makeEntryBatch(1, 1, 1, 100)))
+			fileSystem.SetFaults(vfs.Faults{FsyncDelay: time.Millisecond})
+			if isSameFrame {
+				w.Submit(NewBatch(), nil)
+				synctest.Wait()
+			}
+			w.Submit(makeEntryBatch(1, 1, 1, 200), nil)
+			synctest.Wait()
+			require.NoError(t, (&reclaimer{WAL: w}).copyForward(w.index.segments[0]))
+			entries, err := w.ReadEntries(1, 1, 2, 0)
+			require.NoError(t, err)
+			require.Equal(t, makeEntries(1, 1, 200), entries)
+		})
+	}
+}
+
+func TestSegmentIsNotReusedDuringRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := vfs.NewMemFS()
+		w, _ := openWAL(t, newTestOptions(fileSystem))
+		require.NoError(t, w.Write(makeEntryBatch(1, 1, 1, 10_000)))
+		var readCount atomic.Int32
+		fileSystem.SetHook(func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OpRead && readCount.Add(1) == 1 {
+				time.Sleep(time.Hour)
+			}
+			return nil
+		})
+		result := make(chan error)
+		go func() {
+			_, err := w.ReadEntries(1, 1, 2, 0)
+			result <- err
+		}()
+		for index := uint64(2); index < 50; index++ {
+			synctest.Wait()
+			require.NoError(t, w.Write(makeEntryBatch(1, index, 1, 10_000)))
+			writeCheckpoint(t, w, 1, index)
+			w.Release(1, index)
+		}
+		require.NoError(t, <-result)
 	})
 }
 
@@ -131,5 +214,20 @@ func TestBatchWaitsForSpaceWhenReserveIsExhausted(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Zero(t, w.PendingBytes())
 		require.False(t, w.IsFull())
+	})
+}
+
+// Retiring a segment takes a frame, for which there must be room although no batch fits.
+func TestReleaseUnblocksExhaustedReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _, nextIndex := openFullWAL(t)
+		writeCheckpoint(t, w, 1, nextIndex-1)
+		for ; w.PendingBytes() == 0; nextIndex++ {
+			w.Submit(makeEntryBatch(1, nextIndex, 1, 4000), nil)
+			synctest.Wait()
+		}
+		w.Release(1, nextIndex)
+		time.Sleep(time.Second)
+		require.Zero(t, w.PendingBytes())
 	})
 }

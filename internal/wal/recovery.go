@@ -297,7 +297,7 @@ func (r *recovery) resumeWriting(last frameHeader, tornSegment *segment) error {
 	r.result.IsCopied = wasCopied || last.inode != r.active.inode
 	if r.result.IsCopied && !wasCopied {
 		// The next frame records the new inode, so it must carry this fact.
-		batch := newInternalBatch()
+		batch := NewBatch()
 		batch.SetValue(copiedKey, nil)
 		r.Submit(batch, nil)
 	}

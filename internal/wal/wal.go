@@ -110,8 +110,9 @@ func (w *WAL) Release(log ids.LogID, index uint64) {
 // PendingBytes returns the size of the batches that are submitted but not yet durable.
 func (w *WAL) PendingBytes() int64 { return w.pendingBytes.Load() }
 
-// DurablePosition returns the number of group commits of submitted batches since the WAL was created. It
-// increases before their callbacks run, and is lower after a restart only if durable data was lost.
+// DurablePosition returns the number of group commits that changed a log since the WAL was created. It
+// increases before their callbacks run, and is lower after a restart only if durable data was lost. Values do
+// not count: nodes store each other's positions as values, and would otherwise never become idle.
 func (w *WAL) DurablePosition() uint64 { return w.position.Load() }
 
 // SyncDelay returns the average duration of recent group commits, or the age of the one in progress if that
@@ -132,12 +133,12 @@ func (w *WAL) stopWith(err error) bool {
 	defer w.queueMutex.Unlock()
 	if w.stopErr == nil {
 		close(w.stop)
-	} else if w.stopErr != ErrClosed {
+	} else if !errors.Is(w.stopErr, ErrClosed) {
 		return false
 	}
 	w.stopErr = err
 	notify(w.wakeWriter)
-	return err != ErrClosed
+	return !errors.Is(err, ErrClosed)
 }
 
 // fail stops the WAL for good, unless err is nil.
@@ -157,7 +158,7 @@ func (w *WAL) Close() error {
 		w.stopWith(ErrClosed)
 		w.goroutines.Wait()
 		w.queueMutex.Lock()
-		if w.stopErr != ErrClosed {
+		if !errors.Is(w.stopErr, ErrClosed) {
 			w.closeErr = w.stopErr
 		}
 		w.queueMutex.Unlock()

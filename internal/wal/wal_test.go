@@ -203,6 +203,36 @@ func TestFailedFsyncIsFatalAndNotRetried(t *testing.T) {
 	})
 }
 
+// A killed process can leave a complete frame that is not durable. Open returns it, so the node may vouch for it.
+func TestOpenMakesRecoveredDataDurable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := vfs.NewMemFS()
+		w, _ := openWAL(t, newTestOptions(fileSystem))
+		synctest.Wait()
+		fileSystem.SetHook(func(operation vfs.Operation, _ string) error {
+			if operation == vfs.OpSync {
+				return syscall.EINTR
+			}
+			return nil
+		})
+		require.Error(t, w.Write(makeEntryBatch(1, 1, 1, 10)))
+		require.Error(t, w.Close())
+		fileSystem.SetHook(nil)
+		_, beforePowerLoss := openWAL(t, newTestOptions(fileSystem))
+		_, afterPowerLoss := openWAL(t, newTestOptions(fileSystem.CrashClone(nil)))
+		require.Len(t, beforePowerLoss.Logs, 1)
+		require.Equal(t, beforePowerLoss.Logs, afterPowerLoss.Logs)
+	})
+}
+
+func TestValuesDoNotAdvancePosition(t *testing.T) {
+	w, _ := openWAL(t, newTestOptions(vfs.NewMemFS()))
+	batch := NewBatch()
+	batch.SetValue("key", []byte("value"))
+	require.NoError(t, w.Write(batch))
+	require.Zero(t, w.DurablePosition())
+}
+
 func TestCloseWritesPendingBatches(t *testing.T) {
 	fileSystem := vfs.NewMemFS()
 	w, _ := openWAL(t, newTestOptions(fileSystem))

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -47,7 +48,7 @@ func (w *writer) writeUntilStopped() error {
 		stopErr := w.takeQueuedBatches()
 		var err error
 		switch {
-		case stopErr != nil && stopErr != ErrClosed:
+		case stopErr != nil && !errors.Is(stopErr, ErrClosed):
 			return nil
 		case len(w.pending) > 0:
 			err = w.writeGroup()
@@ -192,7 +193,7 @@ func (w *writer) writeFrame(batches []*Batch, payloadBytes int64) error {
 		position:    w.position.Load(),
 		inode:       w.active.inode,
 	}
-	if slices.ContainsFunc(batches, func(batch *Batch) bool { return !batch.isInternal }) {
+	if slices.ContainsFunc(batches, func(batch *Batch) bool { return batch.changesLog }) {
 		header.position++
 	}
 	w.index.mutex.Lock()
