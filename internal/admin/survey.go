@@ -86,7 +86,7 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 		Node: state.NodeName(hosted.ID.Node()), Role: string(hosted.Role), State: string(hosted.State),
 		BacklogBytes: uint64(hosted.Backlog.Bytes), BacklogEntries: uint64(hosted.Backlog.Entries),
 		LogId: uint64(hosted.Log), ReplicaId: uint64(hosted.ID), Term: hosted.Term,
-		CommitIndex: hosted.CommitIndex, AppliedIndex: hosted.AppliedIndex,
+		LastIndex: hosted.LastIndex, LastTerm: hosted.LastTerm, CommitIndex: hosted.CommitIndex, AppliedIndex: hosted.AppliedIndex,
 		FirstOffset: hosted.FirstOffset, NextOffset: hosted.NextOffset, AppliedOffset: hosted.AppliedOffset,
 		StoredBytes: hosted.StoredBytes, CommittedBytes: hosted.CommittedBytes, AppliedBytes: hosted.AppliedBytes,
 		Leader: state.NodeName(hosted.Leader.Node()), VoterCount: uint32(len(hosted.Configuration.Voters)),

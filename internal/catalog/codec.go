@@ -82,6 +82,10 @@ func encodeValue(value any) []byte {
 	if err != nil {
 		panic(fmt.Sprintf("encode %T: %v", value, err))
 	}
+	return addHeader(body)
+}
+
+func addHeader(body []byte) []byte {
 	data := append(make([]byte, 0, headerBytes+len(body)), formatVersion)
 	data = binary.BigEndian.AppendUint32(data, crc32.Checksum(body, crcTable))
 	return append(data, body...)

@@ -179,6 +179,12 @@ func (l Log) RenewReplica(voter ids.ReplicaID) Log {
 	return l
 }
 
+// KeepOnly returns a copy of the log whose only replica is survivor. The nodes delete the others at once.
+func (l Log) KeepOnly(survivor ids.ReplicaID) Log {
+	l.Voters, l.Retiring, l.Moving = []ids.ReplicaID{survivor}, nil, true
+	return l
+}
+
 // FinishMove returns a copy of the log without its retiring replicas, whose nodes then delete their data.
 // The caller must have seen Voters committed as the log's Raft configuration.
 func (l Log) FinishMove() Log {

@@ -55,13 +55,17 @@ func acquireSlot(ctx context.Context, slot chan<- struct{}) error {
 
 func (c *Cluster) fetchCatalog(ctx context.Context, mode clusterv1.FetchCatalogRequest_Mode, timeout time.Duration) error {
 	return c.callCatalogLeader(ctx, timeout, func(ctx context.Context, client nodeClient) error {
-		version := c.Catalog().Version
-		changes, err := client.FetchCatalog(ctx, &clusterv1.FetchCatalogRequest{Recipient: client.recipient, Version: version, Mode: mode})
-		if err != nil {
-			return err
-		}
-		return c.catalog.applyChanges(version, changes)
+		return c.fetchChanges(ctx, client, mode)
 	})
+}
+
+func (c *Cluster) fetchChanges(ctx context.Context, client nodeClient, mode clusterv1.FetchCatalogRequest_Mode) error {
+	version := c.Catalog().Version
+	changes, err := client.FetchCatalog(ctx, &clusterv1.FetchCatalogRequest{Recipient: client.recipient, Version: version, Mode: mode})
+	if err != nil {
+		return err
+	}
+	return c.catalog.applyChanges(version, changes)
 }
 
 // UpdateCatalog commits the delta that build returns for the newest catalog, and returns a catalog that
@@ -110,7 +114,7 @@ func (c *Cluster) callCatalogLeader(ctx context.Context, timeout time.Duration, 
 	if c.Catalog().ClusterID == "" {
 		return errNotMember
 	}
-	var lastErr error
+	lastFailure := "no time for an attempt"
 	for delay := retryDelay / 4; ; delay = min(2*delay, 10*retryDelay) {
 		candidates := c.listLeaderCandidates()
 		for i := 0; i < len(candidates) && ctx.Err() == nil; i++ {
@@ -125,13 +129,13 @@ func (c *Cluster) callCatalogLeader(ctx context.Context, timeout time.Duration, 
 				return nil
 			}
 			c.leaderHint.CompareAndSwap(uint32(candidates[i]), 0)
-			lastErr = fmt.Errorf("node %s: %s", c.Catalog().NodeName(candidates[i]), status.Convert(err).Message())
+			lastFailure = fmt.Sprintf("node %s: %s", c.Catalog().NodeName(candidates[i]), status.Convert(err).Message())
 			if hint := extractLeaderHint(err); hint != 0 && !slices.Contains(candidates[:i+1], hint) {
 				candidates = slices.Insert(candidates, i+1, hint)
 			}
 		}
 		if !sleep(ctx, delay) {
-			return fmt.Errorf("%w: no leader of the catalog answered; is a majority of its voters up? (%v)", ErrUnavailable, lastErr)
+			return fmt.Errorf("%w: no leader of the catalog answered; is a majority of its voters up? (%s)", ErrUnavailable, lastFailure)
 		}
 	}
 }

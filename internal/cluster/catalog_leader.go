@@ -36,6 +36,9 @@ func (s *session) followCatalog(ctx context.Context) error {
 			err = s.fetchCatalog(pollCtx, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED, longPollDuration+attemptTimeout)
 		}
 		cancel()
+		if errors.Is(err, ErrUnavailable) {
+			err = s.repeatJoin(ctx)
+		}
 		if err != nil {
 			sleep(ctx, retryDelay)
 		}
@@ -52,6 +55,12 @@ func (s *session) readCatalogLog(ctx context.Context) error {
 		})
 		if err != nil {
 			return err
+		}
+		if result.EndOffset < version {
+			if err := s.padCatalogLog(ctx, result.EndOffset, version); err != nil {
+				return err
+			}
+			continue
 		}
 		deltas := make([][]byte, len(result.Records))
 		for i := range result.Records {
@@ -70,12 +79,9 @@ func (s *session) readCatalogLog(ctx context.Context) error {
 // appendDelta commits an encoded delta at offset expectedVersion. It is idempotent: if the offset is taken,
 // it reports whether it was taken by an earlier attempt with the same delta.
 func (s *session) appendDelta(ctx context.Context, expectedVersion uint64, delta []byte) (committed bool, err error) {
-	result, err := s.node.Append(ctx, node.Append{
+	_, err = s.node.Append(ctx, node.Append{
 		Log: ids.CatalogLog, Records: []*weirv1.Record{{Value: delta}}, ExpectedOffset: &expectedVersion,
 	})
-	if err == nil {
-		err = result.Err
-	}
 	if err == nil {
 		return true, nil
 	}

@@ -204,6 +204,16 @@ func (c *Cluster) requestJoin(ctx context.Context) (*clusterv1.JoinResponse, err
 	return nil, lastErr
 }
 
+// repeatJoin records this member's attributes and adopts the catalog of the answer. It reaches the cluster
+// through the join addresses even if every address in the local copy is outdated.
+func (s *session) repeatJoin(ctx context.Context) error {
+	response, err := s.requestJoin(ctx)
+	if err != nil {
+		return err
+	}
+	return s.catalog.applyChanges(0, &clusterv1.FetchCatalogResponse{State: response.State})
+}
+
 // announceAttributes repeats the join until the catalog has this node's present zone and addresses.
 func (s *session) announceAttributes(ctx context.Context) error {
 	self := s.describeSelf()
@@ -215,7 +225,7 @@ func (s *session) announceAttributes(ctx context.Context) error {
 		}) != nil {
 			return nil
 		}
-		if _, err := s.requestJoin(ctx); err != nil && ctx.Err() == nil {
+		if err := s.repeatJoin(ctx); err != nil && ctx.Err() == nil {
 			logFailure.Do(func() { s.logger.Warn("cannot record this node's new zone or addresses yet", "error", err) })
 		}
 		if !sleep(ctx, 10*retryDelay) {

@@ -184,3 +184,11 @@ func (v *service) TransferLeaders(_ context.Context, request *clusterv1.Transfer
 	}
 	return &clusterv1.TransferLeadersResponse{}, nil
 }
+
+func (v *service) ForceSoleVoter(ctx context.Context, request *clusterv1.ForceSoleVoterRequest) (*clusterv1.ForceSoleVoterResponse, error) {
+	s, err := v.getSession(request.Recipient)
+	if err != nil {
+		return nil, err
+	}
+	return &clusterv1.ForceSoleVoterResponse{}, ConvertError(s.forceSoleVoter(ctx, ids.LogID(request.LogId)))
+}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -189,7 +190,10 @@ func (p *replicaPlanner) startMove(log *catalog.Log, target []ids.NodeID, limit 
 // planBalance moves replicas of fully healthy logs between stable nodes.
 func (p *replicaPlanner) planBalance() {
 	p.placer = BuildPlacer(p.state, p.isStable)
-	for _, log := range p.state.AllLogs() {
+	// In ID order the oldest logs, which tend to be the busiest, would all end up on the new nodes.
+	logs := p.state.AllLogs()
+	for _, index := range rand.New(rand.NewPCG(p.state.Version, 0)).Perm(len(logs)) {
+		log := logs[index]
 		history := p.logs[log.ID]
 		if log.Moving || p.now < history.replicasFixedUntil || p.isDeltaFull() ||
 			!hasSameMembers(history.report.GetCurrentVoters(), log.Voters) {

@@ -223,7 +223,7 @@ type ReplicaStatus struct {
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// "leader", "follower", "candidate" or "learner".
 	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	// "replicating", "paused", "recovering" or "unreachable".
+	// "replicating", "paused", "recovering", "suspect" or "unreachable".
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// Committed and not yet applied.
 	BacklogBytes   uint64 `protobuf:"varint,4,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
@@ -250,8 +250,11 @@ type ReplicaStatus struct {
 	// The positions in the log's byte stream of the commit point and of the applied point.
 	CommittedBytes uint64 `protobuf:"varint,20,opt,name=committed_bytes,json=committedBytes,proto3" json:"committed_bytes,omitempty"`
 	AppliedBytes   uint64 `protobuf:"varint,21,opt,name=applied_bytes,json=appliedBytes,proto3" json:"applied_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The newest entry that the replica holds, committed or not.
+	LastIndex     uint64 `protobuf:"varint,22,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm      uint64 `protobuf:"varint,23,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -427,6 +430,20 @@ func (x *ReplicaStatus) GetCommittedBytes() uint64 {
 func (x *ReplicaStatus) GetAppliedBytes() uint64 {
 	if x != nil {
 		return x.AppliedBytes
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
 	}
 	return 0
 }
@@ -805,7 +822,7 @@ func (x *NodeStatus) GetError() string {
 // Problem is one finding of GetStatus.
 type Problem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "warning" or "critical".
+	// "info" (work in progress), "warning" or "critical".
 	Severity string `protobuf:"bytes,1,opt,name=severity,proto3" json:"severity,omitempty"`
 	// Such as "fsync", "apply", "network", "disk-space", "unavailable" or "no-spare-replica".
 	Cause string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
@@ -3464,7 +3481,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x14\n" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x120\n" +
-	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xaf\x05\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xeb\x05\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -3491,7 +3508,10 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"voterCount\x12-\n" +
 	"\brecovery\x18\x13 \x01(\v2\x11.weir.v1.RecoveryR\brecovery\x12'\n" +
 	"\x0fcommitted_bytes\x18\x14 \x01(\x04R\x0ecommittedBytes\x12#\n" +
-	"\rapplied_bytes\x18\x15 \x01(\x04R\fappliedBytes\"\xf8\x01\n" +
+	"\rapplied_bytes\x18\x15 \x01(\x04R\fappliedBytes\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x16 \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tlast_term\x18\x17 \x01(\x04R\blastTerm\"\xf8\x01\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1f\n" +

@@ -26,6 +26,7 @@ const (
 	ClusterService_WaitForVersion_FullMethodName   = "/weir.cluster.v1.ClusterService/WaitForVersion"
 	ClusterService_ReconcileLeaders_FullMethodName = "/weir.cluster.v1.ClusterService/ReconcileLeaders"
 	ClusterService_TransferLeaders_FullMethodName  = "/weir.cluster.v1.ClusterService/TransferLeaders"
+	ClusterService_ForceSoleVoter_FullMethodName   = "/weir.cluster.v1.ClusterService/ForceSoleVoter"
 )
 
 // ClusterServiceClient is the client API for ClusterService service.
@@ -50,6 +51,8 @@ type ClusterServiceClient interface {
 	ReconcileLeaders(ctx context.Context, in *ReconcileLeadersRequest, opts ...grpc.CallOption) (*ReconcileLeadersResponse, error)
 	// TransferLeaders starts leadership transfers of logs that the called node leads.
 	TransferLeaders(ctx context.Context, in *TransferLeadersRequest, opts ...grpc.CallOption) (*TransferLeadersResponse, error)
+	// ForceSoleVoter makes the called node's replica the only voter of a log that has lost its majority.
+	ForceSoleVoter(ctx context.Context, in *ForceSoleVoterRequest, opts ...grpc.CallOption) (*ForceSoleVoterResponse, error)
 }
 
 type clusterServiceClient struct {
@@ -130,6 +133,16 @@ func (c *clusterServiceClient) TransferLeaders(ctx context.Context, in *Transfer
 	return out, nil
 }
 
+func (c *clusterServiceClient) ForceSoleVoter(ctx context.Context, in *ForceSoleVoterRequest, opts ...grpc.CallOption) (*ForceSoleVoterResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ForceSoleVoterResponse)
+	err := c.cc.Invoke(ctx, ClusterService_ForceSoleVoter_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServiceServer is the server API for ClusterService service.
 // All implementations must embed UnimplementedClusterServiceServer
 // for forward compatibility.
@@ -152,6 +165,8 @@ type ClusterServiceServer interface {
 	ReconcileLeaders(context.Context, *ReconcileLeadersRequest) (*ReconcileLeadersResponse, error)
 	// TransferLeaders starts leadership transfers of logs that the called node leads.
 	TransferLeaders(context.Context, *TransferLeadersRequest) (*TransferLeadersResponse, error)
+	// ForceSoleVoter makes the called node's replica the only voter of a log that has lost its majority.
+	ForceSoleVoter(context.Context, *ForceSoleVoterRequest) (*ForceSoleVoterResponse, error)
 	mustEmbedUnimplementedClusterServiceServer()
 }
 
@@ -182,6 +197,9 @@ func (UnimplementedClusterServiceServer) ReconcileLeaders(context.Context, *Reco
 }
 func (UnimplementedClusterServiceServer) TransferLeaders(context.Context, *TransferLeadersRequest) (*TransferLeadersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TransferLeaders not implemented")
+}
+func (UnimplementedClusterServiceServer) ForceSoleVoter(context.Context, *ForceSoleVoterRequest) (*ForceSoleVoterResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ForceSoleVoter not implemented")
 }
 func (UnimplementedClusterServiceServer) mustEmbedUnimplementedClusterServiceServer() {}
 func (UnimplementedClusterServiceServer) testEmbeddedByValue()                        {}
@@ -330,6 +348,24 @@ func _ClusterService_TransferLeaders_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_ForceSoleVoter_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ForceSoleVoterRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).ForceSoleVoter(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_ForceSoleVoter_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).ForceSoleVoter(ctx, req.(*ForceSoleVoterRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ClusterService_ServiceDesc is the grpc.ServiceDesc for ClusterService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -364,6 +400,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TransferLeaders",
 			Handler:    _ClusterService_TransferLeaders_Handler,
+		},
+		{
+			MethodName: "ForceSoleVoter",
+			Handler:    _ClusterService_ForceSoleVoter_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

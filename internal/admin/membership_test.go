@@ -1,0 +1,248 @@
+package admin
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/catalog"
+	"github.com/saltmarsh/weir/internal/cluster"
+)
+
+func TestEmptyDiskJoinsUnderANewIDAndNeverFoundsACluster(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	c.createLogs(3, "payments")
+	c.nodes[2].stop()
+	c.appendValues("payments", "a", "b")
+	oldID := c.nodes[1].member.NodeID()
+	c.nodes[1].destroy()
+	c.nodes[0].stop()
+
+	// Only n1 still has the records, so the other two must wait for it.
+	c.nodes[1].start()
+	c.nodes[2].start()
+	c.waitUntil(func(t *assert.CollectT) { require.True(t, c.nodes[2].member.Ready()) })
+	_, err := c.nodes[1].admin.InitCluster(t.Context(), &weirv1.InitClusterRequest{})
+	requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_ALREADY_EXISTS, err)
+	description, err := c.nodes[2].admin.DescribeLog(t.Context(), &weirv1.DescribeLogRequest{Name: "payments"})
+	require.NoError(t, err)
+	require.Empty(t, description.Leader)
+
+	c.nodes[0].start()
+	c.waitUntilHealthy()
+	require.Greater(t, c.nodes[1].member.NodeID(), oldID)
+	c.requireValues("payments", "a", "b")
+	c.requireVerified()
+}
+
+func TestOldCopyOfADiskLosesNothing(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	c.createLogs(3, "payments")
+	c.appendValues("payments", "a")
+	restored, backup := c.nodes[1], filepath.Join(t.TempDir(), "backup")
+	restored.stop()
+	require.NoError(t, os.CopyFS(backup, os.DirFS(restored.config.DataDirectory)))
+	restored.start()
+	c.waitUntilHealthy()
+	c.nodes[2].stop()
+	c.appendValues("payments", "b")
+	restored.destroy()
+	c.nodes[0].stop()
+
+	require.NoError(t, os.Rename(backup, restored.config.DataDirectory))
+	restored.start()
+	c.nodes[2].start()
+	require.Never(t, func() bool {
+		description, _ := c.nodes[2].admin.DescribeLog(t.Context(), &weirv1.DescribeLogRequest{Name: "payments"})
+		return description.GetLeader() != ""
+	}, 4*time.Second, 100*time.Millisecond, "two replicas without record b elected a leader")
+
+	c.nodes[0].start()
+	c.waitUntilHealthy()
+	c.requireValues("payments", "a", "b")
+	c.requireVerified()
+}
+
+func TestChangedFileMetadataCostsNoData(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	c.createLogs(3, "payments")
+	c.appendValues("payments", "a")
+	replicas := c.nodes[0].member.Catalog().LogByName("payments").Voters
+	for _, touched := range [][]*testNode{c.nodes[:1], c.nodes} {
+		for _, n := range touched {
+			n.stop()
+			require.NoError(t, os.Chmod(filepath.Join(n.config.DataDirectory, "identity.json"), 0o600))
+		}
+		for _, n := range touched {
+			n.start()
+		}
+		c.waitUntilHealthy()
+	}
+	require.Equal(t, replicas, c.nodes[0].member.Catalog().LogByName("payments").Voters)
+	c.requireValues("payments", "a")
+}
+
+func TestCorruptCatalogCopyIsFetchedAgain(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	c.createLogs(3, "payments")
+	c.appendValues("payments", "a")
+	damaged := c.nodes[0]
+	oldID := damaged.member.NodeID()
+	damaged.stop()
+	require.NoError(t, os.Truncate(filepath.Join(damaged.config.DataDirectory, "catalog"), 20))
+	damaged.start()
+	c.waitUntilHealthy()
+	require.Equal(t, oldID, damaged.member.NodeID())
+	c.requireVerified()
+}
+
+func TestEveryNodeChangesItsAddresses(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	c.createLogs(3, "payments")
+	c.appendValues("payments", "a")
+	for _, n := range c.nodes {
+		n.stop()
+		n.config.Address, n.config.PeerAddress = findFreeAddress(t), findFreeAddress(t)
+	}
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.waitUntil(func(t *assert.CollectT) {
+		for _, n := range c.nodes {
+			require.Equal(t, n.config.Address, c.nodes[0].member.Catalog().NodeByName(n.config.Name).Address)
+		}
+	})
+	c.waitUntilHealthy()
+	c.requireValues("payments", "a")
+}
+
+func TestDirectoryAndNameHaveOneOwner(t *testing.T) {
+	c := startCluster(t, 1, time.Hour)
+	_, err := cluster.Open(c.nodes[0].config)
+	require.ErrorContains(t, err, "in use by another process")
+
+	duplicate := c.addNode()
+	duplicate.config.Name = "n1"
+	duplicate.start()
+	select {
+	case err = <-duplicate.member.Failed():
+		require.ErrorContains(t, err, `node name "n1" already exists`)
+	case <-time.After(waitTimeout):
+		require.Fail(t, "a second node named n1 was not refused")
+	}
+
+	duplicate.stop()
+	duplicate.config.Name = "n2"
+	_, err = cluster.Open(duplicate.config)
+	require.ErrorContains(t, err, `belongs to node "n1"`)
+}
+
+func TestDeadNodeIsRepairedAndDiscardsItsReplicasOnReturn(t *testing.T) {
+	c := startCluster(t, 4, 2*time.Second)
+	names := []string{"a", "b", "c", "d"}
+	c.createLogs(3, names...)
+	for _, name := range names {
+		c.appendValues(name, "before")
+	}
+	c.nodes[0].stop()
+	c.waitForStatus(func(t *assert.CollectT, status *weirv1.GetStatusResponse) {
+		require.Equal(t, []string{"unreachable:n1"}, listCauses(status))
+	})
+	c.requireVerified()
+
+	c.nodes[0].start()
+	c.waitUntilHealthy()
+	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.nodes[0].member.Node().HostedReplicas()) })
+	for _, name := range names {
+		c.requireValues(name, "before")
+	}
+}
+
+func TestDrainAndDecommission(t *testing.T) {
+	c := startCluster(t, 4, time.Hour)
+	c.createLogs(3, "a", "b", "c", "d")
+	c.appendValues("a", "before")
+	_, err := c.getAdmin().DrainNode(t.Context(), &weirv1.DrainNodeRequest{Node: "n1"})
+	require.NoError(t, err)
+	c.waitForStatus(func(t *assert.CollectT, status *weirv1.GetStatusResponse) {
+		require.Zero(t, status.Nodes[0].LeaderCount)
+		require.NotContains(t, []string{"", "n1"}, status.CatalogLeader)
+	})
+
+	_, err = c.getAdmin().DecommissionNode(t.Context(), &weirv1.DecommissionNodeRequest{Node: "n1"})
+	require.NoError(t, err)
+	c.waitUntil(func(t *assert.CollectT) {
+		require.False(t, c.nodes[0].member.Ready())
+		require.Empty(t, c.nodes[0].member.Node().HostedReplicas())
+	})
+	c.nodes[0].stop()
+	c.waitUntilHealthy()
+	c.requireValues("a", "before")
+	c.requireVerified()
+}
+
+func TestLogServesAndRestartsWithoutTheCatalog(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	c.createLogs(1, "payments")
+	c.appendValues("payments", "a")
+	leader := c.describeLog("payments").Leader
+	for _, n := range c.nodes {
+		n.stop()
+	}
+	for _, n := range c.nodes {
+		if n.config.Name == leader {
+			n.start()
+		}
+	}
+	c.appendValues("payments", "b")
+	c.requireValues("payments", "a", "b")
+}
+
+func TestRecoverAfterLosingTwoOfThreeDisks(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	c.createLogs(3, "payments")
+	c.appendValues("payments", "a")
+	c.requireVerified()
+	c.nodes[0].destroy()
+	c.nodes[1].destroy()
+
+	preview, err := c.getAdmin().RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: "payments"})
+	require.NoError(t, err)
+	require.Equal(t, "n3", preview.Node)
+	require.EqualValues(t, 1, preview.NextOffset)
+	require.False(t, preview.Recovered)
+	require.Empty(t, c.describeLog("payments").Leader)
+
+	for _, name := range []string{catalog.CatalogLogName, "payments"} {
+		response, err := c.getAdmin().RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: name, Confirm: true})
+		require.NoError(t, err)
+		require.True(t, response.Recovered)
+	}
+	c.appendValues("payments", "b")
+	c.nodes[0].start()
+	c.nodes[1].start()
+	c.waitUntilHealthy()
+	c.requireValues("payments", "a", "b")
+	c.requireVerified()
+}
+
+func TestRecoveredCatalogContinuesFromTheNewestCopy(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	// n3's replica of the catalog hears nothing more, but its copy still follows over gRPC.
+	_, err := c.getAdmin().SetFaults(t.Context(), &weirv1.SetFaultsRequest{Node: "n3", Faults: &weirv1.Faults{DropFrom: []string{"n1", "n2"}}})
+	require.NoError(t, err)
+	c.createLogs(1, "first")
+	c.waitUntil(func(t *assert.CollectT) { require.NotNil(t, c.nodes[2].member.Catalog().LogByName("first")) })
+	c.nodes[0].destroy()
+	c.nodes[1].destroy()
+
+	_, err = c.getAdmin().RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: catalog.CatalogLogName, Confirm: true})
+	require.NoError(t, err)
+	c.createLogs(1, "second")
+	require.Greater(t, c.describeLog("second").Id, c.describeLog("first").Id)
+}

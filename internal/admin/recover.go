@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/catalog"
+	"github.com/saltmarsh/weir/internal/cluster"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// recoveryTimeout is how long RecoverLog waits for the survivor to lead.
+const recoveryTimeout = 10 * time.Second
+
+// RecoverLog finds the best surviving replica of a log that has lost its majority and, if the request
+// confirms it, makes that replica the only voter.
+func (s *Service) RecoverLog(ctx context.Context, request *weirv1.RecoverLogRequest) (*weirv1.RecoverLogResponse, error) {
+	state, err := s.readCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	log, err := findLog(state, request.Log)
+	if err != nil {
+		return nil, err
+	}
+	survivor, err := chooseSurvivor(s.surveyLogs(ctx, state, []*catalog.Log{log}).viewLog(log))
+	if err != nil {
+		return nil, cluster.ConvertError(err)
+	}
+	response := &weirv1.RecoverLogResponse{Node: survivor.Node, NextOffset: survivor.NextOffset}
+	if !request.Confirm {
+		return response, nil
+	}
+	if err := s.cluster.ForceSoleVoter(ctx, log.ID, ids.ReplicaID(survivor.ReplicaId)); err != nil {
+		return nil, cluster.ConvertError(err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for s.surveyLogs(ctx, state, []*catalog.Log{log}).viewLog(log).leader == nil {
+		if !waitForPoll(ctx) {
+			return nil, cluster.ConvertError(fmt.Errorf("the replica on %s does not lead log %q yet: %w", survivor.Node, log.Name, ctx.Err()))
+		}
+	}
+	response.Recovered = true
+	return response, nil
+}
+
+// chooseSurvivor returns the reachable replica that Raft would elect. It refuses a log that can still
+// recover without loss.
+func chooseSurvivor(view *logView) (*weirv1.ReplicaStatus, error) {
+	survivors := slices.DeleteFunc(slices.Clone(view.replicas), func(status *weirv1.ReplicaStatus) bool { return status.State == stateUnreachable })
+	if len(survivors) == 0 {
+		return nil, fmt.Errorf("%w: no replica of log %q is reachable; if none will return, delete the log", catalog.ErrPrecondition, view.log.Name)
+	}
+	best := slices.MaxFunc(survivors, func(a, b *weirv1.ReplicaStatus) int {
+		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+	})
+	trustedCount := view.countReplicas(func(status *weirv1.ReplicaStatus) bool {
+		return status.State != stateUnreachable && status.State != stateSuspect
+	})
+	// During a move the voters are uncertain, so only a leader shows that a majority is left.
+	if view.isAvailable() || !view.log.Moving && trustedCount > len(view.log.Voters)/2 {
+		return nil, fmt.Errorf("%w: log %q has not lost its majority", catalog.ErrPrecondition, view.log.Name)
+	}
+	return best, nil
+}

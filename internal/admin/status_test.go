@@ -1,0 +1,59 @@
+package admin
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+func TestStatusNamesTheNodeAndTheCause(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	c.createLogs(3, "payments")
+	for _, test := range []struct {
+		expected string
+		faults   *weirv1.Faults
+	}{
+		{"fsync:n3", &weirv1.Faults{FsyncDelayNanos: new(int64(300 * time.Millisecond))}},
+		{"apply:n3", &weirv1.Faults{ApplyBytesPerSecond: new(uint64(1))}},
+		{"network:n3", &weirv1.Faults{DropFrom: []string{"n2"}}},
+		{"disk-space:n3", &weirv1.Faults{DiskFull: new(true)}},
+	} {
+		_, err := c.getAdmin().SetFaults(t.Context(), &weirv1.SetFaultsRequest{Node: "n3", Faults: test.faults})
+		require.NoError(t, err)
+		c.waitForStatus(func(t *assert.CollectT, status *weirv1.GetStatusResponse) {
+			c.appendValues("payments", time.Now().String())
+			require.Contains(t, listCauses(status), test.expected)
+			require.Equal(t, "degraded", status.Health)
+		})
+		_, err = c.getAdmin().ClearFaults(t.Context(), &weirv1.ClearFaultsRequest{Node: "n3"})
+		require.NoError(t, err)
+	}
+	c.requireVerified()
+}
+
+func TestReportsWorkWithoutAMajority(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	c.createLogs(3, "payments")
+	c.nodes[2].stop()
+	c.waitForStatus(func(t *assert.CollectT, status *weirv1.GetStatusResponse) {
+		require.Subset(t, listCauses(status), []string{"unreachable:n3", "no-spare-replica:"})
+		require.Equal(t, "degraded", status.Health)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	verified, err := c.getAdmin().Verify(ctx, &weirv1.VerifyRequest{})
+	require.NoError(t, err)
+	require.Len(t, verified.Failures, 1)
+
+	c.nodes[1].stop()
+	c.waitForStatus(func(t *assert.CollectT, status *weirv1.GetStatusResponse) {
+		require.Equal(t, "unavailable", status.Health)
+		require.EqualValues(t, 1, status.UnavailableLogCount)
+	})
+	require.Contains(t, c.describeLog("payments").Problem, "the replica on n2 is unreachable")
+}
