@@ -127,6 +127,32 @@ func TestHungFsyncBlocksOnlyThatCheckpoint(t *testing.T) {
 	n.checkpoint(testLog)
 }
 
+// TestSlowFsyncsOverlap runs on a fake clock. One fsync after another would take 100 s.
+func TestSlowFsyncsOverlap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const logCount = 500
+		fs, h := vfs.NewMemFS(), newHistory(t, 1, 2)
+		n := startNode(t, fs)
+		for i := range ids.LogID(logCount) {
+			n.open(testLog + i)
+			n.applyUpTo(testLog+i, h, 2)
+		}
+		fs.SetHook(func(operation vfs.Operation, path string) error {
+			if operation == vfs.OpSync && filepath.Ext(path) == ".seg" {
+				time.Sleep(200 * time.Millisecond)
+			}
+			return nil
+		})
+		for i := range ids.LogID(logCount) {
+			n.RequestCheckpoint(testLog + i)
+		}
+		time.Sleep(10 * time.Second)
+		for i := range ids.LogID(logCount) {
+			require.EqualValues(t, 2, n.getIndex(n.checkpointed, testLog+i))
+		}
+	})
+}
+
 func TestFailedFsyncStopsTheEngine(t *testing.T) {
 	fs, h := vfs.NewMemFS(), newHistory(t, 1, 10)
 	n := startReplica(t, fs, h, 10)

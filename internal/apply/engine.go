@@ -132,6 +132,10 @@ func (e *Engine) Close() error {
 	return nil
 }
 
+// Stop makes blocked and later calls fail, without waiting. A node calls it once it has stopped answering
+// OnSnapshotReady, before it waits for the callers of Install. Close must still follow.
+func (e *Engine) Stop() { e.stop() }
+
 // stop ends all goroutines and waits, and reports whether the engine was running.
 func (e *Engine) stop() bool {
 	e.mutex.Lock()

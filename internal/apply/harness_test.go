@@ -212,6 +212,16 @@ func (n *testNode) checkpoint(log ids.LogID) {
 	n.waitForIndex(n.checkpointed, log, n.getIndex(n.applied, log))
 }
 
+// waitForTrim checkpoints testLog and waits until its obsolete files are removed.
+func (n *testNode) waitForTrim() {
+	n.checkpoint(testLog)
+	log, err := n.getLog(testLog)
+	require.NoError(n.t, err)
+	n.Engine.mutex.Lock()
+	defer n.Engine.mutex.Unlock()
+	require.NoError(n.t, n.waitUntil(context.Background(), log, func() bool { return !log.needsCheckpoint && !log.isCheckpointing }))
+}
+
 func (n *testNode) delete(log ids.LogID, keepFiles bool) {
 	done := make(chan error)
 	n.Delete(log, testReplica, keepFiles, func(err error) { done <- err })

@@ -41,9 +41,7 @@ func TestTransferResumesAfterRestart(t *testing.T) {
 		}
 		h.addAppends(t, 200, 100)
 		source := startReplica(t, vfs.NewMemFS(), h, h.getLastIndex())
-		source.checkpoint(testLog)
-		// Wait until the trimmed segments are gone.
-		require.NoError(t, source.DiscardImport(testLog))
+		source.waitForTrim()
 
 		fs := vfs.NewMemFS()
 		receiver := startReplica(t, fs, h, 50)
@@ -73,6 +71,30 @@ func TestTransferResumesAfterRestart(t *testing.T) {
 	}
 }
 
+func TestStagedImportSurvivesPowerLossUntilApplyOvertakesIt(t *testing.T) {
+	h, fs := newHistory(t, 1, 400), vfs.NewMemFS()
+	h.addTrim(t)
+	source, receiver := startReplica(t, vfs.NewMemFS(), h, 401), startReplica(t, fs, h, 20)
+	source.waitForTrim()
+	receiver.pull(source, 2)
+	expected, err := receiver.ImportPosition(testLog)
+	require.NoError(t, err)
+	receiver.checkpoint(testLog)
+
+	fs = fs.CrashClone(nil)
+	receiver = startReplica(t, fs, h, 20)
+	actual, err := receiver.ImportPosition(testLog)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+
+	receiver.applyUpTo(testLog, h, 401)
+	receiver.waitForTrim()
+	for _, name := range listFiles(t, fs) {
+		require.True(t, strings.HasPrefix(name, "2-0-"), name)
+	}
+	receiver.requireHistory(testLog, h)
+}
+
 func TestRefusedSnapshotChangesNothing(t *testing.T) {
 	h := newHistory(t, 1, 200)
 	source, receiver := startReplica(t, vfs.NewMemFS(), h, 150), startReplica(t, vfs.NewMemFS(), h, 20)
@@ -84,6 +106,27 @@ func TestRefusedSnapshotChangesNothing(t *testing.T) {
 	require.EqualValues(t, 20, status.AppliedIndex)
 	receiver.applyUpTo(testLog, h, 200)
 	receiver.requireHistory(testLog, h)
+}
+
+func TestStopEndsUnansweredInstall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, fs := newHistory(t, 1, 20), vfs.NewMemFS()
+		source, receiver := startReplica(t, vfs.NewMemFS(), h, 20), startReplica(t, fs, h, 0)
+		receiver.pull(source, math.MaxInt)
+		released := make(chan struct{})
+		defer close(released)
+		fs.SetHook(func(operation vfs.Operation, path string) error {
+			if operation == vfs.OpSync && !strings.HasPrefix(path, storePath) {
+				<-released
+			}
+			return nil
+		})
+		result := make(chan error)
+		go func() { result <- receiver.install(source) }()
+		synctest.Wait()
+		receiver.Stop()
+		require.ErrorIs(t, <-result, ErrUnknownLog)
+	})
 }
 
 func TestInstallOvertakesThrottledTask(t *testing.T) {
@@ -210,8 +253,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	h.addTrim(t)
 	h.addAppends(t, 40, 100)
 	nearSource, farSource := startReplica(t, vfs.NewMemFS(), h, 300), startReplica(t, vfs.NewMemFS(), h, 570)
-	farSource.checkpoint(testLog)
-	require.NoError(t, farSource.DiscardImport(testLog))
+	farSource.waitForTrim()
 
 	type crash struct {
 		fs            *vfs.MemFS

@@ -94,6 +94,21 @@ func TestOpenRefusesFilesOfAnotherHistory(t *testing.T) {
 	require.ErrorIs(t, err, ErrDiverged)
 }
 
+func TestFrameOfAnotherHistoryBreaksTheChain(t *testing.T) {
+	m := newModel(1, 2)
+	chunk := m.getChunk(1, 2)
+	chunk.Start.Hash++
+	_, err := chunk.Verify()
+	require.ErrorIs(t, err, ErrCorrupt)
+}
+
+// TestFrameEncodingIsStable guards the running hash, which replicas of different releases must agree on.
+func TestFrameEncodingIsStable(t *testing.T) {
+	start := Position{Byte: 1, Offset: 2, Timestamp: 3, Hash: 4}
+	_, end := AppendFrame(nil, start, Batch{Timestamp: 5, RecordCount: 1, Records: []byte{1, 'k', 1, 'v', 0}, Annotation: []byte{6}})
+	require.Equal(t, Position{Byte: 49, Offset: 3, Timestamp: 5, Hash: 0xef2720c209feadb1}, end)
+}
+
 func TestUnknownFrameVersion(t *testing.T) {
 	frames := newModel(1, 1).stream
 	frames[40]++
