@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"runtime/debug"
+	"runtime/pprof"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -18,6 +21,8 @@ import (
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server"
 )
+
+const stopTimeout = 10 * time.Second
 
 // ErrTerminated, as the cause with which Run's context is cancelled, requests leadership transfers before
 // the node stops.
@@ -51,6 +56,8 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 	if err != nil {
 		return err
 	}
+	stopWatchdog := time.AfterFunc(math.MaxInt64, func() { abortProcess(logger) })
+	defer stopWatchdog.Stop()
 	defer func() { err = errors.Join(err, member.Close()) }()
 
 	serveContext, stopServing := context.WithCancel(context.Background())
@@ -71,8 +78,16 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 		}
 	}
 	logger.Info("stopping")
+	stopWatchdog.Reset(stopTimeout)
 	stopServing()
 	return errors.Join(err, <-serveResult)
+}
+
+// abortProcess ends a process that cannot stop in order, such as one whose disk hangs. It is as safe as a crash.
+func abortProcess(logger *slog.Logger) {
+	logger.Error("the node did not stop in time; its goroutines follow", "timeout", stopTimeout)
+	_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1)
+	os.Exit(1)
 }
 
 // configureGarbageCollector applies the node's memory limit, unless the runtime's own variables are set.

@@ -31,6 +31,8 @@ const (
 
 	maxNodeCount = 1000
 	startTimeout = 2 * time.Minute
+	// electionTimeout is how long a restarted cluster waits for every log to have a leader.
+	electionTimeout = 10 * time.Second
 )
 
 // Options configures Start.
@@ -173,20 +175,38 @@ func (c *Cluster) start(ctx context.Context) error {
 		return err
 	}
 	if isNew {
-		if err := c.Nodes[0].waitForEndpoint(ctx, "/v1/status", c.checkFormation); err != nil {
+		if err := c.waitForStatus(ctx, c.checkFormation); err != nil {
 			return err
 		}
+	} else {
+		// A log that stays unavailable must not keep the others from being served.
+		electionContext, cancel := context.WithTimeout(ctx, electionTimeout)
+		defer cancel()
+		_ = c.waitForStatus(electionContext, checkAvailability)
 	}
 	return c.writeManifest()
 }
 
+func (c *Cluster) waitForStatus(ctx context.Context, checkStatus func(*weirv1.GetStatusResponse) error) error {
+	return c.Nodes[0].waitForEndpoint(ctx, "/v1/status", func(body []byte) error {
+		var status weirv1.GetStatusResponse
+		if err := protojson.Unmarshal(body, &status); err != nil {
+			return err
+		}
+		return checkStatus(&status)
+	})
+}
+
+func checkAvailability(status *weirv1.GetStatusResponse) error {
+	if status.UnavailableLogCount > 0 {
+		return fmt.Errorf("%d logs are unavailable", status.UnavailableLogCount)
+	}
+	return nil
+}
+
 // checkFormation accepts the status of a new cluster once its catalog has grown from the founding node to
 // enough voters to survive the loss of a node.
-func (c *Cluster) checkFormation(statusJSON []byte) error {
-	var status weirv1.GetStatusResponse
-	if err := protojson.Unmarshal(statusJSON, &status); err != nil {
-		return err
-	}
+func (c *Cluster) checkFormation(status *weirv1.GetStatusResponse) error {
 	voterCount := 0
 	for _, node := range status.Nodes {
 		if node.GetNode().GetCatalogVoter() {

@@ -175,4 +175,3 @@ func (s *logService) isLeaderOf(ctx context.Context, candidate ids.NodeID, log *
 	response, err := weirv1.NewLogServiceClient(connection).GetRoutes(ctx, &weirv1.GetRoutesRequest{Logs: []string{log.Name}})
 	return err == nil && len(response.Routes) == 1 && response.Routes[0].LeaderAddress == findAddress(s.cluster.Catalog(), candidate)
 }
-

@@ -1,0 +1,49 @@
+# Serving clients: append streams, forwarding and HTTP
+
+## Append streams
+
+A shard's event loop must never wait for a client, and a client that stops reading must cost bounded memory.
+
+| Option | Outcome |
+|---|---|
+| One goroutine or unary call per append | Not built. Every append would pay for a goroutine wake-up and an HTTP/2 stream. |
+| A bounded result channel per stream | Not built. When it is full, the shard must either block or lose a result. |
+| Reserve a result slot before the append is submitted | Chosen. Shards append to a slice under a mutex. At 65,536 unsent results the server stops reading, and HTTP/2 flow control stops the client. |
+
+A 5 s CPU profile of one of three nodes at 40,000 appends/s (2,000 logs, 1 KiB, data on tmpfs) puts 4.5% of the node's CPU in receiving, decoding and submitting appends, 4.3% in gRPC's socket reader and 4.7% in its socket writer. The reader and writer are mostly system calls, so a hand-written decoder would gain little at this rate.
+
+## Forwarding unary calls
+
+Any node must accept an HTTP append, including a node with no replica of the log. A forwarded write whose outcome is unknown cannot be sent again, because it may carry no producer and no idempotency key.
+
+- **Trying each replica in turn** was rejected on paper: if the first replica is frozen, every append through that node times out, although the log has a healthy leader.
+- **Probing** is what runs. The node asks all replicas at once, with a call that has no side effect, and forwards only to one that names itself as the leader. A frozen node cannot answer, so it is never selected.
+- **A wrong guess:** the probe's result was first cached until a call failed. With the leader stopped by SIGSTOP, both nodes without a replica lost their next append to a 2 s timeout, 2 s and 4 s after the stop, when the log already had a new leader. Entries now expire 300 ms after the leader's last answer.
+- A broken connection does not say whether the request left. gRPC fills the `Peer` call option only once it has opened a stream, so an empty peer proves that nothing was sent, and the write may go to the next leader.
+
+An append that is forwarded between the moment a leader freezes and the moment it is suspected still times out. The Go client does not have this gap, because its appends carry sequence numbers.
+
+When no leader answers before the deadline, the result is `timeout`, although nothing was proposed. `timeout` is always a true answer, and it keeps the errors of an append to the two that the promises name.
+
+## HTTP
+
+grpc-gateway can call a service in process, but that mode bypasses interceptors, so any check that is added to gRPC would silently not apply to HTTP. Dialling the node's own gRPC port would need a credential for itself. The gateway therefore uses a small `grpc.ClientConnInterface` that calls the generated handlers through the server's interceptor.
+
+Unknown JSON fields are errors, against the gateway's default: a misspelled `idempotencyKey` would otherwise store a payment twice.
+
+## Memory of readers and uploads
+
+A shared byte budget for which readers wait lets a few stuck readers starve all others. Here a reader that cannot reserve its response size reads 16 KiB instead, and an HTTP body under 16 KiB needs no reservation. Larger bodies get `busy` when the budget is exhausted.
+
+Not covered by a byte budget: a gRPC message while it is being received (at most 32 MiB per stream), a unary response that gRPC has queued for a stuck client, and the number of connections.
+
+## Garbage collection
+
+Three nodes on one machine, 2,000 logs, 40,000 appends/s of 1 KiB for 10 s, data on tmpfs, alternating runs. Other work shared the 14 cores, so the latencies are only comparable with each other. No append was missed.
+
+| `GOGC` | Collections on one node | p99, ms | Peak resident memory, MiB |
+|---|---|---|---|
+| 100 | 37, 33, 34 | 23.9, 39.9, 21.9 | 165, 176, 236 |
+| 400 | 7, 7, 7 | 10.1, 14.7, 7.5 | 319, 316, 293 |
+
+The default is 400, under a runtime memory limit of 80% of `--memory-limit`. CPU time did not differ by more than the noise.
