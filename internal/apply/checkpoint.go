@@ -3,6 +3,7 @@ package apply
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/replica"
@@ -15,6 +16,8 @@ const (
 	largeCheckpointBytes = 512 << 10
 	// entryOverheadBytes makes many small entries count as a large checkpoint too.
 	entryOverheadBytes = 64
+	// commitInterval is the shortest time between two batches of checkpoint records.
+	commitInterval = 5 * time.Millisecond
 )
 
 // syncQueues alternates between two queues, so that a busy log's checkpoint does not wait behind those of
@@ -180,6 +183,8 @@ func (e *Engine) runCommitter() {
 				e.finishCheckpoint(job)
 			})
 		}
+		// Paced fsyncs end one at a time. Without a pause, each would get its own directory and WAL fsync.
+		time.Sleep(commitInterval)
 	}
 }
 

@@ -3,7 +3,7 @@ package apply
 import "time"
 
 // syncStagger is several times the duration of a segment fsync on a healthy disk.
-const syncStagger = 5 * time.Millisecond
+const syncStagger = 10 * time.Millisecond
 
 // syncPacer admits one segment fsync at a time while fsyncs are fast, and one more for each syncStagger that
 // the latest one has been running. Concurrent fsyncs fill the disk's queue ahead of the WAL's writes, so they

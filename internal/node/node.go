@@ -200,6 +200,8 @@ func (n *Node) Close() error {
 		}
 		n.shardLoops.Wait()
 		n.transport.Close()
+		// An install waits for an answer from a shard, which only the engine's stop can replace.
+		n.engine.Stop()
 		n.snapshots.Close()
 		engineErr := n.engine.Close()
 		n.background.Wait()

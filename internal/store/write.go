@@ -17,7 +17,7 @@ const (
 	maxSegmentKeys = 128 << 10
 	// writebackBytes is the unit in which written pages are sent to the disk before Sync asks for them, so
 	// that a checkpoint does not put a long burst ahead of the WAL's writes. See journal/store.md.
-	writebackBytes = 1 << 20
+	writebackBytes = 256 << 10
 )
 
 // indexer builds the active segment's index.
