@@ -198,9 +198,9 @@ type pendingAppend struct {
 
 func (a *pendingAppend) mayBeStored() bool { return a.inFlight || a.uncertain }
 
-// isNearDeadline reports whether sendTime is in the last quarter of the append's timeout.
+// isNearDeadline reports whether sendTime is in the second half of the append's timeout.
 func (a *pendingAppend) isNearDeadline(sendTime time.Duration) bool {
-	return sendTime >= a.deadline-(a.deadline-a.submitTime)/4
+	return sendTime >= a.deadline-(a.deadline-a.submitTime)/2
 }
 
 func (a *pendingAppend) isSettled() bool { return a.state == stateDecided || a.state == stateWithdrawn }

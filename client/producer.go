@@ -220,8 +220,8 @@ func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
 		envelope.timeout = p.client.config.appendTimeout
 	}
 	sent := attempt{pending: pending, number: pending.attemptCount + 1, expiry: now + envelope.timeout + attemptRetention}
-	if failure := p.target.session.enqueueAttempt(sent, &envelope); failure != nil {
-		p.interruptRound(failure, now)
+	if failure := p.target.session.enqueueAttempt(sent, &envelope, now); failure != nil {
+		p.handleFailure(pending, failure, now)
 		return
 	}
 	pending.attemptCount, pending.sendTime, pending.inFlight = sent.number, now, true
@@ -230,7 +230,14 @@ func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
 	p.scheduleTimer(now+p.getStallTimeout(), now)
 }
 
-func (p *producer) getStallTimeout() time.Duration { return 2 * p.client.config.silenceTimeout }
+// getStallTimeout returns how long an attempt may stay unanswered. Without retries, giving up before the
+// deadline would gain nothing.
+func (p *producer) getStallTimeout() time.Duration {
+	if !p.client.config.retriesEnabled {
+		return p.client.config.appendTimeout
+	}
+	return 2 * p.client.config.silenceTimeout
+}
 
 // scheduleTimer makes handleTimer run no later than wakeTime. The timer is never cancelled, so a
 // healthy log resets it about once per stall timeout, not once per append.

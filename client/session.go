@@ -17,6 +17,10 @@ import (
 const (
 	// maxUnsentBytes bounds the requests that wait for a node that has stopped reading.
 	maxUnsentBytes = 32 << 20
+	// A queue of congestedBytes that has waited for congestedDelay accepts no more. The server cannot see
+	// the time that an append spends here, so it would work on appends whose deadline has passed.
+	congestedBytes = 1 << 20
+	congestedDelay = 50 * time.Millisecond
 	// watchdogTicksPerTimeout is the resolution of the silence timeout.
 	watchdogTicksPerTimeout = 10
 	// attemptRetention is how long after its deadline an attempt's result is still expected.
@@ -40,16 +44,21 @@ type session struct {
 	service weirv1.LogServiceClient
 	wakeup  signal
 	heard   atomic.Bool
+	// congestion is the refusal of a full queue, built once because overload returns it for every append.
+	congestion *weirv1.Error
 
-	mutex         sync.Mutex
-	ended         bool
-	encoder       batchEncoder
-	lastRequestID uint64
-	attempts      map[uint64]attempt
+	mutex   sync.Mutex
+	ended   bool
+	encoder batchEncoder
+	// firstEnqueueTime is when the oldest append in encoder was added.
+	firstEnqueueTime time.Duration
+	lastRequestID    uint64
+	attempts         map[uint64]attempt
 }
 
 func newSession(target *node) *session {
-	return &session{node: target, wakeup: newSignal(), attempts: make(map[uint64]attempt)}
+	congestion := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_BUSY, "%s: the node reads appends more slowly than they arrive", target.address)
+	return &session{node: target, wakeup: newSignal(), congestion: congestion, attempts: make(map[uint64]attempt)}
 }
 
 // run returns the failure that ended the session. Closing the connection also ends every other call on it.
@@ -120,16 +129,17 @@ func (s *session) forgetExpiredAttempts() {
 }
 
 // enqueueAttempt copies the append into the next batch. If it returns a failure, nothing was sent.
-func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope) *weirv1.Error {
+func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now time.Duration) *weirv1.Error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.ended {
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s: disconnected", s.node.address)
 	}
-	if s.encoder.byteCount >= maxUnsentBytes {
-		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_BUSY, "%s: %d bytes wait to be sent", s.node.address, s.encoder.byteCount)
+	if s.encoder.byteCount >= maxUnsentBytes || (s.encoder.byteCount >= congestedBytes && now-s.firstEnqueueTime >= congestedDelay) {
+		return s.congestion
 	}
 	if s.encoder.byteCount == 0 {
+		s.firstEnqueueTime = now
 		s.wakeup.notify()
 	}
 	s.lastRequestID++

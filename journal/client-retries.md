@@ -18,11 +18,28 @@ Appends go only to a node whose stream has delivered a heartbeat, so trying a de
 
 ## Busy
 
-The window halves on busy and grows by one per success. An append in a busy log is given up as busy once three quarters of its timeout have passed; otherwise the head of a standing queue is always sent just before its deadline, and a certain busy becomes an uncertain timeout.
+The window halves on busy and grows by one per success. An append in a busy log is given up as busy once half of its timeout has passed; otherwise the head of a standing queue is always sent just before its deadline, and a certain busy becomes an uncertain timeout.
 
-Measured with 3 nodes, 4 logs, 10,000 appends/s of 1 KiB, apply limited to 5 MB/s on every node and a 2 MiB backlog limit, for 8 s: once the backlog was full, 4,755 to 5,328 acknowledged per second against a cap of about 4,800; in all 31,814 busy, 0 timeouts, maximum latency 1.57 s. The cost is the standing queue: the median acknowledged append took 1.4 s.
+Measured with 3 nodes, 4 logs, 10,000 appends/s of 1 KiB, apply limited to 5 MB/s on every node (about 4,800 appends/s) and a 2 MiB backlog limit, for 8 s. The rates are per second once the backlog was full:
 
-That backoff also keeps an overload from reaching the servers, which hides what an overload test is meant to show. `WithoutRetries` (`weir bench --no-retries`) sends every append once, without a sequence number. It is off by default because a failover then fails appends.
+| Give up after | Acknowledged per second | Timeouts | Median | Maximum |
+|---|---|---|---|---|
+| Three quarters of the timeout | 4,755 to 5,328 | 0 | 1.4 s | 1.57 s |
+| Half | 4,415 to 5,262 | 0 | 0.9 s | 1.10 s |
+
+## When the server is short of CPU
+
+The first version let 32 MiB wait for each node. The server cannot see the time that an append spends in that queue, so it worked on appends that had already expired. Now a queue of 1 MiB that has waited 50 ms refuses more, and busy appends are given up at half of their timeout. The two changes were measured only together: 650,000 appends in 5 s over 2,000 logs, 3 nodes with one thread each, on 14 cores with a load average near 55, old and new alternately.
+
+| Run | Before: acknowledged, timed out | After |
+|---|---|---|
+| With retries, 1 | 526,604 and 9,023 | 366,277 and 3,869 |
+| With retries, 2 | 150,553 and 307,071 | 227,821 and 94,122 |
+| Without retries | 22,074 and 483,539 | 60,470 and 253,706 |
+
+Timeouts fell in every pair. Goodput was dominated by the machine's other load, and was lower in one pair. This overload is not solved: the server's flow-control window and its append queue still hold bytes whose age it does not know. The last row also includes a third change: without retries, an unanswered append now waits for its deadline instead of failing after 1 s.
+
+Backing off also keeps an overload from reaching the servers, which hides what an overload test is meant to show. `WithoutRetries` (`weir bench --no-retries`) sends every append once, without a sequence number. It is off by default because a failover then fails appends.
 
 ## What went wrong
 
