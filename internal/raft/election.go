@@ -67,6 +67,18 @@ func (r *Raft) hasWon() bool {
 	})
 }
 
+// hasLost reports whether a voter has refused and no quorum can be expected any more. The candidate then
+// ends its candidacy early, since it refuses pre-votes for as long as that lasts.
+func (r *Raft) hasLost() bool {
+	e := &r.election
+	if !slices.ContainsFunc(e.ballots, func(b ballot) bool { return b.flags.Has(FlagReject) }) {
+		return false
+	}
+	return r.suspect || !r.configuration().HasQuorum(func(id ids.ReplicaID) bool {
+		return e.hasBallotWithout(id, FlagReject|FlagSuspect) || e.findBallot(id) < 0 && r.isAvailable(id)
+	})
+}
+
 func (r *Raft) isAvailable(id ids.ReplicaID) bool {
 	return id == r.id || !r.host.IsSuspected(id.Node())
 }
@@ -129,7 +141,7 @@ func (r *Raft) tickElection() {
 		return
 	}
 	e.deadline = r.now + r.randomize(r.options.CampaignInterval)
-	if r.role == RoleCandidate && r.now < e.expiry {
+	if r.role == RoleCandidate && r.now < e.expiry && !r.hasLost() {
 		r.requestBallots(MessageVote, r.term)
 		return
 	}
@@ -244,9 +256,6 @@ func (r *Raft) handleVoteResponse(m *Message) {
 		return
 	}
 	e.recordBallot(m.From, m.Flags)
-	canGrant := func(id ids.ReplicaID) bool {
-		return e.hasBallotWithout(id, FlagReject) || e.findBallot(id) < 0 && r.isAvailable(id)
-	}
 	switch {
 	case r.role == RoleLeader:
 		// Late votes are judged by the configuration of the election, which an append may have replaced.
@@ -255,7 +264,7 @@ func (r *Raft) handleVoteResponse(m *Message) {
 		}
 	case r.hasWon():
 		r.becomeLeader()
-	case m.Flags.Has(FlagReject) && !r.configuration().HasQuorum(canGrant):
+	case r.hasLost():
 		r.role, e.deadline = RoleFollower, r.now+r.randomize(r.options.CampaignInterval)
 	}
 }

@@ -97,3 +97,15 @@ func TestLeadershipTransfer(t *testing.T) {
 	require.Len(t, c.listLeaders(3), 1)
 	require.Equal(t, index+1, c.replicas[3].CommitIndex())
 }
+
+func TestCandidateGivesUpWhenOnlySuspectVotesRemain(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.connect(1, 3)
+	c.replicas[1].propose(1)
+	c.replicas[2].durable.Suspect = true
+	c.replicas[2].restart()
+	c.connect(1, 2)
+	c.replicas[1].propose(1)
+	c.filter = nil
+	require.Equal(t, RoleFollower, c.campaign(3).Role(), "replica 1 has a longer log, and replica 2 is suspect")
+}

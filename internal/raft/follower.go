@@ -112,8 +112,9 @@ func (r *Raft) handleLeaderMessage(m *Message) {
 func (r *Raft) handleAppend(m *Message) {
 	f := &r.following
 	f.useReserve = m.Flags.Has(FlagUseReserve)
-	if m.RecoveryIndex > r.commit {
-		r.recovery = Recovery{max(r.recovery.TargetIndex, m.RecoveryIndex), m.Flags.Has(FlagUrgent)}
+	// An earlier leader's target may be higher than anything that the remaining replicas have applied.
+	if m.RecoveryIndex > 0 {
+		r.recovery = Recovery{m.RecoveryIndex, m.Flags.Has(FlagUrgent)}
 	}
 	index, term, entries := m.Index, m.LogTerm, m.Entries
 	for len(entries) > 0 && index < r.log.base {

@@ -172,3 +172,20 @@ func BenchmarkCommit(b *testing.B) {
 		groups[i%len(groups)].commitEntry()
 	}
 }
+
+func TestNewLeaderLowersRecoveryTarget(t *testing.T) {
+	c := newTestCluster(t, 3, Options{MaxPin: Credit{1, 1}})
+	c.connect(1, 2)
+	c.replicas[1].propose(5)
+	c.advance(10 * time.Millisecond)
+	lower := c.replicas[2].checkpoint()
+	c.replicas[1].propose(5)
+	higher := c.replicas[1].checkpoint()
+	c.filter = nil
+	c.advance(time.Second)
+	require.Equal(t, higher.Index, c.replicas[3].Recovery().TargetIndex)
+
+	c.connect(2, 3)
+	c.campaign(2)
+	require.Equal(t, lower.Index, c.replicas[3].Recovery().TargetIndex)
+}

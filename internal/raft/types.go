@@ -128,7 +128,7 @@ type FollowerStatus struct {
 // Recovery is a leader's request that this replica pull a snapshot.
 type Recovery struct {
 	// TargetIndex is the lowest useful snapshot index, or 0 if no snapshot is needed. The leader's
-	// checkpoint covers it. It may rise while a transfer is running.
+	// checkpoint covers it. It may change while a transfer is running.
 	TargetIndex uint64
 	// Urgent is true if the log has no quorum without this replica.
 	Urgent bool
@@ -235,5 +235,7 @@ type Config struct {
 	Entries []Entry
 	// Suspect marks a disk that may have been rolled back. The replica's vote counts only in a unanimous
 	// election, and it follows only the winner of one. The mark ends once it has caught up with that leader.
+	// The mark cannot protect a log that is rolled back to a time when this replica was its only voter;
+	// the host must detect that by other means.
 	Suspect bool
 }

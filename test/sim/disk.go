@@ -34,6 +34,16 @@ func (d *disk) holds(index, term uint64) bool {
 	return index <= d.checkpoint.Index || index <= d.getLastIndex() && d.entries[index-d.base-1].Term == term
 }
 
+func (d *disk) hasSoleVoter() bool {
+	configuration := d.checkpoint.Configuration
+	for _, entry := range d.getEntries(d.checkpoint.Index) {
+		if entry.Kind == raft.EntryConfig {
+			configuration, _, _ = raft.DecodeConfiguration(entry.Data)
+		}
+	}
+	return len(configuration.Voters) == 1 && !configuration.IsJoint()
+}
+
 func (d *disk) writeEntries(entries []raft.Entry) {
 	d.entries = append(d.entries[:entries[0].Index-d.base-1], entries...)
 }

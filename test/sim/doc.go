@@ -10,6 +10,6 @@
 //
 //	go test ./test/sim                              # the fixed sample
 //	go test ./test/sim -seeds 100000 -timeout 1h    # a long run
-//	go test ./test/sim -first 42 -seeds 1 -trace    # one seed, with every event
+//	go test ./test/sim -first 42 -seeds 1 -events -v   # one seed, with every event
 //	test/sim/mutate.sh                              # break safety rules and expect failures
 package sim

@@ -12,8 +12,8 @@ const maxFaultDuration = 2 * time.Second
 type fault func(s *simulation, victim *node)
 
 var allFaults = []fault{
-	crashNode, crashNode, crashAllNodes, pauseNode, isolateNode, isolateNode, partitionNetwork, cutRandomLinks,
-	cutReplicationLanes, misjudgeNode, degradeNetwork, stallDisk, slowDownApply, slowDownApply, fillDisk, stepWallClock,
+	crashNode, crashNode, crashAllNodes, pauseNode, isolateNode, isolateUnawareNode, isolateUnawareNode, partitionNetwork,
+	cutRandomLinks, cutReplicationLanes, misjudgeNode, degradeNetwork, stallDisk, slowDownApply, slowDownApply, fillDisk, stepWallClock,
 	transferLeadership, changeMembership, changeMembership, wipeDisk, rollBackDisk, deliverLateSnapshot, deliverLateSnapshot,
 }
 
@@ -50,7 +50,7 @@ func (s *simulation) maybeTriggerFault(victim *node, weight float64) {
 	}
 	s.schedule(s.drawDuration(choose[time.Duration](s, 0, 1, 4)*(s.networkDelay+s.fsyncDelay)), func() {
 		if s.hasFaults {
-			choose[fault](s, crashNode, crashNode, isolateNode, cutRandomLinks, pauseNode)(s, victim)
+			choose[fault](s, crashNode, crashNode, isolateNode, isolateUnawareNode, cutRandomLinks, pauseNode)(s, victim)
 		}
 	})
 }
@@ -117,6 +117,23 @@ func isolateNode(s *simulation, victim *node) {
 	direction := s.random.IntN(4)
 	s.disturbLinks("isolation", func(l *link, from, to *node) *bool {
 		return selectIf(from == victim && direction != 0 || to == victim && direction != 1, &l.isCut)
+	})
+}
+
+// isolateUnawareNode lets a leader go on serving clients long after it has been replaced. Some of its
+// peers' last messages may still be in flight.
+func isolateUnawareNode(s *simulation, victim *node) {
+	if victim.isRunning() {
+		victim.notifyHosts(func(h *host) { s.submitRead(h) })
+	}
+	victim.isDetectorStalled = true
+	if s.chance(0.5) {
+		degradeNetwork(s, victim)
+	}
+	s.schedule(s.drawDuration(2*s.networkDelay), func() { isolateNode(s, victim) })
+	s.schedule(maxFaultDuration, func() {
+		victim.isDetectorStalled = false
+		s.scheduleDetection()
 	})
 }
 
@@ -197,6 +214,12 @@ func rollBackDisk(s *simulation, victim *node) {
 	}
 	s.scheduleRepair(func() {
 		if !s.hasFaults || !s.canLoseDisk(victim) || !slices.Equal(members, victim.members) {
+			return
+		}
+		// A former sole voter would be unanimous by itself. Only the peers' record of the node's WAL position
+		// reveals such a rollback, and the node then continues under a new ID.
+		if slices.ContainsFunc(backups, func(d disk) bool { return d.hasSoleVoter() }) {
+			wipeDisk(s, victim)
 			return
 		}
 		s.record("disk rollback", victim.id)

@@ -154,6 +154,9 @@ func (h *host) WriteHardState(state raft.HardState) uint64 {
 	if h.trace != nil {
 		h.logf("write log=%d replica=%v %+v", h.log.id, h.member.id, state)
 	}
+	if state.Commit <= h.log.getCommitIndex() && !h.written.holds(state.Commit, h.log.committed[state.Commit].Term) {
+		h.failf("persisted commit: replica=%v writes commit=%d before the committed entry", h.member.id, state.Commit)
+	}
 	return h.node.submitWrite(walWrite{host: h, update: func(d *disk) { d.hardState = state }})
 }
 

@@ -59,6 +59,8 @@ check_mutation 'snapshot drops a matching suffix' raft/storage.go \
 check_mutation 'suspect vote counts' raft/election.go 'FlagReject|FlagSuspect' 'FlagReject'
 check_mutation 'suspicion ends before catch-up' raft/follower.go 'if r.log.termAt(index) == r.term {' 'if true {'
 check_mutation 'follower ignores its credit' raft/follower.go '!credit.Covers(Credit{})' 'false'
+check_mutation 'credit exceeds the backlog limit' flow/account.go \
+	'credit.Min(a.pool.limits.ReplicaBacklog.Subtract(a.backlog))' 'credit.Add(Amount{})'
 check_mutation 'WAL released before the checkpoint' replica/apply.go 'r.core.Compact(a.checkpointIndex)' 'r.core.Compact(a.appliedIndex)'
 check_mutation 'busy for a proposed append' replica/commit.go 'Code: CodeTimeout' 'Code: CodeBusy'
 exit $exit_status

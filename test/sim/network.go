@@ -137,7 +137,7 @@ func (s *simulation) shouldSuspect(observer, peer *node) bool {
 
 func (s *simulation) detect(observer, peer *node) {
 	suspects := s.shouldSuspect(observer, peer)
-	if !observer.isRunning() || suspects == observer.suspects[peer.id-1] {
+	if !observer.isRunning() || observer.isDetectorStalled || suspects == observer.suspects[peer.id-1] {
 		return
 	}
 	observer.suspects[peer.id-1] = suspects

@@ -26,6 +26,8 @@ type node struct {
 	pool     *flow.Pool
 	cache    *entrycache.Cache
 	suspects [maxNodeCount]bool
+	// isDetectorStalled keeps suspects as it is.
+	isDetectorStalled bool
 
 	pendingWrites []walWrite
 	writeSequence uint64

@@ -17,7 +17,7 @@ const maxReportedFailures = 5
 var (
 	firstSeed = flag.Uint64("first", 1, "first seed")
 	seedCount = flag.Uint64("seeds", 400, "number of consecutive seeds")
-	isTracing = flag.Bool("trace", false, "print every event; use with -seeds 1")
+	isTracing = flag.Bool("events", false, "print every event; use with -seeds 1")
 )
 
 // requiredStates must each occur in the fixed sample, or the simulator has stopped exercising them.
