@@ -122,23 +122,51 @@ func TestManySmallRecoveriesConvergeUnderLoadAndShareFsyncs(t *testing.T) {
 	}
 }
 
-func TestReceiverSkipsWhatRetentionRemoved(t *testing.T) {
-	leader, follower, receiver := startCluster(t, nodeSetup{})
-	writer := newLogWriter(testLog)
-	writer.appendRecords(5, 1024, leader, follower, receiver)
-	writer.appendRecords(200, largeValueBytes, leader, follower)
-	// Retention removes whole segments. The first trim ends the active segment, and the second removes it.
-	writer.applyPayloads([][]byte{sequencer.EncodeTrim(100)}, leader, follower)
-	writer.appendRecords(60, largeValueBytes, leader, follower)
-	writer.applyPayloads([][]byte{sequencer.EncodeTrim(250)}, leader, follower)
+// gatedStore lets Export pass for position zero, and for later positions only once gate is closed.
+type gatedStore struct {
+	Store
+	ctx  context.Context
+	gate chan struct{}
+}
 
-	receiver.requestRecovery(testLog, writer.index)
+func (s *gatedStore) Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error) {
+	if from.Byte > 0 {
+		select {
+		case <-s.gate:
+		case <-s.ctx.Done():
+		}
+	}
+	return s.Store.Export(log, from, buffer)
+}
+
+func TestReceiverSkipsWhatRetentionRemovesDuringTransfer(t *testing.T) {
+	gated := &gatedStore{ctx: t.Context(), gate: make(chan struct{})}
+	leader := startNode(t, leaderID, nodeSetup{options: []func(*Config){func(c *Config) { gated.Store, c.Store = c.Store, gated }}})
+	receiver := startNode(t, receiverID, nodeSetup{options: withProgressTimeout(time.Hour)})
+	connectNodes(leader, receiver)
+	writer := newLogWriter(testLog)
+	writer.appendRecords(200, largeValueBytes, leader)
+	receiver.StartRecovery(Request{Log: testLog, TargetIndex: 1, Leader: leaderID, Sources: []ids.NodeID{leaderID}})
+	receiver.waitUntilReceived(t, 1)
+	firstChunkBytes := receiver.Stats().ReceivedBytes
+
+	// Retention removes whole segments, after a checkpoint. The first trim ends the active segment, and the
+	// second removes it.
+	writer.applyPayloads([][]byte{sequencer.EncodeTrim(100)}, leader)
+	writer.appendRecords(60, largeValueBytes, leader)
+	writer.applyPayloads([][]byte{sequencer.EncodeTrim(250)}, leader)
+	waitUntil(t, "the source has removed its first segment", func() bool {
+		chunk, err := leader.engine.Export(testLog, store.Position{}, make([]byte, 0, chunkBytes))
+		return err == nil && chunk.Start.Byte > 0
+	})
+	close(gated.gate)
+
 	receiver.waitUntilRecovered(t)
 	receiver.requireCopyOf(t, leader, testLog, writer.index)
 	status, err := receiver.engine.Status(testLog)
 	require.NoError(t, err)
 	require.Equal(t, writer.state.FirstOffset(), status.FirstOffset)
-	require.Less(t, receiver.Stats().ReceivedBytes, writer.state.TotalBytes()/2)
+	require.Equal(t, firstChunkBytes+leader.getStoredBytes(t, testLog), receiver.Stats().ReceivedBytes)
 }
 
 func TestImportedBytesOfAnotherHistoryAreDiscarded(t *testing.T) {
