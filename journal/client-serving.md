@@ -12,6 +12,17 @@ A shard's event loop must never wait for a client, and a client that stops readi
 
 A 5 s CPU profile of one of three nodes at 40,000 appends/s (2,000 logs, 1 KiB, data on tmpfs) puts 4.5% of the node's CPU in receiving, decoding and submitting appends, 4.3% in gRPC's socket reader and 4.7% in its socket writer. The reader and writer are mostly system calls, so a hand-written decoder would gain little at this rate.
 
+### Stream window
+
+Appends that wait in the HTTP/2 stream window age where admission cannot see them. Three nodes sharing three cores were offered 250,000 appends/s for 6 s, in alternating runs on a busy machine:
+
+| Window | Acknowledged, thousands | Timed out | p99, ms |
+|---|---|---|---|
+| 8 MiB | 897, 885, 823 | 0, 0, 192 | 1613, 1656, 1682 |
+| 1 MiB | 958, 844, 895 | 0, 0, 0 | 1504, 1478, 1498 |
+
+The window is 1 MiB. The gain is small, so most of the wait is elsewhere. The cost, calculated and not measured, is that one client sends at most 1 MiB per round trip to one node: 20 MiB/s at 50 ms.
+
 ## Forwarding unary calls
 
 Any node must accept an HTTP append, including a node with no replica of the log. A forwarded write whose outcome is unknown cannot be sent again, because it may carry no producer and no idempotency key.

@@ -25,7 +25,8 @@ import (
 
 const (
 	// Fixed flow-control windows turn off gRPC's bandwidth probing, which adds a ping to most batches.
-	streamWindowBytes     = 8 << 20
+	// Appends age unseen by admission while they wait in the stream window, so that window is small.
+	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 16 << 20
 	socketBufferBytes     = 256 << 10
 
