@@ -85,6 +85,7 @@ func createTestLimits() flow.Limits {
 
 // startCluster starts logCount logs whose voters are nodes 1 to 3, led by node 1. Node 4 is a spare.
 func startCluster(t *testing.T, limits flow.Limits, logCount int) *testCluster {
+	t.Parallel()
 	c := &testCluster{t: t, limits: limits, eventCounts: map[Event]int{}}
 	for id := range ids.NodeID(4) {
 		node := &testNode{id: id + 1, fsyncDelay: time.Millisecond, applyRate: unlimitedRate, transferRate: unlimitedRate}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -241,26 +242,28 @@ func TestFullWindowAtFailover(t *testing.T) {
 
 func TestTransferSlowerThanWriters(t *testing.T) {
 	for _, throttleWriters := range []bool{false, true} {
-		limits := createTestLimits()
-		limits.ThrottleWriters = throttleWriters
-		c := startCluster(t, limits, 1)
-		c.stopNode(3)
-		writer := c.startLoad(firstLog, 1, 1000)
-		c.runFor(5 * time.Second)
-		c.getNode(3).transferRate = 800 * recordBytes
-		c.startNode(3)
-		leader := c.findLeader(firstLog).replica
-		c.runFor(5 * time.Second)
-		require.Equal(t, throttleWriters, leader.Status().WriteLimit > 0)
-		elapsed := 5 * time.Second
-		for ; elapsed < 40*time.Second && !leader.Status().HasSpare; elapsed += time.Second {
+		t.Run(fmt.Sprintf("throttleWriters=%v", throttleWriters), func(t *testing.T) {
+			limits := createTestLimits()
+			limits.ThrottleWriters = throttleWriters
+			c := startCluster(t, limits, 1)
+			c.stopNode(3)
+			writer := c.startLoad(firstLog, 1, 1000)
+			c.runFor(5 * time.Second)
+			c.getNode(3).transferRate = 800 * recordBytes
+			c.startNode(3)
+			leader := c.findLeader(firstLog).replica
+			c.runFor(5 * time.Second)
+			require.Equal(t, throttleWriters, leader.Status().WriteLimit > 0)
+			elapsed := 5 * time.Second
+			for ; elapsed < 40*time.Second && !leader.Status().HasSpare; elapsed += time.Second {
+				c.runFor(time.Second)
+			}
+			t.Logf("throttleWriters=%v elapsed=%v counts=%v lagBytes=%d", throttleWriters, elapsed, writer.counts, leader.Status().Followers[1].LagBytes)
+			require.Equal(t, throttleWriters, leader.Status().HasSpare)
+			require.Equal(t, throttleWriters, writer.counts[CodeBusy] > 0)
 			c.runFor(time.Second)
-		}
-		t.Logf("throttleWriters=%v elapsed=%v counts=%v lagBytes=%d", throttleWriters, elapsed, writer.counts, leader.Status().Followers[1].LagBytes)
-		require.Equal(t, throttleWriters, leader.Status().HasSpare)
-		require.Equal(t, throttleWriters, writer.counts[CodeBusy] > 0)
-		c.runFor(time.Second)
-		require.Zero(t, leader.Status().WriteLimit)
+			require.Zero(t, leader.Status().WriteLimit)
+		})
 	}
 }
 

@@ -1,0 +1,94 @@
+# Flow control
+
+Two kinds of numbers appear here. *Virtual* ones come from the scenarios in `internal/replica/flow_test.go`
+(virtual time, 1 ms fsync, 2 MiB backlog limit) and repeat exactly. *Process* ones come from single runs of
+`weir dev` and `weir bench` with data on tmpfs, on 8 cores of a machine whose load average was 25 to 60. Their
+counts are meaningful; their latencies are not a benchmark.
+
+## Sharing the node's backlog limit
+
+Two thousand backlogs of 64 MiB do not fit in 2 GiB, and the logs that cause the pressure must get busy first.
+
+| Option | Verdict |
+|---|---|
+| An equal reservation per replica | Not built: 1 MiB each is below one append, and a hot log needs far more |
+| Rank the replicas and cut the largest | Not built: needs a lock or a periodic scan across shards |
+| Dynamic threshold: a replica may hold a multiple of what is still free | Chosen: two atomic loads, no ranking, and free space never reaches zero |
+
+A leader's multiple is 1 and a follower's is 2. When all nodes are equally slow, the leader therefore refuses
+(busy) before a follower does (timeout). The same rule bounds undurable, uncommitted and waiting bytes.
+
+- Virtual, apply capped at half the load: goodput is 97% of the cap under the replica limit and about 100% under the
+  node limits, with no timeout, no transfer and no failure on the quiet logs.
+- Process, 2,000 logs, 40,000/s, every apply capped at 20 MB/s: the pool fills after 60 s. Sampled seconds then
+  acknowledge 16,900 to 20,400 appends against a cap of about 18,500. The WAL stays at 2,001 MiB and RSS below 835 MiB.
+
+## Wrong guess: advertised credit is good enough to admit on
+
+Credit is not reserved, so it can be gone when the entry arrives, and the client gets a timeout instead of busy.
+The scenarios showed three cases:
+
+| Case | Symptom (virtual) | Fix |
+|---|---|---|
+| The follower's pool filled meanwhile | 18 timeouts in 40,000 appends | A follower honours 64 KiB of what it advertised, out of the reserve if necessary: 0 timeouts |
+| The acknowledgement of a new leader's no-op advertised the reserve | 238 appends admitted and stuck | The reserve is offered only until the follower has an entry of the term |
+| The follower's disk filled while the log was idle | A timeout instead of "disk full" | Admission checks the heartbeats' disk flags for a quorum |
+
+## The reserve
+
+After a failover, a follower must take the new leader's whole suffix before anything commits. One shared
+reserve can deadlock with many half-copied suffixes. Slots alone would make a failover of 700 logs serial. So there are both: half
+of the reserve is shared, and the rest goes to one or two slot holders at a time.
+
+The first version gave a slot to any replica. Logs whose apply was stopped took it and never returned the
+room, and healthy logs on the node stayed without a commit. Now only a replica with no committed backlog gets one.
+The scenario first stopped apply and snapshots for *all* logs of the follower. That cannot pass in general, since
+borrowed room returns only through one of the two, so it now stalls only the logs that fill the pool.
+
+## Wrong guess: pausing by lag is enough
+
+A follower was paused when it had no credit and was 8 MiB behind. With a full pool, hundreds of replicas lack
+credit while each is only kilobytes behind. They were never paused, and their leaders cached and pinned for them.
+
+Now a leader pins nothing for a follower that is out of credit, so its next checkpoint pauses that follower. Process,
+2,000 logs, 40,000/s, one node's apply at 4 MB/s:
+
+| | Pauses by 55 s | Healthy nodes' cache | Their RSS under load | p99 of the run | Missed |
+|---|---|---|---|---|---|
+| Lag only (60 s) | 11 | up to 195 MiB | up to 831 MiB | 698 ms | 0 |
+| Also at the checkpoint (80 s) | 371 | up to 4 MiB | up to 437 MiB | 23 ms | 0 |
+
+Pins also have a node-wide budget, a quarter of the backlog limit, because 2,000 pins of 32 MiB bound nothing.
+
+## Leaving a slow node
+
+A leader hands over after 150 ms with an fsync of 100 ms, an apply delay of 2 s, or half of its replica's or node's
+backlog limit, if a follower is four times better (twice for the node's backlog). Replicas are compared by what is
+unapplied, because a healthy follower holds up to a quarter of its limit between checkpoints.
+
+Not foreseen: when a common slowdown ended, the node that drained first received all 1,333 other logs. On the
+overloaded machine that run also had 23 elections and 1,403 timeouts. A leader now ignores its apply for 10 s after all its followers
+were behind too. A virtual scenario covers this; the full-size run was not repeated.
+
+## A transfer slower than the writers (R <= W)
+
+Virtual: W = 1 MB/s, R = 0.8 MB/s, 5 MB behind.
+
+| Policy | Result |
+|---|---|
+| Let the replica lag (default) | No append refused, no spare replica, and the gap grows by 0.2 MB/s |
+| `ThrottleWriters`: writers get 0.75 R | The spare is back after 22 s; 9,107 of the 22,000 appends meanwhile got busy |
+
+Lagging is the default because a slow minority must never slow a log. The first throttle was lifted once the
+remainder fitted the backlog limit; the writers pulled away again and it never converged. It now holds until the install.
+
+## Busy and pipelining
+
+After a refused append, the sequencer would reject its producer's later ones as gaps, but only after they had used
+credit and apply time. The leader therefore refuses them too, for 250 ms or until the refused one returns. Not measured alone.
+
+## Apply batching
+
+Entries wait 50 ms to share an apply task. Three alternating process runs each of 50, 250 and 1,000 ms gave 8.8 to
+13.6, 8.1 to 11.0 and 8.2 to 11.6 CPU seconds per node for 400,000 appends. The noise exceeds the differences, so the
+value stayed. It is worth repeating on a quiet machine: a longer delay makes segment writes larger.
