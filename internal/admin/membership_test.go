@@ -149,6 +149,8 @@ func TestDeadNodeIsRepairedAndDiscardsItsReplicasOnReturn(t *testing.T) {
 	for _, name := range names {
 		c.appendValues(name, "before")
 	}
+	oldReplicas := c.nodes[0].member.Node().HostedReplicas()
+	require.NotEmpty(t, oldReplicas)
 	c.nodes[0].stop()
 	c.waitForStatus(func(t *assert.CollectT, status *weirv1.GetStatusResponse) {
 		require.Equal(t, []string{"unreachable:n1"}, listCauses(status))
@@ -157,7 +159,12 @@ func TestDeadNodeIsRepairedAndDiscardsItsReplicasOnReturn(t *testing.T) {
 
 	c.nodes[0].start()
 	c.waitUntilHealthy()
-	c.waitUntil(func(t *assert.CollectT) { require.Empty(t, c.nodes[0].member.Node().HostedReplicas()) })
+	c.waitUntil(func(t *assert.CollectT) {
+		// Balancing may already have given the node new replicas of the same logs.
+		for log, replica := range c.nodes[0].member.Node().HostedReplicas() {
+			require.NotEqual(t, oldReplicas[log], replica)
+		}
+	})
 	for _, name := range names {
 		c.requireValues(name, "before")
 	}

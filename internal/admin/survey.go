@@ -39,8 +39,9 @@ func (s *Service) GetNodeStatus(_ context.Context, request *weirv1.GetNodeStatus
 	if self := state.Node(s.cluster.NodeID()); self != nil {
 		status.Node = convertNode(state, self, 0)
 	}
+	peers := state.ListPeers(s.cluster.NodeID())
 	for _, peer := range health.SuspectedNodes {
-		if recorded := state.Node(peer); recorded != nil && recorded.State != catalog.NodeReplaced {
+		if recorded := state.Node(peer); peers[peer] && recorded != nil && recorded.State != catalog.NodeReplaced {
 			status.SuspectedNodes = append(status.SuspectedNodes, recorded.Name)
 		}
 	}

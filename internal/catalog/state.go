@@ -116,6 +116,20 @@ func (s *State) Logs() []*Log {
 	return logs
 }
 
+// ListPeers returns the set of nodes that share a log with node.
+func (s *State) ListPeers(node ids.NodeID) map[ids.NodeID]bool {
+	peers := map[ids.NodeID]bool{}
+	for _, log := range s.AllLogs() {
+		if log.ReplicaOn(node) != 0 {
+			for replica := range log.Replicas() {
+				peers[replica.Node()] = true
+			}
+		}
+	}
+	delete(peers, node)
+	return peers
+}
+
 // IsLogDeleted reports whether the log was deleted, as opposed to existing or being newer than s.
 func (s *State) IsLogDeleted(id ids.LogID) bool { return id < s.NextLogID && s.logs[id] == nil }
 

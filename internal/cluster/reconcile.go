@@ -147,16 +147,9 @@ func (r *reconciler) removeUnusedFiles(includeOrphans bool) error {
 // listPeers returns the peer addresses of the nodes that share a log with this one.
 func (s *session) listPeers(state *catalog.State) map[ids.NodeID]string {
 	peers := map[ids.NodeID]string{}
-	for _, log := range state.AllLogs() {
-		if log.ReplicaOn(s.identity.NodeID) == 0 {
-			continue
-		}
-		for replica := range log.Replicas() {
-			if id := replica.Node(); id != s.identity.NodeID && peers[id] == "" {
-				if peer := s.lookUpNode(state, id); peer != nil {
-					peers[id] = peer.PeerAddress
-				}
-			}
+	for id := range state.ListPeers(s.identity.NodeID) {
+		if peer := s.lookUpNode(state, id); peer != nil {
+			peers[id] = peer.PeerAddress
 		}
 	}
 	return peers

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -20,6 +21,17 @@ func TestCatalogGrowsWithTheCluster(t *testing.T) {
 		m.run(3 * time.Second)
 		require.Len(t, m.logs[ids.CatalogLog].voters, expected, "nodes=%d", len(m.state.Nodes()))
 	}
+}
+
+func TestCatalogSpreadsToZonesThatJoinLater(t *testing.T) {
+	m := newModel(t, 5, 1, 0)
+	m.addNodes(6, 3)
+	m.run(time.Minute)
+	zoneCounts := map[string]int{}
+	for _, node := range m.state.Log(ids.CatalogLog).VoterNodes() {
+		zoneCounts[m.state.Node(node).Zone]++
+	}
+	require.ElementsMatch(t, []int{1, 2, 2}, slices.Collect(maps.Values(zoneCounts)))
 }
 
 func TestDeadNodeIsReplacedWithinItsZoneAfterRepairAfter(t *testing.T) {
@@ -115,6 +127,13 @@ func TestPausedReplicasLeaveOnlyAnUnhealthyNode(t *testing.T) {
 	require.Zero(t, m.countReplicas(2))
 }
 
+func TestNodeWithAHungDiskIsReplacedAlthoughItAnswers(t *testing.T) {
+	m := newModel(t, 4, 1, 40)
+	m.slow[2], m.hung[2] = true, true
+	m.run(testRepairAfter + 5*time.Second)
+	require.Zero(t, m.countReplicas(2))
+}
+
 func TestSuspectReplicasGetAnElectionOnceEveryVoterIsUp(t *testing.T) {
 	m := newModel(t, 3, 1, 30)
 	m.slow[3] = true
@@ -139,8 +158,10 @@ func TestGrowthEndsBalancedAndStopsMoving(t *testing.T) {
 		return total
 	}
 	totalLoad := drawLoads()
+	catalogLog := m.state.Log(ids.CatalogLog)
 	m.addNodes(6, 3)
 	m.run(2 * time.Minute)
+	require.Same(t, catalogLog, m.state.Log(ids.CatalogLog))
 	t.Logf("%d moves and %d transfers", m.moveCount, m.transferCount)
 	for _, id := range m.state.NodeIDs() {
 		t.Logf("node=%d replicas=%d load=%.2f of the mean", id, m.countReplicas(id), m.sumLeaderLoad(id)*12/totalLoad)

@@ -3,6 +3,7 @@ package controller
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
@@ -83,10 +84,12 @@ func (r *round) recordNodes(reports Reports) {
 func (r *round) recordLogs(reports Reports) {
 	maps.DeleteFunc(r.logs, func(id ids.LogID, _ *logHistory) bool { return r.state.Log(id) == nil })
 	for _, log := range r.state.AllLogs() {
-		if r.logs[log.ID] == nil {
-			r.logs[log.ID] = &logHistory{}
+		history := r.logs[log.ID]
+		if history == nil {
+			history = &logHistory{}
+			r.logs[log.ID] = history
 		}
-		r.logs[log.ID].report, r.logs[log.ID].suspectNodes = nil, nil
+		history.report, history.suspectNodes = nil, nil
 	}
 	leaders := make(map[ids.LogID]ids.NodeID, len(r.logs))
 	for node, report := range reports {
@@ -104,11 +107,24 @@ func (r *round) recordLogs(reports Reports) {
 		}
 	}
 	for id, leader := range leaders {
-		r.logs[id].recordReport(r.now, leader)
+		r.logs[id].recordReport(r.now, leader, r.listPausedVoters(r.state.Log(id)))
 	}
 }
 
-func (h *logHistory) recordReport(now time.Duration, leader ids.NodeID) {
+// listPausedVoters includes the voters that are not caught up on a node that answers but is unhealthy.
+// The leader cannot tell a follower whose disk hangs from a dead one, yet its node never counts as lost.
+func (r *round) listPausedVoters(log *catalog.Log) (paused []ids.ReplicaID) {
+	report := r.logs[log.ID].report
+	for _, voter := range log.Voters {
+		isStalled := !log.Moving && r.isReachable(voter.Node()) && !r.nodes[voter.Node()].healthy && !slices.Contains(report.CurrentVoters, uint64(voter))
+		if isStalled || slices.Contains(report.PausedReplicas, uint64(voter)) {
+			paused = append(paused, voter)
+		}
+	}
+	return paused
+}
+
+func (h *logHistory) recordReport(now time.Duration, leader ids.NodeID, paused []ids.ReplicaID) {
 	if h.leader != 0 && now > h.sampledAt && h.report.CommitIndex >= h.commitIndex {
 		elapsed := (now - h.sampledAt).Seconds()
 		weight := 1 - math.Exp(-elapsed/loadTimeConstant.Seconds())
@@ -117,14 +133,14 @@ func (h *logHistory) recordReport(now time.Duration, leader ids.NodeID) {
 	if h.leader != 0 && h.leader != leader {
 		h.leaderFixedUntil = max(h.leaderFixedUntil, now+leaderChangeCooldown)
 	}
-	for _, replica := range h.report.PausedReplicas {
+	for _, replica := range paused {
 		if h.pauses == nil {
 			h.pauses = map[ids.ReplicaID]*pauseHistory{}
 		}
-		pause := h.pauses[ids.ReplicaID(replica)]
+		pause := h.pauses[replica]
 		if pause == nil {
 			pause = &pauseHistory{firstSeenAt: now, count: 1}
-			h.pauses[ids.ReplicaID(replica)] = pause
+			h.pauses[replica] = pause
 		} else if pause.lastSeenAt != h.sampledAt {
 			pause.count++
 		}

@@ -31,7 +31,7 @@ type model struct {
 	state      *catalog.State
 	logs       map[ids.LogID]*modelLog
 	// On a slow node, leaders move away by themselves.
-	down, slow, paused, suspect map[ids.NodeID]bool
+	down, slow, hung, paused, suspect map[ids.NodeID]bool
 	// hidesSlowness makes slow nodes report that they are healthy.
 	hidesSlowness            bool
 	moveCount, transferCount int
@@ -41,7 +41,8 @@ func newModel(t *testing.T, nodeCount, zoneCount, logCount int) *model {
 	m := &model{
 		t: t, controller: New(testRepairAfter), logs: map[ids.LogID]*modelLog{},
 		state: catalog.NewState("cluster", catalog.Node{Name: "n1", Zone: "0"}),
-		down:  map[ids.NodeID]bool{}, slow: map[ids.NodeID]bool{}, paused: map[ids.NodeID]bool{}, suspect: map[ids.NodeID]bool{},
+		down:  map[ids.NodeID]bool{}, slow: map[ids.NodeID]bool{}, hung: map[ids.NodeID]bool{},
+		paused: map[ids.NodeID]bool{}, suspect: map[ids.NodeID]bool{},
 	}
 	m.addNodes(nodeCount-1, zoneCount)
 	placer := BuildPlacer(m.state, func(ids.NodeID) bool { return true })
@@ -118,7 +119,7 @@ func (m *model) stepLog(entry *catalog.Log, reports Reports) {
 			reports[node].SuspectLogIds = append(reports[node].SuspectLogIds, uint64(entry.ID))
 		case m.paused[node]:
 			report.PausedReplicas = append(report.PausedReplicas, uint64(voter))
-		case !isDown(voter):
+		case !isDown(voter) && !m.hung[node]:
 			report.CurrentVoters = append(report.CurrentVoters, uint64(voter))
 		}
 	}

@@ -200,8 +200,9 @@ func (p *replicaPlanner) planBalance() {
 			continue
 		}
 		members := log.VoterNodes()
-		if from, to := p.placer.ChooseRebalance(members); from != 0 {
-			members[slices.Index(members, from)] = to
+		// Moving the catalog can move the controller, which then starts without its history.
+		if move, found := p.placer.ChooseRebalance(members); found && (move.AddsDiversity || log.ID != ids.CatalogLog) {
+			members[slices.Index(members, move.From)] = move.To
 			p.startMove(log, members, maxBalanceMovesPerNode)
 		}
 	}

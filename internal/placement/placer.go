@@ -175,29 +175,33 @@ func (p *Placer) ChooseRemoval(members []ids.NodeID) ids.NodeID {
 	return worst
 }
 
+// Move is the move of one replica.
+type Move struct {
+	From, To ids.NodeID
+	// AddsDiversity tells that fewer of the log's replicas share a zone afterwards.
+	AddsDiversity bool
+}
+
 // ChooseRebalance returns a move of one of a counted log's replicas that improves its zone diversity or,
-// at equal diversity, the balance of replica counts. It returns zeros if there is none. Every such move
-// lowers the pair (replicas sharing a zone, sum of squared replica counts), so rebalancing terminates.
-func (p *Placer) ChooseRebalance(members []ids.NodeID) (from, to ids.NodeID) {
+// at equal diversity, the balance of replica counts. Every such move lowers the pair (replicas sharing a
+// zone, sum of squared replica counts), so rebalancing terminates.
+func (p *Placer) ChooseRebalance(members []ids.NodeID) (move Move, found bool) {
 	source := p.byID[p.ChooseRemoval(members)]
 	if source == nil || !source.Eligible {
-		return 0, 0
+		return Move{}, false
 	}
 	remaining := slices.DeleteFunc(slices.Clone(members), func(id ids.NodeID) bool { return id == source.ID })
-	remainingNodes := p.lookUpNodes(remaining)
-	sourceScore := p.scoreNode(source, remainingNodes)
 	target := p.byID[p.ChooseAddition(remaining, members)]
 	if target == nil {
-		return 0, 0
+		return Move{}, false
 	}
-	targetScore := p.scoreNode(target, remainingNodes)
-	if targetScore.sameZoneCount < sourceScore.sameZoneCount ||
-		targetScore.sameZoneCount == sourceScore.sameZoneCount &&
-			targetScore.outsideCopysetCount <= sourceScore.outsideCopysetCount &&
-			source.replicaCount-target.replicaCount > max(1, source.replicaCount/replicaToleranceDivisor) {
-		return source.ID, target.ID
-	}
-	return 0, 0
+	remainingNodes := p.lookUpNodes(remaining)
+	sourceScore, targetScore := p.scoreNode(source, remainingNodes), p.scoreNode(target, remainingNodes)
+	move = Move{From: source.ID, To: target.ID, AddsDiversity: targetScore.sameZoneCount < sourceScore.sameZoneCount}
+	addsBalance := targetScore.sameZoneCount == sourceScore.sameZoneCount &&
+		targetScore.outsideCopysetCount <= sourceScore.outsideCopysetCount &&
+		source.replicaCount-target.replicaCount > max(1, source.replicaCount/replicaToleranceDivisor)
+	return move, move.AddsDiversity || addsBalance
 }
 
 // replicaToleranceDivisor sets the difference in replica counts that is left alone: 1/20 of the higher.

@@ -103,9 +103,9 @@ func TestRebalancingEndsEven(t *testing.T) {
 				previousCount = moveCount
 				require.Less(t, moveCount, 3*len(logs), "more moves than replicas")
 				for _, members := range logs {
-					if from, to := placer.ChooseRebalance(members); from != 0 {
+					if move, found := placer.ChooseRebalance(members); found {
 						placer.RemoveLog(members)
-						members[slices.Index(members, from)] = to
+						members[slices.Index(members, move.From)] = move.To
 						placer.AddLog(members)
 						moveCount++
 					}
