@@ -57,6 +57,10 @@ func (h *hostedReplica) GetHealth(node ids.NodeID) flow.Health { return h.shard.
 
 func (h *hostedReplica) Send(message *raft.Message) { h.shard.outbox.Send(message) }
 
+func (h *hostedReplica) IsCongested(node ids.NodeID, isCatchUp bool) bool {
+	return h.shard.node.transport.IsCongested(node, isCatchUp)
+}
+
 func (h *hostedReplica) WriteEntries(entries []raft.Entry) uint64 {
 	h.shard.batch.AddEntries(h.log, h.id, entries)
 	return h.shard.trackWrite(h)

@@ -136,7 +136,8 @@ func (r *Raft) handleAppend(m *Message) {
 	for len(entries) > 0 && r.log.contains(entries[0].Index, entries[0].Term) {
 		index, entries = entries[0].Index, entries[1:]
 	}
-	if len(entries) > 0 && index < r.commit {
+	// No correct leader contradicts what it has sent before, and verified must stay within the log.
+	if len(entries) > 0 && index < max(r.commit, f.verified) {
 		return
 	}
 	count := r.countAcceptable(index, entries)

@@ -6,19 +6,31 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// forcedTermIncrement puts a forced replica beyond any term that its former group can have reached.
-const forcedTermIncrement = 1 << 20
+const (
+	// generationShift splits a term. The high bits count the calls of ForceSoleVoter in the log's history,
+	// and elections never exhaust the low bits.
+	generationShift = 32
+	// maxGenerationGap keeps a faulty message from raising the term to where it would overflow.
+	maxGenerationGap = 1 << 16
+)
+
+// isForeignTerm reports whether a message of term must be dropped without a response. A response to an
+// earlier generation would reveal the forced term, and the former group would elect a leader above it.
+func (r *Raft) isForeignTerm(term uint64) bool {
+	local, remote := r.term>>generationShift, term>>generationShift
+	return remote < local || remote > local+maxGenerationGap
+}
 
 // ForceSoleVoter makes this replica the only voter of its log, without the consent of a quorum. Every entry
-// that it holds will commit, and committed entries that it lacks are lost. It breaks Raft's safety unless
-// the other replicas never take part again, so it is only for a log that has lost its majority for good.
+// that it holds will commit, and committed entries that it lacks are lost. The replica ignores its former
+// group from then on, but cannot stop it, so this is only for a log that has lost its majority for good.
 func (r *Raft) ForceSoleVoter(now time.Duration) {
 	r.now = now
 	forced := Configuration{Voters: []ids.ReplicaID{r.id}}
 	if r.configuration().Equal(forced) {
 		return
 	}
-	r.becomeFollower(r.term + forcedTermIncrement)
+	r.becomeFollower((r.term>>generationShift + 1) << generationShift)
 	r.suspect, r.recovery = false, Recovery{}
 	r.appendEntry(EntryConfig, AppendConfiguration(nil, forced))
 	r.election.deadline = now

@@ -32,9 +32,10 @@ type testReplica struct {
 	sequence  uint64
 	isStalled bool
 
-	backlogLimit Credit
-	status       LocalStatus
-	suspects     map[ids.NodeID]bool
+	backlogLimit  Credit
+	status        LocalStatus
+	suspects      map[ids.NodeID]bool
+	congestedNode ids.NodeID
 }
 
 func toID(number int) ids.ReplicaID { return ids.NewReplicaID(ids.NodeID(number), 1) }
@@ -227,6 +228,8 @@ func (r *testReplica) LoadEntries(_, _ uint64, _ int) {}
 func (r *testReplica) AvailableCredit(bool) Credit {
 	return r.backlogLimit.Sub(r.ClientSize(r.status.Checkpointed, r.LastIndex()))
 }
+
+func (r *testReplica) IsCongested(node ids.NodeID, _ bool) bool { return node == r.congestedNode }
 
 func (r *testReplica) LocalStatus() LocalStatus { return r.status }
 

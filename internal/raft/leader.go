@@ -16,6 +16,8 @@ type leadingState struct {
 	// loadFailed suspends entry loads until the next probe timeout.
 	loadFailed     bool
 	commitDeadline time.Duration
+	// retryDeadline causes another Flush after a send queue was congested.
+	retryDeadline time.Duration
 
 	transferee       ids.ReplicaID
 	transferDeadline time.Duration
@@ -32,7 +34,9 @@ type readState struct {
 func (r *Raft) becomeLeader() {
 	r.role, r.suspect, r.recovery = RoleLeader, false, Recovery{}
 	r.election.preVoteCount, r.election.electionCount = 0, 0
-	r.leading = leadingState{firstIndex: r.log.last + 1, unanimous: r.isUnanimous(), commitDeadline: never, transferDeadline: never}
+	r.leading = leadingState{
+		firstIndex: r.log.last + 1, unanimous: r.isUnanimous(), commitDeadline: never, retryDeadline: never, transferDeadline: never,
+	}
 	r.updateFollowers()
 	if r.log.last == 0 {
 		// Entry 1 repeats the initial configuration, which replicas that are added later do not know.
@@ -179,7 +183,9 @@ func (r *Raft) handleFollowerMessage(m *Message) {
 	switch {
 	case p == nil:
 	case m.Type == MessageHeartbeatResponse:
-		p.readRound = max(p.readRound, m.Sequence)
+		if m.Sequence <= r.reads.sent {
+			p.readRound = max(p.readRound, m.Sequence)
+		}
 	default:
 		r.handleAppendResponse(p, m)
 	}
@@ -272,6 +278,9 @@ func (r *Raft) tickLeader() {
 	if r.now >= l.transferDeadline {
 		l.transferee, l.transferDeadline = 0, never
 	}
+	if r.now >= l.retryDeadline {
+		l.retryDeadline = never
+	}
 	isNoticeDue := r.now >= l.commitDeadline
 	if isNoticeDue {
 		l.commitDeadline = never
@@ -288,7 +297,7 @@ func (r *Raft) tickLeader() {
 }
 
 func (r *Raft) computeLeaderDeadline() time.Duration {
-	deadline := min(r.leading.commitDeadline, r.leading.transferDeadline)
+	deadline := min(r.leading.commitDeadline, r.leading.retryDeadline, r.leading.transferDeadline)
 	for i := range r.leading.followers {
 		deadline = min(deadline, r.leading.followers[i].probeDeadline)
 	}

@@ -6,8 +6,12 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// maxMessageEntries limits the entries in one message.
-const maxMessageEntries = 4096
+const (
+	// maxMessageEntries limits the entries in one message.
+	maxMessageEntries = 4096
+	// congestionRetryInterval is the least time after which an otherwise idle leader tries a send again.
+	congestionRetryInterval = 5 * time.Millisecond
+)
 
 // progress is the leader's state for one follower.
 type progress struct {
@@ -162,10 +166,17 @@ func (r *Raft) findBatchEnd(p *progress) uint64 {
 	return end
 }
 
-// sendEntries sends until the credit, the inflight window or the payloads in memory and in loaded end.
+// sendEntries sends until it runs out of credit, inflight window, send queue, or payloads in memory and in loaded.
 func (r *Raft) sendEntries(p *progress, loaded []Entry) {
 	for p.next <= r.log.last {
 		end := r.findBatchEnd(p)
+		if end < p.next {
+			return
+		}
+		if r.host.IsCongested(p.id.Node(), p.next <= r.commit) {
+			r.leading.retryDeadline = min(r.leading.retryDeadline, r.now+r.randomize(congestionRetryInterval))
+			return
+		}
 		for index := p.next; index <= end; index++ {
 			entry := r.log.at(index).Entry
 			if entry.IsEvicted() {
@@ -176,7 +187,7 @@ func (r *Raft) sendEntries(p *progress, loaded []Entry) {
 			r.entries = append(r.entries, entry)
 		}
 		if len(r.entries) == 0 {
-			if end >= p.next && !r.loadActive && !r.leading.loadFailed {
+			if !r.loadActive && !r.leading.loadFailed {
 				r.loadActive = true
 				r.host.LoadEntries(p.next, min(end, r.writes.durable), int(r.options.MaxMessageBytes))
 			}

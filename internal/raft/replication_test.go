@@ -102,6 +102,21 @@ func TestEvictedEntriesAreLoadedForFollower(t *testing.T) {
 	require.Equal(t, leader.durable.Entries, c.replicas[3].durable.Entries)
 }
 
+func TestLeaderWaitsForCongestedPeer(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	leader := c.replicas[1]
+	leader.congestedNode = 3
+	index := leader.propose(3)
+	c.advance(2 * time.Second)
+	require.Equal(t, []uint64{index, 1}, []uint64{leader.CommitIndex(), c.replicas[3].LastIndex()})
+	deadline, _ := leader.NextDeadline()
+	require.LessOrEqual(t, deadline-c.now, 2*congestionRetryInterval)
+
+	leader.congestedNode = 0
+	c.settle()
+	require.Equal(t, index, leader.getFollower(3).Match)
+}
+
 // loopbackHost delivers messages at once and allocates nothing, so that only the core is measured.
 type loopbackHost struct {
 	group    *loopbackGroup
@@ -121,6 +136,7 @@ func (h *loopbackHost) WriteSnapshot(Snapshot, bool) uint64 { return h.WriteEntr
 func (h *loopbackHost) LoadEntries(_, _ uint64, _ int)      {}
 func (h *loopbackHost) AvailableCredit(bool) Credit         { return Credit{1 << 30, 1 << 20} }
 func (h *loopbackHost) LocalStatus() LocalStatus            { return LocalStatus{} }
+func (h *loopbackHost) IsCongested(ids.NodeID, bool) bool   { return false }
 func (h *loopbackHost) IsSuspected(ids.NodeID) bool         { return false }
 
 func newLoopbackGroup(t testing.TB) *loopbackGroup {

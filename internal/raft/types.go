@@ -142,6 +142,9 @@ type Recovery struct {
 type Host interface {
 	// Send transmits message, or drops it.
 	Send(message *Message)
+	// IsCongested reports whether entries for node must wait for its send queue. isCatchUp means that they
+	// are already committed. It is called before each message with entries.
+	IsCongested(node ids.NodeID, isCatchUp bool) bool
 	// WriteEntries replaces the log from entries[0].Index onward.
 	WriteEntries(entries []Entry) (sequence uint64)
 	// WriteHardState replaces the hard state.

@@ -12,6 +12,10 @@ type coreHost Replica
 
 func (h *coreHost) Send(message *raft.Message) { h.host.Send(message) }
 
+func (h *coreHost) IsCongested(node ids.NodeID, isCatchUp bool) bool {
+	return h.host.IsCongested(node, isCatchUp)
+}
+
 func (h *coreHost) WriteEntries(entries []raft.Entry) uint64 {
 	h.recovery.isPaused = false
 	return h.host.WriteEntries(entries)

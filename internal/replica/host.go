@@ -22,6 +22,9 @@ type Host interface {
 
 	// Send delivers message to message.To, or loses it and later causes OnLinkReset on both ends.
 	Send(message *raft.Message)
+	// IsCongested reports whether entries for node must wait for its send queue. isCatchUp means that they
+	// are already committed. It is called before each message with entries.
+	IsCongested(node ids.NodeID, isCatchUp bool) bool
 
 	// WriteEntries appends entries to the WAL, replacing any suffix from entries[0].Index. Like the other
 	// writes it returns a sequence number that is not zero and never decreases; writes become durable in

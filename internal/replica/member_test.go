@@ -106,6 +106,8 @@ func (m *testMember) CancelRecovery()    { m.recovery = nil }
 
 func (m *testMember) StartRecovery(recovery Recovery) { m.recovery = &recovery }
 
+func (m *testMember) IsCongested(ids.NodeID, bool) bool { return false }
+
 func (m *testMember) GetHealth(node ids.NodeID) flow.Health {
 	return m.cluster.getHealth(m.cluster.getNode(node))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -26,6 +27,8 @@ type link struct {
 	connectedAt  time.Time
 	pending      []byte // whole frames
 	writingBytes int
+	// queuedBytes is len(pending) plus writingBytes. It is written under mutex and read without it.
+	queuedBytes atomic.Int64
 	// lostFrames says that a link reset is due. Frames are dropped until the writer has queued it, so the
 	// receiver never sees a gap before the reset that announces it.
 	lostFrames bool
@@ -34,7 +37,7 @@ type link struct {
 // enqueue copies frame to the queue or drops it.
 func (l *link) enqueue(frame []byte) {
 	l.mutex.Lock()
-	queuedBytes := len(l.pending) + l.writingBytes
+	queuedBytes := l.getQueuedBytes()
 	if queuedBytes > 0 && queuedBytes+len(frame) > l.transport.config.QueueLimitBytes {
 		l.lostFrames = true
 	}
@@ -42,16 +45,15 @@ func (l *link) enqueue(frame []byte) {
 		l.transport.droppedFrames.Add(1)
 	} else {
 		l.pending = append(l.pending, frame...)
+		l.publishQueuedBytes()
 	}
 	l.mutex.Unlock()
 	notify(l.queued)
 }
 
-func (l *link) getQueuedBytes() int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return len(l.pending) + l.writingBytes
-}
+func (l *link) getQueuedBytes() int { return int(l.queuedBytes.Load()) }
+
+func (l *link) publishQueuedBytes() { l.queuedBytes.Store(int64(len(l.pending) + l.writingBytes)) }
 
 func (l *link) closeIfOlder(minAge time.Duration) {
 	l.mutex.Lock()
@@ -67,6 +69,7 @@ func (l *link) setConnection(c *connection) {
 	defer l.mutex.Unlock()
 	l.connection, l.connectedAt = c, time.Now()
 	l.pending, l.writingBytes, l.lostFrames = nil, 0, true
+	l.publishQueuedBytes()
 }
 
 // takeBatch exchanges the queued frames for the empty buffer spare. If frames were lost, the batch ends
@@ -79,6 +82,7 @@ func (l *link) takeBatch(spare []byte) (batch []byte, reset bool) {
 		batch = appendFrame(batch, frameLinkReset, nil)
 	}
 	l.pending, l.writingBytes, l.lostFrames = spare, len(batch), false
+	l.publishQueuedBytes()
 	return batch, reset
 }
 
@@ -161,4 +165,5 @@ func (l *link) finishWrite() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.writingBytes = 0
+	l.publishQueuedBytes()
 }

@@ -11,10 +11,13 @@ const maxFaultDuration = 2 * time.Second
 // fault disturbs the cluster, usually through victim, and schedules the end of the disturbance.
 type fault func(s *simulation, victim *node)
 
+// allFaults repeats the faults that should occur more often.
 var allFaults = []fault{
-	crashNode, crashNode, crashAllNodes, pauseNode, isolateNode, isolateUnawareNode, isolateUnawareNode, partitionNetwork,
-	cutRandomLinks, cutReplicationLanes, misjudgeNode, degradeNetwork, stallDisk, slowDownApply, slowDownApply, fillDisk, stepWallClock,
-	transferLeadership, changeMembership, changeMembership, wipeDisk, rollBackDisk, deliverLateSnapshot, deliverLateSnapshot,
+	crashNode, crashNode, crashAllNodes, pauseNode,
+	isolateNode, isolateUnawareNode, isolateUnawareNode, partitionNetwork, cutRandomLinks, cutReplicationLanes,
+	congestLinks, misjudgeNode, degradeNetwork,
+	stallDisk, slowDownApply, slowDownApply, fillDisk, stepWallClock, wipeDisk, rollBackDisk,
+	transferLeadership, changeMembership, changeMembership, deliverLateSnapshot, deliverLateSnapshot,
 }
 
 // startFaults enables a random subset of the faults, so that some runs concentrate on a few of them.
@@ -148,6 +151,10 @@ func cutRandomLinks(s *simulation, _ *node) {
 
 func cutReplicationLanes(s *simulation, victim *node) {
 	s.disturbLinks("replication lane cut", func(l *link, from, _ *node) *bool { return selectIf(from == victim, &l.isReplicationCut) })
+}
+
+func congestLinks(s *simulation, victim *node) {
+	s.disturbLinks("congestion", func(l *link, _, to *node) *bool { return selectIf(to == victim, &l.isCongested) })
 }
 
 func misjudgeNode(s *simulation, victim *node) {

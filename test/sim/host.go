@@ -139,6 +139,10 @@ func (h *host) Send(message *raft.Message) {
 	}
 }
 
+func (h *host) IsCongested(id ids.NodeID, _ bool) bool {
+	return h.getLink(h.node, h.nodes[id-1]).isCongested
+}
+
 func (h *host) WriteEntries(entries []raft.Entry) uint64 {
 	if h.trace != nil {
 		last := entries[len(entries)-1]

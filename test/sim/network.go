@@ -15,6 +15,8 @@ type link struct {
 	// isCut drops everything. isReplicationCut drops only the replication lane, so that the failure
 	// detector does not notice. isMisjudged makes the receiver suspect the sender without a cause.
 	isCut, isReplicationCut, isMisjudged bool
+	// isCongested makes the sender hold back entries.
+	isCongested bool
 	// hasUnreportedLoss is true from a loss until both ends have been told of a link reset.
 	hasUnreportedLoss bool
 	// lastArrival keeps the replication lane and the control lane in order.
