@@ -1,0 +1,174 @@
+package history
+
+import (
+	"fmt"
+	"math"
+	"time"
+)
+
+// Kind classifies a violation. Its text names the promise or invariant that is broken.
+type Kind string
+
+// The kinds of violation that Check reports.
+const (
+	Lost         Kind = "lost (P1)"
+	Misplaced    Kind = "misplaced (P1)"
+	Duplicated   Kind = "duplicated (P1)"
+	Corrupted    Kind = "corrupted (P1)"
+	Reordered    Kind = "reordered (P2)"
+	StaleRead    Kind = "stale read (P2)"
+	DirtyRead    Kind = "dirty read (P2)"
+	NoOutcome    Kind = "no outcome (P3)"
+	RefusedWrite Kind = "stored although refused (I8)"
+)
+
+const maxExamplesPerKind = 3
+
+// Contents is the final state of one log.
+type Contents struct {
+	// FirstOffset is above 0 if retention has removed records, which then cannot be checked.
+	FirstOffset uint64
+	// IDs holds the result of IdentifyValue for each record from FirstOffset on.
+	IDs []ID
+}
+
+func (c Contents) getEndOffset() uint64 { return c.FirstOffset + uint64(len(c.IDs)) }
+
+// Verdict is the result of Check.
+type Verdict struct {
+	// AcknowledgedCount and ReadCount are the numbers of acknowledgements and reads that were checked.
+	AcknowledgedCount, ReadCount int
+	// Counts holds the number of violations of each kind, and Examples describes the first few.
+	Counts   map[Kind]int
+	Examples []string
+}
+
+func (v *Verdict) addViolation(kind Kind, format string, arguments ...any) {
+	if v.Counts[kind]++; v.Counts[kind] <= maxExamplesPerKind {
+		v.Examples = append(v.Examples, string(kind)+": "+fmt.Sprintf(format, arguments...))
+	}
+}
+
+type checker struct {
+	Verdict
+	writers []*Writer
+	// isStored has one element for each append of each writer.
+	isStored [][]bool
+}
+
+// Check compares the history with the final contents of logs, by log index. It ignores the operations on other
+// logs. No call may be outstanding, and the contents must have been read after the last call returned.
+func (h *History) Check(logs map[uint32]Contents) Verdict {
+	c := checker{Verdict: Verdict{Counts: map[Kind]int{}}, writers: h.getWriters()}
+	for _, writer := range c.writers {
+		c.isStored = append(c.isStored, make([]bool, writer.count.Load()))
+	}
+	for log, contents := range logs {
+		c.checkRecords(log, contents)
+		c.checkReads(log, contents, h.reads[log])
+	}
+	for writerIndex, writer := range c.writers {
+		for number, isStored := range c.isStored[writerIndex] {
+			operation := writer.getAppend(uint64(number))
+			contents, isChecked := logs[operation.Log]
+			switch {
+			case !isChecked:
+			case operation.Outcome == Pending:
+				c.addViolation(NoOutcome, "%+v", *operation)
+			case operation.Outcome == Acknowledged && operation.Offset >= contents.FirstOffset:
+				if c.AcknowledgedCount++; !isStored {
+					c.addViolation(Lost, "%+v, endOffset=%d", *operation, contents.getEndOffset())
+				}
+			}
+		}
+	}
+	return c.Verdict
+}
+
+// findAppend returns nil for InvalidID.
+func (c *checker) findAppend(id ID) *Append {
+	if id == InvalidID {
+		return nil
+	}
+	writerIndex, number := id.split()
+	return c.writers[writerIndex].getAppend(number)
+}
+
+// checkRecords checks that each record has exactly one append that allows it at its offset.
+func (c *checker) checkRecords(log uint32, contents Contents) {
+	var latestStartTime time.Duration
+	nextNumbers := make([]uint64, len(c.writers))
+	for index, id := range contents.IDs {
+		offset, operation := contents.FirstOffset+uint64(index), c.findAppend(id)
+		if operation == nil {
+			c.addViolation(Corrupted, "log=%d offset=%d holds a value that no client sent", log, offset)
+			continue
+		}
+		writerIndex, number := id.split()
+		isAcknowledged := operation.Outcome == Acknowledged
+		var kind Kind
+		switch {
+		case c.isStored[writerIndex][number]:
+			kind = Duplicated
+		case operation.Outcome == Busy || operation.Outcome == Shed || operation.Outcome == Refused:
+			kind = RefusedWrite
+		case operation.Log != log || isAcknowledged && operation.Offset != offset:
+			kind = Misplaced
+		case isAcknowledged && operation.EndTime < latestStartTime, c.writers[writerIndex].isOrdered && number < nextNumbers[writerIndex]:
+			kind = Reordered
+		}
+		if kind != "" {
+			c.addViolation(kind, "log=%d offset=%d holds writer=%d number=%d %+v", log, offset, writerIndex, number, *operation)
+		}
+		c.isStored[writerIndex][number] = true
+		nextNumbers[writerIndex] = max(nextNumbers[writerIndex], number+1)
+		latestStartTime = max(latestStartTime, operation.StartTime)
+	}
+}
+
+// checkReads checks that each read returned a prefix of the final contents that was current at some time
+// during the call.
+func (c *checker) checkReads(log uint32, contents Contents, reads []Read) {
+	if len(reads) == 0 {
+		return
+	}
+	// knownTimes[i] is the earliest time at which a client knew that the log had more than i retained records.
+	// sentTimes[i] is the earliest time at which clients had sent all of the first i retained records.
+	length := len(contents.IDs)
+	knownTimes, sentTimes := make([]time.Duration, length+1), make([]time.Duration, length+1)
+	knownTimes[length] = math.MaxInt64
+	for index, id := range contents.IDs {
+		knownTimes[index], sentTimes[index+1] = math.MaxInt64, sentTimes[index]
+		if operation := c.findAppend(id); operation != nil {
+			sentTimes[index+1] = max(sentTimes[index], operation.StartTime)
+			if operation.Outcome == Acknowledged {
+				knownTimes[index] = operation.EndTime
+			}
+		}
+	}
+	for _, read := range reads {
+		if read.EndOffset > contents.FirstOffset && read.EndOffset <= contents.getEndOffset() {
+			index := read.EndOffset - contents.FirstOffset - 1
+			knownTimes[index] = min(knownTimes[index], read.EndTime)
+		}
+	}
+	for index := length - 1; index >= 0; index-- {
+		knownTimes[index] = min(knownTimes[index], knownTimes[index+1])
+	}
+	for _, read := range reads {
+		c.ReadCount++
+		index := max(read.EndOffset, contents.FirstOffset) - contents.FirstOffset
+		switch {
+		case index > uint64(length) || sentTimes[index] > read.EndTime:
+			c.addViolation(DirtyRead, "log=%d: the read at %v returned endOffset=%d, which was not committed", log, read.StartTime, read.EndOffset)
+		case knownTimes[index] < read.StartTime:
+			c.addViolation(StaleRead, "log=%d: the read at %v returned endOffset=%d, but a client knew of more at %v",
+				log, read.StartTime, read.EndOffset, knownTimes[index])
+		}
+		for _, record := range read.Records {
+			if record.Offset >= contents.FirstOffset && (record.Offset >= contents.getEndOffset() || contents.IDs[record.Offset-contents.FirstOffset] != record.ID) {
+				c.addViolation(DirtyRead, "log=%d: the read at %v returned %+v, which the log does not hold", log, read.StartTime, record)
+			}
+		}
+	}
+}
