@@ -1,0 +1,35 @@
+# Pacing checkpoint fsyncs
+
+## Problem
+
+The first end-to-end version (`baseline`) took 40,000 appends/s over 2,000 logs with no miss, but its p99 was 23 to
+37 ms against a target of 10. Per-second percentiles showed the tail in bursts about every 3 s, the period of the
+checkpoint rounds. On tmpfs the same binary had p50 0.7 ms and p99 5.7 ms, so the cause was the disk.
+
+A round syncs all 2,000 segment files, and did so with 32 workers per node. Three nodes share one virtual disk, so
+up to 96 fsyncs with up to 1 MiB each queued ahead of a WAL write.
+
+## Options
+
+Figures are append p99 at 40,000/s. "Quiet" is an otherwise idle 32-core machine, with three alternating runs of 18
+or 22 s. "Busy" is a machine that ran other work, with single runs.
+
+| Option | p99 | Verdict |
+|---|---|---|
+| 32 concurrent fsyncs (`baseline`) | quiet: 22.5, 27.7, 36.5 ms | |
+| One fsync at a time | busy: 13 ms, against 96 ms for 32. Another benchmark wrote to the disk meanwhile | With 200 ms fsyncs a round would take 400 s |
+| One at a time, and one more for every 5 ms that the latest has run (0e2e070) | quiet: 7.9, 9.1, 9.2 ms | Chosen: serial on a fast disk, concurrent on a slow one |
+| The same with 10 ms, writeback every 256 KiB instead of 1 MiB, and 5 ms between checkpoint batches (c6a2604) | quiet: 7.0, 7.5, 7.6 ms, against 6.1, 7.5, 8.6 for 0e2e070 in the same comparison | Kept, though the gain is inside the noise. The three changes were not measured apart |
+| `syncfs` once per round | WAL p99 14 to 41 ms in `checkpoints.md` | It also flushes every other writer's pages |
+| No checkpoints at all (an experiment) | busy: 8.1 ms, against 13.3 | Shows that little is left to gain here |
+
+## Wrong guesses
+
+- That fewer threads would shorten the tail. `GOMAXPROCS=6` used 20% less CPU, and p50 rose from 2.2 to 2.7 ms.
+- That a longer apply delay would. 500 ms with one shard cut CPU by a quarter, and left p99 at 8.2 ms against 8.1.
+
+## What remains
+
+p50 is about 2.2 ms, of which the disk takes about 1.5: three WALs that each commit back to back keep the device
+busy with about 6,000 flushes a second. The worst seconds coincide with reads on the device, although the workload
+reads nothing. They are probably ext4 loading block bitmaps for the allocator; that was not confirmed.
