@@ -20,6 +20,7 @@ const (
 // rights is indexed by weirv1.Right.
 var rights = []catalog.Right{
 	weirv1.Right_RIGHT_READ: catalog.RightRead, weirv1.Right_RIGHT_APPEND: catalog.RightAppend, weirv1.Right_RIGHT_ADMIN: catalog.RightAdmin,
+	weirv1.Right_RIGHT_MONITOR: catalog.RightMonitor,
 }
 
 func generateToken(name string, grants []catalog.Grant) (token catalog.Token, secret string) {
@@ -34,7 +35,10 @@ func parseGrants(requested []*weirv1.Grant) ([]catalog.Grant, error) {
 	grants := make([]catalog.Grant, len(requested))
 	for i, grant := range requested {
 		if grant.Right <= 0 || int(grant.Right) >= len(rights) {
-			return nil, fmt.Errorf("%w: right is %v, expected read, append or admin", catalog.ErrInvalidArgument, grant.Right)
+			return nil, fmt.Errorf("%w: right is %v, expected read, append, admin or monitor", catalog.ErrInvalidArgument, grant.Right)
+		}
+		if grant.Right == weirv1.Right_RIGHT_MONITOR && grant.LogPrefix != "" {
+			return nil, fmt.Errorf("%w: the monitor right covers the cluster and takes no log prefix", catalog.ErrInvalidArgument)
 		}
 		if err := catalog.ValidateName("log prefix", grant.LogPrefix); err != nil && grant.LogPrefix != "" {
 			return nil, err

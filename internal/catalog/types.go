@@ -197,9 +197,10 @@ type Right string
 
 // The rights that a token can be granted.
 const (
-	RightAppend Right = "append"
-	RightRead   Right = "read"
-	RightAdmin  Right = "admin"
+	RightAppend  Right = "append"
+	RightRead    Right = "read"
+	RightAdmin   Right = "admin"
+	RightMonitor Right = "monitor"
 )
 
 // Grant gives a right on the logs whose names start with Prefix. An empty Prefix covers the cluster.

@@ -19,7 +19,11 @@ const (
 
 // newClient returns a client of the cluster at --servers. The caller closes it.
 func (o *globalOptions) newClient(extraOptions ...client.Option) (*client.Client, error) {
-	return client.New(o.servers, extraOptions...)
+	clientOptions, err := o.credentials.buildClientOptions()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(o.servers, append(clientOptions, extraOptions...)...)
 }
 
 // clientAction is the body of a command that calls the cluster. ctx ends at the command's --timeout.

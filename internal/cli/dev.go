@@ -37,6 +37,7 @@ func newDevCommand(options *globalOptions) *cobra.Command {
 	flags.StringVar(&clusterOptions.Directory, "data-dir", "", "directory that keeps the cluster's data (default: a temporary directory, deleted on exit)")
 	flags.IntVar(&clusterOptions.BasePort, "base-port", config.DefaultBasePort, "first port; each node takes three: gRPC, peer and HTTP (0 selects free ports)")
 	flags.StringSliceVar(&clusterOptions.Zones, "zones", nil, "zones to assign to the nodes in rotation")
+	flags.BoolVar(&clusterOptions.Secure, "secure", false, "use TLS and tokens, with a CA in DIR/certs and the admin token in DIR/admin.token")
 	flags.AddFlagSet(settingFlags)
 	return command
 }
@@ -50,10 +51,14 @@ func runDevCluster(command *cobra.Command, options *globalOptions, clusterOption
 	err = options.printResult(command, cluster, func(text *textOutput) {
 		text.addRow("NODE", "PID", "GRPC", "HTTP", "DIAGNOSTIC LOG")
 		for _, node := range cluster.Nodes {
-			text.addRow(node.Name, node.PID(), node.Address, "http://"+node.HTTPAddress, node.LogPath)
+			text.addRow(node.Name, node.PID(), node.Address, node.HTTPURL, node.LogPath)
 		}
 		text.addLine("\nThe cluster is ready; press Ctrl-C to stop it. Its nodes are listed in %s.", cluster.ManifestPath())
 		text.addLine("export WEIR_SERVERS=%s", strings.Join(cluster.Addresses(), ","))
+		if clusterOptions.Secure {
+			text.addLine("export WEIR_CA_CERT=%s", cluster.AuthorityPath)
+			text.addLine("export WEIR_TOKEN_FILE=%s", cluster.TokenPath)
+		}
 	})
 	if err == nil {
 		<-command.Context().Done()

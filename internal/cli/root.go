@@ -17,8 +17,9 @@ import (
 
 // globalOptions holds the flags that every command takes. They are valid once a command runs.
 type globalOptions struct {
-	servers []string
-	json    bool
+	servers     []string
+	json        bool
+	credentials credentialOptions
 }
 
 // Main runs the command in os.Args and returns the process's exit status. The first SIGINT or SIGTERM
@@ -36,7 +37,7 @@ func Main() int {
 		signal.Stop(signals)
 	}()
 	if err := NewRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "weir:", describeError(err))
+		fmt.Fprintln(os.Stderr, "weir:", describeError(err)+findTLSHint(err.Error()))
 		return 1
 	}
 	return 0
@@ -54,6 +55,7 @@ func NewRootCommand() *cobra.Command {
 	flags := root.PersistentFlags()
 	flags.StringSliceVar(&options.servers, "servers", listDefaultServers(), "gRPC addresses of some of the cluster's nodes (WEIR_SERVERS)")
 	flags.BoolVar(&options.json, "json", false, "print only JSON on stdout")
+	options.credentials.addFlags(flags)
 	root.PersistentPreRunE = func(*cobra.Command, []string) error {
 		if err := config.ApplyEnvironment(flags); err != nil {
 			return err
@@ -63,6 +65,7 @@ func NewRootCommand() *cobra.Command {
 	root.AddCommand(
 		newAppendCommand(options),
 		newBenchCommand(options),
+		newCertsCommand(options),
 		newClusterCommand(options),
 		newCursorCommand(options),
 		newDemoCommand(options),
@@ -73,6 +76,7 @@ func NewRootCommand() *cobra.Command {
 		newReadCommand(options),
 		newServeCommand(options),
 		newStatusCommand(options),
+		newTokenCommand(options),
 		newVerifyCommand(options),
 		newVersionCommand(options),
 	)

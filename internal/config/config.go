@@ -43,6 +43,7 @@ type Identity struct {
 	HTTPAddress          string
 	AdvertiseHost        string
 	Join                 []string
+	CertificateDirectory string
 	AllowInsecureNetwork bool
 }
 
@@ -75,6 +76,7 @@ func (n *Node) NewFlagSet() *pflag.FlagSet {
 	flags.StringVar(&n.HTTPAddress, "http-address", FormatLoopbackAddress(DefaultBasePort+2), "listen address for HTTP/JSON, health checks and metrics")
 	flags.StringVar(&n.AdvertiseHost, "advertise-host", "", "host by which clients and other nodes reach this node (default: the host of each listen address)")
 	flags.StringSliceVar(&n.Join, "join", nil, "gRPC addresses of nodes of the cluster to join")
+	flags.StringVar(&n.CertificateDirectory, "certs-dir", "", "`directory` with ca.crt, tls.crt and tls.key from 'weir certs create'; enables TLS and authentication on every listener")
 	flags.BoolVar(&n.AllowInsecureNetwork, "insecure", false, "allow listening beyond loopback without TLS and authentication")
 	return flags
 }
@@ -132,6 +134,9 @@ func (n *Node) Validate() error {
 	if n.DataDirectory == "" {
 		errs = append(errs, errors.New("data-dir must not be empty"))
 	}
+	if n.CertificateDirectory != "" && n.AllowInsecureNetwork {
+		errs = append(errs, errors.New("certs-dir and insecure exclude each other"))
+	}
 	if _, err := NormalizeAddresses(n.Join); err != nil {
 		errs = append(errs, fmt.Errorf("join: %w", err))
 	}
@@ -146,8 +151,8 @@ func (n *Node) validateListenAddress(flagName, address string) error {
 	if IsLoopbackHost(host) {
 		return nil
 	}
-	if !n.AllowInsecureNetwork {
-		return fmt.Errorf("%s=%q is not a loopback address: without TLS and authentication, that requires --insecure", flagName, address)
+	if n.CertificateDirectory == "" && !n.AllowInsecureNetwork {
+		return fmt.Errorf("%s=%q is not a loopback address: that requires --certs-dir for TLS and authentication, or else --insecure", flagName, address)
 	}
 	if isWildcard := host == "" || net.ParseIP(host).IsUnspecified(); isWildcard && n.AdvertiseHost == "" {
 		return fmt.Errorf("%s=%q listens on every interface: set --advertise-host to the host by which others reach this node", flagName, address)

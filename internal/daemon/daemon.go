@@ -14,11 +14,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"github.com/saltmarsh/weir/internal/admin"
 	"github.com/saltmarsh/weir/internal/cluster"
 	"github.com/saltmarsh/weir/internal/config"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/security"
 	"github.com/saltmarsh/weir/internal/server"
 )
 
@@ -41,6 +44,18 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 	logger = logger.With("node", settings.Name)
 	configureGarbageCollector(int64(settings.MemoryLimit))
 
+	var certificates *security.Certificates
+	if settings.CertificateDirectory != "" {
+		if certificates, err = security.LoadCertificates(settings.CertificateDirectory); err != nil {
+			return fmt.Errorf("--certs-dir: %w", err)
+		}
+		watchContext, stopWatching := context.WithCancel(ctx)
+		defer stopWatching()
+		go certificates.Watch(watchContext, logger)
+	} else if settings.AllowInsecureNetwork {
+		logger.Warn("running with --insecure: anyone who can reach this node can read, write and delete every log")
+	}
+
 	grpcListener, err := net.Listen("tcp", settings.Address)
 	if err != nil {
 		return fmt.Errorf("--address: %w", err)
@@ -52,7 +67,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 	}
 	defer httpListener.Close()
 
-	member, err := cluster.Open(newClusterConfig(settings, logger))
+	member, err := cluster.Open(newClusterConfig(settings, certificates, logger))
 	if err != nil {
 		return err
 	}
@@ -64,9 +79,10 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 	defer stopServing()
 	serveResult := make(chan error, 1)
 	go func() {
-		serveResult <- newServer(settings, member, logger).Serve(serveContext, grpcListener, httpListener)
+		serveResult <- newServer(settings, member, certificates, logger).Serve(serveContext, grpcListener, httpListener)
 	}()
-	logger.Info("listening", "address", settings.Address, "peer_address", settings.PeerAddress, "http_address", settings.HTTPAddress)
+	logger.Info("listening", "address", settings.Address, "peer_address", settings.PeerAddress, "http_address", settings.HTTPAddress,
+		"tls", certificates != nil)
 
 	select {
 	case err = <-serveResult:
@@ -102,9 +118,9 @@ func configureGarbageCollector(limitBytes int64) {
 	}
 }
 
-func newClusterConfig(settings config.Node, logger *slog.Logger) cluster.Config {
+func newClusterConfig(settings config.Node, certificates *security.Certificates, logger *slog.Logger) cluster.Config {
 	joinAddresses, _ := config.NormalizeAddresses(settings.Join) // Validate has checked them.
-	return cluster.Config{
+	clusterConfig := cluster.Config{
 		Name:          settings.Name,
 		Zone:          settings.Zone,
 		DataDirectory: settings.DataDirectory,
@@ -126,13 +142,24 @@ func newClusterConfig(settings config.Node, logger *slog.Logger) cluster.Config 
 			Logger:                logger,
 		},
 	}
+	if certificates != nil {
+		clusterConfig.Node.PeerTLS = certificates.NewPeerConfig()
+		clusterConfig.DialOptions = []grpc.DialOption{grpc.WithTransportCredentials(credentials.NewTLS(certificates.NewPeerConfig()))}
+	}
+	return clusterConfig
 }
 
-func newServer(settings config.Node, member *cluster.Cluster, logger *slog.Logger) *server.Server {
+func newServer(settings config.Node, member *cluster.Cluster, certificates *security.Certificates, logger *slog.Logger) *server.Server {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), nodeCollector{member})
 	adminService := admin.New(member)
 	adminService.Version = ReadVersion()
+	if certificates != nil {
+		adminService.RequireTokens = true
+		metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "weir_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's TLS certificate expires.",
+		}, func() float64 { return float64(certificates.Expiry().Unix()) }))
+	}
 	clientServer := server.New(server.Config{
 		Cluster: member,
 		LocalNode: func() server.Node {
@@ -142,6 +169,7 @@ func newServer(settings config.Node, member *cluster.Cluster, logger *slog.Logge
 			return nil
 		},
 		Admin:          adminService,
+		Certificates:   certificates,
 		Metrics:        metrics,
 		MaxAppendBytes: int(settings.MaxAppendBytes),
 		BufferBytes:    int64(settings.MemoryLimit / 32),

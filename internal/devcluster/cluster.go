@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -47,6 +46,8 @@ type Options struct {
 	BasePort int
 	// Zones, if not empty, are assigned to the nodes in rotation.
 	Zones []string
+	// Secure enables TLS and authentication, with a CA and an admin token that are kept in Directory.
+	Secure bool
 	// NodeArguments are passed to every `weir serve`.
 	NodeArguments []string
 	// OnExit, if not nil, is called when a node's process exits for a reason other than Stop or Kill.
@@ -57,9 +58,13 @@ type Options struct {
 type Cluster struct {
 	// Nodes is in name order. Only AddNode modifies it, and must not run concurrently with readers.
 	Nodes []*Node `json:"nodes"`
+	// AuthorityPath and TokenPath are the files with the CA's certificate and the admin token, if Options.Secure.
+	AuthorityPath string `json:"ca_cert,omitempty"`
+	TokenPath     string `json:"token_file,omitempty"`
 
 	options       Options
 	directoryLock *os.File
+	access        access
 }
 
 // Start starts the nodes, founds the cluster unless the directory already holds one, waits until every
@@ -132,7 +137,9 @@ func (c *Cluster) newNode(index, firstPort int) *Node {
 		DataDirectory: filepath.Join(c.options.Directory, name),
 		LogPath:       filepath.Join(c.options.Directory, name+".log"),
 		onExit:        c.options.OnExit,
+		access:        &c.access,
 	}
+	node.HTTPURL = "http://" + node.HTTPAddress
 	// The first five nodes are enough seeds: they include the catalog's founding replicas.
 	seeds := make([]string, min(c.options.NodeCount, 5))
 	for seedIndex := range seeds {
@@ -147,6 +154,11 @@ func (c *Cluster) newNode(index, firstPort int) *Node {
 		"--http-address=" + node.HTTPAddress,
 		"--join=" + strings.Join(seeds, ","),
 	}, c.options.NodeArguments...)
+	if c.options.Secure {
+		node.HTTPURL = "https://" + node.HTTPAddress
+		node.CertificateDirectory = filepath.Join(c.options.Directory, certificatesDirectoryName, name)
+		node.Command = append(node.Command, "--certs-dir="+node.CertificateDirectory)
+	}
 	if zones := c.options.Zones; len(zones) > 0 {
 		node.Command = append(node.Command, "--zone="+zones[index%len(zones)])
 	}
@@ -157,6 +169,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if err := os.Remove(c.ManifestPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := c.prepareTLS(); err != nil {
 		return err
 	}
 	for _, node := range c.Nodes {
@@ -172,6 +187,9 @@ func (c *Cluster) start(ctx context.Context) error {
 		return err
 	}
 	if err := c.waitForEndpoint(ctx, "/readyz"); err != nil {
+		return err
+	}
+	if err := c.loadToken(ctx); err != nil {
 		return err
 	}
 	if isNew {
@@ -232,11 +250,11 @@ func (c *Cluster) initializeOnce(ctx context.Context) (isNew bool, err error) {
 	if _, err := os.Stat(markerPath); !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	command := exec.CommandContext(ctx, c.options.Binary, "cluster", "init", "--servers="+strings.Join(c.Addresses(), ","))
-	if output, err := command.CombinedOutput(); err != nil {
-		return false, fmt.Errorf("weir cluster init: %w: %s", err, output)
+	var response weirv1.InitClusterResponse
+	if err := c.runCommand(ctx, &response, "cluster", "init"); err != nil {
+		return false, err
 	}
-	return true, os.WriteFile(markerPath, nil, 0o644)
+	return true, errors.Join(os.WriteFile(markerPath, nil, 0o644), c.saveToken(response.AdminToken))
 }
 
 // writeManifest renames a complete file into place, because scripts poll for the manifest.
@@ -283,6 +301,9 @@ func (c *Cluster) AddNode(ctx context.Context) (*Node, error) {
 		return nil, err
 	}
 	node := c.newNode(len(c.Nodes), firstPort)
+	if err := c.issueCertificates(node); err != nil {
+		return nil, err
+	}
 	c.Nodes = append(c.Nodes, node)
 	if err := node.Start(); err != nil {
 		return nil, err

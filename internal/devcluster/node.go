@@ -27,11 +27,16 @@ type Node struct {
 	PeerAddress   string `json:"peer_address"`
 	HTTPAddress   string `json:"http_address"`
 	DataDirectory string `json:"data_dir"`
+	// HTTPURL is HTTPAddress with its scheme, http or https.
+	HTTPURL string `json:"http_url"`
+	// CertificateDirectory is empty unless the cluster is secure.
+	CertificateDirectory string `json:"certs_dir,omitempty"`
 	// LogPath is the file that receives the process's stdout and stderr.
 	LogPath string `json:"log_file"`
 	// Command is the command line that starts the node.
 	Command []string `json:"command"`
 
+	access  *access
 	onExit  func(*Node, *os.ProcessState)
 	process atomic.Pointer[process]
 }
@@ -142,12 +147,11 @@ func (n *Node) waitForEndpoint(ctx context.Context, path string, checkBody func(
 
 // FetchHTTP returns the body of a GET of path, such as /metrics. Any status but 200 is an error.
 func (n *Node) FetchHTTP(ctx context.Context, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTPAddress+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.HTTPURL+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	response, err := n.access.sendRequest(request)
 	if err != nil {
 		return nil, err
 	}

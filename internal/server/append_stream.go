@@ -12,8 +12,10 @@ import (
 	"google.golang.org/grpc"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/security"
 )
 
 const (
@@ -26,11 +28,16 @@ const (
 	maxResultBatch = 4096
 )
 
-var errInvalidLogID = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "log_id is not the ID of a user log; get it from GetRoutes")
+var (
+	errInvalidLogID = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "log_id is not the ID of a user log; get it from GetRoutes")
+	errLogDeleted   = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "the log with this log_id was deleted")
+	errAppendDenied = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "the token lacks the append right on this log")
+)
 
 // appendStream is the state of one AppendStream call. It is the node.AppendSink of its appends.
 type appendStream struct {
 	service *logService
+	caller  security.Caller
 	stream  grpc.BidiStreamingServer[weirv1.AppendStreamRequest, weirv1.AppendStreamResponse]
 	// pendingAppends has one unit acquired for each append from its submission until its result is sent.
 	pendingAppends *semaphore.Weighted
@@ -49,6 +56,7 @@ type appendStream struct {
 func (s *logService) AppendStream(stream grpc.BidiStreamingServer[weirv1.AppendStreamRequest, weirv1.AppendStreamResponse]) error {
 	call := &appendStream{
 		service:        s,
+		caller:         s.guard.GetCaller(stream.Context()),
 		stream:         stream,
 		pendingAppends: semaphore.NewWeighted(maxPendingAppends),
 		resultsQueued:  make(chan struct{}, 1),
@@ -86,12 +94,19 @@ func (a *appendStream) submitAppends(ctx context.Context, appends []*weirv1.Stre
 		return nil, err
 	}
 	localNode := a.service.localNode()
+	state, canAppendToAll := a.service.cluster.Catalog(), a.caller.HasRight(catalog.RightAppend, "")
 	for _, request := range appends {
+		var refusal error
+		if !canAppendToAll {
+			refusal = a.authorizeAppend(state, ids.LogID(request.LogId))
+		}
 		switch {
 		case ids.LogID(request.LogId) <= ids.CatalogLog:
 			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: errInvalidLogID}})
 		case localNode == nil:
 			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: errNotMember}})
+		case refusal != nil:
+			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: refusal}})
 		default:
 			timeout := weirv1.DefaultAppendTimeout
 			if request.TimeoutMs != 0 {
@@ -113,6 +128,22 @@ func (a *appendStream) submitAppends(ctx context.Context, appends []*weirv1.Stre
 		clear(batch) // An idle stream must not retain its last request.
 	}
 	return batch, nil
+}
+
+// authorizeAppend checks the caller's right on a log. Its errors never name the log, which the caller may
+// have guessed by ID.
+func (a *appendStream) authorizeAppend(state *catalog.State, id ids.LogID) error {
+	log := state.Log(id)
+	switch {
+	case log != nil && a.caller.HasRight(catalog.RightAppend, log.Name):
+		return nil
+	case log != nil:
+		return errAppendDenied
+	case state.IsLogDeleted(id):
+		return errLogDeleted
+	default:
+		return &node.NotLeaderError{} // The log is newer than this node's catalog.
+	}
 }
 
 // CompleteAppends implements node.AppendSink. It runs on shard goroutines and never blocks.

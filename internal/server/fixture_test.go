@@ -128,6 +128,10 @@ func (m *fakeMember) Catalog() *catalog.State { return m.fixture.state }
 func (m *fakeMember) NodeID() ids.NodeID      { return m.id }
 func (m *fakeMember) Ready() bool             { return m.isJoined.Load() }
 
+func (m *fakeMember) SyncCatalog(context.Context) (*catalog.State, error) {
+	return m.fixture.state, nil
+}
+
 func (m *fakeMember) ResolveLog(_ context.Context, name string) (*catalog.Log, error) {
 	return m.fixture.state.FindLog(name)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/security"
 )
 
 const (
@@ -110,6 +111,7 @@ func (c leaderCall[Response]) forward(ctx context.Context, service *logService, 
 		ctx, cancel = context.WithTimeout(ctx, firstReadTimeout)
 		defer cancel()
 	}
+	ctx = security.ForwardToken(ctx)
 	// gRPC fills recipient only if it opened a stream, so an empty address proves that nothing was sent.
 	var recipient peer.Peer
 	response, err = c.callRemote(metadata.AppendToOutgoingContext(ctx, forwardedHeader, "1"), weirv1.NewLogServiceClient(connection),

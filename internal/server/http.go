@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"net/url"
+	"slices"
 	"strconv"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -25,46 +26,45 @@ import (
 // newHTTPHandler returns the handler of every HTTP route for a listener bound to listenAddress.
 func (s *Server) newHTTPHandler(listenAddress net.Addr) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", s.newGateway())
-	mux.HandleFunc("GET /openapi.json", func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set("Content-Type", "application/json")
-		_, _ = writer.Write(weirv1.OpenAPI)
-	})
-	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
-		_, _ = io.WriteString(writer, "ok\n")
-	})
-	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		if !s.isReady() {
-			http.Error(writer, "not ready: the node is stopping or has not joined a cluster", http.StatusServiceUnavailable)
-			return
-		}
-		_, _ = io.WriteString(writer, "ok\n")
-	})
-	mux.Handle("GET /metrics", promhttp.HandlerFor(s.config.Metrics, promhttp.HandlerOpts{
-		ErrorHandling: promhttp.ContinueOnError,
-		ErrorLog:      slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
-	}))
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-
-	handler := http.NewCrossOriginProtection().Handler(mux)
-	if host, _, _ := net.SplitHostPort(listenAddress.String()); config.IsLoopbackHost(host) {
+	for pattern, handler := range s.newHTTPRoutes() {
+		mux.Handle(pattern, s.requireAuthorization(pattern, handler))
+	}
+	handler := http.NewCrossOriginProtection().Handler(refuseFormContentTypes(mux))
+	if host, _, _ := net.SplitHostPort(listenAddress.String()); s.guard == nil && config.IsLoopbackHost(host) {
 		handler = requireLoopbackHost(handler)
 	}
 	return handler
 }
 
-// requireLoopbackHost refuses a request for any other host name. A web page whose name resolves to
-// loopback (DNS rebinding) is same-origin for the browser, so it passes the cross-origin check.
-func requireLoopbackHost(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if host := (&url.URL{Host: request.Host}).Hostname(); !config.IsLoopbackHost(host) {
-			http.Error(writer, fmt.Sprintf("Host %q is not a loopback host, and the node listens on loopback", host), http.StatusForbidden)
-			return
-		}
-		next.ServeHTTP(writer, request)
-	})
+// ListHTTPPatterns returns the http.ServeMux pattern of every route.
+func (s *Server) ListHTTPPatterns() []string { return slices.Sorted(maps.Keys(s.newHTTPRoutes())) }
+
+// newHTTPRoutes returns the handlers by pattern. A route needs admin rights unless package security lists it.
+func (s *Server) newHTTPRoutes() map[string]http.Handler {
+	return map[string]http.Handler{
+		"/v1/": s.newGateway(),
+		"GET /openapi.json": http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Type", "application/json")
+			_, _ = writer.Write(weirv1.OpenAPI)
+		}),
+		"GET /healthz": http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(writer, "ok\n")
+		}),
+		"GET /readyz": http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			if !s.isReady() {
+				http.Error(writer, "not ready: the node is stopping or has not joined a cluster", http.StatusServiceUnavailable)
+				return
+			}
+			_, _ = io.WriteString(writer, "ok\n")
+		}),
+		"GET /metrics": promhttp.HandlerFor(s.config.Metrics, promhttp.HandlerOpts{
+			ErrorHandling: promhttp.ContinueOnError,
+			ErrorLog:      slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+		}),
+		"GET /debug/pprof/":        http.HandlerFunc(pprof.Index),
+		"GET /debug/pprof/profile": http.HandlerFunc(pprof.Profile),
+		"GET /debug/pprof/trace":   http.HandlerFunc(pprof.Trace),
+	}
 }
 
 // newGateway returns the handler that transcodes HTTP/JSON requests into gRPC calls.

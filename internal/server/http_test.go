@@ -85,6 +85,8 @@ func TestHTTPRefusesBadRequests(t *testing.T) {
 		{"GET", recordsPath + "?from=0&from_time_unix_nanos=1", "", nil, 400, "exclude each other"},
 		{"POST", recordsPath, appendBody, []string{"Origin", "https://page.example"}, 403, "cross-origin"},
 		{"POST", recordsPath, appendBody, []string{"Host", "page.example"}, 403, "not a loopback host"},
+		{"POST", recordsPath, appendBody, []string{"Sec-Fetch-Site", "cross-site"}, 403, "cross-origin"},
+		{"POST", recordsPath, appendBody, []string{"Content-Type", "text/plain;charset=UTF-8"}, 415, "application/json"},
 	} {
 		result := f.members[1].sendHTTP(t, testCase.method, testCase.path, testCase.body, testCase.headers...)
 		require.Equal(t, testCase.expectedStatus, result.statusCode, "testCase=%v body=%s", testCase, result.body)

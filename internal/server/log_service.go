@@ -14,6 +14,7 @@ import (
 	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/security"
 )
 
 // routeSynchronizeTimeout limits how long unknown names delay the routes of known ones.
@@ -24,6 +25,7 @@ type logService struct {
 	weirv1.UnimplementedLogServiceServer
 
 	cluster        Cluster
+	guard          *security.Guard
 	localNode      func() Node
 	maxAppendBytes int
 	stopping       <-chan struct{}
@@ -34,9 +36,10 @@ type logService struct {
 	leaders         leaderCache
 }
 
-func newLogService(config Config, stopping <-chan struct{}) *logService {
+func newLogService(config Config, guard *security.Guard, stopping <-chan struct{}) *logService {
 	return &logService{
 		cluster:        config.Cluster,
+		guard:          guard,
 		localNode:      config.LocalNode,
 		maxAppendBytes: config.MaxAppendBytes,
 		stopping:       stopping,
@@ -76,10 +79,10 @@ func (s *logService) GetRoutes(ctx context.Context, request *weirv1.GetRoutesReq
 	if localNode == nil {
 		return nil, errNotMember
 	}
-	state := s.cluster.Catalog()
+	state, caller := s.cluster.Catalog(), s.guard.GetCaller(ctx)
 	var synchronizeError error
 	if index := slices.IndexFunc(request.Logs, func(name string) bool {
-		return state.LogByName(name) == nil && catalog.ValidateName("log", name) == nil
+		return state.LogByName(name) == nil && catalog.ValidateName("log", name) == nil && caller.CheckAnyRight(name) == nil
 	}); index >= 0 {
 		ctx, cancel := context.WithTimeout(ctx, routeSynchronizeTimeout)
 		defer cancel()
@@ -92,7 +95,9 @@ func (s *logService) GetRoutes(ctx context.Context, request *weirv1.GetRoutesReq
 	for _, name := range request.Logs {
 		route := &weirv1.Route{Log: name}
 		response.Routes = append(response.Routes, route)
-		if log := state.LogByName(name); log != nil {
+		if err := caller.CheckAnyRight(name); err != nil {
+			route.Error = convertError(state, err)
+		} else if log := state.LogByName(name); log != nil {
 			route.LogId = uint64(log.ID)
 			route.LeaderAddress = findAddress(state, localNode.Leader(log.ID))
 			for replica := range log.Replicas() {

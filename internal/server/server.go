@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
@@ -21,6 +23,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/security"
 )
 
 const (
@@ -49,14 +52,14 @@ type Node interface {
 
 // Cluster is the part of *cluster.Cluster that locates logs and nodes.
 type Cluster interface {
-	Catalog() *catalog.State
+	security.CatalogSource
 	ResolveLog(ctx context.Context, name string) (*catalog.Log, error)
 	NodeID() ids.NodeID
 	Connection(node ids.NodeID) (*grpc.ClientConn, error)
 	Ready() bool
 }
 
-// Config holds a Server's dependencies and limits. All fields are required.
+// Config holds a Server's dependencies and limits. All fields but Certificates are required.
 type Config struct {
 	Cluster Cluster
 	// LocalNode returns nil until the process has joined a cluster, and another Node after each rejoin.
@@ -67,12 +70,16 @@ type Config struct {
 	// BufferBytes bounds the large read responses in progress and, separately, the large HTTP request bodies.
 	BufferBytes int64
 	Logger      *slog.Logger
+	// Certificates, if not nil, enables TLS and authentication.
+	Certificates *security.Certificates
 }
 
 // Server serves gRPC and HTTP.
 type Server struct {
 	config     Config
 	grpcServer *grpc.Server
+	// guard is nil without authentication.
+	guard *security.Guard
 	// stopping is closed when the server begins to stop, which ends the streaming calls.
 	stopping        chan struct{}
 	localConnection *localConnection
@@ -81,7 +88,12 @@ type Server struct {
 // New returns a server with the log, admin, health and reflection services.
 func New(config Config) *Server {
 	server := &Server{config: config, stopping: make(chan struct{})}
+	transport := insecure.NewCredentials()
+	if config.Certificates != nil {
+		server.guard, transport = security.NewGuard(config.Cluster), credentials.NewTLS(config.Certificates.NewGRPCConfig())
+	}
 	server.grpcServer = grpc.NewServer(
+		grpc.Creds(transport),
 		grpc.ForceServerCodecV2(weirv1.Codec{}),
 		grpc.MaxRecvMsgSize(weirv1.MaxMessageBytes),
 		grpc.InitialWindowSize(streamWindowBytes),
@@ -91,9 +103,10 @@ func New(config Config) *Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 20 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.UnaryInterceptor(server.interceptUnaryCall),
+		grpc.StreamInterceptor(server.guard.InterceptStream),
 	)
 	server.localConnection = newLocalConnection(server.interceptUnaryCall)
-	logs := newLogService(config, server.stopping)
+	logs := newLogService(config, server.guard, server.stopping)
 	for _, registrar := range []grpc.ServiceRegistrar{server.grpcServer, server.localConnection} {
 		weirv1.RegisterLogServiceServer(registrar, logs)
 		weirv1.RegisterAdminServiceServer(registrar, config.Admin)
@@ -115,6 +128,11 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 	}
+	serveHTTP := httpServer.Serve
+	if s.config.Certificates != nil {
+		httpServer.TLSConfig = s.config.Certificates.NewHTTPConfig()
+		serveHTTP = func(listener net.Listener) error { return httpServer.ServeTLS(listener, "", "") }
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		if err := s.grpcServer.Serve(grpcListener); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
@@ -123,7 +141,7 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 		return nil
 	})
 	group.Go(func() error {
-		if err := httpServer.Serve(httpListener); !errors.Is(err, http.ErrServerClosed) {
+		if err := serveHTTP(httpListener); !errors.Is(err, http.ErrServerClosed) {
 			return fmt.Errorf("serve HTTP: %w", err)
 		}
 		return nil
@@ -155,7 +173,11 @@ func (s *Server) isReady() bool {
 }
 
 // interceptUnaryCall runs around every unary call, whether it arrived by gRPC or by HTTP.
-func (s *Server) interceptUnaryCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+func (s *Server) interceptUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	ctx, err := s.guard.AuthorizeCall(ctx, info.FullMethod, request)
+	if err != nil {
+		return nil, err
+	}
 	response, err := handler(ctx, request)
 	if err != nil {
 		return nil, convertCallError(s.config.Cluster.Catalog(), err)

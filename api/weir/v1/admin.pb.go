@@ -28,7 +28,10 @@ const (
 	Right_RIGHT_UNSPECIFIED Right = 0
 	Right_RIGHT_READ        Right = 1
 	Right_RIGHT_APPEND      Right = 2
-	Right_RIGHT_ADMIN       Right = 3
+	// Includes every other right on the same logs.
+	Right_RIGHT_ADMIN Right = 3
+	// Status and metrics of the whole cluster, without access to records. It takes no log_prefix.
+	Right_RIGHT_MONITOR Right = 4
 )
 
 // Enum value maps for Right.
@@ -38,12 +41,14 @@ var (
 		1: "RIGHT_READ",
 		2: "RIGHT_APPEND",
 		3: "RIGHT_ADMIN",
+		4: "RIGHT_MONITOR",
 	}
 	Right_value = map[string]int32{
 		"RIGHT_UNSPECIFIED": 0,
 		"RIGHT_READ":        1,
 		"RIGHT_APPEND":      2,
 		"RIGHT_ADMIN":       3,
+		"RIGHT_MONITOR":     4,
 	}
 )
 
@@ -3720,13 +3725,14 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\v2\x0e.weir.v1.TokenR\x06tokens\"(\n" +
 	"\x12RevokeTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x15\n" +
-	"\x13RevokeTokenResponse*Q\n" +
+	"\x13RevokeTokenResponse*d\n" +
 	"\x05Right\x12\x15\n" +
 	"\x11RIGHT_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"RIGHT_READ\x10\x01\x12\x10\n" +
 	"\fRIGHT_APPEND\x10\x02\x12\x0f\n" +
-	"\vRIGHT_ADMIN\x10\x032\x83\x0e\n" +
+	"\vRIGHT_ADMIN\x10\x03\x12\x11\n" +
+	"\rRIGHT_MONITOR\x10\x042\x83\x0e\n" +
 	"\fAdminService\x12Z\n" +
 	"\n" +
 	"CreateLogs\x12\x1a.weir.v1.CreateLogsRequest\x1a\x1b.weir.v1.CreateLogsResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/logs\x12[\n" +

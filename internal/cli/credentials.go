@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/security"
+)
+
+// credentialOptions holds the flags with which a command connects to a secured cluster.
+type credentialOptions struct {
+	authorityPath        string
+	token                string
+	tokenPath            string
+	certificateDirectory string
+}
+
+func (o *credentialOptions) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.authorityPath, "ca-cert", "", "PEM `file` of the cluster's CA; enables TLS (WEIR_CA_CERT)")
+	flags.StringVar(&o.token, "token", "", "access token; prefer WEIR_TOKEN, which other users cannot see in the process list")
+	flags.StringVar(&o.tokenPath, "token-file", "", "`file` that holds the access token, unless --token is set (WEIR_TOKEN_FILE)")
+	flags.StringVar(&o.certificateDirectory, "certs-dir", "", "a node's certificate `directory`, to act with that node's unlimited rights in place of a token")
+}
+
+// buildClientOptions enables TLS if any credential is set, so that a token never travels unencrypted.
+func (o *credentialOptions) buildClientOptions() ([]client.Option, error) {
+	if *o == (credentialOptions{}) {
+		return nil, nil
+	}
+	if o.certificateDirectory != "" {
+		certificates, err := security.LoadCertificates(o.certificateDirectory)
+		if err != nil {
+			return nil, fmt.Errorf("--certs-dir: %w", err)
+		}
+		return []client.Option{client.WithTLS(certificates.NewPeerConfig())}, nil
+	}
+	token, err := o.readToken()
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12}
+	if o.authorityPath != "" {
+		if tlsConfig.RootCAs, err = security.LoadAuthorities(o.authorityPath); err != nil {
+			return nil, fmt.Errorf("--ca-cert: %w", err)
+		}
+	}
+	return []client.Option{client.WithTLS(tlsConfig), client.WithToken(token)}, nil
+}
+
+func (o *credentialOptions) readToken() (string, error) {
+	token := o.token
+	if token == "" && o.tokenPath != "" {
+		content, err := os.ReadFile(o.tokenPath)
+		if err != nil {
+			// The path is left out, because it may be a secret that was given to the wrong flag.
+			return "", fmt.Errorf("--token-file: %w", errors.Unwrap(err))
+		}
+		token = strings.TrimSpace(string(content))
+	}
+	if strings.ContainsFunc(token, func(character rune) bool { return character <= ' ' || character > '~' }) {
+		return "", errors.New("the token must be one word of printable ASCII characters")
+	}
+	return token, nil
+}
+
+// findTLSHint returns advice for a connection error whose usual cause is a TLS setting, or "".
+func findTLSHint(message string) string {
+	switch {
+	case strings.Contains(message, "error reading server preface"):
+		return " (if the cluster uses TLS, set --ca-cert and a token)"
+	case strings.Contains(message, "does not look like a TLS handshake"):
+		return " (the cluster does not use TLS: unset --ca-cert, --token, --token-file, --certs-dir and their WEIR_ variables)"
+	case strings.Contains(message, "signed by unknown authority"):
+		return " (set --ca-cert to the cluster's ca.crt)"
+	}
+	return ""
+}

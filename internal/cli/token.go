@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+const rightEnumPrefix = "RIGHT_"
+
+func newTokenCommand(options *globalOptions) *cobra.Command {
+	return newGroupCommand("token", "Manage access tokens",
+		newTokenCreateCommand(options), newTokenListCommand(options), newTokenRevokeCommand(options))
+}
+
+func newTokenCreateCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create NAME --grant RIGHT[:PREFIX]...",
+		Short: "Create a token and print its secret, which cannot be shown again",
+		Long: "Create a token and print its secret. RIGHT is append, read, admin or monitor. With a PREFIX it applies to the\n" +
+			"logs whose names start with PREFIX, and without one to the whole cluster.",
+		Example: "  weir token create checkout --grant append:payments. --grant read:payments. > checkout.token",
+		Args:    cobra.ExactArgs(1),
+	}
+	grants := command.Flags().StringSlice("grant", nil, "a right of the token, as `RIGHT[:PREFIX]`; can be repeated")
+	_ = command.MarkFlagRequired("grant") // It fails only for an unknown flag.
+	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
+		request := &weirv1.CreateTokenRequest{Name: arguments[0]}
+		for _, text := range *grants {
+			grant, err := parseGrant(text)
+			if err != nil {
+				return err
+			}
+			request.Grants = append(request.Grants, grant)
+		}
+		response, err := admin.CreateToken(ctx, request)
+		if err != nil {
+			return err
+		}
+		return options.printMessage(command, response, "%s", response.Secret)
+	})
+}
+
+// parseGrant refuses "RIGHT:", because an unset shell variable must not widen a grant to the whole cluster.
+func parseGrant(text string) (*weirv1.Grant, error) {
+	rightName, prefix, hasPrefix := strings.Cut(strings.TrimSpace(text), ":")
+	right := weirv1.Right(weirv1.Right_value[rightEnumPrefix+strings.ToUpper(rightName)])
+	if right == weirv1.Right_RIGHT_UNSPECIFIED || hasPrefix && prefix == "" {
+		return nil, fmt.Errorf("--grant %q is not RIGHT or RIGHT:PREFIX, where RIGHT is append, read, admin or monitor", text)
+	}
+	return &weirv1.Grant{Right: right, LogPrefix: prefix}, nil
+}
+
+func formatGrant(grant *weirv1.Grant) string {
+	rightName := strings.ToLower(strings.TrimPrefix(grant.Right.String(), rightEnumPrefix))
+	return strings.TrimSuffix(rightName+":"+grant.LogPrefix, ":")
+}
+
+func newTokenListCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the tokens and their grants", Args: cobra.NoArgs}
+	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {
+		response, err := admin.ListTokens(ctx, &weirv1.ListTokensRequest{})
+		if err != nil {
+			return err
+		}
+		return options.printResult(command, response, func(text *textOutput) {
+			text.addRow("TOKEN", "GRANTS")
+			for _, token := range response.Tokens {
+				grants := make([]string, len(token.Grants))
+				for index, grant := range token.Grants {
+					grants[index] = formatGrant(grant)
+				}
+				text.addRow(token.Name, strings.Join(grants, ","))
+			}
+		})
+	})
+}
+
+func newTokenRevokeCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "revoke NAME", Short: "Revoke a token and end its open streams", Args: cobra.ExactArgs(1)}
+	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
+		request := &weirv1.RevokeTokenRequest{Name: arguments[0]}
+		if _, err := admin.RevokeToken(ctx, request); err != nil {
+			return err
+		}
+		return options.printMessage(command, request, "revoked token %s", request.Name)
+	})
+}

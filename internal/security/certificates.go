@@ -1,0 +1,185 @@
+package security
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// reloadInterval is the time between two reads of the certificate directory. Polling, unlike inotify,
+	// also sees a replaced symbolic link, which is how Kubernetes updates a secret.
+	reloadInterval = time.Second
+	// A certificate that expires within expiryWarningPeriod is reported once per expiryWarningInterval.
+	expiryWarningPeriod   = 30 * 24 * time.Hour
+	expiryWarningInterval = 24 * time.Hour
+)
+
+// Certificates is the content of a node's certificate directory. The TLS configurations that it returns use
+// the newest valid content for each handshake. A reload does not affect open connections.
+type Certificates struct {
+	directory string
+	current   atomic.Pointer[certificateSet]
+}
+
+// certificateSet is one consistent version of the directory.
+type certificateSet struct {
+	keyPair     tls.Certificate
+	authorities *x509.CertPool
+}
+
+// LoadCertificates reads a node's certificate directory, and checks that other nodes would accept it.
+func LoadCertificates(directory string) (*Certificates, error) {
+	certificates := &Certificates{directory: directory}
+	_, err := certificates.Reload()
+	return certificates, err
+}
+
+// LoadAuthorities reads a PEM file of CA certificates.
+func LoadAuthorities(path string) (*x509.CertPool, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return authorities, nil
+}
+
+// Reload reads the directory again. After an error the previous certificates stay in use.
+func (c *Certificates) Reload() (hasChanged bool, err error) {
+	loaded, err := readCertificateSet(c.directory)
+	if err != nil {
+		return false, fmt.Errorf("certificate directory %s: %w", c.directory, err)
+	}
+	previous := c.current.Swap(loaded)
+	return previous == nil || !previous.authorities.Equal(loaded.authorities) ||
+		!slices.EqualFunc(previous.keyPair.Certificate, loaded.keyPair.Certificate, bytes.Equal), nil
+}
+
+func readCertificateSet(directory string) (set *certificateSet, err error) {
+	set = &certificateSet{}
+	if set.authorities, err = LoadAuthorities(filepath.Join(directory, AuthorityFileName)); err != nil {
+		return nil, err
+	}
+	if set.keyPair, err = tls.LoadX509KeyPair(filepath.Join(directory, CertificateFileName), filepath.Join(directory, KeyFileName)); err != nil {
+		return nil, err
+	}
+	chain, err := x509.ParseCertificates(bytes.Join(set.keyPair.Certificate, nil))
+	if err != nil {
+		return nil, err
+	}
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		if err := set.verifyNode(chain, usage); err != nil {
+			return nil, fmt.Errorf("%s: %w", CertificateFileName, err)
+		}
+	}
+	return set, nil
+}
+
+// verifyNode checks that chain, whose first element is the leaf, is a node's certificate.
+func (s *certificateSet) verifyNode(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
+	if len(chain) == 0 {
+		return errors.New("no certificate was presented")
+	}
+	options := x509.VerifyOptions{Roots: s.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	if _, err := chain[0].Verify(options); err != nil {
+		return err
+	}
+	if !isNodeCertificate(chain[0]) {
+		return fmt.Errorf("certificate %q is not a node's: it lacks OU=%s", chain[0].Subject, NodeOrganizationalUnit)
+	}
+	return nil
+}
+
+func isNodeCertificate(certificate *x509.Certificate) bool {
+	return slices.Contains(certificate.Subject.OrganizationalUnit, NodeOrganizationalUnit)
+}
+
+// Watch reloads the directory whenever it changes, and warns of expiry, until ctx ends.
+func (c *Certificates) Watch(ctx context.Context, logger *slog.Logger) {
+	ticker := time.NewTicker(reloadInterval)
+	defer ticker.Stop()
+	var lastWarningTime time.Time
+	for failureCount := 0; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		hasChanged, err := c.Reload()
+		if err == nil {
+			failureCount = 0
+		} else if failureCount++; failureCount%60 == 2 { // One failure is normal: the files are replaced one by one.
+			logger.Warn("keeping the previous certificates", "error", err)
+		}
+		if hasChanged {
+			logger.Info("reloaded the certificates", "expiry", c.Expiry())
+		}
+		if time.Until(c.Expiry()) < expiryWarningPeriod && time.Since(lastWarningTime) > expiryWarningInterval {
+			logger.Warn("the node's certificate expires soon; renew it with 'weir certs create'", "expiry", c.Expiry())
+			lastWarningTime = time.Now()
+		}
+	}
+}
+
+// Expiry returns the time at which the certificate in use expires.
+func (c *Certificates) Expiry() time.Time { return c.current.Load().keyPair.Leaf.NotAfter }
+
+// NewHTTPConfig returns the configuration of the HTTP listener, which accepts no client certificate.
+func (c *Certificates) NewHTTPConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.current.Load().keyPair, nil },
+	}
+}
+
+// NewGRPCConfig returns the configuration of the gRPC listener, which serves clients and nodes.
+func (c *Certificates) NewGRPCConfig() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		set := c.current.Load()
+		return &tls.Config{
+			MinVersion: tls.VersionTLS12, NextProtos: []string{"h2"}, Certificates: []tls.Certificate{set.keyPair},
+			ClientAuth: tls.VerifyClientCertIfGiven, ClientCAs: set.authorities, SessionTicketsDisabled: true,
+		}, nil
+	}}
+}
+
+// NewPeerConfig returns the configuration for either end of a connection between two nodes. Each end
+// requires a node's certificate of the other. Host names are not compared: every node has the same rights,
+// and the protocols above check node IDs.
+func (c *Certificates) NewPeerConfig() *tls.Config {
+	requireNode := func(usage x509.ExtKeyUsage) func(tls.ConnectionState) error {
+		return func(state tls.ConnectionState) error {
+			if err := c.current.Load().verifyNode(state.PeerCertificates, usage); err != nil {
+				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+			}
+			return nil
+		}
+	}
+	listening := c.NewHTTPConfig()
+	listening.MinVersion, listening.SessionTicketsDisabled = tls.VersionTLS13, true
+	listening.ClientAuth, listening.VerifyConnection = tls.RequireAnyClientCert, requireNode(x509.ExtKeyUsageClientAuth)
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		// VerifyConnection replaces the built-in verification, whose RootCAs cannot be reloaded.
+		InsecureSkipVerify:   true,
+		VerifyConnection:     requireNode(x509.ExtKeyUsageServerAuth),
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.current.Load().keyPair, nil },
+		GetConfigForClient:   func(*tls.ClientHelloInfo) (*tls.Config, error) { return listening, nil },
+	}
+}

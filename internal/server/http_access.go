@@ -1,0 +1,61 @@
+package server
+
+import (
+	"fmt"
+	"mime"
+	"net/http"
+	"net/url"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/saltmarsh/weir/internal/config"
+)
+
+// requireAuthorization checks a request's token before its body is read. A refusal has the form of the
+// gateway's errors.
+func (s *Server) requireAuthorization(pattern string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		err := s.guard.AuthorizeRoute(request.Context(), pattern, request.Header.Values("Authorization"))
+		if err == nil {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		refusal := status.Convert(err)
+		body, _ := protojson.Marshal(refusal.Proto()) // The detail's type is linked in, so this cannot fail.
+		statusCode := runtime.HTTPStatusFromCode(refusal.Code())
+		if statusCode == http.StatusUnauthorized {
+			writer.Header().Set("WWW-Authenticate", `Bearer realm="weir"`)
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		writer.WriteHeader(statusCode)
+		_, _ = writer.Write(body)
+	})
+}
+
+// refuseFormContentTypes stops an HTML form in a browser too old to send Origin. The third form encoding,
+// application/x-www-form-urlencoded, is the default of `curl -d` and stays allowed: a form escapes braces
+// and quotes in it, so its body is never JSON.
+func refuseFormContentTypes(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type"))
+		if request.Method == http.MethodPost && (mediaType == "text/plain" || mediaType == "multipart/form-data") {
+			http.Error(writer, fmt.Sprintf("Content-Type is %s, expected application/json", mediaType), http.StatusUnsupportedMediaType)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// requireLoopbackHost refuses a request for any other host name. A web page whose name resolves to
+// loopback (DNS rebinding) is same-origin for the browser, so it passes the cross-origin check.
+func requireLoopbackHost(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if host := (&url.URL{Host: request.Host}).Hostname(); !config.IsLoopbackHost(host) {
+			http.Error(writer, fmt.Sprintf("Host %q is not a loopback host, and the node listens on loopback", host), http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
