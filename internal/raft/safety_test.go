@@ -263,3 +263,20 @@ func TestJointConfigurationNeedsBothMajorities(t *testing.T) {
 	require.Contains(t, toIDs(4, 5), c.replicas[5].Leader())
 	require.True(t, c.replicas[5].ConfigurationAt(c.replicas[5].CommitIndex()).Equal(Configuration{Voters: toIDs(4, 5)}))
 }
+
+// A write that completes after its entries were replaced says nothing about the replacements.
+func TestReplacedEntriesAreNotAcknowledgedEarly(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	follower := c.replicas[3]
+	follower.isStalled = true
+	c.connect(1, 3)
+	c.replicas[1].propose(2)
+	staleSequence := follower.sequence
+	follower.Step(c.now, &Message{
+		Type: MessageAppend, Log: 2, From: toID(2), To: toID(3), Term: 2, Index: 1, LogTerm: 1,
+		Entries: []Entry{{Index: 2, Term: 2, Kind: EntryNoop}},
+	})
+	follower.Flush(c.now)
+	follower.OnDurable(staleSequence)
+	require.Equal(t, uint64(1), follower.DurableIndex())
+}

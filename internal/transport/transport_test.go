@@ -42,6 +42,7 @@ func TestBlockedReplicationLaneIsBoundedAndReportsLoss(t *testing.T) {
 	connectNodes(t, a, b)
 	resetsOfA, resetsOfB := a.resetCount.Load(), b.resetCount.Load()
 
+	require.False(t, a.IsCongested(2, true))
 	b.replicationGate.Lock()
 	payload := make([]byte, 64<<10)
 	for index := range uint64(1000) {
@@ -49,6 +50,10 @@ func TestBlockedReplicationLaneIsBoundedAndReportsLoss(t *testing.T) {
 		require.LessOrEqual(t, a.QueuedBytes(2), limitBytes+frameHeaderBytes)
 	}
 	require.NotZero(t, a.Stats().DroppedFrames)
+	waitUntil(t, "the blocked lane is congested", func() bool {
+		a.sendMessage(b, raft.MessageAppend, 1000, payload)
+		return a.IsCongested(2, false)
+	})
 	a.sendMessage(b, raft.MessageVote, 5000, nil)
 	waitUntil(t, "the vote passes the blocked lane", func() bool { return b.hasReceived(5000) })
 	waitUntil(t, "backpressure counts as activity", func() bool {
