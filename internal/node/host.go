@@ -29,12 +29,15 @@ type hostedReplica struct {
 	timerIndex        int
 	lastWriteSequence uint64
 	offsetWaiters     map[*offsetWaiter]struct{}
+	// gaugeValues is the replica's part of each of replicaGauges. An input makes it outdated.
+	gaugeValues      gaugeValues
+	hasCurrentGauges bool
 }
 
 // touch returns the replica for an input, and makes the shard flush it at the end of the iteration.
 func (h *hostedReplica) touch() *replica.Replica {
 	if !h.isDirty {
-		h.isDirty = true
+		h.isDirty, h.hasCurrentGauges = true, false
 		h.shard.dirty = append(h.shard.dirty, h)
 	}
 	return h.replica

@@ -6,22 +6,26 @@ import (
 	"github.com/saltmarsh/weir/internal/replica"
 )
 
-// replicaGauge is a metric that folds the statuses of all replicas on the node.
+// replicaGauge is a metric that is the sum or the maximum of one value per replica on the node.
 type replicaGauge struct {
 	description *prometheus.Desc
-	fold        func(value uint64, status *replica.Status) uint64
+	isSum       bool
+	measure     func(status *replica.Status) uint64
 }
 
+// gaugeValues has one value for each of replicaGauges.
+type gaugeValues [len(replicaGauges)]uint64
+
 func newReplicaCount(name, help string, isCounted func(status *replica.Status) bool) replicaGauge {
-	return replicaGauge{prometheus.NewDesc(name, help, nil, nil), func(count uint64, status *replica.Status) uint64 {
+	return replicaGauge{prometheus.NewDesc(name, help, nil, nil), true, func(status *replica.Status) uint64 {
 		if isCounted(status) {
-			count++
+			return 1
 		}
-		return count
+		return 0
 	}}
 }
 
-var replicaGauges = []replicaGauge{
+var replicaGauges = [...]replicaGauge{
 	newReplicaCount("weir_replicas", "Replicas that run on the node.", func(*replica.Status) bool { return true }),
 	newReplicaCount("weir_leaders", "Logs that the node leads.", func(s *replica.Status) bool { return s.Role == replica.RoleLeader }),
 	newReplicaCount("weir_replicas_leaderless", "Replicas on the node that know no leader.", func(s *replica.Status) bool { return s.Leader == 0 }),
@@ -31,7 +35,8 @@ var replicaGauges = []replicaGauge{
 		func(s *replica.Status) bool { return len(s.Followers) > 0 && !s.HasSpare }),
 	{
 		prometheus.NewDesc("weir_follower_lag_max_bytes", "Highest lag of any follower of the logs that the node leads.", nil, nil),
-		func(highest uint64, status *replica.Status) uint64 {
+		false,
+		func(status *replica.Status) (highest uint64) {
 			for _, follower := range status.Followers {
 				highest = max(highest, follower.LagBytes)
 			}
@@ -40,7 +45,8 @@ var replicaGauges = []replicaGauge{
 	},
 	{
 		prometheus.NewDesc("weir_cursor_lag_max_records", "Highest lag of any cursor of the logs that the node hosts.", nil, nil),
-		func(highest uint64, status *replica.Status) uint64 {
+		false,
+		func(status *replica.Status) (highest uint64) {
 			for _, offset := range status.Cursors {
 				highest = max(highest, status.NextOffset-offset)
 			}
@@ -59,12 +65,35 @@ func (c replicaCollector) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 func (c replicaCollector) Collect(samples chan<- prometheus.Metric) {
-	statuses := c.node.ReplicaStatuses()
-	for _, gauge := range replicaGauges {
-		var value uint64
-		for i := range statuses {
-			value = gauge.fold(value, &statuses[i].Status)
+	var totals gaugeValues
+	for _, s := range c.node.shards {
+		// A stopped shard has no running replica.
+		_ = s.call(func() {
+			for _, hosted := range s.replicas {
+				hosted.addGaugeValues(&totals)
+			}
+		})
+	}
+	for i, gauge := range replicaGauges {
+		samples <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, float64(totals[i]))
+	}
+}
+
+// addGaugeValues builds a status only if the replica has had an input, so that idle logs keep a scrape cheap.
+func (h *hostedReplica) addGaugeValues(totals *gaugeValues) {
+	if !h.hasCurrentGauges {
+		status := h.replica.Status()
+		for i := range replicaGauges {
+			h.gaugeValues[i] = replicaGauges[i].measure(&status)
 		}
-		samples <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, float64(value))
+		// A dirty replica may still change in this iteration, without another call of touch that resets the flag.
+		h.hasCurrentGauges = !h.isDirty
+	}
+	for i, value := range h.gaugeValues {
+		if replicaGauges[i].isSum {
+			totals[i] += value
+		} else {
+			totals[i] = max(totals[i], value)
+		}
 	}
 }
