@@ -110,7 +110,7 @@ func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]i
 		if replica == 0 || r.started[log.ID] == log || newest.IsLogDeleted(log.ID) || hosted[log.ID].Generation() > replica.Generation() {
 			continue
 		}
-		spec := node.ReplicaSpec{Log: log.ID, Replica: replica, Settings: ConvertSettings(log.Settings)}
+		spec := node.ReplicaSpec{Log: log.ID, Replica: replica, Settings: ConvertSettings(log.Settings), IsNew: r.isNewReplica(log.ID, replica)}
 		if slices.Contains(log.InitialVoters, replica) {
 			spec.InitialVoters = log.InitialVoters
 		}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/saltmarsh/weir/internal/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 )
 
@@ -25,6 +26,8 @@ type session struct {
 	// reconciled is the newest catalog that the node's replicas reflect, and nil before the first.
 	reconciled        atomic.Pointer[catalog.State]
 	reconciledChanged signal
+	// startCatalog has every replica that was placed before the session. Only a suspect node fetches it.
+	startCatalog atomic.Pointer[catalog.State]
 }
 
 // runSessions runs the node, under a new ID whenever its disk has lost state, until ctx ends or it fails.
@@ -54,7 +57,7 @@ func (c *Cluster) runSession(ctx context.Context) error {
 	}
 	c.session.Store(s)
 	group, ctx := errgroup.WithContext(ctx)
-	for _, job := range []func(context.Context) error{s.followCatalog, s.reconcileReplicas, s.announceAttributes, s.runController, s.renewStamp} {
+	for _, job := range []func(context.Context) error{s.followCatalog, s.reconcileReplicas, s.announceAttributes, s.runController, s.resolveSuspicion} {
 		group.Go(func() error { return job(ctx) })
 	}
 	group.Go(func() (err error) {
@@ -91,8 +94,29 @@ func (s *session) openNode() (err error) {
 	return err
 }
 
-// renewStamp ends the suspicion of a copied directory once none of its replicas is suspect any more.
-func (s *session) renewStamp(ctx context.Context) error {
+// isNewReplica reports whether replica is known to have been placed after the session began.
+func (s *session) isNewReplica(log ids.LogID, replica ids.ReplicaID) bool {
+	state := s.startCatalog.Load()
+	if state == nil {
+		return false
+	}
+	if earlier := state.Log(log); earlier != nil {
+		return replica.Generation() >= earlier.NextGeneration
+	}
+	return log >= state.NextLogID
+}
+
+// resolveSuspicion ends the suspicion of a copied directory once none of its replicas is suspect any more. The
+// catalog in that directory is as old as the rest, so the catalog's leader must say which replicas those are.
+func (s *session) resolveSuspicion(ctx context.Context) error {
+	for s.node.IsSuspect() && s.startCatalog.Load() == nil && sleep(ctx, retryDelay) {
+		if state, err := s.SyncCatalog(ctx); err == nil {
+			s.startCatalog.Store(state)
+			if _, err := s.waitForVersion(ctx, state.Version); err == nil {
+				s.node.ConfirmReplicas()
+			}
+		}
+	}
 	for s.directory.isSuspect() && sleep(ctx, reconcileRetryDelay) {
 		if s.node.IsSuspect() {
 			continue

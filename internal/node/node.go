@@ -5,7 +5,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -57,8 +59,8 @@ type Node struct {
 	damagedLogs chan ids.LogID
 
 	// lifecycleMutex serialises the creation and deletion of replicas, and guards the next two fields.
-	lifecycleMutex     sync.Mutex
-	hasStartedReplicas bool
+	lifecycleMutex sync.Mutex
+	hasAllReplicas bool
 	// recovered has the state of the replicas that the WAL holds and that have not been started.
 	recovered map[ids.LogID]*wal.LogState
 	// replicas maps ids.LogID to *hostedReplica.
@@ -81,7 +83,7 @@ type Node struct {
 }
 
 // Open recovers config.Directory and starts a node without running replicas; see CreateReplicas. The error wraps
-// ErrStateLost if the WAL is corrupt.
+// ErrStateLost if the WAL is corrupt or missing.
 func Open(config Config) (*Node, error) {
 	config = config.withDefaults()
 	n := &Node{
@@ -111,10 +113,17 @@ func Open(config Config) (*Node, error) {
 }
 
 func (n *Node) openStorage() (witnesses []byte, err error) {
+	walDirectory, storeDirectory := filepath.Join(n.config.Directory, "wal"), filepath.Join(n.config.Directory, "store")
+	// The WAL is durable before the store's directory is created. wal.Open would start an empty one.
+	if _, err := os.Stat(storeDirectory); err == nil {
+		if files, err := os.ReadDir(walDirectory); errors.Is(err, fs.ErrNotExist) || err == nil && len(files) == 0 {
+			return nil, fmt.Errorf("%w: %s is missing or empty", ErrStateLost, walDirectory)
+		}
+	}
 	var recovered *wal.Recovered
 	n.wal, recovered, err = wal.Open(wal.Options{
 		FS:                 n.fileSystem,
-		Directory:          filepath.Join(n.config.Directory, "wal"),
+		Directory:          walDirectory,
 		OnCheckpointNeeded: n.requestCheckpoints,
 		OnSync:             func(duration time.Duration, _ int) { n.metrics.fsyncSeconds.Observe(duration.Seconds()) },
 		OnFatal:            n.reportFailure,
@@ -126,7 +135,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 	n.isSuspect.Store(n.config.Suspect || recovered.IsCopied)
 	n.engine, err = apply.New(apply.Options{
 		FS:        n.fileSystem,
-		Directory: filepath.Join(n.config.Directory, "store"),
+		Directory: storeDirectory,
 		WAL:       n.wal,
 		OnFailure: n.reportFailure,
 		Logger:    n.config.Logger,

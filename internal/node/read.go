@@ -86,9 +86,13 @@ func (n *Node) Read(ctx context.Context, request ReadRequest) (ReadResult, error
 	var from uint64
 	switch {
 	case request.FromTime != nil:
-		var err error
-		if from, err = n.findOffsetByTime(ctx, request.Log, request.Linearizable, *request.FromTime); err != nil {
+		offset, position, err := n.findOffsetByTime(ctx, request.Log, request.Linearizable, *request.FromTime)
+		if err != nil {
 			return ReadResult{}, err
+		}
+		// No record matches. Those of a later view need not match either.
+		if from = offset; offset >= position.NextOffset {
+			return ReadResult{NextOffset: position.NextOffset, EndOffset: position.NextOffset, FirstOffset: position.FirstOffset}, nil
 		}
 	case request.From != nil:
 		from = *request.From
@@ -183,9 +187,10 @@ func (n *Node) loadPayloads(log ids.LogID, tail []replica.CommittedEntry) error 
 	return nil
 }
 
-// findOffsetByTime returns the first offset whose timestamp is at least timestamp, or the end of the log.
-func (n *Node) findOffsetByTime(ctx context.Context, log ids.LogID, isLinearizable bool, timestamp int64) (offset uint64, err error) {
+// findOffsetByTime returns the first offset whose timestamp is at least timestamp, or position.NextOffset.
+func (n *Node) findOffsetByTime(ctx context.Context, log ids.LogID, isLinearizable bool, timestamp int64) (offset uint64, position replica.Position, err error) {
 	err = n.readView(ctx, log, isLinearizable, 0, wholeTail, func(view *logView) error {
+		position = view.Position
 		return n.readDisk(ctx, defaultReadBytes, func() (err error) {
 			var found bool
 			if offset, found, err = n.engine.FindOffsetByTime(log, timestamp); found || err != nil {
@@ -198,7 +203,7 @@ func (n *Node) findOffsetByTime(ctx context.Context, log ids.LogID, isLinearizab
 			return nil
 		})
 	})
-	return offset, err
+	return offset, position, err
 }
 
 // LookupKey returns at most limit records that have key and an offset below beforeOffset, newest first. It is

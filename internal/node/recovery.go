@@ -46,9 +46,17 @@ func (n *Node) findRecovery(log ids.LogID) *RecoveryStatus {
 	return status
 }
 
-// IsSuspect reports whether the directory may be an old copy. It becomes false, durably, once each replica has
-// taken part in a unanimous election or has been deleted.
+// IsSuspect reports whether the directory may be an old copy. It becomes false, durably, after ConfirmReplicas,
+// once each replica has taken part in a unanimous election or has been deleted.
 func (n *Node) IsSuspect() bool { return n.isSuspect.Load() }
+
+// ConfirmReplicas states that CreateReplicas has been given every replica that was placed on the node before
+// its start. An old copy of the directory does not know them all.
+func (n *Node) ConfirmReplicas() {
+	n.lifecycleMutex.Lock()
+	defer n.lifecycleMutex.Unlock()
+	n.hasAllReplicas = true
+}
 
 func (n *Node) maybeClearSuspicion() {
 	if !n.IsSuspect() {
@@ -56,7 +64,7 @@ func (n *Node) maybeClearSuspicion() {
 	}
 	n.lifecycleMutex.Lock()
 	defer n.lifecycleMutex.Unlock()
-	if !n.hasStartedReplicas || len(n.recovered) > 0 ||
+	if !n.hasAllReplicas || len(n.recovered) > 0 ||
 		slices.ContainsFunc(n.ReplicaStatuses(), func(status ReplicaStatus) bool { return status.Suspect }) || n.ctx.Err() != nil {
 		return
 	}

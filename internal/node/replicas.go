@@ -12,7 +12,7 @@ import (
 	"github.com/saltmarsh/weir/internal/raft"
 	"github.com/saltmarsh/weir/internal/replica"
 	"github.com/saltmarsh/weir/internal/sequencer"
-	"github.com/saltmarsh/weir/internal/wal"
+	"github.com/saltmarsh/weir/internal/store"
 )
 
 // ReplicaSpec describes a replica that the catalog has placed on this node.
@@ -22,6 +22,8 @@ type ReplicaSpec struct {
 	// InitialVoters is nil for a replica that is added to an existing log.
 	InitialVoters []ids.ReplicaID
 	Settings      *weirv1.LogSettings
+	// IsNew means that the replica was placed after the node's start, so it has no state to lose.
+	IsNew bool
 }
 
 func convertSettings(settings *weirv1.LogSettings) replica.Settings {
@@ -65,7 +67,6 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 			return errClosed
 		}
 	}
-	n.hasStartedReplicas = true
 	return errors.Join(errs...)
 }
 
@@ -75,6 +76,10 @@ func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 	s := n.findShard(spec.Log)
 	hosted := &hostedReplica{shard: s, log: spec.Log, id: spec.Replica, timerIndex: notScheduled}
 	finish := func(err error) {
+		if errors.Is(err, store.ErrCorrupt) {
+			// No restart would succeed, and a replica that does not run cannot be repaired from its peers.
+			err = fmt.Errorf("%w: %w", ErrStateLost, err)
+		}
 		if err != nil {
 			err = fmt.Errorf("start replica=%v of log=%d: %w", spec.Replica, spec.Log, err)
 			n.reportFailure(err)
@@ -105,8 +110,8 @@ func (n *Node) buildReplicaConfig(spec ReplicaSpec) (replica.Config, error) {
 		Checkpoint: replica.Checkpoint{Configuration: raft.Configuration{Voters: slices.Clone(spec.InitialVoters)}},
 	}
 	state := n.recovered[spec.Log]
-	// A founding replica without state may have lost it too. A replica that is added later has none to lose.
-	config.Suspect = n.isSuspect.Load() && (state != nil || spec.InitialVoters != nil)
+	// A replica without state may have lost all of it, if the directory is a copy from before its creation.
+	config.Suspect = n.isSuspect.Load() && !spec.IsNew
 	if state == nil {
 		return config, nil
 	}
@@ -152,29 +157,25 @@ func (n *Node) DeleteReplica(log ids.LogID) error {
 }
 
 func (n *Node) deleteReplica(log ids.LogID) error {
-	if state := n.recovered[log]; state != nil {
-		// The log is not open, so RemoveOrphans removes its files.
-		delete(n.recovered, log)
-		batch := wal.NewBatch()
-		batch.AddDelete(log, state.Replica)
-		return n.wal.Write(batch)
-	}
-	hosted := n.findReplica(log)
-	if hosted == nil {
+	id := n.findHostedID(log)
+	if id == 0 {
 		return nil
 	}
-	deleted := make(chan error, 1)
-	if err := hosted.shard.call(func() {
-		if hosted.replica != nil {
-			hosted.shard.stopReplica(hosted)
+	if hosted := n.findReplica(log); hosted != nil {
+		if err := hosted.shard.call(func() {
+			if hosted.replica != nil {
+				hosted.shard.stopReplica(hosted)
+			}
+			// No record of the replica may follow the WAL's delete record.
+			hosted.shard.submitWrites()
+		}); err != nil {
+			return err
 		}
-		// No record of the replica may follow the WAL's delete record.
-		hosted.shard.submitWrites()
-	}); err != nil {
-		return err
 	}
+	delete(n.recovered, log)
 	n.replicas.Delete(log)
-	n.engine.Delete(log, hosted.id, false, func(err error) { deleted <- err })
+	deleted := make(chan error, 1)
+	n.engine.Delete(log, id, false, func(err error) { deleted <- err })
 	select {
 	case err := <-deleted:
 		return err

@@ -14,9 +14,9 @@ const (
 	maxGenerationGap = 1 << 16
 )
 
-// isForeignTerm reports whether a message of term must be dropped without a response. A response to an
-// earlier generation would reveal the forced term, and the former group would elect a leader above it.
-func (r *Raft) isForeignTerm(term uint64) bool {
+// IsForeignTerm reports whether a message or snapshot of term must be dropped. Even a response to an earlier
+// generation would reveal the forced term, and the former group would elect a leader above it.
+func (r *Raft) IsForeignTerm(term uint64) bool {
 	local, remote := r.term>>generationShift, term>>generationShift
 	return remote < local || remote > local+maxGenerationGap
 }

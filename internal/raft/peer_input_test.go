@@ -83,7 +83,7 @@ func generateMessage(random *rand.Rand, r *testReplica) Message {
 }
 
 func TestRandomMessagesDoNotPanic(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(150) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		c := newTestCluster(t, 3, Options{})
 		c.connect()

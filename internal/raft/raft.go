@@ -80,7 +80,7 @@ func New(now time.Duration, config Config, host Host) (*Raft, error) {
 // Step processes one message. It retains the payloads of m.Entries, but not m or the slice.
 func (r *Raft) Step(now time.Duration, m *Message) {
 	r.now = now
-	if m.To != r.id || m.Log != r.logID || m.From == r.id || m.From == 0 || r.isForeignTerm(m.Term) {
+	if m.To != r.id || m.Log != r.logID || m.From == r.id || m.From == 0 || r.IsForeignTerm(m.Term) {
 		return
 	}
 	// A pre-vote and its grant carry a term that nobody has entered.

@@ -58,7 +58,7 @@ func (r *Replica) updateRecovery() {
 func (r *Replica) OnSnapshotReady(checkpoint Checkpoint, keys []sequencer.Key) {
 	// The transfer has ended. Flush starts another if the leader still asks for one.
 	r.recovery.request, r.recovery.rateHint = raft.Recovery{}, 0
-	if checkpoint.Index <= r.apply.appliedIndex || r.recovery.isInstalling || r.isLeader() {
+	if checkpoint.Index <= r.apply.appliedIndex || r.recovery.isInstalling || r.isLeader() || r.core.IsForeignTerm(checkpoint.Term) {
 		r.host.FinishInstall(false)
 		return
 	}
