@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	idleRoundInterval   = time.Second
+	// A round reads the status of every leader, so at one per second it was a third of an idle node's CPU time.
+	quietRoundInterval  = 5 * time.Second
+	roundInterval       = time.Second
 	movingRoundInterval = 100 * time.Millisecond
 	// minRoundInterval limits the rounds that catalog changes start.
 	minRoundInterval = 20 * time.Millisecond
@@ -24,7 +26,7 @@ func (s *session) runController(ctx context.Context) error {
 	start := time.Now()
 	var active *controller.Controller
 	for {
-		changed, interval := s.catalog.changed.next(), idleRoundInterval
+		changed, interval := s.catalog.changed.next(), roundInterval
 		if state, err := s.confirmLeadership(ctx); err != nil {
 			active = nil
 			if s.reconciled.Load() == nil || s.Catalog().Log(ids.CatalogLog).Moving {
@@ -39,6 +41,8 @@ func (s *session) runController(ctx context.Context) error {
 			s.executePlan(ctx, state, &plan)
 			if plan.Moving {
 				interval = movingRoundInterval
+			} else if plan.Quiet {
+				interval = min(quietRoundInterval, max(roundInterval, s.config.RepairAfter/10))
 			}
 		}
 		select {

@@ -19,6 +19,8 @@ type Plan struct {
 	Transfers map[ids.NodeID][]*clusterv1.LeaderTransfer
 	// Moving tells that moves are in progress, so the next round should follow soon.
 	Moving bool
+	// Quiet tells that every node and log is in order, so the next round can wait longer.
+	Quiet bool
 }
 
 // Controller holds the history between rounds. It is not goroutine-safe.
@@ -55,7 +57,22 @@ func (c *Controller) PlanRound(now time.Duration, state *catalog.State, reports 
 	r.planReplicas()
 	r.planNodeRemovals()
 	r.planLeaders()
+	r.plan.Quiet = r.isQuiet()
 	return r.plan
+}
+
+func (r *round) isQuiet() bool {
+	for id := range r.nodes {
+		if !r.isStable(id) {
+			return false
+		}
+	}
+	for _, history := range r.logs {
+		if history.report == nil || len(history.pauses)+len(history.suspectNodes) > 0 {
+			return false
+		}
+	}
+	return !r.plan.Moving && r.plan.Delta.IsEmpty() && len(r.plan.Transfers) == 0 && r.leadersBalancedAt == r.now
 }
 
 // planNodeRemovals removes the decommissioning and replaced nodes that host no replica.

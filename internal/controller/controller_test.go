@@ -47,6 +47,18 @@ func TestDeadNodeIsReplacedWithinItsZoneAfterRepairAfter(t *testing.T) {
 	m.requireSettled(3)
 }
 
+func TestRoundsAreQuietOnlyWhileEverythingIsInOrder(t *testing.T) {
+	m := newModel(t, 3, 1, 30)
+	for _, fault := range []map[ids.NodeID]bool{m.down, m.slow, m.paused, m.suspect} {
+		require.True(t, m.lastPlan.Quiet)
+		fault[3] = true
+		m.run(time.Second)
+		require.False(t, m.lastPlan.Quiet)
+		clear(fault)
+		m.run(5 * time.Minute)
+	}
+}
+
 func TestDeadReplicaStaysWithoutASpareNode(t *testing.T) {
 	m := newModel(t, 3, 1, 10)
 	m.down[3] = true

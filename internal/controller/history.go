@@ -28,9 +28,9 @@ const (
 )
 
 type nodeHistory struct {
-	reachable, healthy        bool
-	reachableAt, healthySince time.Duration
-	holdDown                  time.Duration
+	reachable, healthy             bool
+	unreachableSince, healthySince time.Duration
+	holdDown                       time.Duration
 }
 
 type logHistory struct {
@@ -62,13 +62,14 @@ func (r *round) recordNodes(reports Reports) {
 	for _, node := range r.state.Nodes() {
 		history := r.nodes[node.ID]
 		if history == nil {
-			history = &nodeHistory{reachableAt: r.now, holdDown: minHoldDown}
+			history = &nodeHistory{unreachableSince: r.now, holdDown: minHoldDown}
 			r.nodes[node.ID] = history
 		}
 		report := reports[node.ID]
-		if history.reachable = report != nil; history.reachable {
-			history.reachableAt = r.now
+		if history.reachable || report != nil {
+			history.unreachableSince = r.now
 		}
+		history.reachable = report != nil
 		switch healthyFor := r.now - history.healthySince; {
 		case !history.healthy:
 			history.healthySince = r.now
@@ -167,7 +168,7 @@ func (r *round) isStable(id ids.NodeID) bool {
 // isLost reports whether the node's replicas must be replaced.
 func (r *round) isLost(id ids.NodeID) bool {
 	node := r.state.Node(id)
-	return node == nil || node.IsLeaving() || r.now-r.nodes[id].reachableAt >= r.repairAfter
+	return node == nil || node.IsLeaving() || r.now-r.nodes[id].unreachableSince >= r.repairAfter
 }
 
 // keepsPausing reports whether a voter has been pausing for repairAfter. One long recovery on a healthy

@@ -35,6 +35,7 @@ type model struct {
 	// hidesSlowness makes slow nodes report that they are healthy.
 	hidesSlowness            bool
 	moveCount, transferCount int
+	lastPlan                 Plan
 }
 
 func newModel(t *testing.T, nodeCount, zoneCount, logCount int) *model {
@@ -127,6 +128,7 @@ func (m *model) stepLog(entry *catalog.Log, reports Reports) {
 }
 
 func (m *model) executePlan(plan Plan) {
+	m.lastPlan = plan
 	for _, log := range plan.Delta.PutLogs {
 		if log.Moving {
 			m.moveCount++
