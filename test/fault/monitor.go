@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -48,13 +49,17 @@ type sample struct {
 type monitor struct {
 	run        *Run
 	startTimes procfs.CPUStat
+	// startCPUSeconds is the CPU time of this process when the run began.
+	startCPUSeconds float64
+	// isPaused suspends the periodic samples, which cost an idle node more CPU than anything else.
+	isPaused atomic.Bool
 
 	mutex   sync.Mutex
 	samples []sample
 }
 
 func startMonitor(r *Run) *monitor {
-	m := &monitor{run: r, startTimes: readMachineTimes()}
+	m := &monitor{run: r, startTimes: readMachineTimes(), startCPUSeconds: readCPUSeconds(os.Getpid())}
 	for _, node := range r.Cluster.Nodes {
 		m.addNode(node)
 	}
@@ -66,7 +71,9 @@ func (m *monitor) addNode(node *Node) {
 		for ticks := time.Tick(time.Second); ; {
 			select {
 			case <-ticks:
-				m.sampleNode(node)
+				if !m.isPaused.Load() {
+					m.sampleNode(node)
+				}
 			case <-m.run.ctx.Done():
 				return
 			}
@@ -179,7 +186,7 @@ func (r *Run) checkLimits() {
 		return t.User + t.Nice + t.System + t.Idle + t.Iowait + t.IRQ + t.SoftIRQ + t.Steal
 	}
 	r.Note("CPU", "steal %.2f%%; mean cores: nodes together %.2f, generator %.2f", 100*(last.Steal-first.Steal)/(sumTimes(last)-sumTimes(first)),
-		float64(r.FetchCounter(metricCPUSeconds))/r.Now().Seconds(), readCPUSeconds(os.Getpid())/r.Now().Seconds())
+		float64(r.FetchCounter(metricCPUSeconds))/r.Now().Seconds(), (readCPUSeconds(os.Getpid())-r.monitor.startCPUSeconds)/r.Now().Seconds())
 }
 
 // writeTimeline writes each sample beside the statistics of the appends that were due in the same second.

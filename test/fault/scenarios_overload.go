@@ -1,0 +1,144 @@
+package fault
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/saltmarsh/weir/client"
+)
+
+func init() {
+	Register("everyone-slow", "every node applies half of the load", runEveryoneSlow)
+	Register("one-log-slow", "every replica of one log applies a tenth of its load", runOneLogSlow)
+	Register("overload", "three times the peak rate reaches the servers", runOverload)
+}
+
+// FetchTerms returns the highest term of each log on the running nodes, by log ID.
+func (r *Run) FetchTerms() map[uint64]uint64 {
+	terms := map[uint64]uint64{}
+	for _, node := range r.Cluster.Nodes {
+		if IsRunning(node) {
+			for logID, replica := range r.FetchReplicas(node) {
+				terms[logID] = max(terms[logID], replica.Term)
+			}
+		}
+	}
+	return terms
+}
+
+// TrackTerms returns a function that fetches the largest growth of any log's term since this call.
+func (r *Run) TrackTerms() func() uint64 {
+	initial := r.FetchTerms()
+	return func() (growth uint64) {
+		for logID, term := range r.FetchTerms() {
+			growth = max(growth, term-min(term, initial[logID]))
+		}
+		return growth
+	}
+}
+
+// expectBusy reports whether the excess load got busy rather than timeout.
+func (r *Run) expectBusy(statistics *Statistics) {
+	unknownCount := statistics.TimedOut + statistics.Late
+	r.Require(statistics.Busy > 0 && statistics.Acknowledged > 0, "the excess gets busy and the rest commits (P3)", "%s", statistics.FormatOutcomes())
+	r.Target(unknownCount*100 <= statistics.CountMissed(), "timeouts are <= 1% of the misses", "%d of %d", unknownCount, statistics.CountMissed())
+}
+
+func runEveryoneSlow(r *Run) {
+	r.StartCluster(Settings{BacklogLimitEntries: Select[int64](r, 100, 0)})
+	logs, quietLogs := r.CreateLogs(Select(r, 10, 2000), 3), r.CreateLogs(Select(r, 3, 20), 3)
+	quietLoad := r.StartLoad(LoadOptions{Logs: quietLogs, Rate: Select(r, 5, 20)})
+	load := r.StartMainLoad(logs)
+	countElections, measureTermGrowth := r.TrackCounter(MetricElections), r.TrackTerms()
+	capRate, duration := load.Rate/2, r.SelectDuration(6*time.Second, 3*time.Minute)
+	onsetTime := r.Now()
+	r.SetFaults(NewApplyLimit(capRate*RecordBytes), r.Cluster.Nodes...)
+	r.Sleep(duration)
+	endTime, termGrowth := r.Now(), measureTermGrowth()
+	r.ClearFaults(r.Cluster.Nodes...)
+	r.Note("backlog drained", "in %.1f s", r.WaitUntilCaughtUp(r.getRecoveryTimeout(), r.Cluster.Nodes...).Seconds())
+	r.Sleep(Select(r, time.Second, 5*time.Second))
+	normalTime := r.Now()
+	r.Sleep(Select(r, time.Second, 10*time.Second))
+	r.StopLoads()
+
+	saturated := Window{From: endTime - duration/3, To: endTime}
+	goodput := MeasureGoodput(saturated.From, saturated.To, load, quietLoad)
+	r.Target(goodput >= 0.9*float64(capRate), "goodput >= 90% of the cap, in the last third", "%.0f/s = %.0f%%; %s", goodput, 100*goodput/float64(capRate), Summarize(saturated, load).FormatLatency())
+	r.expectBusy(Summarize(Window{From: onsetTime, To: endTime}, load))
+	quiet := Summarize(Window{From: onsetTime, To: endTime}, quietLoad)
+	r.Require(quiet.Busy == 0 && quiet.Acknowledged > 0, "quiet logs keep working (I5)", "%s; %s", quiet.FormatOutcomes(), quiet.FormatLatency())
+	r.Note("the quieter half of the loaded logs", "%s", Summarize(Window{From: saturated.From, To: endTime, Logs: logs[len(logs)/2:]}, load).FormatOutcomes())
+	r.RequireNoElection(countElections)
+	r.Require(termGrowth <= 1, "at most one transfer per log", "%d", termGrowth)
+	r.ExpectNoMiss(load, Window{From: normalTime})
+	r.ExpectLatency(Summarize(Window{From: normalTime}, load), latencyLimit, "from 5 s after the drain")
+}
+
+func runOneLogSlow(r *Run) {
+	r.StartCluster(Settings{BacklogLimitEntries: Select[int64](r, 300, 0)})
+	logs := r.CreateLogs(r.getMainLogCount(), 3)
+	load := r.StartMainLoad(logs)
+	countElections := r.TrackCounter(MetricElections)
+	faults := NewApplyLimit(int(float64(load.Rate*RecordBytes) / load.cumulativeShares[len(logs)-1] / 10))
+	faults.Log = logs[0].Name
+	onsetTime := r.Now()
+	r.SetFaults(faults, r.Cluster.Nodes...)
+	r.Sleep(r.SelectDuration(6*time.Second, 90*time.Second))
+	r.StopLoads()
+	r.ClearFaults(r.Cluster.Nodes...)
+	r.expectBusy(Summarize(Window{From: onsetTime, Logs: logs[:1]}, load))
+	r.ExpectNoMiss(load, Window{Logs: logs[1:]})
+	r.ExpectLatency(Summarize(Window{From: onsetTime, Logs: logs[1:]}, load), latencyLimit, "the other logs")
+	r.RequireNoElection(countElections)
+}
+
+// offerLoad offers rate for duration from clients that neither retry nor shed, and returns the goodput after
+// the first third.
+func offerLoad(r *Run, rate int, duration time.Duration) (goodput float64, loads []*Load) {
+	const ratePerClient = 75_000
+	clients := make([]*client.Client, (rate+ratePerClient-1)/ratePerClient)
+	for index := range clients {
+		clients[index] = r.NewClient(client.WithoutRetries(), client.WithBufferBytes(GiB))
+		r.ResolveRoutes(clients[index], r.Logs)
+	}
+	for _, sender := range clients {
+		loads = append(loads, r.StartLoad(LoadOptions{Logs: r.Logs, Rate: rate / len(clients), Client: sender, IsUnordered: true}))
+	}
+	startTime := r.Now()
+	r.Sleep(duration)
+	r.StopLoads()
+	goodput = MeasureGoodput(startTime+duration/3, startTime+duration, loads...)
+	statistics := Summarize(Window{}, loads...)
+	r.Note(fmt.Sprintf("offered %d/s", rate), "goodput %.0f/s; %s; %s", goodput, statistics.FormatOutcomes(), statistics.FormatLatency())
+	return goodput, loads
+}
+
+func runOverload(r *Run) {
+	r.StartCluster(Settings{BacklogLimitEntries: Select[int64](r, 300, 0)})
+	r.CreateLogs(Select(r, 5, 2000), 3)
+	if !r.IsFullSize {
+		// A slow disk lowers the peak to a rate that a test can triple.
+		r.SetFaults(NewDiskLimit(3_000_000), r.Cluster.Nodes...)
+	}
+	peak := 0.0
+	for rate := Select(r, 1000, 80_000); ; rate = rate * 3 / 2 {
+		goodput, _ := offerLoad(r, rate, Select(r, 1500*time.Millisecond, 6*time.Second))
+		r.WaitUntilCaughtUp(r.getRecoveryTimeout(), r.Cluster.Nodes...)
+		if peak = max(peak, goodput); goodput < 0.9*float64(rate) {
+			break
+		}
+	}
+	countElections := r.TrackCounter(MetricElections)
+	countBusy, countTimeouts := r.TrackCounter("weir_appends_busy_total"), r.TrackCounter("weir_appends_timed_out_total")
+	goodput, loads := offerLoad(r, max(int(3*peak), Select(r, 4500, 0)), r.SelectDuration(4*time.Second, 15*time.Second))
+	statistics := Summarize(Window{}, loads...)
+	answeredCount := int64(statistics.Acknowledged+statistics.Late) + countBusy() + countTimeouts()
+	r.Target(statistics.Shed == 0 && answeredCount*10 >= int64(statistics.Offered)*9, "the servers answer >= 90% of the offered load", "%d of %d; max send lag %v",
+		answeredCount, statistics.Offered, statistics.MaxSendLag.Round(time.Millisecond))
+	r.Target(goodput >= 0.9*peak, "goodput >= 90% of the peak", "%.0f/s = %.0f%% of %.0f/s", goodput, 100*goodput/peak, peak)
+	r.Target(statistics.Late == 0, "acknowledged appends meet their deadline", "%d late", statistics.Late)
+	r.expectBusy(statistics)
+	r.Note("elections", "%d", countElections())
+	r.ClearFaults(r.Cluster.Nodes...)
+}

@@ -1,0 +1,197 @@
+package fault
+
+import (
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+func init() {
+	Register("s2", "a replica catches up on 20 GB through 100 MB/s, with three interruptions", runInterruptedCatchUp)
+	Register("s2-lag", "s2 with R <= W, where the replica lags (the default policy)", func(r *Run) { runDivergingCatchUp(r, false) })
+	Register("s2-throttle", "s2 with R <= W and --throttle-writers", func(r *Run) { runDivergingCatchUp(r, true) })
+	Register("snapshot-outlasts-log", "one transfer spans several WAL truncations", runSnapshotOutlastsLog)
+	Register("snapshot-starves-leader", "the leader has a slow disk and is the only source of a snapshot", runSnapshotStarvesLeader)
+}
+
+// catchUp is a log whose follower C has been stopped since the log was empty.
+type catchUp struct {
+	log     *Log
+	a, b, c *Node
+	load    *Load
+	// loadBytes is W, the payload bytes per second of load.
+	loadBytes int
+}
+
+// fillLog appends at least sizeBytes to log, faster than the main load would.
+func (r *Run) fillLog(log *Log, sizeBytes int64) {
+	options := LoadOptions{Logs: []*Log{log}, Rate: Select(r, 500, 120_000), ValueBytes: Select(r, 16*KiB, RecordBytes)}
+	load := r.StartLoad(options)
+	load.WaitForAcknowledgements(int(sizeBytes / int64(options.ValueBytes)))
+	load.Stop()
+}
+
+// prepareCatchUp stops C, stores what the main load would append in fillTime, and starts that load.
+func prepareCatchUp(r *Run, fillTime time.Duration, nodeArguments ...string) *catchUp {
+	r.StartCluster(Settings{BacklogLimitBytes: r.getBacklogLimit(), Arguments: nodeArguments})
+	u := &catchUp{log: r.CreateLogs(1, 3)[0], loadBytes: r.getMainRate() * RecordBytes}
+	u.a, u.b, u.c = r.FindRoles(u.log)
+	r.Kill(u.c)
+	r.fillLog(u.log, int64(fillTime.Seconds()*float64(u.loadBytes)))
+	u.load = r.StartMainLoad(r.Logs)
+	return u
+}
+
+// startReceiver starts C with its disk limited to diskBytes per second, and returns S/(R - W).
+func (u *catchUp) startReceiver(r *Run, diskBytes int) time.Duration {
+	sizeBytes := r.FetchReplica(u.a, u.log).GetCommittedBytes()
+	r.RestartWithFaults(u.c, NewDiskLimit(diskBytes))
+	r.Note("catch-up begins", "S=%.3f GB R=%.1f MB/s W=%.1f MB/s", float64(sizeBytes)/1e9, float64(diskBytes)/1e6, float64(u.loadBytes)/1e6)
+	return time.Duration(float64(sizeBytes) / float64(diskBytes-u.loadBytes) * float64(time.Second))
+}
+
+// checkReceivedBytes compares the bytes that C received by snapshot with those that it now stores. A test allows
+// more than 2%, because each interruption can waste a constant amount. A restart from zero exceeds either limit.
+func (u *catchUp) checkReceivedBytes(r *Run) {
+	neededBytes := int64(r.FetchReplica(u.c, u.log).GetAppliedBytes())
+	r.CheckError(filepath.WalkDir(u.c.DataDirectory+"/", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".idx" {
+			return err
+		}
+		info, err := entry.Info()
+		if err == nil {
+			neededBytes += info.Size()
+		}
+		return err
+	}), "measure the indexes")
+	receivedBytes := r.FetchCounter(MetricSnapshotBytes, u.c)
+	excessPercent, limitPercent := 100*float64(receivedBytes-neededBytes)/float64(neededBytes), Select(r, 15.0, 2.0)
+	r.Require(receivedBytes > 0 && excessPercent <= limitPercent, fmt.Sprintf("bytes received exceed bytes needed by <= %.0f%% (I7)", limitPercent),
+		"%+.2f%%: %s received, %s stored", excessPercent, formatMiB(receivedBytes), formatMiB(neededBytes))
+}
+
+// getDiskLimit returns R for S2: 100 MB/s at full size.
+func getDiskLimit(r *Run) int { return r.getMainRate() * 2500 }
+
+func runInterruptedCatchUp(r *Run) {
+	u := prepareCatchUp(r, r.SelectDuration(12*time.Second, 489*time.Second))
+	diskBytes := getDiskLimit(r)
+	startTime := r.Now()
+	idealTime := u.startReceiver(r, diskBytes)
+	sleepUntil := func(percent time.Duration) { r.Sleep(startTime + idealTime*percent/100 - r.Now()) }
+
+	sleepUntil(30)
+	r.Kill(u.c)
+	r.RestartWithFaults(u.c, NewDiskLimit(diskBytes))
+
+	sleepUntil(50)
+	source := u.a
+	if recovery := r.FetchReplica(u.c, u.log).GetRecovery(); recovery.GetSourceNode() == u.b.Name {
+		source = u.b
+	}
+	r.SetFaults(&Faults{DropFrom: ListNames(u.c), DropTo: ListNames(u.c)}, source)
+	sleepUntil(65)
+	r.ClearFaults(source)
+
+	sleepUntil(70)
+	nextLeader := u.b
+	if r.FindLeader(u.log) == u.b {
+		nextLeader = u.a
+	}
+	r.TransferLeader(u.log, nextLeader)
+	r.Note("leader changed", "%s", nextLeader.Name)
+
+	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), u.c)
+	elapsed := r.Now() - startTime
+	u.checkReceivedBytes(r)
+	pauseCount := r.TrackCounter(MetricPauses, u.c)
+	r.Sleep(Select(r, 0, 10*time.Second))
+	r.StopLoads()
+	r.Target(elapsed <= idealTime*13/10, "converges within 1.3 x S/(R - W)", "%.1f s = %.2f x %.1f s", elapsed.Seconds(), elapsed.Seconds()/idealTime.Seconds(), idealTime.Seconds())
+	r.Note("pauses after it converged", "%d", pauseCount())
+	r.ExpectNoMiss(u.load, Window{})
+	r.ExpectLatency(Summarize(Window{From: startTime}, u.load), 20*time.Millisecond, "during the catch-up")
+	r.ClearFaults(u.c)
+}
+
+func runDivergingCatchUp(r *Run, isThrottled bool) {
+	u := prepareCatchUp(r, Select(r, 10*time.Second, 50*time.Second), fmt.Sprint("--throttle-writers=", isThrottled))
+	u.startReceiver(r, u.loadBytes*3/4)
+	r.RequireProblem(func(cause, _ string) bool { return cause == "no-spare-replica" }, "weir status reports no spare replica")
+	if isThrottled {
+		r.Sleep(Select(r, 4*time.Second, 10*time.Second))
+	} else {
+		r.WaitUntil(CallTimeout, "weir status reports that the transfer is not gaining", func() error {
+			status, err := Call(r, r.Client.Admin().GetStatus, &weirv1.GetStatusRequest{})
+			if err == nil && !slices.ContainsFunc(status.Recoveries, func(recovery *weirv1.Recovery) bool {
+				return recovery.RemainingSeconds < 0 && recovery.ReceivedBytes > 0
+			}) {
+				return fmt.Errorf("recoveries=%v", status.Recoveries)
+			}
+			return err
+		})
+	}
+	// The reported lag falls only when a round of the transfer is installed, so it would hide the progress.
+	measureRemainingBytes := func() int64 {
+		return int64(r.FetchReplica(u.a, u.log).GetCommittedBytes()) - r.FetchCounter(MetricSnapshotBytes, u.c)
+	}
+	window, initialLag := Window{From: r.Now()}, measureRemainingBytes()
+	r.Sleep(r.SelectDuration(4*time.Second, 90*time.Second))
+	window.To = r.Now()
+	finalLag := measureRemainingBytes()
+	status, _ := r.RunCommand("status") // The exit code may reflect the degraded state.
+	r.Note("weir status", "\n%s", status)
+	r.ClearFaults(u.c)
+	r.Note("converges once the limit is removed", "in %.1f s", r.WaitUntilCaughtUp(r.getRecoveryTimeout(), u.c).Seconds())
+	r.StopLoads()
+
+	statistics := Summarize(window, u.load)
+	r.Note("writers", "%.0f of %d appends/s; %s", MeasureGoodput(window.From, window.To, u.load), u.load.Rate, statistics.FormatLatency())
+	lagChange := fmt.Sprintf("%s to %s in %.0f s", formatMiB(initialLag), formatMiB(finalLag), (window.To - window.From).Seconds())
+	if isThrottled {
+		r.Target(finalLag < initialLag, "the lag shrinks", "%s", lagChange)
+		r.Require(Summarize(Window{}, u.load).Busy > 0, "the writers get busy", "%s", statistics.FormatOutcomes())
+	} else {
+		r.Note("the lag grows", "%s", lagChange)
+		r.ExpectNoMiss(u.load, Window{})
+	}
+}
+
+func runSnapshotOutlastsLog(r *Run) {
+	u := prepareCatchUp(r, r.SelectDuration(10*time.Second, time.Minute))
+	initialBytes := r.FetchReplica(u.a, u.log).GetCommittedBytes()
+	u.startReceiver(r, getDiskLimit(r))
+	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), u.c)
+	u.checkReceivedBytes(r)
+	// Under I2, the leader has truncated its log at least once for each backlog limit that it committed.
+	limitCount := float64(r.FetchReplica(u.a, u.log).GetCommittedBytes()-initialBytes) / float64(r.getBacklogLimit())
+	r.Require(limitCount >= 2, "the transfer spans several truncations", "the log grew by %.1f backlog limits", limitCount)
+	r.StopLoads()
+	r.ExpectNoMiss(u.load, Window{})
+	r.ClearFaults(u.c)
+}
+
+func runSnapshotStarvesLeader(r *Run) {
+	u := prepareCatchUp(r, r.SelectDuration(10*time.Second, time.Minute))
+	leader, follower := u.a, u.b
+	if r.FindLeader(u.log) == u.b {
+		leader, follower = u.b, u.a
+	}
+	initialTerm := r.FetchReplica(leader, u.log).GetTerm()
+	// The leader's own WAL and store take 2 W, which leaves 3 W for the transfer.
+	r.SetFaults(NewDiskLimit(5*u.loadBytes), leader)
+	r.SetFaults(&Faults{DropFrom: ListNames(u.c), DropTo: ListNames(u.c)}, follower)
+	startTime := r.Now()
+	r.Restart(u.c)
+	r.Require(true, "the transfer completes", "in %.1f s", r.WaitUntilCaughtUp(r.getRecoveryTimeout(), u.c).Seconds())
+	finalTerm := r.FetchReplica(leader, u.log).GetTerm()
+	r.StopLoads()
+	r.Require(finalTerm == initialTerm, "the term does not change", "%d to %d", initialTerm, finalTerm)
+	r.ExpectNoMiss(u.load, Window{})
+	r.Note("during the transfer", "%s", Summarize(Window{From: startTime}, u.load).FormatLatency())
+	r.ClearFaults(leader, follower)
+}
