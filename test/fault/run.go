@@ -46,6 +46,8 @@ type Options struct {
 	IsFullSize bool
 	// Duration, if not 0, replaces the duration of the scenario's main phase.
 	Duration time.Duration
+	// Seed selects the faults of the scenario "random".
+	Seed uint64
 	// NodeArguments are passed to every node, after the scenario's own.
 	NodeArguments []string
 	// TimelinePath, if not empty, receives a CSV file with one row per node and second.
@@ -73,6 +75,8 @@ type Run struct {
 	settings  Settings
 	monitor   *monitor
 	loads     []*Load
+	// isExternal is true if the run did not start the nodes, and so cannot inspect their processes.
+	isExternal bool
 
 	mutex         sync.Mutex
 	failures      []string
@@ -96,7 +100,9 @@ func Execute(ctx context.Context, scenario Scenario, options Options) []string {
 	}()
 	r.catchAbort(func() {
 		scenario.Execute(r)
-		r.verifyRun()
+		if !r.isExternal {
+			r.verifyRun()
+		}
 	})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

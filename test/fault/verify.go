@@ -21,11 +21,7 @@ func (r *Run) verifyRun() {
 	}
 	r.checkLimits()
 	logs := slices.DeleteFunc(slices.Clone(r.Logs), func(log *Log) bool { return log.IsDeleted })
-	for _, load := range r.loads {
-		if err := load.firstRefusal.Load(); err != nil && !slices.ContainsFunc(load.Logs, func(log *Log) bool { return log.IsDeleted }) {
-			r.Require(false, "every append error is busy or timeout (P3)", "%v", *err)
-		}
-	}
+	r.checkRefusals()
 	r.WaitUntil(Select(r, 2*CallTimeout, 10*time.Minute), "every replica has recovered", func() error {
 		for _, node := range r.Cluster.Nodes {
 			if !IsRunning(node) {
@@ -50,6 +46,14 @@ func (r *Run) verifyRun() {
 		if IsRunning(node) && r.FetchReplica(node, logs[0]) != nil {
 			r.TransferLeader(logs[0], node)
 			r.CheckHistory(logs[:1], "history of "+logs[0].Name+" as "+node.Name+" serves it")
+		}
+	}
+}
+
+func (r *Run) checkRefusals() {
+	for _, load := range r.loads {
+		if err := load.firstRefusal.Load(); err != nil && !slices.ContainsFunc(load.Logs, func(log *Log) bool { return log.IsDeleted }) {
+			r.Require(false, "every append error is busy or timeout (P3)", "%v", *err)
 		}
 	}
 }

@@ -41,6 +41,8 @@ func runScenarios() error {
 	flag.DurationVar(&options.Duration, "duration", 0, "duration of the main phase; for s2, the time in which the load would fill the log")
 	flag.StringVar(&options.TimelinePath, "timeline", "", "CSV file for the metrics and latency of each second of the last scenario")
 	flag.BoolVar(&options.KeepData, "keep", false, "keep the data and the nodes' diagnostic logs")
+	flag.Uint64Var(&options.Seed, "seed", 0, "seed of the scenario \"random\"")
+	servers := flag.String("servers", "", "comma-separated addresses of running nodes: record and check a history there, in place of a scenario")
 	flag.Usage = printUsage
 	flag.Parse()
 	options.Directories, options.NodeArguments, options.IsFullSize = strings.Split(*directories, ","), strings.Fields(*nodeArguments), !*isSmall
@@ -53,6 +55,9 @@ func runScenarios() error {
 			return fmt.Errorf("unknown scenario %q; -help lists them, and flags precede their names", name)
 		}
 		selected = append(selected, available[index])
+	}
+	if *servers != "" {
+		selected = append(selected, fault.NewExternalScenario(strings.Split(*servers, ",")))
 	}
 	if len(selected) == 0 {
 		printUsage()
