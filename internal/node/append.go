@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -14,8 +15,8 @@ import (
 
 const (
 	defaultTimeout = 2 * time.Second
-	// inboxRetryDelay is the retry delay of an append that found its shard's inbox full.
-	inboxRetryDelay = 50 * time.Millisecond
+	// submitChunkSize is how many appends share one acquisition of a shard's locks.
+	submitChunkSize = 64
 )
 
 // Append is one atomic batch of records.
@@ -56,56 +57,82 @@ type submission struct {
 // SubmitAppends proposes appends, those of one log in order. It never blocks and keeps no reference to appends.
 func (n *Node) SubmitAppends(appends []Append, sink AppendSink) {
 	owner := &submission{sink: sink, startTime: n.now()}
-	var invalid []AppendResult
-	proposals := make([]proposal, 0, len(appends))
+	var groups [maxShards][submitChunkSize]*Append
+	var counts [maxShards]int
 	for i := range appends {
-		request := &appends[i]
-		data, err := n.encodeAppend(request)
+		index := n.findShardIndex(appends[i].Log)
+		groups[index][counts[index]] = &appends[i]
+		if counts[index]++; counts[index] == submitChunkSize {
+			n.shards[index].submitAppends(groups[index][:], owner)
+			counts[index] = 0
+		}
+	}
+	for index, s := range n.shards {
+		if counts[index] > 0 {
+			s.submitAppends(groups[index][:counts[index]], owner)
+		}
+	}
+}
+
+// submitAppends runs on the submitter's goroutine, and overwrites requests. It encodes only what the gate admits,
+// so that a refusal costs a small part of an append.
+func (s *shard) submitAppends(requests []*Append, owner *submission) {
+	var failures []AppendResult
+	addFailure := func(requestID uint64, err error) {
+		if failures == nil {
+			failures = make([]AppendResult, 0, len(requests))
+		}
+		failures = append(failures, AppendResult{RequestID: requestID, Err: err})
+	}
+	admitted := requests[:0]
+	s.gate.mutex.Lock()
+	for _, request := range requests {
+		if producer := convertProducer(request.Producer); s.gate.admit(owner.startTime, request.Log, &producer, request.estimateBytes()) {
+			admitted = append(admitted, request)
+		} else {
+			addFailure(request.RequestID, errOverloaded)
+		}
+	}
+	s.gate.mutex.Unlock()
+	if len(failures) > 0 {
+		s.node.metrics.appendsBusy.Add(float64(len(failures)))
+	}
+
+	proposals := make([]proposal, 0, submitChunkSize)
+	for _, request := range admitted {
+		data, err := s.node.encodeAppend(request)
 		if err != nil {
-			invalid = append(invalid, AppendResult{RequestID: request.RequestID, Err: err})
+			addFailure(request.RequestID, err)
 			continue
 		}
-		timeout := request.Timeout
-		if timeout == 0 {
-			timeout = defaultTimeout
-		}
 		proposals = append(proposals, proposal{
-			log: request.Log, data: data, deadline: owner.startTime + timeout,
+			log: request.Log, data: data, deadline: owner.startTime + cmp.Or(request.Timeout, defaultTimeout),
 			token: replica.Token{Owner: owner, ID: request.RequestID},
 		})
 	}
-	if len(invalid) > 0 {
-		sink.CompleteAppends(invalid)
-	}
-	n.queueProposals(proposals, sink)
-}
-
-// queueProposals hands proposals to their shards, and overwrites the slice.
-func (n *Node) queueProposals(proposals []proposal, sink AppendSink) {
-	var refusals []AppendResult
-	var storage [64]proposal
-	for group := storage[:0]; len(proposals) > 0; group = group[:0] {
-		target := n.findShard(proposals[0].log)
-		proposals = slices.DeleteFunc(proposals, func(p proposal) bool {
-			isInGroup := n.findShard(p.log) == target
-			if isInGroup {
-				group = append(group, p)
-			}
-			return isInGroup
-		})
-		if refused := target.inbox.addProposals(group); len(refused) > 0 {
-			err := newBusyError("the node's append queue is full", inboxRetryDelay)
-			if n.ctx.Err() != nil {
-				err = errClosed
-			}
-			for _, p := range refused {
-				refusals = append(refusals, AppendResult{RequestID: p.token.ID, Err: err})
-			}
+	// Even if all were invalid, the shard must run an iteration to refill the gate.
+	if len(admitted) > 0 && !s.inbox.addProposals(proposals...) {
+		for i := range proposals {
+			addFailure(proposals[i].token.ID, errClosed)
 		}
 	}
-	if len(refusals) > 0 {
-		n.metrics.appendsBusy.Add(float64(len(refusals)))
-		sink.CompleteAppends(refusals)
+	if len(failures) > 0 {
+		owner.sink.CompleteAppends(failures)
+	}
+}
+
+// estimateBytes returns about the size of the entry payload.
+func (a *Append) estimateBytes() (sizeBytes int) {
+	for _, source := range a.Records {
+		sizeBytes += source.SizeVT()
+	}
+	return sizeBytes
+}
+
+func convertProducer(producer *weirv1.Producer) sequencer.Producer {
+	return sequencer.Producer{
+		ID: producer.GetId(), Epoch: producer.GetEpoch(), Sequence: producer.GetSequence(),
+		FirstUnacknowledged: producer.GetFirstUnacknowledged(), BeginIndex: producer.GetBeginIndex(),
 	}
 }
 
@@ -125,17 +152,13 @@ func (n *Node) encodeAppend(request *Append) ([]byte, error) {
 		records = append(records, converted)
 	}
 	sizeBytes := record.BatchSize(records)
-	if sizeBytes > n.config.MaxAppendBytes {
+	if sizeBytes > n.config.MaxAppendBytes && request.Log != ids.CatalogLog {
 		return nil, newInvalidError("the append's records take %d bytes, the limit is %d", sizeBytes, n.config.MaxAppendBytes)
 	}
-	producer := request.Producer
 	header := sequencer.Header{
 		RecordCount: uint32(len(records)),
 		Key:         sequencer.HashKey(request.IdempotencyKey),
-		Producer: sequencer.Producer{
-			ID: producer.GetId(), Epoch: producer.GetEpoch(), Sequence: producer.GetSequence(),
-			FirstUnacknowledged: producer.GetFirstUnacknowledged(), BeginIndex: producer.GetBeginIndex(),
-		},
+		Producer:    convertProducer(request.Producer),
 	}
 	if request.ExpectedOffset != nil {
 		header.HasExpectedOffset, header.ExpectedOffset = true, *request.ExpectedOffset
@@ -153,24 +176,36 @@ func (c resultChannel) CompleteAppends(results []AppendResult) { c <- results[0]
 
 // Append proposes request and waits for its result. The timeout is that of ctx unless request has one.
 func (n *Node) Append(ctx context.Context, request Append) (AppendResult, error) {
-	data, err := n.encodeAppend(&request)
-	if err != nil {
-		return AppendResult{}, err
-	}
 	if request.Timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, request.Timeout)
 		defer cancel()
 	}
-	return n.proposeAndWait(ctx, request.Log, data)
+	request.Timeout = max(n.computeDeadline(ctx)-n.now(), 1)
+	sink := make(resultChannel, 1)
+	n.findShard(request.Log).submitAppends([]*Append{&request}, &submission{sink: sink, startTime: n.now()})
+	return sink.waitForResult(ctx)
 }
 
+// proposeAndWait proposes an encoded command.
 func (n *Node) proposeAndWait(ctx context.Context, log ids.LogID, data []byte) (AppendResult, error) {
-	sink := make(resultChannel, 1)
-	token := replica.Token{Owner: &submission{sink: sink, startTime: n.now()}}
-	n.queueProposals([]proposal{{log: log, data: data, deadline: n.computeDeadline(ctx), token: token}}, sink)
+	s, sink := n.findShard(log), make(resultChannel, 1)
+	owner := &submission{sink: sink, startTime: n.now()}
+	s.gate.mutex.Lock()
+	isAdmitted := s.gate.admit(owner.startTime, log, &sequencer.Producer{}, len(data))
+	s.gate.mutex.Unlock()
+	if !isAdmitted {
+		return AppendResult{}, errOverloaded
+	}
+	if !s.inbox.addProposals(proposal{log: log, data: data, deadline: n.computeDeadline(ctx), token: replica.Token{Owner: owner}}) {
+		return AppendResult{}, errClosed
+	}
+	return sink.waitForResult(ctx)
+}
+
+func (c resultChannel) waitForResult(ctx context.Context) (AppendResult, error) {
 	select {
-	case result := <-sink:
+	case result := <-c:
 		return result, result.Err
 	case <-ctx.Done():
 		return AppendResult{}, errUnknownOutcome

@@ -19,7 +19,8 @@ import (
 var ErrStateLost = errors.New("data directory has lost durable state")
 
 var (
-	errClosed = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node is stopping")
+	errClosed     = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node is stopping")
+	errOverloaded = newBusyError("the node is overloaded", 50*time.Millisecond)
 	// errUnknownOutcome is shared by all appends that time out, so nobody may modify it.
 	errUnknownOutcome = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT,
 		"outcome unknown: the deadline passed or leadership changed before the commit")

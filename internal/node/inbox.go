@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// inboxLimitBytes bounds the queued proposals of a shard, and separately the messages of each lane. A
-	// queue below the limit accepts any one item.
+	// inboxLimitBytes bounds the queued messages of each lane. A queue below the limit accepts any one frame.
 	inboxLimitBytes = 4 << 20
 	// itemOverheadBytes is charged for each message and proposal, so that small ones are bounded too.
 	itemOverheadBytes = 256
@@ -28,10 +27,10 @@ type proposal struct {
 
 // inputs is the work for one iteration of a shard's event loop.
 type inputs struct {
-	messages      [transport.LaneCount][]raft.Message
-	messageBytes  [transport.LaneCount]int
-	proposals     []proposal
-	proposalBytes int
+	messages     [transport.LaneCount][]raft.Message
+	messageBytes [transport.LaneCount]int
+	// proposals are bounded by the shard's admissionGate.
+	proposals []proposal
 	// tasks are bounded by their callers, each of which waits for its task or has one per replica.
 	tasks           []func()
 	durableSequence uint64
@@ -44,7 +43,7 @@ func (i *inputs) reset() {
 	}
 	clear(i.proposals)
 	clear(i.tasks)
-	i.proposals, i.proposalBytes, i.tasks, i.durableSequence = i.proposals[:0], 0, i.tasks[:0], 0
+	i.proposals, i.tasks, i.durableSequence = i.proposals[:0], i.tasks[:0], 0
 }
 
 // inbox passes inputs from any goroutine to one shard.
@@ -95,16 +94,14 @@ func (b *inbox) addMessages(lane transport.Lane, messages []raft.Message, isOwne
 	}
 }
 
-// addProposals queues a prefix of proposals and returns the rest, for which there is no room.
-func (b *inbox) addProposals(proposals []proposal) (refused []proposal) {
+// addProposals queues proposals and reports whether they will be answered.
+func (b *inbox) addProposals(proposals ...proposal) bool {
 	b.mutex.Lock()
 	defer b.unlockAndSignal()
-	for len(proposals) > 0 && b.pending.proposalBytes < inboxLimitBytes && !b.isClosed {
-		b.pending.proposals = append(b.pending.proposals, proposals[0])
-		b.pending.proposalBytes += len(proposals[0].data) + itemOverheadBytes
-		proposals = proposals[1:]
+	if !b.isClosed {
+		b.pending.proposals = append(b.pending.proposals, proposals...)
 	}
-	return proposals
+	return !b.isClosed
 }
 
 // addTask queues task and reports whether it will run.

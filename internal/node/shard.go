@@ -12,10 +12,11 @@ import (
 	"github.com/saltmarsh/weir/internal/wal"
 )
 
-// shard drives a subset of the node's replicas. Only inbox, cache and busySince are for other goroutines.
+// shard drives a subset of the node's replicas. Only inbox, gate, cache and busySince are for other goroutines.
 type shard struct {
 	node  *Node
 	inbox *inbox
+	gate  admissionGate
 	cache *entrycache.Cache
 	// busySince is the start of the running iteration, or 0 while the shard waits.
 	busySince atomic.Int64
@@ -69,6 +70,7 @@ func (s *shard) run() {
 		case <-timer.C:
 			timerDeadline = replica.NoDeadline
 		}
+		s.gate.refill()
 		batch, isLast = s.inbox.swap(batch)
 		s.processInputs(batch)
 		batch.reset()

@@ -17,8 +17,8 @@ const (
 	// uncommittedWindowDivisor keeps the uncommitted suffix to this fraction of the backlog limit, so that
 	// after a failover the followers can take all of it.
 	uncommittedWindowDivisor = 4
-	// refusalTimeout is how long a refused append causes the refusal of its producer's later ones.
-	refusalTimeout = 250 * time.Millisecond
+	// commitDelayMargin is how many times the current commit delay must fit in an append's remaining time.
+	commitDelayMargin = 3
 )
 
 // refusal is why an append cannot be proposed now. The zero value admits it.
@@ -48,19 +48,10 @@ type waitingAppend struct {
 	waitDeadline time.Duration
 }
 
-// refusedAppend is the lowest refused sequence of one producer.
-type refusedAppend struct {
-	epoch    uint32
-	sequence uint64
-	refusal  refusal
-	time     time.Duration
-}
-
 type admissionState struct {
 	waiting queue[waitingAppend]
 	// refused keeps appends that the sequencer would reject as a gap from using up credit under overload.
-	refused         map[uint64]refusedAppend
-	lastRefusalTime time.Duration
+	refused sequencer.RefusalTable[refusal]
 	// diskCheckTime is when hasDiskSpace must ask the host again.
 	diskCheckTime time.Duration
 }
@@ -68,7 +59,8 @@ type admissionState struct {
 // Propose appends a sequencer payload. The replica takes ownership of data. deadline is on the host's clock.
 func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
 	var payload sequencer.Payload
-	if int64(len(data)) > r.limits.MaxEntryBytes || payload.Decode(data) != nil {
+	// The catalog's entries are sized by the system, so a lower limit on clients' appends does not bind them.
+	if int64(len(data)) > r.limits.MaxEntryBytes && !r.account.IsExempt() || payload.Decode(data) != nil {
 		r.host.CompleteAppend(token, AppendResult{Code: CodeInvalid})
 		return
 	}
@@ -127,9 +119,7 @@ func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload 
 	r.trackProposal(proposal{index: index, term: r.core.Term(), time: now, deadline: request.deadline, token: request.token})
 	r.updateAccount()
 	r.recovery.throttle.consume(size)
-	if previous, found := r.admission.refused[payload.Producer.ID]; found && payload.Producer.Sequence >= previous.sequence {
-		delete(r.admission.refused, payload.Producer.ID)
-	}
+	r.admission.refused.Remove(&payload.Producer)
 	return refusal{}
 }
 
@@ -137,7 +127,7 @@ func (r *Replica) checkAdmission(now time.Duration, size int64, deadline time.Du
 	if !r.isLeader() {
 		return refuseNotLeader
 	}
-	if cause, found := r.findEarlierRefusal(now, &payload.Producer); found {
+	if cause, found := r.admission.refused.Find(now, &payload.Producer); found {
 		cause.canWait = false
 		return cause
 	}
@@ -146,7 +136,7 @@ func (r *Replica) checkAdmission(now time.Duration, size int64, deadline time.Du
 	if r.proposals.pending.length > 0 {
 		commitDelay = now - r.proposals.pending.get(0).time
 	}
-	if now+commitDelay >= deadline {
+	if now+commitDelayMargin*commitDelay >= deadline {
 		return refuseLate
 	}
 	if !r.core.HasCommittedInTerm() || r.core.Transferee() != 0 {
@@ -189,27 +179,11 @@ func (r *Replica) hasDiskSpace(now time.Duration) bool {
 	return true
 }
 
-func (r *Replica) findEarlierRefusal(now time.Duration, producer *sequencer.Producer) (refusal, bool) {
-	if r.admission.refused == nil {
-		return refusal{}, false
-	}
-	if now-r.admission.lastRefusalTime >= refusalTimeout {
-		r.admission.refused = nil
-	}
-	earlier, found := r.admission.refused[producer.ID]
-	return earlier.refusal, found && now-earlier.time < refusalTimeout && earlier.epoch == producer.Epoch &&
-		producer.FirstUnacknowledged <= earlier.sequence && earlier.sequence < producer.Sequence
-}
-
 func (r *Replica) refuse(now time.Duration, token Token, producer *sequencer.Producer, cause refusal) {
 	if cause.code == CodeNotLeader {
 		r.core.VerifyLeader(now)
-	} else if _, found := r.findEarlierRefusal(now, producer); !found && producer.ID != 0 && len(r.admission.refused) < sequencer.MaxProducers {
-		if r.admission.refused == nil {
-			r.admission.refused = make(map[uint64]refusedAppend)
-		}
-		r.admission.refused[producer.ID] = refusedAppend{epoch: producer.Epoch, sequence: producer.Sequence, refusal: cause, time: now}
-		r.admission.lastRefusalTime = now
+	} else {
+		r.admission.refused.Add(now, producer, cause)
 	}
 	r.host.CompleteAppend(token, AppendResult{Code: cause.code, RetryAfter: cause.retryAfter, Leader: r.getLeaderHint(now)})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/saltmarsh/weir/internal/flow"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/raft"
+	"github.com/saltmarsh/weir/internal/sequencer"
 )
 
 const (
@@ -68,7 +69,7 @@ func (r *Replica) observeLeadership(now time.Duration) {
 		l.leaderTerm, l.isSlow, l.targetVoters = term, false, nil
 		r.maintenance = maintenanceState{}
 		r.recovery.throttle = writeThrottle{}
-		r.admission.refused = nil
+		r.admission.refused = sequencer.RefusalTable[refusal]{}
 	}
 	if role == raft.RoleLeader {
 		l.transferee = r.core.Transferee()

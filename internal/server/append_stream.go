@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/catalog"
@@ -22,8 +24,6 @@ const (
 	// maxPendingAppends bounds the appends of one stream whose results are not yet sent. At the limit the
 	// server stops reading the stream, and HTTP/2 flow control stops the client.
 	maxPendingAppends = 1 << 16
-	// maxSubmitBatch is the most appends that one call hands to the node.
-	maxSubmitBatch = 1024
 	// maxResultBatch keeps a response of error results far below a client's message size limit.
 	maxResultBatch = 4096
 )
@@ -71,16 +71,24 @@ func (s *logService) AppendStream(stream grpc.BidiStreamingServer[weirv1.AppendS
 // every result.
 func (a *appendStream) receiveAppends() error {
 	ctx := a.stream.Context()
+	var decoder weirv1.AppendDecoder
 	var batch []node.Append
 	for {
-		request, err := a.stream.Recv()
+		err := a.stream.RecvMsg(&decoder)
 		if errors.Is(err, io.EOF) {
 			return a.pendingAppends.Acquire(ctx, maxPendingAppends)
 		}
 		if err != nil {
 			return err
 		}
-		for appends := range slices.Chunk(request.Appends, maxSubmitBatch) {
+		for {
+			appends, err := decoder.DecodeNext()
+			if err != nil {
+				return status.Errorf(codes.InvalidArgument, "malformed AppendStreamRequest: %v", err)
+			}
+			if len(appends) == 0 {
+				break
+			}
 			if batch, err = a.submitAppends(ctx, appends, batch[:0]); err != nil {
 				return err
 			}

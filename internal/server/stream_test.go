@@ -34,7 +34,7 @@ func exchangeAppends(t *testing.T, member *fakeMember, appends ...*weirv1.Stream
 
 func TestAppendStreamKeepsOrderBeyondPendingLimit(t *testing.T) {
 	f := newFixture(t)
-	appends := make([]*weirv1.StreamAppend, maxPendingAppends+maxSubmitBatch+1)
+	appends := make([]*weirv1.StreamAppend, maxPendingAppends+1024+1)
 	for index := range appends {
 		appends[index] = &weirv1.StreamAppend{RequestId: uint64(index), LogId: uint64(testLogID), Records: []*weirv1.Record{{}}}
 	}

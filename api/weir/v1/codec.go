@@ -49,6 +49,10 @@ func (Codec) Marshal(message any) (mem.BufferSlice, error) {
 
 // Unmarshal replaces the contents of message with the decoded data.
 func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
+	if decoder, ok := message.(*AppendDecoder); ok {
+		decoder.setRequest(data)
+		return nil
+	}
 	fast, ok := message.(fastMessage)
 	if !ok {
 		return encoding.GetCodecV2(grpcproto.Name).Unmarshal(data, message)

@@ -1,0 +1,76 @@
+package weirv1
+
+import (
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+const (
+	// appendsFieldNumber is the number of AppendStreamRequest.appends.
+	appendsFieldNumber = 1
+	// maxDecodedAppends is the most appends that one call of AppendDecoder.DecodeNext returns.
+	maxDecodedAppends = 256
+	// maxPooledBytes is the largest request whose decoder is reused.
+	maxPooledBytes = 1 << 20
+)
+
+// AppendDecoder decodes an AppendStreamRequest into reused memory, for a server that copies each append that it
+// accepts. Receive into it through Codec. The zero value is ready, and holds no memory between requests.
+type AppendDecoder struct{ state *decoderState }
+
+type decoderState struct {
+	request, undecoded []byte
+	appends            [maxDecodedAppends]StreamAppend
+	producers          [maxDecodedAppends]Producer
+	records            [maxDecodedAppends][1]*Record
+	decoded            [maxDecodedAppends]*StreamAppend
+}
+
+var decoderStates = sync.Pool{New: func() any { return new(decoderState) }}
+
+func (d *AppendDecoder) setRequest(data mem.BufferSlice) {
+	d.state = decoderStates.Get().(*decoderState)
+	d.state.request = slices.Grow(d.state.request[:0], data.Len())[:data.Len()]
+	data.CopyTo(d.state.request)
+	d.state.undecoded = d.state.request
+}
+
+// DecodeNext returns the request's next appends, or none at its end. They and all that they refer to are valid
+// only until the next call. An absent Producer is decoded as an empty one.
+func (d *AppendDecoder) DecodeNext() ([]*StreamAppend, error) {
+	state := d.state
+	if state == nil {
+		return nil, nil
+	}
+	count := 0
+	for len(state.undecoded) > 0 && count < maxDecodedAppends {
+		number, wireType, length := protowire.ConsumeField(state.undecoded)
+		if length < 0 {
+			return nil, protowire.ParseError(length)
+		}
+		field := state.undecoded[:length]
+		state.undecoded = state.undecoded[length:]
+		if number != appendsFieldNumber || wireType != protowire.BytesType {
+			continue
+		}
+		_, _, tagLength := protowire.ConsumeTag(field)
+		encoded, _ := protowire.ConsumeBytes(field[tagLength:])
+		state.producers[count] = Producer{}
+		state.appends[count] = StreamAppend{Producer: &state.producers[count], Records: state.records[count][:0]}
+		if err := state.appends[count].UnmarshalVTUnsafe(encoded); err != nil {
+			return nil, err
+		}
+		state.decoded[count] = &state.appends[count]
+		count++
+	}
+	if count == 0 {
+		if d.state = nil; cap(state.request) <= maxPooledBytes {
+			decoderStates.Put(state)
+		}
+		return nil, nil
+	}
+	return state.decoded[:count], nil
+}

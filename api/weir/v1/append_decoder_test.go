@@ -1,0 +1,49 @@
+package weirv1
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+)
+
+// FuzzAppendDecoder compares AppendDecoder with the generated code. Its seeds reuse the decoder's memory.
+func FuzzAppendDecoder(f *testing.F) {
+	var request AppendStreamRequest
+	for index := range uint64(2*maxDecodedAppends + 1) {
+		item := &StreamAppend{RequestId: index, Records: []*Record{{Value: []byte("v")}}}
+		if index%3 == 0 {
+			item.Producer, item.ExpectedOffset, item.IdempotencyKey = &Producer{Id: index, Sequence: 1}, new(index), "key"
+			item.Records = append(item.Records, &Record{Key: []byte("k"), Headers: []*Header{{Key: "h"}}})
+		}
+		request.Appends = append(request.Appends, item)
+	}
+	seed, err := request.MarshalVT()
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Add(append([]byte{0x10, 0x01}, seed...)) // An unknown field.
+	f.Add(seed[:len(seed)-1])
+	f.Fuzz(func(t *testing.T, wire []byte) {
+		var expected AppendStreamRequest
+		expectedErr := expected.UnmarshalVT(wire)
+		var decoder AppendDecoder
+		require.NoError(t, Codec{}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(wire)}, &decoder))
+		count := 0
+		appends, err := decoder.DecodeNext()
+		for ; len(appends) > 0; appends, err = decoder.DecodeNext() {
+			for _, actual := range appends {
+				if expectedErr == nil && count < len(expected.Appends) {
+					if expected.Appends[count].Producer == nil {
+						expected.Appends[count].Producer = &Producer{}
+					}
+					require.True(t, proto.Equal(expected.Appends[count], actual), "index=%d", count)
+				}
+				count++
+			}
+		}
+		if err == nil && expectedErr == nil {
+			require.Len(t, expected.Appends, count)
+		}
+	})
+}

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sequencer"
+)
+
+// fillGate offers appends of 1 KiB to log until one is refused, and returns the admitted bytes.
+func fillGate(gate *admissionGate, log ids.LogID) (admittedBytes int) {
+	for gate.admit(0, log, &sequencer.Producer{}, 1024-itemOverheadBytes) {
+		admittedBytes += 1024
+	}
+	return admittedBytes
+}
+
+func TestGateAdmitsOneBurstAndThenTheRefill(t *testing.T) {
+	var gate admissionGate
+	require.Greater(t, fillGate(&gate, testLog), 3*admissionRefillBytes)
+	for range 5 {
+		gate.refill()
+		require.LessOrEqual(t, fillGate(&gate, testLog), admissionRefillBytes*3/2)
+		require.True(t, gate.admit(0, testLog+1, &sequencer.Producer{}, 1024), "a quiet log is admitted")
+	}
+	for log := testLog + 2; fillGate(&gate, log) > 0; log++ {
+	}
+	require.True(t, gate.admit(0, ids.CatalogLog, &sequencer.Producer{}, 1<<30))
+	gate.refill()
+	require.Positive(t, fillGate(&gate, testLog), "one iteration always makes room")
+}
+
+func TestGateRefusesTheSuccessorsOfARefusedAppend(t *testing.T) {
+	var gate admissionGate
+	fillGate(&gate, testLog)
+	admit := func(epoch uint32, sequence uint64) bool {
+		return gate.admit(0, testLog, &sequencer.Producer{ID: 7, Epoch: epoch, Sequence: sequence}, 1024)
+	}
+	require.False(t, admit(1, 5))
+	gate.refill()
+	require.False(t, admit(1, 6), "it would commit as a sequence gap")
+	require.True(t, admit(2, 0))
+	require.True(t, admit(1, 5))
+	require.True(t, admit(1, 6))
+}
+
+type collectingSink chan AppendResult
+
+func (s collectingSink) CompleteAppends(results []AppendResult) {
+	for _, result := range results {
+		s <- result
+	}
+}
+
+func TestStalledShardRefusesAppendsWithoutEncodingThem(t *testing.T) {
+	c := startTestCluster(t)
+	leader := c.nodes[c.appendRecords(0, 1, 10)]
+	stalled, resumed := make(chan struct{}), make(chan struct{})
+	leader.findShard(testLog).inbox.addTask(func() { close(stalled); <-resumed })
+	<-stalled
+	appends := make([]Append, 1000)
+	for i := range appends {
+		appends[i] = Append{Log: testLog, Records: []*weirv1.Record{createRecord(0, 8<<10)}}
+	}
+	sink := make(collectingSink, 3*len(appends))
+	leader.SubmitAppends(appends, sink)
+	refusedCount := len(sink)
+	allocationCount := testing.AllocsPerRun(1, func() { leader.SubmitAppends(appends, sink) })
+	immediateCount := len(sink)
+	close(resumed)
+
+	require.Greater(t, refusedCount, len(appends)/2)
+	require.Less(t, refusedCount, len(appends))
+	require.Equal(t, refusedCount+2*len(appends), immediateCount)
+	require.Less(t, allocationCount, float64(len(appends)/2))
+	for i := range cap(sink) {
+		if result := <-sink; i < immediateCount {
+			require.Equal(t, weirv1.ErrorCode_ERROR_CODE_BUSY, extractCode(result.Err))
+		}
+	}
+	_, err := c.callLeader(func(ctx context.Context, n *Node) error {
+		_, err := n.Append(ctx, appends[0])
+		return err
+	})
+	require.NoError(t, err)
+}
