@@ -65,7 +65,7 @@ func (p *segmentPool) createSegment(sizeBytes int64, prewrite func(*segment) err
 
 func (p *segmentPool) removeSegment(removed *segment) error {
 	p.totalBytes.Add(-removed.capacityBytes)
-	return errors.Join(removed.file.Close(), p.options.FS.Remove(removed.path))
+	return errors.Join(removed.close(), p.options.FS.Remove(removed.path))
 }
 
 func (p *segmentPool) addSpares(segments ...*segment) {

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/raft"
 	"github.com/saltmarsh/weir/internal/vfs"
@@ -16,10 +14,8 @@ import (
 const (
 	// Records of one log are read with one call while they are at most maxGapBytes apart and cover at most
 	// maxExtentBytes. Reading a gap of that size takes less time than another request.
-	maxGapBytes    = 64 << 10
+	maxGapBytes    = 16 << 10
 	maxExtentBytes = 512 << 10
-	// readConcurrency is the number of reads that one ReadEntries call has in progress.
-	readConcurrency = 8
 )
 
 var extentBufferPool = sync.Pool{New: func() any {
@@ -32,6 +28,8 @@ type extent struct {
 	segment    *segment
 	start, end int64
 	spans      []span
+	// durableBytes is the length of the segment's durable frames.
+	durableBytes int64
 }
 
 // ReadEntries returns a prefix of the durable entries [lo, hi) of log: at least one, and more only while
@@ -46,15 +44,14 @@ func (w *WAL) ReadEntries(log ids.LogID, lo, hi uint64, maxBytes int64) ([]raft.
 		return nil, fmt.Errorf("%w: log=%d lo=%d hi=%d", ErrUnavailable, log, lo, hi)
 	}
 	entries := make([]raft.Entry, entryCount)
-	var group errgroup.Group
-	group.SetLimit(readConcurrency)
+	var err error
 	for _, e := range extents {
-		group.Go(func() error {
-			defer e.segment.readerCount.Add(-1)
-			return e.readEntries(log, entries[e.spans[0].first-lo:])
-		})
+		if err == nil {
+			err = e.readEntries(log, entries[e.spans[0].first-lo:])
+		}
+		e.segment.readerCount.Add(-1)
 	}
-	if err := group.Wait(); err != nil {
+	if err != nil {
 		if isClosed(w.stop) {
 			return nil, ErrClosed
 		}
@@ -92,7 +89,7 @@ func (w *WAL) planRead(id ids.LogID, lo, hi uint64, maxBytes int64) (extents []e
 		if len(extents) == 0 || !extents[len(extents)-1].canInclude(s.sequence, start, end) {
 			segment := w.index.findSegment(s.sequence)
 			segment.readerCount.Add(1)
-			extents = append(extents, extent{segment: segment, start: start})
+			extents = append(extents, extent{segment: segment, start: start, durableBytes: segment.usedBytes})
 		}
 		last := &extents[len(extents)-1]
 		last.end, last.spans = max(last.end, end), append(last.spans, s)
@@ -108,10 +105,18 @@ func (e *extent) canInclude(sequence uint32, start, end int64) bool {
 func (e *extent) readEntries(log ids.LogID, output []raft.Entry) error {
 	buffer := extentBufferPool.Get().(*[]byte)
 	defer extentBufferPool.Put(buffer)
+	// A record's checksum covers its address, so a stale page fails to decode, and the disk then decides.
+	if data, found := e.readCached(*buffer); found && e.decodeEntries(data, log, output) == nil {
+		return nil
+	}
 	data, err := e.segment.readRange(*buffer, e.start, e.end)
 	if err != nil {
 		return err
 	}
+	return e.decodeEntries(data, log, output)
+}
+
+func (e *extent) decodeEntries(data []byte, log ids.LogID, output []raft.Entry) error {
 	var r record
 	for _, s := range e.spans {
 		entries, err := r.decodeSpan(data[int64(s.offset)-e.start:], log, s)

@@ -37,7 +37,7 @@ func (w *writer) recoverOrCreate() (*Recovered, error) {
 	r := &recovery{writer: w, result: newRecovered(), bySequence: map[uint32]*segment{}}
 	if err := r.run(); err != nil {
 		for _, s := range r.files {
-			_ = s.file.Close()
+			_ = s.close()
 		}
 		return nil, err
 	}

@@ -21,6 +21,7 @@ const (
 // segment is one file of the WAL, either in use or spare.
 type segment struct {
 	file          vfs.File
+	pageCache     pageCache
 	path          string
 	inode         uint64
 	capacityBytes int64
@@ -54,9 +55,15 @@ func openSegment(fileSystem vfs.FS, path string, flags vfs.Flags) (*segment, err
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	buffered, err := fileSystem.Open(path, vfs.ReadOnly)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
 	capacityBytes := alignDown(min(info.Size, 2*maxFrameBytes))
-	return &segment{file: file, path: path, inode: info.Inode, capacityBytes: capacityBytes}, nil
+	return &segment{file: file, pageCache: pageCache{file: buffered}, path: path, inode: info.Inode, capacityBytes: capacityBytes}, nil
 }
+
+func (s *segment) close() error { return errors.Join(s.file.Close(), s.pageCache.file.Close()) }
 
 // writeZeros overwrites the first sizeBytes durably. It stops early with ErrClosed when cancel is closed.
 func (s *segment) writeZeros(sizeBytes int64, cancel <-chan struct{}) error {

@@ -163,7 +163,7 @@ func (w *WAL) Close() error {
 		}
 		w.queueMutex.Unlock()
 		for _, s := range slices.Concat(w.index.segments, w.pool.spares) {
-			w.closeErr = errors.Join(w.closeErr, s.file.Close())
+			w.closeErr = errors.Join(w.closeErr, s.close())
 		}
 	})
 	return w.closeErr
