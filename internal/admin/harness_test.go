@@ -21,7 +21,11 @@ import (
 	"github.com/saltmarsh/weir/internal/node"
 )
 
-const waitTimeout = time.Minute
+const (
+	waitTimeout = time.Minute
+	// maxAppendBytes is the lowest valid limit, which the catalog's own appends must be free to exceed.
+	maxAppendBytes = 1 << 10
+)
 
 // testNode is a whole node in this process, without the client data API.
 type testNode struct {
@@ -80,7 +84,7 @@ func (c *testCluster) addNode() *testNode {
 		Name: name, DataDirectory: filepath.Join(c.t.TempDir(), name), RepairAfter: c.repairAfter,
 		Address: findFreeAddress(c.t), PeerAddress: findFreeAddress(c.t),
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
-		Node:   node.Config{FaultInjection: true, MemoryLimit: 128 << 20},
+		Node:   node.Config{FaultInjection: true, MemoryLimit: 128 << 20, MaxAppendBytes: maxAppendBytes},
 	}}
 	c.t.Cleanup(n.stop)
 	c.nodes = append(c.nodes, n)

@@ -2,6 +2,7 @@ package security
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -116,7 +117,39 @@ func ForwardToken(ctx context.Context) context.Context {
 	return ctx
 }
 
+// WrapRegistrar returns a registrar whose unary methods authenticate before they decode the request, which
+// can take many times its size in memory. An interceptor runs only after decoding.
+func (g *Guard) WrapRegistrar(next grpc.ServiceRegistrar) grpc.ServiceRegistrar {
+	if g == nil {
+		return next
+	}
+	return guardedRegistrar{guard: g, next: next}
+}
+
+type guardedRegistrar struct {
+	guard *Guard
+	next  grpc.ServiceRegistrar
+}
+
+func (r guardedRegistrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	wrapped := *description
+	wrapped.Methods = slices.Clone(description.Methods)
+	for index, method := range description.Methods {
+		wrapped.Methods[index].Handler = func(service any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+			caller, err := r.guard.authenticateCall(ctx)
+			if err != nil {
+				return nil, err
+			}
+			return method.Handler(service, context.WithValue(ctx, callerKey{}, caller), decode, interceptor)
+		}
+	}
+	r.next.RegisterService(&wrapped, implementation)
+}
+
 func (g *Guard) authenticateCall(ctx context.Context) (Caller, error) {
+	if caller, isAuthenticated := ctx.Value(callerKey{}).(Caller); isAuthenticated {
+		return caller, nil
+	}
 	authorization := metadata.ValueFromIncomingContext(ctx, authorizationHeader)
 	if len(authorization) == 0 && hasNodeCertificate(ctx) {
 		return Caller{isUnrestricted: true}, nil

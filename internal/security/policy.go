@@ -19,6 +19,9 @@ var publicEndpoints = map[string]bool{
 	"GET /healthz":      true,
 	"GET /readyz":       true,
 	"GET /openapi.json": true,
+	// The status page's files hold no cluster data.
+	"GET /{$}":     true,
+	"GET /assets/": true,
 }
 
 var (

@@ -28,8 +28,9 @@ import (
 
 const (
 	// Fixed flow-control windows turn off gRPC's bandwidth probing, which adds a ping to most batches.
-	// Appends age unseen by admission while they wait in the stream window, so that window is small.
-	streamWindowBytes     = 1 << 20
+	// Under overload, the stream window must hold what arrives while the receiving goroutine waits for a core.
+	// Otherwise appends queue in the client, where admission cannot refuse them.
+	streamWindowBytes     = 8 << 20
 	connectionWindowBytes = 16 << 20
 	socketBufferBytes     = 256 << 10
 
@@ -107,7 +108,7 @@ func New(config Config) *Server {
 	)
 	server.localConnection = newLocalConnection(server.interceptUnaryCall)
 	logs := newLogService(config, server.guard, server.stopping)
-	for _, registrar := range []grpc.ServiceRegistrar{server.grpcServer, server.localConnection} {
+	for _, registrar := range []grpc.ServiceRegistrar{server.GRPCServer(), server.localConnection} {
 		weirv1.RegisterLogServiceServer(registrar, logs)
 		weirv1.RegisterAdminServiceServer(registrar, config.Admin)
 	}
@@ -117,7 +118,7 @@ func New(config Config) *Server {
 }
 
 // GRPCServer returns the gRPC server, on which the caller may register more services before Serve.
-func (s *Server) GRPCServer() *grpc.Server { return s.grpcServer }
+func (s *Server) GRPCServer() grpc.ServiceRegistrar { return s.guard.WrapRegistrar(s.grpcServer) }
 
 // Serve serves until ctx ends or a listener fails, and then closes both listeners. Call it once.
 func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
