@@ -72,6 +72,13 @@ func TestReserveCompletesSomeSuffixes(t *testing.T) {
 	require.Greater(t, other.FollowerCredit(false, SlotReserve).Bytes, int64(3<<20))
 }
 
+func TestSharedReserveExistsWhenOneReplicaCouldFillTheNode(t *testing.T) {
+	pool := NewPool(NewLimits(128 << 20))
+	accounts := createAccounts(pool, 30)
+	fillAccounts(accounts, func(a *Account) Amount { return a.FollowerCredit(false, NoReserve) })
+	require.Greater(t, accounts[0].FollowerCredit(false, SharedReserve).Entries, int64(10_000))
+}
+
 func TestFullDiskLeavesOnlyExemptAccountsAndTheReserve(t *testing.T) {
 	pool := createTestPool()
 	ordinary, exempt := pool.NewAccount(false), pool.NewAccount(true)

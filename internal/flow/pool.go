@@ -74,7 +74,9 @@ type Pool struct {
 func NewPool(limits Limits) *Pool {
 	node, replica := limits.NodeBacklog, limits.ReplicaBacklog
 	reserve := node.Divide(8).Max(replica.Add(replica)).Min(node.Divide(2))
-	slotSpace := reserve.Divide(2).Max(replica.Min(reserve))
+	// The slots never take the whole reserve, because a follower with unapplied entries may use only the shared
+	// part. A suffix still fits in a slot: a leader's backlog is at most half of ordinaryLimit.
+	slotSpace := reserve.Divide(2).Max(replica.Min(reserve.Subtract(reserve.Divide(4))))
 	pool := &Pool{
 		limits:             limits,
 		ordinaryLimit:      node.Subtract(reserve),
@@ -111,10 +113,10 @@ func (p *Pool) UsedBytes(resource Resource) int64 { return p.used[resource].Load
 // fills, so that entries that are already applied do not make the node look slow.
 func (p *Pool) CheckpointInterval() time.Duration {
 	switch percent := p.BacklogPercent(); {
-	case percent >= 20:
-		return p.limits.CheckpointInterval / 5
-	case percent >= 10:
-		return p.limits.CheckpointInterval / 2
+	case percent >= 22:
+		return p.limits.CheckpointInterval / 10
+	case percent >= 16:
+		return p.limits.CheckpointInterval / 4
 	}
 	return p.limits.CheckpointInterval
 }
