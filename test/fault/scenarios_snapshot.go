@@ -54,12 +54,12 @@ func (u *catchUp) startReceiver(r *Run, diskBytes int) time.Duration {
 	return time.Duration(float64(sizeBytes) / float64(diskBytes-u.loadBytes) * float64(time.Second))
 }
 
-// checkReceivedBytes compares the bytes that C received by snapshot with those that it now stores. A test allows
-// more than 2%, because each interruption can waste a constant amount. A restart from zero exceeds either limit.
+// checkReceivedBytes compares the bytes that C received by snapshot with the size of its segments and
+// indexes. Those include about a second of appends that arrived by replication after the transfer.
 func (u *catchUp) checkReceivedBytes(r *Run) {
-	neededBytes := int64(r.FetchReplica(u.c, u.log).GetAppliedBytes())
+	var neededBytes int64
 	r.CheckError(filepath.WalkDir(u.c.DataDirectory+"/", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || filepath.Ext(path) != ".idx" {
+		if err != nil || filepath.Ext(path) != ".seg" && filepath.Ext(path) != ".idx" {
 			return err
 		}
 		info, err := entry.Info()
@@ -67,10 +67,10 @@ func (u *catchUp) checkReceivedBytes(r *Run) {
 			neededBytes += info.Size()
 		}
 		return err
-	}), "measure the indexes")
+	}), "measure the segments and indexes")
 	receivedBytes := r.FetchCounter(MetricSnapshotBytes, u.c)
-	excessPercent, limitPercent := 100*float64(receivedBytes-neededBytes)/float64(neededBytes), Select(r, 15.0, 2.0)
-	r.Require(receivedBytes > 0 && excessPercent <= limitPercent, fmt.Sprintf("bytes received exceed bytes needed by <= %.0f%% (I7)", limitPercent),
+	excessPercent := 100 * float64(receivedBytes-neededBytes) / float64(neededBytes)
+	r.Require(receivedBytes > 0 && excessPercent <= 2, "bytes received exceed bytes needed by <= 2% (I7)",
 		"%+.2f%%: %s received, %s stored", excessPercent, formatMiB(receivedBytes), formatMiB(neededBytes))
 }
 
