@@ -45,7 +45,7 @@ func NewLimits(memoryBytes int64) Limits {
 		KeyBytes:           memoryBytes / 4,
 		MaxEntryBytes:      1<<20 + 4<<10,
 		MaxAdmissionWait:   100 * time.Millisecond,
-		CheckpointInterval: 5 * time.Second,
+		CheckpointInterval: 10 * time.Second,
 	}
 }
 

@@ -20,7 +20,7 @@ type Options struct {
 	MinSegmentBytes, MaxSegmentBytes int64
 	// CheckpointBytes is the length of the WAL above which OnCheckpointNeeded is called. The WAL stays
 	// below about live+max(1.5*CheckpointBytes, live/2) bytes plus three segments, where live is the size
-	// of the unreleased records. The default is 256 MiB.
+	// of the unreleased records. The default is 512 MiB.
 	CheckpointBytes int64
 	// OnCheckpointNeeded names the logs whose entries keep the oldest segments in use. The node should
 	// checkpoint and Release them. It is repeated about twice a second while that is so.
@@ -38,6 +38,6 @@ func (o Options) withDefaults() Options {
 	}
 	o.MaxSegmentBytes = alignUp(min(cmp.Or(o.MaxSegmentBytes, 32<<20), maxFrameBytes))
 	o.MinSegmentBytes = alignUp(min(cmp.Or(o.MinSegmentBytes, 2<<20), o.MaxSegmentBytes))
-	o.CheckpointBytes = cmp.Or(o.CheckpointBytes, 256<<20)
+	o.CheckpointBytes = cmp.Or(o.CheckpointBytes, 512<<20)
 	return o
 }
