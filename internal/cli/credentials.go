@@ -24,8 +24,16 @@ type credentialOptions struct {
 func (o *credentialOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.authorityPath, "ca-cert", "", "PEM `file` of the cluster's CA; enables TLS (WEIR_CA_CERT)")
 	flags.StringVar(&o.token, "token", "", "access token; prefer WEIR_TOKEN, which other users cannot see in the process list")
-	flags.StringVar(&o.tokenPath, "token-file", "", "`file` that holds the access token, unless --token is set (WEIR_TOKEN_FILE)")
+	flags.StringVar(&o.tokenPath, "token-file", "", "`file` that holds the access token (WEIR_TOKEN_FILE)")
 	flags.StringVar(&o.certificateDirectory, "certs-dir", "", "a node's certificate `directory`, to act with that node's unlimited rights in place of a token")
+}
+
+// maskEnvironmentTokens keeps a token in the environment from overriding a credential on the command line.
+// Call it before config.ApplyEnvironment, which skips the flags that are marked as changed.
+func (o *credentialOptions) maskEnvironmentTokens(flags *pflag.FlagSet) {
+	if o.tokenPath != "" || o.certificateDirectory != "" {
+		flags.Lookup("token").Changed, flags.Lookup("token-file").Changed = true, true
+	}
 }
 
 // buildClientOptions enables TLS if any credential is set, so that a token never travels unencrypted.
@@ -33,19 +41,18 @@ func (o *credentialOptions) buildClientOptions() ([]client.Option, error) {
 	if *o == (credentialOptions{}) {
 		return nil, nil
 	}
-	if o.certificateDirectory != "" {
-		certificates, err := security.LoadCertificates(o.certificateDirectory)
-		if err != nil {
-			return nil, fmt.Errorf("--certs-dir: %w", err)
-		}
-		return []client.Option{client.WithTLS(certificates.NewPeerConfig())}, nil
-	}
 	token, err := o.readToken()
 	if err != nil {
 		return nil, err
 	}
 	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12}
-	if o.authorityPath != "" {
+	if o.certificateDirectory != "" {
+		certificates, err := security.LoadCertificates(o.certificateDirectory)
+		if err != nil {
+			return nil, fmt.Errorf("--certs-dir: %w", err)
+		}
+		tlsConfig = certificates.NewPeerConfig()
+	} else if o.authorityPath != "" {
 		if tlsConfig.RootCAs, err = security.LoadAuthorities(o.authorityPath); err != nil {
 			return nil, fmt.Errorf("--ca-cert: %w", err)
 		}

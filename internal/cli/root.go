@@ -57,6 +57,7 @@ func NewRootCommand() *cobra.Command {
 	flags.BoolVar(&options.json, "json", false, "print only JSON on stdout")
 	options.credentials.addFlags(flags)
 	root.PersistentPreRunE = func(*cobra.Command, []string) error {
+		options.credentials.maskEnvironmentTokens(flags)
 		if err := config.ApplyEnvironment(flags); err != nil {
 			return err
 		}

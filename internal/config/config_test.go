@@ -69,6 +69,7 @@ func TestInvalidSettingsNameTheCause(t *testing.T) {
 		"http-address: 0.0.0.0:7402":           "or else --insecure",
 		"peer-address: node1.example:7401":     "or else --insecure",
 		"address: ':7400'\ninsecure: true":     "set --advertise-host",
+		"certs-dir: certs\ninsecure: true":     "exclude each other",
 		"- a list instead of a mapping":        "cannot unmarshal",
 		"config: /another/configuration.yaml ": `unknown key "config"`,
 	} {
@@ -81,6 +82,11 @@ func TestInvalidEnvironmentVariableIsNamed(t *testing.T) {
 	t.Setenv("WEIR_REPAIR_AFTER", "soon")
 	_, err := loadNode(t, "")
 	require.ErrorContains(t, err, "WEIR_REPAIR_AFTER")
+}
+
+func TestCertificatesAllowAddressesBeyondLoopback(t *testing.T) {
+	_, err := loadNode(t, "address: node1.example:7400\ncerts-dir: certs")
+	require.NoError(t, err)
 }
 
 func TestAdvertisedAddress(t *testing.T) {

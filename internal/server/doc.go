@@ -2,7 +2,7 @@
 // profiles.
 //
 // HTTP requests are transcoded and then dispatched in process to the gRPC handlers, through the same
-// interceptor, so that the two interfaces cannot differ in validation or errors.
+// interceptor, so that the two interfaces cannot differ in rights, validation or errors.
 //
 // Any node accepts a unary call and forwards it, over at most one hop, to the log's leader. A write is
 // sent again only if the previous attempt was certainly not proposed. Streaming calls are not forwarded:

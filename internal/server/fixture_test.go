@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/catalog"
@@ -40,6 +41,8 @@ type fixture struct {
 	interceptAppend func() error
 	// appendCount counts the appends that reached the leader.
 	appendCount int
+	// authorization holds the Authorization headers of the latest of them.
+	authorization []string
 }
 
 // fakeMember is the Cluster and the Node of one server.
@@ -154,7 +157,7 @@ func (m *fakeMember) checkLeadership(log ids.LogID) error {
 	return nil
 }
 
-func (m *fakeMember) Append(_ context.Context, request node.Append) (node.AppendResult, error) {
+func (m *fakeMember) Append(ctx context.Context, request node.Append) (node.AppendResult, error) {
 	result := node.AppendResult{RequestID: request.RequestID, Err: m.checkLeadership(request.Log)}
 	if result.Err != nil {
 		return result, result.Err
@@ -163,6 +166,7 @@ func (m *fakeMember) Append(_ context.Context, request node.Append) (node.Append
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.appendCount++
+	f.authorization = metadata.ValueFromIncomingContext(ctx, "authorization")
 	if f.interceptAppend != nil {
 		result.Err = f.interceptAppend()
 		return result, result.Err

@@ -29,6 +29,14 @@ func TestEveryNodeAcceptsUnaryCalls(t *testing.T) {
 	}
 }
 
+func TestForwardedCallKeepsItsToken(t *testing.T) {
+	f := newFixture(t)
+	require.Equal(t, 200, f.members[2].sendHTTP(t, "POST", recordsPath, appendBody, "Authorization", "Bearer secret").statusCode)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	require.Equal(t, []string{"Bearer secret"}, f.authorization)
+}
+
 func TestForwardedCallIsNotForwardedAgain(t *testing.T) {
 	f := newFixture(t)
 	_, err := f.members[2].client.Append(metadata.AppendToOutgoingContext(t.Context(), forwardedHeader, "1"), newAppendRequest("a"))
