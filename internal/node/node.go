@@ -181,7 +181,7 @@ func (n *Node) start() {
 		Transport: n.transport, LocalHealth: n.measureHealth, OnChange: n.handlePeerChange, Logger: n.config.Logger,
 	}))
 	n.snapshots = snapshot.New(snapshot.Config{
-		Transport: n.transport, Store: n.engine, PeerStatus: n.monitor.Load().Peer, FsyncDelay: n.wal.SyncDelay,
+		Transport: n.transport, Store: snapshotStore{n.engine, n}, PeerStatus: n.monitor.Load().Peer, FsyncDelay: n.wal.SyncDelay,
 		Logger: n.config.Logger,
 	})
 	for _, s := range n.shards {

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/apply"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/replica"
 	"github.com/saltmarsh/weir/internal/store"
 )
 
@@ -37,6 +39,25 @@ func (n *Node) reportDamage(log ids.LogID, err error) {
 	}
 }
 
+// snapshotStore reports the damage that a transfer finds. A replica that was just added knows no source but the
+// leader, so its recovery cannot continue until the leader has repaired itself.
+type snapshotStore struct {
+	*apply.Engine
+	node *Node
+}
+
+func (s snapshotStore) Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error) {
+	chunk, err := s.Engine.Export(log, from, buffer)
+	s.node.reportDamage(log, err)
+	return chunk, err
+}
+
+func (s snapshotStore) Install(ctx context.Context, log ids.LogID, checkpoint replica.Checkpoint) error {
+	err := s.Engine.Install(ctx, log, checkpoint)
+	s.node.reportDamage(log, err)
+	return err
+}
+
 func (n *Node) repairDamagedLogs() {
 	repairTimes := map[ids.LogID]time.Duration{}
 	for {
@@ -56,9 +77,9 @@ func (n *Node) scrubReplica(log ids.LogID, bytesPerSecond float64) {
 	repairedBytes, err := n.engine.Scrub(n.ctx, log, bytesPerSecond, func(from store.Position) (store.Chunk, error) {
 		var sources []ids.NodeID
 		for _, status := range n.ReplicaStatuses(log) {
-			for _, voter := range status.Configuration.Voters {
-				if voter != status.ID {
-					sources = append(sources, voter.Node())
+			for _, member := range status.Configuration.Members() {
+				if member != status.ID {
+					sources = append(sources, member.Node())
 				}
 			}
 		}
