@@ -325,9 +325,10 @@ func (c *Cluster) Stop() {
 }
 
 // findFreePorts returns the first of portCount consecutive free ports. They lie below the kernel's
-// ephemeral range, so that no outgoing connection takes the port of a node that is restarting.
+// ephemeral range, which begins at 16384 on some systems, so that no outgoing connection takes the port of a node
+// that is restarting.
 func findFreePorts(portCount int) (int, error) {
-	const lowestPort, portLimit, attemptCount = 10000, 32000, 100
+	const lowestPort, portLimit, attemptCount = 8000, 16384, 100
 	var err error
 	for range attemptCount {
 		firstPort := lowestPort + rand.IntN(portLimit-lowestPort-portCount)
