@@ -1,0 +1,86 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+)
+
+// nodeRoleVariable is the environment variable that makes this executable run as a peer's node.
+const nodeRoleVariable = "PEERS_NODE_ROLE"
+
+// runNodeIfRequested does not return in a process that nodeProcesses.startNode started.
+func runNodeIfRequested() {
+	runNode := map[string]func(configuration string) error{"nats": runNATSNode, "dragonboat": runDragonboatNode}[os.Getenv(nodeRoleVariable)]
+	if runNode == nil {
+		return
+	}
+	go func() {
+		// The parent holds the other end of stdin, so a node never outlives it.
+		_, _ = io.Copy(io.Discard, os.Stdin)
+		os.Exit(0)
+	}()
+	fmt.Fprintln(os.Stderr, "node stopped:", runNode(os.Args[1]))
+	os.Exit(1)
+}
+
+// nodeProcesses are the nodes of one peer cluster.
+type nodeProcesses struct {
+	commands []*exec.Cmd
+}
+
+func (p *nodeProcesses) startNode(directory, role, configuration string, environment ...string) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	logFile, err := os.Create(filepath.Join(directory, fmt.Sprintf("n%d.log", len(p.commands)+1)))
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	command := exec.Command(executable, configuration)
+	command.Env = append(append(os.Environ(), nodeRoleVariable+"="+role), environment...)
+	command.Stdout, command.Stderr = logFile, logFile
+	if _, err := command.StdinPipe(); err != nil {
+		return err
+	}
+	if err := command.Start(); err != nil {
+		return err
+	}
+	p.commands = append(p.commands, command)
+	return nil
+}
+
+func (p *nodeProcesses) listProcessIDs() (processIDs []int) {
+	for _, command := range p.commands {
+		processIDs = append(processIDs, command.Process.Pid)
+	}
+	return processIDs
+}
+
+func (p *nodeProcesses) killNodes() {
+	for _, command := range p.commands {
+		_ = command.Process.Kill() // It fails only if the process has exited.
+	}
+	for _, command := range p.commands {
+		_ = command.Wait()
+	}
+}
+
+// findFreeAddresses returns two distinct loopback addresses for each node.
+func findFreeAddresses() (clientAddresses, peerAddresses []string, err error) {
+	var addresses []string
+	for range 2 * nodeCount {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, nil, err
+		}
+		defer listener.Close()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	return addresses[:nodeCount], addresses[nodeCount:], nil
+}
