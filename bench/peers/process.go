@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -71,16 +72,20 @@ func (p *nodeProcesses) killNodes() {
 	}
 }
 
-// findFreeAddresses returns two distinct loopback addresses for each node.
+// findFreeAddresses returns two distinct loopback addresses for each node. The ports lie below the kernel's
+// ephemeral range, so that no outgoing connection takes one before its node listens.
 func findFreeAddresses() (clientAddresses, peerAddresses []string, err error) {
+	const lowestPort, portLimit, attemptCount = 10000, 32000, 100
 	var addresses []string
-	for range 2 * nodeCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, nil, err
+	for range attemptCount {
+		var listener net.Listener
+		if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", lowestPort+rand.IntN(portLimit-lowestPort))); err != nil {
+			continue
 		}
 		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
+		if addresses = append(addresses, listener.Addr().String()); len(addresses) == 2*nodeCount {
+			return addresses[:nodeCount], addresses[nodeCount:], nil
+		}
 	}
-	return addresses[:nodeCount], addresses[nodeCount:], nil
+	return nil, nil, fmt.Errorf("no free port in %d attempts: %w", attemptCount, err)
 }
