@@ -75,7 +75,7 @@ func (p *nodeProcesses) killNodes() {
 // findFreeAddresses returns two distinct loopback addresses for each node. The ports lie below the kernel's
 // ephemeral range, so that no outgoing connection takes one before its node listens.
 func findFreeAddresses() (clientAddresses, peerAddresses []string, err error) {
-	const lowestPort, portLimit, attemptCount = 10000, 32000, 100
+	const lowestPort, portLimit, attemptCount = 10000, 16384, 100
 	var addresses []string
 	for range attemptCount {
 		var listener net.Listener
