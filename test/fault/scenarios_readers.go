@@ -62,7 +62,7 @@ func runSlowReaders(r *Run) {
 	var readers errgroup.Group
 	var recordCount atomic.Int64
 	const unlimitedOffset = ^uint64(0)
-	stuckCount, slowCount, catchingUpCount := Select(r, 40, 200), Select(r, 10, 100), Select(r, 1, 4)
+	stuckCount, slowCount, catchingUpCount := Select(r, 150, 500), Select(r, 10, 100), Select(r, 1, 4)
 	stuckClient, slowClient, catchingUpClient := r.NewClient(), r.NewClient(), r.NewClient()
 	for range stuckCount {
 		readers.Go(func() error { return followLog(ctx, r, stuckClient, logs[0], unlimitedOffset, time.Hour, &recordCount) })
