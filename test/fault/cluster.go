@@ -39,6 +39,8 @@ type Settings struct {
 	BacklogLimitBytes   int64
 	BacklogLimitEntries int64
 	MemoryLimitBytes    int64
+	// Zones are assigned to the nodes in rotation.
+	Zones []string
 	// Arguments are further flags of `weir serve`.
 	Arguments []string
 }
@@ -70,7 +72,7 @@ func (r *Run) StartCluster(settings Settings) {
 		}
 	}
 	cluster, err := devcluster.Start(r.ctx, devcluster.Options{
-		Binary: r.Binary, Directory: directory, NodeCount: settings.NodeCount, OnExit: r.handleExit,
+		Binary: r.Binary, Directory: directory, NodeCount: settings.NodeCount, Zones: settings.Zones, OnExit: r.handleExit,
 		NodeArguments: append(append(arguments, settings.Arguments...), r.NodeArguments...),
 	})
 	r.CheckError(err, "start the cluster")

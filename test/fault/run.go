@@ -46,6 +46,8 @@ type Options struct {
 	IsFullSize bool
 	// Duration, if not 0, replaces the duration of the scenario's main phase.
 	Duration time.Duration
+	// Rate, if not 0, replaces the appends per second of the main job.
+	Rate int
 	// Seed selects the faults of the scenario "random".
 	Seed uint64
 	// NodeArguments are passed to every node, after the scenario's own.

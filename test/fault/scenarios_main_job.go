@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"time"
 )
 
@@ -18,7 +19,7 @@ func init() {
 const latencyLimit = 10 * time.Millisecond
 
 // getMainRate returns the appends per second of the main job.
-func (r *Run) getMainRate() int { return Select(r, 1000, 40_000) }
+func (r *Run) getMainRate() int { return cmp.Or(r.Rate, Select(r, 1000, 40_000)) }
 
 // getMainLogCount returns the number of logs of the main job.
 func (r *Run) getMainLogCount() int { return Select(r, 30, 2000) }

@@ -41,6 +41,7 @@ func runScenarios() error {
 	flag.DurationVar(&options.Duration, "duration", 0, "duration of the main phase; for s2, the time in which the load would fill the log")
 	flag.StringVar(&options.TimelinePath, "timeline", "", "CSV file for the metrics and latency of each second of the last scenario")
 	flag.BoolVar(&options.KeepData, "keep", false, "keep the data and the nodes' diagnostic logs")
+	flag.IntVar(&options.Rate, "rate", 0, "appends per second of the main job (default 40000)")
 	flag.Uint64Var(&options.Seed, "seed", 0, "seed of the scenario \"random\"")
 	servers := flag.String("servers", "", "comma-separated addresses of running nodes: record and check a history there, in place of a scenario")
 	flag.Usage = printUsage
