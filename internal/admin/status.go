@@ -5,15 +5,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
-	"time"
 
-	"github.com/dustin/go-humanize"
 	grpcstatus "google.golang.org/grpc/status"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/catalog"
-	"github.com/saltmarsh/weir/internal/cluster"
 	"github.com/saltmarsh/weir/internal/controller"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/replica"
@@ -59,14 +55,16 @@ type nodeFindings struct {
 	// hosted logs have a replica on the node, which is out of step in behind logs and distrusted in suspect logs.
 	hosted, behind, suspect logList
 	lagBytes                uint64
+	// slowApply logs have a replica on the node whose apply has long been behind.
+	slowApply logList
 }
 
 // statusBuilder turns a survey of all nodes into a report.
 type statusBuilder struct {
 	*survey
-	response                               *weirv1.GetStatusResponse
-	findings                               map[ids.NodeID]*nodeFindings
-	unavailable, noSpare, degraded, moving logList
+	response                                           *weirv1.GetStatusResponse
+	findings                                           map[ids.NodeID]*nodeFindings
+	unavailable, unwritable, noSpare, degraded, moving logList
 }
 
 func buildStatus(surveyed *survey) *weirv1.GetStatusResponse {
@@ -81,6 +79,7 @@ func buildStatus(surveyed *survey) *weirv1.GetStatusResponse {
 		b.addLog(surveyed.viewLog(log))
 	}
 	b.addLogProblem(severityCritical, "unavailable", b.unavailable, "have no leader with a majority; 'weir log describe' tells why")
+	b.addLogProblem(severityCritical, "unwritable", b.unwritable, "cannot commit appends, because too many of their replicas are on full or hung disks")
 	for _, member := range slices.SortedFunc(slices.Values(state.Nodes()), catalog.CompareNodeNames) {
 		b.addNode(member)
 	}
@@ -90,10 +89,10 @@ func buildStatus(surveyed *survey) *weirv1.GetStatusResponse {
 	b.addLogProblem(severityInfo, "moving", b.moving, "are moving replicas")
 
 	response := b.response
-	response.UnavailableLogCount, response.DegradedLogCount = b.unavailable.count, b.noSpare.count+b.degraded.count
+	response.UnavailableLogCount, response.DegradedLogCount = b.unavailable.count+b.unwritable.count, b.noSpare.count+b.degraded.count
 	slices.SortStableFunc(response.Recoveries, func(a, b *weirv1.Recovery) int { return cmp.Compare(b.RemainingBytes, a.RemainingBytes) })
 	response.Recoveries = response.Recoveries[:min(len(response.Recoveries), maxRecoveries)]
-	if b.unavailable.count > 0 {
+	if response.UnavailableLogCount > 0 {
 		response.Health = "unavailable"
 	} else if slices.ContainsFunc(response.Problems, func(problem *weirv1.Problem) bool { return problem.Severity != severityInfo }) {
 		response.Health = "degraded"
@@ -105,6 +104,8 @@ func (b *statusBuilder) addLog(view *logView) {
 	switch {
 	case !view.isAvailable():
 		b.unavailable.add(view.log)
+	case view.countReplicas(b.canWrite) < view.getQuorumSize():
+		b.unwritable.add(view.log)
 	case view.lacksSpare():
 		b.noSpare.add(view.log)
 	case view.isDegraded():
@@ -120,6 +121,9 @@ func (b *statusBuilder) addLog(view *logView) {
 		}
 		findings.hosted.add(view.log)
 		findings.lagBytes += status.LagBytes
+		if fromMilliseconds(status.ApplyBehindMs) >= slowLogApplyDelay {
+			findings.slowApply.add(view.log)
+		}
 		switch status.State {
 		case stateSuspect:
 			findings.suspect.add(view.log)
@@ -142,7 +146,7 @@ func (b *statusBuilder) addProblem(severity, cause, nodeName string, logs logLis
 
 func (b *statusBuilder) addLogProblem(severity, cause string, logs logList, predicate string) {
 	if logs.count > 0 {
-		b.addProblem(severity, cause, "", logs, "%d logs %s", logs.count, predicate)
+		b.addProblem(severity, cause, "", logs, "%d of %d logs %s", logs.count, b.response.LogCount, predicate)
 	}
 }
 
@@ -177,40 +181,4 @@ func (b *statusBuilder) addNode(member *catalog.Node) {
 	}
 	status.Node, status.LagBytes = convertNode(b.state, member, int(findings.hosted.count)), findings.lagBytes
 	b.response.Nodes = append(b.response.Nodes, status)
-}
-
-func (b *statusBuilder) diagnoseNode(name string, status *weirv1.NodeStatus, findings *nodeFindings) {
-	fsyncDelay, applyDelay := fromMilliseconds(status.FsyncDelayMs), fromMilliseconds(status.ApplyDelayMs)
-	for _, cause := range cluster.DiagnoseNode(fsyncDelay, applyDelay, status.DiskFreeBytes) {
-		var symptom string
-		affected := findings.hosted
-		switch cause {
-		case cluster.CauseFsync:
-			symptom = fmt.Sprintf("is slow: an fsync takes %v", fsyncDelay.Round(time.Millisecond))
-		case cluster.CauseApply:
-			symptom = fmt.Sprintf("is slow: committed entries wait %v for apply", applyDelay.Round(time.Millisecond))
-			if findings.behind.count > 0 {
-				affected = findings.behind
-			}
-		case cluster.CauseDiskSpace:
-			symptom = fmt.Sprintf("has %s of disk space left", humanize.IBytes(status.DiskFreeBytes))
-		}
-		b.addProblem(severityWarning, string(cause), name, affected, "%s %s", name, symptom)
-	}
-	if findings.behind.count > 0 {
-		b.addProblem(severityWarning, "lag", name, findings.behind, "%s has %d paused or recovering replicas and lags by %s",
-			name, findings.behind.count, humanize.IBytes(findings.lagBytes))
-	}
-	if findings.suspect.count > 0 {
-		b.addProblem(severityWarning, "suspect-disk", name, findings.suspect,
-			"the data directory of %s was copied or overwritten, so %d replicas wait to be replaced or confirmed", name, findings.suspect.count)
-	}
-	// A peer that is down has a problem of its own, and one whose disk hangs is suspected for that reason.
-	unheard := slices.DeleteFunc(slices.Clone(status.SuspectedNodes), func(peer string) bool {
-		member := b.state.NodeByName(peer)
-		return member == nil || b.nodes[member.ID] == nil || b.nodes[member.ID].FsyncDelayMs >= 1000
-	})
-	if len(unheard) > 0 {
-		b.addProblem(severityWarning, "network", name, findings.hosted, "%s has no working link with %s", name, strings.Join(unheard, ", "))
-	}
 }

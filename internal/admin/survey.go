@@ -91,6 +91,7 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 		FirstOffset: hosted.FirstOffset, NextOffset: hosted.NextOffset, AppliedOffset: hosted.AppliedOffset,
 		StoredBytes: hosted.StoredBytes, CommittedBytes: hosted.CommittedBytes, AppliedBytes: hosted.AppliedBytes,
 		Leader: state.NodeName(hosted.Leader.Node()), VoterCount: uint32(len(hosted.Configuration.Voters)),
+		ApplyBehindMs: toMilliseconds(hosted.ApplyBehind),
 	}
 	if hosted.Suspect {
 		status.State = stateSuspect
@@ -184,6 +185,10 @@ func (v *survey) viewLog(log *catalog.Log) *logView {
 		if status.State != stateUnreachable {
 			status.LagBytes = view.newest.CommittedBytes - min(status.AppliedBytes, view.newest.CommittedBytes)
 			status.LagEntries = view.newest.CommitIndex - min(status.AppliedIndex, view.newest.CommitIndex)
+		}
+		// Until a transfer has begun, the lag is the best figure for its size.
+		if recovery := status.Recovery; recovery != nil && recovery.ReceivedBytes == 0 {
+			recovery.RemainingBytes = max(recovery.RemainingBytes, status.LagBytes)
 		}
 	}
 	return view

@@ -164,6 +164,9 @@ func formatRecovery(recovery *weirv1.Recovery) string {
 	if recovery == nil {
 		return "-"
 	}
+	if recovery.BytesPerSecond == 0 {
+		return fmt.Sprintf("%s to copy, no transfer rate yet", formatBytes(recovery.RemainingBytes))
+	}
 	estimate := "not gaining on the writers"
 	if recovery.RemainingSeconds >= 0 {
 		estimate = fmt.Sprintf("about %.0f s left", recovery.RemainingSeconds)

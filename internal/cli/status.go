@@ -63,7 +63,7 @@ func addClusterStatus(text *textOutput, status *weirv1.GetStatusResponse) {
 	}
 	if len(status.Recoveries) > 0 {
 		recoveries := status.Recoveries[:min(len(status.Recoveries), maxListedItems)]
-		text.addLine("\nRecoveries (%d):", len(status.Recoveries))
+		text.addLine("\nLargest recoveries:")
 		for _, recovery := range recoveries {
 			text.addLine("  %s on %s: %s", recovery.Log, recovery.Node, formatRecovery(recovery))
 		}

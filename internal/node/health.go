@@ -19,9 +19,9 @@ const (
 	// witnessInterval is how often the WAL positions witnessed from peers become durable.
 	witnessInterval = time.Second
 	witnessKey      = "node.witnesses"
-	// reservedDiskBytes is the free space below which the node takes no more client entries, so that apply,
+	// ReservedDiskBytes is the free space below which the node takes no more client entries, so that apply,
 	// votes and deletes can still write.
-	reservedDiskBytes = 64 << 20
+	ReservedDiskBytes = 64 << 20
 )
 
 // healthTable is the health of this node and its peers at one instant. It is immutable.
@@ -60,7 +60,7 @@ func convertHealth(health liveness.Health) flow.Health {
 		FsyncDelay:     health.FsyncDelay,
 		ApplyDelay:     health.ApplyDelay,
 		BacklogPercent: int(health.BacklogBytes * 100 / max(health.BacklogLimitBytes, 1)),
-		DiskFull:       health.DiskFreeBytes < reservedDiskBytes,
+		DiskFull:       health.DiskFreeBytes < ReservedDiskBytes,
 	}
 }
 

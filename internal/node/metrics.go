@@ -36,10 +36,16 @@ func newMetrics(n *Node) *metrics {
 	addGauge("weir_wal_size_bytes", "Disk space of the write-ahead log.", func() int64 { return n.wal.SizeBytes() })
 	addGauge("weir_entry_cache_bytes", "Entry payloads in memory.", n.computeCacheBytes)
 	addGauge("weir_disk_free_bytes", "Free space of the data directory's file system.", n.diskFreeBytes.Load)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "weir_wal_fsync_delay_seconds", Help: "Recent fsync time of the write-ahead log, including an fsync that has not returned."},
+		func() float64 { return n.wal.SyncDelay().Seconds() })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "weir_apply_delay_seconds", Help: "Time that committed entries wait for apply."},
 		func() float64 { return n.engine.Delay().Seconds() })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "weir_snapshot_received_bytes_total", Help: "Bytes received by snapshot transfers."},
 		func() float64 { return float64(n.snapshots.Stats().ReceivedBytes) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "weir_peer_dropped_frames_total", Help: "Frames for peers that a full queue or a broken connection discarded."},
+		func() float64 { return float64(n.transport.Stats().DroppedFrames) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "weir_peer_link_resets_total", Help: "Times that messages between the node and a peer may have been lost."},
+		func() float64 { return float64(n.transport.Stats().LinkResets) })
 	registry.MustRegister(replicaCollector{n})
 	return &metrics{
 		registry:           registry,

@@ -40,7 +40,7 @@ func (n *Node) findRecovery(log ids.LogID) *RecoveryStatus {
 		Source: progress.Source, ReceivedBytes: progress.ReceivedBytes, RemainingBytes: progress.RemainingBytes,
 		BytesPerSecond: progress.TransferRate, RemainingTime: progress.TimeLeft,
 	}
-	if progress.Diverging {
+	if progress.TransferRate <= progress.WriteRate {
 		status.RemainingTime = -time.Second
 	}
 	return status

@@ -27,7 +27,7 @@ type RecoveryStatus struct {
 	Source                        ids.NodeID
 	ReceivedBytes, RemainingBytes uint64
 	BytesPerSecond                float64
-	// RemainingTime is negative if the transfer is not gaining on the writers.
+	// RemainingTime is negative if no rate is measured yet, or if the transfer is not gaining on the writers.
 	RemainingTime time.Duration
 }
 

@@ -35,6 +35,9 @@ type applyState struct {
 	// submitTime is when the entries that wait for a task are due, if isWaiting.
 	submitTime time.Duration
 	isWaiting  bool
+	// behindTime is when the current task was submitted or, if it follows tasks that left entries over, the first of those.
+	behindTime    time.Duration
+	isTaskPartial bool
 
 	// dirtyTime is when appliedIndex passed checkpointIndex.
 	dirtyTime             time.Duration
@@ -73,6 +76,10 @@ func (r *Replica) submitApplyTask(now time.Duration) {
 		a.task = append(a.task, entry)
 	}
 	taskEnd := a.appliedIndex + uint64(len(a.task))
+	if !a.isTaskPartial {
+		a.behindTime = now
+	}
+	a.isTaskPartial = taskEnd < lastIndex
 	// Entries that did not fit keep the due time that has been set.
 	a.isApplying, a.isWaiting = true, taskEnd < lastIndex
 	r.account.SetUsed(flow.Applying, payloadBytes)

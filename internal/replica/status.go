@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/flow"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -52,6 +53,8 @@ type Status struct {
 	CommittedBytes, AppliedBytes uint64
 	// Backlog is the client entries beyond CheckpointIndex.
 	Backlog flow.Amount
+	// ApplyBehind is the time since apply was last up to date with the committed entries.
+	ApplyBehind time.Duration
 	// PauseCount counts this replica's pauses since it started.
 	PauseCount uint64
 	// Cursors maps each named cursor to its offset.
@@ -92,6 +95,9 @@ func (r *Replica) Status() Status {
 		Backlog: r.account.Backlog(), PauseCount: r.recovery.pauseCount, Cursors: r.state.Cursors(),
 	}
 	status.LastTerm, _ = r.core.TermAt(status.LastIndex)
+	if r.apply.isApplying {
+		status.ApplyBehind = r.host.Now() - r.apply.behindTime
+	}
 	if r.recovery.request.TargetIndex > 0 || r.recovery.isInstalling {
 		status.State = StateRecovering
 	}

@@ -256,8 +256,10 @@ type ReplicaStatus struct {
 	CommittedBytes uint64 `protobuf:"varint,20,opt,name=committed_bytes,json=committedBytes,proto3" json:"committed_bytes,omitempty"`
 	AppliedBytes   uint64 `protobuf:"varint,21,opt,name=applied_bytes,json=appliedBytes,proto3" json:"applied_bytes,omitempty"`
 	// The newest entry that the replica holds, committed or not.
-	LastIndex     uint64 `protobuf:"varint,22,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastTerm      uint64 `protobuf:"varint,23,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,22,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,23,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// The time since apply was last up to date with this replica's committed entries.
+	ApplyBehindMs float64 `protobuf:"fixed64,24,opt,name=apply_behind_ms,json=applyBehindMs,proto3" json:"apply_behind_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +455,13 @@ func (x *ReplicaStatus) GetLastTerm() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetApplyBehindMs() float64 {
+	if x != nil {
+		return x.ApplyBehindMs
+	}
+	return 0
+}
+
 // Recovery is the progress of a snapshot transfer.
 type Recovery struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -462,7 +471,7 @@ type Recovery struct {
 	ReceivedBytes  uint64                 `protobuf:"varint,4,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
 	RemainingBytes uint64                 `protobuf:"varint,5,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
 	BytesPerSecond float64                `protobuf:"fixed64,6,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	// Negative if the log grows at least as fast as the transfer.
+	// Negative if there is no estimate: no rate is measured yet, or the log grows as fast as the transfer.
 	RemainingSeconds float64 `protobuf:"fixed64,7,opt,name=remaining_seconds,json=remainingSeconds,proto3" json:"remaining_seconds,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -3486,7 +3495,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x14\n" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x120\n" +
-	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xeb\x05\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\x93\x06\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -3516,7 +3525,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\rapplied_bytes\x18\x15 \x01(\x04R\fappliedBytes\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x16 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tlast_term\x18\x17 \x01(\x04R\blastTerm\"\xf8\x01\n" +
+	"\tlast_term\x18\x17 \x01(\x04R\blastTerm\x12&\n" +
+	"\x0fapply_behind_ms\x18\x18 \x01(\x01R\rapplyBehindMs\"\xf8\x01\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1f\n" +
