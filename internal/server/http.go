@@ -21,6 +21,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/config"
+	"github.com/saltmarsh/weir/internal/statuspage"
 )
 
 // newHTTPHandler returns the handler of every HTTP route for a listener bound to listenAddress.
@@ -61,6 +62,8 @@ func (s *Server) newHTTPRoutes() map[string]http.Handler {
 			ErrorHandling: promhttp.ContinueOnError,
 			ErrorLog:      slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 		}),
+		"GET /{$}":                 statuspage.NewHandler(),
+		"GET /assets/":             statuspage.NewHandler(),
 		"GET /debug/pprof/":        http.HandlerFunc(pprof.Index),
 		"GET /debug/pprof/profile": http.HandlerFunc(pprof.Profile),
 		"GET /debug/pprof/trace":   http.HandlerFunc(pprof.Trace),
@@ -94,7 +97,7 @@ func (s *Server) newGateway() http.Handler {
 		defer releaseBody()
 		request = request.WithContext(request.Context()) // A shallow copy: net/http keeps the original body.
 		request.Body = io.NopCloser(transform.NewReader(body, unicode.BOMOverride(transform.Nop)))
-		gateway.ServeHTTP(writer, request)
+		gateway.ServeHTTP(budgetWriter{writer, s.responses}, request)
 	})
 }
 

@@ -1,0 +1,72 @@
+// The JSON form of weir.v1.GetStatusResponse. As in all proto3 JSON, 64-bit integers are strings.
+
+/**
+ * @typedef {object} ClusterStatus
+ * @property {string} clusterId
+ * @property {"healthy" | "degraded" | "unavailable"} health
+ * @property {string} catalogLeader
+ * @property {number} logCount
+ * @property {number} degradedLogCount
+ * @property {number} unavailableLogCount
+ * @property {NodeStatus[]} nodes
+ * @property {Problem[]} problems
+ * @property {Recovery[]} recoveries
+ */
+
+/**
+ * @typedef {object} NodeStatus
+ * @property {{name: string, zone: string, state: string, replicaCount: number}} node
+ * @property {boolean} reachable
+ * @property {number} leaderCount
+ * @property {number} pausedCount
+ * @property {number} recoveringCount
+ * @property {string} backlogBytes
+ * @property {string} lagBytes
+ * @property {string} diskFreeBytes
+ * @property {number} fsyncDelayMs
+ * @property {number} applyDelayMs
+ * @property {number} appendP99Ms
+ */
+
+/**
+ * @typedef {object} Problem
+ * @property {"info" | "warning" | "critical"} severity
+ * @property {string} cause
+ * @property {string} node
+ * @property {string} message
+ * @property {string[]} logs
+ * @property {number} logCount
+ */
+
+/**
+ * @typedef {object} Recovery
+ * @property {string} log
+ * @property {string} node
+ * @property {string} sourceNode
+ * @property {string} remainingBytes
+ * @property {number} bytesPerSecond
+ * @property {number} remainingSeconds
+ */
+
+const REQUEST_TIMEOUT_MS = 10_000;
+
+/** The node refused the token, or requires one. */
+export class AccessError extends Error {}
+
+/**
+ * @param {string | null} token
+ * @returns {Promise<ClusterStatus>}
+ */
+export async function fetchStatus(token) {
+  const response = await fetch("v1/status", {
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    cache: "no-store",
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  if (response.ok) {
+    return response.json();
+  }
+  // A proxy's error page is not JSON.
+  const { message } = await response.json().catch(() => ({ message: `HTTP status ${response.status}` }));
+  throw response.status === 401 || response.status === 403 ? new AccessError(message) : new Error(message);
+}

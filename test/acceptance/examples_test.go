@@ -1,0 +1,57 @@
+//go:build acceptance
+
+package acceptance
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestExamples(t *testing.T) {
+	typescript := newRepositoryRunner(t, "examples/typescript")
+	typescript.requireSuccess("npm", "ci")
+	typescript.requireSuccess("npm", "run", "build")
+
+	examples := []struct {
+		name    string
+		command []string
+		// expectedSuffix follows the three lines that every example prints.
+		expectedSuffix string
+	}{
+		{"go", []string{"go", "run", "./examples/go"}, `consumed offset=0 key="go-1" value="{\"amount\":1250}"
+consumed offset=1 key="go-2" value="{\"amount\":1250}"
+`},
+		{"curl", []string{"examples/curl/payments.sh"}, `refused ERROR_CODE_CONDITION_FAILED nextOffset=2
+read offset=0 key=curl-1 value={"amount":1250}
+read offset=1 key=curl-2 value={"amount":1250}
+found curl-2 offset=1
+cursor audit offset=2 lag=0
+`},
+		{"typescript", []string{"npm", "--silent", "--prefix=examples/typescript", "start"}, ""},
+	}
+	for _, isSecure := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isSecure=%t", isSecure), func(t *testing.T) {
+			_, environment := startCluster(t, isSecure)
+			admin := newRepositoryRunner(t, ".", environment...)
+			if isSecure {
+				token := admin.requireSuccess(binaryPath, "token", "create", "example", "--grant=append:payments.,read:payments.")
+				environment = append(environment, "WEIR_TOKEN="+strings.TrimSpace(token))
+			}
+			for _, example := range examples {
+				logName := "payments." + example.name
+				admin.requireSuccess(binaryPath, "log", "create", logName)
+				user := newRepositoryRunner(t, ".", environment...)
+				arguments := append(example.command[1:], logName)
+				expectedPrefix := fmt.Sprintf("published %[1]s-1 offset=0 duplicate=false\npublished %[1]s-2 offset=1 duplicate=false\n"+
+					"published %[1]s-1 offset=0 duplicate=true\n", example.name)
+				require.Equal(t, expectedPrefix+example.expectedSuffix, user.requireSuccess(example.command[0], arguments...))
+
+				require.NotContains(t, user.requireSuccess(example.command[0], arguments...), "duplicate=false", "second run")
+				require.Equal(t, strings.Repeat("{\"amount\":1250}\n", 2), admin.requireSuccess(binaryPath, "read", logName))
+			}
+		})
+	}
+}

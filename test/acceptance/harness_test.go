@@ -1,0 +1,79 @@
+//go:build acceptance
+
+package acceptance
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/devcluster"
+)
+
+var binaryPath, repositoryDirectory string
+
+func TestMain(m *testing.M) {
+	exitCode, err := buildAndRunTests(m)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+	}
+	os.Exit(exitCode)
+}
+
+func buildAndRunTests(m *testing.M) (exitCode int, err error) {
+	if repositoryDirectory, err = filepath.Abs("../.."); err != nil {
+		return 1, err
+	}
+	outputDirectory, err := os.MkdirTemp("", "weir-binary-")
+	if err != nil {
+		return 1, err
+	}
+	defer os.RemoveAll(outputDirectory)
+	if binaryPath, err = devcluster.BuildBinary(context.Background(), outputDirectory); err != nil {
+		return 1, err
+	}
+	return m.Run(), nil
+}
+
+// commandRunner runs programs in directory, with environment added to that of the test.
+type commandRunner struct {
+	t           *testing.T
+	directory   string
+	environment []string
+}
+
+// newRepositoryRunner returns a runner for a directory whose path is relative to the repository's root.
+func newRepositoryRunner(t *testing.T, relativePath string, environment ...string) commandRunner {
+	return commandRunner{t, filepath.Join(repositoryDirectory, relativePath), environment}
+}
+
+// requireSuccess returns the program's stdout.
+func (r commandRunner) requireSuccess(program string, arguments ...string) string {
+	r.t.Helper()
+	var stdout, stderr strings.Builder
+	command := exec.CommandContext(r.t.Context(), program, arguments...)
+	command.Dir, command.Env = r.directory, append(os.Environ(), r.environment...)
+	command.Stdout, command.Stderr = &stdout, &stderr
+	require.NoError(r.t, command.Run(), "%s %v\nstdout: %s\nstderr: %s", program, arguments, &stdout, &stderr)
+	return stdout.String()
+}
+
+// startCluster starts three nodes, and returns the environment variables with which an admin reaches them.
+func startCluster(t *testing.T, isSecure bool, nodeArguments ...string) (*devcluster.Cluster, []string) {
+	t.Helper()
+	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
+		Binary: binaryPath, Directory: t.TempDir(), NodeCount: 3, Secure: isSecure, NodeArguments: nodeArguments,
+	})
+	require.NoError(t, err)
+	t.Cleanup(cluster.Stop)
+	return cluster, []string{
+		"WEIR_SERVERS=" + strings.Join(cluster.Addresses(), ","), "WEIR_URL=" + cluster.Nodes[0].HTTPURL,
+		"WEIR_CA_CERT=" + cluster.AuthorityPath, "WEIR_TOKEN_FILE=" + cluster.TokenPath, "WEIR_TOKEN=",
+	}
+}

@@ -1,0 +1,39 @@
+//go:build acceptance
+
+package acceptance
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAlertRules(t *testing.T) {
+	runner := newRepositoryRunner(t, "packaging/prometheus")
+	runner.requireSuccess("promtool", "check", "rules", "--lint-fatal", "alerts.yml")
+	runner.requireSuccess("promtool", "test", "rules", "alerts_test.yml")
+}
+
+func TestMetricsFollowPrometheusConventions(t *testing.T) {
+	cluster, _ := startCluster(t, true)
+	metrics, err := cluster.Nodes[0].FetchHTTP(t.Context(), "/metrics")
+	require.NoError(t, err)
+	runner := commandRunner{t: t, directory: t.TempDir()}
+	require.NoError(t, os.WriteFile(filepath.Join(runner.directory, "metrics.txt"), metrics, 0o600))
+	runner.requireSuccess("bash", "-c", "promtool check metrics <metrics.txt")
+}
+
+// The assertions are in browser/status_page.test.js. It saves screenshots if SCREENSHOT_DIRECTORY is set.
+func TestStatusPage(t *testing.T) {
+	chromiumPath, err := exec.LookPath("chromium")
+	require.NoError(t, err)
+	plainCluster, _ := startCluster(t, false, "--fault-injection", "--backlog-limit-bytes=2MiB")
+	secureCluster, _ := startCluster(t, true)
+	runner := newRepositoryRunner(t, "test/acceptance/browser", "CHROMIUM_PATH="+chromiumPath, "BINARY_PATH="+binaryPath,
+		"PLAIN_MANIFEST_PATH="+plainCluster.ManifestPath(), "SECURE_MANIFEST_PATH="+secureCluster.ManifestPath())
+	runner.requireSuccess("npm", "ci")
+	t.Log(runner.requireSuccess("npm", "test"))
+}

@@ -1,0 +1,80 @@
+package docs
+
+import (
+	"go/ast"
+	"go/build"
+	"go/constant"
+	"go/importer"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/stretchr/testify/require"
+)
+
+// Each row of the page ends with the package directory and name of the constant that gives its value.
+func TestLimitReferenceMatchesTheConstants(t *testing.T) {
+	const path = "docs/limits.md"
+	row := regexp.MustCompile("(?m)^(\\| [^|]+\\| )[^|]*( \\|[^|]+\\| `([\\w/]+)\\.(\\w+)` \\|)$")
+	page := readFile(t, path)
+	require.Regexp(t, row, page)
+	loader := &constantLoader{t: t, importer: importer.Default(), scopes: map[string]*types.Scope{}}
+	requireContent(t, path, row.ReplaceAllStringFunc(page, func(line string) string {
+		match := row.FindStringSubmatch(line)
+		return match[1] + loader.formatConstant(match[3], match[4]) + match[2]
+	}))
+}
+
+// constantLoader evaluates constants from source, so that they need not be exported.
+type constantLoader struct {
+	t        *testing.T
+	importer types.Importer
+	scopes   map[string]*types.Scope
+}
+
+func (l *constantLoader) formatConstant(directory, name string) string {
+	if l.scopes[directory] == nil {
+		l.scopes[directory] = l.loadScope(filepath.Join(repositoryDirectory, directory))
+	}
+	object, isConstant := l.scopes[directory].Lookup(name).(*types.Const)
+	require.True(l.t, isConstant, "%s has no constant %s", directory, name)
+	value, isExact := constant.Int64Val(object.Val())
+	require.True(l.t, isExact, "%s.%s=%v is not a known integer", directory, name, object.Val())
+	switch typeName := object.Type().String(); {
+	case typeName == "time.Duration":
+		return time.Duration(value).String()
+	case strings.Contains(name+typeName, "Byte"):
+		return strings.Replace(humanize.IBytes(uint64(value)), ".0 ", " ", 1)
+	default:
+		return humanize.Comma(value)
+	}
+}
+
+// Import resolves only package time. A constant that depends on another package has an unknown value.
+func (l *constantLoader) Import(path string) (*types.Package, error) {
+	if path == "time" {
+		return l.importer.Import(path)
+	}
+	return types.NewPackage(path, filepath.Base(path)), nil
+}
+
+func (l *constantLoader) loadScope(directory string) *types.Scope {
+	source, err := build.ImportDir(directory, 0)
+	require.NoError(l.t, err)
+	fileSet := token.NewFileSet()
+	var files []*ast.File
+	for _, name := range source.GoFiles {
+		file, err := parser.ParseFile(fileSet, filepath.Join(directory, name), nil, parser.SkipObjectResolution)
+		require.NoError(l.t, err)
+		files = append(files, file)
+	}
+	// The unresolved imports cause errors, after which the checker continues.
+	checked, _ := (&types.Config{Importer: l, IgnoreFuncBodies: true, Error: func(error) {}}).Check(directory, fileSet, files, nil)
+	return checked.Scope()
+}

@@ -1,0 +1,61 @@
+package docs
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/devcluster"
+)
+
+func TestMetrics(t *testing.T) {
+	binaryPath, err := devcluster.BuildBinary(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Binary: binaryPath, Directory: t.TempDir(), NodeCount: 1, Secure: true})
+	require.NoError(t, err)
+	defer cluster.Stop()
+	fetchMetrics := func() string {
+		metrics, err := cluster.Nodes[0].FetchHTTP(t.Context(), "/metrics")
+		require.NoError(t, err)
+		return string(metrics)
+	}
+	metrics := fetchMetrics()
+
+	t.Run("the reference matches a running node", func(t *testing.T) {
+		var rows []string
+		for _, match := range regexp.MustCompile(`# HELP (weir_\w+) (.*)\n# TYPE \w+ (\w+)`).FindAllStringSubmatch(metrics, -1) {
+			rows = append(rows, fmt.Sprintf("| `%s` | %s | %s |", match[1], match[3], match[2]))
+		}
+		requireLastTable(t, "docs/metrics.md", rows)
+	})
+
+	t.Run("the alert rules use existing metrics and are documented", func(t *testing.T) {
+		rules, page := readFile(t, "packaging/prometheus/alerts.yml"), readFile(t, "docs/monitoring.md")
+		for _, name := range regexp.MustCompile(`weir_\w+`).FindAllString(rules, -1) {
+			assert.True(t, regexp.MustCompile(`\n`+name+`\b`).MatchString(metrics), "no metric is named %s", name)
+		}
+		for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(rules, -1) {
+			assert.True(t, strings.Contains(page, "`"+match[1]+"`"), "docs/monitoring.md lacks %s", match[1])
+		}
+	})
+
+	t.Run("the number of series does not depend on the number of logs", func(t *testing.T) {
+		weir, err := client.New(cluster.Addresses(), cluster.ClientOptions()...)
+		require.NoError(t, err)
+		defer weir.Close()
+		request := &weirv1.CreateLogsRequest{ReplicaCount: 1}
+		for index := range 100 {
+			request.Names = append(request.Names, fmt.Sprintf("log-%d", index))
+		}
+		_, err = weir.Admin().CreateLogs(t.Context(), request)
+		require.NoError(t, err)
+		require.NoError(t, weir.SetCursor(t.Context(), "log-0", "consumer", 0))
+		require.Equal(t, strings.Count(metrics, "\nweir_"), strings.Count(fetchMetrics(), "\nweir_"))
+	})
+}
