@@ -45,9 +45,9 @@ func (x *index) isOutdatedCopy(r record) bool {
 type reclaimer struct {
 	*WAL
 	lastRequestTime time.Time
-	// batch collects copies whose payloads alias buffer, the contents of the segment being copied.
+	// batch collects copies whose payloads alias source, the segment being copied.
 	batch  *Batch
-	buffer []byte
+	source segmentImage
 }
 
 func (c *reclaimer) run() error {
@@ -67,7 +67,7 @@ func (c *reclaimer) run() error {
 }
 
 func (c *reclaimer) reclaimSegments() error {
-	defer func() { c.buffer = nil }()
+	defer func() { c.source = segmentImage{} }()
 	for !isClosed(c.stop) {
 		c.maybeRequestCheckpoints()
 		oldest := c.selectSegmentToCopy()
@@ -157,10 +157,8 @@ func (c *reclaimer) selectSegmentToCopy() *segment {
 }
 
 // copyForward rewrites the live records of source, which is not the active segment, at the end of the WAL.
-func (c *reclaimer) copyForward(source *segment) (err error) {
-	if c.buffer, err = source.readRange(c.buffer, 0, source.usedBytes); err != nil {
-		return err
-	}
+func (c *reclaimer) copyForward(source *segment) error {
+	c.source.reset(source)
 	c.batch = NewBatch()
 	var locations []location
 	for _, log := range c.index.listLogs() {
@@ -200,7 +198,11 @@ func (c *reclaimer) copySpans(origin *copySource, spans []span) error {
 	var run []raft.Entry
 	var runBytes uint32
 	for i, s := range spans {
-		entries, err := r.decodeSpan(c.buffer[s.offset:], template.log, s)
+		data, err := c.source.readRecord(s.location)
+		if err != nil {
+			return err
+		}
+		entries, err := r.decodeSpan(data, template.log, s)
 		if err != nil {
 			return err
 		}
@@ -219,8 +221,12 @@ func (c *reclaimer) copySpans(origin *copySource, spans []span) error {
 
 // copyRecord copies a hard state, checkpoint or value.
 func (c *reclaimer) copyRecord(original location) error {
+	data, err := c.source.readRecord(original)
+	if err != nil {
+		return err
+	}
 	var r record
-	if err := r.decode(c.buffer[original.offset:], original.address); err != nil {
+	if err := r.decode(data, original.address); err != nil {
 		return err
 	}
 	if r.kind == kindSnapshotKeepSuffix || r.kind == kindSnapshotDiscardSuffix {

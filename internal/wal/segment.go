@@ -6,6 +6,7 @@ import (
 	"io"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/vfs"
 )
@@ -15,7 +16,9 @@ const (
 	segmentNameFormat = "segment-%06d"
 	segmentFlags      = vfs.ReadWrite | vfs.Direct | vfs.Recycled
 	// zeroChunkBytes is small so that a group commit waits little behind the pre-writing of a segment.
-	zeroChunkBytes = 256 << 10
+	zeroChunkBytes  = 128 << 10
+	zeroPauseFactor = 2
+	maxZeroPause    = time.Millisecond
 )
 
 // segment is one file of the WAL, either in use or spare.
@@ -72,9 +75,12 @@ func (s *segment) writeZeros(sizeBytes int64, cancel <-chan struct{}) error {
 		if isClosed(cancel) {
 			return ErrClosed
 		}
+		startTime := time.Now()
 		if _, err := s.file.WriteAt(zeros[:min(zeroChunkBytes, sizeBytes-offset)], offset); err != nil {
 			return err
 		}
+		// The pause leaves the disk to group commits for most of the time.
+		time.Sleep(min(zeroPauseFactor*time.Since(startTime), maxZeroPause))
 	}
 	return s.file.Sync()
 }
