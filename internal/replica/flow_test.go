@@ -201,43 +201,60 @@ func TestPausedFollowerBecomesNecessary(t *testing.T) {
 	c.requireConvergence(writer)
 }
 
-// Node 2 holds a full uncommitted suffix in every log, and node 3's pool is full of other logs' entries that it
-// cannot apply, when the leader dies. Only the reserve lets node 3 take the suffixes.
+// When the leader dies, node 2 holds the largest uncommitted suffix in some logs, and node 3, which applies nothing,
+// has a full pool. Only the reserve lets node 3 take the suffixes.
 func TestFullWindowAtFailover(t *testing.T) {
-	const logCount = 4
-	limits := createTestLimits()
-	limits.NodeBacklog.Bytes = 8 << 20
-	c := startCluster(t, limits, logCount+8)
-	c.getNode(3).transferRate = 0
-	for _, member := range c.getNode(3).members[logCount:] {
-		member.applyRate = 0
-	}
-	filler := c.startLoad(firstLog+logCount, 8, 2000)
-	c.runFor(4 * time.Second)
-	filler.isStopped = true
-	require.GreaterOrEqual(t, c.getNode(3).pool.BacklogPercent(), 40)
+	const fillerCount = 8
+	for _, logCount := range []int{1, 2, 4} {
+		for _, hasBacklog := range []bool{false, true} {
+			t.Run(fmt.Sprintf("logCount=%d,hasBacklog=%v", logCount, hasBacklog), func(t *testing.T) {
+				limits := createTestLimits()
+				limits.NodeBacklog.Bytes = 8 << 20
+				suffixBytes := limits.ReplicaBacklog.Bytes / uncommittedWindowDivisor
+				c := startCluster(t, limits, logCount+fillerCount)
+				stalled := c.getNode(3)
+				stalled.applyRate, stalled.transferRate = 0, 0
+				if hasBacklog {
+					// Unapplied entries of its own keep a log from the reserve's slots.
+					backlogWriter := c.startLoad(firstLog, logCount, 100)
+					c.runFor(time.Second)
+					backlogWriter.isStopped = true
+				}
+				filler := c.startLoad(firstLog+ids.LogID(logCount), fillerCount, 2000)
+				c.runFor(4 * time.Second)
+				filler.isStopped = true
 
-	c.dropMessage = func(m *raft.Message) bool {
-		return m.Type == raft.MessageAppendResponse || m.To.Node() == 3 && len(m.Entries) > 0
+				c.dropMessage = func(m *raft.Message) bool {
+					return m.Type == raft.MessageAppendResponse || m.To.Node() == 3 && len(m.Entries) > 0
+				}
+				writer := c.startLoad(firstLog, logCount, 2500*logCount)
+				c.runFor(300 * time.Millisecond)
+				writer.isStopped = true
+				for i := range ids.LogID(logCount) {
+					holder := c.getMember(2, firstLog+i).replica
+					require.Equal(t, suffixBytes, holder.getClientSize(holder.core.CommitIndex(), holder.core.LastIndex()).Bytes)
+					require.Less(t, c.getMember(3, firstLog+i).replica.computeFollowerCredit(false).Bytes, suffixBytes/4)
+				}
+				c.stopNode(1)
+				c.dropMessage = nil
+				c.runFor(time.Second)
+				if hasBacklog && logCount == 4 {
+					// A known limit (docs/guarantees.md): these suffixes exceed the shared reserve, so apply must free room.
+					stalled.applyRate = 1000 * recordBytes
+					c.runFor(4 * time.Second)
+				}
+				for i := range ids.LogID(logCount) {
+					status := c.findLeader(firstLog + i).replica.Status()
+					require.Equal(t, status.LastIndex, status.CommitIndex)
+					require.Greater(t, status.CommittedBytes, uint64(450<<10))
+				}
+				stalled.applyRate, stalled.transferRate = unlimitedRate, unlimitedRate
+				require.Equal(t, CodeOK, c.appendAndWait(encodeAppend(sequencer.Header{}, []byte("record"))).Code)
+				c.startNode(1)
+				c.requireConvergence()
+			})
+		}
 	}
-	writer := c.startLoad(firstLog, logCount, 10_000)
-	c.runFor(300 * time.Millisecond)
-	writer.isStopped = true
-	require.LessOrEqual(t, c.findLeader(firstLog).replica.Status().Backlog.Bytes, limits.ReplicaBacklog.Bytes/uncommittedWindowDivisor)
-	c.stopNode(1)
-	c.dropMessage = nil
-	c.runFor(4 * time.Second)
-	for i := range ids.LogID(logCount) {
-		status := c.findLeader(firstLog + i).replica.Status()
-		require.Equal(t, status.LastIndex, status.CommitIndex)
-		require.Greater(t, status.CommittedBytes, uint64(450<<10))
-	}
-	c.getNode(3).transferRate = unlimitedRate
-	for _, member := range c.getNode(3).members {
-		member.applyRate = unlimitedRate
-	}
-	c.startNode(1)
-	c.requireConvergence()
 }
 
 func TestTransferSlowerThanWriters(t *testing.T) {
