@@ -57,3 +57,21 @@ func TestReportsWorkWithoutAMajority(t *testing.T) {
 	})
 	require.Contains(t, c.describeLog("payments").Problem, "the replica on n2 is unreachable")
 }
+
+func TestRecoveryEstimateUsesTheCurrentEndOfTheStream(t *testing.T) {
+	newest := &weirv1.ReplicaStatus{StreamEndByte: 9000, StoredBytes: 5000}
+	for name, test := range map[string]struct {
+		recovery        *weirv1.Recovery
+		expectedBytes   uint64
+		expectedSeconds float64
+	}{
+		"stale end":                {&weirv1.Recovery{ReceivedBytes: 100, PositionByte: 7000, BytesPerSecond: 100}, 2000, 20},
+		"write rate known":         {&weirv1.Recovery{ReceivedBytes: 100, PositionByte: 7000, RemainingBytes: 2000, BytesPerSecond: 100, RemainingSeconds: 50}, 2000, 50},
+		"diverging":                {&weirv1.Recovery{ReceivedBytes: 100, PositionByte: 7000, BytesPerSecond: 100, RemainingSeconds: -1}, 2000, -1},
+		"not begun, with trimming": {&weirv1.Recovery{RemainingSeconds: -1}, 5000, -1},
+	} {
+		updateRecoveryEstimate(test.recovery, 8000, newest)
+		require.Equal(t, test.expectedBytes, test.recovery.RemainingBytes, name)
+		require.Equal(t, test.expectedSeconds, test.recovery.RemainingSeconds, name)
+	}
+}

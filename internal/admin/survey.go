@@ -91,7 +91,7 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 		FirstOffset: hosted.FirstOffset, NextOffset: hosted.NextOffset, AppliedOffset: hosted.AppliedOffset,
 		StoredBytes: hosted.StoredBytes, CommittedBytes: hosted.CommittedBytes, AppliedBytes: hosted.AppliedBytes,
 		Leader: state.NodeName(hosted.Leader.Node()), VoterCount: uint32(len(hosted.Configuration.Voters)),
-		ApplyBehindMs: toMilliseconds(hosted.ApplyBehind),
+		ApplyBehindMs: toMilliseconds(hosted.ApplyBehind), StreamEndByte: hosted.StreamEndByte,
 	}
 	if hosted.Suspect {
 		status.State = stateSuspect
@@ -99,7 +99,7 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 	if recovery, log := hosted.Recovery, state.Log(hosted.Log); recovery != nil && log != nil {
 		status.Recovery = &weirv1.Recovery{
 			Log: log.Name, Node: status.Node, SourceNode: state.NodeName(recovery.Source),
-			ReceivedBytes: recovery.ReceivedBytes, RemainingBytes: recovery.RemainingBytes,
+			ReceivedBytes: recovery.ReceivedBytes, RemainingBytes: recovery.RemainingBytes, PositionByte: recovery.PositionByte,
 			BytesPerSecond: recovery.BytesPerSecond, RemainingSeconds: recovery.RemainingTime.Seconds(),
 		}
 	}
@@ -186,12 +186,24 @@ func (v *survey) viewLog(log *catalog.Log) *logView {
 			status.LagBytes = view.newest.CommittedBytes - min(status.AppliedBytes, view.newest.CommittedBytes)
 			status.LagEntries = view.newest.CommitIndex - min(status.AppliedIndex, view.newest.CommitIndex)
 		}
-		// Until a transfer has begun, the lag is the best figure for its size.
-		if recovery := status.Recovery; recovery != nil && recovery.ReceivedBytes == 0 {
-			recovery.RemainingBytes = max(recovery.RemainingBytes, status.LagBytes)
+		if status.Recovery != nil {
+			updateRecoveryEstimate(status.Recovery, status.LagBytes, view.newest)
 		}
 	}
 	return view
+}
+
+// updateRecoveryEstimate corrects the receiver's figures with the state of the newest replica. The receiver knows
+// only where the stream ended when its last chunk was sent, which is many seconds ago if its disk is slow.
+func updateRecoveryEstimate(recovery *weirv1.Recovery, lagBytes uint64, newest *weirv1.ReplicaStatus) {
+	missingBytes := newest.StreamEndByte - min(recovery.PositionByte, newest.StreamEndByte)
+	if recovery.ReceivedBytes == 0 {
+		missingBytes = lagBytes
+	}
+	recovery.RemainingBytes = max(recovery.RemainingBytes, min(missingBytes, newest.StoredBytes))
+	if recovery.RemainingSeconds >= 0 && recovery.BytesPerSecond > 0 {
+		recovery.RemainingSeconds = max(recovery.RemainingSeconds, float64(recovery.RemainingBytes)/recovery.BytesPerSecond)
+	}
 }
 
 // isFollowing reports whether a replica is a voter that takes entries from the log's leader.

@@ -48,7 +48,8 @@ func TestReadsAfterApplyAndTrim(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnknownLog)
 	status, err := n.Status(testLog)
 	require.NoError(t, err)
-	require.Equal(t, Status{AppliedIndex: 401, FirstOffset: first, NextOffset: next, StoredBytes: status.StoredBytes}, status)
+	require.Equal(t, Status{AppliedIndex: 401, FirstOffset: first, NextOffset: next, StoredBytes: status.StoredBytes, EndByte: status.EndByte}, status)
+	require.Greater(t, status.EndByte, status.StoredBytes, "a trim must not lower EndByte")
 }
 
 func TestEvictedEntriesAreReadFromWAL(t *testing.T) {

@@ -15,6 +15,8 @@ type Status struct {
 	FirstOffset, NextOffset uint64
 	// StoredBytes is the size of the retained stream.
 	StoredBytes uint64
+	// EndByte is the position at which the stream ends.
+	EndByte uint64
 }
 
 // Status returns the log's applied state. It does not block, and returns ErrUnknownLog until Open is done.
@@ -26,7 +28,7 @@ func (e *Engine) Status(id ids.LogID) (Status, error) {
 	}
 	return Status{
 		AppliedIndex: v.index, FirstOffset: v.firstOffset, NextOffset: v.extent.End.Offset,
-		StoredBytes: v.extent.End.Byte - v.extent.Start.Byte,
+		StoredBytes: v.extent.End.Byte - v.extent.Start.Byte, EndByte: v.extent.End.Byte,
 	}, nil
 }
 

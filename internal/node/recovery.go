@@ -38,9 +38,9 @@ func (n *Node) findRecovery(log ids.LogID) *RecoveryStatus {
 	}
 	status := &RecoveryStatus{
 		Source: progress.Source, ReceivedBytes: progress.ReceivedBytes, RemainingBytes: progress.RemainingBytes,
-		BytesPerSecond: progress.TransferRate, RemainingTime: progress.TimeLeft,
+		BytesPerSecond: progress.TransferRate, RemainingTime: progress.TimeLeft, PositionByte: progress.PositionByte,
 	}
-	if progress.TransferRate <= progress.WriteRate {
+	if progress.Diverging || progress.TransferRate == 0 {
 		status.RemainingTime = -time.Second
 	}
 	return status

@@ -18,6 +18,8 @@ type ReplicaStatus struct {
 	replica.Status
 	Log         ids.LogID
 	StoredBytes uint64
+	// StreamEndByte is the position at which the stored stream ends.
+	StreamEndByte uint64
 	// Recovery is nil unless a snapshot transfer is running.
 	Recovery *RecoveryStatus
 }
@@ -26,6 +28,7 @@ type ReplicaStatus struct {
 type RecoveryStatus struct {
 	Source                        ids.NodeID
 	ReceivedBytes, RemainingBytes uint64
+	PositionByte                  uint64
 	BytesPerSecond                float64
 	// RemainingTime is negative if no rate is measured yet, or if the transfer is not gaining on the writers.
 	RemainingTime time.Duration
@@ -52,7 +55,7 @@ func (n *Node) ReplicaStatuses(logs ...ids.LogID) []ReplicaStatus {
 	for i := range statuses {
 		status := &statuses[i]
 		if applied, err := n.engine.Status(status.Log); err == nil {
-			status.StoredBytes = applied.StoredBytes
+			status.StoredBytes, status.StreamEndByte = applied.StoredBytes, applied.EndByte
 		}
 		status.Recovery = n.findRecovery(status.Log)
 	}

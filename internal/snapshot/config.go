@@ -59,6 +59,8 @@ type Progress struct {
 	Source ids.NodeID
 	// ReceivedBytes counts the bytes of this recovery, and RemainingBytes those that the source is ahead.
 	ReceivedBytes, RemainingBytes uint64
+	// PositionByte is the position in the stream that the transfer has reached.
+	PositionByte uint64
 	// TransferRate (R) and WriteRate (W) are in bytes per second, and zero until measured.
 	TransferRate, WriteRate float64
 	// TimeLeft is RemainingBytes / (R - W), or zero if that is unknown or Diverging is set.

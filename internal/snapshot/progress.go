@@ -58,7 +58,7 @@ func (p *progressMeter) isDiverging() bool {
 
 func (p *progressMeter) computeProgress(log ids.LogID) Progress {
 	progress := Progress{
-		Log: log, Source: p.source, ReceivedBytes: p.receivedBytes,
+		Log: log, Source: p.source, ReceivedBytes: p.receivedBytes, PositionByte: p.positionByte,
 		RemainingBytes: p.sourceByte - min(p.sourceByte, p.positionByte),
 		TransferRate:   p.transferRate, WriteRate: p.writeRate,
 		Diverging: p.isDiverging(), LastError: p.lastError,

@@ -18,7 +18,7 @@ func measureTransfer(transferRate, writeRate uint64) *progressMeter {
 
 func TestProgressEstimatesTimeLeft(t *testing.T) {
 	require.Equal(t, Progress{
-		Log: testLog, Source: leaderID, ReceivedBytes: 990, RemainingBytes: 500,
+		Log: testLog, Source: leaderID, ReceivedBytes: 990, RemainingBytes: 500, PositionByte: 900,
 		TransferRate: 90, WriteRate: 40, TimeLeft: 10 * time.Second,
 	}, measureTransfer(90, 40).computeProgress(testLog))
 }

@@ -128,7 +128,7 @@ func runDivergingCatchUp(r *Run, isThrottled bool) {
 		r.WaitUntil(CallTimeout, "weir status reports that the transfer is not gaining", func() error {
 			status, err := Call(r, r.Client.Admin().GetStatus, &weirv1.GetStatusRequest{})
 			if err == nil && !slices.ContainsFunc(status.Recoveries, func(recovery *weirv1.Recovery) bool {
-				return recovery.RemainingSeconds < 0 && recovery.ReceivedBytes > 0
+				return recovery.RemainingSeconds < 0 && recovery.BytesPerSecond > 0 && recovery.ReceivedBytes > 0
 			}) {
 				return fmt.Errorf("recoveries=%v", status.Recoveries)
 			}

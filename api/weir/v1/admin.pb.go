@@ -260,6 +260,8 @@ type ReplicaStatus struct {
 	LastTerm  uint64 `protobuf:"varint,23,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// The time since apply was last up to date with this replica's committed entries.
 	ApplyBehindMs float64 `protobuf:"fixed64,24,opt,name=apply_behind_ms,json=applyBehindMs,proto3" json:"apply_behind_ms,omitempty"`
+	// The end of the stored stream, which a snapshot transfer copies. Retention does not lower it.
+	StreamEndByte uint64 `protobuf:"varint,25,opt,name=stream_end_byte,json=streamEndByte,proto3" json:"stream_end_byte,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +464,13 @@ func (x *ReplicaStatus) GetApplyBehindMs() float64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetStreamEndByte() uint64 {
+	if x != nil {
+		return x.StreamEndByte
+	}
+	return 0
+}
+
 // Recovery is the progress of a snapshot transfer.
 type Recovery struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -473,8 +482,10 @@ type Recovery struct {
 	BytesPerSecond float64                `protobuf:"fixed64,6,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	// Negative if there is no estimate: no rate is measured yet, or the log grows as fast as the transfer.
 	RemainingSeconds float64 `protobuf:"fixed64,7,opt,name=remaining_seconds,json=remainingSeconds,proto3" json:"remaining_seconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The position in the stored stream that the transfer has reached.
+	PositionByte  uint64 `protobuf:"varint,8,opt,name=position_byte,json=positionByte,proto3" json:"position_byte,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -552,6 +563,13 @@ func (x *Recovery) GetBytesPerSecond() float64 {
 func (x *Recovery) GetRemainingSeconds() float64 {
 	if x != nil {
 		return x.RemainingSeconds
+	}
+	return 0
+}
+
+func (x *Recovery) GetPositionByte() uint64 {
+	if x != nil {
+		return x.PositionByte
 	}
 	return 0
 }
@@ -3495,7 +3513,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x14\n" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x120\n" +
-	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\x93\x06\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xbb\x06\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -3526,7 +3544,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x16 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\x17 \x01(\x04R\blastTerm\x12&\n" +
-	"\x0fapply_behind_ms\x18\x18 \x01(\x01R\rapplyBehindMs\"\xf8\x01\n" +
+	"\x0fapply_behind_ms\x18\x18 \x01(\x01R\rapplyBehindMs\x12&\n" +
+	"\x0fstream_end_byte\x18\x19 \x01(\x04R\rstreamEndByte\"\x9d\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1f\n" +
@@ -3535,7 +3554,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x0ereceived_bytes\x18\x04 \x01(\x04R\rreceivedBytes\x12'\n" +
 	"\x0fremaining_bytes\x18\x05 \x01(\x04R\x0eremainingBytes\x12(\n" +
 	"\x10bytes_per_second\x18\x06 \x01(\x01R\x0ebytesPerSecond\x12+\n" +
-	"\x11remaining_seconds\x18\a \x01(\x01R\x10remainingSeconds\"\xfe\x01\n" +
+	"\x11remaining_seconds\x18\a \x01(\x01R\x10remainingSeconds\x12#\n" +
+	"\rposition_byte\x18\b \x01(\x04R\fpositionByte\"\xfe\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x18\n" +
