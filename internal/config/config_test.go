@@ -57,6 +57,7 @@ func TestInvalidSettingsNameTheCause(t *testing.T) {
 	for fileContent, expectedMessage := range map[string]string{
 		"zone: a\nmemory-limt: 1GiB":           `line 2: unknown key "memory-limt"`,
 		"zone: a\nZone: b":                     "name the same setting",
+		"memory-limit: 1,5GB":                  `the comma in size "1,5GB" is ambiguous`,
 		"memory-limit: much":                   `"much" is not a size`,
 		"memory-limit: [1, 2]":                 `key "memory-limit"`,
 		"memory-limit: 1MiB":                   "memory-limit=1MiB is below the minimum",

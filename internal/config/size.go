@@ -21,6 +21,10 @@ const (
 
 // Set parses text as a size.
 func (s *ByteSize) Set(text string) error {
+	// ParseBytes drops commas, so it would read "1,5GB" as 15GB.
+	if strings.Contains(text, ",") {
+		return fmt.Errorf("the comma in size %q is ambiguous: write 1.5GB or 1500MB", text)
+	}
 	byteCount, err := humanize.ParseBytes(strings.TrimSpace(text))
 	if err != nil || byteCount > math.MaxInt64 {
 		return fmt.Errorf("%q is not a size such as 1024, 64MB or 64MiB", text)
