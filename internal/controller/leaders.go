@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// idleLoad is added to each log's append rate, so that idle logs are balanced by count.
+	// idleLoad is the least load of a log, so that idle logs are balanced by count. Added to every log's rate, it
+	// would overrate the nodes that lead many quiet logs.
 	idleLoad = 1.0
 
 	// Leader balancing starts when two nodes that share a log have differed by leaderStartTolerance of the
@@ -149,7 +150,7 @@ func (p *leaderPlanner) isHealthy(node ids.NodeID) bool {
 }
 
 func (p *leaderPlanner) getLoad(log *catalog.Log) float64 {
-	return p.logs[log.ID].appendsPerSecond + idleLoad
+	return max(p.logs[log.ID].appendsPerSecond, idleLoad)
 }
 
 func (p *leaderPlanner) addTransfer(log *catalog.Log, to ids.NodeID) {
