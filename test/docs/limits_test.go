@@ -8,6 +8,9 @@ import (
 	"go/parser"
 	"go/token"
 	"go/types"
+	"io"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -24,7 +27,7 @@ func TestLimitReferenceMatchesTheConstants(t *testing.T) {
 	row := regexp.MustCompile("(?m)^(\\| [^|]+\\| )[^|]*( \\|[^|]+\\| `([\\w/]+)\\.(\\w+)` \\|)$")
 	page := readFile(t, path)
 	require.Regexp(t, row, page)
-	loader := &constantLoader{t: t, importer: importer.Default(), scopes: map[string]*types.Scope{}}
+	loader := &constantLoader{t: t, scopes: map[string]*types.Scope{}}
 	requireContent(t, path, row.ReplaceAllStringFunc(page, func(line string) string {
 		match := row.FindStringSubmatch(line)
 		return match[1] + loader.formatConstant(match[3], match[4]) + match[2]
@@ -33,9 +36,8 @@ func TestLimitReferenceMatchesTheConstants(t *testing.T) {
 
 // constantLoader evaluates constants from source, so that they need not be exported.
 type constantLoader struct {
-	t        *testing.T
-	importer types.Importer
-	scopes   map[string]*types.Scope
+	t      *testing.T
+	scopes map[string]*types.Scope
 }
 
 func (l *constantLoader) formatConstant(directory, name string) string {
@@ -59,9 +61,18 @@ func (l *constantLoader) formatConstant(directory, name string) string {
 // Import resolves only package time. A constant that depends on another package has an unknown value.
 func (l *constantLoader) Import(path string) (*types.Package, error) {
 	if path == "time" {
-		return l.importer.Import(path)
+		return importer.ForCompiler(token.NewFileSet(), "gc", openExportData).Import(path)
 	}
 	return types.NewPackage(path, filepath.Base(path)), nil
+}
+
+// openExportData asks the go command, because a test that is built with -trimpath does not know GOROOT.
+func openExportData(importPath string) (io.ReadCloser, error) {
+	path, err := exec.Command("go", "list", "-export", "-f", "{{.Export}}", importPath).Output()
+	if err != nil {
+		return nil, err
+	}
+	return os.Open(strings.TrimSpace(string(path)))
 }
 
 func (l *constantLoader) loadScope(directory string) *types.Scope {
