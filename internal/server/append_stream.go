@@ -71,6 +71,7 @@ func (s *logService) AppendStream(stream grpc.BidiStreamingServer[weirv1.AppendS
 // every result.
 func (a *appendStream) receiveAppends() error {
 	ctx := a.stream.Context()
+	connection := findConnection(ctx)
 	var decoder weirv1.AppendDecoder
 	var batch []node.Append
 	for {
@@ -81,12 +82,14 @@ func (a *appendStream) receiveAppends() error {
 		if err != nil {
 			return err
 		}
+		requestBytes := decoder.UndecodedBytes()
 		for {
 			appends, err := decoder.DecodeNext()
 			if err != nil {
 				return status.Errorf(codes.InvalidArgument, "malformed AppendStreamRequest: %v", err)
 			}
 			if len(appends) == 0 {
+				connection.releaseMessage(requestBytes)
 				break
 			}
 			if batch, err = a.submitAppends(ctx, appends, batch[:0]); err != nil {

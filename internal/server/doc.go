@@ -4,8 +4,9 @@
 // HTTP requests are transcoded and then dispatched in process to the gRPC handlers, through the same
 // interceptor, so that the two interfaces cannot differ in rights, validation or errors.
 //
-// Any node accepts a unary call and forwards it, over at most one hop, to the log's leader. A write is
-// sent again only if the previous attempt was certainly not proposed. Streaming calls are not forwarded:
+// Any node accepts a unary call and forwards it, over at most one hop, to the log's leader. It abandons an
+// attempt once the log has another leader. A write is sent again only if the previous attempt was certainly not
+// proposed, or if it is an append with a producer, which the node lends. Streaming calls are not forwarded:
 // they answer NOT_LEADER with the leader's address.
 //
 // An append stream has two goroutines. One receives batches and submits them to the node's shards. The

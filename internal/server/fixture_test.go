@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -37,8 +38,10 @@ type fixture struct {
 
 	mutex   sync.Mutex
 	records []record.Stored
-	// interceptAppend, if set, runs on the leader in place of an append.
-	interceptAppend func() error
+	// interceptAppend, if set, runs on the leader before an append, which it may fail.
+	interceptAppend func(node.Append) error
+	// offsets holds the result of each append that had a producer.
+	offsets map[string]uint64
 	// appendCount counts the appends that reached the leader.
 	appendCount int
 	// authorization holds the Authorization headers of the latest of them.
@@ -55,10 +58,12 @@ type fakeMember struct {
 	client     weirv1.LogServiceClient
 	httpURL    string
 	isJoined   atomic.Bool
+	// isFrozen makes a call, once executed, elect node 3 and wait until its caller gives up.
+	isFrozen atomic.Bool
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{members: make(map[ids.NodeID]*fakeMember)}
+	f := &fixture{members: make(map[ids.NodeID]*fakeMember), offsets: make(map[string]uint64)}
 	f.leader.Store(1)
 	delta := &catalog.Delta{PutLogs: []catalog.Log{catalog.NewLog(testLogID, testLogName, []ids.NodeID{1, 2, 3})}}
 	var startFunctions []func()
@@ -99,7 +104,7 @@ func listenOnLoopback(t *testing.T) net.Listener {
 	return listener
 }
 
-func (f *fixture) setAppendInterceptor(intercept func() error) {
+func (f *fixture) setAppendInterceptor(intercept func(node.Append) error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.interceptAppend = intercept
@@ -162,18 +167,27 @@ func (m *fakeMember) Append(ctx context.Context, request node.Append) (node.Appe
 	if result.Err != nil {
 		return result, result.Err
 	}
+	defer m.waitWhileFrozen(ctx)
 	f := m.fixture
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.appendCount++
 	f.authorization = metadata.ValueFromIncomingContext(ctx, "authorization")
 	if f.interceptAppend != nil {
-		result.Err = f.interceptAppend()
-		return result, result.Err
+		if result.Err = f.interceptAppend(request); result.Err != nil {
+			return result, result.Err
+		}
+	}
+	if producer := request.Producer; producer.GetId() != 0 {
+		key := fmt.Sprint(producer.Id, producer.Epoch, producer.Sequence)
+		if result.Offset, result.Duplicate = f.offsets[key]; result.Duplicate {
+			return result, nil
+		}
+		f.offsets[key] = uint64(len(f.records))
 	}
 	result.Offset = uint64(len(f.records))
 	for _, appended := range request.Records {
-		f.records = append(f.records, record.Stored{Offset: uint64(len(f.records)), Record: record.Record{Key: appended.Key, Value: appended.Value}})
+		f.records = append(f.records, record.Stored{Offset: uint64(len(f.records)), Record: record.Record{Key: bytes.Clone(appended.Key), Value: bytes.Clone(appended.Value)}})
 	}
 	return result, nil
 }
@@ -186,17 +200,32 @@ func (m *fakeMember) SubmitAppends(appends []node.Append, sink node.AppendSink) 
 	go sink.CompleteAppends(results)
 }
 
-func (m *fakeMember) Read(_ context.Context, request node.ReadRequest) (node.ReadResult, error) {
+func (m *fakeMember) waitWhileFrozen(ctx context.Context) {
+	if m.isFrozen.Load() {
+		m.fixture.leader.Store(3)
+		<-ctx.Done()
+	}
+}
+
+func (m *fakeMember) SetCursor(ctx context.Context, log ids.LogID, _ string, _ uint64) error {
+	err := m.checkLeadership(log)
+	m.waitWhileFrozen(ctx)
+	return err
+}
+
+func (m *fakeMember) Read(ctx context.Context, request node.ReadRequest) (node.ReadResult, error) {
 	if err := m.checkLeadership(request.Log); err != nil {
 		return node.ReadResult{}, err
 	}
+	m.waitWhileFrozen(ctx)
 	m.fixture.mutex.Lock()
 	defer m.fixture.mutex.Unlock()
 	result := node.ReadResult{EndOffset: uint64(len(m.fixture.records))}
 	if request.From != nil {
 		result.NextOffset = *request.From
 	}
-	for ; result.NextOffset < result.EndOffset && len(result.Records) < request.Limit; result.NextOffset++ {
+	for sizeBytes := 0; result.NextOffset < result.EndOffset && len(result.Records) < request.Limit && sizeBytes < request.MaxBytes; result.NextOffset++ {
+		sizeBytes += m.fixture.records[result.NextOffset].EncodedSize()
 		result.Records = append(result.Records, m.fixture.records[result.NextOffset])
 	}
 	return result, nil

@@ -21,22 +21,28 @@ const (
 	forwardedHeader = "weir-forwarded"
 
 	defaultReadTimeout = 5 * time.Second
-	// firstReadTimeout ends the first attempt of a forwarded read, which may have gone to a frozen node.
-	firstReadTimeout = 700 * time.Millisecond
-	probeTimeout     = 200 * time.Millisecond
-	retryDelay       = 20 * time.Millisecond
+	// leaderCheckInterval is how often a forwarded call that has no answer looks for a new leader.
+	leaderCheckInterval = 100 * time.Millisecond
+	probeTimeout        = 200 * time.Millisecond
+	retryDelay          = 20 * time.Millisecond
 
 	// maxUnaryCalls bounds the calls that wait for a leader, a commit or a read at one time.
 	maxUnaryCalls = 8192
 )
 
+// errNoLeader ends an attempt that reached no leader. The call is then repeated.
+var errNoLeader = errors.New("no leader was reached")
+
 // leaderCall is a unary call that the leader of a log must serve.
 type leaderCall[Response any] struct {
 	logName string
-	// isWrite forbids another attempt after one whose outcome is unknown.
-	isWrite    bool
-	callLocal  func(context.Context, Node, ids.LogID) (Response, error)
-	callRemote func(context.Context, weirv1.LogServiceClient, ...grpc.CallOption) (Response, error)
+	// isWrite forbids another attempt after one whose outcome is unknown, unless makeIdempotent returned true.
+	isWrite bool
+	// makeIdempotent, if not nil, runs before each forwarded attempt. If it returns true, the log executes that
+	// attempt and all later ones at most once together.
+	makeIdempotent func(ids.LogID) bool
+	callLocal      func(context.Context, Node, ids.LogID) (Response, error)
+	callRemote     func(context.Context, weirv1.LogServiceClient, ...grpc.CallOption) (Response, error)
 }
 
 // bindRequest returns a callRemote function that sends request by a method of weirv1.LogServiceClient.
@@ -56,38 +62,63 @@ func (c leaderCall[Response]) run(ctx context.Context, service *logService) (res
 	}
 	ctx, cancel := c.applyDefaultTimeout(ctx)
 	defer cancel()
+	// mayBeStored means that an attempt of a write has ended with an unknown outcome.
+	mayBeStored := false
 	for isFirstAttempt := true; ; isFirstAttempt = false {
-		localNode, log, err := service.resolveLog(ctx, c.logName)
-		if err != nil {
+		var isIdempotent bool
+		response, isIdempotent, err = c.attempt(ctx, service, isFirstAttempt)
+		code := weirv1.ExtractError(err).GetCode()
+		switch {
+		case errors.Is(err, errNoLeader):
+		case code == weirv1.ErrorCode_ERROR_CODE_TIMEOUT && isIdempotent:
+			mayBeStored = c.isWrite
+		case !mayBeStored || err == nil || code == weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED || code == weirv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_CONFLICT:
 			return response, err
-		}
-		response, err = c.callLocal(ctx, localNode, log.ID)
-		notLeader, isNotLeader := errors.AsType[*node.NotLeaderError](err)
-		if !isNotLeader || len(metadata.ValueFromIncomingContext(ctx, forwardedHeader)) > 0 {
-			return response, err
-		}
-		leader := ids.NodeID(0)
-		if isFirstAttempt {
-			leader = service.guessLeader(log, notLeader.Leader)
-		}
-		if leader == 0 {
-			leader = service.probeLeader(ctx, log)
-		}
-		if leader != 0 && leader != service.cluster.NodeID() {
-			response, canRetry, err := c.forward(ctx, service, leader, isFirstAttempt)
-			if err == nil {
-				service.leaders.store(log.ID, leader)
-			}
-			if !canRetry {
-				return response, err
-			}
+		case code != weirv1.ErrorCode_ERROR_CODE_BUSY:
+			// A refusal of this attempt says nothing about the earlier one.
+			return response, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "outcome unknown: an attempt got no answer, and the next one failed: %v", err)
 		}
 		select {
 		case <-ctx.Done():
-			return response, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "no leader of log %q answered before the deadline", log.Name)
+			return response, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "no leader of log %q answered before the deadline", c.logName)
 		case <-time.After(retryDelay):
 		}
 	}
+}
+
+// attempt runs the call once, here or on the leader. isIdempotent reports that it was forwarded and may be
+// repeated whatever its outcome.
+func (c leaderCall[Response]) attempt(ctx context.Context, service *logService, isFirstAttempt bool) (response Response, isIdempotent bool, err error) {
+	localNode, log, err := service.resolveLog(ctx, c.logName)
+	if err != nil {
+		return response, false, err
+	}
+	response, err = c.callLocal(ctx, localNode, log.ID)
+	notLeader, isNotLeader := errors.AsType[*node.NotLeaderError](err)
+	if !isNotLeader || len(metadata.ValueFromIncomingContext(ctx, forwardedHeader)) > 0 {
+		return response, false, err
+	}
+	leader := ids.NodeID(0)
+	if isFirstAttempt {
+		leader = service.guessLeader(log, notLeader.Leader)
+	}
+	if leader == 0 {
+		leader = service.probeLeader(ctx, log)
+	}
+	if leader == 0 || leader == service.cluster.NodeID() {
+		return response, false, errNoLeader
+	}
+	isIdempotent = !c.isWrite || c.makeIdempotent != nil && c.makeIdempotent(log.ID)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(leaderCheckInterval, func() {
+		service.waitForNewLeader(ctx, localNode, log, leader)
+		cancel()
+	}).Stop()
+	if response, err = c.forward(ctx, service, leader); err == nil {
+		service.leaders.store(log.ID, leader)
+	}
+	return response, isIdempotent, err
 }
 
 func (c leaderCall[Response]) applyDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -100,16 +131,11 @@ func (c leaderCall[Response]) applyDefaultTimeout(ctx context.Context) (context.
 	return context.WithTimeout(ctx, defaultReadTimeout)
 }
 
-// forward sends the call to the presumed leader. canRetry reports that it failed and may be sent again.
-func (c leaderCall[Response]) forward(ctx context.Context, service *logService, leader ids.NodeID, isFirstAttempt bool) (response Response, canRetry bool, err error) {
+// forward sends the call to the presumed leader. It returns errNoLeader if the call certainly had no effect there.
+func (c leaderCall[Response]) forward(ctx context.Context, service *logService, leader ids.NodeID) (response Response, err error) {
 	connection, err := service.cluster.Connection(leader)
 	if err != nil {
-		return response, true, err
-	}
-	if isFirstAttempt && !c.isWrite {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, firstReadTimeout)
-		defer cancel()
+		return response, errNoLeader
 	}
 	ctx = security.ForwardToken(ctx)
 	// gRPC fills recipient only if it opened a stream, so an empty address proves that nothing was sent.
@@ -117,18 +143,36 @@ func (c leaderCall[Response]) forward(ctx context.Context, service *logService, 
 	response, err = c.callRemote(metadata.AppendToOutgoingContext(ctx, forwardedHeader, "1"), weirv1.NewLogServiceClient(connection),
 		grpc.Peer(&recipient), grpc.WaitForReady(false), grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes))
 	if err == nil {
-		return response, false, nil
+		return response, nil
 	}
 	switch apiError := weirv1.ExtractError(err); apiError.GetCode() {
 	case weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE:
-		return response, true, apiError
-	case weirv1.ErrorCode_ERROR_CODE_TIMEOUT:
-		return response, !c.isWrite, apiError
+		return response, errNoLeader
 	case weirv1.ErrorCode_ERROR_CODE_UNSPECIFIED:
-		return response, !c.isWrite || recipient.Addr == nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT,
+		if recipient.Addr == nil {
+			return response, errNoLeader
+		}
+		return response, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT,
 			"outcome unknown: the call was forwarded to node %s, which did not answer: %v", service.cluster.Catalog().NodeName(leader), err)
 	default:
-		return response, false, apiError
+		return response, apiError
+	}
+}
+
+// waitForNewLeader returns once a node other than oldLeader leads log, or ctx ends.
+func (s *logService) waitForNewLeader(ctx context.Context, localNode Node, log *catalog.Log, oldLeader ids.NodeID) {
+	for ctx.Err() == nil {
+		leader := s.guessLeader(log, localNode.Leader(log.ID))
+		if leader != oldLeader && leader != s.cluster.NodeID() {
+			leader = s.probeLeader(ctx, log)
+		}
+		if leader != 0 && leader != oldLeader {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(leaderCheckInterval):
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
 )
 
 func TestEveryNodeAcceptsUnaryCalls(t *testing.T) {
@@ -44,16 +45,79 @@ func TestForwardedCallIsNotForwardedAgain(t *testing.T) {
 	require.Equal(t, f.state.Node(1).Address, weirv1.ExtractError(err).LeaderAddress)
 }
 
-func TestAppendWithUnknownOutcomeIsNotSentAgain(t *testing.T) {
+// Node 2 has a replica, node 3 becomes the leader, and node 4 has no replica.
+func TestCallsLeaveAFrozenLeader(t *testing.T) {
+	for id := ids.NodeID(2); id <= 4; id++ {
+		f := newFixture(t)
+		f.members[1].isFrozen.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		appended, err := f.members[id].client.Append(ctx, newAppendRequest("a"))
+		require.NoError(t, err)
+		require.Equal(t, 2, f.getAppendCount())
+		require.Zero(t, appended.Offset)
+		require.False(t, appended.Duplicate)
+
+		f.leader.Store(1)
+		page, err := f.members[id].client.Read(ctx, &weirv1.ReadRequest{Log: testLogName})
+		require.NoError(t, err)
+		require.Len(t, page.Records, 1)
+	}
+}
+
+func TestCursorWriteWithUnknownOutcomeIsNotSentAgain(t *testing.T) {
 	f := newFixture(t)
-	f.setAppendInterceptor(func() error {
-		f.leader.Store(3)
-		f.members[1].server.grpcServer.Stop()
+	f.members[1].isFrozen.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	_, err := f.members[2].client.SetCursor(ctx, &weirv1.SetCursorRequest{Log: testLogName, Name: "reader"})
+	requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_TIMEOUT, err)
+}
+
+func TestRefusalAfterAnUnknownOutcomeIsATimeout(t *testing.T) {
+	for _, code := range []weirv1.ErrorCode{weirv1.ErrorCode_ERROR_CODE_BUSY, weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED} {
+		f := newFixture(t)
+		f.members[1].isFrozen.Store(true)
+		f.setAppendInterceptor(func(node.Append) error {
+			if f.appendCount == 1 {
+				return nil
+			}
+			return weirv1.Errorf(code, "refused")
+		})
+		_, err := f.members[2].client.Append(t.Context(), newAppendRequest("a"))
+		requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_TIMEOUT, err)
+	}
+}
+
+func TestExpiredProducerOfAForwardedAppendIsReplaced(t *testing.T) {
+	f := newFixture(t)
+	f.setAppendInterceptor(func(request node.Append) error {
+		if request.Producer.BeginIndex < 7 {
+			return &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED, CommitIndex: 7}
+		}
 		return nil
 	})
-	_, err := f.members[2].client.Append(t.Context(), newAppendRequest("a"))
-	requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_TIMEOUT, err)
-	require.Equal(t, 1, f.getAppendCount())
+	for expectedOffset := range uint64(2) {
+		appended, err := f.members[2].client.Append(t.Context(), newAppendRequest("a"))
+		require.NoError(t, err)
+		require.Equal(t, expectedOffset, appended.Offset)
+	}
+	require.Equal(t, 3, f.getAppendCount())
+}
+
+func TestProducerPoolIsBounded(t *testing.T) {
+	var pool producerPool
+	loan, first := pool.acquire(testLogID)
+	for range maxProducersPerLog - 1 {
+		_, other := pool.acquire(testLogID)
+		require.NotEqual(t, first.Id, other.Id)
+	}
+	_, excess := pool.acquire(testLogID)
+	require.Nil(t, excess)
+	pool.release(loan, 0)
+	_, reused := pool.acquire(testLogID)
+	require.Equal(t, first.Id, reused.Id)
+	require.Greater(t, reused.Epoch, first.Epoch)
 }
 
 func TestAppendThatWasNeverSentFollowsTheNewLeader(t *testing.T) {

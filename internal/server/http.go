@@ -97,7 +97,7 @@ func (s *Server) newGateway() http.Handler {
 		defer releaseBody()
 		request = request.WithContext(request.Context()) // A shallow copy: net/http keeps the original body.
 		request.Body = io.NopCloser(transform.NewReader(body, unicode.BOMOverride(transform.Nop)))
-		gateway.ServeHTTP(writer, request)
+		gateway.ServeHTTP(budgetWriter{writer, s.responses}, request)
 	})
 }
 

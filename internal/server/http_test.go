@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/node"
 )
 
 const (
@@ -58,14 +59,13 @@ func TestHTTPStatusOfAppendErrors(t *testing.T) {
 		weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED:     http.StatusConflict,
 		weirv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_CONFLICT: http.StatusConflict,
 	} {
-		f.setAppendInterceptor(func() error { return &weirv1.Error{Code: code, RetryAfterMs: 1200} })
+		f.setAppendInterceptor(func(node.Append) error { return &weirv1.Error{Code: code, RetryAfterMs: 1200} })
 		result := f.members[2].sendHTTP(t, "POST", recordsPath, appendBody)
 		require.Equal(t, expectedStatus, result.statusCode, "code=%v", code)
 		if expectedStatus == http.StatusTooManyRequests {
 			require.Equal(t, "2", result.header.Get("Retry-After"))
 		}
 	}
-	require.Equal(t, 4, f.getAppendCount())
 }
 
 func TestHTTPRefusesBadRequests(t *testing.T) {

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -30,20 +28,21 @@ type logService struct {
 	maxAppendBytes int
 	stopping       <-chan struct{}
 
-	readBuffer      *semaphore.Weighted
+	responses       *responseBudget
+	producers       producerPool
 	unaryCallCount  atomic.Int64
 	tailStreamCount atomic.Int64
 	leaders         leaderCache
 }
 
-func newLogService(config Config, guard *security.Guard, stopping <-chan struct{}) *logService {
+func newLogService(config Config, guard *security.Guard, responses *responseBudget, stopping <-chan struct{}) *logService {
 	return &logService{
 		cluster:        config.Cluster,
 		guard:          guard,
 		localNode:      config.LocalNode,
 		maxAppendBytes: config.MaxAppendBytes,
 		stopping:       stopping,
-		readBuffer:     semaphore.NewWeighted(config.BufferBytes),
+		responses:      responses,
 	}
 }
 
@@ -117,6 +116,35 @@ func (s *logService) GetRoutes(ctx context.Context, request *weirv1.GetRoutesReq
 }
 
 func (s *logService) Append(ctx context.Context, request *weirv1.AppendRequest) (*weirv1.AppendResponse, error) {
+	var loan *producerLoan
+	call := newAppendCall(request)
+	call.makeIdempotent = func(log ids.LogID) bool {
+		if request.Producer.GetId() == 0 {
+			loan, request.Producer = s.producers.acquire(log)
+		}
+		return request.Producer != nil
+	}
+	ctx, cancel := call.applyDefaultTimeout(ctx)
+	defer cancel()
+	for {
+		response, err := call.run(ctx, s)
+		if loan == nil {
+			return response, err
+		}
+		apiError := weirv1.ExtractError(err)
+		s.producers.release(loan, apiError.GetCommitIndex())
+		loan, request.Producer = nil, nil
+		// The call reports an expired producer only if no attempt can be stored, so it may start again.
+		if apiError.GetCode() != weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED {
+			if err == nil && request.IdempotencyKey == "" {
+				response.Duplicate = false // The earlier attempt belongs to this request.
+			}
+			return response, err
+		}
+	}
+}
+
+func newAppendCall(request *weirv1.AppendRequest) leaderCall[*weirv1.AppendResponse] {
 	return leaderCall[*weirv1.AppendResponse]{
 		logName:    request.Log,
 		isWrite:    true,
@@ -134,7 +162,7 @@ func (s *logService) Append(ctx context.Context, request *weirv1.AppendRequest) 
 			}
 			return &weirv1.AppendResponse{Offset: result.Offset, Duplicate: result.Duplicate}, err
 		},
-	}.run(ctx, s)
+	}
 }
 
 func (s *logService) SetCursor(ctx context.Context, request *weirv1.SetCursorRequest) (*weirv1.SetCursorResponse, error) {

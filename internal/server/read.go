@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -18,8 +19,6 @@ const (
 	maxReadLimit     = 65536
 	defaultReadBytes = 1 << 20
 	maxReadBytes     = 8 << 20
-	// minReadBytes is the response size that needs no reservation, so that stuck readers cannot starve others.
-	minReadBytes = 16 << 10
 
 	defaultLookupLimit = 100
 	maxLookupLimit     = 10000
@@ -49,42 +48,25 @@ func newReadRequest(log ids.LogID, request *weirv1.ReadRequest) (node.ReadReques
 	}, nil
 }
 
-// readWithinBudget reads records and passes them to consume, while it holds their size in the node's read
-// buffer budget. If the budget is exhausted, it reads fewer bytes instead of waiting.
-func (s *logService) readWithinBudget(ctx context.Context, localNode Node, request node.ReadRequest, consume func(node.ReadResult) error) error {
-	if reservedBytes := int64(request.MaxBytes); s.readBuffer.TryAcquire(reservedBytes) {
-		defer s.readBuffer.Release(reservedBytes)
-	} else {
-		request.MaxBytes = min(request.MaxBytes, minReadBytes)
-	}
-	result, err := localNode.Read(ctx, request)
-	if err != nil {
-		return err
-	}
-	return consume(result)
-}
-
 func (s *logService) Read(ctx context.Context, request *weirv1.ReadRequest) (*weirv1.ReadResponse, error) {
-	return leaderCall[*weirv1.ReadResponse]{
+	// A response that another node reads is queued here too.
+	request.MaxBytes = uint32(s.responses.reserve(int(min(cmp.Or(request.MaxBytes, defaultReadBytes), maxReadBytes))))
+	defer s.responses.release(int(request.MaxBytes))
+	response, err := leaderCall[*weirv1.ReadResponse]{
 		logName:    request.Log,
 		callRemote: bindRequest(weirv1.LogServiceClient.Read, request),
-		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (response *weirv1.ReadResponse, err error) {
+		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.ReadResponse, error) {
 			readRequest, err := newReadRequest(log, request)
 			if err != nil {
 				return nil, err
 			}
-			err = s.readWithinBudget(ctx, localNode, readRequest, func(result node.ReadResult) error {
-				response = &weirv1.ReadResponse{
-					Records:     convertRecords(result.Records),
-					NextOffset:  result.NextOffset,
-					EndOffset:   result.EndOffset,
-					FirstOffset: result.FirstOffset,
-				}
-				return nil
-			})
-			return response, err
+			result, err := localNode.Read(ctx, readRequest)
+			return &weirv1.ReadResponse{
+				Records: convertRecords(result.Records), NextOffset: result.NextOffset, EndOffset: result.EndOffset, FirstOffset: result.FirstOffset,
+			}, err
 		},
 	}.run(ctx, s)
+	return response, cmp.Or(err, s.responses.checkRoom(response.GetRecords()))
 }
 
 func (s *logService) LookupKey(ctx context.Context, request *weirv1.LookupKeyRequest) (*weirv1.LookupKeyResponse, error) {
@@ -96,7 +78,7 @@ func (s *logService) LookupKey(ctx context.Context, request *weirv1.LookupKeyReq
 		beforeOffset = *request.BeforeOffset
 	}
 	limit := int(min(cmp.Or(request.Limit, defaultLookupLimit), maxLookupLimit))
-	return leaderCall[*weirv1.LookupKeyResponse]{
+	response, err := leaderCall[*weirv1.LookupKeyResponse]{
 		logName:    request.Log,
 		callRemote: bindRequest(weirv1.LogServiceClient.LookupKey, request),
 		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.LookupKeyResponse, error) {
@@ -104,6 +86,7 @@ func (s *logService) LookupKey(ctx context.Context, request *weirv1.LookupKeyReq
 			return &weirv1.LookupKeyResponse{Records: convertRecords(records)}, err
 		},
 	}.run(ctx, s)
+	return response, cmp.Or(err, s.responses.checkRoom(response.GetRecords()))
 }
 
 func (s *logService) Tail(request *weirv1.TailRequest, stream grpc.ServerStreamingServer[weirv1.TailResponse]) error {
@@ -128,26 +111,47 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 	if err != nil {
 		return err
 	}
-	var nextOffset, endOffset uint64
-	sendResult := func(result node.ReadResult) error {
-		nextOffset, endOffset = max(result.NextOffset, request.GetFrom()), result.EndOffset
+	for requestedBytes := readRequest.MaxBytes; ; {
+		readRequest.MaxBytes = s.responses.reserve(requestedBytes)
+		result, err := localNode.Read(ctx, readRequest)
+		s.responses.release(readRequest.MaxBytes)
+		if err != nil {
+			return err
+		}
+		nextOffset, endOffset := max(result.NextOffset, request.GetFrom()), result.EndOffset
 		// A start time in the future stays the condition until a record satisfies it.
 		if readRequest.FromTime == nil || len(result.Records) > 0 {
 			readRequest.From, readRequest.FromTime = new(nextOffset), nil
 		}
-		return stream.Send(&weirv1.TailResponse{Records: convertRecords(result.Records), NextOffset: nextOffset, EndOffset: endOffset})
-	}
-	for {
-		if err := s.readWithinBudget(ctx, localNode, readRequest, sendResult); err != nil {
-			return err
-		}
 		// Only the start needs a read barrier: committed records never change.
 		readRequest.Linearizable = false
-		if nextOffset >= endOffset {
-			if err := s.waitForRecord(localNode, log.ID, nextOffset, endOffset, stream); err != nil {
-				return err
-			}
+		err = s.sendTailResponse(stream, &weirv1.TailResponse{Records: convertRecords(result.Records), NextOffset: nextOffset, EndOffset: endOffset})
+		if err == nil && nextOffset >= endOffset {
+			err = s.waitForRecord(localNode, log.ID, nextOffset, endOffset, stream)
 		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// sendTailResponse returns once the connection has taken response, so that a stuck reader holds only one.
+func (s *logService) sendTailResponse(stream grpc.ServerStream, response *weirv1.TailResponse) error {
+	if err := s.responses.checkRoom(response.Records); err != nil {
+		return err
+	}
+	queued := &queuedResponse{budget: s.responses, message: response, written: make(chan struct{})}
+	defer queued.release()
+	if err := stream.SendMsg(queued); err != nil {
+		return err
+	}
+	select {
+	case <-queued.written:
+		return nil
+	case <-stream.Context().Done():
+		return status.FromContextError(stream.Context().Err()).Err()
+	case <-s.stopping:
+		return errStopping
 	}
 }
 
@@ -166,7 +170,7 @@ func (s *logService) waitForRecord(localNode Node, log ids.LogID, offset, endOff
 		if err == nil || !isHeartbeatDue {
 			return err
 		}
-		if err := stream.Send(&weirv1.TailResponse{NextOffset: offset, EndOffset: endOffset}); err != nil {
+		if err := s.sendTailResponse(stream, &weirv1.TailResponse{NextOffset: offset, EndOffset: endOffset}); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
+	"google.golang.org/protobuf/proto"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/catalog"
@@ -32,7 +33,14 @@ const (
 	// Otherwise appends queue in the client, where admission cannot refuse them.
 	streamWindowBytes     = 8 << 20
 	connectionWindowBytes = 16 << 20
-	socketBufferBytes     = 256 << 10
+	// Each connection owns a read buffer. Write buffers are shared.
+	readBufferBytes, writeBufferBytes = 64 << 10, 256 << 10
+	// maxConnectionStreams exceeds maxTailStreams, so that readers cannot block the other calls of a client.
+	maxConnectionStreams = maxTailStreams + maxUnaryCalls
+
+	// These derive limits from Config.BufferBytes: the connections of each listener, and the received bytes.
+	bufferBytesPerConnection = 8 << 10
+	receiveBufferFactor      = 4
 
 	// drainTimeout is how long calls in progress may continue once the server stops.
 	drainTimeout = 500 * time.Millisecond
@@ -68,7 +76,8 @@ type Config struct {
 	Admin          weirv1.AdminServiceServer
 	Metrics        prometheus.Gatherer
 	MaxAppendBytes int
-	// BufferBytes bounds the large read responses in progress and, separately, the large HTTP request bodies.
+	// BufferBytes is the budget of read responses and, separately, of large HTTP request bodies. The limits on
+	// connections and on received gRPC messages are proportional to it.
 	BufferBytes int64
 	Logger      *slog.Logger
 	// Certificates, if not nil, enables TLS and authentication.
@@ -84,30 +93,32 @@ type Server struct {
 	// stopping is closed when the server begins to stop, which ends the streaming calls.
 	stopping        chan struct{}
 	localConnection *localConnection
+	responses       *responseBudget
 }
 
 // New returns a server with the log, admin, health and reflection services.
 func New(config Config) *Server {
-	server := &Server{config: config, stopping: make(chan struct{})}
+	server := &Server{config: config, stopping: make(chan struct{}), responses: &responseBudget{limitBytes: config.BufferBytes}}
 	transport := insecure.NewCredentials()
 	if config.Certificates != nil {
 		server.guard, transport = security.NewGuard(config.Cluster), credentials.NewTLS(config.Certificates.NewGRPCConfig())
 	}
 	server.grpcServer = grpc.NewServer(
 		grpc.Creds(transport),
-		grpc.ForceServerCodecV2(weirv1.Codec{}),
+		grpc.ForceServerCodecV2(budgetCodec{budget: server.responses}),
 		grpc.MaxRecvMsgSize(weirv1.MaxMessageBytes),
 		grpc.InitialWindowSize(streamWindowBytes),
 		grpc.InitialConnWindowSize(connectionWindowBytes),
-		grpc.ReadBufferSize(socketBufferBytes),
-		grpc.WriteBufferSize(socketBufferBytes),
+		grpc.ReadBufferSize(readBufferBytes),
+		grpc.WriteBufferSize(writeBufferBytes),
+		grpc.MaxConcurrentStreams(maxConnectionStreams),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 20 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.UnaryInterceptor(server.interceptUnaryCall),
 		grpc.StreamInterceptor(server.guard.InterceptStream),
 	)
 	server.localConnection = newLocalConnection(server.interceptUnaryCall)
-	logs := newLogService(config, server.guard, server.stopping)
+	logs := newLogService(config, server.guard, server.responses, server.stopping)
 	for _, registrar := range []grpc.ServiceRegistrar{server.GRPCServer(), server.localConnection} {
 		weirv1.RegisterLogServiceServer(registrar, logs)
 		weirv1.RegisterAdminServiceServer(registrar, config.Admin)
@@ -122,6 +133,10 @@ func (s *Server) GRPCServer() grpc.ServiceRegistrar { return s.guard.WrapRegistr
 
 // Serve serves until ctx ends or a listener fails, and then closes both listeners. Call it once.
 func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
+	maxConnections := int(s.config.BufferBytes / bufferBytesPerConnection)
+	receiveBytes := max(receiveBufferFactor*s.config.BufferBytes, weirv1.MaxMessageBytes+streamWindowBytes)
+	grpcListener = newConnectionLimiter(grpcListener, maxConnections, receiveBytes, s.config.Logger)
+	httpListener = newConnectionLimiter(httpListener, maxConnections, 0, s.config.Logger)
 	httpServer := &http.Server{
 		Handler:           s.newHTTPHandler(httpListener.Addr()),
 		ReadHeaderTimeout: 10 * time.Second,
@@ -175,6 +190,11 @@ func (s *Server) isReady() bool {
 
 // interceptUnaryCall runs around every unary call, whether it arrived by gRPC or by HTTP.
 func (s *Server) interceptUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if message, hasSize := request.(interface{ SizeVT() int }); hasSize {
+		defer findConnection(ctx).releaseMessage(message.SizeVT())
+	} else {
+		defer findConnection(ctx).releaseMessage(proto.Size(request.(proto.Message)))
+	}
 	ctx, err := s.guard.AuthorizeCall(ctx, info.FullMethod, request)
 	if err != nil {
 		return nil, err

@@ -38,6 +38,14 @@ func (d *AppendDecoder) setRequest(data mem.BufferSlice) {
 	d.state.undecoded = d.state.request
 }
 
+// UndecodedBytes returns the size of what DecodeNext has not returned yet.
+func (d *AppendDecoder) UndecodedBytes() int {
+	if d.state == nil {
+		return 0
+	}
+	return len(d.state.undecoded)
+}
+
 // DecodeNext returns the request's next appends, or none at its end. They and all that they refer to are valid
 // only until the next call. An absent Producer is decoded as an empty one.
 func (d *AppendDecoder) DecodeNext() ([]*StreamAppend, error) {
