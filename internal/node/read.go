@@ -1,13 +1,10 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
@@ -21,8 +18,6 @@ const (
 	defaultReadRecords = 1000
 	defaultReadBytes   = 1 << 20
 	maxReadBytes       = 4 << 20
-	// wholeTail is the size argument that selects every unapplied entry.
-	wholeTail = math.MaxInt32
 )
 
 // ReadRequest selects consecutive records of one log.
@@ -51,13 +46,13 @@ type logView struct {
 	tail []replica.CommittedEntry
 }
 
-// readView calls read with a view whose tail starts at fromOffset. It repeats the call with a newer view if
-// retention or a checkpoint removed data that read needed.
-func (n *Node) readView(ctx context.Context, log ids.LogID, isLinearizable bool, fromOffset uint64, tailBytes int, read func(view *logView) error) error {
+// readView calls read with a view whose tail is the result of selectTail, which runs on the shard. It repeats
+// the call with a newer view if retention or a checkpoint removed data that read needed.
+func (n *Node) readView(ctx context.Context, log ids.LogID, isLinearizable bool, selectTail func(r *replica.Replica) []replica.CommittedEntry, read func(view *logView) error) error {
 	for {
 		view := &logView{log: log}
 		err := n.inspectReplica(ctx, log, isLinearizable, func(r *replica.Replica) {
-			view.Position, view.tail = r.Position(), r.Tail(nil, fromOffset, tailBytes)
+			view.Position, view.tail = r.Position(), selectTail(r)
 		})
 		if err == nil {
 			err = read(view)
@@ -98,7 +93,8 @@ func (n *Node) Read(ctx context.Context, request ReadRequest) (ReadResult, error
 		from = *request.From
 	}
 	var result ReadResult
-	err := n.readView(ctx, request.Log, request.Linearizable, from, request.MaxBytes, func(view *logView) error {
+	selectTail := func(r *replica.Replica) []replica.CommittedEntry { return r.Tail(nil, from, request.MaxBytes) }
+	err := n.readView(ctx, request.Log, request.Linearizable, selectTail, func(view *logView) error {
 		if from < view.FirstOffset && request.From != nil {
 			return newOutOfRangeError(from, view.Position)
 		}
@@ -189,49 +185,21 @@ func (n *Node) loadPayloads(log ids.LogID, tail []replica.CommittedEntry) error 
 
 // findOffsetByTime returns the first offset whose timestamp is at least timestamp, or position.NextOffset.
 func (n *Node) findOffsetByTime(ctx context.Context, log ids.LogID, isLinearizable bool, timestamp int64) (offset uint64, position replica.Position, err error) {
-	err = n.readView(ctx, log, isLinearizable, 0, wholeTail, func(view *logView) error {
+	var unappliedOffset uint64
+	selectTail := func(r *replica.Replica) []replica.CommittedEntry {
+		unappliedOffset = r.FindUnappliedOffset(timestamp)
+		return nil
+	}
+	err = n.readView(ctx, log, isLinearizable, selectTail, func(view *logView) error {
 		position = view.Position
 		return n.readDisk(ctx, defaultReadBytes, func() (err error) {
 			var found bool
 			if offset, found, err = n.engine.FindOffsetByTime(log, timestamp); found || err != nil {
 				return err
 			}
-			offset = view.NextOffset
-			if i := slices.IndexFunc(view.tail, func(e replica.CommittedEntry) bool { return e.Result.Timestamp >= timestamp }); i >= 0 {
-				offset = view.tail[i].Result.Offset
-			}
+			offset = unappliedOffset
 			return nil
 		})
 	})
 	return offset, position, err
-}
-
-// LookupKey returns at most limit records that have key and an offset below beforeOffset, newest first. It is
-// linearizable. Fewer records than limit may also mean that the response has reached 4 MiB.
-func (n *Node) LookupKey(ctx context.Context, log ids.LogID, key []byte, beforeOffset uint64, limit int) (matches []record.Stored, err error) {
-	err = n.readView(ctx, log, true, 0, wholeTail, func(view *logView) error {
-		matches = nil
-		sizeBytes, isTruncated := 0, false
-		if err := n.scanTail(ctx, view, func(stored record.Stored) bool {
-			if stored.Offset < beforeOffset && stored.Offset >= view.FirstOffset && bytes.Equal(stored.Key, key) {
-				matches, sizeBytes = append(matches, stored), sizeBytes+stored.EncodedSize()
-				for len(matches) > limit || len(matches) > 1 && sizeBytes > maxReadBytes {
-					matches, sizeBytes, isTruncated = matches[1:], sizeBytes-matches[0].EncodedSize(), true
-				}
-			}
-			return stored.Offset < beforeOffset
-		}); err != nil {
-			return err
-		}
-		slices.Reverse(matches)
-		if isTruncated || len(matches) == limit || sizeBytes >= maxReadBytes {
-			return nil
-		}
-		return n.readDisk(ctx, defaultReadBytes, func() error {
-			applied, err := n.engine.LookupKey(log, key, min(beforeOffset, view.AppliedOffset), limit-len(matches), maxReadBytes-sizeBytes)
-			matches = append(matches, slices.DeleteFunc(applied, func(s record.Stored) bool { return s.Offset < view.FirstOffset })...)
-			return err
-		})
-	})
-	return matches, err
 }

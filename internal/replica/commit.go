@@ -14,6 +14,8 @@ const deadlineScanInterval = 10 * time.Millisecond
 type decision struct {
 	result     sequencer.Result
 	nextOffset uint64
+	// keys is empty unless the entry stored records.
+	keys keyFilter
 }
 
 // proposal is an append that is in the log and has no answer yet.
@@ -57,7 +59,11 @@ func (r *Replica) sequenceEntry(entry *raft.Entry) {
 	if entry.Kind == raft.EntryClient || entry.Kind == raft.EntryControl {
 		result = r.state.Sequence(entry.Index, entry.Term, entry.Data)
 	}
-	r.decisions.push(decision{result: result, nextOffset: r.state.NextOffset()})
+	decided := decision{result: result, nextOffset: r.state.NextOffset()}
+	if result.Outcome == sequencer.OutcomeStored {
+		decided.keys = computeKeyFilter(entry.Data)
+	}
+	r.decisions.push(decided)
 	r.sequencedIndex = entry.Index
 	if entry.Kind == raft.EntryConfig {
 		r.host.Notify(EventConfigurationChanged)

@@ -93,6 +93,29 @@ func (r *Replica) Tail(destination []CommittedEntry, fromOffset uint64, maxBytes
 	return destination
 }
 
+// TailByKey returns at most maxCount committed, unapplied entries that may hold a record with key below
+// beforeOffset, newest first. If it returns fewer, there are no others.
+func (r *Replica) TailByKey(key []byte, beforeOffset uint64, maxCount int) (entries []CommittedEntry) {
+	filter := newKeyFilter(key)
+	position := sort.Search(r.decisions.length, func(position int) bool { return r.decisions.get(position).nextOffset >= beforeOffset })
+	for position = min(position, r.decisions.length-1); position >= 0 && len(entries) < maxCount; position-- {
+		if decided := r.decisions.get(position); decided.keys&filter == filter && decided.result.Offset < beforeOffset {
+			entries = append(entries, r.getUnappliedEntry(position))
+		}
+	}
+	return entries
+}
+
+// FindUnappliedOffset returns the first unapplied offset whose timestamp is at least timestamp, or the next offset.
+func (r *Replica) FindUnappliedOffset(timestamp int64) uint64 {
+	for position := range r.decisions.length {
+		if result := &r.decisions.get(position).result; result.Outcome == sequencer.OutcomeStored && result.Timestamp >= timestamp {
+			return result.Offset
+		}
+	}
+	return r.state.NextOffset()
+}
+
 func (r *Replica) getUnappliedEntry(position int) CommittedEntry {
 	return CommittedEntry{Entry: r.core.Entry(r.apply.appliedIndex + 1 + uint64(position)), Result: r.decisions.get(position).result}
 }

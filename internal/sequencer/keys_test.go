@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -33,10 +34,57 @@ func TestKeyTableFindsExactlyTheLiveKeys(t *testing.T) {
 					t.Fatalf("second=%d key=%+v: found=%v actual=%+v", second, key, found, actual)
 				}
 			}
-			memoryBytes := (len(table.chunks)-2)*keysPerChunk*EncodedKeyBytes + 4*len(table.slots)
+			memoryBytes := (len(table.chunks)-2)*keysPerChunk*EncodedKeyBytes + 4*len(table.index)
 			require.LessOrEqual(t, memoryBytes, table.count*KeyMemoryBytes)
 		}
 		table.expire(time.Hour)
 		require.Equal(t, keyTable{}, table)
 	}
+}
+
+// Bursts make resizes and removals overlap, and expired keys are inserted again before they are removed.
+func TestKeyTableBoundsTheWorkOfEachCall(t *testing.T) {
+	const windowSeconds, distinctKeyCount = 3, 60_000
+	var table keyTable
+	expected, random := map[KeyHash]Key{}, rand.New(rand.NewPCG(1, 2))
+	maxUnmigratedCount, maxExpiredCount := 0, 0
+	for second := range uint32(40) {
+		for step := range []int{20_000, 20_000, 3000, 50, 50, 2000, 50}[second%7] {
+			before := table
+			table.expire(time.Duration(second) * time.Second)
+			hash := createTestHash(random.Uint64N(distinctKeyCount))
+			actual, found := table.find(hash)
+			if key := expected[hash]; found != (key.ExpirySeconds > second) || found && actual != key {
+				t.Fatalf("second=%d step=%d key=%+v: found=%v actual=%+v", second, step, key, found, actual)
+			}
+			if !found {
+				expected[hash] = Key{Hash: hash, Offset: uint64(step), ExpirySeconds: second + windowSeconds}
+				table.insert(new(expected[hash]))
+			}
+			if removedCount := int(table.firstSerial - before.firstSerial); table.count > 1 && removedCount > minRemovalKeys+maxRemovalKeys {
+				t.Fatalf("second=%d step=%d: removedCount=%d", second, step, removedCount)
+			}
+			maxUnmigratedCount, maxExpiredCount = max(maxUnmigratedCount, table.unmigratedCount), max(maxExpiredCount, table.expiredCount)
+		}
+	}
+	require.Greater(t, maxUnmigratedCount, 10_000)
+	require.Greater(t, maxExpiredCount, 10_000)
+}
+
+// BenchmarkKeyTable reports the longest call at 40,000 keys per second of log time, with 4.8 million live keys.
+func BenchmarkKeyTable(b *testing.B) {
+	const keyRate, windowSeconds = 40_000, 120
+	var longest time.Duration
+	for b.Loop() {
+		var table keyTable
+		for number := range uint64(keyRate * (windowSeconds + 30)) {
+			startTime, key := time.Now(), Key{Hash: createTestHash(number), ExpirySeconds: uint32(number/keyRate) + windowSeconds}
+			table.expire(time.Duration(number) * time.Second / keyRate)
+			if _, found := table.find(key.Hash); !found {
+				table.insert(&key)
+			}
+			longest = max(longest, time.Since(startTime))
+		}
+	}
+	b.ReportMetric(longest.Seconds()*1000, "longest-ms")
 }

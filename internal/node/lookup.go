@@ -1,0 +1,89 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/replica"
+)
+
+// lookupPageEntries is how many unapplied entries a key lookup takes from the shard at a time.
+const lookupPageEntries = 128
+
+// keyLookup searches a log from its end towards its start.
+type keyLookup struct {
+	node  *Node
+	key   []byte
+	limit int
+	// beforeOffset is where the part of the log that is still to be searched ends.
+	beforeOffset uint64
+	matches      []record.Stored
+	sizeBytes    int
+	isDone       bool
+}
+
+// LookupKey returns at most limit records that have key and an offset below beforeOffset, newest first. It is
+// linearizable. Fewer records than limit may also mean that the response has reached 4 MiB.
+func (n *Node) LookupKey(ctx context.Context, log ids.LogID, key []byte, beforeOffset uint64, limit int) ([]record.Stored, error) {
+	lookup := &keyLookup{node: n, key: key, limit: limit, beforeOffset: beforeOffset}
+	selectTail := func(r *replica.Replica) []replica.CommittedEntry {
+		return r.TailByKey(key, lookup.beforeOffset, lookupPageEntries)
+	}
+	// Only the first page needs a read barrier: committed records never change.
+	for isFirstPage := true; !lookup.isDone; isFirstPage = false {
+		if err := n.readView(ctx, log, isFirstPage, selectTail, func(view *logView) error { return lookup.searchView(ctx, view) }); err != nil {
+			return nil, err
+		}
+	}
+	return lookup.matches, nil
+}
+
+// searchView searches the view's tail, which is newest first, and the store if that was the tail's last page.
+func (l *keyLookup) searchView(ctx context.Context, view *logView) error {
+	var found []record.Stored
+	for i := range view.tail {
+		found = found[:0]
+		if err := l.node.scanTail(ctx, &logView{log: view.log, tail: view.tail[i : i+1]}, func(stored record.Stored) bool {
+			if stored.Offset < l.beforeOffset && bytes.Equal(stored.Key, l.key) {
+				found = append(found, stored)
+			}
+			return true
+		}); err != nil {
+			return err
+		}
+		slices.Reverse(found)
+		l.beforeOffset = view.tail[i].Result.Offset
+		if l.addMatches(found, view.FirstOffset); l.isDone {
+			return nil
+		}
+	}
+	if len(view.tail) == lookupPageEntries {
+		return nil
+	}
+	return l.node.readDisk(ctx, defaultReadBytes, func() error {
+		applied, err := l.node.engine.LookupKey(view.log, l.key, min(l.beforeOffset, view.AppliedOffset), l.limit-len(l.matches), maxReadBytes-l.sizeBytes)
+		if err == nil {
+			l.addMatches(applied, view.FirstOffset)
+			l.isDone = true
+		}
+		return err
+	})
+}
+
+// addMatches adds a prefix of records, which are newest first.
+func (l *keyLookup) addMatches(records []record.Stored, firstOffset uint64) {
+	for _, stored := range records {
+		l.sizeBytes += stored.EncodedSize()
+		if stored.Offset < firstOffset || len(l.matches) > 0 && l.sizeBytes > maxReadBytes {
+			l.isDone = true
+			return
+		}
+		if l.matches = append(l.matches, stored); len(l.matches) >= l.limit {
+			l.isDone = true
+			return
+		}
+	}
+}

@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/sequencer"
+)
+
+// keyFilterBitCount is the number of bits that one key sets.
+const keyFilterBitCount = 5
+
+// keyFilter is a Bloom filter of the record keys in one entry. It spares a key lookup the payloads of the
+// unapplied entries, which may be on disk. It stops excluding entries that have more than about 30 distinct keys.
+type keyFilter uint64
+
+func newKeyFilter(key []byte) (filter keyFilter) {
+	hash := xxh3.Hash(key)
+	for range keyFilterBitCount {
+		filter |= 1 << (hash % 64)
+		hash /= 64
+	}
+	return filter
+}
+
+// computeKeyFilter returns the filter of an entry payload that stored records.
+func computeKeyFilter(data []byte) (filter keyFilter) {
+	var payload sequencer.Payload
+	_ = payload.Decode(data) // The sequencer has accepted it.
+	for records := record.NewIterator(payload.Body); filter != ^keyFilter(0) && records.Next(); {
+		if key := records.Key(); len(key) > 0 {
+			filter |= newKeyFilter(key)
+		}
+	}
+	return filter
+}

@@ -1,0 +1,172 @@
+package sequencer
+
+import (
+	"encoding/binary"
+	"sort"
+	"time"
+)
+
+const (
+	keysPerChunk = 128
+	minSlotCount = 16
+	// The load of an index stays between minLoadPercent and maxLoadPercent, which costs 5 to 11.5 bytes per key.
+	// After growth, the old and the new index together cost 12.
+	minLoadPercent, resizedLoadPercent, maxLoadPercent = 35, 58, 80
+	// migrationStepKeys is how many keys each call adds to a resized index.
+	migrationStepKeys = 32
+	// Each call of expire removes minRemovalKeys expired keys, and one more for each removalInterval of log time
+	// since the last call, up to maxRemovalKeys.
+	minRemovalKeys, maxRemovalKeys = 4, 2048
+	removalInterval                = 5 * time.Microsecond
+
+	occupiedBit = 1 << 31
+)
+
+// keyTable is a queue of keys in expiry order with an open-addressing index. Neither holds pointers per key, so
+// the garbage collector does not scan them. It runs on a shard's event loop, so no call does work in proportion to
+// the number of keys: both resizing and the removal of expired keys are spread over later calls.
+type keyTable struct {
+	chunks []*[keysPerChunk]encodedKey
+	// head is the position of the oldest key in chunks[0].
+	head int
+	// The queue holds expiredCount keys that wait for their removal, and then count live ones.
+	expiredCount, count int
+	// firstSerial is the serial number of the oldest key. Serial numbers have 31 bits and wrap around.
+	firstSerial uint32
+	// The first unmigratedCount keys are only in oldIndex, and all others are in index.
+	index, oldIndex keyIndex
+	unmigratedCount int
+	lastExpireTime  time.Duration
+}
+
+// keyIndex holds occupiedBit plus a serial number, or zero, in each slot.
+type keyIndex []uint32
+
+func (x keyIndex) getHomeSlot(hash []byte) int {
+	return int(uint64(binary.LittleEndian.Uint32(hash)) * uint64(len(x)) >> 32)
+}
+
+func (x keyIndex) getNextSlot(slot int) int {
+	if slot++; slot == len(x) {
+		return 0
+	}
+	return slot
+}
+
+func (t *keyTable) getLength() int { return t.expiredCount + t.count }
+
+func (t *keyTable) getByPosition(position int) *encodedKey {
+	position += t.head
+	return &t.chunks[position/keysPerChunk][position%keysPerChunk]
+}
+
+func (t *keyTable) getPosition(slotValue uint32) int {
+	return int((slotValue - t.firstSerial) &^ occupiedBit)
+}
+
+func (t *keyTable) getOldest() Key { return t.getByPosition(t.expiredCount).decode() }
+
+func (t *keyTable) find(hash KeyHash) (Key, bool) {
+	for _, index := range [...]keyIndex{t.index, t.oldIndex} {
+		if index == nil {
+			break
+		}
+		for slot := index.getHomeSlot(hash[:]); index[slot] != 0; slot = index.getNextSlot(slot) {
+			position := t.getPosition(index[slot])
+			if key := t.getByPosition(position); position >= t.expiredCount && KeyHash(key[:16]) == hash {
+				return key.decode(), true
+			}
+		}
+	}
+	return Key{}, false
+}
+
+func (t *keyTable) insert(key *Key) {
+	length := t.getLength()
+	if t.oldIndex == nil && (length+1)*100 > len(t.index)*maxLoadPercent {
+		t.resizeIndex()
+	}
+	if t.head+length == len(t.chunks)*keysPerChunk {
+		t.chunks = append(t.chunks, new([keysPerChunk]encodedKey))
+	}
+	AppendKey(t.getByPosition(length)[:0], key)
+	t.addToIndex(length)
+	t.count++
+	t.migrateKeys()
+}
+
+func (t *keyTable) addToIndex(position int) {
+	slot := t.index.getHomeSlot(t.getByPosition(position)[:])
+	for t.index[slot] != 0 {
+		slot = t.index.getNextSlot(slot)
+	}
+	t.index[slot] = (t.firstSerial + uint32(position)) | occupiedBit
+}
+
+func (t *keyTable) resizeIndex() {
+	t.oldIndex, t.unmigratedCount = t.index, t.getLength()
+	t.index = make(keyIndex, max(t.getLength()*100/resizedLoadPercent, minSlotCount))
+}
+
+// migrateKeys goes from the newest key to the oldest. A migrated key stays in oldIndex, which is dropped before
+// removal reaches that key.
+func (t *keyTable) migrateKeys() {
+	for range min(t.unmigratedCount, migrationStepKeys) {
+		t.unmigratedCount--
+		t.addToIndex(t.unmigratedCount)
+	}
+	if t.unmigratedCount == 0 {
+		t.oldIndex = nil
+	}
+}
+
+// expire forgets the keys whose expiry is not after logTime.
+func (t *keyTable) expire(logTime time.Duration) {
+	if t.count == 0 {
+		return
+	}
+	if hasExpired(t.getOldest().ExpirySeconds, logTime) {
+		newCount := sort.Search(t.count, func(i int) bool {
+			return !hasExpired(t.getByPosition(t.expiredCount+i).decode().ExpirySeconds, logTime)
+		})
+		if t.expiredCount, t.count = t.expiredCount+newCount, t.count-newCount; t.count == 0 {
+			*t = keyTable{}
+			return
+		}
+	}
+	for range min(t.expiredCount, minRemovalKeys+int(min((logTime-t.lastExpireTime)/removalInterval, maxRemovalKeys))) {
+		t.removeOldest()
+	}
+	t.lastExpireTime = logTime
+	if t.oldIndex == nil && len(t.index) > minSlotCount && t.getLength()*100 < len(t.index)*minLoadPercent {
+		t.resizeIndex()
+	}
+	t.migrateKeys()
+}
+
+// removeOldest uses backward-shift deletion, so that the index needs no tombstones.
+func (t *keyTable) removeOldest() {
+	index := t.index
+	if t.unmigratedCount > 0 {
+		index = t.oldIndex
+		t.unmigratedCount--
+	}
+	free := index.getHomeSlot(t.getByPosition(0)[:])
+	for index[free] != t.firstSerial|occupiedBit {
+		free = index.getNextSlot(free)
+	}
+	size := len(index)
+	for slot := index.getNextSlot(free); index[slot] != 0; slot = index.getNextSlot(slot) {
+		home := index.getHomeSlot(t.getByPosition(t.getPosition(index[slot]))[:])
+		if (slot-home+size)%size >= (slot-free+size)%size {
+			index[free], free = index[slot], slot
+		}
+	}
+	index[free] = 0
+	t.firstSerial++
+	t.expiredCount--
+	if t.head++; t.head == keysPerChunk {
+		t.chunks[0] = nil
+		t.chunks, t.head = t.chunks[1:], 0
+	}
+}
