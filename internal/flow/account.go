@@ -5,6 +5,9 @@ package flow
 // should be busy errors into timeouts.
 var maxGuarantee = Amount{Bytes: 64 << 10, Entries: 64}
 
+// The last 1/headroomDivisor of the pool is for logs whose backlog is below 1/headroomShareDivisor of what is free.
+const headroomDivisor, headroomShareDivisor = 8, 128
+
 // Reserve says how much of the node's reserve a follower may use.
 type Reserve uint8
 
@@ -97,12 +100,20 @@ func (a *Account) AvailableBytes(resource Resource) int64 {
 	return min(free, thresholdFactors[resource]*free-a.used[resource])
 }
 
-// LeaderCredit returns how much the replica may propose. Its backlog may grow to what is free in the pool.
+// getThreshold returns the backlog up to which a leader may propose. That is what is free in the pool, except for a
+// headroom, which is given out in small parts. Checkpoints free the pool in bursts and other leaders fill it, so
+// without the headroom it is often full to the last entry, and then refuses even logs that have no backlog.
+func (a *Account) getThreshold() Amount {
+	free := a.getFree(a.pool.ordinaryLimit)
+	return free.Subtract(a.pool.ordinaryLimit.Divide(headroomDivisor)).Max(free.Divide(headroomShareDivisor))
+}
+
+// LeaderCredit returns how much the replica may propose.
 func (a *Account) LeaderCredit() Amount {
 	if a.isExempt {
 		return a.limitCredit(a.pool.limits.ReplicaBacklog)
 	}
-	return a.limitCredit(a.getFree(a.pool.ordinaryLimit).Subtract(a.backlog))
+	return a.limitCredit(a.getThreshold().Subtract(a.backlog))
 }
 
 // FollowerCredit returns how much the replica may accept from its leader. The threshold is twice a leader's,
@@ -118,8 +129,8 @@ func (a *Account) FollowerCredit(isDiskFull bool, reserve Reserve) Amount {
 	case reserve != NoReserve:
 		credit = a.getFree(a.pool.sharedReserveLimit)
 	default:
-		free := a.getFree(a.pool.ordinaryLimit)
-		credit = free.Add(free).Subtract(a.backlog).Min(free)
+		threshold := a.getThreshold()
+		credit = threshold.Add(threshold).Subtract(a.backlog).Min(a.getFree(a.pool.ordinaryLimit))
 		a.guarantee = a.guarantee.Max(credit.Min(maxGuarantee))
 		credit = credit.Max(a.guarantee.Min(a.getFree(a.pool.sharedReserveLimit)))
 	}

@@ -55,6 +55,19 @@ func TestLargestBacklogsLoseCreditFirst(t *testing.T) {
 	require.Equal(t, time.Second, pool.CheckpointInterval())
 }
 
+// Checkpoints and other leaders make the pool overshoot the level at which its own leaders stopped.
+func TestQuietLogKeepsCreditWhenThePoolOvershoots(t *testing.T) {
+	pool := createTestPool()
+	accounts := createAccounts(pool, 1000)
+	fillAccounts(accounts, (*Account).LeaderCredit)
+	for i := range accounts[:100] {
+		accounts[i].SetBacklog(accounts[i].Backlog().Add(Amount{16 << 10, 1}))
+	}
+	quiet := pool.NewAccount(false)
+	require.True(t, Amount{16 << 10, 1}.Fits(quiet.LeaderCredit()))
+	require.True(t, Amount{16 << 10, 1}.Fits(quiet.FollowerCredit(false, NoReserve)))
+}
+
 func TestReserveCompletesSomeSuffixes(t *testing.T) {
 	pool := createTestPool()
 	accounts := createAccounts(pool, 100)
