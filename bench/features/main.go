@@ -1,0 +1,109 @@
+// Command features times each client feature through the Go client, plain gRPC, HTTP and the command line, on a
+// cluster of three local processes, and prints Markdown tables. See journal/feature-timings.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/devcluster"
+)
+
+type options struct {
+	binary, parentDirectory                   string
+	largeCount, largeValueBytes               int
+	catchUpCount, lineCount, unappliedCount   int
+	sampleCount, commandSampleCount, loadRate int
+}
+
+// benchmark is one run. Its ctx ends on an interrupt.
+type benchmark struct {
+	options
+	ctx     context.Context
+	cluster *devcluster.Cluster
+	client  *client.Client
+}
+
+func main() {
+	var settings options
+	flag.StringVar(&settings.binary, "binary", "", "weir executable; by default it is built from this module")
+	flag.StringVar(&settings.parentDirectory, "data-dir", "", "directory in which the cluster's data is created and then deleted")
+	flag.IntVar(&settings.largeCount, "records", 10_000_000, "number of records in the large log")
+	flag.IntVar(&settings.largeValueBytes, "record-bytes", 100, "size of each value in the small and the large log")
+	flag.IntVar(&settings.catchUpCount, "catch-up-records", 500_000, "number of 1 KiB records in the log of the catch-up read")
+	flag.IntVar(&settings.lineCount, "lines", 1_000_000, "number of lines for 'weir append'")
+	flag.IntVar(&settings.unappliedCount, "unapplied", 40_000, "number of 1 KiB appends that wait for apply during lookups")
+	flag.IntVar(&settings.loadRate, "rate", 40_000, "1 KiB appends per second during the lookups under load")
+	flag.IntVar(&settings.sampleCount, "samples", 1000, "calls per cell; the command line gets a twentieth")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := runBenchmark(ctx, settings)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "features:", err)
+		os.Exit(1)
+	}
+}
+
+func runBenchmark(ctx context.Context, settings options) (err error) {
+	b := &benchmark{options: settings, ctx: ctx}
+	b.commandSampleCount = max(b.sampleCount/20, 1)
+	directory, err := os.MkdirTemp(b.parentDirectory, "weir-features-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	if b.binary == "" {
+		if b.binary, err = devcluster.BuildBinary(ctx, directory); err != nil {
+			return err
+		}
+	}
+	b.cluster, err = devcluster.Start(ctx, devcluster.Options{
+		Binary: b.binary, Directory: filepath.Join(directory, "cluster"), NodeCount: 3, NodeArguments: []string{"--fault-injection"},
+	})
+	if err != nil {
+		return err
+	}
+	defer b.cluster.Stop()
+	if b.client, err = client.New(b.cluster.Addresses(), client.WithAppendTimeout(appendTimeout)); err != nil {
+		return err
+	}
+	defer b.client.Close()
+	return b.printTables()
+}
+
+func (b *benchmark) printTables() error {
+	var logs []*testLog
+	for _, log := range []*testLog{
+		{name: "small", recordCount: 1000, valueBytes: b.largeValueBytes},
+		{name: "large", recordCount: b.largeCount, valueBytes: b.largeValueBytes},
+		{name: "catch-up", recordCount: b.catchUpCount, valueBytes: loadValueBytes},
+	} {
+		if err := b.createLog(log); err != nil {
+			return fmt.Errorf("create log %q: %w", log.name, err)
+		}
+		defer log.connection.Close()
+		logs = append(logs, log)
+	}
+	small, large, catchUp := logs[0], logs[1], logs[2]
+	for _, printTable := range []func() error{
+		func() error { return b.printCatchUpRates(catchUp, large) },
+		func() error { return b.printLatencies(small) },
+		func() error { return b.printLatencies(large) },
+		func() error { return b.printStressedLookups(large) },
+		func() error { return b.printLineAppend(small) },
+	} {
+		if err := printTable(); err != nil {
+			return err
+		}
+		fmt.Println()
+	}
+	return nil
+}
