@@ -34,5 +34,5 @@ Besides the checker's unit tests, the small scenarios ran against nodes with one
 
 - `s2` first reported 4% more bytes received than needed. It compared them with `applied_bytes`, which leaves out the frame headers. It now uses the size of the receiver's segments and indexes.
 - `s2-throttle` first judged progress by the reported lag, which falls only when a round of the transfer is installed. It now uses committed bytes minus received bytes.
-- Idle CPU first included one metrics scrape per second. The monitor now pauses for that measurement.
+- Idle CPU first included one metrics scrape per second. It then still read 4%, because the period included the first checkpoint of each new log; later 5 s periods read 1.4 to 2.4% on a busy machine. The monitor now pauses, and the scenario reports the first 15 s separately.
 - Stopping apply does not keep a follower behind, because snapshots bypass apply. A scenario that needs a lagging follower also limits its disk.

@@ -43,6 +43,21 @@ func (r *Run) RequireNoElection(countElections func() int64) {
 	r.Require(electionCount == 0, "no election (I4)", "%d", electionCount)
 }
 
+// measureCPUPercent returns the highest CPU use of any node over duration, without metrics scrapes.
+func measureCPUPercent(r *Run, duration time.Duration) (percent float64) {
+	r.monitor.isPaused.Store(true)
+	defer r.monitor.isPaused.Store(false)
+	initialSeconds := map[*Node]float64{}
+	for _, node := range r.Cluster.Nodes {
+		initialSeconds[node] = readCPUSeconds(node.PID())
+	}
+	r.Sleep(duration)
+	for node, initial := range initialSeconds {
+		percent = max(percent, 100*(readCPUSeconds(node.PID())-initial)/duration.Seconds())
+	}
+	return percent
+}
+
 func runSteadyLoad(r *Run, nodeCount int) {
 	r.StartCluster(Settings{NodeCount: nodeCount})
 	startTime := r.Now()
@@ -50,19 +65,9 @@ func runSteadyLoad(r *Run, nodeCount int) {
 	elapsed := r.Now() - startTime
 	r.Target(elapsed <= 5*time.Second, "logs created and readable in <= 5 s", "%d logs in %.2f s", len(logs), elapsed.Seconds())
 
-	r.monitor.isPaused.Store(true)
-	r.Sleep(Select(r, 0, 6*time.Second))
-	idleDuration := Select(r, 500*time.Millisecond, 10*time.Second)
-	initialSeconds := map[*Node]float64{}
-	for _, node := range r.Cluster.Nodes {
-		initialSeconds[node] = readCPUSeconds(node.PID())
-	}
-	r.Sleep(idleDuration)
-	idlePercent := 0.0
-	for node, initial := range initialSeconds {
-		idlePercent = max(idlePercent, 100*(readCPUSeconds(node.PID())-initial)/idleDuration.Seconds())
-	}
-	r.monitor.isPaused.Store(false)
+	// The first period includes the checkpoint of each new log, so the node is not idle yet.
+	r.Note("CPU after the creation", "%.1f%% on the busiest node", measureCPUPercent(r, Select(r, 250*time.Millisecond, 15*time.Second)))
+	idlePercent := measureCPUPercent(r, Select(r, 250*time.Millisecond, 15*time.Second))
 	r.Target(idlePercent <= 2, "idle CPU <= 2% of a core", "%.1f%% on the busiest node", idlePercent)
 
 	countElections := r.TrackCounter(MetricElections)
