@@ -43,6 +43,8 @@ type checkpointJob struct {
 	log           *appliedLog
 	durableIndex  uint64
 	importedBytes uint64
+	// isUrgent exempts the job from pacing.
+	isUrgent bool
 
 	primary *store.Store
 	index   uint64
@@ -78,6 +80,12 @@ func (e *Engine) scheduleCheckpoint(log *appliedLog) {
 	e.syncReady.Signal()
 }
 
+// setDirtyBytes requires e.mutex.
+func (e *Engine) setDirtyBytes(log *appliedLog, sizeBytes uint64) {
+	e.dirtyBytes += sizeBytes - log.dirtyBytes
+	log.dirtyBytes = sizeBytes
+}
+
 // takeCheckpointJob waits for work. It returns nil once the engine has stopped.
 func (e *Engine) takeCheckpointJob() *checkpointJob {
 	e.mutex.Lock()
@@ -87,8 +95,10 @@ func (e *Engine) takeCheckpointJob() *checkpointJob {
 		if log == nil {
 			e.syncReady.Wait()
 		} else if log.isInSyncQueue = false; log.canCheckpoint() {
-			log.needsCheckpoint, log.isCheckpointing, log.dirtyBytes = false, true, 0
-			return &checkpointJob{log: log, durableIndex: log.durableIndex, importedBytes: log.importedBytes}
+			job := &checkpointJob{log: log, durableIndex: log.durableIndex, importedBytes: log.importedBytes, isUrgent: e.dirtyBytes >= e.options.UrgentDirtyBytes}
+			log.needsCheckpoint, log.isCheckpointing = false, true
+			e.setDirtyBytes(log, 0)
+			return job
 		}
 	}
 	return nil
@@ -103,7 +113,7 @@ func (e *Engine) runSyncWorker() {
 			e.syncPacer.release()
 			return
 		}
-		if err := e.syncPacer.run(func() error { return e.syncJob(job) }); err != nil {
+		if err := e.syncPacer.run(job.isUrgent, func() error { return e.syncJob(job) }); err != nil {
 			_ = e.fail(fmt.Errorf("checkpoint log %d: %w", job.log.id, err))
 			return
 		}

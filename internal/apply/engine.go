@@ -44,6 +44,9 @@ type Options struct {
 	WAL       *wal.WAL
 	// Workers is the number of apply goroutines. The default is GOMAXPROCS, within 4 to 8.
 	Workers int
+	// UrgentDirtyBytes is the amount of applied data without a checkpoint from which segment fsyncs run
+	// concurrently, at the price of the WAL's latency. The default is 512 MiB.
+	UrgentDirtyBytes uint64
 	// MaxOpenFiles, SegmentBytes and BlockBytes are those of store.Options. Zero selects the default.
 	MaxOpenFiles             int
 	SegmentBytes, BlockBytes uint64
@@ -85,6 +88,8 @@ type Engine struct {
 	// syncQueues holds the logs that await a sync worker, and synced those that await the committer.
 	syncQueues syncQueues
 	synced     []*checkpointJob
+	// dirtyBytes is the sum over all logs.
+	dirtyBytes uint64
 	// Each condition variable uses mutex. logChanged wakes callers that wait for one log's state.
 	applyReady, syncReady, commitReady, logChanged sync.Cond
 }
@@ -92,6 +97,7 @@ type Engine struct {
 // New starts an engine. It lists options.Directory and opens no log.
 func New(options Options) (*Engine, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.UrgentDirtyBytes = cmp.Or(options.UrgentDirtyBytes, 512<<20)
 	options.Workers = cmp.Or(options.Workers, min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers))
 	directory, err := store.OpenDirectory(store.Options{
 		FS: options.FS, Path: options.Directory,

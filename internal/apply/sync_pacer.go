@@ -20,8 +20,13 @@ func (p syncPacer) acquire() { p.token <- struct{}{} }
 
 func (p syncPacer) release() { <-p.token }
 
-// run calls sync and releases the token, which the caller has acquired.
-func (p syncPacer) run(sync func() error) error {
+// run calls sync and releases the token, which the caller has acquired. An urgent fsync releases it at once: on a
+// saturated disk every fsync is slow, and one start per syncStagger would cap the checkpoints below the load.
+func (p syncPacer) run(isUrgent bool, sync func() error) error {
+	if isUrgent {
+		p.release()
+		return sync()
+	}
 	timer := time.AfterFunc(syncStagger, p.release)
 	err := sync()
 	if timer.Stop() {
