@@ -324,6 +324,16 @@ func TestFirstNodeToDrainDoesNotGetEveryLog(t *testing.T) {
 }
 
 // No single log falls far enough behind to be paused for its lag.
+func TestSaturatedDisksCauseNoTransfer(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	c.getNode(1).fsyncDelay, c.getNode(2).fsyncDelay, c.getNode(3).fsyncDelay = time.Second, 150*time.Millisecond, 150*time.Millisecond
+	c.runFor(6 * time.Second)
+	require.Zero(t, c.eventCounts[EventLeaderTransfer])
+	c.getNode(2).fsyncDelay = time.Millisecond
+	c.runFor(2 * diskHoldDuration)
+	require.Equal(t, ids.NodeID(2), c.findLeader(firstLog).node.id)
+}
+
 func TestFullPoolIsFreedBySnapshots(t *testing.T) {
 	const logCount = 32
 	limits := flow.NewLimits(flow.DefaultMemoryBytes)

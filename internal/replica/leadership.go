@@ -25,6 +25,11 @@ const (
 	// drainDuration is how long after all followers were behind in apply the leader's own apply is no
 	// reason to hand over. Without it, the node that drains first after a common slowdown gets every log.
 	drainDuration = 10 * time.Second
+	// diskHoldDuration is the same for slow fsyncs. When all disks are saturated, their delays vary by more than any
+	// margin, and a successor needs so long to persist its vote that the transfer ends in an election.
+	diskHoldDuration = 3 * time.Second
+	// hungFsyncDelay ends that hold.
+	hungFsyncDelay = 5 * time.Second
 	// healthierRatio is how many times smaller a successor's backlog must be.
 	healthierRatio = 4
 )
@@ -43,6 +48,7 @@ type leadershipState struct {
 	slowTime         time.Duration
 	nextTransferTime time.Duration
 	drainEndTime     time.Duration
+	diskHoldEndTime  time.Duration
 
 	// targetVoters is the argument of an unfinished ChangeConfiguration.
 	targetVoters []ids.ReplicaID
@@ -123,7 +129,11 @@ func (r *Replica) checkLeaderSpeed(now time.Duration) {
 		if !slices.ContainsFunc(r.getFollowers(), func(f raft.FollowerStatus) bool { return !r.host.GetHealth(f.ID.Node()).IsApplyBehind() }) {
 			l.drainEndTime = now + drainDuration
 		}
-		if now >= l.nextTransferTime && r.core.Transferee() == 0 && (health.HasDiskFault() || now >= l.drainEndTime) {
+		if !slices.ContainsFunc(r.getFollowers(), func(f raft.FollowerStatus) bool { return !r.host.GetHealth(f.ID.Node()).HasDiskFault() }) {
+			l.diskHoldEndTime = now + diskHoldDuration
+		}
+		isHeld := now < l.diskHoldEndTime && !health.DiskFull && health.FsyncDelay < hungFsyncDelay
+		if !isHeld && now >= l.nextTransferTime && r.core.Transferee() == 0 && (health.HasDiskFault() || now >= l.drainEndTime) {
 			target := r.selectSuccessor(func(follower *raft.FollowerStatus) bool { return r.isHealthier(follower, health, isBacklogged) })
 			if target != 0 && r.TransferLeadership(target) == nil {
 				l.nextTransferTime = now + transferInterval
