@@ -35,8 +35,8 @@ type index struct {
 	keys []keyEntry
 	// annotations is a sequence of (offset uint64, size uint8, bytes).
 	annotations []byte
-	// isNeeded, unless nil, selects the sections (see sealed.go) whose keys and annotations addBlock keeps.
-	isNeeded func(section int) bool
+	// isSkipped marks the sections (see sealed.go) whose keys and annotations addBlock drops.
+	isSkipped *[sectionCount]bool
 }
 
 // addFrame indexes the frame at start in the segment that begins at stream byte segmentByte.
@@ -96,7 +96,7 @@ func (x *index) addBlock(buffer []byte, limit uint64) int {
 	}
 	x.end = end
 	x.addKeys(body[keysAt:annotationsAt])
-	if x.isNeeded == nil || x.isNeeded(annotationSection) {
+	if x.isSkipped == nil || !x.isSkipped[annotationSection] {
 		x.annotations = append(x.annotations, body[annotationsAt:]...)
 	}
 	return int(size)
@@ -111,7 +111,7 @@ func appendKeys(buffer []byte, keys []keyEntry) []byte {
 
 func (x *index) addKeys(encoded []byte) {
 	for ; len(encoded) >= 8; encoded = encoded[8:] {
-		if key := keyEntry(binary.LittleEndian.Uint64(encoded)); x.isNeeded == nil || x.isNeeded(getBucket(key.keyHash())) {
+		if key := keyEntry(binary.LittleEndian.Uint64(encoded)); x.isSkipped == nil || !x.isSkipped[getBucket(key.keyHash())] {
 			x.keys = append(x.keys, key)
 		}
 	}

@@ -114,10 +114,10 @@ func (s *Store) LookupKey(key []byte, query Query, limit Position) ([]record.Sto
 	}
 	result, keyHash := collector{Query: query}, hashKey(key)
 	err := s.visitSegments(query.From, limit, func(v view) (bool, error) {
-		x, err := s.loadIndex(v, getBucket(keyHash))
+		keys, err := s.loadKeys(v, keyHash)
 		previous := ^keyEntry(0)
-		for i := len(x.keys) - 1; i >= 0 && err == nil && !result.isFull; i-- {
-			entry := x.keys[i]
+		for i := len(keys) - 1; i >= 0 && err == nil && !result.isFull; i-- {
+			entry := keys[i]
 			// A frame with several records of one key has several equal entries.
 			if entry.keyHash() == keyHash && entry != previous && v.start.Byte+entry.fileOffset() < v.limit {
 				err, previous = v.collectKey(&result, key, entry.fileOffset()), entry
@@ -129,6 +129,17 @@ func (s *Store) LookupKey(key []byte, query Query, limit Position) ([]record.Sto
 		return nil, err
 	}
 	return result.records, nil
+}
+
+// loadKeys returns key entries of v in stream order, among them all that have keyHash.
+func (s *Store) loadKeys(v view, keyHash uint32) ([]keyEntry, error) {
+	if v.isSealed {
+		if keys, err := v.findKeys(v.end, keyHash); err == nil {
+			return keys, nil
+		}
+	}
+	x, err := s.loadIndex(v, getBucket(keyHash))
+	return x.keys, err
 }
 
 func (s *Store) findFrameEnd(start, limit Position) (Position, error) {
@@ -143,10 +154,12 @@ func (s *Store) findFrameEnd(start, limit Position) (Position, error) {
 // collectKey adds the records with key in the frame at fileOffset, newest first.
 func (v view) collectKey(result *collector, key []byte, fileOffset uint64) error {
 	available := v.limit - v.start.Byte - fileOffset
-	data, err := v.data.readAt(make([]byte, min(minReadBytes, available)), fileOffset)
+	buffer := acquireScratchBuffer()
+	defer buffer.release()
+	data, err := v.data.readAt(buffer.resize(min(minReadBytes, available)), fileOffset)
 	size := getFrameSize(data)
 	if err == nil && size > uint64(len(data)) && size <= available {
-		data, err = v.data.readAt(make([]byte, size), fileOffset)
+		data, err = v.data.readAt(buffer.resize(size), fileOffset)
 	}
 	if err != nil {
 		return err
@@ -156,7 +169,7 @@ func (v view) collectKey(result *collector, key []byte, fileOffset uint64) error
 		return fmt.Errorf("%s: %w: invalid frame at file offset %d", v.data.path, ErrCorrupt, fileOffset)
 	}
 	var matches []record.Stored
-	// The copy keeps a small record from pinning a large frame.
+	// The copy outlives buffer.
 	err = f.visitRecords(key, func(r record.Stored) {
 		decoded, _ := record.DecodeBatch(record.Append(nil, r.Record))
 		r.Record = decoded[0]

@@ -45,10 +45,10 @@ func encodeSealedIndex(start Position, x *index) []byte {
 	return encoded
 }
 
-// readSection returns an index in which only the given section's field is set.
-func (s *segment) readSection(end Position, section int) (*index, error) {
+// readSectionBody returns the verified content of a section, in buffer.
+func (s *segment) readSectionBody(end Position, section int, buffer *scratchBuffer) ([]byte, error) {
 	invalid := func() error { return fmt.Errorf("%s: %w: invalid section %d", s.sealed.path, ErrCorrupt, section) }
-	bounds, err := s.sealed.readAt(make([]byte, 8), uint64(4*section))
+	bounds, err := s.sealed.readAt(buffer.resize(8), uint64(4*section))
 	if err != nil {
 		return nil, err
 	} else if len(bounds) < 8 {
@@ -59,7 +59,7 @@ func (s *segment) readSection(end Position, section int) (*index, error) {
 	if high < low+checksumSize || high-low > 8*(end.Byte-s.start.Byte)+sectionTableSize {
 		return nil, invalid()
 	}
-	data, err := s.sealed.readAt(make([]byte, high-low), low)
+	data, err := s.sealed.readAt(buffer.resize(high-low), low)
 	if err != nil {
 		return nil, err
 	} else if uint64(len(data)) < high-low {
@@ -69,11 +69,33 @@ func (s *segment) readSection(end Position, section int) (*index, error) {
 	if xxh3.HashSeed(body, getSectionSeed(s.start, end, section)) != binary.LittleEndian.Uint64(data[len(body):]) {
 		return nil, invalid()
 	}
+	return body, nil
+}
+
+// findKeys returns the entries of a sealed segment that have keyHash, in stream order.
+func (s *segment) findKeys(end Position, keyHash uint32) (keys []keyEntry, err error) {
+	buffer := acquireScratchBuffer()
+	defer buffer.release()
+	body, err := s.readSectionBody(end, getBucket(keyHash), buffer)
+	for ; len(body) >= 8; body = body[8:] {
+		if key := keyEntry(binary.LittleEndian.Uint64(body)); key.keyHash() == keyHash {
+			keys = append(keys, key)
+		}
+	}
+	return keys, err
+}
+
+// readSection returns an index in which only the given section's field is set.
+func (s *segment) readSection(end Position, section int) (*index, error) {
+	body, err := s.readSectionBody(end, section, new(scratchBuffer))
+	if err != nil {
+		return nil, err
+	}
 	x := &index{end: s.start}
 	switch section {
 	case summarySection:
 		if x.addBlock(body, end.Byte) == 0 {
-			return nil, invalid()
+			return nil, fmt.Errorf("%s: %w: invalid summary", s.sealed.path, ErrCorrupt)
 		}
 	case annotationSection:
 		x.annotations = body

@@ -3,12 +3,32 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 )
 
 const scanBufferSize = 64 << 10
 
 var scanBuffers = sync.Pool{New: func() any { return new([scanBufferSize]byte) }}
+
+// scratchBuffer is reusable memory for a read whose result is copied before release.
+type scratchBuffer struct{ data []byte }
+
+var scratchBuffers = sync.Pool{New: func() any { return new(scratchBuffer) }}
+
+func acquireScratchBuffer() *scratchBuffer { return scratchBuffers.Get().(*scratchBuffer) }
+
+// resize returns size bytes with arbitrary content.
+func (b *scratchBuffer) resize(size uint64) []byte {
+	b.data = slices.Grow(b.data[:0], int(size))[:size]
+	return b.data
+}
+
+func (b *scratchBuffer) release() {
+	if cap(b.data) <= maxReadBytes {
+		scratchBuffers.Put(b)
+	}
+}
 
 // segment is one run of the stream. Store.mutex guards the fields that change.
 type segment struct {
@@ -84,10 +104,15 @@ func (s *segment) scan(from Position, limit uint64, visit frameVisitor) (Positio
 
 // readBlocks returns the valid blocks that end at or before stream byte limit, and their size in the file.
 func (s *segment) readBlocks(limit uint64, isNeeded func(section int) bool) (x *index, fileSize uint64) {
-	x = &index{end: s.start, isNeeded: isNeeded}
+	x = &index{end: s.start, isSkipped: new([sectionCount]bool)}
+	for section := range x.isSkipped {
+		x.isSkipped[section] = isNeeded != nil && !isNeeded(section)
+	}
 	// A read error leaves the index empty, and the caller scans the frames instead.
 	size, _ := s.blocks.getSize()
-	data, _ := s.blocks.readAt(make([]byte, size), 0)
+	buffer := acquireScratchBuffer()
+	defer buffer.release()
+	data, _ := s.blocks.readAt(buffer.resize(uint64(size)), 0)
 	for {
 		blockSize := x.addBlock(data[fileSize:], limit)
 		if blockSize == 0 {
