@@ -65,6 +65,8 @@ type Replica struct {
 
 	state          *sequencer.State
 	sequencedIndex uint64
+	// replayIndex is the last index at the start. The sequencer must load the payloads up to it from the WAL.
+	replayIndex uint64
 	// decisions belongs to the entries in (apply.appliedIndex, sequencedIndex].
 	decisions queue[decision]
 
@@ -111,7 +113,7 @@ func New(config Config, host Host) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start replica=%v of log=%d: %w", config.ID, config.Log, err)
 	}
-	r.leadership.term = config.HardState.Term
+	r.leadership.term, r.replayIndex = config.HardState.Term, r.core.LastIndex()
 	r.updateAccount()
 	return r, nil
 }

@@ -206,3 +206,19 @@ func FuzzDecodeCheckpoint(f *testing.F) {
 		}
 	})
 }
+
+func TestReplicaIsRecoveringUntilItHasReplayedItsWAL(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	require.Equal(t, CodeOK, c.appendAndWait(encodeAppend(sequencer.Header{}, []byte("record"))).Code)
+	c.runFor(10 * time.Millisecond)
+	c.stopNode(3)
+	c.startNode(3)
+	restarted, commitIndex := c.getMember(3, firstLog).replica, c.findLeader(firstLog).replica.Status().CommitIndex
+	for restarted.Status().CommitIndex < commitIndex {
+		c.runFor(10 * time.Microsecond)
+	}
+	require.Zero(t, restarted.Status().NextOffset)
+	require.Equal(t, StateRecovering, restarted.Status().State)
+	c.runFor(time.Second)
+	require.Equal(t, StateReplicating, restarted.Status().State)
+}

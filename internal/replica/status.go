@@ -28,7 +28,7 @@ const (
 	StateReplicating FlowState = "replicating"
 	// StatePaused means that the leader has stopped sending entries.
 	StatePaused FlowState = "paused"
-	// StateRecovering means that the replica receives a snapshot.
+	// StateRecovering means that the replica receives a snapshot, or replays its WAL after a restart.
 	StateRecovering FlowState = "recovering"
 )
 
@@ -98,7 +98,9 @@ func (r *Replica) Status() Status {
 	if r.apply.isApplying {
 		status.ApplyBehind = r.host.Now() - r.apply.behindTime
 	}
-	if r.recovery.request.TargetIndex > 0 || r.recovery.isInstalling {
+	// A replica that is replaying would acknowledge nothing as a leader, so the next node must not stop yet.
+	isReplaying := r.sequencedIndex < min(r.replayIndex, commitIndex)
+	if r.recovery.request.TargetIndex > 0 || r.recovery.isInstalling || isReplaying {
 		status.State = StateRecovering
 	}
 	switch r.core.Role() {
