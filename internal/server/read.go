@@ -98,7 +98,7 @@ func (s *logService) Tail(request *weirv1.TailRequest, stream grpc.ServerStreami
 }
 
 // tailLog returns only on an error.
-func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStreamingServer[weirv1.TailResponse]) error {
+func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStreamingServer[weirv1.TailResponse]) (err error) {
 	ctx := stream.Context()
 	localNode, log, err := s.resolveLog(ctx, request.Log)
 	if err != nil {
@@ -111,9 +111,14 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 	if err != nil {
 		return err
 	}
+	sender := &tailSender{service: s, stream: stream}
+	defer func() { err = cmp.Or(sender.waitUntilWritten(), err) }()
 	for requestedBytes := readRequest.MaxBytes; ; {
 		readRequest.MaxBytes = s.responses.reserve(requestedBytes)
 		result, err := localNode.Read(ctx, readRequest)
+		if err == nil {
+			err = sender.waitUntilWritten()
+		}
 		s.responses.release(readRequest.MaxBytes)
 		if err != nil {
 			return err
@@ -125,9 +130,13 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 		}
 		// Only the start needs a read barrier: committed records never change.
 		readRequest.Linearizable = false
-		err = s.sendTailResponse(stream, &weirv1.TailResponse{Records: convertRecords(result.Records), NextOffset: nextOffset, EndOffset: endOffset})
+		err = sender.sendResponse(&weirv1.TailResponse{Records: convertRecords(result.Records), NextOffset: nextOffset, EndOffset: endOffset})
+		// The next read overlaps this write only while the budget is ample, and then its reservation covers it.
+		if err == nil && (readRequest.MaxBytes < defaultReadBytes || nextOffset >= endOffset) {
+			err = sender.waitUntilWritten()
+		}
 		if err == nil && nextOffset >= endOffset {
-			err = s.waitForRecord(localNode, log.ID, nextOffset, endOffset, stream)
+			err = s.waitForRecord(localNode, log.ID, nextOffset, endOffset, sender)
 		}
 		if err != nil {
 			return err
@@ -135,42 +144,61 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 	}
 }
 
-// sendTailResponse returns once the connection has taken response, so that a stuck reader holds only one.
-func (s *logService) sendTailResponse(stream grpc.ServerStream, response *weirv1.TailResponse) error {
-	if err := s.responses.checkRoom(response.Records); err != nil {
+// tailSender queues one response of a stream at a time, so that a stuck reader holds only that one.
+type tailSender struct {
+	service *logService
+	stream  grpc.ServerStream
+	queued  *queuedResponse
+}
+
+// sendResponse may be called again after waitUntilWritten.
+func (t *tailSender) sendResponse(response *weirv1.TailResponse) error {
+	if err := t.service.responses.checkRoom(response.Records); err != nil {
 		return err
 	}
-	queued := &queuedResponse{budget: s.responses, message: response, written: make(chan struct{})}
+	queued := &queuedResponse{budget: t.service.responses, message: response, written: make(chan struct{})}
+	if err := t.stream.SendMsg(queued); err != nil {
+		queued.release()
+		return err
+	}
+	t.queued = queued
+	return nil
+}
+
+// waitUntilWritten returns once the connection has taken the last response.
+func (t *tailSender) waitUntilWritten() error {
+	queued := t.queued
+	if queued == nil {
+		return nil
+	}
+	t.queued = nil
 	defer queued.release()
-	if err := stream.SendMsg(queued); err != nil {
-		return err
-	}
 	select {
 	case <-queued.written:
 		return nil
-	case <-stream.Context().Done():
-		return status.FromContextError(stream.Context().Err()).Err()
-	case <-s.stopping:
+	case <-t.stream.Context().Done():
+		return status.FromContextError(t.stream.Context().Err()).Err()
+	case <-t.service.stopping:
 		return errStopping
 	}
 }
 
-// waitForRecord sends heartbeats on stream until the record at offset is committed.
-func (s *logService) waitForRecord(localNode Node, log ids.LogID, offset, endOffset uint64, stream grpc.ServerStreamingServer[weirv1.TailResponse]) error {
+// waitForRecord sends heartbeats until the record at offset is committed.
+func (s *logService) waitForRecord(localNode Node, log ids.LogID, offset, endOffset uint64, sender *tailSender) error {
 	for {
 		select {
 		case <-s.stopping:
 			return errStopping
 		default:
 		}
-		ctx, cancel := context.WithTimeout(stream.Context(), weirv1.TailHeartbeatInterval*9/10)
+		ctx, cancel := context.WithTimeout(sender.stream.Context(), weirv1.TailHeartbeatInterval*9/10)
 		err := localNode.WaitForOffset(ctx, log, offset)
 		isHeartbeatDue := ctx.Err() != nil
 		cancel()
 		if err == nil || !isHeartbeatDue {
 			return err
 		}
-		if err := s.sendTailResponse(stream, &weirv1.TailResponse{NextOffset: offset, EndOffset: endOffset}); err != nil {
+		if err := cmp.Or(sender.sendResponse(&weirv1.TailResponse{NextOffset: offset, EndOffset: endOffset}), sender.waitUntilWritten()); err != nil {
 			return err
 		}
 	}

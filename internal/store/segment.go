@@ -112,7 +112,7 @@ func (s *segment) readBlocks(limit uint64, isNeeded func(section int) bool) (x *
 	size, _ := s.blocks.getSize()
 	buffer := acquireScratchBuffer()
 	defer buffer.release()
-	data, _ := s.blocks.readAt(buffer.resize(uint64(size)), 0)
+	data, _ := s.blocks.readAt(buffer.resize(size), 0)
 	for {
 		blockSize := x.addBlock(data[fileSize:], limit)
 		if blockSize == 0 {
