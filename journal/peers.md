@@ -1,0 +1,101 @@
+# Measuring weir beside its peers and the hardware
+
+A figure means little without the peers and the hardware limit on the same machine. `bench/peers` and `bench/roofline` measure them; [bench/README.md](../bench/README.md) defines each figure.
+
+All runs are from 2027-01-08, on an otherwise idle 32-core AMD EPYC virtual machine whose host is shared. Three nodes and the generator shared one ext4 disk. The load was 2,000 logs, 3 replicas, 1 KiB records and Zipf 0.8. **Each rate lasted only 4 or 5 s**, about one checkpoint interval or less, so none of these rates is shown to be sustainable.
+
+## Roofline
+
+```sh
+go run ./bench/roofline -data-dir data -duration 600ms -file-bytes 134217728
+```
+
+Ranges over six runs, each just before one of weir's runs below.
+
+| Pattern | 16 KiB + fdatasync, p50 ms | p99 ms | 3 writers of 1 MiB, MB/s |
+|---|---|---|---|
+| Buffered, growing file | 0.25 to 0.36 | 0.41 to 0.54 | 1,073 to 1,723 |
+| O_DIRECT, growing file | 0.22 to 0.31 | 0.37 to 0.47 | 1,461 to 2,082 |
+| Buffered, pre-written file | 0.15 to 0.22 | 0.26 to 0.35 | 2,363 to 3,396 |
+| O_DIRECT, pre-written file | 0.12 to 0.17 | 0.24 to 0.33 | 1,963 to 2,574 |
+
+The loopback round trip was 0.016 to 0.020 ms, so the latency floor is 0.15 to 0.21 ms. The ceiling with a WAL and buffered segments is 265,000 to 340,000 appends/s. Writing each payload once would allow 503,000 to 678,000. These are bursts of 0.6 s into three files, and probably overstate the sustained rate into 6,000.
+
+## weir: 7984846 against the tag `baseline`
+
+```sh
+peers --systems weir=./weir.bin --logs 2000 --rates 80000,120000,160000,200000,250000,320000 \
+  --duration 5s --rounds 1 --timeout 25s --data-dir data
+```
+
+The two servers alternated, three runs each, both with the client of 7984846. Every run passed verification, of 3.7 to 5.5 million records. A cell lists the runs in order.
+
+| Offered/s | p99 ms | CPU µs per append | `baseline` p99 ms | `baseline` CPU µs |
+|---|---|---|---|---|
+| 40,000 | 6.4, 6.0, 6.1 | 203, 192, 203 | 24, 19, 19 | 195, 199, 207 |
+| 80,000 | 11, 11, 11 | 132, 128, 135 | 43, 45, 40 | 159, 140, 139 |
+| 120,000 | 15, 23, 25 | 102, 100, 104 | 59, 43, 42 | 127, 106, 108 |
+| 160,000 | 24, 27, 36 | 90, 87, 89 | 184, 67, 91 | 112, 94, 86 |
+| 200,000 | 39, 29, 85 | 74, 74, 68 | 134, missed, missed | 93, 82, 81 |
+
+| | 7984846 | `baseline` |
+|---|---|---|
+| p50 and p99.9 at 40,000/s, ms | 2.3 to 2.4, and 7.9 to 8.6 | 2.1 to 2.4, and 32 to 41 |
+| Highest rate with p99 <= 50 ms and no miss | 200,000, 200,000, **160,000** | **80,000**, 120,000, 120,000 |
+| Goodput with 250,000/s offered | 222,516, **84,367**, 201,560 | 211,653, 197,572, 184,240 |
+| Goodput with 320,000/s offered | **81,992**, not run, **89,098** | 214,769, not run, not run |
+| Highest RSS of a node | 830 MiB | 830 MiB |
+| Highest CPU steal | 3.5% | 11.3% |
+
+The worst run's highest rate is about half of the disk ceiling that was measured just before it, and the best runs reach about 60%.
+
+**Open problem: goodput collapses past saturation.** In all three runs of 7984846 it fell below 90,000/s, with no CPU steal to explain it. `baseline` kept at least 184,000/s at those rates. The cause was not investigated. The overload handling changed between the two commits, and is the first place to look.
+
+## Peers
+
+The same flags for all: `--logs 2000 --duration 4s --settle 1s --rounds 1 --data-dir data`, and:
+
+```sh
+peers --systems weir=./weir.bin --rates 40000                    # de44205
+peers --systems dragonboat --rates 20000,80000,120000,160000
+peers --systems nats --rates 15000,80000
+peers --systems nats-fsync --rates 2500,5000
+```
+
+The four alternated, three runs each, on another instance of the same machine type. Versions: NATS 2.15.3 and Dragonboat v4 of 2022-12-29.
+
+| | weir | NATS, fsync | NATS, default | Dragonboat |
+|---|---|---|---|---|
+| p50 ms at 40,000/s | 2.5, 2.4, 2.2 | 68 to 70% missed | 5.6, 8.0, 6.3 | 84, 16, 12 |
+| p99 ms at 40,000/s | 11.0, 6.5, 4.9 | | 110, 136, 98 | 703, 232, 102 |
+| CPU µs per append at 40,000/s | 199 to 212 | | 464 to 473 | 531 to 559 |
+| RSS MiB at 40,000/s | 233 to 247 | 1,709 to 1,737 | 1,649 to 1,755 | 3,130 to 5,146 |
+| Highest tried rate with p99 <= 50 ms and no miss | see above | 2,500, 5,000, 2,500 | 15,000 in all | none, 20,000, 20,000 |
+| Highest goodput | see above | 4,829 to 4,996 | 78,440 to 78,938 | 109,807, 157,678, 157,954 |
+| Highest CPU steal, % | 1.0, 0.1, 0.0 | 0.7, 0.8, 0.4 | 0.4, 2.7, 1.4 | **19.6, 9.6**, 4.9 |
+| Verification | passed | **not completed** | passed | passed |
+
+Read these with care:
+
+- The peers got few rates. Their highest rates are lower bounds: 30,000/s was not tried on Dragonboat, nor anything between 15,000 and 40,000/s on NATS. Default NATS, and Dragonboat in two runs, kept up with the highest rate offered, so their peak goodput is unknown.
+- CPU steal disturbed Dragonboat's first two runs. Compare with the third.
+- All three NATS runs with fsync hit an outer time limit of 54 s after their last rate, and were killed before verification ended. Their figures are unverified.
+
+At 40,000/s weir uses less than half of either peer's CPU time. Its worst highest rate is 8 times Dragonboat's best tried one. Its peak goodput, 199,000 to 223,000/s, is at most 1.4 times Dragonboat's.
+
+## Not measured
+
+- Peak goodput with 1 and 48 logs, which suit the peers better. Those shapes had only short functional runs.
+- Any rate held for 60 s, with retention or with a check that the backlog is flat. The command sets no retention.
+- The full default comparison in one invocation. Its duration and size in the README are estimates.
+- One append at a time, faults, TLS, other record sizes, and system calls or packets per append.
+- The peers' settings were not tuned here. `GOMAXPROCS=8` and 8 accounts for NATS, and Dragonboat's election timeout, come from brief earlier tuning.
+
+## Decisions
+
+- **One sequence of rates per cluster.** Creating 2,000 groups takes a peer 13 to 18 s, so a search with a new cluster for each rate is too slow. One increasing sequence gives the latency, the highest rate and the peak. The cost is that a rate inherits the backlog of the one before.
+- **Goodput counts acknowledgements that arrive during the step.** Counting all that meet the 2 s deadline would credit a 4 s step with up to 6 s of work.
+- **A generator of its own.** `internal/bench` is built on weir's client, and the comparison needs the same code for every system.
+- **weir starts through `weir dev`.** The first version used `internal/devcluster`, which failed on `baseline` because it passes a flag that did not exist then.
+- **Multiplexed Tan through `go:linkname`.** The pinned Dragonboat does not export the mode that suits thousands of groups.
+- **Ports below the ephemeral range.** With ports from `listen(0)`, one NATS cluster failed to start, probably because an outgoing connection took its port.
