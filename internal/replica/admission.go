@@ -131,6 +131,10 @@ func (r *Replica) checkAdmission(now time.Duration, size int64, deadline time.Du
 		cause.canWait = false
 		return cause
 	}
+	// Full disks also delay commits, so they are checked first: the error then names the cause.
+	if !r.hasDiskSpace(now) {
+		return refuseDiskFull
+	}
 	// The oldest uncommitted append has waited this long, so a new one probably will too.
 	var commitDelay time.Duration
 	if r.proposals.pending.length > 0 {
@@ -152,9 +156,6 @@ func (r *Replica) checkAdmission(now time.Duration, size int64, deadline time.Du
 	}
 	if r.account.AvailableBytes(flow.Uncommitted) < size {
 		return refuseTransient
-	}
-	if !r.hasDiskSpace(now) {
-		return refuseDiskFull
 	}
 	if r.credit.isStarved = !entry.Fits(r.account.LeaderCredit()); r.credit.isStarved {
 		return refuseBacklog

@@ -242,15 +242,12 @@ func runFullDisks(r *Run) {
 
 	fullTime := r.Now()
 	r.SetFaults(diskFull, r.Cluster.Nodes...)
-	r.WaitUntil(CallTimeout, "an append gets an explicit error", func() error {
-		_, err := Call(r, r.GetLogService(r.FindLeader(filler)).Append, &weirv1.AppendRequest{Log: filler.Name, Records: []*weirv1.Record{{}}})
-		if err == nil || !strings.Contains(err.Error(), "disks are full") {
-			return fmt.Errorf("err=%v", err)
-		}
-		r.Require(true, "full disks refuse an append explicitly", "%v", err)
-		return nil
-	})
+	// An append that is admitted before the leader notices can only time out. A deadline later, none may be admitted.
 	r.Sleep(Deadline)
+	for _, fullLog := range logs {
+		_, err := Call(r, r.GetLogService(r.FindLeader(fullLog)).Append, &weirv1.AppendRequest{Log: fullLog.Name, Records: []*weirv1.Record{{}}})
+		r.Require(err != nil && strings.Contains(err.Error(), "disks are full"), "full disks refuse an append explicitly", "%v", err)
+	}
 	readValue(r, log, 0)
 	readValue(r, log, log.acknowledgedEnd.Load()-1)
 	_, err := Call(r, r.Client.Admin().DeleteLog, &weirv1.DeleteLogRequest{Name: filler.Name})

@@ -40,10 +40,10 @@ func (r *Run) waitForCatalogVoters() (voters []*Node) {
 				voters = append(voters, r.Cluster.FindNode(node.Name))
 			}
 		}
-		if len(voters) != 5 {
-			return fmt.Errorf("voters=%v, err=%v", ListNames(voters...), err)
+		if err == nil && len(voters) != 5 {
+			return fmt.Errorf("voters=%v", ListNames(voters...))
 		}
-		return nil
+		return err
 	})
 	return voters
 }

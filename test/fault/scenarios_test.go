@@ -3,6 +3,7 @@ package fault
 import (
 	"flag"
 	"runtime"
+	"slices"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +12,10 @@ import (
 )
 
 var clusterCount = flag.Int("clusters", min(runtime.NumCPU()+1, 8), "number of scenarios that run at the same time")
+
+// largeScenarios start 6 to 12 nodes, and run one after another. Three of them at once overload 2 cores, and busy
+// is then the correct answer to an append.
+var largeScenarios = []string{"growth", "zone-loss", "random", "catalog-down", "removal-without-quorum"}
 
 // TestScenarios runs every registered scenario at its small size. The scenarios mostly wait, so more of them
 // run at once than -parallel would allow on a small machine.
@@ -22,17 +27,28 @@ func TestScenarios(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	runScenario := func(scenario Scenario) {
+		t.Run(scenario.Name, func(t *testing.T) {
+			for _, failure := range Execute(t.Context(), scenario, Options{Binary: binary, Directories: []string{t.TempDir()}, Logf: t.Logf}) {
+				t.Error(failure)
+			}
+		})
+	}
 	var group errgroup.Group
 	group.SetLimit(*clusterCount)
+	group.Go(func() error {
+		for _, name := range largeScenarios {
+			runScenario(scenarios[name])
+		}
+		return nil
+	})
 	for _, scenario := range ListScenarios() {
-		group.Go(func() error {
-			t.Run(scenario.Name, func(t *testing.T) {
-				for _, failure := range Execute(t.Context(), scenario, Options{Binary: binary, Directories: []string{t.TempDir()}, Logf: t.Logf}) {
-					t.Error(failure)
-				}
+		if !slices.Contains(largeScenarios, scenario.Name) {
+			group.Go(func() error {
+				runScenario(scenario)
+				return nil
 			})
-			return nil
-		})
+		}
 	}
 	_ = group.Wait() // Failures are reported through t.
 }
