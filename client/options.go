@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -82,6 +83,7 @@ func WithTLS(tlsConfig *tls.Config) Option {
 }
 
 // WithToken sends token as a bearer token with every call. Without WithTLS, it travels unencrypted.
+// New rejects a token that contains whitespace, such as the final newline of a token file.
 func WithToken(token string) Option {
 	return func(c *config) { c.token = token }
 }
@@ -97,6 +99,9 @@ func newConfig(options []Option) (config, error) {
 	}
 	for _, option := range options {
 		option(&c)
+	}
+	if strings.ContainsFunc(c.token, func(character rune) bool { return character <= ' ' || character > '~' }) {
+		return c, fmt.Errorf("%w: the token must be printable ASCII without whitespace; trim the final newline of a token file", ErrInvalid)
 	}
 	const minSilenceTimeout = 2 * weirv1.AppendHeartbeatInterval
 	switch {

@@ -29,6 +29,7 @@ func TestNewRejectsInvalidArguments(t *testing.T) {
 	servers := clienttest.Start(t, 1).Addresses()
 	for _, option := range []client.Option{
 		client.WithAppendTimeout(0), client.WithRequestTimeout(-1), client.WithSilenceTimeout(time.Millisecond), client.WithBufferBytes(0),
+		client.WithToken("secret\n"),
 	} {
 		_, err := client.New(servers, option)
 		require.ErrorIs(t, err, client.ErrInvalid)

@@ -37,7 +37,12 @@ func newAppendCommand(options *globalOptions) *cobra.Command {
 		Short: "Append each line of stdin as a record, and print its offset",
 		Long: "Append each line of stdin as a record, in order, and print each acknowledged offset on a line. A record\n" +
 			"is the bytes of its line without the final newline. The command stops at the first failure.",
-		Args: cobra.ExactArgs(1),
+		Args: func(_ *cobra.Command, arguments []string) error {
+			if len(arguments) != 1 {
+				return fmt.Errorf("received %d arguments, expected only LOG; records come from stdin: echo VALUE | weir append LOG", len(arguments))
+			}
+			return nil
+		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&settings.key, "key", "", "key of every record")

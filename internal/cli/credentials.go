@@ -76,11 +76,17 @@ func (o *credentialOptions) readToken() (string, error) {
 	return token, nil
 }
 
-// findTLSHint returns advice for a connection error whose usual cause is a TLS setting, or "".
-func findTLSHint(message string) string {
+// findConnectionHint returns advice for a connection error whose usual cause is a TLS setting or the wrong
+// port of a node, or "".
+func findConnectionHint(message string) string {
 	switch {
+	case strings.Contains(message, "looked like an HTTP/1.1 header"), strings.Contains(message, "unexpected HTTP status code"),
+		strings.Contains(message, "missing selected ALPN property"):
+		return " (--servers takes a node's gRPC address, not its http-address or peer-address)"
 	case strings.Contains(message, "error reading server preface"):
-		return " (if the cluster uses TLS, set --ca-cert and a token)"
+		return " (if the cluster uses TLS, set --ca-cert and a token; otherwise check that --servers is not a peer-address)"
+	case strings.Contains(message, "x509: certificate is valid for"), strings.Contains(message, "x509: certificate is not valid for"):
+		return " (--servers must use a host that was listed for the node in 'weir certs create')"
 	case strings.Contains(message, "does not look like a TLS handshake"):
 		return " (the cluster does not use TLS: unset --ca-cert, --token, --token-file, --certs-dir and their WEIR_ variables)"
 	case strings.Contains(message, "signed by unknown authority"):

@@ -37,7 +37,7 @@ func Main() int {
 		signal.Stop(signals)
 	}()
 	if err := NewRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "weir:", describeError(err)+findTLSHint(err.Error()))
+		fmt.Fprintln(os.Stderr, "weir:", describeError(err)+findConnectionHint(err.Error()))
 		return 1
 	}
 	return 0
