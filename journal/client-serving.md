@@ -21,7 +21,7 @@ Appends that wait in the HTTP/2 stream window age where admission cannot see the
 | 8 MiB | 897, 885, 823 | 0, 0, 192 | 1613, 1656, 1682 |
 | 1 MiB | 958, 844, 895 | 0, 0, 0 | 1504, 1478, 1498 |
 
-The window is 1 MiB. The gain is small, so most of the wait is elsewhere. The cost, calculated and not measured, is that one client sends at most 1 MiB per round trip to one node: 20 MiB/s at 50 ms.
+The window was 1 MiB for a while. It is 8 MiB again, now that the server refuses faster than clients send: see `overload.md`.
 
 ## Forwarding unary calls
 
@@ -32,7 +32,7 @@ Any node must accept an HTTP append, including a node with no replica of the log
 - **A wrong guess:** the probe's result was first cached until a call failed. With the leader stopped by SIGSTOP, both nodes without a replica lost their next append to a 2 s timeout, 2 s and 4 s after the stop, when the log already had a new leader. Entries now expire 300 ms after the leader's last answer.
 - A broken connection does not say whether the request left. gRPC fills the `Peer` call option only once it has opened a stream, so an empty peer proves that nothing was sent, and the write may go to the next leader.
 
-An append that is forwarded between the moment a leader freezes and the moment it is suspected still times out. The Go client does not have this gap, because its appends carry sequence numbers.
+A call that is forwarded between the moment a leader freezes and the moment it is replaced used to time out. Now a call without an answer looks for a new leader every 100 ms and goes there. To make that safe for an append without a producer, the node lends it one, from a pool of 64 per log; a new random producer for each call would evict those of real clients. Appends beyond the 64, and cursor writes, get `timeout` as soon as the leader changes. With 12 HTTP clients on three other nodes and the leader stopped by SIGSTOP for 3 s, two runs had no error, no duplicate and no loss in 5,213 appends, and the slowest call took 1.05 s.
 
 When no leader answers before the deadline, the result is `timeout`, although nothing was proposed. `timeout` is always a true answer, and it keeps the errors of an append to the two that the promises name.
 
@@ -44,9 +44,11 @@ Unknown JSON fields are errors, against the gateway's default: a misspelled `ide
 
 ## Memory of readers and uploads
 
-A shared byte budget for which readers wait lets a few stuck readers starve all others. Here a reader that cannot reserve its response size reads 16 KiB instead, and an HTTP body under 16 KiB needs no reservation. Larger bodies get `busy` when the budget is exhausted.
+A shared byte budget for which readers wait lets a few stuck readers starve all others. Here nobody waits: a read gets an eighth of the unused budget, and at least 8 KiB. An HTTP body under 16 KiB needs no reservation, and larger ones get `busy` when their budget is exhausted.
 
-Not covered by a byte budget: a gRPC message while it is being received (at most 32 MiB per stream), a unary response that gRPC has queued for a stuck client, and the number of connections.
+The first version released a response's bytes when gRPC had queued it, so each stuck reader held one outside the budget. The codec now charges a response until gRPC frees its buffer. A read returns at least one record, however large, so at twice the budget large responses get `busy`, and at six times all do. Stuck readers keep their bytes until they disconnect, and meanwhile other readers get small pages.
+
+gRPC has no hook between the socket and a decoded message, so received bytes are counted on the connection and released when a call has finished with its message. The count is approximate. Above an eighth of `--memory-limit` the large senders pause, and after one second the connection that holds most is closed.
 
 ## Garbage collection
 

@@ -31,8 +31,9 @@ without pointers.
 `BenchmarkSequence` (encode the header, stamp and sequence 1 KiB; one run on a busy AMD EPYC): 61 ns without a key,
 and 984 ns with one when all 4.8 million keys are in one log, index rebuilds included.
 
-Open problem: the index is rebuilt in one step when it grows or shrinks, which stalls the shard in proportion to that
-log's keys. It matters only for a single log with millions of live keys. An incremental rebuild would fix it.
+The index was first rebuilt in one step, which stalled the shard. It is now resized 32 keys per call, and expired keys
+are hidden at once and removed a few per call. `BenchmarkKeyTable` (4.8 million live keys, one run each): the longest
+call fell from 152 ms to 3 ms, for 12% more time in all. The table briefly exceeds 48 bytes per live key while it shrinks.
 
 ## Retention
 
