@@ -64,6 +64,7 @@ type Cluster struct {
 
 	options       Options
 	directoryLock *os.File
+	reservations  []net.PacketConn
 	access        access
 }
 
@@ -78,8 +79,14 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	cluster := &Cluster{options: options, directoryLock: directoryLock}
+	if options.BasePort == 0 {
+		if cluster.options.BasePort, err = cluster.reserveFreePorts(options.NodeCount * config.PortsPerNode); err != nil {
+			cluster.Stop()
+			return nil, err
+		}
+	}
 	for index := range options.NodeCount {
-		cluster.Nodes = append(cluster.Nodes, cluster.newNode(index, options.BasePort+index*config.PortsPerNode))
+		cluster.Nodes = append(cluster.Nodes, cluster.newNode(index, cluster.options.BasePort+index*config.PortsPerNode))
 	}
 	if err := cluster.start(ctx); err != nil {
 		cluster.Stop()
@@ -96,12 +103,10 @@ func (o *Options) complete() (err error) {
 	if o.BasePort < 0 || o.BasePort > 65536-portCount {
 		return fmt.Errorf("base port %d is outside 0 to %d", o.BasePort, 65536-portCount)
 	}
-	if o.BasePort == 0 {
-		if o.BasePort, err = findFreePorts(portCount); err != nil {
-			return err
+	if o.BasePort != 0 {
+		if err := checkPortsFree(o.BasePort, portCount); err != nil {
+			return fmt.Errorf("%w; select other ports with --base-port", err)
 		}
-	} else if err := checkPortsFree(o.BasePort, portCount); err != nil {
-		return fmt.Errorf("%w; select other ports with --base-port", err)
 	}
 	if o.Binary == "" {
 		if o.Binary, err = os.Executable(); err != nil {
@@ -296,7 +301,7 @@ func (c *Cluster) FindNode(name string) *Node {
 
 // AddNode starts one more node on free ports, and waits until it has joined the cluster.
 func (c *Cluster) AddNode(ctx context.Context) (*Node, error) {
-	firstPort, err := findFreePorts(config.PortsPerNode)
+	firstPort, err := c.reserveFreePorts(config.PortsPerNode)
 	if err != nil {
 		return nil, err
 	}
@@ -321,22 +326,45 @@ func (c *Cluster) Stop() {
 		stopped.Go(func() { node.stopWithSignal(os.Interrupt) })
 	}
 	stopped.Wait()
+	c.releaseReservations(0)
 	_ = c.directoryLock.Close()
 }
 
-// findFreePorts returns the first of portCount consecutive free ports. They lie below the kernel's
+// reserveFreePorts returns the first of portCount consecutive free ports. They lie below the kernel's
 // ephemeral range, which begins at 16384 on some systems, so that no outgoing connection takes the port of a node
 // that is restarting.
-func findFreePorts(portCount int) (int, error) {
+func (c *Cluster) reserveFreePorts(portCount int) (int, error) {
 	const lowestPort, portLimit, attemptCount = 8000, 16384, 100
 	var err error
 	for range attemptCount {
 		firstPort := lowestPort + rand.IntN(portLimit-lowestPort-portCount)
-		if err = checkPortsFree(firstPort, portCount); err == nil {
+		keptCount := len(c.reservations)
+		if err = c.reservePorts(firstPort, portCount); err == nil {
 			return firstPort, nil
 		}
+		c.releaseReservations(keptCount)
 	}
 	return 0, fmt.Errorf("no range of %d free ports: %w", portCount, err)
+}
+
+// reservePorts binds the UDP ports with the given numbers until Stop. That leaves the TCP ports to the nodes, and
+// keeps another Cluster, in any process, from selecting those of a node that is down.
+func (c *Cluster) reservePorts(firstPort, portCount int) error {
+	for port := firstPort; port < firstPort+portCount; port++ {
+		reservation, err := net.ListenPacket("udp", config.FormatLoopbackAddress(port))
+		if err != nil {
+			return err
+		}
+		c.reservations = append(c.reservations, reservation)
+	}
+	return checkPortsFree(firstPort, portCount)
+}
+
+func (c *Cluster) releaseReservations(keptCount int) {
+	for _, reservation := range c.reservations[keptCount:] {
+		_ = reservation.Close()
+	}
+	c.reservations = c.reservations[:keptCount]
 }
 
 func checkPortsFree(firstPort, portCount int) error {
