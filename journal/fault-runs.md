@@ -1,0 +1,107 @@
+# Long fault runs and the membership targets
+
+## Problem
+
+The simulator models the WAL, apply, the transport and the catalog, and the package tests inject one fault at a time.
+These runs overlap faults on the real code. Their author wrote none of the product before them. They found four
+product defects, and no lost, duplicated or reordered append and no stale read.
+
+All machines are virtual, and differ in speed by up to a factor of 2. "One machine" has 8 cores and one disk for all
+nodes and the generator. At 40,000 appends/s it is near saturation, so its latencies say little.
+
+## Randomized run
+
+`scenario -seed N random`, on one machine: 6 nodes, 50 logs, 4,200 appends/s and 400 reads/s. Each episode gives one
+to three nodes a fault, of 19 kinds, during an operator's request. Majorities fail on purpose, so 7 to 11% of appends
+end as busy or timed out. P5 is checked in the episodes with a single fault.
+
+| Commit | Seed | Minutes | Acknowledged appends | Reads | Slowest resume (limit 5 s) | Result |
+|---|---|---|---|---|---|---|
+| fa95427 | 108 to 111 | 1 | | | | **Failed** for 110: finding 1 |
+| 32d4d31 | 108 to 111 | 6 | | | | **Failed** for 110 and 111 (finding 2) and 109 (finding 5); 108 was stopped |
+| d54bdb1 | 108 | 30 | 6,919,977 | 674,036 | 0.93 s of 62 | Passed |
+| d54bdb1 | 109 | 30 | 6,957,045 | 679,337 | 1.50 s of 69 | Passed |
+| d54bdb1 | 110 | 30 | 7,134,747 | 692,284 | 0.91 s of 59 | Passed |
+| d54bdb1 | 111 | 30 | 7,079,617 | 691,182 | 0.93 s of 69 | Passed |
+| 90300ef | 212 to 215 | 14 each | 13,143,138 | 1,291,130 | 1.40 s of 124 | Passed |
+
+Each 30-minute run had 12 to 22 faults of each kind, 3 to 18 power losses on all nodes, over 3,000 elections and about
+7,000 snapshots. The slowest return to health was 17.7 s, and peak resident memory 556 MiB. No 30-minute run was made
+on a commit after d54bdb1.
+
+## Real machines
+
+`scenario -servers ...` from an eighth machine, against 7 machines with 2 cores: 200 logs with 3 or 5 replicas, 3,150
+appends/s, `--backlog-limit-bytes 4MiB`. Power loss dropped unsynced writes below the file system. Every run had power
+loss on one and on all machines, partitions, packet loss and a disk limited to 20 operations/s.
+
+| Commit | Seconds | Further faults | Acknowledged appends | Reads | History and `weir verify` |
+|---|---|---|---|---|---|
+| 32d4d31 | 560 | One-way partition, pause, erased disk, clock step, overlapping failures | 1,740,181 | 166,123 | Passed |
+| 70cd7f3 | 610 | Five really full disks | 1,855,362 | 176,301 | Passed |
+| 8e435ee | 300 | Erased disk | 914,199 | 87,371 | Passed |
+
+Deadlines were missed only while some logs had no reachable majority, with one exception: **20% packet loss on one
+machine** for 20 s cost 659 and 523 of 60,000 appends. 10% cost none. A likely cause is that the node is not suspected
+for long enough to lose its leaders. This is not fixed.
+
+## Membership targets
+
+One machine, 2,000 logs, 40,000 appends/s unless stated. Where two figures are given, the second is from 54fda4f.
+
+| Scenario | Target | Measured |
+|---|---|---|
+| `rolling-restart` | No missed deadline, also while decommissioning | **Missed in 7 of 20 runs** (up to 2,941 appends) before finding 3 was fixed; in 0 of 13 after |
+| `zone-loss` | Resume within 5 s | 1.10 s, 1.07 s. Until the zone had recovered, 5,694 and 0 appends missed their deadline. |
+| | A destroyed node is replaced, with no missed deadline | In 24 s and 20 s with `--repair-after 15s`; 0 missed |
+| `growth`, at 10,000/s | Replicas and leader load within 15% | 2.4% and **24.9%** before finding 4 was fixed; 2.6% and 4.4% after |
+| | Then nothing moves | The last move was after 43 s, and none followed for 60 s |
+| `growth`, at 40,000/s | The same | **Not shown.** A limit of 175 s ended the run before a minute without moves. The cause was not examined. |
+| `catalog-down` | Appends, reads, failover, restart, new client | All work; 0 missed; failover in 0.50 s, 0.94 s |
+| `restart-time` | Ready within 5 s | 0.85 s, 0.90 s with 400,000 records, and a warm page cache |
+| | No slower with ten times the history | 0.92 s, 1.06 s. That is 8% and 18% slower, from single samples; the scenario allows 25%. |
+| `idempotent-retries`, at 2,000/s | Each key is stored once | 130,735 and 137,525 keys, over 100,000 retries from other clients and 20 leader kills each; no duplicate |
+
+## Findings
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | A node could not start after a bit flip. | The damaged record had a live idempotency key. | Finding 8 of `raft-review.md`, made at the same time |
+| 2 | A log stayed without a spare replica. | A new replica knows only the leader as a source, and a source did not repair damage that it found. | It does now. `damaged-source` fails without the fix. |
+| 3 | A rolling restart missed deadlines. | `weir status` said healthy while the restarted node still loaded its WAL. It then got the next node's leaders, and could not acknowledge. | A replica counts as recovering until it has replayed. |
+| 4 | Leader load ended 25% from even. | One append/s was added to each log's load, a sixth of the total. | It is a minimum now. |
+| 5 | A node could not restart: its port was in use. | Test ports were inside the kernel's ephemeral range, and another test cluster could select them. | They are below 16384 and reserved. |
+
+Wrong guesses for finding 3: paused followers, and a saturated disk. The error said "backlog is at its limit", which
+is the text of every busy. Printing the leader's state at each refusal showed a proposal that was committed and a second
+old. The runs after the fix also contained a change that holds back leader transfers while all disks are slow.
+
+New replicas still copy only from the leader, which puts a repair's reads on the leaders' disks.
+
+## Tests that changed
+
+- `TestFullWindowAtFailover` had been narrowed to stall only the logs that fill the pool, and to allow 4 s. It did fail
+  with the reserve removed, but asserted neither that the suffix was the largest nor that the pool refused it. It now
+  asserts both, stalls all apply and allows 1 s. One of its six cases cannot pass so: four logs with full suffixes and
+  unapplied entries of their own exceed the shared reserve. That case resumes apply, and the guarantees state the limit.
+- `TestDeadNodeIsRepairedAndDiscardsItsReplicasOnReturn` had required an empty node, which balancing can refill. It
+  requires that no former replica ID remains. IDs are never reused, so that is as strict.
+- `full-disk` failed twice on 2 cores. Its probe was admitted before the leader noticed, and waited for 30 s, which is a
+  correct timeout. The probe must now be refused at its first attempt, 2 s after the disks fill.
+- With `growth`, `zone-loss` and `random` at once on 2 cores, 3 of 7 runs failed with busy errors. Large clusters now run
+  one after another. The whole package then passed on 6 of 7 machines with 2 cores, in 178 to 237 s. The seventh hit the
+  second half of finding 5, and this trial was not repeated after its fix.
+
+## Fuzzing
+
+All 19 targets of commit 32d4d31 ran for 10 minutes each, with one worker, and found nothing.
+
+| Package | Targets | Executions, millions |
+|---|---|---|
+| `transport` | `FuzzReadFrame`, `FuzzDecodeHello`, `FuzzDecodeMessages`, `FuzzDecodeWitnesses` | 2.1, 3.7, 3.7, 4.3 |
+| `store` | `FuzzFrame`, `FuzzIndexBlock`, `FuzzStoreFile` | 3.3, 7.0, 0.03 |
+| `wal` | `FuzzRecovery` | 0.6 |
+| `snapshot` | `FuzzDecodeRequest`, `FuzzDecodeReply` | 3.2, 4.0 |
+| `sequencer` | `FuzzSequence`, `FuzzDecodeState` | 3.3, 4.4 |
+| `raft`, `replica`, `apply`, `record` | One each | 2.3, 5.6, 5.8, 2.0 |
+| `liveness`, `catalog`, `api/weir/v1` | One each | 4.0, 2.6, 1.6 |
