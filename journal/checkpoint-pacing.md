@@ -28,8 +28,24 @@ or 22 s. "Busy" is a machine that ran other work, with single runs.
 - That fewer threads would shorten the tail. `GOMAXPROCS=6` used 20% less CPU, and p50 rose from 2.2 to 2.7 ms.
 - That a longer apply delay would. 500 ms with one shard cut CPU by a quarter, and left p99 at 8.2 ms against 8.1.
 
+- That a stagger is enough for a slow disk. On a *saturated* disk every fsync takes over 10 ms, so the pacer started
+  100 a second, a round took 20 s, and the full backlog held goodput at 82,000 to 89,000/s where `baseline` kept 184,000
+  to 215,000 (`peers.md`). Pacing now stops while 512 MiB is dirty (ecd8c4a). One run then gave 238,000/s with 270,000
+  offered, from a different generator.
+
+## Five nodes on one disk
+
+p99 with 5 replicas on 5 nodes, quiet, three runs each. The target of 10 ms is not met.
+
+| Version | p99 |
+|---|---|
+| Checkpoints every 5 s (7e43c86), 28 s | 13.2, 13.5, 14.2 ms |
+| Every 10 s, and a WAL of 512 MiB before it asks for them (a660b7c), 28 s | 13.4, 13.5, 14.4 ms; p50 fell from 2.9 to 2.7 |
+| Also small reads for copying forward, and pauses in pre-writing (495af15, measured at 90300ef), 60 s | 15.9, 24.7, 45.4 ms, with 5.8, 9.7 and 1.6% steal, each straight after a three-node run |
+
 ## What remains
 
 p50 is about 2.2 ms, of which the disk takes about 1.5: three WALs that each commit back to back keep the device
-busy with about 6,000 flushes a second. The worst seconds coincide with reads on the device, although the workload
-reads nothing. They are probably ext4 loading block bitmaps for the allocator; that was not confirmed.
+busy with about 6,000 flushes a second. The worst seconds coincided with reads on the device, although the workload
+reads nothing. The first guess was ext4 loading block bitmaps. The WAL turned out to read a whole 32 MiB segment at once
+to copy a few live records forward, which matches their size. That is gone since 495af15; its gain was not measured alone.
