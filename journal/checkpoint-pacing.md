@@ -42,6 +42,13 @@ p99 with 5 replicas on 5 nodes, quiet, three runs each. The target of 10 ms is n
 | Checkpoints every 5 s (7e43c86), 28 s | 13.2, 13.5, 14.2 ms |
 | Every 10 s, and a WAL of 512 MiB before it asks for them (a660b7c), 28 s | 13.4, 13.5, 14.4 ms; p50 fell from 2.9 to 2.7 |
 | Also small reads for copying forward, and pauses in pre-writing (495af15, measured at 90300ef), 60 s | 15.9, 24.7, 45.4 ms, with 5.8, 9.7 and 1.6% steal, each straight after a three-node run |
+| The same code (bb3e93d) with `weir bench`, 60 s | 7.2, 37.2, 52.1 ms, with 1.4, 6.2 and 3.2% steal |
+
+In the two bad runs of the last row, most seconds had a p99 of 5 to 12 ms until second 43 or 49, and 20 to 108 ms from
+then on. The third run, on the same machine, had no such step. A fourth, on a busy machine and with the device's
+counters sampled, gave 13.8 ms: the device took 4,000 to 7,000 flushes and about 500 MB a second, and the worst seconds
+coincided with steal and with discards from other work. That points to the host, but the step was not reproduced, so
+its cause is not confirmed. Next to try: a minimum interval between group commits, and writing each payload once.
 
 ## What remains
 

@@ -19,6 +19,21 @@ about 230 µs of server CPU over all replicas at 40,000/s, and 84 µs at 130,000
 Timers are a heap with deadlines rounded up to 4 ms, and a deadline is never postponed. A replica's next deadline
 changes with nearly every message, and an early tick costs less than a heap update.
 
+## Idle CPU
+
+The target is 2% of a core with 2,000 idle logs. It is missed.
+
+| Version | Busiest of three nodes |
+|---|---|
+| At first, with one metrics scrape per second | 6.8% |
+| The same without scrapes | 2.6% |
+| Controller rounds every 5 s while nothing changes, and gauges cached per replica; with scrapes, quiet machine | 2.3 to 2.8% |
+| The same without scrapes, busy machine | 2.5%; 1.5 to 1.7% in an earlier run of the first change alone |
+
+The profile showed status reports for the controller and the metrics, which both changes address, and the scheduler's
+wake-ups, which remain: three 100 ms tickers (heartbeats, the health table, the snapshot budget) and the heartbeats'
+reads and writes. Merging the tickers was not tried.
+
 ## Mistakes
 
 - The first end-to-end run lost 15% of its appends to timeouts and had a p50 of 20 ms. The client counted producer
