@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 const (
@@ -153,7 +154,7 @@ func (s *session) sendBatches(ctx context.Context, stream weirv1.LogService_Appe
 	var batches []*encodedBatch
 	var nextSendTime time.Duration
 	for s.wakeup.wait(ctx) {
-		time.Sleep(nextSendTime - s.node.client.getTime())
+		pace.Sleep(nextSendTime - s.node.client.getTime())
 		nextSendTime = s.node.client.getTime() + s.node.client.config.batchInterval
 		s.mutex.Lock()
 		batches = s.encoder.swapBatches(batches)

@@ -6,14 +6,11 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 // ratePerGenerator is well below what one goroutine can submit.
 const ratePerGenerator = 100_000
-
-// generatorTick is the resolution of the schedule. Waking for every append would cost more CPU than the
-// append itself. The wait for the tick counts as latency.
-const generatorTick = 200 * time.Microsecond
 
 var errNeverSent = errors.New("never sent: the generator was behind its schedule by more than the deadline")
 
@@ -48,7 +45,7 @@ func (r *run) generateAppends(ctx context.Context, generatorIndex uint64, second
 	for number := generatorIndex; number < totalCount && ctx.Err() == nil; number += step {
 		dueTime := r.schedule.getDueTime(number)
 		lag := time.Since(r.startTime) - dueTime
-		if lag < 0 && !waitUntil(ctx, r.startTime.Add((dueTime+generatorTick-1).Truncate(generatorTick))) {
+		if lag < 0 && !pace.WaitForTick(ctx, r.startTime, dueTime) {
 			return
 		}
 		raiseTo(&r.maxSendLag, int64(lag))

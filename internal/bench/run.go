@@ -15,6 +15,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 const (
@@ -153,7 +154,7 @@ func (r *run) forEachLog(ctx context.Context, concurrency int, action func(ctx c
 func (r *run) measureLoad(ctx context.Context) (*Result, error) {
 	tails := r.openTailReaders()
 	defer tails.close()
-	if !waitUntil(ctx, r.config.StartTime) {
+	if !pace.WaitUntil(ctx, r.config.StartTime) {
 		return nil, ctx.Err()
 	}
 	if r.config.OnStart != nil {
@@ -185,17 +186,6 @@ func (r *run) measureLoad(ctx context.Context) (*Result, error) {
 		result.FirstError = (*err).Error()
 	}
 	return result, nil
-}
-
-// waitUntil returns false if ctx ends first.
-func waitUntil(ctx context.Context, wakeTime time.Time) bool {
-	if delay := time.Until(wakeTime); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }
 
 // raiseTo sets maximum to value if that is higher.
