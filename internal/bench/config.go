@@ -55,8 +55,11 @@ type Config struct {
 
 	// GroupByLeader reports separately the logs that each node led when the load began.
 	GroupByLeader bool
+	// GroupByNodes reports separately the logs that these nodes led when the load began, those that they
+	// followed, those that have no majority without them, and the others. It overrides GroupByLeader.
+	GroupByNodes []string
 	// Groups reports separately the logs of each name. It has one name per log, or is nil. It excludes
-	// GroupByLeader.
+	// GroupByLeader and GroupByNodes.
 	Groups []string
 	// Histograms keeps the encoded histogram in every Statistics, which merging needs.
 	Histograms bool
@@ -96,8 +99,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("keys=%d is negative", c.Keys)
 	case c.TailReaders < 0 || c.TailReaders > c.Logs:
 		return fmt.Errorf("tail readers=%d is not between 0 and logs=%d", c.TailReaders, c.Logs)
-	case c.Groups != nil && (len(c.Groups) != c.Logs || c.GroupByLeader):
-		return fmt.Errorf("groups has %d names for logs=%d, or is combined with grouping by leader", len(c.Groups), c.Logs)
+	case c.Groups != nil && (len(c.Groups) != c.Logs || c.isGroupedByPlacement()):
+		return fmt.Errorf("groups has %d names for logs=%d, or is combined with grouping by leader or nodes", len(c.Groups), c.Logs)
 	case c.Verify && schedule(c.Rate).countDueBefore(c.Duration) > maxVerifiedAppends:
 		return fmt.Errorf("rate=%d for duration=%v exceeds the %d appends that one run can verify", c.Rate, c.Duration, maxVerifiedAppends)
 	}

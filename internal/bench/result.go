@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 )
 
 // Breakdown is the statistics of appends to all logs, and to each group of logs.
@@ -22,8 +23,10 @@ type Interval struct {
 // Result is the outcome of one run.
 type Result struct {
 	Breakdown
-	AcknowledgedPerSecond float64 `json:"acknowledged_per_second"`
-	DurationSeconds       float64 `json:"duration_seconds"`
+	// StartTime is when the first append was due. A merged result has that of its first part.
+	StartTime             time.Time `json:"start_time"`
+	AcknowledgedPerSecond float64   `json:"acknowledged_per_second"`
+	DurationSeconds       float64   `json:"duration_seconds"`
 	// FirstError is the error of the first append that was not acknowledged.
 	FirstError string `json:"first_error,omitempty"`
 	// MaxSendLagMs is the longest that the generator was behind its schedule. Latencies include it.
@@ -101,6 +104,7 @@ func MergeResults(results ...*Result) (*Result, error) {
 		merged.DurationSeconds = max(merged.DurationSeconds, result.DurationSeconds)
 		merged.MaxSendLagMs = max(merged.MaxSendLagMs, result.MaxSendLagMs)
 		merged.CPUStealPercent = max(merged.CPUStealPercent, result.CPUStealPercent)
+		merged.StartTime = cmp.Or(merged.StartTime, result.StartTime)
 		merged.FirstError = cmp.Or(merged.FirstError, result.FirstError)
 		if result.Verify != nil {
 			merged.Verify = cmp.Or(merged.Verify, &Verification{})

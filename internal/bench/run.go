@@ -94,8 +94,8 @@ func (r *run) prepareLogs(ctx context.Context) error {
 	err := r.forEachLog(ctx, prepareConcurrency, func(ctx context.Context, index int) error {
 		page, err := r.readPage(ctx, names[index], client.Position{}, 1)
 		r.logs[index].startOffset = page.EndOffset
-		if err == nil && r.config.GroupByLeader {
-			groups[index], err = r.findLeader(ctx, names[index])
+		if err == nil && r.config.isGroupedByPlacement() {
+			groups[index], err = r.findGroup(ctx, names[index])
 		}
 		return err
 	})
@@ -116,13 +116,6 @@ func (r *run) createLogs(ctx context.Context, names []string) error {
 		return fmt.Errorf("create logs: %s", status.Convert(err).Message())
 	}
 	return nil
-}
-
-func (r *run) findLeader(ctx context.Context, log string) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	description, err := r.client.Admin().DescribeLog(ctx, &weirv1.DescribeLogRequest{Name: log})
-	return description.GetLeader(), err
 }
 
 // readPage outlasts an outage of up to callTimeout.
@@ -162,7 +155,7 @@ func (r *run) measureLoad(ctx context.Context) (*Result, error) {
 	}
 	usageBefore := sampleCPUUsage()
 	r.startTime = time.Now()
-	result := &Result{DurationSeconds: r.config.Duration.Seconds()}
+	result := &Result{StartTime: r.startTime, DurationSeconds: r.config.Duration.Seconds()}
 
 	seconds := newSecondTable(r)
 	var goroutines sync.WaitGroup

@@ -43,6 +43,7 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	flags.IntVar(&settings.TailReaders, "tail-readers", 0, "number of logs, from the busiest, that get a tailing reader")
 	flags.IntVar(&settings.ReadRate, "read-rate", 0, "linearizable reads per second")
 	flags.BoolVar(&settings.GroupByLeader, "group-by-leader", false, "also report the logs that each node led when the load began")
+	flags.StringSliceVar(&settings.GroupByNodes, "group-by-nodes", nil, "also report the logs that these `nodes` led or followed when the load began")
 	flags.BoolVar(&settings.Histograms, "histograms", false, "include the histograms that 'weir bench merge' needs in the JSON")
 	flags.TimeVar(&settings.StartTime, "start-at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 time at which the load begins")
 	flags.Var(&bufferBytes, "buffer-bytes", "the client's limit on outstanding appends")
@@ -81,7 +82,8 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 }
 
 func newBenchMergeCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
+	var from, to time.Time
+	command := &cobra.Command{
 		Use:   "merge FILE...",
 		Short: "Combine the outputs of concurrent runs of 'weir bench --json --histograms'",
 		Args:  cobra.MinimumNArgs(1),
@@ -96,6 +98,9 @@ func newBenchMergeCommand(options *globalOptions) *cobra.Command {
 				if err := json.Unmarshal(contents, results[index]); err != nil {
 					return fmt.Errorf("%s: %w", path, err)
 				}
+				if err := results[index].KeepSeconds(from, to); err != nil {
+					return fmt.Errorf("%s: %w", path, err)
+				}
 			}
 			merged, err := bench.MergeResults(results...)
 			if err != nil {
@@ -104,6 +109,9 @@ func newBenchMergeCommand(options *globalOptions) *cobra.Command {
 			return options.printBenchResult(command, merged)
 		},
 	}
+	command.Flags().TimeVar(&from, "from", time.Time{}, []string{time.RFC3339Nano}, "omit the seconds that ended by this RFC 3339 time")
+	command.Flags().TimeVar(&to, "to", time.Time{}, []string{time.RFC3339Nano}, "omit the seconds that began at or after this RFC 3339 time")
+	return command
 }
 
 // printBenchResult prints result, and then fails if the run saw a wrong answer.
@@ -116,8 +124,8 @@ func (o *globalOptions) printBenchResult(command *cobra.Command, result *bench.R
 			}
 		}
 		addStatistics("appends", &result.Statistics)
-		for _, leader := range slices.Sorted(maps.Keys(result.Groups)) {
-			addStatistics("  led by "+leader, new(result.Groups[leader]))
+		for _, group := range slices.Sorted(maps.Keys(result.Groups)) {
+			addStatistics("  "+group, new(result.Groups[group]))
 		}
 		addStatistics("tail", result.Tail)
 		addStatistics("reads", result.Reads)
