@@ -108,9 +108,11 @@ func abortProcess(logger *slog.Logger) {
 
 // configureGarbageCollector applies the node's memory limit, unless the runtime's own variables are set.
 func configureGarbageCollector(limitBytes int64) {
+	// The runtime's limit is soft, and excludes the executable and memory that it has yet to return.
+	runtimeLimitBytes := limitBytes / 100 * 80
+	adviseHugePages(runtimeLimitBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		// The runtime's limit is soft, and excludes the executable and memory that it has yet to return.
-		debug.SetMemoryLimit(limitBytes / 100 * 80)
+		debug.SetMemoryLimit(runtimeLimitBytes)
 	}
 	if os.Getenv("GOGC") == "" {
 		// The live heap is small while apply keeps up, and the memory limit bounds it when it is not.
