@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -20,9 +21,12 @@ type appendRequest struct {
 	records  [1]client.Record
 	callback func(client.AppendResult, error)
 
-	number uint64
-	log    *logState
-	second *secondState
+	number  uint64
+	dueTime time.Duration
+	log     *logState
+	second  *secondState
+	// completed is nil in an open loop.
+	completed chan struct{}
 }
 
 // deadlineContext carries a deadline without a timer. AppendAsync needs no more, and does not retain it.
@@ -34,40 +38,66 @@ type deadlineContext struct {
 func (c *deadlineContext) Deadline() (time.Time, bool) { return c.deadline, true }
 
 func (r *run) countGenerators() uint64 {
-	return uint64((r.config.Rate + ratePerGenerator - 1) / ratePerGenerator)
+	return uint64(cmp.Or(r.config.Publishers, (r.config.Rate+ratePerGenerator-1)/ratePerGenerator))
 }
 
-// generateAppends submits, in order, the appends whose number modulo the generator count is generatorIndex.
+// generator submits, in order, the appends whose number modulo the generator count is its index.
+type generator struct {
+	run     *run
+	seconds secondCursor
+	context deadlineContext
+	// completed is nil in an open loop.
+	completed chan struct{}
+}
+
 func (r *run) generateAppends(ctx context.Context, generatorIndex uint64, seconds *secondTable) {
-	appendContext := &deadlineContext{Context: context.Background()}
+	g := &generator{run: r, seconds: secondCursor{table: seconds}, context: deadlineContext{Context: context.Background()}}
+	defer func() {
+		if ctx.Err() == nil {
+			g.seconds.close()
+		}
+	}()
+	if r.config.Publishers > 0 {
+		g.completed = make(chan struct{}, 1)
+	}
 	totalCount, step := r.schedule.countDueBefore(r.config.Duration), r.countGenerators()
-	var second *secondState
 	for number := generatorIndex; number < totalCount && ctx.Err() == nil; number += step {
-		dueTime := r.schedule.getDueTime(number)
-		lag := time.Since(r.startTime) - dueTime
-		if lag < 0 && !pace.WaitForTick(ctx, r.startTime, dueTime) {
-			return
-		}
-		raiseTo(&r.maxSendLag, int64(lag))
-		if index := int(dueTime / time.Second); second == nil || second.index != index {
-			second = seconds.getSecond(index)
-		}
-		request := r.getRequest()
-		request.number, request.second, request.log = number, second, &r.logs[r.workload.selectLog(number)]
-		if lag >= r.config.getDeadline() {
-			request.complete(client.AppendResult{}, errNeverSent)
+		now := time.Since(r.startTime)
+		if g.completed != nil {
+			if now >= r.config.Duration {
+				return
+			}
+			g.submitAppend(number, now, 0)
+			<-g.completed
 			continue
 		}
-		record := &request.records[0]
-		record.Key = r.workload.appendKey(record.Key[:0], number)
-		r.workload.fillValue(record.Value, number)
-		batch := client.Batch{Records: request.records[:]}
-		if r.config.IdempotencyKeys {
-			batch.IdempotencyKey = r.workload.formatIdempotencyKey(number)
+		dueTime := r.schedule.getDueTime(number)
+		if now < dueTime && !pace.WaitForTick(ctx, r.startTime, dueTime) {
+			return
 		}
-		appendContext.deadline = r.startTime.Add(dueTime + r.config.getDeadline())
-		r.client.AppendAsync(appendContext, request.log.name, batch, request.callback)
+		raiseTo(&r.maxSendLag, int64(now-dueTime))
+		g.submitAppend(number, dueTime, now-dueTime)
 	}
+}
+
+func (g *generator) submitAppend(number uint64, dueTime, lag time.Duration) {
+	r := g.run
+	request := r.getRequest()
+	request.number, request.dueTime, request.completed = number, dueTime, g.completed
+	request.second, request.log = g.seconds.addAppend(dueTime), &r.logs[r.workload.selectLog(number)]
+	if lag >= r.config.getDeadline() {
+		request.complete(client.AppendResult{}, errNeverSent)
+		return
+	}
+	record := &request.records[0]
+	record.Key = r.workload.appendKey(record.Key[:0], number)
+	r.workload.fillValue(record.Value, number)
+	batch := client.Batch{Records: request.records[:]}
+	if r.config.IdempotencyKeys {
+		batch.IdempotencyKey = r.workload.formatIdempotencyKey(number)
+	}
+	g.context.deadline = r.startTime.Add(dueTime + r.config.getDeadline())
+	r.selectAppender(number).AppendAsync(&g.context, request.log.name, batch, request.callback)
 }
 
 func (r *run) getRequest() *appendRequest {
@@ -82,7 +112,7 @@ func (r *run) getRequest() *appendRequest {
 
 func (a *appendRequest) complete(result client.AppendResult, err error) {
 	r := a.run
-	latency := time.Since(r.startTime) - r.schedule.getDueTime(a.number)
+	latency := time.Since(r.startTime) - a.dueTime
 	if err == nil {
 		raiseTo(&a.log.acknowledgedEnd, result.Offset+1)
 	} else if r.firstError.Load() == nil {
@@ -92,5 +122,8 @@ func (a *appendRequest) complete(result client.AppendResult, err error) {
 		r.history.recordOutcome(a.number, result.Offset, err)
 	}
 	a.second.recordOutcome(a.log.groupIndex, classifyOutcome(err, latency, r.config.getDeadline()), latency)
+	if a.completed != nil {
+		a.completed <- struct{}{}
+	}
 	r.requests.Put(a)
 }

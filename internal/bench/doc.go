@@ -5,6 +5,8 @@
 // offered append ends in exactly one of four counts: acknowledged within the deadline, busy, timed out
 // (a late acknowledgement included) or failed (never sent included). Percentiles cover the acknowledged.
 //
+// In a closed loop (Config.Publishers), an append is due when the publisher's previous one has completed.
+//
 // The log, key and payload of an append are functions of the run's ID and the append's number. The
 // verifier therefore keeps eight bytes per append and can still check every stored byte.
 //

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,11 +38,13 @@ type logState struct {
 
 // run is the state of one call to Run.
 type run struct {
-	config   Config
-	client   *client.Client
-	workload *workload
-	schedule schedule
-	logs     []logState
+	config Config
+	client *client.Client
+	// appenders is nil without Config.NewAppender.
+	appenders []Appender
+	workload  *workload
+	schedule  schedule
+	logs      []logState
 	// groupNames is [""] for a run without groups.
 	groupNames []string
 	startTime  time.Time
@@ -59,8 +62,12 @@ func Run(ctx context.Context, cluster *client.Client, config Config) (*Result, e
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	r := &run{config: config, client: cluster, workload: newWorkload(&config), schedule: schedule(config.Rate)}
+	r := &run{config: config, client: cluster, workload: newWorkload(&config), schedule: config.getSchedule()}
 	if err := r.prepareLogs(ctx); err != nil {
+		return nil, err
+	}
+	defer r.closeAppenders()
+	if err := r.connectAppenders(ctx); err != nil {
 		return nil, err
 	}
 	if config.Verify {
@@ -79,20 +86,25 @@ func Run(ctx context.Context, cluster *client.Client, config Config) (*Result, e
 func (r *run) prepareLogs(ctx context.Context) error {
 	r.logs = make([]logState, r.config.Logs)
 	names := make([]string, r.config.Logs)
+	namesByReplicaCount := make(map[int][]string)
 	for index := range names {
 		names[index] = r.config.FormatLogName(index)
 		r.logs[index].name = names[index]
+		replicaCount := r.config.getReplicaCount(index)
+		namesByReplicaCount[replicaCount] = append(namesByReplicaCount[replicaCount], names[index])
 	}
-	for chunk := range slices.Chunk(names, logsPerCreateCall) {
-		if err := r.createLogs(ctx, chunk); err != nil {
-			return err
+	for _, replicaCount := range slices.Sorted(maps.Keys(namesByReplicaCount)) {
+		for chunk := range slices.Chunk(namesByReplicaCount[replicaCount], logsPerCreateCall) {
+			if err := r.createLogs(ctx, chunk, replicaCount); err != nil {
+				return err
+			}
 		}
 	}
 	groups := make([]string, len(names))
 	copy(groups, r.config.Groups)
 	// The read also waits for the log's leader, and makes the client learn its route.
 	err := r.forEachLog(ctx, prepareConcurrency, func(ctx context.Context, index int) error {
-		page, err := r.readPage(ctx, names[index], client.Position{}, 1)
+		page, err := readPage(ctx, r.client, names[index], client.Position{}, 1)
 		r.logs[index].startOffset = page.EndOffset
 		if err == nil && r.config.isGroupedByPlacement() {
 			groups[index], err = r.findGroup(ctx, names[index])
@@ -107,10 +119,10 @@ func (r *run) prepareLogs(ctx context.Context) error {
 }
 
 // createLogs ignores a missing admin right, because the logs may exist already.
-func (r *run) createLogs(ctx context.Context, names []string) error {
+func (r *run) createLogs(ctx context.Context, names []string, replicaCount int) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	request := &weirv1.CreateLogsRequest{Names: names, ReplicaCount: uint32(r.config.Replicas), IfAbsent: true}
+	request := &weirv1.CreateLogsRequest{Names: names, ReplicaCount: uint32(replicaCount), Settings: r.config.LogSettings, IfAbsent: true}
 	_, err := r.client.Admin().CreateLogs(ctx, request)
 	if err != nil && status.Code(err) != codes.PermissionDenied {
 		return fmt.Errorf("create logs: %s", status.Convert(err).Message())
@@ -119,11 +131,11 @@ func (r *run) createLogs(ctx context.Context, names []string) error {
 }
 
 // readPage outlasts an outage of up to callTimeout.
-func (r *run) readPage(ctx context.Context, log string, start client.Position, limit int) (client.Page, error) {
+func readPage(ctx context.Context, cluster *client.Client, log string, start client.Position, limit int) (client.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for {
-		page, err := r.client.Read(ctx, log, start, limit)
+		page, err := cluster.Read(ctx, log, start, limit)
 		if !errors.Is(err, client.ErrTimeout) || ctx.Err() != nil {
 			return page, err
 		}

@@ -51,6 +51,35 @@ func TestRunWithEveryFeature(t *testing.T) {
 	require.EqualValues(t, 1500, result.Groups["n1"].Offered+result.Groups["n2"].Offered)
 }
 
+func TestClosedLoopOverSeparateConnections(t *testing.T) {
+	t.Parallel()
+	cluster, c := startCluster(t)
+	config := newTestConfig()
+	config.Logs, config.Zipf, config.Rate, config.Publishers, config.Connections = 5, 0.8, 0, 3, 7
+	config.Duration = 1100 * time.Millisecond
+	appenderCount := 0
+	config.NewAppender = func() (Appender, error) {
+		appenderCount++
+		separate, err := client.New(cluster.Addresses(), client.WithAppendTimeout(testDeadline))
+		return StreamAppender{separate}, err
+	}
+	result, err := Run(t.Context(), c, config)
+	require.NoError(t, err)
+	require.Equal(t, 7, appenderCount)
+	require.Len(t, result.Seconds, 2)
+	require.Positive(t, result.Offered)
+	require.Equal(t, &Verification{Checked: result.Offered}, result.Verify)
+}
+
+func TestFiveReplicaShare(t *testing.T) {
+	config := Config{Replicas: 3, FiveReplicaShare: 0.2}
+	var replicaCounts []int
+	for index := range 10 {
+		replicaCounts = append(replicaCounts, config.getReplicaCount(index))
+	}
+	require.Equal(t, []int{3, 3, 3, 3, 5, 3, 3, 3, 3, 5}, replicaCounts)
+}
+
 func TestLatencyCountsFromDueTime(t *testing.T) {
 	t.Parallel()
 	cluster, c := startCluster(t)

@@ -9,17 +9,51 @@ import (
 
 // secondState collects the outcomes of the appends that are due in one second.
 type secondState struct {
-	index          int
-	groups         []accumulator
+	index  int
+	groups []accumulator
+	// remainingCount counts the appends without an outcome, and the generators that may add more.
 	remainingCount atomic.Int64
 	completed      chan struct{}
 }
 
 func (s *secondState) recordOutcome(groupIndex int, result outcome, latency time.Duration) {
 	s.groups[groupIndex].record(result, latency)
+	s.release()
+}
+
+func (s *secondState) release() {
 	if s.remainingCount.Add(-1) == 0 {
 		close(s.completed)
 	}
+}
+
+// secondCursor is one generator's position in a secondTable.
+type secondCursor struct {
+	table *secondTable
+	// index is the first second that the generator has not left. current is that second, or nil.
+	index   int
+	current *secondState
+}
+
+// addAppend returns the second that waits for the outcome of an append. dueTime must not decrease.
+func (c *secondCursor) addAppend(dueTime time.Duration) *secondState {
+	if c.advanceTo(int(dueTime / time.Second)); c.current == nil {
+		c.current = c.table.getSecond(c.index)
+	}
+	c.current.remainingCount.Add(1)
+	return c.current
+}
+
+func (c *secondCursor) advanceTo(index int) {
+	for ; c.index < index; c.index++ {
+		c.table.getSecond(c.index).release()
+		c.current = nil
+	}
+}
+
+// close leaves the remaining seconds.
+func (c *secondCursor) close() {
+	c.advanceTo(int((c.table.run.config.Duration + time.Second - 1) / time.Second))
 }
 
 // secondTable holds the seconds that have not been reported.
@@ -39,9 +73,7 @@ func (t *secondTable) getSecond(index int) *secondState {
 	second := t.seconds[index]
 	if second == nil {
 		second = &secondState{index: index, groups: make([]accumulator, len(t.run.groupNames)), completed: make(chan struct{})}
-		start := time.Duration(index) * time.Second
-		end := min(start+time.Second, t.run.config.Duration)
-		second.remainingCount.Store(int64(t.run.schedule.countDueBefore(end) - t.run.schedule.countDueBefore(start)))
+		second.remainingCount.Store(int64(t.run.countGenerators()))
 		t.seconds[index] = second
 	}
 	return second

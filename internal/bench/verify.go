@@ -80,7 +80,7 @@ func (v *logVerifier) readLog(ctx context.Context) error {
 	v.expectedValue = make([]byte, v.run.config.RecordBytes)
 	defer func() { v.expectedValue = nil }()
 	for offset, endOffset := log.startOffset, uint64(offsetMask); offset < endOffset; {
-		page, err := v.run.readPage(ctx, log.name, client.AtOffset(offset), verifyPageRecords)
+		page, err := readPage(ctx, v.run.client, log.name, client.AtOffset(offset), verifyPageRecords)
 		if refusal, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrOffsetOutOfRange) && refusal.FirstOffset > offset {
 			offset, v.firstOffset = refusal.FirstOffset, refusal.FirstOffset
 			continue

@@ -32,6 +32,7 @@ type workload struct {
 	// cumulativeShares is the distribution function over the logs. math/rand's Zipf needs an exponent above 1.
 	cumulativeShares []float64
 	keyCount         uint64
+	connectionCount  int
 }
 
 func newWorkload(config *Config) *workload {
@@ -44,7 +45,7 @@ func newWorkload(config *Config) *workload {
 	for index := range shares {
 		shares[index] /= total
 	}
-	return &workload{runID: rand.Uint64(), cumulativeShares: shares, keyCount: uint64(config.Keys)}
+	return &workload{runID: rand.Uint64(), cumulativeShares: shares, keyCount: uint64(config.Keys), connectionCount: config.getConnections()}
 }
 
 // mixBits is the output function of the wyrand generator.
@@ -57,9 +58,32 @@ const stateIncrement = 0xa0761d6478bd642f
 
 func (w *workload) hashNumber(number uint64) uint64 { return mixBits(w.runID + number*stateIncrement) }
 
+// drawQuantile returns a uniform value in [0, 1), which selects both the log and the connection.
+func (w *workload) drawQuantile(number uint64) float64 {
+	return float64(w.hashNumber(number)>>11) / (1 << 53)
+}
+
 func (w *workload) selectLog(number uint64) int {
-	index, _ := slices.BinarySearch(w.cumulativeShares, float64(w.hashNumber(number)>>11)/(1<<53))
+	index, _ := slices.BinarySearch(w.cumulativeShares, w.drawQuantile(number))
 	return index
+}
+
+// selectConnection gives each connection an equal share of the load, on consecutive logs. With many connections, a
+// busy log therefore has many publishers, and each publisher has few logs.
+func (w *workload) selectConnection(number uint64) int {
+	return w.findConnection(w.drawQuantile(number))
+}
+
+func (w *workload) findConnection(quantile float64) int {
+	return min(int(quantile*float64(w.connectionCount)), w.connectionCount-1)
+}
+
+// findConnections returns the range of the connections that append to a log.
+func (w *workload) findConnections(logIndex int) (first, last int) {
+	if logIndex > 0 {
+		first = w.findConnection(w.cumulativeShares[logIndex-1])
+	}
+	return first, w.findConnection(w.cumulativeShares[logIndex])
 }
 
 // fillValue writes the identity of the append and then incompressible bytes.

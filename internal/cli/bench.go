@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -16,8 +17,11 @@ import (
 	"github.com/saltmarsh/weir/internal/config"
 )
 
+const protocolStream = "stream"
+
 func newBenchCommand(options *globalOptions) *cobra.Command {
 	var settings bench.Config
+	var logSettings logFlags
 	var noRetries, showProgress bool
 	recordBytes, bufferBytes := config.KiB, config.GiB
 	command := &cobra.Command{
@@ -31,8 +35,13 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&settings.Logs, "logs", 100, "number of logs")
 	flags.StringVar(&settings.LogPrefix, "log-prefix", bench.DefaultLogPrefix, "start of the logs' names")
-	flags.IntVar(&settings.Replicas, "replicas", 3, "replica count of the logs that are created")
+	logSettings.register(command, 3)
+	flags.Float64Var(&settings.FiveReplicaShare, "five-replica-share", 0, "fraction of the created logs that get 5 replicas instead")
 	flags.IntVar(&settings.Rate, "rate", 10_000, "appends per second over all logs")
+	flags.IntVar(&settings.Publishers, "publishers", 0, "closed loop: this many publishers, each with one append at a time")
+	command.MarkFlagsMutuallyExclusive("rate", "publishers")
+	flags.IntVar(&settings.Connections, "connections", 1, "number of separate clients, each with its own connections")
+	protocol := flags.String("protocol", protocolStream, "how to append: stream (the Go client), grpc (unary calls) or http")
 	flags.DurationVar(&settings.Duration, "duration", 30*time.Second, "duration of the load")
 	flags.Var(&recordBytes, "record-bytes", "size of each record's value, at least 16")
 	flags.Float64Var(&settings.Zipf, "zipf", 0.8, "exponent of the load's distribution over the logs; 0 is uniform")
@@ -63,7 +72,16 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 			return err
 		}
 		defer cluster.Close()
-		settings.RecordBytes, settings.AllowReordering = int(recordBytes), noRetries
+		if settings.LogSettings, err = logSettings.buildSettings(); err != nil {
+			return err
+		}
+		if *protocol != protocolStream || settings.Connections > 1 {
+			if settings.NewAppender, err = options.newAppenderFactory(command.Context(), cluster, *protocol, clientOptions); err != nil {
+				return err
+			}
+		}
+		settings.Replicas, settings.RecordBytes = logSettings.replicaCount, int(recordBytes)
+		settings.AllowReordering = settings.Publishers == 0 && (noRetries || settings.NewAppender != nil)
 		settings.OnStart = func() { command.PrintErrln("load started") }
 		if showProgress {
 			settings.OnSecond = func(interval bench.Interval) {
@@ -79,6 +97,35 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	}
 	command.AddCommand(newBenchMergeCommand(options))
 	return command
+}
+
+// newAppenderFactory returns the bench.Config.NewAppender of a protocol.
+func (o *globalOptions) newAppenderFactory(ctx context.Context, cluster *client.Client, protocol string, clientOptions []client.Option) (func() (bench.Appender, error), error) {
+	tlsConfig, token, err := o.credentials.load()
+	if err != nil {
+		return nil, err
+	}
+	secrets := bench.Credentials{TLS: tlsConfig, Token: token}
+	switch protocol {
+	case protocolStream:
+		return func() (bench.Appender, error) {
+			separate, err := o.newClient(clientOptions...)
+			return bench.StreamAppender{Client: separate}, err
+		}, nil
+	case "grpc":
+		return func() (bench.Appender, error) { return bench.NewGRPCAppender(o.servers, secrets) }, nil
+	case "http":
+		ctx, cancel := context.WithTimeout(ctx, defaultCallTimeout)
+		defer cancel()
+		response, err := cluster.Admin().ListNodes(ctx, &weirv1.ListNodesRequest{})
+		var addresses []string
+		for _, node := range response.GetNodes() {
+			addresses = append(addresses, node.HttpAddress)
+		}
+		return func() (bench.Appender, error) { return bench.NewHTTPAppender(addresses, secrets), nil }, err
+	default:
+		return nil, fmt.Errorf("--protocol=%q is not stream, grpc or http", protocol)
+	}
 }
 
 func newBenchMergeCommand(options *globalOptions) *cobra.Command {

@@ -19,11 +19,11 @@ const (
 
 // newClient returns a client of the cluster at --servers. The caller closes it.
 func (o *globalOptions) newClient(extraOptions ...client.Option) (*client.Client, error) {
-	clientOptions, err := o.credentials.buildClientOptions()
+	tlsConfig, token, err := o.credentials.load()
 	if err != nil {
 		return nil, err
 	}
-	return client.New(o.servers, append(clientOptions, extraOptions...)...)
+	return client.New(o.servers, append([]client.Option{client.WithTLS(tlsConfig), client.WithToken(token)}, extraOptions...)...)
 }
 
 // clientAction is the body of a command that calls the cluster. ctx ends at the command's --timeout.

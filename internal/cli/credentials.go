@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/security"
 )
 
@@ -36,28 +35,27 @@ func (o *credentialOptions) maskEnvironmentTokens(flags *pflag.FlagSet) {
 	}
 }
 
-// buildClientOptions enables TLS if any credential is set, so that a token never travels unencrypted.
-func (o *credentialOptions) buildClientOptions() ([]client.Option, error) {
+// load enables TLS if any credential is set, so that a token never travels unencrypted.
+func (o *credentialOptions) load() (tlsConfig *tls.Config, token string, err error) {
 	if *o == (credentialOptions{}) {
-		return nil, nil
+		return nil, "", nil
 	}
-	token, err := o.readToken()
-	if err != nil {
-		return nil, err
+	if token, err = o.readToken(); err != nil {
+		return nil, "", err
 	}
-	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS12}
+	tlsConfig = &tls.Config{MinVersion: tls.VersionTLS12}
 	if o.certificateDirectory != "" {
 		certificates, err := security.LoadCertificates(o.certificateDirectory)
 		if err != nil {
-			return nil, fmt.Errorf("--certs-dir: %w", err)
+			return nil, "", fmt.Errorf("--certs-dir: %w", err)
 		}
 		tlsConfig = certificates.NewPeerConfig()
 	} else if o.authorityPath != "" {
 		if tlsConfig.RootCAs, err = security.LoadAuthorities(o.authorityPath); err != nil {
-			return nil, fmt.Errorf("--ca-cert: %w", err)
+			return nil, "", fmt.Errorf("--ca-cert: %w", err)
 		}
 	}
-	return []client.Option{client.WithTLS(tlsConfig), client.WithToken(token)}, nil
+	return tlsConfig, token, nil
 }
 
 func (o *credentialOptions) readToken() (string, error) {
