@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -27,22 +26,7 @@ const (
 
 var binaryPath string
 
-func TestMain(m *testing.M) {
-	os.Exit(buildAndRunTests(m))
-}
-
-func buildAndRunTests(m *testing.M) int {
-	outputDirectory, err := os.MkdirTemp("", "weir-binary-")
-	if err == nil {
-		defer os.RemoveAll(outputDirectory)
-		binaryPath, err = devcluster.BuildBinary(context.Background(), outputDirectory)
-	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		return 1
-	}
-	return m.Run()
-}
+func TestMain(m *testing.M) { os.Exit(devcluster.RunWithBinary(&binaryPath, m.Run)) }
 
 func startCluster(t *testing.T, nodeCount int, nodeArguments ...string) *devcluster.Cluster {
 	t.Helper()

@@ -3,6 +3,7 @@ package devcluster
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 )
@@ -17,4 +18,19 @@ func BuildBinary(ctx context.Context, outputDirectory string, buildFlags ...stri
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return path, nil
+}
+
+// RunWithBinary is the body of a TestMain. It builds the weir command in a temporary directory, stores its path
+// in binaryPath, and returns the exit code of runTests.
+func RunWithBinary(binaryPath *string, runTests func() int) (exitCode int) {
+	outputDirectory, err := os.MkdirTemp("", "weir-binary-")
+	if err == nil {
+		defer os.RemoveAll(outputDirectory)
+		*binaryPath, err = BuildBinary(context.Background(), outputDirectory)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	return runTests()
 }

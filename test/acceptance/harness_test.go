@@ -3,8 +3,6 @@
 package acceptance
 
 import (
-	"context"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,26 +17,11 @@ import (
 var binaryPath, repositoryDirectory string
 
 func TestMain(m *testing.M) {
-	exitCode, err := buildAndRunTests(m)
-	if err != nil {
-		fmt.Fprintln(os.Stderr, err)
-	}
-	os.Exit(exitCode)
-}
-
-func buildAndRunTests(m *testing.M) (exitCode int, err error) {
+	var err error
 	if repositoryDirectory, err = filepath.Abs("../.."); err != nil {
-		return 1, err
+		panic(err)
 	}
-	outputDirectory, err := os.MkdirTemp("", "weir-binary-")
-	if err != nil {
-		return 1, err
-	}
-	defer os.RemoveAll(outputDirectory)
-	if binaryPath, err = devcluster.BuildBinary(context.Background(), outputDirectory); err != nil {
-		return 1, err
-	}
-	return m.Run(), nil
+	os.Exit(devcluster.RunWithBinary(&binaryPath, m.Run))
 }
 
 // commandRunner runs programs in directory, with environment added to that of the test.

@@ -8,7 +8,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -35,20 +34,7 @@ const (
 
 var binaryPath string
 
-func TestMain(m *testing.M) { os.Exit(buildAndRunTests(m)) }
-
-func buildAndRunTests(m *testing.M) int {
-	outputDirectory, err := os.MkdirTemp("", "weir-binary-")
-	if err == nil {
-		defer os.RemoveAll(outputDirectory)
-		binaryPath, err = devcluster.BuildBinary(context.Background(), outputDirectory)
-	}
-	if err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		return 1
-	}
-	return m.Run()
-}
+func TestMain(m *testing.M) { os.Exit(devcluster.RunWithBinary(&binaryPath, m.Run)) }
 
 // fixture is a secured cluster. At the end of the test it checks that no secret was logged or stored.
 type fixture struct {
