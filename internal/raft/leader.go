@@ -14,8 +14,7 @@ type leadingState struct {
 	followers  []progress
 	unanimous  bool
 	// loadFailed suspends entry loads until the next probe timeout.
-	loadFailed     bool
-	commitDeadline time.Duration
+	loadFailed bool
 	// retryDeadline causes another Flush after a send queue was congested.
 	retryDeadline time.Duration
 
@@ -35,7 +34,7 @@ func (r *Raft) becomeLeader() {
 	r.role, r.suspect, r.recovery = RoleLeader, false, Recovery{}
 	r.election.preVoteCount, r.election.electionCount = 0, 0
 	r.leading = leadingState{
-		firstIndex: r.log.last + 1, unanimous: r.isUnanimous(), commitDeadline: never, retryDeadline: never, transferDeadline: never,
+		firstIndex: r.log.last + 1, unanimous: r.isUnanimous(), retryDeadline: never, transferDeadline: never,
 	}
 	r.updateFollowers()
 	if r.log.last == 0 {
@@ -73,7 +72,7 @@ func (r *Raft) updateFollowers() {
 		} else if id != r.id {
 			followers = append(followers, progress{
 				id: id, next: max(r.log.last, r.leading.firstIndex), epoch: 1, suspected: r.host.IsSuspected(id.Node()),
-				probeDeadline: never, silentSince: never,
+				probeDeadline: never, noticeDeadline: never, silentSince: never,
 			})
 		}
 	}
@@ -281,25 +280,22 @@ func (r *Raft) tickLeader() {
 	if r.now >= l.retryDeadline {
 		l.retryDeadline = never
 	}
-	isNoticeDue := r.now >= l.commitDeadline
-	if isNoticeDue {
-		l.commitDeadline = never
-	}
 	for i := range l.followers {
 		p := &l.followers[i]
 		if r.now >= p.probeDeadline {
 			r.handleProbeTimeout(p)
-		} else if isNoticeDue && r.needsCommitNotice(p) {
-			p.sentCommit = r.commit
+		} else if r.now >= p.noticeDeadline && r.needsCommitNotice(p) {
+			p.sentCommit, p.noticeDeadline = r.commit, never
 			r.host.Send(r.newMessage(MessageCommit, p.id))
 		}
 	}
 }
 
 func (r *Raft) computeLeaderDeadline() time.Duration {
-	deadline := min(r.leading.commitDeadline, r.leading.retryDeadline, r.leading.transferDeadline)
+	deadline := min(r.leading.retryDeadline, r.leading.transferDeadline)
 	for i := range r.leading.followers {
-		deadline = min(deadline, r.leading.followers[i].probeDeadline)
+		p := &r.leading.followers[i]
+		deadline = min(deadline, p.probeDeadline, p.noticeDeadline)
 	}
 	return deadline
 }

@@ -11,6 +11,11 @@ const (
 	maxMessageEntries = 4096
 	// congestionRetryInterval is the least time after which an otherwise idle leader tries a send again.
 	congestionRetryInterval = 5 * time.Millisecond
+	// noticeRoundsPerDelay divides CommitNoticeDelay into a grid that is common to the logs of a node, so that
+	// their commit notices share packets.
+	noticeRoundsPerDelay = 3
+	// urgentNoticeDelay replaces CommitNoticeDelay when something waits for the notice.
+	urgentNoticeDelay = 5 * time.Millisecond
 )
 
 // progress is the leader's state for one follower.
@@ -30,8 +35,10 @@ type progress struct {
 	status                          LocalStatus
 
 	sentCommit, reportedCommit uint64
-	readRound                  uint64
-	recovery                   Recovery
+	// noticeDeadline is the time of a commit notice, unless an append carries the commit index first.
+	noticeDeadline time.Duration
+	readRound      uint64
+	recovery       Recovery
 
 	suspected, unresponsive bool
 	probeDeadline           time.Duration
@@ -80,7 +87,7 @@ func (r *Raft) handleAppendResponse(p *progress, m *Message) {
 // flushReplication sends p what it can take, and runs its timers while it owes a response.
 func (r *Raft) flushReplication(p *progress) {
 	if p.suspected {
-		p.probeDeadline, p.silentSince = never, never
+		p.probeDeadline, p.noticeDeadline, p.silentSince = never, never, never
 		return
 	}
 	r.updateRecovery(p)
@@ -90,9 +97,7 @@ func (r *Raft) flushReplication(p *progress) {
 	if p.probeDue {
 		r.sendProbe(p)
 	}
-	if r.needsCommitNotice(p) {
-		r.leading.commitDeadline = min(r.leading.commitDeadline, r.now+r.options.CommitNoticeDelay)
-	}
+	r.scheduleCommitNotice(p)
 	switch {
 	case p.unresponsive:
 		p.probeDeadline = min(p.probeDeadline, r.now+r.options.ResponseTimeout)
@@ -109,6 +114,20 @@ func (r *Raft) flushReplication(p *progress) {
 
 func (r *Raft) needsCommitNotice(p *progress) bool {
 	return p.isReplicating() && !p.probing && p.sentCommit < min(r.commit, p.next-1)
+}
+
+// scheduleCommitNotice gives a later append time to carry the commit index, with two exceptions. A follower
+// that is short of credit regains it only by applying. A removed leader gets no message from its successor, and learns
+// of the new term from the answer to its notice.
+func (r *Raft) scheduleCommitNotice(p *progress) {
+	switch delay := r.options.CommitNoticeDelay; {
+	case !r.needsCommitNotice(p):
+		p.noticeDeadline = never
+	case p.creditRequested || r.leading.transferee != 0 || !p.creditLimit.Covers(r.log.totalAt(r.log.last).Add(r.options.PauseLag)):
+		p.noticeDeadline = min(p.noticeDeadline, r.now+min(delay, urgentNoticeDelay))
+	case p.noticeDeadline == never:
+		p.noticeDeadline = (r.now + delay).Truncate(delay / noticeRoundsPerDelay)
+	}
 }
 
 // handleProbeTimeout probes instead of resending entries, since a slow disk is likelier than a loss.
@@ -140,7 +159,7 @@ func (r *Raft) sendAppend(p *progress, previousIndex uint64, entries []Entry) {
 	m.Sequence, m.RecoveryIndex = p.epoch, p.recovery.TargetIndex
 	m.Flags = flagIf(r.leading.unanimous, FlagUnanimous) | flagIf(!r.HasCommittedInTerm(), FlagUseReserve) |
 		flagIf(p.recovery.Urgent, FlagUrgent)
-	p.sentCommit, p.probeDue = r.commit, false
+	p.sentCommit, p.noticeDeadline, p.probeDue = r.commit, never, false
 	r.host.Send(m)
 	m.Entries = nil
 }

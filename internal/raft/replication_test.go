@@ -205,3 +205,23 @@ func TestNewLeaderLowersRecoveryTarget(t *testing.T) {
 	c.campaign(2)
 	require.Equal(t, lower.Index, c.replicas[3].Recovery().TargetIndex)
 }
+
+func TestCommitNoticeWaitsForAnAppendWhileCreditIsAmple(t *testing.T) {
+	c := newTestCluster(t, 3, Options{PauseLag: Credit{20, 2}})
+	noticeCount := 0
+	c.drop(func(m *Message) bool {
+		if m.Type == MessageCommit {
+			noticeCount++
+		}
+		return false
+	})
+	var index uint64
+	for range 10 {
+		index = c.replicas[1].propose(1)
+		c.advance(90 * time.Millisecond)
+	}
+	require.Zero(t, noticeCount)
+	c.advance(61 * time.Millisecond)
+	require.Equal(t, 2, noticeCount)
+	require.Equal(t, index, c.replicas[3].CommitIndex())
+}

@@ -185,7 +185,8 @@ type Options struct {
 	// ResponseTimeout is the silence after which a probed follower or a queried leader counts as
 	// unreachable. Default 1s.
 	ResponseTimeout time.Duration
-	// CommitNoticeDelay is how long a new commit index waits for an append to carry it. Default 5ms.
+	// CommitNoticeDelay is the longest that a new commit index waits for an append to carry it. Only a follower's
+	// apply waits for that. Default 150ms.
 	CommitNoticeDelay time.Duration
 	// TransferTimeout limits a leadership transfer. Default 500ms.
 	TransferTimeout time.Duration
@@ -213,7 +214,7 @@ func (o Options) withDefaults() Options {
 	setDefault(&o.ElectionTimeout, 300*time.Millisecond)
 	setDefault(&o.ProbeInterval, 150*time.Millisecond)
 	setDefault(&o.ResponseTimeout, time.Second)
-	setDefault(&o.CommitNoticeDelay, 5*time.Millisecond)
+	setDefault(&o.CommitNoticeDelay, 150*time.Millisecond)
 	setDefault(&o.TransferTimeout, 500*time.Millisecond)
 	setDefault(&o.MaxMessageBytes, 512<<10)
 	setDefault(&o.MaxInflightBytes, 16<<20)
