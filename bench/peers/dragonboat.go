@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
-	"slices"
 	"time"
 )
 
@@ -16,6 +16,7 @@ const dragonboatConnectionsPerNode = 4
 // dragonboatCluster has one Raft group per log, and proposes at each group's leader.
 type dragonboatCluster struct {
 	nodeProcesses
+	*batcher
 	options     clusterOptions
 	addresses   []string
 	connections [nodeCount][dragonboatConnectionsPerNode]*frameConnection
@@ -23,9 +24,10 @@ type dragonboatCluster struct {
 	leaders []int
 }
 
-func startDragonboat(ctx context.Context, options clusterOptions) (cluster, error) {
+func startDragonboat(ctx context.Context, system *system, options clusterOptions) (cluster, error) {
 	c := &dragonboatCluster{options: options, leaders: make([]int, options.logCount)}
-	err := c.startNodes(ctx)
+	c.batcher = startBatcher(options, c.submitBatch)
+	err := c.startNodes(ctx, system)
 	if err == nil {
 		err = forEachLog(ctx, options.logCount, 16, func(ctx context.Context, logIndex int) error {
 			return retryUntilSuccess(ctx, func() error {
@@ -42,7 +44,13 @@ func startDragonboat(ctx context.Context, options clusterOptions) (cluster, erro
 	return c, nil
 }
 
-func (c *dragonboatCluster) startNodes(ctx context.Context) error {
+func (c *dragonboatCluster) startNodes(ctx context.Context, system *system) error {
+	// Dragonboat reads this file from its working directory.
+	softSettings := fmt.Appendf(nil, `{"SendQueueLength":%d,"ReceiveQueueLength":%d,"IncomingProposalQueueLength":%[2]d}`,
+		system.dragonboatQueueLength, min(system.dragonboatQueueLength, max(1024, (1<<20)/c.options.logCount)))
+	if err := os.WriteFile(filepath.Join(c.options.directory, "dragonboat-soft-settings.json"), softSettings, 0o644); err != nil {
+		return err
+	}
 	clientAddresses, peerAddresses, err := findFreeAddresses()
 	if err != nil {
 		return err
@@ -51,12 +59,13 @@ func (c *dragonboatCluster) startNodes(ctx context.Context) error {
 	for nodeIndex, address := range clientAddresses {
 		configuration, err := json.Marshal(dragonboatNodeConfig{
 			NodeIndex: nodeIndex, ClientAddress: address, PeerAddresses: peerAddresses, LogCount: c.options.logCount,
+			RecordBytes: c.options.recordBytes, Tick: system.dragonboatTick, UsesPebble: system.usesPebble,
 			Directory: filepath.Join(c.options.directory, fmt.Sprintf("n%d", nodeIndex+1)),
 		})
 		if err != nil {
 			return err
 		}
-		if err := c.startNode(c.options.directory, "dragonboat", string(configuration)); err != nil {
+		if err := c.startNode(system, c.options.directory, "dragonboat", string(configuration)); err != nil {
 			return err
 		}
 	}
@@ -75,7 +84,7 @@ func (c *dragonboatCluster) startNodes(ctx context.Context) error {
 				return err
 			}
 			c.connections[nodeIndex][index] = newFrameConnection(connection)
-			go c.connections[nodeIndex][index].exchangeFrames(func(reply frame) { c.options.onAcknowledged(reply.id, reply.argument) })
+			go c.connections[nodeIndex][index].exchangeFrames(func(reply frame) { c.acknowledgeBatch(reply.id, reply.argument) })
 		}
 	}
 	return nil
@@ -101,19 +110,24 @@ func (c *dragonboatCluster) callNode(nodeIndex int, request frame) (frame, error
 	return reply, err
 }
 
-func (c *dragonboatCluster) submitAppend(id appendID, logIndex int, value []byte, deadline time.Time) {
-	connection := c.connections[c.leaders[logIndex]][logIndex%dragonboatConnectionsPerNode]
-	connection.sendFrame(frame{kind: frameAppend, logIndex: logIndex, id: id, argument: uint64(deadline.UnixNano()), payload: value})
+// submitBatch makes one proposal of the batch.
+func (c *dragonboatCluster) submitBatch(id appendID, logIndex int, values []byte, deadline time.Time) {
+	connection := c.connections[c.selectNode(c.leaders[logIndex], logIndex)][logIndex%dragonboatConnectionsPerNode]
+	connection.sendFrame(frame{kind: frameAppend, logIndex: logIndex, id: id, argument: uint64(deadline.UnixNano()), payload: values})
 }
 
-func (c *dragonboatCluster) readPage(_ context.Context, logIndex int, offset uint64) ([][]byte, error) {
+func (c *dragonboatCluster) readPage(_ context.Context, logIndex int, offset uint64) (result page, err error) {
 	recordBytes := c.options.recordBytes
-	reply, err := c.callNode(c.leaders[logIndex], frame{kind: frameRead, logIndex: logIndex, argument: offset * uint64(recordBytes)})
+	reply, err := c.callNode(c.selectNode(c.leaders[logIndex], logIndex), frame{kind: frameRead, logIndex: logIndex, argument: offset * uint64(recordBytes)})
 	if err != nil {
-		return nil, err
+		return result, err
 	}
-	return slices.Collect(slices.Chunk(reply.payload[:len(reply.payload)/recordBytes*recordBytes], recordBytes)), nil
+	result.appendRecords(offset, reply.payload[:len(reply.payload)/recordBytes*recordBytes], recordBytes)
+	return result, nil
 }
 
 // stop ends the connections' goroutines too, because their reads fail.
-func (c *dragonboatCluster) stop() { c.killNodes() }
+func (c *dragonboatCluster) stop() {
+	c.killNodes()
+	c.stopBatcher()
+}

@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"strconv"
 	"time"
 	_ "unsafe" // For go:linkname.
@@ -21,15 +20,16 @@ import (
 	"github.com/lni/dragonboat/v4/statemachine"
 )
 
-// dragonboatTick times 10 is the election timeout, which Dragonboat randomizes to between 2 and 4 s.
-const dragonboatTick = 200 * time.Millisecond
-
 type dragonboatNodeConfig struct {
 	NodeIndex     int
 	ClientAddress string
 	PeerAddresses []string
 	Directory     string
 	LogCount      int
+	RecordBytes   int
+	// Tick times 10 is the election timeout, which Dragonboat randomizes up to its double.
+	Tick       time.Duration
+	UsesPebble bool
 }
 
 // createMultiplexedTan opens Dragonboat's log store in the mode that its authors advise for thousands of
@@ -54,17 +54,18 @@ func runDragonboatNode(configuration string) error {
 	if err != nil {
 		return err
 	}
-	// This is weir's GOGC. The limit keeps three nodes within the machine's memory.
-	debug.SetGCPercent(400)
-	debug.SetMemoryLimit(12 << 30)
 	for _, name := range []string{"raft", "rsm", "dragonboat", "transport", "logdb", "tan", "config"} {
 		logger.GetLogger(name).SetLevel(logger.ERROR)
 	}
+	expert := config.ExpertConfig{LogDBFactory: multiplexedTanFactory{tan.Factory}, LogDB: config.GetTinyMemLogDBConfig()}
+	if settings.UsesPebble {
+		expert = config.ExpertConfig{}
+	}
 	host, err := dragonboat.NewNodeHost(config.NodeHostConfig{
 		NodeHostDir:    filepath.Join(settings.Directory, "raft"),
-		RTTMillisecond: uint64(dragonboatTick.Milliseconds()),
+		RTTMillisecond: uint64(settings.Tick.Milliseconds()),
 		RaftAddress:    settings.PeerAddresses[settings.NodeIndex],
-		Expert:         config.ExpertConfig{LogDBFactory: multiplexedTanFactory{tan.Factory}, LogDB: config.GetTinyMemLogDBConfig()},
+		Expert:         expert,
 	})
 	if err != nil {
 		return err
@@ -94,7 +95,9 @@ func startDragonboatReplica(host *dragonboat.NodeHost, settings *dragonboatNodeC
 	for nodeIndex, address := range settings.PeerAddresses {
 		members[uint64(nodeIndex+1)] = address
 	}
-	createStateMachine := func(_, _ uint64) statemachine.IOnDiskStateMachine { return &fileStateMachine{file: file} }
+	createStateMachine := func(_, _ uint64) statemachine.IOnDiskStateMachine {
+		return &fileStateMachine{file: file, recordBytes: int64(settings.RecordBytes)}
+	}
 	return host.StartOnDiskReplica(members, false, createStateMachine, config.Config{
 		ShardID: uint64(logIndex + 1), ReplicaID: uint64(settings.NodeIndex + 1),
 		ElectionRTT: 10, HeartbeatRTT: 2, CheckQuorum: true, PreVote: true,

@@ -9,12 +9,13 @@ import (
 	"github.com/lni/dragonboat/v4/statemachine"
 )
 
-// fileStateMachine appends records of one size to a file. It is the least work that a log on disk needs: it
-// has no checksums, index or deduplication, and it cannot be reopened.
+// fileStateMachine appends each entry, a batch of records of one size, to a file. It is the least work that a
+// log on disk needs: it has no checksums, index or deduplication, and it cannot be reopened.
 type fileStateMachine struct {
-	file      *os.File
-	sizeBytes atomic.Int64
-	buffer    []byte
+	file        *os.File
+	recordBytes int64
+	sizeBytes   atomic.Int64
+	buffer      []byte
 }
 
 func (m *fileStateMachine) Open(<-chan struct{}) (uint64, error) { return 0, nil }
@@ -24,7 +25,7 @@ func (m *fileStateMachine) Update(entries []statemachine.Entry) ([]statemachine.
 	m.buffer = m.buffer[:0]
 	for index := range entries {
 		entry := &entries[index]
-		entry.Result.Value = uint64(position+int64(len(m.buffer))) / uint64(len(entry.Cmd))
+		entry.Result.Value = uint64((position + int64(len(m.buffer))) / m.recordBytes)
 		m.buffer = append(m.buffer, entry.Cmd...)
 	}
 	writtenBytes, err := m.file.WriteAt(m.buffer, position)

@@ -13,7 +13,7 @@ import (
 type frameKind uint8
 
 const (
-	// frameAppend has the append's ID and value. Its reply has the ID, and the offset as argument.
+	// frameAppend has a batch's ID and values. Its reply has the ID, and the first offset as argument.
 	frameAppend frameKind = iota
 	// frameRead has a byte position as argument. Its reply has the log's bytes from there.
 	frameRead

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -15,30 +17,12 @@ const (
 	// ratePerGenerator is well below what one goroutine can submit.
 	ratePerGenerator = 100_000
 	// generatorTick is the resolution of the schedule. The wait for the tick counts as latency.
-	generatorTick = 200 * time.Microsecond
+	generatorTick = 100 * time.Microsecond
+	// monitorInterval is the time between two calls of a step's shouldEnd.
+	monitorInterval = 100 * time.Millisecond
+	// maxSerialRate sizes the history of the serial phase.
+	maxSerialRate = 100_000
 )
-
-// outcome is what is known about one append.
-type outcome struct {
-	// endOffset is the acknowledged offset plus one, or 0 without an acknowledgement.
-	endOffset atomic.Uint64
-	// latency is the time.Duration from when the append was due until its acknowledgement.
-	latency atomic.Int64
-	// copyCount is the number of times that verification has read the append.
-	copyCount atomic.Uint32
-}
-
-// step is the appends of one rate.
-type step struct {
-	rate              int
-	startTime         time.Time
-	outcomes          []outcome
-	acknowledgedCount atomic.Int64
-}
-
-func (s *step) getDueTime(number int) time.Duration {
-	return time.Duration(float64(number) / float64(s.rate) * float64(time.Second))
-}
 
 // load is the generator and the history of one trial.
 type load struct {
@@ -46,40 +30,65 @@ type load struct {
 	workload    *workload
 	logCount    int
 	recordBytes int
-	// steps has an element for the warm-up and for each rate. Late acknowledgements read it concurrently.
-	steps []atomic.Pointer[step]
+	sampler     usageSampler
+	// steps is replaced, never modified, because late acknowledgements read it concurrently.
+	steps atomic.Pointer[[]*step]
+}
+
+func (l *load) listSteps() []*step {
+	if steps := l.steps.Load(); steps != nil {
+		return *steps
+	}
+	return nil
+}
+
+// beginStep sets the index and the start time of s, and adds it to the history.
+func (l *load) beginStep(s *step) *step {
+	s.index, s.startTime = len(l.listSteps()), time.Now()
+	l.steps.Store(new(append(slices.Clone(l.listSteps()), s)))
+	return s
 }
 
 // findOutcome returns nil for an ID that the generator has not assigned.
 func (l *load) findOutcome(id appendID) (*step, *outcome) {
-	if stepIndex, number := id.split(); stepIndex < len(l.steps) {
-		if s := l.steps[stepIndex].Load(); s != nil && number < len(s.outcomes) {
-			return s, &s.outcomes[number]
-		}
+	steps := l.listSteps()
+	if stepIndex, number := id.split(); stepIndex < len(steps) && number < len(steps[stepIndex].outcomes) {
+		return steps[stepIndex], &steps[stepIndex].outcomes[number]
 	}
 	return nil, nil
 }
 
 func (l *load) recordAcknowledgement(id appendID, offset uint64) {
-	if s, result := l.findOutcome(id); result != nil {
-		_, number := id.split()
-		result.latency.Store(int64(time.Since(s.startTime) - s.getDueTime(number)))
-		result.endOffset.Store(offset + 1)
-		s.acknowledgedCount.Add(1)
+	s, result := l.findOutcome(id)
+	if result == nil {
+		return
+	}
+	_, number := id.split()
+	result.latencyMicroseconds.Store(uint32(max(0, time.Since(s.startTime)-s.getDueTime(number)) / time.Microsecond))
+	result.endOffset.Store(offset + 1)
+	s.acknowledgedCount.Add(1)
+	select {
+	case s.acknowledgements <- struct{}{}:
+	default:
 	}
 }
 
-// warmUp appends to each log until every log has acknowledged an append.
+// submitAppend overwrites value.
+func (l *load) submitAppend(s *step, number int, value []byte, deadline time.Time) {
+	id := newAppendID(s.index, number)
+	l.workload.fillValue(value, id)
+	l.cluster.submitAppend(id, l.workload.selectLog(id), value, deadline)
+}
+
+// warmUp is the first step. It appends to each log until every log has acknowledged an append.
 func (l *load) warmUp(ctx context.Context) error {
-	s := &step{rate: 1, startTime: time.Now(), outcomes: make([]outcome, maxWarmUpAttempts*l.logCount)}
-	l.steps[warmUpStepIndex].Store(s)
+	s := l.beginStep(&step{rate: 1, outcomes: make([]outcome, maxWarmUpAttempts*l.logCount)})
 	return forEachLog(ctx, l.logCount, 256, func(ctx context.Context, logIndex int) error {
 		value := make([]byte, l.recordBytes)
 		for number := logIndex; number < len(s.outcomes) && ctx.Err() == nil; number += l.logCount {
-			id, deadline := newAppendID(warmUpStepIndex, number), time.Now().Add(appendTimeout)
-			l.workload.fillValue(value, id)
-			l.cluster.submitAppend(id, logIndex, value, deadline)
-			if waitUntil(deadline, func() bool { return s.outcomes[number].endOffset.Load() > 0 }) {
+			deadline := time.Now().Add(appendTimeout)
+			l.submitAppend(s, number, value, deadline)
+			if waitUntil(deadline, 5*time.Millisecond, func() bool { return s.outcomes[number].endOffset.Load() > 0 }) {
 				return nil
 			}
 		}
@@ -87,89 +96,88 @@ func (l *load) warmUp(ctx context.Context) error {
 	})
 }
 
-// waitUntil reports whether condition became true before deadline.
-func waitUntil(deadline time.Time, condition func() bool) bool {
-	for !condition() {
-		if time.Now().After(deadline) {
-			return false
+// runSerialStep submits each append when the one before is acknowledged or past its deadline.
+func (l *load) runSerialStep(ctx context.Context, duration time.Duration) *stepResult {
+	s := l.beginStep(&step{
+		rate: 1, outcomes: make([]outcome, 1+int(maxSerialRate*duration.Seconds())), acknowledgements: make(chan struct{}, 1),
+	})
+	value, timer, number := make([]byte, l.recordBytes), time.NewTimer(appendTimeout), 0
+	var latencies []time.Duration
+	for ; number < len(s.outcomes) && time.Since(s.startTime) < duration && ctx.Err() == nil; number++ {
+		timer.Reset(appendTimeout)
+		sendTime := time.Now()
+		l.submitAppend(s, number, value, sendTime.Add(appendTimeout))
+		for isWaiting := true; isWaiting; {
+			select {
+			case <-s.acknowledgements:
+				if isWaiting = s.outcomes[number].endOffset.Load() == 0; !isWaiting {
+					latencies = append(latencies, time.Since(sendTime))
+				}
+			case <-timer.C:
+				isWaiting = false
+			}
 		}
-		time.Sleep(5 * time.Millisecond)
 	}
-	return true
+	result := summarizeLatencies(latencies, number)
+	result.Duration, result.Goodput = duration, float64(len(latencies))/duration.Seconds()
+	return result
 }
 
-// stepResult describes one step. Its percentiles cover the appends that met their deadline.
-type stepResult struct {
-	rate int
-	// missedCount counts appends that were refused, failed, late or never sent.
-	offeredCount, missedCount int
-	// goodput counts only acknowledgements that arrived during the step, so that a queue does not raise it.
-	goodput             float64
-	p50, p99, p999, max time.Duration
-	usage               resourceUsage
-}
-
-// runStep offers rate appends per second for duration, and waits for their outcomes.
-func (l *load) runStep(ctx context.Context, stepIndex, rate int, duration time.Duration) (stepResult, error) {
-	s := &step{rate: rate, outcomes: make([]outcome, max(1, int(float64(rate)*duration.Seconds())))}
-	finishSampling := startUsageSampling(l.cluster.listProcessIDs())
-	s.startTime = time.Now()
-	l.steps[stepIndex].Store(s)
+// runStep offers rate appends per second for duration, or until shouldEnd returns true, and waits for their
+// outcomes. shouldEnd may be nil.
+func (l *load) runStep(ctx context.Context, rate int, duration time.Duration, shouldEnd func(*step) bool) (*stepResult, error) {
+	outcomes := make([]outcome, max(1, int(float64(rate)*duration.Seconds())))
+	finishSampling := l.sampler.startSampling(ctx)
+	s := l.beginStep(&step{rate: rate, outcomes: outcomes})
 	generatorCount := (rate + ratePerGenerator - 1) / ratePerGenerator
 	var generators sync.WaitGroup
 	for firstNumber := range generatorCount {
-		generators.Go(func() { l.generateAppends(ctx, stepIndex, firstNumber, generatorCount) })
+		generators.Go(func() { l.generateAppends(ctx, s, firstNumber, generatorCount) })
 	}
+	waitUntil(s.startTime.Add(duration-monitorInterval), monitorInterval, func() bool {
+		if shouldEnd == nil || !shouldEnd(s) {
+			return shouldEnd == nil || ctx.Err() != nil
+		}
+		// The margin keeps every append that a generator has submitted among the offered ones.
+		s.withdrawnCount.Store(int64(len(outcomes) - max(1, s.countDueBefore(-monitorInterval))))
+		return true
+	})
 	generators.Wait()
-	waitUntil(s.startTime.Add(duration+appendTimeout), func() bool {
-		return s.acknowledgedCount.Load() >= int64(len(s.outcomes)) || ctx.Err() != nil
+	waitUntil(s.startTime.Add(s.getDueTime(s.countOffered())+appendTimeout), 5*time.Millisecond, func() bool {
+		return s.acknowledgedCount.Load() >= int64(s.countOffered()) || ctx.Err() != nil
 	})
 	usage, err := finishSampling()
-	result := s.summarize(duration)
-	result.usage = usage
-	if ctx.Err() != nil {
-		err = ctx.Err()
-	}
-	return result, err
+	result := s.summarize()
+	result.Usage = usage
+	return result, cmp.Or(ctx.Err(), err)
 }
 
-func (l *load) generateAppends(ctx context.Context, stepIndex, firstNumber, stride int) {
-	s, value := l.steps[stepIndex].Load(), make([]byte, l.recordBytes)
-	for number := firstNumber; number < len(s.outcomes) && ctx.Err() == nil; number += stride {
+func (l *load) generateAppends(ctx context.Context, s *step, firstNumber, stride int) {
+	value := make([]byte, l.recordBytes)
+	for number := firstNumber; number < s.countOffered() && ctx.Err() == nil; number += stride {
 		dueTime, now := s.getDueTime(number), time.Since(s.startTime)
 		if now >= dueTime+appendTimeout {
 			continue
 		}
-		if now < dueTime {
-			time.Sleep((dueTime + generatorTick - 1).Truncate(generatorTick) - now)
+		for ; now < dueTime; now = time.Since(s.startTime) {
+			_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64((dueTime+generatorTick-1).Truncate(generatorTick)-now))), nil)
 		}
-		id := newAppendID(stepIndex, number)
-		l.workload.fillValue(value, id)
-		l.cluster.submitAppend(id, l.workload.selectLog(id), value, s.startTime.Add(dueTime+appendTimeout))
+		l.submitAppend(s, number, value, s.startTime.Add(dueTime+appendTimeout))
 	}
 }
 
-func (s *step) summarize(duration time.Duration) stepResult {
-	latencies := make([]time.Duration, 0, len(s.outcomes))
-	goodputCount := 0
-	for number := range s.outcomes {
-		if s.outcomes[number].endOffset.Load() == 0 {
-			continue
+// waitUntilDrained returns when acknowledgements of earlier steps have stopped arriving and the cluster is
+// healthy, or after timeout.
+func (l *load) waitUntilDrained(ctx context.Context, timeout time.Duration) {
+	deadline, previousCount := time.Now().Add(timeout), int64(-1)
+	waitUntil(deadline, 2*monitorInterval, func() bool {
+		var count int64
+		for _, s := range l.listSteps() {
+			count += s.acknowledgedCount.Load()
 		}
-		if latency := time.Duration(s.outcomes[number].latency.Load()); latency <= appendTimeout {
-			latencies = append(latencies, latency)
-			if s.getDueTime(number)+latency <= duration {
-				goodputCount++
-			}
-		}
-	}
-	result := stepResult{
-		rate: s.rate, offeredCount: len(s.outcomes), missedCount: len(s.outcomes) - len(latencies),
-		goodput: float64(goodputCount) / duration.Seconds(),
-	}
-	if count := len(latencies); count > 0 {
-		slices.Sort(latencies)
-		result.p50, result.p99, result.p999, result.max = latencies[count/2], latencies[count*99/100], latencies[count*999/1000], latencies[count-1]
-	}
-	return result
+		isDrained := count == previousCount
+		previousCount = count
+		observable, isObservable := l.cluster.(observableCluster)
+		return ctx.Err() != nil || isDrained && (!isObservable || observable.isHealthy(ctx))
+	})
 }

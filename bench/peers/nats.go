@@ -1,13 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,9 +18,12 @@ import (
 )
 
 const (
-	// natsAccountCount spreads the streams over accounts, each with its own route between two servers.
-	natsAccountCount   = 8
 	natsRequestTimeout = 10 * time.Second
+	// natsFastBatching sends a message for each append, and has the server acknowledge only the last of a batch.
+	natsFastBatching = "fast"
+	// natsPackedBatching sends one message for a batch. NATS then numbers batches and not records, so an
+	// offset is the message's index times maxBatchRecords plus the record's index in the message.
+	natsPackedBatching = "packed"
 )
 
 var natsServerNames = []string{"n1", "n2", "n3"}
@@ -29,9 +31,11 @@ var natsServerNames = []string{"n1", "n2", "n3"}
 // natsCluster has one file-backed stream per log, and publishes at each stream's leader.
 type natsCluster struct {
 	nodeProcesses
+	*batcher
+	system  *system
 	options clusterOptions
 	// publishers is indexed by account and then by node.
-	publishers [natsAccountCount][nodeCount]*natsPublisher
+	publishers [][nodeCount]*natsPublisher
 	streams    []natsStream
 }
 
@@ -41,8 +45,8 @@ type natsPublisher struct {
 }
 
 type natsStream struct {
-	name      string
-	publisher *natsPublisher
+	name        string
+	leaderIndex int
 }
 
 func runNATSNode(configurationPath string) error {
@@ -60,9 +64,13 @@ func runNATSNode(configurationPath string) error {
 	return errors.New("the server shut down")
 }
 
-func startNATS(ctx context.Context, options clusterOptions, syncsEveryWrite bool) (cluster, error) {
-	c := &natsCluster{options: options, streams: make([]natsStream, options.logCount)}
-	err := c.startServers(ctx, syncsEveryWrite)
+func startNATS(ctx context.Context, system *system, options clusterOptions) (cluster, error) {
+	c := &natsCluster{
+		system: system, options: options, streams: make([]natsStream, options.logCount),
+		publishers: make([][nodeCount]*natsPublisher, system.natsAccountCount),
+	}
+	c.batcher = startBatcher(options, c.submitBatch)
+	err := c.startServers(ctx)
 	if err == nil {
 		err = forEachLog(ctx, options.logCount, 64, func(ctx context.Context, logIndex int) error {
 			return retryUntilSuccess(ctx, func() error { return c.createStream(ctx, logIndex) })
@@ -75,19 +83,18 @@ func startNATS(ctx context.Context, options clusterOptions, syncsEveryWrite bool
 	return c, nil
 }
 
-func (c *natsCluster) startServers(ctx context.Context, syncsEveryWrite bool) error {
+func (c *natsCluster) startServers(ctx context.Context) error {
 	clientAddresses, peerAddresses, err := findFreeAddresses()
 	if err != nil {
 		return err
 	}
-	// Without fsync the server is faster on fewer threads; see journal/peers.md.
-	syncSetting, environment := "", []string{fmt.Sprintf("GOMAXPROCS=%d", min(8, runtime.GOMAXPROCS(0)))}
-	if syncsEveryWrite {
-		syncSetting, environment = "sync_interval: always", nil
+	syncSetting := ""
+	if c.system.name == "nats-fsync" {
+		syncSetting = "sync_interval: always"
 	}
 	var accountNames []string
 	var accounts strings.Builder
-	for account := range natsAccountCount {
+	for account := range c.publishers {
 		accountNames = append(accountNames, fmt.Sprintf("A%d", account))
 		fmt.Fprintf(&accounts, "A%d { jetstream { cluster_traffic: owner }, users: [{user: a%[1]d, password: bench}] }\n", account)
 	}
@@ -110,11 +117,11 @@ accounts {
 		if err := os.WriteFile(dataDirectory+".conf", []byte(configuration), 0o644); err != nil {
 			return err
 		}
-		if err := c.startNode(c.options.directory, "nats", dataDirectory+".conf", environment...); err != nil {
+		if err := c.startNode(c.system, c.options.directory, "nats", dataDirectory+".conf"); err != nil {
 			return err
 		}
 	}
-	for account := range natsAccountCount {
+	for account := range c.publishers {
 		for nodeIndex, address := range clientAddresses {
 			if c.publishers[account][nodeIndex], err = c.connectPublisher(ctx, address, account); err != nil {
 				return err
@@ -131,34 +138,58 @@ accounts {
 func (c *natsCluster) connectPublisher(ctx context.Context, address string, account int) (*natsPublisher, error) {
 	publisher := &natsPublisher{replyPrefix: nats.NewInbox() + "."}
 	err := retryUntilSuccess(ctx, func() (err error) {
-		publisher.connection, err = nats.Connect(address, nats.UserInfo(fmt.Sprintf("a%d", account), "bench"), nats.MaxReconnects(-1))
+		publisher.connection, err = nats.Connect(address, nats.UserInfo(fmt.Sprintf("a%d", account), "bench"), nats.MaxReconnects(-1),
+			nats.WriteBufferSize(frameBufferBytes))
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	_, err = publisher.connection.Subscribe(publisher.replyPrefix+"*", func(reply *nats.Msg) {
-		var acknowledgement struct {
-			Sequence uint64    `json:"seq"`
-			Error    *struct{} `json:"error"`
-		}
-		id, err := strconv.ParseUint(reply.Subject[len(publisher.replyPrefix):], 36, 64)
-		if err == nil && json.Unmarshal(reply.Data, &acknowledgement) == nil && acknowledgement.Error == nil && acknowledgement.Sequence > 0 {
-			c.options.onAcknowledged(appendID(id), acknowledgement.Sequence-1)
-		}
+	subscription, err := publisher.connection.Subscribe(publisher.replyPrefix+">", func(reply *nats.Msg) {
+		c.handleReply(reply.Subject[len(publisher.replyPrefix):], reply.Data)
 	})
-	return publisher, err
+	if err != nil {
+		return nil, err
+	}
+	return publisher, subscription.SetPendingLimits(-1, -1)
+}
+
+// handleReply ignores errors and flow control messages. The subject begins with the batch's ID.
+func (c *natsCluster) handleReply(subject string, reply []byte) {
+	idText, _, _ := strings.Cut(subject, ".")
+	id, err := strconv.ParseUint(idText, 36, 64)
+	sequence := findJSONNumber(reply, `"seq":`)
+	if err != nil || sequence == 0 || !bytes.HasPrefix(reply, []byte(`{"stream":`)) {
+		return
+	}
+	if c.system.natsBatching == natsPackedBatching {
+		c.acknowledgeBatch(appendID(id), (sequence-1)*maxBatchRecords)
+	} else {
+		// The messages of a batch are consecutive, because one goroutine sends all batches of a stream.
+		c.acknowledgeBatch(appendID(id), sequence-max(1, findJSONNumber(reply, `"count":`)))
+	}
+}
+
+// findJSONNumber returns the number after key, or 0. With encoding/json the client would limit the rate.
+func findJSONNumber(text []byte, key string) (number uint64) {
+	_, digits, _ := bytes.Cut(text, []byte(key))
+	for ; len(digits) > 0 && digits[0] >= '0' && digits[0] <= '9'; digits = digits[1:] {
+		number = 10*number + uint64(digits[0]-'0')
+	}
+	return number
 }
 
 func (c *natsCluster) createStream(ctx context.Context, logIndex int) error {
 	ctx, cancel := context.WithTimeout(ctx, natsRequestTimeout)
 	defer cancel()
-	publishers, name := &c.publishers[logIndex%natsAccountCount], fmt.Sprintf("log-%d", logIndex)
+	publishers, name := &c.publishers[logIndex%len(c.publishers)], fmt.Sprintf("log-%d", logIndex)
 	manager, err := jetstream.New(publishers[logIndex%nodeCount].connection)
 	if err != nil {
 		return err
 	}
-	stream, err := manager.CreateStream(ctx, jetstream.StreamConfig{Name: name, Replicas: nodeCount, Storage: jetstream.FileStorage, AllowDirect: true})
+	stream, err := manager.CreateStream(ctx, jetstream.StreamConfig{
+		Name: name, Replicas: nodeCount, Storage: jetstream.FileStorage, AllowDirect: true, AllowBatchPublish: true,
+	})
 	if err != nil {
 		return fmt.Errorf("create stream %s: %w", name, err)
 	}
@@ -166,48 +197,72 @@ func (c *natsCluster) createStream(ctx context.Context, logIndex int) error {
 	if group == nil || !slices.Contains(natsServerNames, group.Leader) {
 		return fmt.Errorf("stream %s has no leader", name)
 	}
-	c.streams[logIndex] = natsStream{name: name, publisher: publishers[slices.Index(natsServerNames, group.Leader)]}
+	c.streams[logIndex] = natsStream{name: name, leaderIndex: slices.Index(natsServerNames, group.Leader)}
 	return nil
 }
 
-// submitAppend sends what jetstream's PublishAsync sends, without its table of pending acknowledgements.
-func (c *natsCluster) submitAppend(id appendID, logIndex int, value []byte, _ time.Time) {
-	stream := &c.streams[logIndex]
-	_ = stream.publisher.connection.PublishRequest(stream.name, stream.publisher.replyPrefix+strconv.FormatUint(uint64(id), 36), value)
+func (c *natsCluster) selectPublisher(logIndex int) *natsPublisher {
+	return c.publishers[logIndex%len(c.publishers)][c.selectNode(c.streams[logIndex].leaderIndex, logIndex)]
+}
+
+// submitBatch sends what jetstream's PublishAsync or a fast-ingest publisher sends, without their tables of
+// pending acknowledgements.
+func (c *natsCluster) submitBatch(id appendID, logIndex int, values []byte, _ time.Time) {
+	publisher, subject, recordBytes := c.selectPublisher(logIndex), c.streams[logIndex].name, c.options.recordBytes
+	replySubject := publisher.replyPrefix + strconv.FormatUint(uint64(id), 36)
+	if len(values) == recordBytes || c.system.natsBatching == natsPackedBatching {
+		_ = publisher.connection.PublishRequest(subject, replySubject, values)
+		return
+	}
+	for sequence := 1; len(values) > 0; sequence, values = sequence+1, values[recordBytes:] {
+		operation := server.FastBatchOpAppend
+		if sequence == 1 {
+			operation = server.FastBatchOpStart
+		} else if len(values) == recordBytes {
+			operation = server.FastBatchOpCommit
+		}
+		batchSubject := fmt.Sprintf("%s.%d.%s.%d.%d%s", replySubject, maxBatchRecords, server.FastBatchGapFail, sequence, operation, server.FastBatchSuffix)
+		_ = publisher.connection.PublishRequest(subject, batchSubject, values[:recordBytes])
+	}
 }
 
 // readPage uses a batched direct get, which any replica may answer.
-func (c *natsCluster) readPage(ctx context.Context, logIndex int, offset uint64) (values [][]byte, err error) {
+func (c *natsCluster) readPage(ctx context.Context, logIndex int, offset uint64) (result page, err error) {
 	ctx, cancel := context.WithTimeout(ctx, natsRequestTimeout)
 	defer cancel()
-	stream := &c.streams[logIndex]
-	subscription, err := stream.publisher.connection.SubscribeSync(nats.NewInbox())
+	connection, name, offsetsPerMessage := c.selectPublisher(logIndex).connection, c.streams[logIndex].name, uint64(1)
+	if c.system.natsBatching == natsPackedBatching {
+		offsetsPerMessage = maxBatchRecords
+	}
+	subscription, err := connection.SubscribeSync(nats.NewInbox())
 	if err != nil {
-		return nil, err
+		return result, err
 	}
 	defer func() { _ = subscription.Unsubscribe() }()
-	request := fmt.Appendf(nil, `{"seq":%d,"next_by_subj":%q,"batch":1000,"max_bytes":%d}`, offset+1, stream.name, 1<<20)
-	if err := stream.publisher.connection.PublishRequest("$JS.API.DIRECT.GET."+stream.name, subscription.Subject, request); err != nil {
-		return nil, err
+	sequence := (offset+offsetsPerMessage-1)/offsetsPerMessage + 1
+	request := fmt.Appendf(nil, `{"seq":%d,"next_by_subj":%q,"batch":4000,"max_bytes":%d}`, sequence, name, 4<<20)
+	if err := connection.PublishRequest("$JS.API.DIRECT.GET."+name, subscription.Subject, request); err != nil {
+		return result, err
 	}
-	for {
+	for ; ; sequence++ {
 		message, err := subscription.NextMsgWithContext(ctx)
 		if err != nil {
-			return nil, err
+			return page{}, err
 		}
 		status := message.Header.Get("Status")
 		if status == "204" || status == "404" {
-			return values, nil
+			return result, nil
 		}
-		if sequence, expected := message.Header.Get("Nats-Sequence"), strconv.FormatUint(offset+uint64(len(values))+1, 10); sequence != expected {
-			return nil, fmt.Errorf("read sequence %q with status %q, expected %s", sequence, status, expected)
+		if actual := message.Header.Get("Nats-Sequence"); actual != strconv.FormatUint(sequence, 10) {
+			return page{}, fmt.Errorf("read sequence %q with status %q, expected %d", actual, status, sequence)
 		}
-		values = append(values, message.Data)
+		result.appendRecords((sequence-1)*offsetsPerMessage, message.Data, c.options.recordBytes)
 	}
 }
 
 func (c *natsCluster) stop() {
 	c.killNodes()
+	defer c.stopBatcher()
 	for _, publishers := range c.publishers {
 		for _, publisher := range publishers {
 			if publisher != nil {

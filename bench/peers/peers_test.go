@@ -4,9 +4,9 @@ import (
 	"context"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,21 +19,28 @@ func TestMain(m *testing.M) {
 }
 
 func TestEverySystemRunsAndVerifies(t *testing.T) {
-	directory := t.TempDir()
-	var output strings.Builder
+	directory, resultsPath := t.TempDir(), filepath.Join(t.TempDir(), "results.jsonl")
+	var output, savedOutput strings.Builder
 	err := runCommand(t.Context(), []string{
-		"--logs=3", "--rates=100", "--latency-rate=200", "--duration=300ms", "--settle=0", "--rounds=1", "--data-dir=" + directory,
+		"--systems=weir,weir:secure=true:label=tls,nats-fsync:label=fsync:linger=20ms:batching=packed,nats:label=nats:linger=20ms,dragonboat:label=dragonboat:linger=20ms",
+		"--phases=serial,latency", "--logs=3", "--rates=500", "--latency-rate=200", "--step=200ms", "--duration=200ms", "--settle=0", "--rounds=1",
+		"--data-dir=" + directory, "--results=" + resultsPath,
 	}, &output, io.Discard)
 	require.NoError(t, err)
-	require.Regexp(t, `3 logs +weir +nats-fsync +nats +dragonboat`, output.String())
-	require.Regexp(t, `verified records( +[1-9][0-9]*){4}\n`, output.String())
+	require.Contains(t, output.String(), "| 3 logs | weir | tls | fsync | nats | dragonboat |")
+	require.Contains(t, output.String(), "| Latency: appends/s | 200 | 200 | 200 | 200 | 200 |")
 	remainingFiles, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Empty(t, remainingFiles)
+	require.NoError(t, runCommand(t.Context(), []string{"--rounds=0", "--results=" + resultsPath}, &savedOutput, io.Discard))
+	require.Equal(t, output.String(), savedOutput.String())
 }
 
 func TestInvalidSettingsAreRejected(t *testing.T) {
-	for _, argument := range []string{"--systems=kafka", "--rates=0", "--logs=0", "--record-bytes=1", "--rounds=0", "--zipf=-1", "extra"} {
+	for _, argument := range []string{
+		"--systems=kafka", "--rates=0", "--logs=0", "--record-bytes=1", "--rounds=-1", "--zipf=-1", "extra",
+		"--phases=all", "--systems=weir:speed=1", "--systems=nats:batching=none", "--systems=weir:start=0",
+	} {
 		_, err := parseSettings([]string{argument})
 		require.Error(t, err, argument)
 	}
@@ -43,6 +50,8 @@ func TestInvalidSettingsAreRejected(t *testing.T) {
 type memoryCluster struct {
 	load *load
 	logs [2][][]byte
+	// Retention has removed the records below firstOffset. Those below firstReadOffset are missing unannounced.
+	firstOffset, firstReadOffset uint64
 }
 
 func (c *memoryCluster) submitAppend(id appendID, logIndex int, value []byte, _ time.Time) {
@@ -50,8 +59,12 @@ func (c *memoryCluster) submitAppend(id appendID, logIndex int, value []byte, _ 
 	c.load.recordAcknowledgement(id, uint64(len(c.logs[logIndex])-1))
 }
 
-func (c *memoryCluster) readPage(_ context.Context, logIndex int, offset uint64) ([][]byte, error) {
-	return c.logs[logIndex][offset:], nil
+func (c *memoryCluster) readPage(_ context.Context, logIndex int, offset uint64) (page, error) {
+	result := page{firstOffset: c.firstOffset}
+	for offset = max(offset, c.firstOffset, c.firstReadOffset); offset < uint64(len(c.logs[logIndex])); offset++ {
+		result.records = append(result.records, storedRecord{offset, c.logs[logIndex][offset]})
+	}
+	return result, nil
 }
 
 func (c *memoryCluster) listProcessIDs() []int { return nil }
@@ -59,25 +72,28 @@ func (c *memoryCluster) stop()                 {}
 
 func TestVerificationDetectsWrongRecords(t *testing.T) {
 	for expectedError, modifyLogs := range map[string]func(*memoryCluster){
-		"":                       func(*memoryCluster) {},
+		"":                       func(c *memoryCluster) { c.firstOffset = 10 },
+		"is lost":                func(c *memoryCluster) { c.firstReadOffset = 1 },
+		"twice":                  func(c *memoryCluster) { c.load.recordAcknowledgement(newAppendID(0, 2), 0) },
 		"ends before":            func(c *memoryCluster) { c.logs[0] = c.logs[0][:1] },
 		"corrupt":                func(c *memoryCluster) { c.logs[0][0][20]++ },
 		"duplicated":             func(c *memoryCluster) { c.logs[0] = append(c.logs[0], c.logs[0][0]) },
 		"belongs to log":         func(c *memoryCluster) { c.logs[0][0] = c.logs[1][0] },
 		"acknowledged at offset": func(c *memoryCluster) { slices.Reverse(c.logs[0]) },
 	} {
-		l := &load{workload: newWorkload(2, 0), logCount: 2, recordBytes: 64, steps: make([]atomic.Pointer[step], 2)}
+		l := &load{workload: newWorkload(2, 0), logCount: 2, recordBytes: 64}
 		memory := &memoryCluster{load: l}
 		l.cluster = memory
-		_, err := l.runStep(t.Context(), 1, 10_000, 20*time.Millisecond)
+		_, err := l.runStep(t.Context(), 10_000, 20*time.Millisecond, nil)
 		require.NoError(t, err)
 		modifyLogs(memory)
 		ctx, cancel := context.WithTimeout(t.Context(), retryDelay)
-		recordCount, err := l.verifyLogs(ctx)
+		result, err := l.verifyLogs(ctx)
 		cancel()
 		if expectedError == "" {
 			require.NoError(t, err)
-			require.EqualValues(t, 200, recordCount)
+			require.EqualValues(t, 180, result.ReadCount)
+			require.EqualValues(t, 20, result.RemovedCount)
 		} else {
 			require.ErrorContains(t, err, expectedError)
 		}
@@ -86,12 +102,57 @@ func TestVerificationDetectsWrongRecords(t *testing.T) {
 
 func TestLateAcknowledgementsAreNotGoodput(t *testing.T) {
 	s := &step{rate: 4, outcomes: make([]outcome, 4)}
-	for number, latency := range []time.Duration{time.Millisecond, time.Second, appendTimeout + 1} {
+	for number, latency := range []time.Duration{time.Millisecond, time.Second, appendTimeout + time.Microsecond} {
 		s.outcomes[number].endOffset.Store(1)
-		s.outcomes[number].latency.Store(int64(latency))
+		s.outcomes[number].latencyMicroseconds.Store(uint32(latency.Microseconds()))
 	}
-	result := s.summarize(time.Second)
-	require.Equal(t, 2, result.missedCount)
-	require.Equal(t, 1.0, result.goodput)
-	require.Equal(t, time.Second, result.max)
+	result := s.summarize()
+	require.Equal(t, 2, result.MissedCount)
+	require.Equal(t, 1.0, result.Goodput)
+	require.Equal(t, time.Second, result.Max)
+}
+
+func TestSearchFindsTheLastPassingRate(t *testing.T) {
+	for limit, expectedRate := range map[int]int{260_000: 250_000, 130_000: 125_000, 1: 0} {
+		index, err := searchRates(findRateIndex(160_000), holdSearchStride, func(rate int) (bool, error) { return rate <= limit, nil })
+		require.NoError(t, err)
+		if expectedRate == 0 {
+			require.Negative(t, index)
+		} else {
+			require.Equal(t, expectedRate, index.getRate())
+		}
+	}
+}
+
+func TestGrowingBacklogIsNotFlat(t *testing.T) {
+	result := &stepResult{Rate: 100_000, Usage: resourceUsage{EarlyBacklogBytes: 200 << 20, LateBacklogBytes: 220 << 20}}
+	require.True(t, result.hasFlatBacklog(1024))
+	result.Usage.LateBacklogBytes = 300 << 20
+	require.False(t, result.hasFlatBacklog(1024))
+}
+
+func TestUnacknowledgedAppendWaitsForTheNextAcknowledgement(t *testing.T) {
+	s := &step{index: 1, rate: 1, outcomes: make([]outcome, 6)}
+	for _, number := range []int{0, 4, 5} {
+		s.outcomes[number].endOffset.Store(1)
+		s.outcomes[number].latencyMicroseconds.Store(1000)
+	}
+	require.Equal(t, 3001*time.Millisecond, (&load{workload: newWorkload(1, 0)}).computeLongestWait(s))
+}
+
+func TestObjectiveMonitorEndsAStepWithSlowAppends(t *testing.T) {
+	for slowCount, expectedEnd := range map[int]bool{10: false, 11: true} {
+		s := &step{rate: 1_000_000, startTime: time.Now().Add(-time.Second), outcomes: make([]outcome, 1000)}
+		for number := range s.outcomes {
+			s.outcomes[number].endOffset.Store(1)
+			if number < slowCount {
+				s.outcomes[number].latencyMicroseconds.Store(50_001)
+			}
+		}
+		require.Equal(t, expectedEnd, newObjectiveMonitor()(s))
+	}
+}
+
+func TestPerfOutputIsSummed(t *testing.T) {
+	require.Equal(t, 5.5, sumLeadingNumbers("  4.00%  [.] runtime.memmove\n  3.00%  [k] schedule\n  1.50%  [k] rep_movs_alternative\n", copyFunctionPattern))
 }

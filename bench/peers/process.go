@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"sync/atomic"
 )
 
 // nodeRoleVariable is the environment variable that makes this executable run as a peer's node.
@@ -31,9 +33,21 @@ func runNodeIfRequested() {
 // nodeProcesses are the nodes of one peer cluster.
 type nodeProcesses struct {
 	commands []*exec.Cmd
+	// avoidedNode is the index plus one of the node that the client must not use, or 0.
+	avoidedNode atomic.Int32
 }
 
-func (p *nodeProcesses) startNode(directory, role, configuration string, environment ...string) error {
+func (p *nodeProcesses) avoidNode(nodeIndex int) { p.avoidedNode.Store(int32(nodeIndex + 1)) }
+
+// selectNode returns leaderIndex, or another node if that one is avoided. Both peers forward to the leader.
+func (p *nodeProcesses) selectNode(leaderIndex, logIndex int) int {
+	if leaderIndex+1 == int(p.avoidedNode.Load()) {
+		return (leaderIndex + 1 + logIndex%(nodeCount-1)) % nodeCount
+	}
+	return leaderIndex
+}
+
+func (p *nodeProcesses) startNode(system *system, directory, role, configuration string) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -44,7 +58,12 @@ func (p *nodeProcesses) startNode(directory, role, configuration string, environ
 	}
 	defer logFile.Close()
 	command := exec.Command(executable, configuration)
-	command.Env = append(append(os.Environ(), nodeRoleVariable+"="+role), environment...)
+	// The memory limit keeps three nodes within the machine's memory.
+	command.Env = append(os.Environ(), nodeRoleVariable+"="+role, fmt.Sprintf("GOGC=%d", system.gcPercent), "GOMEMLIMIT=16GiB")
+	if system.threadCount > 0 {
+		command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", min(system.threadCount, runtime.GOMAXPROCS(0))))
+	}
+	command.Dir = directory
 	command.Stdout, command.Stderr = logFile, logFile
 	if _, err := command.StdinPipe(); err != nil {
 		return err

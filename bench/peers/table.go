@@ -3,105 +3,144 @@ package main
 import (
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
-	"text/tabwriter"
-	"time"
+
+	"github.com/saltmarsh/weir/bench/internal/hardware"
 )
 
-const latencyObjective = 50 * time.Millisecond
-
-func toMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1e3 }
-
-func (s stepResult) getCPUMicroseconds() float64 {
-	return s.usage.serverCPUSeconds * 1e6 / float64(max(1, s.offeredCount-s.missedCount))
-}
-
-func (s stepResult) String() string {
-	return fmt.Sprintf("rate=%d goodput=%.0f missed=%d p50/p99/p99.9/max=%.1f/%.1f/%.1f/%.0fms cpu=%.0fus rss=%dMiB steal=%.1f%%",
-		s.rate, s.goodput, s.missedCount, toMilliseconds(s.p50), toMilliseconds(s.p99), toMilliseconds(s.p999),
-		toMilliseconds(s.max), s.getCPUMicroseconds(), s.usage.peakRSSBytes>>20, s.usage.stealPercent)
-}
-
-// trialSummary has the steps that the table reports. A step that does not exist has rate 0.
-type trialSummary struct {
-	trial                        *trialResult
-	atLatencyRate, highest, peak stepResult
-	stealPercent                 float64
-}
-
-func (r *trialResult) summarize(latencyRate int) trialSummary {
-	summary := trialSummary{trial: r}
-	for _, s := range r.steps {
-		if s.rate == latencyRate {
-			summary.atLatencyRate = s
-		}
-		if s.missedCount == 0 && s.p99 <= latencyObjective {
-			summary.highest = s
-		}
-		if s.goodput > summary.peak.goodput {
-			summary.peak = s
-		}
-		summary.stealPercent = max(summary.stealPercent, s.usage.stealPercent)
-	}
-	return summary
-}
-
+// tableRow is one figure of a trial. getValue returns NaN if the trial has not measured it.
 type tableRow struct {
 	label        string
 	decimalCount int
-	getValue     func(trialSummary) float64
+	getValue     func(*trialResult) float64
 }
 
-func listTableRows(latencyRate int) []tableRow {
-	atRate := fmt.Sprintf(" at %d/s", latencyRate)
-	return []tableRow{
-		{"p50 ms" + atRate, 1, func(s trialSummary) float64 { return toMilliseconds(s.atLatencyRate.p50) }},
-		{"p99 ms" + atRate, 1, func(s trialSummary) float64 { return toMilliseconds(s.atLatencyRate.p99) }},
-		{"p99.9 ms" + atRate, 1, func(s trialSummary) float64 { return toMilliseconds(s.atLatencyRate.p999) }},
-		{"missed" + atRate, 0, func(s trialSummary) float64 { return float64(s.atLatencyRate.missedCount) }},
-		{"CPU us/append" + atRate, 0, func(s trialSummary) float64 { return s.atLatencyRate.getCPUMicroseconds() }},
-		{"RSS MiB" + atRate, 0, func(s trialSummary) float64 { return float64(s.atLatencyRate.usage.peakRSSBytes >> 20) }},
-		{"highest rate, p99 <= 50 ms, no miss", 0, func(s trialSummary) float64 { return float64(s.highest.rate) }},
-		{"peak goodput", 0, func(s trialSummary) float64 { return s.peak.goodput }},
-		{"CPU us/append at peak", 0, func(s trialSummary) float64 { return s.peak.getCPUMicroseconds() }},
-		{"RSS MiB at peak", 0, func(s trialSummary) float64 { return float64(s.peak.usage.peakRSSBytes >> 20) }},
-		{"CPU steal %", 1, func(s trialSummary) float64 { return s.stealPercent }},
-		{"setup s", 1, func(s trialSummary) float64 { return s.trial.setupDuration.Seconds() }},
-		{"verified records", 0, func(s trialSummary) float64 { return float64(s.trial.verifiedCount) }},
-	}
+// stepFigure is one figure of a step.
+type stepFigure struct {
+	label        string
+	decimalCount int
+	getValue     func(*stepResult, *hardware.Limits) float64
+	needsLimits  bool
 }
 
-// printTables prints one table per log count. A cell is the range over the trials that passed verification.
-func printTables(output io.Writer, options *settings, trials []trialResult) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	for _, logCount := range options.logCounts {
-		fmt.Fprintf(table, "\n%d logs\t%s\n", logCount, strings.Join(options.systems, "\t"))
-		for _, row := range listTableRows(options.latencyRate) {
-			cells := []string{row.label}
-			for _, system := range options.systems {
-				var values []float64
-				for _, trial := range trials {
-					if trial.system == system && trial.logCount == logCount && trial.err == nil {
-						values = append(values, row.getValue(trial.summarize(options.latencyRate)))
-					}
-				}
-				cells = append(cells, formatRange(values, row.decimalCount))
+var (
+	rateFigure    = stepFigure{"appends/s", 0, func(s *stepResult, _ *hardware.Limits) float64 { return float64(s.Rate) }, false}
+	secondsFigure = stepFigure{"seconds", 0, func(s *stepResult, _ *hardware.Limits) float64 { return s.Duration.Seconds() }, false}
+	goodputFigure = stepFigure{"goodput/s", 0, func(s *stepResult, _ *hardware.Limits) float64 { return s.Goodput }, false}
+	p50Figure     = stepFigure{"p50 ms", 2, func(s *stepResult, _ *hardware.Limits) float64 { return toMilliseconds(s.P50) }, false}
+	p99Figure     = stepFigure{"p99 ms", 1, func(s *stepResult, _ *hardware.Limits) float64 { return toMilliseconds(s.P99) }, false}
+	p999Figure    = stepFigure{"p99.9 ms", 1, func(s *stepResult, _ *hardware.Limits) float64 { return toMilliseconds(s.P999) }, false}
+	waitFigure    = stepFigure{"longest wait ms", 0, func(s *stepResult, _ *hardware.Limits) float64 { return toMilliseconds(s.LongestWait) }, false}
+	missedFigure  = stepFigure{"missed", 0, func(s *stepResult, _ *hardware.Limits) float64 { return float64(s.MissedCount) }, false}
+	cpuFigure     = stepFigure{"CPU µs/append", 0, func(s *stepResult, _ *hardware.Limits) float64 { return s.getCPUMicroseconds() }, false}
+	rssFigure     = stepFigure{"RSS MiB", 0, func(s *stepResult, _ *hardware.Limits) float64 { return float64(s.Usage.PeakRSSBytes >> 20) }, false}
+	ceilingFigure = stepFigure{"% of disk ceiling", 0, func(s *stepResult, limits *hardware.Limits) float64 {
+		return 100 * s.Goodput / limits.ComputeCeiling(limits.WrittenTwice)
+	}, true}
+	floorFigure = stepFigure{"p50 / floor", 1, func(s *stepResult, limits *hardware.Limits) float64 {
+		return s.P50.Seconds() / limits.ComputeLatencyFloor().Seconds()
+	}, true}
+)
+
+func listStepRows(prefix string, getStep func(*trialResult) *stepResult, figures ...stepFigure) (rows []tableRow) {
+	for _, figure := range figures {
+		rows = append(rows, tableRow{prefix + ": " + figure.label, figure.decimalCount, func(trial *trialResult) float64 {
+			if step := getStep(trial); step != nil && (trial.limits != nil || !figure.needsLimits) {
+				return figure.getValue(step, trial.limits)
 			}
-			fmt.Fprintln(table, strings.Join(cells, "\t"))
+			return math.NaN()
+		}})
+	}
+	return rows
+}
+
+func listTableRows() []tableRow {
+	return slices.Concat(
+		listStepRows("Highest", func(r *trialResult) *stepResult { return r.Highest }, rateFigure, secondsFigure, ceilingFigure, p99Figure, cpuFigure, rssFigure),
+		listStepRows("Peak", func(r *trialResult) *stepResult { return r.Peak }, goodputFigure, ceilingFigure, cpuFigure, rssFigure),
+		listStepRows("Latency", func(r *trialResult) *stepResult { return r.Latency }, rateFigure, p50Figure, p99Figure, p999Figure, missedFigure, cpuFigure, rssFigure),
+		listStepRows("Serial", func(r *trialResult) *stepResult { return r.Serial }, p50Figure, floorFigure),
+		listStepRows("Kill", func(r *trialResult) *stepResult { return r.Kill }, rateFigure, waitFigure, missedFigure),
+		listStepRows("Freeze", func(r *trialResult) *stepResult { return r.Freeze }, waitFigure, missedFigure),
+		[]tableRow{
+			{"Highest CPU steal %", 0, (*trialResult).findHighestSteal},
+			{"Setup seconds", 0, func(r *trialResult) float64 { return r.SetupDuration.Seconds() }},
+			{"Million records read back", 1, func(r *trialResult) float64 { return float64(r.Verification.ReadCount) / 1e6 }},
+			{"Million removed by retention", 1, func(r *trialResult) float64 { return float64(r.Verification.RemovedCount) / 1e6 }},
+		},
+	)
+}
+
+func (r *trialResult) findHighestSteal() (stealPercent float64) {
+	for _, step := range []*stepResult{r.Latency, r.Highest, r.Peak, r.Freeze, r.Kill} {
+		if step != nil {
+			stealPercent = max(stealPercent, step.Usage.StealPercent)
 		}
 	}
-	return table.Flush()
+	return stealPercent
 }
 
-func formatRange(values []float64, decimalCount int) string {
-	if len(values) == 0 {
-		return "failed"
+// listDistinct returns the keys of trials in the order of their first occurrence.
+func listDistinct[Key comparable](trials []*trialResult, getKey func(*trialResult) Key) (keys []Key) {
+	for _, trial := range trials {
+		if key := getKey(trial); !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
 	}
-	lowest := strconv.FormatFloat(slices.Min(values), 'f', decimalCount, 64)
-	if highest := strconv.FormatFloat(slices.Max(values), 'f', decimalCount, 64); highest != lowest {
-		return lowest + " to " + highest
+	return keys
+}
+
+// printComparisonTables prints the limits and one Markdown table per log count. A cell lists the trials in
+// order, without those that failed, which follow the table.
+func printComparisonTables(output io.Writer, trials []*trialResult) {
+	for _, limits := range listDistinct(trials, func(r *trialResult) *hardware.Limits { return r.limits }) {
+		if limits != nil {
+			fmt.Fprintf(output, "- Disk ceiling %.0f appends/s (%.0f if written once), latency floor %.3f ms\n",
+				limits.ComputeCeiling(limits.WrittenTwice), limits.ComputeCeiling(limits.WrittenOnce), toMilliseconds(limits.ComputeLatencyFloor()))
+		}
 	}
-	return lowest
+	for _, logCount := range listDistinct(trials, func(r *trialResult) int { return r.LogCount }) {
+		selected := slices.DeleteFunc(slices.Clone(trials), func(r *trialResult) bool { return r.LogCount != logCount })
+		labels := listDistinct(selected, func(r *trialResult) string { return r.Label })
+		printTableHeader(output, append([]string{fmt.Sprintf("%d logs", logCount)}, labels...))
+		for _, row := range listTableRows() {
+			var cells []string
+			for _, label := range labels {
+				cells = append(cells, row.formatCell(selected, label))
+			}
+			if strings.Join(cells, "") != "" {
+				printTableRow(output, append([]string{row.label}, cells...))
+			}
+		}
+		for _, trial := range selected {
+			if trial.Error != "" {
+				fmt.Fprintf(output, "\nA trial of %s failed: %s\n", trial.Label, trial.Error)
+			} else if trial.IsLimitedByDiskSpace {
+				fmt.Fprintf(output, "\nFree disk space ended a search of %s, so its rate is a lower bound.\n", trial.Label)
+			}
+		}
+	}
+}
+
+func (r tableRow) formatCell(trials []*trialResult, label string) string {
+	var values []string
+	for _, trial := range trials {
+		if value := r.getValue(trial); trial.Label == label && trial.Error == "" && !math.IsNaN(value) {
+			values = append(values, strconv.FormatFloat(value, 'f', r.decimalCount, 64))
+		}
+	}
+	return strings.Join(values, ", ")
+}
+
+func printTableHeader(output io.Writer, cells []string) {
+	fmt.Fprintln(output)
+	printTableRow(output, cells)
+	fmt.Fprintf(output, "%s|\n", strings.Repeat("|---", len(cells)))
+}
+
+func printTableRow(output io.Writer, cells []string) {
+	fmt.Fprintf(output, "| %s |\n", strings.Join(cells, " | "))
 }

@@ -6,64 +6,100 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync/atomic"
+	"time"
 )
 
-// verifyLogs reads every log. It fails unless each acknowledged append is stored intact at its acknowledged
-// offset, and each record that it reads is the only copy of an append to that log.
-func (l *load) verifyLogs(ctx context.Context) (recordCount int64, err error) {
+type verificationResult struct {
+	// ReadCount counts the records that were read back, and RemovedCount the acknowledged appends that
+	// retention had removed.
+	ReadCount, RemovedCount int64
+	Duration                time.Duration
+}
+
+// acknowledgedOffsets is the set of one log's offsets that an acknowledgement named.
+type acknowledgedOffsets struct {
+	words     []uint64
+	endOffset uint64
+}
+
+// addOffset reports whether offset was absent.
+func (a *acknowledgedOffsets) addOffset(offset uint64) bool {
+	index, mask := int(offset/64), uint64(1)<<(offset%64)
+	a.words = append(a.words, make([]uint64, max(0, index+1-len(a.words)))...)
+	isAbsent := a.words[index]&mask == 0
+	a.words[index], a.endOffset = a.words[index]|mask, max(a.endOffset, offset+1)
+	return isAbsent
+}
+
+// verifyLogs reads every log. It fails unless each acknowledged append has an offset of its own and is
+// stored intact there or removed by retention, and each record that it reads is the only copy of an append
+// to that log.
+func (l *load) verifyLogs(ctx context.Context) (result verificationResult, err error) {
+	startTime := time.Now()
 	// An overloaded system may acknowledge while it is being read, so the expected set is fixed first.
-	var acknowledged []appendID
-	endOffsets := make([]uint64, l.logCount)
-	for stepIndex := range l.steps {
-		s := l.steps[stepIndex].Load()
-		for number := 0; s != nil && number < len(s.outcomes); number++ {
+	type acknowledgement struct {
+		id       appendID
+		logIndex int
+	}
+	var acknowledgements []acknowledgement
+	offsets := make([]acknowledgedOffsets, l.logCount)
+	for stepIndex, s := range l.listSteps() {
+		for number := range s.countOffered() {
 			if endOffset := s.outcomes[number].endOffset.Load(); endOffset > 0 {
 				id := newAppendID(stepIndex, number)
 				logIndex := l.workload.selectLog(id)
-				acknowledged, endOffsets[logIndex] = append(acknowledged, id), max(endOffsets[logIndex], endOffset)
+				if !offsets[logIndex].addOffset(endOffset - 1) {
+					return result, fmt.Errorf("log %d acknowledged offset %d twice", logIndex, endOffset-1)
+				}
+				acknowledgements = append(acknowledgements, acknowledgement{id, logIndex})
 			}
 		}
 	}
-	var totalCount atomic.Int64
-	err = forEachLog(ctx, l.logCount, 32, func(ctx context.Context, logIndex int) error {
-		offset, err := l.verifyLog(ctx, logIndex, endOffsets[logIndex])
-		if err != nil {
-			return fmt.Errorf("log %d, offset %d: %w", logIndex, offset, err)
+	var readCount atomic.Int64
+	firstOffsets := make([]uint64, l.logCount)
+	err = forEachLog(ctx, l.logCount, 32, func(ctx context.Context, logIndex int) (err error) {
+		if firstOffsets[logIndex], err = l.verifyLog(ctx, logIndex, offsets[logIndex].endOffset, &readCount); err != nil {
+			return fmt.Errorf("log %d: %w", logIndex, err)
 		}
-		totalCount.Add(int64(offset))
 		return nil
 	})
 	if err != nil {
-		return 0, err
+		return result, err
 	}
-	for _, id := range acknowledged {
-		if _, result := l.findOutcome(id); result.copyCount.Load() == 0 {
-			return 0, fmt.Errorf("acknowledged append %#x is lost", id)
+	for _, acknowledged := range acknowledgements {
+		if _, outcome := l.findOutcome(acknowledged.id); outcome.copyCount.Load() == 0 {
+			if outcome.endOffset.Load() > firstOffsets[acknowledged.logIndex] {
+				return result, fmt.Errorf("acknowledged append %#x is lost", acknowledged.id)
+			}
+			result.RemovedCount++
 		}
 	}
-	return totalCount.Load(), nil
+	result.ReadCount, result.Duration = readCount.Load(), time.Since(startTime)
+	return result, nil
 }
 
-// verifyLog returns the offset that it reached. It waits for a replica that ends before endOffset.
-func (l *load) verifyLog(ctx context.Context, logIndex int, endOffset uint64) (offset uint64, err error) {
+// verifyLog returns the offset below which retention has removed records. It waits for a replica that ends
+// before endOffset.
+func (l *load) verifyLog(ctx context.Context, logIndex int, endOffset uint64, readCount *atomic.Int64) (firstOffset uint64, err error) {
 	expectedValue := make([]byte, l.recordBytes)
-	for {
-		var values [][]byte
+	for offset := uint64(0); ; {
+		var next page
 		err := retryUntilSuccess(ctx, func() (err error) {
-			if values, err = l.cluster.readPage(ctx, logIndex, offset); err == nil && len(values) == 0 && offset < endOffset {
+			if next, err = l.cluster.readPage(ctx, logIndex, offset); err == nil && len(next.records) == 0 && offset < endOffset {
 				err = fmt.Errorf("the log ends before acknowledged offset %d", endOffset-1)
 			}
 			return err
 		})
-		if err != nil || len(values) == 0 {
-			return offset, err
+		if err != nil || len(next.records) == 0 {
+			return firstOffset, err
 		}
-		for _, value := range values {
-			if err := l.verifyRecord(logIndex, offset, value, expectedValue); err != nil {
-				return offset, err
+		for _, record := range next.records {
+			if err := l.verifyRecord(logIndex, record.offset, record.value, expectedValue); err != nil {
+				return 0, fmt.Errorf("offset %d: %w", record.offset, err)
 			}
-			offset++
 		}
+		readCount.Add(int64(len(next.records)))
+		firstOffset, offset = max(firstOffset, next.firstOffset), next.records[len(next.records)-1].offset+1
 	}
 }
 

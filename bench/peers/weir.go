@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,6 +16,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/security"
 )
 
 // weirCluster runs weir with its default settings, through the public client.
@@ -22,8 +25,10 @@ type weirCluster struct {
 	launcher   *exec.Cmd
 	processIDs []int
 	client     *client.Client
-	logNames   []string
-	requests   sync.Pool
+	// nodeClients each know the address of one node.
+	nodeClients []*client.Client
+	logNames    []string
+	requests    sync.Pool
 }
 
 // weirRequest is the reusable state of one append. It is also the append's context, which carries a
@@ -38,29 +43,47 @@ type weirRequest struct {
 
 func (r *weirRequest) Deadline() (time.Time, bool) { return r.deadline, true }
 
-// buildWeir compiles the weir command in its own module, so that it has that module's dependency versions.
-func buildWeir(ctx context.Context, outputDirectory string) (binary string, err error) {
+// weirBuilder compiles the weir command at most once.
+type weirBuilder struct {
+	directory, binary string
+}
+
+// buildWeir compiles in weir's own module, so that the command has that module's dependency versions.
+func (b *weirBuilder) buildWeir(ctx context.Context) (binary string, err error) {
+	if b.binary != "" {
+		return b.binary, nil
+	}
 	moduleDirectory, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", "github.com/saltmarsh/weir").Output()
 	if err != nil {
-		return "", fmt.Errorf("find weir's source (run in the repository, or select --systems weir=PATH): %w", err)
+		return "", fmt.Errorf("find weir's source (run in the repository, or select --systems weir:binary=PATH): %w", err)
 	}
-	binary = filepath.Join(outputDirectory, "weir")
+	b.removeBuild()
+	if b.directory, err = os.MkdirTemp("", "peers-build-"); err != nil {
+		return "", err
+	}
+	binary = filepath.Join(b.directory, "weir")
 	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", binary, "./cmd/weir")
 	build.Dir = strings.TrimSpace(string(moduleDirectory))
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
+	b.binary = binary
 	return binary, nil
 }
 
+func (b *weirBuilder) removeBuild() { _ = os.RemoveAll(b.directory) }
+
 // startWeir uses the executable's own `weir dev`, so that it can run any version.
-func startWeir(ctx context.Context, options clusterOptions, binary string) (cluster, error) {
+func startWeir(ctx context.Context, system *system, options clusterOptions) (cluster, error) {
 	logFile, err := os.Create(filepath.Join(options.directory, "dev.log"))
 	if err != nil {
 		return nil, err
 	}
 	defer logFile.Close()
-	launcher := exec.Command(binary, "dev", fmt.Sprintf("--nodes=%d", nodeCount), "--base-port=0", "--data-dir="+options.directory)
+	launcher := exec.Command(system.weirBinary, "dev", fmt.Sprintf("--nodes=%d", nodeCount), "--base-port=0", "--data-dir="+options.directory)
+	if system.isSecure {
+		launcher.Args = append(launcher.Args, "--secure")
+	}
 	launcher.Stdout, launcher.Stderr = logFile, logFile
 	launcher.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := launcher.Start(); err != nil {
@@ -80,6 +103,8 @@ func (c *weirCluster) createLogs(ctx context.Context) error {
 			Address string `json:"address"`
 			PID     int    `json:"pid"`
 		} `json:"nodes"`
+		AuthorityPath string `json:"ca_cert"`
+		TokenPath     string `json:"token_file"`
 	}
 	err := retryUntilSuccess(ctx, func() error {
 		contents, err := os.ReadFile(filepath.Join(c.options.directory, "cluster.json"))
@@ -95,14 +120,41 @@ func (c *weirCluster) createLogs(ctx context.Context) error {
 	for _, node := range manifest.Nodes {
 		addresses, c.processIDs = append(addresses, node.Address), append(c.processIDs, node.PID)
 	}
-	if c.client, err = client.New(addresses, client.WithBufferBytes(1<<30)); err != nil {
+	credentials, err := loadWeirCredentials(manifest.AuthorityPath, manifest.TokenPath)
+	if err != nil {
 		return err
+	}
+	if c.client, err = client.New(addresses, append(credentials, client.WithBufferBytes(1<<30))...); err != nil {
+		return err
+	}
+	for _, address := range addresses {
+		nodeClient, err := client.New([]string{address}, credentials...)
+		if err != nil {
+			return err
+		}
+		c.nodeClients = append(c.nodeClients, nodeClient)
 	}
 	for logIndex := range c.options.logCount {
 		c.logNames = append(c.logNames, fmt.Sprintf("log-%d", logIndex))
 	}
-	_, err = c.client.Admin().CreateLogs(ctx, &weirv1.CreateLogsRequest{Names: c.logNames, ReplicaCount: nodeCount})
+	_, err = c.client.Admin().CreateLogs(ctx, &weirv1.CreateLogsRequest{
+		Names: c.logNames, ReplicaCount: nodeCount,
+		Settings: &weirv1.LogSettings{RetentionBytes: c.options.retentionBytes / uint64(c.options.logCount)},
+	})
 	return err
+}
+
+// loadWeirCredentials returns no options if authorityPath is empty.
+func loadWeirCredentials(authorityPath, tokenPath string) ([]client.Option, error) {
+	if authorityPath == "" {
+		return nil, nil
+	}
+	authorities, err := security.LoadAuthorities(authorityPath)
+	if err != nil {
+		return nil, err
+	}
+	token, err := os.ReadFile(tokenPath)
+	return []client.Option{client.WithTLS(&tls.Config{RootCAs: authorities}), client.WithToken(strings.TrimSpace(string(token)))}, err
 }
 
 func (c *weirCluster) submitAppend(id appendID, logIndex int, value []byte, deadline time.Time) {
@@ -121,16 +173,37 @@ func (c *weirCluster) submitAppend(id appendID, logIndex int, value []byte, dead
 	c.client.AppendAsync(request, c.logNames[logIndex], client.Batch{Records: request.records[:]}, request.callback)
 }
 
-func (c *weirCluster) readPage(ctx context.Context, logIndex int, offset uint64) ([][]byte, error) {
-	page, err := c.client.Read(ctx, c.logNames[logIndex], client.AtOffset(offset), 0)
-	values := make([][]byte, len(page.Records))
-	for index, record := range page.Records {
-		if expected := offset + uint64(index); record.Offset != expected {
-			return nil, fmt.Errorf("read offset %d, expected %d", record.Offset, expected)
-		}
-		values[index] = record.Value
+func (c *weirCluster) readPage(ctx context.Context, logIndex int, offset uint64) (page, error) {
+	stored, err := c.client.Read(ctx, c.logNames[logIndex], client.AtOffset(offset), 0)
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.FirstOffset > offset && c.options.retentionBytes > 0 {
+		result, err := c.readPage(ctx, logIndex, refusal.FirstOffset)
+		result.firstOffset = max(result.firstOffset, refusal.FirstOffset)
+		return result, err
 	}
-	return values, err
+	var result page
+	for index, record := range stored.Records {
+		if expected := offset + uint64(index); record.Offset != expected {
+			return page{}, fmt.Errorf("read offset %d, expected %d", record.Offset, expected)
+		}
+		result.records = append(result.records, storedRecord{record.Offset, record.Value})
+	}
+	return result, err
+}
+
+func (c *weirCluster) fetchBacklogBytes(ctx context.Context) (backlogBytes uint64, err error) {
+	for _, node := range c.nodeClients {
+		response, err := node.Admin().GetNodeStatus(ctx, &weirv1.GetNodeStatusRequest{OmitReplicas: true})
+		if err != nil {
+			return 0, err
+		}
+		backlogBytes = max(backlogBytes, response.GetStatus().GetBacklogBytes())
+	}
+	return backlogBytes, nil
+}
+
+func (c *weirCluster) isHealthy(ctx context.Context) bool {
+	status, err := c.client.Admin().GetStatus(ctx, &weirv1.GetStatusRequest{})
+	return err == nil && status.GetHealth() == "healthy"
 }
 
 func (c *weirCluster) listProcessIDs() []int { return c.processIDs }
@@ -138,6 +211,9 @@ func (c *weirCluster) listProcessIDs() []int { return c.processIDs }
 func (c *weirCluster) stop() {
 	if c.client != nil {
 		_ = c.client.Close()
+	}
+	for _, nodeClient := range c.nodeClients {
+		_ = nodeClient.Close()
 	}
 	_ = c.launcher.Process.Signal(os.Interrupt) // It fails only if the process has exited.
 	_ = c.launcher.Wait()

@@ -1,6 +1,6 @@
 //go:build linux
 
-package main
+package hardware
 
 import (
 	"io"
@@ -9,30 +9,27 @@ import (
 )
 
 // measureRoundTrip sends messageBytes over loopback TCP to another goroutine, which sends them back.
-func measureRoundTrip(duration time.Duration, messageBytes int) (measurement, error) {
+// It counts the bytes of both directions.
+func measureRoundTrip(duration time.Duration, messageBytes int) (Measurement, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		return measurement{}, err
+		return Measurement{}, err
 	}
 	defer listener.Close()
 	go echoMessages(listener, messageBytes)
 	connection, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {
-		return measurement{}, err
+		return Measurement{}, err
 	}
 	defer connection.Close()
-	message, startTime := make([]byte, messageBytes), time.Now()
-	latencies, err := repeatOperation(duration, func() error {
+	message := make([]byte, messageBytes)
+	return measureOperations(duration, 2*messageBytes, func() error {
 		if _, err := connection.Write(message); err != nil {
 			return err
 		}
 		_, err := io.ReadFull(connection, message)
 		return err
 	})
-	if err != nil {
-		return measurement{}, err
-	}
-	return summarizeLatencies(latencies, messageBytes, time.Since(startTime)), nil
 }
 
 // echoMessages serves one connection until it fails, which the sender then observes.

@@ -1,0 +1,104 @@
+//go:build linux
+
+package hardware
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+)
+
+// writePattern is how a file is written. An overwrite changes no metadata, so its fdatasync is cheaper.
+type writePattern struct {
+	isDirect, isOverwrite bool
+}
+
+func (p writePattern) String() string {
+	mode, extent := "buffered", "growing"
+	if p.isDirect {
+		mode = "O_DIRECT"
+	}
+	if p.isOverwrite {
+		extent = "pre-written"
+	}
+	return mode + " " + extent
+}
+
+// writeTest has writerCount goroutines, each with one file for each of patterns. An operation writes
+// writeBytes to each of the goroutine's files in turn, and syncs it.
+type writeTest struct {
+	patterns                []writePattern
+	writerCount, writeBytes int
+	duration                time.Duration
+}
+
+// measureWrites counts writeBytes for each operation, whatever the number of patterns.
+func measureWrites(options Options, test writeTest) (Measurement, error) {
+	directory, err := os.MkdirTemp(options.Directory, "roofline-")
+	if err != nil {
+		return Measurement{}, err
+	}
+	defer os.RemoveAll(directory)
+	// A mapping is page-aligned, as O_DIRECT requires. Random contents defeat compression and zero detection.
+	buffer, err := syscall.Mmap(-1, 0, LargeWriteBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
+	if err != nil {
+		return Measurement{}, err
+	}
+	defer func() { _ = syscall.Munmap(buffer) }()
+	_, _ = rand.Read(buffer) // It never fails.
+
+	fileBytes := options.FileBytes / LargeWriteBytes * LargeWriteBytes
+	var operations []func() error
+	for writerIndex := range test.writerCount {
+		files := make([]*os.File, len(test.patterns))
+		for index, pattern := range test.patterns {
+			if files[index], err = createFile(fmt.Sprintf("%s/%d-%d", directory, writerIndex, index), pattern, buffer, fileBytes); err != nil {
+				return Measurement{}, err
+			}
+			defer files[index].Close()
+		}
+		var writtenBytes int64
+		operations = append(operations, func() error {
+			for index, file := range files {
+				position := writtenBytes
+				if test.patterns[index].isOverwrite {
+					position %= fileBytes
+				}
+				if _, err := file.WriteAt(buffer[:test.writeBytes], position); err != nil {
+					return err
+				}
+				if err := syscall.Fdatasync(int(file.Fd())); err != nil {
+					return err
+				}
+			}
+			writtenBytes += int64(test.writeBytes)
+			return nil
+		})
+	}
+	return measureOperations(test.duration, test.writeBytes, operations...)
+}
+
+// createFile fills the file with fileBytes, in units of buffer, if pattern overwrites.
+func createFile(path string, pattern writePattern, buffer []byte, fileBytes int64) (*os.File, error) {
+	flags := os.O_WRONLY | os.O_CREATE | os.O_EXCL
+	if pattern.isDirect {
+		flags |= syscall.O_DIRECT
+	}
+	file, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	for position := int64(0); pattern.isOverwrite && position < fileBytes && err == nil; position += int64(len(buffer)) {
+		_, err = file.WriteAt(buffer, position)
+	}
+	if err == nil {
+		err = file.Sync()
+	}
+	if err != nil {
+		_ = file.Close()
+		return nil, fmt.Errorf("prepare %s: %w", path, err)
+	}
+	return file, nil
+}

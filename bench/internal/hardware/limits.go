@@ -1,0 +1,125 @@
+//go:build linux
+
+package hardware
+
+import (
+	"fmt"
+	"io"
+	"time"
+)
+
+const (
+	// NodeCount is the number of replicas, which all share the measured disk.
+	NodeCount = 3
+	// LargeWriteBytes is the size of the writes that measure the disk's rate.
+	LargeWriteBytes = 4 << 20
+	// LargeMessageBytes is the size of the messages that measure the CPU time of TCP.
+	LargeMessageBytes = 64 << 10
+
+	// smallWriteBytes is one block, the least that a durable append writes.
+	smallWriteBytes = 4 << 10
+	// largeWriterCount keeps two large writes of each node in flight.
+	largeWriterCount = 2 * NodeCount
+	// copyBufferBytes exceeds a core's private caches.
+	copyBufferBytes = 16 << 20
+)
+
+// Options are the parameters of MeasureLimits.
+type Options struct {
+	// Directory exists and is on the disk to measure.
+	Directory string
+	// ProbeDuration is the time for each latency, and for each pattern's rate when the fastest is selected.
+	ProbeDuration time.Duration
+	// SustainedDuration is the time for each of the two ceilings.
+	SustainedDuration time.Duration
+	// FileBytes is the size of each file that is written in advance and then overwritten.
+	FileBytes   int64
+	RecordBytes int
+}
+
+// Limits are the measurements from which the floors and ceilings derive.
+type Limits struct {
+	RecordBytes int
+	// Sync is the fastest small write with fdatasync.
+	Sync Measurement
+	// RoundTrip exchanges one record over loopback TCP, and BulkTransfer exchanges LargeMessageBytes.
+	RoundTrip, BulkTransfer Measurement
+	// WrittenTwice writes each byte to a pre-written file and to a growing one; WrittenOnce only to the latter.
+	WrittenTwice, WrittenOnce Measurement
+	MemoryCopy                Measurement
+}
+
+// ComputeLatencyFloor returns the median time of two round trips and one fsync.
+func (l *Limits) ComputeLatencyFloor() time.Duration { return 2*l.RoundTrip.P50 + l.Sync.P50 }
+
+// ComputeCeiling returns the appends per second that writes, which is WrittenTwice or WrittenOnce, allows.
+func (l *Limits) ComputeCeiling(writes Measurement) float64 {
+	return writes.BytesPerSecond / float64(NodeCount*l.RecordBytes)
+}
+
+// MeasureLimits prints each measurement to progress, and deletes the files that it writes.
+func MeasureLimits(options Options, progress io.Writer) (*Limits, error) {
+	if options.ProbeDuration <= 0 || options.SustainedDuration <= 0 || options.FileBytes < LargeWriteBytes ||
+		options.RecordBytes < 1 || options.RecordBytes > LargeWriteBytes {
+		return nil, fmt.Errorf("durations %v and %v must be positive, file-bytes=%d at least %d, and record-bytes=%d between 1 and %[4]d",
+			options.ProbeDuration, options.SustainedDuration, options.FileBytes, LargeWriteBytes, options.RecordBytes)
+	}
+	limits := &Limits{RecordBytes: options.RecordBytes}
+	if err := limits.measureDisk(options, progress); err != nil {
+		return nil, err
+	}
+	var err error
+	if limits.RoundTrip, err = measureRoundTrip(options.ProbeDuration, options.RecordBytes); err == nil {
+		limits.BulkTransfer, err = measureRoundTrip(options.ProbeDuration, LargeMessageBytes)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("loopback: %w", err)
+	}
+	source, destination := make([]byte, copyBufferBytes), make([]byte, copyBufferBytes)
+	clear(source) // Untouched pages all map to one zero page.
+	limits.MemoryCopy, _ = measureOperations(options.ProbeDuration, copyBufferBytes, func() error {
+		copy(destination, source)
+		return nil
+	})
+	fmt.Fprintf(progress, "loopback TCP round trip: %v\n", limits.RoundTrip)
+	fmt.Fprintf(progress, "latency floor (2 round trips + 1 fsync): %.3f ms\n", limits.ComputeLatencyFloor().Seconds()*1e3)
+	fmt.Fprintf(progress, "ceiling, WAL + segments: %.0f appends/s\n", limits.ComputeCeiling(limits.WrittenTwice))
+	_, err = fmt.Fprintf(progress, "ceiling, payload written once: %.0f appends/s\n", limits.ComputeCeiling(limits.WrittenOnce))
+	return limits, err
+}
+
+// measureDisk probes every pattern, and then sustains the fastest for overwrites and for growing files.
+func (l *Limits) measureDisk(options Options, progress io.Writer) error {
+	// Both maps are indexed by isOverwrite.
+	fastestPatterns, fastestRates := map[bool]writePattern{}, map[bool]float64{}
+	for _, pattern := range []writePattern{{}, {isDirect: true}, {isOverwrite: true}, {isDirect: true, isOverwrite: true}} {
+		small, err := measureWrites(options, writeTest{[]writePattern{pattern}, 1, smallWriteBytes, options.ProbeDuration})
+		if err != nil {
+			return fmt.Errorf("%v: %w", pattern, err)
+		}
+		large, err := measureWrites(options, writeTest{[]writePattern{pattern}, largeWriterCount, LargeWriteBytes, options.ProbeDuration})
+		if err != nil {
+			return fmt.Errorf("%v: %w", pattern, err)
+		}
+		fmt.Fprintf(progress, "%v: 4 KiB + fdatasync p50 %.3f ms, p99 %.3f ms; 6 x 4 MiB %.0f MB/s\n",
+			pattern, small.P50.Seconds()*1e3, small.P99.Seconds()*1e3, large.BytesPerSecond/1e6)
+		if l.Sync.P50 == 0 || small.P50 < l.Sync.P50 {
+			l.Sync = small
+		}
+		if large.BytesPerSecond > fastestRates[pattern.isOverwrite] {
+			fastestPatterns[pattern.isOverwrite], fastestRates[pattern.isOverwrite] = pattern, large.BytesPerSecond
+		}
+	}
+	sustainWrites := func(patterns ...writePattern) (Measurement, error) {
+		result, err := measureWrites(options, writeTest{patterns, largeWriterCount, LargeWriteBytes, options.SustainedDuration})
+		if err == nil {
+			fmt.Fprintf(progress, "%v for %v: %.0f MB/s each\n", patterns, options.SustainedDuration, result.BytesPerSecond/1e6)
+		}
+		return result, err
+	}
+	var err error
+	if l.WrittenTwice, err = sustainWrites(fastestPatterns[true], fastestPatterns[false]); err == nil {
+		l.WrittenOnce, err = sustainWrites(fastestPatterns[false])
+	}
+	return err
+}

@@ -1,0 +1,177 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	latencyObjective = 50 * time.Millisecond
+	maxRSSBytes      = 1 << 30
+	// saturationRatio is the share of the offered rate below which goodput ends the search for the peak.
+	saturationRatio = 0.9
+	// minSearchRate ends a descending search.
+	minSearchRate = 100
+	// The strides are in units of rateIndex.
+	holdSearchStride, searchStride = 4, 2
+	// A backlog is flat if its late maximum is at most backlogTolerance times its early one, plus the bytes that
+	// arrive in latencyObjective. Growth at a constant rate from 0 gives the factor 1.5.
+	backlogTolerance = 1.25
+)
+
+// preferredNumbers is the R40 series of ISO 3, in which each number is about 6% above the one before.
+var preferredNumbers = [...]int{
+	100, 106, 112, 118, 125, 132, 140, 150, 160, 170, 180, 190, 200, 212, 224, 236, 250, 265, 280, 300,
+	315, 335, 355, 375, 400, 425, 450, 475, 500, 530, 560, 600, 630, 670, 710, 750, 800, 850, 900, 950,
+}
+
+// rateIndex numbers the preferred numbers from minSearchRate upwards, through all decades.
+type rateIndex int
+
+// findRateIndex returns the index of the lowest rate that is at least rate.
+func findRateIndex(rate int) (index rateIndex) {
+	for index.getRate() < rate {
+		index++
+	}
+	return index
+}
+
+func (i rateIndex) getRate() int {
+	return preferredNumbers[int(i)%len(preferredNumbers)] * int(math.Pow10(int(i)/len(preferredNumbers)))
+}
+
+// searchRates ascends from start until a rate fails, or descends until one passes if start fails. It returns
+// the index of the last rate that passed, or -1.
+func searchRates(start, stride rateIndex, isPassing func(rate int) (bool, error)) (rateIndex, error) {
+	passed := rateIndex(-1)
+	for index := start; index.getRate() <= maxRate; index += stride {
+		if isPassed, err := isPassing(index.getRate()); err != nil {
+			return passed, err
+		} else if !isPassed {
+			break
+		}
+		passed = index
+	}
+	// The descent accelerates, because the system may be far slower than expected.
+	for index := start - stride; passed < 0 && index >= 0; index, stride = index-stride, stride+1 {
+		if isPassed, err := isPassing(index.getRate()); err != nil || isPassed {
+			return index, err
+		}
+	}
+	return passed, nil
+}
+
+func (s *stepResult) meetsObjective() bool { return s.MissedCount == 0 && s.P99 <= latencyObjective }
+
+func (s *stepResult) hasFlatBacklog(recordBytes int) bool {
+	slackBytes := float64(s.Rate*recordBytes) * latencyObjective.Seconds()
+	return float64(s.Usage.LateBacklogBytes) <= backlogTolerance*float64(s.Usage.EarlyBacklogBytes)+slackBytes
+}
+
+// newObjectiveMonitor returns a shouldEnd that ends a step once it can no longer meet the objective.
+func newObjectiveMonitor() func(*step) bool {
+	var checkedCount, slowCount, expiredCount int
+	return func(s *step) bool {
+		for limit := s.countDueBefore(2 * latencyObjective); checkedCount < limit; checkedCount++ {
+			if latency, isAcknowledged := s.outcomes[checkedCount].getLatency(); !isAcknowledged || latency > latencyObjective {
+				slowCount++
+			}
+		}
+		for limit := s.countDueBefore(appendTimeout); expiredCount < limit; expiredCount++ {
+			if s.outcomes[expiredCount].endOffset.Load() == 0 {
+				return true
+			}
+		}
+		return slowCount > len(s.outcomes)/100
+	}
+}
+
+// offerUntilViolation reports whether rate met the objective for all of duration.
+func (t *trial) offerUntilViolation(ctx context.Context, name string, rate int, duration time.Duration) (*stepResult, bool, error) {
+	isViolated, monitor := false, newObjectiveMonitor()
+	result, err := t.offerRate(ctx, name, rate, duration, func(s *step) bool {
+		isViolated = monitor(s)
+		return isViolated
+	})
+	return result, !isViolated && result.meetsObjective(), err
+}
+
+// findHighestRate searches with short steps. If the system has a hold duration, it then holds descending
+// rates, from just below the first that failed, until one lasts.
+func (t *trial) findHighestRate(ctx context.Context) error {
+	stride := rateIndex(searchStride)
+	if t.system.holdDuration > 0 {
+		stride = holdSearchStride
+	}
+	t.result.Highest = &stepResult{}
+	passed, err := searchRates(findRateIndex(t.system.startRate), stride, func(rate int) (bool, error) {
+		if !t.hasDiskSpace(rate) {
+			return false, nil
+		}
+		result, isPassed, err := t.offerUntilViolation(ctx, "search", rate, t.options.stepDuration)
+		if isPassed && t.system.holdDuration == 0 {
+			t.result.Highest = result
+		}
+		return isPassed, err
+	})
+	if err != nil || passed < 0 || t.system.holdDuration == 0 {
+		return err
+	}
+	return t.holdDescendingRates(ctx, passed+stride-1)
+}
+
+func (t *trial) holdDescendingRates(ctx context.Context, index rateIndex) error {
+	t.sampler.observable, _ = t.cluster.(observableCluster)
+	defer func() { t.sampler.observable = nil }()
+	// The stride grows by one for each half of a hold duration that failed attempts have taken.
+	for startTime := time.Now(); index >= 0; index -= rateIndex(1 + 2*time.Since(startTime)/t.system.holdDuration) {
+		result, isPassed, err := t.offerUntilViolation(ctx, "hold", index.getRate(), t.system.holdDuration)
+		if t.sampler.observable != nil {
+			isPassed = isPassed && result.hasFlatBacklog(t.recordBytes) && result.Usage.PeakRSSBytes <= maxRSSBytes
+		}
+		if err != nil {
+			return err
+		}
+		if isPassed {
+			t.result.Highest = result
+			break
+		}
+	}
+	return nil
+}
+
+// findPeakGoodput keeps the step with the highest goodput.
+func (t *trial) findPeakGoodput(ctx context.Context) error {
+	startRate := t.system.peakStartRate
+	if highest := t.result.Highest; highest != nil && highest.Rate > 0 {
+		startRate, t.result.Peak = max(startRate, highest.Rate+1), highest
+	}
+	_, err := searchRates(findRateIndex(startRate), searchStride, func(rate int) (bool, error) {
+		if !t.hasDiskSpace(rate) {
+			return false, nil
+		}
+		result, err := t.offerRate(ctx, phasePeak, rate, t.options.stepDuration, nil)
+		if t.result.Peak == nil || result.Goodput > t.result.Peak.Goodput {
+			t.result.Peak = result
+		}
+		return result.Goodput >= saturationRatio*float64(rate), err
+	})
+	return err
+}
+
+// hasDiskSpace reports whether a step at rate fits if every node stores each record twice, with a margin of
+// one half. If not, it marks the trial's rates as lower bounds.
+func (t *trial) hasDiskSpace(rate int) bool {
+	var disk unix.Statfs_t
+	neededBytes := 1.5 * 2 * nodeCount * float64(rate*t.recordBytes) * t.options.stepDuration.Seconds()
+	if unix.Statfs(t.sampler.directory, &disk) != nil || neededBytes <= float64(disk.Bavail)*float64(disk.Bsize) {
+		return true
+	}
+	fmt.Fprintf(t.progress, " %d/s not offered: it needs %.0f GB of free disk space\n", rate, neededBytes/1e9)
+	t.result.IsLimitedByDiskSpace = true
+	return false
+}

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+)
+
+var systemNames = []string{"weir", "nats-fsync", "nats", "dragonboat"}
+
+// system is one of systemNames with its options.
+type system struct {
+	name, label string
+	// startRate is where the search for the highest rate begins, and peakStartRate the search for the peak.
+	startRate, peakStartRate int
+	holdDuration             time.Duration
+
+	weirBinary string
+	isSecure   bool
+
+	threadCount, gcPercent int
+	linger                 time.Duration
+	natsAccountCount       int
+	natsBatching           string
+	dragonboatTick         time.Duration
+	dragonboatQueueLength  int
+	usesPebble             bool
+}
+
+func (s *system) newFlagSet() *pflag.FlagSet {
+	flags := pflag.NewFlagSet("system", pflag.ContinueOnError)
+	flags.Usage = func() {}
+	flags.StringVar(&s.label, "label", "", "heading of the system's column")
+	flags.IntVar(&s.startRate, "start", 0, "first rate of the search for the highest rate")
+	flags.IntVar(&s.peakStartRate, "peak-start", 0, "first rate of the search for the peak goodput")
+	flags.DurationVar(&s.holdDuration, "hold", 0, "time for which the highest rate must hold; 0 accepts one --step")
+	flags.StringVar(&s.weirBinary, "binary", "", "weir: executable to run in place of a build of this repository")
+	flags.BoolVar(&s.isSecure, "secure", false, "weir: use TLS and tokens")
+	flags.IntVar(&s.threadCount, "threads", 0, "peers: GOMAXPROCS of each node; 0 is Go's default")
+	flags.IntVar(&s.gcPercent, "gc", 0, "peers: GOGC of each node")
+	flags.DurationVar(&s.linger, "linger", 0, "peers: time for which the client collects a log's appends, except in the latency phase")
+	flags.IntVar(&s.natsAccountCount, "accounts", 0, "NATS: number of accounts, each with its own routes")
+	flags.StringVar(&s.natsBatching, "batching", "", "NATS: how collected appends are sent: fast (a fast-ingest batch) or packed (one message)")
+	flags.DurationVar(&s.dragonboatTick, "tick", 0, "Dragonboat: a tenth of the election timeout")
+	flags.IntVar(&s.dragonboatQueueLength, "queue", 0, "Dragonboat: length of its send, receive and proposal queues")
+	flags.BoolVar(&s.usesPebble, "pebble", false, "Dragonboat: store the Raft log in Pebble, not in Tan")
+	return flags
+}
+
+// getDefaultOptions returns the best options that were found for name and logCount; see journal/peers.md.
+func getDefaultOptions(name string, logCount int) string {
+	switch name {
+	case "nats-fsync":
+		return "start=2500:peak-start=4000:gc=100:accounts=8:batching=fast"
+	case "nats":
+		return "start=16000:peak-start=63000:gc=100:threads=8:accounts=8:batching=fast"
+	case "dragonboat":
+		return "start=20000:peak-start=100000:gc=400:tick=200ms:queue=2048"
+	}
+	return "start=160000:peak-start=200000:hold=60s"
+}
+
+// parseSystem reads NAME[:OPTION=VALUE]...
+func parseSystem(specification string, logCount int) (*system, error) {
+	parts := strings.Split(specification, ":")
+	s := &system{name: parts[0]}
+	if !slices.Contains(systemNames, s.name) {
+		return nil, fmt.Errorf("the name is not among %v", systemNames)
+	}
+	arguments := []string{"--label=" + specification}
+	for _, option := range append(strings.Split(getDefaultOptions(s.name, logCount), ":"), parts[1:]...) {
+		arguments = append(arguments, "--"+option)
+	}
+	if err := s.newFlagSet().Parse(arguments); err != nil {
+		return nil, err
+	}
+	switch {
+	case min(s.startRate, s.peakStartRate) < 1 || max(s.startRate, s.peakStartRate) > maxRate:
+		return nil, fmt.Errorf("start=%d and peak-start=%d must be between 1 and %d", s.startRate, s.peakStartRate, maxRate)
+	case strings.HasPrefix(s.name, "nats") && (s.natsAccountCount < 1 || s.natsBatching != natsFastBatching && s.natsBatching != natsPackedBatching):
+		return nil, fmt.Errorf("accounts=%d must be positive, and batching=%q fast or packed", s.natsAccountCount, s.natsBatching)
+	}
+	return s, nil
+}
+
+func (s *system) startCluster(ctx context.Context, options clusterOptions) (cluster, error) {
+	switch s.name {
+	case "weir":
+		return startWeir(ctx, s, options)
+	case "dragonboat":
+		return startDragonboat(ctx, s, options)
+	}
+	return startNATS(ctx, s, options)
+}
