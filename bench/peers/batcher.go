@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 const (
@@ -91,7 +93,7 @@ func (b *batcher) flushPeriodically(shard *batcherShard) {
 		if interval == 0 {
 			interval = 10 * time.Millisecond
 		}
-		time.Sleep(interval - time.Since(flushTime))
+		pace.Sleep(interval - time.Since(flushTime))
 	}
 }
 

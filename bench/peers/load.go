@@ -7,8 +7,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 const (
@@ -16,8 +17,6 @@ const (
 	maxWarmUpAttempts = 30
 	// ratePerGenerator is well below what one goroutine can submit.
 	ratePerGenerator = 100_000
-	// generatorTick is the resolution of the schedule. The wait for the tick counts as latency.
-	generatorTick = 100 * time.Microsecond
 	// monitorInterval is the time between two calls of a step's shouldEnd.
 	monitorInterval = 100 * time.Millisecond
 	// maxSerialRate sizes the history of the serial phase.
@@ -159,8 +158,8 @@ func (l *load) generateAppends(ctx context.Context, s *step, firstNumber, stride
 		if now >= dueTime+appendTimeout {
 			continue
 		}
-		for ; now < dueTime; now = time.Since(s.startTime) {
-			_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64((dueTime+generatorTick-1).Truncate(generatorTick)-now))), nil)
+		if now < dueTime && !pace.WaitForTick(ctx, s.startTime, dueTime) {
+			return
 		}
 		l.submitAppend(s, number, value, s.startTime.Add(dueTime+appendTimeout))
 	}
