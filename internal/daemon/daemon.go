@@ -20,6 +20,7 @@ import (
 	"github.com/saltmarsh/weir/internal/admin"
 	"github.com/saltmarsh/weir/internal/cluster"
 	"github.com/saltmarsh/weir/internal/config"
+	"github.com/saltmarsh/weir/internal/hugepages"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/security"
 	"github.com/saltmarsh/weir/internal/server"
@@ -110,7 +111,7 @@ func abortProcess(logger *slog.Logger) {
 func configureGarbageCollector(limitBytes int64) {
 	// The runtime's limit is soft, and excludes the executable and memory that it has yet to return.
 	runtimeLimitBytes := limitBytes / 100 * 80
-	adviseHugePages(runtimeLimitBytes)
+	hugepages.AdviseHeap(runtimeLimitBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(runtimeLimitBytes)
 	}

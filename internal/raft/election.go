@@ -85,7 +85,7 @@ func (r *Raft) isAvailable(id ids.ReplicaID) bool {
 
 // canCampaign includes a voter whose removal is not committed: it may hold the only log that can win.
 func (r *Raft) canCampaign() bool {
-	newest := r.log.newest()
+	newest := r.log.newest
 	isVoter := newest.configuration.IsVoter(r.id) ||
 		newest.index > r.commit && r.ConfigurationAt(newest.index-1).IsVoter(r.id)
 	return isVoter && newest.configuration.HasQuorum(r.isAvailable)
@@ -259,7 +259,7 @@ func (r *Raft) handleVoteResponse(m *Message) {
 	switch {
 	case r.role == RoleLeader:
 		// Late votes are judged by the configuration of the election, which an append may have replaced.
-		if r.log.newest().index <= r.leading.firstIndex {
+		if r.log.newest.index <= r.leading.firstIndex {
 			r.leading.unanimous = r.isUnanimous()
 		}
 	case r.hasWon():

@@ -132,7 +132,7 @@ func (r *Raft) ProposeConfiguration(voters, learners []ids.ReplicaID) error {
 }
 
 func (r *Raft) canChangeConfiguration() bool {
-	return r.HasCommittedInTerm() && r.log.newest().index <= r.commit
+	return r.HasCommittedInTerm() && r.log.newest.index <= r.commit
 }
 
 // HasCommittedInTerm reports whether this replica leads and has committed an entry of its term.

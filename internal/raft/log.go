@@ -25,8 +25,9 @@ type entryLog struct {
 	baseTerm  uint64
 	baseTotal Credit
 	last      uint64
-	// configurations[0] is in effect at base; the others belong to entries in the ring.
+	// configurations[0] is in effect at base; the others belong to entries in the ring. newest is a copy of the last.
 	configurations []indexedConfiguration
+	newest         indexedConfiguration
 	// cachedBytes counts the client payloads in memory, none of which is at or below evictedThrough.
 	cachedBytes    int64
 	evictedThrough uint64
@@ -35,15 +36,29 @@ type entryLog struct {
 func (l *entryLog) reset(snapshot Snapshot) {
 	*l = entryLog{
 		base: snapshot.Index, baseTerm: snapshot.Term, last: snapshot.Index, evictedThrough: snapshot.Index,
-		configurations: []indexedConfiguration{{snapshot.Index, snapshot.Configuration}},
 	}
+	l.setConfigurations([]indexedConfiguration{{snapshot.Index, snapshot.Configuration}})
+}
+
+func (l *entryLog) setConfigurations(configurations []indexedConfiguration) {
+	l.configurations, l.newest = configurations, configurations[len(configurations)-1]
+}
+
+// getSlot requires a ring, but not that the log holds index.
+func (l *entryLog) getSlot(index uint64) *slot { return &l.ring[index&uint64(len(l.ring)-1)] }
+
+// indexError is the panic value for an index outside the log. Formatting it later keeps entryLog.at inlinable.
+type indexError struct{ index, base, last uint64 }
+
+func (e indexError) Error() string {
+	return fmt.Sprintf("raft: index=%d is outside the log: base=%d last=%d", e.index, e.base, e.last)
 }
 
 func (l *entryLog) at(index uint64) *slot {
 	if index <= l.base || index > l.last {
-		panic(fmt.Sprintf("raft: index=%d is outside the log: base=%d last=%d", index, l.base, l.last))
+		panic(indexError{index, l.base, l.last})
 	}
-	return &l.ring[index&uint64(len(l.ring)-1)]
+	return l.getSlot(index)
 }
 
 // termAt requires base <= index <= last.
@@ -65,7 +80,7 @@ func (l *entryLog) totalAt(index uint64) Credit {
 	if index = min(index, l.last); index <= l.base {
 		return l.baseTotal
 	}
-	return l.at(index).total
+	return l.getSlot(index).total
 }
 
 func (l *entryLog) clientSize(after, through uint64) Credit {
@@ -96,7 +111,7 @@ func (l *entryLog) append(entry Entry) {
 		if err != nil {
 			panic(fmt.Sprintf("raft: unvalidated configuration at index=%d: %v", entry.Index, err))
 		}
-		l.configurations = append(l.configurations, indexedConfiguration{entry.Index, configuration})
+		l.setConfigurations(append(l.configurations, indexedConfiguration{entry.Index, configuration}))
 	}
 	l.last++
 	*l.at(entry.Index) = slot{entry, total}
@@ -122,10 +137,13 @@ func (l *entryLog) clearSlots(after, through uint64) {
 
 // truncateAfter drops the entries above index.
 func (l *entryLog) truncateAfter(index uint64) {
+	if index == l.last {
+		return
+	}
 	l.clearSlots(index, l.last)
 	l.last = index
 	l.evictedThrough = min(l.evictedThrough, index)
-	l.configurations = l.configurations[:l.findConfiguration(index)+1]
+	l.setConfigurations(l.configurations[:l.findConfiguration(index)+1])
 }
 
 // compactThrough drops the entries up to and including index.
@@ -164,5 +182,3 @@ func (l *entryLog) findConfiguration(index uint64) int {
 	}
 	return position
 }
-
-func (l *entryLog) newest() *indexedConfiguration { return &l.configurations[len(l.configurations)-1] }

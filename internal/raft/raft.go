@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -35,10 +36,21 @@ type Raft struct {
 	reads      readState
 	recovery   Recovery
 	loadActive bool
+	scratch    *Scratch
+}
 
-	// message and entries are reused for every output, so that steady state allocates nothing.
+// Scratch holds the arguments of calls to a Host, so that steady state allocates nothing. Replicas that one goroutine
+// drives may share it, which keeps it in the CPU's cache. The zero value is ready for use.
+type Scratch struct {
 	message Message
 	entries []Entry
+}
+
+func (s *Scratch) releaseEntries() {
+	clear(s.entries)
+	if s.entries = s.entries[:0]; cap(s.entries) > maxMessageEntries {
+		s.entries = nil
+	}
 }
 
 // New restores a replica from config. It calls no method of host.
@@ -46,6 +58,7 @@ func New(now time.Duration, config Config, host Host) (*Raft, error) {
 	r := &Raft{
 		logID: config.Log, id: config.ID, host: host, options: config.Options.withDefaults(), now: now,
 		term: config.HardState.Term, vote: config.HardState.Vote, suspect: config.Suspect,
+		scratch: cmp.Or(config.Scratch, &Scratch{}),
 	}
 	r.random.Seed(config.Seed^uint64(config.Log)*0x9e3779b97f4a7c15, uint64(config.ID))
 	r.log.reset(config.Snapshot)
@@ -191,8 +204,9 @@ func (r *Raft) becomeFollower(term uint64) {
 
 // newMessage resets the reused message. The caller fills in the rest and passes it to Host.Send.
 func (r *Raft) newMessage(messageType MessageType, to ids.ReplicaID) *Message {
-	r.message = Message{Type: messageType, Log: r.logID, From: r.id, To: to, Term: r.term, Commit: r.commit}
-	return &r.message
+	m := &r.scratch.message
+	*m = Message{Type: messageType, Log: r.logID, From: r.id, To: to, Term: r.term, Commit: r.commit}
+	return m
 }
 
 // sendNotLeader denies leadership of deniedTerm. A receiver in that term also learns this replica's term.
@@ -207,7 +221,7 @@ func (r *Raft) randomize(minimum time.Duration) time.Duration {
 	return minimum + time.Duration(r.random.Uint64()%uint64(minimum+1))
 }
 
-func (r *Raft) configuration() *Configuration { return &r.log.newest().configuration }
+func (r *Raft) configuration() *Configuration { return &r.log.newest.configuration }
 
 // ID returns this replica's ID.
 func (r *Raft) ID() ids.ReplicaID { return r.id }
@@ -260,10 +274,13 @@ func (r *Raft) ClientSize(after, through uint64) Credit { return r.log.clientSiz
 
 // Configuration returns the newest configuration and its index. It is committed if index <= CommitIndex.
 func (r *Raft) Configuration() (c Configuration, index uint64) {
-	return r.log.newest().configuration, r.log.newest().index
+	return r.log.newest.configuration, r.log.newest.index
 }
 
 // ConfigurationAt returns the configuration in effect at index, which must be at least FirstIndex-1.
 func (r *Raft) ConfigurationAt(index uint64) Configuration {
+	if index >= r.log.newest.index {
+		return r.log.newest.configuration
+	}
 	return r.log.configurations[r.log.findConfiguration(index)].configuration
 }

@@ -203,18 +203,18 @@ func (r *Raft) sendEntries(p *progress, loaded []Entry) {
 					break
 				}
 			}
-			r.entries = append(r.entries, entry)
+			r.scratch.entries = append(r.scratch.entries, entry)
 		}
-		if len(r.entries) == 0 {
+		if len(r.scratch.entries) == 0 {
 			if !r.loadActive && !r.leading.loadFailed {
 				r.loadActive = true
 				r.host.LoadEntries(p.next, min(end, r.writes.durable), int(r.options.MaxMessageBytes))
 			}
 			return
 		}
-		r.sendAppend(p, p.next-1, r.entries)
-		p.next += uint64(len(r.entries))
-		r.releaseScratchEntries()
+		r.sendAppend(p, p.next-1, r.scratch.entries)
+		p.next += uint64(len(r.scratch.entries))
+		r.scratch.releaseEntries()
 	}
 }
 

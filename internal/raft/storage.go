@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// maxRetainedScratchEntries limits the reused entry slice that an idle log keeps after a burst.
-const maxRetainedScratchEntries = 256
-
 // pendingWrite states that the log is durable up to index once write sequence is.
 type pendingWrite struct {
 	sequence uint64
@@ -58,17 +55,10 @@ func (r *Raft) flushWrites() {
 	}
 	if w.written < r.log.last {
 		for index := w.written + 1; index <= r.log.last; index++ {
-			r.entries = append(r.entries, r.log.at(index).Entry)
+			r.scratch.entries = append(r.scratch.entries, r.log.at(index).Entry)
 		}
-		w.addPending(r.host.WriteEntries(r.entries), r.log.last)
-		r.releaseScratchEntries()
-	}
-}
-
-func (r *Raft) releaseScratchEntries() {
-	clear(r.entries)
-	if r.entries = r.entries[:0]; cap(r.entries) > maxRetainedScratchEntries {
-		r.entries = nil
+		w.addPending(r.host.WriteEntries(r.scratch.entries), r.log.last)
+		r.scratch.releaseEntries()
 	}
 }
 

@@ -230,6 +230,8 @@ type Config struct {
 	// Seed, with Log and ID, determines the randomized timeouts.
 	Seed    uint64
 	Options Options
+	// Scratch is optional.
+	Scratch *Scratch
 
 	HardState HardState
 	// Snapshot is the newest checkpoint. A founding member without a checkpoint has index 0 and the

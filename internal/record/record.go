@@ -87,6 +87,12 @@ func CountRecords(batch []byte) (int, error) {
 	return count, iterator.Err()
 }
 
+// FirstKey returns the key of the first record of batch without reading past it, or nil if batch is malformed.
+func FirstKey(batch []byte) []byte {
+	key, _, _ := cutField(batch)
+	return key
+}
+
 // Iterator visits the records of a batch in order, without copying them.
 type Iterator struct {
 	remaining   []byte

@@ -1,11 +1,11 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +15,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/entrycache"
 	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/hugepages"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/raft"
 	"github.com/saltmarsh/weir/internal/record"
@@ -24,14 +25,15 @@ import (
 // This file drives three nodes in virtual time as their shards would. A message takes one step and a WAL write two.
 
 const (
-	stepDuration     = 500 * time.Microsecond
-	stepsPerTimer    = 8
-	timerSlotCount   = 4096
-	benchmarkWarmUp  = 2 * time.Second
-	copiesPerAppend  = 8
-	copyBufferBytes  = 256 << 20
-	benchmarkZipf    = 0.8
-	benchmarkTimeout = time.Minute
+	stepDuration       = 500 * time.Microsecond
+	stepsPerTimer      = 8
+	timerSlotCount     = 4096
+	benchmarkWarmUp    = 2 * time.Second
+	copiesPerAppend    = 8
+	copyBufferBytes    = 256 << 20
+	benchmarkHeapBytes = 2 << 30
+	benchmarkZipf      = 0.8
+	benchmarkTimeout   = time.Minute
 )
 
 type benchmarkCluster struct {
@@ -46,11 +48,12 @@ type benchmarkNode struct {
 	// inbound holds the encoded messages of even and odd steps.
 	inbound   [2][]byte
 	messages  []raft.Message
+	scratch   raft.Scratch
 	proposals []benchmarkProposal
 	// writers holds the members that wrote in each of the last steps.
-	writers                        [3][]*benchmarkMember
-	applying, checkpointing, dirty []*benchmarkMember
-	timers                         [timerSlotCount][]*benchmarkMember
+	writers                             [3][]*benchmarkMember
+	applying, checkpointing, due, dirty []*benchmarkMember
+	timers                              [timerSlotCount][]*benchmarkMember
 }
 
 type benchmarkProposal struct {
@@ -141,8 +144,35 @@ func (n *benchmarkNode) decodeMessages() {
 	*inbound = (*inbound)[:0]
 }
 
+func (n *benchmarkNode) prefetchReplicas() {
+	step := n.cluster.step
+	for _, members := range [...][]*benchmarkMember{n.writers[(step+1)%3], n.applying, n.checkpointing, n.due} {
+		for _, m := range members {
+			m.markDirty()
+		}
+	}
+	for i := range n.messages {
+		n.members[n.messages[i].Log-firstLog].markDirty()
+	}
+	for _, p := range n.proposals {
+		p.member.markDirty()
+	}
+	for depth := range PrefetchDepth {
+		for _, m := range n.dirty {
+			m.replica.Prefetch(depth)
+		}
+	}
+}
+
 func (n *benchmarkNode) runIteration() {
 	step := n.cluster.step
+	slot := step / stepsPerTimer
+	drainMembers(&n.timers[slot%timerSlotCount], func(m *benchmarkMember) {
+		if m.timerSlot == slot {
+			m.timerSlot, n.due = 0, append(n.due, m)
+		}
+	})
+	n.prefetchReplicas()
 	drainMembers(&n.writers[(step+1)%3], func(m *benchmarkMember) { m.markDirty().OnDurable(uint64(step - 2)) })
 	drainMembers(&n.applying, func(m *benchmarkMember) { m.markDirty().OnApplied(m.appliedIndex) })
 	drainMembers(&n.checkpointing, func(m *benchmarkMember) { m.markDirty().OnCheckpoint(m.appliedIndex) })
@@ -153,14 +183,7 @@ func (n *benchmarkNode) runIteration() {
 		p.member.markDirty().Propose(p.data, p.member.Now()+benchmarkTimeout, Token{})
 	}
 	n.proposals = n.proposals[:0]
-	if slot := step / stepsPerTimer; step%stepsPerTimer == 0 {
-		drainMembers(&n.timers[slot%timerSlotCount], func(m *benchmarkMember) {
-			if m.timerSlot == slot {
-				m.timerSlot = 0
-				m.markDirty().Tick()
-			}
-		})
-	}
+	drainMembers(&n.due, func(m *benchmarkMember) { m.replica.Tick() })
 	n.cluster.flushCount += len(n.dirty)
 	drainMembers(&n.dirty, func(m *benchmarkMember) {
 		m.isDirty = false
@@ -200,7 +223,7 @@ func startBenchmarkCluster(t testing.TB, logCount int) *benchmarkCluster {
 			voters := createReplicaIDs(ids.NodeID(i%3+1), ids.NodeID((i+1)%3+1), ids.NodeID((i+2)%3+1))
 			var err error
 			m.replica, err = New(Config{
-				Log: firstLog + ids.LogID(i), ID: ids.NewReplicaID(ids.NodeID(position+1), 1), Pool: pool, Cache: cache,
+				Log: firstLog + ids.LogID(i), ID: ids.NewReplicaID(ids.NodeID(position+1), 1), Pool: pool, Cache: cache, Scratch: &n.scratch,
 				Checkpoint: Checkpoint{Configuration: raft.Configuration{Voters: voters}},
 			}, m)
 			require.NoError(t, err)
@@ -252,7 +275,10 @@ func (l *benchmarkLoad) queueProposals() {
 // operation is one step of virtual time; use -benchtime 10000x. Unmeasured copies stand for the WAL, the store and
 // the sockets, which evict the replicas from the CPU's caches.
 func BenchmarkAppendPath(b *testing.B) {
-	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	hugepages.AdviseHeap(benchmarkHeapBytes)
+	// The first access to a page is not part of the steady state.
+	runtime.KeepAlive(bytes.Repeat([]byte{1}, benchmarkHeapBytes))
+	runtime.GC()
 	copyBuffer := make([]byte, copyBufferBytes)
 	for _, shape := range []struct{ logCount, appendsPerSecond, valueBytes int }{
 		{2000, 40_000, 1024}, {2000, 200_000, 1024}, {2000, 200_000, 100}, {48, 200_000, 1024}, {1, 200_000, 1024},

@@ -27,10 +27,19 @@ func newKeyFilter(key []byte) (filter keyFilter) {
 func computeKeyFilter(data []byte) (filter keyFilter) {
 	var payload sequencer.Payload
 	_ = payload.Decode(data) // The sequencer has accepted it.
+	// An iterator would also read the end of the record, which costs a cache miss.
+	if payload.RecordCount == 1 {
+		return filter.addKey(record.FirstKey(payload.Body))
+	}
 	for records := record.NewIterator(payload.Body); filter != ^keyFilter(0) && records.Next(); {
-		if key := records.Key(); len(key) > 0 {
-			filter |= newKeyFilter(key)
-		}
+		filter = filter.addKey(records.Key())
 	}
 	return filter
+}
+
+func (f keyFilter) addKey(key []byte) keyFilter {
+	if len(key) == 0 {
+		return f
+	}
+	return f | newKeyFilter(key)
 }

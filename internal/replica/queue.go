@@ -1,5 +1,7 @@
 package replica
 
+import "github.com/saltmarsh/weir/internal/prefetch"
+
 // queue is a FIFO in a ring whose capacity follows its length, so that idle replicas hold little memory.
 type queue[T any] struct {
 	items  []T
@@ -14,6 +16,14 @@ const (
 )
 
 func (q *queue[T]) get(position int) *T { return &q.items[(q.head+position)&(len(q.items)-1)] }
+
+// prefetchEnds starts to load the slots of the next pop and the next push.
+func (q *queue[T]) prefetchEnds() {
+	if len(q.items) > 0 {
+		prefetch.Object(q.get(0))
+		prefetch.Object(q.get(q.length))
+	}
+}
 
 func (q *queue[T]) push(item T) {
 	if q.length == len(q.items) {

@@ -80,7 +80,7 @@ func (r *Replica) restoreSequencer(checkpoint *Checkpoint, keys []sequencer.Key)
 	if err != nil {
 		return false
 	}
-	r.state, r.sequencedIndex, r.decisions = state, checkpoint.Index, queue[decision]{}
+	r.state, r.sequencedIndex, r.decisions = *state, checkpoint.Index, queue[decision]{}
 	r.apply.appliedIndex, r.apply.appliedOffset = checkpoint.Index, state.NextOffset()
 	// The snapshot hides the results of this replica's earlier proposals.
 	r.expireProposals(NoDeadline)

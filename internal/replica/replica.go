@@ -32,9 +32,10 @@ type Config struct {
 	Log      ids.LogID
 	ID       ids.ReplicaID
 	Settings Settings
-	// Pool is shared by the node, and Cache by the replicas that one goroutine drives.
-	Pool  *flow.Pool
-	Cache *entrycache.Cache
+	// Pool is shared by the node, and Cache and the optional Scratch by the replicas that one goroutine drives.
+	Pool    *flow.Pool
+	Cache   *entrycache.Cache
+	Scratch *raft.Scratch
 	// Seed drives the randomized timeouts.
 	Seed uint64
 	// Suspect means that the disk may have lost state; see package raft.
@@ -56,14 +57,14 @@ type Config struct {
 type Replica struct {
 	host     Host
 	id       ids.ReplicaID
-	core     *raft.Raft
+	core     raft.Raft
 	settings Settings
 	pool     *flow.Pool
 	limits   *flow.Limits
 	account  flow.Account
 	cache    *entrycache.Member
 
-	state          *sequencer.State
+	state          sequencer.State
 	sequencedIndex uint64
 	// replayIndex is the last index at the start. The sequencer must load the payloads up to it from the WAL.
 	replayIndex uint64
@@ -98,7 +99,7 @@ func New(config Config, host Host) (*Replica, error) {
 	r := &Replica{
 		host: host, id: config.ID, pool: config.Pool, limits: config.Pool.Limits(),
 		account: config.Pool.NewAccount(config.Log == ids.CatalogLog),
-		state:   state, sequencedIndex: index, deadline: NoDeadline,
+		state:   *state, sequencedIndex: index, deadline: NoDeadline,
 		apply: applyState{appliedIndex: index, appliedOffset: state.NextOffset(), checkpointIndex: index, compactedIndex: index},
 	}
 	r.cache = config.Cache.NewMember((*coreHost)(r))
@@ -106,13 +107,14 @@ func New(config Config, host Host) (*Replica, error) {
 	options := config.RaftOptions
 	options.PauseLag = cmp.Or(options.PauseLag, raft.Credit(r.limits.ReplicaBacklog.Divide(8).Max(flow.Amount{Bytes: 1, Entries: 1})))
 	options.MaxPin = cmp.Or(options.MaxPin, raft.Credit(r.limits.ReplicaBacklog.Divide(2)))
-	r.core, err = raft.New(host.Now(), raft.Config{
-		Log: config.Log, ID: config.ID, Seed: config.Seed, Options: options, Suspect: config.Suspect,
+	core, err := raft.New(host.Now(), raft.Config{
+		Log: config.Log, ID: config.ID, Seed: config.Seed, Options: options, Scratch: config.Scratch, Suspect: config.Suspect,
 		HardState: config.HardState, Snapshot: config.Checkpoint.toSnapshot(), Entries: config.Entries,
 	}, (*coreHost)(r))
 	if err != nil {
 		return nil, fmt.Errorf("start replica=%v of log=%d: %w", config.ID, config.Log, err)
 	}
+	r.core = *core
 	r.leadership.term, r.replayIndex = config.HardState.Term, r.core.LastIndex()
 	r.updateAccount()
 	return r, nil
@@ -233,7 +235,7 @@ func (r *Replica) SetSettings(settings Settings) {
 func (r *Replica) Leader() ids.ReplicaID { return r.core.Leader() }
 
 // Core returns the consensus core, for checkers that only read it.
-func (r *Replica) Core() *raft.Raft { return r.core }
+func (r *Replica) Core() *raft.Raft { return &r.core }
 
 func (r *Replica) isLeader() bool { return r.core.Role() == raft.RoleLeader }
 

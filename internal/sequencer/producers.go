@@ -72,7 +72,10 @@ func (t *producerTable) check(producer *Producer, index uint64, logTime time.Dur
 	if producer.ID == 0 {
 		return nil, Result{}
 	}
-	state := t.byID[producer.ID]
+	state := t.newest
+	if state == nil || state.id != producer.ID {
+		state = t.byID[producer.ID]
+	}
 	switch {
 	case state != nil && producer.Epoch < state.epoch:
 		return nil, Result{Outcome: OutcomeProducerFenced}

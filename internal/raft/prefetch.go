@@ -1,0 +1,28 @@
+package raft
+
+import "github.com/saltmarsh/weir/internal/prefetch"
+
+// payloadHeaderBytes is how much of a payload PrefetchPayload loads.
+const payloadHeaderBytes = 128
+
+// PrefetchLog starts to load what the next append touches outside the Raft struct, and the log's slots at indexes.
+func (r *Raft) PrefetchLog(indexes ...uint64) {
+	prefetch.Slice(r.leading.followers)
+	prefetch.Slice(r.writes.pending[:min(cap(r.writes.pending), len(r.writes.pending)+1)])
+	prefetch.Slice(r.configuration().Voters)
+	if len(r.log.ring) > 0 {
+		prefetch.Object(r.log.getSlot(r.log.last))
+		prefetch.Object(r.log.getSlot(r.log.last + 1))
+		for _, index := range indexes {
+			prefetch.Object(r.log.getSlot(index))
+		}
+	}
+}
+
+// PrefetchPayload starts to load the beginning of the payload at index, if the log has one.
+func (r *Raft) PrefetchPayload(index uint64) {
+	if index > r.log.base && index <= r.log.last {
+		data := r.log.at(index).Data
+		prefetch.Slice(data[:min(len(data), payloadHeaderBytes)])
+	}
+}
