@@ -186,7 +186,7 @@ func (s *Service) ComputeHashes(ctx context.Context, request *weirv1.ComputeHash
 	group.SetLimit(maxConcurrentHashes)
 	for i, hashRange := range request.Ranges {
 		group.Go(func() error {
-			hash, err := local.ComputeHash(ctx, ids.LogID(hashRange.LogId), hashRange.AppliedIndex, hashRange.FirstOffset, hashRange.EndOffset)
+			hash, err := local.ComputeHash(ctx, ids.LogID(hashRange.LogId), hashRange.AppliedIndex, hashRange.EndOffset)
 			hashes[i] = &weirv1.ReplicaHash{LogId: hashRange.LogId, Hash: hash}
 			if err != nil {
 				hashes[i].Error = err.Error()

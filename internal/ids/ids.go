@@ -14,6 +14,9 @@ type LogID uint64
 // CatalogLog is the log that stores the catalog. User logs have higher IDs.
 const CatalogLog LogID = 1
 
+// FirstSequence is the number of the first append of a producer's epoch, for the API and the sequencer alike.
+const FirstSequence = 0
+
 // ReplicaID identifies one member of one log's Raft group. The high 32 bits are the hosting node and the
 // low 32 bits are a generation that the catalog increases for each replica that it adds to the log.
 // Zero means no replica.

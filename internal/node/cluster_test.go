@@ -138,7 +138,7 @@ func (c *testCluster) checkHashes(leader ids.NodeID) {
 	status := c.nodes[leader].ReplicaStatuses(testLog)[0]
 	hashes := map[string]bool{}
 	for _, n := range c.nodes {
-		hash, err := n.ComputeHash(ctx, testLog, status.CommitIndex, 0, status.NextOffset)
+		hash, err := n.ComputeHash(ctx, testLog, status.CommitIndex, status.NextOffset)
 		require.NoError(c.t, err)
 		hashes[string(hash)] = true
 	}

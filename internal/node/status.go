@@ -64,7 +64,7 @@ func (n *Node) ReplicaStatuses(logs ...ids.LogID) []ReplicaStatus {
 
 // ComputeHash waits until the replica has applied appliedIndex, verifies its retained bytes on disk, and returns
 // the running hash of the records below endOffset. The hash does not depend on what retention has removed.
-func (n *Node) ComputeHash(ctx context.Context, log ids.LogID, appliedIndex, _, endOffset uint64) ([]byte, error) {
+func (n *Node) ComputeHash(ctx context.Context, log ids.LogID, appliedIndex, endOffset uint64) ([]byte, error) {
 	for {
 		applied, err := n.engine.Status(log)
 		if err != nil {

@@ -81,7 +81,7 @@ func TestRetryReturnsOriginalOffset(t *testing.T) {
 	c.stopNode(3)
 	c.appendAndWait(encodeAppend(sequencer.Header{}, []byte("first")))
 	retries := [][]byte{
-		encodeAppend(sequencer.Header{Producer: sequencer.Producer{ID: 7, Sequence: sequencer.FirstSequence}}, []byte("numbered")),
+		encodeAppend(sequencer.Header{Producer: sequencer.Producer{ID: 7, Sequence: ids.FirstSequence}}, []byte("numbered")),
 		encodeAppend(sequencer.Header{Key: sequencer.HashKey("payment")}, []byte("keyed")),
 	}
 	requireOutcome := func(outcome sequencer.Outcome) {
@@ -120,10 +120,10 @@ func TestBusyAppendRefusesItsSuccessors(t *testing.T) {
 	encode := func(sequence uint64) []byte {
 		return encodeAppend(sequencer.Header{Producer: sequencer.Producer{ID: 7, Sequence: sequence}}, []byte("record"))
 	}
-	c.submit(firstLog, encode(sequencer.FirstSequence), c.now, func(result AppendResult) { require.Equal(t, CodeBusy, result.Code) })
-	require.Equal(t, CodeBusy, c.appendAndWait(encode(sequencer.FirstSequence+1)).Code)
-	require.Equal(t, sequencer.OutcomeStored, c.appendAndWait(encode(sequencer.FirstSequence)).Result.Outcome)
-	require.Equal(t, sequencer.OutcomeStored, c.appendAndWait(encode(sequencer.FirstSequence+1)).Result.Outcome)
+	c.submit(firstLog, encode(ids.FirstSequence), c.now, func(result AppendResult) { require.Equal(t, CodeBusy, result.Code) })
+	require.Equal(t, CodeBusy, c.appendAndWait(encode(ids.FirstSequence+1)).Code)
+	require.Equal(t, sequencer.OutcomeStored, c.appendAndWait(encode(ids.FirstSequence)).Result.Outcome)
+	require.Equal(t, sequencer.OutcomeStored, c.appendAndWait(encode(ids.FirstSequence+1)).Result.Outcome)
 }
 
 func TestFullKeyBudgetRefusesUntilKeysExpire(t *testing.T) {

@@ -57,7 +57,7 @@ type Producer struct {
 	ID uint64
 	// Epoch increases when the client abandons an append. A new epoch fences the earlier ones.
 	Epoch uint32
-	// Sequence numbers the appends of one epoch to one log, from FirstSequence and without gaps. An append
+	// Sequence numbers the appends of one epoch to one log, from ids.FirstSequence and without gaps. An append
 	// that fails its condition or conflicts on its key consumes its number; one that gets busy does not.
 	Sequence uint64
 	// FirstUnacknowledged is the lowest sequence whose result the client still lacks. The log forgets

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 const (
-	// FirstSequence is the sequence of an epoch's first append.
-	FirstSequence = 0
 	// MaxProducers is the number of producers that a log remembers. One more evicts the least recently used.
 	MaxProducers = 1024
 	// ProducerIdleTimeout is the log time after which an unused producer is evicted.
@@ -85,7 +85,7 @@ func (t *producerTable) check(producer *Producer, index uint64, logTime time.Dur
 		if len(t.byID) >= MaxProducers {
 			t.evictOldest()
 		}
-		state = &producerState{id: producer.ID, epoch: producer.Epoch, nextSequence: FirstSequence}
+		state = &producerState{id: producer.ID, epoch: producer.Epoch, nextSequence: ids.FirstSequence}
 		t.insert(state)
 	case state != t.newest:
 		t.unlink(state)
@@ -93,7 +93,7 @@ func (t *producerTable) check(producer *Producer, index uint64, logTime time.Dur
 	}
 	state.lastIndex, state.lastTime = index, logTime
 	if producer.Epoch > state.epoch {
-		state.epoch, state.nextSequence = producer.Epoch, FirstSequence
+		state.epoch, state.nextSequence = producer.Epoch, ids.FirstSequence
 		t.dropRuns(state, len(state.runs))
 	}
 	switch {

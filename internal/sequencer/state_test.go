@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/ids"
 	"pgregory.net/rapid"
 )
 
@@ -66,7 +68,7 @@ func (l *testLog) requireAppend(header Header, body string, outcome Outcome, off
 
 // createNumbered returns the header of an epoch's append with the given ordinal, which counts from 1.
 func createNumbered(id uint64, epoch uint32, ordinal uint64) Header {
-	return Header{Producer: Producer{ID: id, Epoch: epoch, Sequence: FirstSequence + ordinal - 1}}
+	return Header{Producer: Producer{ID: id, Epoch: epoch, Sequence: ids.FirstSequence + ordinal - 1}}
 }
 
 func TestOffsetsAreDenseAndTimestampsNeverDecrease(t *testing.T) {
@@ -219,7 +221,7 @@ func TestProducersAgainstModel(t *testing.T) {
 			position := rapid.IntRange(acknowledged[id], len(results[id])+1).Draw(t, "position")
 			header := createNumbered(uint64(id+1), 0, uint64(position+1))
 			header.RecordCount = rapid.Uint32Range(1, 2).Draw(t, "recordCount")
-			header.Producer.FirstUnacknowledged = uint64(acknowledged[id] + FirstSequence)
+			header.Producer.FirstUnacknowledged = uint64(acknowledged[id] + ids.FirstSequence)
 			header.HasExpectedOffset = rapid.IntRange(0, 5).Draw(t, "condition") == 0
 			switch nextOffset := l.state.NextOffset(); {
 			case position < len(results[id]):
@@ -240,7 +242,7 @@ func TestProducersAgainstModel(t *testing.T) {
 }
 
 func FuzzSequence(f *testing.F) {
-	f.Add(append(AppendHeader(nil, &Header{RecordCount: 1, Key: HashKey("a"), Producer: Producer{ID: 1, Sequence: FirstSequence}, HasExpectedOffset: true}), 'a'))
+	f.Add(append(AppendHeader(nil, &Header{RecordCount: 1, Key: HashKey("a"), Producer: Producer{ID: 1, Sequence: ids.FirstSequence}, HasExpectedOffset: true}), 'a'))
 	f.Add(EncodeSetCursor("a", 0))
 	f.Add(EncodeTrim(1))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -278,7 +280,7 @@ func BenchmarkSequence(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				index++
-				header := Header{RecordCount: 1, Producer: Producer{ID: 1, Sequence: FirstSequence + index - 1, FirstUnacknowledged: index - 1}}
+				header := Header{RecordCount: 1, Producer: Producer{ID: 1, Sequence: ids.FirstSequence + index - 1, FirstUnacknowledged: index - 1}}
 				if hasKey {
 					header.Key = createTestHash(index)
 				}

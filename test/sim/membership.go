@@ -31,7 +31,7 @@ func (s *simulation) createLog(id ids.LogID) {
 		log.settings.Retention = sequencer.Retention{MaxBytes: 4 << 10}
 	}
 	for i := range log.producers {
-		log.producers[i] = sequencer.Producer{ID: uint64(i + 1), Sequence: sequencer.FirstSequence, FirstUnacknowledged: sequencer.FirstSequence}
+		log.producers[i] = sequencer.Producer{ID: uint64(i + 1), Sequence: ids.FirstSequence, FirstUnacknowledged: ids.FirstSequence}
 	}
 	for _, position := range s.random.Perm(len(s.nodes))[:s.voterCount] {
 		log.target = append(log.target, log.addMember(s.nodes[position]).id)

@@ -8,13 +8,15 @@ package weirv1
 import (
 	_ "embed"
 	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 const (
 	// MaxMessageBytes is the size limit of one gRPC message, in both directions.
 	MaxMessageBytes = 32 << 20
-	// FirstSequence is the Producer.Sequence of an epoch's first append.
-	FirstSequence = 0
+	// FirstSequence is the Producer.Sequence of an epoch's first append, which is 0.
+	FirstSequence = ids.FirstSequence
 	// DefaultMaxAppendBytes is the default size limit of one append's records.
 	DefaultMaxAppendBytes = 1 << 20
 	// DefaultAppendTimeout applies to an append that carries no deadline.
