@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -17,15 +16,6 @@ const handshakeTimeout = 2 * time.Second
 
 // errRejected means that the process at a peer's address answered but is not usable as that peer.
 var errRejected = errors.New("handshake rejected")
-
-// connection is a socket with its optional TLS layer.
-type connection struct {
-	net.Conn
-	socket net.Conn
-}
-
-// close closes the socket directly, because closing the TLS layer can block on a peer that does not read.
-func (c *connection) close() { _ = c.socket.Close() }
 
 func (c *connection) writeHello(h hello) error {
 	_, err := c.Write(appendFrame(nil, frameHello, h.encode()))
@@ -92,14 +82,12 @@ func (t *Transport) dialPeer(ctx context.Context, p *peer, lane Lane) (*connecti
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{Conn: socket, socket: socket}
-	if config := t.config.ClientTLS; config != nil {
-		if config.ServerName == "" {
-			config = config.Clone()
-			config.ServerName, _, _ = net.SplitHostPort(address) // DialContext has validated address.
-		}
-		c.Conn = tls.Client(socket, config)
+	config := t.config.ClientTLS
+	if config != nil && config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address) // DialContext has validated address.
 	}
+	c := newDialedConnection(socket.(*net.TCPConn), config)
 	defer context.AfterFunc(ctx, c.close)()
 	err = t.connections.register(c, route{peer: p.id, sends: true, receives: lane == laneSnapshot})
 	if err == nil {

@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -12,6 +14,11 @@ import (
 const (
 	minRedialDelay = 5 * time.Millisecond
 	maxRedialDelay = 250 * time.Millisecond
+	// maxDirectWriteBytes is the largest frame that its sender writes itself. Copying a larger one to the socket takes
+	// longer than waking the writer.
+	maxDirectWriteBytes = 64 << 10
+	// writeChunkBytes bounds the buffer of encrypted records.
+	writeChunkBytes = 256 << 10
 )
 
 // link is the outbound half of one lane: a bounded queue and the goroutine that dials and writes.
@@ -22,38 +29,52 @@ type link struct {
 	queued        chan struct{}
 	dialRequested chan struct{}
 
-	mutex        sync.Mutex
-	connection   *connection // nil while disconnected
-	connectedAt  time.Time
-	pending      []byte // whole frames
+	mutex       sync.Mutex
+	connection  *connection // nil while disconnected
+	connectedAt time.Time
+	pending     []byte // whole frames
+	// remainder is what the socket did not take of a direct write, already encoded. It precedes pending.
+	remainder    []byte
 	writingBytes int
-	// queuedBytes is len(pending) plus writingBytes. It is written under mutex and read without it.
+	// queuedBytes sums the three fields above. It is written under mutex and read without it.
 	queuedBytes atomic.Int64
 	// lostFrames says that a link reset is due. Frames are dropped until the writer has queued it, so the
 	// receiver never sees a gap before the reset that announces it.
 	lostFrames bool
 }
 
-// enqueue copies frame to the queue or drops it.
+// enqueue writes frame to an idle socket, copies it to the queue or drops it. It never blocks.
 func (l *link) enqueue(frame []byte) {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	queuedBytes := l.getQueuedBytes()
 	if queuedBytes > 0 && queuedBytes+len(frame) > l.transport.config.QueueLimitBytes {
 		l.lostFrames = true
 	}
-	if l.connection == nil || l.lostFrames {
+	switch {
+	case l.connection == nil || l.lostFrames:
 		l.transport.droppedFrames.Add(1)
-	} else {
+	case queuedBytes > 0 || len(frame) > maxDirectWriteBytes:
 		l.pending = append(l.pending, frame...)
-		l.publishQueuedBytes()
+	default:
+		// The writer does not use the connection while queuedBytes is 0.
+		encoded := l.connection.encode(frame)
+		count := l.connection.writeWithoutBlocking(encoded)
+		l.transport.sentBytes.Add(uint64(len(frame)))
+		if count == len(encoded) {
+			return
+		}
+		l.remainder = bytes.Clone(encoded[count:])
 	}
-	l.mutex.Unlock()
+	l.publishQueuedBytes()
 	notify(l.queued)
 }
 
 func (l *link) getQueuedBytes() int { return int(l.queuedBytes.Load()) }
 
-func (l *link) publishQueuedBytes() { l.queuedBytes.Store(int64(len(l.pending) + l.writingBytes)) }
+func (l *link) publishQueuedBytes() {
+	l.queuedBytes.Store(int64(len(l.pending) + len(l.remainder) + l.writingBytes))
+}
 
 func (l *link) closeIfOlder(minAge time.Duration) {
 	l.mutex.Lock()
@@ -68,22 +89,22 @@ func (l *link) setConnection(c *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.connection, l.connectedAt = c, time.Now()
-	l.pending, l.writingBytes, l.lostFrames = nil, 0, true
+	l.pending, l.remainder, l.writingBytes, l.lostFrames = nil, nil, 0, true
 	l.publishQueuedBytes()
 }
 
 // takeBatch exchanges the queued frames for the empty buffer spare. If frames were lost, the batch ends
 // with a link reset.
-func (l *link) takeBatch(spare []byte) (batch []byte, reset bool) {
+func (l *link) takeBatch(spare []byte) (remainder, batch []byte, reset bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	batch, reset = l.pending, l.lostFrames
+	remainder, batch, reset = l.remainder, l.pending, l.lostFrames
 	if reset {
 		batch = appendFrame(batch, frameLinkReset, nil)
 	}
-	l.pending, l.writingBytes, l.lostFrames = spare, len(batch), false
+	l.pending, l.remainder, l.writingBytes, l.lostFrames = spare, nil, len(remainder)+len(batch), false
 	l.publishQueuedBytes()
-	return batch, reset
+	return remainder, batch, reset
 }
 
 // run keeps the lane connected until the peer is removed.
@@ -139,9 +160,9 @@ func (l *link) writeBatches(c *connection) {
 	defer l.setConnection(nil)
 	var spare []byte
 	for {
-		batch, reset := l.takeBatch(spare)
+		remainder, batch, reset := l.takeBatch(spare)
 		spare = recycleBuffer(batch)
-		if len(batch) == 0 {
+		if len(remainder)+len(batch) == 0 {
 			select {
 			case <-l.queued:
 				continue
@@ -149,8 +170,15 @@ func (l *link) writeBatches(c *connection) {
 				return
 			}
 		}
-		if _, err := c.Write(batch); err != nil {
-			return
+		if len(remainder) > 0 {
+			if _, err := c.socket.Write(remainder); err != nil {
+				return
+			}
+		}
+		for chunk := range slices.Chunk(batch, writeChunkBytes) {
+			if _, err := c.socket.Write(c.encode(chunk)); err != nil {
+				return
+			}
 		}
 		t.sentBytes.Add(uint64(len(batch)))
 		if reset {

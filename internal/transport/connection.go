@@ -1,0 +1,86 @@
+package transport
+
+import (
+	"crypto/tls"
+	"net"
+	"sync"
+	"syscall"
+)
+
+// connection is a socket with its optional TLS layer.
+type connection struct {
+	net.Conn
+	socket net.Conn
+	// rawSocket is set on a dialed connection, and records too if it uses TLS.
+	rawSocket syscall.RawConn
+	records   *recordCollector
+}
+
+// newDialedConnection wraps socket, in TLS unless config is nil.
+func newDialedConnection(socket *net.TCPConn, config *tls.Config) *connection {
+	c := &connection{Conn: socket, socket: socket}
+	c.rawSocket, _ = socket.SyscallConn() // It fails only for a nil socket.
+	if config != nil {
+		c.records = &recordCollector{Conn: socket}
+		c.Conn = tls.Client(c.records, config)
+	}
+	return c
+}
+
+// close closes the socket directly, because closing the TLS layer can block on a peer that does not read.
+func (c *connection) close() { _ = c.socket.Close() }
+
+// encode returns the bytes that carry data on the socket. They are valid until the next call. It never blocks.
+// After the first call, the caller must write to the socket and not to c.
+func (c *connection) encode(data []byte) []byte {
+	if c.records == nil {
+		return data
+	}
+	c.records.reset()
+	if _, err := c.Write(data); err != nil {
+		c.close()
+	}
+	return c.records.getCollected()
+}
+
+// writeWithoutBlocking returns how many bytes of data the socket took. A blocking write of the rest reports any error.
+func (c *connection) writeWithoutBlocking(data []byte) (count int) {
+	_ = c.rawSocket.Write(func(descriptor uintptr) bool {
+		count, _ = syscall.Write(int(descriptor), data)
+		return true
+	})
+	return max(count, 0)
+}
+
+// recordCollector lies between the TLS layer and the socket. From the first reset on it collects the written
+// records, so that encryption cannot block and many records share one system call.
+type recordCollector struct {
+	net.Conn
+	// mutex is needed because a read of the TLS layer may write an alert.
+	mutex        sync.Mutex
+	isCollecting bool
+	collected    []byte
+}
+
+func (r *recordCollector) Write(record []byte) (int, error) {
+	r.mutex.Lock()
+	if !r.isCollecting {
+		r.mutex.Unlock()
+		return r.Conn.Write(record)
+	}
+	defer r.mutex.Unlock()
+	r.collected = append(r.collected, record...)
+	return len(record), nil
+}
+
+func (r *recordCollector) reset() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isCollecting, r.collected = true, r.collected[:0]
+}
+
+func (r *recordCollector) getCollected() []byte {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.collected
+}
