@@ -72,6 +72,7 @@ func (n *Node) SubmitAppends(appends []Append, sink AppendSink) {
 			s.submitAppends(groups[index][:counts[index]], owner)
 		}
 	}
+	n.loop.runInline()
 }
 
 // submitAppends runs on the submitter's goroutine, and overwrites requests. It encodes only what the gate admits,
@@ -184,6 +185,7 @@ func (n *Node) Append(ctx context.Context, request Append) (AppendResult, error)
 	request.Timeout = max(n.computeDeadline(ctx)-n.now(), 1)
 	sink := make(resultChannel, 1)
 	n.findShard(request.Log).submitAppends([]*Append{&request}, &submission{sink: sink, startTime: n.now()})
+	n.loop.runInline()
 	return sink.waitForResult(ctx)
 }
 
@@ -200,6 +202,7 @@ func (n *Node) proposeAndWait(ctx context.Context, log ids.LogID, data []byte) (
 	if !s.inbox.addProposals(proposal{log: log, data: data, deadline: n.computeDeadline(ctx), token: replica.Token{Owner: owner}}) {
 		return AppendResult{}, errClosed
 	}
+	n.loop.runInline()
 	return sink.waitForResult(ctx)
 }
 

@@ -3,10 +3,15 @@
 //
 // # Shards
 //
-// Each replica belongs to one shard, chosen by its log ID. A shard is one goroutine, and no other goroutine
-// touches its replicas. Everything reaches a shard through its inbox. One iteration of its event loop takes the
-// whole inbox, steps the replicas, and then emits at most one frame per peer and lane, one WAL batch, and one
-// call per append sink. The batches therefore grow with the load, and the cost per append falls.
+// Each replica belongs to one shard, chosen by its log ID. Everything reaches a shard through its inbox, and only
+// the event loop touches its replicas. One iteration of the loop takes the inboxes, steps the replicas, and then
+// emits one frame per peer and lane, the WAL batches, and one call per append sink. The batches therefore grow
+// with the load, and the cost per append falls. An iteration with much work runs the shards concurrently, each
+// with frames of its own.
+//
+// One goroutine at a time owns the loop. A goroutine that delivers a few inputs to an idle loop (a client's
+// stream, a peer's replication lane, the WAL's writer) runs the iteration itself, which saves a wake-up. All other
+// iterations run on the loop's goroutine. "A shard's goroutine" means the one that runs it in this iteration.
 //
 // A shard never blocks on disk, network or apply. Reads of the store and of the WAL run on the goroutine of the
 // caller or on a loader goroutine.

@@ -47,10 +47,8 @@ func (n *Node) measureHealth() liveness.Health {
 	if n.wal.IsFull() {
 		health.DiskFreeBytes = 0
 	}
-	for _, s := range n.shards {
-		if busySince := s.busySince.Load(); busySince != 0 {
-			health.ShardStall = max(health.ShardStall, n.now()-time.Duration(busySince))
-		}
+	if busySince := n.loop.busySince.Load(); busySince != 0 {
+		health.ShardStall = n.now() - time.Duration(busySince)
 	}
 	return health
 }

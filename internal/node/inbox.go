@@ -46,78 +46,82 @@ func (i *inputs) reset() {
 	i.proposals, i.tasks, i.durableSequence = i.proposals[:0], i.tasks[:0], 0
 }
 
-// inbox passes inputs from any goroutine to one shard.
+// inbox passes inputs from any goroutine to one shard. Only addTask and close request an iteration. The callers of
+// the other methods do so once they have added to all shards.
 type inbox struct {
 	mutex sync.Mutex
 	// drained wakes the callers of addMessages that wait for room.
 	drained  sync.Cond
 	pending  *inputs
 	isClosed bool
-	// ready is signalled after each addition.
-	ready chan struct{}
+	loop     *eventLoop
 }
 
-func newInbox() *inbox {
-	b := &inbox{pending: &inputs{}, ready: make(chan struct{}, 1)}
+func newInbox(loop *eventLoop) *inbox {
+	b := &inbox{pending: &inputs{}, loop: loop}
 	b.drained.L = &b.mutex
 	return b
-}
-
-func (b *inbox) unlockAndSignal() {
-	b.mutex.Unlock()
-	select {
-	case b.ready <- struct{}{}:
-	default:
-	}
 }
 
 // addMessages queues the messages that isOwned selects. It waits while the lane's queue is full.
 func (b *inbox) addMessages(lane transport.Lane, messages []raft.Message, isOwned func(ids.LogID) bool) {
 	b.mutex.Lock()
-	defer b.unlockAndSignal()
+	defer b.mutex.Unlock()
 	for b.pending.messageBytes[lane] >= inboxLimitBytes && !b.isClosed {
 		b.drained.Wait()
 	}
 	if b.isClosed {
 		return
 	}
+	count, sizeBytes := 0, 0
 	for i := range messages {
 		message := &messages[i]
 		if !isOwned(message.Log) {
 			continue
 		}
 		b.pending.messages[lane] = append(b.pending.messages[lane], *message)
-		b.pending.messageBytes[lane] += itemOverheadBytes
+		count++
 		for j := range message.Entries {
-			b.pending.messageBytes[lane] += len(message.Entries[j].Data)
+			sizeBytes += len(message.Entries[j].Data)
 		}
 	}
+	b.pending.messageBytes[lane] += count*itemOverheadBytes + sizeBytes
+	b.loop.addWork(count + sizeBytes/payloadBytesPerWork)
 }
 
 // addProposals queues proposals and reports whether they will be answered.
 func (b *inbox) addProposals(proposals ...proposal) bool {
+	sizeBytes := 0
+	for i := range proposals {
+		sizeBytes += len(proposals[i].data)
+	}
 	b.mutex.Lock()
-	defer b.unlockAndSignal()
+	defer b.mutex.Unlock()
 	if !b.isClosed {
 		b.pending.proposals = append(b.pending.proposals, proposals...)
+		b.loop.addWork(len(proposals) + sizeBytes/payloadBytesPerWork)
 	}
 	return !b.isClosed
 }
 
 // addTask queues task and reports whether it will run.
 func (b *inbox) addTask(task func()) bool {
+	defer b.loop.wake()
 	b.mutex.Lock()
-	defer b.unlockAndSignal()
+	defer b.mutex.Unlock()
 	if !b.isClosed {
 		b.pending.tasks = append(b.pending.tasks, task)
+		b.loop.addWork(1)
 	}
 	return !b.isClosed
 }
 
-func (b *inbox) setDurableSequence(sequence uint64) {
+// setDurableSequence reports a batch for which replicaCount replicas wait.
+func (b *inbox) setDurableSequence(sequence uint64, replicaCount int) {
 	b.mutex.Lock()
-	defer b.unlockAndSignal()
+	defer b.mutex.Unlock()
 	b.pending.durableSequence = sequence
+	b.loop.addWork(replicaCount)
 }
 
 // swap returns the pending inputs and replaces them with empty. isLast means that no more will follow.
@@ -130,7 +134,8 @@ func (b *inbox) swap(empty *inputs) (taken *inputs, isLast bool) {
 }
 
 func (b *inbox) close() {
+	defer b.loop.wake()
 	b.mutex.Lock()
-	defer b.unlockAndSignal()
+	defer b.mutex.Unlock()
 	b.isClosed = true
 }

@@ -37,7 +37,7 @@ type Node struct {
 	config Config
 	// startTime is the zero of the node's monotonic clock. It lies before Open, so the clock never reads 0.
 	startTime time.Time
-	// ctx ends when Close begins. background tracks the goroutines that are not shards.
+	// ctx ends when Close begins. background tracks the node's goroutines.
 	ctx        context.Context
 	cancel     context.CancelFunc
 	background sync.WaitGroup
@@ -52,11 +52,13 @@ type Node struct {
 	snapshots  *snapshot.Manager
 	metrics    *metrics
 
-	shards      []*shard
-	shardLoops  sync.WaitGroup
-	loadSlots   *semaphore.Weighted
-	readBudget  *semaphore.Weighted
-	damagedLogs chan ids.LogID
+	shards []*shard
+	loop   *eventLoop
+	// hasDurableWrites means that the current group commit has a batch of a shard.
+	hasDurableWrites atomic.Bool
+	loadSlots        *semaphore.Weighted
+	readBudget       *semaphore.Weighted
+	damagedLogs      chan ids.LogID
 
 	// lifecycleMutex serialises the creation and deletion of replicas, and guards the next two fields.
 	lifecycleMutex sync.Mutex
@@ -125,7 +127,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		FS:                 n.fileSystem,
 		Directory:          walDirectory,
 		OnCheckpointNeeded: n.requestCheckpoints,
-		OnSync:             func(duration time.Duration, _ int) { n.metrics.fsyncSeconds.Observe(duration.Seconds()) },
+		OnSync:             n.handleGroupCommit,
 		OnFatal:            n.reportFailure,
 	})
 	if err != nil {
@@ -172,6 +174,7 @@ func (n *Node) openTransport(witnesses []byte) error {
 func (n *Node) start() {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	shardCount := computeShardCount()
+	n.loop = newEventLoop(n, shardCount)
 	for range shardCount {
 		n.shards = append(n.shards, newShard(n, n.pool.Limits().EntryCacheBytes/int64(shardCount)))
 	}
@@ -184,9 +187,7 @@ func (n *Node) start() {
 		Transport: n.transport, Store: snapshotStore{n.engine, n}, PeerStatus: n.monitor.Load().Peer, FsyncDelay: n.wal.SyncDelay,
 		Logger: n.config.Logger,
 	})
-	for _, s := range n.shards {
-		n.shardLoops.Go(s.run)
-	}
+	n.background.Go(n.loop.run)
 	n.transport.SetPeers(n.config.Peers)
 	n.background.Go(n.monitorHealth)
 	n.background.Go(n.persistWitnesses)
@@ -204,10 +205,7 @@ func (n *Node) Close() error {
 	n.closeOnce.Do(func() {
 		n.cancel()
 		n.monitor.Load().Close()
-		for _, s := range n.shards {
-			s.inbox.close()
-		}
-		n.shardLoops.Wait()
+		n.loop.stop()
 		n.transport.Close()
 		// An install waits for an answer from a shard, which only the engine's stop can replace.
 		n.engine.Stop()
@@ -235,6 +233,14 @@ func markStateLoss(err error) error {
 		return fmt.Errorf("%w: %w", ErrStateLost, err)
 	}
 	return err
+}
+
+// handleGroupCommit runs on the WAL's writer, after the callbacks of the batches have filled the inboxes.
+func (n *Node) handleGroupCommit(duration time.Duration, _ int) {
+	n.metrics.fsyncSeconds.Observe(duration.Seconds())
+	if n.hasDurableWrites.Swap(false) {
+		n.loop.runInline()
+	}
 }
 
 // requestCheckpoints frees the oldest WAL segments.

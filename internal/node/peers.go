@@ -23,6 +23,11 @@ func (h peerHandler) HandleMessages(_ ids.NodeID, lane transport.Lane, messages 
 			s.inbox.addMessages(lane, messages, func(log ids.LogID) bool { return h.node.findShardIndex(log) == index })
 		}
 	}
+	if lane == transport.LaneControl {
+		h.node.loop.wake() // This goroutine also reads the heartbeats.
+	} else {
+		h.node.loop.runInline()
+	}
 }
 
 func (h peerHandler) HandleLinkReset(peer ids.NodeID) {

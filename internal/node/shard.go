@@ -1,43 +1,43 @@
 package node
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/entrycache"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/raft"
 	"github.com/saltmarsh/weir/internal/replica"
-	"github.com/saltmarsh/weir/internal/transport"
 	"github.com/saltmarsh/weir/internal/wal"
 )
 
-// shard drives a subset of the node's replicas. Only inbox, gate, cache and busySince are for other goroutines.
+// shard drives a subset of the node's replicas. Only inbox, gate and cache are for use outside the event loop.
 type shard struct {
 	node  *Node
 	inbox *inbox
 	gate  admissionGate
 	cache *entrycache.Cache
-	// busySince is the start of the running iteration, or 0 while the shard waits.
-	busySince atomic.Int64
 
-	replicas map[ids.LogID]*hostedReplica
+	// inputs is the work of the running iteration, and empty between iterations.
+	inputs    *inputs
+	isStopped bool
+	replicas  map[ids.LogID]*hostedReplica
 	// dirty lists the replicas that had an input in this iteration.
 	dirty  []*hostedReplica
 	timers timerQueue
 
-	// now, wallClock and health are read once per iteration.
+	// now, wallClock, health and output are those of the running iteration.
 	now       time.Duration
 	wallClock int64
 	health    *healthTable
+	*output
 
-	outbox *transport.Outbox
 	// batch collects the writes that have the number batchSequence.
 	batch         *wal.Batch
 	batchSequence uint64
+	// batchReplicaCount is the number of replicas that wait for batch.
+	batchReplicaCount int
 	// pendingWrites lists the replicas that wait for a batch, in sequence order.
 	pendingWrites []pendingWrite
-	completions   completionBuffer
 	latencies     *latencyWindow
 }
 
@@ -49,49 +49,27 @@ type pendingWrite struct {
 func newShard(node *Node, cacheBytes int64) *shard {
 	return &shard{
 		node:          node,
-		inbox:         newInbox(),
+		inbox:         newInbox(node.loop),
+		inputs:        &inputs{},
 		cache:         entrycache.New(cacheBytes),
 		replicas:      make(map[ids.LogID]*hostedReplica),
-		outbox:        node.transport.NewOutbox(),
 		batch:         wal.NewBatch(),
 		batchSequence: 1,
 		latencies:     newLatencyWindow(),
 	}
 }
 
-// run is the event loop. It returns after the inbox is closed and every request has its answer.
-func (s *shard) run() {
-	timer := time.NewTimer(replica.NoDeadline)
-	defer timer.Stop()
-	timerDeadline := replica.NoDeadline
-	for batch, isLast := (&inputs{}), false; !isLast; {
-		select {
-		case <-s.inbox.ready:
-		case <-timer.C:
-			timerDeadline = replica.NoDeadline
-		}
-		s.gate.refill()
-		batch, isLast = s.inbox.swap(batch)
-		s.processInputs(batch)
-		batch.reset()
-		if next := s.timers.nextDeadline(); next < timerDeadline {
-			timerDeadline = next
-			timer.Reset(next - s.node.now())
-		}
+// processInputs takes the whole inbox and runs the timers that are due. The caller then flushes out and calls
+// submitWrites. The last inputs of a closed inbox stop the shard.
+func (s *shard) processInputs(out *output) {
+	if s.isStopped {
+		return
 	}
-	for _, hosted := range s.replicas {
-		s.stopReplica(hosted)
-	}
-	s.completions.flush()
-}
-
-func (s *shard) processInputs(batch *inputs) {
-	now := time.Now()
-	s.now, s.wallClock = now.Sub(s.node.startTime), now.UnixNano()+s.node.clockOffset.Load()
-	s.health = s.node.health.Load()
-	s.busySince.Store(int64(s.now))
-	defer s.busySince.Store(0)
-
+	loop := s.node.loop
+	s.now, s.wallClock, s.health, s.output = loop.now, loop.wallClock, loop.health, out
+	s.gate.refill()
+	s.inputs, s.isStopped = s.inbox.swap(s.inputs)
+	batch := s.inputs
 	if batch.durableSequence != 0 {
 		s.completeWrites(batch.durableSequence)
 	}
@@ -106,13 +84,21 @@ func (s *shard) processInputs(batch *inputs) {
 	for i := range batch.proposals {
 		s.propose(&batch.proposals[i])
 	}
-	for hosted := s.timers.popDue(s.now); hosted != nil; hosted = s.timers.popDue(s.now) {
+	// Many timers expire together. They get about half of an iteration, so that appends do not wait for all of them.
+	for range max(minTicksPerIteration, len(s.dirty)) {
+		hosted := s.timers.popDue(s.now)
+		if hosted == nil {
+			break
+		}
 		hosted.touch().Tick()
 	}
 	s.flushReplicas()
-	s.outbox.Flush()
-	s.submitWrites()
-	s.completions.flush()
+	batch.reset()
+	if s.isStopped {
+		for _, hosted := range s.replicas {
+			s.stopReplica(hosted)
+		}
+	}
 }
 
 // stepMessage drops a message for a replica that is not running. Its sender retransmits.
@@ -146,6 +132,7 @@ func (s *shard) flushReplicas() {
 func (s *shard) trackWrite(hosted *hostedReplica) uint64 {
 	if hosted.lastWriteSequence != s.batchSequence {
 		hosted.lastWriteSequence = s.batchSequence
+		s.batchReplicaCount++
 		s.pendingWrites = append(s.pendingWrites, pendingWrite{hosted, s.batchSequence})
 	}
 	return s.batchSequence
@@ -155,14 +142,15 @@ func (s *shard) submitWrites() {
 	if s.batch.IsEmpty() {
 		return
 	}
-	sequence := s.batchSequence
+	sequence, replicaCount := s.batchSequence, s.batchReplicaCount
 	s.node.wal.Submit(s.batch, func(err error) {
 		// After an error the WAL fails every batch, and reports the cause through its OnFatal hook.
 		if err == nil {
-			s.inbox.setDurableSequence(sequence)
+			s.inbox.setDurableSequence(sequence, replicaCount)
+			s.node.hasDurableWrites.Store(true)
 		}
 	})
-	s.batch, s.batchSequence = wal.NewBatch(), sequence+1
+	s.batch, s.batchSequence, s.batchReplicaCount = wal.NewBatch(), sequence+1, 0
 }
 
 func (s *shard) completeWrites(durableSequence uint64) {

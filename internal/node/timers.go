@@ -11,6 +11,9 @@ import (
 // lets the commit notices of many logs share a frame.
 const timerResolution = 4 * time.Millisecond
 
+// minTicksPerIteration is how many due timers a shard handles in an iteration that has few other inputs.
+const minTicksPerIteration = 8
+
 const notScheduled = -1
 
 // timerQueue is a min-heap of the replicas that have a deadline.

@@ -1,0 +1,190 @@
+package node
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/transport"
+)
+
+// Work is estimated in units of one small input, which takes one to two microseconds.
+const (
+	// maxInlineWork is the most work that a goroutine which delivers inputs does itself.
+	maxInlineWork = 64
+	// maxInlineIterations bounds how long that goroutine leaves its own source unread.
+	maxInlineIterations = 2
+	// minParallelWork is the work from which the shards of one iteration run concurrently.
+	minParallelWork = 192
+	// payloadBytesPerWork converts payload sizes to work.
+	payloadBytesPerWork = 4 << 10
+)
+
+// The bits of eventLoop.state.
+const (
+	// loopOwned means that one goroutine has the exclusive right, and the duty, to run iterations.
+	loopOwned = 1 << iota
+	// loopRequested means that an iteration must begin after this instant.
+	loopRequested
+)
+
+// eventLoop runs the iterations of all shards. A wake-up of a thread costs as much as ten appends, so the loop is
+// a role: the goroutine that delivers inputs to an idle loop takes it, and the loop's own goroutine takes the rest.
+type eventLoop struct {
+	node  *Node
+	state atomic.Uint32
+	// pendingWork estimates the inputs of the next iteration.
+	pendingWork atomic.Int64
+	// busySince is the start of the running iteration, or 0 between iterations.
+	busySince atomic.Int64
+	// handovers passes the ownership to the loop's goroutine.
+	handovers chan struct{}
+	// stopped is closed when every shard has stopped and every request has its answer.
+	stopped chan struct{}
+
+	// The owner has the remaining fields.
+	timer         *time.Timer
+	timerDeadline time.Duration
+	// now, wallClock and health are read once per iteration.
+	now       time.Duration
+	wallClock int64
+	health    *healthTable
+	// outputs has one element per shard. Shards that run in sequence share the first.
+	outputs []*output
+}
+
+// output collects the messages and results of one iteration.
+type output struct {
+	outbox      *transport.Outbox
+	completions completionBuffer
+}
+
+func newEventLoop(node *Node, shardCount int) *eventLoop {
+	l := &eventLoop{
+		node: node, handovers: make(chan struct{}, 1), stopped: make(chan struct{}),
+		timer: time.NewTimer(replica.NoDeadline), timerDeadline: replica.NoDeadline,
+	}
+	for range shardCount {
+		l.outputs = append(l.outputs, &output{outbox: node.transport.NewOutbox()})
+	}
+	return l
+}
+
+// run is the loop's goroutine. It returns after the inboxes are closed.
+func (l *eventLoop) run() {
+	defer l.timer.Stop()
+	for {
+		select {
+		case <-l.handovers:
+		case <-l.timer.C:
+			if !l.request() {
+				continue
+			}
+		case <-l.stopped:
+			return
+		}
+		for l.iterate() {
+		}
+	}
+}
+
+// addWork accounts for inputs that are queued. The caller then calls wake or runInline.
+func (l *eventLoop) addWork(work int) {
+	if l.pendingWork.Add(int64(work)) > maxInlineWork {
+		l.wake()
+	}
+}
+
+// request asks for an iteration, and reports whether the caller has become the owner.
+func (l *eventLoop) request() bool { return l.state.Or(loopOwned|loopRequested)&loopOwned == 0 }
+
+// wake causes an iteration on another goroutine.
+func (l *eventLoop) wake() {
+	if l.request() {
+		l.handovers <- struct{}{}
+	}
+}
+
+// runInline causes an iteration, and runs it if the loop is idle and the work is small. The caller must hold no lock.
+func (l *eventLoop) runInline() {
+	if !l.request() {
+		return
+	}
+	for count := 0; count < maxInlineIterations && l.pendingWork.Load() <= maxInlineWork; count++ {
+		if !l.iterate() {
+			return
+		}
+	}
+	l.handovers <- struct{}{}
+}
+
+// iterate runs one iteration as the owner. It returns true if the caller is still the owner and must run another.
+func (l *eventLoop) iterate() bool {
+	l.state.Store(loopOwned)
+	now, shards := time.Now(), l.node.shards
+	l.now, l.wallClock = now.Sub(l.node.startTime), now.UnixNano()+l.node.clockOffset.Load()
+	l.health = l.node.health.Load()
+	l.busySince.Store(int64(l.now))
+	if l.pendingWork.Swap(0) >= minParallelWork && len(shards) > 1 {
+		l.runConcurrently(shards)
+	} else {
+		l.runShards(shards, l.outputs[0])
+	}
+	l.busySince.Store(0)
+
+	deadline, isStopped := replica.NoDeadline, true
+	for _, s := range shards {
+		deadline, isStopped = min(deadline, s.timers.nextDeadline()), isStopped && s.isStopped
+	}
+	if isStopped {
+		close(l.stopped) // The ownership is never released, so no iteration follows.
+		return false
+	}
+	if deadline <= l.now {
+		l.state.Or(loopRequested) // A shard has left some due timers to the next iteration.
+	} else if deadline < l.timerDeadline || l.timerDeadline <= l.now {
+		l.timerDeadline = deadline
+		l.timer.Reset(deadline - l.now)
+	}
+	return !l.state.CompareAndSwap(loopOwned, 0)
+}
+
+// runConcurrently lets the owner and its helpers claim one shard at a time, so that a helper whose thread is slow to
+// wake delays nothing.
+func (l *eventLoop) runConcurrently(shards []*shard) {
+	var claimedCount atomic.Int32
+	var unfinished sync.WaitGroup
+	unfinished.Add(len(shards))
+	claimShards := func() {
+		for i := int(claimedCount.Add(1)) - 1; i < len(shards); i = int(claimedCount.Add(1)) - 1 {
+			l.runShards(shards[i:i+1], l.outputs[i])
+			unfinished.Done()
+		}
+	}
+	for range len(shards) - 1 {
+		go claimShards()
+	}
+	claimShards()
+	unfinished.Wait()
+}
+
+// runShards emits the messages first, because a commit waits for them and for the followers' writes in sequence.
+func (l *eventLoop) runShards(shards []*shard, out *output) {
+	for _, s := range shards {
+		s.processInputs(out)
+	}
+	out.outbox.Flush()
+	for _, s := range shards {
+		s.submitWrites()
+	}
+	out.completions.flush()
+}
+
+// stop closes the inboxes and waits until every request has its answer.
+func (l *eventLoop) stop() {
+	for _, s := range l.node.shards {
+		s.inbox.close()
+	}
+	<-l.stopped
+}
