@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -10,7 +9,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// Deltas and states are encoded as a format version byte, the big-endian CRC-32C of the body, and a JSON body.
+// Deltas and states are encoded as a format version byte, the big-endian CRC-32C of the body, and a body of fields; see coder.
 const (
 	formatVersion = 1
 	headerBytes   = 5
@@ -24,22 +23,24 @@ var (
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
 
-// encodedState is a State as its counters and the delta that builds its contents from nothing.
-type encodedState struct {
-	ClusterID  string     `json:"cluster_id"`
-	Version    uint64     `json:"version"`
-	NextNodeID ids.NodeID `json:"next_node_id"`
-	NextLogID  ids.LogID  `json:"next_log_id"`
-	Contents   Delta      `json:"contents"`
+// codeState codes the counters of state, followed by its contents.
+func codeState(c *coder, state *State, nodes *[]*Node, logs *[]*Log, tokens *[]*Token) {
+	codeString(c, &state.ClusterID)
+	codeInteger(c, &state.Version)
+	codeInteger(c, &state.NextNodeID)
+	codeInteger(c, &state.NextLogID)
+	codePointers(c, nodes, codeNode)
+	codePointers(c, logs, codeLog)
+	codePointers(c, tokens, codeToken)
 }
 
 // Encode returns the delta's disk and wire form.
-func (d *Delta) Encode() []byte { return encodeValue(d) }
+func (d *Delta) Encode() []byte { return encodeFields(len(d.PutLogs), func(c *coder) { codeDelta(c, d) }) }
 
 // DecodeDelta is the inverse of Delta.Encode.
 func DecodeDelta(data []byte) (*Delta, error) {
 	delta := &Delta{}
-	if err := decodeValue(data, delta); err != nil {
+	if err := decodeFields(data, func(c *coder) { codeDelta(c, delta) }); err != nil {
 		return nil, err
 	}
 	return delta, nil
@@ -47,42 +48,39 @@ func DecodeDelta(data []byte) (*Delta, error) {
 
 // Encode returns the state's disk and wire form.
 func (s *State) Encode() []byte {
-	encoded := encodedState{ClusterID: s.ClusterID, Version: s.Version, NextNodeID: s.NextNodeID, NextLogID: s.NextLogID}
-	for _, node := range s.Nodes() {
-		encoded.Contents.PutNodes = append(encoded.Contents.PutNodes, *node)
-	}
-	for _, log := range s.AllLogs() {
-		encoded.Contents.PutLogs = append(encoded.Contents.PutLogs, *log)
-	}
-	for _, token := range s.Tokens() {
-		encoded.Contents.PutTokens = append(encoded.Contents.PutTokens, *token)
-	}
-	return encodeValue(encoded)
+	return encodeFields(len(s.AllLogs()), func(c *coder) { codeState(c, s, new(s.Nodes()), new(s.AllLogs()), new(s.Tokens())) })
 }
 
 // DecodeState is the inverse of State.Encode.
 func DecodeState(data []byte) (*State, error) {
-	var encoded encodedState
-	if err := decodeValue(data, &encoded); err != nil {
+	state := &State{nodes: map[ids.NodeID]*Node{}, tokensByHash: map[string]*Token{}}
+	var nodes []*Node
+	var logs []*Log
+	var tokens []*Token
+	if err := decodeFields(data, func(c *coder) { codeState(c, state, &nodes, &logs, &tokens) }); err != nil {
 		return nil, err
 	}
-	state := (&State{
-		ClusterID: encoded.ClusterID, Version: encoded.Version,
-		NextNodeID: encoded.NextNodeID, NextLogID: encoded.NextLogID,
-	}).clone()
-	state.applyDelta(&encoded.Contents)
+	for _, node := range nodes {
+		state.nodes[node.ID] = node
+	}
+	editor := newLogTableEditor(&state.logs)
+	for _, log := range logs {
+		editor.setLog(log.ID, log)
+	}
+	for _, token := range tokens {
+		state.tokensByHash[token.Hash] = token
+	}
 	if state.Log(ids.CatalogLog) == nil {
 		return nil, fmt.Errorf("%w: state of version %d lacks the catalog log", ErrCorrupt, state.Version)
 	}
 	return state, nil
 }
 
-func encodeValue(value any) []byte {
-	body, err := json.Marshal(value)
-	if err != nil {
-		panic(fmt.Sprintf("encode %T: %v", value, err))
-	}
-	return addHeader(body)
+func encodeFields(logCount int, codeFields func(*coder)) []byte {
+	const typicalLogBytes = 48
+	encoder := &coder{data: make([]byte, 0, logCount*typicalLogBytes)}
+	codeFields(encoder)
+	return addHeader(encoder.data)
 }
 
 func addHeader(body []byte) []byte {
@@ -91,7 +89,7 @@ func addHeader(body []byte) []byte {
 	return append(data, body...)
 }
 
-func decodeValue(data []byte, value any) error {
+func decodeFields(data []byte, codeFields func(*coder)) error {
 	if len(data) < headerBytes {
 		return fmt.Errorf("%w: %d bytes, expected at least %d", ErrCorrupt, len(data), headerBytes)
 	}
@@ -102,8 +100,9 @@ func decodeValue(data []byte, value any) error {
 	if actual, expected := crc32.Checksum(body, crcTable), binary.BigEndian.Uint32(data[1:]); actual != expected {
 		return fmt.Errorf("%w: checksum is %08x, expected %08x", ErrCorrupt, actual, expected)
 	}
-	if err := json.Unmarshal(body, value); err != nil {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	decoder := &coder{data: body, isDecoding: true}
+	if codeFields(decoder); decoder.isMalformed || len(decoder.data) > 0 {
+		return fmt.Errorf("%w: the body of %d bytes is malformed", ErrCorrupt, len(body))
 	}
 	return nil
 }

@@ -6,14 +6,14 @@ import "github.com/saltmarsh/weir/internal/ids"
 // is committed on, so applying it cannot fail. A put inserts or replaces the whole value.
 type Delta struct {
 	// Nonce makes the encoding unique, so that an author can recognise its own delta after a timeout.
-	Nonce       string       `json:"nonce,omitempty"`
-	PutNodes    []Node       `json:"put_nodes,omitempty"`
-	DeleteNodes []ids.NodeID `json:"delete_nodes,omitempty"`
-	PutLogs     []Log        `json:"put_logs,omitempty"`
-	DeleteLogs  []ids.LogID  `json:"delete_logs,omitempty"`
-	PutTokens   []Token      `json:"put_tokens,omitempty"`
+	Nonce       string
+	PutNodes    []Node
+	DeleteNodes []ids.NodeID
+	PutLogs     []Log
+	DeleteLogs  []ids.LogID
+	PutTokens   []Token
 	// DeleteTokens lists token hashes.
-	DeleteTokens []string `json:"delete_tokens,omitempty"`
+	DeleteTokens []string
 }
 
 // MaxLogsPerDelta bounds PutLogs so that an encoded delta stays well under the append size limit.
@@ -24,17 +24,21 @@ func (d *Delta) IsEmpty() bool {
 	return len(d.PutNodes)+len(d.DeleteNodes)+len(d.PutLogs)+len(d.DeleteLogs)+len(d.PutTokens)+len(d.DeleteTokens) == 0
 }
 
-// Apply returns the state after deltas. It copies the maps once per call, so callers should batch.
+// Apply returns the state after deltas. It copies the indexes of nodes and tokens, and that of log names if a
+// log is created or deleted, once per call.
 func (s *State) Apply(deltas ...*Delta) *State {
-	next := s.clone()
+	next := &State{
+		ClusterID: s.ClusterID, Version: s.Version + uint64(len(deltas)), NextNodeID: s.NextNodeID, NextLogID: s.NextLogID,
+		nodes: cloneMap(s.nodes), logs: s.logs, tokensByHash: cloneMap(s.tokensByHash),
+	}
+	logs := newLogTableEditor(&next.logs)
 	for _, delta := range deltas {
-		next.applyDelta(delta)
-		next.Version++
+		next.applyDelta(delta, logs)
 	}
 	return next
 }
 
-func (s *State) applyDelta(delta *Delta) {
+func (s *State) applyDelta(delta *Delta, logs *logTableEditor) {
 	for _, id := range delta.DeleteNodes {
 		delete(s.nodes, id)
 	}
@@ -43,16 +47,10 @@ func (s *State) applyDelta(delta *Delta) {
 		s.NextNodeID = max(s.NextNodeID, node.ID+1)
 	}
 	for _, id := range delta.DeleteLogs {
-		if log := s.logs[id]; log != nil {
-			delete(s.logs, id)
-			delete(s.logsByName, log.Name)
-		}
+		logs.setLog(id, nil)
 	}
 	for _, log := range delta.PutLogs {
-		s.logs[log.ID] = &log
-		if log.ID != ids.CatalogLog {
-			s.logsByName[log.Name] = &log
-		}
+		logs.setLog(log.ID, &log)
 		s.NextLogID = max(s.NextLogID, log.ID+1)
 	}
 	for _, hash := range delta.DeleteTokens {

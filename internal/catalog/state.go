@@ -22,8 +22,7 @@ type State struct {
 	NextLogID  ids.LogID
 
 	nodes        map[ids.NodeID]*Node
-	logs         map[ids.LogID]*Log
-	logsByName   map[string]*Log // user logs only
+	logs         logTable
 	tokensByHash map[string]*Token
 
 	sortOnce   sync.Once
@@ -33,12 +32,12 @@ type State struct {
 // NewState returns version 0 of a new cluster, in which founder is node 1 and the catalog's only voter.
 func NewState(clusterID string, founder Node, tokens ...Token) *State {
 	founder.ID, founder.State = 1, NodeActive
-	state := (&State{ClusterID: clusterID}).clone()
-	state.applyDelta(&Delta{
+	state := (&State{ClusterID: clusterID}).Apply(&Delta{
 		PutNodes:  []Node{founder},
 		PutLogs:   []Log{NewLog(ids.CatalogLog, CatalogLogName, []ids.NodeID{founder.ID})},
 		PutTokens: tokens,
 	})
+	state.Version = 0
 	return state
 }
 
@@ -66,20 +65,35 @@ func (s *State) NodeByName(name string) *Node {
 	return nil
 }
 
+// NodeByDisk returns the node that has the given disk ID, or nil.
+func (s *State) NodeByDisk(diskID string) *Node {
+	for _, node := range s.nodes {
+		if node.DiskID == diskID {
+			return node
+		}
+	}
+	return nil
+}
+
 // Nodes returns all nodes in ID order, including replaced ones that logs still refer to.
 func (s *State) Nodes() []*Node {
 	return slices.SortedFunc(maps.Values(s.nodes), func(a, b *Node) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 // Log returns the log with the given ID, which may be ids.CatalogLog, or nil.
-func (s *State) Log(id ids.LogID) *Log { return s.logs[id] }
+func (s *State) Log(id ids.LogID) *Log { return s.logs.getLog(id) }
 
 // LogByName returns the user log with the given name, or nil.
-func (s *State) LogByName(name string) *Log { return s.logsByName[name] }
+func (s *State) LogByName(name string) *Log {
+	if id, found := s.logs.idsByName[name]; found {
+		return s.Log(id)
+	}
+	return nil
+}
 
 // FindLog is LogByName with an error that names the log.
 func (s *State) FindLog(name string) (*Log, error) {
-	if log := s.logsByName[name]; log != nil {
+	if log := s.LogByName(name); log != nil {
 		return log, nil
 	}
 	if err := ValidateName("log", name); err != nil {
@@ -101,9 +115,7 @@ func (s *State) NodeIDs() []ids.NodeID { return slices.Sorted(maps.Keys(s.nodes)
 
 // AllLogs returns the catalog's own log followed by the user logs, in ID order.
 func (s *State) AllLogs() []*Log {
-	s.sortOnce.Do(func() {
-		s.sortedLogs = slices.SortedFunc(maps.Values(s.logs), func(a, b *Log) int { return cmp.Compare(a.ID, b.ID) })
-	})
+	s.sortOnce.Do(func() { s.sortedLogs = s.logs.listLogs() })
 	return s.sortedLogs
 }
 
@@ -116,14 +128,29 @@ func (s *State) Logs() []*Log {
 	return logs
 }
 
+// LogsOn returns the logs of which node hosts a replica, in ID order. They may include the catalog's own.
+func (s *State) LogsOn(node ids.NodeID) []*Log {
+	logs := make([]*Log, len(s.logs.idsByNode[node]))
+	for i, id := range s.logs.idsByNode[node] {
+		logs[i] = s.Log(id)
+	}
+	return logs
+}
+
+// IsSameFor reports whether s, which was derived from older, differs from it only in the entries of existing
+// user logs that node does not host. It may report false for equal states that were decoded separately.
+func (s *State) IsSameFor(node ids.NodeID, older *State) bool {
+	return s.NextLogID == older.NextLogID && len(s.logs.idsByName) == len(older.logs.idsByName) &&
+		maps.Equal(s.nodes, older.nodes) && maps.Equal(s.tokensByHash, older.tokensByHash) &&
+		s.Log(ids.CatalogLog) == older.Log(ids.CatalogLog) && slices.Equal(s.LogsOn(node), older.LogsOn(node))
+}
+
 // ListPeers returns the set of nodes that share a log with node.
 func (s *State) ListPeers(node ids.NodeID) map[ids.NodeID]bool {
 	peers := map[ids.NodeID]bool{}
-	for _, log := range s.AllLogs() {
-		if log.ReplicaOn(node) != 0 {
-			for replica := range log.Replicas() {
-				peers[replica.Node()] = true
-			}
+	for _, log := range s.LogsOn(node) {
+		for replica := range log.Replicas() {
+			peers[replica.Node()] = true
 		}
 	}
 	delete(peers, node)
@@ -131,12 +158,12 @@ func (s *State) ListPeers(node ids.NodeID) map[ids.NodeID]bool {
 }
 
 // IsLogDeleted reports whether the log was deleted, as opposed to existing or being newer than s.
-func (s *State) IsLogDeleted(id ids.LogID) bool { return id < s.NextLogID && s.logs[id] == nil }
+func (s *State) IsLogDeleted(id ids.LogID) bool { return id < s.NextLogID && s.Log(id) == nil }
 
 // IsReplicaRemoved reports whether s proves that the replica's data may be deleted. It is false for a
 // replica that was added after s, so it is safe to call on an outdated State.
 func (s *State) IsReplicaRemoved(id ids.LogID, replica ids.ReplicaID) bool {
-	log := s.logs[id]
+	log := s.Log(id)
 	if log == nil {
 		return s.IsLogDeleted(id)
 	}
@@ -165,14 +192,6 @@ func (s *State) TokenByName(name string) *Token {
 // Tokens returns all tokens in name order.
 func (s *State) Tokens() []*Token {
 	return slices.SortedFunc(maps.Values(s.tokensByHash), func(a, b *Token) int { return cmp.Compare(a.Name, b.Name) })
-}
-
-func (s *State) clone() *State {
-	return &State{
-		ClusterID: s.ClusterID, Version: s.Version, NextNodeID: s.NextNodeID, NextLogID: s.NextLogID,
-		nodes: cloneMap(s.nodes), logs: cloneMap(s.logs),
-		logsByName: cloneMap(s.logsByName), tokensByHash: cloneMap(s.tokensByHash),
-	}
 }
 
 // cloneMap is maps.Clone, except that the result is never nil.

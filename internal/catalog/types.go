@@ -67,16 +67,16 @@ const (
 
 // Node describes one node.
 type Node struct {
-	ID   ids.NodeID `json:"id"`
-	Name string     `json:"name"`
-	Zone string     `json:"zone,omitempty"`
+	ID   ids.NodeID
+	Name string
+	Zone string
 	// DiskID is the random ID of the node's data directory. It makes a repeated join idempotent.
-	DiskID string `json:"disk_id"`
+	DiskID string
 	// Address is the advertised gRPC address.
-	Address     string    `json:"address"`
-	PeerAddress string    `json:"peer_address"`
-	HTTPAddress string    `json:"http_address,omitempty"`
-	State       NodeState `json:"state"`
+	Address     string
+	PeerAddress string
+	HTTPAddress string
+	State       NodeState
 }
 
 // IsLeaving reports whether the node is to lose its replicas and be removed.
@@ -85,29 +85,29 @@ func (n *Node) IsLeaving() bool { return n.State == NodeDecommissioning || n.Sta
 // Settings holds the limits of one log.
 type Settings struct {
 	// RetentionBytes and RetentionAge limit how much of the log is kept. Zero means no limit.
-	RetentionBytes uint64        `json:"retention_bytes,omitempty"`
-	RetentionAge   time.Duration `json:"retention_age,omitempty"`
+	RetentionBytes uint64
+	RetentionAge   time.Duration
 	// IdempotencyWindow is how long an idempotency key is remembered. Zero selects the default.
-	IdempotencyWindow time.Duration `json:"idempotency_window,omitempty"`
+	IdempotencyWindow time.Duration
 }
 
 // Log describes one log.
 type Log struct {
-	ID   ids.LogID `json:"id"`
-	Name string    `json:"name"`
+	ID   ids.LogID
+	Name string
 	// ReplicaCount is the requested number of voters. The controller makes Voters match it.
-	ReplicaCount int `json:"count"`
+	ReplicaCount int
 	// InitialVoters is the Raft configuration before the first entry. Its first member campaigns first.
-	InitialVoters []ids.ReplicaID `json:"initial"`
+	InitialVoters []ids.ReplicaID
 	// Voters is the target Raft configuration. It is the committed one unless Moving is set.
-	Voters []ids.ReplicaID `json:"voters"`
+	Voters []ids.ReplicaID
 	// Retiring replicas are not in Voters, but may still be in the Raft configuration.
-	Retiring []ids.ReplicaID `json:"retiring,omitempty"`
+	Retiring []ids.ReplicaID
 	// Moving is set from a change of Voters until the log has committed that configuration.
-	Moving bool `json:"moving,omitempty"`
+	Moving bool
 	// NextGeneration is the generation of the next replica to be added.
-	NextGeneration uint32   `json:"next_generation"`
-	Settings       Settings `json:"settings,omitzero"`
+	NextGeneration uint32
+	Settings       Settings
 }
 
 // Replicas yields every replica that must exist: the voters, then the retiring replicas.
@@ -205,14 +205,14 @@ const (
 
 // Grant gives a right on the logs whose names start with Prefix. An empty Prefix covers the cluster.
 type Grant struct {
-	Right  Right  `json:"right"`
-	Prefix string `json:"prefix,omitempty"`
+	Right  Right
+	Prefix string
 }
 
 // Token is a client credential. The secret itself is never stored.
 type Token struct {
-	Name string `json:"name"`
+	Name string
 	// Hash is HashSecret of the secret.
-	Hash   string  `json:"hash"`
-	Grants []Grant `json:"grants"`
+	Hash   string
+	Grants []Grant
 }

@@ -65,6 +65,9 @@ func (c *Cluster) fetchChanges(ctx context.Context, client nodeClient, mode clus
 	if err != nil {
 		return err
 	}
+	if mode == clusterv1.FetchCatalogRequest_MODE_RELAY {
+		c.leaderHint.Store(changes.LeaderNodeId)
+	}
 	return c.catalog.applyChanges(version, changes)
 }
 

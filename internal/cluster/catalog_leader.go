@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
@@ -15,35 +14,15 @@ import (
 const (
 	catalogReadLimit    = 1000
 	catalogReadMaxBytes = 4 << 20
+	// trimInterval is also the least age of a trimmed delta, so that its author can no longer be retrying it.
+	trimInterval = 2 * catalogTimeout
+	// minTrimDeltas keeps the trim entries few.
+	minTrimDeltas = 64
 )
 
 func (c *Cluster) leadsCatalog() bool {
 	s := c.session.Load()
 	return s != nil && s.node.Leader(ids.CatalogLog) == s.identity.NodeID
-}
-
-// followCatalog keeps the cache current: from the catalog's log while this node leads it, and from
-// other nodes otherwise.
-func (s *session) followCatalog(ctx context.Context) error {
-	for ctx.Err() == nil {
-		pollCtx, cancel := context.WithTimeout(ctx, 2*catalogTimeout)
-		var err error
-		if s.leadsCatalog() {
-			if err = s.readCatalogLog(pollCtx); err == nil {
-				err = s.node.WaitForOffset(pollCtx, ids.CatalogLog, s.Catalog().Version)
-			}
-		} else {
-			err = s.fetchCatalog(pollCtx, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED, longPollDuration+attemptTimeout)
-		}
-		cancel()
-		if errors.Is(err, ErrUnavailable) {
-			err = s.repeatJoin(ctx)
-		}
-		if err != nil {
-			sleep(ctx, retryDelay)
-		}
-	}
-	return nil
 }
 
 // readCatalogLog applies every committed delta to the cache. It fails unless this node leads the catalog.
@@ -53,6 +32,10 @@ func (s *session) readCatalogLog(ctx context.Context) error {
 		result, err := s.node.Read(ctx, node.ReadRequest{
 			Log: ids.CatalogLog, From: &version, Limit: catalogReadLimit, MaxBytes: catalogReadMaxBytes, Linearizable: true,
 		})
+		if weirv1.ExtractError(err).GetCode() == weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE {
+			// Only a data directory that was restored from a backup has a copy from before a trim.
+			s.adoptNewestCopy(ctx, s.Catalog().NodeIDs())
+		}
 		if err != nil {
 			return err
 		}
@@ -98,4 +81,24 @@ func (s *session) appendDelta(ctx context.Context, expectedVersion uint64, delta
 		return false, fmt.Errorf("catalog has no delta at offset %d", expectedVersion)
 	}
 	return bytes.Equal(existing.Records[0].Value, delta), nil
+}
+
+// trimCatalogLog removes, while this node leads the catalog, the deltas that the durable copy on each of the
+// catalog's replicas includes. No later leader needs them: a new replica starts only from a newer copy.
+func (s *session) trimCatalogLog(ctx context.Context) error {
+	var trimmedVersion uint64
+	for version := s.Catalog().Version; sleep(ctx, trimInterval); version = s.Catalog().Version {
+		if !s.leadsCatalog() || version < trimmedVersion+minTrimDeltas {
+			continue
+		}
+		state, err := s.confirmLeadership(ctx)
+		if err != nil || state.Log(ids.CatalogLog).Moving {
+			continue
+		}
+		nodes := state.Log(ids.CatalogLog).VoterNodes()
+		if len(s.WaitForNodes(ctx, nodes, state.Version, 0, attemptTimeout)) == len(nodes) && s.node.Trim(ctx, ids.CatalogLog, version) == nil {
+			trimmedVersion = version
+		}
+	}
+	return nil
 }

@@ -52,6 +52,8 @@ type Cluster struct {
 	directory   *dataDirectory
 	catalog     *catalogCache
 	connections *connectionPool
+	joins       joinQueue
+	metrics     *metrics
 
 	// identityMutex serialises changes of identity.
 	identityMutex sync.Mutex
@@ -98,6 +100,7 @@ func Open(config Config) (*Cluster, error) {
 		initialised: make(chan struct{}, 1), updateSlot: make(chan struct{}, 1), syncSlot: make(chan struct{}, 1),
 		stopped: make(chan struct{}), failed: make(chan error, 1),
 	}
+	c.metrics = newMetrics(c)
 	if err := c.loadMembership(); err != nil {
 		return nil, errors.Join(err, directory.close())
 	}

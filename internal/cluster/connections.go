@@ -21,6 +21,8 @@ const (
 	maxResponseBytes = 256 << 20
 	// maxConcurrentCalls bounds a call to many nodes.
 	maxConcurrentCalls = 256
+	// idleTimeout closes the connections that a join or a call to every node has left behind.
+	idleTimeout = 30 * time.Second
 )
 
 // connectionPool holds one gRPC connection per address. Unused connections go idle by themselves.
@@ -35,6 +37,7 @@ func newConnectionPool(options []grpc.DialOption) *connectionPool {
 	defaults := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithNoProxy(),
+		grpc.WithIdleTimeout(idleTimeout),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 300 * time.Millisecond},

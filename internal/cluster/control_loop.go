@@ -19,25 +19,35 @@ const (
 	movingRoundInterval = 100 * time.Millisecond
 	// minRoundInterval limits the rounds that catalog changes start.
 	minRoundInterval = 20 * time.Millisecond
+	// The controller shares its node with logs. To keep to about a fifth of a core, it pauses after a round
+	// for pausePerNode per call that it made, and planningPauseFactor times the duration of the planning.
+	pausePerNode        = time.Millisecond
+	planningPauseFactor = 4
 )
 
 // runController runs controller rounds whenever this node leads the catalog.
 func (s *session) runController(ctx context.Context) error {
 	start := time.Now()
 	var active *controller.Controller
+	var baselines map[ids.NodeID]*reportBaseline
 	for {
-		changed, interval := s.catalog.changed.next(), roundInterval
+		changed, interval, pause := s.catalog.changed.next(), roundInterval, minRoundInterval
 		if state, err := s.confirmLeadership(ctx); err != nil {
-			active = nil
+			active, baselines = nil, nil
 			if s.reconciled.Load() == nil || s.Catalog().Log(ids.CatalogLog).Moving {
 				interval = movingRoundInterval
 			}
 		} else {
 			if active == nil {
-				active = controller.New(s.config.RepairAfter)
+				active, baselines = controller.New(s.config.RepairAfter), map[ids.NodeID]*reportBaseline{}
 			}
-			reports := s.collectReports(ctx, state)
-			plan := active.PlanRound(time.Since(start), state, reports)
+			reports := s.collectReports(ctx, state, baselines)
+			now := time.Since(start)
+			plan := active.PlanRound(now, state, reports)
+			planningTime := time.Since(start) - now
+			s.metrics.roundCount.Inc()
+			s.metrics.planningSeconds.Add(planningTime.Seconds())
+			pause = max(pause, time.Duration(len(reports))*pausePerNode+planningPauseFactor*planningTime)
 			s.executePlan(ctx, state, &plan)
 			if plan.Moving {
 				interval = movingRoundInterval
@@ -45,12 +55,14 @@ func (s *session) runController(ctx context.Context) error {
 				interval = min(quietRoundInterval, max(roundInterval, s.config.RepairAfter/10))
 			}
 		}
+		nextRound := time.After(interval)
+		if !sleep(ctx, pause) {
+			return nil
+		}
 		select {
 		case <-changed:
-		case <-time.After(interval):
+		case <-nextRound:
 		case <-ctx.Done():
-		}
-		if !sleep(ctx, minRoundInterval) {
 			return nil
 		}
 	}
@@ -64,10 +76,25 @@ func (s *session) confirmLeadership(ctx context.Context) (*catalog.State, error)
 	return s.Catalog(), err
 }
 
-func (s *session) collectReports(ctx context.Context, state *catalog.State) controller.Reports {
-	reports, _ := callClusterService(ctx, s.Cluster, state.NodeIDs(), attemptTimeout,
+// collectReports returns the complete report of each node that answers, and updates baselines.
+func (s *session) collectReports(ctx context.Context, state *catalog.State, baselines map[ids.NodeID]*reportBaseline) controller.Reports {
+	nodes := state.NodeIDs()
+	maps.DeleteFunc(baselines, func(id ids.NodeID, _ *reportBaseline) bool { return state.Node(id) == nil })
+	for _, id := range nodes {
+		if baselines[id] == nil {
+			baselines[id] = &reportBaseline{}
+		}
+	}
+	reports, _ := callClusterService(ctx, s.Cluster, nodes, attemptTimeout,
 		func(ctx context.Context, client nodeClient) (*clusterv1.ReconcileLeadersResponse, error) {
-			return client.ReconcileLeaders(ctx, &clusterv1.ReconcileLeadersRequest{Recipient: client.recipient, Version: state.Version})
+			baseline := baselines[ids.NodeID(client.recipient.NodeId)]
+			response, err := client.ReconcileLeaders(ctx,
+				&clusterv1.ReconcileLeadersRequest{Recipient: client.recipient, Version: state.Version, BaseReportId: baseline.id})
+			if err == nil {
+				s.metrics.reportBytes.Add(float64(response.SizeVT()))
+				baseline.restoreUnchanged(response)
+			}
+			return response, err
 		})
 	return reports
 }

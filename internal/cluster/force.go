@@ -47,9 +47,7 @@ func (c *Cluster) ForceSoleVoter(ctx context.Context, log ids.LogID, survivor id
 func (s *session) forceSoleVoter(ctx context.Context, log ids.LogID) error {
 	if log == ids.CatalogLog {
 		// Any node's copy may be newer than the surviving replica, and nodes have acted on their copies.
-		callClusterService(ctx, s.Cluster, s.Catalog().NodeIDs(), attemptTimeout, func(ctx context.Context, client nodeClient) (bool, error) {
-			return true, s.fetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
-		})
+		s.adoptNewestCopy(ctx, s.Catalog().NodeIDs())
 		if _, err := s.waitForVersion(ctx, s.Catalog().Version); err != nil {
 			return err
 		}

@@ -68,8 +68,8 @@ func (s *session) reconcileLeaders(ctx context.Context, version uint64) *cluster
 
 func (s *session) listLeaderStatuses() []node.ReplicaStatus {
 	var led []ids.LogID
-	for _, log := range s.Catalog().AllLogs() {
-		if log.ReplicaOn(s.identity.NodeID) != 0 && s.node.Leader(log.ID) == s.identity.NodeID {
+	for _, log := range s.Catalog().LogsOn(s.identity.NodeID) {
+		if s.node.Leader(log.ID) == s.identity.NodeID {
 			led = append(led, log.ID)
 		}
 	}
@@ -81,7 +81,8 @@ func (s *session) listLeaderStatuses() []node.ReplicaStatus {
 
 func buildLeaderReport(status *node.ReplicaStatus) *clusterv1.LeaderReport {
 	report := &clusterv1.LeaderReport{
-		LogId: uint64(status.Log), Term: status.Term, CommitIndex: status.CommitIndex, CurrentVoters: []uint64{uint64(status.ID)},
+		LogId: uint64(status.Log), Term: status.Term, CommitIndex: status.CommitIndex, CommittedBytes: status.CommittedBytes,
+		CurrentVoters: []uint64{uint64(status.ID)},
 	}
 	configuration := status.Configuration
 	if !configuration.IsJoint() && len(configuration.Learners) == 0 && configuration.Equal(status.CommittedConfiguration) {

@@ -22,6 +22,9 @@ import (
 const (
 	joinTimeout     = 4 * time.Second
 	joinLogInterval = 10 * time.Second
+	// The delay between two join attempts is a tenth of the time waited so far, within these limits.
+	minJoinDelay = 100 * time.Millisecond
+	maxJoinDelay = time.Second
 )
 
 // loadMembership reads the identity and the catalog copy, or gives an empty directory its identity.
@@ -139,7 +142,7 @@ func (c *Cluster) identifyNode(ctx context.Context, address string) *clusterv1.I
 // waitForMembership returns once the node has an ID and a catalog, by Init or by joining.
 func (c *Cluster) waitForMembership(ctx context.Context) error {
 	logWaiting := rate.Sometimes{Interval: joinLogInterval}
-	for c.NodeID() == 0 || c.Catalog().ClusterID == "" {
+	for startTime := time.Now(); c.NodeID() == 0 || c.Catalog().ClusterID == ""; {
 		response, err := c.requestJoin(ctx)
 		if err == nil {
 			return c.completeJoin(response)
@@ -150,7 +153,7 @@ func (c *Cluster) waitForMembership(ctx context.Context) error {
 		logWaiting.Do(func() { c.logger.Info("waiting for 'weir cluster init' or for a cluster to join", "reason", err) })
 		select {
 		case <-c.initialised:
-		case <-time.After(2 * retryDelay):
+		case <-time.After(min(max(time.Since(startTime)/10, minJoinDelay), maxJoinDelay)):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -232,56 +235,4 @@ func (s *session) announceAttributes(ctx context.Context) error {
 			return nil
 		}
 	}
-}
-
-// admitNode records a joining node in the catalog. A new disk with the name of a node that does not
-// answer replaces that node.
-func (c *Cluster) admitNode(ctx context.Context, joiner catalog.Node) (*clusterv1.JoinResponse, error) {
-	state, err := c.UpdateCatalog(ctx, func(state *catalog.State) (delta catalog.Delta, err error) {
-		if recorded := findDisk(state, joiner.DiskID); recorded != nil {
-			if updated := joiner; !hasSameAttributes(recorded, &updated) {
-				updated.ID, updated.State = recorded.ID, recorded.State
-				delta.PutNodes = append(delta.PutNodes, updated)
-				err = c.checkAbsent(ctx, recorded, joiner.Address)
-			}
-			return delta, err
-		}
-		if joiner.ID != 0 {
-			return delta, nil // The node was removed, which it learns from the state.
-		}
-		added := joiner
-		added.ID, added.State = state.NextNodeID, catalog.NodeActive
-		if predecessor := state.NodeByName(joiner.Name); predecessor != nil {
-			replaced := *predecessor
-			replaced.State, added.State = catalog.NodeReplaced, predecessor.State
-			delta.PutNodes = append(delta.PutNodes, replaced)
-			err = c.checkAbsent(ctx, predecessor, joiner.Address)
-		}
-		delta.PutNodes = append(delta.PutNodes, added)
-		return delta, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	if recorded := findDisk(state, joiner.DiskID); recorded != nil {
-		joiner.ID = recorded.ID
-	}
-	return &clusterv1.JoinResponse{NodeId: uint32(joiner.ID), State: state.Encode()}, nil
-}
-
-// checkAbsent fails if recorded still runs at an address other than joinerAddress.
-func (c *Cluster) checkAbsent(ctx context.Context, recorded *catalog.Node, joinerAddress string) error {
-	if recorded.Address != joinerAddress && c.identifyNode(ctx, recorded.Address).GetDiskId() == recorded.DiskID {
-		return fmt.Errorf("node name %q %w: a running node at %s has it", recorded.Name, catalog.ErrAlreadyExists, recorded.Address)
-	}
-	return nil
-}
-
-func findDisk(state *catalog.State, diskID string) *catalog.Node {
-	for _, member := range state.Nodes() {
-		if member.DiskID == diskID {
-			return member
-		}
-	}
-	return nil
 }

@@ -16,15 +16,25 @@ import (
 
 const (
 	reconcileRetryDelay = time.Second
-	leaderPollInterval  = 5 * time.Millisecond
+	// maxSaveDelay is how long the durable copy may lack changes of logs that other nodes host.
+	maxSaveDelay = 10 * time.Second
+	// saveIdleFactor times the duration of a save passes before the next, up to maxSaveIdleTime. It batches
+	// the versions of a large catalog.
+	saveIdleFactor     = 4
+	maxSaveIdleTime    = 200 * time.Millisecond
+	leaderPollInterval = 5 * time.Millisecond
 )
 
 // reconciler makes the node's replicas and peers match the catalog. One goroutine owns it.
 type reconciler struct {
 	*session
-	// saved is the catalog that is durable.
+	// saved is a catalog that is durable, apart from changes that do not concern this node.
 	saved *catalog.State
-	peers map[ids.NodeID]string
+	// saveDeadline is when those changes are to be saved, or zero if there are none.
+	saveDeadline time.Time
+	// saveIdleTime is the pause that the last save has caused.
+	saveIdleTime time.Duration
+	peers        map[ids.NodeID]string
 	// started has the catalog entry with which each replica was last started or updated.
 	started map[ids.LogID]*catalog.Log
 }
@@ -33,7 +43,9 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 	r := &reconciler{session: s, started: map[ids.LogID]*catalog.Log{}}
 	// A node whose disk is full must still start the replicas that its durable copy has.
 	if saved, err := s.directory.loadCatalog(); err == nil {
-		r.saved = saved
+		if r.saved = s.Catalog(); r.saved.Version != saved.Version {
+			r.saved = saved
+		}
 	}
 	for {
 		changed := s.catalog.changed.next()
@@ -45,7 +57,10 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 		if err := r.reconcileState(state); err != nil && ctx.Err() == nil {
 			s.logger.Error("cannot bring the replicas in line with the catalog; retrying", "version", state.Version, "error", err)
 			retry = time.After(reconcileRetryDelay)
+		} else if !r.saveDeadline.IsZero() {
+			retry = time.After(time.Until(r.saveDeadline))
 		}
+		sleep(ctx, r.saveIdleTime)
 		select {
 		case <-changed:
 		case <-retry:
@@ -68,18 +83,36 @@ func (r *reconciler) checkMembership(state *catalog.State) error {
 	return nil
 }
 
-func (r *reconciler) reconcileState(state *catalog.State) error {
-	var saveErr error
-	if r.saved == nil || r.saved.Version != state.Version {
-		if saveErr = r.directory.saveCatalog(state); saveErr == nil {
-			r.saved = state
-		} else if r.saved == nil {
-			return saveErr
+// saveCatalog advances r.saved to state. It postpones the write if that is harmless, because the whole catalog
+// is written, and a repair changes it many times a second. A replica of the catalog never does; see trimCatalogLog.
+func (r *reconciler) saveCatalog(state *catalog.State) error {
+	r.saveIdleTime = 0
+	if r.saved != nil && r.saved.Version == state.Version && r.saveDeadline.IsZero() {
+		return nil
+	}
+	startTime, self := time.Now(), r.identity.NodeID
+	if r.saveDeadline.IsZero() {
+		r.saveDeadline = startTime.Add(maxSaveDelay)
+	}
+	if r.saved == nil || startTime.After(r.saveDeadline) || state.Log(ids.CatalogLog).ReplicaOn(self) != 0 || !state.IsSameFor(self, r.saved) {
+		if err := r.directory.saveCatalog(state); err != nil {
+			return err
 		}
+		r.saveDeadline, r.saveIdleTime = time.Time{}, min(saveIdleFactor*time.Since(startTime), maxSaveIdleTime)
+	}
+	r.saved = state
+	return nil
+}
+
+func (r *reconciler) reconcileState(state *catalog.State) error {
+	saveErr := r.saveCatalog(state)
+	if r.saved == nil {
+		return saveErr
 	}
 	if peers := r.listPeers(state); !maps.Equal(peers, r.peers) {
 		r.node.SetPeers(peers)
 		r.peers = peers
+		r.metrics.peerCount.Set(float64(len(peers)))
 	}
 	hosted := r.node.HostedReplicas()
 	if err := r.startReplicas(state, hosted); err != nil {
@@ -105,9 +138,9 @@ func (r *reconciler) reconcileState(state *catalog.State) error {
 // startReplicas starts or updates the replicas that the durable catalog assigns to this node.
 func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]ids.ReplicaID) error {
 	var specs []node.ReplicaSpec
-	for _, log := range r.saved.AllLogs() {
+	for _, log := range r.saved.LogsOn(r.identity.NodeID) {
 		replica := log.ReplicaOn(r.identity.NodeID)
-		if replica == 0 || r.started[log.ID] == log || newest.IsLogDeleted(log.ID) || hosted[log.ID].Generation() > replica.Generation() {
+		if r.started[log.ID] == log || newest.IsLogDeleted(log.ID) || hosted[log.ID].Generation() > replica.Generation() {
 			continue
 		}
 		spec := node.ReplicaSpec{Log: log.ID, Replica: replica, Settings: ConvertSettings(log.Settings), IsNew: r.isNewReplica(log.ID, replica)}
@@ -175,8 +208,8 @@ func (s *session) waitForVersion(ctx context.Context, version uint64) (*catalog.
 
 // waitForLeaders returns once the local replicas of the logs from firstLog on know a leader.
 func (s *session) waitForLeaders(ctx context.Context, state *catalog.State, firstLog ids.LogID) error {
-	for _, log := range state.Logs() {
-		for log.ID >= firstLog && log.ReplicaOn(s.identity.NodeID) != 0 && s.node.Leader(log.ID) == 0 {
+	for _, log := range state.LogsOn(s.identity.NodeID) {
+		for log.ID >= firstLog && s.node.Leader(log.ID) == 0 {
 			if !sleep(ctx, leaderPollInterval) {
 				return ctx.Err()
 			}

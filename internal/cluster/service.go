@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -127,14 +128,17 @@ func (v *service) FetchCatalog(ctx context.Context, request *clusterv1.FetchCata
 		if err := s.readCatalogLog(ctx); err != nil {
 			return nil, convertLeaderError(err)
 		}
-	case s.leadsCatalog():
+	case s.leadsCatalog(), request.Mode == clusterv1.FetchCatalogRequest_MODE_RELAY && s.canRelay():
 		ctx, cancel := context.WithTimeout(ctx, longPollDuration)
 		defer cancel()
 		_ = s.catalog.changed.waitUntil(ctx, hasChanges) // After a timeout the response is empty.
 	case !hasChanges():
 		return nil, convertLeaderError(&node.NotLeaderError{Leader: s.node.Leader(ids.CatalogLog)})
 	}
-	return s.catalog.getChanges(request.Version), nil
+	changes := s.catalog.getChanges(request.Version)
+	changes.LeaderNodeId = cmp.Or(uint32(s.node.Leader(ids.CatalogLog)), s.leaderHint.Load())
+	s.metrics.catalogSentBytes.Add(float64(changes.SizeVT()))
+	return changes, nil
 }
 
 func (v *service) ProposeDelta(ctx context.Context, request *clusterv1.ProposeDeltaRequest) (*clusterv1.ProposeDeltaResponse, error) {
@@ -158,6 +162,11 @@ func (v *service) WaitForVersion(ctx context.Context, request *clusterv1.WaitFor
 	if err != nil {
 		return nil, err
 	}
+	relayCtx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	if s.catalog.changed.waitUntil(relayCtx, func() bool { return s.Catalog().Version >= request.Version }) != nil {
+		_, _ = s.SyncCatalog(ctx) // If it fails, a relay may still deliver the version.
+	}
 	state, err := s.waitForVersion(ctx, request.Version)
 	if err == nil && request.FirstLogId != 0 {
 		err = s.waitForLeaders(ctx, state, ids.LogID(request.FirstLogId))
@@ -170,7 +179,9 @@ func (v *service) ReconcileLeaders(ctx context.Context, request *clusterv1.Recon
 	if err != nil {
 		return nil, err
 	}
-	return s.reconcileLeaders(ctx, request.Version), nil
+	response := s.reconcileLeaders(ctx, request.Version)
+	s.lastReport.omitUnchanged(request.BaseReportId, response)
+	return response, nil
 }
 
 func (v *service) TransferLeaders(_ context.Context, request *clusterv1.TransferLeadersRequest) (*clusterv1.TransferLeadersResponse, error) {

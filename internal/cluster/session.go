@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +29,10 @@ type session struct {
 	reconciledChanged signal
 	// startCatalog has every replica that was placed before the session. Only a suspect node fetches it.
 	startCatalog atomic.Pointer[catalog.State]
+	// polledAt is when the node last found its catalog current.
+	polledAt atomic.Pointer[time.Time]
+	// lastReport is the last report to the controller.
+	lastReport reportBaseline
 }
 
 // runSessions runs the node, under a new ID whenever its disk has lost state, until ctx ends or it fails.
@@ -57,7 +62,9 @@ func (c *Cluster) runSession(ctx context.Context) error {
 	}
 	c.session.Store(s)
 	group, ctx := errgroup.WithContext(ctx)
-	for _, job := range []func(context.Context) error{s.followCatalog, s.reconcileReplicas, s.announceAttributes, s.runController, s.resolveSuspicion} {
+	for _, job := range []func(context.Context) error{
+		s.followCatalog, s.trimCatalogLog, s.reconcileReplicas, s.announceAttributes, s.runController, s.resolveSuspicion,
+	} {
 		group.Go(func() error { return job(ctx) })
 	}
 	group.Go(func() (err error) {

@@ -154,7 +154,7 @@ func newClusterConfig(settings config.Node, certificates *security.Certificates,
 
 func newServer(settings config.Node, member *cluster.Cluster, certificates *security.Certificates, logger *slog.Logger) *server.Server {
 	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), nodeCollector{member})
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), member)
 	adminService := admin.New(member)
 	adminService.Version = ReadVersion()
 	if certificates != nil {
@@ -188,17 +188,5 @@ func transferLeaderships(member *cluster.Cluster, settings config.Node, logger *
 	logger.Info("transferring leaderships")
 	if err := member.TransferLeaderships(ctx); err != nil {
 		logger.Warn("stopping with leaderships left, whose logs will elect new leaders", "error", err)
-	}
-}
-
-// nodeCollector collects the metrics of the member's current node, which is replaced when it rejoins.
-type nodeCollector struct{ member *cluster.Cluster }
-
-// Describe sends nothing, which makes the collector unchecked: it has no metrics until the node opens.
-func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
-
-func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
-	if localNode := c.member.Node(); localNode != nil {
-		localNode.Collect(metrics)
 	}
 }

@@ -28,6 +28,8 @@ const (
 	FetchCatalogRequest_MODE_UNSPECIFIED FetchCatalogRequest_Mode = 0
 	// Only the leader answers, at once, with every change committed before the call.
 	FetchCatalogRequest_MODE_LINEARIZABLE FetchCatalogRequest_Mode = 1
+	// Like MODE_UNSPECIFIED, but any node that is itself following the catalog waits for a change.
+	FetchCatalogRequest_MODE_RELAY FetchCatalogRequest_Mode = 2
 )
 
 // Enum value maps for FetchCatalogRequest_Mode.
@@ -35,10 +37,12 @@ var (
 	FetchCatalogRequest_Mode_name = map[int32]string{
 		0: "MODE_UNSPECIFIED",
 		1: "MODE_LINEARIZABLE",
+		2: "MODE_RELAY",
 	}
 	FetchCatalogRequest_Mode_value = map[string]int32{
 		"MODE_UNSPECIFIED":  0,
 		"MODE_LINEARIZABLE": 1,
+		"MODE_RELAY":        2,
 	}
 )
 
@@ -457,7 +461,9 @@ type FetchCatalogResponse struct {
 	// The deltas that follow the caller's version.
 	Deltas [][]byte `protobuf:"bytes,1,rep,name=deltas,proto3" json:"deltas,omitempty"`
 	// The whole state, in place of deltas that the called node no longer has in memory.
-	State         []byte `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	State []byte `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// The presumed leader of the catalog, or 0.
+	LeaderNodeId  uint32 `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +510,13 @@ func (x *FetchCatalogResponse) GetState() []byte {
 		return x.State
 	}
 	return nil
+}
+
+func (x *FetchCatalogResponse) GetLeaderNodeId() uint32 {
+	if x != nil {
+		return x.LeaderNodeId
+	}
+	return 0
 }
 
 // NotLeader is the error detail of a call that needs the catalog's leader.
@@ -758,7 +771,9 @@ type ReconcileLeadersRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	// The controller's catalog version. A node that has not reached it changes and reports no logs.
-	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The report_id of the last response that the controller has from the node, or 0.
+	BaseReportId  uint64 `protobuf:"fixed64,3,opt,name=base_report_id,json=baseReportId,proto3" json:"base_report_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,14 +822,26 @@ func (x *ReconcileLeadersRequest) GetVersion() uint64 {
 	return 0
 }
 
+func (x *ReconcileLeadersRequest) GetBaseReportId() uint64 {
+	if x != nil {
+		return x.BaseReportId
+	}
+	return 0
+}
+
 type ReconcileLeadersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whether the node is fit to receive leaders and replicas.
 	Healthy bool `protobuf:"varint,1,opt,name=healthy,proto3" json:"healthy,omitempty"`
-	// The logs that the node leads.
+	// The logs that the node leads. An incremental response omits those whose report is as in the base.
 	Logs []*LeaderReport `protobuf:"bytes,2,rep,name=logs,proto3" json:"logs,omitempty"`
 	// The logs whose replica on the node is distrusted, because the data directory may be an old copy.
 	SuspectLogIds []uint64 `protobuf:"varint,3,rep,packed,name=suspect_log_ids,json=suspectLogIds,proto3" json:"suspect_log_ids,omitempty"`
+	ReportId      uint64   `protobuf:"fixed64,4,opt,name=report_id,json=reportId,proto3" json:"report_id,omitempty"`
+	// Whether logs and former_log_ids are relative to the request's base_report_id.
+	Incremental bool `protobuf:"varint,5,opt,name=incremental,proto3" json:"incremental,omitempty"`
+	// The logs of the base that the node no longer reports.
+	FormerLogIds  []uint64 `protobuf:"varint,6,rep,packed,name=former_log_ids,json=formerLogIds,proto3" json:"former_log_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +897,27 @@ func (x *ReconcileLeadersResponse) GetSuspectLogIds() []uint64 {
 	return nil
 }
 
+func (x *ReconcileLeadersResponse) GetReportId() uint64 {
+	if x != nil {
+		return x.ReportId
+	}
+	return 0
+}
+
+func (x *ReconcileLeadersResponse) GetIncremental() bool {
+	if x != nil {
+		return x.Incremental
+	}
+	return false
+}
+
+func (x *ReconcileLeadersResponse) GetFormerLogIds() []uint64 {
+	if x != nil {
+		return x.FormerLogIds
+	}
+	return nil
+}
+
 // LeaderReport is a leader's view of its log.
 type LeaderReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -884,9 +932,11 @@ type LeaderReport struct {
 	// The followers that are paused or recovering.
 	PausedReplicas []uint64 `protobuf:"fixed64,6,rep,packed,name=paused_replicas,json=pausedReplicas,proto3" json:"paused_replicas,omitempty"`
 	// The members that do not vote.
-	Learners      []uint64 `protobuf:"fixed64,7,rep,packed,name=learners,proto3" json:"learners,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Learners []uint64 `protobuf:"fixed64,7,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	// The size of everything that the log has committed.
+	CommittedBytes uint64 `protobuf:"varint,8,opt,name=committed_bytes,json=committedBytes,proto3" json:"committed_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LeaderReport) Reset() {
@@ -966,6 +1016,13 @@ func (x *LeaderReport) GetLearners() []uint64 {
 		return x.Learners
 	}
 	return nil
+}
+
+func (x *LeaderReport) GetCommittedBytes() uint64 {
+	if x != nil {
+		return x.CommittedBytes
+	}
+	return 0
 }
 
 type TransferLeadersRequest struct {
@@ -1225,17 +1282,20 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tforwarded\x18\t \x01(\bR\tforwarded\"=\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\xdd\x01\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\xed\x01\n" +
 	"\x13FetchCatalogRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12=\n" +
-	"\x04mode\x18\x03 \x01(\x0e2).weir.cluster.v1.FetchCatalogRequest.ModeR\x04mode\"3\n" +
+	"\x04mode\x18\x03 \x01(\x0e2).weir.cluster.v1.FetchCatalogRequest.ModeR\x04mode\"C\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\x15\n" +
-	"\x11MODE_LINEARIZABLE\x10\x01\"D\n" +
+	"\x11MODE_LINEARIZABLE\x10\x01\x12\x0e\n" +
+	"\n" +
+	"MODE_RELAY\x10\x02\"j\n" +
 	"\x14FetchCatalogResponse\x12\x16\n" +
 	"\x06deltas\x18\x01 \x03(\fR\x06deltas\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"1\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\x12$\n" +
+	"\x0eleader_node_id\x18\x03 \x01(\rR\fleaderNodeId\"1\n" +
 	"\tNotLeader\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\"\x90\x01\n" +
 	"\x13ProposeDeltaRequest\x128\n" +
@@ -1249,14 +1309,18 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12 \n" +
 	"\ffirst_log_id\x18\x03 \x01(\x04R\n" +
 	"firstLogId\"\x18\n" +
-	"\x16WaitForVersionResponse\"m\n" +
+	"\x16WaitForVersionResponse\"\x93\x01\n" +
 	"\x17ReconcileLeadersRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8f\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
+	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\xf4\x01\n" +
 	"\x18ReconcileLeadersResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x121\n" +
 	"\x04logs\x18\x02 \x03(\v2\x1d.weir.cluster.v1.LeaderReportR\x04logs\x12&\n" +
-	"\x0fsuspect_log_ids\x18\x03 \x03(\x04R\rsuspectLogIds\"\xef\x01\n" +
+	"\x0fsuspect_log_ids\x18\x03 \x03(\x04R\rsuspectLogIds\x12\x1b\n" +
+	"\treport_id\x18\x04 \x01(\x06R\breportId\x12 \n" +
+	"\vincremental\x18\x05 \x01(\bR\vincremental\x12$\n" +
+	"\x0eformer_log_ids\x18\x06 \x03(\x04R\fformerLogIds\"\x98\x02\n" +
 	"\fLeaderReport\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -1264,7 +1328,8 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0esettled_voters\x18\x04 \x03(\x06R\rsettledVoters\x12%\n" +
 	"\x0ecurrent_voters\x18\x05 \x03(\x06R\rcurrentVoters\x12'\n" +
 	"\x0fpaused_replicas\x18\x06 \x03(\x06R\x0epausedReplicas\x12\x1a\n" +
-	"\blearners\x18\a \x03(\x06R\blearners\"\x91\x01\n" +
+	"\blearners\x18\a \x03(\x06R\blearners\x12'\n" +
+	"\x0fcommitted_bytes\x18\b \x01(\x04R\x0ecommittedBytes\"\x91\x01\n" +
 	"\x16TransferLeadersRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12=\n" +
 	"\ttransfers\x18\x02 \x03(\v2\x1f.weir.cluster.v1.LeaderTransferR\ttransfers\"@\n" +

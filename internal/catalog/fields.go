@@ -1,0 +1,128 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// coder encodes or decodes a sequence of fields, so that each type lists its fields once. Integers are
+// uvarints, and strings and lists begin with their length. Encoding does not write to the fields.
+type coder struct {
+	// data is the output so far, or the remaining input.
+	data        []byte
+	isDecoding  bool
+	isMalformed bool
+}
+
+func codeInteger[T ~int | ~int64 | ~uint32 | ~uint64](c *coder, field *T) {
+	if !c.isDecoding {
+		c.data = binary.AppendUvarint(c.data, uint64(*field))
+	} else if value, size := binary.Uvarint(c.data); size > 0 && uint64(T(value)) == value {
+		*field, c.data = T(value), c.data[size:]
+	} else {
+		c.data, c.isMalformed = nil, true
+	}
+}
+
+// codeLength returns length, or the decoded length, which is at most the size of the remaining input.
+func codeLength(c *coder, length int) int {
+	if codeInteger(c, &length); c.isDecoding && (length < 0 || length > len(c.data)) {
+		c.data, c.isMalformed = nil, true
+		return 0
+	}
+	return length
+}
+
+func codeBoolean(c *coder, field *bool) {
+	value := 0
+	if *field {
+		value = 1
+	}
+	if codeInteger(c, &value); c.isDecoding {
+		*field = value != 0
+	}
+}
+
+func codeString[T ~string](c *coder, field *T) {
+	if length := codeLength(c, len(*field)); c.isDecoding {
+		*field, c.data = T(c.data[:length]), c.data[length:]
+	} else {
+		c.data = append(c.data, *field...)
+	}
+}
+
+func codeList[T any](c *coder, field *[]T, codeElement func(*coder, *T)) {
+	length := codeLength(c, len(*field))
+	if c.isDecoding && length > 0 {
+		*field = make([]T, length)
+	}
+	for i := 0; i < length && !c.isMalformed; i++ {
+		codeElement(c, &(*field)[i])
+	}
+}
+
+func codePointers[T any](c *coder, field *[]*T, codeElement func(*coder, *T)) {
+	codeList(c, field, func(c *coder, element **T) {
+		if c.isDecoding {
+			*element = new(T)
+		}
+		codeElement(c, *element)
+	})
+}
+
+// codeReplica takes about 3 bytes, where one integer would take 6.
+func codeReplica(c *coder, replica *ids.ReplicaID) {
+	node, generation := replica.Node(), replica.Generation()
+	codeInteger(c, &node)
+	if codeInteger(c, &generation); c.isDecoding {
+		*replica = ids.NewReplicaID(node, generation)
+	}
+}
+
+func codeNode(c *coder, node *Node) {
+	codeInteger(c, &node.ID)
+	for _, field := range []*string{&node.Name, &node.Zone, &node.DiskID, &node.Address, &node.PeerAddress, &node.HTTPAddress} {
+		codeString(c, field)
+	}
+	codeString(c, &node.State)
+}
+
+func codeLog(c *coder, log *Log) {
+	codeInteger(c, &log.ID)
+	codeString(c, &log.Name)
+	codeInteger(c, &log.ReplicaCount)
+	codeList(c, &log.InitialVoters, codeReplica)
+	hasMoved := !slices.Equal(log.Voters, log.InitialVoters)
+	if codeBoolean(c, &hasMoved); hasMoved {
+		codeList(c, &log.Voters, codeReplica)
+	} else if c.isDecoding {
+		log.Voters = log.InitialVoters
+	}
+	codeList(c, &log.Retiring, codeReplica)
+	codeBoolean(c, &log.Moving)
+	codeInteger(c, &log.NextGeneration)
+	codeInteger(c, &log.Settings.RetentionBytes)
+	codeInteger(c, &log.Settings.RetentionAge)
+	codeInteger(c, &log.Settings.IdempotencyWindow)
+}
+
+func codeToken(c *coder, token *Token) {
+	codeString(c, &token.Name)
+	codeString(c, &token.Hash)
+	codeList(c, &token.Grants, func(c *coder, grant *Grant) {
+		codeString(c, &grant.Right)
+		codeString(c, &grant.Prefix)
+	})
+}
+
+func codeDelta(c *coder, delta *Delta) {
+	codeString(c, &delta.Nonce)
+	codeList(c, &delta.PutNodes, codeNode)
+	codeList(c, &delta.DeleteNodes, codeInteger)
+	codeList(c, &delta.PutLogs, codeLog)
+	codeList(c, &delta.DeleteLogs, codeInteger)
+	codeList(c, &delta.PutTokens, codeToken)
+	codeList(c, &delta.DeleteTokens, codeString)
+}
