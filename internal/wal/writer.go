@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxGroupBytes bounds a frame of several batches.
-	maxGroupBytes = 8 << 20
+	// maxGroupBytes bounds a frame of several batches. Divided by the fsync time, it also bounds the throughput.
+	maxGroupBytes = 32 << 20
 	// sealDelay is the idle time after which an empty frame is written behind the last frame with records.
 	sealDelay = 100 * time.Millisecond
 )
