@@ -7,45 +7,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/flow"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sequencer"
 )
 
-// fillGate offers appends of 1 KiB to log until one is refused, and returns the admitted bytes.
-func fillGate(gate *admissionGate, log ids.LogID) (admittedBytes int) {
-	for gate.admit(0, log, &sequencer.Producer{}, 1024-itemOverheadBytes) {
-		admittedBytes += 1024
-	}
-	return admittedBytes
-}
-
-func TestGateAdmitsOneBurstAndThenTheRefill(t *testing.T) {
-	var gate admissionGate
-	require.Greater(t, fillGate(&gate, testLog), 3*admissionRefillBytes)
-	for range 5 {
-		gate.refill()
-		require.LessOrEqual(t, fillGate(&gate, testLog), admissionRefillBytes*3/2)
-		require.True(t, gate.admit(0, testLog+1, &sequencer.Producer{}, 1024), "a quiet log is admitted")
-	}
-	for log := testLog + 2; fillGate(&gate, log) > 0; log++ {
-	}
-	require.True(t, gate.admit(0, ids.CatalogLog, &sequencer.Producer{}, 1<<30))
-	gate.refill()
-	require.Positive(t, fillGate(&gate, testLog), "one iteration always makes room")
-}
-
 func TestGateRefusesTheSuccessorsOfARefusedAppend(t *testing.T) {
-	var gate admissionGate
-	fillGate(&gate, testLog)
-	admit := func(epoch uint32, sequence uint64) bool {
-		return gate.admit(0, testLog, &sequencer.Producer{ID: 7, Epoch: epoch, Sequence: sequence}, 1024)
+	gate := admissionGate{gate: flow.NewGate(flow.NewLimits(flow.DefaultMemoryBytes))}
+	admit := func(log ids.LogID, epoch uint32, sequence uint64) bool {
+		_, isAdmitted := gate.admit(0, log, &sequencer.Producer{ID: 7, Epoch: epoch, Sequence: sequence}, 1024)
+		return isAdmitted
 	}
-	require.False(t, admit(1, 5))
-	gate.refill()
-	require.False(t, admit(1, 6), "it would commit as a sequence gap")
-	require.True(t, admit(2, 0))
-	require.True(t, admit(1, 5))
-	require.True(t, admit(1, 6))
+	charge, _ := gate.admit(0, testLog, &sequencer.Producer{}, 1<<30)
+	require.False(t, admit(testLog, 1, 5))
+	require.True(t, admit(ids.CatalogLog, 1, 6))
+	gate.release(0, 0, answeredAppend{charge: charge})
+	require.False(t, admit(testLog, 1, 6), "it would commit as a sequence gap")
+	require.True(t, admit(testLog, 2, 0))
+	require.True(t, admit(testLog, 1, 5))
+	require.True(t, admit(testLog, 1, 6))
 }
 
 type collectingSink chan AppendResult
@@ -64,7 +44,7 @@ func TestStalledShardRefusesAppendsWithoutEncodingThem(t *testing.T) {
 	<-stalled
 	appends := make([]Append, 1000)
 	for i := range appends {
-		appends[i] = Append{Log: testLog, Records: []*weirv1.Record{createRecord(0, 8<<10)}}
+		appends[i] = Append{Log: testLog, Records: []*weirv1.Record{createRecord(0, 16<<10)}}
 	}
 	sink := make(collectingSink, 3*len(appends))
 	leader.SubmitAppends(appends, sink)

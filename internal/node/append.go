@@ -7,6 +7,7 @@ import (
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/flow"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/replica"
@@ -85,34 +86,36 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 		}
 		failures = append(failures, AppendResult{RequestID: requestID, Err: err})
 	}
-	admitted := requests[:0]
-	s.gate.mutex.Lock()
+	admitted, gate := requests[:0], &s.node.gate
+	var charges [submitChunkSize]flow.Charge
+	gate.mutex.Lock()
 	for _, request := range requests {
-		if producer := convertProducer(request.Producer); s.gate.admit(owner.startTime, request.Log, &producer, request.estimateBytes()) {
-			admitted = append(admitted, request)
+		producer := convertProducer(request.Producer)
+		if charge, isAdmitted := gate.admit(owner.startTime, request.Log, &producer, request.estimateBytes()); isAdmitted {
+			charges[len(admitted)], admitted = charge, append(admitted, request)
 		} else {
 			addFailure(request.RequestID, errOverloaded)
 		}
 	}
-	s.gate.mutex.Unlock()
+	gate.mutex.Unlock()
 	if len(failures) > 0 {
 		s.node.metrics.appendsBusy.Add(float64(len(failures)))
 	}
 
 	proposals := make([]proposal, 0, submitChunkSize)
-	for _, request := range admitted {
+	for i, request := range admitted {
 		data, err := s.node.encodeAppend(request)
 		if err != nil {
 			addFailure(request.RequestID, err)
+			gate.release(owner.startTime, time.Now().UnixNano(), answeredAppend{charge: charges[i]})
 			continue
 		}
 		proposals = append(proposals, proposal{
 			log: request.Log, data: data, deadline: owner.startTime + cmp.Or(request.Timeout, defaultTimeout),
-			token: replica.Token{Owner: owner, ID: request.RequestID},
+			token: replica.Token{Owner: owner, ID: request.RequestID, Charge: charges[i]},
 		})
 	}
-	// Even if all were invalid, the shard must run an iteration to refill the gate.
-	if len(admitted) > 0 && !s.inbox.addProposals(proposals...) {
+	if len(proposals) > 0 && !s.inbox.addProposals(proposals...) {
 		for i := range proposals {
 			addFailure(proposals[i].token.ID, errClosed)
 		}
@@ -193,13 +196,13 @@ func (n *Node) Append(ctx context.Context, request Append) (AppendResult, error)
 func (n *Node) proposeAndWait(ctx context.Context, log ids.LogID, data []byte) (AppendResult, error) {
 	s, sink := n.findShard(log), make(resultChannel, 1)
 	owner := &submission{sink: sink, startTime: n.now()}
-	s.gate.mutex.Lock()
-	isAdmitted := s.gate.admit(owner.startTime, log, &sequencer.Producer{}, len(data))
-	s.gate.mutex.Unlock()
+	n.gate.mutex.Lock()
+	charge, isAdmitted := n.gate.admit(owner.startTime, log, &sequencer.Producer{}, len(data))
+	n.gate.mutex.Unlock()
 	if !isAdmitted {
 		return AppendResult{}, errOverloaded
 	}
-	if !s.inbox.addProposals(proposal{log: log, data: data, deadline: n.computeDeadline(ctx), token: replica.Token{Owner: owner}}) {
+	if !s.inbox.addProposals(proposal{log: log, data: data, deadline: n.computeDeadline(ctx), token: replica.Token{Owner: owner, Charge: charge}}) {
 		return AppendResult{}, errClosed
 	}
 	n.loop.runInline()
@@ -225,7 +228,7 @@ func (n *Node) computeDeadline(ctx context.Context) time.Duration {
 
 func (s *shard) completeAppend(token replica.Token, result *replica.AppendResult) {
 	owner := token.Owner.(*submission)
-	converted := AppendResult{RequestID: token.ID, Err: convertCode(result.Code, result.Leader, result.RetryAfter)}
+	converted := AppendResult{RequestID: token.ID, Err: convertCode(result.Code, result.Leader, result.Cause)}
 	switch result.Code {
 	case replica.CodeOK:
 		converted.Offset, converted.Err = result.Result.Offset, convertOutcome(result)
@@ -239,6 +242,7 @@ func (s *shard) completeAppend(token replica.Token, result *replica.AppendResult
 	default:
 	}
 	s.completions.add(owner.sink, converted)
+	s.answered = append(s.answered, answeredAppend{token.Charge, result.Code == replica.CodeOK, s.now - owner.startTime})
 }
 
 // completionBuffer groups the results of one iteration by sink. The zero value is empty.

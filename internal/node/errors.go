@@ -26,6 +26,19 @@ var (
 		"outcome unknown: the deadline passed or leadership changed before the commit")
 )
 
+// busyErrors has the error for each cause of a refusal. The retry delay is about the time in which it passes.
+var busyErrors = [...]error{
+	replica.CauseNone:         errOverloaded,
+	replica.CauseHandover:     newBusyError("the log is changing its leader", 50*time.Millisecond),
+	replica.CauseUncommitted:  newBusyError("the log's uncommitted appends are at their limit", 50*time.Millisecond),
+	replica.CauseLate:         newBusyError("the log commits too slowly for the append's deadline", 100*time.Millisecond),
+	replica.CauseBacklog:      newBusyError("the log's backlog is at its limit", 200*time.Millisecond),
+	replica.CauseQuorumCredit: newBusyError("the log's followers are at their backlog limit, paused or unreachable", 200*time.Millisecond),
+	replica.CauseThrottle:     newBusyError("the log's writers are throttled while a replica recovers", 50*time.Millisecond),
+	replica.CauseKeys:         newBusyError("the node's memory for idempotency keys is at its limit", time.Second),
+	replica.CauseDiskFull:     newBusyError("the log's disks are full", time.Second),
+}
+
 // NotLeaderError means that a request was not proposed, because this node does not lead the log. Every other
 // error of an append or a read is a *weirv1.Error.
 type NotLeaderError struct {
@@ -61,14 +74,12 @@ func newOutOfRangeError(offset uint64, position replica.Position) error {
 }
 
 // convertCode returns the error for a request that a replica ended with code, or nil for replica.CodeOK.
-func convertCode(code replica.Code, leader ids.ReplicaID, retryAfter time.Duration) error {
+func convertCode(code replica.Code, leader ids.ReplicaID, cause replica.Cause) error {
 	switch code {
 	case replica.CodeOK:
 		return nil
-	case replica.CodeBusy:
-		return newBusyError("the log's backlog is at its limit", retryAfter)
-	case replica.CodeDiskFull:
-		return newBusyError("the log's disks are full", retryAfter)
+	case replica.CodeBusy, replica.CodeDiskFull:
+		return busyErrors[cause]
 	case replica.CodeNotLeader:
 		return &NotLeaderError{Leader: leader.Node()}
 	case replica.CodeInvalid:

@@ -13,7 +13,7 @@ import (
 const (
 	// inboxLimitBytes bounds the queued messages of each lane. A queue below the limit accepts any one frame.
 	inboxLimitBytes = 4 << 20
-	// itemOverheadBytes is charged for each message and proposal, so that small ones are bounded too.
+	// itemOverheadBytes is charged for each message, so that small ones are bounded too.
 	itemOverheadBytes = 256
 )
 
@@ -29,7 +29,7 @@ type proposal struct {
 type inputs struct {
 	messages     [transport.LaneCount][]raft.Message
 	messageBytes [transport.LaneCount]int
-	// proposals are bounded by the shard's admissionGate.
+	// proposals are bounded by the node's admissionGate.
 	proposals []proposal
 	// tasks are bounded by their callers, each of which waits for its task or has one per replica.
 	tasks           []func()

@@ -15,7 +15,7 @@ type inspection struct {
 }
 
 func (i *inspection) complete(r *replica.Replica, result replica.ReadResult) {
-	err := convertCode(result.Code, result.Leader, 0)
+	err := convertCode(result.Code, result.Leader, replica.CauseNone)
 	if result.Code == replica.CodeTimeout {
 		// A read has no effect, so the caller may repeat it wherever the leader is.
 		err = &NotLeaderError{Leader: result.Leader.Node()}

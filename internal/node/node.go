@@ -45,6 +45,7 @@ type Node struct {
 
 	fileSystem vfs.FS
 	pool       *flow.Pool
+	gate       admissionGate
 	wal        *wal.WAL
 	engine     *apply.Engine
 	transport  *transport.Transport
@@ -95,6 +96,7 @@ func Open(config Config) (*Node, error) {
 		fileSystem:  vfs.OS,
 		damagedLogs: make(chan ids.LogID, repairQueueLength),
 		pool:        flow.NewPool(config.deriveLimits()),
+		gate:        admissionGate{gate: flow.NewGate(config.deriveLimits())},
 		loadSlots:   semaphore.NewWeighted(maxConcurrentLoads),
 		readBudget:  semaphore.NewWeighted(max(config.MemoryLimit/readBudgetDivisor, maxReadBytes)),
 	}

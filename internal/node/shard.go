@@ -10,11 +10,10 @@ import (
 	"github.com/saltmarsh/weir/internal/wal"
 )
 
-// shard drives a subset of the node's replicas. Only inbox, gate and cache are for use outside the event loop.
+// shard drives a subset of the node's replicas. Only inbox and cache are for use outside the event loop.
 type shard struct {
 	node  *Node
 	inbox *inbox
-	gate  admissionGate
 	cache *entrycache.Cache
 
 	// inputs is the work of the running iteration, and empty between iterations.
@@ -39,6 +38,8 @@ type shard struct {
 	// pendingWrites lists the replicas that wait for a batch, in sequence order.
 	pendingWrites []pendingWrite
 	latencies     *latencyWindow
+	// answered lists the appends of this iteration whose charges the gate still holds.
+	answered []answeredAppend
 }
 
 type pendingWrite struct {
@@ -67,7 +68,6 @@ func (s *shard) processInputs(out *output) {
 	}
 	loop := s.node.loop
 	s.now, s.wallClock, s.health, s.output = loop.now, loop.wallClock, loop.health, out
-	s.gate.refill()
 	s.inputs, s.isStopped = s.inbox.swap(s.inputs)
 	batch := s.inputs
 	if batch.durableSequence != 0 {
@@ -93,6 +93,10 @@ func (s *shard) processInputs(out *output) {
 		hosted.touch().Tick()
 	}
 	s.flushReplicas()
+	if len(s.answered) > 0 {
+		s.node.gate.release(s.now, s.wallClock, s.answered...)
+		s.answered = s.answered[:0]
+	}
 	batch.reset()
 	if s.isStopped {
 		for _, hosted := range s.replicas {

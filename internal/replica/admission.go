@@ -21,23 +21,45 @@ const (
 	commitDelayMargin = 3
 )
 
+// Cause is why a leader refused an append.
+type Cause uint8
+
+// The causes.
+const (
+	CauseNone Cause = iota
+	// CauseHandover means that leadership is being transferred, or that the leader's no-op is not committed.
+	CauseHandover
+	// CauseUncommitted means that too much is waiting for its commit.
+	CauseUncommitted
+	// CauseLate means that the append would not commit before its deadline.
+	CauseLate
+	// CauseBacklog and CauseQuorumCredit mean that the leader, or the followers that it needs, have no credit.
+	CauseBacklog
+	CauseQuorumCredit
+	// CauseThrottle is the limit of flow.Limits.ThrottleWriters.
+	CauseThrottle
+	CauseKeys
+	CauseDiskFull
+)
+
 // refusal is why an append cannot be proposed now. The zero value admits it.
 type refusal struct {
-	code       Code
-	retryAfter time.Duration
+	code  Code
+	cause Cause
 	// canWait means that the cause may pass within flow.Limits.MaxAdmissionWait.
 	canWait bool
 }
 
 var (
-	refuseNotLeader = refusal{code: CodeNotLeader}
-	// refuseTransient is for causes that pass within a round trip or an fsync.
-	refuseTransient = refusal{code: CodeBusy, retryAfter: 50 * time.Millisecond, canWait: true}
-	// refuseBacklog is for causes that pass at the pace of apply.
-	refuseBacklog  = refusal{code: CodeBusy, retryAfter: 200 * time.Millisecond, canWait: true}
-	refuseLate     = refusal{code: CodeBusy, retryAfter: 100 * time.Millisecond}
-	refuseKeys     = refusal{code: CodeBusy, retryAfter: time.Second}
-	refuseDiskFull = refusal{code: CodeDiskFull, retryAfter: time.Second, canWait: true}
+	refuseNotLeader    = refusal{code: CodeNotLeader}
+	refuseHandover     = refusal{code: CodeBusy, cause: CauseHandover, canWait: true}
+	refuseUncommitted  = refusal{code: CodeBusy, cause: CauseUncommitted, canWait: true}
+	refuseLate         = refusal{code: CodeBusy, cause: CauseLate}
+	refuseBacklog      = refusal{code: CodeBusy, cause: CauseBacklog, canWait: true}
+	refuseQuorumCredit = refusal{code: CodeBusy, cause: CauseQuorumCredit, canWait: true}
+	refuseThrottle     = refusal{code: CodeBusy, cause: CauseThrottle, canWait: true}
+	refuseKeys         = refusal{code: CodeBusy, cause: CauseKeys}
+	refuseDiskFull     = refusal{code: CodeDiskFull, cause: CauseDiskFull, canWait: true}
 )
 
 type waitingAppend struct {
@@ -50,6 +72,8 @@ type waitingAppend struct {
 
 type admissionState struct {
 	waiting queue[waitingAppend]
+	// waitRefusal is why the first of waiting was last not proposed.
+	waitRefusal refusal
 	// refused keeps appends that the sequencer would reject as a gap from using up credit under overload.
 	refused sequencer.RefusalTable[refusal]
 	// diskCheckTime is when hasDiskSpace must ask the host again.
@@ -67,19 +91,20 @@ func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
 	now := r.host.Now()
 	// An append may wait for a quarter of its time, so that it can still commit or be retried afterwards.
 	request := waitingAppend{data: data, token: token, deadline: deadline, waitDeadline: now + min(r.limits.MaxAdmissionWait, (deadline-now)/4)}
-	cause := refuseTransient
+	refused := r.admission.waitRefusal
 	if r.admission.waiting.length == 0 {
-		if cause = r.tryPropose(now, &request, &payload); cause.code == CodeOK {
+		if refused = r.tryPropose(now, &request, &payload); refused.code == CodeOK {
 			return
 		}
 	}
 	waitingBytes := int64(len(data)) + waitingOverheadBytes
-	if !cause.canWait || r.account.AvailableBytes(flow.Waiting) < waitingBytes {
-		r.refuse(now, token, &payload.Producer, cause)
+	if !refused.canWait || r.account.AvailableBytes(flow.Waiting) < waitingBytes {
+		r.refuse(now, token, &payload.Producer, refused)
 		return
 	}
 	r.account.SetUsed(flow.Waiting, r.account.Used(flow.Waiting)+waitingBytes)
 	r.admission.waiting.push(request)
+	r.admission.waitRefusal = refused
 }
 
 func (r *Replica) popWaiting() waitingAppend {
@@ -94,26 +119,27 @@ func (r *Replica) admitWaiting(now time.Duration) {
 		request := r.admission.waiting.get(0)
 		var payload sequencer.Payload
 		_ = payload.Decode(request.data) // Propose has validated it.
-		cause := r.tryPropose(now, request, &payload)
-		if cause.canWait && now < request.waitDeadline {
+		refused := r.tryPropose(now, request, &payload)
+		if refused.canWait && now < request.waitDeadline {
+			r.admission.waitRefusal = refused
 			r.scheduleTick(min(request.waitDeadline, now+admissionPollInterval))
 			return
 		}
-		if token := r.popWaiting().token; cause.code != CodeOK {
-			r.refuse(now, token, &payload.Producer, cause)
+		if token := r.popWaiting().token; refused.code != CodeOK {
+			r.refuse(now, token, &payload.Producer, refused)
 		}
 	}
 }
 
 func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload *sequencer.Payload) refusal {
 	size := int64(len(request.data))
-	if cause := r.checkAdmission(now, size, request.deadline, payload); cause.code != CodeOK {
-		return cause
+	if refused := r.checkAdmission(now, size, request.deadline, payload); refused.code != CodeOK {
+		return refused
 	}
 	payload.Stamp(request.data, r.host.WallClock(), now, r.settings.KeyWindow)
 	index, err := r.core.Propose(raft.EntryClient, request.data)
 	if err != nil {
-		return refuseTransient
+		return refuseHandover
 	}
 	r.needsCoreFlush = true
 	r.trackProposal(proposal{index: index, term: r.core.Term(), time: now, deadline: request.deadline, token: request.token})
@@ -127,9 +153,9 @@ func (r *Replica) checkAdmission(now time.Duration, size int64, deadline time.Du
 	if !r.isLeader() {
 		return refuseNotLeader
 	}
-	if cause, found := r.admission.refused.Find(now, &payload.Producer); found {
-		cause.canWait = false
-		return cause
+	if refused, found := r.admission.refused.Find(now, &payload.Producer); found {
+		refused.canWait = false
+		return refused
 	}
 	// Full disks also delay commits, so they are checked first: the error then names the cause.
 	if !r.hasDiskSpace(now) {
@@ -144,7 +170,7 @@ func (r *Replica) checkAdmission(now time.Duration, size int64, deadline time.Du
 		return refuseLate
 	}
 	if !r.core.HasCommittedInTerm() || r.core.Transferee() != 0 {
-		return refuseTransient
+		return refuseHandover
 	}
 	if payload.HasKey() && r.account.AvailableBytes(flow.Keys) < sequencer.KeyMemoryBytes && !r.state.ContainsKey(payload.Key) {
 		return refuseKeys
@@ -152,16 +178,19 @@ func (r *Replica) checkAdmission(now time.Duration, size int64, deadline time.Du
 	entry := flow.Amount{Bytes: size, Entries: 1}
 	uncommitted := r.getClientSize(r.core.CommitIndex(), r.core.LastIndex())
 	if uncommitted.Entries > 0 && !uncommitted.Add(entry).Fits(r.limits.ReplicaBacklog.Divide(uncommittedWindowDivisor)) {
-		return refuseTransient
+		return refuseUncommitted
 	}
 	if r.account.AvailableBytes(flow.Uncommitted) < size {
-		return refuseTransient
+		return refuseUncommitted
 	}
 	if r.credit.isStarved = !entry.Fits(r.account.LeaderCredit()); r.credit.isStarved {
 		return refuseBacklog
 	}
-	if !r.core.CheckQuorumCredit(int(size)) || !r.recovery.throttle.hasTokens(now) {
-		return refuseBacklog
+	if !r.core.CheckQuorumCredit(int(size)) {
+		return refuseQuorumCredit
+	}
+	if !r.recovery.throttle.hasTokens(now) {
+		return refuseThrottle
 	}
 	return refusal{}
 }
@@ -180,11 +209,11 @@ func (r *Replica) hasDiskSpace(now time.Duration) bool {
 	return true
 }
 
-func (r *Replica) refuse(now time.Duration, token Token, producer *sequencer.Producer, cause refusal) {
-	if cause.code == CodeNotLeader {
+func (r *Replica) refuse(now time.Duration, token Token, producer *sequencer.Producer, refused refusal) {
+	if refused.code == CodeNotLeader {
 		r.core.VerifyLeader(now)
 	} else {
-		r.admission.refused.Add(now, producer, cause)
+		r.admission.refused.Add(now, producer, refused)
 	}
-	r.host.CompleteAppend(token, AppendResult{Code: cause.code, RetryAfter: cause.retryAfter, Leader: r.getLeaderHint(now)})
+	r.host.CompleteAppend(token, AppendResult{Code: refused.code, Cause: refused.cause, Leader: r.getLeaderHint(now)})
 }

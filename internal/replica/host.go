@@ -67,8 +67,9 @@ type Host interface {
 
 // Token identifies a request to the host. The replica only hands it back.
 type Token struct {
-	Owner any
-	ID    uint64
+	Owner  any
+	ID     uint64
+	Charge flow.Charge
 }
 
 // Code says how a request ended.
@@ -98,8 +99,8 @@ type AppendResult struct {
 	Index uint64
 	// Leader is the leader that this replica knows, or zero.
 	Leader ids.ReplicaID
-	// RetryAfter is set with CodeBusy and CodeDiskFull.
-	RetryAfter time.Duration
+	// Cause is set with CodeBusy and CodeDiskFull.
+	Cause Cause
 }
 
 // ReadResult is the answer to ReadBarrier.

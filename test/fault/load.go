@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/pace"
 	"github.com/saltmarsh/weir/test/fault/history"
 )
 
@@ -22,8 +23,6 @@ const (
 	RecordBytes = KiB
 
 	zipfExponent = 0.8
-	// generatorTick is the resolution of the schedule. The wait for a tick counts as latency.
-	generatorTick = 200 * time.Microsecond
 )
 
 // LoadOptions configures StartLoad.
@@ -126,11 +125,11 @@ func (l *Load) WaitForAcknowledgements(count int) {
 
 func (l *Load) generateOperations(rate int, submit func(log *Log, dueTime time.Duration)) {
 	startTime := l.run.Now()
-	tick := Select(l.run, 2*time.Millisecond, generatorTick)
+	tick := Select(l.run, 2*time.Millisecond, pace.Tick)
 	for number := int64(0); rate > 0 && !l.isStopped.Load(); number++ {
 		dueTime := startTime + time.Duration(number*int64(time.Second)/int64(rate))
 		if now := l.run.Now(); now < dueTime {
-			time.Sleep((dueTime + tick - 1).Truncate(tick) - now)
+			pace.Sleep((dueTime + tick - 1).Truncate(tick) - now)
 		}
 		index, _ := slices.BinarySearch(l.cumulativeShares, rand.Float64()*l.cumulativeShares[len(l.Logs)-1])
 		submit(l.Logs[index], dueTime)

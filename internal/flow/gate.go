@@ -1,0 +1,154 @@
+package flow
+
+import "time"
+
+const (
+	// burstDelay is the commit delay up to which a node queues appends, so that it rides out a stall without
+	// refusing any. It leaves most of a 2 s deadline for the way to the node and back.
+	burstDelay = 750 * time.Millisecond
+	// queueingDelayTarget is what an overloaded node adds to the commit delay that it would have without a queue.
+	queueingDelayTarget = 50 * time.Millisecond
+	// overloadTimeout is the time without a refusal after which an overload is over.
+	overloadTimeout = time.Second
+
+	gateUpdateInterval = 20 * time.Millisecond
+	// capacityDecayTime is the time constant with which a saturated node forgets its highest commit rate.
+	capacityDecayTime = time.Second
+	// probeInterval is how often an overloaded node drains its queue to measure the base delay. Nodes that share a
+	// bottleneck must do so together, so it follows the wall clock. Clocks that disagree only lengthen the queue.
+	probeInterval = 4 * time.Second
+
+	// initialLimitBytes is the limit of a node that has not yet measured its capacity.
+	initialLimitBytes = 8 << 20
+	// minLimitBytes is added to every limit, which makes nodes that share a bottleneck converge to equal shares.
+	minLimitBytes = 64 << 10
+	// appendOverheadBytes is charged for each append, so that small ones are bounded too.
+	appendOverheadBytes = 256
+	// logShareFactor is the multiple of the unused limit that one log may hold, as in Pool.
+	logShareFactor = 4
+	logBucketCount = 1 << 14
+)
+
+// Charge is what one admitted append holds of a Gate. The zero value holds nothing.
+type Charge struct{ bucket, sizeBytes int32 }
+
+// NewCharge returns the charge for an append of sizeBytes to log.
+func NewCharge(log uint64, sizeBytes int) Charge {
+	return Charge{bucket: int32(log % logBucketCount), sizeBytes: int32(min(sizeBytes, initialLimitBytes) + appendOverheadBytes)}
+}
+
+// Gate limits the appends that a node has admitted and not yet answered, before any work is spent on them. By
+// Little's law, a limit of capacity times allowedDelay makes them wait for allowedDelay, whichever of the CPU, the
+// disks and the network is the bottleneck. A Gate is pure, and not safe for concurrent use. See journal/overload.md.
+type Gate struct {
+	maxLimitBytes, limitBytes int64
+	inFlightBytes             int64
+	logBytes                  [logBucketCount]int32
+
+	// The sums cover the commits since updateTime.
+	updateTime                  time.Duration
+	committedBytes, commitCount int64
+	commitDelaySum              time.Duration
+
+	// commitRate and capacity, its recent maximum, are in bytes per second.
+	commitRate, capacity float64
+	// baseDelays has the lowest mean commit delay of the current and of the previous probe interval.
+	baseDelays      [2]time.Duration
+	probeNumber     int64
+	probeEndTime    time.Duration
+	allowedDelay    time.Duration
+	overloadEndTime time.Duration
+}
+
+// NewGate returns the gate of a node with the given limits.
+func NewGate(limits Limits) *Gate {
+	// With its headroom, the gate still refuses before the budget of uncommitted bytes does.
+	maxLimitBytes := limits.UncommittedBytes * 3 / 4
+	return &Gate{
+		maxLimitBytes: maxLimitBytes, limitBytes: min(initialLimitBytes, maxLimitBytes), capacity: initialLimitBytes / burstDelay.Seconds(),
+		baseDelays: [2]time.Duration{burstDelay, burstDelay}, allowedDelay: burstDelay,
+	}
+}
+
+// LimitBytes returns the current limit.
+func (g *Gate) LimitBytes() int64 { return g.limitBytes }
+
+// Admit takes charge and returns true, or refuses it. The logs that hold the most are refused first.
+func (g *Gate) Admit(now time.Duration, charge Charge) bool {
+	heldBytes, limitBytes := int64(g.logBytes[charge.bucket]), g.limitBytes
+	if heldBytes == 0 {
+		limitBytes += limitBytes / 4 // This headroom keeps quiet logs working.
+	} else if now < g.probeEndTime {
+		limitBytes /= 4
+	}
+	if heldBytes >= logShareFactor*(limitBytes-g.inFlightBytes) {
+		g.overloadEndTime = now + overloadTimeout
+		return false
+	}
+	g.inFlightBytes += int64(charge.sizeBytes)
+	g.logBytes[charge.bucket] += charge.sizeBytes
+	return true
+}
+
+// Release returns the charge of an append that has its answer.
+func (g *Gate) Release(charge Charge) {
+	g.inFlightBytes -= int64(charge.sizeBytes)
+	g.logBytes[charge.bucket] -= charge.sizeBytes
+}
+
+// RecordCommit notes that the append with charge committed delay after its admission.
+func (g *Gate) RecordCommit(charge Charge, delay time.Duration) {
+	g.committedBytes += int64(charge.sizeBytes)
+	g.commitCount++
+	g.commitDelaySum += delay
+}
+
+// Update adapts the limit to the recorded commits. wallClock is in Unix nanoseconds. A stall changes nothing until
+// it ends, because it says nothing about the capacity.
+func (g *Gate) Update(now time.Duration, wallClock int64) {
+	elapsed := now - g.updateTime
+	if elapsed < gateUpdateInterval || g.commitCount == 0 {
+		return
+	}
+	delay := g.commitDelaySum / time.Duration(g.commitCount)
+	// Commits come in groups, about one for each delay, so the average spans a few.
+	weight := float64(elapsed) / float64(elapsed+queueingDelayTarget+delay)
+	g.commitRate += weight * (float64(g.committedBytes)/elapsed.Seconds() - g.commitRate)
+	g.updateTime, g.committedBytes, g.commitCount, g.commitDelaySum = now, 0, 0, 0
+
+	targetDelay := g.updateTargetDelay(now, wallClock, delay)
+	// With a short delay the rate only follows the load, and any refusals come from a few stuck logs. The
+	// appends of a probe do not use the capacity either.
+	isSaturated := delay > burstDelay/2 || now < g.overloadEndTime && delay > queueingDelayTarget
+	if isSaturated && now-delay >= g.probeEndTime {
+		step := min(elapsed, capacityDecayTime/4)
+		g.capacity *= 1 - float64(step)/float64(capacityDecayTime)
+		// While the queue shrinks, half of the capacity remains for new appends.
+		g.allowedDelay = max(g.allowedDelay-step/2, targetDelay)
+	}
+	if delay > burstDelay {
+		g.capacity = g.commitRate
+	}
+	if now >= g.overloadEndTime {
+		g.allowedDelay = burstDelay
+	}
+	g.capacity = max(g.capacity, g.commitRate)
+	if g.capacity*g.allowedDelay.Seconds() > float64(g.maxLimitBytes) {
+		g.allowedDelay = time.Duration(float64(g.maxLimitBytes) / g.capacity * float64(time.Second))
+	}
+	g.limitBytes = minLimitBytes + int64(g.capacity*g.allowedDelay.Seconds())
+}
+
+// updateTargetDelay returns the commit delay for an overload. It includes the base delay of slow fsyncs or a
+// distant quorum, which a lower limit would not shorten.
+func (g *Gate) updateTargetDelay(now time.Duration, wallClock int64, delay time.Duration) time.Duration {
+	if number := wallClock / int64(probeInterval); number != g.probeNumber {
+		g.probeNumber, g.baseDelays = number, [2]time.Duration{delay, g.baseDelays[0]}
+		if now < g.overloadEndTime && delay > queueingDelayTarget {
+			g.probeEndTime = now + delay
+		}
+	}
+	g.baseDelays[0] = min(g.baseDelays[0], delay)
+	baseDelay := min(g.baseDelays[0], g.baseDelays[1])
+	return min(baseDelay+baseDelay/8+queueingDelayTarget, burstDelay)
+}

@@ -1,0 +1,128 @@
+package flow
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	testAppendBytes = 1024
+	quietLog        = 1000
+)
+
+type modelAppend struct {
+	gate               *Gate
+	charge             Charge
+	startTime, endTime time.Duration
+}
+
+// gateModel is three nodes in virtual time. Their appends pass one shared FIFO server, and then baseDelay.
+type gateModel struct {
+	gates     []*Gate
+	now       time.Duration
+	capacity  int
+	baseDelay time.Duration
+	// serverFreeTime is when the server has finished the admitted appends.
+	serverFreeTime time.Duration
+	inFlight       []modelAppend
+	random         *rand.Rand
+}
+
+type modelResult struct {
+	goodput, refusedCount, quietRefusedCount int
+	meanDelay, maxDelay                      time.Duration
+}
+
+func newGateModel(capacity int, baseDelay time.Duration) *gateModel {
+	limits := NewLimits(DefaultMemoryBytes)
+	return &gateModel{
+		gates: []*Gate{NewGate(limits), NewGate(limits), NewGate(limits)}, capacity: capacity, baseDelay: baseDelay,
+		random: rand.New(rand.NewPCG(1, 2)),
+	}
+}
+
+func (m *gateModel) submitAppend(log uint64) bool {
+	gate, charge := m.gates[log%uint64(len(m.gates))], NewCharge(log, testAppendBytes)
+	if !gate.Admit(m.now, charge) {
+		return false
+	}
+	m.serverFreeTime = max(m.serverFreeTime, m.now) + time.Second/time.Duration(m.capacity)
+	m.inFlight = append(m.inFlight, modelAppend{gate, charge, m.now, m.serverFreeTime + m.baseDelay})
+	return true
+}
+
+// offerLoad spreads rate over 30 logs, and appends once a second to quietLog.
+func (m *gateModel) offerLoad(rate int, duration time.Duration) (result modelResult) {
+	commitCount := 0
+	for endTime := m.now + duration; m.now < endTime; m.now += time.Millisecond {
+		for ; len(m.inFlight) > 0 && m.inFlight[0].endTime <= m.now; m.inFlight = m.inFlight[1:] {
+			first, delay := m.inFlight[0], m.now-m.inFlight[0].startTime
+			first.gate.Release(first.charge)
+			first.gate.RecordCommit(first.charge, delay)
+			first.gate.Update(m.now, int64(m.now))
+			commitCount++
+			result.meanDelay, result.maxDelay = result.meanDelay+delay, max(result.maxDelay, delay)
+		}
+		for range rate / 1000 {
+			if !m.submitAppend(m.random.Uint64N(30)) {
+				result.refusedCount++
+			}
+		}
+		if m.now%time.Second == 0 && !m.submitAppend(quietLog) {
+			result.quietRefusedCount++
+		}
+	}
+	result.goodput, result.meanDelay = int(float64(commitCount)/duration.Seconds()), result.meanDelay/time.Duration(commitCount)
+	return result
+}
+
+func TestGateKeepsGoodputAndShortensTheQueueUnderOverload(t *testing.T) {
+	for _, capacity := range []int{2000, 40_000, 300_000} {
+		for _, baseDelay := range []time.Duration{2 * time.Millisecond, 60 * time.Millisecond, 400 * time.Millisecond} {
+			if capacity == 300_000 && baseDelay > 100*time.Millisecond {
+				continue // That much in flight exceeds maxLimitBytes.
+			}
+			m := newGateModel(capacity, baseDelay)
+			m.offerLoad(capacity*3/2, 12*time.Second)
+			require.Zero(t, m.offerLoad(capacity/2, 5*time.Second).quietRefusedCount)
+			onset := m.offerLoad(3*capacity, 5*time.Second)
+			steady := m.offerLoad(3*capacity, 24*time.Second)
+			t.Logf("capacity=%d baseDelay=%v onset=%+v steady=%+v", capacity, baseDelay, onset, steady)
+			require.Less(t, onset.maxDelay, 1300*time.Millisecond)
+			require.Greater(t, steady.goodput, capacity*90/100)
+			require.Zero(t, steady.quietRefusedCount)
+			minQueueDelay := time.Second * 3 * minLimitBytes / testAppendBytes / time.Duration(capacity)
+			require.Less(t, steady.meanDelay, baseDelay*3/2+3*queueingDelayTarget+3*minQueueDelay)
+		}
+	}
+}
+
+func TestGateRefusesNothingBelowTheCapacity(t *testing.T) {
+	m := newGateModel(260_000, 2*time.Millisecond)
+	require.Zero(t, m.offerLoad(130_000, 3*time.Second).refusedCount)
+	m.serverFreeTime = m.now + 500*time.Millisecond
+	require.Zero(t, m.offerLoad(130_000, 3*time.Second).refusedCount, "during a stall")
+	m.baseDelay = 400 * time.Millisecond
+	require.Zero(t, m.offerLoad(130_000, 20*time.Second).refusedCount, "with slow fsyncs everywhere")
+}
+
+func TestGateFindsAHigherBaseDelayDuringOverload(t *testing.T) {
+	m := newGateModel(40_000, 2*time.Millisecond)
+	m.offerLoad(120_000, 10*time.Second)
+	m.baseDelay = 300 * time.Millisecond
+	m.offerLoad(120_000, 20*time.Second)
+	require.Greater(t, m.offerLoad(120_000, 8*time.Second).goodput, 36_000)
+}
+
+func TestStuckLogDoesNotCloseTheGateForOthers(t *testing.T) {
+	m := newGateModel(100_000, 2*time.Millisecond)
+	m.offerLoad(40_000, time.Second)
+	for range 30 {
+		for m.gates[0].Admit(m.now, NewCharge(quietLog+1, testAppendBytes)) {
+		}
+		require.Zero(t, m.offerLoad(10_000, 100*time.Millisecond).refusedCount)
+	}
+}
