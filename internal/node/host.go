@@ -45,7 +45,7 @@ func (h *hostedReplica) touch() *replica.Replica {
 
 // post queues an input from any goroutine. It is dropped if the replica has stopped by then.
 func (h *hostedReplica) post(input func(r *replica.Replica)) {
-	h.shard.inbox.addTask(func() {
+	h.shard.inbox.addTargetedTask(h, func() {
 		if h.replica != nil {
 			input(h.touch())
 		}

@@ -32,7 +32,9 @@ type inputs struct {
 	// proposals are bounded by the node's admissionGate.
 	proposals []proposal
 	// tasks are bounded by their callers, each of which waits for its task or has one per replica.
-	tasks           []func()
+	tasks []func()
+	// taskTargets has the replica that each task uses, or nil if that is unknown.
+	taskTargets     []*hostedReplica
 	durableSequence uint64
 }
 
@@ -43,7 +45,8 @@ func (i *inputs) reset() {
 	}
 	clear(i.proposals)
 	clear(i.tasks)
-	i.proposals, i.tasks, i.durableSequence = i.proposals[:0], i.tasks[:0], 0
+	clear(i.taskTargets)
+	i.proposals, i.tasks, i.taskTargets, i.durableSequence = i.proposals[:0], i.tasks[:0], i.taskTargets[:0], 0
 }
 
 // inbox passes inputs from any goroutine to one shard. Only addTask and close request an iteration. The callers of
@@ -105,12 +108,15 @@ func (b *inbox) addProposals(proposals ...proposal) bool {
 }
 
 // addTask queues task and reports whether it will run.
-func (b *inbox) addTask(task func()) bool {
+func (b *inbox) addTask(task func()) bool { return b.addTargetedTask(nil, task) }
+
+// addTargetedTask is addTask for a task that uses target, which may be nil.
+func (b *inbox) addTargetedTask(target *hostedReplica, task func()) bool {
 	defer b.loop.wake()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if !b.isClosed {
-		b.pending.tasks = append(b.pending.tasks, task)
+		b.pending.tasks, b.pending.taskTargets = append(b.pending.tasks, task), append(b.pending.taskTargets, target)
 		b.loop.addWork(1)
 	}
 	return !b.isClosed

@@ -21,8 +21,11 @@ type shard struct {
 	isStopped bool
 	replicas  map[ids.LogID]*hostedReplica
 	// dirty lists the replicas that had an input in this iteration.
-	dirty  []*hostedReplica
-	timers timerQueue
+	dirty []*hostedReplica
+	// due lists those whose timer expired, and targets is the buffer of touchTargets.
+	due, targets []*hostedReplica
+	timers       timerQueue
+	scratch      raft.Scratch
 
 	// now, wallClock, health and output are those of the running iteration.
 	now       time.Duration
@@ -70,6 +73,9 @@ func (s *shard) processInputs(out *output) {
 	s.now, s.wallClock, s.health, s.output = loop.now, loop.wallClock, loop.health, out
 	s.inputs, s.isStopped = s.inbox.swap(s.inputs)
 	batch := s.inputs
+	s.touchTargets(batch)
+	s.collectDueTimers()
+	s.prefetchReplicas()
 	if batch.durableSequence != 0 {
 		s.completeWrites(batch.durableSequence)
 	}
@@ -84,14 +90,7 @@ func (s *shard) processInputs(out *output) {
 	for i := range batch.proposals {
 		s.propose(&batch.proposals[i])
 	}
-	// Many timers expire together. They get about half of an iteration, so that appends do not wait for all of them.
-	for range max(minTicksPerIteration, len(s.dirty)) {
-		hosted := s.timers.popDue(s.now)
-		if hosted == nil {
-			break
-		}
-		hosted.touch().Tick()
-	}
+	s.tickReplicas()
 	s.flushReplicas()
 	if len(s.answered) > 0 {
 		s.node.gate.release(s.now, s.wallClock, s.answered...)
@@ -103,6 +102,29 @@ func (s *shard) processInputs(out *output) {
 			s.stopReplica(hosted)
 		}
 	}
+}
+
+// collectDueTimers fills due. Many timers expire together. They get about half of an iteration, so that appends do
+// not wait for all of them.
+func (s *shard) collectDueTimers() {
+	for range max(minTicksPerIteration, len(s.dirty)) {
+		hosted := s.timers.popDue(s.now)
+		if hosted == nil {
+			return
+		}
+		hosted.touch()
+		s.due = append(s.due, hosted)
+	}
+}
+
+func (s *shard) tickReplicas() {
+	for _, hosted := range s.due {
+		if hosted.replica != nil {
+			hosted.replica.Tick()
+		}
+	}
+	clear(s.due)
+	s.due = s.due[:0]
 }
 
 // stepMessage drops a message for a replica that is not running. Its sender retransmits.

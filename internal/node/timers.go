@@ -17,26 +17,32 @@ const minTicksPerIteration = 8
 const notScheduled = -1
 
 // timerQueue is a min-heap of the replicas that have a deadline.
-type timerQueue []*hostedReplica
+type timerQueue []timerEntry
+
+// timerEntry repeats hosted.deadline, so that a comparison causes no cache miss.
+type timerEntry struct {
+	deadline time.Duration
+	hosted   *hostedReplica
+}
 
 func (q timerQueue) Len() int           { return len(q) }
 func (q timerQueue) Less(i, j int) bool { return q[i].deadline < q[j].deadline }
 
 func (q timerQueue) Swap(i, j int) {
 	q[i], q[j] = q[j], q[i]
-	q[i].timerIndex, q[j].timerIndex = i, j
+	q[i].hosted.timerIndex, q[j].hosted.timerIndex = i, j
 }
 
 func (q *timerQueue) Push(item any) {
 	hosted := item.(*hostedReplica)
 	hosted.timerIndex = len(*q)
-	*q = append(*q, hosted)
+	*q = append(*q, timerEntry{hosted.deadline, hosted})
 }
 
 func (q *timerQueue) Pop() any {
 	last := len(*q) - 1
-	hosted := (*q)[last]
-	(*q)[last], *q = nil, (*q)[:last]
+	hosted := (*q)[last].hosted
+	(*q)[last], *q = timerEntry{}, (*q)[:last]
 	hosted.timerIndex = notScheduled
 	return hosted
 }
@@ -53,7 +59,7 @@ func (q *timerQueue) schedule(hosted *hostedReplica, deadline time.Duration) {
 		hosted.deadline = deadline
 		heap.Push(q, hosted)
 	case deadline < hosted.deadline:
-		hosted.deadline = deadline
+		hosted.deadline, (*q)[hosted.timerIndex].deadline = deadline, deadline
 		heap.Fix(q, hosted.timerIndex)
 	}
 }
