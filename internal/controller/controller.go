@@ -26,32 +26,41 @@ type Plan struct {
 // Controller holds the history between rounds. It is not goroutine-safe.
 type Controller struct {
 	repairAfter time.Duration
-	nodes       map[ids.NodeID]*nodeHistory
-	logs        map[ids.LogID]*logHistory
+	// state is the catalog of the last round. nodes and logs have its members in ID order.
+	state *catalog.State
+	nodes []*nodeHistory
+	logs  []*logHistory
+	// nodesByID is indexed by node ID.
+	nodesByID []*nodeHistory
+	logsByID  map[ids.LogID]*logHistory
 
-	nextReplicaBalanceAt time.Duration
-	// leadersBalancedAt is the last time at which leader load was within leaderStartTolerance.
+	replicaBalance replicaBalanceState
+	// leadersBalancedAt is the last time at which leader load was within the tolerances that start balancing.
 	leadersBalancedAt time.Duration
 	balancingLeaders  bool
 }
 
 // New returns a controller that replaces the replicas of a node that is unreachable for repairAfter.
 func New(repairAfter time.Duration) *Controller {
-	return &Controller{repairAfter: repairAfter, nodes: map[ids.NodeID]*nodeHistory{}, logs: map[ids.LogID]*logHistory{}}
+	return &Controller{repairAfter: repairAfter, logsByID: map[ids.LogID]*logHistory{}}
 }
 
-// round holds the inputs and the result of one call of PlanRound.
+// round holds the time and the result of one call of PlanRound.
 type round struct {
 	*Controller
-	now   time.Duration
-	state *catalog.State
-	plan  Plan
+	now  time.Duration
+	plan Plan
 }
 
-// PlanRound runs one round. now is monotonic.
+// PlanRound runs one round, in a time that is linear in the number of logs. now is monotonic.
 func (c *Controller) PlanRound(now time.Duration, state *catalog.State, reports Reports) Plan {
-	r := &round{Controller: c, now: now, state: state}
+	r := &round{Controller: c, now: now}
 	r.plan.Transfers = map[ids.NodeID][]*clusterv1.LeaderTransfer{}
+	if state != c.state {
+		c.state = state
+		r.adoptNodes()
+		r.adoptLogs()
+	}
 	r.recordNodes(reports)
 	r.recordLogs(reports)
 	r.planReplicas()
@@ -62,13 +71,13 @@ func (c *Controller) PlanRound(now time.Duration, state *catalog.State, reports 
 }
 
 func (r *round) isQuiet() bool {
-	for id := range r.nodes {
-		if !r.isStable(id) {
+	for _, node := range r.nodes {
+		if !node.isStable {
 			return false
 		}
 	}
-	for _, history := range r.logs {
-		if history.report == nil || len(history.pauses)+len(history.suspectNodes) > 0 {
+	for _, log := range r.logs {
+		if log.report == nil || len(log.pauses)+len(log.suspectNodes) > 0 {
 			return false
 		}
 	}
@@ -77,18 +86,9 @@ func (r *round) isQuiet() bool {
 
 // planNodeRemovals removes the decommissioning and replaced nodes that host no replica.
 func (r *round) planNodeRemovals() {
-	for _, node := range r.state.Nodes() {
-		if node.IsLeaving() && !r.hostsReplica(node.ID) {
+	for _, node := range r.nodes {
+		if node.IsLeaving() && !node.hostsReplica {
 			r.plan.Delta.DeleteNodes = append(r.plan.Delta.DeleteNodes, node.ID)
 		}
 	}
-}
-
-func (r *round) hostsReplica(node ids.NodeID) bool {
-	for _, log := range r.state.AllLogs() {
-		if log.ReplicaOn(node) != 0 {
-			return true
-		}
-	}
-	return false
 }

@@ -5,6 +5,6 @@
 // change of controller. Everything else is history that a new controller builds again, and without it a
 // controller only waits longer before it acts.
 //
-// A move adds its new replica as a learner and removes the old one only after the log has committed the
+// A move adds its new replicas as learners and removes the old ones only after the log has committed the
 // new configuration, so no move lowers a log's fault tolerance. A log with no leader is never changed.
 package controller

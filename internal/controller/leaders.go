@@ -2,11 +2,11 @@ package controller
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
-	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -15,18 +15,18 @@ const (
 	// would overrate the nodes that lead many quiet logs.
 	idleLoad = 1.0
 
-	// Leader balancing starts when two nodes that share a log have differed by leaderStartTolerance of the
-	// mean load for leaderImbalanceDelay, and goes on until they differ by leaderStopTolerance.
-	leaderStartTolerance = 0.15
-	leaderStopTolerance  = 0.05
-	leaderImbalanceDelay = 5 * time.Second
+	// Leader balancing starts when, for leaderImbalanceDelay, a transfer could have helped a node that differs from
+	// the median by leaderStartTolerance of the mean load. It goes on until no transfer closes a gap of leaderStopTolerance.
+	leaderStartTolerance = 0.10
+	leaderStopTolerance  = 0.03
+	leaderImbalanceDelay = 2 * time.Second
+	// loadUncertainty is the share of a log's load by which its transfer must improve the balance beyond the tolerance.
+	loadUncertainty = 0.1
+	// maxLeaderPasses bounds the passes in which a round lets load spread from node to node.
+	maxLeaderPasses = 8
 
 	// leaderChangeCooldown is how long balancing leaves a log alone after any change of its leader.
 	leaderChangeCooldown = 10 * time.Second
-	// The delay before balancing transfers the same log again doubles from minTransferBackoff. A log whose
-	// replicas undo the transfer, because the chosen node is slow for it, is thus disturbed ever less.
-	minTransferBackoff = 30 * time.Second
-	maxTransferBackoff = time.Hour
 
 	// unanimousElectionInterval is the delay between attempts to clear a suspect replica.
 	unanimousElectionInterval = 3 * time.Second
@@ -36,126 +36,162 @@ const (
 	maxDrainTransfersPerNode   = 256
 )
 
-// leaderPlanner plans the leadership transfers of one round.
-type leaderPlanner struct {
-	*round
-	nodeLoads map[ids.NodeID]float64
+// leaderCandidate is a log whose leader balancing may change.
+type leaderCandidate struct {
+	log     *logHistory
+	load    float64
+	planned *nodeHistory
 }
 
+func (l *logHistory) getLeaderLoad() float64 { return max(l.load.recent, idleLoad) }
+
 func (r *round) planLeaders() {
-	p := &leaderPlanner{round: r, nodeLoads: map[ids.NodeID]float64{}}
-	var movable []*catalog.Log
-	for _, log := range r.state.AllLogs() {
-		if history := r.logs[log.ID]; history.report != nil {
-			p.nodeLoads[history.leader] += p.getLoad(log)
+	totalRate := 0.0
+	for _, log := range r.logs {
+		if log.report != nil {
+			r.getNode(log.leader).leaderLoad += log.getLeaderLoad()
+			totalRate += log.load.recent
 		}
 	}
-	for _, log := range r.state.AllLogs() {
-		switch history := r.logs[log.ID]; {
-		case history.report == nil:
-		case len(history.suspectNodes) > 0:
-			p.planUnanimousElection(log)
-		case log.Moving:
-		case !r.isAvailable(history.leader):
-			if to := p.chooseLeader(log, p.isHealthy); to != 0 && len(r.plan.Transfers[history.leader]) < maxDrainTransfersPerNode {
-				p.addTransfer(log, to)
-			}
-		case log.ID != ids.CatalogLog && r.isStable(history.leader) && r.now >= history.leaderFixedUntil:
-			movable = append(movable, log)
+	for _, log := range r.logs {
+		switch leader := r.getNode(log.leader); {
+		case log.report == nil || leader.transferCount >= maxDrainTransfersPerNode:
+		case len(log.suspectNodes) > 0:
+			r.planUnanimousElection(log)
+		case !log.Moving && !leader.isAvailable:
+			r.transferLeader(log, func(node *nodeHistory) bool { return node.isAvailable && node.isHealthy })
 		}
 	}
-	p.planBalance(movable)
+	r.planLeaderBalance(totalRate)
 }
 
 // planUnanimousElection transfers the leadership of a log with a suspect replica. If every voter takes part,
 // the election proves that the new leader has whatever the replica may have forgotten, and the replica
 // follows again with the data that it has.
-func (p *leaderPlanner) planUnanimousElection(log *catalog.Log) {
-	history := p.logs[log.ID]
-	if p.now < history.nextElectionAt || len(p.plan.Transfers[history.leader]) >= maxDrainTransfersPerNode ||
-		slices.ContainsFunc(log.Voters, func(voter ids.ReplicaID) bool { return !p.isReachable(voter.Node()) }) {
+func (r *round) planUnanimousElection(log *logHistory) {
+	if r.now < log.nextElectionAt || slices.ContainsFunc(log.Voters, func(voter ids.ReplicaID) bool { return !r.getNode(voter.Node()).isReachable }) {
 		return
 	}
-	to := p.chooseLeader(log, func(node ids.NodeID) bool { return p.isReachable(node) && !slices.Contains(history.suspectNodes, node) })
-	if to != 0 {
-		history.nextElectionAt = p.now + unanimousElectionInterval
-		p.addTransfer(log, to)
+	if r.transferLeader(log, func(node *nodeHistory) bool { return node.isReachable && !slices.Contains(log.suspectNodes, node.ID) }) {
+		log.nextElectionAt = r.now + unanimousElectionInterval
 	}
 }
 
-func (p *leaderPlanner) planBalance(movable []*catalog.Log) {
-	totalLoad, stableCount := 0.0, 0
-	for _, node := range p.state.Nodes() {
-		if p.isStable(node.ID) {
-			totalLoad += p.nodeLoads[node.ID]
-			stableCount++
-		}
+// transferLeader plans a transfer to the best acceptable follower, and reports whether there is one.
+func (r *round) transferLeader(log *logHistory, isAcceptable func(*nodeHistory) bool) bool {
+	from := r.getNode(log.leader)
+	to := r.chooseLeader(log, func(node *nodeHistory) bool { return node != from && isAcceptable(node) })
+	if to == nil {
+		return false
 	}
-	meanLoad := totalLoad / float64(max(1, stableCount))
-	if !p.balancingLeaders {
-		if !slices.ContainsFunc(movable, func(log *catalog.Log) bool { return p.findGain(log, leaderStartTolerance*meanLoad) != 0 }) {
-			p.leadersBalancedAt = p.now
-		}
-		if p.now-p.leadersBalancedAt < leaderImbalanceDelay {
-			return
-		}
-	}
-	// Taking the busiest logs first needs the fewest transfers.
-	slices.SortStableFunc(movable, func(a, b *catalog.Log) int { return cmp.Compare(p.getLoad(b), p.getLoad(a)) })
-	p.balancingLeaders, p.leadersBalancedAt = false, p.now
-	for _, log := range movable {
-		history := p.logs[log.ID]
-		to := p.findGain(log, leaderStopTolerance*meanLoad)
-		if to == 0 || len(p.plan.Transfers[history.leader]) >= maxBalanceTransfersPerNode {
-			continue
-		}
-		if p.now-history.transferredAt > 2*maxTransferBackoff {
-			history.transferBackoff = 0
-		}
-		history.transferBackoff = min(max(2*history.transferBackoff, minTransferBackoff), maxTransferBackoff)
-		history.transferredAt, history.leaderFixedUntil = p.now, p.now+history.transferBackoff
-		p.addTransfer(log, to)
-		p.balancingLeaders = true
-	}
+	from.leaderLoad, to.leaderLoad = from.leaderLoad-log.getLeaderLoad(), to.leaderLoad+log.getLeaderLoad()
+	from.transferCount++
+	r.addTransfer(log, to)
+	return true
 }
 
-// findGain returns the follower whose load is below the leader's by more than tolerance, and that would
-// not end up busier than the leader. It returns zero if there is none.
-func (p *leaderPlanner) findGain(log *catalog.Log, tolerance float64) ids.NodeID {
-	to := p.chooseLeader(log, p.isStable)
-	gap := p.nodeLoads[p.logs[log.ID].leader] - p.nodeLoads[to]
-	// The factor is just under 2 so that rounding errors cannot block a transfer that equalises exactly.
-	if to == 0 || gap <= tolerance || gap < 1.9*p.getLoad(log) {
-		return 0
-	}
-	return to
+func (r *round) addTransfer(log *logHistory, to *nodeHistory) {
+	r.plan.Transfers[log.leader] = append(r.plan.Transfers[log.leader], &clusterv1.LeaderTransfer{LogId: uint64(log.ID), NodeId: uint32(to.ID)})
 }
 
-// chooseLeader returns the least loaded acceptable node with a follower that is caught up, or zero.
-func (p *leaderPlanner) chooseLeader(log *catalog.Log, isAcceptable func(ids.NodeID) bool) ids.NodeID {
-	history := p.logs[log.ID]
-	var best ids.NodeID
-	for _, voter := range history.report.CurrentVoters {
-		node := ids.ReplicaID(voter).Node()
-		if node != history.leader && history.pauses[ids.ReplicaID(voter)] == nil && isAcceptable(node) &&
-			(best == 0 || p.nodeLoads[node] < p.nodeLoads[best]) {
+// chooseLeader returns the least loaded acceptable node with a voter that is caught up, or nil.
+func (r *round) chooseLeader(log *logHistory, isAcceptable func(*nodeHistory) bool) (best *nodeHistory) {
+	for _, voter := range log.report.CurrentVoters {
+		node := r.getNode(ids.ReplicaID(voter).Node())
+		if (best == nil || node.leaderLoad < best.leaderLoad) && isAcceptable(node) && log.pauses[ids.ReplicaID(voter)] == nil {
 			best = node
 		}
 	}
 	return best
 }
 
-func (p *leaderPlanner) isHealthy(node ids.NodeID) bool {
-	return p.isAvailable(node) && p.nodes[node].healthy
+func (r *round) planLeaderBalance(totalRate float64) {
+	var loads []float64
+	meanLoad := 0.0
+	for _, node := range r.nodes {
+		if node.isStable {
+			loads, meanLoad = append(loads, node.leaderLoad), meanLoad+node.leaderLoad
+		}
+	}
+	if len(loads) == 0 {
+		r.balancingLeaders, r.leadersBalancedAt = false, r.now
+		return
+	}
+	meanLoad /= float64(len(loads))
+	if !r.balancingLeaders {
+		// A log that is busier than a node's share raises the mean above every other node, but not the median.
+		slices.Sort(loads)
+		if !r.hasLeaderImbalance(loads[len(loads)/2], meanLoad, totalRate/float64(len(loads))) {
+			r.leadersBalancedAt = r.now
+		}
+		if r.now-r.leadersBalancedAt < leaderImbalanceDelay {
+			return
+		}
+	}
+	r.balancingLeaders, r.leadersBalancedAt = false, r.now
+	for _, candidate := range r.assignLeaders(leaderStopTolerance * meanLoad) {
+		if log := candidate.log; candidate.planned.ID != log.leader {
+			log.leaderBackoff.recordChange(r.now)
+			r.addTransfer(log, candidate.planned)
+			r.balancingLeaders = true
+		}
+	}
 }
 
-func (p *leaderPlanner) getLoad(log *catalog.Log) float64 {
-	return max(p.logs[log.ID].appendsPerSecond, idleLoad)
+// canBalanceLeader accepts a leader on an unhealthy node, which may be unhealthy because of its load.
+func (r *round) canBalanceLeader(log *logHistory) bool {
+	return log.report != nil && len(log.suspectNodes) == 0 && !log.leaderBackoff.isActive(r.now) &&
+		r.getNode(log.leader).isAvailable && !log.Moving && log.ID != ids.CatalogLog
 }
 
-func (p *leaderPlanner) addTransfer(log *catalog.Log, to ids.NodeID) {
-	from := p.logs[log.ID].leader
-	p.plan.Transfers[from] = append(p.plan.Transfers[from], &clusterv1.LeaderTransfer{LogId: uint64(log.ID), NodeId: uint32(to)})
-	p.nodeLoads[from] -= p.getLoad(log)
-	p.nodeLoads[to] += p.getLoad(log)
+func (r *round) hasLeaderImbalance(medianLoad, meanLoad, meanRate float64) bool {
+	// The second term is about three standard deviations of a node's measured rate, if appends arrive independently.
+	margin := leaderStartTolerance*meanLoad + 2*math.Sqrt(meanRate/recentLoadTimeConstant.Seconds())
+	return slices.ContainsFunc(r.logs, func(log *logHistory) bool {
+		if !r.canBalanceLeader(log) {
+			return false
+		}
+		from := r.getNode(log.leader)
+		to := r.findBetterLeader(log, from, margin/2)
+		return to != nil && (from.leaderLoad > medianLoad+margin || to.leaderLoad < medianLoad-margin)
+	})
+}
+
+// assignLeaders improves the assignment in several passes, so that a log is transferred once, to its final leader.
+func (r *round) assignLeaders(tolerance float64) []leaderCandidate {
+	candidates := make([]leaderCandidate, 0, len(r.logs))
+	for _, log := range r.logs {
+		if r.canBalanceLeader(log) {
+			candidates = append(candidates, leaderCandidate{log, log.getLeaderLoad(), r.getNode(log.leader)})
+		}
+	}
+	// Taking the busiest logs first needs the fewest transfers.
+	slices.SortFunc(candidates, func(a, b leaderCandidate) int { return cmp.Compare(b.load, a.load) })
+	for pass, hasChanged := 0, true; hasChanged && pass < maxLeaderPasses; pass++ {
+		hasChanged = false
+		for index := range candidates {
+			candidate := &candidates[index]
+			leader, from := r.getNode(candidate.log.leader), candidate.planned
+			to := r.findBetterLeader(candidate.log, from, tolerance)
+			if to == nil || from == leader && leader.transferCount >= maxBalanceTransfersPerNode {
+				continue
+			}
+			switch leader {
+			case from:
+				leader.transferCount++
+			case to:
+				leader.transferCount--
+			}
+			from.leaderLoad, to.leaderLoad = from.leaderLoad-candidate.load, to.leaderLoad+candidate.load
+			candidate.planned, hasChanged = to, true
+		}
+	}
+	return candidates
+}
+
+// findBetterLeader returns a stable node that, with the log, would have less load than from has now, by more than
+// tolerance. It returns nil if there is none.
+func (r *round) findBetterLeader(log *logHistory, from *nodeHistory, tolerance float64) *nodeHistory {
+	maxLoad := from.leaderLoad - (1+loadUncertainty)*log.getLeaderLoad() - tolerance
+	return r.chooseLeader(log, func(node *nodeHistory) bool { return node.isStable && node.leaderLoad < maxLoad })
 }

@@ -25,7 +25,7 @@ type modelLog struct {
 
 // model is a cluster with one controller round per second.
 type model struct {
-	t          *testing.T
+	t          testing.TB
 	controller *Controller
 	now        time.Duration
 	state      *catalog.State
@@ -33,12 +33,16 @@ type model struct {
 	// On a slow node, leaders move away by themselves.
 	down, slow, hung, paused, suspect map[ids.NodeID]bool
 	// hidesSlowness makes slow nodes report that they are healthy.
-	hidesSlowness            bool
-	moveCount, transferCount int
-	lastPlan                 Plan
+	hidesSlowness bool
+	// keepsLeaders makes slow nodes keep their leaders, as they do while no follower is clearly healthier.
+	keepsLeaders bool
+	// The counters cover the last call of run. A move copies one or more replicas.
+	moveCount, copyCount, transferCount int
+	roundDurations                      []time.Duration
+	lastPlan                            Plan
 }
 
-func newModel(t *testing.T, nodeCount, zoneCount, logCount int) *model {
+func newModel(t testing.TB, nodeCount, zoneCount, logCount int) *model {
 	m := &model{
 		t: t, controller: New(testRepairAfter), logs: map[ids.LogID]*modelLog{},
 		state: catalog.NewState("cluster", catalog.Node{Name: "n1", Zone: "0"}),
@@ -80,7 +84,7 @@ func (m *model) setNodeState(id ids.NodeID, state catalog.NodeState) {
 
 // run advances the model and resets its counters first.
 func (m *model) run(duration time.Duration) {
-	m.moveCount, m.transferCount = 0, 0
+	m.moveCount, m.copyCount, m.transferCount, m.roundDurations = 0, 0, 0, nil
 	for end := m.now + duration; m.now < end; m.now += time.Second {
 		reports := Reports{}
 		for _, id := range m.state.NodeIDs() {
@@ -91,7 +95,10 @@ func (m *model) run(duration time.Duration) {
 		for _, log := range m.state.AllLogs() {
 			m.stepLog(log, reports)
 		}
-		m.executePlan(m.controller.PlanRound(m.now, m.state, reports))
+		startTime := time.Now()
+		plan := m.controller.PlanRound(m.now, m.state, reports)
+		m.roundDurations = append(m.roundDurations, time.Since(startTime))
+		m.executePlan(plan)
 	}
 }
 
@@ -105,7 +112,7 @@ func (m *model) stepLog(entry *catalog.Log, reports Reports) {
 	if entry.Moving && !isWaiting {
 		log.voters = entry.Voters
 	}
-	canLead := func(voter ids.ReplicaID) bool { return !isDown(voter) && !m.slow[voter.Node()] }
+	canLead := func(voter ids.ReplicaID) bool { return !isDown(voter) && (m.keepsLeaders || !m.slow[voter.Node()]) }
 	if !slices.ContainsFunc(log.voters, func(voter ids.ReplicaID) bool { return voter.Node() == log.leader && canLead(voter) }) {
 		log.leader = log.voters[slices.IndexFunc(log.voters, canLead)].Node()
 	}
@@ -132,6 +139,7 @@ func (m *model) executePlan(plan Plan) {
 	for _, log := range plan.Delta.PutLogs {
 		if log.Moving {
 			m.moveCount++
+			m.copyCount += int(log.NextGeneration - m.state.Log(log.ID).NextGeneration)
 		}
 		for _, voter := range m.logs[log.ID].voters {
 			require.Equal(m.t, voter, log.ReplicaOn(voter.Node()), "log=%s lost a replica that still votes", log.Name)

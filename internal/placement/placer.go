@@ -9,83 +9,87 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// copysetSpan is the greatest ring distance between two replicas of a log.
-const copysetSpan = 8
+// maxReplicaCount is the capacity of the member lists on the stack.
+const maxReplicaCount = 5
 
 // ErrTooFewNodes means that the cluster has fewer eligible nodes than the log needs.
 var ErrTooFewNodes = errors.New("too few nodes")
 
-// Node is a node that may host replicas.
-type Node struct {
-	ID   ids.NodeID
-	Zone string
-	// Eligible nodes may receive new replicas. Others only keep their position on the ring.
-	Eligible bool
-}
-
-type ringNode struct {
-	Node
-	position     int
-	replicaCount int
-	leaderCount  int
-	// sharedLogCounts is the number of logs shared with the node at each position.
-	sharedLogCounts []int32
-}
-
-// Placer tracks how many replicas each node has and chooses nodes for more. It is not goroutine-safe.
+// Placer tracks the replicas and the load of each node and chooses nodes for more. It is not goroutine-safe.
 type Placer struct {
 	ring []*ringNode
-	byID map[ids.NodeID]*ringNode
+	// byID is indexed by node ID.
+	byID []*ringNode
+	// eligibleCounts is indexed by zone.
+	eligibleCounts []int
+	// The totals cover the nodes that are not pinned.
+	totalNodeCount, totalReplicaCount int
+	totalLoad                         float64
+
+	neighbours []*ringNode
 }
 
 // NewPlacer returns a Placer with no replicas. The order of nodes within a zone is their ring order.
 func NewPlacer(nodes []Node) *Placer {
-	zoneSizes := map[string]int{}
-	ranks := map[ids.NodeID]int{}
-	p := &Placer{byID: map[ids.NodeID]*ringNode{}}
-	for _, node := range nodes {
-		ranks[node.ID] = zoneSizes[node.Zone]
-		zoneSizes[node.Zone]++
-		p.byID[node.ID] = &ringNode{Node: node, sharedLogCounts: make([]int32, len(nodes))}
-		p.ring = append(p.ring, p.byID[node.ID])
-	}
-	// Sorting by rank/zoneSize spreads each zone evenly around the ring.
-	slices.SortFunc(p.ring, func(a, b *ringNode) int {
-		return cmp.Or(cmp.Compare(ranks[a.ID]*zoneSizes[b.Zone], ranks[b.ID]*zoneSizes[a.Zone]), cmp.Compare(a.Zone, b.Zone))
-	})
-	for position, node := range p.ring {
-		node.position = position
+	p := &Placer{}
+	p.ring, p.eligibleCounts = buildRing(nodes)
+	for _, node := range p.ring {
+		p.byID = append(p.byID, make([]*ringNode, max(0, int(node.ID)+1-len(p.byID)))...)
+		p.byID[node.ID] = node
+		if !node.Pinned {
+			p.totalNodeCount++
+		}
 	}
 	return p
 }
 
-// AddLog counts a log whose replicas are on members, the first being its initial leader.
-func (p *Placer) AddLog(members []ids.NodeID) { p.countLog(members, 1) }
+// AddLog counts a log whose replicas are on members, the first being its initial leader. load is in appends per second.
+func (p *Placer) AddLog(members []ids.NodeID, load float64) { p.countLog(members, 1, load) }
 
 // RemoveLog undoes AddLog.
-func (p *Placer) RemoveLog(members []ids.NodeID) { p.countLog(members, -1) }
+func (p *Placer) RemoveLog(members []ids.NodeID, load float64) { p.countLog(members, -1, -load) }
 
-func (p *Placer) countLog(members []ids.NodeID, increment int) {
-	nodes := p.lookUpNodes(members)
+func (p *Placer) countLog(members []ids.NodeID, increment int, load float64) {
+	nodes := p.appendNodes(make([]*ringNode, 0, maxReplicaCount), members)
 	for _, node := range nodes {
-		node.replicaCount += increment
+		node.replicaCount, node.load = node.replicaCount+increment, node.load+load
+		if !node.Pinned {
+			p.totalReplicaCount, p.totalLoad = p.totalReplicaCount+increment, p.totalLoad+load
+		}
 		if node.ID == members[0] {
 			node.leaderCount += increment
 		}
-		for _, peer := range nodes {
-			node.sharedLogCounts[peer.position] += int32(increment)
+		for _, other := range nodes {
+			if other != node {
+				node.addSharedLogs(other, increment)
+			}
 		}
 	}
 }
 
-func (p *Placer) lookUpNodes(members []ids.NodeID) []*ringNode {
-	nodes := make([]*ringNode, 0, len(members))
+func (p *Placer) findNode(id ids.NodeID) *ringNode {
+	if int(id) < len(p.byID) {
+		return p.byID[id]
+	}
+	return nil
+}
+
+// appendNodes appends the members that are on the ring.
+func (p *Placer) appendNodes(nodes []*ringNode, members []ids.NodeID) []*ringNode {
 	for _, id := range members {
-		if node := p.byID[id]; node != nil {
+		if node := p.findNode(id); node != nil {
 			nodes = append(nodes, node)
 		}
 	}
 	return nodes
+}
+
+func listIDs(nodes []*ringNode) []ids.NodeID {
+	members := make([]ids.NodeID, len(nodes))
+	for i, node := range nodes {
+		members[i] = node.ID
+	}
+	return members
 }
 
 // PlaceLog chooses and counts the nodes of a new log. The first is to be its leader.
@@ -107,102 +111,116 @@ func (p *Placer) PlaceLog(replicaCount int) ([]ids.NodeID, error) {
 	}
 	members := []ids.NodeID{leader.ID}
 	for len(members) < replicaCount {
-		members = append(members, p.ChooseAddition(members, nil))
+		members = append(members, p.ChooseAddition(members, nil, 0))
 	}
-	p.AddLog(members)
+	p.AddLog(members, 0)
 	return members, nil
 }
 
 // score rates a node as a member of a log. Lower is better, field by field.
 type score struct {
-	sameZoneCount, outsideCopysetCount, replicaCount, sharedLogCount int
+	sameZoneCount, excessPeerCount int
+	utilisation                    float64
+	sharedLogCount                 int
 }
 
-func (s score) compare(other score) int {
-	return cmp.Or(s.sameZoneCount-other.sameZoneCount, s.outsideCopysetCount-other.outsideCopysetCount,
-		s.replicaCount-other.replicaCount, s.sharedLogCount-other.sharedLogCount)
+func (s score) isBetterThan(other score) bool {
+	return cmp.Or(s.sameZoneCount-other.sameZoneCount, s.excessPeerCount-other.excessPeerCount,
+		cmp.Compare(s.utilisation, other.utilisation), s.sharedLogCount-other.sharedLogCount) < 0
+}
+
+func countInZone(nodes []*ringNode, zoneIndex int) (count int) {
+	for _, node := range nodes {
+		if node.zoneIndex == zoneIndex {
+			count++
+		}
+	}
+	return count
 }
 
 // scoreNode rates node against the members other than itself.
-func (p *Placer) scoreNode(node *ringNode, members []*ringNode) score {
-	result := score{replicaCount: node.replicaCount}
+func (p *Placer) scoreNode(node *ringNode, members []*ringNode, rater *rater) score {
+	result := score{utilisation: rater.computeUtilisation(node)}
 	for _, member := range members {
 		if member == node {
 			continue
 		}
-		if member.Zone == node.Zone {
+		if member.zoneIndex == node.zoneIndex {
 			result.sameZoneCount++
 		}
-		distance := max(member.position-node.position, node.position-member.position)
-		if min(distance, len(p.ring)-distance) > copysetSpan {
-			result.outsideCopysetCount++
+		sharedLogCount := member.countSharedLogs(node)
+		if sharedLogCount == 0 && !p.canBecomePeers(member, node) {
+			result.excessPeerCount++
 		}
-		result.sharedLogCount += int(member.sharedLogCounts[node.position])
+		result.sharedLogCount += sharedLogCount
 	}
 	return result
 }
 
-// ChooseAddition returns the best eligible node that is in neither members nor excluded, or zero.
-func (p *Placer) ChooseAddition(members, excluded []ids.NodeID) ids.NodeID {
-	memberNodes := p.lookUpNodes(members)
-	var best ids.NodeID
+// ChooseAddition returns the best eligible node for a log with the given load that is in neither members nor
+// excluded, or zero.
+func (p *Placer) ChooseAddition(members, excluded []ids.NodeID, load float64) ids.NodeID {
+	rater := p.newRater(load, nil)
+	memberNodes := p.appendNodes(make([]*ringNode, 0, maxReplicaCount), members)
+	var best *ringNode
 	var bestScore score
-	for _, node := range p.ring {
-		if !node.Eligible || slices.Contains(members, node.ID) || slices.Contains(excluded, node.ID) {
+	if len(memberNodes) > 0 {
+		best, bestScore = p.selectNode(p.listNeighbours(memberNodes[0]), memberNodes, excluded, &rater)
+	}
+	// A node that is no neighbour of the first member would be an excess peer, so it can only add diversity.
+	if best == nil || bestScore.sameZoneCount > p.computeMinSameZoneCount(memberNodes) {
+		best, _ = p.selectNode(p.ring, memberNodes, excluded, &rater)
+	}
+	if best == nil {
+		return 0
+	}
+	return best.ID
+}
+
+func (p *Placer) selectNode(candidates, members []*ringNode, excluded []ids.NodeID, rater *rater) (best *ringNode, bestScore score) {
+	for _, node := range candidates {
+		if !node.Eligible || slices.Contains(members, node) || best != nil && countInZone(members, node.zoneIndex) > bestScore.sameZoneCount {
 			continue
 		}
-		if nodeScore := p.scoreNode(node, memberNodes); best == 0 || nodeScore.compare(bestScore) < 0 {
-			best, bestScore = node.ID, nodeScore
+		if nodeScore := p.scoreNode(node, members, rater); (best == nil || nodeScore.isBetterThan(bestScore)) && !slices.Contains(excluded, node.ID) {
+			best, bestScore = node, nodeScore
 		}
 	}
-	return best
+	return best, bestScore
+}
+
+// computeMinSameZoneCount returns the lowest score.sameZoneCount of any eligible node that is not in members.
+func (p *Placer) computeMinSameZoneCount(members []*ringNode) int {
+	minCount := len(members)
+	for zoneIndex, spareCount := range p.eligibleCounts {
+		for _, member := range members {
+			if member.Eligible && member.zoneIndex == zoneIndex {
+				spareCount--
+			}
+		}
+		if spareCount > 0 {
+			if minCount = min(minCount, countInZone(members, zoneIndex)); minCount == 0 {
+				break
+			}
+		}
+	}
+	return minCount
 }
 
 // ChooseRemoval returns the member that the log can best do without: an ineligible one if there is one.
-func (p *Placer) ChooseRemoval(members []ids.NodeID) ids.NodeID {
-	memberNodes := p.lookUpNodes(members)
+func (p *Placer) ChooseRemoval(members []ids.NodeID, load float64) ids.NodeID {
+	memberNodes := p.appendNodes(nil, members)
+	rater := p.newRater(load, memberNodes)
 	var worst ids.NodeID
 	var worstScore score
 	for _, id := range members {
-		node := p.byID[id]
+		node := p.findNode(id)
 		if node == nil || !node.Eligible {
 			return id
 		}
-		if nodeScore := p.scoreNode(node, memberNodes); worst == 0 || nodeScore.compare(worstScore) > 0 {
+		if nodeScore := p.scoreNode(node, memberNodes, &rater); worst == 0 || worstScore.isBetterThan(nodeScore) {
 			worst, worstScore = id, nodeScore
 		}
 	}
 	return worst
 }
-
-// Move is the move of one replica.
-type Move struct {
-	From, To ids.NodeID
-	// AddsDiversity tells that fewer of the log's replicas share a zone afterwards.
-	AddsDiversity bool
-}
-
-// ChooseRebalance returns a move of one of a counted log's replicas that improves its zone diversity or,
-// at equal diversity, the balance of replica counts. Every such move lowers the pair (replicas sharing a
-// zone, sum of squared replica counts), so rebalancing terminates.
-func (p *Placer) ChooseRebalance(members []ids.NodeID) (move Move, found bool) {
-	source := p.byID[p.ChooseRemoval(members)]
-	if source == nil || !source.Eligible {
-		return Move{}, false
-	}
-	remaining := slices.DeleteFunc(slices.Clone(members), func(id ids.NodeID) bool { return id == source.ID })
-	target := p.byID[p.ChooseAddition(remaining, members)]
-	if target == nil {
-		return Move{}, false
-	}
-	remainingNodes := p.lookUpNodes(remaining)
-	sourceScore, targetScore := p.scoreNode(source, remainingNodes), p.scoreNode(target, remainingNodes)
-	move = Move{From: source.ID, To: target.ID, AddsDiversity: targetScore.sameZoneCount < sourceScore.sameZoneCount}
-	addsBalance := targetScore.sameZoneCount == sourceScore.sameZoneCount &&
-		targetScore.outsideCopysetCount <= sourceScore.outsideCopysetCount &&
-		source.replicaCount-target.replicaCount > max(1, source.replicaCount/replicaToleranceDivisor)
-	return move, move.AddsDiversity || addsBalance
-}
-
-// replicaToleranceDivisor sets the difference in replica counts that is left alone: 1/20 of the higher.
-const replicaToleranceDivisor = 20

@@ -70,7 +70,7 @@ func TestPlacementIsEvenDiverseAndBounded(t *testing.T) {
 			t.Logf("replicas %d to %d, peers %d", slices.Min(actual.replicaCounts), slices.Max(actual.replicaCounts), actual.maxPeerCount)
 			require.LessOrEqual(t, slices.Max(actual.leaderCounts)-slices.Min(actual.leaderCounts), 1)
 			require.LessOrEqual(t, slices.Max(actual.replicaCounts)-slices.Min(actual.replicaCounts), 6)
-			require.LessOrEqual(t, actual.maxPeerCount, 2*copysetSpan)
+			require.LessOrEqual(t, actual.maxPeerCount, targetPeerCount)
 			require.Equal(t, (test.replicaCount+test.zoneCount-1)/test.zoneCount, actual.maxPerZone)
 		})
 	}
@@ -81,41 +81,7 @@ func TestIneligibleNodesReceiveNothing(t *testing.T) {
 	nodes[0].Eligible = false
 	placer := NewPlacer(nodes)
 	require.Zero(t, measureLayout(t, nodes, placeLogs(t, placer, 30, 3)).replicaCounts[0])
-	require.Equal(t, ids.NodeID(1), placer.ChooseRemoval([]ids.NodeID{2, 1, 3}))
+	require.Equal(t, ids.NodeID(1), placer.ChooseRemoval([]ids.NodeID{2, 1, 3}, 0))
 	_, err := placer.PlaceLog(5)
 	require.ErrorIs(t, err, ErrTooFewNodes)
-}
-
-func TestRebalancingEndsEven(t *testing.T) {
-	for _, test := range []struct{ before, after, zoneCount int }{{3, 4, 1}, {6, 12, 1}, {6, 12, 3}, {30, 60, 3}, {30, 60, 1}, {59, 60, 1}} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			nodes := newNodes(test.after, 1)
-			for i := range nodes {
-				nodes[i].Zone = fmt.Sprint(i % test.zoneCount)
-			}
-			logs := placeLogs(t, NewPlacer(nodes[:test.before]), 2000, 3)
-			placer := NewPlacer(nodes)
-			for _, members := range logs {
-				placer.AddLog(members)
-			}
-			moveCount := 0
-			for previousCount := -1; moveCount != previousCount; {
-				previousCount = moveCount
-				require.Less(t, moveCount, 3*len(logs), "more moves than replicas")
-				for _, members := range logs {
-					if move, found := placer.ChooseRebalance(members); found {
-						placer.RemoveLog(members)
-						members[slices.Index(members, move.From)] = move.To
-						placer.AddLog(members)
-						moveCount++
-					}
-				}
-			}
-			actual, mean := measureLayout(t, nodes, logs), 3*len(logs)/test.after
-			t.Logf("%d moves, replicas %d to %d, peers %d", moveCount, slices.Min(actual.replicaCounts), slices.Max(actual.replicaCounts), actual.maxPeerCount)
-			require.InEpsilon(t, mean, slices.Min(actual.replicaCounts), 0.15)
-			require.InEpsilon(t, mean, slices.Max(actual.replicaCounts), 0.15)
-			require.Equal(t, (2+test.zoneCount)/test.zoneCount, actual.maxPerZone)
-		})
-	}
 }
