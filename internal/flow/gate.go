@@ -53,11 +53,12 @@ type Gate struct {
 	// commitRate and capacity, its recent maximum, are in bytes per second.
 	commitRate, capacity float64
 	// baseDelays has the lowest mean commit delay of the current and of the previous probe interval.
-	baseDelays      [2]time.Duration
-	probeNumber     int64
-	probeEndTime    time.Duration
-	allowedDelay    time.Duration
-	overloadEndTime time.Duration
+	baseDelays   [2]time.Duration
+	probeNumber  int64
+	probeEndTime time.Duration
+	allowedDelay time.Duration
+	// overloadEndTime follows the last refusal, and queueEndTime the last one with a long commit delay.
+	overloadEndTime, queueEndTime time.Duration
 }
 
 // NewGate returns the gate of a node with the given limits.
@@ -72,6 +73,9 @@ func NewGate(limits Limits) *Gate {
 
 // LimitBytes returns the current limit.
 func (g *Gate) LimitBytes() int64 { return g.limitBytes }
+
+// IsOverloaded reports whether the gate has recently refused appends because commits were queueing.
+func (g *Gate) IsOverloaded(now time.Duration) bool { return now < g.queueEndTime }
 
 // Admit takes charge and returns true, or refuses it. The logs that hold the most are refused first.
 func (g *Gate) Admit(now time.Duration, charge Charge) bool {
@@ -125,6 +129,9 @@ func (g *Gate) Update(now time.Duration, wallClock int64) {
 		g.capacity *= 1 - float64(step)/float64(capacityDecayTime)
 		// While the queue shrinks, half of the capacity remains for new appends.
 		g.allowedDelay = max(g.allowedDelay-step/2, targetDelay)
+	}
+	if isSaturated {
+		g.queueEndTime = g.overloadEndTime
 	}
 	if delay > burstDelay {
 		g.capacity = g.commitRate

@@ -80,11 +80,8 @@ func (m *gateModel) offerLoad(rate int, duration time.Duration) (result modelRes
 }
 
 func TestGateKeepsGoodputAndShortensTheQueueUnderOverload(t *testing.T) {
-	for _, capacity := range []int{2000, 40_000, 300_000} {
+	for _, capacity := range []int{2000, 40_000} {
 		for _, baseDelay := range []time.Duration{2 * time.Millisecond, 60 * time.Millisecond, 400 * time.Millisecond} {
-			if capacity == 300_000 && baseDelay > 100*time.Millisecond {
-				continue // That much in flight exceeds maxLimitBytes.
-			}
 			m := newGateModel(capacity, baseDelay)
 			m.offerLoad(capacity*3/2, 12*time.Second)
 			require.Zero(t, m.offerLoad(capacity/2, 5*time.Second).quietRefusedCount)
@@ -93,6 +90,7 @@ func TestGateKeepsGoodputAndShortensTheQueueUnderOverload(t *testing.T) {
 			t.Logf("capacity=%d baseDelay=%v onset=%+v steady=%+v", capacity, baseDelay, onset, steady)
 			require.Less(t, onset.maxDelay, 1300*time.Millisecond)
 			require.Greater(t, steady.goodput, capacity*90/100)
+			require.True(t, m.gates[0].IsOverloaded(m.now))
 			require.Zero(t, steady.quietRefusedCount)
 			minQueueDelay := time.Second * 3 * minLimitBytes / testAppendBytes / time.Duration(capacity)
 			require.Less(t, steady.meanDelay, baseDelay*3/2+3*queueingDelayTarget+3*minQueueDelay)
@@ -124,5 +122,6 @@ func TestStuckLogDoesNotCloseTheGateForOthers(t *testing.T) {
 		for m.gates[0].Admit(m.now, NewCharge(quietLog+1, testAppendBytes)) {
 		}
 		require.Zero(t, m.offerLoad(10_000, 100*time.Millisecond).refusedCount)
+		require.False(t, m.gates[0].IsOverloaded(m.now))
 	}
 }

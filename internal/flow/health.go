@@ -5,6 +5,8 @@ import "time"
 const (
 	// slowFsyncDelay is well above the fsync of a busy healthy disk.
 	slowFsyncDelay = 100 * time.Millisecond
+	// HungFsyncDelay is beyond the fsync of a saturated disk.
+	HungFsyncDelay = 5 * time.Second
 	// slowApplyDelay is the wait for apply at which a node is known to be falling behind.
 	slowApplyDelay = 2 * time.Second
 	// SlowBacklogPercent is the part of a backlog limit past which a leader looks for a successor.
@@ -21,6 +23,8 @@ type Health struct {
 	BacklogPercent int
 	// DiskFull means that only the space reserved for votes and deletes is left.
 	DiskFull bool
+	// Overloaded is the local node's Gate.IsOverloaded. Peers do not report it.
+	Overloaded bool
 	// Unavailable means that the node is suspected, unknown, or shutting down.
 	Unavailable bool
 }
@@ -30,8 +34,11 @@ func (h Health) IsDegraded() bool {
 	return h.HasDiskFault() || h.IsApplyBehind()
 }
 
-// HasDiskFault reports whether the node's disk is slow or full.
-func (h Health) HasDiskFault() bool { return h.DiskFull || h.FsyncDelay >= slowFsyncDelay }
+// HasDiskFault reports whether the node's disk is slow or full. One slow disk does not delay commits, so under
+// overload the other disks are saturated too, and their fsync times only take turns at being the longest.
+func (h Health) HasDiskFault() bool {
+	return h.DiskFull || h.FsyncDelay >= HungFsyncDelay || h.FsyncDelay >= slowFsyncDelay && !h.Overloaded
+}
 
 // IsApplyBehind reports whether the node applies more slowly than its logs commit.
 func (h Health) IsApplyBehind() bool {

@@ -58,3 +58,9 @@ func (g *admissionGate) getLimitBytes() int64 {
 	defer g.mutex.Unlock()
 	return g.gate.LimitBytes()
 }
+
+func (g *admissionGate) isOverloaded(now time.Duration) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.gate.IsOverloaded(now)
+}

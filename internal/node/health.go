@@ -76,9 +76,11 @@ func (n *Node) refreshHealth() flow.Health {
 			table[peer] = health
 		}
 	}
-	table[n.config.NodeID] = convertHealth(n.measureHealth())
+	local := convertHealth(n.measureHealth())
+	local.Overloaded = n.gate.isOverloaded(n.now())
+	table[n.config.NodeID] = local
 	n.health.Store(&table)
-	return table[n.config.NodeID]
+	return local
 }
 
 func (n *Node) handlePeerChange(peer ids.NodeID, status liveness.PeerStatus) {

@@ -28,8 +28,6 @@ const (
 	// diskHoldDuration is the same for slow fsyncs. When all disks are saturated, their delays vary by more than any
 	// margin, and a successor needs so long to persist its vote that the transfer ends in an election.
 	diskHoldDuration = 3 * time.Second
-	// hungFsyncDelay ends that hold.
-	hungFsyncDelay = 5 * time.Second
 	// healthierRatio is how many times smaller a successor's backlog must be.
 	healthierRatio = 4
 )
@@ -132,7 +130,7 @@ func (r *Replica) checkLeaderSpeed(now time.Duration) {
 		if !slices.ContainsFunc(r.getFollowers(), func(f raft.FollowerStatus) bool { return !r.host.GetHealth(f.ID.Node()).HasDiskFault() }) {
 			l.diskHoldEndTime = now + diskHoldDuration
 		}
-		isHeld := now < l.diskHoldEndTime && !health.DiskFull && health.FsyncDelay < hungFsyncDelay
+		isHeld := now < l.diskHoldEndTime && !health.DiskFull && health.FsyncDelay < flow.HungFsyncDelay
 		if !isHeld && now >= l.nextTransferTime && r.core.Transferee() == 0 && (health.HasDiskFault() || now >= l.drainEndTime) {
 			target := r.selectSuccessor(func(follower *raft.FollowerStatus) bool { return r.isHealthier(follower, health, isBacklogged) })
 			if target != 0 && r.TransferLeadership(target) == nil {
