@@ -183,7 +183,8 @@ func (v *survey) viewLog(log *catalog.Log) *logView {
 	}
 	for _, status := range view.replicas {
 		if status.State != stateUnreachable {
-			status.LagBytes = view.newest.CommittedBytes - min(status.AppliedBytes, view.newest.CommittedBytes)
+			importedBytes := replica.EstimateImportedBytes(status.Recovery.GetPositionByte(), view.newest.AppliedBytes, view.newest.StreamEndByte)
+			status.LagBytes = view.newest.CommittedBytes - min(max(status.AppliedBytes, importedBytes), view.newest.CommittedBytes)
 			status.LagEntries = view.newest.CommitIndex - min(status.AppliedIndex, view.newest.CommitIndex)
 		}
 		if status.Recovery != nil {

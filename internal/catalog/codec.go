@@ -35,7 +35,9 @@ func codeState(c *coder, state *State, nodes *[]*Node, logs *[]*Log, tokens *[]*
 }
 
 // Encode returns the delta's disk and wire form.
-func (d *Delta) Encode() []byte { return encodeFields(len(d.PutLogs), func(c *coder) { codeDelta(c, d) }) }
+func (d *Delta) Encode() []byte {
+	return encodeFields(len(d.PutLogs), func(c *coder) { codeDelta(c, d) })
+}
 
 // DecodeDelta is the inverse of Delta.Encode.
 func DecodeDelta(data []byte) (*Delta, error) {

@@ -82,7 +82,7 @@ func (c replicaCollector) Collect(samples chan<- prometheus.Metric) {
 // addGaugeValues builds a status only if the replica has had an input, so that idle logs keep a scrape cheap.
 func (h *hostedReplica) addGaugeValues(totals *gaugeValues) {
 	if !h.hasCurrentGauges {
-		status := h.replica.Status()
+		status := h.getStatus()
 		for i := range replicaGauges {
 			h.gaugeValues[i] = replicaGauges[i].measure(&status)
 		}

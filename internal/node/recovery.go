@@ -26,7 +26,9 @@ func (h *hostedReplica) CancelRecovery() { h.shard.node.snapshots.CancelRecovery
 func (n *Node) reportRecoveryProgress() {
 	for _, progress := range n.snapshots.ListProgress() {
 		if hosted := n.findReplica(progress.Log); hosted != nil {
-			hosted.post(func(r *replica.Replica) { r.OnRecoveryProgress(uint64(progress.TransferRate), progress.RemainingBytes) })
+			hosted.post(func(r *replica.Replica) {
+				r.OnRecoveryProgress(uint64(progress.TransferRate), progress.PositionByte, progress.RemainingBytes)
+			})
 		}
 	}
 }

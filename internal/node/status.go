@@ -42,12 +42,12 @@ func (n *Node) ReplicaStatuses(logs ...ids.LogID) []ReplicaStatus {
 		_ = s.call(func() {
 			if len(logs) == 0 {
 				for log, hosted := range s.replicas {
-					statuses = append(statuses, ReplicaStatus{Status: hosted.replica.Status(), Log: log})
+					statuses = append(statuses, ReplicaStatus{Status: hosted.getStatus(), Log: log})
 				}
 			}
 			for _, log := range logs {
 				if hosted := s.replicas[log]; hosted != nil {
-					statuses = append(statuses, ReplicaStatus{Status: hosted.replica.Status(), Log: log})
+					statuses = append(statuses, ReplicaStatus{Status: hosted.getStatus(), Log: log})
 				}
 			}
 		})
@@ -60,6 +60,22 @@ func (n *Node) ReplicaStatuses(logs ...ids.LogID) []ReplicaStatus {
 		status.Recovery = n.findRecovery(status.Log)
 	}
 	return statuses
+}
+
+// getStatus returns the replica's status, in which a follower's lag excludes what its snapshot transfer has copied.
+func (h *hostedReplica) getStatus() replica.Status {
+	status := h.replica.Status()
+	for i := range status.Followers {
+		follower := &status.Followers[i]
+		if follower.ImportedByte == 0 {
+			continue
+		}
+		if applied, err := h.shard.node.engine.Status(h.log); err == nil {
+			importedBytes := replica.EstimateImportedBytes(follower.ImportedByte, status.AppliedBytes, applied.EndByte)
+			follower.LagBytes = min(follower.LagBytes, status.CommittedBytes-min(importedBytes, status.CommittedBytes))
+		}
+	}
+	return status
 }
 
 // ComputeHash waits until the replica has applied appliedIndex, verifies its retained bytes on disk, and returns

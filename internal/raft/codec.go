@@ -36,7 +36,7 @@ func AppendMessage(buffer []byte, m *Message) []byte {
 		}
 	case MessageAppendResponse:
 		buffer = appendUvarints(buffer, m.HintIndex, m.HintTerm, uint64(m.Credit.Bytes), uint64(m.Credit.Entries),
-			m.Status.Applied, m.Status.Checkpointed)
+			m.Status.Applied, m.Status.Checkpointed, m.Status.ImportedByte)
 		buffer = append(buffer, m.Status.Health)
 	}
 	return buffer
@@ -69,7 +69,7 @@ func DecodeMessage(data []byte, m *Message) (rest []byte, err error) {
 	case m.Type == MessageAppendResponse:
 		m.HintIndex, m.HintTerm = d.readUvarint(), d.readUvarint()
 		m.Credit = Credit{int64(d.readUvarint()), int64(d.readUvarint())}
-		m.Status = LocalStatus{Applied: d.readUvarint(), Checkpointed: d.readUvarint(), Health: d.readByte()}
+		m.Status = LocalStatus{Applied: d.readUvarint(), Checkpointed: d.readUvarint(), ImportedByte: d.readUvarint(), Health: d.readByte()}
 	}
 	if d.truncated {
 		return nil, fmt.Errorf("%w: %v message is truncated at %d bytes", ErrMalformed, m.Type, len(data))

@@ -72,6 +72,8 @@ func (c Credit) Covers(other Credit) bool {
 type LocalStatus struct {
 	Applied      uint64
 	Checkpointed uint64 // durably applied index
+	// ImportedByte is the stream position that a running snapshot transfer has reached, or 0.
+	ImportedByte uint64
 	// Health is 0 for a healthy replica; higher is slower. The core forwards it to the leader, and
 	// delays the campaign of a replica whose Health is not 0.
 	Health uint8

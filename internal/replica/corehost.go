@@ -36,7 +36,10 @@ func (h *coreHost) AvailableCredit(useReserve bool) raft.Credit {
 }
 
 func (h *coreHost) LocalStatus() raft.LocalStatus {
-	return raft.LocalStatus{Applied: h.apply.appliedIndex, Checkpointed: h.apply.checkpointIndex, Health: (*Replica)(h).getHealthHint()}
+	return raft.LocalStatus{
+		Applied: h.apply.appliedIndex, Checkpointed: h.apply.checkpointIndex, ImportedByte: h.recovery.importedByte,
+		Health: (*Replica)(h).getHealthHint(),
+	}
 }
 
 func (h *coreHost) IsSuspected(node ids.NodeID) bool { return slices.Contains(h.suspectedNodes, node) }

@@ -234,6 +234,8 @@ func (m *testMember) transfer(bytesPerSecond int64) {
 		m.recovery = nil
 		m.drive(func(r *Replica) { r.OnSnapshotReady(source.createCheckpoint(), source.keys) })
 	} else if m.Now()%time.Second == 0 {
-		m.drive(func(r *Replica) { r.OnRecoveryProgress(uint64(bytesPerSecond), endBytes-m.importedBytes) })
+		m.drive(func(r *Replica) {
+			r.OnRecoveryProgress(uint64(bytesPerSecond), m.importedBytes, endBytes-m.importedBytes)
+		})
 	}
 }

@@ -17,6 +17,8 @@ type recoveryState struct {
 	pauseCount uint64
 	// rateHint is the health hint that carries the rate of a long transfer, or zero.
 	rateHint uint8
+	// importedByte is the stream position that the running transfer has reached, or zero.
+	importedByte uint64
 
 	// installing is the argument of OnSnapshotReady during that call.
 	installing      *Checkpoint
@@ -42,7 +44,7 @@ func (r *Replica) updateRecovery() {
 	}
 	state.request, state.leader = request, leader
 	if request.TargetIndex == 0 {
-		state.rateHint = 0
+		state.rateHint, state.importedByte = 0, 0
 		r.host.CancelRecovery()
 		return
 	}
@@ -57,7 +59,7 @@ func (r *Replica) updateRecovery() {
 // OnSnapshotReady reports that the store durably covers checkpoint. Host.FinishInstall follows.
 func (r *Replica) OnSnapshotReady(checkpoint Checkpoint, keys []sequencer.Key) {
 	// The transfer has ended. Flush starts another if the leader still asks for one.
-	r.recovery.request, r.recovery.rateHint = raft.Recovery{}, 0
+	r.recovery.request, r.recovery.rateHint, r.recovery.importedByte = raft.Recovery{}, 0, 0
 	if checkpoint.Index <= r.apply.appliedIndex || r.recovery.isInstalling || r.isLeader() || r.core.IsForeignTerm(checkpoint.Term) {
 		r.host.FinishInstall(false)
 		return

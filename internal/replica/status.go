@@ -77,6 +77,15 @@ type FollowerStatus struct {
 	MatchIndex, AppliedIndex uint64
 	// LagEntries is the leader's commit index minus AppliedIndex. LagBytes is estimated from it.
 	LagEntries, LagBytes uint64
+	// ImportedByte is the stream position that the follower's snapshot transfer has reached, or zero. LagBytes does
+	// not account for it; see EstimateImportedBytes.
+	ImportedByte uint64
+}
+
+// EstimateImportedBytes converts the stream position of a snapshot transfer to the unit of Status.AppliedBytes,
+// which excludes the frames' headers. It scales by a replica that stores appliedBytes in streamBytes.
+func EstimateImportedBytes(positionByte, appliedBytes, streamBytes uint64) uint64 {
+	return uint64(float64(min(positionByte, streamBytes)) / float64(max(streamBytes, 1)) * float64(appliedBytes))
 }
 
 // Status returns a copy of the replica's state.
@@ -139,7 +148,7 @@ func (r *Replica) addFollowerStatuses(status *Status) {
 		status.Followers = append(status.Followers, FollowerStatus{
 			ID: follower.ID, Role: getMemberRole(status.Configuration, follower.ID), State: flowStates[follower.State],
 			Suspected: !follower.Reachable, MatchIndex: follower.Match, AppliedIndex: follower.Applied,
-			LagEntries: status.CommitIndex - appliedIndex, LagBytes: lagBytes,
+			LagEntries: status.CommitIndex - appliedIndex, LagBytes: lagBytes, ImportedByte: follower.ImportedByte,
 		})
 	}
 	status.HasSpare = !slices.ContainsFunc(healthy, func(lost ids.ReplicaID) bool {

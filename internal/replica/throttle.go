@@ -21,7 +21,8 @@ const (
 	// throttleShare is the part of the transfer rate R that writers get. Catch-up of S bytes then takes
 	// at most 4S/R. A log whose writers are slower than that is not affected.
 	throttleShare = 0.75
-	throttleBurst = 100 * time.Millisecond
+	// throttleBurst exceeds a client's backoff after busy, so that the tokens of that time are not lost.
+	throttleBurst = time.Second
 )
 
 func (r *Replica) getHealthHint() uint8 {
@@ -35,21 +36,25 @@ func (r *Replica) getHealthHint() uint8 {
 	return hintHealthy
 }
 
-// OnRecoveryProgress reports, about once a second, the transfer's rate and the bytes that it still lacks.
-func (r *Replica) OnRecoveryProgress(bytesPerSecond, remainingBytes uint64) {
+// OnRecoveryProgress reports, about once a second, the transfer's rate, its position in the stream, and the bytes
+// that it still lacks.
+func (r *Replica) OnRecoveryProgress(bytesPerSecond, positionByte, remainingBytes uint64) {
+	if r.recovery.request.TargetIndex == 0 {
+		return
+	}
 	var hint uint8
 	switch {
-	case r.recovery.request.TargetIndex == 0 || bytesPerSecond < minHintBytesPerSecond:
+	case bytesPerSecond < minHintBytesPerSecond:
 		// A stopped transfer gains nothing from slower writers.
 	case remainingBytes <= uint64(r.limits.ReplicaBacklog.Bytes):
 		// Near the end the rate follows the writers. Lifting the limit here would let them pull away again.
 		hint = r.recovery.rateHint
 	default:
 		steps := math.Log2(float64(bytesPerSecond)/minHintBytesPerSecond) * hintStepsPerDoubling
-		hint = uint8(min(hintFirstRate+steps, math.MaxUint8))
+		hint = uint8(min(hintFirstRate+math.Round(steps), math.MaxUint8))
 	}
-	if hint != r.recovery.rateHint {
-		r.recovery.rateHint = hint
+	if hint != r.recovery.rateHint || positionByte != r.recovery.importedByte {
+		r.recovery.rateHint, r.recovery.importedByte = hint, positionByte
 		r.core.ReportStatus()
 	}
 }
