@@ -50,8 +50,8 @@ type Load struct {
 	calls            sync.WaitGroup
 	requests         sync.Pool
 
-	acknowledgedCount atomic.Int64
-	firstRefusal      atomic.Pointer[error]
+	acknowledgedCount       atomic.Int64
+	firstRefusal, firstBusy atomic.Pointer[error]
 
 	readMutex sync.Mutex
 	// reads holds the timing and outcome of each read, in the form of an append.
@@ -170,6 +170,10 @@ func (a *appendRequest) recordOutcome(result client.AppendResult, err error) {
 	case history.Acknowledged:
 		load.acknowledgedCount.Add(1)
 		a.log.acknowledgedEnd.Store(result.Offset + 1)
+	case history.Busy:
+		if load.firstBusy.Load() == nil {
+			load.firstBusy.Store(new(err))
+		}
 	case history.Refused:
 		load.firstRefusal.CompareAndSwap(nil, new(err))
 	}

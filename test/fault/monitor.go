@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -159,6 +160,19 @@ func (r *Run) TrackCounter(metric string, nodes ...*Node) func() int64 {
 	return func() int64 { return r.FetchCounter(metric, nodes...) - initial }
 }
 
+// fetchGauge returns the current value of a gauge on node.
+func (r *Run) fetchGauge(metric string, node *Node) int64 {
+	r.monitor.sampleNode(node)
+	r.monitor.mutex.Lock()
+	defer r.monitor.mutex.Unlock()
+	for _, sample := range slices.Backward(r.monitor.samples) {
+		if sample.node == node.Name {
+			return int64(sample.values[metric])
+		}
+	}
+	return 0
+}
+
 func (r *Run) getPeak(metric string, nodes ...*Node) int64 {
 	if len(nodes) == 0 {
 		nodes = r.Cluster.Nodes
@@ -202,7 +216,7 @@ func (r *Run) writeTimeline() {
 	}
 	columns := []string{
 		metricNodeBacklogBytes, metricFollowerLagBytes, metricResidentBytes, metricWALBytes, metricCacheBytes,
-		metricRecovering, MetricSnapshotBytes, MetricElections, MetricTransfers, "weir_leaders",
+		metricRecovering, MetricSnapshotBytes, MetricElections, MetricTransfers, "weir_leaders", MetricPauses, "weir_admission_limit_bytes",
 	}
 	text := []byte("second,node,offered,missed,p50_ms,p99_ms," + strings.Join(columns, ",") + "\n")
 	r.monitor.mutex.Lock()

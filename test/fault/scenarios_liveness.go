@@ -117,6 +117,7 @@ func runHungDisk(r *Run) {
 	logs := r.CreateLogs(r.getMainLogCount(), 3)
 	load := r.StartMainLoad(logs)
 	a := r.FindLeader(logs[0])
+	ledLogs := r.ListLedLogs(a)
 	r.SetFaults(NewFsyncDelay(hungFsyncDelay), a)
 	failureTime := r.Now()
 	r.Sleep(r.SelectDuration(resumeLimit, time.Minute))
@@ -126,6 +127,7 @@ func runHungDisk(r *Run) {
 	r.RequireResume(load, failureTime)
 	r.ExpectNoMiss(load, Window{})
 	r.Note("latency", "%s", Summarize(Window{From: failureTime}, load).FormatLatency())
+	r.Note("the logs that the node led", "%s", Summarize(Window{From: failureTime, Logs: ledLogs}, load).FormatLatency())
 	r.CutPower(a)
 	r.Restart(a)
 }

@@ -9,9 +9,9 @@ func init() {
 	Register("steady-3", "the main job on 3 nodes with 3 replicas; creation time and idle CPU", func(r *Run) { runSteadyLoad(r, 3) })
 	Register("steady-5", "the main job on 5 nodes with 5 replicas", func(r *Run) { runSteadyLoad(r, 5) })
 	Register("sigkill", "SIGKILL of a node, which returns a minute later", func(r *Run) {
-		runNodeOutage(r, r.Kill, func(node *Node) { r.Restart(node) })
+		runNodeOutage(r, killWaitLimit, r.Kill, func(node *Node) { r.Restart(node) })
 	})
-	Register("sigstop", "SIGSTOP of a node, which returns a minute later", func(r *Run) { runNodeOutage(r, r.Suspend, r.Resume) })
+	Register("sigstop", "SIGSTOP of a node, which returns a minute later", func(r *Run) { runNodeOutage(r, stallWaitLimit, r.Suspend, r.Resume) })
 	Register("power-loss-all", "power loss on all nodes at once", runPowerLossOnAllNodes)
 }
 
@@ -83,7 +83,7 @@ func runSteadyLoad(r *Run, nodeCount int) {
 	r.RequireNoElection(countElections)
 }
 
-func runNodeOutage(r *Run, stop, start func(*Node)) {
+func runNodeOutage(r *Run, waitLimit time.Duration, stop, start func(*Node)) {
 	r.StartCluster(Settings{BacklogLimitBytes: r.getBacklogLimit()})
 	logs := r.CreateLogs(r.getMainLogCount(), 3)
 	load := r.StartMainLoad(logs)
@@ -101,7 +101,8 @@ func runNodeOutage(r *Run, stop, start func(*Node)) {
 	r.RequireResume(load, failureTime)
 	r.Note("outage, logs that the node led", "%s", Summarize(Window{From: failureTime, To: returnTime, Logs: ledLogs}, load).FormatLatency())
 	r.Note("outage, from 3 s after onset", "%s", Summarize(Window{From: failureTime + onsetAllowance, To: returnTime}, load).FormatLatency())
-	r.Note("catch-up", "%s", Summarize(Window{From: returnTime}, load).FormatLatency())
+	r.ExpectLongestWait(Summarize(Window{From: failureTime - Deadline, To: returnTime}, load), waitLimit, "in the outage")
+	r.ExpectLongestWait(Summarize(Window{From: returnTime}, load), waitLimit, "in the catch-up")
 }
 
 func runPowerLossOnAllNodes(r *Run) {

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -93,9 +94,9 @@ func runOneLogSlow(r *Run) {
 	r.RequireNoElection(countElections)
 }
 
-// offerLoad offers rate for duration from clients that neither retry nor shed, and returns the goodput after
-// the first third.
-func offerLoad(r *Run, rate int, duration time.Duration) (goodput float64, loads []*Load) {
+// offerLoad offers rate for duration from clients that neither retry nor shed, beside retryingRate from one that
+// retries. It returns the goodput after the first third, and the loads of the former.
+func offerLoad(r *Run, rate, retryingRate int, duration time.Duration) (goodput float64, loads []*Load) {
 	const ratePerClient = 75_000
 	clients := make([]*client.Client, (rate+ratePerClient-1)/ratePerClient)
 	for index := range clients {
@@ -105,12 +106,24 @@ func offerLoad(r *Run, rate int, duration time.Duration) (goodput float64, loads
 	for _, sender := range clients {
 		loads = append(loads, r.StartLoad(LoadOptions{Logs: r.Logs, Rate: rate / len(clients), Client: sender, IsUnordered: true}))
 	}
+	retryingLoad := r.StartLoad(LoadOptions{Logs: r.Logs, Rate: retryingRate})
 	startTime := r.Now()
 	r.Sleep(duration)
 	r.StopLoads()
-	goodput = MeasureGoodput(startTime+duration/3, startTime+duration, loads...)
+	steadyTime := startTime + duration/3
+	goodput = MeasureGoodput(steadyTime, startTime+duration, append(loads, retryingLoad)...)
 	statistics := Summarize(Window{}, loads...)
 	r.Note(fmt.Sprintf("offered %d/s", rate), "goodput %.0f/s; %s; %s", goodput, statistics.FormatOutcomes(), statistics.FormatLatency())
+	if statistics.Busy > 0 {
+		r.Note("after the first third", "%s", Summarize(Window{From: steadyTime}, loads...).FormatLatency())
+	}
+	if err := loads[0].firstBusy.Load(); err != nil {
+		r.Note("first busy error", "%v", *err)
+	}
+	if retryingRate > 0 {
+		retried := Summarize(Window{}, retryingLoad)
+		r.Target(retried.Acknowledged > 0 && retried.Late == 0, "a retrying client's acknowledgements are in time", "%s; %s", retried.FormatOutcomes(), retried.FormatLatency())
+	}
 	return goodput, loads
 }
 
@@ -122,16 +135,16 @@ func runOverload(r *Run) {
 		r.SetFaults(NewDiskLimit(3_000_000), r.Cluster.Nodes...)
 	}
 	peak := 0.0
-	for rate := Select(r, 1000, 80_000); ; rate = rate * 3 / 2 {
-		goodput, _ := offerLoad(r, rate, Select(r, 1500*time.Millisecond, 6*time.Second))
+	for rate := cmp.Or(r.Rate, Select(r, 1000, 80_000)); ; rate = rate * 3 / 2 {
+		goodput, _ := offerLoad(r, rate, 0, Select(r, 1500*time.Millisecond, 6*time.Second))
 		r.WaitUntilCaughtUp(r.getRecoveryTimeout(), r.Cluster.Nodes...)
 		if peak = max(peak, goodput); goodput < 0.9*float64(rate) {
 			break
 		}
 	}
-	countElections := r.TrackCounter(MetricElections)
+	countElections, countTransfers := r.TrackCounter(MetricElections), r.TrackCounter(MetricTransfers)
 	countBusy, countTimeouts := r.TrackCounter("weir_appends_busy_total"), r.TrackCounter("weir_appends_timed_out_total")
-	goodput, loads := offerLoad(r, max(int(3*peak), Select(r, 4500, 0)), r.SelectDuration(4*time.Second, 15*time.Second))
+	goodput, loads := offerLoad(r, max(int(3*peak), Select(r, 4500, 0)), int(peak/10), r.SelectDuration(4*time.Second, 15*time.Second))
 	statistics := Summarize(Window{}, loads...)
 	answeredCount := int64(statistics.Acknowledged+statistics.Late) + countBusy() + countTimeouts()
 	r.Target(statistics.Shed == 0 && answeredCount*10 >= int64(statistics.Offered)*9, "the servers answer >= 90% of the offered load", "%d of %d; max send lag %v",
@@ -139,6 +152,6 @@ func runOverload(r *Run) {
 	r.Target(goodput >= 0.9*peak, "goodput >= 90% of the peak", "%.0f/s = %.0f%% of %.0f/s", goodput, 100*goodput/peak, peak)
 	r.Target(statistics.Late == 0, "acknowledged appends meet their deadline", "%d late", statistics.Late)
 	r.expectBusy(statistics)
-	r.Note("elections", "%d", countElections())
+	r.Note("leader changes", "%d elections, %d transfers", countElections(), countTransfers())
 	r.ClearFaults(r.Cluster.Nodes...)
 }

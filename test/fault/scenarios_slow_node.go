@@ -11,7 +11,7 @@ func init() {
 	Register("s1-worst", "one node applies nothing and cannot take snapshots; one log", func(r *Run) { runStoppedApply(r, 1) })
 	Register("s1-worst-many-logs", "the same with 2,000 logs", func(r *Run) { runStoppedApply(r, r.getMainLogCount()) })
 	Register("s3", "one node applies a tenth of the load", func(r *Run) { runSlowApply(r, Settings{BacklogLimitBytes: r.getBacklogLimit()}) })
-	Register("s3-small-limits", "the same with limits at which hundreds of replicas pause together", runSlowApplyWithSmallLimits)
+	Register("s3-small-limits", "the same with small limits and, for a while, a slow disk, so that hundreds of replicas pause together", runSlowApplyWithSmallLimits)
 	Register("paused-follower-needed", "the other follower dies while one is paused", runPausedFollowerNeeded)
 }
 
@@ -27,16 +27,18 @@ type degradation struct {
 	lagBytes int64
 }
 
-// degradeLeader gives faults to the leader of the busiest log for duration, waits under load until it has
-// recovered, and reports the outcomes.
-func degradeLeader(r *Run, logCount int, duration time.Duration, faults *Faults) *degradation {
+// degradeLeader gives the leader of the busiest log each of phases for an equal part of duration, waits under load
+// until it has recovered, and reports the outcomes.
+func degradeLeader(r *Run, logCount int, duration time.Duration, phases ...*Faults) *degradation {
 	logs := r.CreateLogs(logCount, 3)
 	d := &degradation{load: r.StartMainLoad(logs), node: r.FindLeader(logs[0])}
 	d.ledLogs = r.ListLedLogs(d.node)
 	countElections := r.TrackCounter(MetricElections)
 	onsetTime := r.Now()
-	r.SetFaults(faults, d.node)
-	r.Sleep(duration)
+	for _, faults := range phases {
+		r.SetFaults(faults, d.node)
+		r.Sleep(duration / time.Duration(len(phases)))
+	}
 	d.window, d.lagBytes = Window{From: onsetTime + onsetAllowance, To: r.Now()}, r.MeasureLagBytes(d.node)
 	r.Note("end of the fault", "%s is %.2f GB behind and leads %d logs, %d before", d.node.Name, float64(d.lagBytes)/1e9, len(r.ListLedLogs(d.node)), len(d.ledLogs))
 	r.ClearFaults(d.node)
@@ -61,7 +63,10 @@ func (d *degradation) expectLatency(r *Run) {
 
 func runFsyncStall(r *Run, logCount int) {
 	r.StartCluster(Settings{BacklogLimitBytes: r.getBacklogLimit()})
-	degradeLeader(r, logCount, r.SelectDuration(4*time.Second, 5*time.Minute), NewFsyncDelay(fsyncStall)).expectLatency(r)
+	d := degradeLeader(r, logCount, r.SelectDuration(4*time.Second, 5*time.Minute), NewFsyncDelay(fsyncStall))
+	d.expectLatency(r)
+	r.ExpectLongestWait(Summarize(Window{From: d.window.From - onsetAllowance - Deadline}, d.load), stallWaitLimit, "recovery included")
+	r.Note("pauses on the slow node", "%d", r.FetchCounter(MetricPauses, d.node))
 }
 
 func runStoppedApply(r *Run, logCount int) {
@@ -79,9 +84,10 @@ func runStoppedApply(r *Run, logCount int) {
 	r.Note("the logs that the node led", "%s", d.summarizeLedLogs().FormatLatency())
 }
 
-func runSlowApply(r *Run, settings Settings) *degradation {
+func runSlowApply(r *Run, settings Settings, laterPhases ...*Faults) *degradation {
 	r.StartCluster(settings)
-	d := degradeLeader(r, r.getMainLogCount(), r.SelectDuration(6*time.Second, 2*time.Minute), NewApplyLimit(r.getMainRate()*RecordBytes/10))
+	phases := append([]*Faults{NewApplyLimit(r.getMainRate() * RecordBytes / 10)}, laterPhases...)
+	d := degradeLeader(r, r.getMainLogCount(), r.SelectDuration(time.Duration(len(phases))*6*time.Second, 2*time.Minute), phases...)
 	d.expectLatency(r)
 	reads := d.load.SummarizeReads(d.window)
 	r.ExpectLatency(reads, 20*time.Millisecond, "leader reads")
@@ -90,10 +96,14 @@ func runSlowApply(r *Run, settings Settings) *degradation {
 	return d
 }
 
+// runSlowApplyWithSmallLimits also limits the slow node's disk in the middle third. A snapshot of a small log
+// otherwise ends within milliseconds, so that thousands of pauses hardly overlap. In the last third, all the paused
+// replicas recover together while apply is still slow.
 func runSlowApplyWithSmallLimits(r *Run) {
-	d := runSlowApply(r, Settings{BacklogLimitBytes: 2 * MiB, BacklogLimitEntries: Select[int64](r, 200, 1000)})
-	pauseCount := r.FetchCounter(MetricPauses, d.node)
-	r.Require(pauseCount >= Select[int64](r, 1, 200), "replicas pause (P4)", "%d pauses", pauseCount)
+	settings := Settings{BacklogLimitBytes: 2 * MiB, BacklogLimitEntries: Select[int64](r, 200, 1000)}
+	d := runSlowApply(r, settings, NewDiskLimit(r.getMainRate()*RecordBytes/Select(r, 10, 2)), NewDiskLimit(0))
+	pausedCount, expectedCount := r.getPeak(metricRecovering, d.node), Select[int64](r, 3, 200)
+	r.Require(pausedCount >= expectedCount, fmt.Sprintf(">= %d replicas are paused together (P4)", expectedCount), "%d", pausedCount)
 }
 
 func runPausedFollowerNeeded(r *Run) {

@@ -2,8 +2,6 @@ package fault
 
 import (
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -25,6 +23,8 @@ type catchUp struct {
 	load    *Load
 	// loadBytes is W, the payload bytes per second of load.
 	loadBytes int
+	// initialBytes is S, the size of the log when C starts.
+	initialBytes uint64
 }
 
 // fillLog appends at least sizeBytes to log, faster than the main load would.
@@ -48,43 +48,57 @@ func prepareCatchUp(r *Run, fillTime time.Duration, nodeArguments ...string) *ca
 
 // startReceiver starts C with its disk limited to diskBytes per second, and returns S/(R - W).
 func (u *catchUp) startReceiver(r *Run, diskBytes int) time.Duration {
-	sizeBytes := r.FetchReplica(u.a, u.log).GetCommittedBytes()
+	u.initialBytes = r.FetchReplica(u.a, u.log).GetCommittedBytes()
 	r.RestartWithFaults(u.c, NewDiskLimit(diskBytes))
-	r.Note("catch-up begins", "S=%.3f GB R=%.1f MB/s W=%.1f MB/s", float64(sizeBytes)/1e9, float64(diskBytes)/1e6, float64(u.loadBytes)/1e6)
-	return time.Duration(float64(sizeBytes) / float64(diskBytes-u.loadBytes) * float64(time.Second))
+	r.Note("catch-up begins", "S=%.3f GB R=%.1f MB/s W=%.1f MB/s", float64(u.initialBytes)/1e9, float64(diskBytes)/1e6, float64(u.loadBytes)/1e6)
+	return time.Duration(float64(u.initialBytes) / float64(diskBytes-u.loadBytes) * float64(time.Second))
 }
 
-// checkReceivedBytes compares the bytes that C received by snapshot with the size of its segments and
-// indexes. Those include about a second of appends that arrived by replication after the transfer.
-func (u *catchUp) checkReceivedBytes(r *Run) {
+// waitUntilReplicating waits until C has installed its snapshots, and compares the bytes that it received with the
+// length of its stream at that moment. Indexes are rebuilt by the receiver, so they add to neither.
+func (u *catchUp) waitUntilReplicating(r *Run) {
 	var neededBytes int64
-	r.CheckError(filepath.WalkDir(u.c.DataDirectory+"/", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || filepath.Ext(path) != ".seg" && filepath.Ext(path) != ".idx" {
-			return err
+	for deadline := r.Now() + r.getRecoveryTimeout(); ; r.Sleep(20 * time.Millisecond) {
+		replica := r.FetchReplica(u.c, u.log)
+		if replica.GetState() == "replicating" && replica.GetAppliedBytes() >= u.initialBytes {
+			neededBytes = int64(replica.GetStreamEndByte())
+			break
 		}
-		info, err := entry.Info()
-		if err == nil {
-			neededBytes += info.Size()
+		if r.Now() > deadline {
+			r.Fatalf("%s does not replicate after timeout=%v: replica=%v", u.c.Name, r.getRecoveryTimeout(), replica)
 		}
-		return err
-	}), "measure the segments and indexes")
+	}
 	receivedBytes := r.FetchCounter(MetricSnapshotBytes, u.c)
 	excessPercent := 100 * float64(receivedBytes-neededBytes) / float64(neededBytes)
-	r.Require(receivedBytes > 0 && excessPercent <= 2, "bytes received exceed bytes needed by <= 2% (I7)",
-		"%+.2f%%: %s received, %s stored", excessPercent, formatMiB(receivedBytes), formatMiB(neededBytes))
+	// A large deficit would mean that the counter misses bytes.
+	r.Require(excessPercent >= -10 && excessPercent <= 2, "bytes received exceed bytes needed by <= 2% (I7)",
+		"%+.2f%%: %s received, %s needed", excessPercent, formatMiB(receivedBytes), formatMiB(neededBytes))
+	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), u.c)
+}
+
+// fetchLagBytes returns the lag of C as `weir log describe` reports it.
+func (u *catchUp) fetchLagBytes(r *Run) int64 {
+	description, err := Call(r, r.GetAdminService(u.a).DescribeLog, &weirv1.DescribeLogRequest{Name: u.log.Name})
+	r.CheckError(err, "describe the log")
+	index := slices.IndexFunc(description.Replicas, func(replica *weirv1.ReplicaStatus) bool { return replica.Node == u.c.Name })
+	return int64(description.Replicas[index].LagBytes)
 }
 
 // getDiskLimit returns R for S2: 100 MB/s at full size.
 func getDiskLimit(r *Run) int { return r.getMainRate() * 2500 }
 
 func runInterruptedCatchUp(r *Run) {
-	u := prepareCatchUp(r, r.SelectDuration(12*time.Second, 489*time.Second))
+	// The kill loses the chunk that is being written, so 2% of the log must exceed one chunk.
+	u := prepareCatchUp(r, r.SelectDuration(20*time.Second, 489*time.Second))
 	diskBytes := getDiskLimit(r)
 	startTime := r.Now()
 	idealTime := u.startReceiver(r, diskBytes)
 	sleepUntil := func(percent time.Duration) { r.Sleep(startTime + idealTime*percent/100 - r.Now()) }
 
 	sleepUntil(30)
+	describedLag, metricLag := u.fetchLagBytes(r), r.fetchGauge(metricFollowerLagBytes, r.FindLeader(u.log, u.a, u.b))
+	r.Target(max(describedLag, metricLag) < int64(u.initialBytes), "the reported lag falls during the transfer", "%s in the API and %s in the metric, from %s",
+		formatMiB(describedLag), formatMiB(metricLag), formatMiB(int64(u.initialBytes)))
 	r.Kill(u.c)
 	r.RestartWithFaults(u.c, NewDiskLimit(diskBytes))
 
@@ -105,9 +119,8 @@ func runInterruptedCatchUp(r *Run) {
 	r.TransferLeader(u.log, nextLeader)
 	r.Note("leader changed", "%s", nextLeader.Name)
 
-	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), u.c)
+	u.waitUntilReplicating(r)
 	elapsed := r.Now() - startTime
-	u.checkReceivedBytes(r)
 	pauseCount := r.TrackCounter(MetricPauses, u.c)
 	r.Sleep(Select(r, 0, 10*time.Second))
 	r.StopLoads()
@@ -135,14 +148,11 @@ func runDivergingCatchUp(r *Run, isThrottled bool) {
 			return err
 		})
 	}
-	// The reported lag falls only when a round of the transfer is installed, so it would hide the progress.
-	measureRemainingBytes := func() int64 {
-		return int64(r.FetchReplica(u.a, u.log).GetCommittedBytes()) - r.FetchCounter(MetricSnapshotBytes, u.c)
-	}
-	window, initialLag := Window{From: r.Now()}, measureRemainingBytes()
+	window, initialLag := Window{From: r.Now()}, u.fetchLagBytes(r)
+	countReceivedBytes := r.TrackCounter(MetricSnapshotBytes, u.c)
 	r.Sleep(r.SelectDuration(4*time.Second, 90*time.Second))
 	window.To = r.Now()
-	finalLag := measureRemainingBytes()
+	finalLag, transferRate := u.fetchLagBytes(r), float64(countReceivedBytes())/(window.To-window.From).Seconds()
 	status, _ := r.RunCommand("status") // The exit code may reflect the degraded state.
 	r.Note("weir status", "\n%s", status)
 	r.ClearFaults(u.c)
@@ -150,9 +160,12 @@ func runDivergingCatchUp(r *Run, isThrottled bool) {
 	r.StopLoads()
 
 	statistics := Summarize(window, u.load)
-	r.Note("writers", "%.0f of %d appends/s; %s", MeasureGoodput(window.From, window.To, u.load), u.load.Rate, statistics.FormatLatency())
+	goodput := MeasureGoodput(window.From, window.To, u.load)
+	share := goodput * RecordBytes / transferRate
+	r.Note("writers", "%.0f of %d appends/s; %s", goodput, u.load.Rate, statistics.FormatLatency())
 	lagChange := fmt.Sprintf("%s to %s in %.0f s", formatMiB(initialLag), formatMiB(finalLag), (window.To - window.From).Seconds())
 	if isThrottled {
+		r.Target(share >= 0.65 && share <= 0.85, "the writers get about 0.75 R", "%.2f x %.1f MB/s", share, transferRate/1e6)
 		r.Target(finalLag < initialLag, "the lag shrinks", "%s", lagChange)
 		r.Require(Summarize(Window{}, u.load).Busy > 0, "the writers get busy", "%s", statistics.FormatOutcomes())
 	} else {
@@ -163,12 +176,10 @@ func runDivergingCatchUp(r *Run, isThrottled bool) {
 
 func runSnapshotOutlastsLog(r *Run) {
 	u := prepareCatchUp(r, r.SelectDuration(10*time.Second, time.Minute))
-	initialBytes := r.FetchReplica(u.a, u.log).GetCommittedBytes()
 	u.startReceiver(r, getDiskLimit(r))
-	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), u.c)
-	u.checkReceivedBytes(r)
+	u.waitUntilReplicating(r)
 	// Under I2, the leader has truncated its log at least once for each backlog limit that it committed.
-	limitCount := float64(r.FetchReplica(u.a, u.log).GetCommittedBytes()-initialBytes) / float64(r.getBacklogLimit())
+	limitCount := float64(r.FetchReplica(u.a, u.log).GetCommittedBytes()-u.initialBytes) / float64(r.getBacklogLimit())
 	r.Require(limitCount >= 2, "the transfer spans several truncations", "the log grew by %.1f backlog limits", limitCount)
 	r.StopLoads()
 	r.ExpectNoMiss(u.load, Window{})

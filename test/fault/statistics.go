@@ -15,6 +15,8 @@ import (
 const (
 	// resumeLimit is the bound of P5.
 	resumeLimit = 5 * time.Second
+	// killWaitLimit bounds an append's wait when a node is killed, and stallWaitLimit when it is frozen or slow.
+	killWaitLimit, stallWaitLimit = 300 * time.Millisecond, 1200 * time.Millisecond
 	// onsetAllowance is the time after a fault begins that latency targets exclude.
 	onsetAllowance = 3 * time.Second
 )
@@ -143,6 +145,9 @@ func MeasureGoodput(from, to time.Duration, loads ...*Load) float64 {
 func (r *Run) ExpectNoMiss(load *Load, window Window) {
 	statistics := Summarize(window, load)
 	r.Target(statistics.CountMissed() == 0, "no missed deadline", "%s; max send lag %.0f ms", statistics.FormatOutcomes(), convertToMilliseconds(statistics.MaxSendLag))
+	if statistics.Busy > 0 {
+		r.Note("first busy error", "%v", *load.firstBusy.Load())
+	}
 	if !r.IsFullSize {
 		r.Require(statistics.Busy == 0 && statistics.Acknowledged > statistics.Offered/2, "a healthy majority keeps accepting appends (I5)", "%s", statistics.FormatOutcomes())
 	}
@@ -151,6 +156,12 @@ func (r *Run) ExpectNoMiss(load *Load, window Window) {
 // ExpectLatency reports the p99 of statistics against limit.
 func (r *Run) ExpectLatency(statistics *Statistics, limit time.Duration, subject string) {
 	r.Target(statistics.Acknowledged > 0 && statistics.GetPercentile(99) <= limit, fmt.Sprintf("p99 <= %v, %s", limit, subject), "%s", statistics.FormatLatency())
+}
+
+// ExpectLongestWait reports the longest time from due time to acknowledgement in statistics against limit.
+func (r *Run) ExpectLongestWait(statistics *Statistics, limit time.Duration, subject string) {
+	r.Target(statistics.CountMissed() == 0 && statistics.GetPercentile(100) <= limit, fmt.Sprintf("longest wait <= %v, %s", limit, subject), "%s; %s",
+		statistics.FormatLatency(), statistics.FormatOutcomes())
 }
 
 // RequireResume checks P5: each log that the load addresses often enough acknowledges, within 5 s of

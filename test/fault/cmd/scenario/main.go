@@ -39,9 +39,9 @@ func runScenarios() error {
 	isSmall := flag.Bool("small", false, "run the size that the tests use")
 	flag.StringVar(&options.Binary, "binary", "", "weir executable (default: build it from the current module)")
 	flag.DurationVar(&options.Duration, "duration", 0, "duration of the main phase; for s2, the time in which the load would fill the log")
-	flag.StringVar(&options.TimelinePath, "timeline", "", "CSV file for the metrics and latency of each second of the last scenario")
+	timelinePath := flag.String("timeline", "", "CSV file for the metrics and latency of each second; {} stands for the scenario's name")
 	flag.BoolVar(&options.KeepData, "keep", false, "keep the data and the nodes' diagnostic logs")
-	flag.IntVar(&options.Rate, "rate", 0, "appends per second of the main job (default 40000)")
+	flag.IntVar(&options.Rate, "rate", 0, "appends per second of the main job (default 40000); for overload, the first step")
 	flag.Uint64Var(&options.Seed, "seed", 0, "seed of the scenario \"random\"")
 	servers := flag.String("servers", "", "comma-separated addresses of running nodes: record and check a history there, in place of a scenario")
 	flag.Usage = printUsage
@@ -82,6 +82,7 @@ func runScenarios() error {
 	var failedNames []string
 	for _, scenario := range selected {
 		fmt.Printf("== %s: %s\n", scenario.Name, scenario.Description)
+		options.TimelinePath = strings.ReplaceAll(*timelinePath, "{}", scenario.Name)
 		if len(fault.Execute(ctx, scenario, options)) > 0 {
 			failedNames = append(failedNames, scenario.Name)
 		}
