@@ -11,24 +11,36 @@ import (
 type connection struct {
 	net.Conn
 	socket net.Conn
-	// rawSocket is set on a dialed connection, and records too if it uses TLS.
+	// rawSocket is nil if socket has no descriptor, and records is nil without TLS.
 	rawSocket syscall.RawConn
 	records   *recordCollector
+	// closed is closed together with the socket.
+	closed    chan struct{}
+	closeOnce sync.Once
+
+	// The handshake sets peerBootEpoch, and isShared if both ends may write frames of the lane.
+	peerBootEpoch uint64
+	isShared      bool
 }
 
-// newDialedConnection wraps socket, in TLS unless config is nil.
-func newDialedConnection(socket *net.TCPConn, config *tls.Config) *connection {
-	c := &connection{Conn: socket, socket: socket}
-	c.rawSocket, _ = socket.SyscallConn() // It fails only for a nil socket.
+// newConnection wraps socket. Unless config is nil, addTLS, which is tls.Client or tls.Server, adds the TLS layer.
+func newConnection(socket net.Conn, addTLS func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *connection {
+	c := &connection{Conn: socket, socket: socket, closed: make(chan struct{})}
+	if source, hasDescriptor := socket.(syscall.Conn); hasDescriptor {
+		c.rawSocket, _ = source.SyscallConn() // It fails only for a nil socket.
+	}
 	if config != nil {
 		c.records = &recordCollector{Conn: socket}
-		c.Conn = tls.Client(c.records, config)
+		c.Conn = addTLS(c.records, config)
 	}
 	return c
 }
 
 // close closes the socket directly, because closing the TLS layer can block on a peer that does not read.
-func (c *connection) close() { _ = c.socket.Close() }
+func (c *connection) close() {
+	c.closeOnce.Do(func() { close(c.closed) })
+	_ = c.socket.Close()
+}
 
 // encode returns the bytes that carry data on the socket. They are valid until the next call. It never blocks.
 // After the first call, the caller must write to the socket and not to c.
@@ -45,6 +57,9 @@ func (c *connection) encode(data []byte) []byte {
 
 // writeWithoutBlocking returns how many bytes of data the socket took. A blocking write of the rest reports any error.
 func (c *connection) writeWithoutBlocking(data []byte) (count int) {
+	if c.rawSocket == nil {
+		return 0
+	}
 	_ = c.rawSocket.Write(func(descriptor uintptr) bool {
 		count, _ = syscall.Write(int(descriptor), data)
 		return true

@@ -3,9 +3,10 @@
 //
 // # Lanes
 //
-// A node dials one control connection and one replication connection to each peer and only writes to
-// them, so votes and heartbeats never queue behind entries. Snapshot streams are separate, bidirectional
-// connections that are dialed on demand.
+// A node dials one control connection to each peer and only writes to it, so votes and heartbeats never queue
+// behind entries. The replication connection is dialed by the lower node ID and shared by both directions. While
+// the other node has none, it dials a one-way connection of its own. Snapshot streams are separate,
+// bidirectional connections that are dialed on demand.
 //
 // # Delivery
 //
@@ -25,7 +26,7 @@
 // # Goroutines
 //
 // One goroutine accepts connections, one reads each inbound connection and calls the Handler, and one dials
-// and writes each outbound lane. An Outbox belongs to one goroutine, and so does each direction of a
+// and writes each outbound lane, except for small frames, which their sender writes to an idle socket. An Outbox belongs to one goroutine, and so does each direction of a
 // Stream. Everything else is safe for concurrent use. Established lanes have no timeouts, because a
 // deadline also expires while this process is paused; package liveness decides when a lane is dead.
 package transport

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -23,7 +24,7 @@ func (c *connection) writeHello(h hello) error {
 }
 
 // readHello reads the peer's hello. Its buffer can be discarded afterwards, because the dialer sends
-// nothing between its hello and the reply, and the acceptor sends nothing unrequested after the reply.
+// nothing between its hello and the reply, and the acceptor sends nothing more until it has received a frame.
 func (c *connection) readHello() (hello, error) {
 	kind, body, err := newFrameReader(c, maxHelloBytes).readFrame(maxHelloBytes)
 	if err != nil {
@@ -74,6 +75,12 @@ func (t *Transport) checkHello(h hello) (verdict, error) {
 	return verdictAccepted, nil
 }
 
+// isSharingOffered reports whether the connection that dialer opens for lane should also carry the frames of acceptor.
+// TCP acknowledgements then travel with the replies, which saves up to half of the packets.
+func isSharingOffered(lane Lane, dialer, acceptor ids.NodeID) bool {
+	return lane == LaneReplication && dialer < acceptor
+}
+
 // dialPeer opens and registers a connection. The caller ends it with t.connections.release.
 func (t *Transport) dialPeer(ctx context.Context, p *peer, lane Lane) (*connection, error) {
 	address := p.selectAddress()
@@ -87,9 +94,10 @@ func (t *Transport) dialPeer(ctx context.Context, p *peer, lane Lane) (*connecti
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address) // DialContext has validated address.
 	}
-	c := newDialedConnection(socket.(*net.TCPConn), config)
+	c := newConnection(socket, tls.Client, config)
 	defer context.AfterFunc(ctx, c.close)()
-	err = t.connections.register(c, route{peer: p.id, sends: true, receives: lane == laneSnapshot})
+	c.isShared = isSharingOffered(lane, t.config.Node, p.id) && t.connections.isOpenBothWays(p.id)
+	err = t.connections.register(c, route{peer: p.id, sends: true, receives: lane == laneSnapshot || c.isShared})
 	if err == nil {
 		err = t.exchangeHellos(c, p.id, lane)
 	}
@@ -105,7 +113,9 @@ func (t *Transport) exchangeHellos(c *connection, to ids.NodeID, lane Lane) erro
 	if err := c.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
-	if err := c.writeHello(t.newHello(to, lane)); err != nil {
+	request := t.newHello(to, lane)
+	request.IsShared = c.isShared
+	if err := c.writeHello(request); err != nil {
 		return err
 	}
 	reply, err := c.readHello()
@@ -118,6 +128,7 @@ func (t *Transport) exchangeHellos(c *connection, to ids.NodeID, lane Lane) erro
 	if reply.From != to || reply.Verdict != verdictAccepted {
 		return fmt.Errorf("%w: node=%d answered with verdict=%d", errRejected, reply.From, reply.Verdict)
 	}
+	c.peerBootEpoch, c.isShared = reply.BootEpoch, c.isShared && reply.IsShared
 	return c.SetDeadline(time.Time{})
 }
 
@@ -131,13 +142,16 @@ func (t *Transport) answerHello(c *connection) (*peer, hello, error) {
 	if err != nil {
 		return nil, hello{}, err
 	}
-	err = t.connections.register(c, route{peer: request.From, receives: true, sends: request.Lane == laneSnapshot})
+	c.peerBootEpoch = request.BootEpoch
+	c.isShared = request.IsShared && isSharingOffered(request.Lane, request.From, t.config.Node) && t.connections.isOpenBothWays(request.From)
+	err = t.connections.register(c, route{peer: request.From, receives: true, sends: request.Lane == laneSnapshot || c.isShared})
 	if err != nil {
 		return nil, hello{}, err
 	}
 	request.address = resolveWildcard(request.address, c.RemoteAddr())
 	var p *peer
 	reply := t.newHello(request.From, request.Lane)
+	reply.IsShared = c.isShared
 	if reply.Verdict, err = t.checkHello(request); err == nil {
 		if p = t.admitPeer(request); p == nil {
 			reply.Verdict, err = verdictUnknownPeer, fmt.Errorf("%w: node=%d is not a peer", errRejected, request.From)

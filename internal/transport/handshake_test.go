@@ -19,7 +19,7 @@ import (
 func dialRaw(t *testing.T, n *testNode) *connection {
 	socket, err := net.Dial("tcp", n.address)
 	require.NoError(t, err)
-	c := &connection{Conn: socket, socket: socket}
+	c := newConnection(socket, nil, nil)
 	t.Cleanup(c.close)
 	require.NoError(t, c.SetDeadline(time.Now().Add(testTimeout)))
 	return c

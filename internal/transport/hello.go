@@ -36,7 +36,9 @@ type helloHeader struct {
 	Verdict verdict
 	// Configured says that the sender's SetPeers lists the receiver.
 	Configured bool
-	From, To   ids.NodeID
+	// IsShared offers, and in the reply accepts, that the connection carries the lane in both directions.
+	IsShared bool
+	From, To ids.NodeID
 	// BootEpoch identifies the sender's process, and StartPosition is its durable WAL position at start.
 	BootEpoch, StartPosition uint64
 	// Witness is what the sender has recorded about the receiver.

@@ -35,16 +35,13 @@ func (t *Transport) acceptConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		c := &connection{Conn: socket, socket: socket}
-		if t.config.ServerTLS != nil {
-			c.Conn = tls.Server(socket, t.config.ServerTLS)
-		}
+		c := newConnection(socket, tls.Server, t.config.ServerTLS)
 		handshakeSlots <- struct{}{}
 		t.goroutines.Go(func() {
 			p, request, err := t.answerHello(c)
 			<-handshakeSlots
 			if err == nil {
-				err = t.serveConnection(c, p, request.Lane, request.BootEpoch)
+				err = t.serveConnection(c, p, request.Lane)
 			}
 			if err != nil {
 				t.logConnectionError(fmt.Errorf("connection from address=%s: %w", socket.RemoteAddr(), err))
@@ -55,7 +52,7 @@ func (t *Transport) acceptConnections() {
 }
 
 // serveConnection reads a lane until it fails. It returns nil only after handing over a snapshot stream.
-func (t *Transport) serveConnection(c *connection, p *peer, lane Lane, bootEpoch uint64) error {
+func (t *Transport) serveConnection(c *connection, p *peer, lane Lane) error {
 	if err := t.WaitReady(p.ctx); err != nil {
 		return err
 	}
@@ -67,14 +64,24 @@ func (t *Transport) serveConnection(c *connection, p *peer, lane Lane, bootEpoch
 		previous.close()
 	}
 	defer p.inbound[lane].CompareAndSwap(c, nil)
-	r := laneReader{transport: t, peer: p, lane: lane, bootEpoch: bootEpoch, source: c}
+	return t.readLane(c, p, lane, c.isShared)
+}
+
+// readLane delivers the frames of c until it fails. If shouldOffer is set, the first frame, which proves that the
+// dialer has finished its handshake, makes c available to the lane's writer.
+func (t *Transport) readLane(c *connection, p *peer, lane Lane, shouldOffer bool) error {
+	r := laneReader{transport: t, peer: p, lane: lane, bootEpoch: c.peerBootEpoch, source: c}
 	frames := newFrameReader(&r, readBufferBytes[lane])
 	for {
 		kind, body, err := frames.readFrame(MaxFrameBytes)
-		if err == nil {
-			err = r.handleFrame(kind, body)
-		}
 		if err != nil {
+			return err
+		}
+		if shouldOffer {
+			shouldOffer = false
+			p.links[lane].offerConnection(c)
+		}
+		if err := r.handleFrame(kind, body); err != nil {
 			return err
 		}
 	}

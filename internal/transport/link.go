@@ -14,6 +14,8 @@ import (
 const (
 	minRedialDelay = 5 * time.Millisecond
 	maxRedialDelay = 250 * time.Millisecond
+	// offerTimeout is how long a link waits for its peer's shared connection before it dials one of its own.
+	offerTimeout = 100 * time.Millisecond
 	// maxDirectWriteBytes is the largest frame that its sender writes itself. Copying a larger one to the socket takes
 	// longer than waking the writer.
 	maxDirectWriteBytes = 64 << 10
@@ -28,6 +30,9 @@ type link struct {
 	lane          Lane
 	queued        chan struct{}
 	dialRequested chan struct{}
+	// offer is the newest shared connection that the peer has dialed, until the writer takes it.
+	offer   atomic.Pointer[connection]
+	offered chan struct{}
 
 	mutex       sync.Mutex
 	connection  *connection // nil while disconnected
@@ -107,12 +112,60 @@ func (l *link) takeBatch(spare []byte) (remainder, batch []byte, reset bool) {
 	return remainder, batch, reset
 }
 
+// offerConnection makes the writer switch to c.
+func (l *link) offerConnection(c *connection) {
+	l.offer.Store(c)
+	notify(l.offered)
+	notify(l.dialRequested)
+}
+
+// waitForOffer returns the peer's shared connection, or nil if the peer does not offer one in time.
+func (l *link) waitForOffer() *connection {
+	if !isSharingOffered(l.lane, l.peer.id, l.transport.config.Node) {
+		return nil
+	}
+	for timeout := time.After(offerTimeout); ; {
+		if c := l.offer.Swap(nil); c != nil {
+			return c
+		}
+		select {
+		case <-l.offered:
+		case <-timeout:
+			return nil
+		case <-l.peer.ctx.Done():
+			return nil
+		}
+	}
+}
+
+// connect returns a connection that is closed as soon as the peer closes it.
+func (l *link) connect() (*connection, error) {
+	if c := l.waitForOffer(); c != nil {
+		return c, nil
+	}
+	t := l.transport
+	c, err := t.dialPeer(l.peer.ctx, l.peer, l.lane)
+	if err != nil {
+		return nil, err
+	}
+	t.goroutines.Go(func() {
+		defer c.close()
+		if c.isShared {
+			// The peer waits for a frame, which this node sends only after its witness check.
+			t.logConnectionError(t.readLane(c, l.peer, l.lane, false))
+		} else {
+			_, _ = c.Read(make([]byte, 1)) // The peer never writes, so Read returns exactly when the connection ends.
+		}
+	})
+	return c, nil
+}
+
 // run keeps the lane connected until the peer is removed.
 func (l *link) run() {
 	t, p := l.transport, l.peer
 	delay := minRedialDelay
 	for p.ctx.Err() == nil {
-		c, err := t.dialPeer(p.ctx, p, l.lane)
+		c, err := l.connect()
 		if l.lane == LaneControl {
 			refused := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, errRejected)
 			if !p.refused.Swap(refused) && refused {
@@ -141,32 +194,27 @@ func (l *link) run() {
 	}
 }
 
-// writeBatches writes the queue to c until either end closes it.
+// writeBatches writes the queue to c until either end closes it, or the peer offers a newer connection.
 func (l *link) writeBatches(c *connection) {
 	t := l.transport
-	ctx, cancel := context.WithCancel(l.peer.ctx)
-	defer cancel()
-	context.AfterFunc(ctx, c.close)
+	defer context.AfterFunc(l.peer.ctx, c.close)()
 	defer t.connections.release(c)
-	t.goroutines.Go(func() {
-		// The peer never writes to this connection, so Read returns exactly when it ends.
-		_, _ = c.Read(make([]byte, 1))
-		cancel()
-	})
-	if t.WaitReady(ctx) != nil {
+	if t.WaitReady(l.peer.ctx) != nil {
 		return
 	}
 	l.setConnection(c)
 	defer l.setConnection(nil)
 	var spare []byte
-	for {
+	for l.offer.Load() == nil {
 		remainder, batch, reset := l.takeBatch(spare)
 		spare = recycleBuffer(batch)
 		if len(remainder)+len(batch) == 0 {
 			select {
 			case <-l.queued:
 				continue
-			case <-ctx.Done():
+			case <-l.offered:
+				continue
+			case <-c.closed:
 				return
 			}
 		}

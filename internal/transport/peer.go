@@ -37,7 +37,7 @@ func (t *Transport) newPeer(id ids.NodeID) *peer {
 	for lane := range Lane(LaneCount) {
 		p.links[lane] = &link{
 			transport: t, peer: p, lane: lane,
-			queued: make(chan struct{}, 1), dialRequested: make(chan struct{}, 1),
+			queued: make(chan struct{}, 1), dialRequested: make(chan struct{}, 1), offered: make(chan struct{}, 1),
 		}
 	}
 	return p

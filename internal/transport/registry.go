@@ -43,6 +43,13 @@ func (r *connectionRegistry) checkRoute(path route) error {
 	return nil
 }
 
+// isOpenBothWays reports whether no injected fault concerns peer.
+func (r *connectionRegistry) isOpenBothWays(peer ids.NodeID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.checkRoute(route{peer: peer, sends: true, receives: true}) == nil
+}
+
 func (r *connectionRegistry) register(c *connection, path route) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
