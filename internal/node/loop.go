@@ -21,6 +21,10 @@ const (
 	payloadBytesPerWork = 4 << 10
 )
 
+// maxMessageDelay bounds the wait of messages for the end of a group commit, and the SyncDelay at which they wait at
+// all. If a disk stalls and nothing else happens, the wait is rounded up to timerResolution.
+const maxMessageDelay = time.Millisecond
+
 // The bits of eventLoop.state.
 const (
 	// loopOwned means that one goroutine has the exclusive right, and the duty, to run iterations.
@@ -46,6 +50,8 @@ type eventLoop struct {
 	// The owner has the remaining fields.
 	timer         *time.Timer
 	timerDeadline time.Duration
+	// flushDeadline is when the messages that wait in the first output must leave.
+	flushDeadline time.Duration
 	// now, wallClock and health are read once per iteration.
 	now       time.Duration
 	wallClock int64
@@ -63,7 +69,7 @@ type output struct {
 func newEventLoop(node *Node, shardCount int) *eventLoop {
 	l := &eventLoop{
 		node: node, handovers: make(chan struct{}, 1), stopped: make(chan struct{}),
-		timer: time.NewTimer(replica.NoDeadline), timerDeadline: replica.NoDeadline,
+		timer: time.NewTimer(replica.NoDeadline), timerDeadline: replica.NoDeadline, flushDeadline: replica.NoDeadline,
 	}
 	for range shardCount {
 		l.outputs = append(l.outputs, &output{outbox: node.transport.NewOutbox()})
@@ -127,13 +133,14 @@ func (l *eventLoop) iterate() bool {
 	l.health = l.node.health.Load()
 	l.busySince.Store(int64(l.now))
 	if l.pendingWork.Swap(0) >= minParallelWork && len(shards) > 1 {
+		l.flushMessages() // They must precede what their shards send through other outputs.
 		l.runConcurrently(shards)
 	} else {
-		l.runShards(shards, l.outputs[0])
+		l.runInSequence(shards)
 	}
 	l.busySince.Store(0)
 
-	deadline, isStopped := replica.NoDeadline, true
+	deadline, isStopped := roundDeadline(l.flushDeadline), true
 	for _, s := range shards {
 		deadline, isStopped = min(deadline, s.timers.nextDeadline()), isStopped && s.isStopped
 	}
@@ -158,7 +165,11 @@ func (l *eventLoop) runConcurrently(shards []*shard) {
 	unfinished.Add(len(shards))
 	claimShards := func() {
 		for i := int(claimedCount.Add(1)) - 1; i < len(shards); i = int(claimedCount.Add(1)) - 1 {
-			l.runShards(shards[i:i+1], l.outputs[i])
+			s, out := shards[i], l.outputs[i]
+			s.processInputs(out)
+			out.outbox.Flush()
+			s.submitWrites()
+			out.completions.flush()
 			unfinished.Done()
 		}
 	}
@@ -169,16 +180,32 @@ func (l *eventLoop) runConcurrently(shards []*shard) {
 	unfinished.Wait()
 }
 
-// runShards emits the messages first, because a commit waits for them and for the followers' writes in sequence.
-func (l *eventLoop) runShards(shards []*shard, out *output) {
+// runInSequence emits the messages first, because a commit waits for them and then for the followers' writes.
+func (l *eventLoop) runInSequence(shards []*shard) {
+	out, isWriting, hasWritten := l.outputs[0], false, false
 	for _, s := range shards {
+		previousSequence := s.durableSequence
 		s.processInputs(out)
+		isWriting, hasWritten = isWriting || s.durableSequence+1 < s.batchSequence, hasWritten || s.durableSequence != previousSequence
 	}
-	out.outbox.Flush()
+	if isWriting && !hasWritten && out.outbox.CanWait() && l.node.wal.SyncDelay() < maxMessageDelay {
+		// The end of the running group commit sends acknowledgements to the same peers, and these messages join them.
+		l.flushDeadline = min(l.flushDeadline, l.now+maxMessageDelay)
+	} else {
+		l.flushDeadline = l.now
+	}
+	if l.flushDeadline <= l.now {
+		l.flushMessages()
+	}
 	for _, s := range shards {
 		s.submitWrites()
 	}
 	out.completions.flush()
+}
+
+func (l *eventLoop) flushMessages() {
+	l.outputs[0].outbox.Flush()
+	l.flushDeadline = replica.NoDeadline
 }
 
 // stop closes the inboxes and waits until every request has its answer.

@@ -36,6 +36,8 @@ type shard struct {
 	// batch collects the writes that have the number batchSequence.
 	batch         *wal.Batch
 	batchSequence uint64
+	// durableSequence is the number of the last batch that is known to be durable.
+	durableSequence uint64
 	// batchReplicaCount is the number of replicas that wait for batch.
 	batchReplicaCount int
 	// pendingWrites lists the replicas that wait for a batch, in sequence order.
@@ -180,6 +182,7 @@ func (s *shard) submitWrites() {
 }
 
 func (s *shard) completeWrites(durableSequence uint64) {
+	s.durableSequence = durableSequence
 	count := 0
 	for ; count < len(s.pendingWrites) && s.pendingWrites[count].sequence <= durableSequence; count++ {
 		if write := s.pendingWrites[count]; write.hosted.replica != nil {

@@ -47,13 +47,20 @@ func (q *timerQueue) Pop() any {
 	return hosted
 }
 
+func roundDeadline(deadline time.Duration) time.Duration {
+	if deadline == replica.NoDeadline {
+		return deadline
+	}
+	return deadline.Truncate(timerResolution) + timerResolution
+}
+
 // schedule makes hosted due no later than deadline. It never postpones a timer: an early Tick is harmless and
 // costs less than moving the timer on every append.
 func (q *timerQueue) schedule(hosted *hostedReplica, deadline time.Duration) {
 	if deadline == replica.NoDeadline {
 		return
 	}
-	deadline = deadline.Truncate(timerResolution) + timerResolution
+	deadline = roundDeadline(deadline)
 	switch {
 	case hosted.timerIndex == notScheduled:
 		hosted.deadline = deadline

@@ -16,9 +16,10 @@ const (
 
 // Outbox batches the messages of one goroutine into one frame per peer and lane.
 type Outbox struct {
-	transport *Transport
-	frames    map[destination]*openFrame
-	dirty     []*openFrame
+	transport  *Transport
+	frames     map[destination]*openFrame
+	dirty      []*openFrame
+	hasControl bool
 }
 
 type destination struct {
@@ -43,7 +44,7 @@ func (t *Transport) NewOutbox() *Outbox {
 func (o *Outbox) Send(message *raft.Message) {
 	to := destination{node: message.To.Node(), lane: LaneReplication}
 	if message.Type.IsControl() {
-		to.lane = LaneControl
+		to.lane, o.hasControl = LaneControl, true
 	}
 	frame := o.frames[to]
 	if frame == nil {
@@ -71,8 +72,11 @@ func (o *Outbox) Flush() {
 			o.queueFrame(frame)
 		}
 	}
-	o.dirty = o.dirty[:0]
+	o.dirty, o.hasControl = o.dirty[:0], false
 }
+
+// CanWait reports whether the outbox has messages, none of which is for LaneControl.
+func (o *Outbox) CanWait() bool { return len(o.dirty) > 0 && !o.hasControl }
 
 // queueFrame stamps frame with a WAL position that covers every write for which its messages vouch.
 func (o *Outbox) queueFrame(frame *openFrame) {
