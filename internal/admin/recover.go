@@ -11,6 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/cluster"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 // recoveryTimeout is how long RecoverLog waits for the survivor to lead.
@@ -41,7 +42,7 @@ func (s *Service) RecoverLog(ctx context.Context, request *weirv1.RecoverLogRequ
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	for s.surveyLogs(ctx, state, []*catalog.Log{log}).viewLog(log).leader == nil {
-		if !waitForPoll(ctx) {
+		if !pace.Wait(ctx, pollInterval) {
 			return nil, cluster.ConvertError(fmt.Errorf("the replica on %s does not lead log %q yet: %w", survivor.Node, log.Name, ctx.Err()))
 		}
 	}

@@ -75,13 +75,3 @@ func (s *Service) dialNode(id ids.NodeID) (weirv1.AdminServiceClient, error) {
 	}
 	return weirv1.NewAdminServiceClient(connection), nil
 }
-
-// waitForPoll waits for pollInterval and reports whether ctx is still live.
-func waitForPoll(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(pollInterval):
-		return true
-	}
-}

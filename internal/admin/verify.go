@@ -16,6 +16,7 @@ import (
 	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/cluster"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/pace"
 	"github.com/saltmarsh/weir/internal/replica"
 )
 
@@ -100,7 +101,7 @@ func (s *Service) waitForReplicas(ctx context.Context, pending []*verification) 
 			}
 		}
 		pending = selectVerifications(pending, false)
-		if len(pending) == 0 || time.Since(progressAt) > verifyStallTimeout || hasDeadline && time.Now().After(deadline) || !waitForPoll(ctx) {
+		if len(pending) == 0 || time.Since(progressAt) > verifyStallTimeout || hasDeadline && time.Now().After(deadline) || !pace.Wait(ctx, pollInterval) {
 			return
 		}
 	}

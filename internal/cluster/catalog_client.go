@@ -12,6 +12,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 const (
@@ -137,7 +138,7 @@ func (c *Cluster) callCatalogLeader(ctx context.Context, timeout time.Duration, 
 				candidates = slices.Insert(candidates, i+1, hint)
 			}
 		}
-		if !sleep(ctx, delay) {
+		if !pace.Wait(ctx, delay) {
 			return fmt.Errorf("%w: no leader of the catalog answered; is a majority of its voters up? (%s)", ErrUnavailable, lastFailure)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 const (
@@ -87,7 +88,7 @@ func (s *session) appendDelta(ctx context.Context, expectedVersion uint64, delta
 // catalog's replicas includes. No later leader needs them: a new replica starts only from a newer copy.
 func (s *session) trimCatalogLog(ctx context.Context) error {
 	var trimmedVersion uint64
-	for version := s.Catalog().Version; sleep(ctx, trimInterval); version = s.Catalog().Version {
+	for version := s.Catalog().Version; pace.Wait(ctx, trimInterval); version = s.Catalog().Version {
 		if !s.leadsCatalog() || version < trimmedVersion+minTrimDeltas {
 			continue
 		}

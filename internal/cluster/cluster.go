@@ -217,13 +217,3 @@ func (c *Cluster) describeSelf() catalog.Node {
 func hasSameAttributes(a, b *catalog.Node) bool {
 	return a.Zone == b.Zone && a.Address == b.Address && a.PeerAddress == b.PeerAddress && a.HTTPAddress == b.HTTPAddress
 }
-
-// sleep waits for duration and reports whether ctx is still live.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

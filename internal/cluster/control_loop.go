@@ -10,6 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/controller"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 const (
@@ -56,7 +57,7 @@ func (s *session) runController(ctx context.Context) error {
 			}
 		}
 		nextRound := time.After(interval)
-		if !sleep(ctx, pause) {
+		if !pace.Wait(ctx, pause) {
 			return nil
 		}
 		select {

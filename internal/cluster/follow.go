@@ -10,6 +10,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 const (
@@ -53,7 +54,7 @@ func (s *session) followCatalog(ctx context.Context) error {
 		if err == nil {
 			s.polledAt.Store(new(time.Now()))
 		} else {
-			sleep(ctx, retryDelay)
+			pace.Wait(ctx, retryDelay)
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/pace"
 	"github.com/saltmarsh/weir/internal/replica"
 )
 
@@ -123,7 +124,7 @@ func (c *Cluster) TransferLeaderships(ctx context.Context) error {
 			}
 		}
 		// The last delay lets the transfers' final messages and the clients' redirects leave the node.
-		if !sleep(ctx, handoverInterval) || pendingCount == 0 {
+		if !pace.Wait(ctx, handoverInterval) || pendingCount == 0 {
 			return ctx.Err()
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 const (
@@ -231,7 +232,7 @@ func (s *session) announceAttributes(ctx context.Context) error {
 		if err := s.repeatJoin(ctx); err != nil && ctx.Err() == nil {
 			logFailure.Do(func() { s.logger.Warn("cannot record this node's new zone or addresses yet", "error", err) })
 		}
-		if !sleep(ctx, 10*retryDelay) {
+		if !pace.Wait(ctx, 10*retryDelay) {
 			return nil
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 const (
@@ -60,7 +61,7 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 		} else if !r.saveDeadline.IsZero() {
 			retry = time.After(time.Until(r.saveDeadline))
 		}
-		sleep(ctx, r.saveIdleTime)
+		pace.Wait(ctx, r.saveIdleTime)
 		select {
 		case <-changed:
 		case <-retry:
@@ -210,7 +211,7 @@ func (s *session) waitForVersion(ctx context.Context, version uint64) (*catalog.
 func (s *session) waitForLeaders(ctx context.Context, state *catalog.State, firstLog ids.LogID) error {
 	for _, log := range state.LogsOn(s.identity.NodeID) {
 		for log.ID >= firstLog && s.node.Leader(log.ID) == 0 {
-			if !sleep(ctx, leaderPollInterval) {
+			if !pace.Wait(ctx, leaderPollInterval) {
 				return ctx.Err()
 			}
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 // session is the life of the node under one node ID.
@@ -116,7 +117,7 @@ func (s *session) isNewReplica(log ids.LogID, replica ids.ReplicaID) bool {
 // resolveSuspicion ends the suspicion of a copied directory once none of its replicas is suspect any more. The
 // catalog in that directory is as old as the rest, so the catalog's leader must say which replicas those are.
 func (s *session) resolveSuspicion(ctx context.Context) error {
-	for s.node.IsSuspect() && s.startCatalog.Load() == nil && sleep(ctx, retryDelay) {
+	for s.node.IsSuspect() && s.startCatalog.Load() == nil && pace.Wait(ctx, retryDelay) {
 		if state, err := s.SyncCatalog(ctx); err == nil {
 			s.startCatalog.Store(state)
 			if _, err := s.waitForVersion(ctx, state.Version); err == nil {
@@ -124,7 +125,7 @@ func (s *session) resolveSuspicion(ctx context.Context) error {
 			}
 		}
 	}
-	for s.directory.isSuspect() && sleep(ctx, reconcileRetryDelay) {
+	for s.directory.isSuspect() && pace.Wait(ctx, reconcileRetryDelay) {
 		if s.node.IsSuspect() {
 			continue
 		}

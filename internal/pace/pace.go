@@ -13,14 +13,21 @@ const (
 	runtimeTimerError = 2 * time.Millisecond
 )
 
+// Wait waits for duration on a timer of the Go runtime, or until ctx ends. It reports whether ctx is still live.
+func Wait(ctx context.Context, duration time.Duration) bool {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
 // WaitUntil returns true at wakeTime, or false if ctx ends first. It notices the end of ctx up to 2 ms late.
 func WaitUntil(ctx context.Context, wakeTime time.Time) bool {
-	if delay := time.Until(wakeTime); delay > runtimeTimerError {
-		select {
-		case <-time.After(delay - runtimeTimerError):
-		case <-ctx.Done():
-			return false
-		}
+	if !Wait(ctx, time.Until(wakeTime)-runtimeTimerError) {
+		return false
 	}
 	Sleep(time.Until(wakeTime))
 	return ctx.Err() == nil

@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 
@@ -100,17 +99,4 @@ func (b *budget) adjustRate(input budgetInput) {
 	totalBytes := b.totalBytes.Load()
 	input.movedBytes, b.previousBytes = totalBytes-b.previousBytes, totalBytes
 	b.limiter.SetLimit(rate.Limit(b.controller.updateRate(input)))
-}
-
-// sleepFor waits for duration and returns the error of ctx if that ends first.
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	if duration <= 0 {
-		return nil
-	}
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

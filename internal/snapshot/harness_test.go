@@ -16,6 +16,7 @@ import (
 	"github.com/saltmarsh/weir/internal/apply"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/liveness"
+	"github.com/saltmarsh/weir/internal/pace"
 	"github.com/saltmarsh/weir/internal/raft"
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/replica"
@@ -236,7 +237,7 @@ func repeatInBackground(t testing.TB, interval time.Duration, write func()) (sto
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		for next := time.Now(); ctx.Err() == nil; next = next.Add(interval) {
-			if sleepFor(ctx, time.Until(next)) == nil {
+			if pace.Wait(ctx, time.Until(next)) {
 				write()
 			}
 		}

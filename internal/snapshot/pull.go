@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/pace"
 	"github.com/saltmarsh/weir/internal/replica"
 	"github.com/saltmarsh/weir/internal/store"
 	"github.com/saltmarsh/weir/internal/transport"
@@ -89,8 +90,8 @@ func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, req
 		if err := handleChunk(store.Chunk{Start: header.Start, Frames: payload, SourceEnd: header.SourceEnd}); err != nil {
 			return replyHeader{}, nil, err
 		}
-		if err := sleepFor(ctx, time.Until(resumeAt)); err != nil {
-			return replyHeader{}, nil, err
+		if !pace.Wait(ctx, time.Until(resumeAt)) {
+			return replyHeader{}, nil, context.Cause(ctx)
 		}
 	}
 }

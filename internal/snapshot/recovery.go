@@ -9,6 +9,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/apply"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/pace"
 	"github.com/saltmarsh/weir/internal/replica"
 	"github.com/saltmarsh/weir/internal/store"
 )
@@ -54,7 +55,7 @@ func (r *recovery) run() {
 		if err := r.runTurn(ctx, request); err != nil && ctx.Err() == nil {
 			r.recordFailure(request.Log, err)
 			r.retryDelay = min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
-			_ = sleepFor(ctx, r.retryDelay) // An interruption only shortens the delay.
+			pace.Wait(ctx, r.retryDelay) // An interruption only shortens the delay.
 		}
 		cancel(nil)
 	}

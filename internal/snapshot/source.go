@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/pace"
 	"github.com/saltmarsh/weir/internal/replica"
 	"github.com/saltmarsh/weir/internal/store"
 	"github.com/saltmarsh/weir/internal/transport"
@@ -179,12 +180,13 @@ func (p *servedPull) sendChunk(endByte uint64) (skipped bool, err error) {
 	waitInterval := m.config.ProgressTimeout / 4
 	delay := m.sendBudget.reserveBytes(len(chunk.Frames), p.request.Urgent)
 	for ; delay > waitInterval; delay -= waitInterval {
-		if err := errors.Join(p.writeReply(replyHeader{Kind: replyWait}, nil), sleepFor(m.ctx, waitInterval)); err != nil {
+		if err := p.writeReply(replyHeader{Kind: replyWait}, nil); err != nil {
 			return false, err
 		}
+		pace.Wait(m.ctx, waitInterval)
 	}
-	if err := sleepFor(m.ctx, delay); err != nil {
-		return false, err
+	if !pace.Wait(m.ctx, delay) {
+		return false, m.ctx.Err()
 	}
 	return skipped, p.writeReply(replyHeader{Kind: replyChunk, Start: chunk.Start, SourceEnd: chunk.SourceEnd}, chunk.Frames)
 }
