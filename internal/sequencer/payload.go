@@ -174,18 +174,19 @@ func (p *Payload) Decode(data []byte) error {
 	if len(data) < headerBytes {
 		return fmt.Errorf("%w: payload has %d bytes, its header needs %d", ErrMalformed, len(data), headerBytes)
 	}
-	*p = Payload{Command: command, Timestamp: int64(order.Uint64(data[8:])), stamp: time.Duration(order.Uint64(data[16:]))}
-	p.RecordCount = order.Uint32(data[4:])
+	// The fields are assigned one by one. A composite literal would be copied from the stack, which stalls the CPU.
+	*p = Payload{}
+	p.Command, p.RecordCount = command, order.Uint32(data[4:])
+	p.Timestamp, p.stamp = int64(order.Uint64(data[8:])), time.Duration(order.Uint64(data[16:]))
 	rest := data[baseBytes:]
 	if flags&flagKey != 0 {
 		p.Key, p.payloadHash, p.keyWindowSeconds = KeyHash(rest), order.Uint64(rest[16:]), order.Uint32(rest[24:])
 		rest = rest[keyBytes:]
 	}
 	if flags&flagProducer != 0 {
-		p.Producer = Producer{
-			ID: order.Uint64(rest), Epoch: order.Uint32(rest[8:]), Sequence: order.Uint64(rest[12:]),
-			FirstUnacknowledged: order.Uint64(rest[20:]), BeginIndex: order.Uint64(rest[28:]),
-		}
+		producer := &p.Producer
+		producer.ID, producer.Epoch, producer.Sequence = order.Uint64(rest), order.Uint32(rest[8:]), order.Uint64(rest[12:])
+		producer.FirstUnacknowledged, producer.BeginIndex = order.Uint64(rest[20:]), order.Uint64(rest[28:])
 		rest = rest[producerBytes:]
 	}
 	if flags&flagOffset != 0 {
