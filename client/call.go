@@ -14,9 +14,13 @@ func (c *Client) callLeader(ctx context.Context, log string, call func(target) e
 	startTime := c.getTime()
 	var lastFailure *weirv1.Error
 	for failureCount := 1; !c.closed.Load(); failureCount++ {
+		routeChanged := c.resolver.getChangeChannel()
 		selected, failure, _ := logRoute.selectTarget(startTime)
 		if failure == nil {
+			routeChanged = nil
+			selected.session.beginCall()
 			err := call(selected)
+			selected.session.endCall()
 			if err == nil {
 				return nil
 			}
@@ -32,7 +36,7 @@ func (c *Client) callLeader(ctx context.Context, log string, call func(target) e
 			return convertFailure(failure)
 		}
 		lastFailure = failure
-		if !waitForDelay(ctx, getRetryDelay(failure)+computeBackoff(failureCount-1)) {
+		if !waitForDelay(ctx, getRetryDelay(failure)+computeBackoff(failureCount-1), routeChanged) {
 			return newTimeoutError(ctx.Err(), lastFailure)
 		}
 	}

@@ -51,10 +51,10 @@ func New(servers []string, options ...Option) (*Client, error) {
 	}
 	c := &Client{config: settings, startTime: time.Now(), adminConnection: adminConnection, nodes: make(map[string]*node)}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
+	c.resolver = &routeResolver{client: c, wakeup: newSignal(), changed: make(chan struct{})}
 	for _, address := range servers {
 		c.getNode(address)
 	}
-	c.resolver = &routeResolver{client: c, wakeup: newSignal()}
 	c.goroutines.Go(c.resolver.run)
 	return c, nil
 }

@@ -20,6 +20,6 @@
 //
 // A producer (one per log) numbers appends and owns their retries. A route (one per log) tracks the
 // presumed leader. A node (one per address) owns at most one session: a connection with an append stream,
-// whose heartbeats decide whether the node is usable for any call. Locks are taken in that order:
+// whose responses decide whether the node is usable for any call. Locks are taken in that order:
 // producer, route, session. Callbacks run with no lock held.
 package client

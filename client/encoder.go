@@ -1,13 +1,10 @@
 package client
 
 import (
-	"bytes"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -24,47 +21,6 @@ const (
 
 // encodedBatch is an AppendStreamRequest in wire format. Sending it passes its ownership to gRPC.
 type encodedBatch []byte
-
-// batchPool recycles the buffers of batches.
-type batchPool struct{ pool sync.Pool }
-
-var sharedBatchPool batchPool
-
-// Get returns an empty buffer with at least the given capacity.
-func (p *batchPool) Get(capacity int) *[]byte {
-	if capacity <= batchBytes {
-		if buffer, ok := p.pool.Get().(*[]byte); ok {
-			return buffer
-		}
-	}
-	buffer := make([]byte, 0, max(capacity, batchBytes))
-	return &buffer
-}
-
-// Put recycles buffer.
-func (p *batchPool) Put(buffer *[]byte) {
-	if cap(*buffer) == batchBytes {
-		*buffer = (*buffer)[:0]
-		p.pool.Put(buffer)
-	}
-}
-
-// codec passes an encodedBatch to gRPC as it is.
-type codec struct{ weirv1.Codec }
-
-func (c codec) Marshal(message any) (mem.BufferSlice, error) {
-	batch, ok := message.(*encodedBatch)
-	if !ok {
-		return c.Codec.Marshal(message)
-	}
-	// gRPC bounds its queue by length, not capacity, so a short batch must not pin a whole buffer there.
-	if len(*batch) < batchBytes/32 {
-		exact := bytes.Clone(*batch)
-		sharedBatchPool.Put((*[]byte)(batch))
-		return mem.BufferSlice{mem.SliceBuffer(exact)}, nil
-	}
-	return mem.BufferSlice{mem.NewBuffer((*[]byte)(batch), &sharedBatchPool)}, nil
-}
 
 // appendEnvelope holds the fields of a StreamAppend that the client chooses.
 type appendEnvelope struct {
@@ -83,6 +39,8 @@ type appendEnvelope struct {
 type batchEncoder struct {
 	batches   []*encodedBatch
 	byteCount int
+	// previousBytes is the byteCount of the previous write, which predicts the size of the next buffer.
+	previousBytes int
 
 	message  weirv1.StreamAppend
 	producer weirv1.Producer
@@ -93,8 +51,8 @@ func (e *batchEncoder) addAppend(requestID uint64, envelope *appendEnvelope, bat
 	e.fillMessage(requestID, envelope, batch)
 	size := e.message.SizeVT()
 	last := len(e.batches) - 1
-	if last < 0 || len(*e.batches[last])+fieldPrefixBytes+size > batchBytes {
-		e.batches = append(e.batches, (*encodedBatch)(sharedBatchPool.Get(fieldPrefixBytes+size)))
+	if last < 0 || cap(*e.batches[last])-len(*e.batches[last]) < fieldPrefixBytes+size {
+		e.addBatch(max(min(2*max(e.previousBytes, e.byteCount), batchBytes), fieldPrefixBytes+size))
 		last++
 	}
 	buffer := protowire.AppendTag(*e.batches[last], appendsFieldNumber, protowire.BytesType)
@@ -108,6 +66,16 @@ func (e *batchEncoder) addAppend(requestID uint64, envelope *appendEnvelope, bat
 		record.Key, record.Value, record.Headers = nil, nil, nil
 	}
 }
+
+// addBatch starts a batch. gRPC bounds its queue by length, not capacity, so capacity must be near the final length.
+func (e *batchEncoder) addBatch(capacity int) {
+	buffer := weirv1.BufferPool.Get(capacity)
+	*buffer = (*buffer)[:0]
+	e.batches = append(e.batches, (*encodedBatch)(buffer))
+}
+
+// addProbe adds a request without appends, which the node answers at once.
+func (e *batchEncoder) addProbe() { e.batches = append(e.batches, new(encodedBatch)) }
 
 func (e *batchEncoder) fillMessage(requestID uint64, envelope *appendEnvelope, batch *Batch) {
 	for len(e.records) < len(batch.Records) {
@@ -136,6 +104,6 @@ func (e *batchEncoder) fillMessage(requestID uint64, envelope *appendEnvelope, b
 // swapBatches returns the encoded batches, and reuses spare for the next ones.
 func (e *batchEncoder) swapBatches(spare []*encodedBatch) []*encodedBatch {
 	batches := e.batches
-	e.batches, e.byteCount = slices.Delete(spare, 0, len(spare)), 0
+	e.batches, e.previousBytes, e.byteCount = slices.Delete(spare, 0, len(spare)), e.byteCount, 0
 	return batches
 }

@@ -52,7 +52,7 @@ func (n *node) run() {
 		n.lastFailure.Store(failure)
 		n.session.Store(nil)
 		current.failAttempts(failure)
-		if !waitForDelay(n.client.lifetime, reconnectDelay) {
+		if !waitForDelay(n.client.lifetime, reconnectDelay, nil) {
 			return
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
@@ -17,7 +18,7 @@ import (
 const (
 	streamWindowBytes     = 2 << 20
 	connectionWindowBytes = 16 << 20
-	socketBufferBytes     = 256 << 10
+	socketBufferBytes     = 64 << 10
 	maxBatchInterval      = 100 * time.Millisecond
 )
 
@@ -50,9 +51,9 @@ func WithRequestTimeout(timeout time.Duration) Option {
 	return func(c *config) { c.requestTimeout = timeout }
 }
 
-// WithSilenceTimeout sets how long a node may send nothing before the client disconnects and tries the
-// other replicas. An append that a live node leaves unanswered is retried after twice this time. The
-// default is 500ms and the minimum is 200ms, two heartbeat intervals.
+// WithSilenceTimeout sets how long a node may send nothing, while a call waits for it, before the client
+// disconnects and tries the other replicas. An append that a live node leaves unanswered is retried after
+// twice this time. The default is 500ms and the minimum is 200ms, two heartbeat intervals.
 func WithSilenceTimeout(timeout time.Duration) Option {
 	return func(c *config) { c.silenceTimeout = timeout }
 }
@@ -131,6 +132,7 @@ func (c *config) buildDialOptions() []grpc.DialOption {
 		grpc.WithStaticStreamWindowSize(streamWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithWriteBufferSize(socketBufferBytes),
+		experimental.WithBufferPool(weirv1.BufferPool),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes)),
 	}
 	if c.token != "" {

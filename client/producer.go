@@ -54,6 +54,10 @@ type producer struct {
 	window int
 	// probing limits inFlightCount to one until a node has proved to be the leader.
 	probing bool
+	// followedRedirect means that the last failed round ended with a redirect, and this one began without a backoff.
+	followedRedirect bool
+	// awaitsRouteChange is true while the producer is in the resolver's waiting list.
+	awaitsRouteChange bool
 	// failureCount is the number of rounds since the last success, and lastFailure the reason.
 	failureCount int
 	lastFailure  *weirv1.Error
@@ -278,6 +282,17 @@ func (p *producer) handleTimer() {
 	}
 	p.scheduleTimer(max(wakeTime, now+timerResolution), now)
 	p.advance(now)
+}
+
+// handleRouteChange ends the backoff of a round that found no node.
+func (p *producer) handleRouteChange() {
+	p.mutex.Lock()
+	defer p.unlock()
+	p.awaitsRouteChange = false
+	if p.interrupted && p.target.session == nil {
+		p.resumeTime = 0
+		p.advance(p.client.getTime())
+	}
 }
 
 func (p *producer) cancelAppend(pending *pendingAppend, reason error) {

@@ -90,12 +90,7 @@ func convertRecords(messages []*weirv1.StoredRecord) []StoredRecord {
 	}
 	records := make([]StoredRecord, len(messages))
 	for index, message := range messages {
-		record := &records[index]
-		record.Key, record.Value = message.Key, message.Value
-		record.Offset, record.Timestamp = message.Offset, time.Unix(0, message.TimestampUnixNanos)
-		for _, header := range message.Headers {
-			record.Headers = append(record.Headers, Header{Key: header.Key, Value: header.Value})
-		}
+		records[index].setFields(message)
 	}
 	return records
 }

@@ -22,6 +22,10 @@ type Reader struct {
 
 	stream       weirv1.LogService_TailClient
 	cancelStream context.CancelFunc
+	// session carries stream.
+	session *session
+	// silenceTimer cancels stream. It runs only during a call to Next.
+	silenceTimer *time.Timer
 }
 
 // NewReader returns a reader of log that begins at start. The caller must close it.
@@ -38,14 +42,13 @@ func (c *Client) NewReader(log string, start Position) *Reader {
 // ErrNotFound if the log was deleted, even if another log now has its name.
 func (r *Reader) Next(ctx context.Context) ([]StoredRecord, error) {
 	for r.lifetime.Err() == nil {
-		response, err := r.receiveResponse(ctx)
+		records, err := r.receiveResponse(ctx)
 		if err != nil {
 			if r.lifetime.Err() != nil {
 				break
 			}
 			return nil, err
 		}
-		records := convertRecords(response.Records)
 		if from := r.request.From; from != nil && len(records) > 0 && records[0].Offset != *from {
 			r.closeStream()
 			return nil, fmt.Errorf("log %q: the server sent offset %d, expected %d", r.request.Log, records[0].Offset, *from)
@@ -62,7 +65,7 @@ func (r *Reader) Next(ctx context.Context) ([]StoredRecord, error) {
 // Close ends the reader and any call to Next.
 func (r *Reader) Close() { r.cancel() }
 
-func (r *Reader) receiveResponse(ctx context.Context) (response *weirv1.TailResponse, err error) {
+func (r *Reader) receiveResponse(ctx context.Context) (response recordBatch, err error) {
 	if r.stream != nil {
 		if response, err = r.receiveFromStream(ctx); err == nil {
 			return response, nil
@@ -91,15 +94,19 @@ func (r *Reader) openStream(selected target) error {
 		cancel()
 		return err
 	}
-	r.stream, r.cancelStream = stream, cancel
+	r.stream, r.cancelStream, r.session = stream, cancel, selected.session
+	r.silenceTimer = time.AfterFunc(tailSilenceTimeout, cancel)
 	return nil
 }
 
 // receiveFromStream closes the stream if it fails.
-func (r *Reader) receiveFromStream(ctx context.Context) (*weirv1.TailResponse, error) {
+func (r *Reader) receiveFromStream(ctx context.Context) (response recordBatch, err error) {
 	defer context.AfterFunc(ctx, r.cancelStream)()
-	defer time.AfterFunc(tailSilenceTimeout, r.cancelStream).Stop()
-	response, err := r.stream.Recv()
+	r.silenceTimer.Reset(tailSilenceTimeout)
+	r.session.beginCall()
+	err = r.stream.RecvMsg(&response)
+	r.session.endCall()
+	r.silenceTimer.Stop()
 	if err != nil {
 		r.closeStream()
 	}

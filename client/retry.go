@@ -50,7 +50,7 @@ func (p *producer) decideAppend(pending *pendingAppend, result AppendResult, err
 	p.completeAppend(pending, stateDecided, result, err)
 	p.window = min(p.window+1, maxWindow)
 	if !p.interrupted {
-		p.probing, p.failureCount = false, 0
+		p.probing, p.failureCount, p.followedRedirect = false, 0, false
 		if len(p.queue) <= p.sentCount {
 			p.lastFailure = nil
 		}
@@ -150,7 +150,11 @@ func (p *producer) interruptRound(failure *weirv1.Error, now time.Duration) {
 		weirv1.ErrorCode_ERROR_CODE_TIMEOUT, weirv1.ErrorCode_ERROR_CODE_INTERNAL:
 		p.probing = true
 		if p.target.session != nil {
-			p.route.recordFailure(p.target.session.node, failure.LeaderAddress, p.failureCount)
+			isRedirected := p.route.recordFailure(p.target.session.node, failure.LeaderAddress, p.failureCount)
+			// The redirect that ends a long election needs no backoff. Two nodes that name each other do.
+			if p.followedRedirect = isRedirected && !p.followedRedirect; p.followedRedirect {
+				p.resumeTime = now
+			}
 		}
 	}
 }
@@ -214,6 +218,10 @@ func (p *producer) selectTarget(first *pendingAppend, now time.Duration) {
 		p.interrupted, p.resumeTime = true, now
 	case failure != nil:
 		p.interruptRound(failure, now)
+		if !p.awaitsRouteChange {
+			p.awaitsRouteChange = true
+			p.client.resolver.addWaitingProducer(p)
+		}
 	case selected.logID != p.target.logID:
 		// The name belongs to a new log, in which old sequence numbers and indexes mean nothing.
 		p.failAppends(fmt.Errorf("log %q was deleted", p.route.log), (*pendingAppend).mayBeStored)

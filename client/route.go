@@ -1,18 +1,14 @@
 package client
 
 import (
-	"context"
 	"sync"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
 
-const (
-	// refreshInterval limits how often one log's route is fetched while calls to it fail.
-	refreshInterval  = 200 * time.Millisecond
-	maxRoutesPerCall = 1000
-)
+// refreshInterval limits how often one log's route is fetched while calls to it fail.
+const refreshInterval = 200 * time.Millisecond
 
 // route tracks the replicas and the presumed leader of one log.
 type route struct {
@@ -64,14 +60,16 @@ func (r *route) selectTarget(startTime time.Duration) (selected target, failure 
 	return target{}, failure, r.client.getTime()
 }
 
-// recordFailure moves the presumed leader away from failed, to leaderAddress if that is not empty.
-func (r *route) recordFailure(failed *node, leaderAddress string, failureCount int) {
+// recordFailure moves the presumed leader away from failed, to leaderAddress if that is not empty. It
+// returns true if leaderAddress names another node, with which the client has a session.
+func (r *route) recordFailure(failed *node, leaderAddress string, failureCount int) (isRedirected bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
 	case len(r.replicas) == 0:
 	case leaderAddress != "" && leaderAddress != failed.address:
 		r.leader = r.client.getNode(leaderAddress)
+		isRedirected = r.leader.getSession() != nil
 	case r.leader == failed:
 		r.rotateLeader()
 	}
@@ -79,6 +77,7 @@ func (r *route) recordFailure(failed *node, leaderAddress string, failureCount i
 	if failureCount > 1 {
 		r.maybeRequestRefresh()
 	}
+	return isRedirected
 }
 
 // discardReplicas makes the next selectTarget wait for a lookup.
@@ -134,89 +133,4 @@ func (r *route) applyLookup(result *weirv1.Route, lookupTime time.Duration) {
 			r.leader = r.client.getNode(result.LeaderAddress)
 		}
 	}
-}
-
-// routeResolver fetches the routes of many logs in one call. Its queue holds each route at most once.
-type routeResolver struct {
-	client *Client
-	wakeup signal
-	// nextNode rotates the lookups over the nodes, so that one stale catalog cannot hide a log.
-	nextNode int
-
-	mutex sync.Mutex
-	queue []*route
-}
-
-func (r *routeResolver) enqueueRoute(stale *route) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.queue = append(r.queue, stale)
-	r.wakeup.notify()
-}
-
-func (r *routeResolver) run() {
-	for r.wakeup.wait(r.client.lifetime) {
-		r.mutex.Lock()
-		queue := r.queue
-		r.queue = nil
-		r.mutex.Unlock()
-		for len(queue) > 0 {
-			count := min(len(queue), maxRoutesPerCall)
-			r.resolveRoutes(queue[:count])
-			queue = queue[count:]
-		}
-	}
-}
-
-func (r *routeResolver) resolveRoutes(routes []*route) {
-	request := &weirv1.GetRoutesRequest{}
-	for _, stale := range routes {
-		request.Logs = append(request.Logs, stale.log)
-	}
-	lookupTime := r.client.getTime()
-	results, failure := r.fetchRoutes(request)
-	for index, stale := range routes {
-		if failure != nil {
-			stale.applyLookup(&weirv1.Route{Error: failure}, lookupTime)
-		} else {
-			stale.applyLookup(results[index], lookupTime)
-		}
-	}
-}
-
-func (r *routeResolver) fetchRoutes(request *weirv1.GetRoutesRequest) ([]*weirv1.Route, *weirv1.Error) {
-	live, failure := r.selectSession()
-	if failure != nil {
-		return nil, failure
-	}
-	ctx, cancel := context.WithTimeout(r.client.lifetime, 2*r.client.config.silenceTimeout)
-	defer cancel()
-	response, err := live.service.GetRoutes(ctx, request)
-	if err != nil {
-		return nil, classifyCallError(live.node.address, err)
-	}
-	if len(response.Routes) != len(request.Logs) {
-		return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INTERNAL, "%s: GetRoutes returned %d routes for %d logs",
-			live.node.address, len(response.Routes), len(request.Logs))
-	}
-	return response.Routes, nil
-}
-
-// selectSession prefers the sessions that exist, and connects to every known node only if there is none.
-func (r *routeResolver) selectSession() (*session, *weirv1.Error) {
-	nodes := r.client.listNodes()
-	for range nodes {
-		r.nextNode++
-		if live := nodes[r.nextNode%len(nodes)].session.Load(); live != nil {
-			return live, nil
-		}
-	}
-	var failure *weirv1.Error
-	for _, candidate := range nodes {
-		candidate.demand.notify()
-		if outage := candidate.describeOutage(); failure == nil || isPermanent(outage) {
-			failure = outage
-		}
-	}
-	return nil, failure
 }

@@ -2,9 +2,7 @@ package client
 
 import (
 	"context"
-	"maps"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,20 +20,9 @@ const (
 	// the time that an append spends here, so it would work on appends whose deadline has passed.
 	congestedBytes = 1 << 20
 	congestedDelay = 50 * time.Millisecond
-	// watchdogTicksPerTimeout is the resolution of the silence timeout.
-	watchdogTicksPerTimeout = 10
 	// attemptRetention is how long after its deadline an attempt's result is still expected.
 	attemptRetention = 5 * time.Second
 )
-
-// attempt is one transmission of an append.
-type attempt struct {
-	pending *pendingAppend
-	// number is pending.attemptCount at the time of the transmission.
-	number uint32
-	// expiry is the time at which the session forgets the attempt.
-	expiry time.Duration
-}
 
 // session is one connection to a node, with its append stream. Each session has a new TCP connection: the
 // old one may be deep in retransmission backoff when a partition heals.
@@ -53,13 +40,24 @@ type session struct {
 	encoder batchEncoder
 	// firstEnqueueTime is when the oldest append in encoder was added.
 	firstEnqueueTime time.Duration
-	lastRequestID    uint64
-	attempts         map[uint64]attempt
+	attempts         attemptTable
+	// followsAnswer means that every earlier attempt was answered when the oldest append in encoder was added.
+	followsAnswer bool
+
+	// watchdogTicker runs while isWatched is true.
+	watchdogTicker *time.Ticker
+	isWatched      bool
+	// isProbing is true from a request for a heartbeat until the next response.
+	isProbing bool
+	// callCount counts the unary calls and the readers that wait for the node.
+	callCount int
 }
 
 func newSession(target *node) *session {
 	congestion := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_BUSY, "%s: the node reads appends more slowly than they arrive", target.address)
-	return &session{node: target, wakeup: newSignal(), congestion: congestion, attempts: make(map[uint64]attempt)}
+	s := &session{node: target, wakeup: newSignal(), congestion: congestion, isWatched: true}
+	s.watchdogTicker = time.NewTicker(s.getWatchdogInterval())
+	return s
 }
 
 // run returns the failure that ended the session. Closing the connection also ends every other call on it.
@@ -74,7 +72,7 @@ func (s *session) run() *weirv1.Error {
 	}
 	s.service = weirv1.NewLogServiceClient(connection)
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { s.watchHeartbeats(ctx, cancel) })
+	goroutines.Go(func() { s.runWatchdog(ctx, cancel) })
 	stream, err := s.service.AppendStream(ctx)
 	if err == nil {
 		goroutines.Go(func() { s.sendBatches(ctx, stream) })
@@ -98,37 +96,6 @@ func newBoundDialer(lifetime context.Context) func(context.Context, string) (net
 	}
 }
 
-// watchHeartbeats counts ticks instead of reading the clock, so that a pause of this process is not
-// mistaken for silence of the node.
-func (s *session) watchHeartbeats(ctx context.Context, cancel context.CancelCauseFunc) {
-	interval := s.node.client.config.silenceTimeout / watchdogTicksPerTimeout
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	silence, timeout := time.Duration(0), max(connectTimeout, s.node.client.config.silenceTimeout)
-	for tickCount := 1; silence < timeout; tickCount++ {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		silence += interval
-		if s.heard.Swap(false) {
-			silence, timeout = 0, s.node.client.config.silenceTimeout
-		}
-		if tickCount%(4*watchdogTicksPerTimeout) == 0 {
-			s.forgetExpiredAttempts()
-		}
-	}
-	cancel(weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "%s: silent for %v", s.node.address, timeout))
-}
-
-func (s *session) forgetExpiredAttempts() {
-	now := s.node.client.getTime()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.attempts, func(_ uint64, sent attempt) bool { return sent.expiry < now })
-}
-
 // enqueueAttempt copies the append into the next batch. If it returns a failure, nothing was sent.
 func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now time.Duration) *weirv1.Error {
 	s.mutex.Lock()
@@ -140,25 +107,32 @@ func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now tim
 		return s.congestion
 	}
 	if s.encoder.byteCount == 0 {
-		s.firstEnqueueTime = now
+		s.firstEnqueueTime, s.followsAnswer = now, s.attempts.isEmpty()
+		s.startWatchdog()
 		s.wakeup.notify()
 	}
-	s.lastRequestID++
-	s.attempts[s.lastRequestID] = sent
-	s.encoder.addAppend(s.lastRequestID, envelope, &sent.pending.batch)
+	s.encoder.addAppend(s.attempts.add(sent), envelope, &sent.pending.batch)
 	return nil
 }
 
-// sendBatches sends at most once per batch interval, and at once if the stream has been idle that long.
+// sendBatches sends once per batch interval on average. It may run one interval ahead, so that the jitter of
+// a caller that submits at that rate costs no timer. An append that follows the last answer never waits.
 func (s *session) sendBatches(ctx context.Context, stream weirv1.LogService_AppendStreamClient) {
 	var batches []*encodedBatch
 	var nextSendTime time.Duration
+	c := s.node.client
 	for s.wakeup.wait(ctx) {
-		pace.Sleep(nextSendTime - s.node.client.getTime())
-		nextSendTime = s.node.client.getTime() + s.node.client.config.batchInterval
+		now := c.getTime()
 		s.mutex.Lock()
+		if now < nextSendTime && !s.followsAnswer {
+			s.mutex.Unlock()
+			pace.Sleep(nextSendTime - now)
+			now = c.getTime()
+			s.mutex.Lock()
+		}
 		batches = s.encoder.swapBatches(batches)
 		s.mutex.Unlock()
+		nextSendTime = min(max(nextSendTime+c.config.batchInterval, now), now+c.config.batchInterval)
 		for _, batch := range batches {
 			if stream.SendMsg(batch) != nil {
 				return // receiveResults gets the stream's status.
@@ -168,25 +142,26 @@ func (s *session) sendBatches(ctx context.Context, stream weirv1.LogService_Appe
 }
 
 func (s *session) receiveResults(stream weirv1.LogService_AppendStreamClient) error {
-	var response weirv1.AppendStreamResponse
+	var results resultBatch
 	var answered []attempt
 	for {
-		if err := stream.RecvMsg(&response); err != nil {
+		if err := stream.RecvMsg(&results); err != nil {
 			return err
 		}
 		s.heard.Store(true)
 		if s.node.session.Load() == nil {
 			s.node.session.Store(s)
+			s.node.client.resolver.reportChange()
 		}
 		s.mutex.Lock()
-		for _, result := range response.Results {
-			answered = append(answered, s.attempts[result.RequestId])
-			delete(s.attempts, result.RequestId)
+		s.isProbing = false
+		for index := range results {
+			answered = append(answered, s.attempts.remove(results[index].RequestId))
 		}
 		s.mutex.Unlock()
 		for index, sent := range answered {
 			if sent.pending != nil {
-				sent.pending.producer.handleResult(sent, response.Results[index])
+				sent.pending.producer.handleResult(sent, &results[index])
 			}
 		}
 		clear(answered)
@@ -198,11 +173,12 @@ func (s *session) receiveResults(stream weirv1.LogService_AppendStreamClient) er
 func (s *session) failAttempts(cause *weirv1.Error) {
 	s.mutex.Lock()
 	s.ended = true
-	unanswered := slices.Collect(maps.Values(s.attempts))
-	s.attempts, s.encoder = nil, batchEncoder{}
+	unanswered := s.attempts
+	s.attempts, s.encoder = attemptTable{}, batchEncoder{}
 	s.mutex.Unlock()
 	result := &weirv1.AppendResult{Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_TIMEOUT, Message: cause.Message}}
-	for _, sent := range unanswered {
+	for !unanswered.isEmpty() {
+		sent := unanswered.remove(unanswered.firstID)
 		sent.pending.producer.handleResult(sent, result)
 	}
 }

@@ -18,12 +18,15 @@ func computeBackoff(failureCount int) time.Duration {
 	return limit/2 + rand.N(limit/2)
 }
 
-// waitForDelay returns false if ctx ends before delay has passed.
-func waitForDelay(ctx context.Context, delay time.Duration) bool {
+// waitForDelay returns false if ctx ends before delay has passed. Closing interrupt, which may be nil, ends
+// the delay early.
+func waitForDelay(ctx context.Context, delay time.Duration, interrupt <-chan struct{}) bool {
 	timer := time.NewTimer(delay)
 	defer timer.Stop()
 	select {
 	case <-timer.C:
+		return true
+	case <-interrupt:
 		return true
 	case <-ctx.Done():
 		return false

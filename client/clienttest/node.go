@@ -76,7 +76,7 @@ func (n *node) AppendStream(stream weirv1.LogService_AppendStreamServer) error {
 			}
 		}
 	}()
-	heartbeats := time.NewTicker(weirv1.AppendHeartbeatInterval / 2)
+	heartbeats := time.NewTicker(weirv1.IdleHeartbeatInterval)
 	defer heartbeats.Stop()
 	var request *weirv1.AppendStreamRequest
 	for isOpen := true; isOpen; {

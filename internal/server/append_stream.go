@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -36,16 +37,19 @@ var (
 
 // appendStream is the state of one AppendStream call. It is the node.AppendSink of its appends.
 type appendStream struct {
-	service *logService
-	caller  security.Caller
-	stream  grpc.BidiStreamingServer[weirv1.AppendStreamRequest, weirv1.AppendStreamResponse]
+	service    *logService
+	caller     security.Caller
+	stream     grpc.BidiStreamingServer[weirv1.AppendStreamRequest, weirv1.AppendStreamResponse]
+	connection *limitedConnection
+	// hasResponded is set by each response, and cleared by the heartbeatSweeper.
+	hasResponded atomic.Bool
 	// pendingAppends has one unit acquired for each append from its submission until its result is sent.
 	pendingAppends *semaphore.Weighted
 
 	mutex         sync.Mutex
 	queuedResults []node.AppendResult
-	// resultsQueued is signalled when queuedResults becomes non-empty.
-	resultsQueued chan struct{}
+	// responseDue is signalled when queuedResults becomes non-empty, and for a heartbeat.
+	responseDue chan struct{}
 
 	// The sending goroutine reuses these for every response.
 	spareResults  []node.AppendResult
@@ -59,8 +63,11 @@ func (s *logService) AppendStream(stream grpc.BidiStreamingServer[weirv1.AppendS
 		caller:         s.guard.GetCaller(stream.Context()),
 		stream:         stream,
 		pendingAppends: semaphore.NewWeighted(maxPendingAppends),
-		resultsQueued:  make(chan struct{}, 1),
+		responseDue:    make(chan struct{}, 1),
+		connection:     findConnection(stream.Context()),
 	}
+	s.heartbeats.addStream(call)
+	defer s.heartbeats.removeStream(call)
 	receiveResult := make(chan error, 1)
 	// Returning from the handler cancels the stream's context, which ends this goroutine.
 	go func() { receiveResult <- call.receiveAppends() }()
@@ -71,7 +78,6 @@ func (s *logService) AppendStream(stream grpc.BidiStreamingServer[weirv1.AppendS
 // every result.
 func (a *appendStream) receiveAppends() error {
 	ctx := a.stream.Context()
-	connection := findConnection(ctx)
 	var decoder weirv1.AppendDecoder
 	var batch []node.Append
 	for {
@@ -83,13 +89,16 @@ func (a *appendStream) receiveAppends() error {
 			return err
 		}
 		requestBytes := decoder.UndecodedBytes()
+		if requestBytes == 0 {
+			a.wakeSender()
+		}
 		for {
 			appends, err := decoder.DecodeNext()
 			if err != nil {
 				return status.Errorf(codes.InvalidArgument, "malformed AppendStreamRequest: %v", err)
 			}
 			if len(appends) == 0 {
-				connection.releaseMessage(requestBytes)
+				a.connection.releaseMessage(requestBytes)
 				break
 			}
 			if batch, err = a.submitAppends(ctx, appends, batch[:0]); err != nil {
@@ -164,28 +173,25 @@ func (a *appendStream) CompleteAppends(results []node.AppendResult) {
 	a.queuedResults = append(a.queuedResults, results...)
 	a.mutex.Unlock()
 	if wasEmpty {
-		select {
-		case a.resultsQueued <- struct{}{}:
-		default:
-		}
+		a.wakeSender()
 	}
 }
 
-// sendResponses sends results as they are queued, and a heartbeat after an interval without any.
+// wakeSender causes a response, which is a heartbeat if no result is queued.
+func (a *appendStream) wakeSender() {
+	select {
+	case a.responseDue <- struct{}{}:
+	default:
+	}
+}
+
+// sendResponses begins with a heartbeat, which tells the client that the stream is usable.
 func (a *appendStream) sendResponses(receiveResult <-chan error) error {
-	// Two ticks fit in the interval, so a tick that follows a response can be skipped.
-	ticker := time.NewTicker(weirv1.AppendHeartbeatInterval / 2)
-	defer ticker.Stop()
 	err := a.sendResults(nil)
-	for hasSentSinceTick := true; err == nil; {
+	for err == nil {
 		select {
-		case <-a.resultsQueued:
-			err, hasSentSinceTick = a.sendQueuedResults(), true
-		case <-ticker.C:
-			if !hasSentSinceTick {
-				err = a.sendResults(nil)
-			}
-			hasSentSinceTick = !hasSentSinceTick
+		case <-a.responseDue:
+			err = a.sendQueuedResults()
 		case err := <-receiveResult:
 			return err
 		case <-a.service.stopping:
@@ -200,7 +206,9 @@ func (a *appendStream) sendQueuedResults() error {
 	results := a.queuedResults
 	a.queuedResults = a.spareResults[:0]
 	a.mutex.Unlock()
-	a.spareResults = results
+	if a.spareResults = results; len(results) == 0 {
+		return a.sendResults(nil)
+	}
 	for batch := range slices.Chunk(results, maxResultBatch) {
 		if err := a.sendResults(batch); err != nil {
 			return err
@@ -224,5 +232,6 @@ func (a *appendStream) sendResults(results []node.AppendResult) error {
 		}
 		a.response.Results = append(a.response.Results, message)
 	}
+	a.hasResponded.Store(true)
 	return a.stream.Send(&a.response)
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -55,6 +56,11 @@ func (l *connectionLimiter) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		if connection := (&limitedConnection{Conn: socket, limiter: l}); l.tryAdd(connection) {
+			if l.limitBytes > 0 {
+				// It fails only for a nil connection.
+				rawSocket, _ := socket.(syscall.Conn).SyscallConn()
+				connection.reader = newSocketReader(rawSocket)
+			}
 			return connection, nil
 		}
 		_ = socket.Close()
@@ -110,6 +116,8 @@ func (l *connectionLimiter) evictLargest() {
 type limitedConnection struct {
 	net.Conn
 	limiter *connectionLimiter
+	// reader is nil if the limiter does not bound the bytes.
+	reader *socketReader
 
 	mutex     sync.Mutex
 	heldBytes int64
@@ -137,9 +145,12 @@ func (c *limitedConnection) LocalAddr() net.Addr { return connectionAddress{c.Co
 
 // Read implements net.Conn.
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	if count >= minChargedReadBytes && c.limiter.limitBytes > 0 {
-		c.addHeldBytes(int64(count))
+	if c.reader == nil {
+		return c.Conn.Read(buffer)
+	}
+	count, receivedBytes, err := c.reader.read(buffer)
+	if receivedBytes >= minChargedReadBytes {
+		c.addHeldBytes(int64(receivedBytes))
 		c.limiter.waitForRoom(c)
 	}
 	return count, err

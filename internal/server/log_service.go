@@ -29,6 +29,7 @@ type logService struct {
 	stopping       <-chan struct{}
 
 	responses       *responseBudget
+	heartbeats      heartbeatSweeper
 	producers       producerPool
 	unaryCallCount  atomic.Int64
 	tailStreamCount atomic.Int64

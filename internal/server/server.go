@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
@@ -33,13 +34,15 @@ const (
 	// Otherwise appends queue in the client, where admission cannot refuse them.
 	streamWindowBytes     = 8 << 20
 	connectionWindowBytes = 16 << 20
-	// Each connection owns a read buffer. Write buffers are shared.
-	readBufferBytes, writeBufferBytes = 64 << 10, 256 << 10
+	// A connection holds a write buffer while it waits for a core, so thousands can do so at once.
+	writeBufferBytes = 32 << 10
+	// streamWorkerCount goroutines keep their grown stacks between calls. Any further call gets a new goroutine.
+	streamWorkerCount = 256
 	// maxConnectionStreams exceeds maxTailStreams, so that readers cannot block the other calls of a client.
 	maxConnectionStreams = maxTailStreams + maxUnaryCalls
 
 	// These derive limits from Config.BufferBytes: the connections of each listener, and the received bytes.
-	bufferBytesPerConnection = 8 << 10
+	bufferBytesPerConnection = 5 << 10
 	receiveBufferFactor      = 4
 
 	// drainTimeout is how long calls in progress may continue once the server stops.
@@ -93,6 +96,7 @@ type Server struct {
 	// stopping is closed when the server begins to stop, which ends the streaming calls.
 	stopping        chan struct{}
 	localConnection *localConnection
+	logs            *logService
 	responses       *responseBudget
 }
 
@@ -109,7 +113,9 @@ func New(config Config) *Server {
 		grpc.MaxRecvMsgSize(weirv1.MaxMessageBytes),
 		grpc.InitialWindowSize(streamWindowBytes),
 		grpc.InitialConnWindowSize(connectionWindowBytes),
-		grpc.ReadBufferSize(readBufferBytes),
+		grpc.ReadBufferSize(0), // limitedConnection has the buffer.
+		grpc.NumStreamWorkers(streamWorkerCount),
+		experimental.BufferPool(weirv1.BufferPool),
 		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.MaxConcurrentStreams(maxConnectionStreams),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 20 * time.Second}),
@@ -118,9 +124,9 @@ func New(config Config) *Server {
 		grpc.StreamInterceptor(server.guard.InterceptStream),
 	)
 	server.localConnection = newLocalConnection(server.interceptUnaryCall)
-	logs := newLogService(config, server.guard, server.responses, server.stopping)
+	server.logs = newLogService(config, server.guard, server.responses, server.stopping)
 	for _, registrar := range []grpc.ServiceRegistrar{server.GRPCServer(), server.localConnection} {
-		weirv1.RegisterLogServiceServer(registrar, logs)
+		weirv1.RegisterLogServiceServer(registrar, server.logs)
 		weirv1.RegisterAdminServiceServer(registrar, config.Admin)
 	}
 	grpc_health_v1.RegisterHealthServer(server.grpcServer, &healthService{isReady: server.isReady})

@@ -3,7 +3,9 @@ package server
 import (
 	"errors"
 	"io"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,9 +66,34 @@ func TestAppendStreamSendsHeartbeatsBeforeTheNodeJoins(t *testing.T) {
 		response, err := stream.Recv()
 		require.NoError(t, err)
 		require.Empty(t, response.Results)
+		require.NoError(t, stream.Send(&weirv1.AppendStreamRequest{}))
 	}
 	results := exchangeAppends(t, f.members[1], &weirv1.StreamAppend{LogId: uint64(testLogID)})
 	require.Equal(t, weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, results[0].Error.GetCode())
+}
+
+// The stream is silent while it is idle, and sends heartbeats while the rest of a large request is on its way.
+func TestAppendStreamSendsHeartbeatsOnlyWithUnprocessedBytes(t *testing.T) {
+	f := newFixture(t)
+	stream, err := f.members[1].client.AppendStream(t.Context())
+	require.NoError(t, err)
+	var responseCount atomic.Int64
+	go func() {
+		for _, err := stream.Recv(); err == nil; _, err = stream.Recv() {
+			responseCount.Add(1)
+		}
+	}()
+	require.Eventually(t, func() bool { return responseCount.Load() == 1 }, waitTimeout, waitInterval)
+	time.Sleep(3 * weirv1.AppendHeartbeatInterval)
+	require.EqualValues(t, 1, responseCount.Load())
+
+	sweeper := &f.members[1].server.logs.heartbeats
+	sweeper.mutex.Lock()
+	for call := range sweeper.silences {
+		call.connection.addHeldBytes(1)
+	}
+	sweeper.mutex.Unlock()
+	require.Eventually(t, func() bool { return responseCount.Load() > 3 }, weirv1.IdleHeartbeatInterval, waitInterval)
 }
 
 func TestTailFollowsAppendsUntilLeadershipMoves(t *testing.T) {

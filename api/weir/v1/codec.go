@@ -38,13 +38,12 @@ func (Codec) Marshal(message any) (mem.BufferSlice, error) {
 		_, err := fast.MarshalToSizedBufferVT(encoded)
 		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
 	}
-	pool := mem.DefaultBufferPool()
-	encoded := pool.Get(size)
+	encoded := BufferPool.Get(size)
 	if _, err := fast.MarshalToSizedBufferVT(*encoded); err != nil {
-		pool.Put(encoded)
+		BufferPool.Put(encoded)
 		return nil, err
 	}
-	return mem.BufferSlice{mem.NewBuffer(encoded, pool)}, nil
+	return mem.BufferSlice{mem.NewBuffer(encoded, BufferPool)}, nil
 }
 
 // Unmarshal replaces the contents of message with the decoded data.
@@ -60,10 +59,14 @@ func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
 	if resettable, ok := message.(interface{ Reset() }); ok {
 		resettable.Reset()
 	}
-	// Unlike data.Materialize, bytes.Join does not zero the memory that it is about to overwrite.
+	return fast.UnmarshalVTUnsafe(JoinBuffers(data))
+}
+
+// JoinBuffers returns a copy of data. Unlike data.Materialize, it does not zero the memory that it overwrites.
+func JoinBuffers(data mem.BufferSlice) []byte {
 	frames := make([][]byte, 0, 8)
 	for _, buffer := range data {
 		frames = append(frames, buffer.ReadOnlyData())
 	}
-	return fast.UnmarshalVTUnsafe(bytes.Join(frames, nil))
+	return bytes.Join(frames, nil)
 }

@@ -21,8 +21,11 @@ const (
 	DefaultMaxAppendBytes = 1 << 20
 	// DefaultAppendTimeout applies to an append that carries no deadline.
 	DefaultAppendTimeout = 2 * time.Second
-	// AppendHeartbeatInterval is the longest time between two responses of an AppendStream.
+	// AppendHeartbeatInterval is the longest time between two responses of an AppendStream while the node has
+	// received bytes that it has not processed. It answers a request without appends at once.
 	AppendHeartbeatInterval = 100 * time.Millisecond
+	// IdleHeartbeatInterval is the longest time between two responses of an AppendStream otherwise.
+	IdleHeartbeatInterval = 5 * time.Second
 	// TailHeartbeatInterval is the longest time between two responses of a Tail stream.
 	TailHeartbeatInterval = time.Second
 )

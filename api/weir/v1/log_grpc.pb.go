@@ -42,7 +42,8 @@ type LogServiceClient interface {
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
 	// AppendStream carries appends to any number of logs. The server proposes the appends of one log in
 	// stream order and returns exactly one result for each, in any order. It sends a response as soon as the
-	// stream opens and then at least every 100 ms, empty if need be, so that silence means a failed node.
+	// stream opens, and at once for a request without appends. While it has received bytes that it has not
+	// processed, it responds at least every 100 ms, and otherwise every 5 s.
 	AppendStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AppendStreamRequest, AppendStreamResponse], error)
 	// Read returns records in offset order. It reflects every append acknowledged before the call.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
@@ -194,7 +195,8 @@ type LogServiceServer interface {
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)
 	// AppendStream carries appends to any number of logs. The server proposes the appends of one log in
 	// stream order and returns exactly one result for each, in any order. It sends a response as soon as the
-	// stream opens and then at least every 100 ms, empty if need be, so that silence means a failed node.
+	// stream opens, and at once for a request without appends. While it has received bytes that it has not
+	// processed, it responds at least every 100 ms, and otherwise every 5 s.
 	AppendStream(grpc.BidiStreamingServer[AppendStreamRequest, AppendStreamResponse]) error
 	// Read returns records in offset order. It reflects every append acknowledged before the call.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+// itemsFieldNumber is the number of AppendStreamResponse.results and of TailResponse.records.
+const itemsFieldNumber = 1
+
+// visitItems calls visit with each encoded element of a response's repeated field, and skips its other fields.
+func visitItems(response []byte, visit func(item []byte) error) error {
+	for len(response) > 0 {
+		number, wireType, length := protowire.ConsumeTag(response)
+		if length < 0 {
+			return protowire.ParseError(length)
+		}
+		response = response[length:]
+		if number == itemsFieldNumber && wireType == protowire.BytesType {
+			var item []byte
+			if item, length = protowire.ConsumeBytes(response); length >= 0 {
+				if err := visit(item); err != nil {
+					return err
+				}
+			}
+		} else {
+			length = protowire.ConsumeFieldValue(number, wireType, response)
+		}
+		if length < 0 {
+			return protowire.ParseError(length)
+		}
+		response = response[length:]
+	}
+	return nil
+}
+
+// resultBatch is a decoded AppendStreamResponse. The next response reuses its memory.
+type resultBatch []weirv1.AppendResult
+
+func (b *resultBatch) decode(response []byte) error {
+	*b = (*b)[:0]
+	return visitItems(response, func(item []byte) error {
+		*b = append(*b, weirv1.AppendResult{})
+		return (*b)[len(*b)-1].UnmarshalVT(item)
+	})
+}
+
+// recordBatch is the records of a TailResponse. They refer to the response's bytes, and cost one allocation together.
+type recordBatch []StoredRecord
+
+func (b *recordBatch) decode(response []byte) error {
+	count := 0
+	if err := visitItems(response, func([]byte) error { count++; return nil }); err != nil {
+		return err
+	}
+	*b = make(recordBatch, count)
+	var message weirv1.StoredRecord
+	remaining := *b
+	return visitItems(response, func(item []byte) error {
+		message = weirv1.StoredRecord{}
+		err := message.UnmarshalVTUnsafe(item)
+		remaining[0].setFields(&message)
+		remaining = remaining[1:]
+		return err
+	})
+}
+
+func (r *StoredRecord) setFields(message *weirv1.StoredRecord) {
+	r.Key, r.Value = message.Key, message.Value
+	r.Offset, r.Timestamp = message.Offset, time.Unix(0, message.TimestampUnixNanos)
+	for _, header := range message.Headers {
+		r.Headers = append(r.Headers, Header{Key: header.Key, Value: header.Value})
+	}
+}

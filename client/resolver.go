@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+const maxRoutesPerCall = 1000
+
+// routeResolver fetches the routes of many logs in one call. Its queue holds each route at most once.
+type routeResolver struct {
+	client *Client
+	wakeup signal
+	// nextNode rotates the lookups over the nodes, so that one stale catalog cannot hide a log.
+	nextNode int
+
+	mutex sync.Mutex
+	queue []*route
+	// changed is closed and replaced when a session begins or a lookup decides a route. Callers that have no target
+	// then try again without waiting for their backoff. So do the producers in waiting.
+	changed chan struct{}
+	waiting []*producer
+}
+
+func (r *routeResolver) getChangeChannel() <-chan struct{} {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.changed
+}
+
+func (r *routeResolver) addWaitingProducer(waiter *producer) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.waiting = append(r.waiting, waiter)
+}
+
+// reportChange must be called with no lock held.
+func (r *routeResolver) reportChange() {
+	r.mutex.Lock()
+	close(r.changed)
+	waiting := r.waiting
+	r.changed, r.waiting = make(chan struct{}), nil
+	r.mutex.Unlock()
+	for _, waiter := range waiting {
+		waiter.handleRouteChange()
+	}
+}
+
+func (r *routeResolver) enqueueRoute(stale *route) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.queue = append(r.queue, stale)
+	r.wakeup.notify()
+}
+
+func (r *routeResolver) run() {
+	for r.wakeup.wait(r.client.lifetime) {
+		r.mutex.Lock()
+		queue := r.queue
+		r.queue = nil
+		r.mutex.Unlock()
+		for len(queue) > 0 {
+			count := min(len(queue), maxRoutesPerCall)
+			r.resolveRoutes(queue[:count])
+			queue = queue[count:]
+		}
+	}
+}
+
+func (r *routeResolver) resolveRoutes(routes []*route) {
+	request := &weirv1.GetRoutesRequest{}
+	for _, stale := range routes {
+		request.Logs = append(request.Logs, stale.log)
+	}
+	lookupTime := r.client.getTime()
+	results, failure := r.fetchRoutes(request)
+	for index, stale := range routes {
+		if failure != nil {
+			stale.applyLookup(&weirv1.Route{Error: failure}, lookupTime)
+		} else {
+			stale.applyLookup(results[index], lookupTime)
+		}
+	}
+	if slices.ContainsFunc(results, func(result *weirv1.Route) bool { return len(result.ReplicaAddresses) > 0 || isPermanent(result.Error) }) {
+		r.reportChange()
+	}
+}
+
+func (r *routeResolver) fetchRoutes(request *weirv1.GetRoutesRequest) ([]*weirv1.Route, *weirv1.Error) {
+	live, failure := r.selectSession()
+	if failure != nil {
+		return nil, failure
+	}
+	ctx, cancel := context.WithTimeout(r.client.lifetime, 2*r.client.config.silenceTimeout)
+	defer cancel()
+	live.beginCall()
+	defer live.endCall()
+	response, err := live.service.GetRoutes(ctx, request)
+	if err != nil {
+		return nil, classifyCallError(live.node.address, err)
+	}
+	if len(response.Routes) != len(request.Logs) {
+		return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INTERNAL, "%s: GetRoutes returned %d routes for %d logs",
+			live.node.address, len(response.Routes), len(request.Logs))
+	}
+	return response.Routes, nil
+}
+
+// selectSession prefers the sessions that exist, and connects to every known node only if there is none.
+func (r *routeResolver) selectSession() (*session, *weirv1.Error) {
+	nodes := r.client.listNodes()
+	for range nodes {
+		r.nextNode++
+		if live := nodes[r.nextNode%len(nodes)].session.Load(); live != nil {
+			return live, nil
+		}
+	}
+	var failure *weirv1.Error
+	for _, candidate := range nodes {
+		candidate.demand.notify()
+		if outage := candidate.describeOutage(); failure == nil || isPermanent(outage) {
+			failure = outage
+		}
+	}
+	return nil, failure
+}

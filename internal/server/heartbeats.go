@@ -1,0 +1,68 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+// sweepInterval fits twice in the heartbeat interval, so the sweep that follows a response can be skipped.
+const sweepInterval = weirv1.AppendHeartbeatInterval / 2
+
+// heartbeatSweeper finds the append streams that are due for a heartbeat. One timer serves all of them: a timer and
+// ten heartbeats a second for each of 5,000 streams would take several cores.
+type heartbeatSweeper struct {
+	mutex sync.Mutex
+	// silences holds the time since each stream's last response.
+	silences map[*appendStream]*time.Duration
+	cancel   context.CancelFunc
+}
+
+func (h *heartbeatSweeper) addStream(stream *appendStream) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.silences) == 0 {
+		var ctx context.Context
+		ctx, h.cancel = context.WithCancel(context.Background())
+		h.silences = make(map[*appendStream]*time.Duration)
+		go h.run(ctx)
+	}
+	h.silences[stream] = new(time.Duration)
+}
+
+func (h *heartbeatSweeper) removeStream(stream *appendStream) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if delete(h.silences, stream); len(h.silences) == 0 {
+		h.cancel()
+	}
+}
+
+func (h *heartbeatSweeper) run(ctx context.Context) {
+	ticker := time.NewTicker(sweepInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			h.sweepStreams()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// sweepStreams uses the short interval for a connection with unprocessed bytes, because the client's request for a
+// heartbeat may be waiting behind them.
+func (h *heartbeatSweeper) sweepStreams() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for stream, silence := range h.silences {
+		if stream.hasResponded.Swap(false) {
+			*silence = 0
+		} else if *silence += sweepInterval; *silence >= weirv1.IdleHeartbeatInterval-sweepInterval || stream.connection.getHeldBytes() > 0 {
+			stream.wakeSender()
+		}
+	}
+}

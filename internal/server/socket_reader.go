@@ -1,0 +1,75 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"os"
+	"syscall"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+const readBufferBytes = 64 << 10
+
+// socketReader is a buffered reader that holds a buffer only while that has unread bytes, so an idle connection
+// holds none. gRPC does the same only for a bare *net.TCPConn, without TLS.
+type socketReader struct {
+	socket syscall.RawConn
+	// onReadable is the method value of fillBuffer, which is allocated once.
+	onReadable func(descriptor uintptr) bool
+	buffer     *[]byte
+	unread     []byte
+	err        error
+}
+
+func newSocketReader(socket syscall.RawConn) *socketReader {
+	reader := &socketReader{socket: socket}
+	reader.onReadable = reader.fillBuffer
+	return reader
+}
+
+// read also returns the number of bytes that this call took from the socket.
+func (r *socketReader) read(destination []byte) (count, receivedBytes int, err error) {
+	if len(r.unread) == 0 {
+		if err := r.socket.Read(r.onReadable); err != nil {
+			return 0, 0, err
+		}
+		if r.err != nil {
+			return 0, 0, r.err
+		}
+		receivedBytes = len(r.unread)
+	}
+	count = copy(destination, r.unread)
+	if r.unread = r.unread[count:]; len(r.unread) == 0 {
+		r.releaseBuffer()
+	}
+	return count, receivedBytes, nil
+}
+
+func (r *socketReader) releaseBuffer() {
+	weirv1.BufferPool.Put(r.buffer)
+	r.buffer, r.unread = nil, nil
+}
+
+// fillBuffer returns false if the socket has no data yet.
+func (r *socketReader) fillBuffer(descriptor uintptr) (isDone bool) {
+	r.buffer = weirv1.BufferPool.Get(readBufferBytes)
+	count, err := syscall.Read(int(descriptor), *r.buffer)
+	for errors.Is(err, syscall.EINTR) {
+		count, err = syscall.Read(int(descriptor), *r.buffer)
+	}
+	if count > 0 {
+		r.unread = (*r.buffer)[:count]
+		return true
+	}
+	r.releaseBuffer()
+	switch {
+	case errors.Is(err, syscall.EAGAIN):
+		return false
+	case err != nil:
+		r.err = os.NewSyscallError("read", err)
+	default:
+		r.err = io.EOF
+	}
+	return true
+}
