@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,9 +12,6 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 )
-
-// httpCatchUpDivisor shortens the read over HTTP, which is by far the slowest.
-const httpCatchUpDivisor = 10
 
 // printCatchUpRates reads each log from its start with one reader. The rate counts only the values.
 func (b *benchmark) printCatchUpRates(logs ...*testLog) error {
@@ -56,17 +54,21 @@ func (b *benchmark) readWithGRPC(log *testLog) (count int, err error) {
 	return count, err
 }
 
+// readWithHTTP decodes only the fields that follow a page's records. Decoding the records would measure the
+// reader's JSON library, which is several times slower than the server.
 func (b *benchmark) readWithHTTP(log *testLog) (count int, err error) {
-	for count < log.recordCount/httpCatchUpDivisor {
+	for count < log.recordCount {
 		body, err := b.sendHTTP(http.MethodGet, fmt.Sprint(log.url, "/records?limit=10000&from=", count), "")
 		if err != nil {
 			return 0, err
 		}
-		var page struct{ Records []struct{ Value []byte } }
-		if err := json.Unmarshal(body, &page); err != nil {
+		var page struct {
+			NextOffset int `json:",string"`
+		}
+		if err := json.Unmarshal(append([]byte("{"), body[bytes.LastIndexByte(body, ']')+len("],"):]...), &page); err != nil {
 			return 0, err
 		}
-		count += len(page.Records)
+		count = page.NextOffset
 	}
 	return count, nil
 }

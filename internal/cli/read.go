@@ -14,7 +14,7 @@ import (
 	"github.com/saltmarsh/weir/client"
 )
 
-const readPageRecords = 10_000
+const firstPageRecords = 10_000
 
 type readOptions struct {
 	start client.Position
@@ -101,43 +101,44 @@ func (p *recordPrinter) printLog(ctx context.Context, follow bool) error {
 			return err
 		}
 	}
-	// This also precedes following, which would wait forever for an unreachable cluster.
-	if err := p.printToEnd(ctx); err != nil || !follow {
+	// Unlike a reader, this call fails if the cluster is unreachable, and it finds the end of the log.
+	page, err := p.cluster.Read(ctx, p.log, p.start, min(p.limit, firstPageRecords))
+	if err == nil {
+		err = p.printRecords(ctx, page.Records)
+	}
+	if len(page.Records) > 0 {
+		p.start = client.AtOffset(page.NextOffset)
+	}
+	if !follow {
+		// Records that arrive later are left out, so that the command finishes under load.
+		p.limit = int(min(uint64(p.limit), page.EndOffset-min(page.NextOffset, page.EndOffset)))
+	}
+	if err != nil || p.limit == 0 {
 		return err
 	}
 	reader := p.cluster.NewReader(p.log, p.start)
 	defer reader.Close()
-	for p.limit > 0 {
-		records, err := reader.Next(ctx)
-		if err == nil {
-			err = p.printRecords(ctx, records)
-		}
-		if ctx.Err() != nil {
-			return nil // An interrupt is the normal way to stop following.
-		}
-		if err != nil {
-			return err
-		}
+	for p.limit > 0 && err == nil {
+		err = p.printNext(ctx, reader, follow)
 	}
-	return nil
+	if follow && ctx.Err() != nil {
+		return nil // An interrupt is the normal way to stop following.
+	}
+	return err
 }
 
-// printToEnd stops at the end that the log had at the first read, so that it finishes under load.
-func (p *recordPrinter) printToEnd(ctx context.Context) error {
-	for endOffset := uint64(math.MaxUint64); p.limit > 0; {
-		page, err := p.cluster.Read(ctx, p.log, p.start, min(p.limit, readPageRecords))
-		if err != nil || len(page.Records) == 0 {
-			return err
-		}
-		if err := p.printRecords(ctx, page.Records); err != nil {
-			return err
-		}
-		p.start, endOffset = client.AtOffset(page.NextOffset), min(endOffset, page.EndOffset)
-		if page.NextOffset >= endOffset {
-			break
-		}
+func (p *recordPrinter) printNext(ctx context.Context, reader *client.Reader, follow bool) error {
+	waitContext := ctx
+	if !follow {
+		var cancel context.CancelFunc
+		waitContext, cancel = context.WithTimeout(ctx, defaultCallTimeout)
+		defer cancel()
 	}
-	return nil
+	records, err := reader.Next(waitContext)
+	if err != nil {
+		return err
+	}
+	return p.printRecords(ctx, records)
 }
 
 // printRecords advances the cursor only after the records are written, so none is skipped after a crash.

@@ -19,6 +19,8 @@ import (
 const (
 	// maxResponseBytes admits the catalog of a million logs.
 	maxResponseBytes = 256 << 20
+	// A fixed flow-control window turns off gRPC's bandwidth probing, which adds a ping to most forwarded calls.
+	windowBytes = 4 << 20
 	// maxConcurrentCalls bounds a call to many nodes.
 	maxConcurrentCalls = 256
 	// idleTimeout closes the connections that a join or a call to every node has left behind.
@@ -37,6 +39,8 @@ func newConnectionPool(options []grpc.DialOption) *connectionPool {
 	defaults := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithNoProxy(),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(4 * windowBytes),
 		grpc.WithIdleTimeout(idleTimeout),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{

@@ -93,14 +93,20 @@ func (c leaderCall[Response]) attempt(ctx context.Context, service *logService, 
 	if err != nil {
 		return response, false, err
 	}
-	response, err = c.callLocal(ctx, localNode, log.ID)
-	notLeader, isNotLeader := errors.AsType[*node.NotLeaderError](err)
-	if !isNotLeader || len(metadata.ValueFromIncomingContext(ctx, forwardedHeader)) > 0 {
-		return response, false, err
-	}
+	isForwarded := len(metadata.ValueFromIncomingContext(ctx, forwardedHeader)) > 0
 	leader := ids.NodeID(0)
-	if isFirstAttempt {
-		leader = service.guessLeader(log, notLeader.Leader)
+	if isFirstAttempt && !isForwarded {
+		leader = service.guessLeader(log, localNode.Leader(log.ID))
+	}
+	if leader == 0 || leader == service.cluster.NodeID() {
+		response, err = c.callLocal(ctx, localNode, log.ID)
+		notLeader, isNotLeader := errors.AsType[*node.NotLeaderError](err)
+		if !isNotLeader || isForwarded {
+			return response, false, err
+		}
+		if isFirstAttempt {
+			leader = service.guessLeader(log, notLeader.Leader)
+		}
 	}
 	if leader == 0 {
 		leader = service.probeLeader(ctx, log)
@@ -141,7 +147,7 @@ func (c leaderCall[Response]) forward(ctx context.Context, service *logService, 
 	// gRPC fills recipient only if it opened a stream, so an empty address proves that nothing was sent.
 	var recipient peer.Peer
 	response, err = c.callRemote(metadata.AppendToOutgoingContext(ctx, forwardedHeader, "1"), weirv1.NewLogServiceClient(connection),
-		grpc.Peer(&recipient), grpc.WaitForReady(false), grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes))
+		grpc.Peer(&recipient), grpc.WaitForReady(false), grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes), grpc.ForceCodecV2(weirv1.Codec{}))
 	if err == nil {
 		return response, nil
 	}

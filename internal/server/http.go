@@ -17,7 +17,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/config"
@@ -72,8 +71,7 @@ func (s *Server) newHTTPRoutes() map[string]http.Handler {
 
 // newGateway returns the handler that transcodes HTTP/JSON requests into gRPC calls.
 func (s *Server) newGateway() http.Handler {
-	// Unknown fields are errors: a misspelled idempotencyKey must not be ignored.
-	marshaler := &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{EmitUnpopulated: true}}
+	marshaler := newJSONMarshaler()
 	gateway := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, marshaler),
 		runtime.WithErrorHandler(writeHTTPError),

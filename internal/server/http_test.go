@@ -106,3 +106,9 @@ func TestReadinessFollowsMembership(t *testing.T) {
 		require.Equal(t, isJoined, response.Status == grpc_health_v1.HealthCheckResponse_SERVING)
 	}
 }
+
+func TestHTTPRefusesSecondValueInBody(t *testing.T) {
+	f := newFixture(t)
+	require.Equal(t, http.StatusBadRequest, f.members[1].sendHTTP(t, "POST", recordsPath, appendBody+"\n"+appendBody).statusCode)
+	require.Zero(t, f.getAppendCount())
+}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // localConnection is a gRPC client connection that calls unary handlers in this process. The HTTP gateway
@@ -42,15 +43,24 @@ func (c *localConnection) Invoke(ctx context.Context, fullMethodName string, req
 	headers, _ := metadata.FromOutgoingContext(ctx)
 	ctx = metadata.NewIncomingContext(metadata.NewOutgoingContext(ctx, nil), headers)
 	copyRequest := func(destination any) error {
-		proto.Merge(destination.(proto.Message), request.(proto.Message))
+		copyFields(destination, request)
 		return nil
 	}
 	result, err := method.handler(method.service, ctx, copyRequest, c.interceptor)
 	if err != nil {
 		return err
 	}
-	proto.Merge(response.(proto.Message), result.(proto.Message))
+	copyFields(response, result)
 	return nil
+}
+
+// copyFields makes the empty message destination a shallow copy of source.
+func copyFields(destination, source any) {
+	target := destination.(proto.Message).ProtoReflect()
+	source.(proto.Message).ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		target.Set(field, value)
+		return true
+	})
 }
 
 // NewStream implements grpc.ClientConnInterface. No streaming method has an HTTP route.

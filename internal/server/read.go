@@ -11,7 +11,6 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
-	"github.com/saltmarsh/weir/internal/record"
 )
 
 const (
@@ -66,7 +65,7 @@ func (s *logService) Read(ctx context.Context, request *weirv1.ReadRequest) (*we
 			}, err
 		},
 	}.run(ctx, s)
-	return response, cmp.Or(err, s.responses.checkRoom(response.GetRecords()))
+	return response, cmp.Or(err, s.responses.checkRoom(response))
 }
 
 func (s *logService) LookupKey(ctx context.Context, request *weirv1.LookupKeyRequest) (*weirv1.LookupKeyResponse, error) {
@@ -86,7 +85,7 @@ func (s *logService) LookupKey(ctx context.Context, request *weirv1.LookupKeyReq
 			return &weirv1.LookupKeyResponse{Records: convertRecords(records)}, err
 		},
 	}.run(ctx, s)
-	return response, cmp.Or(err, s.responses.checkRoom(response.GetRecords()))
+	return response, cmp.Or(err, s.responses.checkRoom(response))
 }
 
 func (s *logService) Tail(request *weirv1.TailRequest, stream grpc.ServerStreamingServer[weirv1.TailResponse]) error {
@@ -130,7 +129,7 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 		}
 		// Only the start needs a read barrier: committed records never change.
 		readRequest.Linearizable = false
-		err = sender.sendResponse(&weirv1.TailResponse{Records: convertRecords(result.Records), NextOffset: nextOffset, EndOffset: endOffset})
+		err = sender.sendResponse(&tailResponse{records: result.Records, nextOffset: nextOffset, endOffset: endOffset})
 		// The next read overlaps this write only while the budget is ample, and then its reservation covers it.
 		if err == nil && (readRequest.MaxBytes < defaultReadBytes || nextOffset >= endOffset) {
 			err = sender.waitUntilWritten()
@@ -152,8 +151,8 @@ type tailSender struct {
 }
 
 // sendResponse may be called again after waitUntilWritten.
-func (t *tailSender) sendResponse(response *weirv1.TailResponse) error {
-	if err := t.service.responses.checkRoom(response.Records); err != nil {
+func (t *tailSender) sendResponse(response *tailResponse) error {
+	if err := t.service.responses.checkRoom(response); err != nil {
 		return err
 	}
 	queued := &queuedResponse{budget: t.service.responses, message: response, written: make(chan struct{})}
@@ -198,24 +197,8 @@ func (s *logService) waitForRecord(localNode Node, log ids.LogID, offset, endOff
 		if err == nil || !isHeartbeatDue {
 			return err
 		}
-		if err := cmp.Or(sender.sendResponse(&weirv1.TailResponse{NextOffset: offset, EndOffset: endOffset}), sender.waitUntilWritten()); err != nil {
+		if err := cmp.Or(sender.sendResponse(&tailResponse{nextOffset: offset, endOffset: endOffset}), sender.waitUntilWritten()); err != nil {
 			return err
 		}
 	}
-}
-
-// convertRecords returns the API form of records, which aliases their keys and values.
-func convertRecords(records []record.Stored) []*weirv1.StoredRecord {
-	storage := make([]weirv1.StoredRecord, len(records))
-	converted := make([]*weirv1.StoredRecord, len(records))
-	for index := range records {
-		source, target := &records[index], &storage[index]
-		target.Offset, target.TimestampUnixNanos = source.Offset, source.Timestamp
-		target.Key, target.Value = source.Key, source.Value
-		for _, header := range source.Headers {
-			target.Headers = append(target.Headers, &weirv1.Header{Key: string(header.Name), Value: header.Value})
-		}
-		converted[index] = target
-	}
-	return converted
 }

@@ -43,15 +43,12 @@ func (b *responseBudget) reserve(requestedBytes int) int {
 func (b *responseBudget) release(sizeBytes int) { b.usedBytes.Add(-int64(sizeBytes)) }
 
 // checkRoom returns a busy error if a response with records must not be queued.
-func (b *responseBudget) checkRoom(records []*weirv1.StoredRecord) error {
+func (b *responseBudget) checkRoom(response interface{ SizeVT() int }) error {
 	usedBytes := b.usedBytes.Load()
 	if usedBytes <= largeResponseFactor*b.limitBytes {
 		return nil
 	}
-	sizeBytes := 0
-	for _, stored := range records {
-		sizeBytes += stored.SizeVT()
-	}
+	sizeBytes := response.SizeVT()
 	if sizeBytes <= 2*minReadBytes && usedBytes <= anyResponseFactor*b.limitBytes {
 		return nil
 	}
@@ -64,7 +61,7 @@ type queuedResponse struct {
 	mem.NopBufferPool
 	budget *responseBudget
 	// message is set only on the way from a Tail handler to the codec.
-	message   *weirv1.TailResponse
+	message   *tailResponse
 	sizeBytes int
 	encoded   mem.BufferSlice
 	// written, if not nil, is closed by Put.

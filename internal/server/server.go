@@ -129,7 +129,7 @@ func New(config Config) *Server {
 		weirv1.RegisterLogServiceServer(registrar, server.logs)
 		weirv1.RegisterAdminServiceServer(registrar, config.Admin)
 	}
-	grpc_health_v1.RegisterHealthServer(server.grpcServer, &healthService{isReady: server.isReady})
+	grpc_health_v1.RegisterHealthServer(server.grpcServer, &healthService{isReady: server.isReady, stopping: server.stopping})
 	reflection.Register(server.grpcServer)
 	return server
 }

@@ -17,9 +17,12 @@ import (
 // valid forever, but retaining one field retains the whole message: clone a small field before storing it.
 type Codec struct{}
 
-type fastMessage interface {
+type fastMarshaler interface {
 	SizeVT() int
 	MarshalToSizedBufferVT(destination []byte) (int, error)
+}
+
+type fastUnmarshaler interface {
 	UnmarshalVTUnsafe(source []byte) error
 }
 
@@ -28,7 +31,7 @@ func (Codec) Name() string { return grpcproto.Name }
 
 // Marshal encodes message.
 func (Codec) Marshal(message any) (mem.BufferSlice, error) {
-	fast, ok := message.(fastMessage)
+	fast, ok := message.(fastMarshaler)
 	if !ok {
 		return encoding.GetCodecV2(grpcproto.Name).Marshal(message)
 	}
@@ -52,7 +55,7 @@ func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
 		decoder.setRequest(data)
 		return nil
 	}
-	fast, ok := message.(fastMessage)
+	fast, ok := message.(fastUnmarshaler)
 	if !ok {
 		return encoding.GetCodecV2(grpcproto.Name).Unmarshal(data, message)
 	}
