@@ -82,18 +82,22 @@ func TestFullDiskStallsApplyAndLosesNothing(t *testing.T) {
 		}
 		return nil
 	})
+	// Apply goes on until the buffers have to be written.
+	n.applyUpTo(testLog+1, h, 10)
+	require.Eventually(t, func() bool { return failureCount.Load() >= 2 }, waitTimeout, time.Millisecond)
 	n.Submit(testLog, h.getTask(10, 50))
-	n.Submit(testLog+1, h.getTask(0, 50))
-	require.Eventually(t, func() bool { return failureCount.Load() >= 4 }, waitTimeout, time.Millisecond)
+	n.Submit(testLog+1, h.getTask(10, 50))
 	n.RequestCheckpoint(testLog)
 	n.RequestCheckpoint(testLog + 1)
-	_, _, err := n.Snapshot(testLog)
-	require.ErrorIs(t, err, vfs.ErrNoSpace)
+	require.Eventually(t, func() bool { return failureCount.Load() >= 8 }, waitTimeout, time.Millisecond)
+	require.Positive(t, startReplica(t, vfs.NewMemFS(), h, 0).pull(n, 1))
 	require.Positive(t, n.Delay())
 	n.delete(testLog+1, false)
 	require.EqualValues(t, 10, n.getIndex(n.applied, testLog))
+	require.Zero(t, n.getIndex(n.checkpointed, testLog))
 
 	fs.SetHook(nil)
+	n.waitForIndex(n.checkpointed, testLog, 10)
 	n.waitForIndex(n.applied, testLog, 50)
 	n.requireHistory(testLog, h)
 }

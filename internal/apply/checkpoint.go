@@ -18,6 +18,17 @@ const (
 	entryOverheadBytes = 64
 	// commitInterval is the shortest time between two batches of checkpoint records.
 	commitInterval = 5 * time.Millisecond
+	// checkpointRetryInterval is the wait after a checkpoint that found the disk full.
+	checkpointRetryInterval = 500 * time.Millisecond
+	// maxBatchLogs is the most logs that share one sync. It bounds the burst of metadata writes.
+	maxBatchLogs = 64
+	// Requests gather into a batch for gatherDelayPerLog times the number of logs, up to maxGatherDelay. A large
+	// checkpoint waits for only one of the gatherStepCount steps.
+	gatherDelayPerLog = 100 * time.Microsecond
+	maxGatherDelay    = 200 * time.Millisecond
+	gatherStepCount   = 16
+	// maxUrgentBatches is the number of batches that run at once while checkpoints are urgent.
+	maxUrgentBatches = 4
 )
 
 // syncQueues alternates between two queues, so that a busy log's checkpoint does not wait behind those of
@@ -43,8 +54,6 @@ type checkpointJob struct {
 	log           *appliedLog
 	durableIndex  uint64
 	importedBytes uint64
-	// isUrgent exempts the job from pacing.
-	isUrgent bool
 
 	primary *store.Store
 	index   uint64
@@ -86,54 +95,107 @@ func (e *Engine) setDirtyBytes(log *appliedLog, sizeBytes uint64) {
 	log.dirtyBytes = sizeBytes
 }
 
-// takeCheckpointJob waits for work. It returns nil once the engine has stopped.
-func (e *Engine) takeCheckpointJob() *checkpointJob {
+// gatherRequests waits until a batch is worth its sync or due. It requires e.mutex.
+func (e *Engine) gatherRequests() {
+	queues := &e.syncQueues
+	for len(queues.small)+len(queues.large) == 0 && !e.isStopped {
+		e.syncReady.Wait()
+	}
+	for !e.isStopped && e.directory.CanShareSync() && len(queues.small)+len(queues.large) < maxBatchLogs {
+		delay := min(time.Duration(len(e.logs))*gatherDelayPerLog, maxGatherDelay)
+		step := delay / gatherStepCount
+		if len(queues.large) > 0 {
+			delay = step
+		}
+		remaining := delay - time.Since(e.batchTime)
+		if remaining <= 0 {
+			return
+		}
+		e.mutex.Unlock()
+		time.Sleep(min(step, remaining))
+		e.mutex.Lock()
+	}
+}
+
+// takeCheckpointJobs waits for work. It returns nil once the engine has stopped. An urgent batch is not paced.
+func (e *Engine) takeCheckpointJobs() (jobs []*checkpointJob, isUrgent bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for !e.isStopped {
-		log := e.syncQueues.pop()
-		if log == nil {
-			e.syncReady.Wait()
-		} else if log.isInSyncQueue = false; log.canCheckpoint() {
-			job := &checkpointJob{log: log, durableIndex: log.durableIndex, importedBytes: log.importedBytes, isUrgent: e.dirtyBytes >= e.options.UrgentDirtyBytes}
-			log.needsCheckpoint, log.isCheckpointing = false, true
-			e.setDirtyBytes(log, 0)
-			return job
+	for len(jobs) == 0 {
+		if e.gatherRequests(); e.isStopped {
+			return nil, false
+		}
+		maxLogs, maxBatches := 1, syncWorkers
+		if e.directory.CanShareSync() {
+			maxLogs, maxBatches = maxBatchLogs, maxUrgentBatches
+		}
+		isUrgent = e.dirtyBytes >= e.options.UrgentDirtyBytes && e.syncCount+1 < maxBatches
+		for len(jobs) < maxLogs {
+			log := e.syncQueues.pop()
+			if log == nil {
+				break
+			}
+			if log.isInSyncQueue = false; log.canCheckpoint() {
+				jobs = append(jobs, &checkpointJob{log: log, durableIndex: log.durableIndex, importedBytes: log.importedBytes})
+				log.needsCheckpoint, log.isCheckpointing = false, true
+				e.setDirtyBytes(log, 0)
+			}
 		}
 	}
-	return nil
+	e.batchTime = time.Now()
+	e.syncCount++
+	return jobs, isUrgent
 }
 
 func (e *Engine) runSyncWorker() {
 	for {
-		// The job is chosen after the wait, so that a busy log does not queue behind the waiting workers.
+		// The jobs are chosen after the wait, so that a busy log does not queue behind the waiting workers.
 		e.syncPacer.acquire()
-		job := e.takeCheckpointJob()
-		if job == nil {
+		jobs, isUrgent := e.takeCheckpointJobs()
+		if jobs == nil {
 			e.syncPacer.release()
 			return
 		}
-		if err := e.syncPacer.run(job.isUrgent, func() error { return e.syncJob(job) }); err != nil {
-			_ = e.fail(fmt.Errorf("checkpoint log %d: %w", job.log.id, err))
+		if err := e.syncPacer.run(isUrgent, func(reportProgress func()) error { return e.syncJobs(jobs, reportProgress) }); err != nil {
+			_ = e.fail(fmt.Errorf("checkpoint %d logs: %w", len(jobs), err))
 			return
 		}
 	}
 }
 
-// syncJob syncs the segments of job and hands it to the committer.
-func (e *Engine) syncJob(job *checkpointJob) error {
-	if !job.captureState() {
-		e.finishCheckpoint(job)
-		return nil
+// syncJobs writes and syncs the segments of jobs and hands them to the committer.
+func (e *Engine) syncJobs(jobs []*checkpointJob, reportProgress func()) error {
+	batch, synced := e.directory.NewSyncBatch(), jobs[:0]
+	for _, job := range jobs {
+		if !job.captureState() {
+			e.finishCheckpoint(job)
+		} else if err := job.addStores(batch); isOutOfResources(err) {
+			e.retryCheckpoint(job)
+		} else if err != nil {
+			return err
+		} else {
+			synced = append(synced, job)
+		}
+		reportProgress()
 	}
-	if err := job.syncStores(); err != nil {
+	if err := batch.Sync(); err != nil {
 		return err
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.synced = append(e.synced, job)
+	e.syncCount--
+	e.synced = append(e.synced, synced...)
 	e.commitReady.Signal()
 	return nil
+}
+
+// retryCheckpoint abandons job, so that its log can be deleted meanwhile, and requests it again later.
+func (e *Engine) retryCheckpoint(job *checkpointJob) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	job.log.isCheckpointing = false
+	e.logChanged.Broadcast()
+	time.AfterFunc(checkpointRetryInterval, func() { e.RequestCheckpoint(job.log.id) })
 }
 
 // captureState returns false if the log was closed in the middle of a slice.
@@ -152,14 +214,14 @@ func (j *checkpointJob) captureState() bool {
 	return true
 }
 
-func (j *checkpointJob) syncStores() error {
+func (j *checkpointJob) addStores(batch *store.SyncBatch) error {
 	if staged := j.log.staged.Load(); staged != nil {
 		// Import closes a staged store when it replaces it.
-		if err := staged.Sync(); err != nil && !errors.Is(err, store.ErrClosed) {
+		if err := batch.Add(staged); err != nil && !errors.Is(err, store.ErrClosed) {
 			return err
 		}
 	}
-	return j.primary.Sync()
+	return batch.Add(j.primary)
 }
 
 // takeSyncedJobs waits for work. It returns nil once the engine has stopped.

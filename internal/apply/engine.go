@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/replica"
@@ -47,7 +48,8 @@ type Options struct {
 	// UrgentDirtyBytes is the amount of applied data without a checkpoint from which segment fsyncs run
 	// concurrently, at the price of the WAL's latency. The default is 512 MiB.
 	UrgentDirtyBytes uint64
-	// MaxOpenFiles, SegmentBytes and BlockBytes are those of store.Options. Zero selects the default.
+	// The next four limits are those of store.Options. Zero selects the default.
+	BufferBytes              int64
 	MaxOpenFiles             int
 	SegmentBytes, BlockBytes uint64
 	// OnFailure is called once, on a failed write or fsync or an unreadable WAL. The engine has then
@@ -88,6 +90,9 @@ type Engine struct {
 	// syncQueues holds the logs that await a sync worker, and synced those that await the committer.
 	syncQueues syncQueues
 	synced     []*checkpointJob
+	// batchTime is when the last batch of checkpoints began, and syncCount the number of batches in progress.
+	batchTime time.Time
+	syncCount int
 	// dirtyBytes is the sum over all logs.
 	dirtyBytes uint64
 	// Each condition variable uses mutex. logChanged wakes callers that wait for one log's state.
@@ -100,7 +105,7 @@ func New(options Options) (*Engine, error) {
 	options.UrgentDirtyBytes = cmp.Or(options.UrgentDirtyBytes, 512<<20)
 	options.Workers = cmp.Or(options.Workers, min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers))
 	directory, err := store.OpenDirectory(store.Options{
-		FS: options.FS, Path: options.Directory,
+		FS: options.FS, Path: options.Directory, BufferBytes: options.BufferBytes,
 		MaxOpenFiles: options.MaxOpenFiles, SegmentBytes: options.SegmentBytes, BlockBytes: options.BlockBytes,
 	})
 	if err != nil {
@@ -133,10 +138,14 @@ func (e *Engine) Close() error {
 	e.logs = nil
 	e.mutex.Unlock()
 	for _, log := range logs {
-		log.closeStores()
+		log.closeStores(false)
 	}
+	e.directory.Close()
 	return nil
 }
+
+// BufferedBytes returns about how much disk space the applied frames that are not written yet will take.
+func (e *Engine) BufferedBytes() int64 { return e.directory.BufferedBytes() }
 
 // Stop makes blocked and later calls fail, without waiting. A node calls it once it has stopped answering
 // OnSnapshotReady, before it waits for the callers of Install. Close must still follow.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -110,7 +111,7 @@ type testNode struct {
 }
 
 func startNode(t testing.TB, fs vfs.FS) *testNode {
-	return startNodeWithOptions(t, "/wal", Options{FS: fs, Directory: storePath, SegmentBytes: 8192, BlockBytes: 1024, MaxOpenFiles: 4})
+	return startNodeWithOptions(t, "/wal", Options{FS: fs, Directory: storePath, SegmentBytes: 8192, BlockBytes: 256, MaxOpenFiles: 4, BufferBytes: 16 << 10})
 }
 
 func startNodeWithOptions(t testing.TB, walPath string, options Options) *testNode {
@@ -288,8 +289,9 @@ func (n *testNode) getEnd() store.Position {
 	return end
 }
 
+// listFiles leaves out the spare files.
 func listFiles(t testing.TB, fs vfs.FS) []string {
 	names, err := fs.List(storePath)
 	require.NoError(t, err)
-	return names
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, ".spare") })
 }

@@ -32,8 +32,6 @@ type appliedLog struct {
 	// staged receives a snapshot that does not connect to primary, because the source has trimmed the
 	// bytes between them. The replica needs primary until that snapshot is installed.
 	staged atomic.Pointer[store.Store]
-	// isStalled means that a worker holds stateMutex while it waits for disk space.
-	isStalled atomic.Bool
 	// wasTruncated means that imported bytes were dropped since the last ImportPosition.
 	wasTruncated atomic.Bool
 
@@ -42,8 +40,10 @@ type appliedLog struct {
 	reportMutex   sync.Mutex
 	reportedIndex uint64
 
-	// importMutex serialises the receiving side of snapshots.
-	importMutex sync.Mutex
+	// importMutex serialises the receiving side of snapshots, and guards receivedBytes, the bytes imported
+	// since the last install.
+	importMutex   sync.Mutex
+	receivedBytes int64
 
 	// stateMutex is held while a slice is applied and written, and guards the next three fields.
 	stateMutex sync.Mutex
@@ -91,10 +91,15 @@ func (l *appliedLog) reportCheckpoint(index uint64) {
 
 func (l *appliedLog) isIdle() bool { return !l.isOpening && !l.isApplying && !l.isCheckpointing }
 
-func (l *appliedLog) closeStores() {
+// closeStores writes buffered frames only if keepsFrames is set or they may be imported ones. The WAL has the others.
+func (l *appliedLog) closeStores(keepsFrames bool) {
 	l.importMutex.Lock()
 	defer l.importMutex.Unlock()
 	for _, opened := range []*store.Store{l.primary, l.staged.Load()} {
+		if opened != nil && (keepsFrames || l.receivedBytes > 0) {
+			// A failure costs only another transfer of the frames.
+			_ = opened.Flush()
+		}
 		if opened != nil {
 			opened.Close()
 		}
@@ -119,7 +124,7 @@ func (e *Engine) Open(id ids.LogID, replicaID ids.ReplicaID, checkpoint replica.
 	e.goroutines.Go(func() {
 		keys, err := e.openStores(log, checkpoint)
 		if err != nil {
-			log.closeStores()
+			log.closeStores(false)
 		}
 		e.mutex.Lock()
 		log.isOpening, log.isOpen = false, err == nil
@@ -260,7 +265,7 @@ func (e *Engine) deleteLog(log *appliedLog, replicaID ids.ReplicaID, keepFiles b
 	if isStopped {
 		return fmt.Errorf("delete log %d: %w", log.id, ErrUnknownLog)
 	}
-	log.closeStores()
+	log.closeStores(keepFiles)
 	batch := wal.NewBatch()
 	batch.AddDelete(log.id, replicaID)
 	err := e.options.WAL.Write(batch)

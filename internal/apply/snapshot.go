@@ -8,7 +8,6 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/replica"
 	"github.com/saltmarsh/weir/internal/store"
-	"github.com/saltmarsh/weir/internal/vfs"
 )
 
 // A transfer runs as follows. None of its calls is subject to the apply throttle.
@@ -22,17 +21,16 @@ const (
 	importSyncBytes = 16 << 20
 	// maxUnsyncedImportBytes bounds the progress of one log that a power loss can undo.
 	maxUnsyncedImportBytes = 64 << 20
+	// unwrittenImportDivisor is the inverse of the share of a transfer that may be only in memory.
+	unwrittenImportDivisor = 128
 )
 
 // Snapshot returns the log's state as of its applied index, and the stream position that a receiver must
-// reach to install it. It waits at most for the write of one slice.
+// reach to install it. It waits at most for one slice.
 func (e *Engine) Snapshot(id ids.LogID) (checkpoint replica.Checkpoint, end store.Position, err error) {
 	log, err := e.getLog(id)
 	if err != nil {
 		return checkpoint, end, err
-	}
-	if log.isStalled.Load() {
-		return checkpoint, end, fmt.Errorf("apply of log %d is stalled: %w", id, vfs.ErrNoSpace)
 	}
 	log.stateMutex.Lock()
 	defer log.stateMutex.Unlock()
@@ -105,13 +103,29 @@ func (e *Engine) Import(ctx context.Context, id ids.LogID, chunk store.Chunk) (p
 		if err != nil {
 			return err
 		}
+		if err := target.WaitForSpace(); err != nil {
+			return err
+		}
 		if err := target.WriteVerified(chunk, end); err != nil {
+			return err
+		}
+		if err := log.flushImport(target, len(chunk.Frames)); err != nil {
 			return err
 		}
 		position = target.Extent().End
 		return e.countImport(ctx, log, uint64(len(chunk.Frames)))
 	})
 	return position, err
+}
+
+// flushImport writes imported frames at once, because no WAL holds them. The write overlaps the next chunk only
+// while the bytes that a killed process would lose are a small part of the progress.
+func (l *appliedLog) flushImport(target *store.Store, byteCount int) error {
+	if l.receivedBytes += int64(byteCount); target.BufferedBytes() > l.receivedBytes/unwrittenImportDivisor {
+		return target.Flush()
+	}
+	target.StartFlush()
+	return nil
 }
 
 // prepareImport returns the store for frames from position start. A gap means that the source has trimmed.
@@ -218,6 +232,7 @@ func (e *Engine) installState(log *appliedLog, state appliedState) error {
 	log.stateMutex.Lock()
 	log.state, log.primary = state, target
 	log.stateMutex.Unlock()
+	log.receivedBytes = 0
 	log.reportMutex.Lock()
 	log.reportedIndex = state.index
 	log.reportMutex.Unlock()

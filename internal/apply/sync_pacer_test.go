@@ -27,7 +27,7 @@ func TestSyncPacerStartIntervals(t *testing.T) {
 					pacer.acquire()
 					require.Equal(t, index*test.expectedInterval, time.Since(startTime))
 					syncs.Go(func() {
-						_ = pacer.run(test.isUrgent, func() error { time.Sleep(test.syncDuration); return nil })
+						_ = pacer.run(test.isUrgent, func(func()) error { time.Sleep(test.syncDuration); return nil })
 					})
 				}
 				syncs.Wait()

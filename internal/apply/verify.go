@@ -16,6 +16,8 @@ const verifyBufferBytes = 256 << 10
 // verifyFrames verifies the retained frames of v up to limit. It calls onRead after each read with that
 // read's start, end and error, and stops if onRead returns an error.
 func verifyFrames(ctx context.Context, v *view, limit store.Position, onRead func(from, end store.Position, err error) error) error {
+	// The files are what can be damaged. Frames that cannot be written are verified in memory.
+	_ = v.store.Flush()
 	from := v.extent.Start
 	buffer := make([]byte, min(verifyBufferBytes, limit.Byte-min(from.Byte, limit.Byte)))
 	for from.Byte < limit.Byte {
@@ -106,7 +108,13 @@ func (e *Engine) repairFrames(v *view, from store.Position, fetch func(store.Pos
 
 // syncStore makes target durable on the caller's goroutine.
 func (e *Engine) syncStore(target *store.Store) error {
-	err := target.Sync()
+	batch := e.directory.NewSyncBatch()
+	err := batch.Add(target)
+	if isOutOfResources(err) {
+		return err
+	} else if err == nil {
+		err = batch.Sync()
+	}
 	if err == nil {
 		err = e.directory.Sync()
 	}

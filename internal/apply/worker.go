@@ -39,6 +39,10 @@ func (e *Engine) runApplyWorker() {
 // applySlice applies the entries of next with one write. hasTrimmed means that a checkpoint would free files.
 func (e *Engine) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err error) {
 	log := next.log
+	// The wait comes before the lock, so that it blocks neither checkpoints nor snapshots.
+	if err := e.waitForSpace(log); err != nil {
+		return false, err
+	}
 	log.stateMutex.Lock()
 	defer log.stateMutex.Unlock()
 	state := &log.state
@@ -98,30 +102,39 @@ func (e *Engine) explainLoadError(log *appliedLog, err error) error {
 	return errors.Join(e.checkOpen(log), fmt.Errorf("read evicted entries: %w", err))
 }
 
-// writeFrames writes chunk, which ends at the log's applied position. On a full disk it waits in place:
-// every log would fail alike, and waiting bounds the unwritten frames by the number of workers.
-func (e *Engine) writeFrames(log *appliedLog, chunk store.Chunk) error {
-	defer log.isStalled.Store(false)
-	for hasTruncated := false; ; {
-		err := log.primary.WriteVerified(chunk, log.state.extent.End)
-		switch {
-		case (errors.Is(err, store.ErrDiverged) || errors.Is(err, store.ErrCorrupt)) && !hasTruncated:
-			e.options.Logger.Warn("dropping unapplied bytes that contradict committed entries", "log", log.id, "error", err)
-			log.wasTruncated.Store(true)
-			if err := log.primary.Truncate(chunk.Start); err != nil {
-				return err
-			}
-			hasTruncated = true
-		case errors.Is(err, vfs.ErrNoSpace), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EMFILE):
-			if !log.isStalled.Swap(true) {
-				e.options.Logger.Warn("apply is stalled until the write succeeds", "log", log.id, "error", err)
-			}
-			time.Sleep(writeRetryInterval)
-			if err := e.checkOpen(log); err != nil {
-				return err
-			}
-		default:
+// isOutOfResources reports whether a write that failed with err may succeed later.
+func isOutOfResources(err error) bool {
+	return errors.Is(err, vfs.ErrNoSpace) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EMFILE)
+}
+
+// waitForSpace returns once the store of log may buffer another slice. On a full disk the worker waits in place,
+// because every log would fail alike.
+func (e *Engine) waitForSpace(log *appliedLog) error {
+	for hasWarned := false; ; hasWarned = true {
+		err := log.primary.WaitForSpace()
+		if !isOutOfResources(err) {
+			return err
+		}
+		if !hasWarned {
+			e.options.Logger.Warn("apply is stalled until the write succeeds", "log", log.id, "error", err)
+		}
+		time.Sleep(writeRetryInterval)
+		if err := e.checkOpen(log); err != nil {
 			return err
 		}
 	}
+}
+
+// writeFrames writes chunk, which ends at the log's applied position.
+func (e *Engine) writeFrames(log *appliedLog, chunk store.Chunk) error {
+	err := log.primary.WriteVerified(chunk, log.state.extent.End)
+	if !errors.Is(err, store.ErrDiverged) && !errors.Is(err, store.ErrCorrupt) {
+		return err
+	}
+	e.options.Logger.Warn("dropping unapplied bytes that contradict committed entries", "log", log.id, "error", err)
+	log.wasTruncated.Store(true)
+	if err := log.primary.Truncate(chunk.Start); err != nil {
+		return err
+	}
+	return log.primary.WriteVerified(chunk, log.state.extent.End)
 }

@@ -86,7 +86,7 @@ func NewPool(limits Limits) *Pool {
 			Undurable:   max(limits.UndurableBytes, 2*limits.MaxEntryBytes),
 			Uncommitted: max(limits.UncommittedBytes, 2*limits.MaxEntryBytes),
 			Waiting:     max(limits.UncommittedBytes/2, 2*limits.MaxEntryBytes),
-			Applying:    limits.EntryCacheBytes / 8,
+			Applying:    limits.EntryCacheBytes / 2,
 			Keys:        limits.KeyBytes,
 		},
 	}

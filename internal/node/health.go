@@ -107,7 +107,7 @@ func (n *Node) measureDiskSpace() {
 	if err != nil {
 		usage.FreeBytes = math.MaxInt64 // Unknown. A write that lacks space still reports it.
 	}
-	n.diskFreeBytes.Store(usage.FreeBytes)
+	n.diskFreeBytes.Store(max(usage.FreeBytes-n.engine.BufferedBytes(), 0))
 }
 
 func (n *Node) persistWitnesses() {

@@ -30,6 +30,8 @@ const (
 	maxConcurrentLoads = 16
 	// readBudgetDivisor is the inverse of the share of the memory limit that running reads may use.
 	readBudgetDivisor = 16
+	// writeBufferDivisor is the same for the applied frames that wait for a large write.
+	writeBufferDivisor = 8
 )
 
 // Node hosts the replicas of one machine.
@@ -138,11 +140,12 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 	n.recovered = recovered.Logs
 	n.isSuspect.Store(n.config.Suspect || recovered.IsCopied)
 	n.engine, err = apply.New(apply.Options{
-		FS:        n.fileSystem,
-		Directory: storeDirectory,
-		WAL:       n.wal,
-		OnFailure: n.reportFailure,
-		Logger:    n.config.Logger,
+		FS:          n.fileSystem,
+		Directory:   storeDirectory,
+		WAL:         n.wal,
+		BufferBytes: n.config.MemoryLimit / writeBufferDivisor,
+		OnFailure:   n.reportFailure,
+		Logger:      n.config.Logger,
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store: %w", err), n.wal.Close())

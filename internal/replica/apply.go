@@ -10,7 +10,9 @@ import (
 
 const (
 	// applyDelay is how long committed entries wait to share a task. Nothing that a client sees waits for it.
-	applyDelay = 50 * time.Millisecond
+	applyDelay = 200 * time.Millisecond
+	// applyGrid aligns the due times of all replicas, whose tasks then share a wake-up of the shard and of a worker.
+	applyGrid = 5 * time.Millisecond
 	// starvedCheckpointInterval replaces the pool's interval while the replica is short of credit.
 	starvedCheckpointInterval = 250 * time.Millisecond
 	// checkpointDivisor is the fraction of its limit at which a replica is checkpointed.
@@ -30,8 +32,11 @@ type applyState struct {
 	checkpointIndex             uint64
 	compactedIndex              uint64
 
-	task       []CommittedEntry
-	isApplying bool
+	task []CommittedEntry
+	// taskBytes is the payload that task refers to. Evicting it frees no memory, so the part that the core has
+	// dropped still counts against the entry cache.
+	taskBytes, evictedTaskBytes int64
+	isApplying                  bool
 	// submitTime is when the entries that wait for a task are due, if isWaiting.
 	submitTime time.Duration
 	isWaiting  bool
@@ -52,7 +57,7 @@ func (r *Replica) submitApplyTask(now time.Duration) {
 		return
 	}
 	if !a.isWaiting {
-		a.isWaiting, a.submitTime = true, now+applyDelay
+		a.isWaiting, a.submitTime = true, (now + applyDelay).Truncate(applyGrid)
 	}
 	batch := applyBatch.Min(r.limits.ReplicaBacklog.Divide(16))
 	if !r.credit.isStarved && r.getClientSize(a.appliedIndex, lastIndex).Fits(batch) && !r.isDue(now, a.submitTime) {
@@ -82,6 +87,7 @@ func (r *Replica) submitApplyTask(now time.Duration) {
 	a.isTaskPartial = taskEnd < lastIndex
 	// Entries that did not fit keep the due time that has been set.
 	a.isApplying, a.isWaiting = true, taskEnd < lastIndex
+	a.taskBytes = payloadBytes
 	r.account.SetUsed(flow.Applying, payloadBytes)
 	r.host.Apply(ApplyTask{Entries: a.task, Configuration: r.core.ConfigurationAt(taskEnd)})
 }
@@ -89,7 +95,7 @@ func (r *Replica) submitApplyTask(now time.Duration) {
 // OnApplied answers Host.Apply. index is that of the task's last entry.
 func (r *Replica) OnApplied(index uint64) {
 	a := &r.apply
-	a.isApplying = false
+	a.isApplying, a.taskBytes, a.evictedTaskBytes = false, 0, 0
 	clear(a.task)
 	if a.task = a.task[:0]; cap(a.task) > keptTaskCapacity {
 		a.task = nil
@@ -107,6 +113,15 @@ func (r *Replica) OnApplied(index uint64) {
 		}
 	}
 	r.core.EvictPayloads(evictIndex, math.MaxInt64)
+}
+
+// evictPayloads drops about byteCount bytes of payloads up to index and returns the memory that this frees.
+func (r *Replica) evictPayloads(index uint64, byteCount int64) int64 {
+	a := &r.apply
+	heldBytes := a.taskBytes - a.evictedTaskBytes
+	droppedBytes := r.core.EvictPayloads(index, byteCount+heldBytes)
+	a.evictedTaskBytes += min(droppedBytes, heldBytes)
+	return max(droppedBytes-heldBytes, 0)
 }
 
 // advanceApplied raises the applied index to index, which is at most the sequenced index.

@@ -46,7 +46,7 @@ func (h *coreHost) IsSuspected(node ids.NodeID) bool { return slices.Contains(h.
 
 func (h *coreHost) EvictPayloads(byteCount int64, force bool) int64 {
 	if force {
-		return h.core.EvictPayloads(h.core.LastIndex(), byteCount)
+		return (*Replica)(h).evictPayloads(h.core.LastIndex(), byteCount)
 	}
-	return h.core.EvictPayloads(h.sequencedIndex, byteCount)
+	return (*Replica)(h).evictPayloads(h.sequencedIndex, byteCount)
 }

@@ -163,7 +163,7 @@ func (r *Replica) Flush() {
 	r.updateRecovery()
 	r.scheduleCreditCheck(now)
 	r.startLoad()
-	r.cache.SetSize(r.core.CachedBytes())
+	r.cache.SetSize(r.core.CachedBytes() + r.apply.evictedTaskBytes)
 	if deadline, ok := r.core.NextDeadline(); ok {
 		r.scheduleTick(deadline)
 	}

@@ -52,6 +52,13 @@ func checkDamage(t *testing.T, fs *vfs.MemFS, m *model, fileName string) (repair
 	return repairCount
 }
 
+// measureFrames returns the length of data, the content of a segment file, without its padding.
+func measureFrames(fileName string, data []byte) int {
+	_, start, _, _ := parseFileName(fileName)
+	end, _, _ := visitFrames(data, start, nil)
+	return int(end.Byte - start.Byte)
+}
+
 func TestBitFlipIsNeverServed(t *testing.T) {
 	original, m := createSyncedStore(t)
 	random := rand.New(rand.NewPCG(1, 2))
@@ -64,7 +71,8 @@ func TestBitFlipIsNeverServed(t *testing.T) {
 			damaged[i] ^= 1 << random.IntN(8)
 			require.NoError(t, vfs.WriteFileAtomic(fs, path, damaged))
 			repairCount := checkDamage(t, fs, m, fileName)
-			require.Equal(t, filepath.Ext(fileName) == dataSuffix, repairCount == 1, "file=%s byte=%d", fileName, i)
+			isInFrame := filepath.Ext(fileName) == dataSuffix && i < measureFrames(fileName, data)
+			require.Equal(t, isInFrame, repairCount == 1, "file=%s byte=%d", fileName, i)
 		}
 	}
 }
@@ -89,6 +97,7 @@ func TestOpenRefusesFilesOfAnotherHistory(t *testing.T) {
 	fs := vfs.NewMemFS()
 	directory, s := openStore(t, fs, Extent{})
 	newModel(1, 6).writeFrames(t, s, 0, 6)
+	require.NoError(t, s.Flush())
 	s.Close()
 	_, err := directory.Open(testName, Extent{End: newModel(2, 1).getEnd()})
 	require.ErrorIs(t, err, ErrDiverged)
@@ -159,7 +168,7 @@ func FuzzFrame(f *testing.F) {
 // FuzzIndexBlock also gives the input a valid checksum.
 func FuzzIndexBlock(f *testing.F) {
 	var x index
-	x.addFrame(0, Position{}, newModel(1, 1).stream)
+	x.addFrame(0, 1, Position{}, newModel(1, 1).stream)
 	block := appendBlock(nil, &x)
 	f.Add(block[:len(block)-checksumSize])
 	f.Fuzz(func(t *testing.T, body []byte) {

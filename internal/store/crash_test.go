@@ -14,7 +14,7 @@ import (
 // unsynced data and keeping a random part. The store must cover its checkpoint, hold a prefix of the stream,
 // keep what was synced beyond the checkpoint, and accept the rest.
 func TestCrashAtEveryOperation(t *testing.T) {
-	const frameCount = 90
+	const frameCount = 130
 	type crash struct {
 		fs         *vfs.MemFS
 		checkpoint Extent
@@ -33,7 +33,10 @@ func TestCrashAtEveryOperation(t *testing.T) {
 			return nil
 		})
 		for low := 0; low < frameCount; low += 10 {
-			m.writeFrames(t, s, low, low+10)
+			for i := low; i < low+10; i += 2 {
+				m.writeFrames(t, s, i, i+2)
+				require.NoError(t, s.Flush())
+			}
 			next := Extent{Start: s.PlanTrim(m.positions[max(low-45, 0)].Offset), End: m.positions[low+10]}
 			syncStore(t, s)
 			// Rounds without a checkpoint are those of a snapshot transfer.
@@ -61,12 +64,13 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	}
 }
 
-// TestSyncCoversFramesOfKilledProcess restarts without a power loss, so that Open finds frames which are only
-// in the page cache, and cuts the power after the next checkpoint.
+// TestSyncCoversFramesOfKilledProcess restarts without a power loss, so that Open finds frames which are not
+// durable, and cuts the power after the next checkpoint.
 func TestSyncCoversFramesOfKilledProcess(t *testing.T) {
 	fs, m := vfs.NewMemFS(), newModel(1, 70)
 	_, s := openStore(t, fs, Extent{})
 	m.writeFrames(t, s, 0, 70)
+	require.NoError(t, s.Flush())
 
 	_, s = openStore(t, fs, Extent{})
 	require.Equal(t, m.getEnd(), s.Extent().End)

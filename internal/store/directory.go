@@ -20,6 +20,7 @@ const (
 	defaultSegmentBytes = 64 << 20
 	defaultBlockBytes   = 256 << 10
 	defaultMaxOpenFiles = 8192
+	defaultBufferBytes  = 128 << 20
 
 	dataSuffix   = ".seg"
 	blocksSuffix = ".blk"
@@ -36,6 +37,9 @@ type Options struct {
 	SegmentBytes uint64
 	// BlockBytes is the stream length that one index block covers. The default is 256 KiB.
 	BlockBytes uint64
+	// BufferBytes bounds the frames of all stores that wait in memory for a write. Each concurrent Write may exceed
+	// it by its own size. The default is 128 MiB.
+	BufferBytes int64
 }
 
 // Name identifies one store. A log has a second store, of a higher generation, while it receives a
@@ -47,8 +51,12 @@ type Name struct {
 
 // Directory holds the stores of all logs on a node.
 type Directory struct {
-	options Options
-	files   fileCache
+	options    Options
+	files      fileCache
+	writeback  writeback
+	staging    stagingPool
+	spares     sparePool
+	sharedSync sharedSync
 
 	// isDirty means that a file was created since the last Sync began.
 	isDirty   atomic.Bool
@@ -64,6 +72,7 @@ func OpenDirectory(options Options) (*Directory, error) {
 	options.MaxOpenFiles = cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles)
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	options.BlockBytes = cmp.Or(options.BlockBytes, defaultBlockBytes)
+	options.BufferBytes = cmp.Or(options.BufferBytes, defaultBufferBytes)
 	if err := vfs.CreateDirectory(options.FS, options.Path); err != nil {
 		return nil, err
 	}
@@ -72,15 +81,20 @@ func OpenDirectory(options Options) (*Directory, error) {
 		return nil, err
 	}
 	d := &Directory{
-		options:  options,
-		files:    fileCache{fs: options.FS, maxCount: options.MaxOpenFiles},
-		unopened: map[ids.LogID]map[uint64][]Position{},
+		options:   options,
+		files:     fileCache{fs: options.FS, maxCount: options.MaxOpenFiles},
+		unopened:  map[ids.LogID]map[uint64][]Position{},
+		writeback: writeback{limitBytes: options.BufferBytes},
+		staging:   newStagingPool(options.BufferBytes),
+		spares:    sparePool{fs: options.FS, path: options.Path},
 	}
+	d.writeback.changed.L = &d.writeback.mutex
 	// The previous process may have created files without syncing the directory.
 	d.isDirty.Store(len(fileNames) > 0)
 	for _, fileName := range fileNames {
 		name, start, suffix, ok := parseFileName(fileName)
 		if !ok {
+			d.spares.adopt(fileName)
 			continue
 		}
 		if _, hasData := slices.BinarySearch(fileNames, strings.TrimSuffix(fileName, suffix)+dataSuffix); !hasData {
@@ -94,10 +108,13 @@ func OpenDirectory(options Options) (*Directory, error) {
 	return d, nil
 }
 
-func (d *Directory) newFile(name Name, start Position, suffix string) *file {
-	fileName := fmt.Sprintf("%x-%x-%x-%x-%x-%x%s",
-		uint64(name.Log), name.Generation, start.Byte, start.Offset, uint64(start.Timestamp), start.Hash, suffix)
-	return &file{cache: &d.files, path: filepath.Join(d.options.Path, fileName)}
+// Close stops the removal of spare files. The caller closes the stores.
+func (d *Directory) Close() { d.spares.close() }
+
+// getSegmentPath returns the path of a segment's files without their suffix.
+func (d *Directory) getSegmentPath(name Name, start Position) string {
+	return filepath.Join(d.options.Path, fmt.Sprintf("%x-%x-%x-%x-%x-%x",
+		uint64(name.Log), name.Generation, start.Byte, start.Offset, uint64(start.Timestamp), start.Hash))
 }
 
 func parseFileName(fileName string) (name Name, start Position, suffix string, ok bool) {
@@ -160,18 +177,9 @@ func (d *Directory) ListStores(log ids.LogID) map[uint64]Position {
 // Remove deletes the files of a store that is not open.
 func (d *Directory) Remove(name Name) error {
 	var err error
+	unopened := &Store{directory: d, name: name}
 	for _, start := range d.takeUnopened(name) {
-		err = errors.Join(err, d.newSegment(name, start).remove())
+		err = errors.Join(err, unopened.newSegment(start).remove())
 	}
 	return err
-}
-
-// Sync makes the files that were created before the call durable.
-func (d *Directory) Sync() error {
-	d.syncMutex.Lock()
-	defer d.syncMutex.Unlock()
-	if !d.isDirty.Swap(false) {
-		return nil
-	}
-	return d.options.FS.SyncDirectory(d.options.Path)
 }

@@ -40,10 +40,12 @@ func (h *sharedHandle) release() {
 type file struct {
 	cache *fileCache
 	path  string
+	// flags is added to those of every Open.
+	flags vfs.Flags
 
-	// pathMutex orders opening against removal, and guards isClosed.
+	// pathMutex orders opening against removal and close.
 	pathMutex sync.Mutex
-	isClosed  bool
+	isClosed  atomic.Bool
 
 	// cache.mutex guards handle and element.
 	handle  *sharedHandle
@@ -67,13 +69,13 @@ func (f *file) acquire(flags vfs.Flags) (*sharedHandle, error) {
 	}
 	f.pathMutex.Lock()
 	defer f.pathMutex.Unlock()
-	if f.isClosed {
+	if f.isClosed.Load() {
 		return nil, ErrClosed
 	}
 	if handle := f.acquireCached(); handle != nil {
 		return handle, nil
 	}
-	opened, err := f.cache.fs.Open(f.path, flags)
+	opened, err := f.cache.fs.Open(f.path, flags|f.flags)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +124,7 @@ func (f *file) use(flags vfs.Flags, operation func(vfs.File) error) error {
 func (f *file) close() {
 	f.pathMutex.Lock()
 	defer f.pathMutex.Unlock()
-	f.isClosed = true
+	f.isClosed.Store(true)
 	f.evict()
 }
 
@@ -150,6 +152,10 @@ func (f *file) readAt(buffer []byte, offset uint64) ([]byte, error) {
 		}
 		return err
 	})
+	if f.isClosed.Load() {
+		// Another segment may have reused the file during the read.
+		err = ErrClosed
+	}
 	if err = ignoreMissing(err); err != nil {
 		return nil, fmt.Errorf("read %s at %d: %w", f.path, offset, err)
 	}

@@ -39,9 +39,10 @@ type index struct {
 	isSkipped *[sectionCount]bool
 }
 
-// addFrame indexes the frame at start in the segment that begins at stream byte segmentByte.
-func (x *index) addFrame(segmentByte uint64, start Position, f frame) {
-	if len(x.starts) == 0 {
+// addFrame indexes the frame at start in the segment that begins at stream byte segmentByte, and reports whether
+// the frame begins a block.
+func (x *index) addFrame(segmentByte, blockBytes uint64, start Position, f frame) (isBlockStart bool) {
+	if isBlockStart = len(x.starts) == 0 || start.Byte-x.starts[len(x.starts)-1].Byte >= blockBytes; isBlockStart {
 		x.starts = append(x.starts, start)
 	}
 	x.end = f.end(start)
@@ -54,6 +55,7 @@ func (x *index) addFrame(segmentByte uint64, start Position, f frame) {
 		x.annotations = binary.LittleEndian.AppendUint64(x.annotations, start.Offset)
 		x.annotations = append(append(x.annotations, byte(len(annotation))), annotation...)
 	}
+	return isBlockStart
 }
 
 // appendBlock appends the encoding of x to buffer: a header, starts, end, keys, annotations, a checksum.
@@ -111,9 +113,13 @@ func appendKeys(buffer []byte, keys []keyEntry) []byte {
 
 func (x *index) addKeys(encoded []byte) {
 	for ; len(encoded) >= 8; encoded = encoded[8:] {
-		if key := keyEntry(binary.LittleEndian.Uint64(encoded)); x.isSkipped == nil || !x.isSkipped[getBucket(key.keyHash())] {
-			x.keys = append(x.keys, key)
-		}
+		x.addKey(keyEntry(binary.LittleEndian.Uint64(encoded)))
+	}
+}
+
+func (x *index) addKey(key keyEntry) {
+	if x.isSkipped == nil || !x.isSkipped[getBucket(key.keyHash())] {
+		x.keys = append(x.keys, key)
 	}
 }
 

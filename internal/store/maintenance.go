@@ -6,71 +6,6 @@ import (
 	"slices"
 )
 
-// maxUnsyncedBlocks bounds the frames that Open rescans after a power loss. Syncing the block file at
-// every checkpoint would double the number of fsyncs.
-const maxUnsyncedBlocks = 8
-
-// Sync makes the frames written before the call durable, apart from the names of new files (see
-// Directory.Sync), and seals full segments. After an error the durable state is unknown.
-func (s *Store) Sync() error {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	if s.isClosed {
-		return ErrClosed
-	}
-	var dirty []*file
-	var unsealed []*segment
-	s.mutex.Lock()
-	for _, current := range s.segments {
-		if current.isDirty {
-			dirty, current.isDirty = append(dirty, current.data), false
-		}
-		if !current.isSealed && !current.isDamaged && current != s.getActive() {
-			unsealed = append(unsealed, current)
-		}
-	}
-	if s.unsyncedBlocks >= maxUnsyncedBlocks {
-		dirty, s.unsyncedBlocks = append(dirty, s.getActive().blocks), 0
-		s.directory.isDirty.Store(true)
-	}
-	s.mutex.Unlock()
-
-	for _, f := range dirty {
-		if err := f.sync(); err != nil {
-			return err
-		}
-	}
-	for _, current := range unsealed {
-		if err := s.seal(current); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// seal writes the sealed index of a closed, durable segment. Only a failed fsync is an error: after any
-// other failure the segment stays readable through its block file.
-func (s *Store) seal(closed *segment) error {
-	x, err := closed.buildIndex(closed.end.Byte, s.directory.options.BlockBytes, nil)
-	if err == nil {
-		err = closed.sealed.writeAt(encodeSealedIndex(closed.start, x), 0)
-	}
-	if err == nil {
-		s.directory.isDirty.Store(true)
-		if err := closed.sealed.sync(); err != nil {
-			return err
-		}
-	}
-	s.mutex.Lock()
-	closed.isSealed, closed.isDamaged = err == nil, errors.Is(err, ErrCorrupt)
-	s.mutex.Unlock()
-	if err == nil {
-		// A block file that stays behind is removed with its segment.
-		_ = closed.blocks.unlink()
-	}
-	return nil
-}
-
 // PlanTrim returns the start of the segment that holds firstOffset, for a checkpoint's Extent. If that is
 // the active segment, it begins another, so that a quiet log's space is reclaimed by a later trim.
 func (s *Store) PlanTrim(firstOffset uint64) Position {
@@ -84,7 +19,7 @@ func (s *Store) PlanTrim(firstOffset uint64) Position {
 	return s.segments[s.findSegment(func(p Position) bool { return p.Offset > firstOffset })].start
 }
 
-// RemoveBefore deletes the segments before start, a result of PlanTrim that a durable checkpoint holds.
+// RemoveBefore drops the segments before start, a result of PlanTrim that a durable checkpoint holds.
 func (s *Store) RemoveBefore(start Position) error {
 	if s.Extent().Start.Byte >= start.Byte {
 		return nil
@@ -102,9 +37,10 @@ func (s *Store) RemoveBefore(start Position) error {
 	s.mutex.Unlock()
 	s.writeMutex.Unlock()
 
+	s.discardSegments(trimmed)
 	var err error
 	for _, current := range trimmed {
-		err = errors.Join(err, current.remove())
+		err = errors.Join(err, current.recycle())
 	}
 	return err
 }
@@ -125,7 +61,7 @@ func (s *Store) Verify(from, limit Position, buffer []byte) (Position, error) {
 
 // Repair overwrites damaged frames with those of chunk, which another replica exported from the position
 // that Verify returned. It writes within one segment and up to limit, and returns the number of bytes.
-// The next Sync makes them durable. Frames that were intact are rewritten with identical bytes.
+// The next sync makes them durable. Frames that were intact are rewritten with identical bytes.
 func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
@@ -139,13 +75,20 @@ func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	if err := s.flushUpTo(end); err != nil {
+		return 0, err
+	}
 	size := end.Byte - chunk.Start.Byte
+	current.lastBlock = nil
 	if err := current.data.writeAt(chunk.Frames[:size], chunk.Start.Byte-current.start.Byte); err != nil {
 		return 0, err
 	}
 	s.directory.isDirty.Store(true)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current.isDirty, current.isDamaged = true, false
+	current.writeCount++
+	current.isDamaged = false
 	return size, nil
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -156,8 +157,9 @@ func (m *model) requireReads(t testing.TB, s *Store, extent Extent) {
 // openStore uses tiny segments and blocks, and so few handles that they are evicted all the time.
 func openStore(t testing.TB, fs vfs.FS, extent Extent) (*Directory, *Store) {
 	t.Helper()
-	directory, err := OpenDirectory(Options{FS: fs, Path: testPath, SegmentBytes: 4096, BlockBytes: 400, MaxOpenFiles: 2})
+	directory, err := OpenDirectory(Options{FS: fs, Path: testPath, SegmentBytes: 4096, BlockBytes: 100, MaxOpenFiles: 2, BufferBytes: 1 << 20})
 	require.NoError(t, err)
+	t.Cleanup(directory.Close)
 	s, err := directory.Open(testName, extent)
 	require.NoError(t, err)
 	return directory, s
@@ -169,9 +171,10 @@ func syncStore(t testing.TB, s *Store) {
 	require.NoError(t, s.directory.Sync())
 }
 
+// listFiles leaves out the spare files.
 func listFiles(t testing.TB, fs vfs.FS) []string {
 	t.Helper()
 	names, err := fs.List(testPath)
 	require.NoError(t, err)
-	return names
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, spareSuffix) })
 }

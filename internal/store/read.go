@@ -156,10 +156,10 @@ func (v view) collectKey(result *collector, key []byte, fileOffset uint64) error
 	available := v.limit - v.start.Byte - fileOffset
 	buffer := acquireScratchBuffer()
 	defer buffer.release()
-	data, err := v.data.readAt(buffer.resize(min(minReadBytes, available)), fileOffset)
+	data, err := v.readAt(buffer.resize(min(minReadBytes, available)), fileOffset)
 	size := getFrameSize(data)
 	if err == nil && size > uint64(len(data)) && size <= available {
-		data, err = v.data.readAt(buffer.resize(size), fileOffset)
+		data, err = v.readAt(buffer.resize(size), fileOffset)
 	}
 	if err != nil {
 		return err

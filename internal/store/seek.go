@@ -13,10 +13,13 @@ type isPast func(Position) bool
 // view is a segment with a copy of its changing fields, for use without the store's mutex.
 type view struct {
 	*segment
-	end      Position
-	isSealed bool
-	// marks is nil unless the segment is active.
-	marks []Position
+	end         Position
+	isSealed    bool
+	recent      index
+	recentStart Position
+	// marks and flushedEnd are zero unless the segment is active.
+	marks      []Position
+	flushedEnd Position
 	// limit is the stream byte up to which the reader may read this segment.
 	limit uint64
 }
@@ -37,11 +40,19 @@ func (s *Store) getView(limit Position, past isPast) (view, error) {
 	if current.start.Byte > limit.Byte {
 		return view{}, ErrTrimmed
 	}
-	v := view{segment: current, end: current.end, isSealed: current.isSealed, limit: min(current.end.Byte, limit.Byte)}
-	if current == s.getActive() {
-		v.marks = s.marks
+	return s.createView(current, limit), nil
+}
+
+// createView requires mutex.
+func (s *Store) createView(current *segment, limit Position) view {
+	v := view{
+		segment: current, end: current.end, isSealed: current.isSealed, limit: min(current.end.Byte, limit.Byte),
+		recent: current.recent, recentStart: current.recentStart,
 	}
-	return v, nil
+	if current == s.getActive() {
+		v.marks, v.flushedEnd = s.marks, s.flushedEnd
+	}
+	return v
 }
 
 // getViewAt returns the segment that holds the frame at position.
@@ -71,7 +82,7 @@ func (s *Store) loadIndex(v view, section int) (*index, error) {
 		v.segment.isSealed = false
 		s.mutex.Unlock()
 	}
-	x, err := v.buildIndex(v.limit, s.directory.options.BlockBytes, func(other int) bool { return other == section })
+	x, err := v.buildIndex(func(other int) bool { return other == section })
 	return x, s.explainError(err, v)
 }
 
@@ -86,7 +97,7 @@ func (s *Store) seek(limit Position, past isPast) (Position, error) {
 		return Position{}, err
 	}
 	marks := v.marks
-	if marks == nil {
+	if len(marks) == 0 || past(marks[0]) {
 		// A partial index is still useful. The scan below reports the damage if it matters.
 		x, _ := s.loadIndex(v, summarySection)
 		marks = x.starts
@@ -94,6 +105,10 @@ func (s *Store) seek(limit Position, past isPast) (Position, error) {
 	from := v.start
 	if i := sort.Search(len(marks), func(i int) bool { return past(marks[i]) }); i > 0 {
 		from = marks[i-1]
+	}
+	if v.flushedEnd.Byte > from.Byte && !past(v.flushedEnd) {
+		// The scan then stays in memory.
+		from = v.flushedEnd
 	}
 	position, err := v.scan(from, v.limit, func(start Position, f frame) bool { return !past(f.end(start)) })
 	return position, s.explainError(err, v)

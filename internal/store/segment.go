@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+
+	"github.com/saltmarsh/weir/internal/vfs"
 )
 
 const scanBufferSize = 64 << 10
@@ -30,28 +32,62 @@ func (b *scratchBuffer) release() {
 	}
 }
 
-// segment is one run of the stream. Store.mutex guards the fields that change.
+// segment is one run of the stream. Store.mutex guards the fields that change, unless stated otherwise.
 type segment struct {
+	store      *Store
 	start, end Position
-	data       *file
-	blocks     *file
-	sealed     *file
+	// data and direct are the same file. Frames are appended through direct, which bypasses the page cache.
+	data, direct   *file
+	blocks, sealed *file
 
+	buffer writeBuffer
+	// lastBlock is empty, or a copy of the frames' bytes in the file's last, incomplete block. Store.flushMutex guards it.
+	lastBlock []byte
+	// expectedBytes selects a spare file. It is zero for a segment that must not get one.
+	expectedBytes uint64
+	// recent indexes the frames from recentStart to end, which the block file does not cover.
+	recent      index
+	recentStart Position
+
+	// writeCount counts the writes to the file, and syncedCount those that are durable.
+	writeCount, syncedCount uint64
 	// isSealed is false if the sealed index is known to be absent or invalid.
 	isSealed bool
-	// isDirty means that data has writes which no Sync has begun to cover.
-	isDirty bool
 	// isDamaged means that sealing failed on a corrupt frame, and is pointless until a repair.
 	isDamaged bool
 }
 
-func (d *Directory) newSegment(name Name, start Position) *segment {
+func (s *Store) newSegment(start Position) *segment {
+	path := s.directory.getSegmentPath(s.name, start)
+	files := &s.directory.files
 	return &segment{
-		start: start, end: start,
-		data:   d.newFile(name, start, dataSuffix),
-		blocks: d.newFile(name, start, blocksSuffix),
-		sealed: d.newFile(name, start, sealedSuffix),
+		store: s, start: start, end: start, recentStart: start,
+		data:   &file{cache: files, path: path + dataSuffix},
+		direct: &file{cache: files, path: path + dataSuffix, flags: vfs.Direct},
+		blocks: &file{cache: files, path: path + blocksSuffix},
+		sealed: &file{cache: files, path: path + sealedSuffix},
 	}
+}
+
+// setEnd declares that the file holds the frames up to end, and that none is buffered or indexed in memory.
+func (s *segment) setEnd(end Position) {
+	s.end, s.recent, s.recentStart = end, index{}, end
+	s.buffer = writeBuffer{start: end.Byte - s.start.Byte, end: end.Byte - s.start.Byte}
+}
+
+// readAt reads from the file and the write buffer, and returns the part of destination that it filled.
+func (s *segment) readAt(destination []byte, fileOffset uint64) ([]byte, error) {
+	s.store.mutex.RLock()
+	destination = destination[:min(uint64(len(destination)), max(s.buffer.end, fileOffset)-fileOffset)]
+	writtenCount := min(uint64(len(destination)), max(s.buffer.start, fileOffset)-fileOffset)
+	s.buffer.copyTo(destination[writtenCount:], fileOffset+writtenCount)
+	s.store.mutex.RUnlock()
+	if writtenCount > 0 {
+		if data, err := s.data.readAt(destination[:writtenCount], fileOffset); uint64(len(data)) < writtenCount {
+			return data, err
+		}
+	}
+	return destination, nil
 }
 
 func (s *segment) remove() error {
@@ -63,6 +99,7 @@ func (s *segment) close() {
 	s.sealed.close()
 	s.blocks.close()
 	s.data.close()
+	s.direct.close()
 }
 
 // readFrames reads once from position from into buffer, or into a larger one if the first frame needs
@@ -71,7 +108,7 @@ func (s *segment) close() {
 func (s *segment) readFrames(from Position, limit uint64, buffer []byte, visit frameVisitor) (frames []byte, end Position, stopped bool, err error) {
 	available := limit - from.Byte
 	for buffer = buffer[:min(uint64(len(buffer)), available)]; ; {
-		data, err := s.data.readAt(buffer, from.Byte-s.start.Byte)
+		data, err := s.readAt(buffer, from.Byte-s.start.Byte)
 		if err != nil {
 			return nil, from, false, err
 		}
@@ -82,7 +119,8 @@ func (s *segment) readFrames(from Position, limit uint64, buffer []byte, visit f
 			}
 			return data[:end.Byte-from.Byte], end, stopped, err
 		}
-		if size > available || len(data) < len(buffer) {
+		// The last condition avoids a large read for the size field of garbage.
+		if size > available || len(data) < len(buffer) || (len(data) >= frameHeaderSize && frame(data).previousHash() != from.Hash) {
 			return nil, from, false, fmt.Errorf("%s: %w: incomplete frame at stream byte %d", s.data.path, ErrCorrupt, from.Byte)
 		}
 		buffer = make([]byte, size)
@@ -100,39 +138,4 @@ func (s *segment) scan(from Position, limit uint64, visit frameVisitor) (Positio
 		_, from, stopped, err = s.readFrames(from, limit, buffer[:], visit)
 	}
 	return from, err
-}
-
-// readBlocks returns the valid blocks that end at or before stream byte limit, and their size in the file.
-func (s *segment) readBlocks(limit uint64, isNeeded func(section int) bool) (x *index, fileSize uint64) {
-	x = &index{end: s.start, isSkipped: new([sectionCount]bool)}
-	for section := range x.isSkipped {
-		x.isSkipped[section] = isNeeded != nil && !isNeeded(section)
-	}
-	// A read error leaves the index empty, and the caller scans the frames instead.
-	size, _ := s.blocks.getSize()
-	buffer := acquireScratchBuffer()
-	defer buffer.release()
-	data, _ := s.blocks.readAt(buffer.resize(size), 0)
-	for {
-		blockSize := x.addBlock(data[fileSize:], limit)
-		if blockSize == 0 {
-			return x, fileSize
-		}
-		fileSize += uint64(blockSize)
-	}
-}
-
-// buildIndex returns the index up to stream byte limit, from the block file as far as that is valid and
-// from the frames after it. On an error the index covers the frames before the damage.
-func (s *segment) buildIndex(limit, blockBytes uint64, isNeeded func(section int) bool) (*index, error) {
-	x, _ := s.readBlocks(limit, isNeeded)
-	nextBlock := x.end.Byte
-	_, err := s.scan(x.end, limit, func(start Position, f frame) bool {
-		if start.Byte >= nextBlock {
-			x.starts, nextBlock = append(x.starts, start), start.Byte+blockBytes
-		}
-		x.addFrame(s.start.Byte, start, f)
-		return true
-	})
-	return x, err
 }

@@ -154,15 +154,17 @@ func TestFailedWriteCanBeRepeated(t *testing.T) {
 		}
 		return nil
 	})
-	for i := 0; i < 100; {
-		if _, err := s.Write(m.getChunk(i, i+1)); err == nil {
-			i++
-		} else {
+	for i := range 100 {
+		m.writeFrames(t, s, i, i+1)
+		if err := s.Flush(); err != nil {
 			require.ErrorIs(t, err, vfs.ErrNoSpace)
-			syncStore(t, s)
 		}
-		require.Equal(t, m.positions[i], s.Extent().End)
+		require.Equal(t, m.positions[i+1], s.Extent().End)
 	}
+	m.requireReads(t, s, s.Extent())
+	fs.SetHook(nil)
+	syncStore(t, s)
+	_, s = openStore(t, fs.CrashClone(nil), s.Extent())
 	m.requireReads(t, s, s.Extent())
 }
 

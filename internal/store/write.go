@@ -4,100 +4,37 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/saltmarsh/weir/internal/vfs"
 )
 
-const (
-	// marksPerBlock makes a seek near the end, which tailing readers do constantly, scan little.
-	marksPerBlock = 16
-	// maxBlockIndexBytes bounds the memory of a log's incomplete block.
-	maxBlockIndexBytes = 16 << 10
-	// maxSegmentKeys bounds the block file that a key lookup in the active segment reads.
-	maxSegmentKeys = 128 << 10
-	// writebackBytes is the unit in which written pages are sent to the disk before Sync asks for them, so
-	// that a checkpoint does not put a long burst ahead of the WAL's writes. See journal/store.md.
-	writebackBytes = 256 << 10
-)
-
-// indexer builds the active segment's index.
-type indexer struct {
-	// block is the incomplete block.
-	block index
-	// marks becomes Store.marks. Its last fineMarkCount elements lie inside block.
-	marks         []Position
-	fineMarkCount int
-	keyCount      int
-
-	blockFileSize uint64
-	// newBlockCount counts the blocks written since the last publishEnd.
-	newBlockCount int
-	hasFailed     bool
-}
-
-func (x *indexer) addFrame(active *segment, blockBytes uint64, start Position, f frame) {
-	if len(x.block.starts) == 0 {
-		x.marks = append(x.marks, start)
-	} else if start.Byte-x.marks[len(x.marks)-1].Byte >= blockBytes/marksPerBlock {
-		x.marks = append(x.marks, start)
-		x.fineMarkCount++
-	}
-	x.block.addFrame(active.start.Byte, start, f)
-	if x.block.end.Byte-x.block.starts[0].Byte >= blockBytes || 8*len(x.block.keys)+len(x.block.annotations) >= maxBlockIndexBytes {
-		x.writeBlock(active)
-	}
-}
-
-// writeBlock appends the incomplete block to the block file. A failure only costs time, because readers
-// scan the frames that the block file does not cover.
-func (x *indexer) writeBlock(active *segment) {
-	if !x.hasFailed {
-		encoded := appendBlock(nil, &x.block)
-		x.hasFailed = active.blocks.writeAt(encoded, x.blockFileSize) != nil
-		x.blockFileSize += uint64(len(encoded))
-		x.newBlockCount++
-	}
-	x.keyCount += len(x.block.keys)
-	x.block = index{}
-	// Clip makes the next append copy, so that the marks which readers hold are never overwritten.
-	x.marks, x.fineMarkCount = slices.Clip(x.marks[:len(x.marks)-x.fineMarkCount]), 0
-}
-
-// publishEnd shows readers the frames up to end.
-func (s *Store) publishEnd(end Position, isDirty bool) {
-	active := s.getActive()
-	if isDirty && active.end == active.start {
-		s.directory.isDirty.Store(true)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	active.end, active.isDirty = end, active.isDirty || isDirty
-	s.marks = s.indexer.marks
-	s.unsyncedBlocks += s.indexer.newBlockCount
-	s.indexer.newBlockCount = 0
-}
-
-// beginSegment closes the active segment, which the next Sync seals.
+// beginSegment closes the active segment, which a later sync seals. It requires writeMutex.
 func (s *Store) beginSegment() {
+	previous := s.getActive()
+	next := s.newSegment(previous.end)
+	// This also keeps a spare file from the start of a stream, the one position that different logs share.
+	next.expectedBytes = previous.end.Byte - previous.start.Byte
 	s.indexer = indexer{}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.segments = append(s.segments, s.directory.newSegment(s.name, s.getActive().end))
-	s.marks, s.unsyncedBlocks = nil, 0
+	s.segments, s.marks = append(s.segments, next), nil
 }
 
 // Write adds the frames of chunk that the store lacks, and returns the chunk's end. It returns ErrCorrupt
 // for an invalid chunk, and ErrDiverged if the chunk does not connect to the stream or contradicts it.
-// After an error, such as vfs.ErrNoSpace, the stream is unchanged and the call may be repeated.
+// It waits while the buffers are full, and fails while they cannot be written. After such an error, for example
+// vfs.ErrNoSpace, the stream is unchanged and the call may be repeated.
 func (s *Store) Write(chunk Chunk) (Position, error) {
 	end, err := chunk.Verify()
+	if err == nil {
+		err = s.WaitForSpace()
+	}
 	if err != nil {
 		return Position{}, err
 	}
 	return end, s.WriteVerified(chunk, end)
 }
 
-// WriteVerified is Write for a chunk that the caller has just built with AppendFrame, up to end.
+// WriteVerified is Write for a chunk that the caller has verified or built with AppendFrame, up to end. It does
+// not wait for the disk, so the caller must call WaitForSpace first.
 func (s *Store) WriteVerified(chunk Chunk, end Position) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
@@ -115,39 +52,25 @@ func (s *Store) WriteVerified(chunk Chunk, end Position) error {
 	if start != storeEnd {
 		return fmt.Errorf("%w: log=%d chunk reaches position %+v, store ends at %+v", ErrDiverged, s.name.Log, start, storeEnd)
 	}
-	if len(frames) == 0 {
-		return nil
+	if len(frames) > 0 {
+		s.appendFrames(frames)
 	}
-	return s.appendFrames(start, frames)
+	return nil
 }
 
-func (s *Store) appendFrames(start Position, frames []byte) error {
-	options := &s.directory.options
-	if start.Byte-s.getActive().start.Byte >= options.SegmentBytes || s.indexer.keyCount >= maxSegmentKeys {
+func (s *Store) appendFrames(frames []byte) {
+	if active := s.getActive(); active.buffer.end >= s.directory.options.SegmentBytes || s.indexer.keyCount >= maxSegmentKeys {
 		s.beginSegment()
 	}
-	active := s.getActive()
-	fileOffset := int64(start.Byte - active.start.Byte)
-	err := active.data.use(vfs.Create, func(handle vfs.File) error {
-		if _, err := handle.WriteAt(frames, fileOffset); err != nil {
-			return err
-		}
-		low, high := fileOffset/writebackBytes, (fileOffset+int64(len(frames)))/writebackBytes
-		if high > low {
-			handle.StartWriteback(low*writebackBytes, (high-low)*writebackBytes)
-		}
-		return nil
-	})
-	if err != nil {
-		return fmt.Errorf("write %s at %d: %w", active.data.path, fileOffset, err)
-	}
+	s.mutex.Lock()
+	s.directory.writeback.addPages(s, s.getActive().buffer.add(frames))
 	for len(frames) > 0 {
 		f := frame(frames[:getFrameSize(frames)])
-		s.indexer.addFrame(active, options.BlockBytes, start, f)
-		start, frames = f.end(start), frames[len(f):]
+		s.indexFrame(f)
+		frames = frames[len(f):]
 	}
-	s.publishEnd(start, true)
-	return nil
+	s.mutex.Unlock()
+	s.maybeWriteBlock()
 }
 
 // Truncate durably drops the frames after end, which must be a position on the stream. It is needed only
@@ -163,19 +86,26 @@ func (s *Store) Truncate(end Position) error {
 	if end.Byte >= s.getActive().end.Byte {
 		return nil
 	}
+	s.flushMutex.Lock()
 	s.mutex.Lock()
 	count := s.findSegment(func(p Position) bool { return p.Byte > end.Byte }) + 1
 	dropped := s.segments[count:]
-	s.segments, s.marks = slices.Clip(s.segments[:count]), nil
-	active := s.getActive()
-	active.end, active.isSealed, active.isDamaged = end, false, false
+	s.segments = slices.Clip(s.segments[:count])
+	s.indexer, s.marks, s.flushedEnd = indexer{}, nil, Position{}
+	active, sizeBytes := s.getActive(), end.Byte-s.getActive().start.Byte
+	active.end, active.recent, active.recentStart = end, index{}, end
+	active.isSealed, active.isDamaged, active.lastBlock, active.expectedBytes = false, false, nil, 0
+	active.writeCount++
+	s.directory.writeback.addPages(s, -active.buffer.truncate(sizeBytes))
+	writtenBytes := active.buffer.start
 	s.mutex.Unlock()
+	err := active.data.shrink(writtenBytes)
+	s.flushMutex.Unlock()
 
-	var err error
+	s.discardSegments(dropped)
 	for _, current := range slices.Backward(dropped) {
 		err = errors.Join(err, current.remove())
 	}
-	err = errors.Join(err, active.data.shrink(end.Byte-active.start.Byte), s.recoverActive(end, end.Byte))
 	s.directory.isDirty.Store(true)
-	return errors.Join(err, active.data.sync(), active.blocks.sync(), active.sealed.sync(), s.directory.Sync())
+	return errors.Join(err, active.blocks.unlink(), active.sealed.unlink(), active.data.sync(), s.directory.Sync())
 }

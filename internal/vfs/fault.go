@@ -216,10 +216,11 @@ func (f *FaultFS) MkdirAll(directory string) error {
 // Rename implements FS.
 func (f *FaultFS) Rename(oldPath, newPath string) error {
 	return f.runRemoval(newPath, func() error {
+		info, _ := f.inner.Stat(oldPath)
 		err := f.inner.Rename(oldPath, newPath)
 		if err == nil {
-			f.unsynced.movePaths(filepath.Clean(newPath), "")
-			f.unsynced.movePaths(filepath.Clean(oldPath), filepath.Clean(newPath))
+			f.unsynced.movePaths(filepath.Clean(newPath), "", info.IsDirectory)
+			f.unsynced.movePaths(filepath.Clean(oldPath), filepath.Clean(newPath), info.IsDirectory)
 		}
 		return err
 	})
@@ -233,9 +234,10 @@ func (f *FaultFS) RemoveAll(path string) error { return f.removePath(path, f.inn
 
 func (f *FaultFS) removePath(path string, remove func(string) error) error {
 	return f.runRemoval(path, func() error {
+		info, _ := f.inner.Stat(path)
 		err := remove(path)
 		if err == nil {
-			f.unsynced.movePaths(filepath.Clean(path), "")
+			f.unsynced.movePaths(filepath.Clean(path), "", info.IsDirectory)
 		}
 		return err
 	})

@@ -62,6 +62,17 @@ func (f *faultFile) WriteAt(buffer []byte, offset int64) (count int, err error) 
 	return count, err
 }
 
+func (f *faultFile) AppendBlocks(blocks []byte, offset int64) error {
+	end := alignDown(offset) + int64(len(blocks))
+	f.fileSystem.waitForRate(int(end - offset))
+	return f.runChange(func(currentBytes int64) int64 { return max(currentBytes, end) }, func() error {
+		if offset < f.state.sizeBytes {
+			f.state.overwrites = append(f.state.overwrites, overwrite{offset: offset, sizeBytes: int(min(end, f.state.sizeBytes) - offset)})
+		}
+		return f.File.AppendBlocks(blocks, offset)
+	})
+}
+
 func (f *faultFile) recordOverwrite(offset int64, sizeBytes int) error {
 	change := overwrite{offset: offset, sizeBytes: sizeBytes}
 	if f.flags&Recycled == 0 {

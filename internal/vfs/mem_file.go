@@ -96,7 +96,10 @@ func (f *memFile) Sync() error {
 	})
 }
 
-func (f *memFile) StartWriteback(_, _ int64) {}
+func (f *memFile) AppendBlocks(blocks []byte, offset int64) error {
+	_, err := f.WriteAt(blocks, alignDown(offset))
+	return err
+}
 
 func (f *memFile) Close() error {
 	return f.run("", func() error {

@@ -121,6 +121,11 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
+func (f osFile) AppendBlocks(blocks []byte, offset int64) error {
+	_, err := f.WriteAt(blocks, alignDown(offset))
+	return err
+}
+
 // extend lengthens the file to sizeBytes without reserving space.
 func (f osFile) extend(sizeBytes int64) error {
 	currentBytes, err := f.Size()

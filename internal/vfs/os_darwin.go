@@ -1,17 +1,12 @@
 package vfs
 
-import "golang.org/x/sys/unix"
+import "errors"
 
 // macOS is supported for development: it has no O_DIRECT, fallocate or syncfs.
 const openDirectFlag = 0
 
-func (f osFile) syncFileSystem() error {
-	if err := unix.Sync(); err != nil {
-		return err
-	}
-	return f.Sync()
-}
+func (osFile) syncFileSystem() error { return errors.ErrUnsupported }
 
 func (f osFile) Allocate(sizeBytes int64) error { return f.extend(sizeBytes) }
 
-func (osFile) StartWriteback(_, _ int64) {}
+func requestHugePages([]byte) {}

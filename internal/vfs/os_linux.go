@@ -10,7 +10,19 @@ const openDirectFlag = unix.O_DIRECT
 
 func (f osFile) Sync() error { return f.callSystem("fdatasync", unix.Fdatasync) }
 
-func (f osFile) syncFileSystem() error { return f.callSystem("syncfs", unix.Syncfs) }
+// syncFileSystem accepts the file systems on which a File.Sync flushes the one device that holds all files.
+// On FUSE, for example, syncfs does not reach the server.
+func (f osFile) syncFileSystem() error {
+	var stat unix.Statfs_t
+	if err := f.callSystem("fstatfs", func(fd int) error { return unix.Fstatfs(fd, &stat) }); err != nil {
+		return err
+	}
+	switch stat.Type {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.TMPFS_MAGIC:
+		return f.callSystem("syncfs", unix.Syncfs)
+	}
+	return errors.ErrUnsupported
+}
 
 func (f osFile) Allocate(sizeBytes int64) error {
 	err := f.callSystem("fallocate", func(fd int) error { return unix.Fallocate(fd, 0, 0, sizeBytes) })
@@ -20,9 +32,10 @@ func (f osFile) Allocate(sizeBytes int64) error {
 	return err
 }
 
-func (f osFile) StartWriteback(offset, lengthBytes int64) {
-	// Without a WAIT flag this call does not consume a write error, so the next Sync reports it.
-	_ = f.callSystem("sync_file_range", func(fd int) error {
-		return unix.SyncFileRange(fd, offset, lengthBytes, unix.SYNC_FILE_RANGE_WRITE)
-	})
+// requestHugePages also faults the pages in, which is slow on a virtual machine. A kernel that refuses any of the
+// calls leaves small pages, which work too.
+func requestHugePages(buffer []byte) {
+	for _, advice := range []int{unix.MADV_HUGEPAGE, unix.MADV_POPULATE_WRITE, unix.MADV_COLLAPSE} {
+		_ = unix.Madvise(buffer, advice)
+	}
 }

@@ -121,22 +121,32 @@ func (u *unsyncedChanges) addCreation(path string) {
 
 // movePaths follows a rename of oldPath, or its removal if newPath is empty. Either makes the directory
 // entries at and under oldPath durable.
-func (u *unsyncedChanges) movePaths(oldPath, newPath string) {
+func (u *unsyncedChanges) movePaths(oldPath, newPath string, isDirectory bool) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	prefix := oldPath + string(filepath.Separator)
 	isMoved := func(path string) bool { return path == oldPath || strings.HasPrefix(path, prefix) }
 	delete(u.creations[filepath.Dir(oldPath)], oldPath)
+	if !isDirectory {
+		u.moveFile(oldPath, newPath)
+		return
+	}
 	maps.DeleteFunc(u.creations, func(directory string, _ map[string]struct{}) bool { return isMoved(directory) })
-	for path, state := range u.files {
-		if !isMoved(path) {
-			continue
+	for path := range u.files {
+		if isMoved(path) && newPath == "" {
+			u.moveFile(path, "")
+		} else if isMoved(path) {
+			u.moveFile(path, newPath+path[len(oldPath):])
 		}
-		delete(u.files, path)
-		if newPath != "" {
-			state.path = newPath + path[len(oldPath):]
-			u.files[state.path] = state
-		}
+	}
+}
+
+// moveFile requires u.mutex.
+func (u *unsyncedChanges) moveFile(oldPath, newPath string) {
+	state := u.files[oldPath]
+	delete(u.files, oldPath)
+	if state != nil && newPath != "" {
+		state.path, u.files[newPath] = newPath, state
 	}
 }
 
@@ -160,6 +170,7 @@ func (u *unsyncedChanges) beginFullSync() (markSynced func()) {
 	u.mutex.Lock()
 	states, directories := slices.Collect(maps.Values(u.files)), slices.Collect(maps.Keys(u.creations))
 	u.mutex.Unlock()
+	states = slices.DeleteFunc(states, func(state *fileState) bool { return !state.isDirty() })
 	var marks []func()
 	for _, state := range states {
 		marks = append(marks, state.beginSync())

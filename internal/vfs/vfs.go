@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
-	"unsafe"
 )
 
 // BlockBytes is the alignment of the offset, length and buffer address of I/O on a file opened with Direct.
@@ -74,7 +73,9 @@ type FS interface {
 	RemoveAll(path string) error
 	// SyncDirectory makes the creations, renames and removals in directory durable.
 	SyncDirectory(directory string) error
-	// SyncAll makes every completed operation on the file system that holds directory durable (syncfs).
+	// SyncAll makes every completed operation on the file system that holds directory durable (syncfs),
+	// provided that a File.Sync follows: syncfs alone need not flush the device's cache after its last write.
+	// It returns errors.ErrUnsupported on a file system where that is not known to hold.
 	SyncAll(directory string) error
 	// Lock creates the file at path if necessary and locks it until Close or process exit. It returns
 	// ErrLocked without waiting if the lock is held.
@@ -96,16 +97,9 @@ type File interface {
 	Allocate(sizeBytes int64) error
 	// Sync makes the contents and length durable (fdatasync), including writes through other handles.
 	Sync() error
-	// StartWriteback starts writing a range to disk without waiting, which shortens a later Sync. It
-	// guarantees nothing.
-	StartWriteback(offset, lengthBytes int64)
-}
-
-// NewAlignedBuffer returns sizeBytes of zeros at an address that is a multiple of BlockBytes.
-func NewAlignedBuffer(sizeBytes int) []byte {
-	buffer := make([]byte, sizeBytes+BlockBytes)
-	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) & (BlockBytes - 1))
-	return buffer[start : start+sizeBytes : start+sizeBytes]
+	// AppendBlocks writes blocks at offset rounded down to BlockBytes. It declares that the file has the bytes
+	// before offset already, and that its bytes from offset on are no longer needed.
+	AppendBlocks(blocks []byte, offset int64) error
 }
 
 // ReadFile returns the contents of the file at path.

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const (
+	// marksPerBlock makes a seek near the end, which tailing readers do constantly, scan little.
+	marksPerBlock = 16
+	// maxRecentBlocks and maxRecentIndexBytes bound the index that is only in memory. After a restart, its frames
+	// are scanned when they are first needed.
+	maxRecentBlocks     = 16
+	maxRecentIndexBytes = 16 << 10
+	// maxSegmentKeys bounds the block file that a key lookup in the active segment reads.
+	maxSegmentKeys = 128 << 10
+)
+
+// indexer holds the state of the active segment's index that only writers need.
+type indexer struct {
+	// fineMarkCount is the number of elements of Store.marks after the last block start.
+	fineMarkCount int
+	// keyCount counts the keys in the block file.
+	keyCount int
+	// blockFileSize is zero until this process has written a block.
+	blockFileSize uint64
+	hasFailed     bool
+}
+
+// indexFrame adds the frame at the end of the active segment. It requires writeMutex and mutex.
+func (s *Store) indexFrame(f frame) {
+	active, blockBytes := s.getActive(), s.directory.options.BlockBytes
+	start := active.end
+	if active.recent.addFrame(active.start.Byte, blockBytes, start, f) {
+		// Clip makes append copy, so that the marks which readers hold are never overwritten.
+		s.marks, s.indexer.fineMarkCount = append(slices.Clip(s.marks[:len(s.marks)-s.indexer.fineMarkCount]), start), 0
+	} else if start.Byte-s.marks[len(s.marks)-1].Byte >= blockBytes/marksPerBlock {
+		s.marks = append(s.marks, start)
+		s.indexer.fineMarkCount++
+	}
+	active.end = active.recent.end
+}
+
+// maybeWriteBlock moves the recent index to the block file once it is large. A failure only costs time, because
+// readers scan the frames that the block file does not cover. It requires writeMutex.
+func (s *Store) maybeWriteBlock() {
+	active := s.getActive()
+	if len(active.recent.starts) <= maxRecentBlocks && 8*len(active.recent.keys)+len(active.recent.annotations) < maxRecentIndexBytes {
+		return
+	}
+	s.indexer.hasFailed = s.indexer.hasFailed || s.writeBlock(active) != nil
+	s.indexer.keyCount += len(active.recent.keys)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	active.recent, active.recentStart = index{}, active.end
+}
+
+// writeBlock appends the recent index to the block file. The first call after Open replaces the file's content
+// by one block for all earlier frames.
+func (s *Store) writeBlock(active *segment) error {
+	var encoded []byte
+	if s.indexer.blockFileSize == 0 && active.recentStart != active.start {
+		earlier, err := active.loadBlocks(active.recentStart, nil)
+		if err != nil {
+			return err
+		}
+		encoded, s.indexer.keyCount = appendBlock(nil, earlier), len(earlier.keys)
+	}
+	encoded = appendBlock(encoded, &active.recent)
+	err := active.blocks.writeAt(encoded, s.indexer.blockFileSize)
+	s.indexer.blockFileSize += uint64(len(encoded))
+	return err
+}
+
+// readBlocks returns the valid blocks that end at or before stream byte limit.
+func (s *segment) readBlocks(limit uint64, isNeeded func(section int) bool) *index {
+	x := &index{end: s.start, isSkipped: new([sectionCount]bool)}
+	for section := range x.isSkipped {
+		x.isSkipped[section] = isNeeded != nil && !isNeeded(section)
+	}
+	if limit == s.start.Byte {
+		return x
+	}
+	// A read error leaves the index empty, and the caller scans the frames instead.
+	size, _ := s.blocks.getSize()
+	buffer := acquireScratchBuffer()
+	defer buffer.release()
+	data, _ := s.blocks.readAt(buffer.resize(size), 0)
+	for blockSize := 1; blockSize > 0; data = data[blockSize:] {
+		blockSize = x.addBlock(data, limit)
+	}
+	return x
+}
+
+// loadBlocks returns the index up to limit, from the block file as far as that is valid and from the frames after
+// it. On an error the index covers the frames before the damage.
+func (s *segment) loadBlocks(limit Position, isNeeded func(section int) bool) (*index, error) {
+	x := s.readBlocks(limit.Byte, isNeeded)
+	blocksEnd := x.end
+	err := s.indexFrames(x, limit)
+	if err != nil && x.end == blocksEnd && blocksEnd != s.start {
+		// The blocks may describe frames of another history that a crash has lost.
+		x = s.readBlocks(s.start.Byte, isNeeded)
+		err = s.indexFrames(x, limit)
+	}
+	return x, err
+}
+
+// indexFrames extends x to limit. The error wraps ErrDiverged if valid frames pass limit.
+func (s *segment) indexFrames(x *index, limit Position) error {
+	_, err := s.scan(x.end, limit.Byte, func(start Position, f frame) bool {
+		x.addFrame(s.start.Byte, s.store.directory.options.BlockBytes, start, f)
+		return true
+	})
+	if err == nil && x.end != limit {
+		err = fmt.Errorf("%s: %w: frames end at %+v, expected %+v", s.data.path, errors.Join(ErrCorrupt, ErrDiverged), x.end, limit)
+	}
+	return err
+}
+
+// buildIndex returns the index of an unsealed segment. On an error it lacks the frames from the damage to recentStart.
+func (v view) buildIndex(isNeeded func(section int) bool) (*index, error) {
+	x, err := v.loadBlocks(v.recentStart, isNeeded)
+	x.starts, x.end = append(x.starts, v.recent.starts...), v.end
+	for _, key := range v.recent.keys {
+		x.addKey(key)
+	}
+	if !x.isSkipped[annotationSection] {
+		x.annotations = append(x.annotations, v.recent.annotations...)
+	}
+	return x, err
+}

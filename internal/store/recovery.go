@@ -1,0 +1,111 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+)
+
+// hashSearchBytes is how far before a checkpoint's end Open looks for the header of its last frame.
+const hashSearchBytes = 16 << 10
+
+// recoverSegments finds the end of each segment, given that the stream is durable up to durable.
+func (s *Store) recoverSegments(durable Position) error {
+	all := s.segments
+	for i, current := range all {
+		hasSuccessor := i+1 < len(all)
+		if hasSuccessor {
+			// A missing index under the checkpoint is noticed, and rebuilt, when it is first read.
+			if next := all[i+1].start; next.Byte <= durable.Byte || current.isSealedAt(next) {
+				current.setEnd(next)
+				current.isSealed = true
+				continue
+			}
+		}
+		s.segments = all[: i+1 : i+1]
+		limit := uint64(math.MaxUint64)
+		if hasSuccessor {
+			limit = all[i+1].start.Byte
+		}
+		if err := s.recoverActive(durable, limit); err != nil {
+			s.segments = all
+			return err
+		}
+		if hasSuccessor && current.end == all[i+1].start {
+			continue
+		}
+		for _, unverified := range all[i+1:] {
+			if err := unverified.remove(); err != nil {
+				return err
+			}
+		}
+		break
+	}
+	return nil
+}
+
+func (s *segment) isSealedAt(end Position) bool {
+	_, err := s.readSection(end, summarySection)
+	return err == nil
+}
+
+// recoverActive finds the end of the last segment, at or before stream byte limit. It reads only the frames beyond durable, so its cost does not
+// depend on the segment's length. If the file does not reach durable, it closes the segment there and begins another.
+func (s *Store) recoverActive(durable Position, limit uint64) error {
+	active := s.getActive()
+	fileSize, err := active.data.getSize()
+	if err == nil {
+		err = active.sealed.shrink(0)
+	}
+	if err != nil {
+		return err
+	}
+	s.indexer, s.marks = indexer{}, nil
+	fileEnd := active.start.Byte + fileSize
+	if fileEnd < durable.Byte {
+		active.setEnd(durable)
+		s.beginSegment()
+		return nil
+	}
+	// While the buffer is empty and at the end of the file, all reads go to the file.
+	active.buffer = writeBuffer{start: fileSize, end: fileSize}
+	if durable.Byte > active.start.Byte {
+		if err := active.checkHistory(durable, fileEnd); err != nil {
+			return err
+		}
+		active.end, active.recentStart = durable, durable
+	}
+	_, err = active.scan(active.end, min(fileEnd, limit), func(_ Position, f frame) bool {
+		s.indexFrame(f)
+		s.maybeWriteBlock()
+		// The previous process may not have synced the frame.
+		active.writeCount++
+		return true
+	})
+	if err != nil && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	active.buffer = writeBuffer{start: active.end.Byte - active.start.Byte, end: active.end.Byte - active.start.Byte}
+	return nil
+}
+
+// checkHistory returns ErrDiverged if the file has valid frames that pass durable without containing it.
+func (s *segment) checkHistory(durable Position, fileEnd uint64) error {
+	buffer, sizeBytes := acquireScratchBuffer(), min(durable.Byte-s.start.Byte, hashSearchBytes)
+	defer buffer.release()
+	data, err := s.data.readAt(buffer.resize(sizeBytes), durable.Byte-s.start.Byte-sizeBytes)
+	if err != nil || bytes.Contains(data, binary.LittleEndian.AppendUint64(nil, durable.Hash)) {
+		return err
+	}
+	// The last frame is large, damaged or of another history.
+	end, err := s.scan(s.readBlocks(durable.Byte-1, func(int) bool { return false }).end, fileEnd,
+		func(start Position, _ frame) bool { return start.Byte < durable.Byte })
+	if end.Byte >= durable.Byte && end != durable {
+		return fmt.Errorf("%s: %w: the frames do not contain position %+v", s.data.path, ErrDiverged, durable)
+	} else if errors.Is(err, ErrCorrupt) {
+		return nil
+	}
+	return err
+}

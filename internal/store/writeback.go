@@ -1,0 +1,235 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// See journal/direct-segments.md for the measurements behind these limits.
+const (
+	// flushBytes is the size from which a store's buffer is written although memory is free.
+	flushBytes = 1 << 20
+	// maxStoreBufferBytes makes the writer of one store wait. It bounds what a killed snapshot receiver loses.
+	maxStoreBufferBytes = 4 << 20
+	// minRequestBytes is the size of a write while the disk keeps up. A WAL write may queue behind it.
+	minRequestBytes = 256 << 10
+	// maxFlushers is the number of writes in flight when the budget is used up.
+	maxFlushers = 16
+	// victimDivisor is the inverse of the share of the stores that one ranking selects.
+	victimDivisor = 16
+	// flushRetryInterval is the wait after a failed write.
+	flushRetryInterval = 50 * time.Millisecond
+)
+
+// writeback bounds the buffers of all stores and chooses the ones to write. Flushers are goroutines that exist
+// while there is work: one from three quarters of the budget on, and more as the rest fills.
+type writeback struct {
+	limitBytes int64
+	usedBytes  atomic.Int64
+	// hasError means that err is not nil.
+	hasError atomic.Bool
+
+	// mutex is acquired after Store.mutex. It guards the fields below and Store.writebackState.
+	mutex sync.Mutex
+	// changed signals freed pages and errors.
+	changed sync.Cond
+	// buffered holds the stores that have pages. Those in requested are written regardless of the budget, and
+	// those in victims while memory is short, the last one first.
+	buffered, requested, victims []*Store
+	rankTime                     time.Time
+	flusherCount                 int
+	// err is the result of the last flush, which was that of failed.
+	err    error
+	failed *Store
+}
+
+// writebackState is the part of a Store that belongs to writeback.
+type writebackState struct {
+	// sizeBytes may be read without the mutex.
+	sizeBytes atomic.Int64
+	// bufferedIndex is the index in writeback.buffered, and flushTime when pages were first added or last freed.
+	bufferedIndex           int
+	flushTime               time.Time
+	isRequested, isFlushing bool
+}
+
+func (w *writeback) getLowWatermark() int64 { return w.limitBytes - w.limitBytes/4 }
+
+// getFlusherLimit returns how many writes may be in flight.
+func (w *writeback) getFlusherLimit() int {
+	pressure := float64(max(w.usedBytes.Load()-w.getLowWatermark(), 0)) / float64(w.limitBytes-w.getLowWatermark()+1)
+	return min(1+int(pressure*pressure*maxFlushers), maxFlushers)
+}
+
+// isBehind reports whether the disk falls behind. Writes then grow, because large ones cost less per byte.
+func (w *writeback) isBehind(s *Store) bool {
+	return s.BufferedBytes() >= maxStoreBufferBytes/2 || w.getFlusherLimit() > 1
+}
+
+// addPages accounts for pages that s has allocated or, if pageCount is negative, freed.
+func (w *writeback) addPages(s *Store, pageCount int) {
+	if pageCount == 0 {
+		return
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	state, deltaBytes := &s.writebackState, int64(pageCount)*pageBytes
+	w.usedBytes.Add(deltaBytes)
+	switch sizeBytes := state.sizeBytes.Add(deltaBytes); {
+	case sizeBytes == deltaBytes:
+		state.bufferedIndex, state.flushTime = len(w.buffered), time.Now()
+		w.buffered = append(w.buffered, s)
+	case sizeBytes == 0:
+		lastIndex := len(w.buffered) - 1
+		last := w.buffered[lastIndex]
+		w.buffered[state.bufferedIndex], last.writebackState.bufferedIndex = last, state.bufferedIndex
+		w.buffered = slices.Delete(w.buffered, lastIndex, lastIndex+1)
+	case pageCount < 0:
+		state.flushTime = time.Now()
+	}
+	if pageCount < 0 {
+		w.changed.Broadcast()
+	} else {
+		w.schedule(s, flushBytes)
+	}
+}
+
+// schedule requests a flush of s if it has minBytes, and starts a flusher if there is work. It requires mutex.
+func (w *writeback) schedule(s *Store, minBytes int64) {
+	if state := &s.writebackState; state.sizeBytes.Load() >= minBytes && !state.isRequested {
+		state.isRequested, w.requested = true, append(w.requested, s)
+	}
+	flusherLimit := w.getFlusherLimit()
+	if s.writebackState.sizeBytes.Load() >= maxStoreBufferBytes/2 {
+		flusherLimit = maxFlushers
+	}
+	if w.flusherCount < flusherLimit && w.err == nil {
+		if next := w.takeStore(); next != nil {
+			w.flusherCount++
+			go w.runFlusher(next)
+		}
+	}
+}
+
+// takeStore returns the next store to flush, or nil. It requires mutex.
+func (w *writeback) takeStore() (next *Store) {
+	if index := slices.IndexFunc(w.requested, (*Store).canFlush); index >= 0 {
+		next = w.requested[index]
+		next.writebackState.isRequested, w.requested = false, slices.Delete(w.requested, index, index+1)
+	}
+	for hasRanked := false; next == nil && w.usedBytes.Load() > w.getLowWatermark(); {
+		if lastIndex := len(w.victims) - 1; lastIndex >= 0 {
+			// A checkpoint may have flushed the store since it was ranked.
+			if victim := w.victims[lastIndex]; victim.canFlush() && victim.writebackState.sizeBytes.Load() > 0 && (hasRanked || victim.writebackState.flushTime.Before(w.rankTime)) {
+				next = victim
+			}
+			w.victims = slices.Delete(w.victims, lastIndex, lastIndex+1)
+		} else if hasRanked {
+			break
+		} else {
+			w.rankVictims()
+			hasRanked = true
+		}
+	}
+	if next != nil {
+		next.writebackState.isFlushing = true
+	}
+	return next
+}
+
+func (s *Store) canFlush() bool { return !s.writebackState.isFlushing }
+
+// rankVictims selects the stores with the highest product of size and age. A log's writes then grow with the
+// square root of its rate, which minimises the number of writes for a given amount of memory.
+func (w *writeback) rankVictims() {
+	type candidate struct {
+		store *Store
+		score float64
+	}
+	w.rankTime = time.Now()
+	candidates := make([]candidate, 0, len(w.buffered))
+	for _, s := range w.buffered {
+		if state := &s.writebackState; s.canFlush() {
+			candidates = append(candidates, candidate{s, float64(state.sizeBytes.Load()) * float64(w.rankTime.Sub(state.flushTime)+1)})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
+	for _, selected := range candidates[max(len(candidates)-len(candidates)/victimDivisor-1, 0):] {
+		w.victims = append(w.victims, selected.store)
+	}
+}
+
+func (w *writeback) runFlusher(s *Store) {
+	for s != nil {
+		err := s.Flush()
+		if errors.Is(err, ErrClosed) {
+			err = nil
+		}
+		if w.setResult(s, err); err != nil {
+			time.Sleep(flushRetryInterval)
+			continue
+		}
+		s = w.replaceStore(s)
+	}
+}
+
+// setResult makes writers fail from a failed flush until the same store's flush succeeds.
+func (w *writeback) setResult(s *Store, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err != nil || w.failed == s {
+		w.err, w.failed = err, s
+		w.hasError.Store(err != nil)
+		w.changed.Broadcast()
+	}
+}
+
+// replaceStore returns the store that a flusher writes after finished, or nil if the flusher is to end.
+func (w *writeback) replaceStore(finished *Store) (next *Store) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	finished.writebackState.isFlushing = false
+	if w.flusherCount <= w.getFlusherLimit() {
+		next = w.takeStore()
+	}
+	if next == nil {
+		w.flusherCount--
+	}
+	return next
+}
+
+// WaitForSpace returns once s may buffer more frames, or with the error that keeps buffers from being written.
+func (s *Store) WaitForSpace() error {
+	w := &s.directory.writeback
+	isFull := func() bool {
+		return w.usedBytes.Load() >= w.limitBytes || s.writebackState.sizeBytes.Load() >= maxStoreBufferBytes
+	}
+	if !isFull() && !w.hasError.Load() {
+		return nil
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for isFull() && w.err == nil {
+		w.schedule(s, flushBytes)
+		w.changed.Wait()
+	}
+	return w.err
+}
+
+// StartFlush makes a flusher write the buffered frames soon, however few they are.
+func (s *Store) StartFlush() {
+	w := &s.directory.writeback
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.schedule(s, 1)
+}
+
+// BufferedBytes returns the memory that the unwritten frames of s occupy.
+func (s *Store) BufferedBytes() int64 { return s.writebackState.sizeBytes.Load() }
+
+// BufferedBytes returns the memory that unwritten frames occupy, which is about the disk space that they need.
+func (d *Directory) BufferedBytes() int64 { return d.writeback.usedBytes.Load() }

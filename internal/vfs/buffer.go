@@ -1,0 +1,36 @@
+package vfs
+
+import "unsafe"
+
+// hugePageBytes is the size of a transparent huge page on amd64, and on arm64 with 4 KiB pages.
+const hugePageBytes = 2 << 20
+
+// NewAlignedBuffer returns sizeBytes of zeros at an address that is a multiple of BlockBytes. A buffer of 2 MiB or
+// more asks for huge pages: direct I/O then needs one device descriptor for a write instead of one for each 4 KiB,
+// which doubles the rate of a virtual disk. See journal/direct-segments.md.
+func NewAlignedBuffer(sizeBytes int) []byte {
+	if sizeBytes < hugePageBytes {
+		return allocateAligned(sizeBytes, BlockBytes)
+	}
+	buffer := allocateAligned(sizeBytes, hugePageBytes)
+	requestHugePages(buffer[:sizeBytes&^(hugePageBytes-1)])
+	return buffer
+}
+
+func allocateAligned(sizeBytes, alignment int) []byte {
+	// The allocator aligns many sizes by itself, which saves the padding.
+	if alignment == BlockBytes {
+		if buffer := make([]byte, sizeBytes); computePadding(buffer, alignment) == 0 {
+			return buffer
+		}
+	}
+	buffer := make([]byte, sizeBytes+alignment)
+	start := computePadding(buffer, alignment)
+	return buffer[start : start+sizeBytes : start+sizeBytes]
+}
+
+func computePadding(buffer []byte, alignment int) int {
+	return int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) & uintptr(alignment-1))
+}
+
+func alignDown(offset int64) int64 { return offset &^ (BlockBytes - 1) }
