@@ -26,7 +26,7 @@ func Wait(ctx context.Context, duration time.Duration) bool {
 
 // WaitUntil returns true at wakeTime, or false if ctx ends first. It notices the end of ctx up to 2 ms late.
 func WaitUntil(ctx context.Context, wakeTime time.Time) bool {
-	if !Wait(ctx, time.Until(wakeTime)-runtimeTimerError) {
+	if !Wait(ctx, time.Until(wakeTime.Add(-runtimeTimerError))) {
 		return false
 	}
 	Sleep(time.Until(wakeTime))

@@ -28,6 +28,7 @@ func BenchmarkReads(b *testing.B) {
 			encoded = record.Append(encoded[:0], record.Record{Key: getTestKey(int(end.Offset)), Value: value})
 			frames, end = AppendFrame(frames, end, Batch{Timestamp: int64(end.Offset), RecordCount: 1, Records: encoded})
 		}
+		require.NoError(b, s.WaitForSpace())
 		require.NoError(b, s.WriteVerified(Chunk{Start: start, Frames: frames}, end))
 	}
 	syncStore(b, s)
