@@ -142,7 +142,7 @@ func (r *Raft) tickElection() {
 	}
 	e.deadline = r.now + r.randomize(r.options.CampaignInterval)
 	if r.role == RoleCandidate && r.now < e.expiry && !r.hasLost() {
-		r.requestBallots(MessageVote, r.term)
+		r.requestBallots(MessageVote, r.term, FlagRepeated)
 		return
 	}
 	if r.role == RoleCandidate {
@@ -162,7 +162,7 @@ func (r *Raft) tickElection() {
 		r.becomeCandidate()
 		return
 	}
-	r.requestBallots(MessagePreVote, r.term+1)
+	r.requestBallots(MessagePreVote, r.term+1, 0)
 }
 
 func (r *Raft) becomeCandidate() {
@@ -186,10 +186,10 @@ func (r *Raft) flushCandidate() {
 	e.expiry = r.now + r.randomize(r.options.ElectionTimeout<<min(e.electionCount, maxElectionBackoff))
 	e.deadline = r.now + r.randomize(r.options.CampaignInterval)
 	e.electionCount++
-	r.requestBallots(MessageVote, r.term)
+	r.requestBallots(MessageVote, r.term, 0)
 }
 
-func (r *Raft) requestBallots(messageType MessageType, term uint64) {
+func (r *Raft) requestBallots(messageType MessageType, term uint64, flags Flags) {
 	c := r.configuration()
 	for _, id := range c.Members() {
 		if id == r.id || !c.IsVoter(id) || messageType == MessageVote && r.election.findBallot(id) >= 0 {
@@ -197,6 +197,7 @@ func (r *Raft) requestBallots(messageType MessageType, term uint64) {
 		}
 		m := r.newMessage(messageType, id)
 		m.Term, m.Index, m.LogTerm, m.Sequence = term, r.log.last, r.log.lastTerm(), r.election.nonce
+		m.Flags = flags
 		r.host.Send(m)
 	}
 }
@@ -238,7 +239,9 @@ func (r *Raft) handlePreVoteResponse(m *Message) {
 
 // handleVote applies no leader stickiness: the candidate has passed a pre-vote or received a transfer.
 func (r *Raft) handleVote(m *Message) {
-	isFree := r.vote == 0 || r.vote == m.From
+	// A unanimous election proves nothing if the other votes are older than the restore of a suspect disk. A first
+	// request goes to all voters at once and reaches no later process, but a frozen candidate can repeat it at any time.
+	isFree := r.vote == m.From || r.vote == 0 && (!r.suspect || !m.Flags.Has(FlagRepeated))
 	if m.Term < r.term || !isFree || !r.isUpToDate(m) {
 		r.sendBallot(MessageVoteResponse, m.From, false, r.term, 0)
 		return

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -108,4 +109,24 @@ func TestCandidateGivesUpWhenOnlySuspectVotesRemain(t *testing.T) {
 	c.replicas[1].propose(1)
 	c.filter = nil
 	require.Equal(t, RoleFollower, c.campaign(3).Role(), "replica 1 has a longer log, and replica 2 is suspect")
+}
+
+func TestFrozenCandidateGetsNoVoteFromDiskRestoredMeanwhile(t *testing.T) {
+	c := newTestCluster(t, 5, Options{})
+	backup := c.replicas[2].durable
+	backup.Entries, backup.Suspect = slices.Clone(backup.Entries), true
+	c.connect(1, 3, 4, 5)
+	c.replicas[3].durable.Suspect = true
+	c.replicas[3].restart()
+	require.Equal(t, RoleCandidate, c.campaign(3).Role(), "a suspect candidate needs the vote of replica 2")
+
+	c.connect(1, 2, 4)
+	require.Equal(t, RoleLeader, c.campaign(1).Role())
+	c.replicas[1].propose(1)
+	c.replicas[2].durable = backup
+	c.replicas[2].restart()
+	c.connect(2, 3)
+	c.advance(time.Second)
+	require.NotEqual(t, RoleLeader, c.replicas[3].Role())
+	require.True(t, c.replicas[2].IsSuspect())
 }

@@ -67,6 +67,8 @@ const (
 	FlagUseReserve
 	// FlagUrgent marks a recovery request to a follower that the quorum needs.
 	FlagUrgent
+	// FlagRepeated marks a vote request that follows an earlier one of its term.
+	FlagRepeated
 )
 
 // Has reports whether flag is set.
