@@ -92,6 +92,12 @@ func buildLeaderReport(status *node.ReplicaStatus) *clusterv1.LeaderReport {
 		}
 	}
 	for _, follower := range status.Followers {
+		if follower.PauseCount > 0 {
+			if report.PauseCounts == nil {
+				report.PauseCounts = map[uint64]uint32{}
+			}
+			report.PauseCounts[uint64(follower.ID)] = follower.PauseCount
+		}
 		switch {
 		case !configuration.IsVoter(follower.ID):
 			report.Learners = append(report.Learners, uint64(follower.ID))

@@ -139,6 +139,19 @@ func TestPausedReplicasLeaveOnlyAnUnhealthyNode(t *testing.T) {
 	require.Zero(t, m.countReplicas(2))
 }
 
+func TestPausesBetweenRoundsCount(t *testing.T) {
+	m := newModel(t, 4, 1, 40)
+	m.pauseCounts = map[ids.NodeID]uint32{2: 1}
+	m.run(2 * testRepairAfter)
+	require.Zero(t, m.moveCount, "one pause")
+
+	for range 2 * repeatedPauseCount {
+		m.pauseCounts[2]++
+		m.run(testRepairAfter / repeatedPauseCount)
+	}
+	require.Zero(t, m.countReplicas(2))
+}
+
 func TestNodeWithAHungDiskIsReplacedAlthoughItAnswers(t *testing.T) {
 	m := newModel(t, 4, 1, 40)
 	m.slow[2], m.hung[2] = true, true

@@ -98,7 +98,7 @@ func (r *round) addTransfer(log *logHistory, to *nodeHistory) {
 func (r *round) chooseLeader(log *logHistory, isAcceptable func(*nodeHistory) bool) (best *nodeHistory) {
 	for _, voter := range log.report.CurrentVoters {
 		node := r.getNode(ids.ReplicaID(voter).Node())
-		if (best == nil || node.leaderLoad < best.leaderLoad) && isAcceptable(node) && log.pauses[ids.ReplicaID(voter)] == nil {
+		if (best == nil || node.leaderLoad < best.leaderLoad) && isAcceptable(node) && !r.mayPauseAgain(log, ids.ReplicaID(voter)) {
 			best = node
 		}
 	}

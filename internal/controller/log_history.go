@@ -22,7 +22,6 @@ type logHistory struct {
 	// report is nil if no leader reported the log in this round. reporter sent it.
 	report           *clusterv1.LeaderReport
 	reporter, leader ids.NodeID
-	reportedAt       time.Duration
 	// suspectNodes reported their replica as suspect in this round.
 	suspectNodes []ids.NodeID
 	load         loadMeter
@@ -31,6 +30,9 @@ type logHistory struct {
 	// nextElectionAt is the earliest time for another election that is meant to clear a suspect replica.
 	nextElectionAt time.Duration
 	pauses         map[ids.ReplicaID]*pauseHistory
+	// pauseCounts and term are those of the last report.
+	pauseCounts map[uint64]uint32
+	term        uint64
 }
 
 type pauseHistory struct {
@@ -88,7 +90,7 @@ func (r *round) recordLogs(reports Reports) {
 			log.leaderBackoff.extend(r.now + leaderChangeCooldown)
 		}
 		r.recordPauses(log)
-		log.leader, log.reportedAt = log.reporter, r.now
+		log.leader, log.term, log.pauseCounts = log.reporter, log.report.Term, log.report.PauseCounts
 	}
 }
 
@@ -99,10 +101,13 @@ func (l *logHistory) isCurrent(voter ids.ReplicaID) bool {
 // recordPauses includes the voters that are not caught up on a node that answers but is unhealthy.
 // The leader cannot tell a follower whose disk hangs from a dead one, yet its node never counts as lost.
 func (r *round) recordPauses(log *logHistory) {
+	if log.term != log.report.Term {
+		log.pauseCounts = nil
+	}
 	for _, voter := range log.Voters {
-		node := r.getNode(voter.Node())
+		node, newCount := r.getNode(voter.Node()), int(log.report.PauseCounts[uint64(voter)])-int(log.pauseCounts[uint64(voter)])
 		isStalled := node.isReachable && !node.isHealthy && !log.Moving && !log.isCurrent(voter)
-		if !isStalled && !slices.Contains(log.report.PausedReplicas, uint64(voter)) {
+		if newCount <= 0 && !isStalled && !slices.Contains(log.report.PausedReplicas, uint64(voter)) {
 			continue
 		}
 		if log.pauses == nil {
@@ -110,16 +115,20 @@ func (r *round) recordPauses(log *logHistory) {
 		}
 		pause := log.pauses[voter]
 		if pause == nil {
-			pause = &pauseHistory{firstSeenAt: r.now, count: 1}
+			pause = &pauseHistory{firstSeenAt: r.now}
 			log.pauses[voter] = pause
-		} else if pause.lastSeenAt != log.reportedAt {
-			pause.count++
 		}
-		pause.lastSeenAt = r.now
+		pause.lastSeenAt, pause.count = r.now, pause.count+max(newCount, 0)
 	}
 	if len(log.pauses) > 0 {
 		maps.DeleteFunc(log.pauses, func(_ ids.ReplicaID, pause *pauseHistory) bool { return r.now-pause.lastSeenAt > pauseExpiry })
 	}
+}
+
+// mayPauseAgain accepts a voter that paused once, as after a restart, and has then replicated for minHoldDown.
+func (r *round) mayPauseAgain(log *logHistory, voter ids.ReplicaID) bool {
+	pause := log.pauses[voter]
+	return pause != nil && (pause.count > 1 || r.now-pause.lastSeenAt < minHoldDown)
 }
 
 // keepsPausing reports whether a voter has been pausing for repairAfter. One long recovery on a healthy

@@ -32,6 +32,8 @@ type model struct {
 	logs       map[ids.LogID]*modelLog
 	// On a slow node, leaders move away by themselves.
 	down, slow, hung, paused, suspect map[ids.NodeID]bool
+	// pauseCounts is reported for every replica on a node.
+	pauseCounts map[ids.NodeID]uint32
 	// hidesSlowness makes slow nodes report that they are healthy.
 	hidesSlowness bool
 	// keepsLeaders makes slow nodes keep their leaders, as they do while no follower is clearly healthier.
@@ -121,6 +123,9 @@ func (m *model) stepLog(entry *catalog.Log, reports Reports) {
 	for _, voter := range log.voters {
 		if !isWaiting {
 			report.SettledVoters = append(report.SettledVoters, uint64(voter))
+		}
+		if count := m.pauseCounts[voter.Node()]; count > 0 {
+			report.PauseCounts = map[uint64]uint32{uint64(voter): count}
 		}
 		switch node := voter.Node(); {
 		case m.suspect[node]:

@@ -31,6 +31,9 @@ func (r *Raft) updateRecovery(p *progress) {
 			return
 		}
 		p.state, p.recovery.TargetIndex = FollowerPaused, r.computeSnapshotIndex()
+		if r.configuration().IsVoter(p.id) {
+			p.pauseCount++
+		}
 		p.restartProbing()
 	}
 	if urgent := r.isRequired(p); urgent != p.recovery.Urgent {

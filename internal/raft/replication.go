@@ -39,6 +39,7 @@ type progress struct {
 	noticeDeadline time.Duration
 	readRound      uint64
 	recovery       Recovery
+	pauseCount     uint32
 
 	suspected, unresponsive bool
 	probeDeadline           time.Duration
@@ -264,6 +265,7 @@ func (r *Raft) AppendFollowers(buffer []FollowerStatus) []FollowerStatus {
 		p := &r.leading.followers[i]
 		status := FollowerStatus{
 			ID: p.id, State: p.state, Match: p.match, Reachable: p.isReachable(), Required: r.isRequired(p), LocalStatus: p.status,
+			PauseCount: p.pauseCount,
 		}
 		if p.creditReported {
 			status.Credit = p.creditLimit.Sub(r.log.totalAt(r.log.last))

@@ -124,6 +124,8 @@ type FollowerStatus struct {
 	Reachable bool
 	// Required is true if the other reachable, replicating voters do not form a quorum.
 	Required bool
+	// PauseCount counts the follower's pauses as a voter in this term.
+	PauseCount uint32
 	LocalStatus
 }
 

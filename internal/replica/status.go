@@ -77,6 +77,8 @@ type FollowerStatus struct {
 	MatchIndex, AppliedIndex uint64
 	// LagEntries is the leader's commit index minus AppliedIndex. LagBytes is estimated from it.
 	LagEntries, LagBytes uint64
+	// PauseCount counts the follower's pauses as a voter in this term.
+	PauseCount uint32
 	// ImportedByte is the stream position that the follower's snapshot transfer has reached, or zero. LagBytes does
 	// not account for it; see EstimateImportedBytes.
 	ImportedByte uint64
@@ -148,7 +150,7 @@ func (r *Replica) addFollowerStatuses(status *Status) {
 		status.Followers = append(status.Followers, FollowerStatus{
 			ID: follower.ID, Role: getMemberRole(status.Configuration, follower.ID), State: flowStates[follower.State],
 			Suspected: !follower.Reachable, MatchIndex: follower.Match, AppliedIndex: follower.Applied,
-			LagEntries: status.CommitIndex - appliedIndex, LagBytes: lagBytes, ImportedByte: follower.ImportedByte,
+			LagEntries: status.CommitIndex - appliedIndex, LagBytes: lagBytes, PauseCount: follower.PauseCount, ImportedByte: follower.ImportedByte,
 		})
 	}
 	status.HasSpare = !slices.ContainsFunc(healthy, func(lost ids.ReplicaID) bool {

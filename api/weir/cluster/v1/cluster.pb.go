@@ -935,8 +935,10 @@ type LeaderReport struct {
 	Learners []uint64 `protobuf:"fixed64,7,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	// The size of everything that the log has committed.
 	CommittedBytes uint64 `protobuf:"varint,8,opt,name=committed_bytes,json=committedBytes,proto3" json:"committed_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How often each voter has paused in this term, if at all. A pause can be much shorter than a round.
+	PauseCounts   map[uint64]uint32 `protobuf:"bytes,9,rep,name=pause_counts,json=pauseCounts,proto3" json:"pause_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaderReport) Reset() {
@@ -1023,6 +1025,13 @@ func (x *LeaderReport) GetCommittedBytes() uint64 {
 		return x.CommittedBytes
 	}
 	return 0
+}
+
+func (x *LeaderReport) GetPauseCounts() map[uint64]uint32 {
+	if x != nil {
+		return x.PauseCounts
+	}
+	return nil
 }
 
 type TransferLeadersRequest struct {
@@ -1320,7 +1329,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0fsuspect_log_ids\x18\x03 \x03(\x04R\rsuspectLogIds\x12\x1b\n" +
 	"\treport_id\x18\x04 \x01(\x06R\breportId\x12 \n" +
 	"\vincremental\x18\x05 \x01(\bR\vincremental\x12$\n" +
-	"\x0eformer_log_ids\x18\x06 \x03(\x04R\fformerLogIds\"\x98\x02\n" +
+	"\x0eformer_log_ids\x18\x06 \x03(\x04R\fformerLogIds\"\xab\x03\n" +
 	"\fLeaderReport\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -1329,7 +1338,11 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0ecurrent_voters\x18\x05 \x03(\x06R\rcurrentVoters\x12'\n" +
 	"\x0fpaused_replicas\x18\x06 \x03(\x06R\x0epausedReplicas\x12\x1a\n" +
 	"\blearners\x18\a \x03(\x06R\blearners\x12'\n" +
-	"\x0fcommitted_bytes\x18\b \x01(\x04R\x0ecommittedBytes\"\x91\x01\n" +
+	"\x0fcommitted_bytes\x18\b \x01(\x04R\x0ecommittedBytes\x12Q\n" +
+	"\fpause_counts\x18\t \x03(\v2..weir.cluster.v1.LeaderReport.PauseCountsEntryR\vpauseCounts\x1a>\n" +
+	"\x10PauseCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x91\x01\n" +
 	"\x16TransferLeadersRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12=\n" +
 	"\ttransfers\x18\x02 \x03(\v2\x1f.weir.cluster.v1.LeaderTransferR\ttransfers\"@\n" +
@@ -1364,7 +1377,7 @@ func file_weir_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(FetchCatalogRequest_Mode)(0),    // 0: weir.cluster.v1.FetchCatalogRequest.Mode
 	(*Recipient)(nil),                // 1: weir.cluster.v1.Recipient
@@ -1387,6 +1400,7 @@ var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(*TransferLeadersResponse)(nil),  // 18: weir.cluster.v1.TransferLeadersResponse
 	(*ForceSoleVoterRequest)(nil),    // 19: weir.cluster.v1.ForceSoleVoterRequest
 	(*ForceSoleVoterResponse)(nil),   // 20: weir.cluster.v1.ForceSoleVoterResponse
+	nil,                              // 21: weir.cluster.v1.LeaderReport.PauseCountsEntry
 }
 var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: weir.cluster.v1.FetchCatalogRequest.recipient:type_name -> weir.cluster.v1.Recipient
@@ -1395,30 +1409,31 @@ var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 3: weir.cluster.v1.WaitForVersionRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	1,  // 4: weir.cluster.v1.ReconcileLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	15, // 5: weir.cluster.v1.ReconcileLeadersResponse.logs:type_name -> weir.cluster.v1.LeaderReport
-	1,  // 6: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	17, // 7: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
-	1,  // 8: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	2,  // 9: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
-	4,  // 10: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
-	6,  // 11: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
-	9,  // 12: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
-	11, // 13: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
-	13, // 14: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
-	16, // 15: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
-	19, // 16: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
-	3,  // 17: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
-	5,  // 18: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
-	7,  // 19: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
-	10, // 20: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
-	12, // 21: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
-	14, // 22: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
-	18, // 23: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
-	20, // 24: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
-	17, // [17:25] is the sub-list for method output_type
-	9,  // [9:17] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	21, // 6: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
+	1,  // 7: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	17, // 8: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
+	1,  // 9: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	2,  // 10: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
+	4,  // 11: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
+	6,  // 12: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
+	9,  // 13: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
+	11, // 14: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
+	13, // 15: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
+	16, // 16: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
+	19, // 17: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
+	3,  // 18: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
+	5,  // 19: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
+	7,  // 20: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
+	10, // 21: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
+	12, // 22: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
+	14, // 23: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
+	18, // 24: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
+	20, // 25: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
+	18, // [18:26] is the sub-list for method output_type
+	10, // [10:18] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_weir_cluster_v1_cluster_proto_init() }
@@ -1432,7 +1447,7 @@ func file_weir_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_cluster_v1_cluster_proto_rawDesc), len(file_weir_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
