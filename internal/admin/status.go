@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	grpcstatus "google.golang.org/grpc/status"
@@ -12,6 +13,7 @@ import (
 	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/controller"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/pace"
 	"github.com/saltmarsh/weir/internal/replica"
 )
 
@@ -35,7 +37,28 @@ func (s *Service) GetStatus(ctx context.Context, _ *weirv1.GetStatusRequest) (*w
 	for _, id := range state.NodeIDs() {
 		allNodes[id] = nil
 	}
-	return buildStatus(s.surveyNodes(ctx, state, allNodes)), nil
+	surveyed := s.surveyNodes(ctx, state, allNodes)
+	s.confirmUnavailableLogs(ctx, surveyed)
+	return buildStatus(surveyed), nil
+}
+
+// confirmUnavailableLogs asks again for the logs without a leader. Nodes answer at different instants, so a
+// leadership transfer of a millisecond can fall between two answers.
+func (s *Service) confirmUnavailableLogs(ctx context.Context, surveyed *survey) {
+	logsByNode := map[ids.NodeID][]uint64{}
+	for _, log := range surveyed.state.AllLogs() {
+		if surveyed.hasLeader(log) {
+			continue
+		}
+		for hosted := range log.Replicas() {
+			if surveyed.nodes[hosted.Node()] != nil {
+				logsByNode[hosted.Node()] = append(logsByNode[hosted.Node()], uint64(log.ID))
+			}
+		}
+	}
+	if len(logsByNode) > 0 && pace.Wait(ctx, pollInterval) {
+		maps.Copy(surveyed.replicas, s.surveyNodes(ctx, surveyed.state, logsByNode).replicas)
+	}
 }
 
 // logList collects the logs that a problem affects.

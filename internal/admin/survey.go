@@ -154,6 +154,15 @@ func (s *Service) surveyNodes(ctx context.Context, state *catalog.State, logsByN
 	return result
 }
 
+func (v *survey) hasLeader(log *catalog.Log) bool {
+	for id := range log.Replicas() {
+		if v.replicas[replicaKey{log.ID, id}].GetRole() == string(replica.RoleLeader) {
+			return true
+		}
+	}
+	return false
+}
+
 // logView is what a survey shows of one log.
 type logView struct {
 	log *catalog.Log

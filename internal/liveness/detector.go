@@ -54,8 +54,8 @@ type peerState struct {
 	status           PeerStatus
 	received, echoed [transport.LaneCount]progressCounter
 	refused          bool
-	// healthyAt is when the peer last reported no stall.
-	healthyAt time.Duration
+	// healthyAt is when the peer last reported no stall, and sampledAt when the transport last listed it.
+	healthyAt, sampledAt time.Duration
 }
 
 // detector turns samples of the transport into a PeerStatus per peer.
@@ -80,7 +80,7 @@ func (d *detector) observeSample(sample transport.PeerSample) {
 		}
 		d.peers[sample.Node] = p
 	}
-	p.refused, p.status.BootEpoch = sample.Refused, sample.BootEpoch
+	p.refused, p.status.BootEpoch, p.sampledAt = sample.Refused, sample.BootEpoch, now
 	beat, valid := decodeHeartbeat(sample.Heartbeat)
 	if valid {
 		p.status.Health = beat.Health
@@ -92,10 +92,14 @@ func (d *detector) observeSample(sample transport.PeerSample) {
 }
 
 // updateStatuses judges every peer and returns those that became alive or suspected. A node that is no
-// longer sampled turns silent.
+// longer sampled turns silent, so that the followers of its logs campaign, and is then forgotten.
 func (d *detector) updateStatuses(local Health) (changed []ids.NodeID) {
 	for node, p := range d.peers {
 		previous := p.status
+		if previous.IsSuspected() && d.runningTime-p.sampledAt >= 2*d.timing.SuspectTimeout {
+			delete(d.peers, node)
+			continue
+		}
 		if p.status.Cause = d.findNetworkCause(p); p.status.Cause == CauseNone {
 			p.status.Cause = d.findStallCause(p, local)
 		}

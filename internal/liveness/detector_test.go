@@ -167,3 +167,15 @@ func FuzzDecodeHeartbeat(f *testing.F) {
 		}
 	})
 }
+
+func TestFormerPeerIsSuspectedAndThenForgotten(t *testing.T) {
+	s := newAliveScenario(t)
+	for range 20 {
+		s.detector.advanceTime(interval)
+		s.changeCount += len(s.detector.updateStatuses(s.local))
+	}
+	require.Equal(t, 1, s.changeCount)
+	require.Empty(t, s.detector.peers)
+	require.True(t, s.runSteps(2).Alive)
+	require.Equal(t, 2, s.changeCount)
+}

@@ -76,7 +76,7 @@ func Start(config Config) *Monitor {
 // Peer returns the status of one node.
 func (m *Monitor) Peer(node ids.NodeID) PeerStatus { return m.Peers()[node] }
 
-// Peers returns the status of every node that is or was a peer. The map must not be modified.
+// Peers returns the status of every node that is or just was a peer. The map must not be modified.
 func (m *Monitor) Peers() map[ids.NodeID]PeerStatus { return *m.statuses.Load() }
 
 // Close stops the monitor and waits for a running callback to return.
