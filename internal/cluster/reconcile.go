@@ -37,7 +37,8 @@ type reconciler struct {
 	saveIdleTime time.Duration
 	peers        map[ids.NodeID]string
 	// started has the catalog entry with which each replica was last started or updated.
-	started map[ids.LogID]*catalog.Log
+	started           map[ids.LogID]*catalog.Log
+	hasRemovedOrphans bool
 }
 
 func (s *session) reconcileReplicas(ctx context.Context) error {
@@ -128,12 +129,12 @@ func (r *reconciler) reconcileState(state *catalog.State) error {
 			delete(r.started, log)
 		}
 	}
-	isFirst := r.reconciled.Swap(r.saved) == nil
+	r.reconciled.Store(r.saved)
 	r.reconciledChanged.broadcast()
 	if saveErr != nil {
 		return saveErr
 	}
-	return r.removeUnusedFiles(isFirst)
+	return r.removeUnusedFiles()
 }
 
 // startReplicas starts or updates the replicas that the durable catalog assigns to this node.
@@ -147,6 +148,11 @@ func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]i
 		spec := node.ReplicaSpec{Log: log.ID, Replica: replica, Settings: ConvertSettings(log.Settings), IsNew: r.isNewReplica(log.ID, replica)}
 		if slices.Contains(log.InitialVoters, replica) {
 			spec.InitialVoters = log.InitialVoters
+		}
+		for other := range log.Replicas() {
+			if other != replica {
+				spec.OtherNodes = append(spec.OtherNodes, other.Node())
+			}
 		}
 		specs = append(specs, spec)
 	}
@@ -163,8 +169,8 @@ func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]i
 }
 
 // removeUnusedFiles deletes the subdirectories of former node IDs that no log refers to any more and,
-// once per session, the files of replicas whose deletion a crash interrupted.
-func (r *reconciler) removeUnusedFiles(includeOrphans bool) error {
+// once per session, the files of replicas whose deletion a crash interrupted, or that no new replica inherited.
+func (r *reconciler) removeUnusedFiles() error {
 	for id, diskID := range r.identity.FormerDisks {
 		if r.saved.Node(id) == nil && catalog.ValidateName("disk", diskID) == nil {
 			if err := os.RemoveAll(r.directory.getNodePath(diskID)); err != nil {
@@ -172,10 +178,11 @@ func (r *reconciler) removeUnusedFiles(includeOrphans bool) error {
 			}
 		}
 	}
-	if includeOrphans {
-		return r.node.RemoveOrphans()
+	if r.hasRemovedOrphans || len(r.listFormerDirectories(r.saved)) > 0 {
+		return nil
 	}
-	return nil
+	r.hasRemovedOrphans = true
+	return r.node.RemoveOrphans()
 }
 
 // listPeers returns the peer addresses of the nodes that share a log with this one.

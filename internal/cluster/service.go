@@ -119,6 +119,11 @@ func validateJoiner(joiner catalog.Node) error {
 
 func (v *service) FetchCatalog(ctx context.Context, request *clusterv1.FetchCatalogRequest) (*clusterv1.FetchCatalogResponse, error) {
 	s, err := v.getSession(request.Recipient)
+	// A starting node has a copy too, by which another starting node can tell that its own is old.
+	if state := v.cluster.Catalog(); err != nil && request.Mode == clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED &&
+		request.Recipient.GetClusterId() == state.ClusterID && state.Version > request.Version {
+		return v.cluster.catalog.getChanges(request.Version), nil
+	}
 	if err != nil {
 		return nil, err
 	}

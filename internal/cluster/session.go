@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -58,6 +60,9 @@ func (c *Cluster) runSessions(ctx context.Context) error {
 
 func (c *Cluster) runSession(ctx context.Context) error {
 	s := &session{Cluster: c, identity: c.identity.Load()}
+	if err := s.checkSoleVoters(ctx); err != nil {
+		return err
+	}
 	if err := s.openNode(); err != nil {
 		return err
 	}
@@ -98,8 +103,19 @@ func (s *session) openNode() (err error) {
 	config.PeerAddress, config.AdvertisedPeerAddress = cmp.Or(config.PeerAddress, s.config.PeerAddress), s.config.PeerAddress
 	config.Logger = cmp.Or(config.Logger, s.logger)
 	config.Peers, config.Suspect = s.listPeers(state), s.directory.isSuspect()
+	config.FormerDirectories = s.listFormerDirectories(state)
 	s.node, err = node.Open(config)
 	return err
+}
+
+// listFormerDirectories returns the subdirectories of the former node IDs that state still has, newest first.
+func (s *session) listFormerDirectories(state *catalog.State) (directories []string) {
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(s.identity.FormerDisks))) {
+		if diskID := s.identity.FormerDisks[id]; state.Node(id) != nil && catalog.ValidateName("disk", diskID) == nil {
+			directories = append(directories, s.directory.getNodePath(diskID))
+		}
+	}
+	return directories
 }
 
 // isNewReplica reports whether replica is known to have been placed after the session began.

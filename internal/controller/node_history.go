@@ -21,6 +21,8 @@ const (
 type nodeHistory struct {
 	*catalog.Node
 	hostsReplica bool
+	// successor is the node that has joined under the name of this replaced one, or zero.
+	successor ids.NodeID
 
 	isReachable, isHealthy, hasFailed bool
 	// isAvailable nodes may receive a replica that a log needs, and isStable nodes also those that balancing moves.
@@ -52,6 +54,11 @@ func (r *round) adoptNodes() {
 			node = &nodeHistory{hasFailed: true, unreachableSince: r.now, holdDown: minHoldDown}
 		}
 		node.Node, node.hostsReplica = entry, false
+		if node.successor = 0; entry.State == catalog.NodeReplaced {
+			if successor := r.state.NodeByName(entry.Name); successor != nil {
+				node.successor = successor.ID
+			}
+		}
 		nodesByID[entry.ID], r.nodes = node, append(r.nodes, node)
 	}
 	r.nodesByID = nodesByID

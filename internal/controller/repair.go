@@ -63,7 +63,15 @@ func (p *replicaPlanner) chooseTarget(log *logHistory) []ids.NodeID {
 	for len(target) > replicaCount {
 		target = removeNode(target, p.chooseRemoval(log, target))
 	}
-	// In order of preference: healthy nodes, pausing voters, any available node, and lost voters.
+	// A node that has joined again may still have the log's records, and its zone keeps the log's diversity.
+	for _, id := range lost {
+		successor := p.getNode(p.getNode(id).successor)
+		if successor.isAvailable && successor.isHealthy && successor.Zone == p.getNode(id).Zone && log.ReplicaOn(successor.ID) == 0 &&
+			!slices.Contains(target, successor.ID) {
+			target = appendUpTo(target, []ids.NodeID{successor.ID}, replicaCount)
+		}
+	}
+	// Then, in order of preference: healthy nodes, pausing voters, any available node, and lost voters.
 	target = addNodes(p.placer, log, target, replicaCount, slices.Concat(lost, pausing, p.unhealthyNodes))
 	target = appendUpTo(target, pausing, replicaCount)
 	target = addNodes(p.placer, log, target, replicaCount, lost)

@@ -23,6 +23,9 @@ type Config struct {
 	NodeID    ids.NodeID
 	// Directory holds the WAL and the store. The caller has locked it.
 	Directory string
+	// FormerDirectories are those of earlier node IDs on this disk that logs still refer to, newest first. A new
+	// node keeps the store of the first that has one.
+	FormerDirectories []string
 	// PeerAddress is the listen address for other nodes. Open binds it and Close releases it.
 	PeerAddress string
 	// AdvertisedPeerAddress is where other nodes reach PeerAddress. The default is the bound address.

@@ -29,6 +29,8 @@ type hostedReplica struct {
 	timerIndex        int
 	lastWriteSequence uint64
 	offsetWaiters     map[*offsetWaiter]struct{}
+	// otherNodes is ReplicaSpec.OtherNodes.
+	otherNodes []ids.NodeID
 	// gaugeValues is the replica's part of each of replicaGauges. An input makes it outdated.
 	gaugeValues      gaugeValues
 	hasCurrentGauges bool

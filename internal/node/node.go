@@ -69,8 +69,8 @@ type Node struct {
 	// recovered has the state of the replicas that the WAL holds and that have not been started.
 	recovered map[ids.LogID]*wal.LogState
 	// replicas maps ids.LogID to *hostedReplica.
-	replicas  sync.Map
-	isSuspect atomic.Bool
+	replicas                     sync.Map
+	isSuspect, hasRemovedOrphans atomic.Bool
 
 	// healthMutex orders the writers of health.
 	healthMutex   sync.Mutex
@@ -137,6 +137,9 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 	if err != nil {
 		return nil, markStateLoss(fmt.Errorf("open the WAL: %w", err))
 	}
+	if err := n.inheritStore(storeDirectory); err != nil {
+		return nil, errors.Join(err, n.wal.Close())
+	}
 	n.recovered = recovered.Logs
 	n.isSuspect.Store(n.config.Suspect || recovered.IsCopied)
 	n.engine, err = apply.New(apply.Options{
@@ -200,6 +203,9 @@ func (n *Node) start() {
 	n.background.Go(func() { n.repeat(progressInterval, n.reportRecoveryProgress) })
 	n.background.Go(func() { n.repeat(scrubInterval, n.scrubReplicas) })
 	n.background.Go(n.repairDamagedLogs)
+	if len(n.config.FormerDirectories) > 0 {
+		n.background.Go(n.scrubInheritedReplicas)
+	}
 	if n.IsSuspect() {
 		n.background.Go(func() { n.repeat(progressInterval, n.maybeClearSuspicion) })
 	}

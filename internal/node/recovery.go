@@ -18,6 +18,11 @@ func (h *hostedReplica) StartRecovery(recovery replica.Recovery) {
 	for _, source := range recovery.Sources {
 		request.Sources = append(request.Sources, source.Node())
 	}
+	for _, node := range h.otherNodes {
+		if !slices.Contains(request.Sources, node) {
+			request.Sources = append(request.Sources, node)
+		}
+	}
 	h.shard.node.snapshots.StartRecovery(request)
 }
 

@@ -21,7 +21,9 @@ type ReplicaSpec struct {
 	Replica ids.ReplicaID
 	// InitialVoters is nil for a replica that is added to an existing log.
 	InitialVoters []ids.ReplicaID
-	Settings      *weirv1.LogSettings
+	// OtherNodes host the log's other replicas. They are the snapshot sources of a replica that has no configuration yet.
+	OtherNodes []ids.NodeID
+	Settings   *weirv1.LogSettings
 	// IsNew means that the replica was placed after the node's start, so it has no state to lose.
 	IsNew bool
 }
@@ -53,7 +55,10 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 		}
 		if hosted := n.findReplica(spec.Log); hosted != nil {
 			settings := convertSettings(spec.Settings)
-			hosted.post(func(r *replica.Replica) { r.SetSettings(settings) })
+			hosted.post(func(r *replica.Replica) {
+				hosted.otherNodes = spec.OtherNodes
+				r.SetSettings(settings)
+			})
 			continue
 		}
 		n.startReplica(spec, started)
@@ -74,7 +79,7 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 // cannot start from its durable state is a failure of the node.
 func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 	s := n.findShard(spec.Log)
-	hosted := &hostedReplica{shard: s, log: spec.Log, id: spec.Replica, timerIndex: notScheduled}
+	hosted := &hostedReplica{shard: s, log: spec.Log, id: spec.Replica, otherNodes: spec.OtherNodes, timerIndex: notScheduled}
 	finish := func(err error) {
 		if errors.Is(err, store.ErrCorrupt) {
 			// No restart would succeed, and a replica that does not run cannot be repaired from its peers.
@@ -192,6 +197,7 @@ func (n *Node) RemoveOrphans() error {
 	if len(n.recovered) > 0 {
 		return nil
 	}
+	n.hasRemovedOrphans.Store(true)
 	return n.engine.RemoveOrphans()
 }
 

@@ -39,8 +39,8 @@ func (n *Node) reportDamage(log ids.LogID, err error) {
 	}
 }
 
-// snapshotStore reports the damage that a transfer finds. A replica that was just added knows no source but the
-// leader, so its recovery cannot continue until the leader has repaired itself.
+// snapshotStore reports the damage that a transfer finds. If no other source is reachable, the recovery cannot
+// continue until this one has repaired itself.
 type snapshotStore struct {
 	*apply.Engine
 	node *Node

@@ -14,6 +14,9 @@ const (
 	maxGenerationGap = 1 << 16
 )
 
+// IsForcedTerm reports whether term follows a call of ForceSoleVoter.
+func IsForcedTerm(term uint64) bool { return term>>generationShift > 0 }
+
 // IsForeignTerm reports whether a message or snapshot of term must be dropped. Even a response to an earlier
 // generation would reveal the forced term, and the former group would elect a leader above it.
 func (r *Raft) IsForeignTerm(term uint64) bool {

@@ -32,7 +32,7 @@ const (
 	replyWait                            // the source is waiting for its budget
 	replyContinue                        // the source has more; ask again
 	replyCheckpoint                      // payload: the checkpoint that the chunks so far cover
-	replyBehind                          // the source lacks the position or the target index
+	replyBehind                          // the source has not applied the target index
 	replyDiverged                        // the position is not on the source's stream
 	replyFailed                          // payload: an error message
 	replyKindLimit

@@ -10,6 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/apply"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/pace"
+	"github.com/saltmarsh/weir/internal/raft"
 	"github.com/saltmarsh/weir/internal/replica"
 	"github.com/saltmarsh/weir/internal/store"
 )
@@ -169,8 +170,9 @@ func (r *recovery) installCheckpoint(log ids.LogID, checkpoint replica.Checkpoin
 	m.mutex.Unlock()
 	// The replica may cancel the recovery as a result of this very installation, so only Close aborts it.
 	err := m.config.Store.Install(m.ctx, log, checkpoint)
-	if errors.Is(err, store.ErrDiverged) {
-		// The imported bytes fail verification on this node's disk, and no later chunk would replace them.
+	// After a forced recovery, inherited bytes of the former history may begin beyond the end of the new one.
+	if errors.Is(err, store.ErrDiverged) || errors.Is(err, apply.ErrIncompleteSnapshot) && raft.IsForcedTerm(checkpoint.Term) {
+		// The imported bytes are unusable, and no later chunk would replace them.
 		err = errors.Join(err, m.config.Store.DiscardImport(log))
 	}
 	if err != nil && !errors.Is(err, apply.ErrStaleSnapshot) {

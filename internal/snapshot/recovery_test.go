@@ -170,18 +170,22 @@ func TestReceiverSkipsWhatRetentionRemovesDuringTransfer(t *testing.T) {
 }
 
 func TestImportedBytesOfAnotherHistoryAreDiscarded(t *testing.T) {
-	leader, follower, receiver := startCluster(t, nodeSetup{})
-	newLogWriter(testLog).appendRecords(3, 500, follower)
-	chunk, err := follower.engine.Export(testLog, store.Position{}, make([]byte, 0, chunkBytes))
-	require.NoError(t, err)
-	_, err = receiver.engine.Import(t.Context(), testLog, chunk)
-	require.NoError(t, err)
-	writer := newLogWriter(testLog)
-	writer.appendRecords(20, 1024, leader)
+	for name, recordCount := range map[string]int{"shorter": 3, "longer": 300} {
+		t.Run(name, func(t *testing.T) {
+			leader, follower, receiver := startCluster(t, nodeSetup{})
+			newLogWriter(testLog).appendRecords(recordCount, 500, follower)
+			chunk, err := follower.engine.Export(testLog, store.Position{}, make([]byte, 0, chunkBytes))
+			require.NoError(t, err)
+			_, err = receiver.engine.Import(t.Context(), testLog, chunk)
+			require.NoError(t, err)
+			writer := newLogWriter(testLog)
+			writer.appendRecords(20, 1024, leader)
 
-	receiver.StartRecovery(Request{Log: testLog, TargetIndex: writer.index, Leader: leaderID, Sources: []ids.NodeID{leaderID}})
-	receiver.waitUntilRecovered(t)
-	receiver.requireCopyOf(t, leader, testLog, writer.index)
+			receiver.StartRecovery(Request{Log: testLog, TargetIndex: writer.index, Leader: leaderID, Sources: []ids.NodeID{leaderID}})
+			receiver.waitUntilRecovered(t)
+			receiver.requireCopyOf(t, leader, testLog, writer.index)
+		})
+	}
 }
 
 // hungStore blocks in Export, for all logs but exemptLog, until the test ends.

@@ -132,10 +132,7 @@ func (p *servedPull) sendRounds() (replyKind, []byte, error) {
 		if err != nil {
 			return 0, nil, err
 		}
-		if end.Byte < p.position.Byte {
-			return replyBehind, nil, nil
-		}
-		final := end.Byte-p.position.Byte <= finalGapBytes
+		final := end.Byte <= p.position.Byte+finalGapBytes
 		for p.position.Byte < end.Byte {
 			if !final && time.Now().After(deadline) {
 				return replyContinue, nil, nil
@@ -150,7 +147,8 @@ func (p *servedPull) sendRounds() (replyKind, []byte, error) {
 		switch {
 		case !final:
 			continue
-		case p.position != end:
+		// A receiver that is further ahead checks the end against its own bytes, which may be of another history.
+		case p.position.Byte == end.Byte && p.position != end:
 			return 0, nil, store.ErrDiverged
 		case checkpoint.Index < p.request.TargetIndex:
 			return replyBehind, nil, nil

@@ -19,7 +19,7 @@ func init() {
 	Register("power-loss-quorum", "the only follower that has the newest appends loses power", runPowerLossInQuorum)
 	Register("crash-inside-apply", "repeated power losses during apply, checkpoints and snapshot installs", runCrashInsideApply)
 	Register("bit-flip", "one bit flips in a WAL, a segment and an index, and that node then leads", runBitFlips)
-	Register("damaged-source", "the only source of a new replica has a damaged segment", runDamagedSource)
+	Register("damaged-source", "both sources of a new replica have a damaged segment", runDamagedSource)
 	Register("empty-disk-votes", "a follower returns empty while the leader is down", func(r *Run) { runLostDiskVotes(r, true, false) })
 	Register("old-disk-votes-new-files", "the same with an earlier copy, as new files", func(r *Run) { runLostDiskVotes(r, true, true) })
 	Register("old-disk-votes-same-files", "the same with an earlier copy, over the existing files", func(r *Run) { runLostDiskVotes(r, false, true) })
@@ -168,14 +168,32 @@ func runBitFlips(r *Run) {
 }
 
 func runDamagedSource(r *Run) {
+	const firstOffset = 10
 	log, load := startSingleLog(r)
 	load.WaitForAcknowledgements(3 * load.Rate)
-	a, _, c := r.FindRoles(log)
-	flipBitInValue(r, a, segmentPattern, readValue(r, log, 10))
+	a, b, c := r.FindRoles(log)
+	// Whichever source the new replica begins with, it meets damage on both. Each value is read before any damage.
+	var values [][]byte
+	for offset := range uint64(4) {
+		values = append(values, readValue(r, log, firstOffset+offset))
+	}
+	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), a, b)
+	sources := []*Node{a, b, a, b}
+	for index, value := range values {
+		flipBitInValue(r, sources[index], segmentPattern, value)
+	}
 	r.Kill(c)
 	r.EraseDisk(c)
 	r.Restart(c)
 	r.Require(true, "the new replica recovers", "in %.1f s", r.WaitUntilHealthy(r.getRecoveryTimeout()).Seconds())
+	r.WaitUntil(r.getRecoveryTimeout(), "both sources repair what the transfer found", func() error {
+		for index, value := range values {
+			if findValue(r, sources[index], segmentPattern, value) == "" {
+				return fmt.Errorf("offset=%d is damaged on %s", firstOffset+index, sources[index].Name)
+			}
+		}
+		return nil
+	})
 }
 
 func runLostDiskVotes(r *Run, isErased, isRestored bool) {

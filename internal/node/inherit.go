@@ -1,0 +1,53 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/pace"
+)
+
+// inheritedScrubBytesPerSecond is above the rate of a background pass, because the disk is known to have failed.
+const inheritedScrubBytesPerSecond = 8 * scrubBytesPerSecond
+
+// inheritStore moves the store of a former node ID to storeDirectory, unless that exists. A store holds only
+// committed records, so a new replica continues from its last frame that verifies, as after an interrupted snapshot.
+func (n *Node) inheritStore(storeDirectory string) error {
+	if _, err := os.Stat(storeDirectory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, directory := range n.config.FormerDirectories {
+		err := os.Rename(filepath.Join(directory, filepath.Base(storeDirectory)), storeDirectory)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err == nil {
+			err = errors.Join(n.fileSystem.SyncDirectory(n.config.Directory), n.fileSystem.SyncDirectory(directory))
+		}
+		if err != nil {
+			return fmt.Errorf("keep the store of %s: %w", directory, err)
+		}
+		n.config.Logger.Info("keeping the stored records of the former node ID", "directory", directory)
+		break
+	}
+	return nil
+}
+
+// scrubInheritedReplicas verifies each replica once it votes, and repairs it. Opening a store does not read its
+// sealed segments. It ends after RemoveOrphans, when no further replica can inherit files.
+func (n *Node) scrubInheritedReplicas() {
+	isScrubbed := map[ids.LogID]bool{}
+	for isLast := false; !isLast && pace.Wait(n.ctx, progressInterval); {
+		isLast = n.hasRemovedOrphans.Load()
+		for _, status := range n.ReplicaStatuses() {
+			if !isScrubbed[status.Log] && status.Configuration.IsVoter(status.ID) {
+				n.scrubReplica(status.Log, inheritedScrubBytesPerSecond)
+				isScrubbed[status.Log] = true
+			}
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package fault
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+func init() {
+	Register("hung-disk-replaced", "the replicas of a node that answers, but whose disk hangs, move to other nodes", func(r *Run) {
+		runDegradedNodeReplacement(r, NewFsyncDelay(time.Hour))
+	})
+	Register("pausing-replica-replaced", "the replicas of a node that applies too slowly, and so keep pausing, move to other nodes", func(r *Run) {
+		runDegradedNodeReplacement(r, NewApplyLimit(1))
+	})
+	Register("lost-wal-keeps-records", "a node loses its WAL, joins again, and copies only what its segments lack", runLostWALKeepsRecords)
+	Register("old-disk-of-sole-voter", "a node returns with a copy from when it held the only replica of a log", runOldDiskOfSoleVoter)
+}
+
+func runDegradedNodeReplacement(r *Run, faults *Faults) {
+	repairAfter := Select(r, 5*time.Second, 15*time.Second)
+	// Every log must be busy enough to reach the limit several times within repairAfter.
+	r.StartCluster(Settings{
+		NodeCount: 4, BacklogLimitBytes: r.getBacklogLimit(), BacklogLimitEntries: Select[int64](r, 100, 2000),
+		Arguments: []string{fmt.Sprint("--repair-after=", repairAfter)},
+	})
+	logs := r.CreateLogs(Select(r, 4, 20), 3)
+	load, node := r.StartMainLoad(logs), r.FindLeader(logs[0])
+	replicaCount, onsetTime := len(r.FetchReplicas(node)), r.Now()
+	r.SetFaults(faults, node)
+	r.waitUntilReplaced(node)
+	elapsed := r.Now() - onsetTime
+	r.Require(elapsed >= repairAfter, "the replicas move by themselves, after --repair-after", "%d replicas in %.1f s, with --repair-after=%v",
+		replicaCount, elapsed.Seconds(), repairAfter)
+	r.ClearFaults(node)
+	r.WaitUntilHealthy(r.getRecoveryTimeout())
+	r.StopLoads()
+	r.ExpectNoMiss(load, Window{})
+}
+
+func runLostWALKeepsRecords(r *Run) {
+	r.StartCluster(Settings{BacklogLimitBytes: 2 * MiB})
+	logs := r.CreateLogs(2, 3)
+	for _, log := range logs {
+		r.fillLog(log, Select[int64](r, 16*MiB, GiB))
+	}
+	load := r.StartLoad(LoadOptions{Logs: logs, Rate: r.getMainRate() / 10, ReadRate: 50})
+	_, _, c := r.FindRoles(logs[0])
+	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), c)
+	formerID, storedBytes := fetchNodeID(r, c), uint64(0)
+	for _, replica := range r.FetchReplicas(c) {
+		storedBytes += replica.StoredBytes
+	}
+	// The damage is near the end at the small size, and in a sealed segment at full size.
+	value := readValue(r, logs[0], Select[uint64](r, 900, 10))
+	r.Kill(c)
+	flipBitInValue(r, c, segmentPattern, value)
+	for _, path := range r.ListFiles(c, walPattern) {
+		r.CheckError(os.RemoveAll(filepath.Dir(path)), "remove the WAL")
+	}
+	countReceivedBytes := r.TrackCounter(MetricSnapshotBytes, c)
+	r.Restart(c)
+	recoveryTime := r.WaitUntilHealthy(r.getRecoveryTimeout())
+	r.Require(fetchNodeID(r, c) != formerID, "the node joins again", "in %.1f s", recoveryTime.Seconds())
+	r.WaitUntil(r.getRecoveryTimeout(), "the damaged record is replaced without being read", func() error {
+		if findValue(r, c, segmentPattern, value) == "" {
+			return fmt.Errorf("no segment of %s holds it", c.Name)
+		}
+		return nil
+	})
+	receivedBytes := countReceivedBytes()
+	r.Require(receivedBytes < int64(storedBytes/2), "the records that verify are kept", "%s copied, %s were stored", formatMiB(receivedBytes), formatMiB(int64(storedBytes)))
+	r.StopLoads()
+	r.ExpectNoMiss(load, Window{})
+}
+
+func runOldDiskOfSoleVoter(r *Run) {
+	r.StartCluster(Settings{})
+	log := r.CreateLogs(1, 1)[0]
+	node := r.FindLeader(log)
+	r.Kill(node)
+	backup := r.CopyDisk(node)
+	r.Restart(node)
+	load := r.StartMainLoad(r.Logs)
+	r.WaitUntil(CallTimeout, "the log has three replicas", func() error {
+		_, err := Call(r, r.Client.Admin().UpdateLog, &weirv1.UpdateLogRequest{Name: log.Name, ReplicaCount: new(uint32(3))})
+		if count := r.FetchReplica(node, log).GetVoterCount(); err == nil && count != 3 {
+			err = fmt.Errorf("voterCount=%d", count)
+		}
+		return err
+	})
+	load.WaitForAcknowledgements(2 * load.Rate)
+
+	for _, member := range r.Cluster.Nodes {
+		r.Kill(member)
+	}
+	r.EraseDisk(node)
+	r.RestoreDisk(node, backup)
+	r.CheckError(node.Start(), "restart "+node.Name)
+	requireUnavailable(r, log, load, "the old copy does not elect itself")
+	r.Restart(r.ListOtherNodes(node)...)
+	load.WaitForAcknowledgements(load.Rate)
+	r.WaitUntilHealthy(r.getRecoveryTimeout())
+}
