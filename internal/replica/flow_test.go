@@ -66,6 +66,17 @@ func TestSlowLeaderTransfersBeforeClientsSeeBusy(t *testing.T) {
 	}
 }
 
+func TestSlowLeaderStaysWhileTheQuorumNeedsIt(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	c.stopNode(3)
+	c.getNode(1).fsyncDelay = 200 * time.Millisecond
+	c.runFor(3 * time.Second)
+	require.Zero(t, c.eventCounts[EventLeaderTransfer])
+	c.startNode(3)
+	c.runFor(3 * time.Second)
+	require.Equal(t, 1, c.eventCounts[EventLeaderTransfer])
+}
+
 func TestIdleLeaderLeavesDegradedNode(t *testing.T) {
 	c := startCluster(t, createTestLimits(), 4)
 	c.getNode(1).fsyncDelay = time.Minute
@@ -323,7 +334,6 @@ func TestFirstNodeToDrainDoesNotGetEveryLog(t *testing.T) {
 	require.Zero(t, c.eventCounts[EventLeaderTransfer])
 }
 
-// No single log falls far enough behind to be paused for its lag.
 func TestSaturatedDisksCauseNoTransfer(t *testing.T) {
 	c := startCluster(t, createTestLimits(), 1)
 	c.getNode(1).fsyncDelay, c.getNode(2).fsyncDelay, c.getNode(3).fsyncDelay = time.Second, 150*time.Millisecond, 150*time.Millisecond
@@ -334,6 +344,7 @@ func TestSaturatedDisksCauseNoTransfer(t *testing.T) {
 	require.Equal(t, ids.NodeID(2), c.findLeader(firstLog).node.id)
 }
 
+// No single log falls far enough behind to be paused for its lag.
 func TestFullPoolIsFreedBySnapshots(t *testing.T) {
 	const logCount = 32
 	limits := flow.NewLimits(flow.DefaultMemoryBytes)

@@ -130,7 +130,7 @@ func (r *Replica) checkLeaderSpeed(now time.Duration) {
 		if !slices.ContainsFunc(r.getFollowers(), func(f raft.FollowerStatus) bool { return !r.host.GetHealth(f.ID.Node()).HasDiskFault() }) {
 			l.diskHoldEndTime = now + diskHoldDuration
 		}
-		isHeld := now < l.diskHoldEndTime && !health.DiskFull && health.FsyncDelay < flow.HungFsyncDelay
+		isHeld := (now < l.diskHoldEndTime || r.isRequired()) && !health.DiskFull && health.FsyncDelay < flow.HungFsyncDelay
 		if !isHeld && now >= l.nextTransferTime && r.core.Transferee() == 0 && (health.HasDiskFault() || now >= l.drainEndTime) {
 			target := r.selectSuccessor(func(follower *raft.FollowerStatus) bool { return r.isHealthier(follower, health, isBacklogged) })
 			if target != 0 && r.TransferLeadership(target) == nil {
@@ -141,6 +141,16 @@ func (r *Replica) checkLeaderSpeed(now time.Duration) {
 		l.speedCheckTime = now + 4*speedCheckInterval
 	}
 	r.scheduleTick(l.speedCheckTime)
+}
+
+// isRequired reports whether the replicating followers form no quorum without the leader. It would then delay the
+// commits just as much as a follower, so handing over gains nothing.
+func (r *Replica) isRequired() bool {
+	configuration, _ := r.core.Configuration()
+	followers := r.getFollowers()
+	return !configuration.HasQuorum(func(id ids.ReplicaID) bool {
+		return slices.ContainsFunc(followers, func(f raft.FollowerStatus) bool { return f.ID == id && f.Reachable && f.State == raft.FollowerReplicating })
+	})
 }
 
 func (r *Replica) isHealthier(follower *raft.FollowerStatus, local flow.Health, isBacklogged bool) bool {
