@@ -14,7 +14,10 @@ import (
 )
 
 const (
-	healthInterval    = 100 * time.Millisecond
+	healthInterval = 100 * time.Millisecond
+	// fsyncDelayDecay is applied to a peer's highest fsync delay once per healthInterval, which halves it in a second.
+	// When the CPUs or disks are contended, every node is fast at some instants, and must not attract leaders then.
+	fsyncDelayDecay   = 0.93
 	diskSpaceInterval = 250 * time.Millisecond
 	// witnessInterval is how often the WAL positions witnessed from peers become durable.
 	witnessInterval = time.Second
@@ -66,12 +69,13 @@ func convertHealth(health liveness.Health) flow.Health {
 func (n *Node) refreshHealth() flow.Health {
 	n.healthMutex.Lock()
 	defer n.healthMutex.Unlock()
-	table := healthTable{}
+	table, previous := healthTable{}, n.health.Load()
 	if monitor := n.monitor.Load(); monitor != nil {
 		for peer, status := range monitor.Peers() {
 			health := flow.Health{Unavailable: true}
 			if status.Alive {
 				health = convertHealth(status.Health)
+				health.FsyncDelay = max(health.FsyncDelay, time.Duration(fsyncDelayDecay*float64(previous.find(peer).FsyncDelay)))
 			}
 			table[peer] = health
 		}
