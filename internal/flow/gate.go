@@ -7,7 +7,8 @@ const (
 	// refusing any. It leaves most of a 2 s deadline for the way to the node and back.
 	burstDelay = 750 * time.Millisecond
 	// queueingDelayTarget is what an overloaded node adds to the commit delay that it would have without a queue.
-	queueingDelayTarget = 50 * time.Millisecond
+	// A lower value makes batches smaller, which costs goodput when the CPU is the bottleneck.
+	queueingDelayTarget = 80 * time.Millisecond
 	// overloadTimeout is the time without a refusal after which an overload is over.
 	overloadTimeout = time.Second
 
@@ -37,6 +38,15 @@ func NewCharge(log uint64, sizeBytes int) Charge {
 	return Charge{bucket: int32(log % logBucketCount), sizeBytes: int32(min(sizeBytes, initialLimitBytes) + appendOverheadBytes)}
 }
 
+// probe is a short period with a quarter of the limit.
+type probe struct {
+	number int64
+	// The sum covers the appends that were admitted from sampleTime to endTime, when the queue had drained.
+	sampleTime, endTime time.Duration
+	delaySum            time.Duration
+	commitCount         int64
+}
+
 // Gate limits the appends that a node has admitted and not yet answered, before any work is spent on them. By
 // Little's law, a limit of capacity times allowedDelay makes them wait for allowedDelay, whichever of the CPU, the
 // disks and the network is the bottleneck. A Gate is pure, and not safe for concurrent use. See journal/overload.md.
@@ -52,11 +62,10 @@ type Gate struct {
 
 	// commitRate and capacity, its recent maximum, are in bytes per second.
 	commitRate, capacity float64
-	// baseDelays has the lowest mean commit delay of the current and of the previous probe interval.
-	baseDelays   [2]time.Duration
-	probeNumber  int64
-	probeEndTime time.Duration
-	allowedDelay time.Duration
+	// averageDelay smooths the commit delay. baseDelay estimates it without a queue: slow fsyncs, a distant quorum
+	// or the scheduling of shared CPUs, none of which a lower limit would shorten.
+	averageDelay, baseDelay, allowedDelay time.Duration
+	probe                                 probe
 	// overloadEndTime follows the last refusal, and queueEndTime the last one with a long commit delay.
 	overloadEndTime, queueEndTime time.Duration
 }
@@ -67,7 +76,7 @@ func NewGate(limits Limits) *Gate {
 	maxLimitBytes := limits.UncommittedBytes * 3 / 4
 	return &Gate{
 		maxLimitBytes: maxLimitBytes, limitBytes: min(initialLimitBytes, maxLimitBytes), capacity: initialLimitBytes / burstDelay.Seconds(),
-		baseDelays: [2]time.Duration{burstDelay, burstDelay}, allowedDelay: burstDelay,
+		allowedDelay: burstDelay,
 	}
 }
 
@@ -82,7 +91,7 @@ func (g *Gate) Admit(now time.Duration, charge Charge) bool {
 	heldBytes, limitBytes := int64(g.logBytes[charge.bucket]), g.limitBytes
 	if heldBytes == 0 {
 		limitBytes += limitBytes / 4 // This headroom keeps quiet logs working.
-	} else if now < g.probeEndTime {
+	} else if now < g.probe.endTime {
 		limitBytes /= 4
 	}
 	if heldBytes >= logShareFactor*(limitBytes-g.inFlightBytes) {
@@ -100,11 +109,15 @@ func (g *Gate) Release(charge Charge) {
 	g.logBytes[charge.bucket] -= charge.sizeBytes
 }
 
-// RecordCommit notes that the append with charge committed delay after its admission.
-func (g *Gate) RecordCommit(charge Charge, delay time.Duration) {
+// RecordCommit notes that the append with charge, which was admitted at startTime, has committed.
+func (g *Gate) RecordCommit(now, startTime time.Duration, charge Charge) {
 	g.committedBytes += int64(charge.sizeBytes)
 	g.commitCount++
-	g.commitDelaySum += delay
+	g.commitDelaySum += now - startTime
+	if startTime >= g.probe.sampleTime && startTime < g.probe.endTime {
+		g.probe.commitCount++
+		g.probe.delaySum += now - startTime
+	}
 }
 
 // Update adapts the limit to the recorded commits. wallClock is in Unix nanoseconds. A stall changes nothing until
@@ -116,16 +129,18 @@ func (g *Gate) Update(now time.Duration, wallClock int64) {
 	}
 	delay := g.commitDelaySum / time.Duration(g.commitCount)
 	// Commits come in groups, about one for each delay, so the average spans a few.
-	weight := float64(elapsed) / float64(elapsed+queueingDelayTarget+delay)
+	weight := float64(elapsed) / float64(elapsed+queueingDelayTarget/2+delay)
 	g.commitRate += weight * (float64(g.committedBytes)/elapsed.Seconds() - g.commitRate)
+	g.averageDelay += time.Duration(weight * float64(delay-g.averageDelay))
 	g.updateTime, g.committedBytes, g.commitCount, g.commitDelaySum = now, 0, 0, 0
 
-	targetDelay := g.updateTargetDelay(now, wallClock, delay)
+	step := min(elapsed, capacityDecayTime/4)
+	g.updateBaseDelay(now, wallClock, delay, step)
+	targetDelay := min(g.baseDelay+g.baseDelay/8+queueingDelayTarget, burstDelay)
 	// With a short delay the rate only follows the load, and any refusals come from a few stuck logs. The
 	// appends of a probe do not use the capacity either.
-	isSaturated := delay > burstDelay/2 || now < g.overloadEndTime && delay > queueingDelayTarget
-	if isSaturated && now-delay >= g.probeEndTime {
-		step := min(elapsed, capacityDecayTime/4)
+	isSaturated := delay > burstDelay/2 || now < g.overloadEndTime && delay > queueingDelayTarget/2
+	if isSaturated && now-delay >= g.probe.endTime {
 		g.capacity *= 1 - float64(step)/float64(capacityDecayTime)
 		// While the queue shrinks, half of the capacity remains for new appends.
 		g.allowedDelay = max(g.allowedDelay-step/2, targetDelay)
@@ -146,16 +161,21 @@ func (g *Gate) Update(now time.Duration, wallClock int64) {
 	g.limitBytes = minLimitBytes + int64(g.capacity*g.allowedDelay.Seconds())
 }
 
-// updateTargetDelay returns the commit delay for an overload. It includes the base delay of slow fsyncs or a
-// distant quorum, which a lower limit would not shorten.
-func (g *Gate) updateTargetDelay(now time.Duration, wallClock int64, delay time.Duration) time.Duration {
-	if number := wallClock / int64(probeInterval); number != g.probeNumber {
-		g.probeNumber, g.baseDelays = number, [2]time.Duration{delay, g.baseDelays[0]}
-		if now < g.overloadEndTime && delay > queueingDelayTarget {
-			g.probeEndTime = now + delay
+// updateBaseDelay takes the base delay from the probes during an overload. Otherwise it follows the commit delay,
+// but rises more slowly than the queue at the onset of an overload.
+func (g *Gate) updateBaseDelay(now time.Duration, wallClock int64, delay, step time.Duration) {
+	p := &g.probe
+	if p.commitCount > 0 && now-delay >= p.endTime {
+		g.baseDelay, p.delaySum, p.commitCount = p.delaySum/time.Duration(p.commitCount), 0, 0
+	}
+	if now >= g.overloadEndTime {
+		g.baseDelay += step / 8
+	}
+	g.baseDelay = min(g.baseDelay, g.averageDelay)
+	if number := wallClock / int64(probeInterval); number != p.number {
+		if p.number = number; g.IsOverloaded(now) {
+			duration := min(g.averageDelay, burstDelay)
+			*p = probe{number: number, sampleTime: now + duration*3/4, endTime: now + duration}
 		}
 	}
-	g.baseDelays[0] = min(g.baseDelays[0], delay)
-	baseDelay := min(g.baseDelays[0], g.baseDelays[1])
-	return min(baseDelay+baseDelay/8+queueingDelayTarget, burstDelay)
 }

@@ -61,7 +61,7 @@ func (m *gateModel) offerLoad(rate int, duration time.Duration) (result modelRes
 		for ; len(m.inFlight) > 0 && m.inFlight[0].endTime <= m.now; m.inFlight = m.inFlight[1:] {
 			first, delay := m.inFlight[0], m.now-m.inFlight[0].startTime
 			first.gate.Release(first.charge)
-			first.gate.RecordCommit(first.charge, delay)
+			first.gate.RecordCommit(m.now, first.startTime, first.charge)
 			first.gate.Update(m.now, int64(m.now))
 			commitCount++
 			result.meanDelay, result.maxDelay = result.meanDelay+delay, max(result.maxDelay, delay)

@@ -20,7 +20,7 @@ type admissionGate struct {
 type answeredAppend struct {
 	charge      flow.Charge
 	isCommitted bool
-	delay       time.Duration
+	startTime   time.Duration
 }
 
 // admit reports whether an append of sizeBytes may be queued. The caller holds mutex, and later passes the charge
@@ -47,7 +47,7 @@ func (g *admissionGate) release(now time.Duration, wallClock int64, answered ...
 	defer g.mutex.Unlock()
 	for _, answer := range answered {
 		if g.gate.Release(answer.charge); answer.isCommitted {
-			g.gate.RecordCommit(answer.charge, answer.delay)
+			g.gate.RecordCommit(now, answer.startTime, answer.charge)
 		}
 	}
 	g.gate.Update(now, wallClock)

@@ -242,7 +242,7 @@ func (s *shard) completeAppend(token replica.Token, result *replica.AppendResult
 	default:
 	}
 	s.completions.add(owner.sink, converted)
-	s.answered = append(s.answered, answeredAppend{token.Charge, result.Code == replica.CodeOK, s.now - owner.startTime})
+	s.answered = append(s.answered, answeredAppend{token.Charge, result.Code == replica.CodeOK, owner.startTime})
 }
 
 // completionBuffer groups the results of one iteration by sink. The zero value is empty.

@@ -149,7 +149,9 @@ func (r *Replica) isRequired() bool {
 	configuration, _ := r.core.Configuration()
 	followers := r.getFollowers()
 	return !configuration.HasQuorum(func(id ids.ReplicaID) bool {
-		return slices.ContainsFunc(followers, func(f raft.FollowerStatus) bool { return f.ID == id && f.Reachable && f.State == raft.FollowerReplicating })
+		return slices.ContainsFunc(followers, func(f raft.FollowerStatus) bool {
+			return f.ID == id && f.Reachable && f.State == raft.FollowerReplicating
+		})
 	})
 }
 
