@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -99,6 +101,26 @@ func TestCorruptCatalogCopyIsFetchedAgain(t *testing.T) {
 	c.waitUntilHealthy()
 	require.Equal(t, oldID, damaged.member.NodeID())
 	c.requireVerified()
+}
+
+func TestCorruptIdentityIsRebuilt(t *testing.T) {
+	for _, nodeCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			c := startCluster(t, nodeCount, time.Hour)
+			c.createLogs(uint32(nodeCount), "payments")
+			c.appendValues("payments", "a")
+			damaged := c.nodes[0]
+			oldID, path := damaged.member.NodeID(), filepath.Join(damaged.config.DataDirectory, "identity.json")
+			damaged.stop()
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(path, bytes.Replace(content, []byte(`"node_id": 1`), []byte(`"node_id": 3`), 1), 0o600))
+			damaged.start()
+			c.waitUntilHealthy()
+			require.Equal(t, oldID, damaged.member.NodeID())
+			c.requireValues("payments", "a")
+		})
+	}
 }
 
 func TestEveryNodeChangesItsAddresses(t *testing.T) {

@@ -1,11 +1,13 @@
 package cluster
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -38,6 +40,17 @@ type identity struct {
 	NodeID ids.NodeID `json:"node_id,omitempty"`
 	// FormerDisks has the disk IDs under which this directory ran before it lost state.
 	FormerDisks map[ids.NodeID]string `json:"former_disks,omitempty"`
+	// Checksum is the CRC-32 of the other fields. It is zero outside of the file.
+	Checksum uint32 `json:"checksum"`
+}
+
+var errCorruptIdentity = errors.New("is corrupt; delete it to make the node join again as an empty one")
+
+func (i identity) encode() []byte {
+	data, _ := json.Marshal(i) // No field can fail to encode.
+	i.Checksum = crc32.ChecksumIEEE(data)
+	data, _ = json.MarshalIndent(i, "", "  ")
+	return append(data, '\n')
 }
 
 func generateHexID(byteCount int) string {
@@ -87,27 +100,50 @@ func (d *dataDirectory) loadIdentity() (*identity, error) {
 	}
 	loaded := &identity{}
 	if err := json.Unmarshal(data, loaded); err != nil {
-		return nil, fmt.Errorf("%s is corrupt; delete it to make the node join again as an empty one: %w", path, err)
+		return nil, fmt.Errorf("%s %w: %w", path, errCorruptIdentity, err)
 	}
 	if loaded.FormatVersion != identityFormatVersion {
 		return nil, fmt.Errorf("%s has format version %d, expected %d", path, loaded.FormatVersion, identityFormatVersion)
 	}
+	if loaded.Checksum = 0; !bytes.Equal(loaded.encode(), data) {
+		return nil, fmt.Errorf("%s %w: the checksum does not match", path, errCorruptIdentity)
+	}
 	return loaded, nil
+}
+
+// rebuildIdentity replaces a corrupt identity by what the catalog copy says about the node called name, if that
+// node's subdirectory is here. The stamp is not renewed, so the directory is suspect.
+func (d *dataDirectory) rebuildIdentity(name string) (*identity, error) {
+	state, err := d.loadCatalog()
+	if err != nil {
+		return nil, err
+	}
+	rebuilt := &identity{FormatVersion: identityFormatVersion, Name: name, ClusterID: state.ClusterID, FormerDisks: map[ids.NodeID]string{}}
+	for _, member := range state.Nodes() {
+		if _, err := os.Stat(d.getNodePath(member.DiskID)); err != nil || member.Name != name {
+			continue
+		}
+		if member.State == catalog.NodeReplaced {
+			rebuilt.FormerDisks[member.ID] = member.DiskID
+		} else {
+			rebuilt.NodeID, rebuilt.DiskID = member.ID, member.DiskID
+		}
+	}
+	if rebuilt.NodeID == 0 {
+		return nil, fmt.Errorf("the directory has no data of node %q", name)
+	}
+	return rebuilt, d.replaceFile(identityFileName, rebuilt.encode())
 }
 
 // saveIdentity also creates the node's subdirectory, so that its absence later proves a loss.
 func (d *dataDirectory) saveIdentity(saved *identity) error {
-	data, err := json.MarshalIndent(saved, "", "  ")
-	if err != nil {
-		return err
-	}
 	if err := os.MkdirAll(d.getNodePath(saved.DiskID), 0o700); err != nil {
 		return err
 	}
 	if err := errors.Join(syncDirectory(filepath.Dir(filepath.Clean(d.path))), syncDirectory(d.path)); err != nil {
 		return err
 	}
-	if err := d.replaceFile(identityFileName, append(data, '\n')); err != nil {
+	if err := d.replaceFile(identityFileName, saved.encode()); err != nil {
 		return err
 	}
 	return d.saveStamp()

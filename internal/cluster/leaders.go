@@ -36,6 +36,9 @@ func (s *session) reconcileLeaders(ctx context.Context, version uint64) *cluster
 	if err != nil {
 		return response
 	}
+	for _, log := range s.node.ListDamagedLogs() {
+		response.DamagedLogIds = append(response.DamagedLogIds, uint64(log))
+	}
 	if s.node.IsSuspect() {
 		for _, status := range s.node.ReplicaStatuses() {
 			if status.Suspect {

@@ -31,6 +31,14 @@ const (
 // loadMembership reads the identity and the catalog copy, or gives an empty directory its identity.
 func (c *Cluster) loadMembership() error {
 	self, err := c.directory.loadIdentity()
+	if errors.Is(err, errCorruptIdentity) {
+		var rebuildErr error
+		if self, rebuildErr = c.directory.rebuildIdentity(c.config.Name); rebuildErr != nil {
+			return errors.Join(err, fmt.Errorf("rebuild it from the catalog: %w", rebuildErr))
+		}
+		c.logger.Warn("rebuilt a corrupt identity file from the copy of the catalog")
+		err = nil
+	}
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,9 @@ type logHistory struct {
 	reporter, leader ids.NodeID
 	// suspectNodes reported their replica as suspect in this round.
 	suspectNodes []ids.NodeID
-	load         loadMeter
+	// damagedNode reported in this round that its replica cannot start, or is zero.
+	damagedNode ids.NodeID
+	load        loadMeter
 
 	leaderBackoff, replicaBackoff backoff
 	// nextElectionAt is the earliest time for another election that is meant to clear a suspect replica.
@@ -66,12 +68,17 @@ func (r *round) adoptLogs() {
 
 func (r *round) recordLogs(reports Reports) {
 	for _, log := range r.logs {
-		log.report, log.suspectNodes = nil, nil
+		log.report, log.suspectNodes, log.damagedNode = nil, nil, 0
 	}
 	for node, report := range reports {
 		for _, id := range report.GetSuspectLogIds() {
 			if log := r.logsByID[ids.LogID(id)]; log != nil {
 				log.suspectNodes = append(log.suspectNodes, node)
+			}
+		}
+		for _, id := range report.GetDamagedLogIds() {
+			if log := r.logsByID[ids.LogID(id)]; log != nil {
+				log.damagedNode = node
 			}
 		}
 		for _, logReport := range report.GetLogs() {

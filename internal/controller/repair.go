@@ -19,6 +19,13 @@ func (p *replicaPlanner) planRepair(log *logHistory) bool {
 		p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, log.FinishMove())
 		return false
 	}
+	// The log has a leader, and so a majority without the replica that does not run.
+	if log.damagedNode != 0 {
+		if replica := log.ReplicaOn(log.damagedNode); slices.Contains(log.Voters, replica) {
+			p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, log.RenewReplica(replica))
+			return true
+		}
+	}
 	// A learner has no vote with which to clear its suspicion, and nothing depends on its data.
 	for _, node := range log.suspectNodes {
 		if replica := log.ReplicaOn(node); slices.Contains(log.Voters, replica) && slices.Contains(log.report.Learners, uint64(replica)) {

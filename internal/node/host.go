@@ -21,6 +21,8 @@ type hostedReplica struct {
 	log    ids.LogID
 	id     ids.ReplicaID
 	leader atomic.Uint32
+	// isDamaged means that the replica could not start.
+	isDamaged atomic.Bool
 
 	// replica is nil before the start and after the stop.
 	replica           *replica.Replica

@@ -71,7 +71,7 @@ func (n *Node) maybeClearSuspicion() {
 	}
 	n.lifecycleMutex.Lock()
 	defer n.lifecycleMutex.Unlock()
-	if !n.hasAllReplicas || len(n.recovered) > 0 ||
+	if !n.hasAllReplicas || n.hasStoppedReplicas() ||
 		slices.ContainsFunc(n.ReplicaStatuses(), func(status ReplicaStatus) bool { return status.Suspect }) || n.ctx.Err() != nil {
 		return
 	}

@@ -75,15 +75,17 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 	return errors.Join(errs...)
 }
 
-// startReplica opens the store of spec.Log, starts the replica, and sends one result to started. A replica that
-// cannot start from its durable state is a failure of the node.
+// startReplica opens the store of spec.Log, starts the replica, and sends one result to started. A replica whose
+// store is too damaged to start stays stopped; see ListDamagedLogs. Any other error is a failure of the node.
 func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 	s := n.findShard(spec.Log)
 	hosted := &hostedReplica{shard: s, log: spec.Log, id: spec.Replica, otherNodes: spec.OtherNodes, timerIndex: notScheduled}
 	finish := func(err error) {
-		if errors.Is(err, store.ErrCorrupt) {
-			// No restart would succeed, and a replica that does not run cannot be repaired from its peers.
-			err = fmt.Errorf("%w: %w", ErrStateLost, err)
+		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrDiverged) {
+			n.config.Logger.Error("a replica cannot start from its stored records; it is replaced if the log has a majority without it",
+				"log", spec.Log, "replica", spec.Replica, "error", err)
+			hosted.isDamaged.Store(true)
+			err = nil
 		}
 		if err != nil {
 			err = fmt.Errorf("start replica=%v of log=%d: %w", spec.Replica, spec.Log, err)
@@ -190,15 +192,29 @@ func (n *Node) deleteReplica(log ids.LogID) error {
 }
 
 // RemoveOrphans removes the files of logs that have no running replica. It does nothing while a recovered
-// replica is neither started nor deleted.
+// or damaged replica is neither started nor deleted.
 func (n *Node) RemoveOrphans() error {
 	n.lifecycleMutex.Lock()
 	defer n.lifecycleMutex.Unlock()
-	if len(n.recovered) > 0 {
+	if n.hasStoppedReplicas() {
 		return nil
 	}
 	n.hasRemovedOrphans.Store(true)
 	return n.engine.RemoveOrphans()
+}
+
+// hasStoppedReplicas requires lifecycleMutex.
+func (n *Node) hasStoppedReplicas() bool { return len(n.recovered) > 0 || len(n.ListDamagedLogs()) > 0 }
+
+// ListDamagedLogs returns the logs whose replica could not start. A replica that does not run cannot be repaired
+// from its peers, so it must be replaced.
+func (n *Node) ListDamagedLogs() (logs []ids.LogID) {
+	for _, value := range n.replicas.Range {
+		if hosted := value.(*hostedReplica); hosted.isDamaged.Load() {
+			logs = append(logs, hosted.log)
+		}
+	}
+	return logs
 }
 
 // HostedReplicas returns the node's replicas, including the recovered ones that were not started.

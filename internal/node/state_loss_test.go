@@ -48,7 +48,7 @@ func TestMissingWALIsStateLoss(t *testing.T) {
 	}
 }
 
-func TestUnreadableIdempotencyKeysAreStateLoss(t *testing.T) {
+func TestUnreadableIdempotencyKeysStopOnlyTheirReplica(t *testing.T) {
 	c := startTestCluster(t)
 	id := c.appendRecords(0, 5, 10)
 	c.writeCheckpoint(id)
@@ -59,8 +59,14 @@ func TestUnreadableIdempotencyKeysAreStateLoss(t *testing.T) {
 	n, err := Open(c.configs[id])
 	require.NoError(t, err)
 	c.nodes[id] = n
-	require.Error(t, n.CreateReplicas([]ReplicaSpec{{Log: testLog, Replica: c.voters[id-1], InitialVoters: c.voters}}))
-	require.ErrorIs(t, <-n.Failed(), ErrStateLost)
+	require.NoError(t, n.CreateReplicas([]ReplicaSpec{{Log: testLog, Replica: c.voters[id-1], InitialVoters: c.voters}}))
+	require.Equal(t, []ids.LogID{testLog}, n.ListDamagedLogs())
+	require.Empty(t, n.ReplicaStatuses())
+	require.NoError(t, n.RemoveOrphans())
+	require.NotEmpty(t, c.listStoreFiles(id))
+	require.NoError(t, n.DeleteReplica(testLog))
+	require.Empty(t, n.ListDamagedLogs())
+	require.Empty(t, n.Failed())
 }
 
 // The copy may be older than the replica, which may since have voted and acknowledged entries.

@@ -158,6 +158,12 @@ func runBitFlips(r *Run) {
 	path := findValue(r, c, segmentPattern, earlyValue)
 	r.Require(path != "" && fetchNodeID(r, c) == nodeID, "the segment is repaired from a peer", "offset=%d is intact in %q", earlyOffset, path)
 
+	r.WaitUntil(r.getRecoveryTimeout(), "the log is long enough for an index file", func() error {
+		if len(r.ListFiles(c, indexPattern)) == 0 {
+			return fmt.Errorf("no file matches %s", indexPattern)
+		}
+		return nil
+	})
 	leadAfterDamage(func() {
 		paths := r.ListFiles(c, indexPattern)
 		r.Require(len(paths) > 0, "an index exists", "%d files", len(paths))

@@ -17,6 +17,7 @@ func init() {
 		runDegradedNodeReplacement(r, NewApplyLimit(1))
 	})
 	Register("lost-wal-keeps-records", "a node loses its WAL, joins again, and copies only what its segments lack", runLostWALKeepsRecords)
+	Register("damaged-keys", "a replica cannot start because its idempotency keys are damaged; the node's other logs go on", runDamagedKeys)
 	Register("old-disk-of-sole-voter", "a node returns with a copy from when it held the only replica of a log", runOldDiskOfSoleVoter)
 }
 
@@ -75,6 +76,26 @@ func runLostWALKeepsRecords(r *Run) {
 	r.Require(receivedBytes < int64(storedBytes/2), "the records that verify are kept", "%s copied, %s were stored", formatMiB(receivedBytes), formatMiB(int64(storedBytes)))
 	r.StopLoads()
 	r.ExpectNoMiss(load, Window{})
+}
+
+func runDamagedKeys(r *Run) {
+	r.StartCluster(Settings{BacklogLimitBytes: 2 * MiB})
+	log, soleLog := r.CreateLogs(1, 3)[0], r.CreateLogs(1, 1)[0]
+	node := r.FindLeader(soleLog)
+	r.TransferLeader(log, node)
+	load := r.StartKeyedLoad(r.Logs, Select(r, 1000, 4000))
+	load.WaitForAcknowledgements(3 * load.Rate)
+	formerID, formerReplica := fetchNodeID(r, node), r.FetchReplica(node, log).GetReplicaId()
+	r.Kill(node)
+	for _, path := range r.ListFiles(node, fmt.Sprintf("node-*/store/%x-*", log.ID)) {
+		r.CheckError(os.Truncate(path, 0), "damage the store")
+	}
+	r.Restart(node)
+	recoveryTime := r.WaitUntilHealthy(r.getRecoveryTimeout())
+	r.Require(fetchNodeID(r, node) == formerID && r.FetchReplica(node, log).GetReplicaId() != formerReplica,
+		"only the damaged replica is replaced", "in %.1f s", recoveryTime.Seconds())
+	r.StopLoads()
+	load.RequireOriginalOffsets()
 }
 
 func runOldDiskOfSoleVoter(r *Run) {

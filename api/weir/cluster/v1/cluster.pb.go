@@ -841,7 +841,9 @@ type ReconcileLeadersResponse struct {
 	// Whether logs and former_log_ids are relative to the request's base_report_id.
 	Incremental bool `protobuf:"varint,5,opt,name=incremental,proto3" json:"incremental,omitempty"`
 	// The logs of the base that the node no longer reports.
-	FormerLogIds  []uint64 `protobuf:"varint,6,rep,packed,name=former_log_ids,json=formerLogIds,proto3" json:"former_log_ids,omitempty"`
+	FormerLogIds []uint64 `protobuf:"varint,6,rep,packed,name=former_log_ids,json=formerLogIds,proto3" json:"former_log_ids,omitempty"`
+	// The logs whose replica on the node cannot start, because its stored records are damaged.
+	DamagedLogIds []uint64 `protobuf:"varint,7,rep,packed,name=damaged_log_ids,json=damagedLogIds,proto3" json:"damaged_log_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,6 +916,13 @@ func (x *ReconcileLeadersResponse) GetIncremental() bool {
 func (x *ReconcileLeadersResponse) GetFormerLogIds() []uint64 {
 	if x != nil {
 		return x.FormerLogIds
+	}
+	return nil
+}
+
+func (x *ReconcileLeadersResponse) GetDamagedLogIds() []uint64 {
+	if x != nil {
+		return x.DamagedLogIds
 	}
 	return nil
 }
@@ -1322,14 +1331,15 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x17ReconcileLeadersRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
-	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\xf4\x01\n" +
+	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\x9c\x02\n" +
 	"\x18ReconcileLeadersResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x121\n" +
 	"\x04logs\x18\x02 \x03(\v2\x1d.weir.cluster.v1.LeaderReportR\x04logs\x12&\n" +
 	"\x0fsuspect_log_ids\x18\x03 \x03(\x04R\rsuspectLogIds\x12\x1b\n" +
 	"\treport_id\x18\x04 \x01(\x06R\breportId\x12 \n" +
 	"\vincremental\x18\x05 \x01(\bR\vincremental\x12$\n" +
-	"\x0eformer_log_ids\x18\x06 \x03(\x04R\fformerLogIds\"\xab\x03\n" +
+	"\x0eformer_log_ids\x18\x06 \x03(\x04R\fformerLogIds\x12&\n" +
+	"\x0fdamaged_log_ids\x18\a \x03(\x04R\rdamagedLogIds\"\xab\x03\n" +
 	"\fLeaderReport\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
