@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/pace"
 	"github.com/saltmarsh/weir/internal/transport"
 )
 
@@ -90,8 +91,6 @@ func (m *Monitor) run(ctx context.Context) {
 	if m.config.Transport.WaitReady(ctx) != nil {
 		return
 	}
-	ticker := time.NewTicker(m.config.Timing.Interval)
-	defer ticker.Stop()
 	for previous := time.Now(); ; {
 		now := time.Now()
 		m.detector.advanceTime(now.Sub(previous))
@@ -104,7 +103,7 @@ func (m *Monitor) run(ctx context.Context) {
 		}
 		m.publishStatuses(m.detector.updateStatuses(local))
 		select {
-		case <-ticker.C:
+		case <-pace.AfterAligned(m.config.Timing.Interval):
 		case <-m.config.Transport.Refusals():
 		case <-ctx.Done():
 			return

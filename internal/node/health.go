@@ -18,7 +18,7 @@ const (
 	// fsyncDelayDecay is applied to a peer's highest fsync delay once per healthInterval, which halves it in a second.
 	// When the CPUs or disks are contended, every node is fast at some instants, and must not attract leaders then.
 	fsyncDelayDecay   = 0.93
-	diskSpaceInterval = 250 * time.Millisecond
+	diskSpaceInterval = 200 * time.Millisecond
 	// witnessInterval is how often the WAL positions witnessed from peers become durable.
 	witnessInterval = time.Second
 	witnessKey      = "node.witnesses"

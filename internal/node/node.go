@@ -19,6 +19,7 @@ import (
 	"github.com/saltmarsh/weir/internal/flow"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/liveness"
+	"github.com/saltmarsh/weir/internal/pace"
 	"github.com/saltmarsh/weir/internal/snapshot"
 	"github.com/saltmarsh/weir/internal/transport"
 	"github.com/saltmarsh/weir/internal/vfs"
@@ -267,11 +268,9 @@ func (n *Node) now() time.Duration { return time.Since(n.startTime) }
 
 // repeat calls action every interval until the node closes.
 func (n *Node) repeat(interval time.Duration, action func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
 	for {
 		select {
-		case <-ticker.C:
+		case <-pace.AfterAligned(interval):
 			action()
 		case <-n.ctx.Done():
 			return

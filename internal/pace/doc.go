@@ -1,4 +1,4 @@
-// Package pace sleeps for less than a millisecond, precisely and without spinning.
+// Package pace sleeps for less than a millisecond, precisely and without spinning, and aligns periodic timers.
 //
 // On Linux, an idle Go process waits for its timers in epoll_wait, whose timeout is in milliseconds, so
 // time.Sleep(100µs) takes about 1.1 ms. This package waits on a timerfd through the runtime's network poller

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 const (
@@ -151,12 +152,10 @@ func (m *Manager) Close() {
 
 // superviseTransfers adjusts the budgets, aborts transfers from suspected sources and expires idle streams.
 func (m *Manager) superviseTransfers() {
-	ticker := time.NewTicker(budgetInterval)
-	defer ticker.Stop()
 	var previousFrames uint64
 	for {
 		select {
-		case <-ticker.C:
+		case <-pace.AfterAligned(budgetInterval):
 		case <-m.ctx.Done():
 			return
 		}

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/pace"
 	"github.com/saltmarsh/weir/internal/raft"
 )
 
 const (
-	reclaimInterval           = 250 * time.Millisecond
+	reclaimInterval           = 200 * time.Millisecond
 	checkpointRequestInterval = 500 * time.Millisecond
 	// minCopyBatchBytes is small enough to add under a millisecond to the group commit that carries it.
 	minCopyBatchBytes = 512 << 10
@@ -51,11 +52,9 @@ type reclaimer struct {
 }
 
 func (c *reclaimer) run() error {
-	ticker := time.NewTicker(reclaimInterval)
-	defer ticker.Stop()
 	for {
 		select {
-		case <-ticker.C:
+		case <-pace.AfterAligned(reclaimInterval):
 		case <-c.wakeReclaimer:
 		case <-c.stop:
 			return nil

@@ -1,0 +1,12 @@
+package pace
+
+import "time"
+
+var alignmentOrigin = time.Now()
+
+// AfterAligned is time.After for the next multiple of interval on a monotonic clock that the whole process shares.
+// Periodic tasks whose intervals are multiples of each other then share one wake-up, which costs an idle process
+// more than the tasks do.
+func AfterAligned(interval time.Duration) <-chan time.Time {
+	return time.After(interval - time.Duration(uint64(time.Since(alignmentOrigin))%uint64(interval)))
+}
