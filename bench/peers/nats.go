@@ -17,18 +17,12 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 )
 
-const (
-	natsRequestTimeout = 10 * time.Second
-	// natsFastBatching sends a message for each append, and has the server acknowledge only the last of a batch.
-	natsFastBatching = "fast"
-	// natsPackedBatching sends one message for a batch. NATS then numbers batches and not records, so an
-	// offset is the message's index times maxBatchRecords plus the record's index in the message.
-	natsPackedBatching = "packed"
-)
+const natsRequestTimeout = 10 * time.Second
 
 var natsServerNames = []string{"n1", "n2", "n3"}
 
-// natsCluster has one file-backed stream per log, and publishes at each stream's leader.
+// natsCluster has one file-backed stream per log, and publishes at each stream's leader. A batch is one
+// message, so an offset is the message's index times maxBatchRecords plus the record's index in the message.
 type natsCluster struct {
 	nodeProcesses
 	*batcher
@@ -145,7 +139,7 @@ func (c *natsCluster) connectPublisher(ctx context.Context, address string, acco
 	if err != nil {
 		return nil, err
 	}
-	subscription, err := publisher.connection.Subscribe(publisher.replyPrefix+">", func(reply *nats.Msg) {
+	subscription, err := publisher.connection.Subscribe(publisher.replyPrefix+"*", func(reply *nats.Msg) {
 		c.handleReply(reply.Subject[len(publisher.replyPrefix):], reply.Data)
 	})
 	if err != nil {
@@ -154,19 +148,11 @@ func (c *natsCluster) connectPublisher(ctx context.Context, address string, acco
 	return publisher, subscription.SetPendingLimits(-1, -1)
 }
 
-// handleReply ignores errors and flow control messages. The subject begins with the batch's ID.
-func (c *natsCluster) handleReply(subject string, reply []byte) {
-	idText, _, _ := strings.Cut(subject, ".")
+// handleReply ignores errors, whose sequence is 0 or absent.
+func (c *natsCluster) handleReply(idText string, reply []byte) {
 	id, err := strconv.ParseUint(idText, 36, 64)
-	sequence := findJSONNumber(reply, `"seq":`)
-	if err != nil || sequence == 0 || !bytes.HasPrefix(reply, []byte(`{"stream":`)) {
-		return
-	}
-	if c.system.natsBatching == natsPackedBatching {
+	if sequence := findJSONNumber(reply, `"seq":`); err == nil && sequence > 0 {
 		c.acknowledgeBatch(appendID(id), (sequence-1)*maxBatchRecords)
-	} else {
-		// The messages of a batch are consecutive, because one goroutine sends all batches of a stream.
-		c.acknowledgeBatch(appendID(id), sequence-max(1, findJSONNumber(reply, `"count":`)))
 	}
 }
 
@@ -188,7 +174,7 @@ func (c *natsCluster) createStream(ctx context.Context, logIndex int) error {
 		return err
 	}
 	stream, err := manager.CreateStream(ctx, jetstream.StreamConfig{
-		Name: name, Replicas: nodeCount, Storage: jetstream.FileStorage, AllowDirect: true, AllowBatchPublish: true,
+		Name: name, Replicas: nodeCount, Storage: jetstream.FileStorage, AllowDirect: true,
 	})
 	if err != nil {
 		return fmt.Errorf("create stream %s: %w", name, err)
@@ -205,41 +191,23 @@ func (c *natsCluster) selectPublisher(logIndex int) *natsPublisher {
 	return c.publishers[logIndex%len(c.publishers)][c.selectNode(c.streams[logIndex].leaderIndex, logIndex)]
 }
 
-// submitBatch sends what jetstream's PublishAsync or a fast-ingest publisher sends, without their tables of
-// pending acknowledgements.
+// submitBatch sends what jetstream's PublishAsync sends, without its table of pending acknowledgements.
 func (c *natsCluster) submitBatch(id appendID, logIndex int, values []byte, _ time.Time) {
-	publisher, subject, recordBytes := c.selectPublisher(logIndex), c.streams[logIndex].name, c.options.recordBytes
-	replySubject := publisher.replyPrefix + strconv.FormatUint(uint64(id), 36)
-	if len(values) == recordBytes || c.system.natsBatching == natsPackedBatching {
-		_ = publisher.connection.PublishRequest(subject, replySubject, values)
-		return
-	}
-	for sequence := 1; len(values) > 0; sequence, values = sequence+1, values[recordBytes:] {
-		operation := server.FastBatchOpAppend
-		if sequence == 1 {
-			operation = server.FastBatchOpStart
-		} else if len(values) == recordBytes {
-			operation = server.FastBatchOpCommit
-		}
-		batchSubject := fmt.Sprintf("%s.%d.%s.%d.%d%s", replySubject, maxBatchRecords, server.FastBatchGapFail, sequence, operation, server.FastBatchSuffix)
-		_ = publisher.connection.PublishRequest(subject, batchSubject, values[:recordBytes])
-	}
+	publisher := c.selectPublisher(logIndex)
+	_ = publisher.connection.PublishRequest(c.streams[logIndex].name, publisher.replyPrefix+strconv.FormatUint(uint64(id), 36), values)
 }
 
 // readPage uses a batched direct get, which any replica may answer.
 func (c *natsCluster) readPage(ctx context.Context, logIndex int, offset uint64) (result page, err error) {
 	ctx, cancel := context.WithTimeout(ctx, natsRequestTimeout)
 	defer cancel()
-	connection, name, offsetsPerMessage := c.selectPublisher(logIndex).connection, c.streams[logIndex].name, uint64(1)
-	if c.system.natsBatching == natsPackedBatching {
-		offsetsPerMessage = maxBatchRecords
-	}
+	connection, name := c.selectPublisher(logIndex).connection, c.streams[logIndex].name
 	subscription, err := connection.SubscribeSync(nats.NewInbox())
 	if err != nil {
 		return result, err
 	}
 	defer func() { _ = subscription.Unsubscribe() }()
-	sequence := (offset+offsetsPerMessage-1)/offsetsPerMessage + 1
+	sequence := (offset+maxBatchRecords-1)/maxBatchRecords + 1
 	request := fmt.Appendf(nil, `{"seq":%d,"next_by_subj":%q,"batch":4000,"max_bytes":%d}`, sequence, name, 4<<20)
 	if err := connection.PublishRequest("$JS.API.DIRECT.GET."+name, subscription.Subject, request); err != nil {
 		return result, err
@@ -256,7 +224,7 @@ func (c *natsCluster) readPage(ctx context.Context, logIndex int, offset uint64)
 		if actual := message.Header.Get("Nats-Sequence"); actual != strconv.FormatUint(sequence, 10) {
 			return page{}, fmt.Errorf("read sequence %q with status %q, expected %d", actual, status, sequence)
 		}
-		result.appendRecords((sequence-1)*offsetsPerMessage, message.Data, c.options.recordBytes)
+		result.appendRecords((sequence-1)*maxBatchRecords, message.Data, c.options.recordBytes)
 	}
 }
 

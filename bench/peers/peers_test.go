@@ -22,7 +22,7 @@ func TestEverySystemRunsAndVerifies(t *testing.T) {
 	directory, resultsPath := t.TempDir(), filepath.Join(t.TempDir(), "results.jsonl")
 	var output, savedOutput strings.Builder
 	err := runCommand(t.Context(), []string{
-		"--systems=weir,weir:secure=true:label=tls,nats-fsync:label=fsync:linger=20ms:batching=packed,nats:label=nats:linger=20ms,dragonboat:label=dragonboat:linger=20ms",
+		"--systems=weir,weir:secure=true:label=tls,nats-fsync:label=fsync:linger=20ms,nats:label=nats:linger=20ms,dragonboat:label=dragonboat:linger=20ms",
 		"--phases=serial,latency", "--logs=3", "--rates=500", "--latency-rate=200", "--step=200ms", "--duration=200ms", "--settle=0", "--rounds=1",
 		"--data-dir=" + directory, "--results=" + resultsPath,
 	}, &output, io.Discard)
@@ -39,7 +39,7 @@ func TestEverySystemRunsAndVerifies(t *testing.T) {
 func TestInvalidSettingsAreRejected(t *testing.T) {
 	for _, argument := range []string{
 		"--systems=kafka", "--rates=0", "--logs=0", "--record-bytes=1", "--rounds=-1", "--zipf=-1", "extra",
-		"--phases=all", "--systems=weir:speed=1", "--systems=nats:batching=none", "--systems=weir:start=0",
+		"--phases=all", "--systems=weir:speed=1", "--systems=nats:accounts=0", "--systems=weir:start=0",
 	} {
 		_, err := parseSettings([]string{argument})
 		require.Error(t, err, argument)

@@ -25,7 +25,6 @@ type system struct {
 	threadCount, gcPercent int
 	linger                 time.Duration
 	natsAccountCount       int
-	natsBatching           string
 	dragonboatTick         time.Duration
 	dragonboatQueueLength  int
 	usesPebble             bool
@@ -44,7 +43,6 @@ func (s *system) newFlagSet() *pflag.FlagSet {
 	flags.IntVar(&s.gcPercent, "gc", 0, "peers: GOGC of each node")
 	flags.DurationVar(&s.linger, "linger", 0, "peers: time for which the client collects a log's appends, except in the latency phase")
 	flags.IntVar(&s.natsAccountCount, "accounts", 0, "NATS: number of accounts, each with its own routes")
-	flags.StringVar(&s.natsBatching, "batching", "", "NATS: how collected appends are sent: fast (a fast-ingest batch) or packed (one message)")
 	flags.DurationVar(&s.dragonboatTick, "tick", 0, "Dragonboat: a tenth of the election timeout")
 	flags.IntVar(&s.dragonboatQueueLength, "queue", 0, "Dragonboat: length of its send, receive and proposal queues")
 	flags.BoolVar(&s.usesPebble, "pebble", false, "Dragonboat: store the Raft log in Pebble, not in Tan")
@@ -55,9 +53,9 @@ func (s *system) newFlagSet() *pflag.FlagSet {
 func getDefaultOptions(name string, logCount int) string {
 	switch name {
 	case "nats-fsync":
-		return "start=2500:peak-start=4000:gc=100:accounts=8:batching=fast"
+		return "start=2500:peak-start=4000:gc=100:accounts=8"
 	case "nats":
-		return "start=16000:peak-start=63000:gc=100:threads=8:accounts=8:batching=fast"
+		return "start=16000:peak-start=63000:gc=100:threads=8:accounts=8"
 	case "dragonboat":
 		return "start=20000:peak-start=100000:gc=400:tick=200ms:queue=2048"
 	}
@@ -81,8 +79,8 @@ func parseSystem(specification string, logCount int) (*system, error) {
 	switch {
 	case min(s.startRate, s.peakStartRate) < 1 || max(s.startRate, s.peakStartRate) > maxRate:
 		return nil, fmt.Errorf("start=%d and peak-start=%d must be between 1 and %d", s.startRate, s.peakStartRate, maxRate)
-	case strings.HasPrefix(s.name, "nats") && (s.natsAccountCount < 1 || s.natsBatching != natsFastBatching && s.natsBatching != natsPackedBatching):
-		return nil, fmt.Errorf("accounts=%d must be positive, and batching=%q fast or packed", s.natsAccountCount, s.natsBatching)
+	case strings.HasPrefix(s.name, "nats") && s.natsAccountCount < 1:
+		return nil, fmt.Errorf("accounts=%d must be positive", s.natsAccountCount)
 	}
 	return s, nil
 }
