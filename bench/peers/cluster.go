@@ -68,12 +68,12 @@ type clusterOptions struct {
 	onAcknowledged func(id appendID, offset uint64)
 }
 
-// forEachLog calls action for every log index, at most concurrency at a time.
-func forEachLog(ctx context.Context, logCount, concurrency int, action func(ctx context.Context, logIndex int) error) error {
+// forEachIndex calls action for every index below count, at most concurrency at a time.
+func forEachIndex(ctx context.Context, count, concurrency int, action func(ctx context.Context, index int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
-	for logIndex := range logCount {
-		group.Go(func() error { return action(ctx, logIndex) })
+	for index := range count {
+		group.Go(func() error { return action(ctx, index) })
 	}
 	return group.Wait()
 }

@@ -29,7 +29,7 @@ func startDragonboat(ctx context.Context, system *system, options clusterOptions
 	c.batcher = startBatcher(options, c.submitBatch)
 	err := c.startNodes(ctx, system)
 	if err == nil {
-		err = forEachLog(ctx, options.logCount, 16, func(ctx context.Context, logIndex int) error {
+		err = forEachIndex(ctx, options.logCount, 16, func(ctx context.Context, logIndex int) error {
 			return retryUntilSuccess(ctx, func() error {
 				reply, err := c.callNode(0, frame{kind: frameFindLeader, logIndex: logIndex})
 				c.leaders[logIndex] = int(reply.argument)
@@ -45,7 +45,7 @@ func startDragonboat(ctx context.Context, system *system, options clusterOptions
 }
 
 func (c *dragonboatCluster) startNodes(ctx context.Context, system *system) error {
-	// Dragonboat reads this file from its working directory.
+	// Dragonboat reads this file from its working directory. The last two queues are allocated for each replica.
 	softSettings := fmt.Appendf(nil, `{"SendQueueLength":%d,"ReceiveQueueLength":%d,"IncomingProposalQueueLength":%[2]d}`,
 		system.dragonboatQueueLength, min(system.dragonboatQueueLength, max(1024, (1<<20)/c.options.logCount)))
 	if err := os.WriteFile(filepath.Join(c.options.directory, "dragonboat-soft-settings.json"), softSettings, 0o644); err != nil {
@@ -59,7 +59,7 @@ func (c *dragonboatCluster) startNodes(ctx context.Context, system *system) erro
 	for nodeIndex, address := range clientAddresses {
 		configuration, err := json.Marshal(dragonboatNodeConfig{
 			NodeIndex: nodeIndex, ClientAddress: address, PeerAddresses: peerAddresses, LogCount: c.options.logCount,
-			RecordBytes: c.options.recordBytes, Tick: system.dragonboatTick, UsesPebble: system.usesPebble,
+			RecordBytes: c.options.recordBytes, Tick: system.dragonboatTick,
 			Directory: filepath.Join(c.options.directory, fmt.Sprintf("n%d", nodeIndex+1)),
 		})
 		if err != nil {

@@ -28,8 +28,7 @@ type dragonboatNodeConfig struct {
 	LogCount      int
 	RecordBytes   int
 	// Tick times 10 is the election timeout, which Dragonboat randomizes up to its double.
-	Tick       time.Duration
-	UsesPebble bool
+	Tick time.Duration
 }
 
 // createMultiplexedTan opens Dragonboat's log store in the mode that its authors advise for thousands of
@@ -57,20 +56,16 @@ func runDragonboatNode(configuration string) error {
 	for _, name := range []string{"raft", "rsm", "dragonboat", "transport", "logdb", "tan", "config"} {
 		logger.GetLogger(name).SetLevel(logger.ERROR)
 	}
-	expert := config.ExpertConfig{LogDBFactory: multiplexedTanFactory{tan.Factory}, LogDB: config.GetTinyMemLogDBConfig()}
-	if settings.UsesPebble {
-		expert = config.ExpertConfig{}
-	}
 	host, err := dragonboat.NewNodeHost(config.NodeHostConfig{
 		NodeHostDir:    filepath.Join(settings.Directory, "raft"),
 		RTTMillisecond: uint64(settings.Tick.Milliseconds()),
 		RaftAddress:    settings.PeerAddresses[settings.NodeIndex],
-		Expert:         expert,
+		Expert:         config.ExpertConfig{LogDBFactory: multiplexedTanFactory{tan.Factory}, LogDB: config.GetTinyMemLogDBConfig()},
 	})
 	if err != nil {
 		return err
 	}
-	err = forEachLog(context.Background(), settings.LogCount, 16, func(_ context.Context, logIndex int) error {
+	err = forEachIndex(context.Background(), settings.LogCount, 16, func(_ context.Context, logIndex int) error {
 		return startDragonboatReplica(host, &settings, logIndex)
 	})
 	if err != nil {
@@ -101,7 +96,7 @@ func startDragonboatReplica(host *dragonboat.NodeHost, settings *dragonboatNodeC
 	return host.StartOnDiskReplica(members, false, createStateMachine, config.Config{
 		ShardID: uint64(logIndex + 1), ReplicaID: uint64(settings.NodeIndex + 1),
 		ElectionRTT: 10, HeartbeatRTT: 2, CheckQuorum: true, PreVote: true,
-		SnapshotEntries: 500_000, CompactionOverhead: 500_000, MaxInMemLogSize: 64 << 20,
+		SnapshotEntries: 500_000, CompactionOverhead: 500_000, MaxInMemLogSize: uint64(max(64<<20, 2<<30/settings.LogCount)),
 	})
 }
 

@@ -19,6 +19,10 @@ const (
 
 // measureFaults freezes one node and resumes it, and then kills another, at half the highest rate.
 func (t *trial) measureFaults(ctx context.Context) (err error) {
+	if t.logCount == 1 {
+		// The one leader may be on any node, so the figures would not be comparable.
+		return nil
+	}
 	rate := t.system.startRate
 	if t.result.Highest != nil {
 		rate = cmp.Or(t.result.Highest.Rate, rate)
@@ -27,10 +31,6 @@ func (t *trial) measureFaults(ctx context.Context) (err error) {
 	// The usage of a step with a fault covers the node that no fault affects.
 	t.sampler.processIDs = processIDs[2:]
 	frozenNode, killedNode := 0, 1
-	if t.logCount == 1 {
-		// The one leader may be on any node, so the figures would not be comparable.
-		return nil
-	}
 	t.result.Freeze, err = t.runFaultStep(ctx, "freeze", max(1, rate/2), frozenNode, syscall.SIGSTOP)
 	if err := cmp.Or(syscall.Kill(processIDs[frozenNode], syscall.SIGCONT), err); err != nil {
 		return err

@@ -82,7 +82,7 @@ func (l *load) submitAppend(s *step, number int, value []byte, deadline time.Tim
 // warmUp is the first step. It appends to each log until every log has acknowledged an append.
 func (l *load) warmUp(ctx context.Context) error {
 	s := l.beginStep(&step{rate: 1, outcomes: make([]outcome, maxWarmUpAttempts*l.logCount)})
-	return forEachLog(ctx, l.logCount, 256, func(ctx context.Context, logIndex int) error {
+	return forEachIndex(ctx, l.logCount, 256, func(ctx context.Context, logIndex int) error {
 		value := make([]byte, l.recordBytes)
 		for number := logIndex; number < len(s.outcomes) && ctx.Err() == nil; number += l.logCount {
 			deadline := time.Now().Add(appendTimeout)

@@ -66,7 +66,7 @@ func startNATS(ctx context.Context, system *system, options clusterOptions) (clu
 	c.batcher = startBatcher(options, c.submitBatch)
 	err := c.startServers(ctx)
 	if err == nil {
-		err = forEachLog(ctx, options.logCount, 64, func(ctx context.Context, logIndex int) error {
+		err = forEachIndex(ctx, options.logCount, 64, func(ctx context.Context, logIndex int) error {
 			return retryUntilSuccess(ctx, func() error { return c.createStream(ctx, logIndex) })
 		})
 	}

@@ -102,13 +102,13 @@ func TestVerificationDetectsWrongRecords(t *testing.T) {
 
 func TestLateAcknowledgementsAreNotGoodput(t *testing.T) {
 	s := &step{rate: 4, outcomes: make([]outcome, 4)}
-	for number, latency := range []time.Duration{time.Millisecond, time.Second, appendTimeout + time.Microsecond} {
+	for number, latency := range []time.Duration{300 * time.Millisecond, time.Second, appendTimeout + time.Microsecond} {
 		s.outcomes[number].endOffset.Store(1)
 		s.outcomes[number].latencyMicroseconds.Store(uint32(latency.Microseconds()))
 	}
 	result := s.summarize()
 	require.Equal(t, 2, result.MissedCount)
-	require.Equal(t, 1.0, result.Goodput)
+	require.Equal(t, 1.25, result.Goodput)
 	require.Equal(t, time.Second, result.Max)
 }
 
@@ -155,4 +155,22 @@ func TestObjectiveMonitorEndsAStepWithSlowAppends(t *testing.T) {
 
 func TestPerfOutputIsSummed(t *testing.T) {
 	require.Equal(t, 5.5, sumLeadingNumbers("  4.00%  [.] runtime.memmove\n  3.00%  [k] schedule\n  1.50%  [k] rep_movs_alternative\n", copyFunctionPattern))
+}
+
+func TestDefaultOptionsAreValid(t *testing.T) {
+	for _, name := range systemNames {
+		for _, logCount := range []int{1, manyLogCount, maxLogCount} {
+			_, err := parseSystem(name, logCount)
+			require.NoError(t, err, "name=%s logCount=%d", name, logCount)
+		}
+	}
+}
+
+func TestFaultsAreMeasuredWithRetention(t *testing.T) {
+	var output strings.Builder
+	err := runCommand(t.Context(), []string{
+		"--systems=weir:start=400", "--phases=faults", "--logs=6", "--retention-bytes=600000", "--settle=0", "--rounds=1", "--data-dir=" + t.TempDir(),
+	}, &output, io.Discard)
+	require.NoError(t, err)
+	require.Regexp(t, `(?s)Kill: longest wait ms \| [0-9]+ .*Freeze: longest wait ms \| [0-9]+ `, output.String())
 }

@@ -17,7 +17,8 @@ type stepResult struct {
 	Duration time.Duration
 	// MissedCount counts appends that were refused, failed, late or never sent.
 	OfferedCount, MissedCount int
-	// Goodput counts only acknowledgements that arrived during the step, so that a queue does not raise it.
+	// Goodput counts only acknowledgements that arrived in the last four fifths of the step, so that neither
+	// a queue raises it nor the latency of the first appends lowers it.
 	Goodput             float64
 	P50, P99, P999, Max time.Duration
 	// LongestWait is set for a step with a fault.

@@ -64,7 +64,7 @@ func listRooflineRows(limits *hardware.Limits) []rooflineRow {
 	recordBytes := float64(limits.RecordBytes)
 	largeWriteCount, largeMessageCount := recordBytes/hardware.LargeWriteBytes, recordBytes/hardware.LargeMessageBytes
 	// BulkTransfer's CPU time covers a write and a read of each byte.
-	ioSeconds := recordBytes * (socketOperationCount*limits.BulkTransfer.CPUSecondsPerByte/2 + nodeCount*limits.WrittenTwice.CPUSecondsPerByte)
+	ioSeconds := recordBytes * (socketOperationCount*limits.BulkTransfer.CPUSecondsPerByte/2 + diskCopyCount*limits.WrittenOnce.CPUSecondsPerByte)
 	return []rooflineRow{
 		{"Disk bytes written", func(r rooflineResult) float64 { return r.Step.Usage.DiskWrittenBytes },
 			diskCopyCount * recordBytes, "a WAL and a segment on 3 nodes"},

@@ -48,17 +48,18 @@ func (s *step) countDueBefore(age time.Duration) int {
 func (s *step) summarize() *stepResult {
 	offeredCount := s.countOffered()
 	duration, goodputCount := s.getDueTime(offeredCount), 0
+	rampDuration := duration / 5
 	latencies := make([]time.Duration, 0, offeredCount)
 	for number := range offeredCount {
 		if latency, isAcknowledged := s.outcomes[number].getLatency(); isAcknowledged && latency <= appendTimeout {
 			latencies = append(latencies, latency)
-			if s.getDueTime(number)+latency <= duration {
+			if arrivalTime := s.getDueTime(number) + latency; arrivalTime > rampDuration && arrivalTime <= duration {
 				goodputCount++
 			}
 		}
 	}
 	result := summarizeLatencies(latencies, offeredCount)
-	result.Rate, result.Duration, result.Goodput = s.rate, duration, float64(goodputCount)/duration.Seconds()
+	result.Rate, result.Duration, result.Goodput = s.rate, duration, float64(goodputCount)/(duration-rampDuration).Seconds()
 	return result
 }
 

@@ -23,11 +23,10 @@ type system struct {
 	isSecure   bool
 
 	threadCount, gcPercent int
-	linger                 time.Duration
+	linger, peakLinger     time.Duration
 	natsAccountCount       int
 	dragonboatTick         time.Duration
 	dragonboatQueueLength  int
-	usesPebble             bool
 }
 
 func (s *system) newFlagSet() *pflag.FlagSet {
@@ -41,25 +40,50 @@ func (s *system) newFlagSet() *pflag.FlagSet {
 	flags.BoolVar(&s.isSecure, "secure", false, "weir: use TLS and tokens")
 	flags.IntVar(&s.threadCount, "threads", 0, "peers: GOMAXPROCS of each node; 0 is Go's default")
 	flags.IntVar(&s.gcPercent, "gc", 0, "peers: GOGC of each node")
-	flags.DurationVar(&s.linger, "linger", 0, "peers: time for which the client collects a log's appends, except in the latency phase")
+	flags.DurationVar(&s.linger, "linger", 0, "peers: time for which the client collects a log's appends in the highest and faults phases")
+	flags.DurationVar(&s.peakLinger, "peak-linger", 0, "peers: the same in the peak phase")
 	flags.IntVar(&s.natsAccountCount, "accounts", 0, "NATS: number of accounts, each with its own routes")
 	flags.DurationVar(&s.dragonboatTick, "tick", 0, "Dragonboat: a tenth of the election timeout")
 	flags.IntVar(&s.dragonboatQueueLength, "queue", 0, "Dragonboat: length of its send, receive and proposal queues")
-	flags.BoolVar(&s.usesPebble, "pebble", false, "Dragonboat: store the Raft log in Pebble, not in Tan")
 	return flags
 }
 
-// getDefaultOptions returns the best options that were found for name and logCount; see journal/peers.md.
-func getDefaultOptions(name string, logCount int) string {
-	switch name {
-	case "nats-fsync":
-		return "start=2500:peak-start=4000:gc=100:accounts=8"
-	case "nats":
-		return "start=16000:peak-start=63000:gc=100:threads=8:accounts=8"
-	case "dragonboat":
-		return "start=20000:peak-start=100000:gc=400:tick=200ms:queue=2048"
+// defaultOptions has the best options that were found for one log, for up to manyLogCount logs and for more;
+// see journal/peers.md.
+var defaultOptions = map[string][3]string{
+	"weir": {weirOptions, weirOptions, weirOptions},
+	"nats-fsync": {
+		natsOptions + ":start=80000:linger=5ms:peak-start=112000:peak-linger=5ms",
+		natsOptions + ":start=80000:linger=15ms:peak-start=140000:peak-linger=30ms",
+		natsOptions + ":start=3150:peak-start=16000:peak-linger=200ms",
+	},
+	"nats": {
+		natsOptions + ":start=315000:linger=2ms:peak-start=400000:peak-linger=2ms",
+		natsOptions + ":start=355000:linger=2ms:peak-start=450000:peak-linger=20ms",
+		natsOptions + ":gc=800:threads=8:start=35500:peak-start=315000:peak-linger=100ms",
+	},
+	"dragonboat": {
+		dragonboatOptions + ":queue=2048:start=224000:linger=2ms:peak-start=280000:peak-linger=2ms",
+		dragonboatOptions + ":queue=2048:start=355000:linger=2ms:peak-start=450000:peak-linger=10ms",
+		dragonboatOptions + ":queue=32768:start=28000:peak-start=280000:peak-linger=100ms",
+	},
+}
+
+const (
+	manyLogCount      = 200
+	weirOptions       = "start=160000:peak-start=200000:hold=60s"
+	natsOptions       = "gc=400:accounts=8"
+	dragonboatOptions = "gc=400:tick=50ms"
+)
+
+func getDefaultOptions(name string, logCount int) []string {
+	shapeIndex := 2
+	if logCount == 1 {
+		shapeIndex = 0
+	} else if logCount <= manyLogCount {
+		shapeIndex = 1
 	}
-	return "start=160000:peak-start=200000:hold=60s"
+	return strings.Split(defaultOptions[name][shapeIndex], ":")
 }
 
 // parseSystem reads NAME[:OPTION=VALUE]...
@@ -70,7 +94,7 @@ func parseSystem(specification string, logCount int) (*system, error) {
 		return nil, fmt.Errorf("the name is not among %v", systemNames)
 	}
 	arguments := []string{"--label=" + specification}
-	for _, option := range append(strings.Split(getDefaultOptions(s.name, logCount), ":"), parts[1:]...) {
+	for _, option := range append(getDefaultOptions(s.name, logCount), parts[1:]...) {
 		arguments = append(arguments, "--"+option)
 	}
 	if err := s.newFlagSet().Parse(arguments); err != nil {

@@ -98,8 +98,9 @@ func listDistinct[Key comparable](trials []*trialResult, getKey func(*trialResul
 func printComparisonTables(output io.Writer, trials []*trialResult) {
 	for _, limits := range listDistinct(trials, func(r *trialResult) *hardware.Limits { return r.limits }) {
 		if limits != nil {
-			fmt.Fprintf(output, "- Disk ceiling %.0f appends/s (%.0f if written once), latency floor %.3f ms\n",
-				limits.ComputeCeiling(limits.WrittenTwice), limits.ComputeCeiling(limits.WrittenOnce), toMilliseconds(limits.ComputeLatencyFloor()))
+			fmt.Fprintf(output, "- Disk ceiling %.0f appends/s (%.0f with recycled segments, %.0f if written once), latency floor %.3f ms\n",
+				limits.ComputeCeiling(limits.WrittenTwice), limits.ComputeCeiling(limits.OverwrittenTwice),
+				limits.ComputeCeiling(limits.WrittenOnce), toMilliseconds(limits.ComputeLatencyFloor()))
 		}
 	}
 	for _, logCount := range listDistinct(trials, func(r *trialResult) int { return r.LogCount }) {

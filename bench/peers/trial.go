@@ -92,7 +92,7 @@ func (t *trial) runPhases(ctx context.Context) error {
 		{"rates", true, t.system.linger, t.offerFixedRates},
 		{phaseHighest, t.options.hasPhase(phaseHighest), t.system.linger, t.findHighestRate},
 		{phaseLatency, t.options.hasPhase(phaseLatency) && isLatencyLate, 0, t.measureLatency},
-		{phasePeak, t.options.hasPhase(phasePeak), t.system.linger, t.findPeakGoodput},
+		{phasePeak, t.options.hasPhase(phasePeak), t.system.peakLinger, t.findPeakGoodput},
 		{phaseFaults, t.options.hasPhase(phaseFaults), t.system.linger, t.measureFaults},
 	} {
 		if !phase.isSelected {

@@ -5,7 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"sync/atomic"
+	"math"
 	"time"
 )
 
@@ -55,16 +55,20 @@ func (l *load) verifyLogs(ctx context.Context) (result verificationResult, err e
 			}
 		}
 	}
-	var readCount atomic.Int64
 	firstOffsets := make([]uint64, l.logCount)
-	err = forEachLog(ctx, l.logCount, 32, func(ctx context.Context, logIndex int) (err error) {
-		if firstOffsets[logIndex], err = l.verifyLog(ctx, logIndex, offsets[logIndex].endOffset, &readCount); err != nil {
-			return fmt.Errorf("log %d: %w", logIndex, err)
+	ranges := splitIntoRanges(offsets)
+	err = forEachIndex(ctx, len(ranges), 32, func(ctx context.Context, index int) error {
+		if err := l.verifyRange(ctx, &ranges[index], offsets[ranges[index].logIndex].endOffset); err != nil {
+			return fmt.Errorf("log %d: %w", ranges[index].logIndex, err)
 		}
 		return nil
 	})
 	if err != nil {
 		return result, err
+	}
+	for _, verified := range ranges {
+		firstOffsets[verified.logIndex] = max(firstOffsets[verified.logIndex], verified.firstOffset)
+		result.ReadCount += verified.readCount
 	}
 	for _, acknowledged := range acknowledgements {
 		if _, outcome := l.findOutcome(acknowledged.id); outcome.copyCount.Load() == 0 {
@@ -74,33 +78,58 @@ func (l *load) verifyLogs(ctx context.Context) (result verificationResult, err e
 			result.RemovedCount++
 		}
 	}
-	result.ReadCount, result.Duration = readCount.Load(), time.Since(startTime)
+	result.Duration = time.Since(startTime)
 	return result, nil
 }
 
-// verifyLog returns the offset below which retention has removed records. It waits for a replica that ends
-// before endOffset.
-func (l *load) verifyLog(ctx context.Context, logIndex int, endOffset uint64, readCount *atomic.Int64) (firstOffset uint64, err error) {
+// offsetRange is a part of a log that one goroutine reads.
+type offsetRange struct {
+	logIndex               int
+	startOffset, endOffset uint64
+	// verifyRange sets firstOffset, below which retention has removed records, and readCount.
+	firstOffset uint64
+	readCount   int64
+}
+
+// splitIntoRanges divides a long log, between batches. The last range of a log has no end.
+func splitIntoRanges(logs []acknowledgedOffsets) (ranges []offsetRange) {
+	const maxRangeCount, minBatchCount = 16, 256
+	for logIndex, log := range logs {
+		length := max(log.endOffset/maxRangeCount/maxBatchRecords, minBatchCount) * maxBatchRecords
+		for offset := uint64(0); offset == 0 || offset < log.endOffset; offset += length {
+			ranges = append(ranges, offsetRange{logIndex: logIndex, startOffset: offset, endOffset: offset + length})
+		}
+		ranges[len(ranges)-1].endOffset = math.MaxUint64
+	}
+	return ranges
+}
+
+// verifyRange waits for a replica that ends before acknowledgedEnd.
+func (l *load) verifyRange(ctx context.Context, r *offsetRange, acknowledgedEnd uint64) error {
 	expectedValue := make([]byte, l.recordBytes)
-	for offset := uint64(0); ; {
+	for offset := r.startOffset; offset < r.endOffset; {
 		var next page
 		err := retryUntilSuccess(ctx, func() (err error) {
-			if next, err = l.cluster.readPage(ctx, logIndex, offset); err == nil && len(next.records) == 0 && offset < endOffset {
-				err = fmt.Errorf("the log ends before acknowledged offset %d", endOffset-1)
+			if next, err = l.cluster.readPage(ctx, r.logIndex, offset); err == nil && len(next.records) == 0 && offset < acknowledgedEnd {
+				err = fmt.Errorf("the log ends before acknowledged offset %d", acknowledgedEnd-1)
 			}
 			return err
 		})
 		if err != nil || len(next.records) == 0 {
-			return firstOffset, err
+			return err
 		}
+		r.firstOffset = max(r.firstOffset, next.firstOffset)
 		for _, record := range next.records {
-			if err := l.verifyRecord(logIndex, record.offset, record.value, expectedValue); err != nil {
-				return 0, fmt.Errorf("offset %d: %w", record.offset, err)
+			if record.offset >= r.endOffset {
+				return nil
 			}
+			if err := l.verifyRecord(r.logIndex, record.offset, record.value, expectedValue); err != nil {
+				return fmt.Errorf("offset %d: %w", record.offset, err)
+			}
+			r.readCount, offset = r.readCount+1, record.offset+1
 		}
-		readCount.Add(int64(len(next.records)))
-		firstOffset, offset = max(firstOffset, next.firstOffset), next.records[len(next.records)-1].offset+1
 	}
+	return nil
 }
 
 // verifyRecord overwrites expectedValue.

@@ -6,8 +6,11 @@ import (
 	"crypto/rand"
 	"fmt"
 	"os"
+	"sync"
 	"syscall"
 	"time"
+
+	"github.com/saltmarsh/weir/internal/vfs"
 )
 
 // writePattern is how a file is written. An overwrite changes no metadata, so its fdatasync is cheaper.
@@ -34,6 +37,14 @@ type writeTest struct {
 	duration                time.Duration
 }
 
+// getWriteBuffer returns the same kind of memory that weir writes from, which some disks take twice as fast
+// as ordinary pages. Random contents defeat compression and zero detection.
+var getWriteBuffer = sync.OnceValue(func() []byte {
+	buffer := vfs.NewAlignedBuffer(LargeWriteBytes)
+	_, _ = rand.Read(buffer) // It never fails.
+	return buffer
+})
+
 // measureWrites counts writeBytes for each operation, whatever the number of patterns.
 func measureWrites(options Options, test writeTest) (Measurement, error) {
 	directory, err := os.MkdirTemp(options.Directory, "roofline-")
@@ -41,13 +52,7 @@ func measureWrites(options Options, test writeTest) (Measurement, error) {
 		return Measurement{}, err
 	}
 	defer os.RemoveAll(directory)
-	// A mapping is page-aligned, as O_DIRECT requires. Random contents defeat compression and zero detection.
-	buffer, err := syscall.Mmap(-1, 0, LargeWriteBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
-	if err != nil {
-		return Measurement{}, err
-	}
-	defer func() { _ = syscall.Munmap(buffer) }()
-	_, _ = rand.Read(buffer) // It never fails.
+	buffer := getWriteBuffer()
 
 	fileBytes := options.FileBytes / LargeWriteBytes * LargeWriteBytes
 	var operations []func() error

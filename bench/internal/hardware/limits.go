@@ -20,8 +20,8 @@ const (
 	smallWriteBytes = 4 << 10
 	// largeWriterCount keeps two large writes of each node in flight.
 	largeWriterCount = 2 * NodeCount
-	// copyBufferBytes exceeds a core's private caches.
-	copyBufferBytes = 16 << 20
+	// copyBufferBytes fits a core's cache, so that no copy is faster.
+	copyBufferBytes = 128 << 10
 )
 
 // Options are the parameters of MeasureLimits.
@@ -30,7 +30,7 @@ type Options struct {
 	Directory string
 	// ProbeDuration is the time for each latency, and for each pattern's rate when the fastest is selected.
 	ProbeDuration time.Duration
-	// SustainedDuration is the time for each of the two ceilings.
+	// SustainedDuration is the time for each of the three ceilings.
 	SustainedDuration time.Duration
 	// FileBytes is the size of each file that is written in advance and then overwritten.
 	FileBytes   int64
@@ -45,14 +45,15 @@ type Limits struct {
 	// RoundTrip exchanges one record over loopback TCP, and BulkTransfer exchanges LargeMessageBytes.
 	RoundTrip, BulkTransfer Measurement
 	// WrittenTwice writes each byte to a pre-written file and to a growing one; WrittenOnce only to the latter.
-	WrittenTwice, WrittenOnce Measurement
-	MemoryCopy                Measurement
+	// OverwrittenTwice writes it to two pre-written files.
+	WrittenTwice, WrittenOnce, OverwrittenTwice Measurement
+	MemoryCopy                                  Measurement
 }
 
 // ComputeLatencyFloor returns the median time of two round trips and one fsync.
 func (l *Limits) ComputeLatencyFloor() time.Duration { return 2*l.RoundTrip.P50 + l.Sync.P50 }
 
-// ComputeCeiling returns the appends per second that writes, which is WrittenTwice or WrittenOnce, allows.
+// ComputeCeiling returns the appends per second that writes, one of the sustained measurements, allows.
 func (l *Limits) ComputeCeiling(writes Measurement) float64 {
 	return writes.BytesPerSecond / float64(NodeCount*l.RecordBytes)
 }
@@ -76,7 +77,6 @@ func MeasureLimits(options Options, progress io.Writer) (*Limits, error) {
 		return nil, fmt.Errorf("loopback: %w", err)
 	}
 	source, destination := make([]byte, copyBufferBytes), make([]byte, copyBufferBytes)
-	clear(source) // Untouched pages all map to one zero page.
 	limits.MemoryCopy, _ = measureOperations(options.ProbeDuration, copyBufferBytes, func() error {
 		copy(destination, source)
 		return nil
@@ -84,6 +84,7 @@ func MeasureLimits(options Options, progress io.Writer) (*Limits, error) {
 	fmt.Fprintf(progress, "loopback TCP round trip: %v\n", limits.RoundTrip)
 	fmt.Fprintf(progress, "latency floor (2 round trips + 1 fsync): %.3f ms\n", limits.ComputeLatencyFloor().Seconds()*1e3)
 	fmt.Fprintf(progress, "ceiling, WAL + segments: %.0f appends/s\n", limits.ComputeCeiling(limits.WrittenTwice))
+	fmt.Fprintf(progress, "ceiling, WAL + recycled segments: %.0f appends/s\n", limits.ComputeCeiling(limits.OverwrittenTwice))
 	_, err = fmt.Fprintf(progress, "ceiling, payload written once: %.0f appends/s\n", limits.ComputeCeiling(limits.WrittenOnce))
 	return limits, err
 }
@@ -119,6 +120,9 @@ func (l *Limits) measureDisk(options Options, progress io.Writer) error {
 	}
 	var err error
 	if l.WrittenTwice, err = sustainWrites(fastestPatterns[true], fastestPatterns[false]); err == nil {
+		l.OverwrittenTwice, err = sustainWrites(fastestPatterns[true], fastestPatterns[true])
+	}
+	if err == nil {
 		l.WrittenOnce, err = sustainWrites(fastestPatterns[false])
 	}
 	return err
