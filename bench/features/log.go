@@ -91,7 +91,8 @@ func (b *benchmark) sendHTTP(method, url, body string) ([]byte, error) {
 		return nil, err
 	}
 	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
+	content := make([]byte, max(response.ContentLength, 0))
+	_, err = io.ReadFull(response.Body, content)
 	if err == nil && response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%s %s: %s: %s", method, url, response.Status, content)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -25,6 +26,10 @@ type globalOptions struct {
 // Main runs the command in os.Args and returns the process's exit status. The first SIGINT or SIGTERM
 // cancels the command's context, and a second one ends the process.
 func Main() int {
+	if os.Getenv("GOGC") == "" {
+		// At the default, the start-up's allocations alone cause a collection, and a reader collects every 4 MiB.
+		debug.SetGCPercent(400)
+	}
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	signals := make(chan os.Signal, 1)

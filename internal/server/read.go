@@ -129,11 +129,13 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 		}
 		// Only the start needs a read barrier: committed records never change.
 		readRequest.Linearizable = false
-		err = sender.sendResponse(&tailResponse{records: result.Records, nextOffset: nextOffset, endOffset: endOffset})
-		// The next read overlaps this write only while the budget is ample, and then its reservation covers it.
-		if err == nil && (readRequest.MaxBytes < defaultReadBytes || nextOffset >= endOffset) {
-			err = sender.waitUntilWritten()
+		response := &tailResponse{records: result.Records, nextOffset: nextOffset, endOffset: endOffset}
+		// The next read overlaps this response only while the budget is ample, and then its reservation covers it.
+		if readRequest.MaxBytes >= defaultReadBytes && nextOffset < endOffset {
+			sender.startResponse(response)
+			continue
 		}
+		err = sender.sendResponse(response)
 		if err == nil && nextOffset >= endOffset {
 			err = s.waitForRecord(localNode, log.ID, nextOffset, endOffset, sender)
 		}
@@ -143,35 +145,40 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 	}
 }
 
-// tailSender queues one response of a stream at a time, so that a stuck reader holds only that one.
+// tailSender sends one response of a stream at a time, so that a stuck reader holds only that one.
 type tailSender struct {
 	service *logService
 	stream  grpc.ServerStream
-	queued  *queuedResponse
+	// started receives the result of the response that is being sent in the background. It is nil if there is none.
+	started chan error
 }
 
-// sendResponse may be called again after waitUntilWritten.
+// startResponse runs sendResponse on another goroutine. Call waitUntilWritten before the next response.
+func (t *tailSender) startResponse(response *tailResponse) {
+	started := make(chan error, 1)
+	t.started = started
+	go func() { started <- t.sendResponse(response) }()
+}
+
+func (t *tailSender) waitUntilWritten() error {
+	started := t.started
+	if started == nil {
+		return nil
+	}
+	t.started = nil
+	return <-started
+}
+
+// sendResponse returns once the connection has taken the response.
 func (t *tailSender) sendResponse(response *tailResponse) error {
 	if err := t.service.responses.checkRoom(response); err != nil {
 		return err
 	}
 	queued := &queuedResponse{budget: t.service.responses, message: response, written: make(chan struct{})}
+	defer queued.release()
 	if err := t.stream.SendMsg(queued); err != nil {
-		queued.release()
 		return err
 	}
-	t.queued = queued
-	return nil
-}
-
-// waitUntilWritten returns once the connection has taken the last response.
-func (t *tailSender) waitUntilWritten() error {
-	queued := t.queued
-	if queued == nil {
-		return nil
-	}
-	t.queued = nil
-	defer queued.release()
 	select {
 	case <-queued.written:
 		return nil
@@ -197,7 +204,7 @@ func (s *logService) waitForRecord(localNode Node, log ids.LogID, offset, endOff
 		if err == nil || !isHeartbeatDue {
 			return err
 		}
-		if err := cmp.Or(sender.sendResponse(&tailResponse{nextOffset: offset, endOffset: endOffset}), sender.waitUntilWritten()); err != nil {
+		if err := sender.sendResponse(&tailResponse{nextOffset: offset, endOffset: endOffset}); err != nil {
 			return err
 		}
 	}

@@ -85,7 +85,7 @@ func (s *Store) collectRecords(result *collector, from, limit Position) (Positio
 	recordCount := min(result.Until-from.Offset, uint64(max(result.MaxRecords-len(result.records), 0)), maxReadBytes)
 	size := min(meanBytes*recordCount, uint64(max(result.MaxBytes-result.size, 0)), maxReadBytes) + minReadBytes
 	size = min(size, v.limit-from.Byte)
-	result.records = slices.Grow(result.records, int(min(2*size/meanBytes+1, recordCount)))
+	result.records = slices.Grow(result.records, int(min(size/meanBytes*9/8+1, recordCount)))
 	var recordErr error
 	_, end, _, err := v.readFrames(from, v.limit, make([]byte, size), func(start Position, f frame) bool {
 		if result.isFull || start.Offset >= result.Until {
