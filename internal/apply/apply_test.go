@@ -92,7 +92,7 @@ func TestFullDiskStallsApplyAndLosesNothing(t *testing.T) {
 	require.Eventually(t, func() bool { return failureCount.Load() >= 8 }, waitTimeout, time.Millisecond)
 	require.Positive(t, startReplica(t, vfs.NewMemFS(), h, 0).pull(n, 1))
 	require.Positive(t, n.Delay())
-	n.delete(testLog+1, false)
+	n.delete(testLog + 1)
 	require.EqualValues(t, 10, n.getIndex(n.applied, testLog))
 	require.Zero(t, n.getIndex(n.checkpointed, testLog))
 
@@ -125,7 +125,7 @@ func TestHungFsyncBlocksOnlyThatCheckpoint(t *testing.T) {
 	n.open(testLog + 1)
 	n.applyUpTo(testLog+1, h, 100)
 	n.checkpoint(testLog + 1)
-	n.delete(testLog+1, false)
+	n.delete(testLog + 1)
 	require.Zero(t, n.getIndex(n.checkpointed, testLog))
 
 	close(released)
@@ -181,10 +181,16 @@ func TestDeleteAndOrphans(t *testing.T) {
 	fs, h := vfs.NewMemFS(), newHistory(t, 1, 100)
 	n := startReplica(t, fs, h, 100)
 	end := n.getEnd()
-	n.RequestCheckpoint(testLog)
-	n.delete(testLog, true)
+	n.checkpoint(testLog)
+	// restartWithoutWAL keeps only the store, as a node does that inherits the files of its former self.
+	restartWithoutWAL := func() {
+		n.close()
+		require.NoError(t, fs.RemoveAll("/wal"))
+		n = startNode(t, fs)
+	}
+	restartWithoutWAL()
 
-	// A new replica of the log starts with the bytes that the old one kept.
+	// A new replica of the log starts with the bytes of the old one.
 	n.open(testLog)
 	position, err := n.ImportPosition(testLog)
 	require.NoError(t, err)
@@ -195,7 +201,7 @@ func TestDeleteAndOrphans(t *testing.T) {
 	n.applyUpTo(testLog, h, 100)
 	n.requireHistory(testLog, h)
 
-	n.delete(testLog, true)
+	restartWithoutWAL()
 	require.NotEmpty(t, listFiles(t, fs))
 	require.NoError(t, n.RemoveOrphans())
 	require.Empty(t, listFiles(t, fs))
@@ -203,7 +209,7 @@ func TestDeleteAndOrphans(t *testing.T) {
 	n.open(testLog)
 	n.applyUpTo(testLog, h, 100)
 	n.RequestCheckpoint(testLog)
-	n.delete(testLog, false)
+	n.delete(testLog)
 	require.Empty(t, listFiles(t, fs))
 	require.Empty(t, startNode(t, fs.CrashClone(nil)).recovered.Logs)
 }

@@ -25,7 +25,7 @@ const (
 	// Requests gather into a batch for gatherDelayPerLog times the number of logs, up to maxGatherDelay. A large
 	// checkpoint waits for only one of the gatherStepCount steps.
 	gatherDelayPerLog = 100 * time.Microsecond
-	maxGatherDelay    = 200 * time.Millisecond
+	maxGatherDelay    = 100 * time.Millisecond
 	gatherStepCount   = 16
 	// maxUrgentBatches is the number of batches that run at once while checkpoints are urgent.
 	maxUrgentBatches = 4

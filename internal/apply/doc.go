@@ -6,8 +6,8 @@
 // The calls that an event loop makes (Open, Submit, RequestCheckpoint, FinishInstall, Delete) take one
 // mutex that is never held across I/O, and complete through callbacks. The work is done by:
 //
-//   - apply workers, which serve logs round robin, a bounded slice at a time, and never fsync;
-//   - sync workers, each of which captures one log's state and syncs its segments;
+//   - apply workers, which serve logs round robin, a bounded slice at a time, into the store's buffers;
+//   - sync workers, each of which captures the state of a batch of logs, and writes and syncs their segments;
 //   - one committer, which writes the checkpoints of all synced logs as one WAL batch.
 //
 // A slow fsync therefore delays only checkpoints, and the other sync workers pass a hung one. Reads and
@@ -20,5 +20,5 @@
 //   - Files are removed only after a durable WAL record has stopped referring to them.
 //   - No checkpoint is in flight while a snapshot is installed or a log is deleted.
 //   - A failed fsync is never retried. It stops the engine through Options.OnFailure.
-//   - A full disk stalls apply and loses nothing.
+//   - A full disk stalls apply and checkpoints, and loses nothing.
 package apply

@@ -138,7 +138,7 @@ func (e *Engine) Close() error {
 	e.logs = nil
 	e.mutex.Unlock()
 	for _, log := range logs {
-		log.closeStores(false)
+		log.closeStores()
 	}
 	e.directory.Close()
 	return nil

@@ -223,9 +223,9 @@ func (n *testNode) waitForTrim() {
 	require.NoError(n.t, n.waitUntil(context.Background(), log, func() bool { return !log.needsCheckpoint && !log.isCheckpointing }))
 }
 
-func (n *testNode) delete(log ids.LogID, keepFiles bool) {
+func (n *testNode) delete(log ids.LogID) {
 	done := make(chan error)
-	n.Delete(log, testReplica, keepFiles, func(err error) { done <- err })
+	n.Delete(log, testReplica, func(err error) { done <- err })
 	require.NoError(n.t, <-done)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -91,12 +91,12 @@ func (l *appliedLog) reportCheckpoint(index uint64) {
 
 func (l *appliedLog) isIdle() bool { return !l.isOpening && !l.isApplying && !l.isCheckpointing }
 
-// closeStores writes buffered frames only if keepsFrames is set or they may be imported ones. The WAL has the others.
-func (l *appliedLog) closeStores(keepsFrames bool) {
+// closeStores writes buffered frames only if they may be imported ones. The WAL has the others.
+func (l *appliedLog) closeStores() {
 	l.importMutex.Lock()
 	defer l.importMutex.Unlock()
 	for _, opened := range []*store.Store{l.primary, l.staged.Load()} {
-		if opened != nil && (keepsFrames || l.receivedBytes > 0) {
+		if opened != nil && l.receivedBytes > 0 {
 			// A failure costs only another transfer of the frames.
 			_ = opened.Flush()
 		}
@@ -124,7 +124,7 @@ func (e *Engine) Open(id ids.LogID, replicaID ids.ReplicaID, checkpoint replica.
 	e.goroutines.Go(func() {
 		keys, err := e.openStores(log, checkpoint)
 		if err != nil {
-			log.closeStores(false)
+			log.closeStores()
 		}
 		e.mutex.Lock()
 		log.isOpening, log.isOpen = false, err == nil
@@ -237,9 +237,9 @@ func (e *Engine) markDeleted(log *appliedLog) {
 }
 
 // Delete stops log id, writes the WAL record that deletes the given replica, removes the files and calls
-// done. It does not block, and the log need not be open. keepFiles leaves the files for a replica that
-// rejoins under a new ID. The log may be opened again once done is called.
-func (e *Engine) Delete(id ids.LogID, replicaID ids.ReplicaID, keepFiles bool, done func(error)) {
+// done. It does not block, and the log need not be open.
+// The log may be opened again once done is called.
+func (e *Engine) Delete(id ids.LogID, replicaID ids.ReplicaID, done func(error)) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	log := e.logs[id]
@@ -252,10 +252,10 @@ func (e *Engine) Delete(id ids.LogID, replicaID ids.ReplicaID, keepFiles bool, d
 		e.logs[id] = log
 	}
 	e.markDeleted(log)
-	e.goroutines.Go(func() { done(e.deleteLog(log, replicaID, keepFiles)) })
+	e.goroutines.Go(func() { done(e.deleteLog(log, replicaID)) })
 }
 
-func (e *Engine) deleteLog(log *appliedLog, replicaID ids.ReplicaID, keepFiles bool) error {
+func (e *Engine) deleteLog(log *appliedLog, replicaID ids.ReplicaID) error {
 	e.mutex.Lock()
 	for !log.isIdle() && !e.isStopped {
 		e.logChanged.Wait()
@@ -265,11 +265,11 @@ func (e *Engine) deleteLog(log *appliedLog, replicaID ids.ReplicaID, keepFiles b
 	if isStopped {
 		return fmt.Errorf("delete log %d: %w", log.id, ErrUnknownLog)
 	}
-	log.closeStores(keepFiles)
+	log.closeStores()
 	batch := wal.NewBatch()
 	batch.AddDelete(log.id, replicaID)
 	err := e.options.WAL.Write(batch)
-	if err == nil && !keepFiles {
+	if err == nil {
 		err = e.removeFiles(log.id)
 	}
 	e.mutex.Lock()

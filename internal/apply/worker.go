@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/prefetch"
 	"github.com/saltmarsh/weir/internal/raft"
 	"github.com/saltmarsh/weir/internal/store"
 	"github.com/saltmarsh/weir/internal/vfs"
@@ -14,6 +15,8 @@ import (
 const (
 	// writeRetryInterval is the wait between attempts to write to a full disk.
 	writeRetryInterval = 50 * time.Millisecond
+	// maxPrefetchBytes is where the hardware prefetcher takes over.
+	maxPrefetchBytes = 1 << 10
 	// maxIdleBufferBytes is the largest frame buffer that a worker keeps between slices.
 	maxIdleBufferBytes = 4 * maxSliceBytes
 )
@@ -60,6 +63,11 @@ func (e *Engine) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err er
 			continue
 		}
 		data := entry.Data
+		if i+1 < len(next.Entries) {
+			// The payloads have left the processor's caches since they were committed.
+			following := next.Entries[i+1].Data
+			prefetch.Slice(following[:min(len(following), maxPrefetchBytes)])
+		}
 		if entry.IsEvicted() {
 			if len(loaded) == 0 || entry.Index > loaded[len(loaded)-1].Index {
 				if loaded, err = e.options.WAL.ReadEntries(log.id, entry.Index, lastIndex+1, maxSliceBytes); err != nil {

@@ -28,7 +28,7 @@ func newFaultSetCommand(options *globalOptions) *cobra.Command {
 	var diskRate, applyRate config.ByteSize
 	flags := command.Flags()
 	fsyncDelay := flags.Duration("fsync-delay", 0, "delay added to every fsync")
-	flags.Var(&diskRate, "disk-rate", "limit of the disk's throughput, in bytes per second")
+	flags.Var(&diskRate, "disk-rate", "limit of the disk's reads and writes together, in bytes per second")
 	isDiskFull := flags.Bool("disk-full", false, "fail writes that need more disk space")
 	flags.Var(&applyRate, "apply-rate", "limit of apply, in bytes per second")
 	applyEntryRate := flags.Uint64("apply-entry-rate", 0, "limit of apply, in entries per second")

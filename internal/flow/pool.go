@@ -113,9 +113,9 @@ func (p *Pool) UsedBytes(resource Resource) int64 { return p.used[resource].Load
 // fills, so that entries that are already applied do not make the node look slow.
 func (p *Pool) CheckpointInterval() time.Duration {
 	switch percent := p.BacklogPercent(); {
-	case percent >= 22:
+	case percent >= 32:
 		return p.limits.CheckpointInterval / 10
-	case percent >= 16:
+	case percent >= 24:
 		return p.limits.CheckpointInterval / 4
 	}
 	return p.limits.CheckpointInterval

@@ -182,7 +182,7 @@ func (n *Node) deleteReplica(log ids.LogID) error {
 	delete(n.recovered, log)
 	n.replicas.Delete(log)
 	deleted := make(chan error, 1)
-	n.engine.Delete(log, id, false, func(err error) { deleted <- err })
+	n.engine.Delete(log, id, func(err error) { deleted <- err })
 	select {
 	case err := <-deleted:
 		return err

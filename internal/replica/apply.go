@@ -47,6 +47,8 @@ type applyState struct {
 	// dirtyTime is when appliedIndex passed checkpointIndex.
 	dirtyTime             time.Duration
 	isCheckpointRequested bool
+	// checkpointJitter shortens the interval by up to a half, so that logs that start together drift apart.
+	checkpointJitter uint8
 }
 
 func (r *Replica) submitApplyTask(now time.Duration) {
@@ -142,6 +144,7 @@ func (r *Replica) maybeRequestCheckpoint(now time.Duration) {
 		return
 	}
 	interval := r.pool.CheckpointInterval()
+	interval -= interval / 512 * time.Duration(a.checkpointJitter)
 	if r.credit.isStarved || r.recovery.request.TargetIndex > 0 {
 		interval = min(interval, starvedCheckpointInterval)
 	}

@@ -100,7 +100,7 @@ func New(config Config, host Host) (*Replica, error) {
 		host: host, id: config.ID, pool: config.Pool, limits: config.Pool.Limits(),
 		account: config.Pool.NewAccount(config.Log == ids.CatalogLog),
 		state:   *state, sequencedIndex: index, deadline: NoDeadline,
-		apply: applyState{appliedIndex: index, appliedOffset: state.NextOffset(), checkpointIndex: index, compactedIndex: index},
+		apply: applyState{appliedIndex: index, appliedOffset: state.NextOffset(), checkpointIndex: index, compactedIndex: index, checkpointJitter: uint8(config.Seed)},
 	}
 	r.cache = config.Cache.NewMember((*coreHost)(r))
 	r.SetSettings(config.Settings)

@@ -79,3 +79,43 @@ func TestSyncCoversFramesOfKilledProcess(t *testing.T) {
 	_, s = openStore(t, fs.CrashClone(nil), Extent{End: m.getEnd()})
 	m.requireReads(t, s, Extent{End: m.getEnd()})
 }
+
+// TestBlocksOfLostHistoryAreIgnored loses frames whose index blocks survive, and then writes other frames there.
+func TestBlocksOfLostHistoryAreIgnored(t *testing.T) {
+	fs, lost, current := vfs.NewMemFS(), newModel(1, 2), newModel(1, 2)
+	lost.extend(2, 18)
+	current.extend(3, 100)
+	options := Options{FS: fs, BlockBytes: 100, BufferBytes: 1 << 20}
+	_, stores := openStores(t, options, 1)
+	lost.writeFrames(t, stores[0], 0, 2)
+	syncStores(t, stores...)
+	lost.writeFrames(t, stores[0], 2, 20)
+	stores[0].Close()
+	require.Len(t, listFiles(t, fs), 2)
+
+	// Each run is too short to write a block of its own.
+	for low := 2; low < 102; low += 10 {
+		_, stores = openStores(t, options, 1, Extent{End: current.positions[low]})
+		current.writeFrames(t, stores[0], low, low+10)
+		current.requireReads(t, stores[0], stores[0].Extent())
+		syncStores(t, stores...)
+		stores[0].Close()
+	}
+}
+
+func TestOpenReadsOnlyTheEndOfTheActiveSegment(t *testing.T) {
+	fs, m := vfs.NewMemFS(), newModel(1, 20_000)
+	options := Options{FS: fs, BufferBytes: 64 << 20}
+	_, stores := openStores(t, options, 1)
+	m.writeFrames(t, stores[0], 0, 20_000)
+	syncStores(t, stores...)
+	readCount := 0
+	fs.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OpRead {
+			readCount++
+		}
+		return nil
+	})
+	openStores(t, options, 1, Extent{End: m.getEnd()})
+	require.LessOrEqual(t, readCount, 2)
+}

@@ -16,21 +16,26 @@
 // All logs share one directory. The stream is cut into segments, whose names hold their start position,
 // so opening a log reads nothing of its history. A segment has up to three files:
 //
-//	.seg  the frames
-//	.blk  while the segment grows: an index block for about every 256 KiB of frames
+//	.seg  the frames, followed by padding or by the old content of a reused file
+//	.blk  while the segment grows: index blocks for all but its last few MiB, whose index is in memory
 //	.idx  once it is sealed: the same index, partitioned by key hash
 //
-// Both kinds of index are checksummed, and are rebuilt from the frames if they are missing or damaged. An
-// .idx file is written only after its segment is durable, so Open trusts such a segment without reading
-// it. An empty log has no files.
+// Both kinds of index are checksummed, are never synced, and are rebuilt from the frames if they are missing
+// or damaged. An .idx file is written only after its segment is durable, so Open trusts such a segment without
+// reading it. An empty log has no files. The .seg file of a trimmed segment waits a few seconds as a .spare
+// file for a new segment to reuse it.
 //
-// # Durability
+// # Buffering and durability
 //
-// Write does not sync. Store.Sync followed by Directory.Sync makes earlier writes durable, after which
-// the caller may record an Extent in a checkpoint. RemoveBefore may run only once that is durable.
+// Write only copies frames to a buffer, where reads find them. Flushers write a buffer with direct I/O when it
+// is large, or when all buffers together near their limit; at the limit Write waits. Reads of written frames go
+// through the page cache.
+//
+// SyncBatch.Sync followed by Directory.Sync makes earlier writes durable, after which the caller may record an
+// Extent in a checkpoint. RemoveBefore may run only once that is durable.
 //
 // # Concurrency
 //
-// All methods are safe for concurrent use. Reads wait for neither writes nor Sync, and Write does not
-// wait for Sync.
+// All methods are safe for concurrent use. Reads wait for neither writes nor syncs, and Write does not wait for
+// a sync.
 package store

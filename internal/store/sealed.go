@@ -9,7 +9,7 @@ import (
 
 // A sealed index file is a table of sectionCount+1 uint32 file offsets, followed by the sections, each
 // with a checksum. The checksum's seed binds a section to its number, the segment's bounds and the format
-// version, which also verifies the table. A lookup reads one table entry and one section.
+// version, which also verifies the table. A lookup reads one section.
 const (
 	bucketCount       = 256
 	summarySection    = bucketCount
@@ -47,13 +47,22 @@ func encodeSealedIndex(start Position, x *index) []byte {
 
 // readSectionBody returns the verified content of a section, in buffer.
 func (s *segment) readSectionBody(end Position, section int, buffer *scratchBuffer) ([]byte, error) {
-	invalid := func() error { return fmt.Errorf("%s: %w: invalid section %d", s.sealed.path, ErrCorrupt, section) }
-	bounds, err := s.sealed.readAt(buffer.resize(8), uint64(4*section))
-	if err != nil {
-		return nil, err
-	} else if len(bounds) < 8 {
-		return nil, invalid()
+	invalid := func() error {
+		// The file will be rebuilt.
+		s.sectionTable.Store(nil)
+		return fmt.Errorf("%s: %w: invalid section %d", s.sealed.path, ErrCorrupt, section)
 	}
+	table := s.sectionTable.Load()
+	if table == nil {
+		table = new([sectionTableSize]byte)
+		if data, err := s.sealed.readAt(table[:], 0); err != nil {
+			return nil, err
+		} else if len(data) < sectionTableSize {
+			return nil, invalid()
+		}
+		s.sectionTable.Store(table)
+	}
+	bounds := table[4*section:]
 	low, high := uint64(binary.LittleEndian.Uint32(bounds)), uint64(binary.LittleEndian.Uint32(bounds[4:]))
 	// No section exceeds eight bytes per stream byte, which bounds the allocation if the table is damaged.
 	if high < low+checksumSize || high-low > 8*(end.Byte-s.start.Byte)+sectionTableSize {

@@ -13,10 +13,12 @@ type isPast func(Position) bool
 // view is a segment with a copy of its changing fields, for use without the store's mutex.
 type view struct {
 	*segment
-	end         Position
-	isSealed    bool
-	recent      index
-	recentStart Position
+	end             Position
+	isSealed        bool
+	recent          index
+	recentStart     Position
+	isActive        bool
+	truncationCount uint64
 	// marks and flushedEnd are zero unless the segment is active.
 	marks      []Position
 	flushedEnd Position
@@ -47,9 +49,9 @@ func (s *Store) getView(limit Position, past isPast) (view, error) {
 func (s *Store) createView(current *segment, limit Position) view {
 	v := view{
 		segment: current, end: current.end, isSealed: current.isSealed, limit: min(current.end.Byte, limit.Byte),
-		recent: current.recent, recentStart: current.recentStart,
+		recent: current.recent, recentStart: current.recentStart, isActive: current == s.getActive(), truncationCount: s.truncationCount,
 	}
-	if current == s.getActive() {
+	if v.isActive {
 		v.marks, v.flushedEnd = s.marks, s.flushedEnd
 	}
 	return v
@@ -86,6 +88,21 @@ func (s *Store) loadIndex(v view, section int) (*index, error) {
 	return x, s.explainError(err, v)
 }
 
+// loadStarts returns the block starts of v. Those of an unsealed segment may take a scan after a restart, so it
+// keeps them. A partial result is still useful: the caller's scan reports the damage if it matters.
+func (s *Store) loadStarts(v view) []Position {
+	if starts := v.earlierStarts.Load(); starts != nil && v.isActive {
+		return *starts
+	}
+	x, err := s.loadIndex(v, summarySection)
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if err == nil && v.segment == s.getActive() && v.truncationCount == s.truncationCount {
+		v.earlierStarts.Store(&x.starts)
+	}
+	return x.starts
+}
+
 // seek returns the start of the first frame that ends past the target, or limit if there is none. The
 // result is the store's start if that is past the target itself.
 func (s *Store) seek(limit Position, past isPast) (Position, error) {
@@ -98,9 +115,7 @@ func (s *Store) seek(limit Position, past isPast) (Position, error) {
 	}
 	marks := v.marks
 	if len(marks) == 0 || past(marks[0]) {
-		// A partial index is still useful. The scan below reports the damage if it matters.
-		x, _ := s.loadIndex(v, summarySection)
-		marks = x.starts
+		marks = s.loadStarts(v)
 	}
 	from := v.start
 	if i := sort.Search(len(marks), func(i int) bool { return past(marks[i]) }); i > 0 {

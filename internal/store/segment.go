@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/saltmarsh/weir/internal/vfs"
 )
@@ -48,6 +49,9 @@ type segment struct {
 	// recent indexes the frames from recentStart to end, which the block file does not cover.
 	recent      index
 	recentStart Position
+	// sectionTable caches the beginning of the sealed index, and earlierStarts the block starts before Store.marks.
+	sectionTable  atomic.Pointer[[sectionTableSize]byte]
+	earlierStarts atomic.Pointer[[]Position]
 
 	// writeCount counts the writes to the file, and syncedCount those that are durable.
 	writeCount, syncedCount uint64

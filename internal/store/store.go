@@ -37,8 +37,9 @@ type Store struct {
 	// block, and finer ones in the last.
 	marks []Position
 	// flushedEnd is the end of the stream when its buffer was last written out completely.
-	flushedEnd Position
-	isClosed   bool
+	flushedEnd      Position
+	truncationCount uint64
+	isClosed        bool
 }
 
 // Open opens the store called name, given the extent in its latest durable checkpoint. A store without a

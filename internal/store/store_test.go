@@ -142,7 +142,7 @@ func TestTrimRemovesFiles(t *testing.T) {
 	m.requireReads(t, s, Extent{Start: m.positions[100], End: m.getEnd()})
 }
 
-func TestFailedWriteCanBeRepeated(t *testing.T) {
+func TestFailedFlushCanBeRepeated(t *testing.T) {
 	fs, m := vfs.NewMemFS(), newModel(1, 100)
 	_, s := openStore(t, fs, Extent{})
 	var operationCount int

@@ -95,7 +95,9 @@ func (s *Store) Truncate(end Position) error {
 	active, sizeBytes := s.getActive(), end.Byte-s.getActive().start.Byte
 	active.end, active.recent, active.recentStart = end, index{}, end
 	active.isSealed, active.isDamaged, active.lastBlock, active.expectedBytes = false, false, nil, 0
+	active.earlierStarts.Store(nil)
 	active.writeCount++
+	s.truncationCount++
 	s.directory.writeback.addPages(s, -active.buffer.truncate(sizeBytes))
 	writtenBytes := active.buffer.start
 	s.mutex.Unlock()

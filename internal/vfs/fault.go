@@ -16,15 +16,19 @@ import (
 // ErrPowerLoss is the result of every operation on a FaultFS after PowerLoss.
 var ErrPowerLoss = errors.New("injected power loss")
 
-// rateChunkBytes is the unit in which writers share a limited disk rate, so that a large write delays a
-// small one by only one unit.
-const rateChunkBytes = 128 << 10
+// Calls share a limited disk rate in units of 1/rateChunkDivisor s, so that a large call delays a small one by only
+// one unit.
+const (
+	rateChunkDivisor = 500
+	minBurstBytes    = 128 << 10
+)
 
 // Faults lists the disk faults that a FaultFS injects. The zero value injects none.
 type Faults struct {
 	// FsyncDelay is added to every Sync, SyncDirectory and SyncAll.
 	FsyncDelay time.Duration
-	// DiskRate limits the bytes written per second, over all files. Zero means no limit.
+	// DiskRate limits the bytes read and written per second, over all files and as if there were no page cache.
+	// Zero means no limit.
 	DiskRate int64
 	// DiskFull leaves no free space: extending a file fails with ErrNoSpace. Overwrites succeed, and space
 	// that is freed afterwards can be used again.
@@ -34,7 +38,8 @@ type Faults struct {
 // faultSettings is one value of Faults with the state that belongs to it.
 type faultSettings struct {
 	Faults
-	limiter *rate.Limiter
+	limiter    *rate.Limiter
+	chunkBytes int
 	// lifetime ends when the settings are replaced, which ends the delays in progress.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -67,7 +72,8 @@ func (f *FaultFS) SetFaults(faults Faults) {
 	settings.lifetime, settings.cancel = context.WithCancel(context.Background())
 	if faults.DiskRate > 0 {
 		// A burst of 20 ms compensates for sleeps that last too long.
-		settings.limiter = rate.NewLimiter(rate.Limit(faults.DiskRate), max(rateChunkBytes, int(faults.DiskRate/50)))
+		settings.limiter = rate.NewLimiter(rate.Limit(faults.DiskRate), max(minBurstBytes, int(faults.DiskRate/50)))
+		settings.chunkBytes = max(int(faults.DiskRate/rateChunkDivisor), BlockBytes)
 	}
 	if previous := f.settings.Load(); previous == nil || !previous.DiskFull {
 		f.freeBytes.Store(0)
@@ -121,13 +127,14 @@ func (f *FaultFS) runSync(syncInner func() error, markSynced func()) error {
 }
 
 func (f *FaultFS) waitForRate(sizeBytes int) {
-	for ; sizeBytes > 0; sizeBytes -= rateChunkBytes {
+	for sizeBytes > 0 {
 		settings := f.settings.Load()
 		if settings.limiter == nil {
 			return
 		}
 		// The only error is the end of the settings' lifetime.
-		_ = settings.limiter.WaitN(settings.lifetime, min(sizeBytes, rateChunkBytes))
+		_ = settings.limiter.WaitN(settings.lifetime, min(sizeBytes, settings.chunkBytes))
+		sizeBytes -= settings.chunkBytes
 	}
 }
 

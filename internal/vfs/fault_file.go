@@ -16,6 +16,7 @@ type faultFile struct {
 
 func (f *faultFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(buffer, offset)
+	f.fileSystem.waitForRate(count)
 	if f.fileSystem.hasLostPower.Load() {
 		// The read may have seen a partly undone file.
 		return 0, ErrPowerLoss

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -48,6 +49,21 @@ func TestPowerLossUndoesOnlyUnsyncedChanges(t *testing.T) {
 	}, actual)
 }
 
+func TestPowerLossKeepsTheSyncedPartOfAnAppendedBlock(t *testing.T) {
+	directory := t.TempDir()
+	fileSystem, path, blocks := NewFaultFS(OS), filepath.Join(directory, "file"), NewAlignedBuffer(2*BlockBytes)
+	file := openFile(t, fileSystem, path, Create|Direct)
+	copy(blocks, "synced")
+	require.NoError(t, file.AppendBlocks(blocks[:BlockBytes], 0))
+	require.NoError(t, errors.Join(file.Sync(), fileSystem.SyncDirectory(directory)))
+	expected := string(blocks[:BlockBytes])
+	copy(blocks, "synced, then more")
+	require.NoError(t, file.AppendBlocks(blocks, int64(len("synced"))))
+	require.Equal(t, string(blocks), readString(t, OS, path))
+	require.NoError(t, fileSystem.PowerLoss())
+	require.Equal(t, expected, readString(t, OS, path))
+}
+
 func TestSyncCoversOnlyEarlierWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		inner := NewMemFS()
@@ -71,7 +87,7 @@ func TestSyncCoversOnlyEarlierWrites(t *testing.T) {
 	})
 }
 
-func TestDiskRateLimitsWritesUntilCleared(t *testing.T) {
+func TestDiskRateLimitsReadsAndWritesUntilCleared(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem := NewFaultFS(NewMemFS())
 		file, data := openFile(t, fileSystem, "file", Create), string(make([]byte, 4<<20))
@@ -79,6 +95,8 @@ func TestDiskRateLimitsWritesUntilCleared(t *testing.T) {
 		start := time.Now()
 		writeString(t, file, 0, data)
 		require.InDelta(t, 4, time.Since(start).Seconds(), 0.2)
+		readString(t, fileSystem, "file")
+		require.InDelta(t, 8, time.Since(start).Seconds(), 0.2)
 
 		fileSystem.SetFaults(Faults{DiskRate: 1})
 		time.AfterFunc(time.Second, func() { fileSystem.SetFaults(Faults{}) })

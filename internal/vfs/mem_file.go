@@ -101,6 +101,8 @@ func (f *memFile) AppendBlocks(blocks []byte, offset int64) error {
 	return err
 }
 
+func (f *memFile) Prefetch(_, _ int64) {}
+
 func (f *memFile) Close() error {
 	return f.run("", func() error {
 		f.isClosed = true

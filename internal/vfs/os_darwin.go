@@ -10,3 +10,5 @@ func (osFile) syncFileSystem() error { return errors.ErrUnsupported }
 func (f osFile) Allocate(sizeBytes int64) error { return f.extend(sizeBytes) }
 
 func requestHugePages([]byte) {}
+
+func (osFile) Prefetch(_, _ int64) {}

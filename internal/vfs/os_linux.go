@@ -39,3 +39,7 @@ func requestHugePages(buffer []byte) {
 		_ = unix.Madvise(buffer, advice)
 	}
 }
+
+func (f osFile) Prefetch(offset, lengthBytes int64) {
+	_ = f.callSystem("fadvise", func(fd int) error { return unix.Fadvise(fd, offset, lengthBytes, unix.FADV_WILLNEED) })
+}

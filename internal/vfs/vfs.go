@@ -100,6 +100,8 @@ type File interface {
 	// AppendBlocks writes blocks at offset rounded down to BlockBytes. It declares that the file has the bytes
 	// before offset already, and that its bytes from offset on are no longer needed.
 	AppendBlocks(blocks []byte, offset int64) error
+	// Prefetch starts reading a range into the page cache without waiting. It guarantees nothing.
+	Prefetch(offset, lengthBytes int64)
 }
 
 // ReadFile returns the contents of the file at path.

@@ -1,0 +1,145 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/vfs"
+)
+
+// maxPrefetchedFrames bounds the disk reads that one lookup has in flight.
+const maxPrefetchedFrames = 32
+
+// keySearch gathers the records with one key. It prefetches the frames that the indexes name and reads them later,
+// so that the disk works on them while the search goes through the indexes of older segments.
+type keySearch struct {
+	collector
+	store   *Store
+	key     []byte
+	pending []frameLocation
+}
+
+type frameLocation struct {
+	view       *view
+	fileOffset uint64
+}
+
+// searchSegment adds the frames of v that have the key's hash, newest first.
+func (k *keySearch) searchSegment(v view) (needsMore bool, err error) {
+	keyHash := hashKey(k.key)
+	keys, err := k.store.loadKeys(v, keyHash)
+	if err != nil {
+		return false, err
+	}
+	keys = slices.DeleteFunc(keys, func(entry keyEntry) bool {
+		return entry.keyHash() != keyHash || v.start.Byte+entry.fileOffset() >= v.limit
+	})
+	if len(keys) == 0 {
+		return true, nil
+	}
+	matched := new(v)
+	// A frame with several records of one key has several equal entries.
+	for _, entry := range slices.Backward(slices.Compact(keys)) {
+		if err != nil || k.isFull {
+			break
+		}
+		k.pending = append(k.pending, frameLocation{matched, entry.fileOffset()})
+		if len(k.pending) >= min(k.MaxRecords-len(k.records), maxPrefetchedFrames) {
+			err = k.readPending()
+			continue
+		}
+		// An error is reported by the read.
+		_ = v.data.use(vfs.ReadWrite, func(handle vfs.File) error {
+			handle.Prefetch(int64(entry.fileOffset()), minReadBytes)
+			return nil
+		})
+	}
+	return !k.isFull, err
+}
+
+func (k *keySearch) readPending() (err error) {
+	for _, location := range k.pending {
+		if err == nil && !k.isFull {
+			err = k.store.explainError(location.view.collectKey(&k.collector, k.key, location.fileOffset), *location.view)
+		}
+	}
+	k.pending = k.pending[:0]
+	return err
+}
+
+// LookupKey returns the records below limit that have key, newest first.
+func (s *Store) LookupKey(key []byte, query Query, limit Position) ([]record.Stored, error) {
+	if len(key) == 0 || query.Until <= query.From {
+		return nil, nil
+	}
+	if query.Until < limit.Offset {
+		// Start at the end of the frame that holds the last selected offset.
+		start, err := s.SeekOffset(query.Until-1, limit)
+		if err != nil {
+			return nil, err
+		}
+		if limit, err = s.findFrameEnd(start, limit); err != nil {
+			return nil, err
+		}
+	}
+	search := keySearch{collector: collector{Query: query}, store: s, key: key}
+	searchErr := s.visitSegments(query.From, limit, search.searchSegment)
+	// The pending frames may fill the result before the segment at which the search failed.
+	if err := search.readPending(); err != nil {
+		return nil, err
+	} else if searchErr != nil && !search.isFull {
+		return nil, searchErr
+	}
+	return search.records, nil
+}
+
+// loadKeys returns key entries of v in stream order, among them all that have keyHash.
+func (s *Store) loadKeys(v view, keyHash uint32) ([]keyEntry, error) {
+	if v.isSealed {
+		if keys, err := v.findKeys(v.end, keyHash); err == nil {
+			return keys, nil
+		}
+	}
+	x, err := s.loadIndex(v, getBucket(keyHash))
+	return x.keys, err
+}
+
+func (s *Store) findFrameEnd(start, limit Position) (Position, error) {
+	v, err := s.getViewAt(start, limit)
+	if err != nil {
+		return start, err
+	}
+	end, err := v.scan(start, v.limit, func(p Position, _ frame) bool { return p == start })
+	return end, s.explainError(err, v)
+}
+
+// collectKey adds the records with key in the frame at fileOffset, newest first.
+func (v view) collectKey(result *collector, key []byte, fileOffset uint64) error {
+	available := v.limit - v.start.Byte - fileOffset
+	buffer := acquireScratchBuffer()
+	defer buffer.release()
+	data, err := v.readAt(buffer.resize(min(minReadBytes, available)), fileOffset)
+	size := getFrameSize(data)
+	if err == nil && size > uint64(len(data)) && size <= available {
+		data, err = v.readAt(buffer.resize(size), fileOffset)
+	}
+	if err != nil {
+		return err
+	}
+	f := frame(data[:min(size, uint64(len(data)))])
+	if uint64(len(f)) < size || f.verifyChecksum() != nil || f.offset() < v.start.Offset || f.offset() >= v.end.Offset {
+		return fmt.Errorf("%s: %w: invalid frame at file offset %d", v.data.path, ErrCorrupt, fileOffset)
+	}
+	var matches []record.Stored
+	// The copy outlives buffer.
+	err = f.visitRecords(key, func(r record.Stored) {
+		decoded, _ := record.DecodeBatch(record.Append(nil, r.Record))
+		r.Record = decoded[0]
+		matches = append(matches, r)
+	})
+	for _, match := range slices.Backward(matches) {
+		result.add(match)
+	}
+	return err
+}
