@@ -52,6 +52,20 @@ func (b *writeBuffer) copyTo(destination []byte, offset uint64) {
 	}
 }
 
+// fillBlocks copies the first bytes to staging, which begins at the block that holds start, pads them with zeros
+// and returns their end.
+func (b *writeBuffer) fillBlocks(staging [][]byte) uint64 {
+	offset := b.start
+	for _, blocks := range staging {
+		blocks = blocks[offset-alignDown(offset):]
+		count := min(uint64(len(blocks)), b.end-offset)
+		b.copyTo(blocks[:count], offset)
+		clear(blocks[count:])
+		offset += count
+	}
+	return offset
+}
+
 // releaseBefore drops the bytes before offset and returns the number of pages that it freed.
 func (b *writeBuffer) releaseBefore(offset uint64) (pageCount int) {
 	if b.start, pageCount = offset, len(b.pages); !b.isEmpty() {

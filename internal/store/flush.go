@@ -55,24 +55,22 @@ func (s *Store) writeRequest(pending *segment) error {
 	if buffer.start == 0 {
 		s.directory.spares.reuse(pending.data.path, pending.expectedBytes)
 	}
-	staging := s.directory.staging.acquire()
-	defer s.directory.staging.release(staging)
-	low := buffer.start &^ (vfs.BlockBytes - 1)
-	high := min(buffer.end, low+uint64(len(staging)))
+	low, high := alignDown(buffer.start), buffer.end
 	if !s.directory.writeback.isBehind(s) {
 		high = min(high, low+minRequestBytes)
 	}
-	blocks := staging[:(high-low+vfs.BlockBytes-1)&^(vfs.BlockBytes-1)]
-	if err := pending.loadLastBlock(blocks[:buffer.start-low], low); err != nil {
+	staging := s.directory.staging.acquire(alignUp(high - low))
+	defer s.directory.staging.release(staging)
+	if err := pending.loadLastBlock(staging[0][:buffer.start-low], low); err != nil {
 		return err
 	}
-	buffer.copyTo(blocks[buffer.start-low:high-low], buffer.start)
-	clear(blocks[high-low:])
-	err := pending.direct.use(vfs.Create, func(handle vfs.File) error { return handle.AppendBlocks(blocks, int64(buffer.start)) })
+	high = buffer.fillBlocks(staging)
+	err := pending.direct.use(vfs.Create, func(handle vfs.File) error { return handle.AppendBlocks(staging, int64(buffer.start)) })
 	if err != nil {
 		return err
 	}
-	pending.lastBlock = append(pending.lastBlock[:0], blocks[(high-low)&^(vfs.BlockBytes-1):high-low]...)
+	last := staging[len(staging)-1]
+	pending.lastBlock = append(pending.lastBlock[:0], last[len(last)-vfs.BlockBytes:][:high-alignDown(high)]...)
 	if buffer.start == 0 {
 		s.directory.isDirty.Store(true)
 	}

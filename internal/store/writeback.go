@@ -13,8 +13,10 @@ import (
 const (
 	// flushBytes is the size from which a store's buffer is written although memory is free.
 	flushBytes = 1 << 20
-	// maxStoreBufferBytes makes the writer of one store wait. It bounds what a killed snapshot receiver loses.
-	maxStoreBufferBytes = 4 << 20
+	// behindBytes is the size of a store's buffer from which the disk does not keep up with it.
+	behindBytes = 2 * flushBytes
+	// maxStoreBufferBytes makes the writer of one store wait, so that it cannot take the whole budget.
+	maxStoreBufferBytes = 16 << 20
 	// minRequestBytes is the size of a write while the disk keeps up. A WAL write may queue behind it.
 	minRequestBytes = 256 << 10
 	// maxFlushers is the number of writes in flight when the budget is used up.
@@ -67,7 +69,7 @@ func (w *writeback) getFlusherLimit() int {
 
 // isBehind reports whether the disk falls behind. Writes then grow, because large ones cost less per byte.
 func (w *writeback) isBehind(s *Store) bool {
-	return s.BufferedBytes() >= maxStoreBufferBytes/2 || w.getFlusherLimit() > 1
+	return s.BufferedBytes() >= behindBytes || w.getFlusherLimit() > 1
 }
 
 // addPages accounts for pages that s has allocated or, if pageCount is negative, freed.
@@ -104,7 +106,7 @@ func (w *writeback) schedule(s *Store, minBytes int64) {
 		state.isRequested, w.requested = true, append(w.requested, s)
 	}
 	flusherLimit := w.getFlusherLimit()
-	if s.writebackState.sizeBytes.Load() >= maxStoreBufferBytes/2 {
+	if s.writebackState.sizeBytes.Load() >= behindBytes {
 		flusherLimit = maxFlushers
 	}
 	if w.flusherCount < flusherLimit && w.err == nil {

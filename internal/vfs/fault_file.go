@@ -63,14 +63,17 @@ func (f *faultFile) WriteAt(buffer []byte, offset int64) (count int, err error) 
 	return count, err
 }
 
-func (f *faultFile) AppendBlocks(blocks []byte, offset int64) error {
-	end := alignDown(offset) + int64(len(blocks))
+func (f *faultFile) AppendBlocks(buffers [][]byte, offset int64) error {
+	end := alignDown(offset)
+	for _, buffer := range buffers {
+		end += int64(len(buffer))
+	}
 	f.fileSystem.waitForRate(int(end - offset))
 	return f.runChange(func(currentBytes int64) int64 { return max(currentBytes, end) }, func() error {
 		if offset < f.state.sizeBytes {
 			f.state.overwrites = append(f.state.overwrites, overwrite{offset: offset, sizeBytes: int(min(end, f.state.sizeBytes) - offset)})
 		}
-		return f.File.AppendBlocks(blocks, offset)
+		return f.File.AppendBlocks(buffers, offset)
 	})
 }
 

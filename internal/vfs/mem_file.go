@@ -96,9 +96,15 @@ func (f *memFile) Sync() error {
 	})
 }
 
-func (f *memFile) AppendBlocks(blocks []byte, offset int64) error {
-	_, err := f.WriteAt(blocks, alignDown(offset))
-	return err
+func (f *memFile) AppendBlocks(buffers [][]byte, offset int64) error {
+	offset = alignDown(offset)
+	for _, buffer := range buffers {
+		if _, err := f.WriteAt(buffer, offset); err != nil {
+			return err
+		}
+		offset += int64(len(buffer))
+	}
+	return nil
 }
 
 func (f *memFile) Prefetch(_, _ int64) {}

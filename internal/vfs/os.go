@@ -121,9 +121,24 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-func (f osFile) AppendBlocks(blocks []byte, offset int64) error {
-	_, err := f.WriteAt(blocks, alignDown(offset))
-	return err
+func (f osFile) AppendBlocks(buffers [][]byte, offset int64) error {
+	offset = alignDown(offset)
+	return f.callSystem("pwritev", func(fd int) error {
+		for len(buffers) > 0 {
+			count, err := unix.Pwritev(fd, buffers, offset)
+			if err != nil {
+				return err
+			}
+			offset += int64(count)
+			for len(buffers) > 0 && count >= len(buffers[0]) {
+				count, buffers = count-len(buffers[0]), buffers[1:]
+			}
+			if count > 0 {
+				buffers = append([][]byte{buffers[0][count:]}, buffers[1:]...)
+			}
+		}
+		return nil
+	})
 }
 
 // extend lengthens the file to sizeBytes without reserving space.

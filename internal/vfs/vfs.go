@@ -97,9 +97,9 @@ type File interface {
 	Allocate(sizeBytes int64) error
 	// Sync makes the contents and length durable (fdatasync), including writes through other handles.
 	Sync() error
-	// AppendBlocks writes blocks at offset rounded down to BlockBytes. It declares that the file has the bytes
-	// before offset already, and that its bytes from offset on are no longer needed.
-	AppendBlocks(blocks []byte, offset int64) error
+	// AppendBlocks writes the concatenation of buffers at offset rounded down to BlockBytes. It declares that the
+	// file has the bytes before offset already, and that its bytes from offset on are no longer needed.
+	AppendBlocks(buffers [][]byte, offset int64) error
 	// Prefetch starts reading a range into the page cache without waiting. It guarantees nothing.
 	Prefetch(offset, lengthBytes int64)
 }
