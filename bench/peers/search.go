@@ -14,8 +14,6 @@ const (
 	maxRSSBytes      = 1 << 30
 	// saturationRatio is the share of the offered rate below which goodput ends the search for the peak.
 	saturationRatio = 0.9
-	// minSearchRate ends a descending search.
-	minSearchRate = 100
 	// The strides are in units of rateIndex.
 	holdSearchStride, searchStride = 4, 2
 	// A backlog is flat if its late maximum is at most backlogTolerance times its early one, plus the bytes that
@@ -29,7 +27,7 @@ var preferredNumbers = [...]int{
 	315, 335, 355, 375, 400, 425, 450, 475, 500, 530, 560, 600, 630, 670, 710, 750, 800, 850, 900, 950,
 }
 
-// rateIndex numbers the preferred numbers from minSearchRate upwards, through all decades.
+// rateIndex numbers the preferred numbers from 100 upwards, through all decades.
 type rateIndex int
 
 // findRateIndex returns the index of the lowest rate that is at least rate.
