@@ -14,10 +14,14 @@ import (
 const (
 	// maxWindow bounds the pipelined appends of one log. The log remembers the results of 16,384.
 	maxWindow = 8192
+	// A queue of up to minRefusedWindows times maxWindow is taken for a burst or a stall, not for overload.
+	minRefusedWindows = 4
 	// timerResolution bounds how often a producer scans its queue for expired appends.
 	timerResolution = 5 * time.Millisecond
 	never           = time.Duration(math.MaxInt64)
 )
+
+var errQueueTooLong = fmt.Errorf("%w: appends to the log arrive faster than it acknowledges them", ErrBusy)
 
 // producer sends the appends of one log in order, and retries them.
 //
@@ -52,6 +56,8 @@ type producer struct {
 	resumeTime  time.Duration
 	// window limits inFlightCount. It halves when the log is busy and grows by one with each success.
 	window int
+	// roundTripTime is how long the latest acknowledged append was in flight.
+	roundTripTime time.Duration
 	// probing limits inFlightCount to one until a node has proved to be the leader.
 	probing bool
 	// followedRedirect means that the last failed round ended with a redirect, and this one began without a backoff.
@@ -97,11 +103,20 @@ func (p *producer) submitAppend(pending *pendingAppend) {
 	case clientBytes >= limitBytes || logBytes > limitBytes/2:
 		err := fmt.Errorf("%w: the client's buffer of %d bytes holds %d, %d of them for log %q", ErrBusy, limitBytes, clientBytes, logBytes, p.route.log)
 		p.completeAppend(pending, stateWithdrawn, AppendResult{}, err)
+	case p.isQueueTooLong(pending):
+		p.completeAppend(pending, stateWithdrawn, AppendResult{}, errQueueTooLong)
 	default:
 		p.queue = append(p.queue, pending)
 		p.scheduleTimer(pending.deadline, pending.submitTime)
 		p.advance(pending.submitTime)
 	}
+}
+
+// isQueueTooLong reports whether pending would be sent near its deadline, at one full window per round trip. A queue
+// that grows further sends every append too late to be answered.
+func (p *producer) isQueueTooLong(pending *pendingAppend) bool {
+	windowCount := len(p.queue) / maxWindow
+	return windowCount >= minRefusedWindows && pending.isNearDeadline(pending.submitTime+time.Duration(windowCount)*p.roundTripTime)
 }
 
 // completeAppend moves pending to state, and reports the outcome if the application still waits for it.

@@ -27,6 +27,7 @@ func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult) {
 	isCurrent := pending.inFlight && sent.number == pending.attemptCount
 	switch {
 	case failure == nil:
+		p.roundTripTime = now - pending.sendTime
 		p.decideAppend(pending, AppendResult{Offset: result.Offset, Duplicate: result.Duplicate}, nil)
 	case failure.Code == weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED, failure.Code == weirv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_CONFLICT:
 		p.decideAppend(pending, AppendResult{}, convertFailure(failure))
