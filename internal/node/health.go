@@ -132,7 +132,9 @@ type Health struct {
 	// AppendP99 covers the appends that this node's leaders committed in the last one to two seconds.
 	FsyncDelay, ApplyDelay, AppendP99                      time.Duration
 	BacklogBytes, DiskFreeBytes, WALBytes, EntryCacheBytes uint64
-	SuspectedNodes                                         []ids.NodeID
+	// Overloaded means that the node refuses appends because its commits are queueing.
+	Overloaded     bool
+	SuspectedNodes []ids.NodeID
 }
 
 // Health returns the node's current health.
@@ -141,6 +143,7 @@ func (n *Node) Health() Health {
 	health := Health{
 		FsyncDelay:      measured.FsyncDelay,
 		ApplyDelay:      measured.ApplyDelay,
+		Overloaded:      n.gate.isOverloaded(n.now()),
 		AppendP99:       n.computeAppendP99(),
 		BacklogBytes:    uint64(n.pool.Backlog().Bytes),
 		DiskFreeBytes:   uint64(measured.DiskFreeBytes),
