@@ -100,22 +100,16 @@ func (r *run) prepareLogs(ctx context.Context) error {
 			}
 		}
 	}
-	groups := make([]string, len(names))
-	copy(groups, r.config.Groups)
 	// The read also waits for the log's leader, and makes the client learn its route.
 	err := r.forEachLog(ctx, prepareConcurrency, func(ctx context.Context, index int) error {
 		page, err := readPage(ctx, r.client, names[index], client.Position{}, 1)
 		r.logs[index].startOffset = page.EndOffset
-		if err == nil && r.config.isGroupedByPlacement() {
-			groups[index], err = r.findGroup(ctx, names[index])
-		}
 		return err
 	})
-	r.groupNames = slices.Compact(slices.Sorted(slices.Values(groups)))
-	for index, group := range groups {
-		r.logs[index].groupIndex, _ = slices.BinarySearch(r.groupNames, group)
+	if err != nil {
+		return err
 	}
-	return err
+	return r.assignGroups(ctx)
 }
 
 // createLogs ignores a missing admin right, because the logs may exist already.

@@ -7,13 +7,13 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 const (
@@ -21,8 +21,10 @@ const (
 	maxResponseBytes = 256 << 20
 	// A fixed flow-control window turns off gRPC's bandwidth probing, which adds a ping to most forwarded calls.
 	windowBytes = 4 << 20
-	// maxConcurrentCalls bounds a call to many nodes.
-	maxConcurrentCalls = 256
+	// A call to many nodes starts callsPerBurst calls every burstInterval. Starting all at once would stall the
+	// caller's own logs, and time out calls to healthy nodes. A limit on concurrency would let dead nodes delay the rest.
+	callsPerBurst = 16
+	burstInterval = 16 * time.Millisecond
 	// idleTimeout closes the connections that a join or a call to every node has left behind.
 	idleTimeout = 30 * time.Second
 )
@@ -107,10 +109,12 @@ func CallNodes[Result any](ctx context.Context, nodes []ids.NodeID, timeout time
 ) (map[ids.NodeID]Result, map[ids.NodeID]error) {
 	results, errs := map[ids.NodeID]Result{}, map[ids.NodeID]error{}
 	var mutex sync.Mutex
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentCalls)
-	for _, id := range nodes {
-		group.Go(func() error {
+	var group sync.WaitGroup
+	for index, id := range nodes {
+		if index > 0 && index%callsPerBurst == 0 {
+			pace.Wait(ctx, burstInterval)
+		}
+		group.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			result, err := call(ctx, id)
@@ -121,10 +125,9 @@ func CallNodes[Result any](ctx context.Context, nodes []ids.NodeID, timeout time
 			} else {
 				results[id] = result
 			}
-			return nil
 		})
 	}
-	_ = group.Wait()
+	group.Wait()
 	return results, errs
 }
 

@@ -20,9 +20,7 @@ const (
 	movingRoundInterval = 100 * time.Millisecond
 	// minRoundInterval limits the rounds that catalog changes start.
 	minRoundInterval = 20 * time.Millisecond
-	// The controller shares its node with logs. To keep to about a fifth of a core, it pauses after a round
-	// for pausePerNode per call that it made, and planningPauseFactor times the duration of the planning.
-	pausePerNode        = time.Millisecond
+	// The controller shares its node with logs, so after a round it pauses for this multiple of the planning time.
 	planningPauseFactor = 4
 )
 
@@ -48,7 +46,7 @@ func (s *session) runController(ctx context.Context) error {
 			planningTime := time.Since(start) - now
 			s.metrics.roundCount.Inc()
 			s.metrics.planningSeconds.Add(planningTime.Seconds())
-			pause = max(pause, time.Duration(len(reports))*pausePerNode+planningPauseFactor*planningTime)
+			pause = max(pause, planningPauseFactor*planningTime)
 			s.executePlan(ctx, state, &plan)
 			if plan.Moving {
 				interval = movingRoundInterval
