@@ -52,8 +52,10 @@ func (s *Store) writeRequest(pending *segment) error {
 	s.mutex.RLock()
 	buffer, end := pending.buffer, pending.end
 	s.mutex.RUnlock()
-	if buffer.start == 0 {
+	if pending.expectedBytes > 0 {
+		// Only the first attempt may replace the file, because even a failed write leaves a handle open.
 		s.directory.spares.reuse(pending.data.path, pending.expectedBytes)
+		pending.expectedBytes = 0
 	}
 	low, high := alignDown(buffer.start), buffer.end
 	if !s.directory.writeback.isBehind(s) {

@@ -44,7 +44,7 @@ type segment struct {
 	buffer writeBuffer
 	// lastBlock is empty, or a copy of the frames' bytes in the file's last, incomplete block. Store.flushMutex guards it.
 	lastBlock []byte
-	// expectedBytes selects a spare file. It is zero for a segment that must not get one.
+	// expectedBytes selects a spare file. It is zero for a segment that must not get one. Store.flushMutex guards it.
 	expectedBytes uint64
 	// recent indexes the frames from recentStart to end, which the block file does not cover.
 	recent      index

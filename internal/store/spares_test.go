@@ -98,3 +98,25 @@ func TestLookupNeverReturnsFrameOfReusedFile(t *testing.T) {
 	_, err := stores[0].LookupKey([]byte("key"), Query{From: 1, Until: math.MaxUint64, MaxRecords: 1, MaxBytes: 1 << 20}, limit)
 	require.ErrorIs(t, err, ErrTrimmed)
 }
+
+func TestRepeatedFirstWriteKeepsItsFile(t *testing.T) {
+	fs, m := vfs.NewMemFS(), newModel(1, 40)
+	_, stores := openStores(t, Options{FS: fs, BufferBytes: 1 << 20}, 2)
+	for _, s := range stores {
+		m.writeFrames(t, s, 0, 20)
+		trimEverything(t, s)
+	}
+	m.writeFrames(t, stores[0], 20, 40)
+	fs.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OpWrite {
+			return vfs.ErrNoSpace
+		}
+		return nil
+	})
+	require.ErrorIs(t, stores[0].Flush(), vfs.ErrNoSpace)
+	fs.SetHook(nil)
+	syncStores(t, stores[0])
+	extent := stores[0].Extent()
+	_, stores = openStores(t, Options{FS: fs.CrashClone(nil)}, 1, extent)
+	m.requireReads(t, stores[0], extent)
+}
