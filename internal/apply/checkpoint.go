@@ -71,6 +71,15 @@ func (e *Engine) RequestCheckpoint(id ids.LogID) {
 	})
 }
 
+// RequestPriorityCheckpoint is RequestCheckpoint for a log that needs its credit back soon. The checkpoint is
+// scheduled like a large one, whatever its size.
+func (e *Engine) RequestPriorityCheckpoint(id ids.LogID) {
+	e.updateLog(id, func(log *appliedLog) {
+		log.needsCheckpoint, log.hasPriority = true, true
+		e.scheduleCheckpoint(log)
+	})
+}
+
 func (l *appliedLog) canCheckpoint() bool {
 	return l.needsCheckpoint && !l.isSuspended && !l.isCheckpointing && !l.isDeleted
 }
@@ -81,7 +90,7 @@ func (e *Engine) scheduleCheckpoint(log *appliedLog) {
 		return
 	}
 	log.isInSyncQueue = true
-	if log.dirtyBytes+log.importedBytes-log.syncedImportBytes >= largeCheckpointBytes {
+	if log.hasPriority || log.dirtyBytes+log.importedBytes-log.syncedImportBytes >= largeCheckpointBytes {
 		e.syncQueues.large.push(log)
 	} else {
 		e.syncQueues.small.push(log)
@@ -137,7 +146,7 @@ func (e *Engine) takeCheckpointJobs() (jobs []*checkpointJob, isUrgent bool) {
 			}
 			if log.isInSyncQueue = false; log.canCheckpoint() {
 				jobs = append(jobs, &checkpointJob{log: log, durableIndex: log.durableIndex, importedBytes: log.importedBytes})
-				log.needsCheckpoint, log.isCheckpointing = false, true
+				log.needsCheckpoint, log.hasPriority, log.isCheckpointing = false, false, true
 				e.setDirtyBytes(log, 0)
 			}
 		}

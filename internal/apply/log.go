@@ -59,7 +59,7 @@ type appliedLog struct {
 	// isOpening, isApplying and isCheckpointing mean that a goroutine is working on the log.
 	isOpening, isApplying, isCheckpointing bool
 	isInApplyQueue, isInSyncQueue          bool
-	needsCheckpoint                        bool
+	needsCheckpoint, hasPriority           bool
 	tasks                                  []task
 	durableIndex                           uint64
 	// dirtyBytes estimates the backlog that the next checkpoint frees.

@@ -103,7 +103,13 @@ func (h *hostedReplica) ReleaseEntries(index uint64) { h.shard.node.wal.Release(
 
 func (h *hostedReplica) Apply(task replica.ApplyTask) { h.shard.node.engine.Submit(h.log, task) }
 
-func (h *hostedReplica) RequestCheckpoint() { h.shard.node.engine.RequestCheckpoint(h.log) }
+func (h *hostedReplica) RequestCheckpoint(hasPriority bool) {
+	if engine := h.shard.node.engine; hasPriority {
+		engine.RequestPriorityCheckpoint(h.log)
+	} else {
+		engine.RequestCheckpoint(h.log)
+	}
+}
 
 func (h *hostedReplica) FinishInstall(accepted bool) {
 	h.shard.node.engine.FinishInstall(h.log, accepted)

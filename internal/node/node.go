@@ -259,7 +259,7 @@ func (n *Node) handleGroupCommit(duration time.Duration, _ int) {
 func (n *Node) requestCheckpoints(logs []ids.LogID) {
 	for _, log := range logs {
 		if hosted := n.findReplica(log); hosted != nil {
-			hosted.RequestCheckpoint()
+			hosted.RequestCheckpoint(false)
 		}
 	}
 }

@@ -149,9 +149,10 @@ func (r *Replica) maybeRequestCheckpoint(now time.Duration) {
 		interval = min(interval, starvedCheckpointInterval)
 	}
 	dirty := r.getClientSize(a.checkpointIndex, a.appliedIndex)
-	if dirty.PercentOf(r.limits.ReplicaBacklog) >= 100/checkpointDivisor || r.isDue(now, a.dirtyTime+interval) {
+	hasPriority := dirty.PercentOf(r.limits.ReplicaBacklog) >= 100/checkpointDivisor
+	if hasPriority || r.isDue(now, a.dirtyTime+interval) {
 		a.isCheckpointRequested = true
-		r.host.RequestCheckpoint()
+		r.host.RequestCheckpoint(hasPriority)
 	}
 }
 

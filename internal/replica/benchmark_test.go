@@ -94,7 +94,9 @@ func (m *benchmarkMember) Apply(task ApplyTask) {
 	m.node.applying = append(m.node.applying, m)
 }
 
-func (m *benchmarkMember) RequestCheckpoint() { m.node.checkpointing = append(m.node.checkpointing, m) }
+func (m *benchmarkMember) RequestCheckpoint(bool) {
+	m.node.checkpointing = append(m.node.checkpointing, m)
+}
 
 func (m *benchmarkMember) CompleteAppend(_ Token, result AppendResult) {
 	if result.Result.Outcome != sequencer.OutcomeStored {

@@ -45,7 +45,8 @@ type Host interface {
 	// OnApplied, after which the replica reuses task.Entries. A replica has at most one task in flight.
 	Apply(task ApplyTask)
 	// RequestCheckpoint asks for a durable checkpoint of the applied index. OnCheckpoint must follow.
-	RequestCheckpoint()
+	// hasPriority means that the replica needs the credit soon.
+	RequestCheckpoint(hasPriority bool)
 
 	// StartRecovery starts a snapshot transfer, or updates the parameters of the running one. The transfer
 	// ends with OnSnapshotReady; the replica calls StartRecovery again if it needs another one.

@@ -212,7 +212,7 @@ func (m *testMember) createCheckpoint() Checkpoint {
 	return checkpoint
 }
 
-func (m *testMember) RequestCheckpoint() {
+func (m *testMember) RequestCheckpoint(bool) {
 	checkpoint := m.createCheckpoint()
 	m.deliver(2*m.node.fsyncDelay, func(r *Replica) {
 		if checkpoint.Index > m.checkpoint.Index {

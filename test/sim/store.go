@@ -90,7 +90,7 @@ func (h *host) applyEntry(entry *replica.CommittedEntry) {
 	h.store.applied.Index, h.store.applied.Term = stored.Index, stored.Term
 }
 
-func (h *host) RequestCheckpoint() {
+func (h *host) RequestCheckpoint(bool) {
 	h.scheduleStoreWork(h.drawDuration(h.fsyncDelay), func() {
 		checkpoint := h.captureCheckpoint()
 		h.store.isCheckpointing = true
