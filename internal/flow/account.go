@@ -23,7 +23,8 @@ const (
 
 // Account is one replica's share of a Pool. It is not safe for concurrent use.
 type Account struct {
-	pool *Pool
+	pool   *Pool
+	ledger *Ledger
 	// isExempt lifts the node's limits and leaves only the replica's own.
 	isExempt  bool
 	hasSlot   bool
@@ -36,6 +37,9 @@ type Account struct {
 // NewAccount returns an empty account. An exempt account is never refused for the node's sake, not even on
 // a full disk: the catalog needs that to commit the deletes that free space.
 func (p *Pool) NewAccount(isExempt bool) Account { return Account{pool: p, isExempt: isExempt} }
+
+// SetLedger makes the account's changes reach the pool through ledger, which may be nil.
+func (a *Account) SetLedger(ledger *Ledger) { a.ledger = ledger }
 
 // Close returns everything that the account holds.
 func (a *Account) Close() {
@@ -61,7 +65,7 @@ func (a *Account) SetBacklog(backlog Amount) {
 	delta := backlog.Subtract(a.backlog)
 	a.backlog = backlog
 	a.guarantee = a.guarantee.Subtract(delta.Max(Amount{})).Max(Amount{})
-	a.pool.backlog.add(delta)
+	a.ledger.addBacklog(a.pool, delta)
 	raiseTo(&a.pool.peak.bytes, backlog.Bytes)
 	raiseTo(&a.pool.peak.entries, backlog.Entries)
 }
@@ -86,7 +90,7 @@ func (a *Account) Used(resource Resource) int64 { return a.used[resource] }
 // SetUsed records the replica's use of resource.
 func (a *Account) SetUsed(resource Resource, bytes int64) {
 	if delta := bytes - a.used[resource]; delta != 0 {
-		a.pool.used[resource].Add(delta)
+		a.ledger.addUsed(a.pool, resource, delta)
 		a.used[resource] = bytes
 	}
 }
@@ -96,7 +100,7 @@ func (a *Account) AvailableBytes(resource Resource) int64 {
 	if a.isExempt {
 		return a.pool.budgets[resource] - a.used[resource]
 	}
-	free := a.pool.budgets[resource] - a.pool.used[resource].Load()
+	free := a.pool.budgets[resource] - a.ledger.getUsedBytes(a.pool, resource)
 	return min(free, thresholdFactors[resource]*free-a.used[resource])
 }
 
@@ -154,7 +158,9 @@ func (a *Account) ReleaseReserve() {
 	}
 }
 
-func (a *Account) getFree(limit Amount) Amount { return limit.Subtract(a.pool.Backlog()).Max(Amount{}) }
+func (a *Account) getFree(limit Amount) Amount {
+	return limit.Subtract(a.ledger.getBacklog(a.pool)).Max(Amount{})
+}
 
 // limitCredit applies the limits that nothing overrides.
 func (a *Account) limitCredit(credit Amount) Amount {

@@ -111,9 +111,10 @@ func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 }
 
 func (n *Node) buildReplicaConfig(spec ReplicaSpec) (replica.Config, error) {
+	s := n.findShard(spec.Log)
 	config := replica.Config{
 		Log: spec.Log, ID: spec.Replica, Settings: convertSettings(spec.Settings),
-		Pool: n.pool, Cache: n.findShard(spec.Log).cache, Scratch: &n.findShard(spec.Log).scratch, Seed: rand.Uint64(),
+		Pool: n.pool, Cache: s.cache, Ledger: &s.ledger, Scratch: &s.scratch, Seed: rand.Uint64(),
 		Checkpoint: replica.Checkpoint{Configuration: raft.Configuration{Voters: slices.Clone(spec.InitialVoters)}},
 	}
 	state := n.recovered[spec.Log]

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/entrycache"
+	"github.com/saltmarsh/weir/internal/flow"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/raft"
 	"github.com/saltmarsh/weir/internal/replica"
@@ -26,6 +27,7 @@ type shard struct {
 	due, targets []*hostedReplica
 	timers       timerQueue
 	scratch      raft.Scratch
+	ledger       flow.Ledger
 
 	// now, wallClock, health and output are those of the running iteration.
 	now       time.Duration
@@ -94,6 +96,7 @@ func (s *shard) processInputs(out *output) {
 	}
 	s.tickReplicas()
 	s.flushReplicas()
+	s.ledger.Publish(s.node.pool)
 	if len(s.answered) > 0 {
 		s.node.gate.release(s.now, s.wallClock, s.answered...)
 		s.answered = s.answered[:0]

@@ -32,9 +32,10 @@ type Config struct {
 	Log      ids.LogID
 	ID       ids.ReplicaID
 	Settings Settings
-	// Pool is shared by the node, and Cache and the optional Scratch by the replicas that one goroutine drives.
+	// Pool is shared by the node, and Cache and the optional Ledger and Scratch by the replicas that one goroutine drives.
 	Pool    *flow.Pool
 	Cache   *entrycache.Cache
+	Ledger  *flow.Ledger
 	Scratch *raft.Scratch
 	// Seed drives the randomized timeouts.
 	Seed uint64
@@ -102,6 +103,7 @@ func New(config Config, host Host) (*Replica, error) {
 		state:   *state, sequencedIndex: index, deadline: NoDeadline,
 		apply: applyState{appliedIndex: index, appliedOffset: state.NextOffset(), checkpointIndex: index, compactedIndex: index, checkpointJitter: uint8(config.Seed)},
 	}
+	r.account.SetLedger(config.Ledger)
 	r.cache = config.Cache.NewMember((*coreHost)(r))
 	r.SetSettings(config.Settings)
 	options := config.RaftOptions

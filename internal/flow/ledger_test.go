@@ -1,0 +1,34 @@
+package flow
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func TestLedgerGivesTheSameCreditAndHidesLittle(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var ledger Ledger
+		directPool, bufferedPool := createTestPool(), createTestPool()
+		direct, buffered := createAccounts(directPool, 20), createAccounts(bufferedPool, 20)
+		for i := range buffered {
+			buffered[i].SetLedger(&ledger)
+		}
+		for range 100 {
+			i := rapid.IntRange(0, len(direct)-1).Draw(t, "account")
+			backlog := Amount{rapid.Int64Range(0, 4<<20).Draw(t, "bytes"), rapid.Int64Range(0, 4000).Draw(t, "entries")}
+			for _, account := range []*Account{&direct[i], &buffered[i]} {
+				account.SetBacklog(backlog)
+				account.SetUsed(Undurable, backlog.Bytes)
+			}
+			require.Equal(t, direct[0].LeaderCredit(), buffered[0].LeaderCredit())
+			require.Equal(t, direct[0].AvailableBytes(Undurable), buffered[0].AvailableBytes(Undurable))
+			require.True(t, directPool.Backlog().Subtract(bufferedPool.Backlog()).Fits(maxUnpublished))
+			require.LessOrEqual(t, directPool.UsedBytes(Undurable)-bufferedPool.UsedBytes(Undurable), maxUnpublished.Bytes)
+		}
+		ledger.Publish(bufferedPool)
+		require.Equal(t, directPool.Backlog(), bufferedPool.Backlog())
+		require.Equal(t, directPool.UsedBytes(Undurable), bufferedPool.UsedBytes(Undurable))
+	})
+}
