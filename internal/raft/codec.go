@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -15,6 +16,9 @@ const WireVersion = 1
 
 // minEncodedEntryBytes is the size of an entry's term, kind and payload length.
 const minEncodedEntryBytes = 3
+
+// An array of entries has room for the messages that follow: one for each typicalEntryBytes, up to maxSpareEntries.
+const typicalEntryBytes, maxSpareEntries = 512, 128
 
 // ErrMalformed means that bytes are not a valid encoding.
 var ErrMalformed = errors.New("raft: malformed encoding")
@@ -47,6 +51,23 @@ func appendUvarints(buffer []byte, values ...uint64) []byte {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	return buffer
+}
+
+// DecodeMessages appends all messages in data to messages. Their Entries share arrays, but do not refer to data.
+func DecodeMessages(data []byte, messages []Message) ([]Message, error) {
+	var spare []Entry
+	for len(data) > 0 {
+		messages = append(messages, Message{Entries: spare})
+		m := &messages[len(messages)-1]
+		var err error
+		if data, err = DecodeMessage(data, m); err != nil {
+			return nil, err
+		}
+		if spare, m.Entries = m.Entries[len(m.Entries):], slices.Clip(m.Entries); len(m.Entries) == 0 {
+			m.Entries = nil
+		}
+	}
+	return messages, nil
 }
 
 // DecodeMessage decodes the message at the start of data into m and returns the bytes after it. It
@@ -89,7 +110,7 @@ func (d *decoder) readEntries(m *Message) error {
 		return fmt.Errorf("%w: entry count=%d after index=%d in %d bytes", ErrMalformed, count, m.Index, len(d.data))
 	}
 	if uint64(cap(m.Entries)) < count {
-		m.Entries = make([]Entry, 0, count)
+		m.Entries = make([]Entry, 0, max(int(count), min(len(d.data)/typicalEntryBytes, maxSpareEntries)))
 	}
 	previousTerm := m.LogTerm
 	for i := range count {
@@ -142,6 +163,11 @@ func (d *decoder) readUint64() uint64 {
 }
 
 func (d *decoder) readUvarint() uint64 {
+	if len(d.data) > 0 && d.data[0] < 0x80 {
+		value := d.data[0]
+		d.data = d.data[1:]
+		return uint64(value)
+	}
 	value, length := binary.Uvarint(d.data)
 	if length <= 0 {
 		d.data, d.truncated = nil, true

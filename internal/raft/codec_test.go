@@ -53,3 +53,21 @@ func FuzzDecodeMessage(f *testing.F) {
 		require.Equal(t, first, second)
 	})
 }
+
+func TestDecodedMessagesKeepTheirOwnEntries(t *testing.T) {
+	var data []byte
+	var expected []Message
+	for round := range 200 {
+		for _, message := range listSampleMessages() {
+			if len(message.Entries) > 0 {
+				message.Entries[0].Data[0] = byte(round)
+			}
+			data, expected = AppendMessage(data, &message), append(expected, message)
+		}
+	}
+	actual, err := DecodeMessages(data, nil)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	_, err = DecodeMessages(data[:len(data)-1], nil)
+	require.ErrorIs(t, err, ErrMalformed)
+}

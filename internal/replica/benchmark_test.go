@@ -49,6 +49,8 @@ type benchmarkNode struct {
 	inbound   [2][]byte
 	messages  []raft.Message
 	scratch   raft.Scratch
+	ledger    flow.Ledger
+	pool      *flow.Pool
 	proposals []benchmarkProposal
 	// writers holds the members that wrote in each of the last steps.
 	writers                             [3][]*benchmarkMember
@@ -138,11 +140,7 @@ func drainMembers(members *[]*benchmarkMember, visit func(m *benchmarkMember)) {
 
 func (n *benchmarkNode) decodeMessages() {
 	inbound := &n.inbound[n.cluster.step%2]
-	n.messages = n.messages[:0]
-	for rest := *inbound; len(rest) > 0; {
-		n.messages = append(n.messages, raft.Message{})
-		rest, _ = raft.DecodeMessage(rest, &n.messages[len(n.messages)-1])
-	}
+	n.messages, _ = raft.DecodeMessages(*inbound, n.messages[:0])
 	*inbound = (*inbound)[:0]
 }
 
@@ -192,6 +190,7 @@ func (n *benchmarkNode) runIteration() {
 		m.replica.Flush()
 		m.scheduleTimer()
 	})
+	n.ledger.Publish(n.pool)
 }
 
 // runStep returns the CPU time of the calling thread in the codec and in the replicas.
@@ -218,14 +217,14 @@ func startBenchmarkCluster(t testing.TB, logCount int) *benchmarkCluster {
 	c := &benchmarkCluster{step: 2}
 	for position := range c.nodes {
 		limits := flow.NewLimits(flow.DefaultMemoryBytes)
-		n, pool, cache := &benchmarkNode{cluster: c}, flow.NewPool(limits), entrycache.New(limits.EntryCacheBytes)
+		n, cache := &benchmarkNode{cluster: c, pool: flow.NewPool(limits)}, entrycache.New(limits.EntryCacheBytes)
 		c.nodes[position] = n
 		for i := range logCount {
 			m := &benchmarkMember{node: n}
 			voters := createReplicaIDs(ids.NodeID(i%3+1), ids.NodeID((i+1)%3+1), ids.NodeID((i+2)%3+1))
 			var err error
 			m.replica, err = New(Config{
-				Log: firstLog + ids.LogID(i), ID: ids.NewReplicaID(ids.NodeID(position+1), 1), Pool: pool, Cache: cache, Scratch: &n.scratch,
+				Log: firstLog + ids.LogID(i), ID: ids.NewReplicaID(ids.NodeID(position+1), 1), Pool: n.pool, Cache: cache, Ledger: &n.ledger, Scratch: &n.scratch,
 				Checkpoint: Checkpoint{Configuration: raft.Configuration{Voters: voters}},
 			}, m)
 			require.NoError(t, err)

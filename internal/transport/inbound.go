@@ -141,14 +141,12 @@ func decodeMessages(body []byte, from, to ids.NodeID, messages []raft.Message) (
 	if len(body) < positionBytes {
 		return 0, nil, fmt.Errorf("%w: bodyBytes=%d is too short for a WAL position", ErrMalformed, len(body))
 	}
-	for rest := body[positionBytes:]; len(rest) > 0; {
-		messages = append(messages, raft.Message{})
-		message := &messages[len(messages)-1]
-		var err error
-		if rest, err = raft.DecodeMessage(rest, message); err != nil {
-			return 0, nil, fmt.Errorf("%w: %w", ErrMalformed, err)
-		}
-		if message.From.Node() != from || message.To.Node() != to {
+	messages, err := raft.DecodeMessages(body[positionBytes:], messages)
+	if err != nil {
+		return 0, nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	for i := range messages {
+		if message := &messages[i]; message.From.Node() != from || message.To.Node() != to {
 			return 0, nil, fmt.Errorf("%w: message from replica=%s to replica=%s on the connection from node=%d to node=%d",
 				ErrMalformed, message.From, message.To, from, to)
 		}
