@@ -2,20 +2,25 @@ package raft
 
 import "github.com/saltmarsh/weir/internal/prefetch"
 
-// payloadHeaderBytes is how much of a payload PrefetchPayload loads.
-const payloadHeaderBytes = 128
+const (
+	// payloadHeaderBytes is how much of a payload PrefetchPayload loads.
+	payloadHeaderBytes = 64
+	// maxPrefetchedEntries limits the uncommitted entries whose slots PrefetchLog loads.
+	maxPrefetchedEntries = 4
+)
 
-// PrefetchLog starts to load what the next append touches outside the Raft struct, and the log's slots at indexes.
-func (r *Raft) PrefetchLog(indexes ...uint64) {
+// PrefetchLog starts to load what the next append touches outside the Raft struct, and the log's slot at index.
+func (r *Raft) PrefetchLog(index uint64) {
 	prefetch.Slice(r.leading.followers)
 	prefetch.Slice(r.writes.pending[:min(cap(r.writes.pending), len(r.writes.pending)+1)])
 	prefetch.Slice(r.configuration().Voters)
 	if len(r.log.ring) > 0 {
-		prefetch.Object(r.log.getSlot(r.log.last))
-		prefetch.Object(r.log.getSlot(r.log.last + 1))
-		for _, index := range indexes {
+		prefetch.Object(r.log.getSlot(index))
+		first := min(r.commit, r.writes.durable)
+		for index := first; index <= min(r.log.last, first+maxPrefetchedEntries); index++ {
 			prefetch.Object(r.log.getSlot(index))
 		}
+		prefetch.Object(r.log.getSlot(r.log.last + 1))
 	}
 }
 

@@ -36,6 +36,7 @@ type proposalState struct {
 func (r *Replica) sequenceCommitted(now time.Duration) {
 	previousIndex, previousOffset := r.sequencedIndex, r.state.NextOffset()
 	for commitIndex := r.core.CommitIndex(); r.sequencedIndex < commitIndex; {
+		r.core.PrefetchPayload(r.sequencedIndex + 1 + payloadPrefetchDistance)
 		entry := r.core.Entry(r.sequencedIndex + 1)
 		if entry.IsEvicted() {
 			if entry.Data = r.loads.findPayload(&entry); entry.Data == nil {

@@ -229,6 +229,9 @@ func (w *writer) encodeFrame(header *frameHeader, batches []*Batch, payloadBytes
 	frame = frame[:frameHeaderBytes]
 	for _, batch := range batches {
 		for i := range batch.records {
+			if i+1 < len(batch.records) {
+				batch.records[i+1].prefetchPayload()
+			}
 			frame = batch.records[i].appendTo(frame, address{header.sequence, header.offset + uint32(len(frame))})
 		}
 	}
@@ -246,6 +249,7 @@ func (w *writer) indexFrame(header *frameHeader, batches []*Batch) {
 	defer w.index.mutex.Unlock()
 	w.active.usedBytes = header.computeEnd()
 	for _, batch := range batches {
+		w.index.prefetchLogs(batch.records)
 		for i := range batch.records {
 			w.index.apply(&batch.records[i])
 		}
