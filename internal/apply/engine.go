@@ -147,6 +147,9 @@ func (e *Engine) Close() error {
 // BufferedBytes returns about how much disk space the applied frames that are not written yet will take.
 func (e *Engine) BufferedBytes() int64 { return e.directory.BufferedBytes() }
 
+// SetBufferLimit replaces Options.BufferBytes. It does not block.
+func (e *Engine) SetBufferLimit(limitBytes int64) { e.directory.SetBufferLimit(limitBytes) }
+
 // Stop makes blocked and later calls fail, without waiting. A node calls it once it has stopped answering
 // OnSnapshotReady, before it waits for the callers of Install. Close must still follow.
 func (e *Engine) Stop() { e.stop() }

@@ -49,12 +49,17 @@ func (m *Member) SetSize(sizeBytes int64) {
 	cache := m.cache
 	highWatermark, lowWatermark := cache.limitBytes-cache.limitBytes/8, cache.limitBytes-cache.limitBytes/7
 	if cache.SizeBytes() > highWatermark {
-		cache.evictUntil(lowWatermark, false)
-		cache.evictUntil(cache.limitBytes, true)
+		// The few payloads of a quiet log lie far apart in the WAL, where each would cost a read of its own.
+		cache.evictUntil(lowWatermark, cache.SizeBytes()/int64(cache.memberCount), false)
+		if cache.SizeBytes() > cache.limitBytes {
+			cache.evictUntil(lowWatermark, 0, false)
+		}
+		cache.evictUntil(cache.limitBytes, 0, true)
 	}
 }
 
-func (c *Cache) evictUntil(targetBytes int64, force bool) {
+// evictUntil passes over the members that hold less than minMemberBytes.
+func (c *Cache) evictUntil(targetBytes, minMemberBytes int64, force bool) {
 	for range min(c.memberCount, maxVisits) {
 		excessBytes := c.SizeBytes() - targetBytes
 		if excessBytes <= 0 {
@@ -63,6 +68,9 @@ func (c *Cache) evictUntil(targetBytes int64, force bool) {
 		member := c.queue.next
 		member.unlink()
 		member.link()
+		if member.sizeBytes < minMemberBytes {
+			continue
+		}
 		// The member may have grown since its last SetSize, which will correct the count.
 		member.resize(max(member.sizeBytes-member.evictor.EvictPayloads(excessBytes, force), 0))
 	}

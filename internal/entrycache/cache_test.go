@@ -38,6 +38,13 @@ func TestOldestHolderIsEvictedFirst(t *testing.T) {
 	require.Zero(t, cache.memberCount)
 }
 
+func TestQuietHolderIsSpared(t *testing.T) {
+	cache := New(7000)
+	quiet := addHolder(cache, testHolder{committedBytes: 100})
+	busy := addHolder(cache, testHolder{committedBytes: 6500})
+	require.Equal(t, []int64{100, 5900}, []int64{quiet.committedBytes, busy.committedBytes})
+}
+
 func TestUncommittedPayloadsGoLast(t *testing.T) {
 	cache := New(7000)
 	first := addHolder(cache, testHolder{uncommittedBytes: 6500})

@@ -2,8 +2,8 @@
 //
 // The payloads stay in each replica's log, where no lookup is needed to find them. The cache only counts
 // them and, when it is over its limit, asks the replicas to evict in turn, beginning with the one that has
-// held payloads the longest. A replica that keeps up drops its payloads as soon as they are applied and so
-// leaves the queue; those at its head are the ones that are stalled.
+// held payloads the longest and at first passing over those that hold less than the mean. A replica that keeps
+// up drops its payloads as soon as they are applied and so leaves the queue; those at its head are stalled.
 //
 // Payloads that are not durable cannot be evicted. Package flow bounds those separately.
 //

@@ -31,8 +31,6 @@ const (
 	maxConcurrentLoads = 16
 	// readBudgetDivisor is the inverse of the share of the memory limit that running reads may use.
 	readBudgetDivisor = 16
-	// writeBufferDivisor is the same for the applied frames that wait for a large write.
-	writeBufferDivisor = 8
 )
 
 // Node hosts the replicas of one machine.
@@ -147,7 +145,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		FS:          n.fileSystem,
 		Directory:   storeDirectory,
 		WAL:         n.wal,
-		BufferBytes: n.config.MemoryLimit / writeBufferDivisor,
+		BufferBytes: n.computeWriteBufferLimit(0),
 		OnFailure:   n.reportFailure,
 		Logger:      n.config.Logger,
 	})
@@ -204,6 +202,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.repeat(progressInterval, n.reportRecoveryProgress) })
 	n.background.Go(func() { n.repeat(scrubInterval, n.scrubReplicas) })
 	n.background.Go(n.repairDamagedLogs)
+	n.background.Go(func() { n.repeat(healthInterval, n.resizeWriteBuffer) })
 	if len(n.config.FormerDirectories) > 0 {
 		n.background.Go(n.scrubInheritedReplicas)
 	}

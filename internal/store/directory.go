@@ -81,13 +81,13 @@ func OpenDirectory(options Options) (*Directory, error) {
 		return nil, err
 	}
 	d := &Directory{
-		options:   options,
-		files:     fileCache{fs: options.FS, maxCount: options.MaxOpenFiles},
-		unopened:  map[ids.LogID]map[uint64][]Position{},
-		writeback: writeback{limitBytes: options.BufferBytes},
-		staging:   newStagingPool(options.BufferBytes),
-		spares:    sparePool{fs: options.FS, path: options.Path},
+		options:  options,
+		files:    fileCache{fs: options.FS, maxCount: options.MaxOpenFiles},
+		unopened: map[ids.LogID]map[uint64][]Position{},
+		staging:  newStagingPool(options.BufferBytes),
+		spares:   sparePool{fs: options.FS, path: options.Path},
 	}
+	d.writeback.limitBytes.Store(options.BufferBytes)
 	d.writeback.changed.L = &d.writeback.mutex
 	// The previous process may have created files without syncing the directory.
 	d.isDirty.Store(len(fileNames) > 0)

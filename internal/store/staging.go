@@ -10,7 +10,7 @@ import (
 const (
 	// stagingDivisor is the size of the write buffers relative to that of all staging buffers.
 	stagingDivisor  = 8
-	maxStagingBytes = 1 << 20
+	maxStagingBytes = minRequestBytes
 	// maxRequestBuffers is the most staging buffers in one write. A file system runs the writes that extend one
 	// file in turn, so only a large write gives a busy log its share of a saturated disk.
 	maxRequestBuffers = maxFlushers / 2

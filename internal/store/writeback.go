@@ -19,8 +19,9 @@ const (
 	maxStoreBufferBytes = 16 << 20
 	// minRequestBytes is the size of a write while the disk keeps up. A WAL write may queue behind it.
 	minRequestBytes = 256 << 10
-	// maxFlushers is the number of writes in flight when the budget is used up.
-	maxFlushers = 16
+	// maxFlushers is the number of writes in flight when the budget is used up. They must outweigh the WAL's
+	// group commits, which grow with their latency and would otherwise take a saturated disk from apply.
+	maxFlushers = 64
 	// victimDivisor is the inverse of the share of the stores that one ranking selects.
 	victimDivisor = 16
 	// flushRetryInterval is the wait after a failed write.
@@ -30,8 +31,7 @@ const (
 // writeback bounds the buffers of all stores and chooses the ones to write. Flushers are goroutines that exist
 // while there is work: one from three quarters of the budget on, and more as the rest fills.
 type writeback struct {
-	limitBytes int64
-	usedBytes  atomic.Int64
+	limitBytes, usedBytes atomic.Int64
 	// hasError means that err is not nil.
 	hasError atomic.Bool
 
@@ -59,11 +59,11 @@ type writebackState struct {
 	isRequested, isFlushing bool
 }
 
-func (w *writeback) getLowWatermark() int64 { return w.limitBytes - w.limitBytes/4 }
+func (w *writeback) getLowWatermark() int64 { return w.limitBytes.Load() / 4 * 3 }
 
 // getFlusherLimit returns how many writes may be in flight.
 func (w *writeback) getFlusherLimit() int {
-	pressure := float64(max(w.usedBytes.Load()-w.getLowWatermark(), 0)) / float64(w.limitBytes-w.getLowWatermark()+1)
+	pressure := min(max(4*float64(w.usedBytes.Load())/float64(w.limitBytes.Load())-3, 0), 1)
 	return min(1+int(pressure*pressure*maxFlushers), maxFlushers)
 }
 
@@ -106,14 +106,20 @@ func (w *writeback) schedule(s *Store, minBytes int64) {
 		state.isRequested, w.requested = true, append(w.requested, s)
 	}
 	flusherLimit := w.getFlusherLimit()
-	if s.writebackState.sizeBytes.Load() >= behindBytes {
-		flusherLimit = maxFlushers
+	if state := &s.writebackState; state.sizeBytes.Load() >= behindBytes && !state.isFlushing {
+		flusherLimit = min(max(flusherLimit, w.flusherCount+1), maxFlushers)
 	}
-	if w.flusherCount < flusherLimit && w.err == nil {
-		if next := w.takeStore(); next != nil {
-			w.flusherCount++
-			go w.runFlusher(next)
+	w.startFlushers(flusherLimit)
+}
+
+// startFlushers requires mutex.
+func (w *writeback) startFlushers(flusherLimit int) {
+	for ; w.flusherCount < flusherLimit && w.err == nil; w.flusherCount++ {
+		next := w.takeStore()
+		if next == nil {
+			return
 		}
+		go w.runFlusher(next)
 	}
 }
 
@@ -208,7 +214,7 @@ func (w *writeback) replaceStore(finished *Store) (next *Store) {
 func (s *Store) WaitForSpace() error {
 	w := &s.directory.writeback
 	isFull := func() bool {
-		return w.usedBytes.Load() >= w.limitBytes || s.writebackState.sizeBytes.Load() >= maxStoreBufferBytes
+		return w.usedBytes.Load() >= w.limitBytes.Load() || s.writebackState.sizeBytes.Load() >= maxStoreBufferBytes
 	}
 	if !isFull() && !w.hasError.Load() {
 		return nil
@@ -235,3 +241,13 @@ func (s *Store) BufferedBytes() int64 { return s.writebackState.sizeBytes.Load()
 
 // BufferedBytes returns the memory that unwritten frames occupy, which is about the disk space that they need.
 func (d *Directory) BufferedBytes() int64 { return d.writeback.usedBytes.Load() }
+
+// SetBufferLimit replaces Options.BufferBytes, and starts to write what exceeds it. limitBytes is positive.
+func (d *Directory) SetBufferLimit(limitBytes int64) {
+	w := &d.writeback
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.limitBytes.Store(limitBytes)
+	w.startFlushers(w.getFlusherLimit())
+	w.changed.Broadcast()
+}

@@ -203,3 +203,17 @@ func TestUnsupportedOrSlowSyncfsIsAvoided(t *testing.T) {
 		})
 	}
 }
+
+func TestLowerLimitFlushesIdleBuffers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, stores := openStores(t, Options{FS: vfs.NewMemFS(), BufferBytes: 1 << 20}, 20)
+		for _, s := range stores {
+			newModel(1, 10).writeFrames(t, s, 0, 10)
+		}
+		synctest.Wait()
+		require.EqualValues(t, 20*pageBytes, directory.BufferedBytes())
+		directory.SetBufferLimit(4 * pageBytes)
+		synctest.Wait()
+		require.LessOrEqual(t, directory.BufferedBytes(), int64(3*pageBytes))
+	})
+}
