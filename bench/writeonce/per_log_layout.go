@@ -55,7 +55,7 @@ func newPerLogLayout(directory string) *perLogLayout {
 }
 
 func (p *perLogLayout) writePieces() {
-	buffer := vfs.NewAlignedBuffer(maxPieceRecords * recordBytes)
+	buffer := vfs.NewAlignedBuffer(2 * maxPieceRecords * recordBytes) // 2 MiB is a huge page.
 	for next := range p.pieces {
 		if next.file == nil {
 			checkError(unix.Syncfs(int(p.wal[0].Fd())))
@@ -125,7 +125,7 @@ func (p *perLogLayout) flush() {
 
 func (p *perLogLayout) readLog(log int) int {
 	l := &p.logs[log]
-	buffer := vfs.NewAlignedBuffer(min(maxPieceRecords, l.writtenCount+blockRecords) * recordBytes)
+	buffer := p.buffer
 	for offset := 0; offset < l.writtenCount; offset += maxPieceRecords {
 		count := min(maxPieceRecords, l.writtenCount-offset)
 		readRecords(l.file, buffer[:count*recordBytes], offset)

@@ -20,9 +20,9 @@ type sharedLayout struct {
 	segments  []*segment
 	free      []*segment
 	// active takes commits. survivors takes the records that cleaning copies, which tend to live longer.
-	active, survivors *segment
-	liveCount         int
-	buffer            []byte
+	active, survivors  *segment
+	liveCount          int
+	buffer, readBuffer []byte
 }
 
 type logIndex struct {
@@ -42,7 +42,8 @@ type segment struct {
 }
 
 func newSharedLayout(directory string) *sharedLayout {
-	return &sharedLayout{directory: directory, buffer: vfs.NewAlignedBuffer(segmentRecords * recordBytes)}
+	return &sharedLayout{directory: directory, buffer: vfs.NewAlignedBuffer(segmentRecords * recordBytes),
+		readBuffer: vfs.NewAlignedBuffer(segmentRecords * recordBytes)}
 }
 
 func (s *sharedLayout) reserveSlots(current **segment, recordCount int) *segment {
@@ -99,9 +100,8 @@ func (s *sharedLayout) cleanSegment() {
 	}
 	live := slices.DeleteFunc(victim.records, func(id recordID) bool { return int(id.offset) < s.logs[id.log].firstOffset })
 	slices.SortStableFunc(live, func(a, b recordID) int { return int(a.log - b.log) })
-	var contents []byte
+	contents := s.readBuffer
 	if len(live) > 0 {
-		contents = vfs.NewAlignedBuffer(segmentRecords * recordBytes)
 		readRecords(victim.file, contents, 0)
 	}
 	for chunk := range slices.Chunk(live, 1024) {
@@ -129,16 +129,21 @@ func (s *sharedLayout) readLog(log int) int {
 	index := &s.logs[log]
 	var group errgroup.Group
 	var recordCount atomic.Int64
-	group.SetLimit(32)
+	buffers := make(chan []byte, 32)
+	for buffer := range slices.Chunk(s.readBuffer, len(s.readBuffer)/cap(buffers)) {
+		buffers <- buffer
+	}
 	for start, end := 0, 1; start < len(index.addresses); start, end = end, end+1 {
 		for end < len(index.addresses) && index.addresses[end].segment == index.addresses[start].segment &&
-			index.addresses[end].slot-index.addresses[end-1].slot <= maxGapRecords && end-start < 1024 {
+			index.addresses[end].slot-index.addresses[end-1].slot <= maxGapRecords && index.addresses[end].slot-index.addresses[start].slot < 1024-2*blockRecords {
 			end++
 		}
 		run, offset := index.addresses[start:end], index.firstOffset+start
+		buffer := <-buffers
 		group.Go(func() error {
+			defer func() { buffers <- buffer }()
 			firstSlot := int(run[0].slot) / blockRecords * blockRecords
-			data := vfs.NewAlignedBuffer((alignUp(int(run[len(run)-1].slot)+1) - firstSlot) * recordBytes)
+			data := buffer[:(alignUp(int(run[len(run)-1].slot)+1)-firstSlot)*recordBytes]
 			readRecords(s.segments[run[0].segment].file, data, firstSlot)
 			for i, entry := range run {
 				verifyRecord(data[(int(entry.slot)-firstSlot)*recordBytes:], log, offset+i)
