@@ -31,11 +31,16 @@ const (
 )
 
 // Charge is what one admitted append holds of a Gate. The zero value holds nothing.
-type Charge struct{ bucket, sizeBytes int32 }
+type Charge struct {
+	sizeBytes int32
+	bucket    uint16
+	// HasWaited means that the append waited for its log's credit, so its delay says nothing about the node.
+	HasWaited bool
+}
 
 // NewCharge returns the charge for an append of sizeBytes to log.
 func NewCharge(log uint64, sizeBytes int) Charge {
-	return Charge{bucket: int32(log % logBucketCount), sizeBytes: int32(min(sizeBytes, initialLimitBytes) + appendOverheadBytes)}
+	return Charge{bucket: uint16(log % logBucketCount), sizeBytes: int32(min(sizeBytes, initialLimitBytes) + appendOverheadBytes)}
 }
 
 // probe is a short period with a quarter of the limit.
@@ -112,6 +117,9 @@ func (g *Gate) Release(charge Charge) {
 // RecordCommit notes that the append with charge, which was admitted at startTime, has committed.
 func (g *Gate) RecordCommit(now, startTime time.Duration, charge Charge) {
 	g.committedBytes += int64(charge.sizeBytes)
+	if charge.HasWaited {
+		return
+	}
 	g.commitCount++
 	g.commitDelaySum += now - startTime
 	if startTime >= g.probe.sampleTime && startTime < g.probe.endTime {

@@ -125,3 +125,20 @@ func TestStuckLogDoesNotCloseTheGateForOthers(t *testing.T) {
 		require.False(t, m.gates[0].IsOverloaded(m.now))
 	}
 }
+
+func TestWaitsForCreditDoNotLowerTheLimit(t *testing.T) {
+	gate := NewGate(NewLimits(DefaultMemoryBytes))
+	charge := NewCharge(quietLog, testAppendBytes)
+	waited := charge
+	waited.HasWaited = true
+	for now := time.Second; now < 5*time.Second; now += gateUpdateInterval {
+		for gate.Admit(now, charge) {
+		}
+		gate.RecordCommit(now, now-time.Millisecond, charge)
+		for range 100 {
+			gate.RecordCommit(now, now-100*time.Millisecond, waited)
+		}
+		gate.Update(now, int64(now))
+	}
+	require.GreaterOrEqual(t, gate.LimitBytes(), int64(initialLimitBytes))
+}

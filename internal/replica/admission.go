@@ -103,6 +103,7 @@ func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
 		return
 	}
 	r.account.SetUsed(flow.Waiting, r.account.Used(flow.Waiting)+waitingBytes)
+	request.token.Charge.HasWaited = true
 	r.admission.waiting.push(request)
 	r.admission.waitRefusal = refused
 }
