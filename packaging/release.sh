@@ -3,7 +3,8 @@
 #
 # Builds, for Linux on each architecture, a release archive and a Debian package, and writes SHA256SUMS.
 # The defaults are dist, and amd64 and arm64. Needs Go, git, GNU tar and dpkg-deb. The version is the one
-# that Go derives from the repository's tags, and timestamps are those of the commit.
+# that Go derives from the repository's tags, and timestamps are those of the commit. The package's
+# maintainer is DEBFULLNAME and DEBEMAIL, by default the commit's committer.
 set -euo pipefail
 umask 022
 repository_directory=$(realpath "$(dirname "$0")/..")
@@ -16,6 +17,7 @@ mkdir -p "$output_directory"
 staging_directory=$(mktemp --directory)
 trap 'rm -rf "$staging_directory"' EXIT
 SOURCE_DATE_EPOCH=$(git log -1 --format=%ct)
+maintainer="${DEBFULLNAME:-$(git log -1 --format=%cn)} <${DEBEMAIL:-$(git log -1 --format=%ce)}>"
 export SOURCE_DATE_EPOCH CGO_ENABLED=0
 
 # build_binary OUTPUT_PATH
@@ -57,6 +59,7 @@ build_debian_package() {
   install -m 644 packaging/debian/conffiles "$root/DEBIAN/"
   sed -e "s/@VERSION@/${package_version//-/.}/" -e "s/@ARCHITECTURE@/$1/" \
     -e "s/@INSTALLED_SIZE@/$(du --summarize --apparent-size -k "$root" | cut -f1)/" packaging/debian/control >"$root/DEBIAN/control"
+  printf 'Maintainer: %s\n' "$maintainer" >>"$root/DEBIAN/control"
   dpkg-deb --root-owner-group -Zgzip --build "$root" "$output_directory/$name" >/dev/null
   artifact_names+=("$name")
 }
