@@ -23,7 +23,7 @@ const (
 )
 
 // DefaultBatchInterval is the default of WithBatchInterval.
-const DefaultBatchInterval = 250 * time.Microsecond
+const DefaultBatchInterval = 200 * time.Microsecond
 
 // Option changes a default of New.
 type Option func(*config)
@@ -58,9 +58,10 @@ func WithSilenceTimeout(timeout time.Duration) Option {
 	return func(c *config) { c.silenceTimeout = timeout }
 }
 
-// WithBatchInterval sets the minimum time between two writes of appends to one node. An append that
-// follows a pause of this length is sent at once. The default is 250µs and the maximum is 100ms; 0 gives
-// the lowest latency and costs more CPU time. journal/client-batching.md has the measurements.
+// WithBatchInterval sets the minimum average time between two writes of appends to one node. An append
+// that follows a pause of this length, or the node's last answer, is sent at once. The default is 200µs and
+// the maximum is 100ms; 0 gives the lowest latency and costs more CPU time.
+// journal/client-batching.md has the measurements.
 func WithBatchInterval(interval time.Duration) Option {
 	return func(c *config) { c.batchInterval = interval }
 }

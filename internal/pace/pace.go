@@ -8,7 +8,7 @@ import (
 const (
 	// Tick is the resolution of a load generator's schedule. Waking for every operation would cost more CPU time
 	// than the operation itself. The wait for the tick counts as latency.
-	Tick = 100 * time.Microsecond
+	Tick = 250 * time.Microsecond
 	// runtimeTimerError bounds how late a timer of the Go runtime fires in an idle process.
 	runtimeTimerError = 2 * time.Millisecond
 )
