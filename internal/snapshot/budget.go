@@ -13,6 +13,8 @@ const (
 	// recovery, so that every recovery converges.
 	minBytesPerSecond = 4 << 20
 	writeRateFactor   = 1.5
+	// defaultMaxBytesPerSecond is above the rate of any disk.
+	defaultMaxBytesPerSecond = 64 << 30
 	// initialBytesPerSecond is the budget with which a node begins to transfer beside foreground writes.
 	initialBytesPerSecond = 128 << 20
 	budgetDecreaseFactor  = 0.7
@@ -58,10 +60,13 @@ func (c *budgetController) updateRate(input budgetInput) float64 {
 		c.rate = initialBytesPerSecond
 	case input.hasUrgent:
 		c.rate = 0
-	case input.hasForeground && input.fsyncDelay > max(toleratedFsyncDelay, 2*c.baselineDelay):
+	case !input.hasForeground:
+		c.rate = c.maxRate
+	case input.fsyncDelay > max(toleratedFsyncDelay, 2*c.baselineDelay):
 		c.rate = min(c.rate, c.averageRate) * budgetDecreaseFactor
 	default:
-		c.rate = c.rate*budgetIncreaseFactor + minBytesPerSecond/4
+		// A budget far above the actual rate would not restrain the transfers that start next.
+		c.rate = min(c.rate, max(2*c.averageRate, initialBytesPerSecond))*budgetIncreaseFactor + minBytesPerSecond/4
 	}
 	c.rate = min(max(c.rate, minBytesPerSecond+writeRateFactor*input.writeRate), c.maxRate)
 	return c.rate

@@ -31,7 +31,7 @@ type Config struct {
 	PeerStatus func(node ids.NodeID) liveness.PeerStatus
 	// FsyncDelay returns the recent duration of a WAL fsync. Transfers slow down while they raise it.
 	FsyncDelay func() time.Duration
-	// MaxBytesPerSecond limits each direction of the node's transfers. The default is 512 MiB/s.
+	// MaxBytesPerSecond limits each direction of the node's transfers. By default only the budget does.
 	MaxBytesPerSecond float64
 	// ProgressTimeout is how long a transfer may move no bytes before it changes source. The default is 3 s.
 	ProgressTimeout time.Duration

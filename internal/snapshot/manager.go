@@ -51,7 +51,7 @@ type Manager struct {
 
 // New starts a Manager, which becomes the only acceptor of the transport's streams.
 func New(config Config) *Manager {
-	config.MaxBytesPerSecond = cmp.Or(config.MaxBytesPerSecond, 512<<20)
+	config.MaxBytesPerSecond = cmp.Or(config.MaxBytesPerSecond, defaultMaxBytesPerSecond)
 	config.ProgressTimeout = cmp.Or(config.ProgressTimeout, 3*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	m := &Manager{

@@ -62,6 +62,15 @@ func (r *Run) measureTransferRate(node *Node, log *Log, sizeBytes uint64) float6
 	return 0
 }
 
+func (r *Run) cacheSegments(nodes ...*Node) {
+	for _, node := range nodes {
+		for _, path := range r.ListFiles(node, segmentPattern) {
+			_, err := os.ReadFile(path)
+			r.CheckError(err, "read a segment")
+		}
+	}
+}
+
 func runSnapshotRate(r *Run) {
 	r.StartCluster(Settings{BacklogLimitBytes: r.getBacklogLimit()})
 	log := r.CreateLogs(1, 3)[0]
@@ -75,6 +84,14 @@ func runSnapshotRate(r *Run) {
 	r.Note("disk's write rate", "%.0f MB/s buffered, %.0f MB/s direct with 4 writers", bufferedRate/1e6, directRate/1e6)
 	diskRate := max(bufferedRate, directRate)
 
+	r.CheckError(c.Start(), "restart "+c.Name)
+	r.Note("transfer while the source reads from its disk", "%.0f MB/s", r.measureTransferRate(c, log, sizeBytes)/1e6)
+	r.WaitUntilHealthy(r.getRecoveryTimeout())
+
+	// The nodes may share one disk. With the sources' segments in the page cache, it serves only the receiver.
+	r.Kill(c)
+	r.EraseDisk(c)
+	r.cacheSegments(a, b)
 	r.CheckError(c.Start(), "restart "+c.Name)
 	rate := r.measureTransferRate(c, log, sizeBytes)
 	r.Target(rate >= 0.7*diskRate, "snapshot transfer >= 70% of the disk's write rate", "%.0f%%: %.0f of %.0f MB/s, for %.2f GB",
