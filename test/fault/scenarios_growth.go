@@ -5,10 +5,13 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 func init() {
 	Register("growth", "the cluster grows from 6 to 12 nodes, balances itself and stops moving", runGrowth)
+	Register("move-all-replicas", "three nodes are decommissioned at once, so every log changes all its replicas in one step", runMoveAllReplicas)
 }
 
 // balanceTolerance is the allowed deviation of a node from the mean.
@@ -23,16 +26,17 @@ func computeDeviation(values []float64) float64 {
 	return max(slices.Max(values)-mean, mean-slices.Min(values)) / mean
 }
 
-func (r *Run) measureReplicaDeviation(placement map[uint64][]string) float64 {
-	counts := make([]float64, len(r.Cluster.Nodes))
-	for _, names := range placement {
+// measureReplicaDeviation weighs each log by its share of a Zipf load. An exponent of 0 compares the counts.
+func (r *Run) measureReplicaDeviation(placement map[uint64][]string, exponent float64) float64 {
+	totals := make([]float64, len(r.Cluster.Nodes))
+	for _, log := range r.Logs {
 		for index, node := range r.Cluster.Nodes {
-			if slices.Contains(names, node.Name) {
-				counts[index]++
+			if slices.Contains(placement[log.ID], node.Name) {
+				totals[index] += math.Pow(float64(log.Index+1), -exponent)
 			}
 		}
 	}
-	return computeDeviation(counts)
+	return computeDeviation(totals)
 }
 
 // measureLeaderDeviation weighs each log by its share of load. It leaves out a node that leads a log that is
@@ -71,16 +75,44 @@ func runGrowth(r *Run) {
 		if state := fmt.Sprint(placement, transferCount); state != lastState {
 			lastState, lastChangeTime = state, r.Now()
 		}
-		if deviation := r.measureReplicaDeviation(placement); deviation > balanceTolerance || r.Now() < lastChangeTime+quietDuration {
+		if deviation := r.measureReplicaDeviation(placement, 0); deviation > balanceTolerance || r.Now() < lastChangeTime+quietDuration {
 			return fmt.Errorf("replicaDeviation=%.2f, transferCount=%d, lastChangeTime=%v", deviation, transferCount, lastChangeTime)
 		}
 		return nil
 	})
-	r.Require(true, "replica counts within 15% of even", "%.1f%%", 100*r.measureReplicaDeviation(r.fetchPlacement()))
-	deviation := r.measureLeaderDeviation(load)
+	placement := r.fetchPlacement()
+	r.Require(true, "replica counts within 15% of even", "%.1f%%", 100*r.measureReplicaDeviation(placement, 0))
+	deviation := r.measureReplicaDeviation(placement, zipfExponent)
+	r.Target(deviation <= balanceTolerance, "replica load within 15% of even", "%.1f%%", 100*deviation)
+	deviation = r.measureLeaderDeviation(load)
 	r.Target(deviation <= balanceTolerance, "leader load within 15% of even", "%.1f%%", 100*deviation)
 	r.Require(true, fmt.Sprint("nothing moves for ", quietDuration), "the last move was %.0f s after the growth", (lastChangeTime - growthTime).Seconds())
 	r.StopLoads()
 	r.ExpectNoMiss(load, Window{})
 	r.Note("latency", "%s", Summarize(Window{From: growthTime}, load).FormatLatency())
+}
+
+// runMoveAllReplicas covers the kind of move that balancing makes only in clusters of more than 17 nodes.
+func runMoveAllReplicas(r *Run) {
+	r.StartCluster(Settings{})
+	load, formerNodes := r.StartMainLoad(r.CreateLogs(r.getMainLogCount(), 3)), slices.Clone(r.Cluster.Nodes)
+	for range formerNodes {
+		r.AddNode()
+	}
+	startTime, countElections := r.Now(), r.TrackCounter(MetricElections)
+	var group errgroup.Group
+	for _, node := range formerNodes {
+		group.Go(func() error {
+			if output, err := r.RunCommand("node", "decommission", node.Name); err != nil {
+				return fmt.Errorf("%w: %s", err, output)
+			}
+			return nil
+		})
+	}
+	r.CheckError(group.Wait(), "decommission")
+	r.Note("decommissioned", "in %.1f s, with %d elections other than transfers", (r.Now() - startTime).Seconds(), countElections())
+	load.WaitForAcknowledgements(2 * load.Rate)
+	r.StopLoads()
+	r.ExpectNoMiss(load, Window{})
+	r.Note("latency", "%s", Summarize(Window{From: startTime}, load).FormatLatency())
 }
