@@ -76,7 +76,7 @@ Wrong guesses for finding 3: paused followers, and a saturated disk. The error s
 is the text of every busy. Printing the leader's state at each refusal showed a proposal that was committed and a second
 old. The runs after the fix also contained a change that holds back leader transfers while all disks are slow.
 
-New replicas still copy only from the leader, which puts a repair's reads on the leaders' disks.
+New replicas then copied only from the leader. They now take their sources from the catalog.
 
 ## Tests that changed
 

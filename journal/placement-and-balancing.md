@@ -69,3 +69,60 @@ One machine, 2,000 logs, 3,000 appends/s of 256 bytes, Zipf 0.8, data on tmpfs, 
 With a controller round every second, three idle nodes with 2,000 logs used 2.2 to 2.6% of a core each, about a third of it
 for reading leader statuses. Rounds now come every 5 s while everything is in order: 1.5 to 1.7%, the highest on the
 controller's node (one 10 s sample each, on a busy machine). A catalog change still starts a round at once.
+
+## Balancing by load
+
+With counts alone, the busiest of 60 nodes carried 2.2 times the mean under Zipf 0.8, and it limits the cluster. The
+busiest log is 1.08 of a node's share, and a node keeps about 96 other replicas, so about 1.35 is the least possible.
+
+| Option (`balancer_test.go`, 60 nodes, 2,000 logs) | Busiest node before, after | Result |
+|---|---|---|
+| A sum of squares of counts and loads, and no move that takes a count 8% from the mean | 2.48, 2.41 | The busy node spent its 8% on medium logs and was stuck: no quiet log had a reason to come in. |
+| The same sum, with counts beyond 4% weighing 60 times more, and no hard limit | 2.48, 1.47 | Chosen. A busy log leaves, and the count then draws a quiet one in. 525 copies, counts 96 to 104. |
+
+Three things keep it from oscillating. The load of a log is the lower of a 3 s and a 60 s average, and must call for
+moves for 20 s. Moves begin at 10% from the mean and end at 5%. The delay before the same log moves again doubles.
+In the model, a load that alternates between two orders every 2 minutes caused about 75 moves in the first 20 minutes
+and none in the next 60. A wrong guess: with one threshold of 8%, balancing ended exactly where noise restarted it.
+
+Leaders are assigned in up to 8 passes within a round, so load spreads over several nodes with one transfer per log.
+In the model with 60 nodes, 5 s after the load began the nodes without a very busy log were between 0.90 and 0.97 of the
+mean, against 0.87 and 1.02 before.
+
+## 1,000 nodes
+
+`BenchmarkRound`: 100,000 logs, one thread of a busy machine, one run each, mean and longest `PlanRound` of 60 rounds.
+
+| Phase | Before (34c05b9) | After (dfcffc1, before its last tuning) |
+|---|---|---|
+| Idle | 736 ms, 4,589 ms | 65 ms, 95 ms |
+| A Zipf load begins | 730 ms, 4,110 ms | 220 ms, 421 ms |
+| 100 nodes join | 1,030 ms, 5,477 ms | 96 ms, 236 ms |
+| 50 nodes are lost | Not finished within the run's timeout | 84 ms, 177 ms |
+
+A choice had scanned every node, each node had a row of a square matrix, and every round used several maps. Now a choice
+examines about 17 neighbours, a search covers at most 10,000 logs, and the rest of a round is cache misses on the reports.
+
+Growth had moved replicas around the ring in steps, which is quadratic in the length of the new stretch. A log can now move
+whole to a distant copyset. Doubling 501 nodes takes 146,504 copies, where 149,500 would make the counts exactly equal, and
+30 to 60 takes 3,285 instead of 4,566. Rating such a move by its mean gain doubled the copies for one new node (190 against
+101), so every replica of it must gain.
+
+Existing peers stay usable whatever the ring does, and a new pair needs both nodes below 16 peers. A node with fewer than 8
+may take a neighbour up to 20, or a node that joins between saturated ones would get nothing. After 60 single additions
+the most was 18 with one zone and 20 with three. Losing 15 of 300 nodes took 6,488 copies for 4,500 lost replicas, with 12 peers.
+
+## Growth that did not settle
+
+One run at 40,000 appends/s, on 8 cores near saturation, had not settled after 175 s. With 14 cores on tmpfs and small
+values, and with 18 cores on a disk, the same commit stopped moving after 31 s and about 40 s, so the rate was not the cause.
+The model reproduces it with what a saturated machine reports: one slow fsync now and then on each node, and sometimes on
+all. Every such report doubled a hold-down, and only stable nodes could be sources, so nothing moved to the new nodes
+(`TestGrowthSettlesWhileNodesAreOftenSlow`). A failure now lasts 500 ms and is not shared by half of the nodes, and a source
+only has to answer. The original run left no logs, so this is the likely cause and not a proven one.
+
+## Pauses between rounds
+
+`pausing-replica-replaced` failed when it was first run: after 60 s, replicas that paused about once a second were
+still there. A small recovery takes milliseconds, and the controller counted only those that a round sampled. The
+leader now counts them.

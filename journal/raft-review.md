@@ -61,3 +61,12 @@ These follow from reading. None has a test.
   read the catalog, and those appends are then deleted.
 - The fix for finding 8 replaces the whole node for one damaged log. Logs with a single replica on that node
   stay unavailable.
+
+## What became of these risks
+
+| Risk | Now | Test |
+|---|---|---|
+| The only voter | A suspect node with such a log waits for the catalog of another node in `--join`, and has lost state if the log has other voters there. A copy made while the log was moving still needs a witness. | `old-disk-of-sole-voter` |
+| The frozen candidate | Only a repeated vote request can reach a process that started after the election began, and a suspect replica refuses those. A timeout would have depended on a clock, and link resets are not ordered with messages. | `TestFrozenCandidateGetsNoVoteFromDiskRestoredMeanwhile`, which failed before |
+| The former majority | It remains: nodes that nobody can reach cannot be stopped. | |
+| One damaged log | Only that replica stays stopped, and the controller gives it a new ID. | `damaged-keys` |
