@@ -8,7 +8,6 @@ import (
 	"math"
 	"net"
 	"os"
-	"runtime/debug"
 	"runtime/pprof"
 	"time"
 
@@ -20,7 +19,7 @@ import (
 	"github.com/saltmarsh/weir/internal/admin"
 	"github.com/saltmarsh/weir/internal/cluster"
 	"github.com/saltmarsh/weir/internal/config"
-	"github.com/saltmarsh/weir/internal/hugepages"
+	"github.com/saltmarsh/weir/internal/goheap"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/security"
 	"github.com/saltmarsh/weir/internal/server"
@@ -43,7 +42,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 		}
 	}
 	logger = logger.With("node", settings.Name)
-	configureGarbageCollector(int64(settings.MemoryLimit))
+	goheap.Configure(int64(settings.MemoryLimit))
 
 	var certificates *security.Certificates
 	if settings.CertificateDirectory != "" {
@@ -105,20 +104,6 @@ func abortProcess(logger *slog.Logger) {
 	logger.Error("the node did not stop in time; its goroutines follow", "timeout", stopTimeout)
 	_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1)
 	os.Exit(1)
-}
-
-// configureGarbageCollector applies the node's memory limit, unless the runtime's own variables are set.
-func configureGarbageCollector(limitBytes int64) {
-	// The runtime's limit is soft, and excludes the executable and memory that it has yet to return.
-	runtimeLimitBytes := limitBytes / 100 * 80
-	hugepages.AdviseHeap(runtimeLimitBytes)
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(runtimeLimitBytes)
-	}
-	if os.Getenv("GOGC") == "" {
-		// The live heap is small while apply keeps up, and the memory limit bounds it when it is not.
-		debug.SetGCPercent(400)
-	}
 }
 
 func newClusterConfig(settings config.Node, certificates *security.Certificates, logger *slog.Logger) cluster.Config {

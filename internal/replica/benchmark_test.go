@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -15,7 +14,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/entrycache"
 	"github.com/saltmarsh/weir/internal/flow"
-	"github.com/saltmarsh/weir/internal/hugepages"
+	"github.com/saltmarsh/weir/internal/goheap"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/raft"
 	"github.com/saltmarsh/weir/internal/record"
@@ -276,10 +275,7 @@ func (l *benchmarkLoad) queueProposals() {
 // operation is one step of virtual time; use -benchtime 10000x. Unmeasured copies stand for the WAL, the store and
 // the sockets, which evict the replicas from the CPU's caches.
 func BenchmarkAppendPath(b *testing.B) {
-	hugepages.AdviseHeap(benchmarkHeapBytes)
-	// The first access to a page is not part of the steady state.
-	runtime.KeepAlive(bytes.Repeat([]byte{1}, benchmarkHeapBytes))
-	runtime.GC()
+	goheap.Configure(benchmarkHeapBytes)
 	copyBuffer := make([]byte, copyBufferBytes)
 	for _, shape := range []struct{ logCount, appendsPerSecond, valueBytes int }{
 		{2000, 40_000, 1024}, {2000, 200_000, 1024}, {2000, 200_000, 100}, {48, 200_000, 1024}, {1, 200_000, 1024},
