@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	applyGrid = 5 * time.Millisecond
 	// starvedCheckpointInterval replaces the pool's interval while the replica is short of credit.
 	starvedCheckpointInterval = 250 * time.Millisecond
+	// pauseDelay lets a follower regain credit that it lost for a moment, such as during a few slow fsyncs.
+	pauseDelay = 2 * time.Second
 	// checkpointDivisor is the fraction of its limit at which a replica is checkpointed.
 	checkpointDivisor = 4
 	// keptTaskCapacity is the largest task slice that is reused.
@@ -47,6 +50,8 @@ type applyState struct {
 	// dirtyTime is when appliedIndex passed checkpointIndex.
 	dirtyTime             time.Duration
 	isCheckpointRequested bool
+	// pauseTime is when a leader stops pinning for the followers that are out of credit, or zero.
+	pauseTime time.Duration
 	// checkpointJitter shortens the interval by up to a half, so that logs that start together drift apart.
 	checkpointJitter uint8
 }
@@ -195,16 +200,27 @@ func (r *Replica) compactLog() {
 	r.account.SetPinned(r.getClientSize(a.compactedIndex, a.checkpointIndex))
 }
 
-// computePinLimit returns zero if the only followers behind the checkpoint are out of credit. Compaction then
-// pauses them, and their snapshots free their nodes' pools. Pinning for them would leave thousands of
-// replicas behind for good, each by too little to be paused for its lag.
+// computePinLimit returns zero once the only followers behind the checkpoint have been out of credit for pauseDelay.
+// Compaction then pauses them, and their snapshots free their nodes' pools. Pinning for them would leave thousands
+// of replicas behind for good, each by too little to be paused for its lag.
 func (r *Replica) computePinLimit() flow.Amount {
+	a, isWaiting := &r.apply, false
 	for _, follower := range r.getFollowers() {
-		if follower.Match < r.apply.checkpointIndex && follower.Reachable && (follower.State == raft.FollowerRecovering ||
-			follower.State == raft.FollowerReplicating && (follower.Required || hasCredit(&follower))) {
+		if follower.Match >= a.checkpointIndex || !follower.Reachable || follower.State == raft.FollowerPaused {
+			continue
+		}
+		if follower.State == raft.FollowerRecovering || follower.Required || hasCredit(&follower) {
+			a.pauseTime = 0
+			return r.account.PinLimit()
+		}
+		isWaiting = true
+	}
+	if now := r.host.Now(); isWaiting {
+		if a.pauseTime = cmp.Or(a.pauseTime, now+pauseDelay); !r.isDue(now, a.pauseTime) {
 			return r.account.PinLimit()
 		}
 	}
+	a.pauseTime = 0
 	return flow.Amount{}
 }
 

@@ -189,6 +189,19 @@ func TestLeadersPinWithinTheNodeBudget(t *testing.T) {
 	require.Zero(t, writer.countFailures())
 }
 
+func TestShortLackOfCreditCausesNoPause(t *testing.T) {
+	limits := createTestLimits()
+	limits.ReplicaBacklog.Bytes, limits.CheckpointInterval = 64<<20, 200*time.Millisecond
+	c := startCluster(t, limits, 4)
+	writer := c.startLoad(firstLog, 4, 1000)
+	c.runFor(time.Second)
+	c.getNode(3).isDiskFull = true
+	c.runFor(time.Second)
+	c.getNode(3).isDiskFull = false
+	c.requireConvergence(writer)
+	require.Zero(t, c.eventCounts[EventPaused])
+}
+
 func TestPausedFollowerBecomesNecessary(t *testing.T) {
 	c := startCluster(t, createTestLimits(), 1)
 	slow := c.getNode(3)
