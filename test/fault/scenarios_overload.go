@@ -53,7 +53,8 @@ func runEveryoneSlow(r *Run) {
 	countElections, measureTermGrowth := r.TrackCounter(MetricElections), r.TrackTerms()
 	capRate, duration := load.Rate/2, r.SelectDuration(6*time.Second, 3*time.Minute)
 	onsetTime := r.Now()
-	r.SetFaults(NewApplyLimit(capRate*RecordBytes), r.Cluster.Nodes...)
+	// A limit in bytes would include the entries' headers, and so allow fewer appends than capRate.
+	r.SetFaults(&Faults{ApplyEntriesPerSecond: new(uint64(capRate))}, r.Cluster.Nodes...)
 	r.Sleep(duration)
 	endTime, termGrowth := r.Now(), measureTermGrowth()
 	r.ClearFaults(r.Cluster.Nodes...)

@@ -98,10 +98,11 @@ func runSlowApply(r *Run, settings Settings, laterPhases ...*Faults) *degradatio
 
 // runSlowApplyWithSmallLimits also limits the slow node's disk in the middle third. A snapshot of a small log
 // otherwise ends within milliseconds, so that thousands of pauses hardly overlap. In the last third, all the paused
-// replicas recover together while apply is still slow.
+// replicas recover together, through a disk of four times the load, while apply is still slow.
 func runSlowApplyWithSmallLimits(r *Run) {
 	settings := Settings{BacklogLimitBytes: 2 * MiB, BacklogLimitEntries: Select[int64](r, 200, 1000)}
-	d := runSlowApply(r, settings, NewDiskLimit(r.getMainRate()*RecordBytes/Select(r, 10, 2)), NewDiskLimit(0))
+	loadBytes := r.getMainRate() * RecordBytes
+	d := runSlowApply(r, settings, NewDiskLimit(loadBytes/Select(r, 10, 2)), NewDiskLimit(4*loadBytes))
 	pausedCount, expectedCount := r.getPeak(metricRecovering, d.node), Select[int64](r, 3, 200)
 	r.Require(pausedCount >= expectedCount, fmt.Sprintf(">= %d replicas are paused together (P4)", expectedCount), "%d", pausedCount)
 }
