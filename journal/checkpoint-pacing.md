@@ -1,5 +1,7 @@
 # Pacing checkpoint fsyncs
 
+`direct-segments.md` later made a batch of checkpoints share one sync. The pacing below now applies to batches.
+
 ## Problem
 
 The first end-to-end version (`baseline`) took 40,000 appends/s over 2,000 logs with no miss, but its p99 was 23 to

@@ -43,6 +43,8 @@ log reads only its active segment (`TestOpenDoesNotReadHistory`).
 **Damage does not fail start-up.** A bad frame under the checkpoint closes its segment, reads of that range return
 an error, and a scrub overwrites it with a peer's bytes. Only unreadable live idempotency keys fail `Open`.
 
+`direct-segments.md` later replaced the buffered writes, the syncing of index blocks and the rescan at start-up.
+
 ## Measurements
 
 All on a shared 32-core machine with a load average of 25 to 65, ext4, one run each unless stated. They rank the
