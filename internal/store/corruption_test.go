@@ -93,6 +93,22 @@ func TestMissingOrShortFileIsRepaired(t *testing.T) {
 	}
 }
 
+func TestWriteDoesNotUndoRepairOfLastBlock(t *testing.T) {
+	fs, m := vfs.NewMemFS(), newModel(1, 9)
+	_, s := openStore(t, fs, Extent{})
+	m.writeFrames(t, s, 0, 3)
+	syncStore(t, s)
+	require.NoError(t, s.getActive().data.writeAt([]byte("damage"), 10))
+	_, s = openStore(t, fs, s.Extent())
+	m.writeFrames(t, s, 3, 6)
+	syncStore(t, s)
+	_, err := s.Repair(m.getChunk(0, 1), s.Extent().End)
+	require.NoError(t, err)
+	m.writeFrames(t, s, 6, 9)
+	syncStore(t, s)
+	m.requireReads(t, s, s.Extent())
+}
+
 func TestOpenRefusesFilesOfAnotherHistory(t *testing.T) {
 	fs := vfs.NewMemFS()
 	directory, s := openStore(t, fs, Extent{})

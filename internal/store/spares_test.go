@@ -82,7 +82,7 @@ func TestLookupNeverReturnsFrameOfReusedFile(t *testing.T) {
 		write(s, "first")
 		s.PlanTrim(1)
 	}
-	write(stores[0], "own")
+	write(stores[0], "own log")
 	limit := stores[0].Extent().End
 	require.NoError(t, stores[0].RemoveBefore(stores[0].PlanTrim(1)))
 	stores[0].directory.spares.files = nil
