@@ -92,3 +92,37 @@ credit and apply time. The leader therefore refuses them too, for 250 ms or unti
 Entries wait 50 ms to share an apply task. Three alternating process runs each of 50, 250 and 1,000 ms gave 8.8 to
 13.6, 8.1 to 11.0 and 8.2 to 11.6 CPU seconds per node for 400,000 appends. The noise exceeds the differences, so the
 value stayed. It is worth repeating on a quiet machine: a longer delay makes segment writes larger.
+
+## Pauses on a node with slow fsyncs
+
+With 200 ms fsyncs on one node and 2,000 logs at 40,000/s, replicas paused 6,534 times in 60 s. The first guess was
+that slow checkpoints filled the pool, but it held only 385 MiB. The WAL wrote at most 8 MiB per fsync, which is 42 MB/s,
+just below the load. The budget of undurable bytes ran out, followers withheld credit, and each leader's next checkpoint
+paused its follower.
+
+| Change | Pauses |
+|---|---|
+| None (60 s, tmpfs) | 6,534 |
+| A group commit may fill a segment of 32 MiB (35 s, tmpfs) | 0 |
+| The same on the disk, with 11% steal (30 s) | 212, in two waves of checkpoints |
+
+A follower now has 2 s after the leader's checkpoint to regain credit. At 130,000/s such a node still cannot keep up
+(3,043 pauses in 10 s, before that change), and no append waited longer than 114 ms.
+
+Delaying the snapshots of a replica that keeps pausing was considered and not built: it copies the same bytes later,
+and the log has no spare meanwhile.
+
+## Hundreds of pauses at once
+
+In `s3-small-limits` replicas pause about 200 times a second, but a small snapshot takes milliseconds, so at most 32
+overlapped, and 79 with a memory limit of 256 MiB. A lower entry limit would refuse the busiest log on the healthy nodes.
+With the slow node's disk at half the load for a third of the run, 1,405 to 1,881 are paused together.
+
+That run had seconds with a p99 of 70 to 210 ms while reads stayed at 3 ms. The busiest log's checkpoint, of 250 entries,
+counted as small and waited behind 2,000 others, until the log ran out of credit. A replica at a quarter of its limit now
+asks for priority, and those seconds fell to 12 ms or less.
+
+## The throttle's share
+
+`--throttle-writers` gave 13,000 appends/s where 0.75 R was 21,500. A client backed off for over 200 ms after busy, and the
+bucket held 100 ms of tokens. With a bucket of 1 s and a retry delay of 50 ms, writers get 21,211/s.

@@ -1,9 +1,9 @@
 # Overload
 
-All figures are single runs with data on tmpfs, on a machine whose load average was 20 to 130. The counts of busy,
+The first three sections describe a gate that `flow.Gate` has replaced. Their figures are single runs with data on tmpfs, on a machine whose load average was 20 to 130. The counts of busy,
 timeouts and elections are meaningful. Goodput varied by a third between equal runs.
 
-## Out of CPU
+## Out of CPU, with the first gate
 
 Three nodes with one core each, 2,000 logs, 1 KiB, `weir bench --no-retries` for 4 s, one process per 150,000/s.
 Goodput counts the appends that were offered in those 4 s.
@@ -33,8 +33,8 @@ The delays of saturated disks differ by more than the transfer rule's factor of 
 666 and 756 logs, and the successors' slow votes caused 843 and 1,211 elections. A leader now stays while all its followers' disks
 are slow too, unless its own is full or has hung for 5 s. Two runs since had no transfer and no election.
 
-Open problem: 10 to 15% of the refused appends still time out instead of getting busy. The budget of uncommitted
-bytes is then several seconds of work, and a log with nothing pending has no commit delay to judge by.
+With that gate, 10 to 15% of the refused appends timed out instead of getting busy. The budget of uncommitted
+bytes was several seconds of work, and a log with nothing pending had no commit delay to judge by.
 
 ## Every apply slow
 
@@ -45,3 +45,53 @@ The threshold "as much as is still free" converges to a pool with almost nothing
 leaders then take the rest. The last eighth of the pool is now given out in parts of 1/128 (`flow.Account`). With
 `--memory-limit 256MiB` and a quiet client that does not retry, busy fell from 133 of 1,520 to none. After the cap's
 removal, p50 was back under 6 ms within 2 s. The full-size run was not repeated.
+
+## A limit on delay
+
+The first gate bounded only the shards' inboxes. At 700,000/s on the disk, commits took 500 to 750 ms and the entry
+cache overflowed. Apply then read its payloads back from the WAL (7.6% of all CPU samples, and 60 to 140 MB/s of disk
+reads per node), the collector ran at the memory limit, and goodput fell to 93,000/s.
+
+| Option | Verdict |
+|---|---|
+| A signal per queue (inbox, WAL, peers) | Not built: the commit delay is their sum, and also covers the followers' queues |
+| One fixed delay target | Not built: below 400 ms it refuses when all fsyncs take 200 ms, and at every stall; above, the queue stays long |
+| A rate limit that follows the apply delay | Not needed: with a short commit queue, apply delay stayed below 50 ms on the disk |
+| Unanswered bytes <= commit rate x allowed delay, with a long delay until the first refusal and a short one after | Chosen |
+
+Single runs on 18 cores that the generator shared, 2,000 logs, clients that do not retry. Each row has its own steal.
+
+| Bottleneck | Gate | Offered per second | Goodput | Timed out or late | p99, ms | Steal |
+|---|---|---|---|---|---|---|
+| Disk | First | 700,000 | 92,550 | 3.7 million | 2,000 | 2.2% |
+| Disk | Delay, 50 ms | 270,000 | 208,144 | 0 | 597 | 0.8% |
+| Disk | Delay, 50 ms | 600,000 | 198,225 | 0 | 157 | 0.8% |
+| 100 MB/s per node | Delay, 50 ms | 60,000 | 37,048 | 0 | 843 | 10% |
+| 100 MB/s per node | Delay, 50 ms | 130,000 | 38,427 | 0 | 154 | 10% |
+| One core per node | Delay, 50 ms | 130,000 and 330,000 | 74,203 and 57,575 | 0 | 333 and 249 | 1.7% |
+| One core per node | Delay, 120 ms | 130,000 and 330,000 | 97,900 and 78,144 | 0 | 333 and 459 | 2.2% |
+
+A p99 near 800 ms is the onset, when the queue first fills. The last two rows exclude it. A longer queue makes batches
+larger, so it buys goodput when the CPU is short. The target is 80 ms, between the two that were measured.
+
+Wrong guesses:
+
+- **The base delay is the lowest delay of an interval.** With five nodes on two cores, scheduling makes the lowest
+  far smaller than the mean. The allowed delay was then below what an empty queue gives, and the limit fell to 0.2 MiB.
+  The base is now the mean delay of the appends that are admitted at the end of a probe.
+- **Every commit's delay is evidence.** With all apply slow, waits of 100 ms for credit looked like a queue. The limit
+  fell from 19 to 1 MiB, and 8 of 1,200 appends to quiet logs got busy. Without those samples, none of 900 did.
+- **Equally saturated disks all look slow.** With short queues their fsyncs straddle 100 ms, and one node handed over
+  667 logs. A slow fsync is no reason to hand over while the gate refuses.
+
+## Elections on overloaded cores
+
+`steady-5` once had 21 elections. Five nodes on two cores at 40,000/s for 20 s reproduce it: 2,759 transfers and 1,243
+elections. A starved thread makes an fsync look slow, the leaders move, and the successor's vote misses the election
+timeout. One node was also suspected for an iteration of over 700 ms. The gate alone left 278 transfers and 70 elections.
+Successors are now judged by their slowest recent fsync, and balancing avoids overloaded nodes.
+
+`snapshot-starves-leader` once returned busy. In about 50 small runs, 12 at a time on two cores, it did not, but two never
+converged. With 14 at a time on one core both appeared. Busy was correct there: the leader's limited disk is in the only
+quorum, and commits took over 500 ms. The other was a defect. The leader handed over to the follower that the receiver
+cannot reach, which gained nothing, since the quorum needed it either way. Such a leader now stays.
