@@ -14,8 +14,9 @@ const (
 	// minSharedSyncFiles is the number of files from which syncfs and one fsync cost less than an fsync for each.
 	minSharedSyncFiles = 3
 	// A syncfs is slow if it took slowSharedSync longer than twice the fsyncs that it replaced, which happens
-	// while other programs write much to the file system. It is then not used for sharedSyncBackoff.
-	slowSharedSync    = 250 * time.Millisecond
+	// while other programs write much to the file system. It is then not used for sharedSyncBackoff. A saturated
+	// disk must stay below this margin, because separate fsyncs would add to its load.
+	slowSharedSync    = 2 * time.Second
 	sharedSyncBackoff = 30 * time.Second
 )
 

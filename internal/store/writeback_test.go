@@ -187,7 +187,7 @@ func TestUnsupportedOrSlowSyncfsIsAvoided(t *testing.T) {
 					return nil
 				}
 				hasRun = true
-				time.Sleep(time.Second)
+				time.Sleep(slowSharedSync + time.Second)
 				return syncfsErr
 			})
 			syncStores(t, stores...)
