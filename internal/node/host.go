@@ -54,6 +54,7 @@ func (h *hostedReplica) post(input func(r *replica.Replica)) {
 			input(h.touch())
 		}
 	})
+	h.shard.node.loop.wakeEventually()
 }
 
 func (h *hostedReplica) Now() time.Duration { return h.shard.now }

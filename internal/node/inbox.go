@@ -108,11 +108,13 @@ func (b *inbox) addProposals(proposals ...proposal) bool {
 }
 
 // addTask queues task and reports whether it will run.
-func (b *inbox) addTask(task func()) bool { return b.addTargetedTask(nil, task) }
-
-// addTargetedTask is addTask for a task that uses target, which may be nil.
-func (b *inbox) addTargetedTask(target *hostedReplica, task func()) bool {
+func (b *inbox) addTask(task func()) bool {
 	defer b.loop.wake()
+	return b.addTargetedTask(nil, task)
+}
+
+// addTargetedTask queues a task that uses target, which may be nil, and reports whether it will run.
+func (b *inbox) addTargetedTask(target *hostedReplica, task func()) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if !b.isClosed {

@@ -16,7 +16,7 @@ const (
 	// maxInlineIterations bounds how long that goroutine leaves its own source unread.
 	maxInlineIterations = 2
 	// minParallelWork is the work from which the shards of one iteration run concurrently.
-	minParallelWork = 192
+	minParallelWork = 512
 	// payloadBytesPerWork converts payload sizes to work.
 	payloadBytesPerWork = 4 << 10
 )
@@ -24,6 +24,9 @@ const (
 // maxMessageDelay bounds the wait of messages for the end of a group commit, and the SyncDelay at which they wait at
 // all. If a disk stalls and nothing else happens, the wait is rounded up to timerResolution.
 const maxMessageDelay = time.Millisecond
+
+// maxBackgroundDelay bounds the wait of the inputs of wakeEventually.
+const maxBackgroundDelay = 2 * timerResolution
 
 // The bits of eventLoop.state.
 const (
@@ -40,6 +43,8 @@ type eventLoop struct {
 	state atomic.Uint32
 	// pendingWork estimates the inputs of the next iteration.
 	pendingWork atomic.Int64
+	// isIterationNear means that an iteration will begin within milliseconds, without a request.
+	isIterationNear atomic.Bool
 	// busySince is the start of the running iteration, or 0 between iterations.
 	busySince atomic.Int64
 	// handovers passes the ownership to the loop's goroutine.
@@ -112,6 +117,13 @@ func (l *eventLoop) wake() {
 	}
 }
 
+// wakeEventually is wake for an input that no client waits for. Under load it needs no iteration of its own.
+func (l *eventLoop) wakeEventually() {
+	if !l.isIterationNear.Load() {
+		l.wake()
+	}
+}
+
 // runInline causes an iteration, and runs it if the loop is idle and the work is small. The caller must hold no lock.
 func (l *eventLoop) runInline() {
 	if !l.request() {
@@ -128,6 +140,7 @@ func (l *eventLoop) runInline() {
 // iterate runs one iteration as the owner. It returns true if the caller is still the owner and must run another.
 func (l *eventLoop) iterate() bool {
 	l.state.Store(loopOwned)
+	l.isIterationNear.Store(false)
 	now, shards := time.Now(), l.node.shards
 	l.now, l.wallClock = now.Sub(l.node.startTime), now.UnixNano()+l.node.clockOffset.Load()
 	l.health = l.node.health.Load()
@@ -140,9 +153,10 @@ func (l *eventLoop) iterate() bool {
 	}
 	l.busySince.Store(0)
 
-	deadline, isStopped := roundDeadline(l.flushDeadline), true
+	deadline, isStopped, isWriting := roundDeadline(l.flushDeadline), true, false
 	for _, s := range shards {
 		deadline, isStopped = min(deadline, s.timers.nextDeadline()), isStopped && s.isStopped
+		isWriting = isWriting || s.isWriting()
 	}
 	if isStopped {
 		close(l.stopped) // The ownership is never released, so no iteration follows.
@@ -154,6 +168,8 @@ func (l *eventLoop) iterate() bool {
 		l.timerDeadline = deadline
 		l.timer.Reset(deadline - l.now)
 	}
+	// The end of the write usually comes first, and the timer bounds the wait.
+	l.isIterationNear.Store(isWriting && l.timerDeadline > l.now && l.timerDeadline <= l.now+maxBackgroundDelay)
 	return !l.state.CompareAndSwap(loopOwned, 0)
 }
 
@@ -186,7 +202,7 @@ func (l *eventLoop) runInSequence(shards []*shard) {
 	for _, s := range shards {
 		previousSequence := s.durableSequence
 		s.processInputs(out)
-		isWriting, hasWritten = isWriting || s.durableSequence+1 < s.batchSequence, hasWritten || s.durableSequence != previousSequence
+		isWriting, hasWritten = isWriting || s.isWriting(), hasWritten || s.durableSequence != previousSequence
 	}
 	if isWriting && !hasWritten && out.outbox.CanWait() && l.node.wal.SyncDelay() < maxMessageDelay {
 		// The end of the running group commit sends acknowledgements to the same peers, and these messages join them.

@@ -184,6 +184,9 @@ func (s *shard) submitWrites() {
 	s.batch, s.batchSequence, s.batchReplicaCount = wal.NewBatch(), sequence+1, 0
 }
 
+// isWriting reports whether a submitted batch is not yet known to be durable.
+func (s *shard) isWriting() bool { return s.durableSequence+1 < s.batchSequence }
+
 func (s *shard) completeWrites(durableSequence uint64) {
 	s.durableSequence = durableSequence
 	count := 0
