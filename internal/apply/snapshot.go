@@ -109,7 +109,7 @@ func (e *Engine) Import(ctx context.Context, id ids.LogID, chunk store.Chunk) (p
 		if err := target.WriteVerified(chunk, end); err != nil {
 			return err
 		}
-		if err := log.flushImport(target, len(chunk.Frames)); err != nil {
+		if err := log.flushImport(target, len(chunk.Frames), chunk.SourceEnd-min(end.Byte, chunk.SourceEnd)); err != nil {
 			return err
 		}
 		position = target.Extent().End
@@ -119,9 +119,9 @@ func (e *Engine) Import(ctx context.Context, id ids.LogID, chunk store.Chunk) (p
 }
 
 // flushImport writes imported frames at once, because no WAL holds them. The write overlaps the next chunk only
-// while the bytes that a killed process would lose are a small part of the progress.
-func (l *appliedLog) flushImport(target *store.Store, byteCount int) error {
-	if l.receivedBytes += int64(byteCount); target.BufferedBytes() > l.receivedBytes/unwrittenImportDivisor {
+// while the bytes that a killed process would lose are a small part of the transfer.
+func (l *appliedLog) flushImport(target *store.Store, byteCount int, remainingBytes uint64) error {
+	if l.receivedBytes += int64(byteCount); target.BufferedBytes() > (l.receivedBytes+int64(remainingBytes))/unwrittenImportDivisor {
 		return target.Flush()
 	}
 	target.StartFlush()

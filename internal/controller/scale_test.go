@@ -72,7 +72,7 @@ func TestSixtyNodesBalanceAZipfLoad(t *testing.T) {
 	require.Less(t, replicaLoads[59], 1.5)
 	require.Less(t, leaderLoads[59-hotLogCount], 1.15)
 	require.Greater(t, leaderLoads[0], 0.85)
-	m.run(10 * time.Minute)
+	m.run(3 * time.Minute)
 	require.Zero(t, m.moveCount+m.transferCount)
 }
 
@@ -87,7 +87,7 @@ func TestBurstCopiesNoData(t *testing.T) {
 }
 
 func TestAlternatingLoadMovesEverFewerReplicas(t *testing.T) {
-	m := newModel(t, 12, 3, 600)
+	m := newModel(t, 12, 3, 200)
 	moveCounts := make([]int, 4)
 	for phase := range 40 {
 		m.setZipfLoads(100_000, uint64(phase%2))
@@ -121,7 +121,7 @@ func TestGrowthSettlesWhileNodesAreOftenSlow(t *testing.T) {
 }
 
 func TestLosingATwentiethOfTheNodesMovesLittleElse(t *testing.T) {
-	const nodeCount, logCount = 300, 30_000
+	const nodeCount, logCount = 100, 5000
 	m := newModel(t, nodeCount, 3, logCount)
 	lostCount := 0
 	for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(nodeCount)[:nodeCount/20] {

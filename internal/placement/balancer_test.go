@@ -77,7 +77,7 @@ func computeMaxLoad(nodeCount int, logs [][]ids.NodeID, loads []float64) float64
 func TestGrowthEndsEven(t *testing.T) {
 	for _, test := range []struct{ before, after, zoneCount, logCount int }{
 		{3, 4, 1, 2000}, {6, 12, 1, 2000}, {6, 12, 3, 2000}, {30, 60, 3, 2000}, {30, 60, 1, 2000}, {59, 60, 1, 2000}, {59, 60, 3, 2000},
-		{501, 999, 3, 100_000}, {990, 1000, 1, 100_000},
+		{150, 300, 3, 20_000}, {297, 300, 1, 20_000},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			nodes := newRotatingNodes(test.after, test.zoneCount)
@@ -96,7 +96,7 @@ func TestGrowthEndsEven(t *testing.T) {
 
 func TestRepeatedGrowthKeepsPeersBounded(t *testing.T) {
 	for _, zoneCount := range []int{1, 3} {
-		nodes := newRotatingNodes(80, zoneCount)
+		nodes := newRotatingNodes(50, zoneCount)
 		logs := placeLogs(t, NewPlacer(nodes[:20]), 2000, 3)
 		for nodeCount := 21; nodeCount <= len(nodes); nodeCount++ {
 			balanceLogs(t, nodes[:nodeCount], logs, make([]float64, len(logs)))

@@ -18,7 +18,8 @@
 //
 // # Goroutines
 //
-// Each recovery and each accepted stream has one goroutine, and one more adjusts the budgets. At most one
+// Each recovery and each accepted stream has one goroutine, and a second for its pipeline while it transfers. One
+// more adjusts the budgets. At most one
 // goroutine imports into a log at a time. Manager.mutex guards all shared state and is never held across
 // I/O, so shards may call StartRecovery, CancelRecovery and Progress from their event loops.
 package snapshot

@@ -42,6 +42,7 @@ type Manager struct {
 	slots, urgentSlots        *semaphore.Weighted
 	installBytes              *semaphore.Weighted
 	installedCount            atomic.Uint64
+	pipelineCount             atomic.Int64
 
 	mutex      sync.Mutex
 	recoveries map[ids.LogID]*recovery

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,30 +69,39 @@ func (m *Manager) pullChunks(ctx context.Context, source ids.NodeID, request pul
 
 // readReplies sends request, handles the chunks and returns the last reply.
 func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, request pullRequest,
-	handleChunk func(store.Chunk) error) (replyHeader, []byte, error) {
+	handleChunk func(store.Chunk) error) (header replyHeader, payload []byte, err error) {
 	request.Version = protocolVersion
 	if err := stream.WriteFrame(encodeFixed(request), nil); err != nil {
 		return replyHeader{}, nil, fmt.Errorf("%w: %w", errStreamFailed, err)
 	}
+	consumeChunk := func(chunk store.Chunk) error {
+		// The import counts toward the wait, or a disk limit and the budget would add up.
+		resumeAt := time.Now().Add(m.receiveBudget.reserveBytes(len(chunk.Frames), request.Urgent))
+		if err := handleChunk(chunk); err != nil {
+			stream.Close() // The reader may be waiting for the source.
+			return err
+		}
+		pace.Wait(ctx, time.Until(resumeAt))
+		return context.Cause(ctx)
+	}
+	imports := m.startPipeline()
+	defer func() { err = cmp.Or(imports.finish(), err) }()
 	for {
 		body, err := stream.ReadFrame()
 		if err != nil {
 			return replyHeader{}, nil, fmt.Errorf("%w: %w", errStreamFailed, err)
 		}
-		header, payload, err := decodeReply(body)
-		if err != nil || header.Kind > replyWait {
+		if header, payload, err = decodeReply(body); err != nil || header.Kind > replyWait {
 			return header, payload, err
 		}
 		if header.Kind == replyWait {
 			continue
 		}
-		// The import counts toward the wait, or a disk limit and the budget would add up.
-		resumeAt := time.Now().Add(m.receiveBudget.reserveBytes(len(payload), request.Urgent))
-		if err := handleChunk(store.Chunk{Start: header.Start, Frames: payload, SourceEnd: header.SourceEnd}); err != nil {
+		if err := imports.submit(func(buffer []byte) (func() error, error) {
+			chunk := store.Chunk{Start: header.Start, Frames: append(buffer, payload...), SourceEnd: header.SourceEnd}
+			return func() error { return consumeChunk(chunk) }, nil
+		}); err != nil {
 			return replyHeader{}, nil, err
-		}
-		if !pace.Wait(ctx, time.Until(resumeAt)) {
-			return replyHeader{}, nil, context.Cause(ctx)
 		}
 	}
 }

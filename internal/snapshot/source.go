@@ -1,10 +1,10 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/pace"
@@ -26,8 +26,6 @@ const (
 	// abandoned streams, and must exceed streamIdleTimeout.
 	receiverTimeout = 30 * time.Second
 )
-
-var chunkBuffers = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 
 func (m *Manager) acceptStreams() {
 	streamSlots := make(chan struct{}, maxServedStreams)
@@ -80,7 +78,7 @@ type servedPull struct {
 	request   pullRequest
 	pullCount int
 	position  store.Position // the end of the chunks sent so far
-	buffer    *[chunkBytes]byte
+	pipeline  *pipeline
 }
 
 // serve sends all replies to the request. It returns an error only if the stream is unusable; a failed write
@@ -96,7 +94,7 @@ func (p *servedPull) serve() error {
 }
 
 // sendAdmitted sends the chunks if the source has room for another pull, and returns the last reply.
-func (p *servedPull) sendAdmitted() (replyKind, []byte, error) {
+func (p *servedPull) sendAdmitted() (kind replyKind, payload []byte, err error) {
 	m := p.manager
 	limit := maxServedPulls
 	if p.request.Urgent {
@@ -110,9 +108,9 @@ func (p *servedPull) sendAdmitted() (replyKind, []byte, error) {
 	if p.pullCount > limit {
 		return 0, nil, fmt.Errorf("source is serving its limit of %d pulls", limit)
 	}
-	p.buffer = chunkBuffers.Get().(*[chunkBytes]byte)
+	p.pipeline = m.startPipeline()
 	defer func() {
-		chunkBuffers.Put(p.buffer)
+		err = cmp.Or(p.pipeline.finish(), err)
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		delete(m.pulls, p)
@@ -157,36 +155,42 @@ func (p *servedPull) sendRounds() (replyKind, []byte, error) {
 	}
 }
 
-// sendChunk sends the next chunk, which ends at or before the frame boundary endByte unless retention made
+// sendChunk schedules the next chunk, which ends at or before the frame boundary endByte unless retention made
 // the source skip forward.
 func (p *servedPull) sendChunk(endByte uint64) (skipped bool, err error) {
-	m := p.manager
-	chunk, err := m.config.Store.Export(p.request.Log, p.position, p.buffer[:0])
-	if err != nil {
-		return false, err
-	}
-	if skipped = chunk.Start.Byte > p.position.Byte; !skipped {
-		if len(chunk.Frames) == 0 {
-			return false, fmt.Errorf("source has no bytes at position=%d", p.position.Byte)
+	err = p.pipeline.submit(func(buffer []byte) (func() error, error) {
+		chunk, err := p.manager.config.Store.Export(p.request.Log, p.position, buffer)
+		if err != nil {
+			return nil, err
 		}
-		chunk.Frames = chunk.Frames[:min(uint64(len(chunk.Frames)), endByte-chunk.Start.Byte)]
-	}
-	if p.position, err = chunk.Verify(); err != nil {
-		return false, err
-	}
+		if skipped = chunk.Start.Byte > p.position.Byte; !skipped {
+			if len(chunk.Frames) == 0 {
+				return nil, fmt.Errorf("source has no bytes at position=%d", p.position.Byte)
+			}
+			chunk.Frames = chunk.Frames[:min(uint64(len(chunk.Frames)), endByte-chunk.Start.Byte)]
+		}
+		p.position, err = chunk.Verify()
+		return func() error { return p.writeChunk(chunk) }, err
+	})
+	return skipped, err
+}
+
+// writeChunk waits for the budget and sends chunk.
+func (p *servedPull) writeChunk(chunk store.Chunk) error {
+	m := p.manager
 	// The receiver must not take a wait for the budget for a lack of progress.
 	waitInterval := m.config.ProgressTimeout / 4
 	delay := m.sendBudget.reserveBytes(len(chunk.Frames), p.request.Urgent)
 	for ; delay > waitInterval; delay -= waitInterval {
 		if err := p.writeReply(replyHeader{Kind: replyWait}, nil); err != nil {
-			return false, err
+			return err
 		}
 		pace.Wait(m.ctx, waitInterval)
 	}
 	if !pace.Wait(m.ctx, delay) {
-		return false, m.ctx.Err()
+		return m.ctx.Err()
 	}
-	return skipped, p.writeReply(replyHeader{Kind: replyChunk, Start: chunk.Start, SourceEnd: chunk.SourceEnd}, chunk.Frames)
+	return p.writeReply(replyHeader{Kind: replyChunk, Start: chunk.Start, SourceEnd: chunk.SourceEnd}, chunk.Frames)
 }
 
 // writeReply sends one frame. After a failure it closes the stream, which may end inside a frame.
