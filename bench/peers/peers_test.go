@@ -114,7 +114,9 @@ func TestLateAcknowledgementsAreNotGoodput(t *testing.T) {
 
 func TestSearchFindsTheLastPassingRate(t *testing.T) {
 	for limit, expectedRate := range map[int]int{260_000: 250_000, 130_000: 125_000, 1: 0} {
-		index, err := searchRates(findRateIndex(160_000), holdSearchStride, func(rate int) (bool, error) { return rate <= limit, nil })
+		index, err := searchRates(findRateIndex(160_000), holdSearchStride, 2, func(rate int) (bool, error) {
+			return rate <= limit && rate != 200_000, nil
+		})
 		require.NoError(t, err)
 		if expectedRate == 0 {
 			require.Negative(t, index)

@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/saltmarsh/weir/bench/internal/hardware"
 )
 
 const (
@@ -42,17 +42,18 @@ func (i rateIndex) getRate() int {
 	return preferredNumbers[int(i)%len(preferredNumbers)] * int(math.Pow10(int(i)/len(preferredNumbers)))
 }
 
-// searchRates ascends from start until a rate fails, or descends until one passes if start fails. It returns
-// the index of the last rate that passed, or -1.
-func searchRates(start, stride rateIndex, isPassing func(rate int) (bool, error)) (rateIndex, error) {
+// searchRates ascends from start until failureLimit consecutive rates fail. If none has passed, it descends from
+// start until one does. It returns the index of the last rate that passed, or -1.
+func searchRates(start, stride rateIndex, failureLimit int, isPassing func(rate int) (bool, error)) (rateIndex, error) {
 	passed := rateIndex(-1)
-	for index := start; index.getRate() <= maxRate; index += stride {
-		if isPassed, err := isPassing(index.getRate()); err != nil {
+	for index, failureCount := start, 0; failureCount < failureLimit && index.getRate() <= maxRate; index += stride {
+		isPassed, err := isPassing(index.getRate())
+		if err != nil {
 			return passed, err
-		} else if !isPassed {
-			break
 		}
-		passed = index
+		if failureCount++; isPassed {
+			passed, failureCount = index, 0
+		}
 	}
 	// The descent accelerates, because the system may be far slower than expected.
 	for index := start - stride; passed < 0 && index >= 0; index, stride = index-stride, stride+1 {
@@ -99,14 +100,15 @@ func (t *trial) offerUntilViolation(ctx context.Context, name string, rate int, 
 }
 
 // findHighestRate searches with short steps. If the system has a hold duration, it then holds descending
-// rates, from just below the first that failed, until one lasts.
+// rates, from just below the one that failed after the last success, until one lasts.
 func (t *trial) findHighestRate(ctx context.Context) error {
 	stride := rateIndex(searchStride)
 	if t.system.holdDuration > 0 {
 		stride = holdSearchStride
 	}
 	t.result.Highest = &stepResult{}
-	passed, err := searchRates(findRateIndex(t.system.startRate), stride, func(rate int) (bool, error) {
+	// One stall can fail a short step far below the limit, so one failure does not end the search.
+	passed, err := searchRates(findRateIndex(t.system.startRate), stride, 2, func(rate int) (bool, error) {
 		if !t.hasDiskSpace(rate) {
 			return false, nil
 		}
@@ -148,7 +150,7 @@ func (t *trial) findPeakGoodput(ctx context.Context) error {
 	if highest := t.result.Highest; highest != nil && highest.Rate > 0 {
 		startRate, t.result.Peak = max(startRate, highest.Rate+1), highest
 	}
-	_, err := searchRates(findRateIndex(startRate), searchStride, func(rate int) (bool, error) {
+	_, err := searchRates(findRateIndex(startRate), searchStride, 1, func(rate int) (bool, error) {
 		if !t.hasDiskSpace(rate) {
 			return false, nil
 		}
@@ -164,9 +166,8 @@ func (t *trial) findPeakGoodput(ctx context.Context) error {
 // hasDiskSpace reports whether a step at rate fits if every node stores each record twice, with a margin of
 // one half. If not, it marks the trial's rates as lower bounds.
 func (t *trial) hasDiskSpace(rate int) bool {
-	var disk unix.Statfs_t
 	neededBytes := 1.5 * 2 * nodeCount * float64(rate*t.recordBytes) * t.options.stepDuration.Seconds()
-	if unix.Statfs(t.sampler.directory, &disk) != nil || neededBytes <= float64(disk.Bavail)*float64(disk.Bsize) {
+	if freeBytes, err := hardware.MeasureFreeBytes(t.sampler.directory); err != nil || neededBytes <= freeBytes {
 		return true
 	}
 	fmt.Fprintf(t.progress, " %d/s not offered: it needs %.0f GB of free disk space\n", rate, neededBytes/1e9)

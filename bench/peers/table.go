@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -103,6 +104,9 @@ func printComparisonTables(output io.Writer, trials []*trialResult) {
 				limits.ComputeCeiling(limits.WrittenOnce), toMilliseconds(limits.ComputeLatencyFloor()))
 		}
 	}
+	trials = slices.DeleteFunc(slices.Clone(trials), func(r *trialResult) bool {
+		return r.Error == "" && cmp.Or(r.Serial, r.Latency, r.Highest, r.Peak, r.Kill) == nil
+	})
 	for _, logCount := range listDistinct(trials, func(r *trialResult) int { return r.LogCount }) {
 		selected := slices.DeleteFunc(slices.Clone(trials), func(r *trialResult) bool { return r.LogCount != logCount })
 		labels := listDistinct(selected, func(r *trialResult) string { return r.Label })

@@ -107,3 +107,10 @@ func createFile(path string, pattern writePattern, buffer []byte, fileBytes int6
 	}
 	return file, nil
 }
+
+// MeasureFreeBytes returns the space that is available in directory.
+func MeasureFreeBytes(directory string) (float64, error) {
+	var disk syscall.Statfs_t
+	err := syscall.Statfs(directory, &disk)
+	return float64(disk.Bavail) * float64(disk.Bsize), err
+}

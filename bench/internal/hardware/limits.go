@@ -20,6 +20,8 @@ const (
 	smallWriteBytes = 4 << 10
 	// largeWriterCount keeps two large writes of each node in flight.
 	largeWriterCount = 2 * NodeCount
+	// maxFreeSpaceShare is the share of the free space that growing files take at the rate of their probe.
+	maxFreeSpaceShare = 0.6
 	// copyBufferBytes fits a core's cache, so that no copy is faster.
 	copyBufferBytes = 128 << 10
 )
@@ -30,7 +32,7 @@ type Options struct {
 	Directory string
 	// ProbeDuration is the time for each latency, and for each pattern's rate when the fastest is selected.
 	ProbeDuration time.Duration
-	// SustainedDuration is the time for each of the three ceilings.
+	// SustainedDuration is the time for each of the three ceilings, unless the disk would fill.
 	SustainedDuration time.Duration
 	// FileBytes is the size of each file that is written in advance and then overwritten.
 	FileBytes   int64
@@ -112,9 +114,17 @@ func (l *Limits) measureDisk(options Options, progress io.Writer) error {
 		}
 	}
 	sustainWrites := func(patterns ...writePattern) (Measurement, error) {
-		result, err := measureWrites(options, writeTest{patterns, largeWriterCount, LargeWriteBytes, options.SustainedDuration})
+		duration := options.SustainedDuration
+		if !patterns[len(patterns)-1].isOverwrite {
+			freeBytes, err := MeasureFreeBytes(options.Directory)
+			if err != nil {
+				return Measurement{}, err
+			}
+			duration = min(duration, time.Duration(maxFreeSpaceShare*freeBytes/fastestRates[false]*1e3)*time.Millisecond)
+		}
+		result, err := measureWrites(options, writeTest{patterns, largeWriterCount, LargeWriteBytes, duration})
 		if err == nil {
-			fmt.Fprintf(progress, "%v for %v: %.0f MB/s each\n", patterns, options.SustainedDuration, result.BytesPerSecond/1e6)
+			fmt.Fprintf(progress, "%v for %v: %.0f MB/s each\n", patterns, duration, result.BytesPerSecond/1e6)
 		}
 		return result, err
 	}
