@@ -2,9 +2,86 @@
 
 A figure means little without the peers and the hardware limit on the same machine. `bench/peers` and `bench/roofline` measure them; [bench/README.md](../bench/README.md) defines each figure.
 
-All runs are from 2027-01-08, on an otherwise idle 32-core AMD EPYC virtual machine whose host is shared. Three nodes and the generator shared one ext4 disk. The load was 2,000 logs, 3 replicas, 1 KiB records and Zipf 0.8. **Each rate lasted only 4 or 5 s**, about one checkpoint interval or less, so none of these rates is shown to be sustainable.
+All runs are from 2027-01-08, on otherwise idle 32-core AMD EPYC virtual machines whose hosts are shared. Three nodes and the generator shared one ext4 disk. Records had 1 KiB and 3 replicas, and the load was Zipf 0.8.
 
-## Roofline
+## Tuning the peers
+
+**The first comparison underrated the peers by a factor of 2 to 4.** It offered few rates, only 2,000 logs, and one request for each append, while weir's client batches. The runs below are single runs at 0e1a6c3, with steps of 2 s:
+
+```sh
+peers --rounds 1 --phases= --step 2s --logs N --rates ... --systems NAME:OPTIONS
+```
+
+Every trial passed verification. Steal was at most 7%. ">=" means that the system kept up with the highest rate offered. A peer's store is not synced in so short a trial, so none of these rates is shown to be sustainable.
+
+### Highest goodput
+
+| System and client | 1 log | 48 logs | 2,000 logs |
+|---|---|---|---|
+| Dragonboat, one proposal per append | 128,000 | >= 446,000 | 173,000 |
+| Dragonboat, batches | 299,000 (linger 2 ms) | 465,000 (5 ms) | >= 193,000 (15 ms); 321,000 (50 ms) |
+| NATS, one message per append | 98,000 | 408,000 | 169,000 |
+| NATS, fast-ingest batches, linger 2 ms | 100,000 | >= 298,000 | not run |
+| NATS, one message per batch | 398,000 (2 ms) | 494,000 (2 ms) | >= 301,000 (100 ms) |
+| NATS with fsync, one message per append | 25,000 | 98,000 | 4,800 |
+| NATS with fsync, one message per batch | 100,000 (2 ms) | 167,000 (15 ms) | 15,000 (200 ms) |
+
+Past these rates goodput collapses, most sharply with one log: Dragonboat fell to 70,000/s with 450,000/s offered, and NATS to 82,000/s with 600,000/s. The search therefore uses steps of 12%.
+
+### Settings, with 2,000 logs
+
+| System and options | Rate | p50 ms | p99 ms | CPU µs per append |
+|---|---|---|---|---|
+| Dragonboat, queues of 32,768, tick 200 ms, `GOGC=400` | 30,000; 60,000 | 12; 14 | 23; 169 | 679; 400 |
+| the same, linger 15 ms | 30,000; 60,000 | 19; 23 | 30; 116 | 574; 369 |
+| the same, linger 15 ms, `GOMAXPROCS=8` | 30,000; 60,000 | 22; 31 | 40; 297 | 488; 302 |
+| Dragonboat, Pebble in place of Tan | 40,000 | 19 | 90 | 546 |
+| Dragonboat, tick 100 ms, `GOGC=100` | 40,000 | 17 | 132 | 582 |
+| Dragonboat, tick 50 ms, `GOGC=200` | 40,000 | 15 | 102 | 618 |
+| NATS, `GOMAXPROCS=32`, `GOGC=400` | 40,000 | 87 | 324 | 328 |
+| NATS, `GOMAXPROCS=8`, `GOGC=400` | 40,000 | 7.6 | 49 | 462 |
+| NATS, `GOMAXPROCS=6`, `GOGC=800` | 40,000; 50,000 | 11; 28 | 39; 64 | 370; 299 |
+| NATS, `GOMAXPROCS=8`, `GOGC=400`, linger 15 ms | 40,000 | 13 | 104 | 407 |
+| NATS with fsync, `GOGC=400` | 3,150; 5,000 | 2.6; 34 | 4.5; 259 | 2,056; 2,887 |
+
+- **Batching does not help within 50 ms at 2,000 logs**: few logs get a second append in so short a time.
+- **Dragonboat's tick of 50 ms holds.** Its longest wait at 20,000/s was 1.4 s after SIGSTOP and 1.6 s after SIGKILL, against 3.2 and 2.5 s with 100 ms. A shorter tick was not tried. NATS has no such setting, and waited 7.4 and 9.6 s.
+- **No setting removed Dragonboat's stalls of 100 ms and more from 40,000/s on.** Their cause was not found.
+- **Fast ingest and Pebble lost**, and were removed. Both are in 0e1a6c3. Fast ingest saves only acknowledgements, and one stream's limit is its work per message.
+- **One message per batch is generous to NATS**, which then cannot address or deduplicate a record. It is the default because it is the best that a NATS user can do.
+- **NATS with fsync now verifies in 1 to 6 s.** Before, the trial probably left it a backlog of minutes by offering 40,000/s for a whole step.
+
+## The disk ceiling depends on the method
+
+Each row is one run on another instance of the machine, in appends per second.
+
+| Method | WAL + segments | Recycled segments | Written once |
+|---|---|---|---|
+| Bursts of 0.6 s, 3 writers of 1 MiB, buffered segments (below) | 265,000 to 340,000 | | 503,000 to 678,000 |
+| 10 s, 6 writers of 4 MiB, fastest patterns, both files in turn | 445,000 | | 511,000 |
+| The same for 8 s, from huge pages (the present method) | 895,000 | 798,000 | 1,614,000 |
+
+The guess was that a sustained rate would be below the bursts. It is for a given pattern (1,568 MB/s over 10 s against 2,343 over 0.5 s, from ordinary pages), but the pattern matters more. From huge pages the disk took 5 GB/s for 8 s, so the host's cache probably serves it. Free space does not allow 60 s of growing files at that rate. The highest method is kept, because weir may use every technique in it.
+
+## weir at 517df70 against the tag `baseline`
+
+One run each with 2,000 logs and retention, steal at most 5%. `baseline` has retention and the backlog gauge, and works with the present client.
+
+| | 517df70 | `baseline` |
+|---|---|---|
+| Highest rate for 60 s; its p99 and CPU per append | 190,000; 24 ms, 54 µs | 125,000; 44 ms, 110 µs |
+| Peak goodput | 322,000 | 177,000 |
+| p50, p99 and p99.9 at 40,000/s, ms | 2.8, 6.9, 17.6 | 2.2, 30, 44 |
+| One append at a time, p50 ms (floor 0.19) | 0.84 | 0.90 |
+| Longest wait after SIGKILL and SIGSTOP, ms | 95, 829 | 135, 733 |
+
+The 190,000 is an error of the search: one stall failed the step at 200,000/s, while later steps met the objective up to 315,000/s. The search now needs two failures in a row.
+
+## The first comparison
+
+These runs used the commands as of 021ce8e, whose flags differ from today's. The load was 2,000 logs, 3 replicas, 1 KiB records and Zipf 0.8. **Each rate lasted only 4 or 5 s**, about one checkpoint interval or less, so none of these rates is shown to be sustainable.
+
+### Roofline
 
 ```sh
 go run ./bench/roofline -data-dir data -duration 600ms -file-bytes 134217728
@@ -21,7 +98,7 @@ Ranges over six runs, each just before one of weir's runs below.
 
 The loopback round trip was 0.016 to 0.020 ms, so the latency floor is 0.15 to 0.21 ms. The ceiling with a WAL and buffered segments is 265,000 to 340,000 appends/s. Writing each payload once would allow 503,000 to 678,000. These are bursts of 0.6 s into three files, and probably overstate the sustained rate into 6,000.
 
-## weir: 7984846 against the tag `baseline`
+### weir: 7984846 against the tag `baseline`
 
 ```sh
 peers --systems weir=./weir.bin --logs 2000 --rates 80000,120000,160000,200000,250000,320000 \
@@ -51,7 +128,7 @@ The worst run's highest rate is about half of the disk ceiling that was measured
 
 **Open problem: goodput collapses past saturation.** In all three runs of 7984846 it fell below 90,000/s, with no CPU steal to explain it. `baseline` kept at least 184,000/s at those rates. The cause was not investigated. The overload handling changed between the two commits, and is the first place to look.
 
-## Peers
+### Peers
 
 The same flags for all: `--logs 2000 --duration 4s --settle 1s --rounds 1 --data-dir data`, and:
 
@@ -83,19 +160,14 @@ Read these with care:
 
 At 40,000/s weir uses less than half of either peer's CPU time. Its worst highest rate is 8 times Dragonboat's best tried one. Its peak goodput, 199,000 to 223,000/s, is at most 1.4 times Dragonboat's.
 
-## Not measured
-
-- Peak goodput with 1 and 48 logs, which suit the peers better. Those shapes had only short functional runs.
-- Any rate held for 60 s, with retention or with a check that the backlog is flat. The command sets no retention.
-- The full default comparison in one invocation. Its duration and size in the README are estimates.
-- One append at a time, faults, TLS, other record sizes, and system calls or packets per append.
-- The peers' settings were not tuned here. `GOMAXPROCS=8` and 8 accounts for NATS, and Dragonboat's election timeout, come from brief earlier tuning.
-
 ## Decisions
 
-- **One sequence of rates per cluster.** Creating 2,000 groups takes a peer 13 to 18 s, so a search with a new cluster for each rate is too slow. One increasing sequence gives the latency, the highest rate and the peak. The cost is that a rate inherits the backlog of the one before.
-- **Goodput counts acknowledgements that arrive during the step.** Counting all that meet the 2 s deadline would credit a 4 s step with up to 6 s of work.
-- **A generator of its own.** `internal/bench` is built on weir's client, and the comparison needs the same code for every system.
+- **One cluster per trial.** Creating 2,000 groups takes a peer 13 to 18 s, so a search with a new cluster for each rate is too slow. All phases share a cluster, and each step waits until the one before has drained.
+- **Goodput counts acknowledgements that arrive during the step.** Counting all that meet the 2 s deadline would credit a 4 s step with up to 6 s of work. It omits the first fifth of the step, where a linger time of 100 ms would count against a peer.
+- **A generator of its own.** `internal/bench` is built on weir's client, and the comparison needs the same code for every system. They share `internal/pace`.
 - **weir starts through `weir dev`.** The first version used `internal/devcluster`, which failed on `baseline` because it passes a flag that did not exist then.
 - **Multiplexed Tan through `go:linkname`.** The pinned Dragonboat does not export the mode that suits thousands of groups.
 - **Ports below the ephemeral range.** With ports from `listen(0)`, one NATS cluster failed to start, probably because an outgoing connection took its port.
+- **A step ends once it cannot meet the objective**, so a hold above the limit costs seconds and not a minute.
+- **Retention by size.** A limit by age would have to be about 15 s to act within a hold, and would leave nothing to verify.
+- **Only weir holds its rate for 60 s.** Short steps can only overstate a peer.
