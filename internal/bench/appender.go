@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/saltmarsh/weir/client"
 )
 
@@ -36,15 +38,15 @@ func (r *run) connectAppenders(ctx context.Context) error {
 		}
 		r.appenders = append(r.appenders, appender)
 	}
-	return r.forEachLog(ctx, prepareConcurrency, func(ctx context.Context, index int) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(prepareConcurrency)
+	for index := range r.logs {
 		first, last := r.workload.findConnections(index)
 		for _, appender := range r.appenders[first : last+1] {
-			if err := appender.Connect(ctx, r.logs[index].name); err != nil {
-				return err
-			}
+			group.Go(func() error { return appender.Connect(ctx, r.logs[index].name) })
 		}
-		return nil
-	})
+	}
+	return group.Wait()
 }
 
 func (r *run) closeAppenders() {
