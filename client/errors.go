@@ -55,6 +55,18 @@ func (e *Error) Error() string { return e.kind.Error() + ": " + e.message }
 // Unwrap returns the sentinel error.
 func (e *Error) Unwrap() error { return e.kind }
 
+// bufferFullError formats its message on demand, because overload returns one for every append.
+type bufferFullError struct {
+	log                               string
+	limitBytes, clientBytes, logBytes int64
+}
+
+func (e *bufferFullError) Error() string {
+	return fmt.Sprintf("%v: the client's buffer of %d bytes holds %d, %d of them for log %q", ErrBusy, e.limitBytes, e.clientBytes, e.logBytes, e.log)
+}
+
+func (*bufferFullError) Unwrap() error { return ErrBusy }
+
 // permanentErrors maps the codes that no retry can change.
 var permanentErrors = map[weirv1.ErrorCode]error{
 	weirv1.ErrorCode_ERROR_CODE_NOT_FOUND:            ErrNotFound,

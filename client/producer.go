@@ -101,7 +101,7 @@ func (p *producer) submitAppend(pending *pendingAppend) {
 	case p.client.closed.Load():
 		p.completeAppend(pending, stateWithdrawn, AppendResult{}, ErrClosed)
 	case clientBytes >= limitBytes || logBytes > limitBytes/2:
-		err := fmt.Errorf("%w: the client's buffer of %d bytes holds %d, %d of them for log %q", ErrBusy, limitBytes, clientBytes, logBytes, p.route.log)
+		err := &bufferFullError{log: p.route.log, limitBytes: limitBytes, clientBytes: clientBytes, logBytes: logBytes}
 		p.completeAppend(pending, stateWithdrawn, AppendResult{}, err)
 	case p.isQueueTooLong(pending):
 		p.completeAppend(pending, stateWithdrawn, AppendResult{}, errQueueTooLong)
