@@ -21,8 +21,11 @@ const (
 	defaultReplicaCount = 3
 	defaultPageSize     = 10_000
 	maxNamesPerCreate   = 100_000
-	// probeTimeout is how long a node may take to answer before new logs avoid it.
-	probeTimeout = 500 * time.Millisecond
+	// New logs avoid a node that does not answer within minProbeTimeout plus probeTimeoutPerLog for each of them.
+	// The more there are, the worse it is to mistake a busy node for a dead one, whose share the others then get.
+	minProbeTimeout    = 500 * time.Millisecond
+	probeTimeoutPerLog = time.Millisecond
+	maxProbeTimeout    = 15 * time.Second
 	// creationTimeout is how long CreateLogs waits for the first elections.
 	creationTimeout = 10 * time.Second
 )
@@ -54,6 +57,7 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 		return 0, err
 	}
 	firstLog := state.NextLogID
+	probeTimeout := min(minProbeTimeout+time.Duration(len(names))*probeTimeoutPerLog, maxProbeTimeout)
 	reachable := s.cluster.ProbeNodes(ctx, state.NodeIDs(), probeTimeout)
 	for batch := range slices.Chunk(names, catalog.MaxLogsPerDelta) {
 		var logs []catalog.Log

@@ -20,8 +20,6 @@
 //   - A disk that lost state never runs under its old node ID. It joins again in a new subdirectory, which takes
 //     over the old store. The rest is deleted only once every log has replaced the old ID.
 //   - The durable copy on each replica of the catalog includes every delta that its log has trimmed.
-//   - A disk that lost state never runs under its old node ID. It joins again in a new subdirectory, and
-//     the old one is deleted only once every log has replaced the old ID.
 //
 // One goroutine runs sessions, one per node ID. A session's goroutines each own one job; they share only
 // the catalogCache and the node. All exported methods are goroutine-safe.
