@@ -36,9 +36,10 @@ func checkDamage(t *testing.T, fs *vfs.MemFS, m *model, fileName string) (repair
 		require.Equal(t, dataSuffix, filepath.Ext(fileName), "error: %v", err)
 	})
 	syncStore(t, s)
-	for from := extent.Start; from != extent.End; {
+	// The larger buffer selects direct reads.
+	for from, size := extent.Start, 700; from != extent.End; size ^= 4 * vfs.BlockBytes {
 		var err error
-		if from, err = s.Verify(from, extent.End, make([]byte, 700)); err != nil {
+		if from, err = s.Verify(from, extent.End, make([]byte, size)); err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)
 			_, err = s.Repair(m.getChunk(slices.Index(m.positions, from), damageFrameCount), extent.End)
 			require.NoError(t, err)

@@ -28,8 +28,8 @@
 // # Buffering and durability
 //
 // Write only copies frames to a buffer, where reads find them. Flushers write a buffer with direct I/O when it
-// is large, or when all buffers together near their limit; at the limit Write waits. Reads of written frames go
-// through the page cache.
+// is large, or when all buffers together near their limit; at the limit Write waits. Small reads of written frames go
+// through the page cache. Large ones, exports and scrubs bypass it.
 //
 // SyncBatch.Sync followed by Directory.Sync makes earlier writes durable, after which the caller may record an
 // Extent in a checkpoint. RemoveBefore may run only once that is durable.

@@ -52,7 +52,7 @@ func (s *Store) Verify(from, limit Position, buffer []byte) (Position, error) {
 	if err != nil {
 		return from, err
 	}
-	_, end, _, err := current.readFrames(from, current.limit, buffer, nil)
+	_, end, _, err := current.readFramesInBulk(from, current.limit, buffer, nil)
 	if err == nil && end.Byte == current.limit && end != current.end && end != limit {
 		err = fmt.Errorf("%s: %w: frames end at %+v, expected %+v", current.data.path, ErrDiverged, end, current.end)
 	}

@@ -29,6 +29,8 @@ type collector struct {
 	records []record.Stored
 	size    int
 	isFull  bool
+	// isBulk means that the query is large enough to bypass the page cache.
+	isBulk bool
 }
 
 // add adds r if it is selected and fits.
@@ -85,15 +87,27 @@ func (s *Store) collectRecords(result *collector, from, limit Position) (Positio
 	recordCount := min(result.Until-from.Offset, uint64(max(result.MaxRecords-len(result.records), 0)), maxReadBytes)
 	size := min(meanBytes*recordCount, uint64(max(result.MaxBytes-result.size, 0)), maxReadBytes) + minReadBytes
 	size = min(size, v.limit-from.Byte)
-	result.records = slices.Grow(result.records, int(min(size/meanBytes*9/8+1, recordCount)))
+	result.records = slices.Grow(result.records, int(min(2*size/meanBytes+1, recordCount)))
+	readFrames := v.readFrames
+	if result.isBulk = result.isBulk || size >= bulkReadBytes; result.isBulk {
+		// The eighth covers the frame headers of all but small records, and so saves a second read.
+		readFrames, size = v.readFramesInBulk, size+size/8+alignmentBytes
+	}
 	var recordErr error
-	_, end, _, err := v.readFrames(from, v.limit, make([]byte, size), func(start Position, f frame) bool {
+	last := from
+	_, end, _, err := readFrames(from, v.limit, make([]byte, size), func(start Position, f frame) bool {
 		if result.isFull || start.Offset >= result.Until {
 			return false
 		}
-		recordErr = f.visitRecords(nil, result.add)
+		last, recordErr = start, f.visitRecords(nil, result.add)
 		return recordErr == nil
 	})
+	if result.isBulk && result.isFull {
+		if result.From+uint64(len(result.records)) >= end.Offset {
+			last = end
+		}
+		s.addReadHint(last, v)
+	}
 	return end, s.explainError(errors.Join(recordErr, err), v)
 }
 
@@ -116,7 +130,7 @@ func (s *Store) Export(from, limit Position, buffer []byte) (Chunk, error) {
 			return chunk, nil
 		}
 	}
-	chunk.Frames, _, _, err = v.readFrames(chunk.Start, v.limit, buffer[:cap(buffer)], nil)
+	chunk.Frames, _, _, err = v.readFramesInBulk(chunk.Start, v.limit, buffer[:cap(buffer)], nil)
 	if len(chunk.Frames) > 0 {
 		return chunk, nil
 	}

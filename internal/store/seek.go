@@ -18,6 +18,7 @@ type view struct {
 	recent          index
 	recentStart     Position
 	isActive        bool
+	readHints       []Position
 	truncationCount uint64
 	// marks and flushedEnd are zero unless the segment is active.
 	marks      []Position
@@ -49,7 +50,8 @@ func (s *Store) getView(limit Position, past isPast) (view, error) {
 func (s *Store) createView(current *segment, limit Position) view {
 	v := view{
 		segment: current, end: current.end, isSealed: current.isSealed, limit: min(current.end.Byte, limit.Byte),
-		recent: current.recent, recentStart: current.recentStart, isActive: current == s.getActive(), truncationCount: s.truncationCount,
+		recent: current.recent, recentStart: current.recentStart, isActive: current == s.getActive(),
+		readHints: s.readHints, truncationCount: s.truncationCount,
 	}
 	if v.isActive {
 		v.marks, v.flushedEnd = s.marks, s.flushedEnd
@@ -104,8 +106,8 @@ func (s *Store) loadStarts(v view) []Position {
 }
 
 // seek returns the start of the first frame that ends past the target, or limit if there is none. The
-// result is the store's start if that is past the target itself.
-func (s *Store) seek(limit Position, past isPast) (Position, error) {
+// result is the store's start if that is past the target itself. isExact recognises the result without its frame.
+func (s *Store) seek(limit Position, past isPast, isExact func(Position) bool) (Position, error) {
 	if !past(limit) {
 		return limit, nil
 	}
@@ -121,9 +123,14 @@ func (s *Store) seek(limit Position, past isPast) (Position, error) {
 	if i := sort.Search(len(marks), func(i int) bool { return past(marks[i]) }); i > 0 {
 		from = marks[i-1]
 	}
-	if v.flushedEnd.Byte > from.Byte && !past(v.flushedEnd) {
-		// The scan then stays in memory.
-		from = v.flushedEnd
+	// From flushedEnd on, the scan stays in memory.
+	for _, hint := range slices.Concat(v.readHints, []Position{v.flushedEnd}) {
+		if hint.Byte > from.Byte && !past(hint) {
+			from = hint
+		}
+	}
+	if from.Byte < v.limit && isExact(from) {
+		return from, nil
 	}
 	position, err := v.scan(from, v.limit, func(start Position, f frame) bool { return !past(f.end(start)) })
 	return position, s.explainError(err, v)
@@ -131,7 +138,7 @@ func (s *Store) seek(limit Position, past isPast) (Position, error) {
 
 // SeekOffset returns the start of the frame that holds offset, or limit if offset is not below it.
 func (s *Store) SeekOffset(offset uint64, limit Position) (Position, error) {
-	position, err := s.seek(limit, func(p Position) bool { return p.Offset > offset })
+	position, err := s.seek(limit, func(p Position) bool { return p.Offset > offset }, func(p Position) bool { return p.Offset == offset })
 	if err == nil && position.Offset > offset {
 		err = fmt.Errorf("%w: offset=%d firstOffset=%d", ErrTrimmed, offset, position.Offset)
 	}
@@ -140,7 +147,7 @@ func (s *Store) SeekOffset(offset uint64, limit Position) (Position, error) {
 
 // SeekTime returns the start of the first retained frame whose timestamp is at least timestamp, or limit.
 func (s *Store) SeekTime(timestamp int64, limit Position) (Position, error) {
-	return s.seek(limit, func(p Position) bool { return p.Timestamp >= timestamp })
+	return s.seek(limit, func(p Position) bool { return p.Timestamp >= timestamp }, func(Position) bool { return false })
 }
 
 // CheckPosition returns ErrDiverged unless position, which is not beyond the store's end, is on the stream.

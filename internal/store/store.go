@@ -37,7 +37,9 @@ type Store struct {
 	// block, and finer ones in the last.
 	marks []Position
 	// flushedEnd is the end of the stream when its buffer was last written out completely.
-	flushedEnd      Position
+	flushedEnd Position
+	// readHints holds further seek positions. Its elements never change.
+	readHints       []Position
 	truncationCount uint64
 	isClosed        bool
 }

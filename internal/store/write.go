@@ -97,7 +97,7 @@ func (s *Store) Truncate(end Position) error {
 	active.isSealed, active.isDamaged, active.lastBlock, active.expectedBytes = false, false, nil, 0
 	active.earlierStarts.Store(nil)
 	active.writeCount++
-	s.truncationCount++
+	s.readHints, s.truncationCount = nil, s.truncationCount+1
 	s.directory.writeback.addPages(s, -active.buffer.truncate(sizeBytes))
 	writtenBytes := active.buffer.start
 	s.mutex.Unlock()

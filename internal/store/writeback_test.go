@@ -78,7 +78,7 @@ func TestBuffersStayWithinTheirLimitOnSlowDisk(t *testing.T) {
 		syncStores(t, stores...)
 		require.Zero(t, directory.BufferedBytes())
 		for _, s := range stores {
-			chunk, err := s.Export(Position{}, m.getEnd(), make([]byte, len(m.stream)))
+			chunk, err := s.Export(Position{}, m.getEnd(), make([]byte, len(m.stream)+alignmentBytes))
 			require.NoError(t, err)
 			require.Equal(t, m.stream, chunk.Frames)
 		}
@@ -216,4 +216,30 @@ func TestLowerLimitFlushesIdleBuffers(t *testing.T) {
 		synctest.Wait()
 		require.LessOrEqual(t, directory.BufferedBytes(), int64(3*pageBytes))
 	})
+}
+
+// TestBulkReadsCrossFileAndBuffer reads sequentially, so that each read starts from the hint of the previous one.
+func TestBulkReadsCrossFileAndBuffer(t *testing.T) {
+	fs, m := vfs.NewMemFS(), newModel(1, 20_000)
+	_, stores := openStores(t, Options{FS: fs, SegmentBytes: 1 << 20, BufferBytes: 64 << 20}, 1)
+	s := stores[0]
+	m.writeFrames(t, s, 0, 19_000)
+	syncStores(t, s)
+	m.writeFrames(t, s, 19_000, 20_000)
+	for _, query := range []Query{{MaxRecords: 4001, MaxBytes: 1 << 20}, {MaxRecords: 1 << 20, MaxBytes: 300 << 10}} {
+		for query.Until = m.getEnd().Offset; query.From < query.Until; {
+			records, err := s.Read(query, m.getEnd())
+			require.NoError(t, err)
+			require.Equal(t, m.records[query.From:][:len(records)], records)
+			query.From += uint64(len(records))
+		}
+	}
+	require.NotEmpty(t, s.readHints)
+	for from, buffer := (Position{}), make([]byte, 100_003); from != m.getEnd(); {
+		chunk, err := s.Export(from, m.getEnd(), buffer[3:])
+		require.NoError(t, err)
+		require.Equal(t, m.stream[from.Byte:][:len(chunk.Frames)], chunk.Frames)
+		from, err = chunk.Verify()
+		require.NoError(t, err)
+	}
 }

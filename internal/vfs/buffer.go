@@ -17,6 +17,12 @@ func NewAlignedBuffer(sizeBytes int) []byte {
 	return buffer
 }
 
+// AlignBuffer returns the largest part of buffer that is fit for direct I/O. buffer has at least BlockBytes.
+func AlignBuffer(buffer []byte) []byte {
+	buffer = buffer[computePadding(buffer, BlockBytes):]
+	return buffer[:alignDown(int64(len(buffer)))]
+}
+
 func allocateAligned(sizeBytes, alignment int) []byte {
 	// The allocator aligns many sizes by itself, which saves the padding.
 	if alignment == BlockBytes {
