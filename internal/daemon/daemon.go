@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"runtime"
 	"runtime/pprof"
 	"time"
 
@@ -25,7 +26,12 @@ import (
 	"github.com/saltmarsh/weir/internal/server"
 )
 
-const stopTimeout = 10 * time.Second
+const (
+	stopTimeout = 10 * time.Second
+	// maxDefaultThreads is more than a node uses at the limit of a fast disk. Further threads only spin in the
+	// scheduler and join every garbage collection; see journal/event-loop.md.
+	maxDefaultThreads = 8
+)
 
 // ErrTerminated, as the cause with which Run's context is cancelled, requests leadership transfers before
 // the node stops.
@@ -42,6 +48,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 		}
 	}
 	logger = logger.With("node", settings.Name)
+	limitThreads()
 	goheap.Configure(int64(settings.MemoryLimit))
 
 	var certificates *security.Certificates
@@ -104,6 +111,13 @@ func abortProcess(logger *slog.Logger) {
 	logger.Error("the node did not stop in time; its goroutines follow", "timeout", stopTimeout)
 	_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1)
 	os.Exit(1)
+}
+
+// limitThreads lowers GOMAXPROCS on a large machine, unless the variable is set.
+func limitThreads() {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxDefaultThreads {
+		runtime.GOMAXPROCS(maxDefaultThreads)
+	}
 }
 
 func newClusterConfig(settings config.Node, certificates *security.Certificates, logger *slog.Logger) cluster.Config {

@@ -13,7 +13,7 @@ import (
 
 const (
 	defaultMaxAppendBytes = 1 << 20
-	coresPerShard         = 4
+	coresPerShard         = 2
 	maxShards             = 4
 )
 
@@ -64,7 +64,7 @@ func (c Config) deriveLimits() flow.Limits {
 	return limits
 }
 
-// computeShardCount prefers few shards, because each one sends its own frames and WAL batches.
+// computeShardCount leaves half of the cores to the goroutines that feed the shards and drain them.
 func computeShardCount() int {
 	return min(max(runtime.GOMAXPROCS(0)/coresPerShard, 1), maxShards)
 }
