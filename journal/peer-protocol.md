@@ -8,10 +8,12 @@ before it votes.
 
 ## Connections
 
-Each node dials its own control and replication connection and only writes to them. One duplex connection
-per pair would let TCP acknowledgements share packets with replies, but it needs a tie-break, and only the
-dialing end would see a refused port. Duplex was not built or measured. It is the first thing to try if
-packets per append limit throughput between machines.
+At first each node dialed its own control and replication connection and only wrote to them. Between real machines
+half of the packets were then bare TCP acknowledgements. The replication connection that the lower node ID dials now
+carries both directions. The other node waits 100 ms for it and otherwise dials a one-way connection, which it gives
+up when a shared one arrives. That fallback keeps one-way partitions one-way. Control connections stay separate,
+because only a dialer sees a refused port. Rejected without a test: turning off `TCP_QUICKACK`, which can stall a
+sender whose congestion window is full of small segments.
 
 A shard encodes into its own buffer and copies whole frames into the peer's queue, whose writer sends all
 that has accumulated in one system call. `BenchmarkAppendDelivery` (1 KiB appends, loopback, one frame in

@@ -7,6 +7,8 @@ are system calls, wake-ups and fsyncs, can only be shared across logs.
 
 ## Decision
 
+`event-loop.md` describes the later change to one loop for all shards, and the merged tickers.
+
 | Option | Verdict |
 |---|---|
 | A goroutine per replica | Not built: a wake-up for each message, and no natural place to batch across logs |
