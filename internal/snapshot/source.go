@@ -90,7 +90,7 @@ func (p *servedPull) serve() error {
 	} else if err != nil {
 		kind, payload = replyFailed, []byte(err.Error())
 	}
-	return p.writeReply(replyHeader{Kind: kind}, payload)
+	return p.writeReply(p.encodeReply(replyHeader{Kind: kind}, payload))
 }
 
 // sendAdmitted sends the chunks if the source has room for another pull, and returns the last reply.
@@ -170,19 +170,21 @@ func (p *servedPull) sendChunk(endByte uint64) (skipped bool, err error) {
 			chunk.Frames = chunk.Frames[:min(uint64(len(chunk.Frames)), endByte-chunk.Start.Byte)]
 		}
 		p.position, err = chunk.Verify()
-		return func() error { return p.writeChunk(chunk) }, err
+		// The socket is the slowest stage, and the chunk is still in this core's cache.
+		reply := p.encodeReply(replyHeader{Kind: replyChunk, Start: chunk.Start, SourceEnd: chunk.SourceEnd}, chunk.Frames)
+		return func() error { return p.writeChunk(reply, len(chunk.Frames)) }, err
 	})
 	return skipped, err
 }
 
-// writeChunk waits for the budget and sends chunk.
-func (p *servedPull) writeChunk(chunk store.Chunk) error {
+// writeChunk waits for the budget for chunkSize bytes and sends reply.
+func (p *servedPull) writeChunk(reply transport.StreamFrame, chunkSize int) error {
 	m := p.manager
 	// The receiver must not take a wait for the budget for a lack of progress.
 	waitInterval := m.config.ProgressTimeout / 4
-	delay := m.sendBudget.reserveBytes(len(chunk.Frames), p.request.Urgent)
+	delay := m.sendBudget.reserveBytes(chunkSize, p.request.Urgent)
 	for ; delay > waitInterval; delay -= waitInterval {
-		if err := p.writeReply(replyHeader{Kind: replyWait}, nil); err != nil {
+		if err := p.writeReply(p.encodeReply(replyHeader{Kind: replyWait}, nil)); err != nil {
 			return err
 		}
 		pace.Wait(m.ctx, waitInterval)
@@ -190,13 +192,17 @@ func (p *servedPull) writeChunk(chunk store.Chunk) error {
 	if !pace.Wait(m.ctx, delay) {
 		return m.ctx.Err()
 	}
-	return p.writeReply(replyHeader{Kind: replyChunk, Start: chunk.Start, SourceEnd: chunk.SourceEnd}, chunk.Frames)
+	return p.writeReply(reply)
+}
+
+func (p *servedPull) encodeReply(header replyHeader, payload []byte) transport.StreamFrame {
+	header.PullCount = uint16(p.pullCount)
+	return transport.NewStreamFrame(encodeFixed(header), payload)
 }
 
 // writeReply sends one frame. After a failure it closes the stream, which may end inside a frame.
-func (p *servedPull) writeReply(header replyHeader, payload []byte) error {
-	header.PullCount = uint16(p.pullCount)
-	err := p.stream.WriteFrame(encodeFixed(header), payload)
+func (p *servedPull) writeReply(reply transport.StreamFrame) error {
+	err := p.stream.Send(reply)
 	if err != nil {
 		p.stream.Close()
 	}

@@ -85,10 +85,24 @@ func (s *Stream) computeDeadline() time.Time {
 	return time.Time{}
 }
 
-// WriteFrame sends one frame whose body is prefix followed by payload. payload is not copied.
-func (s *Stream) WriteFrame(prefix, payload []byte) error {
+// StreamFrame is a frame with its checksum. One goroutine can build it while another writes the previous one.
+type StreamFrame struct{ head, payload []byte }
+
+// NewStreamFrame returns the frame whose body is prefix followed by payload. payload is not copied.
+func NewStreamFrame(prefix, payload []byte) StreamFrame {
 	head := append(appendFrameHeader(make([]byte, 0, frameHeaderBytes+len(prefix)), frameStream), prefix...)
 	sealFrame(head, payload)
+	return StreamFrame{head, payload}
+}
+
+// WriteFrame sends one frame whose body is prefix followed by payload.
+func (s *Stream) WriteFrame(prefix, payload []byte) error {
+	return s.Send(NewStreamFrame(prefix, payload))
+}
+
+// Send sends frame.
+func (s *Stream) Send(frame StreamFrame) error {
+	head, payload := frame.head, frame.payload
 	for len(head) > 0 || len(payload) > 0 {
 		count := min(len(payload), streamWriteBytes)
 		if err := s.connection.SetWriteDeadline(s.computeDeadline()); err != nil {
