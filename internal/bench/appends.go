@@ -11,7 +11,7 @@ import (
 )
 
 // ratePerGenerator is well below what one goroutine can submit.
-const ratePerGenerator = 100_000
+const ratePerGenerator = 50_000
 
 var errNeverSent = errors.New("never sent: the generator was behind its schedule by more than the deadline")
 

@@ -7,22 +7,26 @@ import (
 	"time"
 )
 
+// generatorHold exceeds the appends of any second. A generator counts its appends by itself, and exchanges its hold
+// for that count when it leaves the second, so that submitting writes no shared memory.
+const generatorHold = 1 << 32
+
 // secondState collects the outcomes of the appends that are due in one second.
 type secondState struct {
 	index  int
 	groups []accumulator
-	// remainingCount counts the appends without an outcome, and the generators that may add more.
+	// remainingCount counts the appends without an outcome, and generatorHold for each generator that may add more.
 	remainingCount atomic.Int64
 	completed      chan struct{}
 }
 
 func (s *secondState) recordOutcome(groupIndex int, result outcome, latency time.Duration) {
 	s.groups[groupIndex].record(result, latency)
-	s.release()
+	s.release(1)
 }
 
-func (s *secondState) release() {
-	if s.remainingCount.Add(-1) == 0 {
+func (s *secondState) release(count int64) {
+	if s.remainingCount.Add(-count) == 0 {
 		close(s.completed)
 	}
 }
@@ -31,8 +35,9 @@ func (s *secondState) release() {
 type secondCursor struct {
 	table *secondTable
 	// index is the first second that the generator has not left. current is that second, or nil.
-	index   int
-	current *secondState
+	index       int
+	current     *secondState
+	appendCount int64
 }
 
 // addAppend returns the second that waits for the outcome of an append. dueTime must not decrease.
@@ -40,14 +45,14 @@ func (c *secondCursor) addAppend(dueTime time.Duration) *secondState {
 	if c.advanceTo(int(dueTime / time.Second)); c.current == nil {
 		c.current = c.table.getSecond(c.index)
 	}
-	c.current.remainingCount.Add(1)
+	c.appendCount++
 	return c.current
 }
 
 func (c *secondCursor) advanceTo(index int) {
 	for ; c.index < index; c.index++ {
-		c.table.getSecond(c.index).release()
-		c.current = nil
+		c.table.getSecond(c.index).release(generatorHold - c.appendCount)
+		c.current, c.appendCount = nil, 0
 	}
 }
 
@@ -73,7 +78,7 @@ func (t *secondTable) getSecond(index int) *secondState {
 	second := t.seconds[index]
 	if second == nil {
 		second = &secondState{index: index, groups: make([]accumulator, len(t.run.groupNames)), completed: make(chan struct{})}
-		second.remainingCount.Store(int64(t.run.countGenerators()))
+		second.remainingCount.Store(int64(t.run.countGenerators()) * generatorHold)
 		t.seconds[index] = second
 	}
 	return second
