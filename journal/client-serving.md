@@ -23,6 +23,38 @@ Appends that wait in the HTTP/2 stream window age where admission cannot see the
 
 The window was 1 MiB for a while. It is 8 MiB again, now that the server refuses faster than clients send: see `overload.md`.
 
+## 5,000 connections
+
+With 5,000 separate clients at 40,000 appends/s, three nodes acknowledged 586 a second, and the clients reconnected without end. There were three causes, fixed together:
+
+- The limit was 4,096 connections per node. It is 6,553 at the default memory limit.
+- Every stream had a ticker on each end and ten heartbeats a second: 150,000 messages and 600,000 timer wake-ups a second over three nodes.
+- Each connection owned a 64 KiB read buffer, and gRPC's writer holds its 256 KiB buffer while it yields to other goroutines, which thousands do at once on busy cores.
+
+| Heartbeats | Outcome |
+|---|---|
+| A longer interval with many connections | Not built. The client's silence timeout would depend on other clients. |
+| Only in answer to a probe | Not enough. A probe waits behind a large request on a slow link, and the client would disconnect from a healthy node. |
+| In answer to a probe, and every 100 ms while the connection has unprocessed bytes | Chosen. One goroutine sweeps all streams. An idle stream gets one every 5 s, which ends it after its token is revoked. |
+
+The cost is that an idle client no longer notices a frozen node in advance: its next call to that node waits 500 ms.
+
+A connection now borrows its read buffer only while that has bytes, also under TLS, and the write buffer is 32 KiB. After that, on 18 cores with data on tmpfs (single runs of 4 s):
+
+| Clients | Missed | p50 / p99, ms | Peak memory per node | Servers' CPU per append |
+|---|---|---|---|---|
+| 5,000, 40,000/s | 0 | 1.4 / 12 | 605 MiB | 255 µs |
+| The same with TLS, which saturated the 18 cores | 3 | 115 / 578 | 806 MiB | 305 µs |
+| 5,000 on one log, 15,000/s | 0 | 2.7 / 15 | 693 MiB | 553 µs |
+
+A TLS connection with its stream holds about 25 KiB of stacks and 25 KiB of heap. Each append is then a message of its own, so system calls set the cost.
+
+## Buffers
+
+gRPC's default pool has no size between 32 KiB and 1 MiB, and clears a buffer's whole capacity at each use. Both ends now use a pool with four sizes per power of two that clears nothing. Its gain was not measured by itself.
+
+A hand-written decoder for appends was considered again and not built: at 400,000/s, decoding is 1.1% of a node, and all of gRPC with the stream's handler about 6%. TLS and tokens cost nothing measurable at 200,000/s: 54.2 against 54.0 µs per append on the servers, and 17.1 against 16.9 in the client (one run each).
+
 ## Forwarding unary calls
 
 Any node must accept an HTTP append, including a node with no replica of the log. A forwarded write whose outcome is unknown cannot be sent again, because it may carry no producer and no idempotency key.
@@ -36,11 +68,20 @@ A call that is forwarded between the moment a leader freezes and the moment it i
 
 When no leader answers before the deadline, the result is `timeout`, although nothing was proposed. `timeout` is always a true answer, and it keeps the errors of an append to the two that the promises name.
 
+A call used to be proposed locally first, only to learn that another node leads. It now goes by the replica's published leader. Together with fixed flow-control windows between nodes (no ping per call) and gRPC's stream workers (growing stacks was 5% of a node), single runs on tmpfs, two thirds of the calls forwarded, with the servers' other changes included:
+
+| | p50 / p99 before, ms | After | Servers' CPU before, µs | After |
+|---|---|---|---|---|
+| Unary gRPC, 20,000/s | 2.7 / 20 | 1.8 / 8.3 | 557 | 499 |
+| HTTP, 10,000/s | 1.8 / 12 | 1.5 / 7.1 | 1,006 | 885 |
+
+Forwarding over a shared append stream was not built: the forwarding call is 6% of a node, and its connection about as much again.
+
 ## HTTP
 
 grpc-gateway can call a service in process, but that mode bypasses interceptors, so any check that is added to gRPC would silently not apply to HTTP. Dialling the node's own gRPC port would need a credential for itself. The gateway therefore uses a small `grpc.ClientConnInterface` that calls the generated handlers through the server's interceptor.
 
-Unknown JSON fields are errors, against the gateway's default: a misspelled `idempotencyKey` would otherwise store a payment twice.
+Unknown JSON fields are errors, against the gateway's default: a misspelled `idempotencyKey` would otherwise store a payment twice. The gateway's decoder also ignored whatever followed the first JSON value, so a body of two appends stored one and reported success. That is now an error.
 
 ## Memory of readers and uploads
 

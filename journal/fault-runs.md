@@ -106,4 +106,4 @@ All 19 targets of commit 32d4d31 ran for 10 minutes each, with one worker, and f
 | `raft`, `replica`, `apply`, `record` | One each | 2.3, 5.6, 5.8, 2.0 |
 | `liveness`, `catalog`, `api/weir/v1` | One each | 4.0, 2.6, 1.6 |
 
-`FuzzAppendDecoder` was added later. It ran for 10 minutes with one worker (1.9 million inputs), and found nothing.
+`FuzzAppendDecoder` was added later. It ran for 10 minutes with one worker (1.9 million inputs), and so did the client's `FuzzResponseDecoders` (1.7 million). Neither found anything.
