@@ -27,6 +27,7 @@ type hostedReplica struct {
 	// replica is nil before the start and after the stop.
 	replica           *replica.Replica
 	isDirty           bool
+	inputs            replicaInputs
 	deadline          time.Duration
 	timerIndex        int
 	lastWriteSequence uint64

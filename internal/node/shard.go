@@ -22,12 +22,11 @@ type shard struct {
 	isStopped bool
 	replicas  map[ids.LogID]*hostedReplica
 	// dirty lists the replicas that had an input in this iteration.
-	dirty []*hostedReplica
-	// due lists those whose timer expired, and targets is the buffer of touchTargets.
-	due, targets []*hostedReplica
-	timers       timerQueue
-	scratch      raft.Scratch
-	ledger       flow.Ledger
+	dirty      []*hostedReplica
+	dispatched []dispatchedInput
+	timers     timerQueue
+	scratch    raft.Scratch
+	ledger     flow.Ledger
 
 	// now, wallClock, health and output are those of the running iteration.
 	now       time.Duration
@@ -77,25 +76,13 @@ func (s *shard) processInputs(out *output) {
 	s.now, s.wallClock, s.health, s.output = loop.now, loop.wallClock, loop.health, out
 	s.inputs, s.isStopped = s.inbox.swap(s.inputs)
 	batch := s.inputs
-	s.touchTargets(batch)
-	s.collectDueTimers()
-	s.prefetchReplicas()
+	s.runTasks(batch)
 	if batch.durableSequence != 0 {
-		s.completeWrites(batch.durableSequence)
+		s.dispatchDurableWrites(batch.durableSequence)
 	}
-	for _, task := range batch.tasks {
-		task()
-	}
-	for _, messages := range batch.messages {
-		for i := range messages {
-			s.stepMessage(&messages[i])
-		}
-	}
-	for i := range batch.proposals {
-		s.propose(&batch.proposals[i])
-	}
-	s.tickReplicas()
-	s.flushReplicas()
+	s.dispatchInputs(batch)
+	s.dispatchTimers()
+	s.runDirtyReplicas()
 	s.ledger.Publish(s.node.pool)
 	if len(s.answered) > 0 {
 		s.node.gate.release(s.now, s.wallClock, s.answered...)
@@ -107,56 +94,6 @@ func (s *shard) processInputs(out *output) {
 			s.stopReplica(hosted)
 		}
 	}
-}
-
-// collectDueTimers fills due. Many timers expire together. They get about half of an iteration, so that appends do
-// not wait for all of them.
-func (s *shard) collectDueTimers() {
-	for range max(minTicksPerIteration, len(s.dirty)) {
-		hosted := s.timers.popDue(s.now)
-		if hosted == nil {
-			return
-		}
-		hosted.touch()
-		s.due = append(s.due, hosted)
-	}
-}
-
-func (s *shard) tickReplicas() {
-	for _, hosted := range s.due {
-		if hosted.replica != nil {
-			hosted.replica.Tick()
-		}
-	}
-	clear(s.due)
-	s.due = s.due[:0]
-}
-
-// stepMessage drops a message for a replica that is not running. Its sender retransmits.
-func (s *shard) stepMessage(message *raft.Message) {
-	if hosted := s.replicas[message.Log]; hosted != nil && hosted.id == message.To {
-		hosted.touch().Step(message)
-	}
-}
-
-func (s *shard) propose(p *proposal) {
-	if hosted := s.replicas[p.log]; hosted != nil {
-		hosted.touch().Propose(p.data, p.deadline, p.token)
-	} else {
-		s.completeAppend(p.token, &replica.AppendResult{Code: replica.CodeNotLeader})
-	}
-}
-
-func (s *shard) flushReplicas() {
-	for _, hosted := range s.dirty {
-		hosted.isDirty = false
-		if hosted.replica != nil {
-			hosted.replica.Flush()
-			s.timers.schedule(hosted, hosted.replica.NextDeadline())
-		}
-	}
-	clear(s.dirty)
-	s.dirty = s.dirty[:0]
 }
 
 // trackWrite notes that hosted has added a record to the open batch, and returns the batch's sequence number.
@@ -186,19 +123,6 @@ func (s *shard) submitWrites() {
 
 // isWriting reports whether a submitted batch is not yet known to be durable.
 func (s *shard) isWriting() bool { return s.durableSequence+1 < s.batchSequence }
-
-func (s *shard) completeWrites(durableSequence uint64) {
-	s.durableSequence = durableSequence
-	count := 0
-	for ; count < len(s.pendingWrites) && s.pendingWrites[count].sequence <= durableSequence; count++ {
-		if write := s.pendingWrites[count]; write.hosted.replica != nil {
-			write.hosted.touch().OnDurable(write.sequence)
-		}
-	}
-	remainingCount := copy(s.pendingWrites, s.pendingWrites[count:])
-	clear(s.pendingWrites[remainingCount:])
-	s.pendingWrites = s.pendingWrites[:remainingCount]
-}
 
 // call runs task on the shard and waits for it. It returns errClosed if the shard has stopped.
 func (s *shard) call(task func()) error {
