@@ -37,7 +37,7 @@ check_mutation 'follower acknowledges before fsync' raft/follower.go \
 check_mutation 'leader counts itself before fsync' raft/leader.go 'return r.writes.durable' 'return r.log.last'
 check_mutation 'earlier term committed by count' raft/leader.go 'if index >= r.leading.firstIndex {' 'if true {'
 check_mutation 'restart forgets the vote' raft/raft.go 'vote: config.HardState.Vote' 'vote: 0'
-check_mutation 'two votes in one term' raft/election.go 'r.vote == 0 || r.vote == m.From' 'true; r.vote = 0'
+check_mutation 'two votes in one term' raft/election.go 'isFree := r.vote == m.From ||' 'r.vote = 0; isFree :='
 check_mutation 'vote request before fsync' raft/election.go 'e.expiry != never || !r.writes.isStateDurable()' 'e.expiry != never'
 check_mutation 'vote before fsync' raft/election.go 'e.owesVote && r.writes.isStateDurable()' 'e.owesVote'
 check_mutation 'vote compares log length only' raft/election.go \
