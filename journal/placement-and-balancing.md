@@ -126,3 +126,14 @@ only has to answer. The original run left no logs, so this is the likely cause a
 `pausing-replica-replaced` failed when it was first run: after 60 s, replicas that paused about once a second were
 still there. A small recovery takes milliseconds, and the controller counted only those that a round sampled. The
 leader now counts them.
+
+## On 300 small machines
+
+With 100,000 logs, a round took 0.3 s idle and 0.7 s under load on one virtual core, and the pause after it made that one
+round per 5 s. At 1,000 changes per round, a repair was limited by the rounds. A round now commits up to a tenth of the logs in
+several deltas, skips the search for balance while it finishes repairs, searches every 20 s at that size, and keeps each
+log's options beside it during the leader passes. In the model, losing 50 of 1,000 nodes then took 24,006 copies in a minute:
+about 15,000 repairs, and the rest to relieve the neighbours.
+
+`growth` at 40,000 appends/s of 128 bytes, on tmpfs and on 14 cores that other work saturated (p99 1.2 s), one run: the last move
+was after 33 s, replica counts ended within 3.8%, replica load within 4.5% and leader load within 1.9%, and no deadline was missed.

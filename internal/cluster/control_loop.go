@@ -100,12 +100,17 @@ func (s *session) collectReports(ctx context.Context, state *catalog.State, base
 
 // executePlan does not retry: whatever fails is planned again in the next round.
 func (s *session) executePlan(ctx context.Context, state *catalog.State, plan *controller.Plan) {
-	if !plan.Delta.IsEmpty() {
-		if committed, err := s.proposeDelta(ctx, state.Version, plan.Delta); committed {
-			s.logPlan(state, &plan.Delta)
-		} else if err != nil && ctx.Err() == nil {
+	for version, rest := state.Version, plan.Delta; !rest.IsEmpty(); version++ {
+		delta, count := rest, min(len(rest.PutLogs), catalog.MaxLogsPerDelta)
+		delta.PutLogs, rest = rest.PutLogs[:count], catalog.Delta{PutLogs: rest.PutLogs[count:]}
+		committed, err := s.proposeDelta(ctx, version, delta)
+		if err != nil && ctx.Err() == nil {
 			s.logger.Warn("the controller cannot update the catalog", "error", err)
 		}
+		if !committed {
+			break
+		}
+		s.logPlan(state, &delta)
 	}
 	callClusterService(ctx, s.Cluster, slices.Collect(maps.Keys(plan.Transfers)), attemptTimeout,
 		func(ctx context.Context, client nodeClient) (*clusterv1.TransferLeadersResponse, error) {

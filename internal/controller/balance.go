@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// replicaBalanceInterval is the delay after a search that found nothing to rebalance.
-	replicaBalanceInterval = 5 * time.Second
+	// The delay after a search that found nothing to rebalance. It grows with the cost of counting all logs.
+	replicaBalanceInterval       = 5 * time.Second
+	replicaBalanceIntervalPerLog = 200 * time.Microsecond
 	// loadImbalanceDelay is how long load alone must call for moves before any data is copied.
 	loadImbalanceDelay = 20 * time.Second
 	// maxSearchedLogs bounds the CPU time of one search. The next search continues with other logs.
@@ -71,7 +72,7 @@ func (p *replicaPlanner) planBalance() {
 		}
 	}
 	if !p.plan.Moving {
-		state.nextSearchAt, state.hasBegun = p.now+replicaBalanceInterval, false
+		state.nextSearchAt, state.hasBegun = p.now+max(replicaBalanceInterval, time.Duration(len(p.logs))*replicaBalanceIntervalPerLog), false
 	}
 	state.hasImbalance = hasImbalance || p.plan.Moving && state.hasImbalance
 }

@@ -25,6 +25,8 @@ const (
 	// maxLeaderPasses bounds the passes in which a round lets load spread from node to node.
 	maxLeaderPasses = 8
 
+	maxVoterCount = 5
+
 	// leaderChangeCooldown is how long balancing leaves a log alone after any change of its leader.
 	leaderChangeCooldown = 10 * time.Second
 
@@ -38,9 +40,11 @@ const (
 
 // leaderCandidate is a log whose leader balancing may change.
 type leaderCandidate struct {
-	log     *logHistory
-	load    float64
-	planned *nodeHistory
+	log             *logHistory
+	load            float64
+	leader, planned *nodeHistory
+	// options are the nodes that may lead, followed by nils. Keeping them here makes a pass read memory in order.
+	options [maxVoterCount]*nodeHistory
 }
 
 func (l *logHistory) getLeaderLoad() float64 { return max(l.load.recent, idleLoad) }
@@ -130,7 +134,7 @@ func (r *round) planLeaderBalance(totalRate float64) {
 	}
 	r.balancingLeaders, r.leadersBalancedAt = false, r.now
 	for _, candidate := range r.assignLeaders(leaderStopTolerance * meanLoad) {
-		if log := candidate.log; candidate.planned.ID != log.leader {
+		if log := candidate.log; candidate.planned != candidate.leader {
 			log.leaderBackoff.recordChange(r.now)
 			r.addTransfer(log, candidate.planned)
 			r.balancingLeaders = true
@@ -147,13 +151,16 @@ func (r *round) canBalanceLeader(log *logHistory) bool {
 func (r *round) hasLeaderImbalance(medianLoad, meanLoad, meanRate float64) bool {
 	// The second term is about three standard deviations of a node's measured rate, if appends arrive independently.
 	margin := leaderStartTolerance*meanLoad + 2*math.Sqrt(meanRate/recentLoadTimeConstant.Seconds())
+	isOverloaded := func(node *nodeHistory) bool { return node.leaderLoad > medianLoad+margin }
+	isUnderused := func(node *nodeHistory) bool { return node.isStable && node.leaderLoad < medianLoad-margin }
+	hasUnderusedNode := slices.ContainsFunc(r.nodes, isUnderused)
 	return slices.ContainsFunc(r.logs, func(log *logHistory) bool {
-		if !r.canBalanceLeader(log) {
+		if !hasUnderusedNode && !isOverloaded(r.getNode(log.leader)) || !r.canBalanceLeader(log) {
 			return false
 		}
-		from := r.getNode(log.leader)
-		to := r.findBetterLeader(log, from, margin/2)
-		return to != nil && (from.leaderLoad > medianLoad+margin || to.leaderLoad < medianLoad-margin)
+		candidate := r.newLeaderCandidate(log)
+		to := candidate.findBetterLeader(margin / 2)
+		return to != nil && (isOverloaded(candidate.leader) || isUnderused(to))
 	})
 }
 
@@ -162,7 +169,7 @@ func (r *round) assignLeaders(tolerance float64) []leaderCandidate {
 	candidates := make([]leaderCandidate, 0, len(r.logs))
 	for _, log := range r.logs {
 		if r.canBalanceLeader(log) {
-			candidates = append(candidates, leaderCandidate{log, log.getLeaderLoad(), r.getNode(log.leader)})
+			candidates = append(candidates, r.newLeaderCandidate(log))
 		}
 	}
 	// Taking the busiest logs first needs the fewest transfers.
@@ -171,8 +178,8 @@ func (r *round) assignLeaders(tolerance float64) []leaderCandidate {
 		hasChanged = false
 		for index := range candidates {
 			candidate := &candidates[index]
-			leader, from := r.getNode(candidate.log.leader), candidate.planned
-			to := r.findBetterLeader(candidate.log, from, tolerance)
+			leader, from := candidate.leader, candidate.planned
+			to := candidate.findBetterLeader(tolerance)
 			if to == nil || from == leader && leader.transferCount >= maxBalanceTransfersPerNode {
 				continue
 			}
@@ -189,9 +196,26 @@ func (r *round) assignLeaders(tolerance float64) []leaderCandidate {
 	return candidates
 }
 
-// findBetterLeader returns a stable node that, with the log, would have less load than from has now, by more than
-// tolerance. It returns nil if there is none.
-func (r *round) findBetterLeader(log *logHistory, from *nodeHistory, tolerance float64) *nodeHistory {
-	maxLoad := from.leaderLoad - (1+loadUncertainty)*log.getLeaderLoad() - tolerance
-	return r.chooseLeader(log, func(node *nodeHistory) bool { return node.isStable && node.leaderLoad < maxLoad })
+func (r *round) newLeaderCandidate(log *logHistory) leaderCandidate {
+	leader := r.getNode(log.leader)
+	candidate, count := leaderCandidate{log: log, load: log.getLeaderLoad(), leader: leader, planned: leader}, 0
+	for _, voter := range log.report.CurrentVoters {
+		if node := r.getNode(ids.ReplicaID(voter).Node()); node.isStable && count < maxVoterCount && !r.mayPauseAgain(log, ids.ReplicaID(voter)) {
+			candidate.options[count] = node
+			count++
+		}
+	}
+	return candidate
+}
+
+// findBetterLeader returns the least loaded option if, with the log, it would have less load than the planned leader
+// has now, by more than tolerance. It returns nil otherwise.
+func (c *leaderCandidate) findBetterLeader(tolerance float64) (best *nodeHistory) {
+	maxLoad := c.planned.leaderLoad - (1+loadUncertainty)*c.load - tolerance
+	for _, node := range c.options {
+		if node != nil && node.leaderLoad < maxLoad {
+			best, maxLoad = node, node.leaderLoad
+		}
+	}
+	return best
 }

@@ -31,13 +31,16 @@ func (r *round) planReplicas() {
 			p.unhealthyNodes = append(p.unhealthyNodes, node.ID)
 		}
 	}
+	repairing := false
 	for _, log := range r.logs {
 		if log.report != nil && log.Moving {
 			r.plan.Moving = true
 			p.countMove(log.Log, log)
+			// A search for balance would slow down the rounds that finish a repair.
+			repairing = repairing || hasSameMembers(log.report.SettledVoters, log.Voters) &&
+				slices.ContainsFunc(log.Retiring, func(replica ids.ReplicaID) bool { return r.getNode(replica.Node()).isLost })
 		}
 	}
-	repairing := false
 	for _, log := range r.logs {
 		if log.report != nil && !p.isDeltaFull() {
 			repairing = p.planRepair(log) || repairing
@@ -48,8 +51,9 @@ func (r *round) planReplicas() {
 	}
 }
 
+// isDeltaFull scales the limit with the number of logs, as the duration of a round does.
 func (p *replicaPlanner) isDeltaFull() bool {
-	return len(p.plan.Delta.PutLogs) >= catalog.MaxLogsPerDelta
+	return len(p.plan.Delta.PutLogs) >= max(catalog.MaxLogsPerDelta, len(p.logs)/10)
 }
 
 // countMove counts the unfinished copies of moved, which is the present or the planned entry of log.
