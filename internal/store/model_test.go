@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -165,9 +166,14 @@ func openStore(t testing.TB, fs vfs.FS, extent Extent) (*Directory, *Store) {
 	return directory, s
 }
 
+func syncFrames(s *Store) error {
+	batch := s.directory.NewSyncBatch()
+	return errors.Join(batch.Add(s), batch.Sync())
+}
+
 func syncStore(t testing.TB, s *Store) {
 	t.Helper()
-	require.NoError(t, s.Sync())
+	require.NoError(t, syncFrames(s))
 	require.NoError(t, s.directory.Sync())
 }
 

@@ -200,7 +200,7 @@ func TestHungSyncBlocksNeitherWritesNorReads(t *testing.T) {
 		return nil
 	})
 	result := make(chan error)
-	go func() { result <- s.Sync() }()
+	go func() { result <- syncFrames(s) }()
 	<-entered
 	m.writeFrames(t, s, 10, 100)
 	s.PlanTrim(m.positions[99].Offset)
@@ -220,7 +220,7 @@ func TestConcurrentWriteSyncTrimAndRead(t *testing.T) {
 	var group sync.WaitGroup
 	group.Go(func() {
 		for !isDone.Load() {
-			assert.NoError(t, s.Sync())
+			assert.NoError(t, syncFrames(s))
 			assert.NoError(t, s.RemoveBefore(s.PlanTrim(s.Extent().End.Offset/2)))
 		}
 	})
@@ -230,7 +230,7 @@ func TestConcurrentWriteSyncTrimAndRead(t *testing.T) {
 			_, err := s.Write(m.getChunk(i, i+1))
 			assert.NoError(t, err)
 			if i%10 == 0 {
-				assert.NoError(t, s.Sync())
+				assert.NoError(t, syncFrames(s))
 			}
 		}
 	})

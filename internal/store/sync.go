@@ -168,12 +168,3 @@ func (s *Store) seal(closed segmentVersion) {
 		_ = closed.blocks.unlink()
 	}
 }
-
-// Sync is a SyncBatch of s alone.
-func (s *Store) Sync() error {
-	batch := s.directory.NewSyncBatch()
-	if err := batch.Add(s); err != nil {
-		return err
-	}
-	return batch.Sync()
-}
