@@ -48,7 +48,7 @@ Unless stated, the figures below are single runs of 4 to 6 s: three nodes and th
 
 The interval is now an average: a session may run one interval ahead, so a caller that submits at about that rate needs no timer in the client. The last row therefore has one timer instead of four. An append that follows the node's last answer is never delayed.
 
-**The client did not become cheaper at this rate, but dearer**: 35 µs before, 48 to 51 now. Precise timers mean four times as many wake-ups, and 45% of the profile is the scheduler parking and waking threads. With `GOMAXPROCS=2` the generator needs 36 µs at the same p50. The coarse timer had hidden that cost in the latency.
+**The client did not become cheaper at this rate, but dearer**: 35 µs before, 48 to 51 now. Precise timers mean more wake-ups, and 45% of the profile is the scheduler parking and waking threads. With `GOMAXPROCS=2` the generator needs 36 µs at the same p50. The coarse timer had hidden that cost in the latency.
 
 With a live heap of 6 MB the generator collected four times a second, with pauses of 0.2 to 0.6 ms. An unused allocation of 64 MiB gave p99 5.6 ms against 7.5 ms (one run each, on the disk). The commands now set `GOGC=400` instead, which also keeps a short command from collecting at all.
 
@@ -56,7 +56,7 @@ With a live heap of 6 MB the generator collected four times a second, with pause
 
 With 100-byte records the generator fell 0.37 and 0.56 s behind, although it used only four cores. The profile had the map of unanswered attempts at 7.5%, all cache misses under the session's mutex, and threads sleeping on that mutex. With a ring buffer, and results decoded into reused memory, the highest lag was 9 ms and p99 16 ms, at 10.4 µs per append. The servers changed between those runs too.
 
-At 800,000/s of 1 KiB the 18 cores are saturated, and a refusal is not the cost: receiving and refusing took 5 to 9% of a node, and the client's formatting of errors was not among its 26 largest entries. The generator fell 2 s behind there, and sent appends near their deadline. It now has a goroutine per 50,000/s; that case was not run again.
+At 800,000/s of 1 KiB the 18 cores are saturated, and a refusal is not the cost: receiving and refusing took 5 to 8% of a node, and the client's formatting of errors was not among its 26 largest entries. The generator fell 2 s behind there, and sent appends near their deadline. It now has a goroutine per 50,000/s; that case was not run again.
 
 ## One append at a time
 
@@ -71,4 +71,4 @@ An append passes through six hand-offs between goroutines in gRPC and the two en
 
 ## After a failure
 
-A producer without a route or a session polled with a backoff, so a new client's first call slept two or three times. A lookup or a new session now ends those waits. A redirect to a connected node is followed at once, even after a long election; two redirects in a row still back off. With one of three nodes killed at 40,000/s on the disk, the slowest append took 45 ms (one run). Most of the gain from 0.64 s is the servers' faster detection; the client's part was not measured by itself.
+A producer without a route or a session polled with a backoff, so a new client's first call slept two or three times. A lookup or a new session now ends those waits. A redirect to a connected node is followed at once, even after a long election; two redirects in a row still back off. With one of three nodes killed at 40,000/s on the disk, the slowest append took 45 ms (one run). It was 0.64 s. The servers changed too, and the client's part was not measured by itself.

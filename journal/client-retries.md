@@ -14,7 +14,7 @@ The client pipelines thousands of appends per log and must retry them through a 
 
 A producer works in rounds. At the first temporary failure it stops sending and waits for the outstanding results. The next round keeps the numbers of the leading appends that may be stored, and gives all others new numbers in a new epoch. Reusing the number of a refused append would save epochs, but an append that was refused in every attempt only proves that its successors are not stored if its number is never used again.
 
-Appends go only to a node whose stream has delivered a heartbeat, so trying a dead or frozen node does not make an outcome unknown. After a redirect or a failure, one append probes the node before the rest follow.
+Appends go only to a node whose stream has delivered a heartbeat, so trying a dead or frozen node does not make an outcome unknown, unless it froze while the session was idle (see `client-serving.md`). After a redirect or a failure, one append probes the node before the rest follow.
 
 ## Busy
 

@@ -81,7 +81,7 @@ Forwarding over a shared append stream was not built: the forwarding call is 6% 
 
 grpc-gateway can call a service in process, but that mode bypasses interceptors, so any check that is added to gRPC would silently not apply to HTTP. Dialling the node's own gRPC port would need a credential for itself. The gateway therefore uses a small `grpc.ClientConnInterface` that calls the generated handlers through the server's interceptor.
 
-Unknown JSON fields are errors, against the gateway's default: a misspelled `idempotencyKey` would otherwise store a payment twice. The gateway's decoder also ignored whatever followed the first JSON value, so a body of two appends stored one and reported success. That is now an error.
+Unknown JSON fields are errors, against the gateway's default: a misspelled `idempotencyKey` would otherwise store a payment twice. A body is now parsed once instead of twice. A wrong guess, which the message of e69f134 repeats: that the gateway ignored a second JSON value in a body. It already refused one.
 
 ## Memory of readers and uploads
 

@@ -27,8 +27,7 @@ func newJSONMarshaler() *jsonMarshaler {
 	return &jsonMarshaler{runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{EmitUnpopulated: true}}}
 }
 
-// NewDecoder implements runtime.Marshaler. The gateway's own decoder parses a body twice, and ignores whatever
-// follows the first value.
+// NewDecoder implements runtime.Marshaler. The gateway's own decoder parses a body twice.
 func (m *jsonMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
 	return runtime.DecoderFunc(func(message any) error {
 		content, err := io.ReadAll(body)
