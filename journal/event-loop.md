@@ -46,6 +46,9 @@ Single runs on a shared machine, 18 cores:
 - 8 against 18 threads: 144 against 158 µs at 40,000/s. At the disk's limit both gave 260,000/s and 33 µs.
 - Idle, with one scrape per second: 1.9 to 2.1% of a core, against 2.0 to 2.4% in the same minute before these changes.
   A scrape takes 3 ms. Most of the rest is the runtime's scheduler around 30 wake-ups a second.
+- Five nodes with five replicas: p50 3.7 ms and p99 19 ms over 18 s. The p99 of single seconds was 27 to 42 ms in the
+  first three, and 6 to 15 ms afterwards.
+- The longest wait at 120,000/s, with no miss: 132 ms after SIGKILL, 876 ms after SIGSTOP, 468 ms with 200 ms fsyncs.
 
 ## Where the latency is
 

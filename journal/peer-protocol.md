@@ -13,7 +13,8 @@ half of the packets were then bare TCP acknowledgements. The replication connect
 carries both directions. The other node waits 100 ms for it and otherwise dials a one-way connection, which it gives
 up when a shared one arrives. That fallback keeps one-way partitions one-way. Control connections stay separate,
 because only a dialer sees a refused port. Rejected without a test: turning off `TCP_QUICKACK`, which can stall a
-sender whose congestion window is full of small segments.
+sender whose congestion window is full of small segments. Sharing cut the packets per append, the
+client's included, from 8.9 to 6.6 (2,000 appends/s over 2,000 logs, three nodes on loopback, one run each).
 
 A shard encodes into its own buffer and copies whole frames into the peer's queue, whose writer sends all
 that has accumulated in one system call. `BenchmarkAppendDelivery` (1 KiB appends, loopback, one frame in
