@@ -31,6 +31,7 @@ waiting for entry writes. Each rewind starts a new epoch, so one loss causes one
 
 **The commit notice has no response.** An append that no other follows within 5 ms costs 6 messages, where
 an acknowledged notice would cost 8. The next append's response confirms the notice, or a probe after 1 s.
+The delay was later raised to 150 ms; see [append-cpu.md](append-cpu.md).
 
 **Every response names (index, term), and the leader checks it against its own log.** A follower may take a
 snapshot from any replica, even one in a later term than its leader. The alternative was to stamp snapshots
