@@ -56,7 +56,7 @@ With a live heap of 6 MB the generator collected four times a second, with pause
 
 With 100-byte records the generator fell 0.37 and 0.56 s behind, although it used only four cores. The profile had the map of unanswered attempts at 7.5%, all cache misses under the session's mutex, and threads sleeping on that mutex. With a ring buffer, and results decoded into reused memory, the highest lag was 9 ms and p99 16 ms, at 10.4 µs per append. The servers changed between those runs too.
 
-At 800,000/s of 1 KiB the 18 cores are saturated, and a refusal is not the cost: receiving and refusing took 5 to 8% of a node, and the client's formatting of errors was not among its 26 largest entries. The generator fell 2 s behind there, and sent appends near their deadline. It now has a goroutine per 50,000/s; that case was not run again.
+At 800,000/s of 1 KiB the 18 cores are saturated, and a refusal is not the cost: receiving and refusing took 5 to 8% of a node, and the client's formatting of errors was not among its 26 largest entries. The generator fell 2 s behind there, and sent appends near their deadline. It now has a goroutine per 50,000/s; that case was not run again. With 1 KiB records at 400,000/s, the three nodes and the generator on those 18 cores acknowledged 313,000/s, with 20% busy, 1.6% timed out and a highest lag of 0.24 s.
 
 ## One append at a time
 

@@ -44,10 +44,15 @@ A connection now borrows its read buffer only while that has bytes, also under T
 | Clients | Missed | p50 / p99, ms | Peak memory per node | Servers' CPU per append |
 |---|---|---|---|---|
 | 5,000, 40,000/s | 0 | 1.4 / 12 | 605 MiB | 255 µs |
+| The same, two later runs of 5 and 6 s on a busier machine | 0 | 3.5 / 169, 4.3 / 705 | 714, 750 MiB | 242, 262 µs |
 | The same with TLS, which saturated the 18 cores | 3 | 115 / 578 | 806 MiB | 305 µs |
 | 5,000 on one log, 15,000/s | 0 | 2.7 / 15 | 693 MiB | 553 µs |
 
 A TLS connection with its stream holds about 25 KiB of stacks and 25 KiB of heap. Each append is then a message of its own, so system calls set the cost.
+
+The high p99 comes mostly from the first second. In the one run that was traced, a collection took 0.5 s in the generator, which holds all 5,000 clients, and 0.1 s in a node, with its 25,000 goroutines. A longer run with the clients on other machines is needed to separate the two.
+
+With a tailing reader on each of the 2,000 logs (one run of 10 s), nothing was missed, and append-to-reader latency was 1.4 ms at p50 and 14 ms at p99. The readers connect during the first two seconds; after those, each second's append p99 was 2.7 to 6.2 ms.
 
 ## Buffers
 

@@ -3,59 +3,63 @@
 ## Method
 
 ```sh
-go run ./bench/features -data-dir /dev/shm -catch-up-records 300000
+go run ./bench/features -data-dir /dev/shm -catch-up-records 300000 -samples 300
 ```
 
-The command starts three node processes, fills the logs and makes one call at a time: 1,000 per cell, and 50 for the
+The command starts three node processes, fills the logs and makes one call at a time: 300 per cell, and 15 for the
 command line. Plain gRPC (the stock codec) and HTTP go to the leader. A key has 10 records and the lookup asks for
 100, so it searches the whole log. The command line's figures include starting the process and connecting.
 
-These are from one run of 94c172b, **with data on tmpfs**, so they contain no disk time. It had 14 cores that other
-work shared (load average 19 to 25 on 32 cores). The same cell differed by up to half between runs.
+These are from one run of d77d439, **with data on tmpfs**, so they contain no disk time. It had 18 reserved cores, while
+other work kept the machine's other 14 busy (load average about 65, steal 0.5%). A second run, which was cut short,
+gave catch-up rates of 635, 715, 211 and 780, and of 386, 234, 116 and 439.
 
 ## Figures
 
 | Catch-up read, MB/s of values | Go client | Plain gRPC | HTTP | Command line |
 |---|---|---|---|---|
-| 300000 records of 1024 bytes | 572 | 640 | 36 | 213 |
-| 10000000 records of 100 bytes | 270 | 259 | 14 | 102 |
+| 300000 records of 1024 bytes | 623 | 626 | 207 | 716 |
+| 10000000 records of 100 bytes | 363 | 239 | 112 | 420 |
 
 | p50 / p99 in ms, 1000 records of 100 bytes | Go client | Plain gRPC | HTTP | Command line |
 |---|---|---|---|---|
-| Append | 0.55 / 1.07 | 0.67 / 1.18 | 0.79 / 1.36 | 26.93 / 39.25 |
-| Append with an idempotency key | 0.48 / 0.82 | 0.61 / 0.95 | 0.69 / 1.23 | 27.53 / 40.38 |
-| Conditional append | 0.58 / 1.03 | 0.74 / 1.19 | 0.82 / 1.42 | 29.13 / 45.44 |
-| Read 100 from an offset | 0.84 / 1.79 | 0.61 / 1.12 | 1.08 / 1.89 | 27.35 / 42.00 |
-| Read 100 from a time | 1.05 / 2.02 | 0.95 / 1.57 | 1.28 / 2.15 | 28.09 / 42.64 |
-| Key lookup | 0.85 / 1.45 | 0.88 / 1.41 | 0.88 / 1.51 | 27.14 / 39.75 |
-| Set a cursor | 0.57 / 0.99 | 0.66 / 0.89 | 0.65 / 0.96 | 26.56 / 45.91 |
-| Get a cursor | 0.63 / 1.11 | 0.63 / 1.13 | 0.60 / 1.10 | 27.28 / 31.87 |
+| Append | 0.52 / 0.95 | 0.74 / 1.34 | 0.89 / 1.77 | 18.21 / 21.90 |
+| Append with an idempotency key | 0.49 / 0.95 | 0.58 / 0.97 | 0.83 / 1.35 | 18.35 / 22.80 |
+| Conditional append | 0.52 / 0.95 | 0.64 / 1.04 | 0.85 / 1.57 | 18.90 / 21.54 |
+| Read 100 from an offset | 0.99 / 1.82 | 0.83 / 1.79 | 0.96 / 1.74 | 20.91 / 27.41 |
+| Read 100 from a time | 1.51 / 2.88 | 1.38 / 2.43 | 1.52 / 2.61 | 21.25 / 22.97 |
+| Key lookup | 1.01 / 2.08 | 1.00 / 1.77 | 1.20 / 1.99 | 22.35 / 25.84 |
+| Set a cursor | 0.94 / 2.41 | 0.81 / 1.85 | 0.79 / 1.38 | 21.53 / 30.88 |
+| Get a cursor | 0.88 / 2.18 | 0.71 / 1.42 | 0.76 / 1.44 | 22.16 / 25.85 |
 
 | p50 / p99 in ms, 10000000 records of 100 bytes | Go client | Plain gRPC | HTTP | Command line |
 |---|---|---|---|---|
-| Append | 0.51 / 0.93 | 0.76 / 1.49 | 0.93 / 1.55 | 30.02 / 46.58 |
-| Append with an idempotency key | 0.65 / 1.24 | 0.85 / 1.58 | 0.92 / 1.88 | 27.85 / 45.92 |
-| Conditional append | 0.53 / 0.95 | 0.59 / 1.43 | 0.55 / 1.00 | 31.39 / 47.29 |
-| Read 100 from an offset | 1.48 / 2.82 | 1.23 / 2.74 | 1.71 / 3.66 | 29.01 / 48.01 |
-| Read 100 from a time | 1.81 / 3.77 | 1.44 / 2.90 | 2.11 / 3.74 | 26.44 / 32.44 |
-| Key lookup | 3.64 / 4.80 | 3.33 / 4.86 | 2.51 / 3.94 | 30.62 / 43.70 |
-| Set a cursor | 0.80 / 1.35 | 0.84 / 2.00 | 0.92 / 1.81 | 28.22 / 45.37 |
-| Get a cursor | 0.71 / 1.37 | 0.72 / 1.47 | 0.67 / 1.44 | 27.57 / 47.72 |
+| Append | 0.68 / 2.02 | 0.85 / 1.40 | 0.91 / 1.67 | 22.46 / 24.93 |
+| Append with an idempotency key | 0.73 / 1.47 | 0.84 / 1.51 | 1.04 / 2.22 | 22.98 / 34.70 |
+| Conditional append | 0.77 / 2.23 | 0.96 / 2.65 | 1.08 / 2.99 | 22.19 / 25.45 |
+| Read 100 from an offset | 1.69 / 2.97 | 1.75 / 3.14 | 1.66 / 2.74 | 21.87 / 27.37 |
+| Read 100 from a time | 2.07 / 3.47 | 2.21 / 3.86 | 2.48 / 5.50 | 24.08 / 28.60 |
+| Key lookup | 4.63 / 7.15 | 4.52 / 7.88 | 4.78 / 7.76 | 25.02 / 28.36 |
+| Set a cursor | 1.04 / 2.58 | 0.73 / 2.35 | 1.01 / 1.83 | 20.31 / 22.12 |
+| Get a cursor | 0.91 / 2.06 | 0.82 / 2.07 | 0.99 / 2.97 | 19.19 / 21.33 |
 
 | Key lookup, p50 / p99 in ms, 10000000 records | Go client | Plain gRPC | HTTP | Command line |
 |---|---|---|---|---|
-| The log takes 40000 appends/s | 3.33 / 5.97 | 3.27 / 5.12 | 3.49 / 5.32 | 31.00 / 50.06 |
-| Apply is stopped, 40000 appends behind | 3.79 / 4.92 | 3.79 / 5.10 | 3.85 / 6.01 | 35.50 / 53.37 |
+| The log takes 40000 appends/s | 4.05 / 5.86 | 3.96 / 7.18 | 3.85 / 6.77 | 22.43 / 27.21 |
+| Apply is stopped, 40000 appends behind | 3.95 / 4.87 | 3.80 / 4.75 | 4.43 / 6.22 | 24.44 / 28.66 |
 
-`weir append` of 1000000 lines: 1.07 s
+`weir append` of 1000000 lines: 0.95 s
 
-The catch-up rate over HTTP includes the reader's JSON decoding.
+The catch-up rate over HTTP excludes the reader's decoding of the records' JSON.
 
-| Target | Result |
-|---|---|
-| Key lookup p99 <= 5 ms | Met without load (3.9 to 4.9). Missed by up to 1 ms under load and with apply stopped; an earlier run gave 3.8 to 8.2 |
-| Catch-up read >= 500 MB/s | Met for 1 KiB records through the Go client and gRPC. Missed for 100-byte records, HTTP and the command line |
-| A million lines in <= 5 s | Met |
+| Target | At 94c172b (14 shared cores) | Now |
+|---|---|---|
+| Key lookup p99 <= 5 ms | 3.9 to 4.9; up to 6.0 under load | Missed: 7.2 to 7.9 without load, 5.9 to 7.2 under load, 4.8 to 6.2 with apply stopped |
+| Catch-up read >= 500 MB/s, 1 KiB | 572, 640, 36 and 213 | Met, except over HTTP |
+| The same, 100 bytes | 270, 259, 14 and 102 | Missed: at most 420 |
+| A million lines in <= 5 s | 1.07 s | Met |
+
+The old HTTP rates included decoding the JSON, so they do not compare with the new ones.
 
 ## What was fixed
 
@@ -68,3 +72,14 @@ The catch-up rate over HTTP includes the reader's JSON decoding.
   with the number of segments, at two reads each.
 - **A tailing reader's read and write took turns.** They now overlap while the response budget is ample. Three
   alternating runs through the Go client: 492, 479 and 481 MB/s before, and 586, 561 and 615 after.
+- **HTTP reads** went through protojson and two deep copies. Responses with records are now written directly, and a test
+  compares them with protojson's. Pages are still fetched one after another, and base64 doubles a 100-byte record.
+- **A tail stream built a message for each record**, on both ends. Both now reuse one. The server also encodes a response
+  while it reads the next. For 100-byte records, the store's read is then the server's longest stage (38% of its CPU
+  time, against 16% for encoding). The client spends a quarter of its CPU time on garbage collection, because the
+  heap of these readers is a few MiB. Passing encoded batches from the store to the client would remove most of both,
+  but changes the API, and was not built.
+- **`weir read` asked for one page at a time.** It now streams after the first page.
+- **A command's start-up** has no single cause. The largest package initialisation takes 1 ms, page faults are 28% of
+  the CPU time, and `weir version` took 13 ms. One garbage collection (9%) and two or three backoffs during the first
+  call were avoidable, and a call fell from about 27 ms to about 20, on different cores.
