@@ -56,8 +56,24 @@ successor: it had learned of the new term only because its next notice was refus
 ## One log
 
 Offered 450,000/s, one log fell to 4,000/s while the nodes were idle. The client's window of 8,192 appends carried
-about 270,000/s, the rest queued in the client, and after two seconds every append left at its deadline. The client now
+at most about 270,000/s, the rest queued in the client, and after two seconds every append left at its deadline. The client now
 refuses an append that the queue would send in the second half of its timeout (5c5d44a).
+
+A window of 16,384 changed nothing (183,000/s against 184,000/s). No goroutine of a node was near a full core, so the
+guess is that the disk sets the rate; that was not confirmed.
+
+## Result
+
+Single runs of 7 to 12 s at ed0d84f, on three nodes that share 18 cores and one disk with the load generator. The CPU
+time includes the heap's growth.
+
+| Logs | Record | Offered per second | Acknowledged | Server CPU per append | Steal |
+|---|---|---|---|---|---|
+| 2,000 | 1 KiB | 40,000 | 40,000 | 145 µs | 0.2% |
+| 2,000 | 1 KiB | 320,000 | 217,000 | 42 µs | 5.2% |
+| 48 | 1 KiB | 400,000 | 281,000 | 26 µs | 9.7% |
+| 1 | 1 KiB | 400,000 | 184,000 | 28 µs | 4.3% |
+| 2,000 | 100 B | 600,000 | 512,000; the generator ran 2 s late | 21 µs | 0.2% |
 
 ## What is left
 
