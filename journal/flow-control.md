@@ -106,7 +106,8 @@ paused its follower.
 | A group commit may fill a segment of 32 MiB (35 s, tmpfs) | 0 |
 | The same on the disk, with 11% steal (30 s) | 212, in two waves of checkpoints |
 
-A follower now has 2 s after the leader's checkpoint to regain credit. At 130,000/s such a node still cannot keep up
+A follower now has 2 s after the leader's checkpoint to regain credit. Two runs on the disk then had no pause.
+The quieter one had a p99 of 13.4 ms, against 5.7 before the fault, and 26 ms during the waves of checkpoints. At 130,000/s such a node still cannot keep up
 (3,043 pauses in 10 s, before that change), and no append waited longer than 114 ms.
 
 Delaying the snapshots of a replica that keeps pausing was considered and not built: it copies the same bytes later,

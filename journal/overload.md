@@ -74,6 +74,20 @@ Single runs on 18 cores that the generator shared, 2,000 logs, clients that do n
 A p99 near 800 ms is the onset, when the queue first fills. The last two rows exclude it. A longer queue makes batches
 larger, so it buys goodput when the CPU is short. The target is 80 ms, between the two that were measured.
 
+With the target of 80 ms and direct segment writes, three times the peak gives:
+
+| Machine | Peak | Offered | Goodput | Timed out or late |
+|---|---|---|---|---|
+| 18 cores, half of them taken by the generator | 230,539 | 700,000 | 191,656 (83%) | 0 |
+| The same, at an earlier commit | 274,395 | 900,000 | 210,886 (77%) | 0 |
+| Two cores per node, tmpfs | 176,385 | 500,000 | 116,369 (66%) | 0, and 1,295 of a retrying client |
+| 32 cores, before a node's threads were limited to eight | 212,359 and 255,632 | 637,000 and 767,000 | 64,374 and 81,768 (30%) | 160 and 0 |
+
+Open problem: the target of 90% is missed whenever the CPU is the bottleneck. Receiving the refused payloads takes about an
+eighth of a node's CPU, and fair shares flatten the load, which makes batches smaller. The last row was not profiled. The
+nodes used 11 cores on average there. On 18 cores the live heap is 400 to 510 MB of a goal of 715, so continuous garbage
+collection on 32 threads is a guess.
+
 Wrong guesses:
 
 - **The base delay is the lowest delay of an interval.** With five nodes on two cores, scheduling makes the lowest
