@@ -107,3 +107,8 @@ All 19 targets of commit 32d4d31 ran for 10 minutes each, with one worker, and f
 | `liveness`, `catalog`, `api/weir/v1` | One each | 4.0, 2.6, 1.6 |
 
 `FuzzAppendDecoder` was added later. It ran for 10 minutes with one worker (1.9 million inputs), and so did the client's `FuzzResponseDecoders` (1.7 million). Neither found anything.
+
+## Runs during the rewrite of the hot paths
+
+`random` at full size for 4 minutes each, on tmpfs, with a new build each time: seeds 301 to 308, on commits from c7d5f73 to
+0c5a346. All eight passed.

@@ -52,3 +52,39 @@ investigated.
   price of an occasional needless round.
 - The first retention test assumed that a trim removes bytes at once. Segments go only after the next
   checkpoint, so its byte count varied. It now holds the transfer until they are gone and checks the exact count.
+
+## The rate with no limit
+
+The target is 70% of the disk's write rate. **It is not met.** `snapshot-rate` measures that rate in the same run, with
+four direct writers of 4 MiB. All nodes share one virtual disk, which appears to serve one request at a time. One log
+of 1 KiB records, one run each:
+
+| Step | Source reads from | Transfer, MB/s | Disk, MB/s |
+|---|---|---|---|
+| Before | The disk | 463 | 1,854 |
+| No ceiling of 512 MiB/s, and no ramp on an idle node | The disk | 619 | 2,019 |
+| | The page cache | 895 | 2,019 |
+| A pipeline on both ends, the checksum before the socket's goroutine, and direct reads in the store | The disk | 591 and 654 (1.7 GB) | 2,108 |
+| | The disk | 739 and 778 (4.1 GB) | 2,976 |
+
+The pipeline by itself took a transfer of 2.1 GB from the page cache from 2.6 to 2.8 s down to 2.3 to 2.4 s, in a separate
+script. Larger intervals between syncs gained nothing. A profile then showed the source's socket goroutine about 85%
+busy, a fifth of it with the frame's checksum. Moving that was not measured by itself, because exports began to bypass
+the page cache at the same time.
+
+Now the same disk reads and writes every byte, 1,500 MB/s together at 80% utilisation. The source has one read of 512 KiB in
+flight, which waits behind the receiver's writes. Larger or concurrent reads are the next step, and after that a second
+stream, because one loopback socket carried about 1 GB/s. Separate disks were not measured.
+
+Under 40,000 appends/s, the transfer ran at 470 MB/s with a p99 of 8.6 ms before the ceiling was removed, and at 573 MB/s
+with 11.1 ms after.
+
+## Keeping a lost disk's records
+
+A node that joins again renames its former store directory into the new one, and the controller returns its logs to it. A
+store opened without a checkpoint keeps what verifies, as after an interrupted transfer. Reading the old directory as a local
+source would have needed no trust in sealed segments, but writes every byte again and needs the space twice. Sealed segments
+are scrubbed once the replica votes instead. In `lost-wal-keeps-records`, with a damaged record as well, 2.7 of 32.4 MiB were copied.
+
+A source used to answer "behind" to a receiver with more bytes. Bytes from before a forced recovery would then have blocked
+the replica for good, so the source now sends its checkpoint, and the receiver discards what contradicts it.

@@ -62,15 +62,6 @@ func (r *Run) measureTransferRate(node *Node, log *Log, sizeBytes uint64) float6
 	return 0
 }
 
-func (r *Run) cacheSegments(nodes ...*Node) {
-	for _, node := range nodes {
-		for _, path := range r.ListFiles(node, segmentPattern) {
-			_, err := os.ReadFile(path)
-			r.CheckError(err, "read a segment")
-		}
-	}
-}
-
 func runSnapshotRate(r *Run) {
 	r.StartCluster(Settings{BacklogLimitBytes: r.getBacklogLimit()})
 	log := r.CreateLogs(1, 3)[0]
@@ -85,17 +76,12 @@ func runSnapshotRate(r *Run) {
 	diskRate := max(bufferedRate, directRate)
 
 	r.CheckError(c.Start(), "restart "+c.Name)
-	r.Note("transfer while the source reads from its disk", "%.0f MB/s", r.measureTransferRate(c, log, sizeBytes)/1e6)
-	r.WaitUntilHealthy(r.getRecoveryTimeout())
-
-	// The nodes may share one disk. With the sources' segments in the page cache, it serves only the receiver.
-	r.Kill(c)
-	r.EraseDisk(c)
-	r.cacheSegments(a, b)
-	r.CheckError(c.Start(), "restart "+c.Name)
 	rate := r.measureTransferRate(c, log, sizeBytes)
 	r.Target(rate >= 0.7*diskRate, "snapshot transfer >= 70% of the disk's write rate", "%.0f%%: %.0f of %.0f MB/s, for %.2f GB",
 		100*rate/diskRate, rate/1e6, diskRate/1e6, float64(sizeBytes)/1e9)
+	if len(r.Directories) == 1 {
+		r.Note("the source reads from the same disk", "reads and writes together are %.0f%% of its write rate", 200*rate/diskRate)
+	}
 	r.WaitUntilHealthy(r.getRecoveryTimeout())
 
 	r.Kill(c)
