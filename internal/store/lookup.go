@@ -3,13 +3,18 @@ package store
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/vfs"
 )
 
-// maxPrefetchedFrames bounds the disk reads that one lookup has in flight.
-const maxPrefetchedFrames = 32
+const (
+	// maxPrefetchedFrames bounds the disk reads that one lookup has in flight.
+	maxPrefetchedFrames = 32
+	// maxConcurrentFrames bounds the frames that it holds in memory.
+	maxConcurrentFrames = 5
+)
 
 // keySearch gathers the records with one key. It prefetches the frames that the indexes name and reads them later,
 // so that the disk works on them while the search goes through the indexes of older segments.
@@ -58,14 +63,30 @@ func (k *keySearch) searchSegment(v view) (needsMore bool, err error) {
 	return !k.isFull, err
 }
 
-func (k *keySearch) readPending() (err error) {
-	for _, location := range k.pending {
-		if err == nil && !k.isFull {
-			err = k.store.explainError(location.view.collectKey(&k.collector, k.key, location.fileOffset), *location.view)
+// readPending reads the frames concurrently, because each may be a large batch that is verified as a whole.
+func (k *keySearch) readPending() error {
+	pending := k.pending
+	k.pending = nil
+	matches, errs := make([][]record.Stored, len(pending)), make([]error, len(pending))
+	for low := 0; low < len(pending) && !k.isFull; low += maxConcurrentFrames {
+		high := min(low+maxConcurrentFrames, len(pending))
+		read := func(i int) { matches[i], errs[i] = pending[i].view.readMatches(k.key, pending[i].fileOffset) }
+		var group sync.WaitGroup
+		for i := low + 1; i < high; i++ {
+			group.Go(func() { read(i) })
+		}
+		read(low)
+		group.Wait()
+		for i := low; i < high && !k.isFull; i++ {
+			if errs[i] != nil {
+				return k.store.explainError(errs[i], *pending[i].view)
+			}
+			for _, match := range slices.Backward(matches[i]) {
+				k.add(match)
+			}
 		}
 	}
-	k.pending = k.pending[:0]
-	return err
+	return nil
 }
 
 // LookupKey returns the records below limit that have key, newest first.
@@ -114,8 +135,8 @@ func (s *Store) findFrameEnd(start, limit Position) (Position, error) {
 	return end, s.explainError(err, v)
 }
 
-// collectKey adds the records with key in the frame at fileOffset, newest first.
-func (v view) collectKey(result *collector, key []byte, fileOffset uint64) error {
+// readMatches returns the records with key in the frame at fileOffset.
+func (v view) readMatches(key []byte, fileOffset uint64) ([]record.Stored, error) {
 	available := v.limit - v.start.Byte - fileOffset
 	buffer := acquireScratchBuffer()
 	defer buffer.release()
@@ -125,11 +146,11 @@ func (v view) collectKey(result *collector, key []byte, fileOffset uint64) error
 		data, err = v.readAt(buffer.resize(size), fileOffset)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	f := frame(data[:min(size, uint64(len(data)))])
 	if uint64(len(f)) < size || f.verifyChecksum() != nil || f.offset() < v.start.Offset || f.offset() >= v.end.Offset {
-		return fmt.Errorf("%s: %w: invalid frame at file offset %d", v.data.path, ErrCorrupt, fileOffset)
+		return nil, fmt.Errorf("%s: %w: invalid frame at file offset %d", v.data.path, ErrCorrupt, fileOffset)
 	}
 	var matches []record.Stored
 	// The copy outlives buffer.
@@ -138,8 +159,5 @@ func (v view) collectKey(result *collector, key []byte, fileOffset uint64) error
 		r.Record = decoded[0]
 		matches = append(matches, r)
 	})
-	for _, match := range slices.Backward(matches) {
-		result.add(match)
-	}
-	return err
+	return matches, err
 }
