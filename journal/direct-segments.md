@@ -83,6 +83,42 @@ the history, and the frames after it.
 
 - A killed snapshot receiver lost its buffer: 15% more bytes were received than needed in `s2`. An import is now written
   before the call returns, except for 1/128 of the bytes received so far.
-- Frames are not in the page cache until something reads them, so the first read of a range goes to the disk. A key lookup
-  therefore starts the reads of its frames while it still searches the indexes.
+- Frames are not in the page cache until something reads them. Filling it held the first catch-up read and a snapshot to
+  345 MB/s, so reads of 256 KiB or more, exports and scrubs now use direct I/O too. A snapshot then ran at 668 and 717 MB/s,
+  41% of the write rate of the one disk that also served its source. The first catch-up pass gave 383 MB/s and later ones
+  608 and 615; why the first is still slower is not known. Every catch-up reader now costs its own disk reads.
+- A key lookup starts the reads of its frames while it still searches the indexes, and verifies five frames at a time. The
+  number of segments was the wrong suspect: 77 of them take 0.6 ms, and the ten matching batches of 256 KiB took the rest. With
+  10 million records and 40,000 appends/s, p99 is 3.0 to 4.0 ms on tmpfs (one run, 200 calls for each client), from 5.9.
 - A log that retention trims may hold a reused file of up to twice its segment's size.
+
+## Results
+
+Three nodes on one disk, 2,000 logs, 1 KiB, Zipf 0.8, from an empty cluster with no warm-up. **One run for each figure.** The
+commits also differ by other work. Retention is 2 MiB for each log.
+
+| Busy machine, 260,000/s offered for 13 s, retention | Acknowledged/s | Disk reads, MB/s |
+|---|---|---|
+| 517df70: 16 writes in flight, fixed write buffer | 206,000 | 391 |
+| Shortly after d77d439, with 16 writes in flight | 184,000 | 477 |
+| The same with 64 | 227,000 | 178 |
+| The same with 64, and 18 threads instead of 8 | 222,000 | 71 |
+
+| Idle 32-core machine | Before (e69f134) | After (d77d439) |
+|---|---|---|
+| 40,000/s for 20 s: p50 / p99 / p99.9 in ms | 2.9 / 7.6 / 12.9 | 2.4 / 4.9 / 8.3 |
+| The same: CPU for each append, peak memory | 139 us, 378 MiB | 114 us, 745 MiB |
+| 250,000/s offered, retention: acknowledged/s | 138,000 (20 s, 1.8% steal) | 132,000 (60 s, 4.8% steal, one stall of 3 s) |
+| 330,000/s offered for 20 s, retention | | 168,000 |
+| 250,000/s offered for 50 s, no retention | | 144,000 |
+| One log, 250,000/s for 10 s | | All, p99 21 ms |
+
+**250,000/s over 2,000 logs is not reached.** On that machine the disk took 1,600 MB/s from one log and only 880 to 1,090 MB/s
+from 2,000, with little CPU and few reads, and p99 rose within one to five seconds, about when the buffers first fill. Another
+machine of the same type had given 517df70 a peak of 322,000/s. The first table argues against a regression, but the two commits
+were not compared on one idle machine. My guess, untested, is that some hosts charge much more for scattered first writes to a
+sparse disk image. If so, only packing many logs into one sequential write would help; the first measurement above put that at
+1,210 MB/s against 930.
+
+A restart under 40,000/s took 0.63 s after 5 s of load and 0.85 s after 22 s, on tmpfs. What remains grows with the WAL and the
+frames beyond the checkpoints, which the checkpoint interval of 10 s bounds. It was not timed on a disk.
