@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -126,15 +128,29 @@ func (l *eventLoop) wakeEventually() {
 
 // runInline causes an iteration, and runs it if the loop is idle and the work is small. The caller must hold no lock.
 func (l *eventLoop) runInline() {
-	if !l.request() {
-		return
+	if l.request() {
+		l.iterateInline()
 	}
+}
+
+// iterateInline runs a few iterations as the owner, and leaves the rest to the loop's goroutine.
+func (l *eventLoop) iterateInline() {
+	defer crashOnPanic()
 	for count := 0; count < maxInlineIterations && l.pendingWork.Load() <= maxInlineWork; count++ {
 		if !l.iterate() {
 			return
 		}
 	}
 	l.handovers <- struct{}{}
+}
+
+// crashOnPanic repeats a panic on a new goroutine, where no caller can recover it. net/http would, and leave the
+// process running with a loop that is owned forever.
+func crashOnPanic() {
+	if cause := recover(); cause != nil {
+		go panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack()))
+		select {}
+	}
 }
 
 // iterate runs one iteration as the owner. It returns true if the caller is still the owner and must run another.

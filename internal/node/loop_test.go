@@ -2,7 +2,10 @@ package node
 
 import (
 	"context"
+	"os"
+	"os/exec"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -46,4 +49,30 @@ func TestMessagesDoNotWaitForAGroupCommitThatStalls(t *testing.T) {
 		_, err := leader.Append(ctx, Append{Log: testLog, Records: []*weirv1.Record{createRecord(0, 10)}})
 		require.NoError(t, err)
 	}
+}
+
+// net/http recovers the panics of its handlers, and an HTTP append runs iterations on the handler's goroutine.
+func TestPanicInInlineIterationEndsProcess(t *testing.T) {
+	const childVariable, message = "WEIR_TEST_PANIC_CHILD", "violated invariant"
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1", "TMPDIR="+t.TempDir())
+		output, err := child.CombinedOutput()
+		require.Error(t, err, "the process survived: %s", output)
+		require.Contains(t, string(output), "panic: "+message)
+		require.Contains(t, string(output), "runTasks", "the stack of the original panic")
+		return
+	}
+	c := startTestCluster(t)
+	n := c.nodes[c.appendRecords(0, 1, 10)]
+	defer func() {
+		_ = recover()
+		syscall.Exit(0) // The cleanup would wait for the loop, and a test must not call os.Exit(0).
+	}()
+	// Only a caller that has become the owner can be sure to run the task itself.
+	for !n.loop.request() {
+		time.Sleep(time.Millisecond)
+	}
+	n.findShard(testLog).inbox.addTargetedTask(nil, func() { panic(message) })
+	n.loop.iterateInline()
 }
