@@ -112,8 +112,14 @@ func (b *SyncBatch) syncFileSystem() (isDone bool, err error) {
 	} else if err != nil {
 		return false, fmt.Errorf("sync the file system of %s: %w", d.options.Path, err)
 	}
+	// Repairs go through the page cache, and so do all writes where the file system ignores O_DIRECT.
+	for _, dirty := range b.dirty {
+		if err := dirty.direct.use(vfs.ReadWrite, vfs.File.CheckWriteback); err != nil && !isRemoved(err) {
+			return false, fmt.Errorf("sync %s: %w", dirty.direct.path, err)
+		}
+	}
 	fsyncTime := time.Now()
-	if err := b.dirty[0].direct.use(vfs.ReadWrite, vfs.File.Sync); errors.Is(err, ErrClosed) || errors.Is(err, fs.ErrNotExist) {
+	if err := b.dirty[0].direct.use(vfs.ReadWrite, vfs.File.Sync); isRemoved(err) {
 		return false, nil
 	} else if err != nil {
 		return false, fmt.Errorf("sync %s: %w", b.dirty[0].direct.path, err)
@@ -123,6 +129,8 @@ func (b *SyncBatch) syncFileSystem() (isDone bool, err error) {
 	}
 	return true, nil
 }
+
+func isRemoved(err error) bool { return errors.Is(err, ErrClosed) || errors.Is(err, fs.ErrNotExist) }
 
 // Sync makes the files that were created before the call durable.
 func (d *Directory) Sync() error {

@@ -20,7 +20,7 @@ import (
 type Operation string
 
 // The operations that MemFS reports. OpWrite includes Allocate, OpSync includes SyncDirectory and SyncAll,
-// and OpCreate includes MkdirAll.
+// OpRead includes CheckWriteback, and OpCreate includes MkdirAll.
 const (
 	OpCreate   Operation = "create"
 	OpRead     Operation = "read"

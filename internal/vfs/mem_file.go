@@ -96,6 +96,8 @@ func (f *memFile) Sync() error {
 	})
 }
 
+func (f *memFile) CheckWriteback() error { return f.run(OpRead, func() error { return nil }) }
+
 func (f *memFile) AppendBlocks(buffers [][]byte, offset int64) error {
 	offset = alignDown(offset)
 	for _, buffer := range buffers {

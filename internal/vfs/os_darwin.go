@@ -5,6 +5,8 @@ import "errors"
 // macOS is supported for development: it has no O_DIRECT, fallocate or syncfs.
 const openDirectFlag = 0
 
+func (osFile) CheckWriteback() error { return nil }
+
 func (osFile) syncFileSystem() error { return errors.ErrUnsupported }
 
 func (f osFile) Allocate(sizeBytes int64) error { return f.extend(sizeBytes) }

@@ -10,6 +10,10 @@ const openDirectFlag = unix.O_DIRECT
 
 func (f osFile) Sync() error { return f.callSystem("fdatasync", unix.Fdatasync) }
 
+func (f osFile) CheckWriteback() error {
+	return f.callSystem("sync_file_range", func(fd int) error { return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WAIT_AFTER) })
+}
+
 // syncFileSystem accepts the file systems on which a File.Sync flushes the one device that holds all files.
 // On FUSE, for example, syncfs does not reach the server.
 func (f osFile) syncFileSystem() error {

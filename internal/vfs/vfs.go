@@ -75,7 +75,9 @@ type FS interface {
 	SyncDirectory(directory string) error
 	// SyncAll makes every completed operation on the file system that holds directory durable (syncfs),
 	// provided that a File.Sync follows: syncfs alone need not flush the device's cache after its last write.
-	// It returns errors.ErrUnsupported on a file system where that is not known to hold.
+	// It need not report a failed write: Linux does from 5.8 on, unless another process has seen the error first.
+	// Use File.CheckWriteback for that. SyncAll returns errors.ErrUnsupported on a file system where the first
+	// sentence is not known to hold.
 	SyncAll(directory string) error
 	// Lock creates the file at path if necessary and locks it until Close or process exit. It returns
 	// ErrLocked without waiting if the lock is held.
@@ -97,6 +99,8 @@ type File interface {
 	Allocate(sizeBytes int64) error
 	// Sync makes the contents and length durable (fdatasync), including writes through other handles.
 	Sync() error
+	// CheckWriteback returns the error of an earlier write that only Sync would report otherwise. It starts no I/O.
+	CheckWriteback() error
 	// AppendBlocks writes the concatenation of buffers at offset rounded down to BlockBytes. It declares that the
 	// file has the bytes before offset already, and that its bytes from offset on are no longer needed.
 	AppendBlocks(buffers [][]byte, offset int64) error

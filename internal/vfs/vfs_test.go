@@ -53,6 +53,7 @@ func TestFileOperations(t *testing.T) {
 		require.NoError(t, file.Truncate(4))
 		require.NoError(t, file.Allocate(6))
 		require.NoError(t, file.Allocate(1))
+		require.NoError(t, file.CheckWriteback())
 		require.NoError(t, file.Sync())
 		require.Equal(t, "\x00\x00ab\x00\x00", readString(t, fileSystem, path))
 		count, err := file.ReadAt(make([]byte, 10), 2)
