@@ -10,7 +10,8 @@ agreement, and a node that restarts with an old view must not do harm.
 Options: a separate Raft state machine with its own snapshots, or an ordinary log whose records are deltas. We chose the
 log. A conditional append at `expected_offset` is a compare-and-swap on the whole catalog, so any node can validate a
 change against a version and commit it, and repair, snapshots and verification work for the catalog unchanged. The price
-is that the log is never trimmed: about 130 bytes per created log, and twice that per move.
+was that the log was never trimmed: about 130 bytes per created log, and twice that per move. [scale.md](scale.md) describes
+the later trimming, and what replaced the distribution and the copying described below.
 
 A proposal that times out is repeated with the same bytes. If its offset is taken, the leader compares that record with
 the proposal, which carries a nonce. So a retry cannot report "already exists" for the caller's own change.

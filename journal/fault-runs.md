@@ -43,7 +43,7 @@ loss on one and on all machines, partitions, packet loss and a disk limited to 2
 
 Deadlines were missed only while some logs had no reachable majority, with one exception: **20% packet loss on one
 machine** for 20 s cost 659 and 523 of 60,000 appends. 10% cost none. A likely cause is that the node is not suspected
-for long enough to lose its leaders. This is not fixed.
+for long enough to lose its leaders. [scale.md](scale.md) has the fix.
 
 ## Membership targets
 

@@ -32,7 +32,7 @@ func (b *statusBuilder) canWrite(replica *weirv1.ReplicaStatus) bool {
 // diagnoseNode adds the problems of a reachable node, causes before their effects.
 func (b *statusBuilder) diagnoseNode(name string, status *weirv1.NodeStatus, findings *nodeFindings) {
 	fsyncDelay, applyDelay := fromMilliseconds(status.FsyncDelayMs), fromMilliseconds(status.ApplyDelayMs)
-	causes := cluster.DiagnoseNode(fsyncDelay, applyDelay, status.DiskFreeBytes)
+	causes := cluster.DiagnoseNode(fsyncDelay, applyDelay, status.DiskFreeBytes, int(status.PacketLossPercent))
 	if slices.Contains(causes, cluster.CauseDiskSpace) {
 		b.addProblem(severityWarning, string(cluster.CauseDiskSpace), name, findings.hosted,
 			"%s has %s of disk space left", name, humanize.IBytes(status.DiskFreeBytes))
@@ -62,7 +62,9 @@ func (b *statusBuilder) diagnoseNode(name string, status *weirv1.NodeStatus, fin
 			"%s is slow on %d of its %d logs: apply has been behind for more than %v", name, findings.slowApply.count, findings.hosted.count, slowLogApplyDelay)
 	}
 	if peers := b.listUnheardPeers(name, status); len(peers) > 0 {
-		b.addProblem(severityWarning, "network", name, findings.hosted, "%s has no working link with %s", name, strings.Join(peers, ", "))
+		b.addProblem(severityWarning, string(cluster.CauseNetwork), name, findings.hosted, "%s has no working link with %s", name, strings.Join(peers, ", "))
+	} else if slices.Contains(causes, cluster.CauseNetwork) {
+		b.addProblem(severityWarning, string(cluster.CauseNetwork), name, findings.hosted, "%s retransmits %d%% of its packets", name, status.PacketLossPercent)
 	}
 	if findings.suspect.count > 0 {
 		b.addProblem(severityWarning, "suspect-disk", name, findings.suspect,

@@ -17,11 +17,12 @@ const (
 	CauseFsync     Cause = "fsync"
 	CauseApply     Cause = "apply"
 	CauseDiskSpace Cause = "disk-space"
+	CauseNetwork   Cause = "network"
 )
 
 // DiagnoseNode returns why a node with the given measurements is degraded, or nothing. The delays are judged
 // by the thresholds at which replicas give up leadership, so the controller never works against them.
-func DiagnoseNode(fsyncDelay, applyDelay time.Duration, diskFreeBytes uint64) []Cause {
+func DiagnoseNode(fsyncDelay, applyDelay time.Duration, diskFreeBytes uint64, packetLossPercent int) []Cause {
 	var causes []Cause
 	if (flow.Health{FsyncDelay: fsyncDelay}).IsDegraded() {
 		causes = append(causes, CauseFsync)
@@ -31,6 +32,9 @@ func DiagnoseNode(fsyncDelay, applyDelay time.Duration, diskFreeBytes uint64) []
 	}
 	if diskFreeBytes < lowDiskBytes {
 		causes = append(causes, CauseDiskSpace)
+	}
+	if (flow.Health{PacketLossPercent: packetLossPercent}).IsDegraded() {
+		causes = append(causes, CauseNetwork)
 	}
 	return causes
 }

@@ -28,7 +28,8 @@ const (
 func (s *session) reconcileLeaders(ctx context.Context, version uint64) *clusterv1.ReconcileLeadersResponse {
 	health := s.node.Health()
 	response := &clusterv1.ReconcileLeadersResponse{
-		Healthy: !s.stopping.Load() && !health.Overloaded && len(DiagnoseNode(health.FsyncDelay, health.ApplyDelay, health.DiskFreeBytes)) == 0,
+		Healthy: !s.stopping.Load() && !health.Overloaded &&
+			len(DiagnoseNode(health.FsyncDelay, health.ApplyDelay, health.DiskFreeBytes, health.PacketLossPercent)) == 0,
 	}
 	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
 	defer cancel()

@@ -9,6 +9,8 @@ const (
 	HungFsyncDelay = 5 * time.Second
 	// slowApplyDelay is the wait for apply at which a node is known to be falling behind.
 	slowApplyDelay = 2 * time.Second
+	// highLossPercent is the packet loss from which retransmission timeouts approach the deadline of an append.
+	highLossPercent = 8
 	// SlowBacklogPercent is the part of a backlog limit past which a leader looks for a successor.
 	SlowBacklogPercent = 50
 )
@@ -21,6 +23,8 @@ type Health struct {
 	ApplyDelay time.Duration
 	// BacklogPercent is the node's Pool.BacklogPercent.
 	BacklogPercent int
+	// PacketLossPercent is the share of retransmissions towards most of the node's peers.
+	PacketLossPercent int
 	// DiskFull means that only the space reserved for votes and deletes is left.
 	DiskFull bool
 	// Overloaded is the local node's Gate.IsOverloaded. Peers do not report it.
@@ -31,8 +35,11 @@ type Health struct {
 
 // IsDegraded reports whether the node should give up its leaderships if a healthier node exists.
 func (h Health) IsDegraded() bool {
-	return h.HasDiskFault() || h.IsApplyBehind()
+	return h.HasDiskFault() || h.IsApplyBehind() || h.IsLosingPackets()
 }
+
+// IsLosingPackets reports whether the node's network link is faulty, although it still carries heartbeats.
+func (h Health) IsLosingPackets() bool { return h.PacketLossPercent >= highLossPercent }
 
 // HasDiskFault reports whether the node's disk is slow or full. One slow disk does not delay commits, so under
 // overload the other disks are saturated too, and their fsync times only take turns at being the longest.
@@ -56,5 +63,6 @@ func (h Health) IsClearlyHealthierThan(leader Health) bool {
 	}
 	return h.FsyncDelay*margin <= max(leader.FsyncDelay, slowFsyncDelay) &&
 		h.ApplyDelay*margin <= max(leader.ApplyDelay, slowApplyDelay) &&
+		h.PacketLossPercent*margin <= max(leader.PacketLossPercent, highLossPercent) &&
 		h.BacklogPercent*backlogMargin <= max(leader.BacklogPercent, SlowBacklogPercent)
 }

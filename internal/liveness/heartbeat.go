@@ -21,6 +21,8 @@ type Health struct {
 	BacklogBytes, BacklogLimitBytes int64
 	// DiskFreeBytes is the free space of the data directory.
 	DiskFreeBytes int64
+	// PacketLossPercent is the result of transport.LossMeter.
+	PacketLossPercent uint8
 }
 
 // heartbeat is the payload on the control lane. Later versions may append fields.

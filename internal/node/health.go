@@ -10,6 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/liveness"
 	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/transport"
 	"github.com/saltmarsh/weir/internal/wal"
 )
 
@@ -17,8 +18,9 @@ const (
 	healthInterval = 100 * time.Millisecond
 	// fsyncDelayDecay is applied to a peer's highest fsync delay once per healthInterval, which halves it in a second.
 	// When the CPUs or disks are contended, every node is fast at some instants, and must not attract leaders then.
-	fsyncDelayDecay   = 0.93
-	diskSpaceInterval = 200 * time.Millisecond
+	fsyncDelayDecay    = 0.93
+	packetLossInterval = 500 * time.Millisecond
+	diskSpaceInterval  = 200 * time.Millisecond
 	// witnessInterval is how often the WAL positions witnessed from peers become durable.
 	witnessInterval = time.Second
 	witnessKey      = "node.witnesses"
@@ -45,6 +47,7 @@ func (n *Node) measureHealth() liveness.Health {
 		// The entry limit may be the nearer one, so the backlog travels as a share of the byte limit.
 		BacklogLimitBytes: n.pool.Limits().NodeBacklog.Bytes,
 		DiskFreeBytes:     n.diskFreeBytes.Load(),
+		PacketLossPercent: uint8(min(n.packetLossPercent.Load(), 100)),
 	}
 	health.BacklogBytes = max(n.pool.Backlog().Bytes, health.BacklogLimitBytes/100*int64(n.pool.BacklogPercent()))
 	if n.wal.IsFull() {
@@ -58,10 +61,11 @@ func (n *Node) measureHealth() liveness.Health {
 
 func convertHealth(health liveness.Health) flow.Health {
 	return flow.Health{
-		FsyncDelay:     health.FsyncDelay,
-		ApplyDelay:     health.ApplyDelay,
-		BacklogPercent: int(health.BacklogBytes * 100 / max(health.BacklogLimitBytes, 1)),
-		DiskFull:       health.DiskFreeBytes < ReservedDiskBytes,
+		FsyncDelay:        health.FsyncDelay,
+		ApplyDelay:        health.ApplyDelay,
+		BacklogPercent:    int(health.BacklogBytes * 100 / max(health.BacklogLimitBytes, 1)),
+		DiskFull:          health.DiskFreeBytes < ReservedDiskBytes,
+		PacketLossPercent: int(health.PacketLossPercent),
 	}
 }
 
@@ -105,6 +109,11 @@ func (n *Node) monitorHealth() {
 	})
 }
 
+func (n *Node) monitorPacketLoss() {
+	var meter transport.LossMeter
+	n.repeat(packetLossInterval, func() { n.packetLossPercent.Store(int64(meter.MeasureLoss(n.transport))) })
+}
+
 // measureDiskSpace may block on a hung disk, so it has a goroutine of its own.
 func (n *Node) measureDiskSpace() {
 	usage, err := n.fileSystem.Usage(n.config.Directory)
@@ -132,6 +141,7 @@ type Health struct {
 	// AppendP99 covers the appends that this node's leaders committed in the last one to two seconds.
 	FsyncDelay, ApplyDelay, AppendP99                      time.Duration
 	BacklogBytes, DiskFreeBytes, WALBytes, EntryCacheBytes uint64
+	PacketLossPercent                                      int
 	// Overloaded means that the node refuses appends because its commits are queueing.
 	Overloaded     bool
 	SuspectedNodes []ids.NodeID
@@ -141,14 +151,15 @@ type Health struct {
 func (n *Node) Health() Health {
 	measured := n.measureHealth()
 	health := Health{
-		FsyncDelay:      measured.FsyncDelay,
-		ApplyDelay:      measured.ApplyDelay,
-		Overloaded:      n.gate.isOverloaded(n.now()),
-		AppendP99:       n.computeAppendP99(),
-		BacklogBytes:    uint64(n.pool.Backlog().Bytes),
-		DiskFreeBytes:   uint64(measured.DiskFreeBytes),
-		WALBytes:        uint64(n.wal.SizeBytes()),
-		EntryCacheBytes: uint64(n.computeCacheBytes()),
+		FsyncDelay:        measured.FsyncDelay,
+		ApplyDelay:        measured.ApplyDelay,
+		Overloaded:        n.gate.isOverloaded(n.now()),
+		PacketLossPercent: int(measured.PacketLossPercent),
+		AppendP99:         n.computeAppendP99(),
+		BacklogBytes:      uint64(n.pool.Backlog().Bytes),
+		DiskFreeBytes:     uint64(measured.DiskFreeBytes),
+		WALBytes:          uint64(n.wal.SizeBytes()),
+		EntryCacheBytes:   uint64(n.computeCacheBytes()),
 	}
 	for peer, status := range n.monitor.Load().Peers() {
 		if status.IsSuspected() {

@@ -36,6 +36,7 @@ func newMetrics(n *Node) *metrics {
 	addGauge("weir_admission_limit_bytes", "Appends that the node admits before it has answered them.", n.gate.getLimitBytes)
 	addGauge("weir_wal_size_bytes", "Disk space of the write-ahead log.", func() int64 { return n.wal.SizeBytes() })
 	addGauge("weir_entry_cache_bytes", "Entry payloads in memory.", n.computeCacheBytes)
+	addGauge("weir_packet_loss_percent", "Share of recent TCP segments to most peers that were retransmissions.", n.packetLossPercent.Load)
 	addGauge("weir_disk_free_bytes", "Free space of the data directory's file system.", n.diskFreeBytes.Load)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "weir_wal_fsync_delay_seconds", Help: "Recent fsync time of the write-ahead log, including an fsync that has not returned."},
 		func() float64 { return n.wal.SyncDelay().Seconds() })

@@ -72,9 +72,10 @@ type Node struct {
 	isSuspect, hasRemovedOrphans atomic.Bool
 
 	// healthMutex orders the writers of health.
-	healthMutex   sync.Mutex
-	health        atomic.Pointer[healthTable]
-	diskFreeBytes atomic.Int64
+	healthMutex       sync.Mutex
+	health            atomic.Pointer[healthTable]
+	diskFreeBytes     atomic.Int64
+	packetLossPercent atomic.Int64
 
 	// faultFS is nil without Config.FaultInjection. faultMutex guards applyThrottle.
 	faultFS       *vfs.FaultFS
@@ -197,6 +198,7 @@ func (n *Node) start() {
 	n.background.Go(n.loop.run)
 	n.transport.SetPeers(n.config.Peers)
 	n.background.Go(n.monitorHealth)
+	n.background.Go(n.monitorPacketLoss)
 	n.background.Go(n.persistWitnesses)
 	n.background.Go(func() { n.repeat(diskSpaceInterval, n.measureDiskSpace) })
 	n.background.Go(func() { n.repeat(progressInterval, n.reportRecoveryProgress) })

@@ -704,9 +704,11 @@ type NodeStatus struct {
 	// The names of the peers that this node does not hear.
 	SuspectedNodes []string `protobuf:"bytes,15,rep,name=suspected_nodes,json=suspectedNodes,proto3" json:"suspected_nodes,omitempty"`
 	// Why the node is unreachable.
-	Error         string `protobuf:"bytes,16,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Error string `protobuf:"bytes,16,opt,name=error,proto3" json:"error,omitempty"`
+	// The share of recent TCP segments to most peers that were retransmissions.
+	PacketLossPercent uint32 `protobuf:"varint,17,opt,name=packet_loss_percent,json=packetLossPercent,proto3" json:"packet_loss_percent,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -849,6 +851,13 @@ func (x *NodeStatus) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetPacketLossPercent() uint32 {
+	if x != nil {
+		return x.PacketLossPercent
+	}
+	return 0
 }
 
 // Problem is one finding of GetStatus.
@@ -3565,7 +3574,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12#\n" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12#\n" +
-	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\xba\x04\n" +
+	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\xea\x04\n" +
 	"\n" +
 	"NodeStatus\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.weir.v1.NodeR\x04node\x12\x1c\n" +
@@ -3584,7 +3593,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\twal_bytes\x18\r \x01(\x04R\bwalBytes\x12*\n" +
 	"\x11entry_cache_bytes\x18\x0e \x01(\x04R\x0fentryCacheBytes\x12'\n" +
 	"\x0fsuspected_nodes\x18\x0f \x03(\tR\x0esuspectedNodes\x12\x14\n" +
-	"\x05error\x18\x10 \x01(\tR\x05error\"\x9a\x01\n" +
+	"\x05error\x18\x10 \x01(\tR\x05error\x12.\n" +
+	"\x13packet_loss_percent\x18\x11 \x01(\rR\x11packetLossPercent\"\x9a\x01\n" +
 	"\aProblem\x12\x1a\n" +
 	"\bseverity\x18\x01 \x01(\tR\bseverity\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x12\n" +

@@ -1,0 +1,28 @@
+package transport
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+func TestOnlyLossTowardsMostPeersCounts(t *testing.T) {
+	measure := func(retransmittedCounts ...uint32) int {
+		meter := LossMeter{peers: map[ids.NodeID]*peerLoss{}}
+		for index, retransmitted := range retransmittedCounts {
+			loss, c := &peerLoss{}, &connection{}
+			loss.addSample(LaneControl, &connection{}, segmentCounts{sent: 9000, retransmitted: 9000})
+			loss.addSample(LaneControl, c, segmentCounts{sent: 5})
+			loss.addSample(LaneControl, c, segmentCounts{sent: 105, retransmitted: retransmitted})
+			meter.peers[ids.NodeID(index)] = loss
+		}
+		return meter.computePercent()
+	}
+	require.Equal(t, 20, measure(22, 30))
+	require.Equal(t, 18, measure(20, 0, 22, 25, 30), "one peer without loss")
+	require.Zero(t, measure(22), "one peer")
+	require.Zero(t, measure(22, 2), "a lossy peer")
+	require.Zero(t, measure(0, 0, 90, 90, 90, 90), "a lost zone")
+}
