@@ -16,6 +16,9 @@ import (
 const (
 	// reportTimeout is how long a report waits for one node, or for the catalog's leader.
 	reportTimeout = time.Second
+	// surveyTimeoutPerNode is added for each node that is asked. The answers wait for the asking node's CPU, which
+	// may have a TLS handshake to make with each.
+	surveyTimeoutPerNode = 4 * time.Millisecond
 	// propagationTimeout is how long a change waits for the nodes to act on it. It has been committed by then.
 	propagationTimeout = 2 * time.Second
 	pollInterval       = 50 * time.Millisecond

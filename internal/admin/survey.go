@@ -132,7 +132,8 @@ func (s *Service) surveyLogs(ctx context.Context, state *catalog.State, logs []*
 
 // surveyNodes asks each node in logsByNode for the listed replicas, or for all if its list is empty.
 func (s *Service) surveyNodes(ctx context.Context, state *catalog.State, logsByNode map[ids.NodeID][]uint64) *survey {
-	responses, errs := cluster.CallNodes(ctx, slices.Collect(maps.Keys(logsByNode)), reportTimeout,
+	timeout := reportTimeout + time.Duration(len(logsByNode))*surveyTimeoutPerNode
+	responses, errs := cluster.CallNodes(ctx, slices.Collect(maps.Keys(logsByNode)), timeout,
 		func(ctx context.Context, id ids.NodeID) (*weirv1.GetNodeStatusResponse, error) {
 			client, err := s.dialNode(id)
 			if err != nil {
