@@ -1,0 +1,119 @@
+# Many machines
+
+## Problem
+
+weir had run on at most 7 machines with 2,000 logs. The targets are 60 machines at 40,000 appends/s under faults, and
+100,000 logs on 1,000. [docs/cluster-tests.md](../docs/cluster-tests.md) has the method.
+
+All machines were virtual, with 4 GiB per core, in three zones without added delay. Their disk is a loop device. Their
+network is a user-space tunnel that runs on the machine's own cores, with a round trip of about 2 ms. Speeds differ by up
+to a factor of 2 between machines. Every figure is from one run, with TLS, 1 KiB records and Zipf 0.8. Every fifth log has
+5 replicas. No verified run found a lost, duplicated or misplaced record.
+
+## What grew too fast
+
+| Before | Now | Effect at 100,000 logs |
+|---|---|---|
+| Each catalog version copied and sorted all logs, on every node. | Versions share pages of 256 logs, and an index by node. | One move: 45 ms to 0.07 ms. One creation: 42 ms to 2.2 ms. |
+| JSON | Uvarint fields | 16.9 MB to 3.2 MB. Encoding 114 ms to 30 ms, decoding 479 ms to 127 ms. |
+| Every node wrote the whole catalog for every version. | Changes of other nodes' logs wait up to 10 s. | Not measured by itself |
+| Every node polled the catalog's leader. | A tree with 16 children per node | By calculation, the leader sends 50 MB instead of 3.2 GB to 1,000 nodes. |
+| One delta per join | Up to 256 joins share one. | 1,008 nodes joined in 3.8 s. |
+| Each round reported every log. | Only changed reports travel. | 5 kB/s from 1,008 idle nodes |
+| The catalog's log grew for ever. | It is trimmed to what its voters hold durably. | |
+
+The times are from `BenchmarkLargeCatalog` on one shared core. Two designs were rejected unbuilt. Appending deltas to the
+catalog file cannot tell a torn last record from a damaged one, and a node that falls back one version could create a
+removed replica again. Retention by size on the catalog's log could remove a delta that no durable copy includes.
+
+## Failures on the way
+
+| Run | Symptom | Cause and fix |
+|---|---|---|
+| 200 nodes on 14 busy cores | Creation stopped at 34,000 logs, with the catalog unavailable. | CPU starvation, at a load average of 214. Not repeated on one machine. `--if-absent` continues a creation. |
+| 300 machines | Up to 19,940 replicas on one node, and 376 on the median. | Most nodes missed the 500 ms probe before placement. The timeout now grows with the number of logs, to 15 s. Afterwards: 1,132 to 1,135. |
+| The same | The overloaded nodes held up to 960 elections a second, and had not settled after 3 minutes. | **Not fixed.** They had up to 68 peers on one core. Each link reset visits every replica, which was 32% of one node's CPU time. |
+| 1,008 nodes | `weir status` called 382 nodes unreachable, where 51 were. | The asked node had no open connections, and a second for each answer. A survey now gets 4 ms more per node. Three such nodes then reported none, in 2.1 to 3.2 s. Two said `degraded`, for a reason that was not recorded. |
+| 60 machines | The results of the first fault sequence were lost. | The machines were released before the files had been copied. |
+
+## 60 machines with two cores
+
+2,000 logs, and 8 generators with four cores. The cluster formed with its logs in 2.2 s and, in the second run, 6.5 s. The
+idle floor was p50 5.0 to 7.1 ms and p99 8 to 18 ms, by generator, with one outlier of 118 ms. Beside 40,000 appends/s
+its p99 was 15 to 27 ms. No rate below missed a deadline.
+
+| Appends/s | 92d8ad7: p50, p99 in ms | With shared peer connections and lazy segment writes |
+|---|---|---|
+| 40,000 | 10.3, 37 | 7.0, 28 |
+| 60,000 | | 9.9, 38 |
+| 80,000 | | 13.2, 47 |
+| 100,000 | 24, 91 | |
+| 200,000 | 44, 381 | |
+| 300,000 | 57, 322 | |
+
+**The targets of p99 within 1.5 times the idle floor, and of 400,000/s within 50 ms, are missed.** The limit is the
+machines' cost per packet. At 40,000/s on 92d8ad7 a node exchanged 5,700 packets a second each way, about 9 per append. weir
+used 45% of a core, the tunnel 65% and the disk's kernel threads 20%, and some task waited for a core half of the time. At
+300,000/s weir still used only 59% of a core. Little can be batched: with 16 peers, each link carries about 200 messages a second.
+
+These experiments ran on 15 machines with 500 logs. A cell has p50 and p99 in ms, of one generator. A second pair is a repetition.
+
+| Variant | 10,000/s | 40,000/s | Verdict |
+|---|---|---|---|
+| Unchanged | 7.5, 35; 8.7, 36 | 23.5, 113; 21.2, 71 | |
+| Reno; CUBIC (the machines use BBR) | 7.7, 31; 8.6, 33 | 21.4, 68; 21.7, 70 | A wrong guess. The 113 ms was the first run on new machines. |
+| Nagle's algorithm between peers | 8.6, 31 | 18.0, 59 | A third fewer packets, but a higher median at low load. Not adopted. |
+| 8 peers instead of 14 | 6.9, 25; 7.4, 27 | 16.1, 55; 18.3, 61 | About 20% better. Not adopted: it halves the nodes that share a repair or a busy node's load, and that cost was not measured. |
+| `GOMAXPROCS=1`, on the generators too | 10.7, 54 | 23.8, 115 | Worse |
+
+Each fault lasted 14 s, at 40,000/s, on the leader of the busiest log. No deadline was missed. The columns cover the logs that
+it led. The other logs had a p99 of 24 to 26 ms in the same seconds, so **the 20 ms target is missed** as it is without a fault.
+
+| Fault | Slowest append, ms | p99 from 3 s after the onset, ms |
+|---|---|---|
+| Killed | 101 | 22 |
+| Power loss | 794 | 22 |
+| Frozen | 870 | 34 |
+| Partition; one way | 873; 957 | 20; 22 |
+| Disk limited to 20 operations/s | 77 | 30 |
+| Apply limited to 100 KiB/s | 80 | 23 |
+| Its zone cut off (deadline 10 s) | 1,042 | 25 |
+
+## Packet loss
+
+With 20% loss on one of 6 machines, 421 of 100,000 appends missed their deadline, 393 of them on logs that it led. Their p99
+stayed between 250 and 1,900 ms for the whole fault. Enough heartbeats arrived, so the node kept its leaders. A shorter
+suspicion timeout would have traded that for false elections.
+
+The node now reads its own retransmission counts, and is degraded if three quarters of its links retransmit 8%. A peer of the
+lossy node sees one bad link, and a node that lost a zone sees at most half, so neither blames itself. On 60 machines the same
+fault then missed none of 1,000,000 appends. The p99 of its logs was 1,090, 1,261 and 532 ms in the first three seconds, and at
+most 18 ms afterwards. The slowest append took 1,740 ms, so the margin is small.
+
+## 100,000 logs
+
+10,000 of the logs got the load. The 1,008 nodes ran as 16 processes with `GOMAXPROCS=1` on each of 63 eight-core machines.
+
+| | 60 nodes, 2,000 logs | 300 one-core machines | 1,008 nodes |
+|---|---|---|---|
+| From process start until all logs exist | 2.2 s | 26 s | 25 s, 20 s |
+| Peers per node | 16 | 16 | 16 |
+| Idle CPU of the median node, % of a core | 6.5 | 4.2 | 4.2 |
+| Idle resident memory, median | 50 MiB | 341 MiB | 323 MiB |
+| The controller's node, idle | 9.7%, 92 MiB | 16%, 832 MiB | 18%, 763 MiB |
+| Reports to the controller, idle | 0.4 kB/s | 1.5 kB/s | 5.0 kB/s |
+| Load | | 100,000/s: p50 20 ms, p99 157 ms | 10,000/s: p50 16 ms, p99 51 ms |
+
+Memory follows the number of logs, not of nodes. After the load, the live heap on one of the 300 machines was about 90 MB, and 170 MB on the
+controller's. The rest is the garbage collector's headroom. Under load the controller received 147 kB/s there and planned for
+16% of the time. `weir status` took 1.6 s and `weir verify` 8 s.
+
+| Loss, by SIGSTOP | Logs that kept a majority | The other logs' p99 |
+|---|---|---|
+| 1 of 300, the busiest leader | No miss; slowest append 1.6 s | 105 ms, and 116 ms over the whole run |
+| 16 of 300, with the controller | Slowest append 3.0 s | 126 to 140 ms before, 100 to 229 ms during the repair |
+| 51 of 1,008, with the controller (not verified) | Slowest append 1.0 s | 58 ms, against 51 ms without a fault |
+
+On 300 machines the repair had not finished 55 s after it began: a round took 0.7 s, so there was one every 5 s, with at most
+1,000 changes. Rounds then became cheaper and larger. With 1,008 nodes, every log that had a majority was whole again within
+35 s of `--repair-after`.
