@@ -6,7 +6,7 @@ All runs are from 2027-01-08, on otherwise idle 32-core AMD EPYC virtual machine
 
 ## Tuning the peers
 
-**The first comparison underrated the peers by a factor of 2 to 4.** It offered few rates, only 2,000 logs, and one request for each append, while weir's client batches. The runs below are single runs at 0e1a6c3, with steps of 2 s:
+**The first comparison underrated the peers by a factor of 2 to 4 in peak goodput.** It offered few rates, only 2,000 logs, and one request for each append, while weir's client batches. The runs below are single runs at 0e1a6c3, with steps of 2 s:
 
 ```sh
 peers --rounds 1 --phases= --step 2s --logs N --rates ... --systems NAME:OPTIONS
@@ -50,6 +50,21 @@ Past these rates goodput collapses, most sharply with one log: Dragonboat fell t
 - **Fast ingest and Pebble lost**, and were removed. Both are in 0e1a6c3. Fast ingest saves only acknowledgements, and one stream's limit is its work per message.
 - **One message per batch is generous to NATS**, which then cannot address or deduplicate a record. It is the default because it is the best that a NATS user can do.
 - **NATS with fsync now verifies in 1 to 6 s.** Before, the trial probably left it a backlog of minutes by offering 40,000/s for a whole step.
+
+### With the resulting defaults
+
+One run at a398710, with the searches and steps of 2 s. It adds longer linger times, and for Dragonboat a tick of 50 ms and a `MaxInMemLogSize` of 2 GiB divided among the logs.
+
+| | Dragonboat | NATS | NATS with fsync |
+|---|---|---|---|
+| Peak goodput, 1 log | 458,000 | 354,000 | 114,000 |
+| Peak goodput, 48 logs | 568,000 | 797,000 | >= 160,000 (cut off, not verified) |
+| Peak goodput, 2,000 logs | 182,000 | not run | 8,500 |
+| Highest rate, 2,000 logs | 15,000 | not run | 5,000 |
+| One append at a time, p50 ms | 1.5 | not run | 1.8 |
+| Longest wait after SIGKILL and SIGSTOP, s | 1.6, 1.8 | not run | 9.6, 6.1 |
+
+Dragonboat's trial with 2,000 logs had 8 to 20% steal, so it does not show whether the short tick costs throughput; `dragonboat:tick=200ms` is the safer choice for its rates. NATS with fsync reached less than the 15,000/s above, perhaps because its peak phase follows the overload at 40,000/s. A time limit ended the run.
 
 ## The disk ceiling depends on the method
 

@@ -54,17 +54,17 @@ var defaultOptions = map[string][3]string{
 	"weir": {weirOptions, weirOptions, weirOptions},
 	"nats-fsync": {
 		natsOptions + ":start=80000:linger=5ms:peak-start=112000:peak-linger=5ms",
-		natsOptions + ":start=80000:linger=15ms:peak-start=140000:peak-linger=30ms",
-		natsOptions + ":start=3150:peak-start=16000:peak-linger=200ms",
+		natsOptions + ":start=80000:linger=15ms:peak-start=160000:peak-linger=30ms",
+		natsOptions + ":start=4000:peak-start=16000:peak-linger=200ms",
 	},
 	"nats": {
-		natsOptions + ":start=315000:linger=2ms:peak-start=400000:peak-linger=2ms",
-		natsOptions + ":start=355000:linger=2ms:peak-start=450000:peak-linger=20ms",
+		natsOptions + ":start=315000:linger=2ms:peak-start=355000:peak-linger=2ms",
+		natsOptions + ":start=355000:linger=2ms:peak-start=630000:peak-linger=20ms",
 		natsOptions + ":gc=800:threads=8:start=35500:peak-start=315000:peak-linger=100ms",
 	},
 	"dragonboat": {
-		dragonboatOptions + ":queue=2048:start=224000:linger=2ms:peak-start=280000:peak-linger=2ms",
-		dragonboatOptions + ":queue=2048:start=355000:linger=2ms:peak-start=450000:peak-linger=10ms",
+		dragonboatOptions + ":queue=2048:start=224000:linger=2ms:peak-start=400000:peak-linger=2ms",
+		dragonboatOptions + ":queue=2048:start=355000:linger=2ms:peak-start=500000:peak-linger=10ms",
 		dragonboatOptions + ":queue=32768:start=28000:peak-start=280000:peak-linger=100ms",
 	},
 }
