@@ -81,12 +81,18 @@ With the target of 80 ms and direct segment writes, three times the peak gives:
 | 18 cores, half of them taken by the generator | 230,539 | 700,000 | 191,656 (83%) | 0 |
 | The same, at an earlier commit | 274,395 | 900,000 | 210,886 (77%) | 0 |
 | Two cores per node, tmpfs | 176,385 | 500,000 | 116,369 (66%) | 0, and 1,295 of a retrying client |
-| 32 cores, before a node's threads were limited to eight | 212,359 and 255,632 | 637,000 and 767,000 | 64,374 and 81,768 (30%) | 160 and 0 |
+| 18 cores, 32 threads per node | 251,193 | 700,000 | 225,881 (90%) | 0 |
+| Another machine with 32 cores, 32 threads per node | 212,359 and 255,632 | 637,000 and 767,000 | 64,374 and 81,768 (30 and 32%) | 160 and 0 |
+| That machine, 8 threads per node | 320,896 and 300,522 | 963,000 and 902,000 | 73,002 and 115,040 (23 and 38%) | 0 |
 
-Open problem: the target of 90% is missed whenever the CPU is the bottleneck. Receiving the refused payloads takes about an
-eighth of a node's CPU, and fair shares flatten the load, which makes batches smaller. The last row was not profiled. The
-nodes used 11 cores on average there. On 18 cores the live heap is 400 to 510 MB of a goal of 715, so continuous garbage
-collection on 32 threads is a guess.
+Open problems: the target of 90% is mostly missed. When the CPU is short, receiving the refused payloads takes about an
+eighth of a node's, and fair shares flatten the load, which makes batches smaller.
+
+The collapse on the other machine is not diagnosed. It begins about 10 s into the load, also at 495,000/s, with 11 to 22% of
+the CPU idle and 6 to 14% waiting for I/O. Seconds with a median of 140 ms alternate with seconds of 300 to 700 ms, and the
+limit stays mostly between 5 and 20 MB. Either that disk stalls once checkpoints begin, or the gate takes such stalls for a
+queue and lowers the limit. A run with `queueingDelayTarget` equal to `burstDelay`, beside `iostat`, would tell which.
+The number of threads was a wrong guess.
 
 Wrong guesses:
 
