@@ -135,6 +135,20 @@ func (s *Store) findFrameEnd(start, limit Position) (Position, error) {
 	return end, s.explainError(err, v)
 }
 
+// matchesIndex reports whether f can be the frame of v to which an entry with keyHash refers. A lookup does not
+// follow the hash chain, and a write that the disk has lost leaves a valid frame of a reused file's former segment.
+func (v view) matchesIndex(f frame, keyHash uint32) bool {
+	if f.offset() < v.start.Offset || f.offset() >= v.end.Offset || f.timestamp() < v.start.Timestamp || f.timestamp() > v.end.Timestamp {
+		return false
+	}
+	for records := record.NewIterator(f.records()); records.Next(); {
+		if hashKey(records.Key()) == keyHash {
+			return true
+		}
+	}
+	return false
+}
+
 // readMatches returns the records with key in the frame at fileOffset.
 func (v view) readMatches(key []byte, fileOffset uint64) ([]record.Stored, error) {
 	available := v.limit - v.start.Byte - fileOffset
@@ -149,7 +163,7 @@ func (v view) readMatches(key []byte, fileOffset uint64) ([]record.Stored, error
 		return nil, err
 	}
 	f := frame(data[:min(size, uint64(len(data)))])
-	if uint64(len(f)) < size || f.verifyChecksum() != nil || f.offset() < v.start.Offset || f.offset() >= v.end.Offset {
+	if uint64(len(f)) < size || f.verifyChecksum() != nil || !v.matchesIndex(f, hashKey(key)) {
 		return nil, fmt.Errorf("%s: %w: invalid frame at file offset %d", v.data.path, ErrCorrupt, fileOffset)
 	}
 	var matches []record.Stored

@@ -120,3 +120,36 @@ func TestRepeatedFirstWriteKeepsItsFile(t *testing.T) {
 	_, stores = openStores(t, Options{FS: fs.CrashClone(nil)}, 1, extent)
 	m.requireReads(t, stores[0], extent)
 }
+
+// TestLookupDetectsLostWriteToReusedFile leaves another log's valid frame where the index expects one of this log.
+func TestLookupDetectsLostWriteToReusedFile(t *testing.T) {
+	const ownTimestamp = 2
+	for name, stale := range map[string]struct {
+		key       string
+		timestamp int64
+	}{"older with the same key": {"key", ownTimestamp - 1}, "of the same time with another key": {"yek", ownTimestamp}} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewMemFS()
+			_, stores := openStores(t, Options{FS: fs, BufferBytes: 1 << 20}, 2)
+			// writeSecondSegment writes two segments of one record each, and returns the path of the second.
+			writeSecondSegment := func(s *Store, key, value string, timestamp int64) string {
+				for range 2 {
+					start := s.PlanTrim(s.Extent().End.Offset)
+					encoded := record.Append(nil, record.Record{Key: []byte(key), Value: []byte(value)})
+					frames, _ := AppendFrame(nil, start, Batch{Timestamp: timestamp, RecordCount: 1, Records: encoded})
+					_, err := s.Write(Chunk{Start: start, Frames: frames})
+					require.NoError(t, err)
+				}
+				syncStores(t, s)
+				return s.getActive().data.path
+			}
+			staleData, err := vfs.ReadFile(fs, writeSecondSegment(stores[0], stale.key, "foreign", stale.timestamp))
+			require.NoError(t, err)
+			writeSecondSegment(stores[1], "key", "own log", ownTimestamp)
+			require.NoError(t, stores[1].getActive().data.writeAt(staleData, 0))
+
+			records, err := stores[1].LookupKey([]byte("key"), Query{From: 1, Until: math.MaxUint64, MaxRecords: 1, MaxBytes: 1 << 20}, stores[1].Extent().End)
+			require.ErrorIs(t, err, ErrCorrupt, "records=%v", records)
+		})
+	}
+}
