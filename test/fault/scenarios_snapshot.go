@@ -57,18 +57,24 @@ func (u *catchUp) startReceiver(r *Run, diskBytes int) time.Duration {
 // waitUntilReplicating waits until C has installed its snapshots, and compares the bytes that it received with the
 // length of its stream at that moment. Indexes are rebuilt by the receiver, so they add to neither.
 func (u *catchUp) waitUntilReplicating(r *Run) {
-	var neededBytes int64
+	isReplicating := func(replica *weirv1.ReplicaStatus) bool {
+		return replica.GetState() == "replicating" && replica.GetRecovery() == nil && replica.GetAppliedBytes() >= u.initialBytes
+	}
+	var receivedBytes, neededBytes int64
 	for deadline := r.Now() + r.getRecoveryTimeout(); ; r.Sleep(20 * time.Millisecond) {
 		replica := r.FetchReplica(u.c, u.log)
-		if replica.GetState() == "replicating" && replica.GetAppliedBytes() >= u.initialBytes {
-			neededBytes = int64(replica.GetStreamEndByte())
-			break
+		if isReplicating(replica) {
+			// Another round may begin at any time. Its chunks count as received before they extend the stream.
+			receivedBytes = r.FetchCounter(MetricSnapshotBytes, u.c)
+			if replica = r.FetchReplica(u.c, u.log); isReplicating(replica) {
+				neededBytes = int64(replica.GetStreamEndByte())
+				break
+			}
 		}
 		if r.Now() > deadline {
 			r.Fatalf("%s does not replicate after timeout=%v: replica=%v", u.c.Name, r.getRecoveryTimeout(), replica)
 		}
 	}
-	receivedBytes := r.FetchCounter(MetricSnapshotBytes, u.c)
 	excessPercent := 100 * float64(receivedBytes-neededBytes) / float64(neededBytes)
 	// A large deficit would mean that the counter misses bytes.
 	r.Require(excessPercent >= -10 && excessPercent <= 2, "bytes received exceed bytes needed by <= 2% (I7)",
