@@ -79,7 +79,6 @@ type testNode struct {
 
 func createTestLimits() flow.Limits {
 	limits := flow.NewLimits(flow.DefaultMemoryBytes)
-	limits.CheckpointInterval = 5 * time.Second // The timing of the scenarios is built around this value.
 	limits.ReplicaBacklog = flow.Amount{Bytes: 2 << 20, Entries: 100_000}
 	return limits
 }

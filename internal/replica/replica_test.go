@@ -103,7 +103,7 @@ func TestRetryReturnsOriginalOffset(t *testing.T) {
 	require.Positive(t, c.findLeader(firstLog).loadCount)
 
 	// Node 3 learns of the appends only from a snapshot, and its wall clock is far ahead.
-	c.runFor(10 * time.Second)
+	c.runFor(2 * createTestLimits().CheckpointInterval)
 	c.getNode(3).wallOffset = time.Hour
 	c.startNode(3)
 	c.runFor(time.Second)
