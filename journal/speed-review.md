@@ -1,0 +1,69 @@
+# Review of the rewritten hot paths
+
+The storage writes, the event loop, the peer connections, admission and the catalog's distribution were rewritten for
+speed after 34c05b9. This review read that range for lost acknowledged data, wrong answers, deadlocks and unbounded memory.
+Each finding has a test that failed before its fix.
+
+## Findings
+
+| Finding | Fix | Test |
+|---|---|---|
+| After a write that the disk lost, a key lookup returned another log's record, or omitted its own. A reused file holds valid frames where a new file holds zeros, and a lookup verifies one frame without the hash chain. | The frame must lie in the segment's time range and have a key with the indexed hash. | `TestLookupDetectsLostWriteToReusedFile` |
+| A checkpoint could free the WAL after a failed buffered write. `syncfs` reports no write error before Linux 5.8, nor one that another process has seen, and only one file of a batch got an fsync. Repairs are buffered, and so is everything where ext4 ignores `O_DIRECT`. | `sync_file_range(WAIT_AFTER)` collects each file's error, without I/O. | `TestSharedSyncReportsWritebackErrorOfEveryFile`, on MemFS; no device error was injected |
+| A panic in the event loop did not stop the node if an HTTP append was running the iteration. net/http recovered it, and the loop stayed owned. | An inline iteration repeats the panic on a new goroutine. | `TestPanicInInlineIterationEndsProcess` |
+
+The first fix is not exact. A stale frame at the same file position, with the same key, and with an offset and a timestamp
+inside the segment, still passes. The timestamps can overlap when a replica catches up on old records. Following the chain
+would cost a scan of up to one 256 KiB block for each match.
+
+## The excess bytes of `s2`
+
+The small scenario failed with 2.23% and 2.14% against its limit of 2%. In 8 runs that logged every chunk, the position moved
+back only at the kill, by 262,896 or 509,361 bytes. Both failures equal 262,896 + 522,160
+bytes, and the second term is the size of a round's first chunk. The check read the stream's length and then the counter, and a
+round that began in between was counted although nothing was fetched twice.
+
+With 100 ms inserted between the two calls, the old check failed 2 of 8 runs. The new one, which confirms afterwards that no
+round is running, failed 0 of 8 (at most 1.31%). The limit is unchanged.
+
+## Changes to existing tests
+
+| Change | Verdict |
+|---|---|
+| The replica harness pinned `CheckpointInterval` to 5 s | Tightened: it uses the default. One test had a wait that assumed 5 s. |
+| Idle CPU is measured after the new logs' first checkpoints | Justified. The earlier period is still printed. |
+| S2's needed bytes count frame headers | Justified, because the counter counts them too. Indexes and later appends no longer count, which is stricter. |
+| The small `s2` fills for 20 s instead of 12 s | Looser, since it lets the kill lose a whole chunk. It came with the stricter count. |
+| `s2-lag` also requires a measured rate | Stricter. |
+| `s2-throttle` uses the reported lag | Equal. It now tests the report too. |
+| `s3-small-limits` counts replicas paused together, and limits the disk to get them | A stricter count under a different fault. At full size, slow apply alone lasts a third as long. |
+| `everyone-slow` caps entries instead of bytes | Justified: the target is 90% of a cap in appends, which the byte cap did not allow. |
+| `damaged-source` damages both sources; `bit-flip` waits for an index file | Stricter; equal. |
+| Unreadable idempotency keys stop one replica, not the node | Follows the new behaviour, with more assertions. |
+| `TestGrowthEndsEven` replaces `TestRebalancingEndsEven` | Stricter: the same cases and 15%, with bounds on copies and peers. |
+| The apply test on a full disk expects a snapshot to work | Stricter. It also checks that no checkpoint completes. |
+| Bit flips in a segment's padding need no repair | Justified: padding is not data. |
+| The store's crash test flushes explicitly, and file listings omit `.spare` | Justified. Without flushes it would have fewer crash points, and spare files have tests of their own. |
+| The heartbeat test before a join sends probes; the fake node's idle heartbeats are slower | Follows the protocol. The client gets less help. |
+| The gate's refill test is gone; the node's overload test uses 16 KiB records | `internal/flow/gate_test.go` covers the new gate, whose first limit is 8 MiB. |
+| The test that two first-sequence constants agree is gone | They are one constant now. |
+
+## Read without a finding
+
+- Rewritten tail blocks, reads that race with the write buffer, flushers after an error, and recovery over stale bytes.
+- The device flush. From knowledge of the kernel, not from a power cut: the fdatasync after `syncfs` flushes the device on ext4
+  without a journal and on XFS even if its file is clean, and with a journal `syncfs` does so itself.
+- The loop's ownership and wake-ups, direct socket writes, and the link reset after each change of connection.
+- Shared entry arrays, pooled gRPC buffers, commit notices, the gate and the client's shedding (I8), catalog trimming and relays,
+  inherited stores, and the uses of `unsafe`.
+
+## Open
+
+- MemFS and FaultFS have no device cache, so no crash test would miss the fsync after `syncfs`.
+  `TestSharedSyncEndsWithDeviceFlush` now asserts the order. FaultFS also makes a rename durable at once, and undoes a write to a
+  reused file with zeros. Only the MemFS crash tests cover lost renames and stale frames.
+- Read, not tested: while another program keeps the disk completely full, a log with buffered frames cannot checkpoint, so
+  retention frees nothing of it. Deleting the log does.
+- Trimmed records stay in a reused file until they are overwritten or that segment is removed, also after their log is deleted.
+- Not reviewed: the controller and placement, the catalog's codec, the benchmarks, the CLI, the HTTP gateway's JSON, and the
+  sum of the memory budgets.
