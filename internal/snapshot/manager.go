@@ -36,6 +36,7 @@ type Manager struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	warnings   rate.Sometimes
+	startTime  time.Time
 
 	streams                   streamPool
 	sendBudget, receiveBudget *budget
@@ -57,6 +58,7 @@ func New(config Config) *Manager {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	m := &Manager{
 		config:        config,
+		startTime:     time.Now(),
 		warnings:      rate.Sometimes{First: 1, Interval: 10 * time.Second},
 		streams:       streamPool{transport: config.Transport},
 		sendBudget:    newBudget(config.MaxBytesPerSecond),
@@ -73,6 +75,9 @@ func New(config Config) *Manager {
 	m.goroutines.Go(m.superviseTransfers)
 	return m
 }
+
+// readClock returns a monotonic time.
+func (m *Manager) readClock() time.Duration { return time.Since(m.startTime) }
 
 // StartRecovery starts pulling request.Log, or updates the parameters of its running recovery. It does not
 // block. The recovery retries until it has offered the store a checkpoint at or beyond the latest
@@ -181,7 +186,7 @@ func (m *Manager) inspectTransfers(common budgetInput) (send, receive budgetInpu
 		send.writeRate += float64(pull.request.WriteRate)
 	}
 	for _, r := range m.recoveries {
-		receive.writeRate += r.meter.writeRate
+		receive.writeRate += r.meter.writes.rate
 		if r.activeSource == 0 {
 			continue
 		}

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"math/bits"
 	"sync"
 	"sync/atomic"
 )
@@ -10,16 +11,32 @@ const (
 	// so many transfers keep the disk busy without overlap.
 	maxDeepPipelines = 3
 	pipelineDepth    = 4
+	// A transfer that begins while no other runs may use chunks of largeChunkBytes, and the others of chunkBytes.
+	minChunkBytes, chunkBytes, largeChunkBytes = 128 << 10, 512 << 10, 2 << 20
 )
 
-type chunkBuffer = [chunkBytes]byte
+// chunkBuffers has a pool for each power of two up to largeChunkBytes, by exponent.
+var chunkBuffers = make([]sync.Pool, bits.Len(largeChunkBytes))
 
-var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
+// acquireBuffer returns sizeBytes with arbitrary content, and the function that releases them.
+func acquireBuffer(sizeBytes int) (buffer []byte, release func()) {
+	if sizeBytes > largeChunkBytes {
+		return make([]byte, sizeBytes), func() {}
+	}
+	exponent := bits.Len(uint(max(sizeBytes, minChunkBytes) - 1))
+	pooled, isFound := chunkBuffers[exponent].Get().(*[]byte)
+	if !isFound {
+		pooled = new(make([]byte, 1<<exponent))
+	}
+	return (*pooled)[:sizeBytes:sizeBytes], func() { chunkBuffers[exponent].Put(pooled) }
+}
 
 // pipeline lets one goroutine fill chunk buffers while another consumes them in order, so that the disk, the
 // checksums and the socket of one transfer work at the same time.
 type pipeline struct {
 	manager *Manager
+	// maxChunkBytes limits a chunk, unless it is a single frame.
+	maxChunkBytes int
 	// slots has one element for each buffer in use.
 	slots chan struct{}
 	tasks chan func()
@@ -29,11 +46,16 @@ type pipeline struct {
 }
 
 func (m *Manager) startPipeline() *pipeline {
-	depth := 1
-	if m.pipelineCount.Add(1) <= maxDeepPipelines {
+	depth, maxChunkBytes := 1, chunkBytes
+	if count := m.pipelineCount.Add(1); count == 1 {
+		depth, maxChunkBytes = pipelineDepth, largeChunkBytes
+	} else if count <= maxDeepPipelines {
 		depth = pipelineDepth
 	}
-	p := &pipeline{manager: m, slots: make(chan struct{}, depth), tasks: make(chan func(), depth), done: make(chan struct{})}
+	p := &pipeline{
+		manager: m, maxChunkBytes: maxChunkBytes,
+		slots: make(chan struct{}, depth), tasks: make(chan func(), depth), done: make(chan struct{}),
+	}
 	go func() {
 		defer close(p.done)
 		for task := range p.tasks {
@@ -43,19 +65,19 @@ func (m *Manager) startPipeline() *pipeline {
 	return p
 }
 
-// submit waits for a buffer and calls produce, and then schedules the consumer that produce returns. The buffer is
-// valid until that has run. It returns the error of produce or of an earlier consumer.
-func (p *pipeline) submit(produce func(buffer []byte) (consume func() error, err error)) error {
+// submit waits for a buffer of sizeBytes and calls produce, and then schedules the consumer that produce returns.
+// The buffer is valid until that has run. It returns the error of produce or of an earlier consumer.
+func (p *pipeline) submit(sizeBytes int, produce func(buffer []byte) (consume func() error, err error)) error {
 	p.slots <- struct{}{}
-	buffer := chunkBuffers.Get().(*chunkBuffer)
+	buffer, releaseBuffer := acquireBuffer(sizeBytes)
 	release := func() {
-		chunkBuffers.Put(buffer)
+		releaseBuffer()
 		<-p.slots
 	}
 	var consume func() error
 	err := p.getError()
 	if err == nil {
-		consume, err = produce(buffer[:0])
+		consume, err = produce(buffer)
 	}
 	if err != nil {
 		release()

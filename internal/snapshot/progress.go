@@ -13,57 +13,68 @@ const (
 	rateSmoothing        = 0.3
 )
 
-// progressSample is the state of a transfer after one chunk.
-type progressSample struct {
-	time                     time.Time
-	source                   ids.NodeID
-	receivedBytes            uint64
-	positionByte, sourceByte uint64
+// sourceSample says that the stream of node ended at endByte when that node's clock showed time.
+type sourceSample struct {
+	node    ids.NodeID
+	time    time.Duration
+	endByte uint64
 }
 
-// progressMeter measures the transfer rate R and the write rate W of one recovery. Both include the time
-// that the recovery spent waiting for a slot. It is pure.
+// rateMeter smooths the rate of a counter over windows of at least rateWindow.
+type rateMeter struct {
+	startTime   time.Duration
+	startValue  uint64
+	windowCount int
+	rate        float64
+}
+
+func (m *rateMeter) beginWindow(now time.Duration, value uint64) {
+	m.startTime, m.startValue = now, value
+}
+
+func (m *rateMeter) recordValue(now time.Duration, value uint64) {
+	if elapsed := now - m.startTime; elapsed >= rateWindow {
+		m.windowCount++
+		m.rate += max(rateSmoothing, 1/float64(m.windowCount)) * (float64(value-m.startValue)/elapsed.Seconds() - m.rate)
+		m.beginWindow(now, value)
+	}
+}
+
+// progressMeter measures the transfer rate R and the write rate W of one recovery. Both include the time that the
+// recovery spent waiting for a slot. W uses the source's clock, because a slow receiver gets chunks late. It is pure.
 type progressMeter struct {
-	progressSample
-	windowStart             progressSample
-	windowCount             int
-	transferRate, writeRate float64
-	lastError               string
+	source                      sourceSample
+	receivedBytes, positionByte uint64
+	transfer, writes            rateMeter
+	lastError                   string
 }
 
-// recordChunk notes that a chunk of byteCount bytes brought the receiver to positionByte while the stream
-// of source ended at sourceByte.
-func (p *progressMeter) recordChunk(now time.Time, source ids.NodeID, byteCount int, positionByte, sourceByte uint64) {
-	p.progressSample = progressSample{now, source, p.receivedBytes + uint64(byteCount), positionByte, sourceByte}
-	p.lastError = ""
-	start := p.windowStart
-	if source != start.source || sourceByte < start.sourceByte {
-		p.windowStart = p.progressSample // The ends of two sources' streams say nothing about W.
+// recordChunk notes that a chunk of byteCount bytes from source brought the receiver to positionByte.
+func (p *progressMeter) recordChunk(now time.Duration, byteCount int, positionByte uint64, source sourceSample) {
+	previous := p.source
+	p.source, p.receivedBytes, p.positionByte, p.lastError = source, p.receivedBytes+uint64(byteCount), positionByte, ""
+	if source.node != previous.node || source.endByte < previous.endByte || source.time < previous.time {
+		// The samples of two nodes or processes say nothing about W.
+		p.transfer.beginWindow(now, p.receivedBytes)
+		p.writes.beginWindow(source.time, source.endByte)
 		return
 	}
-	elapsed := now.Sub(start.time)
-	if elapsed < rateWindow {
-		return
-	}
-	p.windowCount++
-	weight := max(rateSmoothing, 1/float64(p.windowCount))
-	p.transferRate += weight * (float64(p.receivedBytes-start.receivedBytes)/elapsed.Seconds() - p.transferRate)
-	p.writeRate += weight * (float64(sourceByte-start.sourceByte)/elapsed.Seconds() - p.writeRate)
-	p.windowStart = p.progressSample
+	p.transfer.recordValue(now, p.receivedBytes)
+	p.writes.recordValue(source.time, source.endByte)
 }
 
 func (p *progressMeter) isDiverging() bool {
-	return p.windowCount >= minDivergenceWindows && p.transferRate <= p.writeRate
+	return p.transfer.windowCount >= minDivergenceWindows && p.transfer.rate <= p.writes.rate
 }
 
 func (p *progressMeter) computeProgress(log ids.LogID) Progress {
 	progress := Progress{
-		Log: log, Source: p.source, ReceivedBytes: p.receivedBytes, PositionByte: p.positionByte,
-		RemainingBytes: p.sourceByte - min(p.sourceByte, p.positionByte),
-		TransferRate:   p.transferRate, WriteRate: p.writeRate,
+		Log: log, Source: p.source.node, ReceivedBytes: p.receivedBytes, PositionByte: p.positionByte,
+		RemainingBytes: p.source.endByte - min(p.source.endByte, p.positionByte),
+		TransferRate:   p.transfer.rate, WriteRate: p.writes.rate,
 		Diverging: p.isDiverging(), LastError: p.lastError,
 	}
-	if gain := p.transferRate - p.writeRate; gain > 0 {
+	if gain := p.transfer.rate - p.writes.rate; gain > 0 {
 		const maxSeconds = 1e9 // keeps the conversion within the range of a Duration
 		progress.TimeLeft = time.Duration(min(float64(progress.RemainingBytes)/gain, maxSeconds) * float64(time.Second))
 	}

@@ -11,7 +11,8 @@ import (
 func measureTransfer(transferRate, writeRate uint64) *progressMeter {
 	var meter progressMeter
 	for second := range uint64(11) {
-		meter.recordChunk(time.Unix(int64(second), 0), leaderID, int(transferRate), second*transferRate, 1000+second*writeRate)
+		now := time.Duration(second) * time.Second
+		meter.recordChunk(now, int(transferRate), second*transferRate, sourceSample{leaderID, now, 1000 + second*writeRate})
 	}
 	return &meter
 }
@@ -31,6 +32,18 @@ func TestProgressReportsDivergence(t *testing.T) {
 
 func TestChangeOfSourceIsNotCountedAsWrites(t *testing.T) {
 	meter := measureTransfer(90, 40)
-	meter.recordChunk(time.Unix(12, 0), followerID, 90, 990, 1_000_000)
-	require.EqualValues(t, 40, meter.writeRate)
+	meter.recordChunk(12*time.Second, 90, 990, sourceSample{followerID, time.Hour, 1_000_000})
+	require.EqualValues(t, 40, meter.writes.rate)
+}
+
+// The source fills the buffers with five seconds of chunks at once, and then waits until they are drained.
+func TestBufferedChunksDoNotHideDivergence(t *testing.T) {
+	var meter progressMeter
+	for second := range uint64(9) {
+		sourceSecond := second / 5 * 5
+		source := sourceSample{leaderID, time.Duration(sourceSecond) * time.Second, 1000 + 40*sourceSecond}
+		meter.recordChunk(time.Duration(second)*time.Second, 30, 30*second, source)
+	}
+	require.EqualValues(t, 40, meter.writes.rate)
+	require.True(t, meter.isDiverging())
 }

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/store"
@@ -23,12 +24,15 @@ type pullRequest struct {
 	From        store.Position
 	// WriteRate is the log's write rate in bytes per second as far as the receiver has measured it.
 	WriteRate uint64
+	// ReceivedBytes counts the bytes of this recovery so far, and MaxChunkBytes is the size of the receiver's buffers.
+	ReceivedBytes uint64
+	MaxChunkBytes uint32
 }
 
 type replyKind uint8
 
 const (
-	replyChunk      replyKind = iota + 1 // payload: store.Chunk.Frames
+	replyChunk      replyKind = iota + 1 // store.Chunk.Frames follow the frame, because they have their own checksums
 	replyWait                            // the source is waiting for its budget
 	replyContinue                        // the source has more; ask again
 	replyCheckpoint                      // payload: the checkpoint that the chunks so far cover
@@ -46,6 +50,10 @@ type replyHeader struct {
 	// Start and SourceEnd are the fields of store.Chunk.
 	Start     store.Position
 	SourceEnd uint64
+	// SourceTime is the source's monotonic clock at SourceEnd. A chunk may then wait in buffers for seconds.
+	SourceTime time.Duration
+	// ChunkBytes is the length of store.Chunk.Frames.
+	ChunkBytes uint32
 }
 
 // encodeFixed encodes a pullRequest or a replyHeader.
@@ -68,9 +76,9 @@ func decodeRequest(body []byte) (pullRequest, error) {
 // decodeReply splits body. The payload aliases it.
 func decodeReply(body []byte) (header replyHeader, payload []byte, err error) {
 	size, err := binary.Decode(body, binary.LittleEndian, &header)
-	if err != nil || header.Kind == 0 || header.Kind >= replyKindLimit {
-		return replyHeader{}, nil, fmt.Errorf("%w: snapshot reply has bodyBytes=%d kind=%d",
-			transport.ErrMalformed, len(body), header.Kind)
+	if err != nil || header.Kind == 0 || header.Kind >= replyKindLimit || header.ChunkBytes > transport.MaxFrameBytes {
+		return replyHeader{}, nil, fmt.Errorf("%w: snapshot reply has bodyBytes=%d kind=%d chunkBytes=%d",
+			transport.ErrMalformed, len(body), header.Kind, header.ChunkBytes)
 	}
 	return header, body[size:], nil
 }

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"math"
 	"os"
 	"sync"
 	"testing"
@@ -42,7 +43,8 @@ func TestMalformedReplyIsNeverInstalled(t *testing.T) {
 	for name, reply := range map[string][]byte{
 		"truncated header":    {byte(replyChunk)},
 		"unknown kind":        encodeFixed(replyHeader{Kind: replyKindLimit}),
-		"corrupt chunk":       append(encodeFixed(replyHeader{Kind: replyChunk}), frame...),
+		"corrupt chunk":       encodeFixed(replyHeader{Kind: replyChunk, ChunkBytes: uint32(len(frame))}),
+		"oversized chunk":     encodeFixed(replyHeader{Kind: replyChunk, ChunkBytes: math.MaxUint32}),
 		"empty checkpoint":    encodeFixed(replyHeader{Kind: replyCheckpoint}),
 		"garbled checkpoint":  append(encodeFixed(replyHeader{Kind: replyCheckpoint}), 1, 2, 3),
 		"invalid store state": replica.AppendCheckpoint(encodeFixed(replyHeader{Kind: replyCheckpoint}), &uncovered),
@@ -53,7 +55,11 @@ func TestMalformedReplyIsNeverInstalled(t *testing.T) {
 			leader, follower, receiver := startCluster(t, nodeSetup{})
 			newLogWriter(testLog).appendRecords(10, 1024, leader)
 			follower.Close()
-			script.Go(func() { answerAllRequests(t, follower, reply) })
+			var frames []byte
+			if name == "corrupt chunk" {
+				frames = frame
+			}
+			script.Go(func() { answerAllRequests(t, follower, reply, frames) })
 
 			receiver.requestRecovery(testLog, 10)
 			receiver.waitUntilRecovered(t)
@@ -62,7 +68,7 @@ func TestMalformedReplyIsNeverInstalled(t *testing.T) {
 	}
 }
 
-func answerAllRequests(t *testing.T, n *testNode, reply []byte) {
+func answerAllRequests(t *testing.T, n *testNode, reply, frames []byte) {
 	for {
 		stream, err := n.transport.AcceptStream(t.Context())
 		if err != nil {
@@ -70,7 +76,7 @@ func answerAllRequests(t *testing.T, n *testNode, reply []byte) {
 		}
 		for err == nil {
 			if _, err = stream.ReadFrame(); err == nil {
-				err = stream.WriteFrame(reply, nil)
+				err = stream.WriteFrame(reply, frames)
 			}
 		}
 		stream.Close()

@@ -25,10 +25,13 @@ var (
 	errStreamFailed = errors.New("snapshot stream failed")
 )
 
-// pullChunks sends one request to source and passes each chunk, which is valid only during the call, to
-// handleChunk. It returns the checkpoint, or nil if the source has more to send.
+// chunkHandler receives an unverified chunk, which is valid only during the call, and its replyHeader.SourceTime.
+type chunkHandler func(chunk store.Chunk, sourceTime time.Duration) error
+
+// pullChunks sends one request to source and passes each chunk to handleChunk. It returns the checkpoint, or nil if
+// the source has more to send.
 func (m *Manager) pullChunks(ctx context.Context, source ids.NodeID, request pullRequest,
-	handleChunk func(store.Chunk) error) (*replica.Checkpoint, error) {
+	handleChunk chunkHandler) (*replica.Checkpoint, error) {
 	stream, err := m.streams.acquireStream(ctx, source)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errStreamFailed, err)
@@ -69,23 +72,23 @@ func (m *Manager) pullChunks(ctx context.Context, source ids.NodeID, request pul
 
 // readReplies sends request, handles the chunks and returns the last reply.
 func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, request pullRequest,
-	handleChunk func(store.Chunk) error) (header replyHeader, payload []byte, err error) {
-	request.Version = protocolVersion
+	handleChunk chunkHandler) (header replyHeader, payload []byte, err error) {
+	imports := m.startPipeline()
+	defer func() { err = cmp.Or(imports.finish(), err) }()
+	request.Version, request.MaxChunkBytes = protocolVersion, uint32(imports.maxChunkBytes)
 	if err := stream.WriteFrame(encodeFixed(request), nil); err != nil {
 		return replyHeader{}, nil, fmt.Errorf("%w: %w", errStreamFailed, err)
 	}
-	consumeChunk := func(chunk store.Chunk) error {
+	consumeChunk := func(chunk store.Chunk, sourceTime time.Duration) error {
 		// The import counts toward the wait, or a disk limit and the budget would add up.
 		resumeAt := time.Now().Add(m.receiveBudget.reserveBytes(len(chunk.Frames), request.Urgent))
-		if err := handleChunk(chunk); err != nil {
+		if err := handleChunk(chunk, sourceTime); err != nil {
 			stream.Close() // The reader may be waiting for the source.
 			return err
 		}
 		pace.Wait(ctx, time.Until(resumeAt))
 		return context.Cause(ctx)
 	}
-	imports := m.startPipeline()
-	defer func() { err = cmp.Or(imports.finish(), err) }()
 	for {
 		body, err := stream.ReadFrame()
 		if err != nil {
@@ -97,9 +100,12 @@ func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, req
 		if header.Kind == replyWait {
 			continue
 		}
-		if err := imports.submit(func(buffer []byte) (func() error, error) {
-			chunk := store.Chunk{Start: header.Start, Frames: append(buffer, payload...), SourceEnd: header.SourceEnd}
-			return func() error { return consumeChunk(chunk) }, nil
+		if err := imports.submit(int(header.ChunkBytes), func(buffer []byte) (func() error, error) {
+			if err := stream.ReadPayload(buffer); err != nil {
+				return nil, fmt.Errorf("%w: %w", errStreamFailed, err)
+			}
+			chunk, sourceTime := store.Chunk{Start: header.Start, Frames: buffer, SourceEnd: header.SourceEnd}, header.SourceTime
+			return func() error { return consumeChunk(chunk, sourceTime) }, nil
 		}); err != nil {
 			return replyHeader{}, nil, err
 		}
@@ -113,7 +119,7 @@ func (m *Manager) FetchChunk(ctx context.Context, log ids.LogID, sources []ids.N
 	for _, source := range sources {
 		var fetched store.Chunk
 		request := pullRequest{SingleChunk: true, Log: log, From: from}
-		_, err := m.pullChunks(ctx, source, request, func(chunk store.Chunk) error {
+		_, err := m.pullChunks(ctx, source, request, func(chunk store.Chunk, _ time.Duration) error {
 			fetched, fetched.Frames = chunk, bytes.Clone(chunk.Frames)
 			return nil
 		})
@@ -121,7 +127,7 @@ func (m *Manager) FetchChunk(ctx context.Context, log ids.LogID, sources []ids.N
 			err = store.ErrTrimmed
 		}
 		if err == nil {
-			if _, err = fetched.Verify(); err == nil {
+			if fetched.End, err = fetched.Verify(); err == nil {
 				return fetched, nil
 			}
 		}

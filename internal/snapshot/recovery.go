@@ -141,14 +141,14 @@ func (r *recovery) pullOnce(ctx context.Context, source ids.NodeID) (*replica.Ch
 	m.mutex.Lock()
 	request := pullRequest{
 		Urgent: r.request.Urgent, Log: r.request.Log, TargetIndex: r.request.TargetIndex,
-		WriteRate: uint64(r.meter.writeRate),
+		WriteRate: uint64(r.meter.writes.rate), ReceivedBytes: r.meter.receivedBytes,
 	}
 	m.mutex.Unlock()
 	var err error
 	if request.From, err = m.config.Store.ImportPosition(request.Log); err != nil {
 		return nil, err
 	}
-	return m.pullChunks(ctx, source, request, func(chunk store.Chunk) error {
+	return m.pullChunks(ctx, source, request, func(chunk store.Chunk, sourceTime time.Duration) error {
 		position, err := m.config.Store.Import(ctx, request.Log, chunk)
 		if err != nil {
 			return err
@@ -156,7 +156,7 @@ func (r *recovery) pullOnce(ctx context.Context, source ids.NodeID) (*replica.Ch
 		r.retryDelay = 0
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		r.meter.recordChunk(time.Now(), source, len(chunk.Frames), position.Byte, chunk.SourceEnd)
+		r.meter.recordChunk(m.readClock(), len(chunk.Frames), position.Byte, sourceSample{source, sourceTime, chunk.SourceEnd})
 		return nil
 	})
 }

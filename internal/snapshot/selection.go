@@ -92,7 +92,7 @@ func (r *recovery) computeSourceCost(node ids.NodeID) (cost int, usable bool) {
 	if node == r.request.Leader {
 		cost += costLeader
 	}
-	if node == r.meter.source {
+	if node == r.meter.source.node {
 		if r.meter.isDiverging() {
 			cost -= costCurrent
 		} else {

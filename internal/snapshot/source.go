@@ -14,7 +14,10 @@ import (
 )
 
 const (
-	chunkBytes = 512 << 10
+	// chunkDivisor is the inverse of the share of a transfer in one chunk. An interruption loses about one.
+	chunkDivisor = 256
+	// chunkDuration times the budget limits a chunk above chunkBytes, because a WAL write may queue behind its read.
+	chunkDuration = time.Millisecond
 	// finalGapBytes is the remainder below which the source stops following the end of its stream.
 	finalGapBytes = 4 << 20
 	// pullDuration is how long a source serves one request before it lets the receiver decide again.
@@ -90,7 +93,7 @@ func (p *servedPull) serve() error {
 	} else if err != nil {
 		kind, payload = replyFailed, []byte(err.Error())
 	}
-	return p.writeReply(p.encodeReply(replyHeader{Kind: kind}, payload))
+	return p.writeReply(replyHeader{Kind: kind}, payload)
 }
 
 // sendAdmitted sends the chunks if the source has room for another pull, and returns the last reply.
@@ -116,7 +119,7 @@ func (p *servedPull) sendAdmitted() (kind replyKind, payload []byte, err error) 
 		delete(m.pulls, p)
 	}()
 	if p.request.SingleChunk {
-		_, err := p.sendChunk(^uint64(0))
+		_, err := p.sendChunk(^uint64(0), chunkBytes)
 		return replyContinue, nil, err
 	}
 	return p.sendRounds()
@@ -135,7 +138,7 @@ func (p *servedPull) sendRounds() (replyKind, []byte, error) {
 			if !final && time.Now().After(deadline) {
 				return replyContinue, nil, nil
 			}
-			skipped, err := p.sendChunk(end.Byte)
+			skipped, err := p.sendChunk(end.Byte, p.computeChunkBytes(end.Byte))
 			if err != nil {
 				return 0, nil, err
 			}
@@ -155,10 +158,18 @@ func (p *servedPull) sendRounds() (replyKind, []byte, error) {
 	}
 }
 
-// sendChunk schedules the next chunk, which ends at or before the frame boundary endByte unless retention made
-// the source skip forward.
-func (p *servedPull) sendChunk(endByte uint64) (skipped bool, err error) {
-	err = p.pipeline.submit(func(buffer []byte) (func() error, error) {
+// computeChunkBytes returns the size of the next chunk of a transfer up to endByte.
+func (p *servedPull) computeChunkBytes(endByte uint64) int {
+	transferBytes := p.request.ReceivedBytes + endByte - p.request.From.Byte
+	budgetBytes := max(uint64(float64(p.manager.sendBudget.limiter.Limit())*chunkDuration.Seconds()), chunkBytes)
+	sizeBytes := min(transferBytes/chunkDivisor, budgetBytes, uint64(p.request.MaxChunkBytes), uint64(p.pipeline.maxChunkBytes))
+	return max(int(sizeBytes), minChunkBytes)
+}
+
+// sendChunk schedules the next chunk, which has about sizeBytes and ends at or before the frame boundary endByte
+// unless retention made the source skip forward.
+func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err error) {
+	err = p.pipeline.submit(sizeBytes, func(buffer []byte) (func() error, error) {
 		chunk, err := p.manager.config.Store.Export(p.request.Log, p.position, buffer)
 		if err != nil {
 			return nil, err
@@ -167,24 +178,26 @@ func (p *servedPull) sendChunk(endByte uint64) (skipped bool, err error) {
 			if len(chunk.Frames) == 0 {
 				return nil, fmt.Errorf("source has no bytes at position=%d", p.position.Byte)
 			}
-			chunk.Frames = chunk.Frames[:min(uint64(len(chunk.Frames)), endByte-chunk.Start.Byte)]
+			if chunk.End.Byte > endByte {
+				chunk.Frames = chunk.Frames[:endByte-chunk.Start.Byte]
+				chunk.End, err = chunk.Verify()
+			}
 		}
-		p.position, err = chunk.Verify()
-		// The socket is the slowest stage, and the chunk is still in this core's cache.
-		reply := p.encodeReply(replyHeader{Kind: replyChunk, Start: chunk.Start, SourceEnd: chunk.SourceEnd}, chunk.Frames)
-		return func() error { return p.writeChunk(reply, len(chunk.Frames)) }, err
+		p.position = chunk.End
+		header := replyHeader{Kind: replyChunk, Start: chunk.Start, SourceEnd: chunk.SourceEnd, SourceTime: p.manager.readClock()}
+		return func() error { return p.writeChunk(header, chunk.Frames) }, err
 	})
 	return skipped, err
 }
 
-// writeChunk waits for the budget for chunkSize bytes and sends reply.
-func (p *servedPull) writeChunk(reply transport.StreamFrame, chunkSize int) error {
+// writeChunk waits for the budget and sends frames.
+func (p *servedPull) writeChunk(header replyHeader, frames []byte) error {
 	m := p.manager
 	// The receiver must not take a wait for the budget for a lack of progress.
 	waitInterval := m.config.ProgressTimeout / 4
-	delay := m.sendBudget.reserveBytes(chunkSize, p.request.Urgent)
+	delay := m.sendBudget.reserveBytes(len(frames), p.request.Urgent)
 	for ; delay > waitInterval; delay -= waitInterval {
-		if err := p.writeReply(p.encodeReply(replyHeader{Kind: replyWait}, nil)); err != nil {
+		if err := p.writeReply(replyHeader{Kind: replyWait}, nil); err != nil {
 			return err
 		}
 		pace.Wait(m.ctx, waitInterval)
@@ -192,17 +205,17 @@ func (p *servedPull) writeChunk(reply transport.StreamFrame, chunkSize int) erro
 	if !pace.Wait(m.ctx, delay) {
 		return m.ctx.Err()
 	}
-	return p.writeReply(reply)
+	return p.writeReply(header, frames)
 }
 
-func (p *servedPull) encodeReply(header replyHeader, payload []byte) transport.StreamFrame {
-	header.PullCount = uint16(p.pullCount)
-	return transport.NewStreamFrame(encodeFixed(header), payload)
-}
-
-// writeReply sends one frame. After a failure it closes the stream, which may end inside a frame.
-func (p *servedPull) writeReply(reply transport.StreamFrame) error {
-	err := p.stream.Send(reply)
+// writeReply sends one reply. After a failure it closes the stream, which may end inside a frame.
+func (p *servedPull) writeReply(header replyHeader, payload []byte) (err error) {
+	if header.PullCount = uint16(p.pullCount); header.Kind == replyChunk {
+		header.ChunkBytes = uint32(len(payload))
+		err = p.stream.WriteFrame(encodeFixed(header), payload)
+	} else {
+		err = p.stream.WriteFrame(append(encodeFixed(header), payload...), nil)
+	}
 	if err != nil {
 		p.stream.Close()
 	}

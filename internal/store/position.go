@@ -68,6 +68,8 @@ type Chunk struct {
 	Start Position
 	// Frames is empty if the source has nothing beyond Start.
 	Frames []byte
+	// End is the position after Frames. Export sets it, and a receiver computes its own with Verify.
+	End Position
 	// SourceEnd is the stream length in bytes that the source has applied.
 	SourceEnd uint64
 }

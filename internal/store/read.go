@@ -114,7 +114,7 @@ func (s *Store) collectRecords(result *collector, from, limit Position) (Positio
 // Export returns verified frames from position from to at most limit, in buffer if the first frame fits.
 // If from is before the store's start, the chunk begins there instead.
 func (s *Store) Export(from, limit Position, buffer []byte) (Chunk, error) {
-	chunk := Chunk{Start: from, SourceEnd: limit.Byte}
+	chunk := Chunk{Start: from, End: from, SourceEnd: limit.Byte}
 	if from.Byte >= limit.Byte {
 		if from.Byte == limit.Byte && from != limit {
 			return Chunk{}, fmt.Errorf("%w: log=%d ends at %+v, requested %+v", ErrDiverged, s.name.Log, limit, from)
@@ -126,11 +126,11 @@ func (s *Store) Export(from, limit Position, buffer []byte) (Chunk, error) {
 		return Chunk{}, err
 	}
 	if from.Byte < v.start.Byte {
-		if chunk.Start = v.start; v.start.Byte == v.limit {
+		if chunk.Start, chunk.End = v.start, v.start; v.start.Byte == v.limit {
 			return chunk, nil
 		}
 	}
-	chunk.Frames, _, _, err = v.readFramesInBulk(chunk.Start, v.limit, buffer[:cap(buffer)], nil)
+	chunk.Frames, chunk.End, _, err = v.readFramesInBulk(chunk.Start, v.limit, buffer[:cap(buffer)], nil)
 	if len(chunk.Frames) > 0 {
 		return chunk, nil
 	}

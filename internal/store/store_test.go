@@ -135,7 +135,7 @@ func TestTrimRemovesFiles(t *testing.T) {
 	require.Empty(t, listFiles(t, fs))
 	chunk, err = s.Export(Position{}, m.positions[100], nil)
 	require.NoError(t, err)
-	require.Equal(t, Chunk{Start: m.positions[100], SourceEnd: m.positions[100].Byte}, chunk)
+	require.Equal(t, Chunk{Start: m.positions[100], End: m.positions[100], SourceEnd: m.positions[100].Byte}, chunk)
 
 	_, s = openStore(t, fs, Extent{Start: m.positions[100], End: m.positions[100]})
 	m.writeFrames(t, s, 100, 120)

@@ -37,18 +37,17 @@ func appendFrameHeader(buffer []byte, kind frameType) []byte {
 	return append(buffer, 0, 0, 0, 0, 0, 0, 0, 0, byte(kind))
 }
 
-// sealFrame writes the length and checksum of the frame whose bytes are frame followed by suffix.
-func sealFrame(frame, suffix []byte) {
-	binary.LittleEndian.PutUint32(frame, uint32(len(frame)+len(suffix)-frameHeaderBytes))
-	checksum := crc32.Checksum(frame[frameHeaderBytes-1:], castagnoliTable)
-	binary.LittleEndian.PutUint32(frame[4:], crc32.Update(checksum, castagnoliTable, suffix))
+// sealFrame writes the length and checksum of frame.
+func sealFrame(frame []byte) {
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
+	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(frame[frameHeaderBytes-1:], castagnoliTable))
 }
 
 // appendFrame appends a complete frame.
 func appendFrame(buffer []byte, kind frameType, body []byte) []byte {
 	start := len(buffer)
 	buffer = append(appendFrameHeader(buffer, kind), body...)
-	sealFrame(buffer[start:], nil)
+	sealFrame(buffer[start:])
 	return buffer
 }
 

@@ -83,7 +83,7 @@ func (o *Outbox) queueFrame(frame *openFrame) {
 	t := o.transport
 	if p := t.findPeer(frame.node); p != nil {
 		binary.LittleEndian.PutUint64(frame.buffer[frameHeaderBytes:], t.config.DurablePosition())
-		sealFrame(frame.buffer, nil)
+		sealFrame(frame.buffer)
 		p.links[frame.lane].enqueue(frame.buffer)
 	} else {
 		t.droppedFrames.Add(1) // If the node becomes a peer, its first connection reports a link reset.

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"sync/atomic"
 	"time"
@@ -85,36 +86,28 @@ func (s *Stream) computeDeadline() time.Time {
 	return time.Time{}
 }
 
-// StreamFrame is a frame with its checksum. One goroutine can build it while another writes the previous one.
-type StreamFrame struct{ head, payload []byte }
-
-// NewStreamFrame returns the frame whose body is prefix followed by payload. payload is not copied.
-func NewStreamFrame(prefix, payload []byte) StreamFrame {
-	head := append(appendFrameHeader(make([]byte, 0, frameHeaderBytes+len(prefix)), frameStream), prefix...)
-	sealFrame(head, payload)
-	return StreamFrame{head, payload}
-}
-
-// WriteFrame sends one frame whose body is prefix followed by payload.
-func (s *Stream) WriteFrame(prefix, payload []byte) error {
-	return s.Send(NewStreamFrame(prefix, payload))
-}
-
-// Send sends frame.
-func (s *Stream) Send(frame StreamFrame) error {
-	head, payload := frame.head, frame.payload
-	for len(head) > 0 || len(payload) > 0 {
-		count := min(len(payload), streamWriteBytes)
+// WriteFrame sends one frame with body, followed by payload. The payload is neither framed nor checksummed: body must
+// give its length, and the reader must verify it.
+func (s *Stream) WriteFrame(body, payload []byte) error {
+	for frame := appendFrame(nil, frameStream, body); len(frame) > 0 || len(payload) > 0; {
+		frameCount := min(len(frame), streamWriteBytes)
+		payloadCount := min(len(payload), streamWriteBytes-frameCount)
 		if err := s.connection.SetWriteDeadline(s.computeDeadline()); err != nil {
 			return err
 		}
-		buffers := net.Buffers{head, payload[:count]}
+		buffers := net.Buffers{frame[:frameCount], payload[:payloadCount]}
 		if _, err := buffers.WriteTo(s.connection.Conn); err != nil {
 			return err
 		}
-		head, payload = nil, payload[count:]
+		frame, payload = frame[frameCount:], payload[payloadCount:]
 	}
 	return nil
+}
+
+// ReadPayload fills destination with the bytes that follow the last frame.
+func (s *Stream) ReadPayload(destination []byte) error {
+	_, err := io.ReadFull(s.frames.reader, destination)
+	return err
 }
 
 // ReadFrame returns the body of the next frame, which is valid until the next call.

@@ -149,11 +149,15 @@ func TestStreamCarriesFramesAndTimesOutWithoutProgress(t *testing.T) {
 	require.Equal(t, a.id, accepted.Peer())
 
 	payload := bytes.Repeat([]byte("payload"), 200_000)
+	expectedBody := bytes.Repeat([]byte("body"), 100_000)
 	written := make(chan error, 1)
-	go func() { written <- dialed.WriteFrame([]byte("prefix"), payload) }()
+	go func() { written <- dialed.WriteFrame(expectedBody, payload) }()
 	body, err := accepted.ReadFrame()
 	require.NoError(t, err)
-	require.Equal(t, append([]byte("prefix"), payload...), body)
+	require.Equal(t, expectedBody, body)
+	actualPayload := make([]byte, len(payload))
+	require.NoError(t, accepted.ReadPayload(actualPayload))
+	require.Equal(t, payload, actualPayload)
 	require.NoError(t, <-written)
 
 	dialed.SetProgressTimeout(20 * time.Millisecond)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,30 +17,55 @@ func init() {
 	Register("snapshot-rate", "the rate of a snapshot transfer with no injected limit, against the disk's write rate", runSnapshotRate)
 }
 
-// measureDiskRate returns the bytes per second at which writerCount goroutines write and sync sizeBytes in new files.
-func (r *Run) measureDiskRate(parent string, sizeBytes int64, writerCount int, flags vfs.Flags) float64 {
-	directory, buffer := r.CreateDirectory(parent), vfs.NewAlignedBuffer(4*MiB)
-	_, _ = rand.Read(buffer) // Documented never to fail.
-	var writtenBytes atomic.Int64
+// measureDiskRate returns the bytes per second at which writerCount goroutines write and sync sizeBytes in new files
+// in directory. Unless sourceDirectory is empty, each first reads the bytes from its file of an earlier call there.
+func (r *Run) measureDiskRate(directory, sourceDirectory string, sizeBytes int64, writerCount int, flags vfs.Flags) float64 {
+	const blockBytes = 4 * MiB
+	buffers := vfs.NewAlignedBuffer(writerCount * blockBytes)
+	_, _ = rand.Read(buffers) // Documented never to fail.
+	blockCount := sizeBytes/blockBytes/int64(writerCount) + 1
 	var group errgroup.Group
 	startTime := r.Now()
 	for index := range writerCount {
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			var source vfs.File
+			if sourceDirectory != "" {
+				if source, err = vfs.OS.Open(filepath.Join(sourceDirectory, fmt.Sprint(index)), vfs.ReadOnly|flags); err != nil {
+					return err
+				}
+				defer func() { err = errors.Join(err, source.Close()) }()
+			}
 			file, err := vfs.OS.Open(filepath.Join(directory, fmt.Sprint(index)), vfs.Create|flags)
 			if err != nil {
 				return err
 			}
-			for offset := int64(0); err == nil && writtenBytes.Load() < sizeBytes; offset += int64(len(buffer)) {
-				writtenBytes.Add(int64(len(buffer)))
-				_, err = file.WriteAt(buffer, offset)
+			buffer := buffers[index*blockBytes:][:blockBytes]
+			for offset := int64(0); err == nil && offset < blockCount*blockBytes; offset += blockBytes {
+				if source != nil {
+					_, err = source.ReadAt(buffer, offset)
+				}
+				if err == nil {
+					_, err = file.WriteAt(buffer, offset)
+				}
 			}
 			return errors.Join(err, file.Sync(), file.Close())
 		})
 	}
-	r.CheckError(group.Wait(), "measure the disk's write rate")
-	elapsed := r.Now() - startTime
-	r.CheckError(os.RemoveAll(directory), "delete the files")
-	return float64(writtenBytes.Load()) / elapsed.Seconds()
+	r.CheckError(group.Wait(), "measure the disk's rate")
+	return float64(blockCount*blockBytes*int64(writerCount)) / (r.Now() - startTime).Seconds()
+}
+
+// measureDiskRates returns the best write rate of node's disk, and the rate at which it copies its own files.
+func (r *Run) measureDiskRates(node *Node, sizeBytes int64) (writeRate, copyRate float64) {
+	const writerCount = 4
+	buffered, direct, copied := r.CreateDirectory(node.DataDirectory), r.CreateDirectory(node.DataDirectory), r.CreateDirectory(node.DataDirectory)
+	bufferedRate := r.measureDiskRate(buffered, "", sizeBytes, 1, 0)
+	r.CheckError(os.RemoveAll(buffered), "delete the files")
+	directRate := r.measureDiskRate(direct, "", sizeBytes, writerCount, vfs.Direct)
+	copyRate = r.measureDiskRate(copied, direct, sizeBytes, writerCount, vfs.Direct)
+	r.CheckError(errors.Join(os.RemoveAll(direct), os.RemoveAll(copied)), "delete the files")
+	r.Note("disk's write rate", "%.0f MB/s buffered, %.0f MB/s direct with %d writers", bufferedRate/1e6, directRate/1e6, writerCount)
+	return max(bufferedRate, directRate), copyRate
 }
 
 // measureTransferRate waits until node's replica of log has applied sizeBytes, and returns the bytes per second
@@ -65,22 +89,21 @@ func (r *Run) measureTransferRate(node *Node, log *Log, sizeBytes uint64) float6
 func runSnapshotRate(r *Run) {
 	r.StartCluster(Settings{BacklogLimitBytes: r.getBacklogLimit()})
 	log := r.CreateLogs(1, 3)[0]
-	a, b, c := r.FindRoles(log)
+	// The receiver is the first node, so that the first data directory selects its disk.
+	a, b, c := r.Cluster.Nodes[1], r.Cluster.Nodes[2], r.Cluster.Nodes[0]
+	r.TransferLeader(log, a)
 	r.Kill(c)
 	r.fillLog(log, int64(r.SelectDuration(10*time.Second, 100*time.Second).Seconds()*float64(r.getMainRate()*RecordBytes)))
 	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), a, b)
 	sizeBytes := r.FetchReplica(a, log).GetCommittedBytes()
-	bufferedRate := r.measureDiskRate(c.DataDirectory, int64(sizeBytes), 1, 0)
-	directRate := r.measureDiskRate(c.DataDirectory, int64(sizeBytes), 4, vfs.Direct)
-	r.Note("disk's write rate", "%.0f MB/s buffered, %.0f MB/s direct with 4 writers", bufferedRate/1e6, directRate/1e6)
-	diskRate := max(bufferedRate, directRate)
+	diskRate, copyRate := r.measureDiskRates(c, int64(sizeBytes))
 
 	r.CheckError(c.Start(), "restart "+c.Name)
 	rate := r.measureTransferRate(c, log, sizeBytes)
 	r.Target(rate >= 0.7*diskRate, "snapshot transfer >= 70% of the disk's write rate", "%.0f%%: %.0f of %.0f MB/s, for %.2f GB",
 		100*rate/diskRate, rate/1e6, diskRate/1e6, float64(sizeBytes)/1e9)
 	if len(r.Directories) == 1 {
-		r.Note("the source reads from the same disk", "reads and writes together are %.0f%% of its write rate", 200*rate/diskRate)
+		r.Note("the source reads from the same disk", "the transfer has %.0f%% of its copy rate of %.0f MB/s", 100*rate/copyRate, copyRate/1e6)
 	}
 	r.WaitUntilHealthy(r.getRecoveryTimeout())
 
