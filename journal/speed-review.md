@@ -33,7 +33,7 @@ round is running, failed 0 of 8 (at most 1.31%). The limit is unchanged.
 | The replica harness pinned `CheckpointInterval` to 5 s | Tightened: it uses the default. One test had a wait that assumed 5 s. |
 | Idle CPU is measured after the new logs' first checkpoints | Justified. The earlier period is still printed. |
 | S2's needed bytes count frame headers | Justified, because the counter counts them too. Indexes and later appends no longer count, which is stricter. |
-| The small `s2` fills for 20 s instead of 12 s | Looser, since it lets the kill lose a whole chunk. It came with the stricter count. |
+| The small `s2` filled for 20 s instead of 12 s | Looser: it let the kill lose a 512 KiB chunk. Restored, now that chunks shrink with the transfer (1b912c7); 8 runs gave at most 0.82%. |
 | `s2-lag` also requires a measured rate | Stricter. |
 | `s2-throttle` uses the reported lag | Equal. It now tests the report too. |
 | `s3-small-limits` counts replicas paused together, and limits the disk to get them | A stricter count under a different fault. At full size, slow apply alone lasts a third as long. |

@@ -94,8 +94,7 @@ func (u *catchUp) fetchLagBytes(r *Run) int64 {
 func getDiskLimit(r *Run) int { return r.getMainRate() * 2500 }
 
 func runInterruptedCatchUp(r *Run) {
-	// The kill loses the chunk that is being written, so 2% of the log must exceed one chunk.
-	u := prepareCatchUp(r, r.SelectDuration(20*time.Second, 489*time.Second))
+	u := prepareCatchUp(r, r.SelectDuration(12*time.Second, 489*time.Second))
 	diskBytes := getDiskLimit(r)
 	startTime := r.Now()
 	idealTime := u.startReceiver(r, diskBytes)
