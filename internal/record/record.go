@@ -138,17 +138,25 @@ func (it *Iterator) Key() []byte { return it.key }
 
 // Record returns the current record. It allocates only if the record has headers.
 func (it *Iterator) Record() Record {
-	r := Record{Key: it.key, Value: it.value}
-	if it.headerCount > 0 {
-		r.Headers = make([]Header, it.headerCount)
-		rest := it.headers
-		for i := range r.Headers {
-			r.Headers[i].Name, rest, _ = cutField(rest)
-			r.Headers[i].Value, rest, _ = cutField(rest)
-		}
-	}
+	var r Record
+	it.LoadRecord(&r)
 	return r
 }
+
+// LoadRecord sets the zero value target to the current record, which saves the copies of Record in a long loop.
+func (it *Iterator) LoadRecord(target *Record) {
+	if target.Key, target.Value = it.key, it.value; it.headerCount > 0 {
+		target.Headers = make([]Header, it.headerCount)
+		rest := it.headers
+		for i := range target.Headers {
+			target.Headers[i].Name, rest, _ = cutField(rest)
+			target.Headers[i].Value, rest, _ = cutField(rest)
+		}
+	}
+}
+
+// RemainingBytes returns the size of the records after the current one.
+func (it *Iterator) RemainingBytes() int { return len(it.remaining) }
 
 // Err returns the error that stopped the iteration, or nil.
 func (it *Iterator) Err() error { return it.err }

@@ -1,36 +1,39 @@
 package server
 
 import (
-	"slices"
+	"encoding/binary"
 
-	"github.com/planetscale/vtprotobuf/protohelpers"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/record"
 )
 
-// tailRecordsTag is the tag of TailResponse.records.
-const tailRecordsTag = 1<<3 | byte(protowire.BytesType)
+// The tags of TailResponse.records, and of the fields of StoredRecord and Header.
+const (
+	tailRecordsTag     = 1<<3 | byte(protowire.BytesType)
+	recordOffsetTag    = 1<<3 | byte(protowire.VarintType)
+	recordKeyTag       = 2<<3 | byte(protowire.BytesType)
+	recordValueTag     = 3<<3 | byte(protowire.BytesType)
+	recordHeadersTag   = 4<<3 | byte(protowire.BytesType)
+	recordTimestampTag = 5<<3 | byte(protowire.VarintType)
+	headerKeyTag       = 1<<3 | byte(protowire.BytesType)
+	headerValueTag     = 2<<3 | byte(protowire.BytesType)
+)
 
 // convertRecords returns the API form of records, which aliases their keys and values.
 func convertRecords(records []record.Stored) []*weirv1.StoredRecord {
 	storage := make([]weirv1.StoredRecord, len(records))
 	converted := make([]*weirv1.StoredRecord, len(records))
 	for index := range records {
-		converted[index] = convertRecord(&records[index], &storage[index])
+		source, target := &records[index], &storage[index]
+		target.Offset, target.TimestampUnixNanos, target.Key, target.Value = source.Offset, source.Timestamp, source.Key, source.Value
+		for _, header := range source.Headers {
+			target.Headers = append(target.Headers, &weirv1.Header{Key: string(header.Name), Value: header.Value})
+		}
+		converted[index] = target
 	}
 	return converted
-}
-
-// convertRecord overwrites target and returns it.
-func convertRecord(source *record.Stored, target *weirv1.StoredRecord) *weirv1.StoredRecord {
-	target.Offset, target.TimestampUnixNanos = source.Offset, source.Timestamp
-	target.Key, target.Value, target.Headers = source.Key, source.Value, nil
-	for _, header := range source.Headers {
-		target.Headers = append(target.Headers, &weirv1.Header{Key: string(header.Name), Value: header.Value})
-	}
-	return target
 }
 
 // tailResponse is encoded as a weirv1.TailResponse, without a message for each record.
@@ -42,27 +45,70 @@ type tailResponse struct {
 // SizeVT is called by weirv1.Codec.
 func (r *tailResponse) SizeVT() int {
 	sizeBytes := (&weirv1.TailResponse{NextOffset: r.nextOffset, EndOffset: r.endOffset}).SizeVT()
-	var message weirv1.StoredRecord
 	for index := range r.records {
-		sizeBytes += 1 + protowire.SizeBytes(convertRecord(&r.records[index], &message).SizeVT())
+		sizeBytes += 1 + protowire.SizeBytes(computeRecordSize(&r.records[index]))
 	}
 	return sizeBytes
 }
 
-// MarshalToSizedBufferVT is called by weirv1.Codec. Like the generated code, it fills destination from the end.
+// MarshalToSizedBufferVT is called by weirv1.Codec, with a destination of exactly SizeVT bytes.
 func (r *tailResponse) MarshalToSizedBufferVT(destination []byte) (int, error) {
-	count, err := (&weirv1.TailResponse{NextOffset: r.nextOffset, EndOffset: r.endOffset}).MarshalToSizedBufferVT(destination)
-	if err != nil {
-		return 0, err
-	}
-	start := len(destination) - count
-	var message weirv1.StoredRecord
-	for index := range slices.Backward(r.records) {
-		if count, err = convertRecord(&r.records[index], &message).MarshalToSizedBufferVT(destination[:start]); err != nil {
-			return 0, err
+	output := destination[:0]
+	// The records of one append share their timestamp, which is the longest varint.
+	var timestamp int64
+	timestampField := make([]byte, 0, 1+binary.MaxVarintLen64)
+	for index := range r.records {
+		stored := &r.records[index]
+		output = binary.AppendUvarint(append(output, tailRecordsTag), uint64(computeRecordSize(stored)))
+		output = appendVarintField(output, recordOffsetTag, stored.Offset)
+		output = appendBytesField(appendBytesField(output, recordKeyTag, stored.Key), recordValueTag, stored.Value)
+		for _, header := range stored.Headers {
+			output = binary.AppendUvarint(append(output, recordHeadersTag), uint64(computeHeaderSize(header)))
+			output = appendBytesField(appendBytesField(output, headerKeyTag, header.Name), headerValueTag, header.Value)
 		}
-		start = protohelpers.EncodeVarint(destination, start-count, uint64(count)) - 1
-		destination[start] = tailRecordsTag
+		if stored.Timestamp != timestamp {
+			timestamp = stored.Timestamp
+			timestampField = appendVarintField(timestampField[:0], recordTimestampTag, uint64(timestamp))
+		}
+		output = append(output, timestampField...)
 	}
-	return len(destination) - start, nil
+	count, err := (&weirv1.TailResponse{NextOffset: r.nextOffset, EndOffset: r.endOffset}).MarshalToSizedBufferVT(destination)
+	return len(output) + count, err
+}
+
+func computeRecordSize(stored *record.Stored) int {
+	sizeBytes := computeVarintFieldSize(stored.Offset) + computeVarintFieldSize(uint64(stored.Timestamp)) +
+		computeBytesFieldSize(stored.Key) + computeBytesFieldSize(stored.Value)
+	for _, header := range stored.Headers {
+		sizeBytes += 1 + protowire.SizeBytes(computeHeaderSize(header))
+	}
+	return sizeBytes
+}
+
+func computeHeaderSize(header record.Header) int {
+	return computeBytesFieldSize(header.Name) + computeBytesFieldSize(header.Value)
+}
+
+// The functions below omit a field that has its default value, as proto3 does.
+
+func computeVarintFieldSize(value uint64) int {
+	if value == 0 {
+		return 0
+	}
+	return 1 + protowire.SizeVarint(value)
+}
+
+func computeBytesFieldSize(value []byte) int {
+	return computeVarintFieldSize(uint64(len(value))) + len(value)
+}
+
+func appendVarintField(output []byte, tag byte, value uint64) []byte {
+	if value == 0 {
+		return output
+	}
+	return binary.AppendUvarint(append(output, tag), value)
+}
+
+func appendBytesField(output []byte, tag byte, value []byte) []byte {
+	return append(appendVarintField(output, tag, uint64(len(value))), value...)
 }

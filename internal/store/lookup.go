@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -166,12 +167,12 @@ func (v view) readMatches(key []byte, fileOffset uint64) ([]record.Stored, error
 	if uint64(len(f)) < size || f.verifyChecksum() != nil || !v.matchesIndex(f, hashKey(key)) {
 		return nil, fmt.Errorf("%s: %w: invalid frame at file offset %d", v.data.path, ErrCorrupt, fileOffset)
 	}
-	var matches []record.Stored
-	// The copy outlives buffer.
-	err = f.visitRecords(key, func(r record.Stored) {
-		decoded, _ := record.DecodeBatch(record.Append(nil, r.Record))
-		r.Record = decoded[0]
-		matches = append(matches, r)
-	})
-	return matches, err
+	matches := collector{Query: Query{Until: math.MaxUint64, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}}
+	err = matches.addFrame(f, key)
+	for index := range matches.records {
+		// The copy outlives buffer.
+		decoded, _ := record.DecodeBatch(record.Append(nil, matches.records[index].Record))
+		matches.records[index].Record = decoded[0]
+	}
+	return matches.records, err
 }

@@ -33,23 +33,32 @@ type collector struct {
 	isBulk bool
 }
 
-// add adds r if it is selected and fits.
-func (c *collector) add(r record.Stored) {
-	if c.isFull || r.Offset < c.From || r.Offset >= c.Until {
-		return
+// admitRecord reports whether the record at offset, of sizeBytes, is selected and fits. The caller then adds it.
+func (c *collector) admitRecord(offset uint64, sizeBytes int) bool {
+	if c.isFull || offset < c.From || offset >= c.Until {
+		return false
 	}
-	if c.size += r.EncodedSize(); c.size <= c.MaxBytes || len(c.records) == 0 {
-		c.records = append(c.records, r)
-	}
-	c.isFull = c.size >= c.MaxBytes || len(c.records) >= c.MaxRecords
+	c.size += sizeBytes
+	c.isFull = c.size >= c.MaxBytes || len(c.records)+1 >= c.MaxRecords
+	return c.size <= c.MaxBytes || len(c.records) == 0
 }
 
-// visitRecords calls visit for each record of f that has key, or for all if key is nil.
-func (f frame) visitRecords(key []byte, visit func(record.Stored)) error {
-	records, offset := record.NewIterator(f.records()), f.offset()
-	for ; records.Next(); offset++ {
-		if key == nil || bytes.Equal(records.Key(), key) {
-			visit(record.Stored{Record: records.Record(), Offset: offset, Timestamp: f.timestamp()})
+// add adds r if it is selected and fits.
+func (c *collector) add(r record.Stored) {
+	if c.admitRecord(r.Offset, r.EncodedSize()) {
+		c.records = append(c.records, r)
+	}
+}
+
+// addFrame adds the records of f that are selected and fit. Only those that have key are selected, unless it is nil.
+func (c *collector) addFrame(f frame, key []byte) error {
+	records, offset, timestamp := record.NewIterator(f.records()), f.offset(), f.timestamp()
+	for remainingBytes := records.RemainingBytes(); records.Next(); offset, remainingBytes = offset+1, records.RemainingBytes() {
+		if (key == nil || bytes.Equal(records.Key(), key)) && c.admitRecord(offset, remainingBytes-records.RemainingBytes()) {
+			c.records = append(c.records, record.Stored{})
+			added := &c.records[len(c.records)-1]
+			added.Offset, added.Timestamp = offset, timestamp
+			records.LoadRecord(&added.Record)
 		}
 	}
 	if count := offset - f.offset(); records.Err() != nil || count != uint64(f.recordCount()) {
@@ -99,7 +108,7 @@ func (s *Store) collectRecords(result *collector, from, limit Position) (Positio
 		if result.isFull || start.Offset >= result.Until {
 			return false
 		}
-		last, recordErr = start, f.visitRecords(nil, result.add)
+		last, recordErr = start, result.addFrame(f, nil)
 		return recordErr == nil
 	})
 	if result.isBulk && result.isFull {
