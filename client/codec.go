@@ -23,7 +23,7 @@ func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
 		defer response.Free()
 		return batch.decode(response.ReadOnlyData())
 	case *recordBatch:
-		return batch.decode(weirv1.JoinBuffers(data))
+		return batch.unmarshal(data)
 	default:
 		return c.Codec.Unmarshal(data, message)
 	}

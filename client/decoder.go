@@ -1,8 +1,6 @@
 package client
 
 import (
-	"time"
-
 	"google.golang.org/protobuf/encoding/protowire"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -48,30 +46,3 @@ func (b *resultBatch) decode(response []byte) error {
 	})
 }
 
-// recordBatch is the records of a TailResponse. They refer to the response's bytes, and cost one allocation together.
-type recordBatch []StoredRecord
-
-func (b *recordBatch) decode(response []byte) error {
-	count := 0
-	if err := visitItems(response, func([]byte) error { count++; return nil }); err != nil {
-		return err
-	}
-	*b = make(recordBatch, count)
-	var message weirv1.StoredRecord
-	remaining := *b
-	return visitItems(response, func(item []byte) error {
-		message = weirv1.StoredRecord{}
-		err := message.UnmarshalVTUnsafe(item)
-		remaining[0].setFields(&message)
-		remaining = remaining[1:]
-		return err
-	})
-}
-
-func (r *StoredRecord) setFields(message *weirv1.StoredRecord) {
-	r.Key, r.Value = message.Key, message.Value
-	r.Offset, r.Timestamp = message.Offset, time.Unix(0, message.TimestampUnixNanos)
-	for _, header := range message.Headers {
-		r.Headers = append(r.Headers, Header{Key: header.Key, Value: header.Value})
-	}
-}

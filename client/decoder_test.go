@@ -26,7 +26,7 @@ func FuzzResponseDecoders(f *testing.F) {
 		var records recordBatch
 		var tail weirv1.TailResponse
 		if records.decode(wire) == nil && tail.UnmarshalVTUnsafe(wire) == nil && len(tail.Records) > 0 {
-			require.Equal(t, convertRecords(tail.Records), []StoredRecord(records))
+			require.Equal(t, convertRecords(tail.Records), records.records)
 		}
 		var results resultBatch
 		var response weirv1.AppendStreamResponse

@@ -14,6 +14,11 @@ const tailSilenceTimeout = 3 * weirv1.TailHeartbeatInterval
 // Reader follows one log. It returns each record once, in order, and resumes by itself after a failover.
 // It reads ahead by at most a few MiB. Next must not be called concurrently, but Close may be.
 type Reader struct {
+	// ReuseRecords lets Next overwrite the records that it returned before, with their keys, values and headers. That
+	// saves all allocation, which dominates a catch-up read of small records (see journal/bulk-reads.md). It is off by
+	// default because the caller must then copy whatever it retains.
+	ReuseRecords bool
+
 	client *Client
 	// request holds the position that a new stream resumes from.
 	request  *weirv1.TailRequest
@@ -24,6 +29,8 @@ type Reader struct {
 	cancelStream context.CancelFunc
 	// session carries stream.
 	session *session
+	// reusedBatch holds the last response if ReuseRecords is set.
+	reusedBatch recordBatch
 	// silenceTimer cancels stream. It runs only during a call to Next.
 	silenceTimer *time.Timer
 }
@@ -65,10 +72,10 @@ func (r *Reader) Next(ctx context.Context) ([]StoredRecord, error) {
 // Close ends the reader and any call to Next.
 func (r *Reader) Close() { r.cancel() }
 
-func (r *Reader) receiveResponse(ctx context.Context) (response recordBatch, err error) {
+func (r *Reader) receiveResponse(ctx context.Context) (records []StoredRecord, err error) {
 	if r.stream != nil {
-		if response, err = r.receiveFromStream(ctx); err == nil {
-			return response, nil
+		if records, err = r.receiveFromStream(ctx); err == nil {
+			return records, nil
 		}
 	}
 	// A new stream reports any permanent error of the old one again.
@@ -77,11 +84,11 @@ func (r *Reader) receiveResponse(ctx context.Context) (response recordBatch, err
 	defer context.AfterFunc(r.lifetime, cancel)()
 	err = r.client.callLeader(ctx, r.request.Log, func(selected target) (err error) {
 		if err = r.openStream(selected); err == nil {
-			response, err = r.receiveFromStream(ctx)
+			records, err = r.receiveFromStream(ctx)
 		}
 		return err
 	})
-	return response, err
+	return records, err
 }
 
 func (r *Reader) openStream(selected target) error {
@@ -100,17 +107,21 @@ func (r *Reader) openStream(selected target) error {
 }
 
 // receiveFromStream closes the stream if it fails.
-func (r *Reader) receiveFromStream(ctx context.Context) (response recordBatch, err error) {
+func (r *Reader) receiveFromStream(ctx context.Context) (records []StoredRecord, err error) {
 	defer context.AfterFunc(ctx, r.cancelStream)()
 	r.silenceTimer.Reset(tailSilenceTimeout)
 	r.session.beginCall()
-	err = r.stream.RecvMsg(&response)
+	batch := &r.reusedBatch
+	if !r.ReuseRecords {
+		batch = new(recordBatch)
+	}
+	err = r.stream.RecvMsg(batch)
 	r.session.endCall()
 	r.silenceTimer.Stop()
 	if err != nil {
 		r.closeStream()
 	}
-	return response, err
+	return batch.records, err
 }
 
 func (r *Reader) closeStream() {

@@ -118,6 +118,7 @@ func (p *recordPrinter) printLog(ctx context.Context, follow bool) error {
 	}
 	reader := p.cluster.NewReader(p.log, p.start)
 	defer reader.Close()
+	reader.ReuseRecords = true
 	for p.limit > 0 && err == nil {
 		err = p.printNext(ctx, reader, follow)
 	}

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+// The tags of the fields of weirv1.StoredRecord other than its headers.
+const (
+	recordOffsetTag    = 1<<3 | byte(protowire.VarintType)
+	recordKeyTag       = 2<<3 | byte(protowire.BytesType)
+	recordValueTag     = 3<<3 | byte(protowire.BytesType)
+	recordTimestampTag = 5<<3 | byte(protowire.VarintType)
+)
+
+// recordBatch is the records of a TailResponse, which refer to the bytes in response. Decoding another response
+// reuses the memory of both.
+type recordBatch struct {
+	response []byte
+	records  []StoredRecord
+}
+
+func (b *recordBatch) unmarshal(data mem.BufferSlice) error {
+	if sizeBytes := data.Len(); sizeBytes <= cap(b.response) {
+		b.response = b.response[:sizeBytes]
+		data.CopyTo(b.response)
+	} else {
+		b.response = weirv1.JoinBuffers(data)
+	}
+	return b.decode(b.response)
+}
+
+func (b *recordBatch) decode(response []byte) error {
+	count := 0
+	if err := visitItems(response, func([]byte) error { count++; return nil }); err != nil {
+		return err
+	}
+	clear(b.records)
+	b.records = slices.Grow(b.records[:0], count)[:count]
+	remaining := b.records
+	var decoder recordDecoder
+	return visitItems(response, func(item []byte) error {
+		target := &remaining[0]
+		if remaining = remaining[1:]; decoder.decodePlain(item, target) {
+			return nil
+		}
+		var message weirv1.StoredRecord
+		err := message.UnmarshalVTUnsafe(item)
+		target.setFields(&message)
+		return err
+	})
+}
+
+// recordDecoder remembers the last timestamp field, which the records of one append share.
+type recordDecoder struct {
+	timestampField []byte
+	timestamp      time.Time
+}
+
+// decodePlain decodes a record that has a timestamp, no headers, and its fields in order. For any other it returns
+// false, and the generated decoder must overwrite target.
+func (d *recordDecoder) decodePlain(item []byte, target *StoredRecord) bool {
+	target.Offset, item = cutVarintField(item, recordOffsetTag)
+	target.Key, item = cutBytesField(item, recordKeyTag)
+	target.Value, item = cutBytesField(item, recordValueTag)
+	if len(item) == 0 {
+		return false
+	}
+	if string(item) != string(d.timestampField) {
+		unixNanos, rest := cutVarintField(item, recordTimestampTag)
+		if len(rest) > 0 {
+			return false
+		}
+		d.timestampField, d.timestamp = item, time.Unix(0, int64(unixNanos))
+	}
+	target.Timestamp = d.timestamp
+	return true
+}
+
+// cutVarintField splits the field with tag from the start of encoded. If it is absent or invalid, rest is encoded.
+func cutVarintField(encoded []byte, tag byte) (value uint64, rest []byte) {
+	if len(encoded) > 0 && encoded[0] == tag {
+		if value, size := binary.Uvarint(encoded[1:]); size > 0 {
+			return value, encoded[1+size:]
+		}
+	}
+	return 0, encoded
+}
+
+// cutBytesField is cutVarintField for a length-prefixed field that is not empty.
+func cutBytesField(encoded []byte, tag byte) (value, rest []byte) {
+	length, rest := cutVarintField(encoded, tag)
+	if length == 0 || length > uint64(len(rest)) {
+		return nil, encoded
+	}
+	return rest[:length:length], rest[length:]
+}
+
+func (r *StoredRecord) setFields(message *weirv1.StoredRecord) {
+	r.Key, r.Value = message.Key, message.Value
+	r.Offset, r.Timestamp = message.Offset, time.Unix(0, message.TimestampUnixNanos)
+	for _, header := range message.Headers {
+		r.Headers = append(r.Headers, Header{Key: header.Key, Value: header.Value})
+	}
+}
