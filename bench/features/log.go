@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"os/exec"
@@ -79,7 +78,7 @@ func (b *benchmark) createLog(log *testLog) error {
 	return errors.New("no node leads the log")
 }
 
-// sendHTTP returns the body of a successful response.
+// sendHTTP returns the body of a successful response, which is valid until the next call.
 func (b *benchmark) sendHTTP(method, url, body string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(b.ctx, method, url, strings.NewReader(body))
 	if err != nil {
@@ -91,8 +90,9 @@ func (b *benchmark) sendHTTP(method, url, body string) ([]byte, error) {
 		return nil, err
 	}
 	defer response.Body.Close()
-	content := make([]byte, max(response.ContentLength, 0))
-	_, err = io.ReadFull(response.Body, content)
+	b.httpBody.Reset()
+	_, err = b.httpBody.ReadFrom(response.Body)
+	content := b.httpBody.Bytes()
 	if err == nil && response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%s %s: %s: %s", method, url, response.Status, content)
 	}

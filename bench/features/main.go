@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -21,14 +22,16 @@ type options struct {
 	largeCount, largeValueBytes               int
 	catchUpCount, lineCount, unappliedCount   int
 	sampleCount, commandSampleCount, loadRate int
+	isCatchUpOnly                             bool
 }
 
 // benchmark is one run. Its ctx ends on an interrupt.
 type benchmark struct {
 	options
-	ctx     context.Context
-	cluster *devcluster.Cluster
-	client  *client.Client
+	ctx      context.Context
+	cluster  *devcluster.Cluster
+	client   *client.Client
+	httpBody bytes.Buffer
 }
 
 func main() {
@@ -42,6 +45,7 @@ func main() {
 	flag.IntVar(&settings.unappliedCount, "unapplied", 40_000, "number of 1 KiB appends that wait for apply during lookups")
 	flag.IntVar(&settings.loadRate, "rate", 40_000, "1 KiB appends per second during the lookups under load")
 	flag.IntVar(&settings.sampleCount, "samples", 1000, "calls per cell; the command line gets a twentieth")
+	flag.BoolVar(&settings.isCatchUpOnly, "catch-up-only", false, "print only the rates of catch-up reads")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runBenchmark(ctx, settings)
@@ -103,7 +107,9 @@ func (b *benchmark) printTables() error {
 		if err := printTable(); err != nil {
 			return err
 		}
-		fmt.Println()
+		if fmt.Println(); b.isCatchUpOnly {
+			break
+		}
 	}
 	return nil
 }

@@ -77,6 +77,7 @@ func (s *Server) newGateway() http.Handler {
 		runtime.WithErrorHandler(writeHTTPError),
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
 		runtime.WithWriteContentLength(),
+		runtime.WithForwardResponseOption(s.responses.writeRecordsJSON),
 		runtime.WithDisablePathLengthFallback(),
 		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
 	)
@@ -96,7 +97,7 @@ func (s *Server) newGateway() http.Handler {
 		defer releaseBody()
 		request = request.WithContext(request.Context()) // A shallow copy: net/http keeps the original body.
 		request.Body = io.NopCloser(transform.NewReader(body, unicode.BOMOverride(transform.Nop)))
-		gateway.ServeHTTP(budgetWriter{writer, s.responses}, request)
+		gateway.ServeHTTP(&budgetWriter{ResponseWriter: writer, budget: s.responses}, request)
 	})
 }
 

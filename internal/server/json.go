@@ -2,23 +2,35 @@ package server
 
 import (
 	"bytes"
-	"encoding/base64"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/segmentio/asm/base64"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
 
-// recordJSONBytes is about the size of a record's JSON without its key, value and headers.
-const recordJSONBytes = 128
+const (
+	// recordMessageBytes is about the memory of a record's or a header's message, without its bytes.
+	recordMessageBytes = 160
+	// jsonPieceBytes is the size from which a part of a response is written.
+	jsonPieceBytes = 128 << 10
+)
 
-// jsonMarshaler is the gateway's marshaler, with a direct encoding of the responses that hold records. protojson
+// recordsResponse is a weirv1.ReadResponse or a weirv1.LookupKeyResponse.
+type recordsResponse interface {
+	GetRecords() []*weirv1.StoredRecord
+}
+
+// jsonMarshaler is the gateway's marshaler. It leaves the responses that hold records to writeRecordsJSON: protojson
 // uses reflection and escapes base64 text, which limits a reader to a few tens of MB/s.
 type jsonMarshaler struct{ runtime.JSONPb }
 
@@ -41,43 +53,86 @@ func (m *jsonMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
 	})
 }
 
-// Marshal implements runtime.Marshaler.
+// Marshal implements runtime.Marshaler. It returns nothing for a response that writeRecordsJSON has written.
 func (m *jsonMarshaler) Marshal(message any) ([]byte, error) {
-	switch response := message.(type) {
-	case *weirv1.ReadResponse:
-		return fmt.Appendf(encodeRecordsJSON(response.Records), `,"nextOffset":"%d","endOffset":"%d","firstOffset":"%d"}`,
-			response.NextOffset, response.EndOffset, response.FirstOffset), nil
-	case *weirv1.LookupKeyResponse:
-		return append(encodeRecordsJSON(response.Records), '}'), nil
-	default:
-		return m.JSONPb.Marshal(message)
+	if _, hasRecords := message.(recordsResponse); hasRecords {
+		return nil, nil
 	}
+	return m.JSONPb.Marshal(message)
 }
 
-// encodeRecordsJSON returns the start of an object whose first field is records.
-func encodeRecordsJSON(records []*weirv1.StoredRecord) []byte {
-	capacity := recordJSONBytes
-	for _, stored := range records {
-		capacity += recordJSONBytes + base64.StdEncoding.EncodedLen(len(stored.Key)+len(stored.Value))
+// writeRecordsJSON writes message if it holds records. It does so in pieces, which stay in the CPU's cache and which the
+// client receives while the next is encoded.
+func (b *responseBudget) writeRecordsJSON(_ context.Context, writer http.ResponseWriter, message proto.Message) error {
+	response, hasRecords := message.(recordsResponse)
+	if !hasRecords {
+		return nil
 	}
-	output := append(make([]byte, 0, capacity), `{"records":[`...)
+	records := response.GetRecords()
+	heldBytes := recordMessageBytes * len(records)
+	for _, stored := range records {
+		heldBytes += len(stored.Key) + len(stored.Value) + recordMessageBytes*len(stored.Headers)
+		for _, header := range stored.Headers {
+			heldBytes += 2*len(header.Key) + len(header.Value)
+		}
+	}
+	b.usedBytes.Add(int64(heldBytes))
+	defer b.release(heldBytes)
+	buffer := weirv1.BufferPool.Get(2 * min(heldBytes, jsonPieceBytes))
+	defer weirv1.BufferPool.Put(buffer)
+	output, isFirstPiece := append((*buffer)[:0], `{"records":[`...), true
+	var encoder recordEncoder
 	for index, stored := range records {
 		if index > 0 {
 			output = append(output, ',')
 		}
-		output = strconv.AppendUint(append(output, `{"offset":"`...), stored.Offset, 10)
-		output = base64.StdEncoding.AppendEncode(append(output, `","key":"`...), stored.Key)
-		output = base64.StdEncoding.AppendEncode(append(output, `","value":"`...), stored.Value)
-		output = append(output, `","headers":[`...)
-		for headerIndex, header := range stored.Headers {
-			if headerIndex > 0 {
-				output = append(output, ',')
+		if output = encoder.appendRecord(output, stored); len(output) >= jsonPieceBytes {
+			if _, err := writer.Write(output); err != nil {
+				return nil //nolint:nilerr // The connection is lost, so the gateway cannot report an error either.
 			}
-			key, _ := json.Marshal(header.Key) // Any string can be encoded.
-			output = append(append(output, `{"key":`...), key...)
-			output = append(base64.StdEncoding.AppendEncode(append(output, `,"value":"`...), header.Value), `"}`...)
+			output, isFirstPiece = output[:0], false
 		}
-		output = append(strconv.AppendInt(append(output, `],"timestampUnixNanos":"`...), stored.TimestampUnixNanos, 10), `"}`...)
 	}
-	return append(output, ']')
+	output = append(output, ']')
+	if page, isPage := response.(*weirv1.ReadResponse); isPage {
+		output = fmt.Appendf(output, `,"nextOffset":"%d","endOffset":"%d","firstOffset":"%d"`, page.NextOffset, page.EndOffset, page.FirstOffset)
+	}
+	if output = append(output, '}'); isFirstPiece {
+		writer.Header().Set("Content-Length", strconv.Itoa(len(output)))
+	}
+	_, _ = writer.Write(output)
+	return nil
+}
+
+// recordEncoder remembers the text of the last timestamp, which the records of one append share.
+type recordEncoder struct {
+	timestamp     int64
+	timestampText []byte
+}
+
+func (e *recordEncoder) appendRecord(output []byte, stored *weirv1.StoredRecord) []byte {
+	output = strconv.AppendUint(append(output, `{"offset":"`...), stored.Offset, 10)
+	output = appendBase64(append(output, `","key":"`...), stored.Key)
+	output = appendBase64(append(output, `","value":"`...), stored.Value)
+	output = append(output, `","headers":[`...)
+	for index, header := range stored.Headers {
+		if index > 0 {
+			output = append(output, ',')
+		}
+		key, _ := json.Marshal(header.Key) // Any string can be encoded.
+		output = append(append(output, `{"key":`...), key...)
+		output = append(appendBase64(append(output, `,"value":"`...), header.Value), `"}`...)
+	}
+	if e.timestampText == nil || stored.TimestampUnixNanos != e.timestamp {
+		e.timestamp, e.timestampText = stored.TimestampUnixNanos, strconv.AppendInt(e.timestampText[:0], stored.TimestampUnixNanos, 10)
+	}
+	return append(append(append(output, `],"timestampUnixNanos":"`...), e.timestampText...), `"}`...)
+}
+
+// appendBase64 uses vector instructions, which encoding/base64 does not.
+func appendBase64(output, data []byte) []byte {
+	start, sizeBytes := len(output), base64.StdEncoding.EncodedLen(len(data))
+	output = slices.Grow(output, sizeBytes)[:start+sizeBytes]
+	base64.StdEncoding.Encode(output[start:], data)
+	return output
 }

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,6 +30,10 @@ func TestDirectEncodingsMatchTheLibraries(t *testing.T) {
 	marshaler := newJSONMarshaler()
 	rapid.Check(t, func(t *rapid.T) {
 		records, offset := drawRecords(t), rapid.Uint64().Draw(t, "offset")
+		if len(records) > 1 {
+			records[1].Timestamp = records[0].Timestamp
+			records[0].Value = bytes.Repeat(records[0].Value, rapid.SampledFrom([]int{1, 1, 1, 5000}).Draw(t, "repeatCount"))
+		}
 		converted := convertRecords(records)
 		expectedWire, err := proto.Marshal(&weirv1.TailResponse{Records: converted, NextOffset: offset, EndOffset: offset / 2})
 		require.NoError(t, err)
@@ -41,9 +47,10 @@ func TestDirectEncodingsMatchTheLibraries(t *testing.T) {
 		} {
 			expected, err := marshaler.JSONPb.Marshal(response)
 			require.NoError(t, err)
-			actual, err := marshaler.Marshal(response)
-			require.NoError(t, err)
-			require.JSONEq(t, string(expected), string(actual))
+			actual, budget := httptest.NewRecorder(), &responseBudget{}
+			require.NoError(t, budget.writeRecordsJSON(t.Context(), actual, response))
+			require.JSONEq(t, string(expected), actual.Body.String())
+			require.Zero(t, budget.usedBytes.Load())
 		}
 	})
 }

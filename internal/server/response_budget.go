@@ -22,7 +22,7 @@ const (
 	largeResponseFactor, anyResponseFactor = 2, 6
 	// minTrackedBytes is the smallest capacity of a buffer whose release gRPC reports.
 	minTrackedBytes = 1<<10 + 1
-	// httpWriteTimeout limits one write to an HTTP client.
+	// httpWriteTimeout limits the writing of one response to an HTTP client.
 	httpWriteTimeout = time.Minute
 )
 
@@ -119,16 +119,20 @@ func (c budgetCodec) Marshal(message any) (mem.BufferSlice, error) {
 // budgetWriter charges an HTTP response to budget while it is being written.
 type budgetWriter struct {
 	http.ResponseWriter
-	budget *responseBudget
+	budget      *responseBudget
+	hasDeadline bool
 }
 
 // Write implements http.ResponseWriter.
-func (w budgetWriter) Write(body []byte) (int, error) {
-	// The handler still holds the records that body encodes.
+func (w *budgetWriter) Write(body []byte) (int, error) {
+	// The handler still holds the message that body encodes, or spare capacity.
 	sizeBytes := 2 * len(body)
 	w.budget.usedBytes.Add(int64(sizeBytes))
 	defer w.budget.release(sizeBytes)
-	// The writers of net/http support deadlines, and it clears this one after the request.
-	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(httpWriteTimeout))
+	if !w.hasDeadline {
+		// The writers of net/http support deadlines, and it clears this one after the request.
+		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(httpWriteTimeout))
+		w.hasDeadline = true
+	}
 	return w.ResponseWriter.Write(body)
 }
