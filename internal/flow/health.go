@@ -17,6 +17,8 @@ const (
 
 // Health is what a node knows about itself or, from heartbeats, about a peer.
 type Health struct {
+	// QueueDelay is how long messages may wait for the node's event loop. It only extends timeouts.
+	QueueDelay time.Duration
 	// FsyncDelay is the recent WAL fsync time, including the age of an fsync that has not returned.
 	FsyncDelay time.Duration
 	// ApplyDelay is how long committed entries wait for an apply worker.

@@ -88,6 +88,9 @@ func (d *detector) observeSample(sample transport.PeerSample) {
 	for lane := range transport.LaneCount {
 		p.received[lane].observe(sample.Activity[lane], now)
 		p.echoed[lane].observe(beat.Echo[lane], now)
+		if sample.IsHeartbeatHeld {
+			p.echoed[lane].changedAt = now // This node's own overload is no evidence against the peer.
+		}
 	}
 }
 

@@ -179,3 +179,15 @@ func TestFormerPeerIsSuspectedAndThenForgotten(t *testing.T) {
 	require.True(t, s.runSteps(2).Alive)
 	require.Equal(t, 2, s.changeCount)
 }
+
+func TestUnreadHeartbeatsAreNoEvidence(t *testing.T) {
+	s := newAliveScenario(t)
+	s.echoes, s.sample.IsHeartbeatHeld = [2]bool{}, true
+	require.True(t, s.runSteps(50).Alive)
+	for lane := range transport.Lane(transport.LaneCount) {
+		_, reset := s.detector.findResetAge(2, lane)
+		require.False(t, reset)
+	}
+	s.sample.IsHeartbeatHeld = false
+	require.Equal(t, CauseOneWay, s.runSteps(7).Cause)
+}

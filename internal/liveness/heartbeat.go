@@ -15,8 +15,10 @@ type Health struct {
 	FsyncDelay time.Duration
 	// ApplyDelay is how long committed entries have recently waited for apply.
 	ApplyDelay time.Duration
-	// ShardStall is the longest time for which any shard has been inside one iteration of its event loop.
+	// ShardStall is the time for which the running iteration of the event loop has made no progress.
 	ShardStall time.Duration
+	// QueueDelay is how long messages may wait for the event loop. It is 0 while the iterations are short.
+	QueueDelay time.Duration
 	// BacklogBytes is the node's unapplied backlog, and BacklogLimitBytes its limit.
 	BacklogBytes, BacklogLimitBytes int64
 	// DiskFreeBytes is the free space of the data directory.

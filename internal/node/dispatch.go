@@ -14,6 +14,8 @@ const (
 	prefetchStride = 2
 	// proposalPrefetchBytes is how much of a proposal's payload is prefetched. The CPU continues from there by itself.
 	proposalPrefetchBytes = 2 << 10
+	// visitsPerProgressReport spaces the readings of the clock in a long iteration.
+	visitsPerProgressReport = 256
 )
 
 // dispatchedInput is a message or a proposal. Those of one replica form a list in order of arrival.
@@ -55,13 +57,16 @@ func (i *dispatchedInput) prefetch() {
 }
 
 // visitWithPrefetch calls visit with each position of hosted, in order.
-func visitWithPrefetch(hosted []*hostedReplica, visit func(position int)) {
+func (s *shard) visitWithPrefetch(hosted []*hostedReplica, visit func(position int)) {
 	if len(hosted) == 0 {
 		return
 	}
 	for position := -replica.PrefetchDepth * prefetchStride; position < len(hosted); position++ {
 		if prefetchAhead(hosted, position); position >= 0 {
 			visit(position)
+			if (position+1)%visitsPerProgressReport == 0 {
+				s.node.loop.progress.advance(s.node.now())
+			}
 		}
 	}
 }
@@ -70,7 +75,7 @@ func (s *shard) runTasks(batch *inputs) {
 	for _, hosted := range batch.taskTargets {
 		prefetch.Object(hosted)
 	}
-	visitWithPrefetch(batch.taskTargets, func(position int) { batch.tasks[position]() })
+	s.visitWithPrefetch(batch.taskTargets, func(position int) { batch.tasks[position]() })
 }
 
 // dispatchInputs drops a message for a replica that is not running. Its sender retransmits.
@@ -132,7 +137,7 @@ func (s *shard) dispatchTimers() {
 }
 
 func (s *shard) runDirtyReplicas() {
-	visitWithPrefetch(s.dirty, func(position int) { s.dirty[position].run() })
+	s.visitWithPrefetch(s.dirty, func(position int) { s.dirty[position].run() })
 	clear(s.dirty)
 	clear(s.dispatched)
 	s.dirty, s.dispatched = s.dirty[:0], s.dispatched[:0]
@@ -154,7 +159,9 @@ func (h *hostedReplica) run() {
 		if h.inputs.isTimerDue {
 			r.Tick()
 		}
-		r.Flush()
+		for r.Flush(); h.updatePeers(); {
+			r.Flush()
+		}
 		h.shard.timers.schedule(h, r.NextDeadline())
 	}
 	h.isDirty, h.inputs = false, replicaInputs{}

@@ -9,7 +9,6 @@ import (
 	"github.com/saltmarsh/weir/internal/flow"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/liveness"
-	"github.com/saltmarsh/weir/internal/replica"
 	"github.com/saltmarsh/weir/internal/transport"
 	"github.com/saltmarsh/weir/internal/wal"
 )
@@ -44,6 +43,8 @@ func (n *Node) measureHealth() liveness.Health {
 	health := liveness.Health{
 		FsyncDelay: n.wal.SyncDelay(),
 		ApplyDelay: n.engine.Delay(),
+		QueueDelay: n.loop.progress.getQueueDelay(n.now()),
+		ShardStall: n.loop.progress.getStall(n.now()),
 		// The entry limit may be the nearer one, so the backlog travels as a share of the byte limit.
 		BacklogLimitBytes: n.pool.Limits().NodeBacklog.Bytes,
 		DiskFreeBytes:     n.diskFreeBytes.Load(),
@@ -53,9 +54,6 @@ func (n *Node) measureHealth() liveness.Health {
 	if n.wal.IsFull() {
 		health.DiskFreeBytes = 0
 	}
-	if busySince := n.loop.busySince.Load(); busySince != 0 {
-		health.ShardStall = n.now() - time.Duration(busySince)
-	}
 	return health
 }
 
@@ -63,6 +61,7 @@ func convertHealth(health liveness.Health) flow.Health {
 	return flow.Health{
 		FsyncDelay:        health.FsyncDelay,
 		ApplyDelay:        health.ApplyDelay,
+		QueueDelay:        health.QueueDelay,
 		BacklogPercent:    int(health.BacklogBytes * 100 / max(health.BacklogLimitBytes, 1)),
 		DiskFull:          health.DiskFreeBytes < ReservedDiskBytes,
 		PacketLossPercent: int(health.PacketLossPercent),
@@ -91,20 +90,18 @@ func (n *Node) refreshHealth() flow.Health {
 	return local
 }
 
-func (n *Node) handlePeerChange(peer ids.NodeID, status liveness.PeerStatus) {
+func (n *Node) handlePeerChange(peer ids.NodeID, _ liveness.PeerStatus) {
 	n.refreshHealth()
-	if status.IsSuspected() {
-		n.broadcast(func(r *replica.Replica) { r.OnPeerSuspected(peer) })
-	} else {
-		n.broadcast(func(r *replica.Replica) { r.OnPeerAlive(peer) })
-	}
+	n.postPeerEvent(peer)
 }
+
+func (n *Node) getPeerStatus(peer ids.NodeID) liveness.PeerStatus { return n.monitor.Load().Peer(peer) }
 
 // monitorHealth lets idle leaders move away while the node is degraded.
 func (n *Node) monitorHealth() {
 	n.repeat(healthInterval, func() {
 		if n.refreshHealth().IsDegraded() {
-			n.broadcast((*replica.Replica).CheckHealth)
+			n.postPeerEvent(n.config.NodeID)
 		}
 	})
 }

@@ -32,6 +32,8 @@ type hostedReplica struct {
 	timerIndex        int
 	lastWriteSequence uint64
 	offsetWaiters     map[*offsetWaiter]struct{}
+	// peerNodes are the nodes under which the shard's peerEvents lists the replica.
+	peerNodes []ids.NodeID
 	// otherNodes is ReplicaSpec.OtherNodes.
 	otherNodes []ids.NodeID
 	// gaugeValues is the replica's part of each of replicaGauges. An input makes it outdated.

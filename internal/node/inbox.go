@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -36,6 +37,8 @@ type inputs struct {
 	// taskTargets has the replica that each task uses, or nil if that is unknown.
 	taskTargets     []*hostedReplica
 	durableSequence uint64
+	// peerEvents has each node at most once.
+	peerEvents []ids.NodeID
 }
 
 func (i *inputs) reset() {
@@ -43,6 +46,7 @@ func (i *inputs) reset() {
 		clear(i.messages[lane])
 		i.messages[lane], i.messageBytes[lane] = i.messages[lane][:0], 0
 	}
+	i.peerEvents = i.peerEvents[:0]
 	clear(i.proposals)
 	clear(i.tasks)
 	clear(i.taskTargets)
@@ -122,6 +126,15 @@ func (b *inbox) addTargetedTask(target *hostedReplica, task func()) bool {
 		b.loop.addWork(1)
 	}
 	return !b.isClosed
+}
+
+func (b *inbox) addPeerEvent(peer ids.NodeID) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !slices.Contains(b.pending.peerEvents, peer) {
+		b.pending.peerEvents = append(b.pending.peerEvents, peer)
+		b.loop.addWork(maxInlineWork)
+	}
 }
 
 // setDurableSequence reports a batch for which replicaCount replicas wait.

@@ -47,8 +47,7 @@ type eventLoop struct {
 	pendingWork atomic.Int64
 	// isIterationNear means that an iteration will begin within milliseconds, without a request.
 	isIterationNear atomic.Bool
-	// busySince is the start of the running iteration, or 0 between iterations.
-	busySince atomic.Int64
+	progress        progressMeter
 	// handovers passes the ownership to the loop's goroutine.
 	handovers chan struct{}
 	// stopped is closed when every shard has stopped and every request has its answer.
@@ -160,26 +159,30 @@ func (l *eventLoop) iterate() bool {
 	now, shards := time.Now(), l.node.shards
 	l.now, l.wallClock = now.Sub(l.node.startTime), now.UnixNano()+l.node.clockOffset.Load()
 	l.health = l.node.health.Load()
-	l.busySince.Store(int64(l.now))
+	l.progress.beginIteration(l.now)
 	if l.pendingWork.Swap(0) >= minParallelWork && len(shards) > 1 {
 		l.flushMessages() // They must precede what their shards send through other outputs.
 		l.runConcurrently(shards)
 	} else {
 		l.runInSequence(shards)
 	}
-	l.busySince.Store(0)
+	l.progress.endIteration()
 
 	deadline, isStopped, isWriting := roundDeadline(l.flushDeadline), true, false
 	for _, s := range shards {
 		deadline, isStopped = min(deadline, s.timers.nextDeadline()), isStopped && s.isStopped
 		isWriting = isWriting || s.isWriting()
+		if s.peerEvents.isPending() {
+			deadline = l.now
+			l.pendingWork.Add(maxInlineWork + 1)
+		}
 	}
 	if isStopped {
 		close(l.stopped) // The ownership is never released, so no iteration follows.
 		return false
 	}
 	if deadline <= l.now {
-		l.state.Or(loopRequested) // A shard has left some due timers to the next iteration.
+		l.state.Or(loopRequested) // A shard has left some due timers or peer events to the next iteration.
 	} else if deadline < l.timerDeadline || l.timerDeadline <= l.now {
 		l.timerDeadline = deadline
 		l.timer.Reset(deadline - l.now)

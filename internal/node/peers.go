@@ -3,7 +3,6 @@ package node
 import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/raft"
-	"github.com/saltmarsh/weir/internal/replica"
 	"github.com/saltmarsh/weir/internal/transport"
 )
 
@@ -30,8 +29,6 @@ func (h peerHandler) HandleMessages(_ ids.NodeID, lane transport.Lane, messages 
 	}
 }
 
-func (h peerHandler) HandleLinkReset(peer ids.NodeID) {
-	h.node.broadcast(func(r *replica.Replica) { r.OnLinkReset(peer) })
-}
+func (h peerHandler) HandleLinkReset(peer ids.NodeID) { h.node.postPeerEvent(peer) }
 
 func (h peerHandler) HandleDataLoss(err error) { h.node.reportFailure(err) }

@@ -139,17 +139,14 @@ func (s *shard) runReplica(hosted *hostedReplica, config replica.Config) error {
 	s.replicas[hosted.log] = hosted
 	r := hosted.touch()
 	hosted.leader.Store(uint32(r.Leader().Node()))
-	for peer, status := range s.node.monitor.Load().Peers() {
-		if status.IsSuspected() {
-			r.OnPeerSuspected(peer)
-		}
-	}
+	hosted.updatePeers()
 	return nil
 }
 
 func (s *shard) stopReplica(hosted *hostedReplica) {
 	hosted.replica.Close()
 	hosted.replica = nil
+	hosted.setPeers(nil)
 	hosted.leader.Store(0)
 	hosted.wakeOffsetWaiters()
 	hosted.CancelRecovery()

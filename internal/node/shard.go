@@ -7,7 +7,6 @@ import (
 	"github.com/saltmarsh/weir/internal/flow"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/raft"
-	"github.com/saltmarsh/weir/internal/replica"
 	"github.com/saltmarsh/weir/internal/wal"
 )
 
@@ -25,6 +24,7 @@ type shard struct {
 	dirty      []*hostedReplica
 	dispatched []dispatchedInput
 	timers     timerQueue
+	peerEvents peerEvents
 	scratch    raft.Scratch
 	ledger     flow.Ledger
 
@@ -60,6 +60,7 @@ func newShard(node *Node, cacheBytes int64) *shard {
 		inputs:        &inputs{},
 		cache:         entrycache.New(cacheBytes),
 		replicas:      make(map[ids.LogID]*hostedReplica),
+		peerEvents:    peerEvents{peers: make(map[ids.NodeID]*peerReplicas)},
 		batch:         wal.NewBatch(),
 		batchSequence: 1,
 		latencies:     newLatencyWindow(),
@@ -82,6 +83,7 @@ func (s *shard) processInputs(out *output) {
 	}
 	s.dispatchInputs(batch)
 	s.dispatchTimers()
+	s.dispatchPeerEvents(batch.peerEvents)
 	s.runDirtyReplicas()
 	s.ledger.Publish(s.node.pool)
 	if len(s.answered) > 0 {
@@ -146,17 +148,6 @@ func (n *Node) callReplica(log ids.LogID, task func(hosted *hostedReplica) error
 		return err
 	}
 	return taskErr
-}
-
-// broadcast queues a call of input for every running replica.
-func (n *Node) broadcast(input func(r *replica.Replica)) {
-	for _, s := range n.shards {
-		s.inbox.addTask(func() {
-			for _, hosted := range s.replicas {
-				input(hosted.touch())
-			}
-		})
-	}
 }
 
 func (n *Node) findShardIndex(log ids.LogID) int {

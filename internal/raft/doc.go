@@ -10,7 +10,8 @@
 // # Differences from the Raft dissertation
 //
 // There are no periodic heartbeats. A node-level failure detector reports suspected nodes and lost
-// messages, and a timer runs only while a response is outstanding, so an idle log costs nothing.
+// messages, and a timer runs only while a response is outstanding, so an idle log costs nothing. Such a timer
+// is extended by Host.QueueDelay.
 //
 // A follower advertises credit and accepts only the prefix of an append that fits. A follower that is far
 // behind is paused, and pulls a snapshot from any replica, outside this package.

@@ -22,7 +22,7 @@ type ballot struct {
 
 type electionState struct {
 	// deadline is the time of the next pre-vote or, for a candidate, of the next vote request.
-	deadline time.Duration
+	deadline, extendedDeadline time.Duration
 	// expiry is the end of a candidacy. It is never until the first request has been sent.
 	expiry time.Duration
 	// graceUntil is the time before which the candidate that this replica voted for is not disturbed.
@@ -140,8 +140,12 @@ func (r *Raft) tickElection() {
 	if r.now < e.deadline {
 		return
 	}
+	queueDelay := r.computeQuorumQueueDelay()
+	if !r.isExpired(e.deadline, r.spreadQueueDelay(queueDelay), &e.extendedDeadline) {
+		return
+	}
 	e.deadline = r.now + r.randomize(r.options.CampaignInterval)
-	if r.role == RoleCandidate && r.now < e.expiry && !r.hasLost() {
+	if r.role == RoleCandidate && r.now-2*queueDelay < e.expiry && !r.hasLost() {
 		r.requestBallots(MessageVote, r.term, FlagRepeated)
 		return
 	}

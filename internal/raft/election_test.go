@@ -130,3 +130,29 @@ func TestFrozenCandidateGetsNoVoteFromDiskRestoredMeanwhile(t *testing.T) {
 	require.NotEqual(t, RoleLeader, c.replicas[3].Role())
 	require.True(t, c.replicas[2].IsSuspect())
 }
+
+// Every message waits longer than any timeout, as in the queue of an overloaded node.
+func TestElectionConvergesBehindLongQueues(t *testing.T) {
+	const queueDelay = 3 * time.Second
+	c := newTestCluster(t, 3, Options{})
+	c.queueDelay = queueDelay
+	arrivals, sentCount := map[time.Duration][]Message{}, 0
+	c.filter = func(m *Message) bool {
+		if m.To != toID(1) && m.From != toID(1) {
+			arrivals[c.now+queueDelay/2] = append(arrivals[c.now+queueDelay/2], *m)
+			sentCount++
+		}
+		return false
+	}
+	c.setSuspected(2, 1, true)
+	c.setSuspected(3, 1, true)
+	for end := c.now + 20*queueDelay; c.now < end; c.advance(time.Millisecond) {
+		for _, m := range arrivals[c.now] {
+			c.replicas[int(m.To.Node())].Step(c.now, &m)
+		}
+	}
+	require.Len(t, c.listLeaders(2, 3), 1)
+	require.LessOrEqual(t, c.replicas[2].Term(), uint64(4))
+	require.Less(t, sentCount, 60)
+	c.requireIdle()
+}

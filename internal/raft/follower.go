@@ -24,8 +24,10 @@ type followingState struct {
 	rejection           rejection
 
 	// queryDeadline is the time of the next leader query, and queryExpiry the time to give up.
-	queryDeadline, queryExpiry time.Duration
-	nextVerification           time.Duration
+	queryDeadline, extendedDeadline, queryExpiry time.Duration
+	// isQuerySent is false from the leader's last message to the next query.
+	isQuerySent      bool
+	nextVerification time.Duration
 }
 
 // rejection is a refused append whose response has not been sent.
@@ -69,12 +71,15 @@ func (r *Raft) startLeaderQuery() {
 
 func (r *Raft) tickLeaderQuery() {
 	f := &r.following
-	switch {
-	case r.now < f.queryDeadline:
-	case r.now >= f.queryExpiry:
+	if r.now < f.queryDeadline {
+		return
+	}
+	switch queueDelay := r.computeQueueDelay(f.leader); {
+	case !r.isExpired(f.queryDeadline, queueDelay, &f.extendedDeadline):
+	case r.now-2*queueDelay >= f.queryExpiry && f.isQuerySent:
 		f.leader, f.queryDeadline = 0, never
 	default:
-		f.queryDeadline = r.now + r.options.ProbeInterval
+		f.queryDeadline, f.isQuerySent = r.now+r.options.ProbeInterval, true
 		r.host.Send(r.newMessage(MessageLeaderQuery, f.leader))
 	}
 }
@@ -92,7 +97,7 @@ func (r *Raft) handleLeaderMessage(m *Message) {
 	if r.role == RoleCandidate {
 		r.role = RoleFollower
 	}
-	f.leader, f.queryDeadline = m.From, never
+	f.leader, f.queryDeadline, f.isQuerySent = m.From, never, false
 	f.leaderCommit = max(f.leaderCommit, m.Commit)
 	if m.Type == MessageAppend {
 		r.handleAppend(m)

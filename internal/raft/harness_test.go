@@ -19,6 +19,8 @@ type testCluster struct {
 	options  Options
 	replicas map[int]*testReplica
 	queue    []Message
+	// queueDelay is what every node reports as its Host.QueueDelay.
+	queueDelay time.Duration
 	// filter drops the messages for which it returns false.
 	filter func(*Message) bool
 }
@@ -234,3 +236,5 @@ func (r *testReplica) IsCongested(node ids.NodeID, _ bool) bool { return node ==
 func (r *testReplica) LocalStatus() LocalStatus { return r.status }
 
 func (r *testReplica) IsSuspected(node ids.NodeID) bool { return r.suspects[node] }
+
+func (r *testReplica) QueueDelay(ids.NodeID) time.Duration { return r.cluster.queueDelay }

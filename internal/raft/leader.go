@@ -282,7 +282,7 @@ func (r *Raft) tickLeader() {
 	}
 	for i := range l.followers {
 		p := &l.followers[i]
-		if r.now >= p.probeDeadline {
+		if r.now >= p.probeDeadline && r.isExpired(p.probeDeadline, r.computeQueueDelay(p.id), &p.extendedDeadline) {
 			r.handleProbeTimeout(p)
 		} else if r.now >= p.noticeDeadline && r.needsCommitNotice(p) {
 			p.sentCommit, p.noticeDeadline = r.commit, never
@@ -295,7 +295,7 @@ func (r *Raft) computeLeaderDeadline() time.Duration {
 	deadline := min(r.leading.retryDeadline, r.leading.transferDeadline)
 	for i := range r.leading.followers {
 		p := &r.leading.followers[i]
-		deadline = min(deadline, p.probeDeadline, p.noticeDeadline)
+		deadline = min(deadline, max(p.probeDeadline, p.extendedDeadline), p.noticeDeadline)
 	}
 	return deadline
 }

@@ -28,6 +28,8 @@ type entryLog struct {
 	// configurations[0] is in effect at base; the others belong to entries in the ring. newest is a copy of the last.
 	configurations []indexedConfiguration
 	newest         indexedConfiguration
+	// hasNewConfiguration is cleared by Raft.TakeChangedPeers.
+	hasNewConfiguration bool
 	// cachedBytes counts the client payloads in memory, none of which is at or below evictedThrough.
 	cachedBytes    int64
 	evictedThrough uint64
@@ -42,6 +44,7 @@ func (l *entryLog) reset(snapshot Snapshot) {
 
 func (l *entryLog) setConfigurations(configurations []indexedConfiguration) {
 	l.configurations, l.newest = configurations, configurations[len(configurations)-1]
+	l.hasNewConfiguration = true
 }
 
 // getSlot requires a ring, but not that the log holds index.

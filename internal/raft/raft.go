@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
@@ -28,6 +29,8 @@ type Raft struct {
 	commit  uint64
 	log     entryLog
 	suspect bool
+	// listedLeader is following.leader at the last change that TakeChangedPeers reported.
+	listedLeader ids.ReplicaID
 
 	writes     writeState
 	election   electionState
@@ -162,7 +165,7 @@ func (r *Raft) NextDeadline() (deadline time.Duration, ok bool) {
 	if r.role == RoleLeader {
 		deadline = r.computeLeaderDeadline()
 	} else {
-		deadline = min(r.election.deadline, r.following.queryDeadline)
+		deadline = min(max(r.election.deadline, r.election.extendedDeadline), max(r.following.queryDeadline, r.following.extendedDeadline))
 	}
 	return deadline, deadline != never
 }
@@ -182,10 +185,25 @@ func (r *Raft) OnLinkReset(now time.Duration, node ids.NodeID) {
 		}
 		return
 	}
-	r.election.preVoteCount = 0
+	r.election.preVoteCount, r.election.extendedDeadline = 0, 0
 	if r.following.leader.Node() == node {
 		r.startLeaderQuery()
 	}
+}
+
+// TakeChangedPeers returns this node and those whose suspicions and link resets concern the replica, if they may have
+// changed since the last call. A new replica follows a leader before it has a configuration.
+func (r *Raft) TakeChangedPeers() (nodes []ids.NodeID, isChanged bool) {
+	if !r.log.hasNewConfiguration && r.listedLeader == r.following.leader {
+		return nil, false
+	}
+	r.log.hasNewConfiguration, r.listedLeader = false, r.following.leader
+	for _, id := range append(r.configuration().Members(), r.id, r.listedLeader) {
+		if id != 0 && !slices.Contains(nodes, id.Node()) {
+			nodes = append(nodes, id.Node())
+		}
+	}
+	return nodes, true
 }
 
 // becomeFollower ends any leadership or candidacy, and enters term if it is higher.

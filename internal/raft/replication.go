@@ -41,8 +41,8 @@ type progress struct {
 	recovery       Recovery
 	pauseCount     uint32
 
-	suspected, unresponsive bool
-	probeDeadline           time.Duration
+	suspected, unresponsive         bool
+	probeDeadline, extendedDeadline time.Duration
 	// timeoutCount counts the probe timeouts since match last advanced.
 	timeoutCount int
 	// silentSince is the time of the oldest unanswered probe.
@@ -135,7 +135,7 @@ func (r *Raft) scheduleCommitNotice(p *progress) {
 func (r *Raft) handleProbeTimeout(p *progress) {
 	if p.silentSince == never {
 		p.silentSince = r.now
-	} else if r.now-p.silentSince >= r.options.ResponseTimeout && !p.unresponsive {
+	} else if r.now-p.silentSince >= r.options.ResponseTimeout+r.computeQueueDelay(p.id) && !p.unresponsive {
 		p.unresponsive = true
 		p.restartProbing()
 	}

@@ -137,6 +137,7 @@ func (h *loopbackHost) LoadEntries(_, _ uint64, _ int)      {}
 func (h *loopbackHost) AvailableCredit(bool) Credit         { return Credit{1 << 30, 1 << 20} }
 func (h *loopbackHost) LocalStatus() LocalStatus            { return LocalStatus{} }
 func (h *loopbackHost) IsCongested(ids.NodeID, bool) bool   { return false }
+func (h *loopbackHost) QueueDelay(ids.NodeID) time.Duration { return 0 }
 func (h *loopbackHost) IsSuspected(ids.NodeID) bool         { return false }
 
 func newLoopbackGroup(t testing.TB) *loopbackGroup {

@@ -166,6 +166,8 @@ type Host interface {
 	LocalStatus() LocalStatus
 	// IsSuspected reports whether the failure detector suspects node.
 	IsSuspected(node ids.NodeID) bool
+	// QueueDelay returns how long messages may wait on node, which can be the local one. It is 0 without overload.
+	QueueDelay(node ids.NodeID) time.Duration
 }
 
 // Errors of the operations that need a leader. After any of them nothing was appended.

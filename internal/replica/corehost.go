@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/raft"
@@ -43,6 +44,10 @@ func (h *coreHost) LocalStatus() raft.LocalStatus {
 }
 
 func (h *coreHost) IsSuspected(node ids.NodeID) bool { return slices.Contains(h.suspectedNodes, node) }
+
+func (h *coreHost) QueueDelay(node ids.NodeID) time.Duration {
+	return h.host.GetHealth(node).QueueDelay
+}
 
 func (h *coreHost) EvictPayloads(byteCount int64, force bool) int64 {
 	if force {

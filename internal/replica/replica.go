@@ -224,6 +224,11 @@ func (r *Replica) OnPeerAlive(node ids.NodeID) {
 // OnLinkReset reports that messages to or from node were lost, or that node restarted.
 func (r *Replica) OnLinkReset(node ids.NodeID) { r.core.OnLinkReset(r.host.Now(), node) }
 
+// TakeChangedPeers is raft.Raft.TakeChangedPeers. The three methods above are needed only for the nodes that it returns.
+func (r *Replica) TakeChangedPeers() (nodes []ids.NodeID, isChanged bool) {
+	return r.core.TakeChangedPeers()
+}
+
 // SetSettings replaces the log's settings.
 func (r *Replica) SetSettings(settings Settings) {
 	settings.KeyWindow = cmp.Or(settings.KeyWindow, DefaultKeyWindow)

@@ -74,6 +74,8 @@ type PeerSample struct {
 	Activity [LaneCount]uint64
 	// Heartbeat is the latest payload of the peer's SendHeartbeat, or nil. It must not be modified.
 	Heartbeat []byte
+	// IsHeartbeatHeld says that the Handler is blocking the control lane, so that newer heartbeats may be unread.
+	IsHeartbeatHeld bool
 	// Refused says that the last dial proved that the peer is not running at its address.
 	Refused bool
 }
@@ -88,6 +90,7 @@ func (t *Transport) SamplePeers(samples []PeerSample) []PeerSample {
 		for lane := range LaneCount {
 			if p.delivering[lane].Load() > 0 {
 				p.activity[lane].Add(1)
+				sample.IsHeartbeatHeld = sample.IsHeartbeatHeld || Lane(lane) == LaneControl
 			}
 			sample.Activity[lane] = p.activity[lane].Load()
 		}
