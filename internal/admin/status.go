@@ -38,16 +38,16 @@ func (s *Service) GetStatus(ctx context.Context, _ *weirv1.GetStatusRequest) (*w
 		allNodes[id] = nil
 	}
 	surveyed := s.surveyNodes(ctx, state, allNodes)
-	s.confirmUnavailableLogs(ctx, surveyed)
+	s.confirmLeaders(ctx, surveyed)
 	return buildStatus(surveyed), nil
 }
 
-// confirmUnavailableLogs asks again for the logs without a leader. Nodes answer at different instants, so a
+// confirmLeaders asks again for the logs without an agreed leader. Nodes answer at different instants, so a
 // leadership transfer of a millisecond can fall between two answers.
-func (s *Service) confirmUnavailableLogs(ctx context.Context, surveyed *survey) {
+func (s *Service) confirmLeaders(ctx context.Context, surveyed *survey) {
 	logsByNode := map[ids.NodeID][]uint64{}
 	for _, log := range surveyed.state.AllLogs() {
-		if surveyed.hasLeader(log) {
+		if surveyed.hasAgreedLeader(log) {
 			continue
 		}
 		for hosted := range log.Replicas() {

@@ -36,6 +36,23 @@ func TestStatusNamesTheNodeAndTheCause(t *testing.T) {
 	c.requireVerified()
 }
 
+func TestStatusIgnoresATransferBetweenTwoAnswers(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	c.createLogs(3, "payments")
+	c.waitUntilHealthy()
+	service := c.getAdmin()
+	state := service.cluster.Catalog()
+	surveyed := service.surveyLogs(t.Context(), state, state.AllLogs())
+	for _, status := range surveyed.replicas {
+		if status.Leader != status.Node {
+			status.Leader = ""
+		}
+	}
+	require.Equal(t, "degraded", buildStatus(surveyed).Health)
+	service.confirmLeaders(t.Context(), surveyed)
+	require.Equal(t, "healthy", buildStatus(surveyed).Health)
+}
+
 func TestReportsWorkWithoutAMajority(t *testing.T) {
 	c := startCluster(t, 3, time.Hour)
 	c.createLogs(3, "payments")

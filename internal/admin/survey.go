@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -155,13 +156,20 @@ func (s *Service) surveyNodes(ctx context.Context, state *catalog.State, logsByN
 	return result
 }
 
-func (v *survey) hasLeader(log *catalog.Log) bool {
+// hasAgreedLeader reports whether a replica of log leads, and all that answered name the same leader.
+func (v *survey) hasAgreedLeader(log *catalog.Log) (hasLeader bool) {
+	var first *weirv1.ReplicaStatus
 	for id := range log.Replicas() {
-		if v.replicas[replicaKey{log.ID, id}].GetRole() == string(replica.RoleLeader) {
-			return true
+		status := v.replicas[replicaKey{log.ID, id}]
+		if status == nil {
+			continue
 		}
+		if first = cmp.Or(first, status); status.Leader != first.Leader {
+			return false
+		}
+		hasLeader = hasLeader || status.Role == string(replica.RoleLeader)
 	}
-	return false
+	return hasLeader
 }
 
 // logView is what a survey shows of one log.
