@@ -71,15 +71,21 @@ func (c *Controller) PlanRound(now time.Duration, state *catalog.State, reports 
 	return r.plan
 }
 
+// isQuiet ignores the long hold-downs and the old pauses, because a large cluster always has some.
 func (r *round) isQuiet() bool {
 	for _, node := range r.nodes {
-		if !node.isStable {
+		if !node.isAvailable || !node.isHealthy || r.now-node.recoveredAt < minHoldDown {
 			return false
 		}
 	}
 	for _, log := range r.logs {
-		if log.report == nil || len(log.pauses)+len(log.suspectNodes) > 0 {
+		if log.report == nil || len(log.suspectNodes) > 0 {
 			return false
+		}
+		for _, pause := range log.pauses {
+			if r.now-pause.lastSeenAt < minHoldDown {
+				return false
+			}
 		}
 	}
 	return !r.plan.Moving && r.plan.Delta.IsEmpty() && len(r.plan.Transfers) == 0 && r.leadersBalancedAt == r.now

@@ -59,6 +59,18 @@ func TestRoundsAreQuietOnlyWhileEverythingIsInOrder(t *testing.T) {
 	}
 }
 
+func TestRoundsAreQuietSoonAfterRepeatedFaults(t *testing.T) {
+	m := newModel(t, 3, 1, 30)
+	for _, fault := range []map[ids.NodeID]bool{m.slow, m.slow, m.slow, m.paused} {
+		m.run(2 * time.Minute)
+		fault[3] = true
+		m.run(3 * time.Second)
+		clear(fault)
+		m.run(minHoldDown + 3*time.Second)
+		require.True(t, m.lastPlan.Quiet)
+	}
+}
+
 func TestDeadReplicaStaysWithoutASpareNode(t *testing.T) {
 	m := newModel(t, 3, 1, 10)
 	m.down[3] = true
