@@ -32,9 +32,41 @@ removed replica again. Retention by size on the catalog's log could remove a del
 |---|---|---|
 | 200 nodes on 14 busy cores | Creation stopped at 34,000 logs, with the catalog unavailable. | CPU starvation, at a load average of 214. Not repeated on one machine. `--if-absent` continues a creation. |
 | 300 machines | Up to 19,940 replicas on one node, and 376 on the median. | Most nodes missed the 500 ms probe before placement. The timeout now grows with the number of logs, to 15 s. Afterwards: 1,132 to 1,135. |
-| The same | The overloaded nodes held up to 960 elections a second, and had not settled after 3 minutes. | **Not fixed.** They had up to 68 peers on one core. Each link reset visits every replica, which was 32% of one node's CPU time. |
-| 1,008 nodes | `weir status` called 382 nodes unreachable, where 51 were. | The asked node had no open connections, and a second for each answer. A survey now gets 4 ms more per node. Three such nodes then reported none, in 2.1 to 3.2 s. Two said `degraded`, for a reason that was not recorded. |
+| The same | The overloaded nodes held up to 960 elections a second, and had not settled after 3 minutes. | They had up to 68 peers on one core. Each link reset visited every replica, which was 32% of one node's CPU time. See [Election storms](#election-storms). |
+| 1,008 nodes | `weir status` called 382 nodes unreachable, where 51 were. | The asked node had no open connections, and a second for each answer. A survey now gets 4 ms more per node. Three such nodes then reported none, in 2.1 to 3.2 s. Two said `degraded`, for a reason that was not recorded; a likely one follows below. |
 | 60 machines | The results of the first fault sequence were lost. | The machines were released before the files had been copied. |
+
+**`degraded` on a healthy cluster.** Nodes answer a survey at different instants, and only logs without a leader were asked
+again. A leadership transfer between two answers left followers that named another leader. With 45 local nodes, 30,000 logs and
+about two transfers a second, 1 of 25 reports said `degraded`. Logs whose replicas disagree are now asked again, and 0 of 25 did.
+
+**Controller rounds that never became quiet** on 300 machines did not recur with 45 local nodes, which were quiet after 13 s. By
+reading, one node in a hold-down (up to 10 minutes) or one pause in the last 2 minutes was enough. Now only the last 10 s count.
+
+## Election storms
+
+The reproduction has 43 local nodes with `GOMAXPROCS=1` and 20,000 new logs. Two zones consist of three nodes, with 20,000, 10,000
+and 10,000 replicas and up to 42 peers. These share one core with six busy loops, and the first is stopped for 3 s. Without the busy
+loops and the stop, and with 19 nodes, there was no storm. Each row is one run of 60 s.
+
+| Build | Elections | Link resets | Suspicions | Unavailable logs at the end |
+|---|---|---|---|---|
+| e55d95e | 10,810, then none completed | 5,348, rising by 95 a second | 761 | 10,002 |
+| With the first three changes below | 107,659, rising by 1,600 a second | 1,074 | 350 | 9,414 |
+| With all four | 816 | 1,276 | 317 | 0; the largest node knew all leaders after 22 s |
+
+There were two feedback loops. In the first, link resets made one iteration long (70% of the CPU time), the full inbox blocked the
+control lane, the node read no echoes and dialed again, and that caused more link resets. In the second, which the first had hidden,
+messages waited longer than Raft's timeouts, so every answer arrived after its election or leadership had ended.
+
+1. A shard lists its replicas by peer. Events of one peer merge, and an iteration passes them to at most 512 replicas. The health
+   check of a degraded node, which visited every replica ten times a second, uses the same queue.
+2. A loop counts as stalled only while it makes no progress. Before, any iteration of 700 ms did.
+3. Echoes are not judged while the node itself blocks the control lane.
+4. A node reports a queue delay, which grows with its iterations of over 50 ms, up to 5 s. Raft adds it to the timeouts that wait for that
+   node. Adding the same delay on all replicas made rivals split the vote in every term, so a campaign waits one to three times as long.
+
+A fixed exponential back-off was rejected unbuilt: five timeouts would need one, and it would also slow down a healthy cluster's retries.
 
 ## 60 machines with two cores
 

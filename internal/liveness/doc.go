@@ -8,7 +8,8 @@
 // while, on both lanes, bytes arrive from it and its echo changes. So both ends notice a one-way partition,
 // and a dead replication connection beside a live control connection. A lane whose echo stops is dialed
 // again, on the replication lane before the peer is suspected. A peer is also suspected as soon as its port
-// refuses connections, and while it reports a stuck shard or a hung disk.
+// refuses connections, and while it reports a stuck shard or a hung disk. Echoes are not judged while
+// the local node is too busy to read them.
 //
 // # Time
 //

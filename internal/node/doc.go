@@ -19,7 +19,8 @@
 // # Bounds
 //
 // Queued appends beyond a shard's limit get busy. Queued entries from peers beyond the limit stall that peer's
-// replication lane, but not its control lane. Reads share one memory budget and wait for it.
+// replication lane, but not its control lane. Reads share one memory budget and wait for it. Link resets and
+// suspicions merge per peer, and reach a bounded number of replicas in each iteration.
 //
 // The methods of Node are safe for concurrent use.
 package node
