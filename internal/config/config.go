@@ -24,8 +24,10 @@ const (
 const (
 	minBacklogLimitBytes   = 2 * MiB
 	minBacklogLimitEntries = 16
-	minMemoryLimit         = 64 * MiB
-	maxAppendBytesLimit    = 4 * MiB
+	minMemoryLimit         = 128 * MiB
+	// minMemoryAppends is how many of the largest appends the memory limit must hold. Each stage has a copy of a few.
+	minMemoryAppends    = 64
+	maxAppendBytesLimit = 4 * MiB
 )
 
 // Node holds the settings of one node process.
@@ -112,6 +114,8 @@ func (s *Settings) Validate() error {
 	}
 	if s.MemoryLimit < minMemoryLimit {
 		errs = append(errs, fmt.Errorf("memory-limit=%v is below the minimum %v", s.MemoryLimit, minMemoryLimit))
+	} else if s.MaxAppendBytes <= maxAppendBytesLimit && s.MemoryLimit < minMemoryAppends*s.MaxAppendBytes {
+		errs = append(errs, fmt.Errorf("memory-limit=%v must be at least %d times max-append-bytes=%v", s.MemoryLimit, minMemoryAppends, s.MaxAppendBytes))
 	}
 	if s.RepairAfter <= 0 {
 		errs = append(errs, fmt.Errorf("repair-after=%v must be positive", s.RepairAfter))

@@ -49,7 +49,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 	}
 	logger = logger.With("node", settings.Name)
 	limitThreads()
-	goheap.Configure(int64(settings.MemoryLimit))
+	heapUsage := goheap.Configure(int64(settings.MemoryLimit))
 
 	var certificates *security.Certificates
 	if settings.CertificateDirectory != "" {
@@ -74,7 +74,9 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 	}
 	defer httpListener.Close()
 
-	member, err := cluster.Open(newClusterConfig(settings, certificates, logger))
+	clusterConfig := newClusterConfig(settings, certificates, logger)
+	clusterConfig.Node.HeapUsagePercent = heapUsage.GetPercent
+	member, err := cluster.Open(clusterConfig)
 	if err != nil {
 		return err
 	}

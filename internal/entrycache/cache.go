@@ -14,7 +14,7 @@ type Evictor interface {
 
 // Cache is the payload budget of one shard.
 type Cache struct {
-	limitBytes  int64
+	limitBytes  atomic.Int64
 	sizeBytes   atomic.Int64
 	memberCount int
 	// queue is the sentinel of a circular list of the members that hold payloads.
@@ -23,10 +23,14 @@ type Cache struct {
 
 // New returns a cache that holds limitBytes.
 func New(limitBytes int64) *Cache {
-	cache := &Cache{limitBytes: limitBytes}
+	cache := &Cache{}
+	cache.SetLimit(limitBytes)
 	cache.queue.previous, cache.queue.next = &cache.queue, &cache.queue
 	return cache
 }
+
+// SetLimit changes the limit from the next SetSize on. Any goroutine may call it.
+func (c *Cache) SetLimit(limitBytes int64) { c.limitBytes.Store(limitBytes) }
 
 // SizeBytes returns the payload in memory. Any goroutine may call it.
 func (c *Cache) SizeBytes() int64 { return c.sizeBytes.Load() }
@@ -46,15 +50,15 @@ func (c *Cache) NewMember(evictor Evictor) *Member { return &Member{cache: c, ev
 func (m *Member) SetSize(sizeBytes int64) {
 	m.resize(sizeBytes)
 	// Eviction begins below the limit, so that uncommitted payloads are forced out only as a last resort.
-	cache := m.cache
-	highWatermark, lowWatermark := cache.limitBytes-cache.limitBytes/8, cache.limitBytes-cache.limitBytes/7
+	cache, limitBytes := m.cache, m.cache.limitBytes.Load()
+	highWatermark, lowWatermark := limitBytes-limitBytes/8, limitBytes-limitBytes/7
 	if cache.SizeBytes() > highWatermark {
 		// The few payloads of a quiet log lie far apart in the WAL, where each would cost a read of its own.
 		cache.evictUntil(lowWatermark, cache.SizeBytes()/int64(cache.memberCount), false)
-		if cache.SizeBytes() > cache.limitBytes {
+		if cache.SizeBytes() > limitBytes {
 			cache.evictUntil(lowWatermark, 0, false)
 		}
-		cache.evictUntil(cache.limitBytes, 0, true)
+		cache.evictUntil(limitBytes, 0, true)
 	}
 }
 

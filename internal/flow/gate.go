@@ -57,8 +57,10 @@ type probe struct {
 // disks and the network is the bottleneck. A Gate is pure, and not safe for concurrent use. See journal/overload.md.
 type Gate struct {
 	maxLimitBytes, limitBytes int64
-	inFlightBytes             int64
-	logBytes                  [logBucketCount]int32
+	// ceilingBytes overrides limitBytes while memory is short.
+	ceilingBytes  int64
+	inFlightBytes int64
+	logBytes      [logBucketCount]int32
 
 	// The sums cover the commits since updateTime.
 	updateTime                  time.Duration
@@ -81,19 +83,24 @@ func NewGate(limits Limits) *Gate {
 	maxLimitBytes := limits.UncommittedBytes * 3 / 4
 	return &Gate{
 		maxLimitBytes: maxLimitBytes, limitBytes: min(initialLimitBytes, maxLimitBytes), capacity: initialLimitBytes / burstDelay.Seconds(),
-		allowedDelay: burstDelay,
+		allowedDelay: burstDelay, ceilingBytes: minLimitBytes + maxLimitBytes,
 	}
 }
 
 // LimitBytes returns the current limit.
-func (g *Gate) LimitBytes() int64 { return g.limitBytes }
+func (g *Gate) LimitBytes() int64 { return min(g.limitBytes, g.ceilingBytes) }
+
+// SetBudgetPercent restricts the limit to percent of its maximum. At 0, a few appends are still admitted.
+func (g *Gate) SetBudgetPercent(percent int64) {
+	g.ceilingBytes = minLimitBytes + g.maxLimitBytes*percent/100
+}
 
 // IsOverloaded reports whether the gate has recently refused appends because commits were queueing.
 func (g *Gate) IsOverloaded(now time.Duration) bool { return now < g.queueEndTime }
 
 // Admit takes charge and returns true, or refuses it. The logs that hold the most are refused first.
 func (g *Gate) Admit(now time.Duration, charge Charge) bool {
-	heldBytes, limitBytes := int64(g.logBytes[charge.bucket]), g.limitBytes
+	heldBytes, limitBytes := int64(g.logBytes[charge.bucket]), g.LimitBytes()
 	if heldBytes == 0 {
 		limitBytes += limitBytes / 4 // This headroom keeps quiet logs working.
 	} else if now < g.probe.endTime {

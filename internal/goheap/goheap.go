@@ -3,7 +3,6 @@ package goheap
 import (
 	"math"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -24,24 +23,26 @@ const (
 
 // Configure keeps the process within limitBytes. The runtime's own GOMEMLIMIT, GOGC and GODEBUG=disablethp=1 take
 // precedence. A process calls it once, before its heap has grown.
-func Configure(limitBytes int64) {
+func Configure(limitBytes int64) *Usage {
 	runtimeLimitBytes := max(limitBytes-executableBytes, limitBytes/2) / 100 * runtimeLimitPercent
 	p := pacer{goalLimitBytes: runtimeLimitBytes / 100 * goalLimitPercent}
 	pages := adviseHugePages(p.goalLimitBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(runtimeLimitBytes)
 	}
+	usage := &Usage{limitBytes: debug.SetMemoryLimit(-1)}
 	go func() {
-		updateTime := time.Now()
-		for collected := make(chan struct{}, 1); ; <-collected {
-			runtime.AddCleanup(new(*byte), func(collected chan struct{}) { collected <- struct{}{} }, collected)
+		for updateTime := time.Now(); ; usage.waitForCollection() {
+			liveBytes := readMetric("/gc/heap/live:bytes")
+			usage.update(liveBytes)
 			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(p.computeGrowthPercent(readMetric("/gc/heap/live:bytes"), time.Since(updateTime)))
+				debug.SetGCPercent(p.computeGrowthPercent(liveBytes, time.Since(updateTime)))
 				updateTime = time.Now()
 			}
 			pages.populate(readMetric("/gc/heap/goal:bytes"))
 		}
 	}()
+	return usage
 }
 
 func readMetric(name string) int64 {

@@ -53,6 +53,12 @@ func (g *admissionGate) release(now time.Duration, wallClock int64, answered ...
 	g.gate.Update(now, wallClock)
 }
 
+func (g *admissionGate) setBudgetPercent(percent int64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.gate.SetBudgetPercent(percent)
+}
+
 func (g *admissionGate) getLimitBytes() int64 {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

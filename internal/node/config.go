@@ -42,6 +42,8 @@ type Config struct {
 	BacklogLimitEntries int
 	MemoryLimit         int64
 	MaxAppendBytes      int
+	// HeapUsagePercent, if not nil, returns the process's live memory as a percentage of what it can hold.
+	HeapUsagePercent func() int64
 	// ThrottleWriters sets flow.Limits.ThrottleWriters.
 	ThrottleWriters bool
 	FaultInjection  bool
@@ -52,6 +54,9 @@ func (c Config) withDefaults() Config {
 	c.MemoryLimit = cmp.Or(c.MemoryLimit, flow.DefaultMemoryBytes)
 	c.MaxAppendBytes = cmp.Or(c.MaxAppendBytes, defaultMaxAppendBytes)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
+	if c.HeapUsagePercent == nil {
+		c.HeapUsagePercent = func() int64 { return 0 }
+	}
 	return c
 }
 

@@ -11,12 +11,8 @@ import (
 	"github.com/saltmarsh/weir/internal/transport"
 )
 
-const (
-	// inboxLimitBytes bounds the queued messages of each lane. A queue below the limit accepts any one frame.
-	inboxLimitBytes = 4 << 20
-	// itemOverheadBytes is charged for each message, so that small ones are bounded too.
-	itemOverheadBytes = 256
-)
+// itemOverheadBytes is charged for each message, so that small ones are bounded too.
+const itemOverheadBytes = 256
 
 // proposal is an encoded append or command on its way to a replica.
 type proposal struct {
@@ -62,10 +58,12 @@ type inbox struct {
 	pending  *inputs
 	isClosed bool
 	loop     *eventLoop
+	// limitBytes bounds the queued messages of each lane. A queue below the limit accepts any one frame.
+	limitBytes int
 }
 
-func newInbox(loop *eventLoop) *inbox {
-	b := &inbox{pending: &inputs{}, loop: loop}
+func newInbox(loop *eventLoop, limitBytes int) *inbox {
+	b := &inbox{pending: &inputs{}, loop: loop, limitBytes: limitBytes}
 	b.drained.L = &b.mutex
 	return b
 }
@@ -74,7 +72,7 @@ func newInbox(loop *eventLoop) *inbox {
 func (b *inbox) addMessages(lane transport.Lane, messages []raft.Message, isOwned func(ids.LogID) bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for b.pending.messageBytes[lane] >= inboxLimitBytes && !b.isClosed {
+	for b.pending.messageBytes[lane] >= b.limitBytes && !b.isClosed {
 		b.drained.Wait()
 	}
 	if b.isClosed {

@@ -35,6 +35,7 @@ func newMetrics(n *Node) *metrics {
 		func() int64 { return n.pool.Backlog().Bytes })
 	addGauge("weir_admission_limit_bytes", "Appends that the node admits before it has answered them.", n.gate.getLimitBytes)
 	addGauge("weir_wal_size_bytes", "Disk space of the write-ahead log.", func() int64 { return n.wal.SizeBytes() })
+	addGauge("weir_memory_budget_percent", "Share of the entry cache, the write buffer and admission that is in force. Below 100, memory is short.", n.budgetPercent.Load)
 	addGauge("weir_entry_cache_bytes", "Entry payloads in memory.", n.computeCacheBytes)
 	addGauge("weir_packet_loss_percent", "Share of recent TCP segments to most peers that were retransmissions.", n.packetLossPercent.Load)
 	addGauge("weir_disk_free_bytes", "Free space of the data directory's file system.", n.diskFreeBytes.Load)

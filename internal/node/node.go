@@ -26,13 +26,6 @@ import (
 	"github.com/saltmarsh/weir/internal/wal"
 )
 
-const (
-	// maxConcurrentLoads bounds the WAL reads of evicted entries, each of about 1 MiB at most.
-	maxConcurrentLoads = 16
-	// readBudgetDivisor is the inverse of the share of the memory limit that running reads may use.
-	readBudgetDivisor = 16
-)
-
 // Node hosts the replicas of one machine.
 type Node struct {
 	config Config
@@ -61,6 +54,8 @@ type Node struct {
 	loadSlots        *semaphore.Weighted
 	readBudget       *semaphore.Weighted
 	damagedLogs      chan ids.LogID
+	// budgetPercent is below 100 while memory is short; see resizeBudgets.
+	budgetPercent atomic.Int64
 
 	// lifecycleMutex serialises the creation and deletion of replicas, and guards the next two fields.
 	lifecycleMutex sync.Mutex
@@ -99,13 +94,14 @@ func Open(config Config) (*Node, error) {
 		damagedLogs: make(chan ids.LogID, repairQueueLength),
 		pool:        flow.NewPool(config.deriveLimits()),
 		gate:        admissionGate{gate: flow.NewGate(config.deriveLimits())},
-		loadSlots:   semaphore.NewWeighted(maxConcurrentLoads),
+		loadSlots:   semaphore.NewWeighted(min(max(config.MemoryLimit/loadDivisor/loadBytes, 1), maxConcurrentLoads)),
 		readBudget:  semaphore.NewWeighted(max(config.MemoryLimit/readBudgetDivisor, maxReadBytes)),
 	}
 	if config.FaultInjection {
 		n.faultFS = vfs.NewFaultFS(vfs.OS)
 		n.fileSystem = n.faultFS
 	}
+	n.budgetPercent.Store(100)
 	n.metrics = newMetrics(n)
 	witnesses, err := n.openStorage()
 	if err != nil {
@@ -130,6 +126,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 	n.wal, recovered, err = wal.Open(wal.Options{
 		FS:                 n.fileSystem,
 		Directory:          walDirectory,
+		MaxSegmentBytes:    min(n.config.MemoryLimit/walSegmentDivisor, wal.DefaultMaxSegmentBytes),
 		OnCheckpointNeeded: n.requestCheckpoints,
 		OnSync:             n.handleGroupCommit,
 		OnFatal:            n.reportFailure,
@@ -162,16 +159,17 @@ func (n *Node) openTransport(witnesses []byte) error {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
 	n.transport, err = transport.New(transport.Config{
-		ClusterID:         hex.EncodeToString(n.config.ClusterID[:]),
-		Node:              n.config.NodeID,
-		Listener:          listener,
-		AdvertisedAddress: n.config.AdvertisedPeerAddress,
-		ServerTLS:         n.config.PeerTLS,
-		ClientTLS:         n.config.PeerTLS,
-		Handler:           peerHandler{n},
-		DurablePosition:   n.wal.DurablePosition,
-		Witnesses:         witnesses,
-		Logger:            n.config.Logger,
+		ClusterID:            hex.EncodeToString(n.config.ClusterID[:]),
+		Node:                 n.config.NodeID,
+		Listener:             listener,
+		AdvertisedAddress:    n.config.AdvertisedPeerAddress,
+		ServerTLS:            n.config.PeerTLS,
+		ClientTLS:            n.config.PeerTLS,
+		Handler:              peerHandler{n},
+		DurablePosition:      n.wal.DurablePosition,
+		TotalQueueLimitBytes: int(n.config.MemoryLimit / peerQueueDivisor),
+		Witnesses:            witnesses,
+		Logger:               n.config.Logger,
 	})
 	if err != nil {
 		return errors.Join(err, listener.Close())
@@ -204,7 +202,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.repeat(progressInterval, n.reportRecoveryProgress) })
 	n.background.Go(func() { n.repeat(scrubInterval, n.scrubReplicas) })
 	n.background.Go(n.repairDamagedLogs)
-	n.background.Go(func() { n.repeat(healthInterval, n.resizeWriteBuffer) })
+	n.background.Go(func() { n.repeat(healthInterval, n.resizeBudgets) })
 	if len(n.config.FormerDirectories) > 0 {
 		n.background.Go(n.scrubInheritedReplicas)
 	}

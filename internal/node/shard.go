@@ -56,7 +56,7 @@ type pendingWrite struct {
 func newShard(node *Node, cacheBytes int64) *shard {
 	return &shard{
 		node:          node,
-		inbox:         newInbox(node.loop),
+		inbox:         newInbox(node.loop, int(min(node.config.MemoryLimit/inboxDivisor, maxInboxBytes))),
 		inputs:        &inputs{},
 		cache:         entrycache.New(cacheBytes),
 		replicas:      make(map[ids.LogID]*hostedReplica),

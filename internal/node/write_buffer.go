@@ -12,7 +12,3 @@ func (n *Node) computeWriteBufferLimit(cacheBytes int64) int64 {
 	freeBytes := max(n.pool.Limits().EntryCacheBytes*7/8-cacheBytes, 0)
 	return min(n.config.MemoryLimit/minWriteBufferDivisor+freeBytes, n.config.MemoryLimit/maxWriteBufferDivisor)
 }
-
-func (n *Node) resizeWriteBuffer() {
-	n.engine.SetBufferLimit(n.computeWriteBufferLimit(n.computeCacheBytes()))
-}

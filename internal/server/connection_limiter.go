@@ -16,7 +16,12 @@ import (
 const (
 	// A connection that holds more than 1/connectionShareDivisor of the budget pauses while that is exceeded.
 	connectionShareDivisor = 256
-	pausePollInterval      = 5 * time.Millisecond
+	// Those shares add up over thousands of connections. Once the excess is 1/maxExcessDivisor of the budget, a
+	// connection therefore reads minShareBytes at a time, and pauses when it holds more.
+	maxExcessDivisor, minShareBytes = 8, 2 << 10
+	// A connection with a lease pauses only when the excess is 1/leaseExcessDivisor of the budget.
+	leaseExcessDivisor = 2
+	pausePollInterval  = 5 * time.Millisecond
 	// evictionDelay is how long the budget stays exceeded before the connections that hold most are closed.
 	evictionDelay = time.Second
 	// minChargedReadBytes exempts reads that hold only HTTP/2 control frames, which no message accounts for.
@@ -30,9 +35,12 @@ type connectionLimiter struct {
 	maxConnections int
 	// limitBytes is 0 for a listener that bounds only the number of connections.
 	limitBytes int64
-	logger     *slog.Logger
-	warnings   rate.Sometimes
+	// loneLimitBytes, if higher, applies to a connection that holds nearly everything, so that the largest message fits.
+	loneLimitBytes int64
+	logger         *slog.Logger
+	warnings       rate.Sometimes
 
+	leases    receiveLeases
 	heldBytes atomic.Int64
 	// excessTime is when a reader first saw heldBytes above limitBytes. It is nil while the limit is kept.
 	excessTime atomic.Pointer[time.Time]
@@ -59,7 +67,7 @@ func (l *connectionLimiter) Accept() (net.Conn, error) {
 			if l.limitBytes > 0 {
 				// It fails only for a nil connection.
 				rawSocket, _ := socket.(syscall.Conn).SyscallConn()
-				connection.reader = newSocketReader(rawSocket)
+				connection.reader = newSocketReader(rawSocket, connection.computeReadBytes)
 			}
 			return connection, nil
 		}
@@ -80,18 +88,45 @@ func (l *connectionLimiter) tryAdd(connection *limitedConnection) bool {
 	return true
 }
 
+func (l *connectionLimiter) isWithinLoneLimit(reader *limitedConnection) bool {
+	return l.heldBytes.Load() <= min(l.loneLimitBytes, reader.getHeldBytes()+l.limitBytes/maxExcessDivisor)
+}
+
+func (l *connectionLimiter) isExhausted() bool {
+	return l.heldBytes.Load() > l.limitBytes+l.limitBytes/maxExcessDivisor
+}
+
+// computeShareBytes returns what a connection may hold without a pause while the budget is exceeded.
+func (l *connectionLimiter) computeShareBytes() int64 {
+	if l.isExhausted() {
+		return minShareBytes
+	}
+	return l.limitBytes / connectionShareDivisor
+}
+
+func (l *connectionLimiter) tryAcquireLease(reader *limitedConnection) bool {
+	return l.heldBytes.Load() <= l.limitBytes+l.limitBytes/leaseExcessDivisor && l.leases.tryAcquire(reader)
+}
+
 // waitForRoom returns once reader may receive more.
 func (l *connectionLimiter) waitForRoom(reader *limitedConnection) {
-	for l.heldBytes.Load() > l.limitBytes {
-		l.excessTime.CompareAndSwap(nil, new(time.Now()))
-		if excessTime := l.excessTime.Load(); excessTime != nil && time.Since(*excessTime) >= evictionDelay {
-			l.evictLargest()
-		} else if reader.getHeldBytes() > l.limitBytes/connectionShareDivisor {
-			time.Sleep(pausePollInterval)
-		} else {
+	for l.heldBytes.Load() > l.limitBytes && !l.isWithinLoneLimit(reader) {
+		if excessTime := new(time.Now()); l.excessTime.CompareAndSwap(nil, excessTime) {
+			time.AfterFunc(evictionDelay, func() { l.endExcess(excessTime) })
+		}
+		if reader.getHeldBytes() <= l.computeShareBytes() || l.tryAcquireLease(reader) {
 			return
 		}
+		time.Sleep(pausePollInterval)
 	}
+}
+
+// endExcess closes connections while the excess that began at excessTime lasts.
+func (l *connectionLimiter) endExcess(excessTime *time.Time) {
+	for l.excessTime.Load() == excessTime && l.heldBytes.Load() > l.limitBytes {
+		l.evictLargest()
+	}
+	l.excessTime.CompareAndSwap(excessTime, nil)
 }
 
 func (l *connectionLimiter) evictLargest() {
@@ -117,7 +152,8 @@ type limitedConnection struct {
 	net.Conn
 	limiter *connectionLimiter
 	// reader is nil if the limiter does not bound the bytes.
-	reader *socketReader
+	reader   *socketReader
+	hasLease atomic.Bool
 
 	mutex     sync.Mutex
 	heldBytes int64
@@ -156,11 +192,19 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+func (c *limitedConnection) computeReadBytes() int {
+	if c.limiter.isExhausted() && !c.hasLease.Load() {
+		return minShareBytes
+	}
+	return readBufferBytes
+}
+
 // releaseMessage reports that a call has finished with a message of sizeBytes. c may be nil. It releases more than
 // that, to cover framing, headers, TLS and the messages of cancelled calls.
 func (c *limitedConnection) releaseMessage(sizeBytes int) {
 	const overheadDivisor = 16
 	if c != nil {
+		c.hasLease.Store(false)
 		c.addHeldBytes(-int64(sizeBytes + sizeBytes/overheadDivisor + minChargedReadBytes))
 	}
 }

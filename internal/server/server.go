@@ -140,8 +140,9 @@ func (s *Server) GRPCServer() grpc.ServiceRegistrar { return s.guard.WrapRegistr
 // Serve serves until ctx ends or a listener fails, and then closes both listeners. Call it once.
 func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
 	maxConnections := int(s.config.BufferBytes / bufferBytesPerConnection)
-	receiveBytes := max(receiveBufferFactor*s.config.BufferBytes, weirv1.MaxMessageBytes+streamWindowBytes)
-	grpcListener = newConnectionLimiter(grpcListener, maxConnections, receiveBytes, s.config.Logger)
+	grpcLimiter := newConnectionLimiter(grpcListener, maxConnections, receiveBufferFactor*s.config.BufferBytes, s.config.Logger)
+	grpcLimiter.loneLimitBytes = weirv1.MaxMessageBytes + streamWindowBytes
+	grpcListener = grpcLimiter
 	httpListener = newConnectionLimiter(httpListener, maxConnections, 0, s.config.Logger)
 	httpServer := &http.Server{
 		Handler:           s.newHTTPHandler(httpListener.Addr()),

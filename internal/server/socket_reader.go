@@ -15,6 +15,8 @@ const readBufferBytes = 64 << 10
 // holds none. gRPC does the same only for a bare *net.TCPConn, without TLS.
 type socketReader struct {
 	socket syscall.RawConn
+	// computeReadBytes returns the size of the next read.
+	computeReadBytes func() int
 	// onReadable is the method value of fillBuffer, which is allocated once.
 	onReadable func(descriptor uintptr) bool
 	buffer     *[]byte
@@ -22,8 +24,8 @@ type socketReader struct {
 	err        error
 }
 
-func newSocketReader(socket syscall.RawConn) *socketReader {
-	reader := &socketReader{socket: socket}
+func newSocketReader(socket syscall.RawConn, computeReadBytes func() int) *socketReader {
+	reader := &socketReader{socket: socket, computeReadBytes: computeReadBytes}
 	reader.onReadable = reader.fillBuffer
 	return reader
 }
@@ -53,7 +55,7 @@ func (r *socketReader) releaseBuffer() {
 
 // fillBuffer returns false if the socket has no data yet.
 func (r *socketReader) fillBuffer(descriptor uintptr) (isDone bool) {
-	r.buffer = weirv1.BufferPool.Get(readBufferBytes)
+	r.buffer = weirv1.BufferPool.Get(r.computeReadBytes())
 	count, err := syscall.Read(int(descriptor), *r.buffer)
 	for errors.Is(err, syscall.EINTR) {
 		count, err = syscall.Read(int(descriptor), *r.buffer)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"time"
 
@@ -96,6 +97,8 @@ type Config struct {
 	WitnessTimeout time.Duration
 	// QueueLimitBytes limits the unsent bytes per peer and lane. An empty queue accepts any one frame.
 	QueueLimitBytes int
+	// TotalQueueLimitBytes limits the unsent bytes on LaneReplication over all peers. Zero means no such limit.
+	TotalQueueLimitBytes int
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -120,6 +123,9 @@ func (c *Config) applyDefaults() error {
 	}
 	if c.QueueLimitBytes == 0 {
 		c.QueueLimitBytes = DefaultQueueLimitBytes
+	}
+	if c.TotalQueueLimitBytes == 0 {
+		c.TotalQueueLimitBytes = math.MaxInt
 	}
 	if c.Logger == nil {
 		c.Logger = slog.Default()

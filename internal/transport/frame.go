@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"sync"
 )
 
 // A frame is a little-endian header followed by a body:
@@ -51,12 +52,16 @@ func appendFrame(buffer []byte, kind frameType, body []byte) []byte {
 	return buffer
 }
 
-// recycleBuffer empties buffer for reuse, or releases it if a burst made it large.
-func recycleBuffer(buffer []byte) []byte {
-	if cap(buffer) > maxRetainedBufferBytes {
-		return nil
+// bufferPool is shared by all links, because a buffer for each would add up over many peers.
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+func acquireBuffer() []byte { return *bufferPool.Get().(*[]byte) }
+
+// releaseBuffer keeps buffer for reuse, unless a burst made it large.
+func releaseBuffer(buffer []byte) {
+	if cap(buffer) > 0 && cap(buffer) <= maxRetainedBufferBytes {
+		bufferPool.Put(new(buffer[:0]))
 	}
-	return buffer[:0]
 }
 
 // frameReader splits a byte stream into verified frames.
@@ -73,7 +78,8 @@ func newFrameReader(source io.Reader, bufferBytes int) *frameReader {
 
 // readFrame returns the next frame. The body is valid until the next call.
 func (r *frameReader) readFrame(limitBytes int) (frameType, []byte, error) {
-	r.overflow = *bytes.NewBuffer(recycleBuffer(r.overflow.Bytes()))
+	releaseBuffer(r.overflow.Bytes())
+	r.overflow = bytes.Buffer{}
 	header, err := r.reader.Peek(frameHeaderBytes)
 	if err != nil {
 		return 0, nil, err
@@ -96,6 +102,7 @@ func (r *frameReader) readFrame(limitBytes int) (frameType, []byte, error) {
 // readBytes consumes count bytes, without copying them if they fit in the read buffer.
 func (r *frameReader) readBytes(count int) ([]byte, error) {
 	if count > r.reader.Size() {
+		r.overflow = *bytes.NewBuffer(acquireBuffer())
 		_, err := io.CopyN(&r.overflow, r.reader, int64(count))
 		return r.overflow.Bytes(), err
 	}

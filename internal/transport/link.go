@@ -53,13 +53,16 @@ func (l *link) enqueue(frame []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	queuedBytes := l.getQueuedBytes()
-	if queuedBytes > 0 && queuedBytes+len(frame) > l.transport.config.QueueLimitBytes {
+	if queuedBytes > 0 && queuedBytes+len(frame) > l.transport.config.QueueLimitBytes || queuedBytes > l.transport.computeQueueLimit(l.lane, queuedBytes) {
 		l.lostFrames = true
 	}
 	switch {
 	case l.connection == nil || l.lostFrames:
 		l.transport.droppedFrames.Add(1)
 	case queuedBytes > 0 || len(frame) > maxDirectWriteBytes:
+		if l.pending == nil {
+			l.pending = acquireBuffer()
+		}
 		l.pending = append(l.pending, frame...)
 	default:
 		// The writer does not use the connection while queuedBytes is 0.
@@ -78,7 +81,18 @@ func (l *link) enqueue(frame []byte) {
 func (l *link) getQueuedBytes() int { return int(l.queuedBytes.Load()) }
 
 func (l *link) publishQueuedBytes() {
-	l.queuedBytes.Store(int64(len(l.pending) + len(l.remainder) + l.writingBytes))
+	queuedBytes := int64(len(l.pending) + len(l.remainder) + l.writingBytes)
+	l.transport.laneQueuedBytes[l.lane].Add(queuedBytes - l.queuedBytes.Swap(queuedBytes))
+}
+
+// computeQueueLimit returns the limit of a queue that holds queuedBytes. On LaneReplication that is at most half of
+// what the other queues leave of their shared limit, so that stalled peers cannot take all of it.
+func (t *Transport) computeQueueLimit(lane Lane, queuedBytes int) int {
+	if lane != LaneReplication {
+		return t.config.QueueLimitBytes
+	}
+	otherBytes := max(int(t.laneQueuedBytes[lane].Load())-queuedBytes, 0)
+	return min(t.config.QueueLimitBytes, max(t.config.TotalQueueLimitBytes-otherBytes, 0)/2)
 }
 
 func (l *link) closeIfOlder(minAge time.Duration) {
@@ -98,16 +112,15 @@ func (l *link) setConnection(c *connection) {
 	l.publishQueuedBytes()
 }
 
-// takeBatch exchanges the queued frames for the empty buffer spare. If frames were lost, the batch ends
-// with a link reset.
-func (l *link) takeBatch(spare []byte) (remainder, batch []byte, reset bool) {
+// takeBatch removes the queued frames. If frames were lost, the batch ends with a link reset.
+func (l *link) takeBatch() (remainder, batch []byte, reset bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	remainder, batch, reset = l.remainder, l.pending, l.lostFrames
 	if reset {
 		batch = appendFrame(batch, frameLinkReset, nil)
 	}
-	l.pending, l.remainder, l.writingBytes, l.lostFrames = spare, nil, len(remainder)+len(batch), false
+	l.pending, l.remainder, l.writingBytes, l.lostFrames = nil, nil, len(remainder)+len(batch), false
 	l.publishQueuedBytes()
 	return remainder, batch, reset
 }
@@ -204,10 +217,8 @@ func (l *link) writeBatches(c *connection) {
 	}
 	l.setConnection(c)
 	defer l.setConnection(nil)
-	var spare []byte
 	for l.offer.Load() == nil {
-		remainder, batch, reset := l.takeBatch(spare)
-		spare = recycleBuffer(batch)
+		remainder, batch, reset := l.takeBatch()
 		if len(remainder)+len(batch) == 0 {
 			select {
 			case <-l.queued:
@@ -229,6 +240,7 @@ func (l *link) writeBatches(c *connection) {
 			}
 		}
 		t.sentBytes.Add(uint64(len(batch)))
+		releaseBuffer(batch)
 		if reset {
 			// Reported after the write, so that retransmissions find room in the queue.
 			l.finishWrite()

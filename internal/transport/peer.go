@@ -123,11 +123,12 @@ func (t *Transport) ResetLane(to ids.NodeID, lane Lane, minAge time.Duration) {
 // IsCongested reports whether a sender of entries should wait for the replication lane to a peer. Entries
 // that are already committed yield first, so that a catch-up leaves the queue short for new appends.
 func (t *Transport) IsCongested(to ids.NodeID, isCatchUp bool) bool {
-	thresholdBytes := t.config.QueueLimitBytes / 2
+	queuedBytes := t.QueuedBytes(to)
+	thresholdBytes := t.computeQueueLimit(LaneReplication, queuedBytes) / 2
 	if isCatchUp {
 		thresholdBytes /= 2
 	}
-	return t.QueuedBytes(to) > thresholdBytes
+	return queuedBytes > thresholdBytes
 }
 
 // QueuedBytes returns the unsent bytes on the replication lane to a peer. Frames that would take it past

@@ -40,6 +40,8 @@ type Transport struct {
 	started       bool
 
 	sentBytes, receivedBytes, droppedFrames, linkResets, replicationFrames atomic.Uint64
+	// laneQueuedBytes sums link.queuedBytes over the peers.
+	laneQueuedBytes [LaneCount]atomic.Int64
 }
 
 // Stats holds counters since the start of the transport. Bytes exclude snapshot streams.

@@ -8,6 +8,9 @@ import (
 	"github.com/saltmarsh/weir/internal/vfs"
 )
 
+// DefaultMaxSegmentBytes is the default of Options.MaxSegmentBytes.
+const DefaultMaxSegmentBytes = 32 << 20
+
 // Options configures a WAL. Only Directory is required. The hooks run on the WAL's goroutines, and must not
 // block or call Close.
 type Options struct {
@@ -36,7 +39,7 @@ func (o Options) withDefaults() Options {
 	if o.FS == nil {
 		o.FS = vfs.OS
 	}
-	o.MaxSegmentBytes = alignUp(min(cmp.Or(o.MaxSegmentBytes, 32<<20), maxFrameBytes))
+	o.MaxSegmentBytes = alignUp(min(cmp.Or(o.MaxSegmentBytes, DefaultMaxSegmentBytes), maxFrameBytes))
 	o.MinSegmentBytes = alignUp(min(cmp.Or(o.MinSegmentBytes, 2<<20), o.MaxSegmentBytes))
 	o.CheckpointBytes = cmp.Or(o.CheckpointBytes, 512<<20)
 	return o

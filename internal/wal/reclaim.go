@@ -241,7 +241,7 @@ func (c *reclaimer) copyRecord(original location) error {
 // so that copying stays faster than new writes on a slow disk. It stays well below the size of a segment, so
 // that little space is left unused at a segment's end.
 func (c *reclaimer) maybeWriteBatch() error {
-	limitBytes := min(max(minCopyBatchBytes, 2*c.PendingBytes()), maxGroupBytes/8, c.pool.computeSegmentBytes()/8)
+	limitBytes := min(max(minCopyBatchBytes, 2*c.PendingBytes()), c.pool.computeSegmentBytes()/8)
 	if c.batch.sizeBytes < limitBytes {
 		return nil
 	}

@@ -11,12 +11,8 @@ import (
 	"github.com/saltmarsh/weir/internal/vfs"
 )
 
-const (
-	// maxGroupBytes bounds a frame of several batches. Divided by the fsync time, it also bounds the throughput.
-	maxGroupBytes = 32 << 20
-	// sealDelay is the idle time after which an empty frame is written behind the last frame with records.
-	sealDelay = 100 * time.Millisecond
-)
+// sealDelay is the idle time after which an empty frame is written behind the last frame with records.
+const sealDelay = 100 * time.Millisecond
 
 // writer turns queued batches into frames. One goroutine owns it.
 type writer struct {
@@ -118,7 +114,8 @@ func (w *writer) writeGroup() error {
 			return err
 		}
 	}
-	count, limitBytes := 1, min(w.computeRoom(), maxGroupBytes)
+	// The size of a segment, divided by the fsync time, therefore bounds the throughput.
+	count, limitBytes := 1, min(w.computeRoom(), w.options.MaxSegmentBytes-frameHeaderBytes)
 	for ; count < len(w.pending) && payloadBytes+w.pending[count].sizeBytes <= limitBytes; count++ {
 		payloadBytes += w.pending[count].sizeBytes
 	}
@@ -219,11 +216,11 @@ func (w *writer) writeFrame(batches []*Batch, payloadBytes int64) error {
 
 // encodeFrame completes header and returns the padded frame, which is valid until the next call.
 func (w *writer) encodeFrame(header *frameHeader, batches []*Batch, payloadBytes int64) []byte {
-	frame := w.buffer
-	if sizeBytes := int(alignUp(frameHeaderBytes + payloadBytes)); sizeBytes > maxGroupBytes+vfs.BlockBytes {
+	frame, maxBufferBytes := w.buffer, int(w.options.MaxSegmentBytes)
+	if sizeBytes := int(alignUp(frameHeaderBytes + payloadBytes)); sizeBytes > maxBufferBytes {
 		frame = vfs.NewAlignedBuffer(sizeBytes)
 	} else if sizeBytes > len(frame) {
-		w.buffer = vfs.NewAlignedBuffer(min(2*sizeBytes, maxGroupBytes+vfs.BlockBytes))
+		w.buffer = vfs.NewAlignedBuffer(min(2*sizeBytes, maxBufferBytes))
 		frame = w.buffer
 	}
 	frame = frame[:frameHeaderBytes]

@@ -12,6 +12,7 @@ func init() {
 	Register("everyone-slow", "every node applies half of the load", runEveryoneSlow)
 	Register("one-log-slow", "every replica of one log applies a tenth of its load", runOneLogSlow)
 	Register("overload", "three times the peak rate reaches the servers", runOverload)
+	Register("memory-limit", "bursts of large records on many connections, with slow disks and a frozen node", runMemoryLimit)
 }
 
 // FetchTerms returns the highest term of each log on the running nodes, by log ID.
@@ -155,4 +156,34 @@ func runOverload(r *Run) {
 	r.expectBusy(statistics)
 	r.Note("leader changes", "%d elections, %d transfers", countElections(), countTransfers())
 	r.ClearFaults(r.Cluster.Nodes...)
+}
+
+// runMemoryLimit relies on checkLimits, which compares the peak resident memory with the limit.
+func runMemoryLimit(r *Run) {
+	r.StartCluster(Settings{MemoryLimitBytes: Select[int64](r, 128*MiB, 256*MiB)})
+	logs := r.CreateLogs(Select(r, 12, 100), 3)
+	loads := make([]*Load, Select(r, 400, 1200))
+	for index := range loads {
+		sender := r.NewClient(client.WithoutRetries())
+		r.ResolveRoutes(sender, logs)
+		loads[index] = r.NewLoad(LoadOptions{Logs: logs, ValueBytes: 256 * KiB, Client: sender, IsUnordered: true})
+	}
+	r.SetFaults(NewDiskLimit(Select(r, 30*MiB, 100*MiB)), r.Cluster.Nodes...)
+	_, _, c := r.FindRoles(logs[0])
+	burstCount := Select(r, 2, 12)
+	for burst := range burstCount {
+		if burst == burstCount/2 {
+			r.Suspend(c)
+		}
+		for _, load := range loads {
+			load.SubmitAppend(logs[0], r.Now())
+		}
+		r.Sleep(time.Second)
+	}
+	r.Resume(c)
+	r.StopLoads()
+	statistics := Summarize(Window{}, loads...)
+	r.Require(statistics.Acknowledged > 0 && statistics.Refused == 0, "appends commit or fail explicitly (P3)", "%s", statistics.FormatOutcomes())
+	r.ClearFaults(r.Cluster.Nodes...)
+	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), r.Cluster.Nodes...)
 }
