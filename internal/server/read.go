@@ -111,12 +111,12 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 		return err
 	}
 	sender := &tailSender{service: s, stream: stream}
-	defer func() { err = cmp.Or(sender.waitUntilWritten(), err) }()
+	defer func() { err = cmp.Or(sender.waitUntilQueued(), sender.waitUntilWritten(sender.last), err) }()
 	for requestedBytes := readRequest.MaxBytes; ; {
 		readRequest.MaxBytes = s.responses.reserve(requestedBytes)
 		result, err := localNode.Read(ctx, readRequest)
 		if err == nil {
-			err = sender.waitUntilWritten()
+			err = sender.waitUntilQueued()
 		}
 		s.responses.release(readRequest.MaxBytes)
 		if err != nil {
@@ -145,22 +145,24 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 	}
 }
 
-// tailSender sends one response of a stream at a time, so that a stuck reader holds only that one.
+// tailSender sends the responses of a stream. A stuck reader holds one, or two after startResponse.
 type tailSender struct {
 	service *logService
 	stream  grpc.ServerStream
-	// started receives the result of the response that is being sent in the background. It is nil if there is none.
+	// started receives the result of the response that is being queued in the background. It is nil if there is none.
 	started chan error
+	// last is the latest response, or nil.
+	last *queuedResponse
 }
 
-// startResponse runs sendResponse on another goroutine. Call waitUntilWritten before the next response.
+// startResponse runs queueResponse on another goroutine. Call waitUntilQueued before the next response.
 func (t *tailSender) startResponse(response *tailResponse) {
 	started := make(chan error, 1)
 	t.started = started
-	go func() { started <- t.sendResponse(response) }()
+	go func() { started <- t.queueResponse(response) }()
 }
 
-func (t *tailSender) waitUntilWritten() error {
+func (t *tailSender) waitUntilQueued() error {
 	started := t.started
 	if started == nil {
 		return nil
@@ -169,16 +171,36 @@ func (t *tailSender) waitUntilWritten() error {
 	return <-started
 }
 
-// sendResponse returns once the connection has taken the response.
-func (t *tailSender) sendResponse(response *tailResponse) error {
+// queueResponse encodes response while the previous one is being written, and returns once that one is.
+func (t *tailSender) queueResponse(response *tailResponse) error {
 	if err := t.service.responses.checkRoom(response); err != nil {
 		return err
 	}
 	queued := &queuedResponse{budget: t.service.responses, message: response, written: make(chan struct{})}
-	defer queued.release()
 	if err := t.stream.SendMsg(queued); err != nil {
+		queued.release()
 		return err
 	}
+	previous := t.last
+	t.last = queued
+	return t.waitUntilWritten(previous)
+}
+
+// sendResponse returns once the connection has taken the response.
+func (t *tailSender) sendResponse(response *tailResponse) error {
+	if err := t.queueResponse(response); err != nil {
+		return err
+	}
+	defer func() { t.last = nil }()
+	return t.waitUntilWritten(t.last)
+}
+
+// waitUntilWritten waits until the connection has taken queued, which may be nil, and releases its charge.
+func (t *tailSender) waitUntilWritten(queued *queuedResponse) error {
+	if queued == nil {
+		return nil
+	}
+	defer queued.release()
 	select {
 	case <-queued.written:
 		return nil
