@@ -56,7 +56,7 @@ func (c *budgetController) updateRate(input budgetInput) float64 {
 	}
 	c.baselineDelay = min(c.baselineDelay, input.fsyncDelay)
 	switch {
-	case idle:
+	case idle && input.hasForeground:
 		c.rate = initialBytesPerSecond
 	case input.hasUrgent:
 		c.rate = 0

@@ -37,3 +37,9 @@ func TestBudgetController(t *testing.T) {
 		})
 	}
 }
+
+func TestTransferBeginsSlowlyOnlyBesideForegroundWrites(t *testing.T) {
+	controller := budgetController{maxRate: defaultMaxBytesPerSecond}
+	require.EqualValues(t, defaultMaxBytesPerSecond, controller.updateRate(budgetInput{}))
+	require.EqualValues(t, initialBytesPerSecond, controller.updateRate(budgetInput{hasForeground: true}))
+}

@@ -17,8 +17,8 @@ const (
 	streamWriteBytes = 256 << 10
 )
 
-// Stream is a bidirectional connection on the snapshot lane that carries checksummed frames. The dialer
-// writes first. After any error the only valid call is Close.
+// Stream is a bidirectional connection on the snapshot lane that carries checksummed frames and their payloads.
+// The dialer writes first. After any error the only valid call is Close.
 type Stream struct {
 	transport       *Transport
 	connection      *connection
