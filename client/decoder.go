@@ -12,6 +12,14 @@ const itemsFieldNumber = 1
 // visitItems calls visit with each encoded element of a response's repeated field, and skips its other fields.
 func visitItems(response []byte, visit func(item []byte) error) error {
 	for len(response) > 0 {
+		// This is the general case below, for a tag of one byte.
+		if item, rest := cutBytesField(response, itemsFieldNumber<<3|byte(protowire.BytesType)); item != nil {
+			if err := visit(item); err != nil {
+				return err
+			}
+			response = rest
+			continue
+		}
 		number, wireType, length := protowire.ConsumeTag(response)
 		if length < 0 {
 			return protowire.ParseError(length)

@@ -38,3 +38,17 @@ func FuzzResponseDecoders(f *testing.F) {
 		}
 	})
 }
+
+func TestReusedBatchKeepsNothingOfEarlierResponses(t *testing.T) {
+	var batch recordBatch
+	for _, records := range [][]*weirv1.StoredRecord{
+		{{Key: []byte("key"), Value: make([]byte, 300), TimestampUnixNanos: 5, Headers: []*weirv1.Header{{Key: "h"}}}, {Offset: 1, TimestampUnixNanos: 5}},
+		{{Offset: 2, Value: []byte("v"), TimestampUnixNanos: 6}},
+		{{Offset: 3, TimestampUnixNanos: 6}, {Offset: 4, Key: []byte("k"), TimestampUnixNanos: 6}, {Offset: 5, TimestampUnixNanos: -7}},
+	} {
+		wire, err := weirv1.Codec{}.Marshal(&weirv1.TailResponse{Records: records})
+		require.NoError(t, err)
+		require.NoError(t, batch.unmarshal(wire))
+		require.Equal(t, convertRecords(records), batch.records)
+	}
+}

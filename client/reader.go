@@ -11,12 +11,15 @@ import (
 // tailSilenceTimeout ends a stream that a live node has stopped serving.
 const tailSilenceTimeout = 3 * weirv1.TailHeartbeatInterval
 
+// reusedResponseBytes is the size of a response that needs no allocation. Large ones cost the server less per byte.
+const reusedResponseBytes = 4 << 20
+
 // Reader follows one log. It returns each record once, in order, and resumes by itself after a failover.
 // It reads ahead by at most a few MiB. Next must not be called concurrently, but Close may be.
 type Reader struct {
 	// ReuseRecords lets Next overwrite the records that it returned before, with their keys, values and headers. That
 	// saves all allocation, which dominates a catch-up read of small records (see journal/bulk-reads.md). It is off by
-	// default because the caller must then copy whatever it retains.
+	// default because the caller must then copy whatever it retains, and the reader keeps up to about 12 MiB.
 	ReuseRecords bool
 
 	client *Client
@@ -94,6 +97,9 @@ func (r *Reader) receiveResponse(ctx context.Context) (records []StoredRecord, e
 func (r *Reader) openStream(selected target) error {
 	if r.request.LogId == 0 {
 		r.request.LogId = selected.logID
+	}
+	if r.ReuseRecords {
+		r.request.MaxBytes = reusedResponseBytes
 	}
 	ctx, cancel := context.WithCancel(r.lifetime)
 	stream, err := selected.session.service.Tail(ctx, r.request)

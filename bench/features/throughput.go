@@ -15,10 +15,14 @@ import (
 
 // printCatchUpRates reads each log from its start with one reader. The rate counts only the values.
 func (b *benchmark) printCatchUpRates(logs ...*testLog) error {
-	fmt.Print("| Catch-up read, MB/s of values ", tableHeader)
+	fmt.Println("| Catch-up read, MB/s of values | Go client | With ReuseRecords | Plain gRPC | HTTP | Command line |\n|---|---|---|---|---|---|")
 	for _, log := range logs {
 		fmt.Printf("| %d records of %d bytes |", log.recordCount, log.valueBytes)
-		for _, readLog := range []func(*testLog) (int, error){b.readWithClient, b.readWithGRPC, b.readWithHTTP, b.readWithCommand} {
+		for _, readLog := range []func(*testLog) (int, error){
+			func(log *testLog) (int, error) { return b.readWithClient(log, false) },
+			func(log *testLog) (int, error) { return b.readWithClient(log, true) },
+			b.readWithGRPC, b.readWithHTTP, b.readWithCommand,
+		} {
 			startTime := time.Now()
 			count, err := readLog(log)
 			if err != nil {
@@ -31,9 +35,10 @@ func (b *benchmark) printCatchUpRates(logs ...*testLog) error {
 	return nil
 }
 
-func (b *benchmark) readWithClient(log *testLog) (count int, err error) {
+func (b *benchmark) readWithClient(log *testLog, reusesRecords bool) (count int, err error) {
 	reader := b.client.NewReader(log.name, client.Position{})
 	defer reader.Close()
+	reader.ReuseRecords = reusesRecords
 	for count < log.recordCount && err == nil {
 		var records []client.StoredRecord
 		records, err = reader.Next(b.ctx)
