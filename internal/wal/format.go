@@ -84,11 +84,6 @@ func (h *frameHeader) computeEnd() int64 {
 	return int64(h.offset) + alignUp(frameHeaderBytes+int64(h.payloadBytes))
 }
 
-// slicePayload returns the frame's records within its segment's data.
-func (h *frameHeader) slicePayload(data []byte) []byte {
-	return data[h.offset+frameHeaderBytes:][:h.payloadBytes]
-}
-
 // encode writes the header to the start of frame. The checksum is keyed with the WAL's random salt, so that a
 // client's payload that is left in a recycled file cannot pass for a header.
 func (h *frameHeader) encode(frame []byte, salt uint64) {
@@ -101,12 +96,12 @@ func (h *frameHeader) encode(frame []byte, salt uint64) {
 	littleEndian.PutUint64(frame, xxh3.HashSeed(frame[8:frameHeaderBytes], salt))
 }
 
-// decodeFrameHeader returns the header at offset in a segment's data, if there is a valid one.
+// decodeFrameHeader returns the header at the start of data, which was read at offset, if there is a valid one.
 func decodeFrameHeader(data []byte, offset int64, salt uint64) (frameHeader, bool) {
-	if offset+frameHeaderBytes > int64(len(data)) {
+	if len(data) < frameHeaderBytes {
 		return frameHeader{}, false
 	}
-	data = data[offset : offset+frameHeaderBytes]
+	data = data[:frameHeaderBytes]
 	header := frameHeader{
 		address:         address{littleEndian.Uint32(data[8:]), littleEndian.Uint32(data[12:])},
 		previousEnd:     address{littleEndian.Uint32(data[16:]), littleEndian.Uint32(data[20:])},

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/raft"
 )
 
 // location is where a record is stored. The zero value means no record.
@@ -62,8 +61,6 @@ type index struct {
 	// segments have consecutive sequence numbers. The last is the active one.
 	segments  []*segment
 	liveBytes int64
-	// replayedEntries is a buffer that recovery reuses between frames.
-	replayedEntries []raft.Entry
 }
 
 func (x *index) findSegment(sequence uint32) *segment {

@@ -8,13 +8,17 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/saltmarsh/weir/internal/vfs"
 )
 
-// readAheadSegments is the number of segments that recovery reads and verifies at the same time.
-const readAheadSegments = 3
+const (
+	// readAheadSegments is the number of segments that recovery reads and verifies at the same time.
+	readAheadSegments = 6
+	// segmentBytesPerBatch sets how far a scan may run ahead: a whole segment of 1 KiB records.
+	segmentBytesPerBatch = 512 << 10
+)
 
 // recovery rebuilds the index and the writer's state from the files.
 type recovery struct {
@@ -23,13 +27,6 @@ type recovery struct {
 	// files holds every open segment, and bySequence those that begin with a valid frame header.
 	files      []*segment
 	bySequence map[uint32]*segment
-}
-
-// segmentScan is the contents of a segment with the verified frames at its start.
-type segmentScan struct {
-	data   []byte
-	frames []frameHeader
-	err    error
 }
 
 // recoverOrCreate prepares w to write. On failure it closes the files.
@@ -149,43 +146,28 @@ func (r *recovery) identifyFiles() (newest uint32, err error) {
 		s.sequence, r.bySequence[header.sequence] = header.sequence, s
 		newest = max(newest, header.sequence)
 	}
+	var checks errgroup.Group
+	checks.SetLimit(readAheadSegments)
 	for _, s := range unidentified {
-		if data, err = s.readRange(data, 0, s.capacityBytes); err != nil {
-			return 0, err
-		}
-		if err := r.checkNoLaterFrame(s, data, 0, newest+1); err != nil {
-			return 0, err
-		}
+		checks.Go(func() error { return r.checkNoLaterFrame(&scanWindow{segment: s}, 0, newest+1) })
 	}
-	return newest, nil
+	return newest, checks.Wait()
 }
 
 // checkNoLaterFrame fails if a header of segment minSequence or later follows the invalid frame at offset. Such
 // a header proves that the invalid frame was once durable.
-func (r *recovery) checkNoLaterFrame(s *segment, data []byte, offset int64, minSequence uint32) error {
-	for later := offset + vfs.BlockBytes; later < int64(len(data)); later += vfs.BlockBytes {
-		if header, isValid := decodeFrameHeader(data, later, r.salt); isValid && header.sequence >= minSequence {
+func (r *recovery) checkNoLaterFrame(window *scanWindow, offset int64, minSequence uint32) error {
+	for later := offset + vfs.BlockBytes; later < window.segment.capacityBytes; later += vfs.BlockBytes {
+		header, isValid, err := window.readHeader(later, r.salt)
+		if err != nil {
+			return err
+		}
+		if isValid && header.sequence >= minSequence {
 			return fmt.Errorf("%w: an invalid frame precedes a valid one: path=%s invalidOffset=%d validOffset=%d",
-				ErrCorrupt, s.path, offset, later)
+				ErrCorrupt, window.segment.path, offset, later)
 		}
 	}
 	return nil
-}
-
-// scanSegment reads s, into buffer if it is large enough, and verifies frames up to the first invalid one.
-func (r *recovery) scanSegment(s *segment, buffer []byte) (scan segmentScan) {
-	if scan.data, scan.err = s.readRange(buffer, 0, s.capacityBytes); scan.err != nil {
-		return scan
-	}
-	for s.usedBytes = 0; ; {
-		header, isValid := decodeFrameHeader(scan.data, s.usedBytes, r.salt)
-		if !isValid || header.sequence != s.sequence || header.computeEnd() > s.capacityBytes ||
-			xxh3.Hash(header.slicePayload(scan.data)) != header.payloadChecksum {
-			return scan
-		}
-		scan.frames = append(scan.frames, header)
-		s.usedBytes = header.computeEnd()
-	}
 }
 
 // findLastFrame returns the last valid frame. If the very first frame of segment newest is torn, it also
@@ -197,20 +179,24 @@ func (r *recovery) findLastFrame(newest uint32) (last frameHeader, tornSegment *
 		if s == nil {
 			return last, nil, fmt.Errorf("%w: segment is missing: sequence=%d", ErrCorrupt, sequence)
 		}
-		scan := r.scanSegment(s, nil)
-		if scan.err != nil {
-			return last, nil, scan.err
+		window := &scanWindow{segment: s}
+		frames, err := window.scanFrames(r.salt, func([]byte, address) error { return nil })
+		if err != nil {
+			return last, nil, err
 		}
-		if err := r.checkNoLaterFrame(s, scan.data, s.usedBytes, sequence); err != nil {
+		next, isValid, err := window.readHeader(s.usedBytes, r.salt)
+		if err != nil {
+			return last, nil, err
+		}
+		if err := r.checkNoLaterFrame(window, s.usedBytes, sequence); err != nil {
 			return last, nil, err
 		}
 		if tornSegment != nil && tornPreviousEnd != (address{sequence, uint32(s.usedBytes)}) {
 			return last, nil, fmt.Errorf("%w: invalid frame: path=%s offset=%d", ErrCorrupt, s.path, s.usedBytes)
 		}
-		next, isValid := decodeFrameHeader(scan.data, s.usedBytes, r.salt)
 		r.result.HasTornTail = r.result.HasTornTail || (isValid && next.sequence == sequence)
-		if len(scan.frames) > 0 {
-			return scan.frames[len(scan.frames)-1], tornSegment, nil
+		if s.usedBytes > 0 {
+			return frames.last, tornSegment, nil
 		}
 		tornSegment, tornPreviousEnd = s, next.previousEnd
 	}
@@ -225,44 +211,48 @@ func (r *recovery) replaySegments(last frameHeader) (err error) {
 		r.index.segments = append(r.index.segments, r.bySequence[sequence])
 	}
 	segments := r.index.segments
-	var scans []chan segmentScan
+	scans := make(chan *segmentScan, readAheadSegments)
 	startScan := func(buffer []byte) {
-		if len(scans) < len(segments) && err == nil {
-			s, result := segments[len(scans)], make(chan segmentScan, 1)
-			scans = append(scans, result)
-			go func() { result <- r.scanSegment(s, buffer) }()
+		if len(segments) > 0 && err == nil {
+			s := segments[0]
+			scan := &segmentScan{
+				window: scanWindow{segment: s, buffer: buffer}, batches: make(chan []record, s.capacityBytes/segmentBytesPerBatch+1),
+			}
+			segments = segments[1:]
+			scans <- scan
+			go scan.run(r.salt)
 		}
 	}
 	for range readAheadSegments {
 		startScan(nil)
 	}
-	for i := 0; i < len(scans); i++ {
-		scan := <-scans[i]
-		if err == nil {
-			err = r.replaySegment(segments[i], scan)
+	for len(scans) > 0 {
+		scan := <-scans
+		for batch := range scan.batches {
+			if err == nil {
+				r.index.replayRecords(batch, r.result)
+			}
 		}
-		startScan(scan.data)
+		if err == nil {
+			err = r.checkContinuity(scan)
+		}
+		startScan(scan.window.buffer)
 	}
 	return err
 }
 
-// replaySegment checks that the frames continue those before them, and replays their records.
-func (r *recovery) replaySegment(s *segment, scan segmentScan) error {
+// checkContinuity checks that the frames of a finished scan continue those before them.
+func (r *recovery) checkContinuity(scan *segmentScan) error {
+	s := scan.window.segment
 	if scan.err != nil {
 		return scan.err
 	}
-	if len(scan.frames) == 0 {
+	if s.usedBytes == 0 {
 		return fmt.Errorf("%w: invalid frame: path=%s offset=0", ErrCorrupt, s.path)
 	}
-	if first := scan.frames[0]; s != r.index.segments[0] && first.previousEnd != r.end {
+	if first := scan.frames.first; s != r.index.segments[0] && first.previousEnd != r.end {
 		return fmt.Errorf("%w: invalid frame: path=%s offset=%d expectedEnd=%d",
 			ErrCorrupt, r.index.findSegment(r.end.sequence).path, r.end.offset, first.previousEnd.offset)
-	}
-	for _, header := range scan.frames {
-		start := address{header.sequence, header.offset + frameHeaderBytes}
-		if err := r.index.replayRecords(header.slicePayload(scan.data), start, r.result); err != nil {
-			return err
-		}
 	}
 	r.end = address{s.sequence, uint32(s.usedBytes)}
 	return nil

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"sort"
@@ -38,28 +37,22 @@ func newRecovered() *Recovered {
 	return &Recovered{Logs: map[ids.LogID]*LogState{}, Values: map[string][]byte{}}
 }
 
-// replayRecords applies a frame's payload, which was read at start, to the index and to the recovered state.
-func (x *index) replayRecords(payload []byte, start address, result *Recovered) error {
-	r := record{entries: x.replayedEntries}
-	for len(payload) > 0 {
-		if err := r.decode(payload, start); err != nil {
-			return err
-		}
-		payload, start.offset = payload[r.location.sizeBytes:], start.offset+r.location.sizeBytes
-		switch log := x.apply(&r); {
+// replayRecords applies the records of a segmentScan to the index and to the recovered state, which keeps their data.
+func (x *index) replayRecords(records []record, result *Recovered) {
+	for i := range records {
+		r := &records[i]
+		switch log := x.apply(r); {
 		case log != nil:
 			// Nothing pins entries across a restart.
 			log.releasedIndex = log.checkpointIndex
 			x.dropReleasedSpans(log)
-			log.replayRecord(&r)
+			log.replayRecord(r)
 		case r.kind == kindSetValue:
-			result.Values[r.key] = bytes.Clone(r.data)
+			result.Values[r.key] = r.data
 		case r.kind == kindDeleteValue:
 			delete(result.Values, r.key)
 		}
 	}
-	x.replayedEntries = r.entries
-	return nil
 }
 
 // replayRecord updates l.recovered after the index has accepted r.
@@ -72,17 +65,10 @@ func (l *logIndex) replayRecord(r *record) {
 	case kindHardState:
 		state.HardState = r.hardState
 	case kindEntries, kindCopiedEntries:
-		for i := range r.entries {
-			if entry := &r.entries[i]; entry.Kind == raft.EntryClient {
-				entry.Data = nil
-			} else {
-				entry.Data = bytes.Clone(entry.Data)
-			}
-		}
 		lo, hi := findEntry(state.Entries, r.index), findEntry(state.Entries, r.index+uint64(len(r.entries)))
 		state.Entries = slices.Replace(state.Entries, lo, hi, r.entries...)
 	default:
-		state.Checkpoint, state.CheckpointIndex = bytes.Clone(r.data), r.index
+		state.Checkpoint, state.CheckpointIndex = r.data, r.index
 	}
 	state.Entries = state.Entries[:findEntry(state.Entries, l.endIndex())]
 	state.Entries = state.Entries[findEntry(state.Entries, l.checkpointIndex+1):]
@@ -101,7 +87,6 @@ func findEntry(entries []raft.Entry, entryIndex uint64) int {
 
 // finishReplay moves the state of each log to result, after checking that no entry is missing.
 func (x *index) finishReplay(result *Recovered) error {
-	x.replayedEntries = nil
 	for id, log := range x.logs {
 		state := log.recovered
 		for i, entry := range state.Entries {

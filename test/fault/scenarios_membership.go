@@ -211,26 +211,34 @@ func runRemovalWithoutQuorum(r *Run) {
 
 func runRestartTime(r *Run) {
 	const readyLimit = 5 * time.Second
+	restartCount := Select(r, 1, 5)
 	r.StartCluster(Settings{})
 	load := r.StartMainLoad(r.CreateLogs(r.getMainLogCount(), 3))
 	node := r.Cluster.Nodes[2]
-	measureRestart := func() time.Duration {
-		recordCount := load.AcknowledgedCount()
-		r.Kill(node)
-		startTime := r.Now()
-		r.Restart(node)
-		elapsed, replicaCount := r.Now()-startTime, len(r.FetchReplicas(node))
-		r.Require(replicaCount == len(r.Logs), "a ready node runs every replica", "%d", replicaCount)
-		r.Target(elapsed <= readyLimit, "ready within 5 s of a crash restart", "%.2f s with %d records", elapsed.Seconds(), recordCount)
-		return elapsed
+	// measureRestarts returns the times of consecutive restarts, in ascending order, and the history at the last one.
+	measureRestarts := func() (times []time.Duration, recordCount int) {
+		for range restartCount {
+			recordCount = int(load.AcknowledgedCount())
+			r.Kill(node)
+			startTime := r.Now()
+			r.Restart(node)
+			elapsed, replicaCount := r.Now()-startTime, len(r.FetchReplicas(node))
+			r.Require(replicaCount == len(r.Logs), "a ready node runs every replica", "%d", replicaCount)
+			r.Target(elapsed <= readyLimit, "ready within 5 s of a crash restart", "%.2f s with %d records", elapsed.Seconds(), recordCount)
+			times = append(times, elapsed.Round(time.Millisecond))
+		}
+		slices.Sort(times)
+		return times, recordCount
 	}
-	load.WaitForAcknowledgements(Select(r, 0, 5*load.Rate))
-	recordCount := int(load.AcknowledgedCount())
-	first := measureRestart()
+	// The WAL to replay grows for one checkpoint interval of 10 s, whatever the history. Both measurements follow that.
+	load.WaitForAcknowledgements(Select(r, 0, 12*load.Rate))
+	first, recordCount := measureRestarts()
 	load.WaitForAcknowledgements(10*recordCount - int(load.AcknowledgedCount()))
-	second := measureRestart()
-	// The replayed part of the WAL varies with the phase of the checkpoints.
-	r.Target(second <= first+first/4, "no slower with ten times the history, within 25%", "%.2f s, then %.2f s", first.Seconds(), second.Seconds())
+	second, _ := measureRestarts()
+	// Only noise may separate the two: their ranges overlap, and their medians are close.
+	median := restartCount / 2
+	r.Target(second[0] <= first[restartCount-1] && second[median] <= first[median]+first[median]/4,
+		"no slower with ten times the history", "%v, then %v", first, second)
 }
 
 func runIdempotentRetries(r *Run) {
