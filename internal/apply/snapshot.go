@@ -23,6 +23,9 @@ const (
 	maxUnsyncedImportBytes = 64 << 20
 	// unwrittenImportDivisor is the inverse of the share of a transfer that may be only in memory.
 	unwrittenImportDivisor = 128
+	// Where that share is at least minBackgroundImportBytes, Import waits for a flusher, which keeps the disk busy
+	// between chunks. A smaller transfer writes by itself, because many of them would queue for one flusher.
+	minBackgroundImportBytes = 4 << 20
 )
 
 // Snapshot returns the log's state as of its applied index, and the stream position that a receiver must
@@ -121,11 +124,13 @@ func (e *Engine) Import(ctx context.Context, id ids.LogID, chunk store.Chunk) (p
 // flushImport writes imported frames at once, because no WAL holds them. The write overlaps the next chunk only
 // while the bytes that a killed process would lose are a small part of the transfer.
 func (l *appliedLog) flushImport(target *store.Store, byteCount int, remainingBytes uint64) error {
-	if l.receivedBytes += int64(byteCount); target.BufferedBytes() > (l.receivedBytes+int64(remainingBytes))/unwrittenImportDivisor {
+	l.receivedBytes += int64(byteCount)
+	limitBytes := (l.receivedBytes + int64(remainingBytes)) / unwrittenImportDivisor
+	if target.BufferedBytes() > limitBytes && limitBytes < minBackgroundImportBytes {
 		return target.Flush()
 	}
 	target.StartFlush()
-	return nil
+	return target.WaitUntilBufferedBelow(limitBytes + 1)
 }
 
 // prepareImport returns the store for frames from position start. A gap means that the source has trimmed.

@@ -211,10 +211,14 @@ func (w *writeback) replaceStore(finished *Store) (next *Store) {
 }
 
 // WaitForSpace returns once s may buffer more frames, or with the error that keeps buffers from being written.
-func (s *Store) WaitForSpace() error {
+func (s *Store) WaitForSpace() error { return s.WaitUntilBufferedBelow(maxStoreBufferBytes) }
+
+// WaitUntilBufferedBelow is WaitForSpace with a lower limit for s. Flushers continue with the rest of its buffer.
+func (s *Store) WaitUntilBufferedBelow(limitBytes int64) error {
+	limitBytes = min(limitBytes, maxStoreBufferBytes)
 	w := &s.directory.writeback
 	isFull := func() bool {
-		return w.usedBytes.Load() >= w.limitBytes.Load() || s.writebackState.sizeBytes.Load() >= maxStoreBufferBytes
+		return w.usedBytes.Load() >= w.limitBytes.Load() || s.writebackState.sizeBytes.Load() >= limitBytes
 	}
 	if !isFull() && !w.hasError.Load() {
 		return nil
@@ -222,7 +226,7 @@ func (s *Store) WaitForSpace() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for isFull() && w.err == nil {
-		w.schedule(s, flushBytes)
+		w.schedule(s, min(flushBytes, limitBytes))
 		w.changed.Wait()
 	}
 	return w.err
