@@ -97,6 +97,34 @@ func TestReplacedNodeHandsOverAtOnceAndLeavesTheCatalog(t *testing.T) {
 	m.requireSettled(3)
 }
 
+func TestRepairWaitsForTheSuccessorOfAReplacedNode(t *testing.T) {
+	replaceNode := func() *model {
+		m := newModel(t, 6, 3, 600)
+		m.down[2] = true
+		m.setNodeState(2, catalog.NodeReplaced)
+		m.putNode(catalog.Node{ID: 7, Name: "n2", Zone: m.state.Node(2).Zone, State: catalog.NodeActive})
+		m.down[7] = true
+		m.run(successorTimeout - time.Second)
+		require.Zero(t, m.moveCount)
+		return m
+	}
+	t.Run("successor starts", func(t *testing.T) {
+		m := replaceNode()
+		formerCount := m.countReplicas(2)
+		m.down[7] = false
+		m.run(5 * time.Second)
+		require.Equal(t, formerCount, m.countReplicas(7))
+		m.requireSettled(3)
+	})
+	t.Run("successor stays down", func(t *testing.T) {
+		m := replaceNode()
+		m.run(6 * time.Second)
+		require.Nil(t, m.state.Node(2))
+		require.Zero(t, m.countReplicas(7))
+		m.requireSettled(3)
+	})
+}
+
 func TestMoveToANodeThatDiesIsRedirected(t *testing.T) {
 	m := newModel(t, 5, 1, 1)
 	log := m.state.Logs()[0]

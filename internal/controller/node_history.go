@@ -51,7 +51,7 @@ func (r *round) adoptNodes() {
 	for _, entry := range r.state.Nodes() {
 		node := r.getNode(entry.ID)
 		if node.Node == nil {
-			node = &nodeHistory{hasFailed: true, unreachableSince: r.now, holdDown: minHoldDown}
+			node = &nodeHistory{hasFailed: true, unreachableSince: r.now, unhealthySince: r.now, holdDown: minHoldDown}
 		}
 		node.Node, node.hostsReplica = entry, false
 		if node.successor = 0; entry.State == catalog.NodeReplaced {

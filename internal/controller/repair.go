@@ -4,12 +4,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/placement"
 )
 
-// pauseMoveCooldown keeps balancing from returning a replica to the node on which it kept pausing.
-const pauseMoveCooldown = time.Hour
+const (
+	// pauseMoveCooldown keeps balancing from returning a replica to the node on which it kept pausing.
+	pauseMoveCooldown = time.Hour
+	// successorTimeout is how long the repair of a replaced node waits for its successor to be reachable and healthy.
+	// The join itself starts a round, which usually precedes the successor's first report.
+	successorTimeout = 10 * time.Second
+)
 
 // planRepair finishes the log's move or starts one that the log needs. It reports whether it started one.
 func (p *replicaPlanner) planRepair(log *logHistory) bool {
@@ -73,9 +79,13 @@ func (p *replicaPlanner) chooseTarget(log *logHistory) []ids.NodeID {
 	// A node that has joined again may still have the log's records, and its zone keeps the log's diversity.
 	for _, id := range lost {
 		successor := p.getNode(p.getNode(id).successor)
-		if successor.isAvailable && successor.isHealthy && successor.Zone == p.getNode(id).Zone && log.ReplicaOn(successor.ID) == 0 &&
-			!slices.Contains(target, successor.ID) {
+		switch {
+		case successor.isLost || successor.State != catalog.NodeActive || successor.Zone != p.getNode(id).Zone:
+		case log.ReplicaOn(successor.ID) != 0 || slices.Contains(target, successor.ID):
+		case successor.isHealthy:
 			target = appendUpTo(target, []ids.NodeID{successor.ID}, replicaCount)
+		case p.now-successor.unhealthySince < successorTimeout:
+			return nil
 		}
 	}
 	// Then, in order of preference: healthy nodes, pausing voters, any available node, and lost voters.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -17,6 +18,7 @@ func init() {
 		runDegradedNodeReplacement(r, NewApplyLimit(1))
 	})
 	Register("lost-wal-keeps-records", "a node loses its WAL, joins again, and copies only what its segments lack", runLostWALKeepsRecords)
+	Register("empty-disk-refilled", "a node returns with an empty disk and gets its replicas back, although its zone has a spare node", runEmptyDiskRefilled)
 	Register("damaged-keys", "a replica cannot start because its idempotency keys are damaged; the node's other logs go on", runDamagedKeys)
 	Register("old-disk-of-sole-voter", "a node returns with a copy from when it held the only replica of a log", runOldDiskOfSoleVoter)
 }
@@ -74,6 +76,31 @@ func runLostWALKeepsRecords(r *Run) {
 	})
 	receivedBytes := countReceivedBytes()
 	r.Require(receivedBytes < int64(storedBytes/2), "the records that verify are kept", "%s copied, %s were stored", formatMiB(receivedBytes), formatMiB(int64(storedBytes)))
+	r.StopLoads()
+	r.ExpectNoMiss(load, Window{})
+}
+
+func runEmptyDiskRefilled(r *Run) {
+	r.StartCluster(Settings{NodeCount: 6, Zones: []string{"a", "b", "c"}})
+	r.waitForCatalogVoters()
+	// The rate is too low to start balancing by load.
+	load := r.StartLoad(LoadOptions{Logs: r.CreateLogs(Select(r, 30, 2000), 3), Rate: 150, ReadRate: 15})
+	for _, node := range r.Cluster.Nodes[3:] {
+		formerPlacement := r.fetchPlacement()
+		r.Kill(node)
+		// The controller's connection to the node reaches its longest reconnection delay.
+		r.Sleep(2 * time.Second)
+		r.EraseDisk(node)
+		r.Restart(node)
+		r.WaitUntilHealthy(r.getRecoveryTimeout())
+		changedCount := 0
+		for id, names := range r.fetchPlacement() {
+			if !slices.Equal(names, formerPlacement[id]) {
+				changedCount++
+			}
+		}
+		r.Require(changedCount == 0, "every log keeps its nodes", "%d changed; %s has %d replicas", changedCount, node.Name, len(r.FetchReplicas(node)))
+	}
 	r.StopLoads()
 	r.ExpectNoMiss(load, Window{})
 }
