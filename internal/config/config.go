@@ -26,7 +26,7 @@ const (
 	minBacklogLimitEntries = 16
 	minMemoryLimit         = 128 * MiB
 	// minMemoryAppends is how many of the largest appends the memory limit must hold. Each stage has a copy of a few.
-	minMemoryAppends    = 64
+	minMemoryAppends    = 256
 	maxAppendBytesLimit = 4 * MiB
 )
 
@@ -92,7 +92,7 @@ func (s *Settings) NewFlagSet() *pflag.FlagSet {
 	flags.Var(&s.BacklogLimitBytes, "backlog-limit-bytes", "most bytes that a replica holds beyond its durably applied index (at least 2MiB)")
 	flags.IntVar(&s.BacklogLimitEntries, "backlog-limit-entries", 100_000, "most entries that a replica holds beyond its durably applied index")
 	flags.Var(&s.MemoryLimit, "memory-limit", "memory budget of the node, from which its caches and buffers derive")
-	flags.Var(&s.MaxAppendBytes, "max-append-bytes", "largest append; at most 4MiB and half of --backlog-limit-bytes")
+	flags.Var(&s.MaxAppendBytes, "max-append-bytes", "largest append; at most 4MiB, half of --backlog-limit-bytes and 1/256 of --memory-limit")
 	flags.DurationVar(&s.RepairAfter, "repair-after", 5*time.Minute, "time after which the replicas of an unreachable node are replaced")
 	flags.DurationVar(&s.ShutdownTimeout, "shutdown-timeout", 5*time.Second, "longest wait for leadership transfers after SIGTERM")
 	flags.BoolVar(&s.ThrottleWriters, "throttle-writers", false, "slow the writers of a log whose recovering replica is not gaining on them: redundancy before availability")

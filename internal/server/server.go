@@ -42,7 +42,9 @@ const (
 	maxConnectionStreams = maxTailStreams + maxUnaryCalls
 
 	// These derive limits from Config.BufferBytes: the connections of each listener, and the received bytes.
-	bufferBytesPerConnection = 5 << 10
+	// reservedBufferBytes stands for the memory that a node needs without any connection.
+	bufferBytesPerConnection = 4800
+	reservedBufferBytes      = 2 << 20
 	receiveBufferFactor      = 4
 
 	// drainTimeout is how long calls in progress may continue once the server stops.
@@ -139,7 +141,7 @@ func (s *Server) GRPCServer() grpc.ServiceRegistrar { return s.guard.WrapRegistr
 
 // Serve serves until ctx ends or a listener fails, and then closes both listeners. Call it once.
 func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
-	maxConnections := int(s.config.BufferBytes / bufferBytesPerConnection)
+	maxConnections := int((s.config.BufferBytes - reservedBufferBytes) / bufferBytesPerConnection)
 	grpcLimiter := newConnectionLimiter(grpcListener, maxConnections, receiveBufferFactor*s.config.BufferBytes, s.config.Logger)
 	grpcLimiter.loneLimitBytes = weirv1.MaxMessageBytes + streamWindowBytes
 	grpcListener = grpcLimiter

@@ -62,6 +62,7 @@ func (r *Run) StartCluster(settings Settings) {
 		fmt.Sprint("--backlog-limit-bytes=", settings.BacklogLimitBytes),
 		fmt.Sprint("--backlog-limit-entries=", settings.BacklogLimitEntries),
 		fmt.Sprint("--memory-limit=", settings.MemoryLimitBytes),
+		fmt.Sprint("--max-append-bytes=", min(MiB, settings.MemoryLimitBytes/256)),
 	}
 	directory := r.CreateDirectory(r.Directories[0])
 	for index := range settings.NodeCount {
