@@ -1,6 +1,7 @@
 package weirv1
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -11,6 +12,8 @@ import (
 const (
 	// appendsFieldNumber is the number of AppendStreamRequest.appends.
 	appendsFieldNumber = 1
+	// recordsFieldNumber is the number of StreamAppend.records.
+	recordsFieldNumber = 3
 	// maxDecodedAppends is the most appends that one call of AppendDecoder.DecodeNext returns.
 	maxDecodedAppends = 256
 	// maxPooledBytes is the largest request whose decoder is reused.
@@ -25,6 +28,7 @@ type decoderState struct {
 	request, undecoded []byte
 	appends            [maxDecodedAppends]StreamAppend
 	producers          [maxDecodedAppends]Producer
+	firstRecords       [maxDecodedAppends]Record
 	records            [maxDecodedAppends][1]*Record
 	decoded            [maxDecodedAppends]*StreamAppend
 }
@@ -64,11 +68,7 @@ func (d *AppendDecoder) DecodeNext() ([]*StreamAppend, error) {
 		if number != appendsFieldNumber || wireType != protowire.BytesType {
 			continue
 		}
-		_, _, tagLength := protowire.ConsumeTag(field)
-		encoded, _ := protowire.ConsumeBytes(field[tagLength:])
-		state.producers[count] = Producer{}
-		state.appends[count] = StreamAppend{Producer: &state.producers[count], Records: state.records[count][:0]}
-		if err := state.appends[count].UnmarshalVTUnsafe(encoded); err != nil {
+		if err := state.decodeAppend(count, getFieldValue(field)); err != nil {
 			return nil, err
 		}
 		state.decoded[count] = &state.appends[count]
@@ -81,4 +81,32 @@ func (d *AppendDecoder) DecodeNext() ([]*StreamAppend, error) {
 		return nil, nil
 	}
 	return state.decoded[:count], nil
+}
+
+// decodeAppend decodes encoded into appends[index]. The generated code allocates every record, so the first one is
+// decoded apart from the fields before and after it. An append of one record then allocates nothing.
+func (s *decoderState) decodeAppend(index int, encoded []byte) error {
+	decoded, record := &s.appends[index], &s.firstRecords[index]
+	s.producers[index] = Producer{}
+	*decoded = StreamAppend{Producer: &s.producers[index], Records: s.records[index][:0]}
+	for rest := encoded; len(rest) > 0; {
+		number, wireType, length := protowire.ConsumeField(rest)
+		if length < 0 {
+			return protowire.ParseError(length)
+		}
+		if number == recordsFieldNumber && wireType == protowire.BytesType {
+			*record, decoded.Records = Record{}, append(decoded.Records, record)
+			return cmp.Or(decoded.UnmarshalVTUnsafe(encoded[:len(encoded)-len(rest)]),
+				record.UnmarshalVTUnsafe(getFieldValue(rest[:length])), decoded.UnmarshalVTUnsafe(rest[length:]))
+		}
+		rest = rest[length:]
+	}
+	return decoded.UnmarshalVTUnsafe(encoded)
+}
+
+// getFieldValue returns the contents of a well-formed field of protowire.BytesType.
+func getFieldValue(field []byte) []byte {
+	_, _, tagLength := protowire.ConsumeTag(field)
+	value, _ := protowire.ConsumeBytes(field[tagLength:])
+	return value
 }

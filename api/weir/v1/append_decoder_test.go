@@ -47,3 +47,11 @@ func FuzzAppendDecoder(f *testing.F) {
 		}
 	})
 }
+
+func TestAppendOfOneRecordIsDecodedWithoutAllocation(t *testing.T) {
+	encoded, err := (&StreamAppend{RequestId: 1, Records: []*Record{{Value: []byte("v")}}, Producer: &Producer{Id: 1}}).MarshalVT()
+	require.NoError(t, err)
+	state := new(decoderState)
+	require.Zero(t, testing.AllocsPerRun(10, func() { err = state.decodeAppend(0, encoded) }))
+	require.NoError(t, err)
+}
