@@ -1,8 +1,6 @@
 package node
 
 import (
-	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +9,6 @@ import (
 	"github.com/saltmarsh/weir/internal/raft"
 	"github.com/saltmarsh/weir/internal/replica"
 	"github.com/saltmarsh/weir/internal/sequencer"
-	"github.com/saltmarsh/weir/internal/wal"
 )
 
 // hostedReplica is the replica.Host of one replica and the apply.Listener of its log. The fields after leader
@@ -85,22 +82,6 @@ func (h *hostedReplica) WriteHardState(state raft.HardState) uint64 {
 func (h *hostedReplica) WriteSnapshot(checkpoint *replica.Checkpoint, keepSuffix bool) uint64 {
 	h.shard.batch.AddSnapshot(h.log, h.id, checkpoint.Index, replica.AppendCheckpoint(nil, checkpoint), keepSuffix)
 	return h.shard.trackWrite(h)
-}
-
-func (h *hostedReplica) LoadEntries(low, high uint64, maxBytes int) {
-	node := h.shard.node
-	node.background.Go(func() {
-		if node.loadSlots.Acquire(node.ctx, 1) != nil {
-			return
-		}
-		entries, err := node.wal.ReadEntries(h.log, low, high, int64(maxBytes))
-		if err != nil && !errors.Is(err, wal.ErrUnavailable) {
-			node.reportFailure(fmt.Errorf("read entries [%d, %d) of log=%d: %w", low, high, h.log, err))
-		}
-		// The slot also bounds the loaded entries that wait in the inbox.
-		h.post(func(r *replica.Replica) { r.OnEntriesLoaded(entries) })
-		h.shard.inbox.addTask(func() { node.loadSlots.Release(1) })
-	})
 }
 
 func (h *hostedReplica) ReleaseEntries(index uint64) { h.shard.node.wal.Release(h.log, index) }

@@ -52,6 +52,7 @@ type Node struct {
 	// hasDurableWrites means that the current group commit has a batch of a shard.
 	hasDurableWrites atomic.Bool
 	loadSlots        *semaphore.Weighted
+	deferrableLoads  deferrableLoads
 	readBudget       *semaphore.Weighted
 	damagedLogs      chan ids.LogID
 	// budgetPercent is below 100 while memory is short; see resizeBudgets.

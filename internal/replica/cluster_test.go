@@ -68,13 +68,14 @@ type testNode struct {
 	members []*testMember
 	isDown  bool
 
-	fsyncDelay     time.Duration
-	isDiskFull     bool
-	wallOffset     time.Duration
-	applyRate      int64
-	transferRate   int64
-	peakBacklog    flow.Amount
-	peakCacheBytes int64
+	fsyncDelay       time.Duration
+	isDiskFull       bool
+	isDeferringLoads bool
+	wallOffset       time.Duration
+	applyRate        int64
+	transferRate     int64
+	peakBacklog      flow.Amount
+	peakCacheBytes   int64
 }
 
 func createTestLimits() flow.Limits {

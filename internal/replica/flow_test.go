@@ -42,6 +42,26 @@ func TestStalledFollowerPausesAndRecovers(t *testing.T) {
 	require.Zero(t, c.eventCounts[EventElection]+c.eventCounts[EventLeaderTransfer])
 }
 
+func TestLoadsAreDeferredOnlyWhileNoQuorumNeedsTheFollower(t *testing.T) {
+	limits := createTestLimits()
+	limits.EntryCacheBytes = 4 * recordBytes
+	c := startCluster(t, limits, 1)
+	leader := c.findLeader(firstLog)
+	leader.node.isDeferringLoads = true
+	c.stopNode(3)
+	writer := c.startLoad(firstLog, 1, 50)
+	c.runFor(time.Second)
+	c.startNode(3)
+	c.runFor(time.Second)
+	require.Zero(t, leader.loadCount)
+	require.Positive(t, leader.replica.Status().Followers[1].LagBytes)
+
+	c.stopNode(2)
+	c.runFor(2 * time.Second)
+	require.Positive(t, leader.loadCount)
+	require.Zero(t, writer.countFailures(), "counts=%v", writer.counts)
+}
+
 func TestSlowLeaderTransfersBeforeClientsSeeBusy(t *testing.T) {
 	for name, degrade := range map[string]func(*testNode){
 		"apply stopped": func(node *testNode) { node.applyRate = 0 },

@@ -36,8 +36,11 @@ type Host interface {
 	// checkpoint.Index and, unless keepSuffix is true, the later ones too.
 	WriteSnapshot(checkpoint *Checkpoint, keepSuffix bool) uint64
 	// LoadEntries reads durable entries in [low, high) from the WAL: at least one, and about maxBytes. The
-	// host answers with exactly one OnEntriesLoaded. A replica has at most one load in flight.
-	LoadEntries(low, high uint64, maxBytes int)
+	// host answers with exactly one OnEntriesLoaded. A replica has at most one load in flight. isDeferrable
+	// means that it serves only a follower that no quorum needs.
+	LoadEntries(low, high uint64, maxBytes int, isDeferrable bool)
+	// ShouldDeferLoads reports whether another deferrable load would delay the node's commits.
+	ShouldDeferLoads() bool
 	// ReleaseEntries lets the WAL drop the entries up to and including index.
 	ReleaseEntries(index uint64)
 

@@ -4,12 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/raft"
 )
 
 const (
 	sequencerLoadBytes = 512 << 10
 	loadRetryDelay     = 20 * time.Millisecond
+	// deferredLoadDelay is the least time after which an idle replica tries a deferred load again.
+	deferredLoadDelay = 50 * time.Millisecond
 )
 
 // loadRequest asks for the entries in [low, high).
@@ -50,11 +53,32 @@ func (r *Replica) requestSequencerLoad(now time.Duration, low, high uint64) {
 }
 
 func (r *Replica) startLoad() {
-	if r.loads.requests.length > 0 && !r.loads.isInFlight {
-		r.loads.isInFlight = true
-		request := r.loads.requests.get(0)
-		r.host.LoadEntries(request.low, request.high, request.maxBytes)
+	if r.loads.requests.length == 0 || r.loads.isInFlight {
+		return
 	}
+	isDeferrable := r.canDeferLoad()
+	if isDeferrable && r.host.ShouldDeferLoads() {
+		r.scheduleTick(r.host.Now() + deferredLoadDelay + deferredLoadDelay/128*time.Duration(r.apply.checkpointJitter))
+		return
+	}
+	r.loads.isInFlight = true
+	request := r.loads.requests.get(0)
+	r.host.LoadEntries(request.low, request.high, request.maxBytes, isDeferrable)
+}
+
+// canDeferLoad reports whether the only request is for a follower that neither a commit nor a handover waits for.
+func (r *Replica) canDeferLoad() bool {
+	request, commit := r.loads.requests.get(0), r.core.CommitIndex()
+	if r.loads.requests.length > 1 || !request.isForCore || request.low > commit || !r.isLeader() || r.core.Transferee() != 0 {
+		return false
+	}
+	configuration, _ := r.core.Configuration()
+	followers := r.getFollowers()
+	return configuration.HasQuorum(func(id ids.ReplicaID) bool {
+		return id == r.id || slices.ContainsFunc(followers, func(f raft.FollowerStatus) bool {
+			return f.ID == id && f.Reachable && f.State == raft.FollowerReplicating && f.Match >= commit
+		})
+	})
 }
 
 // OnEntriesLoaded answers Host.LoadEntries. entries is empty if the WAL no longer has the first one. The

@@ -169,7 +169,9 @@ func (m *testMember) ReleaseEntries(index uint64) {
 	m.entries = m.entries[m.findPosition(index+1):]
 }
 
-func (m *testMember) LoadEntries(low, high uint64, maxBytes int) {
+func (m *testMember) ShouldDeferLoads() bool { return m.node.isDeferringLoads }
+
+func (m *testMember) LoadEntries(low, high uint64, maxBytes int, _ bool) {
 	m.loadCount++
 	entries := m.entries[m.findPosition(low):m.findPosition(min(high, low+1+uint64(maxBytes/recordBytes)))]
 	entries = slices.Clone(entries)

@@ -67,3 +67,20 @@ func TestInterleavedLogsAreReadThroughThePageCache(t *testing.T) {
 	fileSystem.isCacheStale.Store(true)
 	checkEntries()
 }
+
+func TestReadEndsEarlyWithAtLeastOneEntry(t *testing.T) {
+	const entryCount = 5
+	w, _ := openWAL(t, Options{FS: vfs.NewMemFS(), Directory: testDirectory})
+	for index := uint64(1); index <= entryCount; index++ {
+		batch := NewBatch()
+		batch.AddEntries(1, testReplica, makeEntries(index, 1, 100))
+		batch.AddEntries(2, testReplica, makeEntries(index, 1, 2*maxGapBytes))
+		require.NoError(t, w.Write(batch))
+	}
+	for expectedCount := 1; expectedCount <= entryCount; expectedCount++ {
+		callCount := 0
+		entries, err := w.ReadEntriesUntil(1, 1, entryCount+1, 1<<20, func() bool { callCount++; return callCount == expectedCount })
+		require.NoError(t, err)
+		require.Equal(t, makeEntries(1, expectedCount, 100), entries)
+	}
+}

@@ -36,6 +36,11 @@ type extent struct {
 // their Data totals at most maxBytes. The caller owns the result. It blocks on disk. The error matches
 // ErrUnavailable if entry lo is not in the WAL, and ErrCorrupt if a checksum fails, which is also fatal.
 func (w *WAL) ReadEntries(log ids.LogID, lo, hi uint64, maxBytes int64) ([]raft.Entry, error) {
+	return w.ReadEntriesUntil(log, lo, hi, maxBytes, func() bool { return false })
+}
+
+// ReadEntriesUntil is ReadEntries, but ends the prefix once shouldStop, which it calls between two reads, returns true.
+func (w *WAL) ReadEntriesUntil(log ids.LogID, lo, hi uint64, maxBytes int64, shouldStop func() bool) ([]raft.Entry, error) {
 	if isClosed(w.stop) {
 		return nil, ErrClosed
 	}
@@ -46,8 +51,12 @@ func (w *WAL) ReadEntries(log ids.LogID, lo, hi uint64, maxBytes int64) ([]raft.
 	entries := make([]raft.Entry, entryCount)
 	var err error
 	for _, e := range extents {
-		if err == nil {
-			err = e.readEntries(log, entries[e.spans[0].first-lo:])
+		if index := e.spans[0].first - lo; err == nil && index < uint64(len(entries)) {
+			if index > 0 && shouldStop() {
+				entries = entries[:index]
+			} else {
+				err = e.readEntries(log, entries[index:])
+			}
 		}
 		e.segment.readerCount.Add(-1)
 	}

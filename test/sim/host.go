@@ -175,7 +175,9 @@ func (h *host) WriteSnapshot(pointer *replica.Checkpoint, keepSuffix bool) uint6
 	return h.node.submitWrite(walWrite{host: h, update: func(d *disk) { d.writeSnapshot(checkpoint, keepSuffix) }})
 }
 
-func (h *host) LoadEntries(low, high uint64, maxBytes int) {
+func (h *host) ShouldDeferLoads() bool { return h.node.extraFsyncDelay > 0 }
+
+func (h *host) LoadEntries(low, high uint64, maxBytes int, _ bool) {
 	if h.isLoading || low >= high {
 		h.failf("host contract: replica=%v loads [%d, %d) with isLoading=%t", h.member.id, low, high, h.isLoading)
 	}
