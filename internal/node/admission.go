@@ -59,6 +59,9 @@ func (g *admissionGate) setBudgetPercent(percent int64) {
 	g.gate.SetBudgetPercent(percent)
 }
 
+// IsOverloaded reports whether the node has recently refused appends because commits were queueing.
+func (n *Node) IsOverloaded() bool { return n.gate.isOverloaded(n.now()) }
+
 func (g *admissionGate) getLimitBytes() int64 {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

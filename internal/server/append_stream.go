@@ -27,6 +27,9 @@ const (
 	maxPendingAppends = 1 << 16
 	// maxResultBatch keeps a response of error results far below a client's message size limit.
 	maxResultBatch = 4096
+	// coalescingDelay spaces the reads and the responses of a stream while the node sheds its appends. System calls
+	// and wake-ups are most of the cost of a refusal, and admitted appends then wait far longer for their commit.
+	coalescingDelay = 5 * time.Millisecond
 )
 
 var (
@@ -215,7 +218,20 @@ func (a *appendStream) sendQueuedResults() error {
 		}
 		a.pendingAppends.Release(int64(len(batch)))
 	}
+	if a.isShedding(results) {
+		a.connection.coalesceReads()
+		time.Sleep(coalescingDelay)
+	}
 	return nil
+}
+
+// isShedding reports whether results has a failure while the node is overloaded.
+func (a *appendStream) isShedding(results []node.AppendResult) bool {
+	if !slices.ContainsFunc(results, func(result node.AppendResult) bool { return result.Err != nil }) {
+		return false
+	}
+	localNode := a.service.localNode()
+	return localNode != nil && localNode.IsOverloaded()
 }
 
 // sendResults sends one response. Send has encoded the response when it returns, so its memory is reusable.

@@ -209,6 +209,13 @@ func (c *limitedConnection) releaseMessage(sizeBytes int) {
 	}
 }
 
+// coalesceReads lets requests accumulate in the socket for coalescingDelay, once. c may be nil.
+func (c *limitedConnection) coalesceReads() {
+	if c != nil {
+		c.reader.shouldCoalesce.Store(true)
+	}
+}
+
 func (c *limitedConnection) getHeldBytes() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -59,7 +59,8 @@ type fakeMember struct {
 	httpURL    string
 	isJoined   atomic.Bool
 	// isFrozen makes a call, once executed, elect node 3 and wait until its caller gives up.
-	isFrozen atomic.Bool
+	isFrozen     atomic.Bool
+	isOverloaded atomic.Bool
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -199,6 +200,8 @@ func (m *fakeMember) SubmitAppends(appends []node.Append, sink node.AppendSink) 
 	}
 	go sink.CompleteAppends(results)
 }
+
+func (m *fakeMember) IsOverloaded() bool { return m.isOverloaded.Load() }
 
 func (m *fakeMember) waitWhileFrozen(ctx context.Context) {
 	if m.isFrozen.Load() {

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
@@ -22,6 +24,9 @@ type socketReader struct {
 	buffer     *[]byte
 	unread     []byte
 	err        error
+	// shouldCoalesce requests one wait of coalescingDelay, after the next read that empties the socket.
+	shouldCoalesce atomic.Bool
+	isDrained      bool
 }
 
 func newSocketReader(socket syscall.RawConn, computeReadBytes func() int) *socketReader {
@@ -33,6 +38,9 @@ func newSocketReader(socket syscall.RawConn, computeReadBytes func() int) *socke
 // read also returns the number of bytes that this call took from the socket.
 func (r *socketReader) read(destination []byte) (count, receivedBytes int, err error) {
 	if len(r.unread) == 0 {
+		if r.isDrained && r.shouldCoalesce.Swap(false) {
+			time.Sleep(coalescingDelay)
+		}
 		if err := r.socket.Read(r.onReadable); err != nil {
 			return 0, 0, err
 		}
@@ -40,6 +48,7 @@ func (r *socketReader) read(destination []byte) (count, receivedBytes int, err e
 			return 0, 0, r.err
 		}
 		receivedBytes = len(r.unread)
+		r.isDrained = receivedBytes < readBufferBytes
 	}
 	count = copy(destination, r.unread)
 	if r.unread = r.unread[count:]; len(r.unread) == 0 {

@@ -11,6 +11,8 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 // exchangeAppends sends one request, closes the sending side and returns the results by request ID.
@@ -55,6 +57,27 @@ func TestAppendStreamRedirectsAndProtectsTheCatalog(t *testing.T) {
 	require.Equal(t, weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, results[1].Error.GetCode())
 	require.Equal(t, f.state.Node(1).Address, results[1].Error.GetLeaderAddress())
 	require.Equal(t, weirv1.ErrorCode_ERROR_CODE_INVALID, results[2].Error.GetCode())
+}
+
+func TestOverloadedNodeAnswersRefusalsInFewResponses(t *testing.T) {
+	const appendCount = 200
+	f := newFixture(t)
+	f.interceptAppend = func(node.Append) error { return newBusyError("the node is overloaded") }
+	f.members[1].isOverloaded.Store(true)
+	stream, err := f.members[1].client.AppendStream(t.Context())
+	require.NoError(t, err)
+	startTime := time.Now()
+	for requestID := range uint64(appendCount) {
+		require.NoError(t, stream.Send(&weirv1.AppendStreamRequest{Appends: []*weirv1.StreamAppend{{RequestId: requestID, LogId: uint64(testLogID)}}}))
+		pace.Sleep(100 * time.Microsecond)
+	}
+	responseCount := 0
+	for resultCount := 0; resultCount < appendCount; {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		resultCount, responseCount = resultCount+len(response.Results), responseCount+min(len(response.Results), 1)
+	}
+	require.LessOrEqual(t, responseCount, 1+int(time.Since(startTime)/coalescingDelay))
 }
 
 func TestAppendStreamSendsHeartbeatsBeforeTheNodeJoins(t *testing.T) {
