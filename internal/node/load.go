@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxDeferrableLoads leaves most of maxConcurrentLoads to the loads that a commit waits for.
+	// maxDeferrableLoads also bounds the queue for loadSlots ahead of a load that a commit waits for.
 	maxDeferrableLoads = 4
 	// Above contendedFsyncDelay, deferrable loads run one at a time and end after loadSliceDuration. A pause of
 	// loadPauseFactor times the load's duration follows, up to maxLoadPause. They never stop, because the disk may be
