@@ -3,6 +3,7 @@ package fault
 import (
 	"cmp"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/saltmarsh/weir/client"
@@ -96,6 +97,13 @@ func runOneLogSlow(r *Run) {
 	r.RequireNoElection(countElections)
 }
 
+// getProcessCPUTime returns the CPU time of the generator, without that of the nodes.
+func getProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 // offerLoad offers rate for duration from clients that neither retry nor shed, beside retryingRate from one that
 // retries. It returns the goodput after the first third, and the loads of the former.
 func offerLoad(r *Run, rate, retryingRate int, duration time.Duration) (goodput float64, loads []*Load) {
@@ -109,13 +117,15 @@ func offerLoad(r *Run, rate, retryingRate int, duration time.Duration) (goodput 
 		loads = append(loads, r.StartLoad(LoadOptions{Logs: r.Logs, Rate: rate / len(clients), Client: sender, IsUnordered: true}))
 	}
 	retryingLoad := r.StartLoad(LoadOptions{Logs: r.Logs, Rate: retryingRate})
-	startTime := r.Now()
+	startTime, startCPUTime := r.Now(), getProcessCPUTime()
 	r.Sleep(duration)
+	generatorCores := float64(getProcessCPUTime()-startCPUTime) / float64(duration)
 	r.StopLoads()
 	steadyTime := startTime + duration/3
 	goodput = MeasureGoodput(steadyTime, startTime+duration, append(loads, retryingLoad)...)
 	statistics := Summarize(Window{}, loads...)
-	r.Note(fmt.Sprintf("offered %d/s", rate), "goodput %.0f/s; %s; %s", goodput, statistics.FormatOutcomes(), statistics.FormatLatency())
+	r.Note(fmt.Sprintf("offered %d/s", rate), "goodput %.0f/s; %s; %s; generator %.1f cores",
+		goodput, statistics.FormatOutcomes(), statistics.FormatLatency(), generatorCores)
 	if statistics.Busy > 0 {
 		r.Note("after the first third", "%s", Summarize(Window{From: steadyTime}, loads...).FormatLatency())
 	}
@@ -136,22 +146,28 @@ func runOverload(r *Run) {
 		// A slow disk lowers the peak to a rate that a test can triple.
 		r.SetFaults(NewDiskLimit(3_000_000), r.Cluster.Nodes...)
 	}
-	peak := 0.0
+	shortPeak := 0.0
 	for rate := cmp.Or(r.Rate, Select(r, 1000, 80_000)); ; rate = rate * 3 / 2 {
 		goodput, _ := offerLoad(r, rate, 0, Select(r, 1500*time.Millisecond, 6*time.Second))
 		r.WaitUntilCaughtUp(r.getRecoveryTimeout(), r.Cluster.Nodes...)
-		if peak = max(peak, goodput); goodput < 0.9*float64(rate) {
+		if shortPeak = max(shortPeak, goodput); goodput < 0.9*float64(rate) {
 			break
 		}
 	}
+	// A short step ends before the write buffer is full and checkpoints begin, so the peak is measured again
+	// for as long as the overload lasts.
+	duration := r.SelectDuration(4*time.Second, 15*time.Second)
+	peak, _ := offerLoad(r, max(int(shortPeak), 1), 0, duration)
+	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), r.Cluster.Nodes...)
 	countElections, countTransfers := r.TrackCounter(MetricElections), r.TrackCounter(MetricTransfers)
 	countBusy, countTimeouts := r.TrackCounter("weir_appends_busy_total"), r.TrackCounter("weir_appends_timed_out_total")
-	goodput, loads := offerLoad(r, max(int(3*peak), Select(r, 4500, 0)), int(peak/10), r.SelectDuration(4*time.Second, 15*time.Second))
+	goodput, loads := offerLoad(r, max(int(3*shortPeak), Select(r, 4500, 0)), int(shortPeak/10), duration)
 	statistics := Summarize(Window{}, loads...)
 	answeredCount := int64(statistics.Acknowledged+statistics.Late) + countBusy() + countTimeouts()
 	r.Target(statistics.Shed == 0 && answeredCount*10 >= int64(statistics.Offered)*9, "the servers answer >= 90% of the offered load", "%d of %d; max send lag %v",
 		answeredCount, statistics.Offered, statistics.MaxSendLag.Round(time.Millisecond))
-	r.Target(goodput >= 0.9*peak, "goodput >= 90% of the peak", "%.0f/s = %.0f%% of %.0f/s", goodput, 100*goodput/peak, peak)
+	r.Target(goodput >= 0.9*peak, "goodput >= 90% of the peak", "%.0f/s = %.0f%% of %.0f/s, and %.0f%% of the best short step",
+		goodput, 100*goodput/peak, peak, 100*goodput/shortPeak)
 	r.Target(statistics.Late == 0, "acknowledged appends meet their deadline", "%d late", statistics.Late)
 	r.expectBusy(statistics)
 	r.Note("leader changes", "%d elections, %d transfers", countElections(), countTransfers())
