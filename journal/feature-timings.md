@@ -59,7 +59,7 @@ The catch-up rate over HTTP excludes the reader's decoding of the records' JSON.
 | The same, 100 bytes | 270, 259, 14 and 102 | Missed: at most 420 |
 | A million lines in <= 5 s | 1.07 s | Met |
 
-The old HTTP rates included decoding the JSON, so they do not compare with the new ones.
+`bulk-reads.md` has later figures for catch-up reads. The old HTTP rates included decoding the JSON, so they do not compare with the new ones.
 
 ## What was fixed
 

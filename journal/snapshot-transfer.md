@@ -74,7 +74,7 @@ the page cache at the same time.
 
 Now the same disk reads and writes every byte, 1,500 MB/s together at 80% utilisation. The source has one read of 512 KiB in
 flight, which waits behind the receiver's writes. Larger or concurrent reads are the next step, and after that a second
-stream, because one loopback socket carried about 1 GB/s. Separate disks were not measured.
+stream, because one loopback socket carried about 1 GB/s. Separate disks were not measured. `bulk-reads.md` continues this.
 
 Under 40,000 appends/s, the transfer ran at 470 MB/s with a p99 of 8.6 ms before the ceiling was removed, and at 573 MB/s
 with 11.1 ms after.
