@@ -53,4 +53,3 @@ func (b *resultBatch) decode(response []byte) error {
 		return (*b)[len(*b)-1].UnmarshalVT(item)
 	})
 }
-
