@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// executableBytes is resident without counting toward the runtime's limit.
-	executableBytes = 32 << 20
+	// reservedBytes is for the executable, which does not count toward the runtime's limit, and for a burst's
+	// allocations during one collection.
+	reservedBytes = 48 << 20
 	// The runtime's limit is soft, so it gets only runtimeLimitPercent of the rest. The heap goal stays within
 	// goalLimitPercent of that limit while it can, because near its limit the runtime keeps returning pages.
 	runtimeLimitPercent, goalLimitPercent = 80, 83
@@ -24,7 +25,7 @@ const (
 // Configure keeps the process within limitBytes. The runtime's own GOMEMLIMIT, GOGC and GODEBUG=disablethp=1 take
 // precedence. A process calls it once, before its heap has grown.
 func Configure(limitBytes int64) *Usage {
-	runtimeLimitBytes := max(limitBytes-executableBytes, limitBytes/2) / 100 * runtimeLimitPercent
+	runtimeLimitBytes := max(limitBytes-reservedBytes, limitBytes/2) / 100 * runtimeLimitPercent
 	p := pacer{goalLimitBytes: runtimeLimitBytes / 100 * goalLimitPercent}
 	pages := adviseHugePages(p.goalLimitBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {

@@ -21,7 +21,9 @@ const (
 	maxExcessDivisor, minShareBytes = 8, 2 << 10
 	// A connection with a lease pauses only when the excess is 1/leaseExcessDivisor of the budget.
 	leaseExcessDivisor = 2
-	pausePollInterval  = 5 * time.Millisecond
+	// One read takes at most 1/socketReadDivisor of the budget, because a paused connection keeps its buffer.
+	socketReadDivisor = 2048
+	pausePollInterval = 5 * time.Millisecond
 	// evictionDelay is how long the budget stays exceeded before the connections that hold most are closed.
 	evictionDelay = time.Second
 	// minChargedReadBytes exempts reads that hold only HTTP/2 control frames, which no message accounts for.
@@ -196,7 +198,7 @@ func (c *limitedConnection) computeReadBytes() int {
 	if c.limiter.isExhausted() && !c.hasLease.Load() {
 		return minShareBytes
 	}
-	return readBufferBytes
+	return int(min(max(c.limiter.limitBytes/socketReadDivisor, minShareBytes), readBufferBytes))
 }
 
 // releaseMessage reports that a call has finished with a message of sizeBytes. c may be nil. It releases more than

@@ -36,6 +36,8 @@ const (
 	connectionWindowBytes = 16 << 20
 	// A connection holds a write buffer while it waits for a core, so thousands can do so at once.
 	writeBufferBytes = 32 << 10
+	// writeBufferDivisor shrinks it in proportion to Config.BufferBytes below the default memory limit.
+	writeBufferDivisor = 32 << 20 / writeBufferBytes
 	// streamWorkerCount goroutines keep their grown stacks between calls. Any further call gets a new goroutine.
 	streamWorkerCount = 256
 	// maxConnectionStreams exceeds maxTailStreams, so that readers cannot block the other calls of a client.
@@ -119,7 +121,7 @@ func New(config Config) *Server {
 		grpc.ReadBufferSize(0), // limitedConnection has the buffer.
 		grpc.NumStreamWorkers(streamWorkerCount),
 		experimental.BufferPool(weirv1.BufferPool),
-		grpc.WriteBufferSize(writeBufferBytes),
+		grpc.WriteBufferSize(int(min(config.BufferBytes/writeBufferDivisor, writeBufferBytes))),
 		grpc.MaxConcurrentStreams(maxConnectionStreams),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 20 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
