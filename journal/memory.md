@@ -19,7 +19,8 @@ and 40 MiB of received requests. And above the receive budget each connection co
 - A busy connection costs about 100 KiB in stacks and gRPC buffers, so those buffers and the number of connections
   shrink with the limit, and 48 MiB instead of 32 stay outside the runtime's limit. Before that, the full size of the scenario
   `memory-limit` reached 261 and 271 of 256 MiB. Huge pages were the wrong suspect: without them it reached 281.
-  It then reached 249, so the margin is thin with a small limit and all the connections that it allows.
+  It then reached 249 and 276, so **the limit can still be exceeded** there. The cause is not confirmed. A connection that is
+  closed for holding too much returns its budget before its memory is free, and the clients reconnect at once.
 
 ## Results
 
