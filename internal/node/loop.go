@@ -7,8 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/pace"
 	"github.com/saltmarsh/weir/internal/replica"
 	"github.com/saltmarsh/weir/internal/transport"
+	"github.com/saltmarsh/weir/internal/zvariant"
 )
 
 // Work is estimated in units of one small input, which takes one to two microseconds.
@@ -58,6 +60,7 @@ type eventLoop struct {
 	timerDeadline time.Duration
 	// flushDeadline is when the messages that wait in the first output must leave.
 	flushDeadline time.Duration
+	heldDeadline  time.Duration
 	// now, wallClock and health are read once per iteration.
 	now       time.Duration
 	wallClock int64
@@ -75,7 +78,7 @@ type output struct {
 func newEventLoop(node *Node, shardCount int) *eventLoop {
 	l := &eventLoop{
 		node: node, handovers: make(chan struct{}, 1), stopped: make(chan struct{}),
-		timer: time.NewTimer(replica.NoDeadline), timerDeadline: replica.NoDeadline, flushDeadline: replica.NoDeadline,
+		timer: time.NewTimer(replica.NoDeadline), timerDeadline: replica.NoDeadline, flushDeadline: replica.NoDeadline, heldDeadline: replica.NoDeadline,
 	}
 	for range shardCount {
 		l.outputs = append(l.outputs, &output{outbox: node.transport.NewOutbox()})
@@ -96,7 +99,13 @@ func (l *eventLoop) run() {
 		case <-l.stopped:
 			return
 		}
-		for l.iterate() {
+		for {
+			if tick := zvariant.Current.Load().Tick; tick > 0 {
+				pace.Sleep(l.now + tick*time.Microsecond - l.node.now())
+			}
+			if !l.iterate() {
+				break
+			}
 		}
 	}
 }
@@ -135,7 +144,7 @@ func (l *eventLoop) runInline() {
 // iterateInline runs a few iterations as the owner, and leaves the rest to the loop's goroutine.
 func (l *eventLoop) iterateInline() {
 	defer crashOnPanic()
-	for count := 0; count < maxInlineIterations && l.pendingWork.Load() <= maxInlineWork; count++ {
+	for count := 0; count < maxInlineIterations && zvariant.Current.Load().Tick == 0 && l.pendingWork.Load() <= maxInlineWork; count++ {
 		if !l.iterate() {
 			return
 		}
@@ -168,7 +177,7 @@ func (l *eventLoop) iterate() bool {
 	}
 	l.progress.endIteration()
 
-	deadline, isStopped, isWriting := roundDeadline(l.flushDeadline), true, false
+	deadline, isStopped, isWriting := min(roundDeadline(l.flushDeadline), l.heldDeadline), true, false
 	for _, s := range shards {
 		deadline, isStopped = min(deadline, s.timers.nextDeadline()), isStopped && s.isStopped
 		isWriting = isWriting || s.isWriting()
@@ -229,8 +238,8 @@ func (l *eventLoop) runInSequence(shards []*shard) {
 	} else {
 		l.flushDeadline = l.now
 	}
-	if l.flushDeadline <= l.now {
-		l.flushMessages()
+	if l.flushDeadline <= l.now || l.heldDeadline <= l.now {
+		l.heldDeadline, l.flushDeadline = out.outbox.FlushDue(l.now), replica.NoDeadline
 	}
 	for _, s := range shards {
 		s.submitWrites()
@@ -240,7 +249,7 @@ func (l *eventLoop) runInSequence(shards []*shard) {
 
 func (l *eventLoop) flushMessages() {
 	l.outputs[0].outbox.Flush()
-	l.flushDeadline = replica.NoDeadline
+	l.flushDeadline, l.heldDeadline = replica.NoDeadline, replica.NoDeadline
 }
 
 // stop closes the inboxes and waits until every request has its answer.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"slices"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -15,7 +16,10 @@ const (
 )
 
 // segmentCounts counts TCP data segments. sent includes retransmitted.
-type segmentCounts struct{ sent, retransmitted uint32 }
+type segmentCounts struct {
+	sent, retransmitted     uint32
+	roundTrip, minRoundTrip time.Duration
+}
 
 // peerLoss holds decaying sums of the segments sent to one peer.
 type peerLoss struct {
@@ -53,6 +57,9 @@ func (m *LossMeter) MeasureLoss(t *Transport) int {
 			if c != nil && c.rawSocket != nil {
 				if counts, found := readSegmentCounts(c.rawSocket); found {
 					loss.addSample(Lane(lane), c, counts)
+					if Lane(lane) == LaneControl {
+						p.roundTrip.Store(int64(min(counts.roundTrip, 8*counts.minRoundTrip)))
+					}
 				}
 			}
 		}
