@@ -7,10 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/pace"
 	"github.com/saltmarsh/weir/internal/replica"
 	"github.com/saltmarsh/weir/internal/transport"
-	"github.com/saltmarsh/weir/internal/zvariant"
 )
 
 // Work is estimated in units of one small input, which takes one to two microseconds.
@@ -60,7 +58,6 @@ type eventLoop struct {
 	timerDeadline time.Duration
 	// flushDeadline is when the messages that wait in the first output must leave.
 	flushDeadline time.Duration
-	heldDeadline  time.Duration
 	// now, wallClock and health are read once per iteration.
 	now       time.Duration
 	wallClock int64
@@ -78,7 +75,7 @@ type output struct {
 func newEventLoop(node *Node, shardCount int) *eventLoop {
 	l := &eventLoop{
 		node: node, handovers: make(chan struct{}, 1), stopped: make(chan struct{}),
-		timer: time.NewTimer(replica.NoDeadline), timerDeadline: replica.NoDeadline, flushDeadline: replica.NoDeadline, heldDeadline: replica.NoDeadline,
+		timer: time.NewTimer(replica.NoDeadline), timerDeadline: replica.NoDeadline, flushDeadline: replica.NoDeadline,
 	}
 	for range shardCount {
 		l.outputs = append(l.outputs, &output{outbox: node.transport.NewOutbox()})
@@ -99,13 +96,7 @@ func (l *eventLoop) run() {
 		case <-l.stopped:
 			return
 		}
-		for {
-			if tick := zvariant.Current.Load().Tick; tick > 0 {
-				pace.Sleep(l.now + tick*time.Microsecond - l.node.now())
-			}
-			if !l.iterate() {
-				break
-			}
+		for l.iterate() {
 		}
 	}
 }
@@ -144,7 +135,7 @@ func (l *eventLoop) runInline() {
 // iterateInline runs a few iterations as the owner, and leaves the rest to the loop's goroutine.
 func (l *eventLoop) iterateInline() {
 	defer crashOnPanic()
-	for count := 0; count < maxInlineIterations && zvariant.Current.Load().Tick == 0 && l.pendingWork.Load() <= maxInlineWork; count++ {
+	for count := 0; count < maxInlineIterations && l.pendingWork.Load() <= maxInlineWork; count++ {
 		if !l.iterate() {
 			return
 		}
@@ -177,7 +168,7 @@ func (l *eventLoop) iterate() bool {
 	}
 	l.progress.endIteration()
 
-	deadline, isStopped, isWriting := min(roundDeadline(l.flushDeadline), l.heldDeadline), true, false
+	deadline, isStopped, isWriting := roundDeadline(l.flushDeadline), true, false
 	for _, s := range shards {
 		deadline, isStopped = min(deadline, s.timers.nextDeadline()), isStopped && s.isStopped
 		isWriting = isWriting || s.isWriting()
@@ -238,8 +229,8 @@ func (l *eventLoop) runInSequence(shards []*shard) {
 	} else {
 		l.flushDeadline = l.now
 	}
-	if l.flushDeadline <= l.now || l.heldDeadline <= l.now {
-		l.heldDeadline, l.flushDeadline = out.outbox.FlushDue(l.now), replica.NoDeadline
+	if l.flushDeadline <= l.now {
+		l.flushMessages()
 	}
 	for _, s := range shards {
 		s.submitWrites()
@@ -249,7 +240,7 @@ func (l *eventLoop) runInSequence(shards []*shard) {
 
 func (l *eventLoop) flushMessages() {
 	l.outputs[0].outbox.Flush()
-	l.flushDeadline, l.heldDeadline = replica.NoDeadline, replica.NoDeadline
+	l.flushDeadline = replica.NoDeadline
 }
 
 // stop closes the inboxes and waits until every request has its answer.

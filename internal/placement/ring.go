@@ -2,16 +2,14 @@ package placement
 
 import (
 	"cmp"
-	"os"
 	"slices"
-	"strconv"
 
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-var (
+const (
 	// copysetSpan is the greatest ring distance at which two nodes become peers.
-	copysetSpan = func() int { v, _ := strconv.Atoi(os.Getenv("ZSPAN")); return cmp.Or(v, 8) }()
+	copysetSpan = 8
 	// targetPeerCount is the number of peers from which a node accepts only new peers that have few others.
 	targetPeerCount = 2 * copysetSpan
 	// maxPeerCount is exceeded only for zone diversity, or if a log has no other choice.

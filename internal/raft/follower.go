@@ -21,9 +21,7 @@ type followingState struct {
 	// acknowledged is the index in the newest response, and epoch that of the newest accepted append.
 	acknowledged, epoch uint64
 	owesResponse        bool
-	// isSpare is true if the newest append had FlagDeferrable.
-	isSpare   bool
-	rejection rejection
+	rejection           rejection
 
 	// queryDeadline is the time of the next leader query, and queryExpiry the time to give up.
 	queryDeadline, extendedDeadline, queryExpiry time.Duration
@@ -118,7 +116,7 @@ func (r *Raft) handleLeaderMessage(m *Message) {
 
 func (r *Raft) handleAppend(m *Message) {
 	f := &r.following
-	f.useReserve, f.isSpare = m.Flags.Has(FlagUseReserve), m.Flags.Has(FlagDeferrable)
+	f.useReserve = m.Flags.Has(FlagUseReserve)
 	// An earlier leader's target may be higher than anything that the remaining replicas have applied.
 	if m.RecoveryIndex > 0 {
 		r.recovery = Recovery{m.RecoveryIndex, m.Flags.Has(FlagUrgent)}
@@ -216,7 +214,6 @@ func (r *Raft) flushFollower() {
 	credit, status := r.computeCredit(index), r.host.LocalStatus()
 	m := r.newMessage(MessageAppendResponse, f.leader)
 	m.Index, m.LogTerm, m.Sequence, m.Credit, m.Status = index, r.log.termAt(index), f.epoch, credit, status
-	m.Flags = flagIf(f.isSpare, FlagDeferrable)
 	if f.rejection.pending {
 		m.Flags, m.Sequence, m.HintIndex, m.HintTerm = FlagReject, f.rejection.epoch, f.rejection.hintIndex, f.rejection.hintTerm
 	}

@@ -69,8 +69,6 @@ const (
 	FlagUrgent
 	// FlagRepeated marks a vote request that follows an earlier one of its term.
 	FlagRepeated
-	// FlagDeferrable marks a message that no commit is expected to wait for. It may wait for a later one to share its packet.
-	FlagDeferrable
 )
 
 // Has reports whether flag is set.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/zvariant"
 )
 
 const (
@@ -41,9 +40,6 @@ type progress struct {
 	readRound      uint64
 	recovery       Recovery
 	pauseCount     uint32
-
-	// isSpare is true if the last commit did not need this follower.
-	isSpare bool
 
 	suspected, unresponsive         bool
 	probeDeadline, extendedDeadline time.Duration
@@ -163,7 +159,7 @@ func (r *Raft) sendAppend(p *progress, previousIndex uint64, entries []Entry) {
 	m.Index, m.LogTerm, m.Entries = previousIndex, r.log.termAt(previousIndex), entries
 	m.Sequence, m.RecoveryIndex = p.epoch, p.recovery.TargetIndex
 	m.Flags = flagIf(r.leading.unanimous, FlagUnanimous) | flagIf(!r.HasCommittedInTerm(), FlagUseReserve) |
-		flagIf(p.recovery.Urgent, FlagUrgent) | flagIf(p.isSpare && len(entries) > 0 && zvariant.Current.Load().Spare != 0, FlagDeferrable)
+		flagIf(p.recovery.Urgent, FlagUrgent)
 	p.sentCommit, p.noticeDeadline, p.probeDue = r.commit, never, false
 	r.host.Send(m)
 	m.Entries = nil

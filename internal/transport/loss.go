@@ -2,7 +2,6 @@ package transport
 
 import (
 	"slices"
-	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -16,10 +15,7 @@ const (
 )
 
 // segmentCounts counts TCP data segments. sent includes retransmitted.
-type segmentCounts struct {
-	sent, retransmitted     uint32
-	roundTrip, minRoundTrip time.Duration
-}
+type segmentCounts struct{ sent, retransmitted uint32 }
 
 // peerLoss holds decaying sums of the segments sent to one peer.
 type peerLoss struct {
@@ -57,9 +53,6 @@ func (m *LossMeter) MeasureLoss(t *Transport) int {
 			if c != nil && c.rawSocket != nil {
 				if counts, found := readSegmentCounts(c.rawSocket); found {
 					loss.addSample(Lane(lane), c, counts)
-					if Lane(lane) == LaneControl {
-						p.roundTrip.Store(int64(min(counts.roundTrip, 8*counts.minRoundTrip)))
-					}
 				}
 			}
 		}

@@ -2,15 +2,9 @@ package transport
 
 import (
 	"encoding/binary"
-	"fmt"
-	"math"
-	"os"
-	"sync/atomic"
-	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/raft"
-	"github.com/saltmarsh/weir/internal/zvariant"
 )
 
 const (
@@ -36,11 +30,8 @@ type destination struct {
 // openFrame is a frameMessages that is being filled. Its buffer is empty when it holds no message.
 type openFrame struct {
 	destination
-	buffer           []byte
-	dirty            bool
-	isUrgent         bool
-	types            int
-	openedAt, sentAt time.Duration
+	buffer []byte
+	dirty  bool
 }
 
 // NewOutbox returns an Outbox for use by one goroutine.
@@ -67,12 +58,6 @@ func (o *Outbox) Send(message *raft.Message) {
 	if len(frame.buffer) == 0 {
 		frame.buffer = binary.LittleEndian.AppendUint64(appendFrameHeader(frame.buffer, frameMessages), 0)
 	}
-	frame.isUrgent = frame.isUrgent || !message.Flags.Has(raft.FlagDeferrable)
-	if message.Type <= raft.MessageCommit {
-		frame.types |= 1 << (message.Type - 1)
-	} else {
-		frame.types |= 7
-	}
 	frame.buffer = raft.AppendMessage(frame.buffer, message)
 	if len(frame.buffer) >= targetFrameBytes {
 		o.queueFrame(frame)
@@ -90,51 +75,6 @@ func (o *Outbox) Flush() {
 	o.dirty, o.hasControl = o.dirty[:0], false
 }
 
-var zCounts [2][8]atomic.Int64
-
-func init() {
-	if name := os.Getenv("ZCOUNT"); name != "" {
-		go func() {
-			for {
-				time.Sleep(time.Until(time.Now().Truncate(4 * time.Second).Add(4 * time.Second)))
-				s := fmt.Sprint(time.Now().Unix(), " ", zCounts[0][0].Load())
-				for i := range 8 {
-					s += fmt.Sprint(" ", zCounts[1][i].Load())
-				}
-				fmt.Fprintln(os.Stderr, "ZCOUNT", s)
-			}
-		}()
-	}
-}
-
-// FlushDue queues the frames that are due, and returns when the next is.
-func (o *Outbox) FlushDue(now time.Duration) time.Duration {
-	v := zvariant.Current.Load()
-	deadline, held := time.Duration(math.MaxInt64), o.dirty[:0]
-	for _, frame := range o.dirty {
-		if p := o.transport.findPeer(frame.node); p != nil && frame.lane == LaneReplication && len(frame.buffer) > 0 && len(frame.buffer) < 32<<10 {
-			roundTrip := time.Duration(p.roundTrip.Load())
-			if frame.openedAt == 0 {
-				frame.openedAt = now
-			}
-			due := frame.sentAt + min(roundTrip*v.Pace/100, v.PaceMax*time.Microsecond)
-			if !frame.isUrgent {
-				due = max(due, frame.openedAt+min(roundTrip*v.Lazy/100, v.LazyMax*time.Microsecond))
-			}
-			if due > now+500*time.Microsecond {
-				deadline, held = min(deadline, due), append(held, frame)
-				continue
-			}
-		}
-		frame.dirty, frame.sentAt = false, now
-		if len(frame.buffer) > 0 {
-			o.queueFrame(frame)
-		}
-	}
-	o.dirty, o.hasControl = held, false
-	return deadline
-}
-
 // CanWait reports whether the outbox has messages, none of which is for LaneControl.
 func (o *Outbox) CanWait() bool { return len(o.dirty) > 0 && !o.hasControl }
 
@@ -145,14 +85,9 @@ func (o *Outbox) queueFrame(frame *openFrame) {
 		binary.LittleEndian.PutUint64(frame.buffer[frameHeaderBytes:], t.config.DurablePosition())
 		sealFrame(frame.buffer)
 		p.links[frame.lane].enqueue(frame.buffer)
-		if frame.lane == LaneReplication {
-			p.hasSentMessages.Store(true)
-			zCounts[1][frame.types].Add(1)
-		}
 	} else {
 		t.droppedFrames.Add(1) // If the node becomes a peer, its first connection reports a link reset.
 	}
-	frame.isUrgent, frame.openedAt, frame.types = false, 0, 0
 	// A node has one buffer per shard, peer and lane, so those that a large message enlarged are released.
 	if frame.buffer = frame.buffer[:0]; cap(frame.buffer) > 2*targetFrameBytes {
 		frame.buffer = nil

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/zvariant"
 )
 
 // peer is the state of the connections with one other node.
@@ -21,15 +20,13 @@ type peer struct {
 	configuredAddress, advertisedAddress atomic.Pointer[string]
 	useAdvertised                        atomic.Bool
 
-	configured      atomic.Bool
-	bootEpoch       atomic.Uint64
-	refused         atomic.Bool
-	roundTrip       atomic.Int64
-	hasSentMessages atomic.Bool
-	heartbeat       atomic.Pointer[[]byte]
-	inbound         [LaneCount]atomic.Pointer[connection]
-	activity        [LaneCount]atomic.Uint64
-	delivering      [LaneCount]atomic.Int32
+	configured atomic.Bool
+	bootEpoch  atomic.Uint64
+	refused    atomic.Bool
+	heartbeat  atomic.Pointer[[]byte]
+	inbound    [LaneCount]atomic.Pointer[connection]
+	activity   [LaneCount]atomic.Uint64
+	delivering [LaneCount]atomic.Int32
 
 	admittedAt time.Time // guarded by Transport.mutex
 }
@@ -109,10 +106,9 @@ func (t *Transport) Refusals() <-chan struct{} { return t.refusals }
 // PeerSample.Heartbeat; on LaneReplication it only causes activity, and is skipped if data is queued.
 func (t *Transport) SendHeartbeat(to ids.NodeID, lane Lane, payload []byte) {
 	p := t.findPeer(to)
-	if p == nil || lane == LaneReplication && p.links[lane].getQueuedBytes() > 0 || lane == LaneReplication && p.hasSentMessages.Swap(false) && zvariant.Current.Load().Heartbeat != 0 {
+	if p == nil || lane == LaneReplication && p.links[lane].getQueuedBytes() > 0 {
 		return
 	}
-	zCounts[lane][0].Add(1)
 	p.links[lane].enqueue(appendFrame(nil, frameHeartbeat, payload))
 }
 
