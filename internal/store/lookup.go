@@ -138,16 +138,15 @@ func (s *Store) findFrameEnd(start, limit Position) (Position, error) {
 
 // matchesIndex reports whether f can be the frame of v to which an entry with keyHash refers. A lookup does not
 // follow the hash chain, and a write that the disk has lost leaves a valid frame of a reused file's former segment.
-func (v view) matchesIndex(f frame, keyHash uint32) bool {
+// hasKey says that f is known to hold a key with that hash.
+func (v view) matchesIndex(f frame, keyHash uint32, hasKey bool) bool {
 	if f.offset() < v.start.Offset || f.offset() >= v.end.Offset || f.timestamp() < v.start.Timestamp || f.timestamp() > v.end.Timestamp {
 		return false
 	}
-	for records := record.NewIterator(f.records()); records.Next(); {
-		if hashKey(records.Key()) == keyHash {
-			return true
-		}
+	for records := record.NewIterator(f.records()); !hasKey && records.Next(); {
+		hasKey = hashKey(records.Key()) == keyHash
 	}
-	return false
+	return hasKey
 }
 
 // readMatches returns the records with key in the frame at fileOffset.
@@ -164,15 +163,14 @@ func (v view) readMatches(key []byte, fileOffset uint64) ([]record.Stored, error
 		return nil, err
 	}
 	f := frame(data[:min(size, uint64(len(data)))])
-	if uint64(len(f)) < size || f.verifyChecksum() != nil || !v.matchesIndex(f, hashKey(key)) {
+	matches := collector{Query: Query{Until: math.MaxUint64, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}}
+	if uint64(len(f)) < size || f.verifyChecksum() != nil || matches.addFrame(f, key) != nil || !v.matchesIndex(f, hashKey(key), len(matches.records) > 0) {
 		return nil, fmt.Errorf("%s: %w: invalid frame at file offset %d", v.data.path, ErrCorrupt, fileOffset)
 	}
-	matches := collector{Query: Query{Until: math.MaxUint64, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}}
-	err = matches.addFrame(f, key)
 	for index := range matches.records {
 		// The copy outlives buffer.
 		decoded, _ := record.DecodeBatch(record.Append(nil, matches.records[index].Record))
 		matches.records[index].Record = decoded[0]
 	}
-	return matches.records, err
+	return matches.records, nil
 }
