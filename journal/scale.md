@@ -66,6 +66,9 @@ messages waited longer than Raft's timeouts, so every answer arrived after its e
 4. A node reports a queue delay, which grows with its iterations of over 50 ms, up to 5 s. Raft adds it to the timeouts that wait for that
    node. Adding the same delay on all replicas made rivals split the vote in every term, so a campaign waits one to three times as long.
 
+With twelve busy loops and 62 peers, the largest node got 9% of a core and had not caught up after 70 s. It missed heartbeats and
+`weir status` called it unreachable, but no log was unavailable, and its leaderless replicas had fallen from 6,424 to 2,077.
+
 A fixed exponential back-off was rejected unbuilt: five timeouts would need one, and it would also slow down a healthy cluster's retries.
 
 ## 60 machines with two cores
