@@ -11,6 +11,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/pace"
+	"github.com/saltmarsh/weir/internal/tcpinfo"
 )
 
 const (
@@ -27,7 +28,8 @@ const (
 // session is one connection to a node, with its append stream. Each session has a new TCP connection: the
 // old one may be deep in retransmission backoff when a partition heals.
 type session struct {
-	node *node
+	socket atomic.Pointer[net.TCPConn]
+	node   *node
 	// service is set before the session is published in node.session.
 	service weirv1.LogServiceClient
 	wakeup  signal
@@ -65,7 +67,7 @@ func (s *session) run() *weirv1.Error {
 	address := s.node.address
 	ctx, cancel := context.WithCancelCause(s.node.client.lifetime)
 	defer cancel(nil)
-	options := append(s.node.client.config.buildDialOptions(), grpc.WithContextDialer(newBoundDialer(ctx)))
+	options := append(s.node.client.config.buildDialOptions(), grpc.WithContextDialer(s.newBoundDialer(ctx)))
 	connection, err := grpc.NewClient("passthrough:///"+address, options...)
 	if err != nil {
 		return classifyCallError(address, err)
@@ -86,11 +88,12 @@ func (s *session) run() *weirv1.Error {
 
 // newBoundDialer returns a dialer whose sockets close when lifetime ends. ClientConn.Close alone would
 // first wait for seconds to write a GOAWAY frame to a frozen node, with every call still blocked.
-func newBoundDialer(lifetime context.Context) func(context.Context, string) (net.Conn, error) {
+func (s *session) newBoundDialer(lifetime context.Context) func(context.Context, string) (net.Conn, error) {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err == nil {
 			context.AfterFunc(lifetime, func() { _ = socket.Close() })
+			s.socket.Store(socket.(*net.TCPConn))
 		}
 		return socket, err
 	}
@@ -115,11 +118,18 @@ func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now tim
 	return nil
 }
 
+// measureRoundTrip returns the network's round trip without queueing, or 0 if it is unknown.
+func (s *session) measureRoundTrip() time.Duration {
+	rawSocket, _ := s.socket.Load().SyscallConn() // It fails only for a closed socket.
+	info, _ := tcpinfo.Read(rawSocket)
+	return info.MinRoundTrip
+}
+
 // sendBatches sends once per batch interval on average. It may run one interval ahead, so that the jitter of
 // a caller that submits at that rate costs no timer. An append that follows the last answer never waits.
 func (s *session) sendBatches(ctx context.Context, stream weirv1.LogService_AppendStreamClient) {
 	var batches []*encodedBatch
-	var nextSendTime time.Duration
+	var nextSendTime, interval, nextMeasurementTime time.Duration
 	c := s.node.client
 	for s.wakeup.wait(ctx) {
 		now := c.getTime()
@@ -132,7 +142,10 @@ func (s *session) sendBatches(ctx context.Context, stream weirv1.LogService_Appe
 		}
 		batches = s.encoder.swapBatches(batches)
 		s.mutex.Unlock()
-		nextSendTime = min(max(nextSendTime+c.config.batchInterval, now), now+c.config.batchInterval)
+		if now >= nextMeasurementTime {
+			interval, nextMeasurementTime = computeBatchInterval(c.config.batchInterval, s.measureRoundTrip()), now+roundTripInterval
+		}
+		nextSendTime = min(max(nextSendTime+interval, now), now+interval)
 		for _, batch := range batches {
 			if stream.SendMsg(batch) != nil {
 				return // receiveResults gets the stream's status.

@@ -3,7 +3,8 @@
 //
 // # Evidence
 //
-// Every interval a node sends a heartbeat on both lanes to each peer. The one on the control lane carries
+// Every interval a node sends a heartbeat on both lanes to each peer, unless data replaces it on the replication
+// lane. The one on the control lane carries
 // the node's Health and echoes, per lane, a counter of what it has received from that peer. A peer is alive
 // while, on both lanes, bytes arrive from it and its echo changes. So both ends notice a one-way partition,
 // and a dead replication connection beside a live control connection. A lane whose echo stops is dialed

@@ -17,9 +17,9 @@ const (
 	healthInterval = 100 * time.Millisecond
 	// fsyncDelayDecay is applied to a peer's highest fsync delay once per healthInterval, which halves it in a second.
 	// When the CPUs or disks are contended, every node is fast at some instants, and must not attract leaders then.
-	fsyncDelayDecay    = 0.93
-	packetLossInterval = 500 * time.Millisecond
-	diskSpaceInterval  = 200 * time.Millisecond
+	fsyncDelayDecay   = 0.93
+	linkInterval      = 500 * time.Millisecond
+	diskSpaceInterval = 200 * time.Millisecond
 	// witnessInterval is how often the WAL positions witnessed from peers become durable.
 	witnessInterval = time.Second
 	witnessKey      = "node.witnesses"
@@ -106,9 +106,12 @@ func (n *Node) monitorHealth() {
 	})
 }
 
-func (n *Node) monitorPacketLoss() {
+func (n *Node) monitorLinks() {
 	var meter transport.LossMeter
-	n.repeat(packetLossInterval, func() { n.packetLossPercent.Store(int64(meter.MeasureLoss(n.transport))) })
+	n.repeat(linkInterval, func() {
+		n.packetLossPercent.Store(int64(meter.MeasureLoss(n.transport)))
+		n.transport.MeasureRoundTrips()
+	})
 }
 
 // measureDiskSpace may block on a hung disk, so it has a goroutine of its own.

@@ -58,6 +58,8 @@ type eventLoop struct {
 	timerDeadline time.Duration
 	// flushDeadline is when the messages that wait in the first output must leave.
 	flushDeadline time.Duration
+	// pacingDeadline is the same for the frames that its outbox has held back.
+	pacingDeadline time.Duration
 	// now, wallClock and health are read once per iteration.
 	now       time.Duration
 	wallClock int64
@@ -76,6 +78,7 @@ func newEventLoop(node *Node, shardCount int) *eventLoop {
 	l := &eventLoop{
 		node: node, handovers: make(chan struct{}, 1), stopped: make(chan struct{}),
 		timer: time.NewTimer(replica.NoDeadline), timerDeadline: replica.NoDeadline, flushDeadline: replica.NoDeadline,
+		pacingDeadline: replica.NoDeadline,
 	}
 	for range shardCount {
 		l.outputs = append(l.outputs, &output{outbox: node.transport.NewOutbox()})
@@ -168,7 +171,7 @@ func (l *eventLoop) iterate() bool {
 	}
 	l.progress.endIteration()
 
-	deadline, isStopped, isWriting := roundDeadline(l.flushDeadline), true, false
+	deadline, isStopped, isWriting := min(roundDeadline(l.flushDeadline), l.pacingDeadline), true, false
 	for _, s := range shards {
 		deadline, isStopped = min(deadline, s.timers.nextDeadline()), isStopped && s.isStopped
 		isWriting = isWriting || s.isWriting()
@@ -229,8 +232,8 @@ func (l *eventLoop) runInSequence(shards []*shard) {
 	} else {
 		l.flushDeadline = l.now
 	}
-	if l.flushDeadline <= l.now {
-		l.flushMessages()
+	if min(l.flushDeadline, l.pacingDeadline) <= l.now {
+		l.flushDeadline, l.pacingDeadline = replica.NoDeadline, out.outbox.FlushDue(l.now)
 	}
 	for _, s := range shards {
 		s.submitWrites()
@@ -240,7 +243,7 @@ func (l *eventLoop) runInSequence(shards []*shard) {
 
 func (l *eventLoop) flushMessages() {
 	l.outputs[0].outbox.Flush()
-	l.flushDeadline = replica.NoDeadline
+	l.flushDeadline, l.pacingDeadline = replica.NoDeadline, replica.NoDeadline
 }
 
 // stop closes the inboxes and waits until every request has its answer.

@@ -197,7 +197,7 @@ func (n *Node) start() {
 	n.background.Go(n.loop.run)
 	n.transport.SetPeers(n.config.Peers)
 	n.background.Go(n.monitorHealth)
-	n.background.Go(n.monitorPacketLoss)
+	n.background.Go(n.monitorLinks)
 	n.background.Go(n.persistWitnesses)
 	n.background.Go(func() { n.repeat(diskSpaceInterval, n.measureDiskSpace) })
 	n.background.Go(func() { n.repeat(progressInterval, n.reportRecoveryProgress) })

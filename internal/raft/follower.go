@@ -14,6 +14,8 @@ type followingState struct {
 	// unanimous is true if every voter, this process included, voted for the leader.
 	unanimous  bool
 	useReserve bool
+	// isSpare is true if the newest append had FlagDeferrable.
+	isSpare bool
 	// verified is the index up to which the log is known to equal the leader's.
 	verified     uint64
 	leaderCommit uint64
@@ -116,7 +118,7 @@ func (r *Raft) handleLeaderMessage(m *Message) {
 
 func (r *Raft) handleAppend(m *Message) {
 	f := &r.following
-	f.useReserve = m.Flags.Has(FlagUseReserve)
+	f.useReserve, f.isSpare = m.Flags.Has(FlagUseReserve), m.Flags.Has(FlagDeferrable)
 	// An earlier leader's target may be higher than anything that the remaining replicas have applied.
 	if m.RecoveryIndex > 0 {
 		r.recovery = Recovery{m.RecoveryIndex, m.Flags.Has(FlagUrgent)}
@@ -214,6 +216,7 @@ func (r *Raft) flushFollower() {
 	credit, status := r.computeCredit(index), r.host.LocalStatus()
 	m := r.newMessage(MessageAppendResponse, f.leader)
 	m.Index, m.LogTerm, m.Sequence, m.Credit, m.Status = index, r.log.termAt(index), f.epoch, credit, status
+	m.Flags = flagIf(f.isSpare, FlagDeferrable)
 	if f.rejection.pending {
 		m.Flags, m.Sequence, m.HintIndex, m.HintTerm = FlagReject, f.rejection.epoch, f.rejection.hintIndex, f.rejection.hintTerm
 	}

@@ -228,8 +228,12 @@ func (r *Raft) advanceCommit() {
 		return r.findFollower(id).match
 	})
 	// An entry of an earlier term can still be overwritten after a majority has stored it.
-	if index >= r.leading.firstIndex {
-		r.commit = max(r.commit, index)
+	if index >= r.leading.firstIndex && index > r.commit {
+		r.commit = index
+		for i := range r.leading.followers {
+			p := &r.leading.followers[i]
+			p.isSpare = p.match < index
+		}
 	}
 }
 
@@ -286,7 +290,9 @@ func (r *Raft) tickLeader() {
 			r.handleProbeTimeout(p)
 		} else if r.now >= p.noticeDeadline && r.needsCommitNotice(p) {
 			p.sentCommit, p.noticeDeadline = r.commit, never
-			r.host.Send(r.newMessage(MessageCommit, p.id))
+			m := r.newMessage(MessageCommit, p.id)
+			m.Flags = FlagDeferrable
+			r.host.Send(m)
 		}
 	}
 }

@@ -69,6 +69,8 @@ const (
 	FlagUrgent
 	// FlagRepeated marks a vote request that follows an earlier one of its term.
 	FlagRepeated
+	// FlagDeferrable marks a message that no commit is expected to wait for. The host may delay it by some round trips.
+	FlagDeferrable
 )
 
 // Has reports whether flag is set.

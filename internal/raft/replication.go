@@ -40,6 +40,8 @@ type progress struct {
 	readRound      uint64
 	recovery       Recovery
 	pauseCount     uint32
+	// isSpare is true if the last commit did not need this follower. It still overtakes one that becomes slow.
+	isSpare bool
 
 	suspected, unresponsive         bool
 	probeDeadline, extendedDeadline time.Duration
@@ -159,7 +161,7 @@ func (r *Raft) sendAppend(p *progress, previousIndex uint64, entries []Entry) {
 	m.Index, m.LogTerm, m.Entries = previousIndex, r.log.termAt(previousIndex), entries
 	m.Sequence, m.RecoveryIndex = p.epoch, p.recovery.TargetIndex
 	m.Flags = flagIf(r.leading.unanimous, FlagUnanimous) | flagIf(!r.HasCommittedInTerm(), FlagUseReserve) |
-		flagIf(p.recovery.Urgent, FlagUrgent)
+		flagIf(p.recovery.Urgent, FlagUrgent) | flagIf(p.isSpare && len(entries) > 0, FlagDeferrable)
 	p.sentCommit, p.noticeDeadline, p.probeDue = r.commit, never, false
 	r.host.Send(m)
 	m.Entries = nil

@@ -226,3 +226,25 @@ func TestCommitNoticeWaitsForAnAppendWhileCreditIsAmple(t *testing.T) {
 	require.Equal(t, 2, noticeCount)
 	require.Equal(t, index, c.replicas[3].CommitIndex())
 }
+
+func TestOnlyTheFollowerThatTheLastCommitDidNotNeedIsDeferrable(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	leader := c.replicas[1]
+	for _, test := range []struct{ fast, spare int }{{2, 3}, {3, 2}} {
+		c.connect(1, test.fast)
+		leader.propose(1)
+		c.filter = nil
+		c.advance(time.Second)
+
+		isDeferrable := map[[2]ids.ReplicaID]bool{}
+		c.filter = func(m *Message) bool {
+			isDeferrable[[2]ids.ReplicaID{m.From, m.To}] = m.Flags.Has(FlagDeferrable)
+			return true
+		}
+		leader.propose(1)
+		require.Equal(t, map[[2]ids.ReplicaID]bool{
+			{toID(1), toID(test.fast)}: false, {toID(test.fast), toID(1)}: false,
+			{toID(1), toID(test.spare)}: true, {toID(test.spare), toID(1)}: true,
+		}, isDeferrable)
+	}
+}

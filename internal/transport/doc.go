@@ -15,6 +15,9 @@
 // Handler.HandleLinkReset on both nodes as soon as the lane works again, so the protocol above needs no
 // periodic messages. A restart of either node also causes a link reset.
 //
+// Outbox.FlushDue sends at most one small frame per round trip on a replication lane, and holds deferrable
+// messages for a few round trips, so that they share packets.
+//
 // # Witnessed WAL positions
 //
 // Every frame of Raft messages carries the sender's durable WAL position, and the receiver records the

@@ -95,6 +95,12 @@ func (t *Transport) computeQueueLimit(lane Lane, queuedBytes int) int {
 	return min(t.config.QueueLimitBytes, max(t.config.TotalQueueLimitBytes-otherBytes, 0)/2)
 }
 
+func (l *link) getConnection() *connection {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.connection
+}
+
 func (l *link) closeIfOlder(minAge time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

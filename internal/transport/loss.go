@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/tcpinfo"
 )
 
 const (
@@ -14,20 +15,17 @@ const (
 	toleratedRetransmissions = 2
 )
 
-// segmentCounts counts TCP data segments. sent includes retransmitted.
-type segmentCounts struct{ sent, retransmitted uint32 }
-
 // peerLoss holds decaying sums of the segments sent to one peer.
 type peerLoss struct {
 	sent, retransmitted float64
 	connections         [LaneCount]*connection
-	counts              [LaneCount]segmentCounts
+	counts              [LaneCount]tcpinfo.Info
 }
 
-func (p *peerLoss) addSample(lane Lane, c *connection, counts segmentCounts) {
+func (p *peerLoss) addSample(lane Lane, c *connection, counts tcpinfo.Info) {
 	if p.connections[lane] == c {
-		p.sent += float64(counts.sent - p.counts[lane].sent)
-		p.retransmitted += float64(counts.retransmitted - p.counts[lane].retransmitted)
+		p.sent += float64(counts.SentCount - p.counts[lane].SentCount)
+		p.retransmitted += float64(counts.RetransmittedCount - p.counts[lane].RetransmittedCount)
 	}
 	p.connections[lane], p.counts[lane] = c, counts
 }
@@ -47,11 +45,8 @@ func (m *LossMeter) MeasureLoss(t *Transport) int {
 		}
 		m.peers[p.id], loss.sent, loss.retransmitted = loss, lossDecay*loss.sent, lossDecay*loss.retransmitted
 		for lane, l := range p.links {
-			l.mutex.Lock()
-			c := l.connection
-			l.mutex.Unlock()
-			if c != nil && c.rawSocket != nil {
-				if counts, found := readSegmentCounts(c.rawSocket); found {
+			if c := l.getConnection(); c != nil {
+				if counts, found := tcpinfo.Read(c.rawSocket); found {
 					loss.addSample(Lane(lane), c, counts)
 				}
 			}

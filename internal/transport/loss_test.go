@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/tcpinfo"
 )
 
 func TestOnlyLossTowardsMostPeersCounts(t *testing.T) {
@@ -13,9 +14,9 @@ func TestOnlyLossTowardsMostPeersCounts(t *testing.T) {
 		meter := LossMeter{peers: map[ids.NodeID]*peerLoss{}}
 		for index, retransmitted := range retransmittedCounts {
 			loss, c := &peerLoss{}, &connection{}
-			loss.addSample(LaneControl, &connection{}, segmentCounts{sent: 9000, retransmitted: 9000})
-			loss.addSample(LaneControl, c, segmentCounts{sent: 5})
-			loss.addSample(LaneControl, c, segmentCounts{sent: 105, retransmitted: retransmitted})
+			loss.addSample(LaneControl, &connection{}, tcpinfo.Info{SentCount: 9000, RetransmittedCount: 9000})
+			loss.addSample(LaneControl, c, tcpinfo.Info{SentCount: 5})
+			loss.addSample(LaneControl, c, tcpinfo.Info{SentCount: 105, RetransmittedCount: retransmitted})
 			meter.peers[ids.NodeID(index)] = loss
 		}
 		return meter.computePercent()

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/raft"
@@ -32,6 +33,9 @@ type openFrame struct {
 	destination
 	buffer []byte
 	dirty  bool
+	// isAwaited means that a message lacks raft.FlagDeferrable. The times are those passed to FlushDue.
+	isAwaited               bool
+	waitingSince, flushedAt time.Duration
 }
 
 // NewOutbox returns an Outbox for use by one goroutine.
@@ -58,6 +62,7 @@ func (o *Outbox) Send(message *raft.Message) {
 	if len(frame.buffer) == 0 {
 		frame.buffer = binary.LittleEndian.AppendUint64(appendFrameHeader(frame.buffer, frameMessages), 0)
 	}
+	frame.isAwaited = frame.isAwaited || !message.Flags.Has(raft.FlagDeferrable)
 	frame.buffer = raft.AppendMessage(frame.buffer, message)
 	if len(frame.buffer) >= targetFrameBytes {
 		o.queueFrame(frame)
@@ -67,12 +72,16 @@ func (o *Outbox) Send(message *raft.Message) {
 // Flush queues all encoded messages for sending. It never blocks.
 func (o *Outbox) Flush() {
 	for _, frame := range o.dirty {
-		frame.dirty = false
-		if len(frame.buffer) > 0 {
-			o.queueFrame(frame)
-		}
+		o.closeFrame(frame)
 	}
 	o.dirty, o.hasControl = o.dirty[:0], false
+}
+
+func (o *Outbox) closeFrame(frame *openFrame) {
+	frame.dirty, frame.isAwaited, frame.waitingSince = false, false, 0
+	if len(frame.buffer) > 0 {
+		o.queueFrame(frame)
+	}
 }
 
 // CanWait reports whether the outbox has messages, none of which is for LaneControl.
@@ -85,6 +94,9 @@ func (o *Outbox) queueFrame(frame *openFrame) {
 		binary.LittleEndian.PutUint64(frame.buffer[frameHeaderBytes:], t.config.DurablePosition())
 		sealFrame(frame.buffer)
 		p.links[frame.lane].enqueue(frame.buffer)
+		if frame.lane == LaneReplication {
+			p.hasReplicated.Store(true)
+		}
 	} else {
 		t.droppedFrames.Add(1) // If the node becomes a peer, its first connection reports a link reset.
 	}

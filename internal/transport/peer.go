@@ -28,6 +28,11 @@ type peer struct {
 	activity   [LaneCount]atomic.Uint64
 	delivering [LaneCount]atomic.Int32
 
+	// roundTrip is a time.Duration; see MeasureRoundTrips.
+	roundTrip atomic.Int64
+	// hasReplicated means that messages were sent on LaneReplication since its last heartbeat was due.
+	hasReplicated atomic.Bool
+
 	admittedAt time.Time // guarded by Transport.mutex
 }
 
@@ -103,10 +108,11 @@ func (t *Transport) SamplePeers(samples []PeerSample) []PeerSample {
 func (t *Transport) Refusals() <-chan struct{} { return t.refusals }
 
 // SendHeartbeat queues payload on one lane without blocking. On LaneControl the payload becomes the peer's
-// PeerSample.Heartbeat; on LaneReplication it only causes activity, and is skipped if data is queued.
+// PeerSample.Heartbeat; on LaneReplication it only causes activity, and is skipped if data is queued or
+// was sent since the last call.
 func (t *Transport) SendHeartbeat(to ids.NodeID, lane Lane, payload []byte) {
 	p := t.findPeer(to)
-	if p == nil || lane == LaneReplication && p.links[lane].getQueuedBytes() > 0 {
+	if p == nil || lane == LaneReplication && (p.hasReplicated.Swap(false) || p.links[lane].getQueuedBytes() > 0) {
 		return
 	}
 	p.links[lane].enqueue(appendFrame(nil, frameHeartbeat, payload))
