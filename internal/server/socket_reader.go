@@ -48,7 +48,7 @@ func (r *socketReader) read(destination []byte) (count, receivedBytes int, err e
 			return 0, 0, r.err
 		}
 		receivedBytes = len(r.unread)
-		r.isDrained = receivedBytes < readBufferBytes
+		r.isDrained = receivedBytes < len(*r.buffer)
 	}
 	count = copy(destination, r.unread)
 	if r.unread = r.unread[count:]; len(r.unread) == 0 {
