@@ -40,5 +40,5 @@ func (n *Node) resizeBudgets() {
 	for _, s := range n.shards {
 		s.cache.SetLimit(n.pool.Limits().EntryCacheBytes * percent / 100 / int64(len(n.shards)))
 	}
-	n.engine.SetBufferLimit(n.computeWriteBufferLimit(n.computeCacheBytes()) * percent / 100)
+	n.engine.SetBufferLimit(n.computeWriteBufferLimit(n.computeCacheBytes(), percent))
 }

@@ -144,7 +144,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		FS:          n.fileSystem,
 		Directory:   storeDirectory,
 		WAL:         n.wal,
-		BufferBytes: n.computeWriteBufferLimit(0),
+		BufferBytes: n.computeWriteBufferLimit(0, 100),
 		OnFailure:   n.reportFailure,
 		Logger:      n.config.Logger,
 	})
