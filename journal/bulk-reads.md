@@ -60,3 +60,19 @@ for seconds, and their `SourceEnd` was divided by the receiver's clock. It now c
 
 A Go reader without `ReuseRecords` allocates 2 MiB for each response in a heap of a few MiB, so the runtime collects, returns and
 faults in that memory all the time. HTTP sends 2.5 bytes of JSON for each byte of a 100-byte value, one page after another.
+
+With all changes, crowded, two runs. These were not repeated on the quiet machine:
+
+| MB/s of values | Go client | With `ReuseRecords` | Plain gRPC | HTTP | Command line |
+|---|---|---|---|---|---|
+| 1 KiB | 349, 767 | 625, 607 | 369, 862 | 435, 655 | 448, 808 |
+| 100 bytes | 333, 478 | 470, 447 | 254, 301 | 261, 253 | 377, 433 |
+
+Small `slow-readers`, crowded: the leader's peak memory is 168 to 182 MiB, and was 177 to 182. The p99 of appends is 7.8, 10.8, 33, 48 and
+53 ms, and was 11.6, 15.7, 16 and 34. That neither shows nor excludes a regression.
+
+## Key lookup
+
+A lookup passed over each matching frame twice, once to check that it has the key's hash. One pass takes 96 to 131 us of CPU time for a frame of
+2,621 records, from 161 to 175 (three alternating runs). Crowded, the p99 with 10 million records is 10 to 11 ms idle and 12 to 17 ms under
+40,000 appends/s. A log of 1,000 records has 5.8 ms in the same run, so these figures cannot judge the target of 5 ms.
