@@ -68,7 +68,8 @@ func (r *Raft) startLeaderQuery() {
 	if f.queryDeadline == never {
 		f.queryExpiry = r.now + r.options.ResponseTimeout
 	}
-	f.queryDeadline, f.nextVerification = r.now, r.now+r.options.ProbeInterval
+	// A query that waits for the queue delay keeps its deadline, or repeated calls would postpone it forever.
+	f.queryDeadline, f.nextVerification = min(f.queryDeadline, r.now), r.now+r.options.ProbeInterval
 }
 
 func (r *Raft) tickLeaderQuery() {

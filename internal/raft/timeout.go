@@ -12,9 +12,9 @@ import (
 )
 
 // isExpired reports whether a timeout is due in spite of queueDelay. If not, it sets *extendedDeadline to the time of the
-// next check. That field outlives its timeout harmlessly, because it is a time and not a duration.
+// next check, which is soon, because no input reports that the delay has fallen. That field may outlive its timeout.
 func (r *Raft) isExpired(deadline, queueDelay time.Duration, extendedDeadline *time.Duration) bool {
-	*extendedDeadline = deadline + queueDelay
+	*extendedDeadline = min(deadline+queueDelay, r.now+r.options.ResponseTimeout/2)
 	return r.now >= *extendedDeadline
 }
 
