@@ -139,6 +139,19 @@ func offerLoad(r *Run, rate, retryingRate int, duration time.Duration) (goodput 
 	return goodput, loads
 }
 
+// measureSustainedPeak returns the highest goodput over duration. shortPeak overstates it, because a short step ends before
+// the write buffer is full and checkpoints begin. That rate may thus be an overload itself, and a collapse under it must
+// not lower the peak, so lower rates follow while one of them could give more.
+func measureSustainedPeak(r *Run, shortPeak float64, duration time.Duration) (peak float64) {
+	const stepFactor = 0.85
+	for rate := shortPeak; rate >= 1 && rate > peak; rate *= stepFactor {
+		goodput, _ := offerLoad(r, int(rate), 0, duration)
+		r.WaitUntilCaughtUp(r.getRecoveryTimeout(), r.Cluster.Nodes...)
+		peak = max(peak, goodput)
+	}
+	return peak
+}
+
 func runOverload(r *Run) {
 	r.StartCluster(Settings{BacklogLimitEntries: Select[int64](r, 300, 0)})
 	r.CreateLogs(Select(r, 5, 2000), 3)
@@ -154,11 +167,8 @@ func runOverload(r *Run) {
 			break
 		}
 	}
-	// A short step ends before the write buffer is full and checkpoints begin, so the peak is measured again
-	// for as long as the overload lasts.
 	duration := r.SelectDuration(4*time.Second, 15*time.Second)
-	peak, _ := offerLoad(r, max(int(shortPeak), 1), 0, duration)
-	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), r.Cluster.Nodes...)
+	peak := measureSustainedPeak(r, shortPeak, duration)
 	countElections, countTransfers := r.TrackCounter(MetricElections), r.TrackCounter(MetricTransfers)
 	countBusy, countTimeouts := r.TrackCounter("weir_appends_busy_total"), r.TrackCounter("weir_appends_timed_out_total")
 	goodput, loads := offerLoad(r, max(int(3*shortPeak), Select(r, 4500, 0)), int(shortPeak/10), duration)
