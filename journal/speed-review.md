@@ -65,5 +65,43 @@ round is running, failed 0 of 8 (at most 1.31%). The limit is unchanged.
 - Read, not tested: while another program keeps the disk completely full, a log with buffered frames cannot checkpoint, so
   retention frees nothing of it. Deleting the log does.
 - Trimmed records stay in a reused file until they are overwritten or that segment is removed, also after their log is deleted.
-- Not reviewed: the controller and placement, the catalog's codec, the benchmarks, the CLI, the HTTP gateway's JSON, and the
-  sum of the memory budgets.
+- Not reviewed: the benchmarks, the CLI, and the sum of the memory budgets.
+
+# Second review
+
+It covers the changes after 1b912c7, and the controller, placement and the catalog since 34c05b9. It found no loss of
+acknowledged data and no wrong answer. Each finding has a test that failed before its fix; none was seen in a running cluster.
+
+## Findings
+
+| Finding | Fix | Test |
+|---|---|---|
+| With a queue delay above 150 ms, each redirected client restarted a follower's wait before its leader query. It then never noticed a leader that was gone from a live node. | A waiting query keeps its deadline. | `TestRepeatedVerificationDoesNotPostponeTheLeaderQuery` |
+| A timer that was extended by the queue delay, for an election by up to 15 s, kept that deadline after the overload had ended (P5). | It is checked again every 500 ms. | `TestExtendedTimeoutsEndWithTheOverload` |
+| Below 1 GiB of memory, every socket read was shorter than the constant that meant "empty". While the node shed load, a connection then got about one read per 5 ms. | The read is compared with its own buffer. | `TestCoalescingWaitsOnlyForAnEmptySocket` |
+| Under memory pressure the shrunken entry cache looked free, so the write buffer borrowed it: 73 MiB instead of 19 at 60% of the budgets. | The cache's size counts against its shrunken budget. | `TestWriteBufferDoesNotBorrowWhatPressureTookFromTheCache` |
+
+## Changes to existing tests
+
+| Change | Verdict |
+|---|---|
+| `overload` compares with a long step at the best short step's rate, not with that short step | Looser: that rate can be an overload, so a collapse lowered both sides. Tightened: lower rates follow while one could give more. The share of the short step is still printed. |
+| `restart-time` takes its first figure after 12 s instead of 5 s | Justified. The WAL to replay grows for one checkpoint interval, so 5 s measured a shorter WAL and not a shorter history. |
+| It compares five restarts at each size | Stricter. Each must meet 5 s, the medians keep the 25%, and the ranges must overlap. The restarts are consecutive, so they are not independent samples. |
+| `snapshot-rate` has no phase with the source in the page cache | As strict or stricter. Its 70% now applies while the source reads from its disk. |
+| Scenarios set `--max-append-bytes` to 1/256 of the memory limit | Required by the new minimum. Only those at 128 MiB change, to 512 KiB, and their records are 256 KiB at most. |
+| `empty-disk-refilled` runs apart from the other large scenarios | Justified: it starts six nodes. |
+| The tests of the direct encodings and of packet loss | They follow new signatures. The first also checks the budget. |
+
+## Read without a finding
+
+- The parallel WAL scan, loads that end early, and loads that are deferred.
+- Merged peer events, paced frames, replication heartbeats that data replaces, and the shared send budget and buffers.
+- Reused records in the client, the append decoder, tail responses in pairs, and JSON written in pieces.
+- Snapshot chunks, which the receiver verifies before it stores them.
+- Repairs, balancing and incremental reports; the catalog's codec, relays, trimming, and the deletion of replicas.
+
+## Open
+
+- The tags of `StoredRecord` are declared in both `client` and `internal/server`. A test compares each with the generated code.
+- Not reviewed: the balancing of leaders, the placement ring, joins, and the benchmarks.
