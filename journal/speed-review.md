@@ -80,6 +80,7 @@ acknowledged data and no wrong answer. Each finding has a test that failed befor
 | A timer that was extended by the queue delay, for an election by up to 15 s, kept that deadline after the overload had ended (P5). | It is checked again every 500 ms. | `TestExtendedTimeoutsEndWithTheOverload` |
 | Below 1 GiB of memory, every socket read was shorter than the constant that meant "empty". While the node shed load, a connection then got about one read per 5 ms. | The read is compared with its own buffer. | `TestCoalescingWaitsOnlyForAnEmptySocket` |
 | Under memory pressure the shrunken entry cache looked free, so the write buffer borrowed it: 73 MiB instead of 19 at 60% of the budgets. | The cache's size counts against its shrunken budget. | `TestWriteBufferDoesNotBorrowWhatPressureTookFromTheCache` |
+| Below 320 MiB of memory, a connection within its own allowance of 40 MiB was closed for an excess that others had caused and ended. | Pausing and closing use one condition. | `TestLoneConnectionSurvivesAnExcessThatOthersCaused` |
 
 ## Changes to existing tests
 

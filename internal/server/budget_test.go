@@ -143,3 +143,19 @@ func TestConnectionThatHoldsMostBytesIsClosed(t *testing.T) {
 		return heldBytes > limitBytes*3/16 && heldBytes <= limitBytes/4
 	}, waitTimeout, waitInterval)
 }
+
+func TestLoneConnectionSurvivesAnExcessThatOthersCaused(t *testing.T) {
+	const limitBytes = 1 << 20
+	limiter := newConnectionLimiter(nil, 2, limitBytes, slog.New(slog.DiscardHandler))
+	limiter.loneLimitBytes = 4 * limitBytes
+	socket, _ := net.Pipe()
+	lone, other := &limitedConnection{Conn: socket, limiter: limiter}, &limitedConnection{limiter: limiter}
+	require.True(t, limiter.tryAdd(lone) && limiter.tryAdd(other))
+	lone.addHeldBytes(2 * limitBytes)
+	other.addHeldBytes(limitBytes / 2)
+	excessTime := new(time.Now())
+	limiter.excessTime.Store(excessTime)
+	other.releaseMessage(limitBytes / 2)
+	limiter.endExcess(excessTime)
+	require.False(t, lone.isClosed)
+}

@@ -90,8 +90,10 @@ func (l *connectionLimiter) tryAdd(connection *limitedConnection) bool {
 	return true
 }
 
-func (l *connectionLimiter) isWithinLoneLimit(reader *limitedConnection) bool {
-	return l.heldBytes.Load() <= min(l.loneLimitBytes, reader.getHeldBytes()+l.limitBytes/maxExcessDivisor)
+// hasRoom reports whether the budget is kept, or reader is alone and within loneLimitBytes.
+func (l *connectionLimiter) hasRoom(reader *limitedConnection) bool {
+	heldBytes := l.heldBytes.Load()
+	return heldBytes <= l.limitBytes || heldBytes <= min(l.loneLimitBytes, reader.getHeldBytes()+l.limitBytes/maxExcessDivisor)
 }
 
 func (l *connectionLimiter) isExhausted() bool {
@@ -112,7 +114,7 @@ func (l *connectionLimiter) tryAcquireLease(reader *limitedConnection) bool {
 
 // waitForRoom returns once reader may receive more.
 func (l *connectionLimiter) waitForRoom(reader *limitedConnection) {
-	for l.heldBytes.Load() > l.limitBytes && !l.isWithinLoneLimit(reader) {
+	for !l.hasRoom(reader) {
 		if excessTime := new(time.Now()); l.excessTime.CompareAndSwap(nil, excessTime) {
 			time.AfterFunc(evictionDelay, func() { l.endExcess(excessTime) })
 		}
@@ -125,15 +127,21 @@ func (l *connectionLimiter) waitForRoom(reader *limitedConnection) {
 
 // endExcess closes connections while the excess that began at excessTime lasts.
 func (l *connectionLimiter) endExcess(excessTime *time.Time) {
-	for l.excessTime.Load() == excessTime && l.heldBytes.Load() > l.limitBytes {
-		l.evictLargest()
+	for l.excessTime.Load() == excessTime {
+		largest, largestBytes := l.findLargest()
+		if largest == nil || l.hasRoom(largest) {
+			break
+		}
+		l.warnings.Do(func() {
+			l.logger.Warn("closing a client connection that holds too many unprocessed bytes",
+				"client", largest.RemoteAddr().String(), "held_bytes", largestBytes, "limit_bytes", l.limitBytes)
+		})
+		_ = largest.Close()
 	}
 	l.excessTime.CompareAndSwap(excessTime, nil)
 }
 
-func (l *connectionLimiter) evictLargest() {
-	var largest *limitedConnection
-	largestBytes := int64(0)
+func (l *connectionLimiter) findLargest() (largest *limitedConnection, largestBytes int64) {
 	l.mutex.Lock()
 	for connection := range l.connections {
 		if heldBytes := connection.getHeldBytes(); heldBytes > largestBytes {
@@ -141,13 +149,7 @@ func (l *connectionLimiter) evictLargest() {
 		}
 	}
 	l.mutex.Unlock()
-	if largest != nil && l.heldBytes.Load() > l.limitBytes {
-		l.warnings.Do(func() {
-			l.logger.Warn("closing a client connection that holds too many unprocessed bytes",
-				"client", largest.RemoteAddr().String(), "held_bytes", largestBytes, "limit_bytes", l.limitBytes)
-		})
-		_ = largest.Close()
-	}
+	return largest, largestBytes
 }
 
 type limitedConnection struct {
