@@ -163,7 +163,9 @@ func runOverload(r *Run) {
 	for rate := cmp.Or(r.Rate, Select(r, 1000, 80_000)); ; rate = rate * 3 / 2 {
 		goodput, _ := offerLoad(r, rate, 0, Select(r, 1500*time.Millisecond, 6*time.Second))
 		r.WaitUntilCaughtUp(r.getRecoveryTimeout(), r.Cluster.Nodes...)
-		if shortPeak = max(shortPeak, goodput); goodput < 0.9*float64(rate) {
+		// A step may miss its rate by a cold start or a stall, so the search goes on while the goodput rises.
+		isRising := goodput > 1.1*shortPeak
+		if shortPeak = max(shortPeak, goodput); goodput < 0.9*float64(rate) && !isRising {
 			break
 		}
 	}
