@@ -170,7 +170,7 @@ func runOverload(r *Run) {
 		}
 	}
 	duration := r.SelectDuration(4*time.Second, 15*time.Second)
-	peak := measureSustainedPeak(r, shortPeak, duration)
+	sustainedPeak := measureSustainedPeak(r, shortPeak, duration)
 	countElections, countTransfers := r.TrackCounter(MetricElections), r.TrackCounter(MetricTransfers)
 	countBusy, countTimeouts := r.TrackCounter("weir_appends_busy_total"), r.TrackCounter("weir_appends_timed_out_total")
 	goodput, loads := offerLoad(r, max(int(3*shortPeak), Select(r, 4500, 0)), int(shortPeak/10), duration)
@@ -178,8 +178,8 @@ func runOverload(r *Run) {
 	answeredCount := int64(statistics.Acknowledged+statistics.Late) + countBusy() + countTimeouts()
 	r.Target(statistics.Shed == 0 && answeredCount*10 >= int64(statistics.Offered)*9, "the servers answer >= 90% of the offered load", "%d of %d; max send lag %v",
 		answeredCount, statistics.Offered, statistics.MaxSendLag.Round(time.Millisecond))
-	r.Target(goodput >= 0.9*peak, "goodput >= 90% of the peak", "%.0f/s = %.0f%% of %.0f/s, and %.0f%% of the best short step",
-		goodput, 100*goodput/peak, peak, 100*goodput/shortPeak)
+	r.Target(goodput >= 0.9*shortPeak, "goodput >= 90% of the peak", "%.0f/s = %.0f%% of %.0f/s", goodput, 100*goodput/shortPeak, shortPeak)
+	r.Target(goodput >= 0.9*sustainedPeak, "goodput >= 90% of the sustained peak", "%.0f%% of %.0f/s", 100*goodput/sustainedPeak, sustainedPeak)
 	r.Target(statistics.Late == 0, "acknowledged appends meet their deadline", "%d late", statistics.Late)
 	r.expectBusy(statistics)
 	r.Note("leader changes", "%d elections, %d transfers", countElections(), countTransfers())
