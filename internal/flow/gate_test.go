@@ -54,6 +54,14 @@ func (m *gateModel) submitAppend(log uint64) bool {
 	return true
 }
 
+// stallServer postpones all work that the server has not finished by duration.
+func (m *gateModel) stallServer(duration time.Duration) {
+	m.serverFreeTime = max(m.serverFreeTime, m.now) + duration
+	for i := range m.inFlight {
+		m.inFlight[i].endTime += duration
+	}
+}
+
 // offerLoad spreads rate over 30 logs, and appends once a second to quietLog.
 func (m *gateModel) offerLoad(rate int, duration time.Duration) (result modelResult) {
 	commitCount := 0
@@ -75,7 +83,7 @@ func (m *gateModel) offerLoad(rate int, duration time.Duration) (result modelRes
 			result.quietRefusedCount++
 		}
 	}
-	result.goodput, result.meanDelay = int(float64(commitCount)/duration.Seconds()), result.meanDelay/time.Duration(commitCount)
+	result.goodput, result.meanDelay = int(float64(commitCount)/duration.Seconds()), result.meanDelay/time.Duration(max(commitCount, 1))
 	return result
 }
 
@@ -113,6 +121,53 @@ func TestGateFindsAHigherBaseDelayDuringOverload(t *testing.T) {
 	m.baseDelay = 300 * time.Millisecond
 	m.offerLoad(120_000, 20*time.Second)
 	require.Greater(t, m.offerLoad(120_000, 8*time.Second).goodput, 36_000)
+}
+
+func TestGateRecoversAtOnceAfterAStall(t *testing.T) {
+	const capacity = 40_000
+	for _, baseDelay := range []time.Duration{2 * time.Millisecond, 60 * time.Millisecond, 200 * time.Millisecond} {
+		m := newGateModel(capacity, baseDelay)
+		m.offerLoad(3*capacity, 10*time.Second)
+		commitCount, runningTime := 0.0, time.Duration(0)
+		for range 40 {
+			stall, gap := time.Duration(50+m.random.IntN(450))*time.Millisecond, time.Duration(200+m.random.IntN(1000))*time.Millisecond
+			m.stallServer(stall)
+			result := m.offerLoad(3*capacity, stall+gap)
+			require.Less(t, result.maxDelay, 1500*time.Millisecond)
+			commitCount, runningTime = commitCount+float64(result.goodput)*(stall+gap).Seconds(), runningTime+gap
+		}
+		t.Logf("baseDelay=%v goodput=%.0f", baseDelay, commitCount/runningTime.Seconds())
+		require.Greater(t, commitCount/runningTime.Seconds(), 0.9*capacity, "baseDelay=%v", baseDelay)
+	}
+}
+
+// Checkpoints share the disk with the WAL, so its fsync time alternates faster than the gate can probe it.
+func TestGateKeepsGoodputWhileTheBaseDelayAlternates(t *testing.T) {
+	const capacity, cycleCount = 40_000, 20
+	for _, slowDelay := range []time.Duration{50 * time.Millisecond, 150 * time.Millisecond} {
+		m := newGateModel(capacity, 5*time.Millisecond)
+		m.offerLoad(3*capacity, 10*time.Second)
+		goodput := 0
+		for range cycleCount {
+			m.baseDelay = slowDelay
+			goodput += 3 * m.offerLoad(3*capacity, 2100*time.Millisecond).goodput
+			m.baseDelay = 5 * time.Millisecond
+			goodput += m.offerLoad(3*capacity, 700*time.Millisecond).goodput
+		}
+		t.Logf("slowDelay=%v goodput=%d", slowDelay, goodput/4/cycleCount)
+		require.Greater(t, goodput/4/cycleCount, capacity*90/100, "slowDelay=%v", slowDelay)
+	}
+}
+
+func TestGateFollowsAFallOfTheCapacity(t *testing.T) {
+	m := newGateModel(40_000, 2*time.Millisecond)
+	m.offerLoad(120_000, 10*time.Second)
+	m.capacity /= 5
+	fall, later := m.offerLoad(120_000, 4*time.Second), m.offerLoad(120_000, 8*time.Second)
+	t.Logf("fall=%+v later=%+v", fall, later)
+	require.Less(t, fall.maxDelay, 1800*time.Millisecond)
+	require.Less(t, later.maxDelay, time.Second)
+	require.Greater(t, later.goodput, m.capacity*95/100)
 }
 
 func TestStuckLogDoesNotCloseTheGateForOthers(t *testing.T) {
