@@ -7,8 +7,11 @@ const (
 	// refusing any. It leaves most of a 2 s deadline for the way to the node and back.
 	burstDelay = 750 * time.Millisecond
 	// queueingDelayTarget is what an overloaded node adds to the commit delay that it would have without a queue.
-	// A lower value makes batches smaller, which costs goodput when the CPU is the bottleneck.
+	// It keeps the disk busy while the fsync time varies.
 	queueingDelayTarget = 80 * time.Millisecond
+	// fastDiskDelayTarget replaces it while no recent fsync took longer than this. The CPU is then the bottleneck, and
+	// a longer queue only costs it cache misses and garbage collection.
+	fastDiskDelayTarget = 35 * time.Millisecond
 	// overloadTimeout is the time without a refusal after which an overload is over.
 	overloadTimeout = time.Second
 
@@ -50,6 +53,9 @@ type probe struct {
 	sampleTime, endTime time.Duration
 	delaySum            time.Duration
 	commitCount         int64
+	// needsSample extends the probe until an append is admitted after sampleTime. Groups of commits free the limit
+	// in bursts, which can all miss that period.
+	needsSample bool
 }
 
 // Gate limits the appends that a node has admitted and not yet answered, before any work is spent on them. By
@@ -75,6 +81,8 @@ type Gate struct {
 	probe                                 probe
 	// overloadEndTime follows the last refusal, and queueEndTime the last one with a long commit delay.
 	overloadEndTime, queueEndTime time.Duration
+	// slowDiskEndTime follows the last fsync above fastDiskDelayTarget.
+	slowDiskEndTime time.Duration
 }
 
 // NewGate returns the gate of a node with the given limits.
@@ -100,6 +108,9 @@ func (g *Gate) IsOverloaded(now time.Duration) bool { return now < g.queueEndTim
 
 // Admit takes charge and returns true, or refuses it. The logs that hold the most are refused first.
 func (g *Gate) Admit(now time.Duration, charge Charge) bool {
+	if g.probe.needsSample {
+		g.probe.endTime = max(g.probe.endTime, now+1)
+	}
 	heldBytes, limitBytes := int64(g.logBytes[charge.bucket]), g.LimitBytes()
 	if heldBytes == 0 {
 		limitBytes += limitBytes / 4 // This headroom keeps quiet logs working.
@@ -110,6 +121,7 @@ func (g *Gate) Admit(now time.Duration, charge Charge) bool {
 		g.overloadEndTime = now + overloadTimeout
 		return false
 	}
+	g.probe.needsSample = g.probe.needsSample && now < g.probe.sampleTime
 	g.inFlightBytes += int64(charge.sizeBytes)
 	g.logBytes[charge.bucket] += charge.sizeBytes
 	return true
@@ -135,9 +147,12 @@ func (g *Gate) RecordCommit(now, startTime time.Duration, charge Charge) {
 	}
 }
 
-// Update adapts the limit to the recorded commits. wallClock is in Unix nanoseconds. A stall changes nothing until
-// it ends, because it says nothing about the capacity.
-func (g *Gate) Update(now time.Duration, wallClock int64) {
+// Update adapts the limit to the recorded commits. wallClock is in Unix nanoseconds, and fsyncDelay is that of the
+// node's WAL. A stall changes nothing until it ends, because it says nothing about the capacity.
+func (g *Gate) Update(now time.Duration, wallClock int64, fsyncDelay time.Duration) {
+	if fsyncDelay > fastDiskDelayTarget {
+		g.slowDiskEndTime = now + 2*probeInterval
+	}
 	elapsed := now - g.updateTime
 	if elapsed < gateUpdateInterval || g.commitCount == 0 {
 		return
@@ -151,7 +166,11 @@ func (g *Gate) Update(now time.Duration, wallClock int64) {
 
 	step := min(elapsed, capacityDecayTime/4)
 	g.updateBaseDelay(now, wallClock, delay, step)
-	targetDelay := min(g.baseDelay+g.baseDelay/8+queueingDelayTarget, burstDelay)
+	queueingDelay := fastDiskDelayTarget
+	if now < g.slowDiskEndTime {
+		queueingDelay = queueingDelayTarget
+	}
+	targetDelay := min(g.baseDelay+g.baseDelay/8+queueingDelay, burstDelay)
 	// With a short delay the rate only follows the load, and any refusals come from a few stuck logs. The
 	// appends of a probe do not use the capacity either.
 	isSaturated := delay > burstDelay/2 || now < g.overloadEndTime && delay > queueingDelayTarget/2
@@ -190,7 +209,7 @@ func (g *Gate) updateBaseDelay(now time.Duration, wallClock int64, delay, step t
 	if number := wallClock / int64(probeInterval); number != p.number {
 		if p.number = number; g.IsOverloaded(now) {
 			duration := min(g.averageDelay, burstDelay)
-			*p = probe{number: number, sampleTime: now + duration*3/4, endTime: now + duration}
+			*p = probe{number: number, sampleTime: now + duration*3/4, endTime: now + duration, needsSample: true}
 		}
 	}
 }

@@ -70,7 +70,7 @@ func (m *gateModel) offerLoad(rate int, duration time.Duration) (result modelRes
 			first, delay := m.inFlight[0], m.now-m.inFlight[0].startTime
 			first.gate.Release(first.charge)
 			first.gate.RecordCommit(m.now, first.startTime, first.charge)
-			first.gate.Update(m.now, int64(m.now))
+			first.gate.Update(m.now, int64(m.now), m.baseDelay/2)
 			commitCount++
 			result.meanDelay, result.maxDelay = result.meanDelay+delay, max(result.maxDelay, delay)
 		}
@@ -193,7 +193,7 @@ func TestWaitsForCreditDoNotLowerTheLimit(t *testing.T) {
 		for range 100 {
 			gate.RecordCommit(now, now-100*time.Millisecond, waited)
 		}
-		gate.Update(now, int64(now))
+		gate.Update(now, int64(now), 0)
 	}
 	require.GreaterOrEqual(t, gate.LimitBytes(), int64(initialLimitBytes))
 }

@@ -42,7 +42,7 @@ func (g *admissionGate) admit(now time.Duration, log ids.LogID, producer *sequen
 }
 
 // release returns the charges of answered. wallClock is in Unix nanoseconds.
-func (g *admissionGate) release(now time.Duration, wallClock int64, answered ...answeredAppend) {
+func (g *admissionGate) release(now time.Duration, wallClock int64, fsyncDelay time.Duration, answered ...answeredAppend) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for _, answer := range answered {
@@ -50,7 +50,7 @@ func (g *admissionGate) release(now time.Duration, wallClock int64, answered ...
 			g.gate.RecordCommit(now, answer.startTime, answer.charge)
 		}
 	}
-	g.gate.Update(now, wallClock)
+	g.gate.Update(now, wallClock, fsyncDelay)
 }
 
 func (g *admissionGate) setBudgetPercent(percent int64) {

@@ -21,7 +21,7 @@ func TestGateRefusesTheSuccessorsOfARefusedAppend(t *testing.T) {
 	charge, _ := gate.admit(0, testLog, &sequencer.Producer{}, 1<<30)
 	require.False(t, admit(testLog, 1, 5))
 	require.True(t, admit(ids.CatalogLog, 1, 6))
-	gate.release(0, 0, answeredAppend{charge: charge})
+	gate.release(0, 0, 0, answeredAppend{charge: charge})
 	require.False(t, admit(testLog, 1, 6), "it would commit as a sequence gap")
 	require.True(t, admit(testLog, 2, 0))
 	require.True(t, admit(testLog, 1, 5))

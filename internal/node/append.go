@@ -107,7 +107,7 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 		data, err := s.node.encodeAppend(request)
 		if err != nil {
 			addFailure(request.RequestID, err)
-			gate.release(owner.startTime, time.Now().UnixNano(), answeredAppend{charge: charges[i]})
+			gate.release(owner.startTime, time.Now().UnixNano(), s.node.wal.SyncDelay(), answeredAppend{charge: charges[i]})
 			continue
 		}
 		proposals = append(proposals, proposal{

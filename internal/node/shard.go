@@ -87,7 +87,7 @@ func (s *shard) processInputs(out *output) {
 	s.runDirtyReplicas()
 	s.ledger.Publish(s.node.pool)
 	if len(s.answered) > 0 {
-		s.node.gate.release(s.now, s.wallClock, s.answered...)
+		s.node.gate.release(s.now, s.wallClock, s.node.wal.SyncDelay(), s.answered...)
 		s.answered = s.answered[:0]
 	}
 	batch.reset()
