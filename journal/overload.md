@@ -115,3 +115,75 @@ Successors are now judged by their slowest recent fsync, and balancing avoids ov
 converged. With 14 at a time on one core both appeared. Busy was correct there: the leader's limited disk is in the only
 quorum, and commits took over 500 ms. The other was a defect. The leader handed over to the follower that the receiver
 cannot reach, which gained nothing, since the quorum needed it either way. Such a leader now stays.
+
+## The cost of a refusal, and the length of the queue
+
+Three nodes with two pinned cores each, tmpfs, 2,000 logs, 1 KiB. The generator had two other cores and sent
+pre-encoded appends without retries, and goodput is the nodes' count of commits over 3 to 5 s. Steal was below 1%, but
+other loads shared the machine's cache, and equal runs differ by up to a fifth. The peak was 218,000 to 252,000/s.
+
+| Change | Offered per second | Goodput before | Goodput after | Verdict |
+|---|---|---|---|---|
+| Reads and responses 5 ms apart | 780,000 | 163,095 | 195,467 | Chosen |
+| The same, with a fixed limit of 5 MiB | 700,000 | 202,242 | 240,854 (193,977 with 2 ms) | |
+| That, and no allocation per decoded append | 560,000 | 208,748 | 222,820 | Chosen |
+| That, at a later commit | 750,000 | 187,445 | 209,633 and 175,209 | Within the noise |
+| Queueing target of 200 ms | 780,000 | 195,467 | 152,732 | Rejected |
+| Queueing target of 35 ms, alternating with 80 ms in one cluster | 720,000 | 160,154, 192,431, 166,698 | 208,696, 184,878, 194,732, 182,488 | Chosen for fast disks |
+
+With all of them, 720,000/s gave 213,473, 220,256 and 190,423, beside a peak of 223,557 in the same cluster: 95, 99
+and 85%. The mean commit delay was 80 to 99 ms.
+
+- **Wrong guess: a longer queue buys goodput when the CPU is short.** The peak itself is reached with a delay of 30 to
+  60 ms. At 180 ms the collector took 9 to 10% of a node's CPU instead of 4%, and copies 13% instead of 10%.
+- **The short target suits only fast disks.** With 40 ms everywhere, the virtual-time test lost 11% while the base
+  delay alternated between 5 and 150 ms, against 2% with 80 ms. So one slow fsync selects 80 ms for 8 s.
+- **A probe could end without a sample.** Commits free the limit in bursts, and all of them could miss the probe's last
+  quarter. After the base delay rose to 300 ms, the virtual-time test was at 66% of the capacity 20 s later.
+  A probe now lasts until it has admitted an append.
+- **A limit on bandwidth leaves the gate nothing to gain.** With 50 MB/s per disk and 60,000/s offered, goodput was
+  18,549, against 19,013 and 19,036 with fixed limits of 2 and 8 MiB.
+
+On one core per node, the `overload` scenario gave 95,904/s at 429,000/s offered, with no late append. Its best short
+step had 143,040/s, and a step of 15 s at that rate only 72,238/s. That spread is not diagnosed. The run preceded the
+short target.
+
+## Stalls
+
+The suspicion was that the gate takes a stall for a queue. In virtual time, with stalls of 50 to 500 ms, it uses 99% of
+the time between them at a base delay of up to 60 ms, and 93% at 200 ms. What it does miss is a base delay that changes
+faster than the probes: with 300 ms for 2.1 s and 5 ms for 0.7 s in turn, it reached 65% of the capacity.
+
+| Option | That case, in virtual time | Otherwise | Verdict |
+|---|---|---|---|
+| A target of 200 ms, and a capacity that decays in 4 s | 97% | After a fall of the capacity, delays stayed at 845 ms and quiet logs got busy | Rejected |
+| An allowed delay of at least 1.75 fsyncs | 85% | See below | Rejected |
+
+On the nodes above, every fsync was delayed by 50 to 500 ms, in periods that were 0.2 to 1.2 s apart:
+
+| Length of a period | Offered per second | Goodput and mean delay | With the allowed delay of 1.75 fsyncs |
+|---|---|---|---|
+| One fsync | 600,000 | 190,839 and 172,404, at 191 ms | 149,703 at 258 ms (steal 2.2%) |
+| Three fsyncs | 500,000 | 121,166 at 217 ms | 121,637 at 469 ms, and 1.5 s in the worst second |
+
+The larger limit gained in the slow seconds what its longer queue lost in the fast ones. So these stalls do not
+reproduce the collapse on the other machine, which remains open. Also open: at 200,000/s, stalls of all three disks
+together caused 429 to 1,473 leadership transfers, and once 267 elections.
+
+## A recovering minority
+
+One node is frozen for 5 s and then catches up. With two cores per node and 130,000/s on tmpfs, after a freeze of 4 s, no append
+of a retrying client got busy. With every disk limited to 100 MB/s it did, although the same load without a freeze had a p99
+of 13 ms. Counting the disk's bytes by caller showed why: `LoadEntries` took about half of each survivor's disk. A quiet log's
+entries are spread over the whole WAL, so one load reads nearly all of it. Commits took over a second, and the slow fsyncs
+made the leaders hand over.
+
+| Loads for a follower that no quorum needs | Busy at 20,000/s | Busy at 24,000/s |
+|---|---|---|
+| 16 at a time | 10,614 and 12,910 | 44,524 and 25,272 |
+| 8 at a time, and 1 while fsyncs take over 10 ms | | 35,002: the first 8 ran for seconds |
+| 1 at a time | | 20,376 |
+| 4 at a time; while fsyncs take over 10 ms, slices of 5 ms with pauses (chosen) | 0 and 0 | 17,947 and 19,025 |
+
+At 24,000/s the disks are 85% busy before the catch-up, a third of that with zeroing new WAL segments. Fsyncs still
+reach 100 ms there, and the first error is a hand-over. That case is open.
