@@ -98,7 +98,7 @@ These experiments ran on 15 machines with 500 logs. A cell has p50 and p99 in ms
 | Unchanged | 7.5, 35; 8.7, 36 | 23.5, 113; 21.2, 71 | |
 | Reno; CUBIC (the machines use BBR) | 7.7, 31; 8.6, 33 | 21.4, 68; 21.7, 70 | A wrong guess. The 113 ms was the first run on new machines. |
 | Nagle's algorithm between peers | 8.6, 31 | 18.0, 59 | A third fewer packets, but a higher median at low load. Not adopted. |
-| 8 peers instead of 14 | 6.9, 25; 7.4, 27 | 16.1, 55; 18.3, 61 | About 20% better. Not adopted: it halves the nodes that share a repair or a busy node's load, and that cost was not measured. |
+| 8 peers instead of 14 | 6.9, 25; 7.4, 27 | 16.1, 55; 18.3, 61 | About 20% better. Not adopted; see [Fewer packets](#fewer-packets). |
 | `GOMAXPROCS=1`, on the generators too | 10.7, 54 | 23.8, 115 | Worse |
 
 Each fault lasted 14 s, at 40,000/s, on the leader of the busiest log. No deadline was missed. The columns cover the logs that
@@ -113,6 +113,71 @@ it led. The other logs had a p99 of 24 to 26 ms in the same seconds, so **the 20
 | Disk limited to 20 operations/s | 77 | 30 |
 | Apply limited to 100 KiB/s | 80 | 23 |
 | Its zone cut off (deadline 10 s) | 1,042 | 25 |
+
+## Fewer packets
+
+15 two-core machines, 500 logs, 4 generators. The idle floor was p50 5.2 to 7.7 ms and p99 8 to 15 ms. One generator often had
+20 to 30% of CPU steal, and three sampled servers had 11 to 14% at 40,000/s.
+
+Packets per append before the change, from `ss -ti` on five servers and counters of frames:
+
+| Kind | 10,000/s | 40,000/s |
+|---|---|---|
+| Data segments between replicas | 4.1 | 1.7 |
+| Among them: commit notices alone; replication heartbeats | 0.17; 0.20 | 0.01; 0.05 |
+| Their bare ACKs | 1.05 | 0.35 |
+| Control heartbeats and their ACKs | 0.43 | 0.11 |
+| Client batches; replies | 0.97; 0.88 | 0.88; 0.34 |
+| Bare ACKs on client connections, both ways | 0.51 | 0.29 |
+| All | 7.9 | 3.7 |
+
+gRPC's pings and window updates were not counted apart. Its windows are static, and clients sent fewer segments than appends.
+Appends and their responses dominate, so the heartbeats and notices alone could not matter.
+
+Commit c80176f changed the variant every 4 s under one continuous load. A cell has p50 and p99 in ms for each 3 s sample, and
+the packets per second that a server sent. The round trip was 1.2 ms at least, and 3 to 6 ms on average.
+
+| Variant | 10,000/s | Packets | 40,000/s | Packets |
+|---|---|---|---|---|
+| Unchanged | 7.9, 23; 7.2, 23 | 4,490 | 23.3, 75; 19.9, 118; 19.1, 61 | 7,490 |
+| A: notices wait for another frame, and data replaces heartbeats | 7.7, 25; 8.2, 25; 7.1, 26 | 4,230 | 22.1, 67 | 7,290 |
+| A, and one event loop iteration per millisecond | 9.6, 25; 9.1, 26 | 3,860 | 21.2, 81 | 5,670 |
+| B: A, and one frame per round trip, up to 4 ms | 9.2, 28; 8.0, 26 | 3,610 | 18.8, 66 | 5,080 |
+| A, and a spare follower's messages wait up to 5 ms | 7.8, 25; 7.1, 21 | 3,460 | 19.8, 58 | 6,020 |
+| C: the same, up to 10 ms | 7.7, 25; 7.0, 23 | 3,170 | 17.9, 53; 18.3, 64 | 5,860 |
+| B and C | 7.9, 21; 7.2, 22 | 2,980 | 17.0, 52; 14.8, 51; 14.3, 42 | 4,930 |
+| B and C, up to 20 ms | | | 14.3, 40; 14.6, 43 | 4,810 |
+| The same, with two frames per round trip | | | 14.4, 49; 15.3, 43 | 5,490 |
+| Unchanged servers, and clients that batch for 3 ms | | | 18.3, 60; 18.1, 68 | 7,440 |
+| **B and C, and clients that batch for 3 ms** | | | 13.5, 36; 14.0, 37 | 4,850 |
+
+The last was adopted, with a client interval of two minimum round trips. A spare follower is one that the log's last commit did not
+need. Its limit stays at 10 ms, because that is what one append loses when the other follower stalls. The builds then ran alternately,
+each on a new cluster. No run missed a deadline or failed its verification.
+
+| Appends/s | Before: p50, p99 in ms | After |
+|---|---|---|
+| 10,000, for 10 s soon after the start | 7.7, 33; 8.3, 57 | 8.4, 42; 9.0, 30 |
+| 10,000, for 25 s after 20 s at 100,000/s | 7.6, 29 | 7.6, 20 |
+| 20,000 | | 9.9, 35 |
+| 30,000 | 18.1, 67; 19.6, 77 | 15.9, 48; 13.9, 40 |
+| 45,000 | 25.7, 89; 26.6, 96 | 18.8, 76; 17.3, 49 |
+| 50,000; 60,000 | | 15.8, 45; 17.2, 52 |
+| 100,000 | 58, 378 | 27, 91; 22, 76 |
+
+**Both targets are still missed.** At 667/s per machine the p99 is 20 to 26 ms on a settled cluster, about twice the floor's. It stays
+within 50 ms up to about 3,300/s per machine, not 6,667/s. A third fewer packets saved only a tenth of a machine's CPU time at
+10,000/s. At 40,000/s weir used half of a core, the machine's own networking processes three quarters of one, and some task waited for a core 60% of
+the time. The first four seconds of load on a new cluster have a p99 of 47 to 183 ms in both builds, which was not diagnosed.
+
+At 10,000/s, one machine's disk was limited to 20 operations/s, a second was frozen and a third killed. No deadline was missed, the
+slowest append took 864 ms, and the p99 of the whole run was 21 ms. On loopback, where waits should stay below the 0.5 ms minimum, two runs on busy cores
+showed no consistent change: p50 0.82 and 0.69 ms before and 0.51 and 0.65 ms after with one append at a time, and 1.8 and 1.4 ms
+against 2.6 and 1.1 ms at 20,000/s.
+
+**Fewer peers** stay rejected. In the controller's model, with 16, 12 and 8 peers as the target, losing 5 of 100 nodes, with about 746
+replicas, caused 584, 801 and 1,240 copies in 90 s. The least loaded leader had 0.90, 0.87 and 0.84 of the mean. With 8, the tests of growth, of
+leader balance and of an alternating load fail. 12 was not timed on machines.
 
 ## Packet loss
 
