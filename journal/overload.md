@@ -120,7 +120,7 @@ cannot reach, which gained nothing, since the quorum needed it either way. Such 
 
 Three nodes with two pinned cores each, tmpfs, 2,000 logs, 1 KiB. The generator had two other cores and sent
 pre-encoded appends without retries, and goodput is the nodes' count of commits over 3 to 5 s. Steal was below 1%, but
-other loads shared the machine's cache, and equal runs differ by up to a fifth. The peak was 218,000 to 252,000/s.
+other loads shared the machine's cache, and equal runs differ by up to a fifth. The peak was 214,000 to 252,000/s.
 
 | Change | Offered per second | Goodput before | Goodput after | Verdict |
 |---|---|---|---|---|
@@ -132,7 +132,8 @@ other loads shared the machine's cache, and equal runs differ by up to a fifth. 
 | Queueing target of 35 ms, alternating with 80 ms in one cluster | 720,000 | 160,154, 192,431, 166,698 | 208,696, 184,878, 194,732, 182,488 | Chosen for fast disks |
 
 With all of them, 720,000/s gave 213,473, 220,256 and 190,423, beside a peak of 223,557 in the same cluster: 95, 99
-and 85%. The mean commit delay was 80 to 99 ms.
+and 85%. The mean commit delay was 80 to 99 ms. A second cluster, with the probe's fix below, gave 192,313 and 157,882 at
+750,000/s beside a peak of 213,693: 90 and 74%. The last step had a mean delay of 264 ms, which is not diagnosed.
 
 - **Wrong guess: a longer queue buys goodput when the CPU is short.** The peak itself is reached with a delay of 30 to
   60 ms. At 180 ms the collector took 9 to 10% of a node's CPU instead of 4%, and copies 13% instead of 10%.
@@ -142,11 +143,12 @@ and 85%. The mean commit delay was 80 to 99 ms.
   quarter. After the base delay rose to 300 ms, the virtual-time test was at 66% of the capacity 20 s later.
   A probe now lasts until it has admitted an append.
 - **A limit on bandwidth leaves the gate nothing to gain.** With 50 MB/s per disk and 60,000/s offered, goodput was
-  18,549, against 19,013 and 19,036 with fixed limits of 2 and 8 MiB.
+  18,549, against 19,013 and 19,036 with fixed limits of 2 and 8 MiB. The changes above left it at 18,971.
 
 On one core per node, the `overload` scenario gave 95,904/s at 429,000/s offered, with no late append. Its best short
 step had 143,040/s, and a step of 15 s at that rate only 72,238/s. That spread is not diagnosed. The run preceded the
-short target.
+short target. With it, the scenario gave 82,372/s at 328,000/s: 86% of the sustained peak and 75% of the best short step,
+again with no late append. So the target of 90% is still missed in most runs that are short of CPU.
 
 ## Stalls
 
