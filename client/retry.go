@@ -19,9 +19,8 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
 
+// handleResult requires p.mutex.
 func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult) {
-	p.mutex.Lock()
-	defer p.unlock()
 	now := p.client.getTime()
 	pending, failure := sent.pending, result.Error
 	isCurrent := pending.inFlight && sent.number == pending.attemptCount

@@ -23,6 +23,8 @@ const (
 	congestedDelay = 50 * time.Millisecond
 	// attemptRetention is how long after its deadline an attempt's result is still expected.
 	attemptRetention = 5 * time.Second
+	// maxResultsPerLock bounds how long results keep the application from submitting to their log.
+	maxResultsPerLock = 256
 )
 
 // session is one connection to a node, with its append stream. Each session has a new TCP connection: the
@@ -172,13 +174,26 @@ func (s *session) receiveResults(stream weirv1.LogService_AppendStreamClient) er
 			answered = append(answered, s.attempts.remove(results[index].RequestId))
 		}
 		s.mutex.Unlock()
-		for index, sent := range answered {
-			if sent.pending != nil {
-				sent.pending.producer.handleResult(sent, &results[index])
-			}
-		}
+		deliverResults(answered, results)
 		clear(answered)
 		answered = answered[:0]
+	}
+}
+
+// deliverResults passes results[i] to the producer of answered[i]. Consecutive results of one log share a lock: with a
+// full window each result also sends an append, and would contend with the application's every submission.
+func deliverResults(answered []attempt, results resultBatch) {
+	for index := 0; index < len(answered); {
+		if answered[index].pending == nil {
+			index++
+			continue
+		}
+		p, end := answered[index].pending.producer, min(index+maxResultsPerLock, len(answered))
+		p.mutex.Lock()
+		for ; index < end && answered[index].pending != nil && answered[index].pending.producer == p; index++ {
+			p.handleResult(answered[index], &results[index])
+		}
+		p.unlock()
 	}
 }
 
@@ -192,6 +207,9 @@ func (s *session) failAttempts(cause *weirv1.Error) {
 	result := &weirv1.AppendResult{Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_TIMEOUT, Message: cause.Message}}
 	for !unanswered.isEmpty() {
 		sent := unanswered.remove(unanswered.firstID)
-		sent.pending.producer.handleResult(sent, result)
+		p := sent.pending.producer
+		p.mutex.Lock()
+		p.handleResult(sent, result)
+		p.unlock()
 	}
 }
