@@ -289,7 +289,13 @@ func runDeleteAndRecreate(r *Run) {
 	_, _, c := r.FindRoles(oldLog)
 	oldFiles := fmt.Sprintf("node-*/store/%x-*", oldLog.ID)
 	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), c)
-	r.Require(len(r.ListFiles(c, oldFiles)) > 0, "C stores the old log", "%s", oldFiles)
+	// Applied records stay in the write buffer until it fills or a checkpoint is due.
+	r.WaitUntil(r.getRecoveryTimeout(), "C stores the old log", func() error {
+		if len(r.ListFiles(c, oldFiles)) == 0 {
+			return fmt.Errorf("no file matches %s", oldFiles)
+		}
+		return nil
+	})
 	reader := r.NewClient().NewReader(oldLog.Name, client.Position{})
 	defer reader.Close()
 	_, err := reader.Next(r.ctx)
