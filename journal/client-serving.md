@@ -94,7 +94,7 @@ A shared byte budget for which readers wait lets a few stuck readers starve all 
 
 The first version released a response's bytes when gRPC had queued it, so each stuck reader held one outside the budget. The codec now charges a response until gRPC frees its buffer. A read returns at least one record, however large, so at twice the budget large responses get `busy`, and at six times all do. Stuck readers keep their bytes until they disconnect, and meanwhile other readers get small pages.
 
-gRPC has no hook between the socket and a decoded message, so received bytes are counted on the connection and released when a call has finished with its message. The count is approximate. Above an eighth of `--memory-limit` the large senders pause, and after one second the connection that holds most is closed.
+gRPC has no hook between the socket and a decoded message, so received bytes are counted on the connection and released when a call has finished with its message. The count is approximate. Above a sixteenth of `--memory-limit` the large senders pause, and after one second the connection that holds most is closed.
 
 ## Garbage collection
 

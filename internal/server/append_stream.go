@@ -27,6 +27,9 @@ const (
 	maxPendingAppends = 1 << 16
 	// maxResultBatch keeps a response of error results far below a client's message size limit.
 	maxResultBatch = 4096
+	// maxDecodingStreams bounds the streams that hold a decoder's memory: about 100 KiB and a copy of the request.
+	// On a node that is short of CPU, every stream would otherwise wait for the node's locks while it holds one.
+	maxDecodingStreams = 32
 	// coalescingDelay spaces the reads and the responses of a stream while the node sheds its appends. System calls
 	// and wake-ups are most of the cost of a refusal, and admitted appends then wait far longer for their commit.
 	coalescingDelay = 5 * time.Millisecond
@@ -95,27 +98,63 @@ func (a *appendStream) receiveAppends() error {
 		if requestBytes == 0 {
 			a.wakeSender()
 		}
-		for {
-			appends, err := decoder.DecodeNext()
-			if err != nil {
-				return status.Errorf(codes.InvalidArgument, "malformed AppendStreamRequest: %v", err)
-			}
-			if len(appends) == 0 {
-				a.connection.releaseMessage(requestBytes)
-				break
-			}
-			if batch, err = a.submitAppends(ctx, appends, batch[:0]); err != nil {
-				return err
-			}
+		if batch, err = a.submitRequest(ctx, &decoder, batch); err != nil {
+			return err
 		}
+		a.connection.releaseMessage(requestBytes)
 	}
 }
 
-// submitAppends hands appends to the node. It uses batch as scratch space and returns it for reuse.
-func (a *appendStream) submitAppends(ctx context.Context, appends []*weirv1.StreamAppend, batch []node.Append) ([]node.Append, error) {
-	if err := a.pendingAppends.Acquire(ctx, int64(len(appends))); err != nil {
+// submitRequest submits the appends that decoder has received. It uses batch as submitAppends does.
+func (a *appendStream) submitRequest(ctx context.Context, decoder *weirv1.AppendDecoder, batch []node.Append) ([]node.Append, error) {
+	if err := a.acquireDecodingSlot(ctx); err != nil {
 		return nil, err
 	}
+	for {
+		appends, err := decoder.DecodeNext()
+		if err != nil {
+			a.releaseDecodingSlot()
+			return nil, status.Errorf(codes.InvalidArgument, "malformed AppendStreamRequest: %v", err)
+		}
+		if len(appends) == 0 {
+			a.releaseDecodingSlot()
+			return batch, nil
+		}
+		if !a.pendingAppends.TryAcquire(int64(len(appends))) {
+			// A client that does not read its results must not occupy a slot.
+			a.releaseDecodingSlot()
+			if err := a.pendingAppends.Acquire(ctx, int64(len(appends))); err != nil {
+				return nil, err
+			}
+			if err := a.acquireDecodingSlot(ctx); err != nil {
+				return nil, err
+			}
+		}
+		batch = a.submitAppends(appends, batch[:0])
+	}
+}
+
+// acquireDecodingSlot ends its wait with ctx, because a closed connection's queued requests are no longer counted.
+func (a *appendStream) acquireDecodingSlot(ctx context.Context) error {
+	select {
+	case a.service.decodingSlots <- struct{}{}:
+		return nil
+	default:
+	}
+	a.connection.addWaitingStreams(1)
+	defer a.connection.addWaitingStreams(-1)
+	select {
+	case a.service.decodingSlots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (a *appendStream) releaseDecodingSlot() { <-a.service.decodingSlots }
+
+// submitAppends hands appends to the node. It uses batch as scratch space and returns it for reuse.
+func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []node.Append) []node.Append {
 	localNode := a.service.localNode()
 	state, canAppendToAll := a.service.cluster.Catalog(), a.caller.HasRight(catalog.RightAppend, "")
 	for _, request := range appends {
@@ -150,7 +189,7 @@ func (a *appendStream) submitAppends(ctx context.Context, appends []*weirv1.Stre
 		localNode.SubmitAppends(batch, a)
 		clear(batch) // An idle stream must not retain its last request.
 	}
-	return batch, nil
+	return batch
 }
 
 // authorizeAppend checks the caller's right on a log. Its errors never name the log, which the caller may

@@ -159,3 +159,23 @@ func TestLoneConnectionSurvivesAnExcessThatOthersCaused(t *testing.T) {
 	limiter.endExcess(excessTime)
 	require.False(t, lone.isClosed)
 }
+
+func TestConnectionDoesNotReadWhileAStreamWaits(t *testing.T) {
+	limiter := newConnectionLimiter(listenOnLoopback(t), 1, 1<<20, slog.New(slog.DiscardHandler))
+	defer limiter.Close()
+	sender, err := net.Dial("tcp", limiter.Addr().String())
+	require.NoError(t, err)
+	defer sender.Close()
+	accepted, err := limiter.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	_, err = sender.Write([]byte{1})
+	require.NoError(t, err)
+
+	const waitDuration = 10 * pausePollInterval
+	connection, startTime := accepted.(*limitedConnection), time.Now()
+	connection.addWaitingStreams(1)
+	time.AfterFunc(waitDuration, func() { connection.addWaitingStreams(-1) })
+	require.True(t, canReceiveByte(connection))
+	require.GreaterOrEqual(t, time.Since(startTime), waitDuration)
+}

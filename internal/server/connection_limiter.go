@@ -22,7 +22,7 @@ const (
 	// A connection with a lease pauses only when the excess is 1/leaseExcessDivisor of the budget.
 	leaseExcessDivisor = 2
 	// One read takes at most 1/socketReadDivisor of the budget, because a paused connection keeps its buffer.
-	socketReadDivisor = 2048
+	socketReadDivisor = 1024
 	pausePollInterval = 5 * time.Millisecond
 	// evictionDelay is how long the budget stays exceeded before the connections that hold most are closed.
 	evictionDelay = time.Second
@@ -158,6 +158,8 @@ type limitedConnection struct {
 	// reader is nil if the limiter does not bound the bytes.
 	reader   *socketReader
 	hasLease atomic.Bool
+	// waitingStreamCount is the number of streams that have a request and wait for the node to decode it.
+	waitingStreamCount atomic.Int32
 
 	mutex     sync.Mutex
 	heldBytes int64
@@ -188,6 +190,10 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	if c.reader == nil {
 		return c.Conn.Read(buffer)
 	}
+	// releaseMessage releases more than a message took, so heldBytes does not bound a queue that never empties.
+	for c.waitingStreamCount.Load() > 0 {
+		time.Sleep(pausePollInterval)
+	}
 	count, receivedBytes, err := c.reader.read(buffer)
 	if receivedBytes >= minChargedReadBytes {
 		c.addHeldBytes(int64(receivedBytes))
@@ -210,6 +216,13 @@ func (c *limitedConnection) releaseMessage(sizeBytes int) {
 	if c != nil {
 		c.hasLease.Store(false)
 		c.addHeldBytes(-int64(sizeBytes + sizeBytes/overheadDivisor + minChargedReadBytes))
+	}
+}
+
+// addWaitingStreams changes waitingStreamCount. The connection does not read while that is positive. c may be nil.
+func (c *limitedConnection) addWaitingStreams(delta int32) {
+	if c != nil {
+		c.waitingStreamCount.Add(delta)
 	}
 }
 

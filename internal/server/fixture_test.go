@@ -59,8 +59,9 @@ type fakeMember struct {
 	httpURL    string
 	isJoined   atomic.Bool
 	// isFrozen makes a call, once executed, elect node 3 and wait until its caller gives up.
-	isFrozen     atomic.Bool
-	isOverloaded atomic.Bool
+	isFrozen        atomic.Bool
+	isOverloaded    atomic.Bool
+	submissionCount atomic.Int64
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -194,6 +195,7 @@ func (m *fakeMember) Append(ctx context.Context, request node.Append) (node.Appe
 }
 
 func (m *fakeMember) SubmitAppends(appends []node.Append, sink node.AppendSink) {
+	m.submissionCount.Add(1)
 	results := make([]node.AppendResult, len(appends))
 	for index, request := range appends {
 		results[index], _ = m.Append(context.Background(), request)

@@ -34,6 +34,8 @@ type logService struct {
 	unaryCallCount  atomic.Int64
 	tailStreamCount atomic.Int64
 	leaders         leaderCache
+	// decodingSlots has an element for each append stream that is decoding a request.
+	decodingSlots chan struct{}
 }
 
 func newLogService(config Config, guard *security.Guard, responses *responseBudget, stopping <-chan struct{}) *logService {
@@ -44,6 +46,7 @@ func newLogService(config Config, guard *security.Guard, responses *responseBudg
 		maxAppendBytes: config.MaxAppendBytes,
 		stopping:       stopping,
 		responses:      responses,
+		decodingSlots:  make(chan struct{}, maxDecodingStreams),
 	}
 }
 

@@ -47,7 +47,7 @@ const (
 	// reservedBufferBytes stands for the memory that a node needs without any connection.
 	bufferBytesPerConnection = 4800
 	reservedBufferBytes      = 2 << 20
-	receiveBufferFactor      = 4
+	receiveBufferFactor      = 2
 
 	// drainTimeout is how long calls in progress may continue once the server stops.
 	drainTimeout = 500 * time.Millisecond

@@ -49,6 +49,27 @@ func TestAppendStreamKeepsOrderBeyondPendingLimit(t *testing.T) {
 	}
 }
 
+func TestFewStreamsDecodeAtOnce(t *testing.T) {
+	f := newFixture(t)
+	submittedCount, resumed := &f.members[1].submissionCount, make(chan struct{})
+	f.interceptAppend = func(node.Append) error {
+		<-resumed
+		return nil
+	}
+	const streamCount = 2 * maxDecodingStreams
+	for range streamCount {
+		stream, err := f.members[1].client.AppendStream(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&weirv1.AppendStreamRequest{Appends: []*weirv1.StreamAppend{{LogId: uint64(testLogID)}}}))
+	}
+	require.Eventually(t, func() bool { return submittedCount.Load() >= maxDecodingStreams }, waitTimeout, waitInterval)
+	time.Sleep(10 * pausePollInterval)
+	blockedCount := submittedCount.Load()
+	close(resumed)
+	require.EqualValues(t, maxDecodingStreams, blockedCount)
+	require.Eventually(t, func() bool { return submittedCount.Load() == streamCount }, waitTimeout, waitInterval)
+}
+
 func TestAppendStreamRedirectsAndProtectsTheCatalog(t *testing.T) {
 	f := newFixture(t)
 	results := exchangeAppends(t, f.members[2],

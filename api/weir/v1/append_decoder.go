@@ -21,8 +21,12 @@ const (
 )
 
 // AppendDecoder decodes an AppendStreamRequest into reused memory, for a server that copies each append that it
-// accepts. Receive into it through Codec. The zero value is ready, and holds no memory between requests.
-type AppendDecoder struct{ state *decoderState }
+// accepts. Receive into it through Codec. The zero value is ready. It holds only the received buffers until the
+// first DecodeNext of a request, and no memory between requests.
+type AppendDecoder struct {
+	received mem.BufferSlice
+	state    *decoderState
+}
 
 type decoderState struct {
 	request, undecoded []byte
@@ -36,16 +40,24 @@ type decoderState struct {
 var decoderStates = sync.Pool{New: func() any { return new(decoderState) }}
 
 func (d *AppendDecoder) setRequest(data mem.BufferSlice) {
+	data.Ref()
+	d.received, d.state = data, nil
+}
+
+// acquireState moves the received buffers into a pooled state.
+func (d *AppendDecoder) acquireState() {
+	sizeBytes := d.received.Len()
 	d.state = decoderStates.Get().(*decoderState)
-	d.state.request = slices.Grow(d.state.request[:0], data.Len())[:data.Len()]
-	data.CopyTo(d.state.request)
-	d.state.undecoded = d.state.request
+	d.state.request = slices.Grow(d.state.request[:0], sizeBytes)[:sizeBytes]
+	d.received.CopyTo(d.state.request)
+	d.received.Free()
+	d.received, d.state.undecoded = nil, d.state.request
 }
 
 // UndecodedBytes returns the size of what DecodeNext has not returned yet.
 func (d *AppendDecoder) UndecodedBytes() int {
 	if d.state == nil {
-		return 0
+		return d.received.Len()
 	}
 	return len(d.state.undecoded)
 }
@@ -53,6 +65,9 @@ func (d *AppendDecoder) UndecodedBytes() int {
 // DecodeNext returns the request's next appends, or none at its end. They and all that they refer to are valid
 // only until the next call. An absent Producer is decoded as an empty one.
 func (d *AppendDecoder) DecodeNext() ([]*StreamAppend, error) {
+	if d.received != nil {
+		d.acquireState()
+	}
 	state := d.state
 	if state == nil {
 		return nil, nil
