@@ -46,6 +46,13 @@ func (f *syncedFile) writeAndSync(data []byte) error {
 	return syscall.Fdatasync(int(f.file.Fd()))
 }
 
+// close waits for a running sync, whose descriptor must not be reused meanwhile.
+func (f *syncedFile) close() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	_ = f.file.Close()
+}
+
 // serveFloor answers connections until ctx ends. An error on one connection closes it, which fails its client.
 func serveFloor(ctx context.Context, listener net.Listener, directory string) error {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
@@ -53,7 +60,8 @@ func serveFloor(ctx context.Context, listener net.Listener, directory string) er
 	if err != nil {
 		return err
 	}
-	defer file.Close()
+	disk := &syncedFile{file: file}
+	defer disk.close()
 	err = os.Remove(file.Name())
 	// Writing block by block keeps the page cache from using large pages, which a sync writes whole.
 	for written := 0; written < floorFileBytes && err == nil; written += floorBlockBytes {
@@ -62,7 +70,7 @@ func serveFloor(ctx context.Context, listener net.Listener, directory string) er
 	if err = errors.Join(err, file.Sync()); err != nil {
 		return err
 	}
-	for disk := (&syncedFile{file: file}); ; {
+	for {
 		connection, err := listener.Accept()
 		if ctx.Err() != nil {
 			return nil
