@@ -69,7 +69,7 @@ round is running, failed 0 of 8 (at most 1.31%). The limit is unchanged.
 
 # Second review
 
-It covers the changes after 1b912c7, and the controller, placement and the catalog since 34c05b9. It found no loss of
+It covers the changes from 1b912c7 to 73e6338, and the controller, placement and the catalog since 34c05b9. It found no loss of
 acknowledged data and no wrong answer. Each finding has a test that failed before its fix; none was seen in a running cluster.
 
 ## Findings
@@ -80,13 +80,16 @@ acknowledged data and no wrong answer. Each finding has a test that failed befor
 | A timer that was extended by the queue delay, for an election by up to 15 s, kept that deadline after the overload had ended (P5). | It is checked again every 500 ms. | `TestExtendedTimeoutsEndWithTheOverload` |
 | Below 1 GiB of memory, every socket read was shorter than the constant that meant "empty". While the node shed load, a connection then got about one read per 5 ms. | The read is compared with its own buffer. | `TestCoalescingWaitsOnlyForAnEmptySocket` |
 | Under memory pressure the shrunken entry cache looked free, so the write buffer borrowed it: 73 MiB instead of 19 at 60% of the budgets. | The cache's size counts against its shrunken budget. | `TestWriteBufferDoesNotBorrowWhatPressureTookFromTheCache` |
-| Below 320 MiB of memory, a connection within its own allowance of 40 MiB was closed for an excess that others had caused and ended. | Pausing and closing use one condition. | `TestLoneConnectionSurvivesAnExcessThatOthersCaused` |
+| With a receive budget below 40 MiB, a connection within its own allowance of 40 MiB was closed for an excess that others had caused and ended. | Pausing and closing use one condition. | `TestLoneConnectionSurvivesAnExcessThatOthersCaused` |
 
 ## Changes to existing tests
 
 | Change | Verdict |
 |---|---|
-| `overload` compares with a long step at the best short step's rate, not with that short step | Looser: that rate can be an overload, so a collapse lowered both sides. Tightened: lower rates follow while one could give more. The share of the short step is still printed. |
+| `overload` compares with a long step at the best short step's rate, not with that short step | Looser: that rate can be an overload, so a collapse lowered both sides. Tightened: lower rates follow while one could give more. The short step is a target again too (bfc9974). |
+| Its search for the peak goes on while the goodput rises | Stricter: the peak can only be higher. |
+| `delete-and-recreate` waits for the old log's files instead of requiring them at once | Justified. It is a precondition, segments are written lazily, and the scenario still fails without a file. |
+| The gate's model passes an fsync delay | It follows a new signature. No limit changed. |
 | `restart-time` takes its first figure after 12 s instead of 5 s | Justified. The WAL to replay grows for one checkpoint interval, so 5 s measured a shorter WAL and not a shorter history. |
 | It compares five restarts at each size | Stricter. Each must meet 5 s, the medians keep the 25%, and the ranges must overlap. The restarts are consecutive, so they are not independent samples. |
 | `snapshot-rate` has no phase with the source in the page cache | As strict or stricter. Its 70% now applies while the source reads from its disk. |
@@ -99,6 +102,7 @@ acknowledged data and no wrong answer. Each finding has a test that failed befor
 - The parallel WAL scan, loads that end early, and loads that are deferred.
 - Merged peer events, paced frames, replication heartbeats that data replaces, and the shared send budget and buffers.
 - Reused records in the client, the append decoder, tail responses in pairs, and JSON written in pieces.
+- Decoding slots, results that share a lock, and the gate's extended probe and shorter queue. These were read and not run.
 - Snapshot chunks, which the receiver verifies before it stores them.
 - Repairs, balancing and incremental reports; the catalog's codec, relays, trimming, and the deletion of replicas.
 
