@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator models the WAL, apply, the transport and the catalog, and the package tests inject one fault at a time.
-These runs overlap faults on the real code. Their author wrote none of the product before them. They found four
+These runs overlap faults on the real code. Their author wrote none of the product before them. They found five
 product defects, and no lost, duplicated or reordered append and no stale read.
 
 All machines are virtual, and differ in speed by up to a factor of 2. "One machine" has 8 cores and one disk for all
@@ -112,3 +112,58 @@ All 19 targets of commit 32d4d31 ran for 10 minutes each, with one worker, and f
 
 `random` at full size for 4 minutes each, on tmpfs, with a new build each time: seeds 301 to 308, on commits from c7d5f73 to
 0c5a346. All eight passed.
+
+## Real machines, after the rewrite of the storage path
+
+Direct segment writes, shared `syncfs` and reused segment files had not met a real power loss. The author of this check
+wrote none of them. Both runs had the same load, limits and schedule: 7 virtual machines with 2 cores in three zones,
+ext4, no TLS, `--backlog-limit-bytes 4MiB --memory-limit 512MiB`, and two phases of 400 s.
+
+| Phase | Faults |
+|---|---|
+| Storage | Power loss on all machines (8 times, 3 of them within 10 s), on five, and on one (7 times: 4 just after a restart, and one with the disk at 10 MiB/s) |
+| Network | Partition of a node, of a zone, of two links and of all zones; one-way in each direction; 20% loss on one node; 2% loss with reordering and duplication on all; a frozen node and zone; a disk at 20 operations/s; clocks an hour ahead and behind; a machine replaced, then without power twice; power loss on all and on a zone |
+
+`scenario -servers` ran beside a second load with its own checker, a one-off program that is not in the repository. That
+load wrote 34 MB/s to 12 logs with `--retention-bytes 128MiB`, 7 of them with one replica, and read each record back
+48 MB behind the end, before retention removed it. The network phase had only the 5 replicated ones. On about 50 quiet
+logs it measured the gaps between acknowledgements, and used cursors, key lookups, readers and three competing
+conditional writers. In each storage phase about 190 trimmed segment files were reused, judged by their inodes.
+
+| Promise | Method | 39e6d63 | 73e6338 |
+|---|---|---|---|
+| P1, P2: each acknowledged append once, at its offset, in order | Every byte compared | 5,530,393, no violation | 5,546,323, no violation |
+| P1: replicas agree | `weir verify`, 6 times | Passed | Passed |
+| P1: no damage hidden by a repair | Diagnostic logs, repair and scrub counters | None | None |
+| P2: no stale read | Reads; key lookups | 234,842; 80,956 | 235,420; 82,241 |
+| P3: explicit outcome, and no refused append stored | Both histories | Held | Held |
+| P4: backlog within 4,194,304 bytes | Peak metric, each second | 4,193,795 | 4,193,795 |
+| P5: resume within 5 s | Longest gap while a minority failed | 1.13 s | 1.15 s |
+| | From the restart after a power loss on all | 2.9 s | 3.5 s |
+| Memory within 512 MiB; WAL within 3,168 MiB | `VmHWM` and the metric, each second | 486; 529 MiB | 490; 593 MiB |
+| A repeated idempotency key returns its offset | Repeats from another client | 118,629 | 118,733 |
+| A conditional append is stored only at its offset | Acknowledged ones | 73,139 | 74,916 |
+| A cursor has its last acknowledged value, or that of a slow or failed update | Reads | 80,867 | 82,147 |
+| A replaced machine's replicas are rebuilt at once | Moves started, for 306 replicas | **704, none of the first 306 to it** | 306 |
+
+While a minority failed, the scenario's load missed 18 deadlines in the first run, all at 20% loss, and none in the second.
+No node exited by itself. One cursor read of the first run returned an earlier update's value, as P2's limits allow.
+
+**Finding 6.** The replaced machine stayed empty for 25 s. Its join starts a controller round, which came before its first
+report, so the repair chose other nodes, and balancing then copied replicas back. Redundancy was restored, but a node
+that had lost only its WAL would not have used its kept records. `lost-wal-keeps-records` has three nodes, and so no other
+choice. The repair now waits up to 10 s for the successor. `empty-disk-refilled` failed for 6 of 6 erased disks without that.
+
+**The check can fail.** The second checker reported a swapped, a lost and a refused but stored record in altered histories.
+Four single-node clusters then had three real power losses:
+
+| Build | Result |
+|---|---|
+| No `fdatasync` or `syncfs` | The node refuses to start: its WAL is corrupt. |
+| Segments are never synced | `weir verify` fails for all 6 logs, and the diagnostic log names the damage. |
+| A checkpoint does not flush the write buffer | The same |
+| Unmodified | 55,349 appends, no violation |
+
+**Not shown.** These machines keep direct writes through a power loss and never tear a 4 KiB block, so a lost write to a
+reused file is covered only by the package tests. The peaks of a process's last second are missing. Full disks, old disks,
+TLS and retention by age were not part of these runs.
