@@ -167,3 +167,21 @@ Four single-node clusters then had three real power losses:
 **Not shown.** These machines keep direct writes through a power loss and never tear a 4 KiB block, so a lost write to a
 reused file is covered only by the package tests. The peaks of a process's last second are missing. Full disks, old disks,
 TLS and retention by age were not part of these runs.
+
+## Full size, after the work on speed
+
+One run each on 2027-01-08, on builds from 2301ab3 to f5c85e1. No run broke a promise. `random -seed 901` ran for 30 minutes on
+2301ab3 and checked 6,851,332 appends. [docs/performance.md](../docs/performance.md) has the figures. These targets were missed:
+
+| Scenario | Crowded cores | Idle machine | What is known |
+|---|---|---|---|
+| `s3`, p99 <= 10 ms | 29.6 ms | 17.3 ms | On the crowded machine the tail rose once the slow node's backlog was full and its snapshots began. It had been 8.6 ms on tmpfs. The slow node's WAL reads, copying forward and snapshots share the others' disk, but this was not traced. |
+| `s1-many-logs`, p99 <= 10 ms | 13.4 ms | 10.1 ms | No pause any more. Each commit needs both healthy nodes, so it takes the slower of their two fsyncs. |
+| `overload`, 90% of the peak | | 36% of the best step, 49% of the sustained one | It also got 66,000/s with 181,000 offered, so the disk's slow periods (`sustained-rate.md`) are part of it. The scenario does not separate them from the overload. |
+| `s3-small-limits` | 16.1 ms | Met: 8.0 ms | |
+| `one-log-slow`; `slow-readers` | 12.4; 33.1 ms | Met: 6.0; 7.4 ms | With readers, p99.9 rose from 8 to 90 ms, and 212 leaders moved. |
+| `everyone-slow`, after the drain | 14.3 ms | Not run | |
+| `move-all-replicas`, no miss | 12 of 516,857 got busy | Not run | The log was changing its leader. |
+
+Running two scenarios at once beside builds was a mistake for latency: the disk's interrupts arrive on one core, which the other
+scenario kept busy.
