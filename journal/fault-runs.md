@@ -185,3 +185,5 @@ One run each on 2027-01-08, on builds from 2301ab3 to f5c85e1. No run broke a pr
 
 Running two scenarios at once beside builds was a mistake for latency: the disk's interrupts arrive on one core, which the other
 scenario kept busy.
+
+All 21 fuzz targets then ran for 10 minutes each, with one worker, and the simulator for 100,000 seeds. Neither found a failure.

@@ -102,3 +102,7 @@ afterwards. So the fsync alone does not rule out a p99 of 2 ms on that machine. 
   its head is near the deadline.
 - With one log, half to all of the flushes come with an inode write, presumably for a WAL segment's modification time. It
   adds a third request to those group commits.
+- One `bench/peers` trial of d0a80db, begun just after `s2` had written 36 GB to the same disk, held only 53,000/s for 60 s, with 0 to 1%
+  steal. 200,000/s passed for 3 s. Every hold from 236,000/s down to 67,000/s then failed, back to back, most within 1 to 2 s and with
+  a backlog of 200 to 500 MiB. Failures at 67,000 and 80,000/s came after 35 s or more, and are near the 500 MB/s of a slow period. The
+  device was not sampled, so a regression since 517df70 is not excluded. The two commits must be compared on one machine.
