@@ -1,5 +1,6 @@
 // Command features times each client feature through the Go client, plain gRPC, HTTP and the command line, on a
-// cluster of three local processes, and prints Markdown tables. See journal/feature-timings.md.
+// cluster of three local processes, and prints Markdown tables. With -workloads it measures appends under
+// varied loads instead. See bench/README.md.
 package main
 
 import (
@@ -12,6 +13,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/devcluster"
@@ -23,6 +25,9 @@ type options struct {
 	catchUpCount, lineCount, unappliedCount   int
 	sampleCount, commandSampleCount, loadRate int
 	isCatchUpOnly                             bool
+	workloadNames                             string
+	logCount, clientCount                     int
+	duration                                  time.Duration
 }
 
 // benchmark is one run. Its ctx ends on an interrupt.
@@ -43,9 +48,13 @@ func main() {
 	flag.IntVar(&settings.catchUpCount, "catch-up-records", 500_000, "number of 1 KiB records in the log of the catch-up read")
 	flag.IntVar(&settings.lineCount, "lines", 1_000_000, "number of lines for 'weir append'")
 	flag.IntVar(&settings.unappliedCount, "unapplied", 40_000, "number of 1 KiB appends that wait for apply during lookups")
-	flag.IntVar(&settings.loadRate, "rate", 40_000, "1 KiB appends per second during the lookups under load")
+	flag.IntVar(&settings.loadRate, "rate", 40_000, "1 KiB appends per second in the workloads, and during the lookups under load")
 	flag.IntVar(&settings.sampleCount, "samples", 1000, "calls per cell; the command line gets a twentieth")
 	flag.BoolVar(&settings.isCatchUpOnly, "catch-up-only", false, "print only the rates of catch-up reads")
+	flag.StringVar(&settings.workloadNames, "workloads", "", "run these workloads instead of the features: "+allWorkloads+", or a list of "+formatWorkloadNames())
+	flag.IntVar(&settings.logCount, "logs", 2000, "number of logs in each workload")
+	flag.IntVar(&settings.clientCount, "clients", 5000, "number of separate clients in the workload 'connections'")
+	flag.DurationVar(&settings.duration, "duration", 15*time.Second, "duration of each workload; the first third is a warm-up")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runBenchmark(ctx, settings)
@@ -68,6 +77,9 @@ func runBenchmark(ctx context.Context, settings options) (err error) {
 		if b.binary, err = devcluster.BuildBinary(ctx, directory); err != nil {
 			return err
 		}
+	}
+	if b.workloadNames != "" {
+		return b.printWorkloads(directory)
 	}
 	b.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Binary: b.binary, Directory: filepath.Join(directory, "cluster"), NodeCount: 3, NodeArguments: []string{"--fault-injection"},

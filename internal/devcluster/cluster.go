@@ -50,6 +50,8 @@ type Options struct {
 	Secure bool
 	// NodeArguments are passed to every `weir serve`.
 	NodeArguments []string
+	// CommandPrefix, if not nil, returns a program with its arguments, such as taskset, that execs a node's command.
+	CommandPrefix func(nodeIndex int) []string
 	// OnExit, if not nil, is called when a node's process exits for a reason other than Stop or Kill.
 	OnExit func(node *Node, state *os.ProcessState)
 }
@@ -159,6 +161,9 @@ func (c *Cluster) newNode(index, firstPort int) *Node {
 		"--http-address=" + node.HTTPAddress,
 		"--join=" + strings.Join(seeds, ","),
 	}, c.options.NodeArguments...)
+	if c.options.CommandPrefix != nil {
+		node.Command = append(c.options.CommandPrefix(index), node.Command...)
+	}
 	if c.options.Secure {
 		node.HTTPURL = "https://" + node.HTTPAddress
 		node.CertificateDirectory = filepath.Join(c.options.Directory, certificatesDirectoryName, name)
