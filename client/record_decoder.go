@@ -6,17 +6,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc/mem"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-)
-
-// The tags of the fields of weirv1.StoredRecord other than its headers.
-const (
-	recordOffsetTag    = 1<<3 | byte(protowire.VarintType)
-	recordKeyTag       = 2<<3 | byte(protowire.BytesType)
-	recordValueTag     = 3<<3 | byte(protowire.BytesType)
-	recordTimestampTag = 5<<3 | byte(protowire.VarintType)
+	"github.com/saltmarsh/weir/internal/wiretag"
 )
 
 // recordBatch is the records of a TailResponse, which refer to the bytes in response. Decoding another response
@@ -66,14 +58,14 @@ type recordDecoder struct {
 // decodePlain decodes a record that has a timestamp, no headers, and its fields in order. For any other it returns
 // false, and the generated decoder must overwrite target.
 func (d *recordDecoder) decodePlain(item []byte, target *StoredRecord) bool {
-	target.Offset, item = cutVarintField(item, recordOffsetTag)
-	target.Key, item = cutBytesField(item, recordKeyTag)
-	target.Value, item = cutBytesField(item, recordValueTag)
+	target.Offset, item = cutVarintField(item, wiretag.RecordOffset)
+	target.Key, item = cutBytesField(item, wiretag.RecordKey)
+	target.Value, item = cutBytesField(item, wiretag.RecordValue)
 	if len(item) == 0 {
 		return false
 	}
 	if string(item) != string(d.timestampField) {
-		unixNanos, rest := cutVarintField(item, recordTimestampTag)
+		unixNanos, rest := cutVarintField(item, wiretag.RecordTimestamp)
 		if len(rest) > 0 {
 			return false
 		}

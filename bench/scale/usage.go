@@ -64,12 +64,9 @@ func newScraper(authorityPath, tokenPath string) (*scraper, error) {
 
 // scrapeMetrics returns the value of each sample, by its name and labels.
 func (s *scraper) scrapeMetrics(ctx context.Context, address string) (map[string]float64, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.scheme+"://"+address+"/metrics", nil)
+	request, err := security.NewHTTPRequest(ctx, http.MethodGet, s.scheme+"://"+address+"/metrics", s.token, nil)
 	if err != nil {
 		return nil, err
-	}
-	if s.token != "" {
-		request.Header.Set("Authorization", "Bearer "+s.token)
 	}
 	response, err := s.client.Do(request)
 	if err != nil {

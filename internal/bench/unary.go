@@ -21,6 +21,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/security"
 )
 
 // maxUnaryCalls bounds the outstanding calls of one unary appender. An append beyond it counts as busy.
@@ -179,12 +180,9 @@ func (e httpEndpoint) sendAppend(ctx context.Context, request *weirv1.AppendRequ
 
 // sendRequest returns the body of a successful response, or the gRPC status that a failed one holds.
 func (e httpEndpoint) sendRequest(ctx context.Context, method, path string, body []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, e.baseURL+path, bytes.NewReader(body))
+	request, err := security.NewHTTPRequest(ctx, method, e.baseURL+path, e.token, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
-	}
-	if e.token != "" {
-		request.Header.Set("Authorization", "Bearer "+e.token)
 	}
 	response, err := e.transport.RoundTrip(request)
 	if err != nil {

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/saltmarsh/weir/internal/security"
 )
 
 const (
@@ -147,11 +149,11 @@ func (n *Node) waitForEndpoint(ctx context.Context, path string, checkBody func(
 
 // FetchHTTP returns the body of a GET of path, such as /metrics. Any status but 200 is an error.
 func (n *Node) FetchHTTP(ctx context.Context, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.HTTPURL+path, nil)
+	request, err := security.NewHTTPRequest(ctx, http.MethodGet, n.HTTPURL+path, n.access.token, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := n.access.sendRequest(request)
+	response, err := (&http.Transport{TLSClientConfig: n.access.tlsConfig, DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -98,12 +97,4 @@ func (c *Cluster) runCommand(ctx context.Context, result any, arguments ...strin
 		return fmt.Errorf("weir %s: %w: %s", strings.Join(arguments, " "), err, &stderr)
 	}
 	return json.Unmarshal(output, result)
-}
-
-// sendRequest sends request, with the admin token if there is one, on a connection of its own.
-func (a *access) sendRequest(request *http.Request) (*http.Response, error) {
-	if a.token != "" {
-		request.Header.Set("Authorization", "Bearer "+a.token)
-	}
-	return (&http.Transport{TLSClientConfig: a.tlsConfig, DisableKeepAlives: true}).RoundTrip(request)
 }

@@ -7,18 +7,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/record"
-)
-
-// The tags of TailResponse.records, and of the fields of StoredRecord and Header.
-const (
-	tailRecordsTag     = 1<<3 | byte(protowire.BytesType)
-	recordOffsetTag    = 1<<3 | byte(protowire.VarintType)
-	recordKeyTag       = 2<<3 | byte(protowire.BytesType)
-	recordValueTag     = 3<<3 | byte(protowire.BytesType)
-	recordHeadersTag   = 4<<3 | byte(protowire.BytesType)
-	recordTimestampTag = 5<<3 | byte(protowire.VarintType)
-	headerKeyTag       = 1<<3 | byte(protowire.BytesType)
-	headerValueTag     = 2<<3 | byte(protowire.BytesType)
+	"github.com/saltmarsh/weir/internal/wiretag"
 )
 
 // convertRecords returns the API form of records, which aliases their keys and values.
@@ -59,16 +48,16 @@ func (r *tailResponse) MarshalToSizedBufferVT(destination []byte) (int, error) {
 	timestampField := make([]byte, 0, 1+binary.MaxVarintLen64)
 	for index := range r.records {
 		stored := &r.records[index]
-		output = binary.AppendUvarint(append(output, tailRecordsTag), uint64(computeRecordSize(stored)))
-		output = appendVarintField(output, recordOffsetTag, stored.Offset)
-		output = appendBytesField(appendBytesField(output, recordKeyTag, stored.Key), recordValueTag, stored.Value)
+		output = binary.AppendUvarint(append(output, wiretag.TailRecords), uint64(computeRecordSize(stored)))
+		output = appendVarintField(output, wiretag.RecordOffset, stored.Offset)
+		output = appendBytesField(appendBytesField(output, wiretag.RecordKey, stored.Key), wiretag.RecordValue, stored.Value)
 		for _, header := range stored.Headers {
-			output = binary.AppendUvarint(append(output, recordHeadersTag), uint64(computeHeaderSize(header)))
-			output = appendBytesField(appendBytesField(output, headerKeyTag, header.Name), headerValueTag, header.Value)
+			output = binary.AppendUvarint(append(output, wiretag.RecordHeaders), uint64(computeHeaderSize(header)))
+			output = appendBytesField(appendBytesField(output, wiretag.HeaderKey, header.Name), wiretag.HeaderValue, header.Value)
 		}
 		if stored.Timestamp != timestamp {
 			timestamp = stored.Timestamp
-			timestampField = appendVarintField(timestampField[:0], recordTimestampTag, uint64(timestamp))
+			timestampField = appendVarintField(timestampField[:0], wiretag.RecordTimestamp, uint64(timestamp))
 		}
 		output = append(output, timestampField...)
 	}
