@@ -51,13 +51,28 @@ func runCommand(ctx context.Context, arguments []string, output, progress io.Wri
 func runRound(ctx context.Context, options *settings, builder *weirBuilder, results *resultSet, progress io.Writer) (trialErrors error) {
 	if options.hasPhase(phaseLimits) {
 		limits, err := hardware.MeasureLimits(hardware.Options{
-			Directory: options.dataDirectory, ProbeDuration: options.ceilingDuration / 20, SustainedDuration: options.ceilingDuration,
+			Directory: options.dataDirectory, ProbeDuration: options.ceilingDuration / 20, CeilingDuration: options.ceilingDuration,
 			FileBytes: 16 * hardware.LargeWriteBytes, RecordBytes: options.recordBytes,
 		}, progress)
 		if err := cmp.Or(err, results.addResult(resultLine{Limits: limits})); err != nil {
 			return err
 		}
 	}
+	if options.hasTrials() {
+		trialErrors = runTrials(ctx, options, builder, results, progress)
+	}
+	if !options.hasPhase(phaseSustained) || ctx.Err() != nil {
+		return trialErrors
+	}
+	ceiling, err := hardware.MeasureSustainedCeiling(options.dataDirectory, options.sustainedDuration, options.retentionBytes, options.recordBytes)
+	if err == nil {
+		fmt.Fprintln(progress, "sustained ceiling:", ceiling)
+		err = results.addResult(resultLine{Sustained: ceiling})
+	}
+	return errors.Join(trialErrors, err)
+}
+
+func runTrials(ctx context.Context, options *settings, builder *weirBuilder, results *resultSet, progress io.Writer) (trialErrors error) {
 	for _, logCount := range options.logCounts {
 		for _, specification := range options.systems {
 			system, err := parseSystem(specification, logCount)

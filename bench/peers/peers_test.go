@@ -126,6 +126,38 @@ func TestSearchFindsTheLastPassingRate(t *testing.T) {
 	}
 }
 
+func TestBisectionEndsAtTheHighestPassingRate(t *testing.T) {
+	for _, test := range []struct {
+		limit         int
+		hasTimeLeft   bool
+		expectedRates []int
+	}{
+		{290_000, true, []int{250_000, 315_000, 280_000, 300_000}},
+		{150_000, true, []int{250_000, 200_000, 140_000, 170_000, 150_000, 160_000}},
+		{150_000, false, []int{250_000, 200_000, 140_000}},
+	} {
+		var rates []int
+		require.NoError(t, bisectRates(findRateIndex(250_000), func() bool { return test.hasTimeLeft }, func(rate int) (bool, error) {
+			rates = append(rates, rate)
+			return rate <= test.limit, nil
+		}))
+		require.Equal(t, test.expectedRates, rates)
+	}
+	for _, isPassed := range []bool{false, true} {
+		require.NoError(t, bisectRates(findRateIndex(250_000), func() bool { return true }, func(int) (bool, error) { return isPassed, nil }))
+	}
+}
+
+func TestHeldRateIsComparedWithTheSustainedCeiling(t *testing.T) {
+	var output strings.Builder
+	err := runCommand(t.Context(), []string{
+		"--systems=weir:start=400:hold=300ms:hold-budget=0", "--phases=highest,sustained", "--logs=3", "--step=100ms", "--sustained-duration=10ms",
+		"--settle=0", "--rounds=1", "--data-dir=" + t.TempDir(),
+	}, &output, io.Discard)
+	require.NoError(t, err)
+	require.Regexp(t, `(?s)Sustained disk ceiling [0-9]+ appends/s.*Highest: % of sustained disk ceiling \| [0-9]+ `, output.String())
+}
+
 func TestGrowingBacklogIsNotFlat(t *testing.T) {
 	result := &stepResult{Rate: 100_000, Usage: resourceUsage{EarlyBacklogBytes: 200 << 20, LateBacklogBytes: 220 << 20}}
 	require.True(t, result.hasFlatBacklog(1024))

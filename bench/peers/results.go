@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -61,14 +62,17 @@ type trialResult struct {
 	IsLimitedByDiskSpace bool
 	Error                string
 
-	// limits are those that were measured last before the trial, or nil.
+	// limits are the last that were measured before the trial, or else the first after it, or nil.
 	limits *hardware.Limits
+	// sustained is the first that was measured after the trial, or nil.
+	sustained *hardware.SustainedCeiling
 }
 
 // resultLine is a line of the --results file. It has one of its fields.
 type resultLine struct {
-	Limits *hardware.Limits `json:",omitempty"`
-	Trial  *trialResult     `json:",omitempty"`
+	Limits    *hardware.Limits           `json:",omitempty"`
+	Sustained *hardware.SustainedCeiling `json:",omitempty"`
+	Trial     *trialResult               `json:",omitempty"`
 }
 
 // resultSet holds the results of this invocation and of those that used the same path before.
@@ -101,8 +105,9 @@ func loadResults(path string) (*resultSet, error) {
 }
 
 func (r *resultSet) applyLine(line resultLine) {
-	if line.Limits != nil {
-		r.limits = line.Limits
+	r.limits = cmp.Or(line.Limits, r.limits)
+	for _, trial := range r.trials {
+		trial.limits, trial.sustained = cmp.Or(trial.limits, line.Limits), cmp.Or(trial.sustained, line.Sustained)
 	}
 	if line.Trial != nil {
 		line.Trial.limits, r.trials = r.limits, append(r.trials, line.Trial)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/bench/internal/hardware"
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	saturationRatio = 0.9
 	// The strides are in units of rateIndex.
 	holdSearchStride, searchStride = 4, 2
+	// restDivisor gives the idle time after a failed hold, in which the system and the disk recover.
+	restDivisor = 4
 	// A backlog is flat if its late maximum is at most backlogTolerance times its early one, plus the bytes that
 	// arrive in latencyObjective. Growth at a constant rate from 0 gives the factor 1.5.
 	backlogTolerance = 1.25
@@ -99,49 +102,73 @@ func (t *trial) offerUntilViolation(ctx context.Context, name string, rate int, 
 	return result, !isViolated && result.meetsObjective(), err
 }
 
-// findHighestRate searches with short steps. If the system has a hold duration, it then holds descending
-// rates, from just below the one that failed after the last success, until one lasts.
-func (t *trial) findHighestRate(ctx context.Context) error {
-	stride := rateIndex(searchStride)
-	if t.system.holdDuration > 0 {
-		stride = holdSearchStride
-	}
-	t.result.Highest = &stepResult{}
-	// One stall can fail a short step far below the limit, so one failure does not end the search.
-	passed, err := searchRates(findRateIndex(t.system.startRate), stride, 2, func(rate int) (bool, error) {
-		if !t.hasDiskSpace(rate) {
-			return false, nil
-		}
-		result, isPassed, err := t.offerUntilViolation(ctx, "search", rate, t.options.stepDuration)
-		if isPassed && t.system.holdDuration == 0 {
-			t.result.Highest = result
-		}
-		return isPassed, err
-	})
-	if err != nil || passed < 0 || t.system.holdDuration == 0 {
-		return err
-	}
-	return t.holdDescendingRates(ctx, passed+stride-1)
-}
-
-func (t *trial) holdDescendingRates(ctx context.Context, index rateIndex) error {
-	t.sampler.observable, _ = t.cluster.(observableCluster)
-	defer func() { t.sampler.observable = nil }()
-	// The stride grows by one for each half of a hold duration that failed attempts have taken.
-	for startTime := time.Now(); index >= 0; index -= rateIndex(1 + 2*time.Since(startTime)/t.system.holdDuration) {
-		result, isPassed, err := t.offerUntilViolation(ctx, "hold", index.getRate(), t.system.holdDuration)
-		if t.sampler.observable != nil {
-			isPassed = isPassed && result.hasFlatBacklog(t.recordBytes) && result.Usage.PeakRSSBytes <= maxRSSBytes
-		}
+// bisectRates moves from start in growing strides until one rate has passed and one has failed, and then bisects. It ends
+// when those are adjacent, or when a rate has passed and hasTimeLeft returns false.
+func bisectRates(start rateIndex, hasTimeLeft func() bool, isPassing func(rate int) (bool, error)) error {
+	endIndex := findRateIndex(maxRate) + 1
+	passed, failed := rateIndex(-1), endIndex
+	for index, stride := start, rateIndex(holdSearchStride); failed-passed > 1 && (passed < 0 || hasTimeLeft()); stride += searchStride {
+		isPassed, err := isPassing(index.getRate())
 		if err != nil {
 			return err
 		}
 		if isPassed {
-			t.result.Highest = result
-			break
+			passed = index
+		} else {
+			failed = index
+		}
+		switch {
+		case passed < 0:
+			index = max(failed-stride, 0)
+		case failed == endIndex:
+			index = min(passed+stride, endIndex-1)
+		default:
+			index = (passed + failed) / 2
 		}
 	}
 	return nil
+}
+
+func (t *trial) findHighestRate(ctx context.Context) error {
+	t.result.Highest = &stepResult{}
+	if t.system.holdDuration > 0 {
+		return t.findHighestHeldRate(ctx)
+	}
+	// One stall can fail a short step far below the limit, so one failure does not end the search.
+	_, err := searchRates(findRateIndex(t.system.startRate), searchStride, 2, func(rate int) (bool, error) {
+		if !t.hasDiskSpace(rate) {
+			return false, nil
+		}
+		result, isPassed, err := t.offerUntilViolation(ctx, "search", rate, t.options.stepDuration)
+		if isPassed {
+			t.result.Highest = result
+		}
+		return isPassed, err
+	})
+	return err
+}
+
+// findHighestHeldRate uses no short steps: they measure a cache, and leave it full for the first hold.
+func (t *trial) findHighestHeldRate(ctx context.Context) error {
+	start := findRateIndex(t.system.startRate)
+	if _, err := t.offerRate(ctx, "warm-up", start.getRate(), t.options.stepDuration, nil); err != nil {
+		return err
+	}
+	t.sampler.observable, _ = t.cluster.(observableCluster)
+	defer func() { t.sampler.observable = nil }()
+	deadline := time.Now().Add(t.system.holdBudget)
+	return bisectRates(start, func() bool { return time.Now().Before(deadline) }, func(rate int) (bool, error) {
+		result, isPassed, err := t.offerUntilViolation(ctx, "hold", rate, t.system.holdDuration)
+		if t.sampler.observable != nil {
+			isPassed = isPassed && result.hasFlatBacklog(t.recordBytes) && result.Usage.PeakRSSBytes <= maxRSSBytes
+		}
+		if isPassed {
+			t.result.Highest = result
+		} else {
+			pace.WaitUntil(ctx, time.Now().Add(t.system.holdDuration/restDivisor))
+		}
+		return isPassed, err
+	})
 }
 
 // findPeakGoodput keeps the step with the highest goodput.

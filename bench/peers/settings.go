@@ -22,9 +22,11 @@ const (
 	phaseHighest = "highest"
 	phasePeak    = "peak"
 	phaseFaults  = "faults"
+	// phaseSustained follows the trials of a round, because it leaves a virtual disk slow.
+	phaseSustained = "sustained"
 )
 
-var allPhases = []string{phaseLimits, phaseSerial, phaseLatency, phaseHighest, phasePeak, phaseFaults}
+var allPhases = []string{phaseLimits, phaseSerial, phaseLatency, phaseHighest, phasePeak, phaseFaults, phaseSustained}
 
 type settings struct {
 	systems, phases                               []string
@@ -32,13 +34,19 @@ type settings struct {
 	latencyRate, roundCount, recordBytes          int
 	retentionBytes                                uint64
 	zipfExponent                                  float64
-	stepDuration, duration                        time.Duration
+	stepDuration, duration, sustainedDuration     time.Duration
 	settleDuration, phaseTimeout, ceilingDuration time.Duration
 	dataDirectory, resultsPath                    string
 	keepsData                                     bool
 }
 
 func (s *settings) hasPhase(phase string) bool { return slices.Contains(s.phases, phase) }
+
+// hasTrials is false if only the machine is measured.
+func (s *settings) hasTrials() bool {
+	return len(s.fixedRates)+len(s.rooflineRates) > 0 ||
+		slices.ContainsFunc(s.phases, func(phase string) bool { return phase != phaseLimits && phase != phaseSustained })
+}
 
 func parseSettings(arguments []string) (*settings, error) {
 	s := &settings{}
@@ -56,7 +64,8 @@ func parseSettings(arguments []string) (*settings, error) {
 	flags.Float64Var(&s.zipfExponent, "zipf", 0.8, "exponent of the load's distribution over the logs; 0 is uniform")
 	flags.DurationVar(&s.stepDuration, "step", 3*time.Second, "duration of the serial phase, and of each rate in a search")
 	flags.DurationVar(&s.duration, "duration", 10*time.Second, "duration of the latency phase, and of each roofline step")
-	flags.DurationVar(&s.ceilingDuration, "ceiling-duration", 10*time.Second, "duration of the writes that give each disk ceiling")
+	flags.DurationVar(&s.ceilingDuration, "ceiling-duration", 10*time.Second, "duration of the writes that give each short disk ceiling")
+	flags.DurationVar(&s.sustainedDuration, "sustained-duration", time.Minute, "duration of the writes that give the sustained disk ceiling")
 	flags.DurationVar(&s.settleDuration, "settle", 2*time.Second, "idle time after the creation of the logs, and before each fault")
 	flags.DurationVar(&s.phaseTimeout, "timeout", 3*time.Minute, "limit on a trial's setup, and on its verification")
 	flags.StringVar(&s.dataDirectory, "data-dir", os.TempDir(), "existing directory on the disk to measure")

@@ -17,7 +17,7 @@ type system struct {
 	name, label string
 	// startRate is where the search for the highest rate begins, and peakStartRate the search for the peak.
 	startRate, peakStartRate int
-	holdDuration             time.Duration
+	holdDuration, holdBudget time.Duration
 
 	weirBinary string
 	isSecure   bool
@@ -36,6 +36,7 @@ func (s *system) newFlagSet() *pflag.FlagSet {
 	flags.IntVar(&s.startRate, "start", 0, "first rate of the search for the highest rate")
 	flags.IntVar(&s.peakStartRate, "peak-start", 0, "first rate of the search for the peak goodput")
 	flags.DurationVar(&s.holdDuration, "hold", 0, "time for which the highest rate must hold; 0 accepts one --step")
+	flags.DurationVar(&s.holdBudget, "hold-budget", 0, "time by which the last hold must begin, once a rate has held")
 	flags.StringVar(&s.weirBinary, "binary", "", "weir: executable to run in place of a build of this repository")
 	flags.BoolVar(&s.isSecure, "secure", false, "weir: use TLS and tokens")
 	flags.IntVar(&s.threadCount, "threads", 0, "peers: GOMAXPROCS of each node; 0 is Go's default")
@@ -71,7 +72,7 @@ var defaultOptions = map[string][3]string{
 
 const (
 	manyLogCount      = 200
-	weirOptions       = "start=160000:peak-start=200000:hold=60s"
+	weirOptions       = "start=250000:peak-start=315000:hold=60s:hold-budget=4m"
 	natsOptions       = "gc=400:accounts=8"
 	dragonboatOptions = "gc=400:tick=50ms"
 )

@@ -23,34 +23,45 @@ type tableRow struct {
 type stepFigure struct {
 	label        string
 	decimalCount int
-	getValue     func(*stepResult, *hardware.Limits) float64
-	needsLimits  bool
+	getValue     func(*stepResult, *trialResult) float64
 }
 
 var (
-	rateFigure    = stepFigure{"appends/s", 0, func(s *stepResult, _ *hardware.Limits) float64 { return float64(s.Rate) }, false}
-	secondsFigure = stepFigure{"seconds", 0, func(s *stepResult, _ *hardware.Limits) float64 { return s.Duration.Seconds() }, false}
-	goodputFigure = stepFigure{"goodput/s", 0, func(s *stepResult, _ *hardware.Limits) float64 { return s.Goodput }, false}
-	p50Figure     = stepFigure{"p50 ms", 2, func(s *stepResult, _ *hardware.Limits) float64 { return toMilliseconds(s.P50) }, false}
-	p99Figure     = stepFigure{"p99 ms", 1, func(s *stepResult, _ *hardware.Limits) float64 { return toMilliseconds(s.P99) }, false}
-	p999Figure    = stepFigure{"p99.9 ms", 1, func(s *stepResult, _ *hardware.Limits) float64 { return toMilliseconds(s.P999) }, false}
-	waitFigure    = stepFigure{"longest wait ms", 0, func(s *stepResult, _ *hardware.Limits) float64 { return toMilliseconds(s.LongestWait) }, false}
-	missedFigure  = stepFigure{"missed", 0, func(s *stepResult, _ *hardware.Limits) float64 { return float64(s.MissedCount) }, false}
-	cpuFigure     = stepFigure{"CPU µs/append", 0, func(s *stepResult, _ *hardware.Limits) float64 { return s.getCPUMicroseconds() }, false}
-	rssFigure     = stepFigure{"RSS MiB", 0, func(s *stepResult, _ *hardware.Limits) float64 { return float64(s.Usage.PeakRSSBytes >> 20) }, false}
-	ceilingFigure = stepFigure{"% of disk ceiling", 0, func(s *stepResult, limits *hardware.Limits) float64 {
-		return 100 * s.Goodput / limits.ComputeCeiling(limits.WrittenTwice)
-	}, true}
-	floorFigure = stepFigure{"p50 / floor", 1, func(s *stepResult, limits *hardware.Limits) float64 {
-		return s.P50.Seconds() / limits.ComputeLatencyFloor().Seconds()
-	}, true}
+	rateFigure    = stepFigure{"appends/s", 0, func(s *stepResult, _ *trialResult) float64 { return float64(s.Rate) }}
+	secondsFigure = stepFigure{"seconds", 0, func(s *stepResult, _ *trialResult) float64 { return s.Duration.Seconds() }}
+	goodputFigure = stepFigure{"goodput/s", 0, func(s *stepResult, _ *trialResult) float64 { return s.Goodput }}
+	p50Figure     = stepFigure{"p50 ms", 2, func(s *stepResult, _ *trialResult) float64 { return toMilliseconds(s.P50) }}
+	p99Figure     = stepFigure{"p99 ms", 1, func(s *stepResult, _ *trialResult) float64 { return toMilliseconds(s.P99) }}
+	p999Figure    = stepFigure{"p99.9 ms", 1, func(s *stepResult, _ *trialResult) float64 { return toMilliseconds(s.P999) }}
+	waitFigure    = stepFigure{"longest wait ms", 0, func(s *stepResult, _ *trialResult) float64 { return toMilliseconds(s.LongestWait) }}
+	missedFigure  = stepFigure{"missed", 0, func(s *stepResult, _ *trialResult) float64 { return float64(s.MissedCount) }}
+	cpuFigure     = stepFigure{"CPU µs/append", 0, func(s *stepResult, _ *trialResult) float64 { return s.getCPUMicroseconds() }}
+	rssFigure     = stepFigure{"RSS MiB", 0, func(s *stepResult, _ *trialResult) float64 { return float64(s.Usage.PeakRSSBytes >> 20) }}
+	ceilingFigure = stepFigure{"% of short disk ceiling", 0, func(s *stepResult, r *trialResult) float64 {
+		if r.limits == nil {
+			return math.NaN()
+		}
+		return 100 * s.Goodput / r.limits.ComputeCeiling(r.limits.WrittenTwice)
+	}}
+	sustainedFigure = stepFigure{"% of sustained disk ceiling", 0, func(s *stepResult, r *trialResult) float64 {
+		if r.sustained == nil {
+			return math.NaN()
+		}
+		return 100 * s.Goodput / r.sustained.ComputeMean()
+	}}
+	floorFigure = stepFigure{"p50 / floor", 1, func(s *stepResult, r *trialResult) float64 {
+		if r.limits == nil {
+			return math.NaN()
+		}
+		return s.P50.Seconds() / r.limits.ComputeLatencyFloor().Seconds()
+	}}
 )
 
 func listStepRows(prefix string, getStep func(*trialResult) *stepResult, figures ...stepFigure) (rows []tableRow) {
 	for _, figure := range figures {
 		rows = append(rows, tableRow{prefix + ": " + figure.label, figure.decimalCount, func(trial *trialResult) float64 {
-			if step := getStep(trial); step != nil && (trial.limits != nil || !figure.needsLimits) {
-				return figure.getValue(step, trial.limits)
+			if step := getStep(trial); step != nil {
+				return figure.getValue(step, trial)
 			}
 			return math.NaN()
 		}})
@@ -60,7 +71,7 @@ func listStepRows(prefix string, getStep func(*trialResult) *stepResult, figures
 
 func listTableRows() []tableRow {
 	return slices.Concat(
-		listStepRows("Highest", func(r *trialResult) *stepResult { return r.Highest }, rateFigure, secondsFigure, ceilingFigure, p99Figure, cpuFigure, rssFigure),
+		listStepRows("Highest", func(r *trialResult) *stepResult { return r.Highest }, rateFigure, secondsFigure, ceilingFigure, sustainedFigure, p99Figure, cpuFigure, rssFigure),
 		listStepRows("Peak", func(r *trialResult) *stepResult { return r.Peak }, goodputFigure, ceilingFigure, cpuFigure, rssFigure),
 		listStepRows("Latency", func(r *trialResult) *stepResult { return r.Latency }, rateFigure, p50Figure, p99Figure, p999Figure, missedFigure, cpuFigure, rssFigure),
 		listStepRows("Serial", func(r *trialResult) *stepResult { return r.Serial }, p50Figure, floorFigure),
@@ -99,9 +110,14 @@ func listDistinct[Key comparable](trials []*trialResult, getKey func(*trialResul
 func printComparisonTables(output io.Writer, trials []*trialResult) {
 	for _, limits := range listDistinct(trials, func(r *trialResult) *hardware.Limits { return r.limits }) {
 		if limits != nil {
-			fmt.Fprintf(output, "- Disk ceiling %.0f appends/s (%.0f with recycled segments, %.0f if written once), latency floor %.3f ms\n",
+			fmt.Fprintf(output, "- Short disk ceiling %.0f appends/s (%.0f with recycled segments, %.0f if written once), latency floor %.3f ms\n",
 				limits.ComputeCeiling(limits.WrittenTwice), limits.ComputeCeiling(limits.OverwrittenTwice),
 				limits.ComputeCeiling(limits.WrittenOnce), toMilliseconds(limits.ComputeLatencyFloor()))
+		}
+	}
+	for _, ceiling := range listDistinct(trials, func(r *trialResult) *hardware.SustainedCeiling { return r.sustained }) {
+		if ceiling != nil {
+			fmt.Fprintf(output, "- Sustained disk ceiling %v\n", ceiling)
 		}
 	}
 	trials = slices.DeleteFunc(slices.Clone(trials), func(r *trialResult) bool {

@@ -16,6 +16,8 @@ import (
 // writePattern is how a file is written. An overwrite changes no metadata, so its fdatasync is cheaper.
 type writePattern struct {
 	isDirect, isOverwrite bool
+	// wrapBytes, if not 0, is the size at which a growing file is overwritten from its start.
+	wrapBytes int64
 }
 
 func (p writePattern) String() string {
@@ -68,8 +70,10 @@ func measureWrites(options Options, test writeTest) (Measurement, error) {
 		operations = append(operations, func() error {
 			for index, file := range files {
 				position := writtenBytes
-				if test.patterns[index].isOverwrite {
+				if pattern := test.patterns[index]; pattern.isOverwrite {
 					position %= fileBytes
+				} else if pattern.wrapBytes > 0 {
+					position %= pattern.wrapBytes
 				}
 				if _, err := file.WriteAt(buffer[:test.writeBytes], position); err != nil {
 					return err

@@ -32,8 +32,8 @@ type Options struct {
 	Directory string
 	// ProbeDuration is the time for each latency, and for each pattern's rate when the fastest is selected.
 	ProbeDuration time.Duration
-	// SustainedDuration is the time for each of the three ceilings, unless the disk would fill.
-	SustainedDuration time.Duration
+	// CeilingDuration is the time for each of the three ceilings, unless the disk would fill.
+	CeilingDuration time.Duration
 	// FileBytes is the size of each file that is written in advance and then overwritten.
 	FileBytes   int64
 	RecordBytes int
@@ -55,17 +55,17 @@ type Limits struct {
 // ComputeLatencyFloor returns the median time of two round trips and one fsync.
 func (l *Limits) ComputeLatencyFloor() time.Duration { return 2*l.RoundTrip.P50 + l.Sync.P50 }
 
-// ComputeCeiling returns the appends per second that writes, one of the sustained measurements, allows.
+// ComputeCeiling returns the appends per second that writes, a measurement of large writes, allows.
 func (l *Limits) ComputeCeiling(writes Measurement) float64 {
-	return writes.BytesPerSecond / float64(NodeCount*l.RecordBytes)
+	return computeAppendRate(writes.BytesPerSecond, l.RecordBytes)
 }
 
 // MeasureLimits prints each measurement to progress, and deletes the files that it writes.
 func MeasureLimits(options Options, progress io.Writer) (*Limits, error) {
-	if options.ProbeDuration <= 0 || options.SustainedDuration <= 0 || options.FileBytes < LargeWriteBytes ||
+	if options.ProbeDuration <= 0 || options.CeilingDuration <= 0 || options.FileBytes < LargeWriteBytes ||
 		options.RecordBytes < 1 || options.RecordBytes > LargeWriteBytes {
 		return nil, fmt.Errorf("durations %v and %v must be positive, file-bytes=%d at least %d, and record-bytes=%d between 1 and %[4]d",
-			options.ProbeDuration, options.SustainedDuration, options.FileBytes, LargeWriteBytes, options.RecordBytes)
+			options.ProbeDuration, options.CeilingDuration, options.FileBytes, LargeWriteBytes, options.RecordBytes)
 	}
 	limits := &Limits{RecordBytes: options.RecordBytes}
 	if err := limits.measureDisk(options, progress); err != nil {
@@ -91,7 +91,7 @@ func MeasureLimits(options Options, progress io.Writer) (*Limits, error) {
 	return limits, err
 }
 
-// measureDisk probes every pattern, and then sustains the fastest for overwrites and for growing files.
+// measureDisk probes every pattern, and then measures the ceilings with the fastest for overwrites and for growing files.
 func (l *Limits) measureDisk(options Options, progress io.Writer) error {
 	// Both maps are indexed by isOverwrite.
 	fastestPatterns, fastestRates := map[bool]writePattern{}, map[bool]float64{}
@@ -113,8 +113,8 @@ func (l *Limits) measureDisk(options Options, progress io.Writer) error {
 			fastestPatterns[pattern.isOverwrite], fastestRates[pattern.isOverwrite] = pattern, large.BytesPerSecond
 		}
 	}
-	sustainWrites := func(patterns ...writePattern) (Measurement, error) {
-		duration := options.SustainedDuration
+	measureCeiling := func(patterns ...writePattern) (Measurement, error) {
+		duration := options.CeilingDuration
 		if !patterns[len(patterns)-1].isOverwrite {
 			freeBytes, err := MeasureFreeBytes(options.Directory)
 			if err != nil {
@@ -129,11 +129,11 @@ func (l *Limits) measureDisk(options Options, progress io.Writer) error {
 		return result, err
 	}
 	var err error
-	if l.WrittenTwice, err = sustainWrites(fastestPatterns[true], fastestPatterns[false]); err == nil {
-		l.OverwrittenTwice, err = sustainWrites(fastestPatterns[true], fastestPatterns[true])
+	if l.WrittenTwice, err = measureCeiling(fastestPatterns[true], fastestPatterns[false]); err == nil {
+		l.OverwrittenTwice, err = measureCeiling(fastestPatterns[true], fastestPatterns[true])
 	}
 	if err == nil {
-		l.WrittenOnce, err = sustainWrites(fastestPatterns[false])
+		l.WrittenOnce, err = measureCeiling(fastestPatterns[false])
 	}
 	return err
 }

@@ -15,7 +15,7 @@ import (
 
 func TestMeasureLimitsPrintsLimitsAndDeletesItsFiles(t *testing.T) {
 	options := Options{
-		Directory: t.TempDir(), ProbeDuration: time.Millisecond, SustainedDuration: time.Millisecond, FileBytes: LargeWriteBytes, RecordBytes: 1024,
+		Directory: t.TempDir(), ProbeDuration: time.Millisecond, CeilingDuration: time.Millisecond, FileBytes: LargeWriteBytes, RecordBytes: 1024,
 	}
 	var output strings.Builder
 	_, err := MeasureLimits(options, &output)
@@ -31,4 +31,16 @@ func TestMeasureLimitsPrintsLimitsAndDeletesItsFiles(t *testing.T) {
 
 func TestCeilingCountsEveryReplica(t *testing.T) {
 	require.InDelta(t, 200_000, (&Limits{RecordBytes: 1000}).ComputeCeiling(Measurement{BytesPerSecond: 600e6}), 1)
+}
+
+func TestWorstPeriodIsFoundAtAnyPosition(t *testing.T) {
+	var endTimes []time.Duration
+	for endTime := 100 * time.Millisecond; endTime <= 10*time.Second; endTime += 100 * time.Millisecond {
+		if endTime <= 3300*time.Millisecond || endTime > 4800*time.Millisecond {
+			endTimes = append(endTimes, endTime)
+		}
+	}
+	require.Equal(t, 5, countFewestOperations(endTimes, 10*time.Second))
+	require.Equal(t, 20, countFewestOperations(endTimes, 3*time.Second))
+	require.Zero(t, countFewestOperations([]time.Duration{3 * time.Second}, 2*time.Second))
 }
