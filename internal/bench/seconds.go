@@ -13,7 +13,6 @@ const generatorHold = 1 << 32
 
 // secondState collects the outcomes of the appends that are due in one second.
 type secondState struct {
-	index  int
 	groups []accumulator
 	// remainingCount counts the appends without an outcome, and generatorHold for each generator that may add more.
 	remainingCount atomic.Int64
@@ -77,7 +76,7 @@ func (t *secondTable) getSecond(index int) *secondState {
 	defer t.mutex.Unlock()
 	second := t.seconds[index]
 	if second == nil {
-		second = &secondState{index: index, groups: make([]accumulator, len(t.run.groupNames)), completed: make(chan struct{})}
+		second = &secondState{groups: make([]accumulator, len(t.run.groupNames)), completed: make(chan struct{})}
 		second.remainingCount.Store(int64(t.run.countGenerators()) * generatorHold)
 		t.seconds[index] = second
 	}

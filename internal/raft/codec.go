@@ -10,10 +10,6 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// WireVersion is the version of the message encoding. Messages do not repeat it: the transport's
-// handshake must cover it.
-const WireVersion = 1
-
 // minEncodedEntryBytes is the size of an entry's term, kind and payload length.
 const minEncodedEntryBytes = 3
 
@@ -23,7 +19,8 @@ const typicalEntryBytes, maxSpareEntries = 512, 128
 // ErrMalformed means that bytes are not a valid encoding.
 var ErrMalformed = errors.New("raft: malformed encoding")
 
-// AppendMessage appends the self-delimiting encoding of m to buffer. No entry may be evicted.
+// AppendMessage appends the self-delimiting encoding of m to buffer. No entry may be evicted. The encoding has no
+// version of its own: the transport's protocol version covers it.
 func AppendMessage(buffer []byte, m *Message) []byte {
 	buffer = append(buffer, byte(m.Type), byte(m.Flags))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(m.From))

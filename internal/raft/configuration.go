@@ -32,11 +32,6 @@ func (c Configuration) IsVoter(id ids.ReplicaID) bool {
 	return slices.Contains(c.Voters, id) || slices.Contains(c.OutgoingVoters, id)
 }
 
-// IsMember reports whether id is a voter or a learner.
-func (c Configuration) IsMember(id ids.ReplicaID) bool {
-	return c.IsVoter(id) || slices.Contains(c.Learners, id)
-}
-
 // Members returns all voters and learners, sorted, in a new slice.
 func (c Configuration) Members() []ids.ReplicaID {
 	members := slices.Concat(c.Voters, c.OutgoingVoters, c.Learners)

@@ -77,16 +77,6 @@ func DecodeBatch(batch []byte) ([]Record, error) {
 	return records, iterator.Err()
 }
 
-// CountRecords validates batch and returns the number of records in it, without allocating.
-func CountRecords(batch []byte) (int, error) {
-	count := 0
-	iterator := NewIterator(batch)
-	for iterator.Next() {
-		count++
-	}
-	return count, iterator.Err()
-}
-
 // FirstKey returns the key of the first record of batch without reading past it, or nil if batch is malformed.
 func FirstKey(batch []byte) []byte {
 	key, _, _ := cutField(batch)

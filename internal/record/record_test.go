@@ -22,20 +22,28 @@ func TestBatchRoundTrip(t *testing.T) {
 	require.Equal(t, sampleRecords, decoded)
 }
 
+func countRecords(batch []byte) (count int, err error) {
+	iterator := NewIterator(batch)
+	for iterator.Next() {
+		count++
+	}
+	return count, iterator.Err()
+}
+
 func TestTruncatedRecordIsMalformed(t *testing.T) {
 	for _, r := range sampleRecords {
 		encoded := Append(nil, r)
 		for size := 1; size < len(encoded); size++ {
-			_, err := CountRecords(encoded[:size])
+			_, err := countRecords(encoded[:size])
 			require.ErrorIs(t, err, ErrMalformed, "size=%d", size)
 		}
 	}
 }
 
-func TestCountRecordsDoesNotAllocate(t *testing.T) {
+func TestIteratorDoesNotAllocate(t *testing.T) {
 	batch := AppendBatch(nil, sampleRecords)
 	var count int
-	require.Zero(t, testing.AllocsPerRun(10, func() { count, _ = CountRecords(batch) }))
+	require.Zero(t, testing.AllocsPerRun(10, func() { count, _ = countRecords(batch) }))
 	require.Len(t, sampleRecords, count)
 }
 

@@ -13,8 +13,7 @@ type recoveryState struct {
 	request raft.Recovery
 	leader  ids.ReplicaID
 	// isPaused lasts from a request until the next entry arrives, so that several rounds count as one pause.
-	isPaused   bool
-	pauseCount uint64
+	isPaused bool
 	// rateHint is the health hint that carries the rate of a long transfer, or zero.
 	rateHint uint8
 	// importedByte is the stream position that the running transfer has reached, or zero.
@@ -36,7 +35,6 @@ func (r *Replica) updateRecovery() {
 	request, leader := r.core.Recovery(), r.core.Leader()
 	if request.TargetIndex > 0 && !state.isPaused {
 		state.isPaused = true
-		state.pauseCount++
 		r.host.Notify(EventPaused)
 	}
 	if state.isInstalling || request == state.request && (leader == state.leader || request.TargetIndex == 0) {

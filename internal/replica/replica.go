@@ -261,6 +261,3 @@ func (r *Replica) getFollowers() []raft.FollowerStatus {
 	r.followerBuffer = r.core.AppendFollowers(r.followerBuffer[:0])
 	return r.followerBuffer
 }
-
-// IsSuspect reports whether the replica's disk is still under suspicion of having lost state.
-func (r *Replica) IsSuspect() bool { return r.core.IsSuspect() }

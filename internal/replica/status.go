@@ -55,8 +55,6 @@ type Status struct {
 	Backlog flow.Amount
 	// ApplyBehind is the time since apply was last up to date with the committed entries.
 	ApplyBehind time.Duration
-	// PauseCount counts this replica's pauses since it started.
-	PauseCount uint64
 	// Cursors maps each named cursor to its offset.
 	Cursors map[string]uint64
 
@@ -70,13 +68,12 @@ type Status struct {
 
 // FollowerStatus is a leader's view of another replica.
 type FollowerStatus struct {
-	ID                       ids.ReplicaID
-	Role                     Role
-	State                    FlowState
-	Suspected                bool
-	MatchIndex, AppliedIndex uint64
-	// LagEntries is the leader's commit index minus AppliedIndex. LagBytes is estimated from it.
-	LagEntries, LagBytes uint64
+	ID         ids.ReplicaID
+	State      FlowState
+	Suspected  bool
+	MatchIndex uint64
+	// LagBytes is estimated from the leader's commit index and the follower's applied index.
+	LagBytes uint64
 	// PauseCount counts the follower's pauses as a voter in this term.
 	PauseCount uint32
 	// ImportedByte is the stream position that the follower's snapshot transfer has reached, or zero. LagBytes does
@@ -103,7 +100,7 @@ func (r *Replica) Status() Status {
 		AppliedIndex: r.apply.appliedIndex, CheckpointIndex: r.apply.checkpointIndex,
 		FirstOffset: r.state.FirstOffset(), AppliedOffset: r.apply.appliedOffset, NextOffset: r.state.NextOffset(),
 		CommittedBytes: committedBytes, AppliedBytes: committedBytes - min(unappliedBytes, committedBytes),
-		Backlog: r.account.Backlog(), PauseCount: r.recovery.pauseCount, Cursors: r.state.Cursors(),
+		Backlog: r.account.Backlog(), Cursors: r.state.Cursors(),
 	}
 	status.LastTerm, _ = r.core.TermAt(status.LastIndex)
 	if r.apply.isApplying {
@@ -148,9 +145,9 @@ func (r *Replica) addFollowerStatuses(status *Status) {
 			lagBytes += (compactedIndex - appliedIndex) * (status.CommittedBytes / r.sequencedIndex)
 		}
 		status.Followers = append(status.Followers, FollowerStatus{
-			ID: follower.ID, Role: getMemberRole(status.Configuration, follower.ID), State: flowStates[follower.State],
-			Suspected: !follower.Reachable, MatchIndex: follower.Match, AppliedIndex: follower.Applied,
-			LagEntries: status.CommitIndex - appliedIndex, LagBytes: lagBytes, PauseCount: follower.PauseCount, ImportedByte: follower.ImportedByte,
+			ID: follower.ID, State: flowStates[follower.State],
+			Suspected: !follower.Reachable, MatchIndex: follower.Match,
+			LagBytes: lagBytes, PauseCount: follower.PauseCount, ImportedByte: follower.ImportedByte,
 		})
 	}
 	status.HasSpare = !slices.ContainsFunc(healthy, func(lost ids.ReplicaID) bool {

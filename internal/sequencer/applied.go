@@ -15,8 +15,6 @@ type Effect struct {
 	// Key must be stored with the records if HasKey is true.
 	Key    Key
 	HasKey bool
-	// Trimmed means that FirstOffset may have advanced.
-	Trimmed bool
 }
 
 // DecodeAppliedState is the inverse of Encode. Empty data is an empty log.
@@ -49,7 +47,6 @@ func (s *AppliedState) Apply(index, term uint64, data []byte, result Result) Eff
 		s.executeCursorCommand(&payload)
 	case CommandTrim:
 		s.trim(result.Offset)
-		return Effect{Trimmed: true}
 	}
 	return Effect{}
 }

@@ -44,9 +44,6 @@ func (s *logState) TotalBytes() uint64 { return s.end.bytes }
 // RetainedBytes returns the encoded size of the records from FirstOffset on.
 func (s *logState) RetainedBytes() uint64 { return s.end.bytes - s.firstBytes }
 
-// LogTime returns the log time of the latest entry.
-func (s *logState) LogTime() time.Duration { return s.logTime }
-
 // Cursor returns the offset of the cursor name.
 func (s *logState) Cursor(name string) (offset uint64, found bool) {
 	offset, found = s.cursors[name]

@@ -101,7 +101,6 @@ type laneReader struct {
 func (r *laneReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
 	r.peer.activity[r.lane].Add(uint64(count))
-	r.transport.receivedBytes.Add(uint64(count))
 	return count, err
 }
 

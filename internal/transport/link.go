@@ -68,7 +68,6 @@ func (l *link) enqueue(frame []byte) {
 		// The writer does not use the connection while queuedBytes is 0.
 		encoded := l.connection.encode(frame)
 		count := l.connection.writeWithoutBlocking(encoded)
-		l.transport.sentBytes.Add(uint64(len(frame)))
 		if count == len(encoded) {
 			return
 		}
@@ -245,7 +244,6 @@ func (l *link) writeBatches(c *connection) {
 				return
 			}
 		}
-		t.sentBytes.Add(uint64(len(batch)))
 		releaseBuffer(batch)
 		if reset {
 			// Reported after the write, so that retransmissions find room in the queue.

@@ -39,14 +39,14 @@ type Transport struct {
 	answeredPeers map[ids.NodeID]bool
 	started       bool
 
-	sentBytes, receivedBytes, droppedFrames, linkResets, replicationFrames atomic.Uint64
+	droppedFrames, linkResets, replicationFrames atomic.Uint64
 	// laneQueuedBytes sums link.queuedBytes over the peers.
 	laneQueuedBytes [LaneCount]atomic.Int64
 }
 
-// Stats holds counters since the start of the transport. Bytes exclude snapshot streams.
+// Stats holds counters since the start of the transport.
 type Stats struct {
-	SentBytes, ReceivedBytes, DroppedFrames, LinkResets uint64
+	DroppedFrames, LinkResets uint64
 	// ReplicationFrames counts the received frames of appends and their responses. It is constant while no
 	// replica on this node takes part in a write.
 	ReplicationFrames uint64
@@ -229,8 +229,8 @@ func (t *Transport) logConnectionError(err error) {
 // Stats returns the current counters.
 func (t *Transport) Stats() Stats {
 	return Stats{
-		SentBytes: t.sentBytes.Load(), ReceivedBytes: t.receivedBytes.Load(), DroppedFrames: t.droppedFrames.Load(),
-		LinkResets: t.linkResets.Load(), ReplicationFrames: t.replicationFrames.Load(),
+		DroppedFrames: t.droppedFrames.Load(),
+		LinkResets:    t.linkResets.Load(), ReplicationFrames: t.replicationFrames.Load(),
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"sync"
 	"syscall"
-	"time"
 )
 
 // Operation names a call that MemFS reports to its hook.
@@ -43,9 +42,8 @@ type MemFS struct {
 }
 
 type memNode struct {
-	inode      uint64
-	changeTime time.Time
-	isLocked   bool
+	inode    uint64
+	isLocked bool
 
 	// A directory has non-nil children.
 	children, durableChildren map[string]*memNode
@@ -84,7 +82,7 @@ func (m *MemFS) CrashClone(random *rand.Rand) *MemFS {
 }
 
 func (n *memNode) cloneAfterCrash(survives func() bool) *memNode {
-	clone := &memNode{inode: n.inode, changeTime: n.changeTime}
+	clone := &memNode{inode: n.inode}
 	if n.children != nil {
 		children := n.durableChildren
 		if survives() {
@@ -122,7 +120,7 @@ func (n *memNode) markDirty(start, end int) {
 	if n.dirtyStart < n.dirtyEnd {
 		start, end = min(start, n.dirtyStart), max(end, n.dirtyEnd)
 	}
-	n.dirtyStart, n.dirtyEnd, n.changeTime = start, end, time.Now()
+	n.dirtyStart, n.dirtyEnd = start, end
 }
 
 func (n *memNode) resize(sizeBytes int) {
@@ -146,7 +144,7 @@ func (n *memNode) sync(isRecursive bool) {
 
 func (m *MemFS) newNode(isDirectory bool) *memNode {
 	m.lastInode++
-	node := &memNode{inode: m.lastInode, changeTime: time.Now()}
+	node := &memNode{inode: m.lastInode}
 	if isDirectory {
 		node.children = map[string]*memNode{}
 	}
@@ -265,7 +263,7 @@ func (m *MemFS) List(directory string) (names []string, err error) {
 // Stat implements FS.
 func (m *MemFS) Stat(path string) (info FileInfo, err error) {
 	err = m.runOnNode("", path, func(node *memNode) error {
-		info = FileInfo{int64(len(node.data)), node.children != nil, node.inode, node.changeTime}
+		info = FileInfo{int64(len(node.data)), node.children != nil, node.inode}
 		return nil
 	})
 	return info, err
@@ -340,5 +338,5 @@ func (m *MemFS) Lock(path string) (io.Closer, error) {
 
 // Usage implements FS. It reports an empty disk of 1 TiB; wrap m in a FaultFS for a full one.
 func (m *MemFS) Usage(string) (Usage, error) {
-	return Usage{FreeBytes: 1 << 40, TotalBytes: 1 << 40}, nil
+	return Usage{FreeBytes: 1 << 40}, nil
 }

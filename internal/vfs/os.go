@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -67,7 +66,6 @@ func (osFS) Stat(path string) (FileInfo, error) {
 		Size:        stat.Size,
 		IsDirectory: stat.Mode&unix.S_IFMT == unix.S_IFDIR,
 		Inode:       stat.Ino,
-		ChangeTime:  time.Unix(stat.Ctim.Unix()),
 	}, nil
 }
 
@@ -108,7 +106,7 @@ func (osFS) Usage(directory string) (Usage, error) {
 		return Usage{}, &fs.PathError{Op: "statfs", Path: directory, Err: err}
 	}
 	blockBytes := int64(stat.Bsize) //nolint:unconvert // The type of Bsize depends on the platform.
-	return Usage{FreeBytes: int64(stat.Bavail) * blockBytes, TotalBytes: int64(stat.Blocks) * blockBytes}, nil
+	return Usage{FreeBytes: int64(stat.Bavail) * blockBytes}, nil
 }
 
 type osFile struct{ *os.File }

@@ -5,7 +5,6 @@ import (
 	"io"
 	"path/filepath"
 	"syscall"
-	"time"
 )
 
 // BlockBytes is the alignment of the offset, length and buffer address of I/O on a file opened with Direct.
@@ -44,15 +43,13 @@ func (f Flags) isWritable() bool { return f&(ReadWrite|Create|Truncate) != 0 }
 type FileInfo struct {
 	Size        int64
 	IsDirectory bool
-	// Inode and ChangeTime (ctime) differ in a copy of the file.
-	Inode      uint64
-	ChangeTime time.Time
+	// Inode differs in a copy of the file.
+	Inode uint64
 }
 
 // Usage describes the space of a file system.
 type Usage struct {
-	FreeBytes  int64
-	TotalBytes int64
+	FreeBytes int64
 }
 
 // FS is a file system.

@@ -46,9 +46,6 @@ func (b *Batch) complete(err error) {
 // IsEmpty reports whether the batch has no records.
 func (b *Batch) IsEmpty() bool { return len(b.records) == 0 }
 
-// SizeBytes returns the encoded size of the batch.
-func (b *Batch) SizeBytes() int64 { return b.sizeBytes }
-
 func (b *Batch) addRecord(r record) {
 	b.records = append(b.records, r)
 	b.sizeBytes += r.computeSize()
