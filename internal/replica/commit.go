@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/raft"
@@ -63,6 +64,8 @@ func (r *Replica) sequenceEntry(entry *raft.Entry) {
 	decided := decision{result: result, nextOffset: r.state.NextOffset()}
 	if result.Outcome == sequencer.OutcomeStored {
 		decided.keys = computeKeyFilter(entry.Data)
+	} else if result.Outcome == sequencer.OutcomeInvalid {
+		r.requireKnownPayload(entry)
 	}
 	r.decisions.push(decided)
 	r.sequencedIndex = entry.Index
@@ -79,6 +82,15 @@ func (r *Replica) sequenceEntry(entry *raft.Entry) {
 	case first.index <= entry.Index || first.term < entry.Term:
 		// Another leader has replaced the proposals.
 		r.expireProposals(NoDeadline)
+	}
+}
+
+// requireKnownPayload panics if entry cannot be decoded. Its leader decoded it before proposing it, so it has the format
+// of a later release, and skipping it would lose an acknowledged append.
+func (r *Replica) requireKnownPayload(entry *raft.Entry) {
+	var payload sequencer.Payload
+	if err := payload.Decode(entry.Data); err != nil {
+		panic(fmt.Sprintf("replica=%v cannot decode the committed entry index=%d, which a later release may have written: %v", r.id, entry.Index, err))
 	}
 }
 

@@ -57,6 +57,19 @@ func TestReadsDoNotWaitForApply(t *testing.T) {
 	require.Equal(t, ReadResult{Code: CodeNotLeader, Leader: leader.id}, c.readAndWait(2))
 }
 
+func TestCommittedPayloadOfUnknownVersionIsNotSkipped(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	data := encodeAppend(sequencer.Header{}, []byte("record"))
+	data[0] = 2
+	c.findLeader(firstLog).drive(func(r *Replica) {
+		_, err := r.core.Propose(raft.EntryControl, data)
+		require.NoError(t, err)
+		r.needsCoreFlush = true
+	})
+	defer func() { require.Contains(t, recover(), "unknown payload version=2") }()
+	c.runFor(time.Second)
+}
+
 func TestIsolatedLeaderAnswersEveryRequest(t *testing.T) {
 	c := startCluster(t, createTestLimits(), 1)
 	data := encodeAppend(sequencer.Header{}, []byte("record"))
