@@ -3,8 +3,10 @@ package admin
 import (
 	"bytes"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +16,8 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/cluster"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
 )
 
 func TestEmptyDiskJoinsUnderANewIDAndNeverFoundsACluster(t *testing.T) {
@@ -274,4 +278,100 @@ func TestRecoveredCatalogContinuesFromTheNewestCopy(t *testing.T) {
 	require.NoError(t, err)
 	c.createLogs(1, "second")
 	require.Greater(t, c.describeLog("second").Id, c.describeLog("first").Id)
+}
+
+// loseWAL restarts the node without its WAL, and waits until it has joined again.
+func (n *testNode) loseWAL() {
+	formerID := n.member.NodeID()
+	n.stop()
+	directories, err := filepath.Glob(filepath.Join(n.config.DataDirectory, "node-*", "wal"))
+	require.NoError(n.t, err)
+	for _, directory := range directories {
+		require.NoError(n.t, os.RemoveAll(directory))
+	}
+	n.start()
+	n.cluster.waitUntil(func(t *assert.CollectT) { require.True(t, n.member.NodeID() > formerID && n.member.Ready()) })
+}
+
+func TestRecoverKeepsTheRecordsOfASoleReplicaThatLostItsWAL(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	c.createLogs(1, "payments")
+	leader := c.describeLog("payments").Leader
+	holder := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.config.Name == leader })]
+	var values []string
+	for round := range 2 {
+		values = append(values, fmt.Sprint("a", round), fmt.Sprint("b", round))
+		c.appendValues("payments", values[len(values)-2:]...)
+		log := holder.member.Catalog().LogByName("payments").ID
+		c.waitUntil(func(t *assert.CollectT) { require.Zero(t, holder.member.Node().ReplicaStatuses(log)[0].Backlog.Entries) })
+		formerIndex := holder.member.Node().ReplicaStatuses(log)[0].CommitIndex
+		holder.loseWAL()
+
+		for _, isConfirmed := range []bool{false, true} {
+			response, err := c.getAdmin().RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: "payments", Confirm: isConfirmed})
+			require.NoError(t, err)
+			require.Equal(t, leader, response.Node)
+			require.EqualValues(t, len(values), response.NextOffset)
+			require.Equal(t, isConfirmed, response.Recovered)
+		}
+		c.appendValues("payments", values...) // The idempotency keys are kept.
+		c.requireValues("payments", values...)
+		_, err := holder.member.Node().Append(t.Context(), node.Append{
+			Log: log, Records: []*weirv1.Record{{Value: []byte("retry")}},
+			Producer: &weirv1.Producer{Id: 1, Sequence: weirv1.FirstSequence, BeginIndex: formerIndex},
+		})
+		requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED, err)
+		c.waitUntilHealthy()
+	}
+	holder.stop()
+	holder.start()
+	c.appendValues("payments", "c")
+	replicaCount := uint32(3)
+	_, err := c.getAdmin().UpdateLog(t.Context(), &weirv1.UpdateLogRequest{Name: "payments", ReplicaCount: &replicaCount})
+	require.NoError(t, err)
+	c.waitUntilHealthy()
+	c.requireValues("payments", append(values, "c")...)
+	c.requireVerified()
+}
+
+func TestFormerMajorityThatRestartsFollowsTheRecovery(t *testing.T) {
+	c := startCluster(t, 5, time.Hour)
+	c.createLogs(5, "payments")
+	c.appendValues("payments", "a")
+	c.requireVerified()
+	// The catalog's first voter, which a node asks first, never answers again.
+	state := c.nodes[0].member.Catalog()
+	var silent *testNode
+	var others []*testNode
+	for _, n := range c.nodes {
+		if n.member.NodeID() == state.Log(ids.CatalogLog).Voters[0].Node() {
+			silent = n
+		} else {
+			others = append(others, n)
+		}
+	}
+	survivor, formerMajority := others[0], others[1:]
+	for _, n := range append(formerMajority, silent) {
+		n.stop()
+	}
+	for _, name := range []string{catalog.CatalogLogName, "payments"} {
+		_, err := survivor.admin.RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: name, Confirm: true})
+		require.NoError(t, err)
+	}
+	c.appendValues("payments", "b")
+	listener, err := net.Listen("tcp", silent.config.Address)
+	require.NoError(t, err)
+	defer listener.Close()
+
+	for _, n := range formerMajority {
+		n.start()
+	}
+	log := state.LogByName("payments")
+	require.Never(t, func() bool {
+		return slices.ContainsFunc(formerMajority, func(n *testNode) bool {
+			local := n.member.Node()
+			return local != nil && local.Leader(log.ID) != 0 && slices.Contains(log.Voters, local.HostedReplicas()[log.ID])
+		})
+	}, 4*time.Second, 10*time.Millisecond, "the former majority elected a leader")
+	c.requireValues("payments", "a", "b")
 }

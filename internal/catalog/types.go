@@ -179,9 +179,11 @@ func (l Log) RenewReplica(voter ids.ReplicaID) Log {
 	return l
 }
 
-// KeepOnly returns a copy of the log whose only replica is survivor. The nodes delete the others at once.
+// KeepOnly returns a copy of the log whose only replica is survivor, which may be of NextGeneration. The nodes delete
+// the others at once.
 func (l Log) KeepOnly(survivor ids.ReplicaID) Log {
 	l.Voters, l.Retiring, l.Moving = []ids.ReplicaID{survivor}, nil, true
+	l.NextGeneration = max(l.NextGeneration, survivor.Generation()+1)
 	return l
 }
 

@@ -83,7 +83,8 @@ func newLogRecoverCommand(options *globalOptions) *cobra.Command {
 		Use:   "recover NAME [--yes]",
 		Short: "Rebuild a log that has lost its majority for good; acknowledged records may be lost",
 		Long: "Rebuild a log that has lost its majority for good from its best surviving replica. Without --yes, the\n" +
-			"command changes nothing and reports which acknowledged records may be lost.",
+			"command changes nothing and reports which acknowledged records may be lost. Stop and erase the lost nodes\n" +
+			"first: if they run without reaching the others, they accept appends that are never part of the recovered log.",
 		Args: cobra.ExactArgs(1),
 	}
 	isConfirmed := command.Flags().Bool("yes", false, "accept the possible loss of acknowledged records")

@@ -62,7 +62,7 @@ type Cluster struct {
 	// initialised wakes the join loop after Init.
 	initialised chan struct{}
 
-	// announcedNodes maps a node ID to a catalog.Node with addresses that the catalog does not have yet.
+	// announcedNodes maps a node ID to an announcement of addresses that the catalog does not have yet.
 	announcedNodes sync.Map
 	leaderHint     atomic.Uint32
 	// updateSlot serialises this node's catalog updates, and syncSlot its linearizable fetches.
@@ -185,6 +185,15 @@ func (c *Cluster) Connection(id ids.NodeID) (*grpc.ClientConn, error) {
 	return c.connections.get(member.Address)
 }
 
+// announcementExpiry outlasts the interval at which a node repeats its announcement. One that has returned to its
+// recorded addresses announces nothing.
+const announcementExpiry = time.Minute
+
+type announcement struct {
+	node       catalog.Node
+	receivedAt time.Time
+}
+
 // lookUpNode is State.Node with the newest addresses, so that a catalog whose voters have all changed
 // their addresses can still form a majority and record the change.
 func (c *Cluster) lookUpNode(state *catalog.State, id ids.NodeID) *catalog.Node {
@@ -197,9 +206,9 @@ func (c *Cluster) lookUpNode(state *catalog.State, id ids.NodeID) *catalog.Node 
 		return &self
 	}
 	if value, ok := c.announcedNodes.Load(id); ok {
-		announced := value.(catalog.Node)
-		if !hasSameAttributes(member, &announced) {
-			return &announced
+		announced := value.(announcement)
+		if !hasSameAttributes(member, &announced.node) && time.Since(announced.receivedAt) < announcementExpiry {
+			return &announced.node
 		}
 		c.announcedNodes.CompareAndDelete(id, value)
 	}

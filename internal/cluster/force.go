@@ -2,6 +2,9 @@ package cluster
 
 import (
 	"context"
+	"slices"
+	"sync"
+	"time"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -10,19 +13,38 @@ import (
 	"github.com/saltmarsh/weir/internal/node"
 )
 
-// maxPaddingDeltas bounds one append of padCatalogLog.
-const maxPaddingDeltas = 1000
+const (
+	// maxPaddingDeltas bounds one append of padCatalogLog.
+	maxPaddingDeltas = 1000
+	// startCatalogTimeout is how long a silent node delays the start of the replicas.
+	startCatalogTimeout = time.Second
+)
 
-// ForceSoleVoter rebuilds a log that has lost its majority for good from survivor. Entries that survivor
-// lacks are lost, and every other replica is deleted. The controller then adds new replicas.
+// FindStoredOffset returns the end of the records that a node has stored of log.
+func (c *Cluster) FindStoredOffset(ctx context.Context, log ids.LogID, id ids.NodeID) (uint64, error) {
+	client, err := c.dialNode(id)
+	if err != nil {
+		return 0, err
+	}
+	response, err := client.FindStoredOffset(ctx, &clusterv1.FindStoredOffsetRequest{Recipient: client.recipient, LogId: uint64(log)})
+	return response.GetNextOffset(), err
+}
+
+// ForceSoleVoter rebuilds a log that has lost its majority for good from survivor, which is an existing replica or
+// the log's next one. Entries that survivor lacks are lost, and every other replica is deleted. The controller then
+// adds new replicas.
 func (c *Cluster) ForceSoleVoter(ctx context.Context, log ids.LogID, survivor ids.ReplicaID) error {
 	removeOthers := func() error {
-		_, err := c.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+		state, err := c.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
 			if state.IsReplicaRemoved(log, survivor) {
 				return catalog.Delta{}, catalog.ErrLogNotFound
 			}
 			return catalog.Delta{PutLogs: []catalog.Log{state.Log(log).KeepOnly(survivor)}}, nil
 		})
+		if err == nil {
+			// If a new replica has not started by then, force fails and the call can be repeated.
+			c.WaitForNodes(ctx, []ids.NodeID{survivor.Node()}, state.Version, 0, catalogTimeout)
+		}
 		return err
 	}
 	force := func() error {
@@ -52,8 +74,44 @@ func (s *session) forceSoleVoter(ctx context.Context, log ids.LogID) error {
 			return err
 		}
 	}
+	entry := s.Catalog().Log(log)
+	if entry == nil {
+		return catalog.ErrLogNotFound
+	}
 	s.logger.Warn("forcing this replica to be the only voter of its log; acknowledged records may be lost", "log_id", log)
-	return s.node.ForceSoleVoter(log)
+	return s.node.ForceSoleVoter(ctx, log, ConvertSettings(entry.Settings))
+}
+
+// fetchStartCatalog asks the catalog's other replicas and the join addresses for changes, until the catalog's leader
+// or all of them have answered. Replicas that a recovery has removed would otherwise form their former majority
+// again, and those of the catalog would never learn of their removal.
+func (s *session) fetchStartCatalog(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, startCatalogTimeout)
+	defer cancel()
+	state, addresses := s.Catalog(), slices.Clone(s.config.Join)
+	for replica := range state.Log(ids.CatalogLog).Replicas() {
+		if member := state.Node(replica.Node()); member != nil {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	slices.Sort(addresses)
+	var calls sync.WaitGroup
+	for _, address := range slices.Compact(addresses) {
+		connection, err := s.connections.get(address)
+		if err != nil || address == s.config.Address {
+			continue
+		}
+		client := nodeClient{clusterv1.NewClusterServiceClient(connection), &clusterv1.Recipient{ClusterId: state.ClusterID}}
+		calls.Go(func() {
+			if s.fetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_LINEARIZABLE) == nil {
+				cancel()
+				return
+			}
+			// A node that does not lead answers with its copy, if that is newer.
+			_ = s.fetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
+		})
+	}
+	calls.Wait()
 }
 
 // padCatalogLog appends empty deltas to a forced catalog log that ends before this node's version, so that

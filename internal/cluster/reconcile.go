@@ -49,6 +49,7 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 			r.saved = saved
 		}
 	}
+	s.fetchStartCatalog(ctx)
 	for {
 		changed := s.catalog.changed.next()
 		state := s.Catalog()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -99,12 +100,13 @@ func (v *service) Join(ctx context.Context, request *clusterv1.JoinRequest) (*cl
 		if err := c.checkAbsent(ctx, recorded, joiner.Address); err != nil {
 			return nil, ConvertError(err)
 		}
-		c.announcedNodes.Store(joiner.ID, joiner)
+		c.announcedNodes.Store(joiner.ID, announcement{joiner, time.Now()})
 		c.catalog.changed.broadcast()
 	}
 	// Any node could admit the joiner, but on the leader concurrent joins queue instead of conflicting.
 	if leader, err := c.dialNode(ids.NodeID(c.leaderHint.Load())); err == nil && !request.Forwarded && !c.leadsCatalog() {
-		request.Forwarded = true
+		// A node of another cluster may have the leader's address by now.
+		request.Forwarded, request.ClusterId = true, state.ClusterID
 		return leader.Join(ctx, request)
 	}
 	response, err := c.admitNode(ctx, joiner)
@@ -207,4 +209,13 @@ func (v *service) ForceSoleVoter(ctx context.Context, request *clusterv1.ForceSo
 		return nil, err
 	}
 	return &clusterv1.ForceSoleVoterResponse{}, ConvertError(s.forceSoleVoter(ctx, ids.LogID(request.LogId)))
+}
+
+func (v *service) FindStoredOffset(_ context.Context, request *clusterv1.FindStoredOffsetRequest) (*clusterv1.FindStoredOffsetResponse, error) {
+	s, err := v.getSession(request.Recipient)
+	if err != nil {
+		return nil, err
+	}
+	nextOffset, err := s.node.FindStoredOffset(ids.LogID(request.LogId))
+	return &clusterv1.FindStoredOffsetResponse{NextOffset: nextOffset}, ConvertError(err)
 }

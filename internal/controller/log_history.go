@@ -8,6 +8,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/raft"
 )
 
 const (
@@ -91,6 +92,9 @@ func (r *round) recordLogs(reports Reports) {
 	for _, log := range r.logs {
 		if log.report == nil {
 			continue
+		}
+		if log.term != log.report.Term && raft.IsForcedTerm(log.report.Term) {
+			log.load.hasSample = false // A recovery can skip indexes.
 		}
 		log.load.recordSample(r.now, log.report)
 		if log.leader != 0 && log.leader != log.reporter {

@@ -1271,6 +1271,103 @@ func (*ForceSoleVoterResponse) Descriptor() ([]byte, []int) {
 	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
+type FindStoredOffsetRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	LogId         uint64                 `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindStoredOffsetRequest) Reset() {
+	*x = FindStoredOffsetRequest{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindStoredOffsetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindStoredOffsetRequest) ProtoMessage() {}
+
+func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindStoredOffsetRequest.ProtoReflect.Descriptor instead.
+func (*FindStoredOffsetRequest) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *FindStoredOffsetRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *FindStoredOffsetRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+type FindStoredOffsetResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The offset after the last stored record.
+	NextOffset    uint64 `protobuf:"varint,1,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindStoredOffsetResponse) Reset() {
+	*x = FindStoredOffsetResponse{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindStoredOffsetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindStoredOffsetResponse) ProtoMessage() {}
+
+func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindStoredOffsetResponse.ProtoReflect.Descriptor instead.
+func (*FindStoredOffsetResponse) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *FindStoredOffsetResponse) GetNextOffset() uint64 {
+	if x != nil {
+		return x.NextOffset
+	}
+	return 0
+}
+
 var File_weir_cluster_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
@@ -1363,7 +1460,13 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x15ForceSoleVoterRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"\x18\n" +
-	"\x16ForceSoleVoterResponse2\xf5\x05\n" +
+	"\x16ForceSoleVoterResponse\"j\n" +
+	"\x17FindStoredOffsetRequest\x128\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\x04R\x05logId\";\n" +
+	"\x18FindStoredOffsetResponse\x12\x1f\n" +
+	"\vnext_offset\x18\x01 \x01(\x04R\n" +
+	"nextOffset2\xde\x06\n" +
 	"\x0eClusterService\x12O\n" +
 	"\bIdentify\x12 .weir.cluster.v1.IdentifyRequest\x1a!.weir.cluster.v1.IdentifyResponse\x12C\n" +
 	"\x04Join\x12\x1c.weir.cluster.v1.JoinRequest\x1a\x1d.weir.cluster.v1.JoinResponse\x12[\n" +
@@ -1372,7 +1475,8 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0eWaitForVersion\x12&.weir.cluster.v1.WaitForVersionRequest\x1a'.weir.cluster.v1.WaitForVersionResponse\x12g\n" +
 	"\x10ReconcileLeaders\x12(.weir.cluster.v1.ReconcileLeadersRequest\x1a).weir.cluster.v1.ReconcileLeadersResponse\x12d\n" +
 	"\x0fTransferLeaders\x12'.weir.cluster.v1.TransferLeadersRequest\x1a(.weir.cluster.v1.TransferLeadersResponse\x12a\n" +
-	"\x0eForceSoleVoter\x12&.weir.cluster.v1.ForceSoleVoterRequest\x1a'.weir.cluster.v1.ForceSoleVoterResponseB9Z7github.com/saltmarsh/weir/api/weir/cluster/v1;clusterv1b\x06proto3"
+	"\x0eForceSoleVoter\x12&.weir.cluster.v1.ForceSoleVoterRequest\x1a'.weir.cluster.v1.ForceSoleVoterResponse\x12g\n" +
+	"\x10FindStoredOffset\x12(.weir.cluster.v1.FindStoredOffsetRequest\x1a).weir.cluster.v1.FindStoredOffsetResponseB9Z7github.com/saltmarsh/weir/api/weir/cluster/v1;clusterv1b\x06proto3"
 
 var (
 	file_weir_cluster_v1_cluster_proto_rawDescOnce sync.Once
@@ -1387,7 +1491,7 @@ func file_weir_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(FetchCatalogRequest_Mode)(0),    // 0: weir.cluster.v1.FetchCatalogRequest.Mode
 	(*Recipient)(nil),                // 1: weir.cluster.v1.Recipient
@@ -1410,7 +1514,9 @@ var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(*TransferLeadersResponse)(nil),  // 18: weir.cluster.v1.TransferLeadersResponse
 	(*ForceSoleVoterRequest)(nil),    // 19: weir.cluster.v1.ForceSoleVoterRequest
 	(*ForceSoleVoterResponse)(nil),   // 20: weir.cluster.v1.ForceSoleVoterResponse
-	nil,                              // 21: weir.cluster.v1.LeaderReport.PauseCountsEntry
+	(*FindStoredOffsetRequest)(nil),  // 21: weir.cluster.v1.FindStoredOffsetRequest
+	(*FindStoredOffsetResponse)(nil), // 22: weir.cluster.v1.FindStoredOffsetResponse
+	nil,                              // 23: weir.cluster.v1.LeaderReport.PauseCountsEntry
 }
 var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: weir.cluster.v1.FetchCatalogRequest.recipient:type_name -> weir.cluster.v1.Recipient
@@ -1419,31 +1525,34 @@ var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 3: weir.cluster.v1.WaitForVersionRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	1,  // 4: weir.cluster.v1.ReconcileLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	15, // 5: weir.cluster.v1.ReconcileLeadersResponse.logs:type_name -> weir.cluster.v1.LeaderReport
-	21, // 6: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
+	23, // 6: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
 	1,  // 7: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	17, // 8: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
 	1,  // 9: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	2,  // 10: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
-	4,  // 11: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
-	6,  // 12: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
-	9,  // 13: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
-	11, // 14: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
-	13, // 15: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
-	16, // 16: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
-	19, // 17: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
-	3,  // 18: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
-	5,  // 19: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
-	7,  // 20: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
-	10, // 21: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
-	12, // 22: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
-	14, // 23: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
-	18, // 24: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
-	20, // 25: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 10: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	2,  // 11: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
+	4,  // 12: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
+	6,  // 13: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
+	9,  // 14: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
+	11, // 15: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
+	13, // 16: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
+	16, // 17: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
+	19, // 18: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
+	21, // 19: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
+	3,  // 20: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
+	5,  // 21: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
+	7,  // 22: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
+	10, // 23: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
+	12, // 24: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
+	14, // 25: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
+	18, // 26: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
+	20, // 27: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
+	22, // 28: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
+	20, // [20:29] is the sub-list for method output_type
+	11, // [11:20] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_weir_cluster_v1_cluster_proto_init() }
@@ -1457,7 +1566,7 @@ func file_weir_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_cluster_v1_cluster_proto_rawDesc), len(file_weir_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	ClusterService_ReconcileLeaders_FullMethodName = "/weir.cluster.v1.ClusterService/ReconcileLeaders"
 	ClusterService_TransferLeaders_FullMethodName  = "/weir.cluster.v1.ClusterService/TransferLeaders"
 	ClusterService_ForceSoleVoter_FullMethodName   = "/weir.cluster.v1.ClusterService/ForceSoleVoter"
+	ClusterService_FindStoredOffset_FullMethodName = "/weir.cluster.v1.ClusterService/FindStoredOffset"
 )
 
 // ClusterServiceClient is the client API for ClusterService service.
@@ -53,6 +54,8 @@ type ClusterServiceClient interface {
 	TransferLeaders(ctx context.Context, in *TransferLeadersRequest, opts ...grpc.CallOption) (*TransferLeadersResponse, error)
 	// ForceSoleVoter makes the called node's replica the only voter of a log that has lost its majority.
 	ForceSoleVoter(ctx context.Context, in *ForceSoleVoterRequest, opts ...grpc.CallOption) (*ForceSoleVoterResponse, error)
+	// FindStoredOffset reports the records that the called node has of a log, with or without a replica of it.
+	FindStoredOffset(ctx context.Context, in *FindStoredOffsetRequest, opts ...grpc.CallOption) (*FindStoredOffsetResponse, error)
 }
 
 type clusterServiceClient struct {
@@ -143,6 +146,16 @@ func (c *clusterServiceClient) ForceSoleVoter(ctx context.Context, in *ForceSole
 	return out, nil
 }
 
+func (c *clusterServiceClient) FindStoredOffset(ctx context.Context, in *FindStoredOffsetRequest, opts ...grpc.CallOption) (*FindStoredOffsetResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindStoredOffsetResponse)
+	err := c.cc.Invoke(ctx, ClusterService_FindStoredOffset_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServiceServer is the server API for ClusterService service.
 // All implementations must embed UnimplementedClusterServiceServer
 // for forward compatibility.
@@ -167,6 +180,8 @@ type ClusterServiceServer interface {
 	TransferLeaders(context.Context, *TransferLeadersRequest) (*TransferLeadersResponse, error)
 	// ForceSoleVoter makes the called node's replica the only voter of a log that has lost its majority.
 	ForceSoleVoter(context.Context, *ForceSoleVoterRequest) (*ForceSoleVoterResponse, error)
+	// FindStoredOffset reports the records that the called node has of a log, with or without a replica of it.
+	FindStoredOffset(context.Context, *FindStoredOffsetRequest) (*FindStoredOffsetResponse, error)
 	mustEmbedUnimplementedClusterServiceServer()
 }
 
@@ -200,6 +215,9 @@ func (UnimplementedClusterServiceServer) TransferLeaders(context.Context, *Trans
 }
 func (UnimplementedClusterServiceServer) ForceSoleVoter(context.Context, *ForceSoleVoterRequest) (*ForceSoleVoterResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ForceSoleVoter not implemented")
+}
+func (UnimplementedClusterServiceServer) FindStoredOffset(context.Context, *FindStoredOffsetRequest) (*FindStoredOffsetResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindStoredOffset not implemented")
 }
 func (UnimplementedClusterServiceServer) mustEmbedUnimplementedClusterServiceServer() {}
 func (UnimplementedClusterServiceServer) testEmbeddedByValue()                        {}
@@ -366,6 +384,24 @@ func _ClusterService_ForceSoleVoter_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_FindStoredOffset_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindStoredOffsetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).FindStoredOffset(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_FindStoredOffset_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).FindStoredOffset(ctx, req.(*FindStoredOffsetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ClusterService_ServiceDesc is the grpc.ServiceDesc for ClusterService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -404,6 +440,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ForceSoleVoter",
 			Handler:    _ClusterService_ForceSoleVoter_Handler,
+		},
+		{
+			MethodName: "FindStoredOffset",
+			Handler:    _ClusterService_FindStoredOffset_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

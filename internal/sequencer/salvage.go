@@ -1,0 +1,27 @@
+package sequencer
+
+import "time"
+
+// StoredRecords describes the records of a log whose checkpoints are lost.
+type StoredRecords struct {
+	FirstOffset, NextOffset uint64
+	// FirstBytes and TotalBytes estimate the size of the records before FirstOffset and NextOffset.
+	FirstBytes, TotalBytes uint64
+	// Timestamp is that of the last record, and LastKey the newest idempotency key, if any.
+	Timestamp int64
+	LastKey   Key
+}
+
+// NewSalvagedState returns a state at index that continues after records. It has no cursors. index must exceed
+// every former index of the log: all producers that began earlier count as evicted, so that no retry is stored twice.
+// Log time resumes no later than the creation of the newest key, provided that its window was at most keyWindow.
+func NewSalvagedState(records StoredRecords, index uint64, keyWindow time.Duration) *AppliedState {
+	expiry := records.LastKey.ExpirySeconds
+	logTime := time.Duration(expiry-min(roundUpToSeconds(keyWindow)+1, expiry)) * time.Second
+	return &AppliedState{logState{
+		logTime: logTime, timestamp: records.Timestamp, lastKeyExpiry: expiry,
+		firstOffset: records.FirstOffset, firstBytes: records.FirstBytes,
+		end:       mark{offset: records.NextOffset, bytes: records.TotalBytes, logTime: logTime},
+		producers: producerTable{evictedIndex: index},
+	}}
+}
