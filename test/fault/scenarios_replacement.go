@@ -18,6 +18,7 @@ func init() {
 		runDegradedNodeReplacement(r, NewApplyLimit(1))
 	})
 	Register("lost-wal-keeps-records", "a node loses its WAL, joins again, and copies only what its segments lack", runLostWALKeepsRecords)
+	Register("lost-wal-of-sole-replica", "the only replica of a log loses its WAL, and the log is recovered from its segments", runLostWALOfSoleReplica)
 	Register("empty-disk-refilled", "a node returns with an empty disk and gets its replicas back, although its zone has a spare node", runEmptyDiskRefilled)
 	Register("damaged-keys", "a replica cannot start because its idempotency keys are damaged; the node's other logs go on", runDamagedKeys)
 	Register("old-disk-of-sole-voter", "a node returns with a copy from when it held the only replica of a log", runOldDiskOfSoleVoter)
@@ -76,6 +77,33 @@ func runLostWALKeepsRecords(r *Run) {
 	})
 	receivedBytes := countReceivedBytes()
 	r.Require(receivedBytes < int64(storedBytes/2), "the records that verify are kept", "%s copied, %s were stored", formatMiB(receivedBytes), formatMiB(int64(storedBytes)))
+	r.StopLoads()
+	r.ExpectNoMiss(load, Window{})
+}
+
+func runLostWALOfSoleReplica(r *Run) {
+	r.StartCluster(Settings{BacklogLimitBytes: 2 * MiB})
+	log := r.CreateLogs(1, 1)[0]
+	node := r.FindLeader(log)
+	r.fillLog(log, Select[int64](r, 16*MiB, GiB))
+	r.WaitUntil(r.getRecoveryTimeout(), "a checkpoint covers every record", func() error {
+		if count := r.FetchReplica(node, log).GetBacklogEntries(); count > 0 {
+			return fmt.Errorf("backlogEntries=%d", count)
+		}
+		return nil
+	})
+	r.Kill(node)
+	for _, path := range r.ListFiles(node, walPattern) {
+		r.CheckError(os.RemoveAll(filepath.Dir(path)), "remove the WAL")
+	}
+	r.Restart(node)
+	r.WaitUntil(r.getRecoveryTimeout(), "the log is recovered", func() error {
+		_, err := r.RunCommand("log", "recover", log.Name, "--yes")
+		return err
+	})
+	r.WaitUntilHealthy(r.getRecoveryTimeout())
+	load := r.StartLoad(LoadOptions{Logs: r.Logs, Rate: r.getMainRate() / 10, ReadRate: 50})
+	load.WaitForAcknowledgements(load.Rate)
 	r.StopLoads()
 	r.ExpectNoMiss(load, Window{})
 }
