@@ -159,3 +159,19 @@ func TestMembershipCommands(t *testing.T) {
 	require.Len(t, weir.describeLog("orders").Replicas, 1)
 	require.Equal(t, "a\n", weir.requireSuccess("read", "orders"))
 }
+
+func TestCommandsDivideWorkAtTheNodesLimits(t *testing.T) {
+	weir := commandRunner{t: t, servers: startCluster(t, 1, "--max-append-bytes=4KiB").Addresses()}
+	weir.requireSuccess("log", "create", "a", "--replicas", "1")
+	// The input exceeds one append, and the records with the key exceed one lookup.
+	var input strings.Builder
+	for offset := range 12_000 {
+		fmt.Fprintln(&input, offset)
+	}
+	require.Equal(t, input.String(), weir.withStdin(input.String()).requireSuccess("append", "a", "--key", "k", "--expected-offset", "0"))
+	require.Equal(t, input.String(), weir.requireSuccess("read", "a", "--key", "k", "--limit", "20000"))
+
+	weir.withStdin(input.String()).requireFailure("lines 1 to 12000", "append", "a", "--idempotency-key", "atomic")
+	weir.withStdin("stored\n"+strings.Repeat("v", 5000)+"\nnever stored\n").requireFailure("lines 2 to 2", "append", "a")
+	require.Equal(t, "stored\n", weir.requireSuccess("read", "a", "--from", "12000"))
+}

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,16 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
-)
-
-const (
-	// lineBatchBytes and lineBatchRecords limit one append of several lines. They are well below the
-	// smallest limits that a node accepts.
-	lineBatchBytes   = 128 << 10
-	lineBatchRecords = 4096
-	maxLineBytes     = weirv1.MaxMessageBytes / 2
 )
 
 type appendOptions struct {
@@ -68,118 +57,72 @@ func (o *globalOptions) appendLines(command *cobra.Command, cluster *client.Clie
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
 	lines := startLineReader(ctx, command.InOrStdin(), settings.idempotencyKey != "", len(settings.key)+1)
-	batch := client.Batch{IdempotencyKey: settings.idempotencyKey, ExpectedOffset: settings.expectedOffset}
-	key := []byte(settings.key)
-	var output []byte
-	for lineNumber := 1; ; lineNumber += len(batch.Records) {
+	appender := &lineAppender{
+		cluster: cluster, log: log, key: []byte(settings.key), json: o.json, output: command.OutOrStdout(), lineNumber: 1,
+		batch: client.Batch{IdempotencyKey: settings.idempotencyKey, ExpectedOffset: settings.expectedOffset},
+	}
+	for {
 		values, err := lines.receiveLines(ctx)
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
 		if err != nil {
-			return fmt.Errorf("read line %d of stdin: %w", lineNumber, err)
+			return fmt.Errorf("read line %d of stdin: %w", appender.lineNumber, err)
 		}
-		batch.Records = batch.Records[:0]
-		for _, value := range values {
-			batch.Records = append(batch.Records, client.Record{Key: key, Value: value})
-		}
-		result, err := cluster.AppendBatch(ctx, log, batch)
-		if err != nil {
-			return fmt.Errorf("append lines %d to %d: %w", lineNumber, lineNumber+len(values)-1, err)
-		}
-		if batch.ExpectedOffset != nil {
-			*batch.ExpectedOffset += uint64(len(values))
-		}
-		output = output[:0]
-		for index := range uint64(len(values)) {
-			if o.json {
-				output = fmt.Appendf(output, "{\"offset\":%d}\n", result.Offset+index)
-			} else {
-				output = append(strconv.AppendUint(output, result.Offset+index, 10), '\n')
-			}
-		}
-		if _, err := command.OutOrStdout().Write(output); err != nil {
+		if err := appender.appendValues(ctx, values); err != nil {
 			return err
 		}
 	}
 }
 
-// lineReader reads batches of lines on its own goroutine, because a read of stdin cannot be cancelled.
-type lineReader struct {
-	batches chan [][]byte
-	// err is valid once batches is closed.
-	err error
+// lineAppender runs one append command.
+type lineAppender struct {
+	cluster *client.Client
+	log     string
+	key     []byte
+	json    bool
+	output  io.Writer
+	// lineNumber is that of the first line that is not yet acknowledged.
+	lineNumber int
+	// batch and outputBuffer are reused by every append.
+	batch        client.Batch
+	outputBuffer []byte
 }
 
-// startLineReader ends a batch when it is full or when the next line has not arrived yet, so that an
-// interactive line is not delayed. With isAtomic, the whole input is one batch. Each line counts as
-// overheadBytes more than its length.
-func startLineReader(ctx context.Context, input io.Reader, isAtomic bool, overheadBytes int) *lineReader {
-	reader := &lineReader{batches: make(chan [][]byte, 1)}
-	go func() {
-		defer close(reader.batches)
-		reader.err = splitLines(input, isAtomic, overheadBytes, func(batch [][]byte) bool {
-			select {
-			case reader.batches <- batch:
-				return true
-			case <-ctx.Done():
-				return false
-			}
-		})
-	}()
-	return reader
+// appendValues appends values and prints their offsets. Unless they must be atomic, it halves a batch that the node
+// refuses as invalid, because the node's max-append-bytes may be below lineBatchBytes.
+func (a *lineAppender) appendValues(ctx context.Context, values [][]byte) error {
+	a.batch.Records = a.batch.Records[:0]
+	for _, value := range values {
+		a.batch.Records = append(a.batch.Records, client.Record{Key: a.key, Value: value})
+	}
+	result, err := a.cluster.AppendBatch(ctx, a.log, a.batch)
+	if half := len(values) / 2; errors.Is(err, client.ErrInvalid) && half > 0 && a.batch.IdempotencyKey == "" {
+		if err := a.appendValues(ctx, values[:half]); err != nil {
+			return err
+		}
+		return a.appendValues(ctx, values[half:])
+	}
+	if err != nil {
+		return fmt.Errorf("append lines %d to %d: %w", a.lineNumber, a.lineNumber+len(values)-1, err)
+	}
+	a.lineNumber += len(values)
+	if a.batch.ExpectedOffset != nil {
+		*a.batch.ExpectedOffset += uint64(len(values))
+	}
+	return a.printOffsets(result.Offset, len(values))
 }
 
-func (r *lineReader) receiveLines(ctx context.Context) ([][]byte, error) {
-	select {
-	case batch, ok := <-r.batches:
-		if !ok {
-			return nil, r.err
-		}
-		return batch, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
-// splitLines passes batches to yield until it returns false. It returns io.EOF at the end of the input.
-func splitLines(input io.Reader, isAtomic bool, overheadBytes int, yield func([][]byte) bool) error {
-	scanner := bufio.NewScanner(input)
-	scanner.Buffer(make([]byte, lineBatchBytes), maxLineBytes)
-	// Unlike bufio.ScanLines, this keeps a carriage return: a payload is never altered.
-	nextLineBytes := -1
-	scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
-		line, rest, found := bytes.Cut(data, []byte{'\n'})
-		if !found && (!atEOF || len(data) == 0) {
-			return 0, nil, nil
-		}
-		nextLineBytes = bytes.IndexByte(rest, '\n')
-		return len(data) - len(rest), line, nil
-	})
-	var batch [][]byte
-	batchBytes := 0
-	for scanner.Scan() {
-		batch = append(batch, bytes.Clone(scanner.Bytes()))
-		batchBytes += len(scanner.Bytes()) + overheadBytes
-		if isAtomic {
-			if batchBytes > maxLineBytes {
-				return fmt.Errorf("the input of one atomic append exceeds %d bytes", maxLineBytes)
-			}
-		} else if nextLineBytes < 0 || batchBytes+nextLineBytes > lineBatchBytes || len(batch) == lineBatchRecords {
-			if !yield(batch) {
-				return context.Canceled
-			}
-			batch, batchBytes = nil, 0
+func (a *lineAppender) printOffsets(firstOffset uint64, recordCount int) error {
+	text := a.outputBuffer[:0]
+	for index := range uint64(recordCount) {
+		if a.json {
+			text = fmt.Appendf(text, "{\"offset\":%d}\n", firstOffset+index)
+		} else {
+			text = append(strconv.AppendUint(text, firstOffset+index, 10), '\n')
 		}
 	}
-	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return fmt.Errorf("the line exceeds %d bytes", maxLineBytes)
-	}
-	if scanner.Err() != nil {
-		return scanner.Err()
-	}
-	if len(batch) > 0 {
-		yield(batch)
-	}
-	return io.EOF
+	a.outputBuffer = text
+	_, err := a.output.Write(text)
+	return err
 }

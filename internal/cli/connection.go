@@ -36,6 +36,9 @@ type adminAction func(ctx context.Context, admin weirv1.AdminServiceClient, argu
 func (o *globalOptions) setClientAction(command *cobra.Command, defaultTimeout time.Duration, action clientAction) *cobra.Command {
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "time limit of the command; 0 means none")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *timeout < 0 {
+			return fmt.Errorf("--timeout=%v must not be negative", *timeout)
+		}
 		cluster, err := o.newClient()
 		if err != nil {
 			return err

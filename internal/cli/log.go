@@ -39,7 +39,7 @@ func (f *logFlags) register(command *cobra.Command, defaultReplicaCount int) {
 	flags := command.Flags()
 	flags.IntVar(&f.replicaCount, "replicas", defaultReplicaCount, "number of replicas: 1, 3 or 5")
 	flags.Var(&f.retentionBytes, "retention-bytes", "delete the oldest records beyond this size; 0 keeps all")
-	flags.DurationVar(&f.retentionAge, "retention-age", 0, "delete records older than this; 0 keeps all")
+	flags.DurationVar(&f.retentionAge, "retention-age", 0, "delete records older than this, such as 168h for a week; 0 keeps all")
 	flags.DurationVar(&f.idempotencyWindow, "idempotency-window", 0, "time for which the log remembers an idempotency key; 0 selects 2m")
 }
 

@@ -2,9 +2,11 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -14,7 +16,10 @@ import (
 	"github.com/saltmarsh/weir/client"
 )
 
-const firstPageRecords = 10_000
+const (
+	firstPageRecords  = 10_000
+	defaultKeyRecords = 100
+)
 
 type readOptions struct {
 	start client.Position
@@ -38,14 +43,14 @@ func newReadCommand(options *globalOptions) *cobra.Command {
 	follow := flags.BoolP("follow", "f", false, "wait for new records until interrupted")
 	key := flags.String("key", "", "print only the newest records with this key, oldest first")
 	flags.IntVar(&settings.limit, "limit", 0, "maximum number of records; 0 means all, or 100 with --key")
-	flags.StringVar(&settings.cursor, "cursor", "", "start at this cursor if it exists, and advance it past what is printed")
+	flags.StringVar(&settings.cursor, "cursor", "", "start at this cursor if it exists, even with --from or --since, and advance it past what is printed")
 	command.MarkFlagsMutuallyExclusive("from", "since", "key")
 	command.MarkFlagsMutuallyExclusive("key", "follow")
 	command.MarkFlagsMutuallyExclusive("key", "cursor")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if settings.limit < 0 {
-			return errors.New("--limit is negative")
+			return fmt.Errorf("--limit=%d must not be negative", settings.limit)
 		}
 		if flags.Changed("from") {
 			settings.start = client.AtOffset(*from)
@@ -80,7 +85,13 @@ type recordPrinter struct {
 }
 
 func (p *recordPrinter) printKey(ctx context.Context, key []byte) error {
-	records, err := p.cluster.LookupKey(ctx, p.log, key, p.limit)
+	limit := cmp.Or(p.limit, defaultKeyRecords)
+	records, err := p.cluster.LookupKey(ctx, p.log, key, limit)
+	// A node limits the count and the size of one response, so only an empty page proves that no record is left.
+	for page := records; err == nil && len(page) > 0 && len(records) < limit; {
+		page, err = p.cluster.LookupKeyBefore(ctx, p.log, key, page[len(page)-1].Offset, limit-len(records))
+		records = append(records, page...)
+	}
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,7 @@ func TestAppendAndReadCommands(t *testing.T) {
 		{"z\n", "append a --expected-offset 5", "5\n", ""},
 		{"", "read a --key k", "k1\nk2\n", ""},
 		{"", "read a --from 4", "k2\nz\n", ""},
+		{"", "read a --from 04 --limit 09", "k2\nz\n", ""},
 		{"", "read a --from 99", "", ""},
 		{"", "read a --cursor c --limit 4", "x\r\n\ny\nk1\n", ""},
 		{"", "read a --cursor c --follow --limit 2", "k2\nz\n", ""},

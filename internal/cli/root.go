@@ -54,6 +54,7 @@ func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "weir",
 		Short:         "A replicated log service that stays responsive when replicas are slow",
+		Version:       daemon.ReadVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -86,7 +87,15 @@ func NewRootCommand() *cobra.Command {
 		newVerifyCommand(options),
 		newVersionCommand(options),
 	)
+	requireDecimalIntegers(root)
 	return root
+}
+
+func requireDecimalIntegers(command *cobra.Command) {
+	config.RequireDecimalIntegers(command.Flags())
+	for _, subcommand := range command.Commands() {
+		requireDecimalIntegers(subcommand)
+	}
 }
 
 // listDefaultServers returns the addresses of a default `weir dev`.

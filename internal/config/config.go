@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"strconv"
 	"strings"
 	"time"
 
@@ -61,11 +60,6 @@ type Settings struct {
 	ThrottleWriters     bool
 	FaultInjection      bool
 	LogLevel            slog.Level
-}
-
-// FormatLoopbackAddress returns the loopback address with the given port.
-func FormatLoopbackAddress(port int) string {
-	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
 }
 
 // NewFlagSet returns the flags that set n, and sets n to the defaults.
@@ -137,6 +131,11 @@ func (n *Node) Validate() error {
 	}
 	if n.DataDirectory == "" {
 		errs = append(errs, errors.New("data-dir must not be empty"))
+	} else if strings.HasPrefix(n.DataDirectory, "~") {
+		errs = append(errs, fmt.Errorf("data-dir=%q starts with ~, which only a shell expands: write the full path", n.DataDirectory))
+	}
+	if _, err := netip.ParseAddr(n.AdvertiseHost); err != nil && strings.ContainsAny(n.AdvertiseHost, ":/ ") {
+		errs = append(errs, fmt.Errorf("advertise-host=%q must be a host name or an IP address, without a port", n.AdvertiseHost))
 	}
 	if n.CertificateDirectory != "" && n.AllowInsecureNetwork {
 		errs = append(errs, errors.New("certs-dir and insecure exclude each other"))
@@ -171,34 +170,4 @@ func (n *Node) AdvertisedAddress(listenAddress string) string {
 		host = n.AdvertiseHost
 	}
 	return net.JoinHostPort(host, port)
-}
-
-// IsLoopbackHost reports whether host is "localhost" or a loopback IP address. It resolves no names.
-func IsLoopbackHost(host string) bool {
-	ip, err := netip.ParseAddr(host)
-	return strings.EqualFold(host, "localhost") || err == nil && ip.IsLoopback()
-}
-
-// NormalizeAddresses trims white space, drops empty items and checks that the others are HOST:PORT.
-func NormalizeAddresses(addresses []string) ([]string, error) {
-	var normalized []string
-	for _, address := range addresses {
-		if address = strings.TrimSpace(address); address == "" {
-			continue
-		}
-		if _, err := parseHost(address); err != nil {
-			return nil, err
-		}
-		normalized = append(normalized, address)
-	}
-	return normalized, nil
-}
-
-// parseHost returns the host of an address of the form HOST:PORT.
-func parseHost(address string) (string, error) {
-	host, portText, err := net.SplitHostPort(address)
-	if port, portErr := strconv.ParseUint(portText, 10, 16); err != nil || portErr != nil || port == 0 {
-		return "", fmt.Errorf("%q is not HOST:PORT with a port from 1 to 65535", address)
-	}
-	return host, nil
 }

@@ -53,6 +53,13 @@ func TestFileAsEditorsSaveIt(t *testing.T) {
 	require.Equal(t, []string{"127.0.0.1:1", "127.0.0.1:2"}, settings.Join)
 }
 
+func TestFileWithDocumentMarkersAndYAML11Booleans(t *testing.T) {
+	settings, err := loadNode(t, "---\nthrottle-writers: yes\nfault-injection: Off\nadvertise-host: 'fd00::1'\n---\n")
+	require.NoError(t, err)
+	require.True(t, settings.ThrottleWriters)
+	require.False(t, settings.FaultInjection)
+}
+
 func TestInvalidSettingsNameTheCause(t *testing.T) {
 	for fileContent, expectedMessage := range map[string]string{
 		"zone: a\nmemory-limt: 1GiB":                     `line 2: unknown key "memory-limt"`,
@@ -66,6 +73,9 @@ func TestInvalidSettingsNameTheCause(t *testing.T) {
 		"backlog-limit-entries: 0":                       "backlog-limit-entries=0",
 		"max-append-bytes: 5MiB":                         "max-append-bytes=5MiB",
 		"repair-after: 0s":                               "repair-after=0s",
+		"zone: a\n---\nname: b":                          "several YAML documents",
+		"data-dir: ~/weir":                               "only a shell expands",
+		"advertise-host: 10.0.0.1:7400":                  "without a port",
 		"address: 7400":                                  "not HOST:PORT",
 		"join: node1":                                    `"node1" is not HOST:PORT`,
 		"http-address: 0.0.0.0:7402":                     "or else --insecure",

@@ -1,11 +1,14 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -56,8 +59,8 @@ func applyFile(flags *pflag.FlagSet, path string) error {
 	if err != nil {
 		return err
 	}
-	var values map[string]yaml.Node
-	if err := yaml.Unmarshal(content, &values); err != nil {
+	values, err := decodeMapping(content)
+	if err != nil {
 		return err
 	}
 	keyByFlagName := make(map[string]string, len(values))
@@ -81,12 +84,32 @@ func applyFile(flags *pflag.FlagSet, path string) error {
 	return nil
 }
 
+// decodeMapping refuses settings in a second YAML document, which yaml.Unmarshal would ignore.
+func decodeMapping(content []byte) (values map[string]yaml.Node, err error) {
+	for decoder := yaml.NewDecoder(bytes.NewReader(content)); ; {
+		var document map[string]yaml.Node
+		switch err := decoder.Decode(&document); {
+		case errors.Is(err, io.EOF):
+			return values, nil
+		case err != nil:
+			return nil, err
+		case len(values) == 0:
+			values = document
+		case len(document) > 0:
+			return nil, errors.New(`the settings are in several YAML documents: remove the "---" between them`)
+		}
+	}
+}
+
 func setFromYAML(flags *pflag.FlagSet, flag *pflag.Flag, value *yaml.Node) error {
 	var items []string
 	if _, isList := flag.Value.(pflag.SliceValue); isList && value.Kind == yaml.SequenceNode {
 		if err := value.Decode(&items); err != nil {
 			return err
 		}
+	} else if isEnabled := false; flag.Value.Type() == "bool" && value.Decode(&isEnabled) == nil {
+		// The decoder also accepts yes, no, on and off.
+		items = []string{strconv.FormatBool(isEnabled)}
 	} else {
 		items = make([]string, 1)
 		if err := value.Decode(&items[0]); err != nil {
