@@ -37,6 +37,9 @@ func (osFS) Open(path string, flags Flags) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	if flags&NoReadahead != 0 {
+		osFile{file}.disableReadahead()
+	}
 	return osFile{file}, nil
 }
 

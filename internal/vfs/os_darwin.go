@@ -14,3 +14,5 @@ func (f osFile) Allocate(sizeBytes int64) error { return f.extend(sizeBytes) }
 func requestHugePages([]byte) {}
 
 func (osFile) Prefetch(_, _ int64) {}
+
+func (osFile) disableReadahead() {}

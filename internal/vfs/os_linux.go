@@ -47,3 +47,7 @@ func requestHugePages(buffer []byte) {
 func (f osFile) Prefetch(offset, lengthBytes int64) {
 	_ = f.callSystem("fadvise", func(fd int) error { return unix.Fadvise(fd, offset, lengthBytes, unix.FADV_WILLNEED) })
 }
+
+func (f osFile) disableReadahead() {
+	_ = f.callSystem("fadvise", func(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) })
+}

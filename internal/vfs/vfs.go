@@ -35,6 +35,9 @@ const (
 	// Recycled declares that writes replace only bytes that are no longer needed. FaultFS then undoes an
 	// unsynced write with zeros, which saves reading the old bytes before each write.
 	Recycled
+	// NoReadahead makes a buffered read fetch only the pages that it asks for. The kernel's readahead grows to
+	// requests of several MiB, and an fsync waits behind each.
+	NoReadahead
 )
 
 func (f Flags) isWritable() bool { return f&(ReadWrite|Create|Truncate) != 0 }

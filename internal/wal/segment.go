@@ -58,7 +58,7 @@ func openSegment(fileSystem vfs.FS, path string, flags vfs.Flags) (*segment, err
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	buffered, err := fileSystem.Open(path, vfs.ReadOnly)
+	buffered, err := fileSystem.Open(path, vfs.ReadOnly|vfs.NoReadahead)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
