@@ -114,6 +114,10 @@ func (r *Raft) handleLeaderMessage(m *Message) {
 	}
 	if m.Type == MessageTimeoutNow && r.configuration().IsVoter(r.id) {
 		r.becomeCandidate()
+		// A removed leader gets no vote request, and would hold its appends until its next probe.
+		if !r.configuration().IsVoter(m.From) {
+			r.sendNotLeader(m.From, m.Term)
+		}
 	}
 }
 

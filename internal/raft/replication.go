@@ -119,14 +119,13 @@ func (r *Raft) needsCommitNotice(p *progress) bool {
 	return p.isReplicating() && !p.probing && p.sentCommit < min(r.commit, p.next-1)
 }
 
-// scheduleCommitNotice gives a later append time to carry the commit index, with two exceptions. A follower
-// that is short of credit regains it only by applying. A removed leader gets no message from its successor, and learns
-// of the new term from the answer to its notice.
+// scheduleCommitNotice gives a later append time to carry the commit index, except for a follower
+// that is short of credit, which regains it only by applying.
 func (r *Raft) scheduleCommitNotice(p *progress) {
 	switch delay := r.options.CommitNoticeDelay; {
 	case !r.needsCommitNotice(p):
 		p.noticeDeadline = never
-	case p.creditRequested || r.leading.transferee != 0 || !p.creditLimit.Covers(r.log.totalAt(r.log.last).Add(r.options.PauseLag)):
+	case p.creditRequested || !p.creditLimit.Covers(r.log.totalAt(r.log.last).Add(r.options.PauseLag)):
 		p.noticeDeadline = min(p.noticeDeadline, r.now+min(delay, urgentNoticeDelay))
 	case p.noticeDeadline == never:
 		p.noticeDeadline = (r.now + delay).Truncate(delay / noticeRoundsPerDelay)

@@ -19,6 +19,9 @@ const (
 	uncommittedWindowDivisor = 4
 	// commitDelayMargin is how many times the current commit delay must fit in an append's remaining time.
 	commitDelayMargin = 3
+	// maxHandoverWait replaces flow.Limits.MaxAdmissionWait during a change of leader, which is no sign of too much
+	// load. It outlasts a transfer that times out, and is below the time after which a client suspects the node.
+	maxHandoverWait = 750 * time.Millisecond
 )
 
 // Cause is why a leader refused an append.
@@ -46,12 +49,13 @@ const (
 type refusal struct {
 	code  Code
 	cause Cause
-	// canWait means that the cause may pass within flow.Limits.MaxAdmissionWait.
+	// canWait means that the cause may pass within the wait for admission.
 	canWait bool
 }
 
 var (
 	refuseNotLeader    = refusal{code: CodeNotLeader}
+	refuseCandidate    = refusal{code: CodeNotLeader, cause: CauseHandover, canWait: true}
 	refuseHandover     = refusal{code: CodeBusy, cause: CauseHandover, canWait: true}
 	refuseUncommitted  = refusal{code: CodeBusy, cause: CauseUncommitted, canWait: true}
 	refuseLate         = refusal{code: CodeBusy, cause: CauseLate}
@@ -63,11 +67,18 @@ var (
 )
 
 type waitingAppend struct {
-	data     []byte
-	token    Token
-	deadline time.Duration
-	// waitDeadline is when the append gets busy.
-	waitDeadline time.Duration
+	data                  []byte
+	token                 Token
+	arrivalTime, deadline time.Duration
+}
+
+// computeWaitDeadline returns when request is refused for cause. The rest of its time is for a commit or a retry.
+func (r *Replica) computeWaitDeadline(request *waitingAppend, cause Cause) time.Duration {
+	timeout := request.deadline - request.arrivalTime
+	if cause == CauseHandover {
+		return request.arrivalTime + min(maxHandoverWait, timeout/2)
+	}
+	return request.arrivalTime + min(r.limits.MaxAdmissionWait, timeout/4)
 }
 
 type admissionState struct {
@@ -89,8 +100,7 @@ func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
 		return
 	}
 	now := r.host.Now()
-	// An append may wait for a quarter of its time, so that it can still commit or be retried afterwards.
-	request := waitingAppend{data: data, token: token, deadline: deadline, waitDeadline: now + min(r.limits.MaxAdmissionWait, (deadline-now)/4)}
+	request := waitingAppend{data: data, token: token, arrivalTime: now, deadline: deadline}
 	refused := r.admission.waitRefusal
 	if r.admission.waiting.length == 0 {
 		if refused = r.tryPropose(now, &request, &payload); refused.code == CodeOK {
@@ -121,9 +131,9 @@ func (r *Replica) admitWaiting(now time.Duration) {
 		var payload sequencer.Payload
 		_ = payload.Decode(request.data) // Propose has validated it.
 		refused := r.tryPropose(now, request, &payload)
-		if refused.canWait && now < request.waitDeadline {
+		if waitDeadline := r.computeWaitDeadline(request, refused.cause); refused.canWait && now < waitDeadline {
 			r.admission.waitRefusal = refused
-			r.scheduleTick(min(request.waitDeadline, now+admissionPollInterval))
+			r.scheduleTick(min(waitDeadline, now+admissionPollInterval))
 			return
 		}
 		if token := r.popWaiting().token; refused.code != CodeOK {
@@ -152,6 +162,9 @@ func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload 
 
 func (r *Replica) checkAdmission(now time.Duration, size int64, deadline time.Duration, payload *sequencer.Payload) refusal {
 	if !r.isLeader() {
+		if r.isTakingOver() {
+			return refuseCandidate
+		}
 		return refuseNotLeader
 	}
 	if refused, found := r.admission.refused.Find(now, &payload.Producer); found {

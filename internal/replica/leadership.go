@@ -94,6 +94,11 @@ func (r *Replica) getLeaderHint(now time.Duration) ids.ReplicaID {
 	return l.transferee
 }
 
+// isTakingOver reports whether the replica campaigns at its leader's request. That leader already redirects clients here.
+func (r *Replica) isTakingOver() bool {
+	return r.core.Role() == raft.RoleCandidate && r.core.Term() == r.leadership.transferTerm
+}
+
 // CheckHealth lets a leader move away from a degraded node. Busy leaders check by themselves; for the idle
 // ones, the host calls it a few times a second while its own flow.Health.IsDegraded.
 func (r *Replica) CheckHealth() {

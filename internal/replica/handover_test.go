@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/raft"
+	"github.com/saltmarsh/weir/internal/sequencer"
+)
+
+func (c *testCluster) setFsyncDelay(delay time.Duration) {
+	for _, node := range c.nodes {
+		node.fsyncDelay = delay
+	}
+}
+
+func (c *testCluster) startTransfer(target ids.NodeID) {
+	c.findLeader(firstLog).drive(func(r *Replica) {
+		require.NoError(c.t, r.TransferLeadership(c.getMember(target, firstLog).replica.id))
+	})
+}
+
+// A transfer takes several fsyncs in sequence, and here each exceeds flow.Limits.MaxAdmissionWait.
+func TestTransferOnSlowDisksCausesNoBusy(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	c.setFsyncDelay(120 * time.Millisecond)
+	writer := c.startLoad(firstLog, 1, 500)
+	c.runFor(time.Second)
+	c.startTransfer(2)
+	c.runFor(time.Second)
+	require.Equal(t, ids.NodeID(2), c.findLeader(firstLog).node.id)
+	c.setFsyncDelay(time.Millisecond)
+	c.requireConvergence(writer)
+	require.Zero(t, writer.countFailures(), "counts=%v", writer.counts)
+}
+
+func TestTransfereeHoldsAppendsUntilItIsElected(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	c.setFsyncDelay(10 * time.Millisecond)
+	c.startTransfer(2)
+	c.runFor(5 * time.Millisecond)
+	var results []AppendResult
+	c.getMember(2, firstLog).drive(func(r *Replica) {
+		require.False(t, r.isLeader())
+		r.Propose(encodeAppend(sequencer.Header{}, nil), c.now+clientDeadline, Token{Owner: func(result AppendResult) { results = append(results, result) }})
+	})
+	c.runFor(50 * time.Millisecond)
+	require.Len(t, results, 1)
+	require.Equal(t, CodeOK, results[0].Code)
+}
+
+// No member of the new configuration has a reason to send anything to the removed leader. It may have no commit
+// notice left to send either.
+func TestRemovedLeaderRedirectsAtOnce(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	leader := c.findLeader(firstLog)
+	c.dropMessage = func(message *raft.Message) bool { return message.Type == raft.MessageCommit }
+	leader.drive(func(r *Replica) { require.NoError(t, r.ChangeConfiguration(createReplicaIDs(2, 3, 4))) })
+	for deadline := c.now + time.Second; c.findLeader(firstLog) == leader; c.runFor(networkDelay) {
+		require.Less(t, c.now, deadline)
+	}
+	require.False(t, leader.replica.isLeader())
+	require.NotZero(t, leader.replica.getLeaderHint(c.now))
+}
