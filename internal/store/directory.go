@@ -57,6 +57,8 @@ type Directory struct {
 	staging    stagingPool
 	spares     sparePool
 	sharedSync sharedSync
+	// querySlots has an element for each direct read of a query that is in flight.
+	querySlots chan struct{}
 
 	// isDirty means that a file was created since the last Sync began.
 	isDirty   atomic.Bool
@@ -81,11 +83,12 @@ func OpenDirectory(options Options) (*Directory, error) {
 		return nil, err
 	}
 	d := &Directory{
-		options:  options,
-		files:    fileCache{fs: options.FS, maxCount: options.MaxOpenFiles},
-		unopened: map[ids.LogID]map[uint64][]Position{},
-		staging:  newStagingPool(options.BufferBytes),
-		spares:   sparePool{fs: options.FS, path: options.Path},
+		options:    options,
+		files:      fileCache{fs: options.FS, maxCount: options.MaxOpenFiles},
+		unopened:   map[ids.LogID]map[uint64][]Position{},
+		staging:    newStagingPool(options.BufferBytes),
+		spares:     sparePool{fs: options.FS, path: options.Path},
+		querySlots: make(chan struct{}, maxQueryRequests),
 	}
 	d.writeback.limitBytes.Store(options.BufferBytes)
 	d.writeback.changed.L = &d.writeback.mutex

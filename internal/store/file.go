@@ -162,6 +162,14 @@ func (f *file) readAt(buffer []byte, offset uint64) ([]byte, error) {
 	return buffer[:count], nil
 }
 
+// prefetch starts to read a range into the page cache. A later read reports any error.
+func (f *file) prefetch(offset, lengthBytes uint64) {
+	_ = f.use(vfs.ReadWrite, func(handle vfs.File) error {
+		handle.Prefetch(int64(offset), int64(lengthBytes))
+		return nil
+	})
+}
+
 // writeAt creates the file if necessary.
 func (f *file) writeAt(data []byte, offset uint64) error {
 	return f.use(vfs.Create, func(handle vfs.File) error {

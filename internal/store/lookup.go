@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/saltmarsh/weir/internal/record"
-	"github.com/saltmarsh/weir/internal/vfs"
 )
 
 const (
@@ -55,11 +54,7 @@ func (k *keySearch) searchSegment(v view) (needsMore bool, err error) {
 			err = k.readPending()
 			continue
 		}
-		// An error is reported by the read.
-		_ = v.data.use(vfs.ReadWrite, func(handle vfs.File) error {
-			handle.Prefetch(int64(entry.fileOffset()), minReadBytes)
-			return nil
-		})
+		v.data.prefetch(entry.fileOffset(), minReadBytes)
 	}
 	return !k.isFull, err
 }

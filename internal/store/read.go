@@ -100,7 +100,7 @@ func (s *Store) collectRecords(result *collector, from, limit Position) (Positio
 	readFrames := v.readFrames
 	if result.isBulk = result.isBulk || size >= bulkReadBytes; result.isBulk {
 		// The eighth covers the frame headers of all but small records, and so saves a second read.
-		readFrames, size = v.readFramesInBulk, size+size/8+alignmentBytes
+		readFrames, size = v.queryFramesInBulk, size+size/8+alignmentBytes
 	}
 	var recordErr error
 	last := from

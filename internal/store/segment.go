@@ -10,7 +10,11 @@ import (
 	"github.com/saltmarsh/weir/internal/vfs"
 )
 
-const scanBufferSize = 64 << 10
+const (
+	scanBufferSize = 64 << 10
+	// scanPrefetchBytes is how far a long scan reads ahead.
+	scanPrefetchBytes = 4 * scanBufferSize
+)
 
 var scanBuffers = sync.Pool{New: func() any { return new([scanBufferSize]byte) }}
 
@@ -66,7 +70,7 @@ func (s *Store) newSegment(start Position) *segment {
 	files := &s.directory.files
 	return &segment{
 		store: s, start: start, end: start, recentStart: start,
-		data:   &file{cache: files, path: path + dataSuffix},
+		data:   &file{cache: files, path: path + dataSuffix, flags: vfs.NoReadahead},
 		direct: &file{cache: files, path: path + dataSuffix, flags: vfs.Direct},
 		blocks: &file{cache: files, path: path + blocksSuffix},
 		sealed: &file{cache: files, path: path + sealedSuffix},
@@ -138,7 +142,10 @@ func (s *segment) scan(from Position, limit uint64, visit frameVisitor) (Positio
 	defer scanBuffers.Put(buffer)
 	var stopped bool
 	var err error
-	for from.Byte < limit && !stopped && err == nil {
+	for start := from; from.Byte < limit && !stopped && err == nil; {
+		if from != start {
+			s.data.prefetch(from.Byte-s.start.Byte, min(limit-from.Byte, scanPrefetchBytes))
+		}
 		_, from, stopped, err = s.readFrames(from, limit, buffer[:], visit)
 	}
 	return from, err
