@@ -118,6 +118,31 @@ func TestLossOfTheMajorityIsExplicit(t *testing.T) {
 	weir.requireFailure("orders", "verify", "orders", "--timeout", "5s")
 }
 
+func TestRecoverySkipsServersThatHaveNotJoined(t *testing.T) {
+	cluster := startCluster(t, 3)
+	weir := commandRunner{t: t, servers: cluster.Addresses()}
+	weir.requireSuccess("log", "create", "orders")
+	weir.withStdin("a\n").requireSuccess("append", "orders")
+	weir.requireSuccess("verify")
+	lostNodes := cluster.Nodes[:2]
+	for _, node := range lostNodes {
+		node.Kill()
+	}
+	for _, node := range lostNodes {
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		require.NoError(t, node.Start())
+		require.Eventually(t, func() bool {
+			_, err := node.FetchHTTP(t.Context(), "/healthz")
+			return err == nil
+		}, commandTimeout, pollInterval)
+	}
+	commandRunner{t: t, servers: cluster.Addresses()[:2]}.requireFailure("has not joined", "status")
+	weir.requireFailure("1 of 1 logs are unavailable", "status")
+	weir.requireSuccess("log", "recover", "_catalog", "--yes")
+	weir.requireSuccess("log", "recover", "orders", "--yes")
+	require.Equal(t, "a\n", weir.requireSuccess("read", "orders"))
+}
+
 func TestDemo(t *testing.T) {
 	temporaryDirectory := t.TempDir()
 	t.Setenv("TMPDIR", temporaryDirectory)

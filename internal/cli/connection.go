@@ -3,9 +3,12 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
@@ -19,11 +22,15 @@ const (
 
 // newClient returns a client of the cluster at --servers. The caller closes it.
 func (o *globalOptions) newClient(extraOptions ...client.Option) (*client.Client, error) {
+	return o.newClientOf(o.servers, extraOptions...)
+}
+
+func (o *globalOptions) newClientOf(servers []string, extraOptions ...client.Option) (*client.Client, error) {
 	tlsConfig, token, err := o.credentials.load()
 	if err != nil {
 		return nil, err
 	}
-	return client.New(o.servers, append([]client.Option{client.WithTLS(tlsConfig), client.WithToken(token)}, extraOptions...)...)
+	return client.New(servers, append([]client.Option{client.WithTLS(tlsConfig), client.WithToken(token)}, extraOptions...)...)
 }
 
 // clientAction is the body of a command that calls the cluster. ctx ends at the command's --timeout.
@@ -39,20 +46,41 @@ func (o *globalOptions) setClientAction(command *cobra.Command, defaultTimeout t
 		if *timeout < 0 {
 			return fmt.Errorf("--timeout=%v must not be negative", *timeout)
 		}
-		cluster, err := o.newClient()
-		if err != nil {
-			return err
-		}
-		defer cluster.Close()
 		ctx := command.Context()
 		if *timeout > 0 {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, *timeout)
 			defer cancel()
 		}
-		return action(ctx, cluster, arguments)
+		return o.runAtMember(func(cluster *client.Client) error { return action(ctx, cluster, arguments) })
 	}
 	return command
+}
+
+// runAtMember calls action with a client. The admin service runs at the first server that answers, so action is
+// repeated with the later servers if that one has not joined the cluster, as after the loss of its disk.
+func (o *globalOptions) runAtMember(action func(*client.Client) error) error {
+	var refusal error
+	for index := range o.servers {
+		cluster, err := o.newClientOf(o.servers[index:])
+		if err != nil {
+			return err
+		}
+		err = action(cluster)
+		_ = cluster.Close()
+		if status.Code(err) != codes.Unavailable {
+			return err
+		}
+		if !strings.Contains(err.Error(), "has not joined a cluster") {
+			// An earlier server's refusal says more than the failure to reach a later one.
+			if refusal != nil && len(status.Convert(err).Details()) == 0 {
+				return refusal
+			}
+			return err
+		}
+		refusal = err
+	}
+	return refusal
 }
 
 // setAdminAction is setClientAction for an adminAction.

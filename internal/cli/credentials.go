@@ -1,10 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -61,10 +61,10 @@ func (o *credentialOptions) load() (tlsConfig *tls.Config, token string, err err
 func (o *credentialOptions) readToken() (string, error) {
 	token := o.token
 	if token == "" && o.tokenPath != "" {
-		content, err := os.ReadFile(o.tokenPath)
+		content, err := security.ReadTextFile(o.tokenPath)
 		if err != nil {
 			// The path is left out, because it may be a secret that was given to the wrong flag.
-			return "", fmt.Errorf("--token-file: %w", errors.Unwrap(err))
+			return "", fmt.Errorf("--token-file: %w", cmp.Or(errors.Unwrap(err), err))
 		}
 		token = strings.TrimSpace(string(content))
 	}

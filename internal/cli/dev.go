@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -56,14 +57,24 @@ func runDevCluster(command *cobra.Command, options *globalOptions, clusterOption
 		text.addLine("\nThe cluster is ready; press Ctrl-C to stop it. Its nodes are listed in %s.", cluster.ManifestPath())
 		text.addLine("export WEIR_SERVERS=%s", strings.Join(cluster.Addresses(), ","))
 		if clusterOptions.Secure {
-			text.addLine("export WEIR_CA_CERT=%s", cluster.AuthorityPath)
-			text.addLine("export WEIR_TOKEN_FILE=%s", cluster.TokenPath)
+			text.addLine("export WEIR_CA_CERT=%s", quoteForShell(cluster.AuthorityPath))
+			text.addLine("export WEIR_TOKEN_FILE=%s", quoteForShell(cluster.TokenPath))
 		}
 	})
 	if err == nil {
 		<-command.Context().Done()
 	}
 	return err
+}
+
+var shellMetacharacter = regexp.MustCompile(`[^\w./-]`)
+
+// quoteForShell returns text as one word of a POSIX shell.
+func quoteForShell(text string) string {
+	if !shellMetacharacter.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
 
 // startLocalCluster starts a cluster and reports the nodes that exit. Without a directory in

@@ -169,7 +169,7 @@ func (c *Cluster) newNode(index, firstPort int) *Node {
 		node.Command = append(node.Command, "--certs-dir="+node.CertificateDirectory)
 	}
 	if zones := c.options.Zones; len(zones) > 0 {
-		node.Command = append(node.Command, "--zone="+zones[index%len(zones)])
+		node.Command = append(node.Command, "--zone="+strings.TrimSpace(zones[index%len(zones)]))
 	}
 	return node
 }

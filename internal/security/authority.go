@@ -79,7 +79,7 @@ func IssueCertificates(outputDirectory string, nodes []NodeSubject, validity tim
 		return err
 	}
 	// The file may list more CAs than the signing one, during a change of CA.
-	trustedAuthorities, err := os.ReadFile(filepath.Join(outputDirectory, AuthorityFileName))
+	trustedAuthorities, err := ReadTextFile(filepath.Join(outputDirectory, AuthorityFileName))
 	if err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
 			return tls.Certificate{}, fmt.Errorf("create the CA: %w", err)
 		}
 	}
-	authority, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	authority, err := loadKeyPair(certificatePath, keyPath)
 	if err != nil {
 		return authority, fmt.Errorf("load the CA in %s: %w", directory, err)
 	}
@@ -159,24 +159,4 @@ func writeKeyPair(certificatePath, keyPath string, template *x509.Certificate, v
 		return err
 	}
 	return WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}), 0o644)
-}
-
-// WriteFile replaces the file at path atomically, and creates its directory. The content is never readable
-// beyond mode, whatever the mode of the file that it replaces.
-func WriteFile(path string, content []byte, mode fs.FileMode) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(filepath.Dir(path), ".tmp-")
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		_ = os.Remove(file.Name())
-	}
-	return err
 }

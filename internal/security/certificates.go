@@ -2,13 +2,13 @@ package security
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -46,7 +46,7 @@ func LoadCertificates(directory string) (*Certificates, error) {
 
 // LoadAuthorities reads a PEM file of CA certificates.
 func LoadAuthorities(path string) (*x509.CertPool, error) {
-	content, err := os.ReadFile(path)
+	content, err := ReadTextFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -55,6 +55,15 @@ func LoadAuthorities(path string) (*x509.CertPool, error) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", path)
 	}
 	return authorities, nil
+}
+
+func loadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificate, certificateErr := ReadTextFile(certificatePath)
+	key, keyErr := ReadTextFile(keyPath)
+	if err := cmp.Or(certificateErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
 }
 
 // Reload reads the directory again. After an error the previous certificates stay in use.
@@ -73,7 +82,7 @@ func readCertificateSet(directory string) (set *certificateSet, err error) {
 	if set.authorities, err = LoadAuthorities(filepath.Join(directory, AuthorityFileName)); err != nil {
 		return nil, err
 	}
-	if set.keyPair, err = tls.LoadX509KeyPair(filepath.Join(directory, CertificateFileName), filepath.Join(directory, KeyFileName)); err != nil {
+	if set.keyPair, err = loadKeyPair(filepath.Join(directory, CertificateFileName), filepath.Join(directory, KeyFileName)); err != nil {
 		return nil, err
 	}
 	chain, err := x509.ParseCertificates(bytes.Join(set.keyPair.Certificate, nil))
