@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/flow"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/raft"
 	"github.com/saltmarsh/weir/internal/sequencer"
@@ -64,4 +65,28 @@ func TestRemovedLeaderRedirectsAtOnce(t *testing.T) {
 	}
 	require.False(t, leader.replica.isLeader())
 	require.NotZero(t, leader.replica.getLeaderHint(c.now))
+}
+
+func TestStallOfTheLeadersDiskCausesNoTransfer(t *testing.T) {
+	c := startCluster(t, flow.NewLimits(flow.DefaultMemoryBytes), 1)
+	writer := c.startLoad(firstLog, 1, 1000)
+	c.runFor(2 * time.Second)
+	c.getNode(1).fsyncDelay = 700 * time.Millisecond
+	c.runFor(700 * time.Millisecond)
+	c.setFsyncDelay(time.Millisecond)
+	c.requireConvergence(writer)
+	require.Zero(t, c.eventCounts[EventLeaderTransfer])
+	require.Less(t, writer.maxLatency, 3*time.Millisecond)
+}
+
+func TestStalledLeaderHandsOverBeforeItsUndurableBytesCauseBusy(t *testing.T) {
+	limits := flow.NewLimits(flow.DefaultMemoryBytes)
+	limits.UndurableBytes, limits.MaxEntryBytes = 600*recordBytes, 2*recordBytes
+	c := startCluster(t, limits, 1)
+	writer := c.startLoad(firstLog, 1, 1000)
+	c.runFor(2 * time.Second)
+	c.getNode(1).fsyncDelay = 900 * time.Millisecond
+	c.runFor(2 * time.Second)
+	require.Equal(t, 1, c.eventCounts[EventLeaderTransfer])
+	require.Zero(t, writer.countFailures(), "counts=%v", writer.counts)
 }

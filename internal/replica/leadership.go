@@ -20,6 +20,9 @@ const (
 	// slowDuration is how long a leader must stay slow before it hands over. It keeps one slow fsync or
 	// checkpoint from moving thousands of logs.
 	slowDuration = 150 * time.Millisecond
+	// stallDuration replaces slowDuration while slow fsyncs are the only symptom. Followers commit without the leader's
+	// disk, so waiting costs nothing, and disks that stall together seldom resume together.
+	stallDuration = time.Second
 	// transferInterval is the least time between gaining leadership or trying a transfer, and the next try.
 	transferInterval = time.Second
 	// drainDuration is how long after all followers were behind in apply the leader's own apply is no
@@ -127,13 +130,12 @@ func (r *Replica) checkLeaderSpeed(now time.Duration) {
 	if !l.isSlow {
 		l.isSlow, l.slowTime = true, now
 	}
-	// A full disk is certain, and refuses every append.
-	if health.DiskFull || now >= l.slowTime+slowDuration {
+	if !slices.ContainsFunc(r.getFollowers(), func(f raft.FollowerStatus) bool { return !r.host.GetHealth(f.ID.Node()).HasDiskFault() }) {
+		l.diskHoldEndTime = now + diskHoldDuration
+	}
+	if now >= l.slowTime+r.computeHandoverDelay(health, isBacklogged) {
 		if !slices.ContainsFunc(r.getFollowers(), func(f raft.FollowerStatus) bool { return !r.host.GetHealth(f.ID.Node()).IsApplyBehind() }) {
 			l.drainEndTime = now + drainDuration
-		}
-		if !slices.ContainsFunc(r.getFollowers(), func(f raft.FollowerStatus) bool { return !r.host.GetHealth(f.ID.Node()).HasDiskFault() }) {
-			l.diskHoldEndTime = now + diskHoldDuration
 		}
 		isHeld := (now < l.diskHoldEndTime || r.isRequired()) && !health.DiskFull && health.FsyncDelay < flow.HungFsyncDelay
 		if !isHeld && now >= l.nextTransferTime && r.core.Transferee() == 0 && (health.HasDiskFault() || now >= l.drainEndTime) {
@@ -146,6 +148,19 @@ func (r *Replica) checkLeaderSpeed(now time.Duration) {
 		l.speedCheckTime = now + 4*speedCheckInterval
 	}
 	r.scheduleTick(l.speedCheckTime)
+}
+
+// computeHandoverDelay returns how long the leader must have been slow before it hands over.
+func (r *Replica) computeHandoverDelay(health flow.Health, isBacklogged bool) time.Duration {
+	switch {
+	case health.DiskFull:
+		// A full disk is certain, and refuses every append.
+		return 0
+	case isBacklogged || health.IsApplyBehind() || health.IsLosingPackets() || health.FsyncDelay >= stallDuration ||
+		r.pool.UsedBytes(flow.Undurable) >= r.limits.UndurableBytes/2:
+		return slowDuration
+	}
+	return stallDuration
 }
 
 // isRequired reports whether the replicating followers form no quorum without the leader. It would then delay the
