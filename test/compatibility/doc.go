@@ -1,0 +1,10 @@
+// Package compatibility checks that the current build opens the data directories of every release, whole.
+//
+// Each archive in testdata holds the directories of a three-node cluster whose nodes were killed, and what that cluster
+// answered before. It has records with keys and headers, cursors, idempotency keys, a trimmed log with a sealed
+// segment, a log with one replica, tokens, checkpoints, and WAL entries that no node had applied.
+//
+// An archive is never changed after its release. Add one for each release that changes a disk format:
+//
+//	go test ./test/compatibility -run TestWriteArchive -write v0.2.0
+package compatibility

@@ -1,0 +1,83 @@
+package compatibility
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/client"
+)
+
+func TestReleasedDataOpensWhole(t *testing.T) {
+	paths, err := filepath.Glob(filepath.Join("testdata", "*.zip"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) { checkArchive(t, path) })
+	}
+}
+
+func checkArchive(t *testing.T, path string) {
+	directory := extractArchive(t, path)
+	encoded, err := os.ReadFile(filepath.Join(directory, answersFileName))
+	require.NoError(t, err)
+	var expected answers
+	require.NoError(t, json.Unmarshal(encoded, &expected))
+
+	c := startCluster(t, directory)
+	c.requireEqualReplicas()
+	// Equal node IDs show that no node gave up its directory as damaged.
+	require.Equal(t, expected.Contents, c.readContents())
+	for name, log := range expected.Contents.Logs {
+		c.checkIndexes(name, log.Records)
+	}
+	for _, original := range expected.IdempotentAppends {
+		result, err := c.AppendBatch(c.ctx, original.Log, original.createBatch())
+		require.NoError(t, err)
+		require.Equal(t, client.AppendResult{Offset: original.Offset, Duplicate: true}, result, "%+v", original)
+	}
+	for name, log := range expected.Contents.Logs {
+		var nextOffset uint64
+		if len(log.Records) > 0 {
+			nextOffset = log.Records[len(log.Records)-1].Offset + 1
+		}
+		_, err := c.AppendBatch(c.ctx, name, client.Batch{Records: []client.Record{{Value: []byte("new")}}, ExpectedOffset: &nextOffset})
+		require.NoError(t, err, name)
+	}
+	c.requireEqualReplicas()
+	for _, node := range c.nodes {
+		metrics, err := node.FetchHTTP(c.ctx, "/metrics")
+		require.NoError(t, err)
+		require.Contains(t, string(metrics), "\nweir_store_repaired_bytes_total 0\n", node.Name)
+	}
+}
+
+// checkIndexes requires that a read by time, and a lookup of each key, find the expected records.
+func (c *testCluster) checkIndexes(log string, records []recordContents) {
+	recordsByKey := map[string][]recordContents{}
+	for index, record := range records {
+		if len(record.Key) > 0 {
+			recordsByKey[string(record.Key)] = slices.Insert(recordsByKey[string(record.Key)], 0, record)
+		}
+		if index == 0 || record.TimestampUnixNanos != records[index-1].TimestampUnixNanos {
+			page, err := c.Read(c.ctx, log, client.AtTime(time.Unix(0, record.TimestampUnixNanos)), 1)
+			require.NoError(c.t, err)
+			require.Len(c.t, page.Records, 1)
+			require.Equal(c.t, record, describeRecord(page.Records[0]), log)
+		}
+	}
+	for key, expected := range recordsByKey {
+		found, err := c.LookupKey(c.ctx, log, []byte(key), len(expected)+1)
+		require.NoError(c.t, err)
+		var actual []recordContents
+		for _, record := range found {
+			actual = append(actual, describeRecord(record))
+		}
+		require.Equal(c.t, expected, actual, "log=%s key=%s", log, key)
+	}
+}
