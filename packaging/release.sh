@@ -28,7 +28,7 @@ build_binary() {
 # copy_documents DIRECTORY keeps the paths that the documents' links use.
 copy_documents() {
   mkdir -p "$1"
-  git ls-files -z README.md LICENSE docs examples 'api/weir/v1/*.proto' 'api/weir/v1/*.json' tools/googleapis \
+  git ls-files -z README.md CHANGELOG.md LICENSE docs examples 'api/weir/v1/*.proto' 'api/weir/v1/*.json' tools/googleapis \
     packaging/weir.service packaging/weir.yaml packaging/prometheus/alerts.yml |
     xargs --null cp --parents --target-directory="$1"
 }

@@ -91,6 +91,11 @@ func TestHeartbeatsDoNotChangeWitnesses(t *testing.T) {
 	require.Equal(t, expected, b.EncodeWitnesses())
 }
 
+func TestUnknownWitnessVersionIsRefused(t *testing.T) {
+	_, err := decodeWitnesses([]byte{99})
+	require.ErrorContains(t, err, "version=99")
+}
+
 func FuzzDecodeWitnesses(f *testing.F) {
 	table := witnessTable{entries: map[ids.NodeID]witness{1: {2, 3}, 4: {5, 6}}}
 	f.Add(table.encode())

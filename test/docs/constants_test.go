@@ -21,9 +21,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Each row of the page ends with the package directory and name of the constant that gives its value.
-func TestLimitReferenceMatchesTheConstants(t *testing.T) {
-	const path = "docs/limits.md"
+func TestLimitReferenceMatchesTheConstants(t *testing.T) { requireConstants(t, "docs/limits.md") }
+
+func TestFormatReferenceMatchesTheConstants(t *testing.T) { requireConstants(t, "docs/formats.md") }
+
+// requireConstants checks a page whose rows end with the package directory and name of the constant that gives their value.
+func requireConstants(t *testing.T, path string) {
 	row := regexp.MustCompile("(?m)^(\\| [^|]+\\| )[^|]*( \\|[^|]+\\| `([\\w/]+)\\.(\\w+)` \\|)$")
 	page := readFile(t, path)
 	require.Regexp(t, row, page)
