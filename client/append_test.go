@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -150,4 +151,24 @@ func BenchmarkAppendAsync(b *testing.B) {
 		}
 	}
 	completed.Wait()
+}
+
+func TestQueuedAppendsExpireInAnyOrder(t *testing.T) {
+	cluster, c := startCluster(t)
+	injectFaults(cluster, clienttest.Fault{Skip: true, Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE}})
+	submitNumbers(t, c, 100)
+	expired := make(chan time.Duration, 3)
+	for _, timeout := range []time.Duration{3 * shortTimeout, shortTimeout, 2 * shortTimeout} {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		c.AppendAsync(ctx, testLog, newBatch("late"), func(client.AppendResult, error) { expired <- timeout })
+	}
+	for factor := range time.Duration(3) {
+		select {
+		case timeout := <-expired:
+			require.Equal(t, (factor+1)*shortTimeout, timeout)
+		case <-time.After(longTimeout / 2):
+			require.FailNow(t, "an append waited for the deadline of an earlier one")
+		}
+	}
 }

@@ -38,6 +38,9 @@ type producer struct {
 	sentCount     int
 	inFlightCount int
 	bufferedBytes int64
+	// latestDeadline is the highest deadline since the queue was empty. No append in the queue has a deadline that is
+	// more than deadlineDisorder before that of an earlier one.
+	latestDeadline, deadlineDisorder time.Duration
 
 	id           uint64
 	epoch        uint32
@@ -106,10 +109,19 @@ func (p *producer) submitAppend(pending *pendingAppend) {
 	case p.isQueueTooLong(pending):
 		p.completeAppend(pending, stateWithdrawn, AppendResult{}, errQueueTooLong)
 	default:
-		p.queue = append(p.queue, pending)
+		p.enqueueAppend(pending)
 		p.scheduleTimer(pending.deadline, pending.submitTime)
 		p.advance(pending.submitTime)
 	}
+}
+
+func (p *producer) enqueueAppend(pending *pendingAppend) {
+	if len(p.queue) == 0 {
+		p.latestDeadline, p.deadlineDisorder = pending.deadline, 0
+	}
+	p.latestDeadline = max(p.latestDeadline, pending.deadline)
+	p.deadlineDisorder = max(p.deadlineDisorder, p.latestDeadline-pending.deadline)
+	p.queue = append(p.queue, pending)
 }
 
 // isQueueTooLong reports whether pending would be sent near its deadline, at one full window per round trip. A queue
@@ -278,7 +290,12 @@ func (p *producer) handleTimer() {
 	now := p.client.getTime()
 	p.timerTime = never
 	wakeTime, stalled := never, false
-	for _, pending := range p.queue {
+	for index, pending := range p.queue {
+		// An overloaded log queues a second of appends, which would take longer to scan than timerResolution.
+		if earliestDeadline := pending.deadline - p.deadlineDisorder; index >= p.sentCount && earliestDeadline > now {
+			wakeTime = min(wakeTime, earliestDeadline)
+			break
+		}
 		if pending.state == stateActive {
 			if now >= pending.deadline {
 				p.abandonAppend(pending, context.DeadlineExceeded, now)

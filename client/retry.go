@@ -20,8 +20,7 @@ import (
 )
 
 // handleResult requires p.mutex.
-func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult) {
-	now := p.client.getTime()
+func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult, now time.Duration) {
 	pending, failure := sent.pending, result.Error
 	isCurrent := pending.inFlight && sent.number == pending.attemptCount
 	switch {

@@ -190,8 +190,9 @@ func deliverResults(answered []attempt, results resultBatch) {
 		}
 		p, end := answered[index].pending.producer, min(index+maxResultsPerLock, len(answered))
 		p.mutex.Lock()
+		now := p.client.getTime()
 		for ; index < end && answered[index].pending != nil && answered[index].pending.producer == p; index++ {
-			p.handleResult(answered[index], &results[index])
+			p.handleResult(answered[index], &results[index], now)
 		}
 		p.unlock()
 	}
@@ -209,7 +210,7 @@ func (s *session) failAttempts(cause *weirv1.Error) {
 		sent := unanswered.remove(unanswered.firstID)
 		p := sent.pending.producer
 		p.mutex.Lock()
-		p.handleResult(sent, result)
+		p.handleResult(sent, result, p.client.getTime())
 		p.unlock()
 	}
 }

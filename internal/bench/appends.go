@@ -10,10 +10,15 @@ import (
 	"github.com/saltmarsh/weir/internal/pace"
 )
 
-// ratePerGenerator is well below what one goroutine can submit.
-const ratePerGenerator = 50_000
+const (
+	// ratePerGenerator is well below what one goroutine can submit.
+	ratePerGenerator = 50_000
+	// An append with less than 1/minTimeoutDivisor of its timeout left fails unsent. A late generator would otherwise
+	// stay one timeout behind, and send nothing but appends that expire.
+	minTimeoutDivisor = 8
+)
 
-var errNeverSent = errors.New("never sent: the generator was behind its schedule by more than the deadline")
+var errNeverSent = errors.New("never sent: the generator was behind its schedule by nearly the deadline, or more")
 
 // appendRequest is the reusable state of one append, so that the generator allocates nothing.
 type appendRequest struct {
@@ -85,7 +90,7 @@ func (g *generator) submitAppend(number uint64, dueTime, lag time.Duration) {
 	request := r.getRequest()
 	request.number, request.dueTime, request.completed = number, dueTime, g.completed
 	request.second, request.log = g.seconds.addAppend(dueTime), &r.logs[r.workload.selectLog(number)]
-	if lag >= r.config.getDeadline() {
+	if deadline := r.config.getDeadline(); lag >= deadline-deadline/minTimeoutDivisor {
 		request.complete(client.AppendResult{}, errNeverSent)
 		return
 	}
