@@ -46,6 +46,10 @@ type Member struct {
 // NewMember returns an empty member. Setting its size to zero is all that is needed to discard it.
 func (c *Cache) NewMember(evictor Evictor) *Member { return &Member{cache: c, evictor: evictor} }
 
+// HasSpareRoom reports whether the cache may hold payloads that are only likely to be needed. The rest of its budget
+// is for those that are certain to be, and for the store's write buffer, which borrows it.
+func (m *Member) HasSpareRoom() bool { return m.cache.SizeBytes() < m.cache.limitBytes.Load()/8*3 }
+
 // SetSize records the payload that the member holds, and evicts from any member if the cache is too large.
 func (m *Member) SetSize(sizeBytes int64) {
 	m.resize(sizeBytes)

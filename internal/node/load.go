@@ -13,13 +13,12 @@ import (
 const (
 	// maxDeferrableLoads also bounds the queue for loadSlots ahead of a load that a commit waits for.
 	maxDeferrableLoads = 4
-	// Above contendedFsyncDelay, deferrable loads run one at a time and end after loadSliceDuration. A pause of
+	// While the WAL is contended, deferrable loads run one at a time and end after loadSliceDuration. A pause of
 	// loadPauseFactor times the load's duration follows, up to maxLoadPause. They never stop, because the disk may be
 	// slow by itself.
-	contendedFsyncDelay = 10 * time.Millisecond
-	loadSliceDuration   = 5 * time.Millisecond
-	loadPauseFactor     = 8
-	maxLoadPause        = 500 * time.Millisecond
+	loadSliceDuration = 5 * time.Millisecond
+	loadPauseFactor   = 8
+	maxLoadPause      = 500 * time.Millisecond
 )
 
 // deferrableLoads tracks the WAL reads for followers that no quorum needs. Each reads about one chunk per entry of a
@@ -30,12 +29,10 @@ type deferrableLoads struct {
 	resumeTime atomic.Int64
 }
 
-func (n *Node) isDiskContended() bool { return n.wal.SyncDelay() > contendedFsyncDelay }
-
 func (h *hostedReplica) ShouldDeferLoads() bool {
 	node := h.shard.node
 	runningCount := node.deferrableLoads.runningCount.Load()
-	if node.isDiskContended() {
+	if node.wal.IsContended() {
 		return runningCount > 0 || h.shard.now < time.Duration(node.deferrableLoads.resumeTime.Load())
 	}
 	return runningCount >= maxDeferrableLoads
@@ -52,7 +49,7 @@ func (h *hostedReplica) LoadEntries(low, high uint64, maxBytes int, isDeferrable
 		}
 		startTime := node.now()
 		entries, err := node.wal.ReadEntriesUntil(h.log, low, high, int64(maxBytes), func() bool {
-			return isDeferrable && node.now()-startTime >= loadSliceDuration && node.isDiskContended()
+			return isDeferrable && node.now()-startTime >= loadSliceDuration && node.wal.IsContended()
 		})
 		if err != nil && !errors.Is(err, wal.ErrUnavailable) {
 			node.reportFailure(fmt.Errorf("read entries [%d, %d) of log=%d: %w", low, high, h.log, err))

@@ -119,5 +119,8 @@ func (r *Raft) EvictPayloads(maxIndex uint64, byteCount int64) int64 {
 	return r.log.evictPayloads(min(maxIndex, r.writes.durable), byteCount)
 }
 
+// EvictedIndex returns the index up to which entries are compacted or may lack their payloads.
+func (r *Raft) EvictedIndex() uint64 { return r.log.evictedThrough }
+
 // CachedBytes returns the size of the client payloads in memory.
 func (r *Raft) CachedBytes() int64 { return r.log.cachedBytes }

@@ -110,16 +110,28 @@ func (r *Replica) OnApplied(index uint64) {
 	r.account.SetUsed(flow.Applying, 0)
 	r.advanceApplied(index)
 
-	// Applied payloads are needed again only for a follower that trails and can take them.
-	evictIndex := a.appliedIndex
-	if r.isLeader() {
-		for _, follower := range r.getFollowers() {
-			if follower.Reachable && follower.State == raft.FollowerReplicating && hasCredit(&follower) {
-				evictIndex = min(evictIndex, follower.Match)
+	r.core.EvictPayloads(r.computeEvictionIndex(), math.MaxInt64)
+}
+
+// computeEvictionIndex returns the index up to which no follower is expected to need the applied payloads.
+//
+// A follower that is unreachable or in recovery needs them when it returns, or after its snapshot's index. Reading them
+// back would cost a pass over the WAL, so they stay while the cache has spare room.
+func (r *Replica) computeEvictionIndex() uint64 {
+	index := r.apply.appliedIndex
+	if !r.isLeader() {
+		return index
+	}
+	for _, follower := range r.getFollowers() {
+		if follower.Reachable && follower.State == raft.FollowerReplicating {
+			if hasCredit(&follower) {
+				index = min(index, follower.Match)
 			}
+		} else if r.cache.HasSpareRoom() && (follower.Reachable || follower.Match+1 >= r.core.FirstIndex()) {
+			index = min(index, follower.Match)
 		}
 	}
-	r.core.EvictPayloads(evictIndex, math.MaxInt64)
+	return index
 }
 
 // evictPayloads drops about byteCount bytes of payloads up to index and returns the memory that this frees.
@@ -200,16 +212,16 @@ func (r *Replica) compactLog() {
 	r.account.SetPinned(r.getClientSize(a.compactedIndex, a.checkpointIndex))
 }
 
-// computePinLimit returns zero once the only followers behind the checkpoint have been out of credit for pauseDelay.
-// Compaction then pauses them, and their snapshots free their nodes' pools. Pinning for them would leave thousands
-// of replicas behind for good, each by too little to be paused for its lag.
+// computePinLimit returns zero once the only followers behind the checkpoint have been out of credit, or waiting for
+// WAL reads, for pauseDelay. Compaction then pauses them. Their snapshots free their nodes' pools, and read only their
+// own log's bytes. Pinning would leave thousands of replicas behind for good, each by too little to be paused for its lag.
 func (r *Replica) computePinLimit() flow.Amount {
 	a, isWaiting := &r.apply, false
 	for _, follower := range r.getFollowers() {
 		if follower.Match >= a.checkpointIndex || !follower.Reachable || follower.State == raft.FollowerPaused {
 			continue
 		}
-		if follower.State == raft.FollowerRecovering || follower.Required || hasCredit(&follower) {
+		if follower.State == raft.FollowerRecovering || follower.Required || hasCredit(&follower) && !r.needsLoad(&follower) {
 			a.pauseTime = 0
 			return r.account.PinLimit()
 		}

@@ -62,6 +62,42 @@ func TestLoadsAreDeferredOnlyWhileNoQuorumNeedsTheFollower(t *testing.T) {
 	require.Zero(t, writer.countFailures(), "counts=%v", writer.counts)
 }
 
+// startLaggingFollower returns a cluster in which node 3 has come back after missing entries, while the leader's disk
+// has no time for WAL reads.
+func startLaggingFollower(t *testing.T, entryCacheBytes int64) (*testCluster, *testMember) {
+	limits := createTestLimits()
+	limits.EntryCacheBytes = entryCacheBytes
+	c := startCluster(t, limits, 1)
+	leader := c.findLeader(firstLog)
+	leader.node.isDeferringLoads = true
+	c.stopNode(3)
+	c.startLoad(firstLog, 1, 20)
+	c.runFor(time.Second)
+	c.startNode(3)
+	c.runFor(time.Second)
+	return c, leader
+}
+
+func TestShortOutageIsServedFromMemory(t *testing.T) {
+	_, leader := startLaggingFollower(t, 1000*recordBytes)
+	status := leader.replica.Status()
+	require.Zero(t, leader.loadCount)
+	require.GreaterOrEqual(t, status.Followers[1].MatchIndex+1, status.CommitIndex)
+}
+
+func TestSlowLeaderStaysWhileAFollowerWaitsForLoads(t *testing.T) {
+	c, leader := startLaggingFollower(t, 4*recordBytes)
+	leader.node.fsyncDelay = 200 * time.Millisecond
+	c.runFor(time.Second)
+	require.Zero(t, c.eventCounts[EventLeaderTransfer])
+}
+
+func TestFollowerThatWaitsForLoadsGetsASnapshot(t *testing.T) {
+	c, leader := startLaggingFollower(t, 4*recordBytes)
+	c.runFor(leader.replica.limits.CheckpointInterval + 2*pauseDelay)
+	require.Positive(t, c.eventCounts[EventSnapshotInstalled])
+}
+
 func TestSlowLeaderTransfersBeforeClientsSeeBusy(t *testing.T) {
 	for name, degrade := range map[string]func(*testNode){
 		"apply stopped": func(node *testNode) { node.applyRate = 0 },

@@ -163,14 +163,14 @@ func (r *Replica) computeHandoverDelay(health flow.Health, isBacklogged bool) ti
 	return stallDuration
 }
 
-// isRequired reports whether the replicating followers form no quorum without the leader. It would then delay the
-// commits just as much as a follower, so handing over gains nothing.
+// isRequired reports whether the followers that replicate from memory form no quorum without the leader. It would
+// then delay the commits just as much as a follower, so handing over gains nothing.
 func (r *Replica) isRequired() bool {
 	configuration, _ := r.core.Configuration()
 	followers := r.getFollowers()
 	return !configuration.HasQuorum(func(id ids.ReplicaID) bool {
 		return slices.ContainsFunc(followers, func(f raft.FollowerStatus) bool {
-			return f.ID == id && f.Reachable && f.State == raft.FollowerReplicating
+			return f.ID == id && f.Reachable && f.State == raft.FollowerReplicating && !r.needsLoad(&f)
 		})
 	})
 }
@@ -221,7 +221,7 @@ func (r *Replica) selectSuccessor(isEligible func(*raft.FollowerStatus) bool) id
 
 // isCaughtUp reports whether follower can have the whole log within a few round trips.
 func (r *Replica) isCaughtUp(follower *raft.FollowerStatus) bool {
-	return follower.Reachable && follower.State == raft.FollowerReplicating && follower.Match+1 >= r.core.FirstIndex() &&
+	return follower.Reachable && follower.State == raft.FollowerReplicating && !r.needsLoad(follower) &&
 		r.getClientSize(follower.Match, r.core.CommitIndex()).Fits(r.limits.ReplicaBacklog.Divide(8))
 }
 

@@ -81,6 +81,12 @@ func (r *Replica) canDeferLoad() bool {
 	})
 }
 
+// needsLoad reports whether follower lacks committed entries whose payloads have left memory. They reach it only as
+// fast as the leader's disk can spare.
+func (r *Replica) needsLoad(follower *raft.FollowerStatus) bool {
+	return follower.Match < min(r.core.EvictedIndex(), r.core.CommitIndex())
+}
+
 // OnEntriesLoaded answers Host.LoadEntries. entries is empty if the WAL no longer has the first one. The
 // replica keeps the payloads, but not the slice.
 func (r *Replica) OnEntriesLoaded(entries []raft.Entry) {

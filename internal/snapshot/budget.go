@@ -10,19 +10,25 @@ import (
 const (
 	budgetInterval = 100 * time.Millisecond
 	// The lowest budget is minBytesPerSecond plus writeRateFactor times the write rate of the logs in
-	// recovery, so that every recovery converges.
+	// recovery, so that every recovery converges if its source's disk can spare that much.
 	minBytesPerSecond = 4 << 20
 	writeRateFactor   = 1.5
 	// defaultMaxBytesPerSecond is above the rate of any disk.
 	defaultMaxBytesPerSecond = 64 << 30
 	// initialBytesPerSecond is the budget with which a node begins to transfer beside foreground writes.
-	initialBytesPerSecond = 128 << 20
+	initialBytesPerSecond = 32 << 20
 	budgetDecreaseFactor  = 0.7
 	budgetIncreaseFactor  = 1.1
+	// fastIncreaseFactor applies while fsyncs take less than a third of toleratedFsyncDelay.
+	fastIncreaseFactor = 1.4
 	// budgetBurstBytes lets a transfer make up for the time that it spent on disk and network.
 	budgetBurstBytes = 4 * chunkBytes
 	// toleratedFsyncDelay is the WAL fsync delay below which transfers never yield.
 	toleratedFsyncDelay = 10 * time.Millisecond
+	// Above saturatedFsyncDelay, a source's budget falls below the write rate too. The source is in the quorum that the
+	// receiver has left, so the recovery must wait rather than the writers. It regains floorRecoveryShare per interval.
+	saturatedFsyncDelay = 25 * time.Millisecond
+	floorRecoveryShare  = 0.01
 )
 
 // budgetInput is what one direction of a node experienced during one budgetInterval.
@@ -46,6 +52,9 @@ type budgetController struct {
 	baselineDelay time.Duration
 	// averageRate smooths the measured rate, which is zero in an interval without a whole chunk.
 	averageRate float64
+	isSource    bool
+	// waivedShare is the part of the write rate that the lowest budget does not cover at present.
+	waivedShare float64
 }
 
 func (c *budgetController) updateRate(input budgetInput) float64 {
@@ -53,6 +62,9 @@ func (c *budgetController) updateRate(input budgetInput) float64 {
 	idle := !input.transferring && input.movedBytes == 0
 	if idle {
 		c.baselineDelay += (input.fsyncDelay - c.baselineDelay) / 8
+	} else if c.rate < 1.25*minBytesPerSecond && c.waivedShare > 0 {
+		// A delay that outlasts the lowest budget has another cause.
+		c.baselineDelay += (input.fsyncDelay - c.baselineDelay) / 64
 	}
 	c.baselineDelay = min(c.baselineDelay, input.fsyncDelay)
 	switch {
@@ -65,10 +77,19 @@ func (c *budgetController) updateRate(input budgetInput) float64 {
 	case input.fsyncDelay > max(toleratedFsyncDelay, 2*c.baselineDelay):
 		c.rate = min(c.rate, c.averageRate) * budgetDecreaseFactor
 	default:
+		factor := budgetIncreaseFactor
+		if input.fsyncDelay < toleratedFsyncDelay/3 {
+			factor = fastIncreaseFactor
+		}
 		// A budget far above the actual rate would not restrain the transfers that start next.
-		c.rate = min(c.rate, max(2*c.averageRate, initialBytesPerSecond))*budgetIncreaseFactor + minBytesPerSecond/4
+		c.rate = min(c.rate, max(2*c.averageRate, initialBytesPerSecond))*factor + minBytesPerSecond/4
 	}
-	c.rate = min(max(c.rate, minBytesPerSecond+writeRateFactor*input.writeRate), c.maxRate)
+	if c.isSource && input.hasForeground && input.fsyncDelay > max(saturatedFsyncDelay, 2*c.baselineDelay) {
+		c.waivedShare = 1 - (1-c.waivedShare)*budgetDecreaseFactor
+	} else {
+		c.waivedShare = max(c.waivedShare-floorRecoveryShare, 0)
+	}
+	c.rate = min(max(c.rate, minBytesPerSecond+writeRateFactor*input.writeRate*(1-c.waivedShare)), c.maxRate)
 	return c.rate
 }
 
@@ -82,17 +103,16 @@ type budget struct {
 	previousBytes uint64
 }
 
-func newBudget(maxRate float64) *budget {
+func newBudget(maxRate float64, isSource bool) *budget {
 	initialRate := min(initialBytesPerSecond, maxRate)
 	return &budget{
 		limiter:    rate.NewLimiter(rate.Limit(initialRate), budgetBurstBytes),
-		controller: budgetController{maxRate: maxRate, rate: initialRate},
+		controller: budgetController{maxRate: maxRate, rate: initialRate, isSource: isSource},
 	}
 }
 
-// reserveBytes counts byteCount and returns how long the transfer must wait before it moves more.
+// reserveBytes returns how long the transfer must wait for byteCount. The caller adds what it moves to totalBytes.
 func (b *budget) reserveBytes(byteCount int, urgent bool) (delay time.Duration) {
-	b.totalBytes.Add(uint64(byteCount))
 	for now := time.Now(); byteCount > 0 && !urgent; byteCount -= budgetBurstBytes {
 		delay = b.limiter.ReserveN(now, min(byteCount, budgetBurstBytes)).DelayFrom(now)
 	}

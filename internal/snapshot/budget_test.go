@@ -38,6 +38,23 @@ func TestBudgetController(t *testing.T) {
 	}
 }
 
+func TestSourceYieldsBelowTheWriteRateOnlyWhileThatHelps(t *testing.T) {
+	const writeRate = 40 << 20
+	controller := budgetController{maxRate: defaultMaxBytesPerSecond, isSource: true}
+	runIntervals := func(count int, fsyncDelay time.Duration) float64 {
+		for range count {
+			controller.updateRate(budgetInput{
+				movedBytes: uint64(controller.rate * budgetInterval.Seconds()), transferring: true, hasForeground: true,
+				writeRate: writeRate, fsyncDelay: fsyncDelay,
+			})
+		}
+		return controller.rate
+	}
+	require.Greater(t, runIntervals(20, 20*time.Millisecond), float64(writeRate), "a small delay leaves the write rate")
+	require.Less(t, runIntervals(15, 60*time.Millisecond), 1.5*minBytesPerSecond, "a saturated disk")
+	require.Greater(t, runIntervals(150, 60*time.Millisecond), float64(writeRate), "a delay with another cause")
+}
+
 func TestTransferBeginsSlowlyOnlyBesideForegroundWrites(t *testing.T) {
 	controller := budgetController{maxRate: defaultMaxBytesPerSecond}
 	require.EqualValues(t, defaultMaxBytesPerSecond, controller.updateRate(budgetInput{}))

@@ -17,7 +17,8 @@
 // A fixed number of recoveries transfer at once, in turns, over pooled streams. A recovery gives up its
 // transfer slot before it installs, so thousands of small recoveries wait for the same fsyncs. Urgent
 // recoveries have their own slots and ignore the budget. The budget, one per direction, shrinks while
-// transfers delay the fsyncs of foreground writes, but never below the write rate of the logs in recovery.
+// transfers delay the fsyncs of foreground writes. It falls below the write rate of the logs in recovery only on a
+// source whose disk would otherwise be saturated.
 //
 // # Goroutines
 //

@@ -80,6 +80,7 @@ func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, req
 		return replyHeader{}, nil, fmt.Errorf("%w: %w", errStreamFailed, err)
 	}
 	consumeChunk := func(chunk store.Chunk, sourceTime time.Duration) error {
+		m.receiveBudget.totalBytes.Add(uint64(len(chunk.Frames)))
 		// The import counts toward the wait, or a disk limit and the budget would add up.
 		resumeAt := time.Now().Add(m.receiveBudget.reserveBytes(len(chunk.Frames), request.Urgent))
 		if err := handleChunk(chunk, sourceTime); err != nil {

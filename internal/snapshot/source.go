@@ -82,6 +82,9 @@ type servedPull struct {
 	pullCount int
 	position  store.Position // the end of the chunks sent so far
 	pipeline  *pipeline
+	// reservedBytes is the budget that chunks have not used, because they end at a frame boundary. It is negative
+	// after a frame that exceeded the chunk size.
+	reservedBytes int
 }
 
 // serve sends all replies to the request. It returns an error only if the stream is unusable; a failed write
@@ -169,6 +172,9 @@ func (p *servedPull) computeChunkBytes(endByte uint64) int {
 // sendChunk schedules the next chunk, which has about sizeBytes and ends at or before the frame boundary endByte
 // unless retention made the source skip forward.
 func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err error) {
+	if err := p.waitForBudget(int(min(uint64(sizeBytes), endByte-p.position.Byte))); err != nil {
+		return false, err
+	}
 	err = p.pipeline.submit(sizeBytes, func(buffer []byte) (func() error, error) {
 		chunk, err := p.manager.config.Store.Export(p.request.Log, p.position, buffer)
 		if err != nil {
@@ -185,19 +191,24 @@ func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err
 		}
 		p.position = chunk.End
 		header := replyHeader{Kind: replyChunk, Start: chunk.Start, SourceEnd: chunk.SourceEnd, SourceTime: p.manager.readClock()}
-		return func() error { return p.writeChunk(header, chunk.Frames) }, err
+		p.manager.sendBudget.totalBytes.Add(uint64(len(chunk.Frames)))
+		p.reservedBytes -= len(chunk.Frames)
+		return func() error { return p.writeReply(header, chunk.Frames) }, err
 	})
 	return skipped, err
 }
 
-// writeChunk waits for the budget and sends frames.
-func (p *servedPull) writeChunk(header replyHeader, frames []byte) error {
+// waitForBudget precedes the read of a chunk, which is what delays the source's fsyncs.
+func (p *servedPull) waitForBudget(sizeBytes int) error {
 	m := p.manager
 	// The receiver must not take a wait for the budget for a lack of progress.
 	waitInterval := m.config.ProgressTimeout / 4
-	delay := m.sendBudget.reserveBytes(len(frames), p.request.Urgent)
+	delay := m.sendBudget.reserveBytes(sizeBytes-p.reservedBytes, p.request.Urgent)
+	p.reservedBytes = max(p.reservedBytes, sizeBytes)
 	for ; delay > waitInterval; delay -= waitInterval {
-		if err := p.writeReply(replyHeader{Kind: replyWait}, nil); err != nil {
+		if err := p.pipeline.submit(0, func([]byte) (func() error, error) {
+			return func() error { return p.writeReply(replyHeader{Kind: replyWait}, nil) }, nil
+		}); err != nil {
 			return err
 		}
 		pace.Wait(m.ctx, waitInterval)
@@ -205,7 +216,7 @@ func (p *servedPull) writeChunk(header replyHeader, frames []byte) error {
 	if !pace.Wait(m.ctx, delay) {
 		return m.ctx.Err()
 	}
-	return p.writeReply(header, frames)
+	return nil
 }
 
 // writeReply sends one reply. After a failure it closes the stream, which may end inside a frame.

@@ -17,8 +17,9 @@ const spaceRetryInterval = 100 * time.Millisecond
 // segmentPool creates, recycles and removes segment files. It keeps two segments' worth of spares, which are
 // also the space reserved for a full disk.
 type segmentPool struct {
-	options *Options
-	wake    chan struct{}
+	options   *Options
+	syncTimer *syncTimer
+	wake      chan struct{}
 	// isFull is set while the spares are below their target for lack of space.
 	isFull     atomic.Bool
 	totalBytes atomic.Int64
@@ -118,10 +119,29 @@ func (p *segmentPool) runAllocator(stop <-chan struct{}) error {
 	}
 }
 
+// waitForFastSyncs holds back pre-writing, which doubles the WAL's writes while it grows, from a disk that has no
+// bandwidth to spare. It returns false once stop is closed or the writer needs the segment as it is.
+func (p *segmentPool) waitForFastSyncs(stop <-chan struct{}) bool {
+	for !isClosed(stop) {
+		if !p.syncTimer.isContended() {
+			return true
+		}
+		if p.countSpareBytes() == 0 {
+			break
+		}
+		time.Sleep(slowSyncDelay)
+	}
+	return false
+}
+
 func (p *segmentPool) adjustSpares(stop <-chan struct{}) error {
 	prewrite := func(s *segment) error {
 		p.isFull.Store(false)
-		return s.writeZeros(s.capacityBytes, stop)
+		err := s.writeZeros(s.capacityBytes, func() bool { return p.waitForFastSyncs(stop) })
+		if isClosed(stop) {
+			return ErrClosed
+		}
+		return err
 	}
 	for p.countSpareBytes() < 2*p.computeSegmentBytes() {
 		created, err := p.createSegment(p.computeSegmentBytes(), prewrite)

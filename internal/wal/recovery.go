@@ -268,7 +268,7 @@ func (r *recovery) resumeWriting(last frameHeader, tornSegment *segment) error {
 	}
 	if tornSegment != nil {
 		// Another file may be the next to get this sequence number.
-		if err := tornSegment.writeZeros(vfs.BlockBytes, nil); err != nil {
+		if err := tornSegment.writeZeros(vfs.BlockBytes, func() bool { return true }); err != nil {
 			return err
 		}
 	}

@@ -68,13 +68,10 @@ func openSegment(fileSystem vfs.FS, path string, flags vfs.Flags) (*segment, err
 
 func (s *segment) close() error { return errors.Join(s.file.Close(), s.pageCache.file.Close()) }
 
-// writeZeros overwrites the first sizeBytes durably. It stops early with ErrClosed when cancel is closed.
-func (s *segment) writeZeros(sizeBytes int64, cancel <-chan struct{}) error {
+// writeZeros overwrites the first sizeBytes durably. It ends early when shouldContinue, which may block, returns false.
+func (s *segment) writeZeros(sizeBytes int64, shouldContinue func() bool) error {
 	zeros := vfs.NewAlignedBuffer(int(min(sizeBytes, zeroChunkBytes)))
-	for offset := int64(0); offset < sizeBytes; offset += zeroChunkBytes {
-		if isClosed(cancel) {
-			return ErrClosed
-		}
+	for offset := int64(0); offset < sizeBytes && shouldContinue(); offset += zeroChunkBytes {
 		startTime := time.Now()
 		if _, err := s.file.WriteAt(zeros[:min(zeroChunkBytes, sizeBytes-offset)], offset); err != nil {
 			return err

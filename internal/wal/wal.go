@@ -57,7 +57,7 @@ func Open(options Options) (*WAL, *Recovered, error) {
 		wakeReclaimer: make(chan struct{}, 1),
 		syncTimer:     syncTimer{origin: time.Now()},
 	}
-	w.pool.options, w.pool.wake = &w.options, make(chan struct{}, 1)
+	w.pool.options, w.pool.syncTimer, w.pool.wake = &w.options, &w.syncTimer, make(chan struct{}, 1)
 	frameWriter := &writer{WAL: w}
 	recovered, err := frameWriter.recoverOrCreate()
 	if err != nil {
@@ -118,6 +118,9 @@ func (w *WAL) DurablePosition() uint64 { return w.position.Load() }
 // SyncDelay returns the average duration of recent group commits, or the age of the one in progress if that
 // is greater, so that a hung fsync is visible.
 func (w *WAL) SyncDelay() time.Duration { return w.syncTimer.computeDelay() }
+
+// IsContended reports whether group commits are slow or recently were, so that optional I/O should yield to them.
+func (w *WAL) IsContended() bool { return w.syncTimer.isContended() }
 
 // SizeBytes returns the disk space of all segments, including spares.
 func (w *WAL) SizeBytes() int64 { return w.pool.totalBytes.Load() }
