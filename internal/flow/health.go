@@ -3,8 +3,8 @@ package flow
 import "time"
 
 const (
-	// slowFsyncDelay is well above the fsync of a busy healthy disk.
-	slowFsyncDelay = 100 * time.Millisecond
+	// SlowFsyncDelay is well above the fsync of a busy healthy disk.
+	SlowFsyncDelay = 100 * time.Millisecond
 	// HungFsyncDelay is beyond the fsync of a saturated disk.
 	HungFsyncDelay = 5 * time.Second
 	// slowApplyDelay is the wait for apply at which a node is known to be falling behind.
@@ -46,7 +46,7 @@ func (h Health) IsLosingPackets() bool { return h.PacketLossPercent >= highLossP
 // HasDiskFault reports whether the node's disk is slow or full. One slow disk does not delay commits, so under
 // overload the other disks are saturated too, and their fsync times only take turns at being the longest.
 func (h Health) HasDiskFault() bool {
-	return h.DiskFull || h.FsyncDelay >= HungFsyncDelay || h.FsyncDelay >= slowFsyncDelay && !h.Overloaded
+	return h.DiskFull || h.FsyncDelay >= HungFsyncDelay || h.FsyncDelay >= SlowFsyncDelay && !h.Overloaded
 }
 
 // IsApplyBehind reports whether the node applies more slowly than its logs commit.
@@ -63,7 +63,7 @@ func (h Health) IsClearlyHealthierThan(leader Health) bool {
 	if h.Unavailable || h.DiskFull || !leader.IsDegraded() {
 		return false
 	}
-	return h.FsyncDelay*margin <= max(leader.FsyncDelay, slowFsyncDelay) &&
+	return h.FsyncDelay*margin <= max(leader.FsyncDelay, SlowFsyncDelay) &&
 		h.ApplyDelay*margin <= max(leader.ApplyDelay, slowApplyDelay) &&
 		h.PacketLossPercent*margin <= max(leader.PacketLossPercent, highLossPercent) &&
 		h.BacklogPercent*backlogMargin <= max(leader.BacklogPercent, SlowBacklogPercent)

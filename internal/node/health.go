@@ -17,9 +17,11 @@ const (
 	healthInterval = 100 * time.Millisecond
 	// fsyncDelayDecay is applied to a peer's highest fsync delay once per healthInterval, which halves it in a second.
 	// When the CPUs or disks are contended, every node is fast at some instants, and must not attract leaders then.
-	fsyncDelayDecay   = 0.93
-	linkInterval      = 500 * time.Millisecond
-	diskSpaceInterval = 200 * time.Millisecond
+	fsyncDelayDecay = 0.93
+	// stallReportDuration lets two heartbeats report a slow fsync after it has ended.
+	stallReportDuration = 250 * time.Millisecond
+	linkInterval        = 500 * time.Millisecond
+	diskSpaceInterval   = 200 * time.Millisecond
 	// witnessInterval is how often the WAL positions witnessed from peers become durable.
 	witnessInterval = time.Second
 	witnessKey      = "node.witnesses"
@@ -38,7 +40,17 @@ func (t healthTable) find(node ids.NodeID) flow.Health {
 	return flow.Health{Unavailable: true}
 }
 
-// measureHealth returns what the node reports in its heartbeats. It does not block.
+// buildHeartbeatHealth adds a stall that has just ended to measureHealth. It could otherwise fall between two
+// heartbeats, and a peer whose disk stalls for longer would take this one for unaffected.
+func (n *Node) buildHeartbeatHealth() liveness.Health {
+	health := n.measureHealth()
+	if n.now() < time.Duration(n.stallReportEndTime.Load()) {
+		health.FsyncDelay = max(health.FsyncDelay, flow.SlowFsyncDelay)
+	}
+	return health
+}
+
+// measureHealth does not block.
 func (n *Node) measureHealth() liveness.Health {
 	health := liveness.Health{
 		FsyncDelay: n.wal.SyncDelay(),

@@ -72,6 +72,8 @@ type Node struct {
 	health            atomic.Pointer[healthTable]
 	diskFreeBytes     atomic.Int64
 	packetLossPercent atomic.Int64
+	// stallReportEndTime is the time.Duration until which heartbeats report the last slow fsync.
+	stallReportEndTime atomic.Int64
 
 	// faultFS is nil without Config.FaultInjection. faultMutex guards applyThrottle.
 	faultFS       *vfs.FaultFS
@@ -188,7 +190,7 @@ func (n *Node) start() {
 	n.measureDiskSpace()
 	n.refreshHealth()
 	n.monitor.Store(liveness.Start(liveness.Config{
-		Transport: n.transport, LocalHealth: n.measureHealth, OnChange: n.handlePeerChange, Logger: n.config.Logger,
+		Transport: n.transport, LocalHealth: n.buildHeartbeatHealth, OnChange: n.handlePeerChange, Logger: n.config.Logger,
 	}))
 	n.snapshots = snapshot.New(snapshot.Config{
 		Transport: n.transport, Store: snapshotStore{n.engine, n}, PeerStatus: n.monitor.Load().Peer, FsyncDelay: n.wal.SyncDelay,
@@ -252,6 +254,9 @@ func (n *Node) handleGroupCommit(duration time.Duration, _ int) {
 	n.metrics.fsyncSeconds.Observe(duration.Seconds())
 	if n.hasDurableWrites.Swap(false) {
 		n.loop.runInline()
+	}
+	if duration >= flow.SlowFsyncDelay {
+		n.stallReportEndTime.Store(int64(n.now() + stallReportDuration))
 	}
 }
 
