@@ -115,7 +115,7 @@ func (r *Replica) OnApplied(index uint64) {
 
 // computeEvictionIndex returns the index up to which no follower is expected to need the applied payloads.
 //
-// A follower that is unreachable or in recovery needs them when it returns, or after its snapshot's index. Reading them
+// A follower that is unreachable, out of credit or in recovery needs them when that ends. Reading them
 // back would cost a pass over the WAL, so they stay while the cache has spare room.
 func (r *Replica) computeEvictionIndex() uint64 {
 	index := r.apply.appliedIndex
@@ -123,11 +123,8 @@ func (r *Replica) computeEvictionIndex() uint64 {
 		return index
 	}
 	for _, follower := range r.getFollowers() {
-		if follower.Reachable && follower.State == raft.FollowerReplicating {
-			if hasCredit(&follower) {
-				index = min(index, follower.Match)
-			}
-		} else if r.cache.HasSpareRoom() && (follower.Reachable || follower.Match+1 >= r.core.FirstIndex()) {
+		isReceiving := follower.Reachable && follower.State == raft.FollowerReplicating && hasCredit(&follower)
+		if isReceiving || r.cache.HasSpareRoom() && (follower.Reachable || follower.Match+1 >= r.core.FirstIndex()) {
 			index = min(index, follower.Match)
 		}
 	}

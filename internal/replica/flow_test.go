@@ -256,6 +256,7 @@ func TestShortLackOfCreditCausesNoPause(t *testing.T) {
 	c.getNode(3).isDiskFull = false
 	c.requireConvergence(writer)
 	require.Zero(t, c.eventCounts[EventPaused])
+	require.Zero(t, c.findLeader(firstLog).loadCount, "the leader must keep what the follower lacks")
 }
 
 func TestPausedFollowerBecomesNecessary(t *testing.T) {
@@ -418,12 +419,13 @@ func TestFullPoolIsFreedBySnapshots(t *testing.T) {
 	const logCount = 32
 	limits := flow.NewLimits(flow.DefaultMemoryBytes)
 	limits.ReplicaBacklog.Bytes, limits.NodeBacklog.Bytes, limits.CheckpointInterval = 16<<20, 64<<20, time.Second
+	limits.EntryCacheBytes = 4 << 20
 	c := startCluster(t, limits, logCount)
 	c.getNode(3).applyRate = 100 * recordBytes
 	writer := c.startLoad(firstLog, logCount, 4000)
 	c.runFor(12 * time.Second)
 	require.GreaterOrEqual(t, c.eventCounts[EventSnapshotInstalled], logCount/4)
-	require.Less(t, c.getNode(1).peakCacheBytes, int64(1<<20), "the leader must not cache for a follower without credit")
+	require.Less(t, c.getNode(1).peakCacheBytes, 1<<20+limits.EntryCacheBytes/8*3, "the leader must use only spare room for a follower without credit")
 	c.getNode(3).applyRate = unlimitedRate
 	c.requireConvergence(writer)
 	require.Zero(t, writer.countFailures())
