@@ -31,6 +31,8 @@ const (
 	// logShareFactor is the multiple of the unused limit that one log may hold, as in Pool.
 	logShareFactor = 4
 	logBucketCount = 1 << 14
+	// maxApplyLagPercent leaves a part of the limit, so that commits and their measurements go on.
+	maxApplyLagPercent = 97
 )
 
 // Charge is what one admitted append holds of a Gate. The zero value holds nothing.
@@ -81,6 +83,8 @@ type Gate struct {
 	probe                                 probe
 	// overloadEndTime follows the last refusal, and queueEndTime the last one with a long commit delay.
 	overloadEndTime, queueEndTime time.Duration
+	// applyLagPercent is the argument of SetApplyLagPercent.
+	applyLagPercent int64
 	// slowDiskEndTime follows the last fsync above fastDiskDelayTarget.
 	slowDiskEndTime time.Duration
 }
@@ -101,6 +105,12 @@ func (g *Gate) LimitBytes() int64 { return min(g.limitBytes, g.ceilingBytes) }
 // SetBudgetPercent restricts the limit to percent of its maximum. At 0, a few appends are still admitted.
 func (g *Gate) SetBudgetPercent(percent int64) {
 	g.ceilingBytes = minLimitBytes + g.maxLimitBytes*percent/100
+}
+
+// SetApplyLagPercent says how near apply is to reading its entries back from the WAL for lack of disk bandwidth. An
+// overloaded gate lowers its limit by that share, because those reads would take the disk from further commits.
+func (g *Gate) SetApplyLagPercent(percent int64) {
+	g.applyLagPercent = min(max(percent, 0), maxApplyLagPercent)
 }
 
 // IsOverloaded reports whether the gate has recently refused appends because commits were queueing.
@@ -192,7 +202,13 @@ func (g *Gate) Update(now time.Duration, wallClock int64, fsyncDelay time.Durati
 	if g.capacity*g.allowedDelay.Seconds() > float64(g.maxLimitBytes) {
 		g.allowedDelay = time.Duration(float64(g.maxLimitBytes) / g.capacity * float64(time.Second))
 	}
-	g.limitBytes = minLimitBytes + int64(g.capacity*g.allowedDelay.Seconds())
+	queueBytes := int64(g.capacity * g.allowedDelay.Seconds())
+	if g.applyLagPercent > 0 && g.IsOverloaded(now) {
+		// The overload lasts although commits no longer queue.
+		g.queueEndTime = g.overloadEndTime
+		queueBytes -= queueBytes * g.applyLagPercent / 100
+	}
+	g.limitBytes = minLimitBytes + queueBytes
 }
 
 // updateBaseDelay takes the base delay from the probes during an overload. Otherwise it follows the commit delay,

@@ -53,10 +53,11 @@ func (g *admissionGate) release(now time.Duration, wallClock int64, fsyncDelay t
 	g.gate.Update(now, wallClock, fsyncDelay)
 }
 
-func (g *admissionGate) setBudgetPercent(percent int64) {
+func (g *admissionGate) setPressure(budgetPercent, applyLagPercent int64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.gate.SetBudgetPercent(percent)
+	g.gate.SetBudgetPercent(budgetPercent)
+	g.gate.SetApplyLagPercent(applyLagPercent)
 }
 
 // IsOverloaded reports whether the node has recently refused appends because commits were queueing.

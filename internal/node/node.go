@@ -18,6 +18,7 @@ import (
 	"github.com/saltmarsh/weir/internal/apply"
 	"github.com/saltmarsh/weir/internal/flow"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/knob"
 	"github.com/saltmarsh/weir/internal/liveness"
 	"github.com/saltmarsh/weir/internal/pace"
 	"github.com/saltmarsh/weir/internal/snapshot"
@@ -55,6 +56,7 @@ type Node struct {
 	deferrableLoads  deferrableLoads
 	readBudget       *semaphore.Weighted
 	damagedLogs      chan ids.LogID
+	diskWaits        diskWaits
 	// budgetPercent is below 100 while memory is short; see resizeBudgets.
 	budgetPercent atomic.Int64
 
@@ -131,6 +133,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		Directory:          walDirectory,
 		MaxSegmentBytes:    min(n.config.MemoryLimit/walSegmentDivisor, wal.DefaultMaxSegmentBytes),
 		OnCheckpointNeeded: n.requestCheckpoints,
+		CheckpointBytes:    int64(knob.Get("CB", 512)) << 20,
 		OnSync:             n.handleGroupCommit,
 		OnFatal:            n.reportFailure,
 	})
@@ -252,6 +255,7 @@ func markStateLoss(err error) error {
 // handleGroupCommit runs on the WAL's writer, after the callbacks of the batches have filled the inboxes.
 func (n *Node) handleGroupCommit(duration time.Duration, _ int) {
 	n.metrics.fsyncSeconds.Observe(duration.Seconds())
+	n.adjustWriteLimit(duration)
 	if n.hasDurableWrites.Swap(false) {
 		n.loop.runInline()
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,9 +33,11 @@ func (d *Directory) CanShareSync() bool {
 	return !d.sharedSync.isUnsupported.Load() && (resumeTime == nil || time.Now().After(*resumeTime))
 }
 
-// SyncBatch makes the frames of several stores durable together. One goroutine owns it.
+// SyncBatch makes the frames of several stores durable together. Calls of Add may be concurrent.
 type SyncBatch struct {
-	directory       *Directory
+	directory *Directory
+
+	mutex           sync.Mutex
 	dirty, unsealed []segmentVersion
 }
 
@@ -52,6 +55,8 @@ func (b *SyncBatch) Add(s *Store) error {
 	if err := s.Flush(); err != nil {
 		return err
 	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, current := range s.segments {

@@ -32,6 +32,7 @@ const (
 // while there is work: one from three quarters of the budget on, and more as the rest fills.
 type writeback struct {
 	limitBytes, usedBytes atomic.Int64
+	waitCount             atomic.Uint64
 	// hasError means that err is not nil.
 	hasError atomic.Bool
 
@@ -211,21 +212,30 @@ func (w *writeback) replaceStore(finished *Store) (next *Store) {
 }
 
 // WaitForSpace returns once s may buffer more frames, or with the error that keeps buffers from being written.
-func (s *Store) WaitForSpace() error { return s.WaitUntilBufferedBelow(maxStoreBufferBytes) }
+func (s *Store) WaitForSpace() error {
+	if w := &s.directory.writeback; w.isFull(s, maxStoreBufferBytes) {
+		w.waitCount.Add(1)
+	}
+	return s.WaitUntilBufferedBelow(maxStoreBufferBytes)
+}
+
+func (w *writeback) isFull(s *Store, limitBytes int64) bool {
+	return w.usedBytes.Load() >= w.limitBytes.Load() || s.BufferedBytes() >= limitBytes
+}
+
+// WaitCount returns the number of calls of WaitForSpace that have found a buffer full.
+func (d *Directory) WaitCount() uint64 { return d.writeback.waitCount.Load() }
 
 // WaitUntilBufferedBelow is WaitForSpace with a lower limit for s. Flushers continue with the rest of its buffer.
 func (s *Store) WaitUntilBufferedBelow(limitBytes int64) error {
 	limitBytes = min(limitBytes, maxStoreBufferBytes)
 	w := &s.directory.writeback
-	isFull := func() bool {
-		return w.usedBytes.Load() >= w.limitBytes.Load() || s.writebackState.sizeBytes.Load() >= limitBytes
-	}
-	if !isFull() && !w.hasError.Load() {
+	if !w.isFull(s, limitBytes) && !w.hasError.Load() {
 		return nil
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for isFull() && w.err == nil {
+	for w.isFull(s, limitBytes) && w.err == nil {
 		w.schedule(s, min(flushBytes, limitBytes))
 		w.changed.Wait()
 	}

@@ -81,7 +81,7 @@ func (p *segmentPool) takeSpare(sizeBytes int64) *segment {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	notify(p.wake)
-	for i, spare := range p.spares {
+	for i, spare := range slices.Backward(p.spares) {
 		if spare.capacityBytes >= sizeBytes && spare.readerCount.Load() == 0 {
 			p.spares = slices.Delete(p.spares, i, i+1)
 			return spare

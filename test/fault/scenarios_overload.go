@@ -183,6 +183,12 @@ func runOverload(r *Run) {
 	r.Target(statistics.Late == 0, "acknowledged appends meet their deadline", "%d late", statistics.Late)
 	r.expectBusy(statistics)
 	r.Note("leader changes", "%d elections, %d transfers", countElections(), countTransfers())
+	if r.IsFullSize {
+		// A disk may slow down after it has taken many bytes. This step tells that from a collapse under the overload.
+		r.WaitUntilCaughtUp(r.getRecoveryTimeout(), r.Cluster.Nodes...)
+		laterPeak, _ := offerLoad(r, int(sustainedPeak), 0, duration)
+		r.Note("the sustained peak's rate, offered again", "%.0f/s; the overload's goodput is %.0f%% of that", laterPeak, 100*goodput/laterPeak)
+	}
 	r.ClearFaults(r.Cluster.Nodes...)
 }
 
