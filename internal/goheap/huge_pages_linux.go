@@ -27,7 +27,8 @@ type hugePages struct {
 // setting, but it keeps the mapping of a freed object and allocates from the lowest address, so advising one
 // untouched object covers the later heap.
 func adviseHugePages(sizeBytes int64) (pages hugePages) {
-	if strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") {
+	// With harddecommit, the runtime forbids access to free pages.
+	if settings := os.Getenv("GODEBUG"); strings.Contains(settings, "disablethp=1") || strings.Contains(settings, "harddecommit=1") {
 		return pages
 	}
 	object := make([]byte, min(sizeBytes, maxAdvisedBytes))
@@ -43,9 +44,8 @@ func adviseHugePages(sizeBytes int64) (pages hugePages) {
 // goalBytes. It leaves alone the lower pages that the runtime has returned.
 func (h *hugePages) populate(goalBytes int64) {
 	endBytes := min(goalBytes+goalBytes/goalMarginDivisor, h.sizeBytes) / hugePageBytes * hugePageBytes
-	// Each call holds the lock of the address space, so it covers one page. A kernel older than 5.14 refuses.
 	for offset := h.populatedBytes; offset < endBytes; offset += hugePageBytes {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, h.address+uintptr(offset), hugePageBytes, unix.MADV_POPULATE_WRITE)
+		touchPage(h.address + uintptr(offset))
 	}
 	h.populatedBytes = endBytes
 }
