@@ -51,8 +51,16 @@ func newFloorCommand() *cobra.Command {
 	}
 	duration := command.Flags().Duration("duration", 10*time.Second, "duration of the measurement")
 	interval := command.Flags().Duration("interval", time.Millisecond, "pause between two requests")
+	samplesPath := command.Flags().String("samples", "", "`file` that receives every latency, in milliseconds and one per line")
 	command.RunE = func(command *cobra.Command, addresses []string) error {
 		latencies, err := measureFloor(addresses, *duration, *interval)
+		if err == nil && *samplesPath != "" {
+			var lines []byte
+			for _, latency := range latencies {
+				lines = fmt.Appendf(lines, "%.3f\n", latency.Seconds()*1e3)
+			}
+			err = os.WriteFile(*samplesPath, lines, 0o600)
+		}
 		if err == nil {
 			getMilliseconds := func(percent int) float64 { return getPercentile(latencies, percent).Seconds() * 1e3 }
 			_, err = fmt.Fprintf(command.OutOrStdout(), "floor of %d requests: p50 %.3f ms, p99 %.3f ms, max %.3f ms\n",
