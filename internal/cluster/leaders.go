@@ -30,6 +30,7 @@ func (s *session) reconcileLeaders(ctx context.Context, version uint64) *cluster
 	response := &clusterv1.ReconcileLeadersResponse{
 		Healthy: !s.stopping.Load() && !health.Overloaded &&
 			len(DiagnoseNode(health.FsyncDelay, health.ApplyDelay, health.DiskFreeBytes, health.PacketLossPercent)) == 0,
+		FsyncCount: health.FsyncCount, FsyncNanos: health.FsyncNanos,
 	}
 	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
 	defer cancel()

@@ -64,6 +64,10 @@ func (r *round) planLeaders() {
 			r.planUnanimousElection(log)
 		case !log.Moving && !leader.isAvailable:
 			r.transferLeader(log, func(node *nodeHistory) bool { return node.isAvailable && node.isHealthy })
+		case leader.isSlow && log.load.recent >= idleLoad && r.now >= log.cooldownEndTime && !log.Moving && log.ID != ids.CatalogLog:
+			if r.transferLeader(log, (*nodeHistory).isPreferredLeader) {
+				log.cooldownEndTime = r.now + leaderChangeCooldown
+			}
 		}
 	}
 	r.planLeaderBalance(totalRate)
@@ -113,7 +117,7 @@ func (r *round) planLeaderBalance(totalRate float64) {
 	var loads []float64
 	meanLoad := 0.0
 	for _, node := range r.nodes {
-		if node.isStable {
+		if node.isPreferredLeader() {
 			loads, meanLoad = append(loads, node.leaderLoad), meanLoad+node.leaderLoad
 		}
 	}
@@ -122,10 +126,12 @@ func (r *round) planLeaderBalance(totalRate float64) {
 		return
 	}
 	meanLoad /= float64(len(loads))
+	// This is about three standard deviations of a node's measured rate, if appends arrive independently.
+	rateNoise := 2 * math.Sqrt(totalRate/float64(len(loads))/recentLoadTimeConstant.Seconds())
 	if !r.balancingLeaders {
 		// A log that is busier than a node's share raises the mean above every other node, but not the median.
 		slices.Sort(loads)
-		if !r.hasLeaderImbalance(loads[len(loads)/2], meanLoad, totalRate/float64(len(loads))) {
+		if !r.hasLeaderImbalance(loads[len(loads)/2], leaderStartTolerance*meanLoad+rateNoise) {
 			r.leadersBalancedAt = r.now
 		}
 		if r.now-r.leadersBalancedAt < leaderImbalanceDelay {
@@ -133,7 +139,7 @@ func (r *round) planLeaderBalance(totalRate float64) {
 		}
 	}
 	r.balancingLeaders, r.leadersBalancedAt = false, r.now
-	for _, candidate := range r.assignLeaders(leaderStopTolerance * meanLoad) {
+	for _, candidate := range r.assignLeaders(max(leaderStopTolerance*meanLoad, rateNoise)) {
 		if log := candidate.log; candidate.planned != candidate.leader {
 			log.leaderBackoff.recordChange(r.now)
 			r.addTransfer(log, candidate.planned)
@@ -148,11 +154,9 @@ func (r *round) canBalanceLeader(log *logHistory) bool {
 		r.getNode(log.leader).isAvailable && !log.Moving && log.ID != ids.CatalogLog
 }
 
-func (r *round) hasLeaderImbalance(medianLoad, meanLoad, meanRate float64) bool {
-	// The second term is about three standard deviations of a node's measured rate, if appends arrive independently.
-	margin := leaderStartTolerance*meanLoad + 2*math.Sqrt(meanRate/recentLoadTimeConstant.Seconds())
+func (r *round) hasLeaderImbalance(medianLoad, margin float64) bool {
 	isOverloaded := func(node *nodeHistory) bool { return node.leaderLoad > medianLoad+margin }
-	isUnderused := func(node *nodeHistory) bool { return node.isStable && node.leaderLoad < medianLoad-margin }
+	isUnderused := func(node *nodeHistory) bool { return node.isPreferredLeader() && node.leaderLoad < medianLoad-margin }
 	hasUnderusedNode := slices.ContainsFunc(r.nodes, isUnderused)
 	return slices.ContainsFunc(r.logs, func(log *logHistory) bool {
 		if !hasUnderusedNode && !isOverloaded(r.getNode(log.leader)) || !r.canBalanceLeader(log) {
@@ -200,7 +204,7 @@ func (r *round) newLeaderCandidate(log *logHistory) leaderCandidate {
 	leader := r.getNode(log.leader)
 	candidate, count := leaderCandidate{log: log, load: log.getLeaderLoad(), leader: leader, planned: leader}, 0
 	for _, voter := range log.report.CurrentVoters {
-		if node := r.getNode(ids.ReplicaID(voter).Node()); node.isStable && count < maxVoterCount && !r.mayPauseAgain(log, ids.ReplicaID(voter)) {
+		if node := r.getNode(ids.ReplicaID(voter).Node()); node.isPreferredLeader() && count < maxVoterCount && !r.mayPauseAgain(log, ids.ReplicaID(voter)) {
 			candidate.options[count] = node
 			count++
 		}

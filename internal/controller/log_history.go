@@ -20,6 +20,8 @@ const (
 
 type logHistory struct {
 	*catalog.Log
+	// cooldownEndTime is when the leader may next leave a slow node.
+	cooldownEndTime time.Duration
 	// report is nil if no leader reported the log in this round. reporter sent it.
 	report           *clusterv1.LeaderReport
 	reporter, leader ids.NodeID
@@ -98,7 +100,8 @@ func (r *round) recordLogs(reports Reports) {
 		}
 		log.load.recordSample(r.now, log.report)
 		if log.leader != 0 && log.leader != log.reporter {
-			log.leaderBackoff.extend(r.now + leaderChangeCooldown)
+			log.cooldownEndTime = r.now + leaderChangeCooldown
+			log.leaderBackoff.extend(log.cooldownEndTime)
 		}
 		r.recordPauses(log)
 		log.leader, log.term, log.pauseCounts = log.reporter, log.report.Term, log.report.PauseCounts

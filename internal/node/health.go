@@ -154,6 +154,8 @@ type Health struct {
 	FsyncDelay, ApplyDelay, AppendP99                      time.Duration
 	BacklogBytes, DiskFreeBytes, WALBytes, EntryCacheBytes uint64
 	PacketLossPercent                                      int
+	// FsyncCount and FsyncNanos are the totals of all group commits.
+	FsyncCount, FsyncNanos uint64
 	// Overloaded means that the node refuses appends because its commits are queueing.
 	Overloaded     bool
 	SuspectedNodes []ids.NodeID
@@ -164,6 +166,8 @@ func (n *Node) Health() Health {
 	measured := n.measureHealth()
 	health := Health{
 		FsyncDelay:        measured.FsyncDelay,
+		FsyncCount:        n.fsyncCount.Load(),
+		FsyncNanos:        n.fsyncNanos.Load(),
 		ApplyDelay:        measured.ApplyDelay,
 		Overloaded:        n.gate.isOverloaded(n.now()),
 		PacketLossPercent: int(measured.PacketLossPercent),

@@ -57,6 +57,8 @@ type Node struct {
 	readBudget       *semaphore.Weighted
 	damagedLogs      chan ids.LogID
 	diskWaits        diskWaits
+	// fsyncCount and fsyncNanos are the totals of all group commits.
+	fsyncCount, fsyncNanos atomic.Uint64
 	// budgetPercent is below 100 while memory is short; see resizeBudgets.
 	budgetPercent atomic.Int64
 
@@ -256,6 +258,8 @@ func markStateLoss(err error) error {
 func (n *Node) handleGroupCommit(duration time.Duration, _ int) {
 	n.metrics.fsyncSeconds.Observe(duration.Seconds())
 	n.adjustWriteLimit(duration)
+	n.fsyncCount.Add(1)
+	n.fsyncNanos.Add(uint64(duration))
 	if n.hasDurableWrites.Swap(false) {
 		n.loop.runInline()
 	}
