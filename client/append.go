@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -172,7 +173,9 @@ const (
 
 // pendingAppend is an append in a producer's queue. The producer's mutex guards it.
 type pendingAppend struct {
-	producer    *producer
+	producer *producer
+	// batchMutex lets a session read batch without the producer's mutex. Replacing batch takes both.
+	batchMutex  sync.Mutex
 	batch       Batch
 	callback    func(AppendResult, error)
 	bufferBytes int64
@@ -194,6 +197,27 @@ type pendingAppend struct {
 	result        AppendResult
 	err           error
 	nextCompleted *pendingAppend
+}
+
+// readBatch calls read unless the append is settled, when the application may have reused the batch's memory.
+func (a *pendingAppend) readBatch(read func(*Batch)) (isRead bool) {
+	a.batchMutex.Lock()
+	if isRead = a.batch.Records != nil; isRead {
+		read(&a.batch)
+	}
+	a.batchMutex.Unlock()
+	return isRead
+}
+
+// releaseBatch ends every reference to the application's memory. It keeps a copy for an orphaned append.
+func (a *pendingAppend) releaseBatch() {
+	var kept Batch
+	if a.state == stateOrphaned {
+		kept = a.batch.clone()
+	}
+	a.batchMutex.Lock()
+	a.batch = kept
+	a.batchMutex.Unlock()
 }
 
 func (a *pendingAppend) mayBeStored() bool { return a.inFlight || a.uncertain }

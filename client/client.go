@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/resolver"
@@ -29,8 +30,11 @@ type Client struct {
 	adminConnection *grpc.ClientConn
 	resolver        *routeResolver
 	producers       sync.Map // Log name to *producer.
-	bufferedBytes   atomic.Int64
 	closed          atomic.Bool
+
+	// Every append writes bufferedBytes and reads the fields above, so they must not share a cache line.
+	_             cpu.CacheLinePad
+	bufferedBytes atomic.Int64
 
 	nodesMutex sync.Mutex
 	nodes      map[string]*node

@@ -21,5 +21,5 @@
 // A producer (one per log) numbers appends and owns their retries. A route (one per log) tracks the
 // presumed leader. A node (one per address) owns at most one session: a connection with an append stream,
 // whose responses decide whether the node is usable for any call. Locks are taken in that order:
-// producer, route, session. Callbacks run with no lock held.
+// producer, route, session, and last an append's batchMutex. Callbacks run with no lock held.
 package client

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/prefetch"
 )
 
 const (
@@ -17,6 +18,12 @@ const (
 	appendsFieldNumber = 1
 	// fieldPrefixBytes bounds the tag and the length of one field.
 	fieldPrefixBytes = 6
+	// envelopeBytes is about the most that an appendEnvelope and a request ID take in a request.
+	envelopeBytes = 64
+	// prefetchCount is the number of appends whose cache misses overlap. Another core wrote them, or they have queued.
+	prefetchCount = 16
+	// maxPrefetchBytes is the start of a value, after which the CPU's own prefetcher follows the copy.
+	maxPrefetchBytes = 1 << 10
 )
 
 // encodedBatch is an AppendStreamRequest in wire format. Sending it passes its ownership to gRPC.
@@ -34,48 +41,88 @@ type appendEnvelope struct {
 	beginIndex          uint64
 }
 
+// unsentAttempt is an attempt that waits for its session's encoder.
+type unsentAttempt struct {
+	pending   *pendingAppend
+	requestID uint64
+	envelope  appendEnvelope
+}
+
+func estimateEncodedBytes(pending *pendingAppend) int {
+	return int(pending.bufferBytes) - appendOverheadBytes + envelopeBytes
+}
+
 // batchEncoder encodes appends straight into batches, through reused messages. A payload is copied once,
 // and gRPC never refers to the application's memory.
 type batchEncoder struct {
-	batches   []*encodedBatch
-	byteCount int
-	// previousBytes is the byteCount of the previous write, which predicts the size of the next buffer.
-	previousBytes int
+	send func(batch any) error
+	// skip is called for an attempt that is not sent, because its append is settled.
+	skip func(requestID uint64)
 
 	message  weirv1.StreamAppend
 	producer weirv1.Producer
 	records  []*weirv1.Record
 }
 
-func (e *batchEncoder) addAppend(requestID uint64, envelope *appendEnvelope, batch *Batch) {
-	e.fillMessage(requestID, envelope, batch)
-	size := e.message.SizeVT()
-	last := len(e.batches) - 1
-	if last < 0 || cap(*e.batches[last])-len(*e.batches[last]) < fieldPrefixBytes+size {
-		e.addBatch(max(min(2*max(e.previousBytes, e.byteCount), batchBytes), fieldPrefixBytes+size))
-		last++
+// sendAttempts sends attempts in order. remainingBytes is the sum of their estimateEncodedBytes.
+func (e *batchEncoder) sendAttempts(attempts []unsentAttempt, remainingBytes int) error {
+	var current *encodedBatch
+	for chunk := range slices.Chunk(attempts, prefetchCount) {
+		prefetchBatches(chunk)
+		for index := range chunk {
+			unsent, previous := &chunk[index], current
+			if !unsent.pending.readBatch(func(batch *Batch) { current = e.encodeAppend(current, unsent, batch, remainingBytes) }) {
+				e.skip(unsent.requestID)
+			}
+			remainingBytes -= estimateEncodedBytes(unsent.pending)
+			if previous != nil && previous != current {
+				if err := e.send(previous); err != nil {
+					return err
+				}
+			}
+		}
 	}
-	buffer := protowire.AppendTag(*e.batches[last], appendsFieldNumber, protowire.BytesType)
+	if current == nil {
+		return nil
+	}
+	return e.send(current)
+}
+
+// prefetchBatches follows the pointers from each attempt to its first value, one level for all of them at a time.
+func prefetchBatches(attempts []unsentAttempt) {
+	for index := range attempts {
+		prefetch.Object(&attempts[index].pending.batch)
+	}
+	for index := range attempts {
+		attempts[index].pending.readBatch(func(batch *Batch) { prefetch.Object(&batch.Records[0]) })
+	}
+	for index := range attempts {
+		attempts[index].pending.readBatch(func(batch *Batch) {
+			value := batch.Records[0].Value
+			prefetch.Slice(value[:min(len(value), maxPrefetchBytes)])
+		})
+	}
+}
+
+// encodeAppend adds an append to target, or to a new batch if target is nil or full, and returns that batch.
+func (e *batchEncoder) encodeAppend(target *encodedBatch, unsent *unsentAttempt, batch *Batch, remainingBytes int) *encodedBatch {
+	e.fillMessage(unsent.requestID, &unsent.envelope, batch)
+	size := e.message.SizeVT()
+	if target == nil || cap(*target)-len(*target) < fieldPrefixBytes+size {
+		// gRPC bounds its queue by length, not capacity, so the capacity must be near the final length.
+		target = (*encodedBatch)(weirv1.BufferPool.Get(max(min(remainingBytes, batchBytes), fieldPrefixBytes+size)))
+		*target = (*target)[:0]
+	}
+	buffer := protowire.AppendTag(*target, appendsFieldNumber, protowire.BytesType)
 	buffer = protowire.AppendVarint(buffer, uint64(size))
-	buffer = buffer[:len(buffer)+size]
+	*target = buffer[:len(buffer)+size]
 	// The generated code fails only for message types that StreamAppend does not contain.
-	_, _ = e.message.MarshalToSizedBufferVT(buffer)
-	*e.batches[last] = buffer
-	e.byteCount += size
+	_, _ = e.message.MarshalToSizedBufferVT(*target)
 	for _, record := range e.message.Records {
 		record.Key, record.Value, record.Headers = nil, nil, nil
 	}
+	return target
 }
-
-// addBatch starts a batch. gRPC bounds its queue by length, not capacity, so capacity must be near the final length.
-func (e *batchEncoder) addBatch(capacity int) {
-	buffer := weirv1.BufferPool.Get(capacity)
-	*buffer = (*buffer)[:0]
-	e.batches = append(e.batches, (*encodedBatch)(buffer))
-}
-
-// addProbe adds a request without appends, which the node answers at once.
-func (e *batchEncoder) addProbe() { e.batches = append(e.batches, new(encodedBatch)) }
 
 func (e *batchEncoder) fillMessage(requestID uint64, envelope *appendEnvelope, batch *Batch) {
 	for len(e.records) < len(batch.Records) {
@@ -99,11 +146,4 @@ func (e *batchEncoder) fillMessage(requestID uint64, envelope *appendEnvelope, b
 		e.producer.Sequence, e.producer.FirstUnacknowledged = envelope.sequence, envelope.firstUnacknowledged
 		message.Producer = &e.producer
 	}
-}
-
-// swapBatches returns the encoded batches, and reuses spare for the next ones.
-func (e *batchEncoder) swapBatches(spare []*encodedBatch) []*encodedBatch {
-	batches := e.batches
-	e.batches, e.previousBytes, e.byteCount = slices.Delete(spare, 0, len(spare)), e.byteCount, 0
-	return batches
 }

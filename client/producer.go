@@ -9,6 +9,7 @@ import (
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/prefetch"
 )
 
 const (
@@ -32,7 +33,10 @@ type producer struct {
 	client *Client
 	route  route
 
-	mutex sync.Mutex
+	// submitMutex is taken before mutex, so that results compete with one submitting goroutine. Against many, they would
+	// get mutex only once it starves, about every millisecond.
+	submitMutex sync.Mutex
+	mutex       sync.Mutex
 	// queue is in submission order, and this round has passed its first sentCount elements.
 	queue         []*pendingAppend
 	sentCount     int
@@ -75,6 +79,8 @@ type producer struct {
 	timerTime time.Duration
 	// firstCompleted heads the list of appends whose callbacks unlock must run.
 	firstCompleted, lastCompleted *pendingAppend
+	// completedBytes is their size, which unlock returns to the client's buffer.
+	completedBytes int64
 }
 
 func newProducer(c *Client, log string) *producer {
@@ -84,7 +90,10 @@ func newProducer(c *Client, log string) *producer {
 // unlock releases the mutex and runs the callbacks of the appends that completed while it was held.
 func (p *producer) unlock() {
 	completed := p.firstCompleted
-	p.firstCompleted, p.lastCompleted = nil, nil
+	if completed != nil {
+		p.client.bufferedBytes.Add(-p.completedBytes)
+		p.firstCompleted, p.lastCompleted, p.completedBytes = nil, nil, 0
+	}
 	p.mutex.Unlock()
 	for completed != nil {
 		current, callback := completed, completed.callback
@@ -94,7 +103,9 @@ func (p *producer) unlock() {
 }
 
 func (p *producer) submitAppend(pending *pendingAppend) {
+	p.submitMutex.Lock()
 	p.mutex.Lock()
+	p.submitMutex.Unlock()
 	defer p.unlock()
 	limitBytes := p.client.config.bufferBytes
 	logBytes := p.bufferedBytes
@@ -138,16 +149,12 @@ func (p *producer) completeAppend(pending *pendingAppend, state appendState, res
 	if state == stateWithdrawn && pending.numbered {
 		p.withdrawnSequence = min(p.withdrawnSequence, pending.sequence)
 	}
-	if state == stateOrphaned {
-		pending.batch = pending.batch.clone()
-	} else {
-		pending.batch = Batch{}
-	}
+	pending.releaseBatch()
 	if !wasActive {
 		return
 	}
 	p.bufferedBytes -= pending.bufferBytes
-	p.client.bufferedBytes.Add(-pending.bufferBytes)
+	p.completedBytes += pending.bufferBytes
 	pending.result, pending.err = result, err
 	if p.lastCompleted == nil {
 		p.firstCompleted = pending
@@ -194,6 +201,9 @@ func (p *producer) dropSettledPrefix() {
 func (p *producer) sendQueue(now time.Duration) {
 	for p.sentCount < min(len(p.queue), maxWindow) && p.inFlightCount < p.window && (!p.probing || p.inFlightCount == 0) {
 		pending := p.queue[p.sentCount]
+		if ahead := p.sentCount + prefetchCount; ahead < len(p.queue) {
+			prefetch.Object(p.queue[ahead])
+		}
 		switch {
 		case pending.isSettled():
 			p.sentCount++

@@ -11,6 +11,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/pace"
+	"github.com/saltmarsh/weir/internal/prefetch"
 	"github.com/saltmarsh/weir/internal/tcpinfo"
 )
 
@@ -24,7 +25,7 @@ const (
 	// attemptRetention is how long after its deadline an attempt's result is still expected.
 	attemptRetention = 5 * time.Second
 	// maxResultsPerLock bounds how long results keep the application from submitting to their log.
-	maxResultsPerLock = 256
+	maxResultsPerLock = 1024
 )
 
 // session is one connection to a node, with its append stream. Each session has a new TCP connection: the
@@ -39,13 +40,17 @@ type session struct {
 	// congestion is the refusal of a full queue, built once because overload returns it for every append.
 	congestion *weirv1.Error
 
-	mutex   sync.Mutex
-	ended   bool
-	encoder batchEncoder
-	// firstEnqueueTime is when the oldest append in encoder was added.
+	mutex sync.Mutex
+	ended bool
+	// unsent holds the attempts that sendBatches has not taken, and unsentBytes bounds their encoded size.
+	unsent      []unsentAttempt
+	unsentBytes int
+	// needsProbe makes sendBatches ask for a heartbeat.
+	needsProbe bool
+	// firstEnqueueTime is when the oldest attempt in unsent was added.
 	firstEnqueueTime time.Duration
 	attempts         attemptTable
-	// followsAnswer means that every earlier attempt was answered when the oldest append in encoder was added.
+	// followsAnswer means that every earlier attempt was answered when the oldest in unsent was added.
 	followsAnswer bool
 
 	// watchdogTicker runs while isWatched is true.
@@ -101,22 +106,24 @@ func (s *session) newBoundDialer(lifetime context.Context) func(context.Context,
 	}
 }
 
-// enqueueAttempt copies the append into the next batch. If it returns a failure, nothing was sent.
+// enqueueAttempt adds the append to the next batch. If it returns a failure, nothing was sent. It leaves the encoding
+// to sendBatches, because every log of the node contends for the mutex.
 func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now time.Duration) *weirv1.Error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.ended {
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s: disconnected", s.node.address)
 	}
-	if s.encoder.byteCount >= maxUnsentBytes || (s.encoder.byteCount >= congestedBytes && now-s.firstEnqueueTime >= congestedDelay) {
+	if s.unsentBytes >= maxUnsentBytes || (s.unsentBytes >= congestedBytes && now-s.firstEnqueueTime >= congestedDelay) {
 		return s.congestion
 	}
-	if s.encoder.byteCount == 0 {
+	if s.unsentBytes == 0 {
 		s.firstEnqueueTime, s.followsAnswer = now, s.attempts.isEmpty()
 		s.startWatchdog()
 		s.wakeup.notify()
 	}
-	s.encoder.addAppend(s.attempts.add(sent), envelope, &sent.pending.batch)
+	s.unsent = append(s.unsent, unsentAttempt{sent.pending, s.attempts.add(sent), *envelope})
+	s.unsentBytes += estimateEncodedBytes(sent.pending)
 	return nil
 }
 
@@ -130,7 +137,8 @@ func (s *session) measureRoundTrip() time.Duration {
 // sendBatches sends once per batch interval on average. It may run one interval ahead, so that the jitter of
 // a caller that submits at that rate costs no timer. An append that follows the last answer never waits.
 func (s *session) sendBatches(ctx context.Context, stream weirv1.LogService_AppendStreamClient) {
-	var batches []*encodedBatch
+	var taken []unsentAttempt
+	encoder := &batchEncoder{send: stream.SendMsg, skip: s.forgetAttempt}
 	var nextSendTime, interval, nextMeasurementTime time.Duration
 	c := s.node.client
 	for s.wakeup.wait(ctx) {
@@ -142,18 +150,25 @@ func (s *session) sendBatches(ctx context.Context, stream weirv1.LogService_Appe
 			now = c.getTime()
 			s.mutex.Lock()
 		}
-		batches = s.encoder.swapBatches(batches)
+		takenBytes, needsProbe := s.unsentBytes, s.needsProbe
+		taken, s.unsent, s.unsentBytes, s.needsProbe = s.unsent, taken[:0], 0, false
 		s.mutex.Unlock()
 		if now >= nextMeasurementTime {
 			interval, nextMeasurementTime = computeBatchInterval(c.config.batchInterval, s.measureRoundTrip()), now+roundTripInterval
 		}
 		nextSendTime = min(max(nextSendTime+interval, now), now+interval)
-		for _, batch := range batches {
-			if stream.SendMsg(batch) != nil {
-				return // receiveResults gets the stream's status.
-			}
+		// A request without appends is a probe, which the node answers at once.
+		if encoder.sendAttempts(taken, takenBytes) != nil || needsProbe && stream.SendMsg(new(encodedBatch)) != nil {
+			return // receiveResults gets the stream's status.
 		}
+		clear(taken)
 	}
+}
+
+func (s *session) forgetAttempt(requestID uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.attempts.remove(requestID)
 }
 
 func (s *session) receiveResults(stream weirv1.LogService_AppendStreamClient) error {
@@ -192,6 +207,9 @@ func deliverResults(answered []attempt, results resultBatch) {
 		p.mutex.Lock()
 		now := p.client.getTime()
 		for ; index < end && answered[index].pending != nil && answered[index].pending.producer == p; index++ {
+			if ahead := index + prefetchCount; ahead < len(answered) {
+				prefetch.Object(answered[ahead].pending)
+			}
 			p.handleResult(answered[index], &results[index], now)
 		}
 		p.unlock()
@@ -203,7 +221,7 @@ func (s *session) failAttempts(cause *weirv1.Error) {
 	s.mutex.Lock()
 	s.ended = true
 	unanswered := s.attempts
-	s.attempts, s.encoder = attemptTable{}, batchEncoder{}
+	s.attempts, s.unsent = attemptTable{}, nil
 	s.mutex.Unlock()
 	result := &weirv1.AppendResult{Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_TIMEOUT, Message: cause.Message}}
 	for !unanswered.isEmpty() {

@@ -77,8 +77,7 @@ func (s *session) handleTick(needsProbe bool) (isIdle bool) {
 		return true
 	}
 	if needsProbe {
-		s.isProbing = true
-		s.encoder.addProbe()
+		s.isProbing, s.needsProbe = true, true
 		s.wakeup.notify()
 	}
 	return false
