@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -56,6 +57,8 @@ func main() {
 	flag.IntVar(&settings.clientCount, "clients", 5000, "number of separate clients in the workload 'connections'")
 	flag.DurationVar(&settings.duration, "duration", 15*time.Second, "duration of each workload; the first third is a warm-up")
 	flag.Parse()
+	// A collection that scans the stacks of thousands of clients would show as the servers' latency.
+	debug.SetGCPercent(400)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runBenchmark(ctx, settings)
 	stop()
