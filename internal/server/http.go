@@ -15,8 +15,6 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/config"
@@ -96,7 +94,7 @@ func (s *Server) newGateway() http.Handler {
 		}
 		defer releaseBody()
 		request = request.WithContext(request.Context()) // A shallow copy: net/http keeps the original body.
-		request.Body = io.NopCloser(transform.NewReader(body, unicode.BOMOverride(transform.Nop)))
+		request.Body = io.NopCloser(body)
 		gateway.ServeHTTP(&budgetWriter{ResponseWriter: writer, budget: s.responses}, request)
 	})
 }
