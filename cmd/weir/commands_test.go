@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/devcluster"
 )
 
 func TestLogCommands(t *testing.T) {
@@ -174,4 +176,17 @@ func TestCommandsDivideWorkAtTheNodesLimits(t *testing.T) {
 	weir.withStdin(input.String()).requireFailure("lines 1 to 12000", "append", "a", "--idempotency-key", "atomic")
 	weir.withStdin("stored\n"+strings.Repeat("v", 5000)+"\nnever stored\n").requireFailure("lines 2 to 2", "append", "a")
 	require.Equal(t, "stored\n", weir.requireSuccess("read", "a", "--from", "12000"))
+}
+
+func TestMoveEndsIfTheControllerUndoesIt(t *testing.T) {
+	cluster := startClusterWithOptions(t, devcluster.Options{NodeCount: 4, Zones: []string{"a", "b", "c"}})
+	weir := commandRunner{t: t, servers: cluster.Addresses()}
+	weir.requireSuccess("node", "drain", "n4")
+	weir.requireSuccess("log", "create", "orders")
+	weir.requireSuccess("node", "drain", "n4", "--cancel")
+	// The command succeeds if it polls before the controller restores zone b, which needs 10 s of health on n2.
+	require.Eventually(t, func() bool {
+		_, stderr, _ := weir.run("log", "move", "orders", "--from", "n2", "--to", "n4")
+		return strings.Contains(stderr, "back to n2")
+	}, commandTimeout, pollInterval)
 }

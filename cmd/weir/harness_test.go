@@ -30,9 +30,13 @@ func TestMain(m *testing.M) { os.Exit(devcluster.RunWithBinary(&binaryPath, m.Ru
 
 func startCluster(t *testing.T, nodeCount int, nodeArguments ...string) *devcluster.Cluster {
 	t.Helper()
-	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
-		Binary: binaryPath, Directory: t.TempDir(), NodeCount: nodeCount, NodeArguments: nodeArguments,
-	})
+	return startClusterWithOptions(t, devcluster.Options{NodeCount: nodeCount, NodeArguments: nodeArguments})
+}
+
+func startClusterWithOptions(t *testing.T, options devcluster.Options) *devcluster.Cluster {
+	t.Helper()
+	options.Binary, options.Directory = binaryPath, t.TempDir()
+	cluster, err := devcluster.Start(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		cluster.Stop()

@@ -145,6 +145,9 @@ func newBenchMergeCommand(options *globalOptions) *cobra.Command {
 				if err := json.Unmarshal(contents, results[index]); err != nil {
 					return fmt.Errorf("%s: %w", path, err)
 				}
+				if results[index].StartTime.IsZero() {
+					return fmt.Errorf("%s has no start_time, so it is not the output of 'weir bench --json'", path)
+				}
 				if err := results[index].KeepSeconds(from, to); err != nil {
 					return fmt.Errorf("%s: %w", path, err)
 				}

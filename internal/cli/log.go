@@ -202,7 +202,7 @@ func newLogUpdateCommand(options *globalOptions) *cobra.Command {
 			return err
 		}
 		if *shouldWait && request.ReplicaCount != nil {
-			if err := waitForReplicas(ctx, command, admin, request.Name, flags.replicaCount, ""); err != nil {
+			if _, err := waitForReplicas(ctx, command, admin, request.Name, flags.replicaCount); err != nil {
 				return err
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -22,10 +23,10 @@ func addRequiredFlag(command *cobra.Command, name, usage string) *string {
 	return value
 }
 
-// waitForReplicas waits until a log has exactly replicaCount replicas, all of them voters and none on the
-// node removedNode. A replicaCount of 0 selects the log's own setting.
-func waitForReplicas(ctx context.Context, command *cobra.Command, admin weirv1.AdminServiceClient, name string, replicaCount int, removedNode string) error {
-	return waitWithProgress(ctx, command, func() (string, error) {
+// waitForReplicas waits until a log has a leader and exactly replicaCount replicas, all of them voters, and returns their
+// nodes. A replicaCount of 0 selects the log's own setting. During a move, a log lists the old and the new replica.
+func waitForReplicas(ctx context.Context, command *cobra.Command, admin weirv1.AdminServiceClient, name string, replicaCount int) (nodes []string, err error) {
+	err = waitWithProgress(ctx, command, func() (string, error) {
 		log, err := admin.DescribeLog(ctx, &weirv1.DescribeLogRequest{Name: name})
 		if err != nil {
 			return "", err
@@ -33,10 +34,12 @@ func waitForReplicas(ctx context.Context, command *cobra.Command, admin weirv1.A
 		expectedCount := cmp.Or(replicaCount, int(log.ReplicaCount))
 		isComplete := len(log.Replicas) == expectedCount && log.Leader != ""
 		var descriptions []string
+		nodes = nil
 		for _, replica := range log.Replicas {
-			if replica.Node == removedNode || replica.Node == log.Leader && int(replica.VoterCount) != expectedCount {
+			if replica.Node == log.Leader && int(replica.VoterCount) != expectedCount {
 				isComplete = false
 			}
+			nodes = append(nodes, replica.Node)
 			descriptions = append(descriptions, fmt.Sprintf("%s %s, lag %s", replica.Node, cmp.Or(replica.Role, replica.State), formatBytes(replica.LagBytes)))
 		}
 		if isComplete {
@@ -44,6 +47,7 @@ func waitForReplicas(ctx context.Context, command *cobra.Command, admin weirv1.A
 		}
 		return "waiting: " + strings.Join(descriptions, "; "), nil
 	})
+	return nodes, err
 }
 
 func newLogMoveCommand(options *globalOptions) *cobra.Command {
@@ -59,8 +63,13 @@ func newLogMoveCommand(options *globalOptions) *cobra.Command {
 		if !*shouldWait {
 			return options.printMessage(command, request, "moving the replica of %s from %s to %s", request.Log, *fromNode, *toNode)
 		}
-		if err := waitForReplicas(ctx, command, admin, request.Log, 0, *fromNode); err != nil {
+		nodes, err := waitForReplicas(ctx, command, admin, request.Log, 0)
+		if err != nil {
 			return err
+		}
+		if slices.Contains(nodes, *fromNode) {
+			return fmt.Errorf("the controller moved the replica of %s back to %s, as it does if a move leaves a log in fewer zones",
+				request.Log, *fromNode)
 		}
 		return options.printMessage(command, request, "moved the replica of %s from %s to %s", request.Log, *fromNode, *toNode)
 	})

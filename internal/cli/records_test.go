@@ -79,6 +79,10 @@ func TestBenchCommandPrintsMergeableJSON(t *testing.T) {
 	output, err = runAgainstCluster(t, cluster, "", "bench", "merge", path, path, "--json")
 	require.NoError(t, err)
 
+	require.NoError(t, os.WriteFile(path, []byte(`{"nodes": []}`), 0o600))
+	_, err = runAgainstCluster(t, cluster, "", "bench", "merge", path)
+	require.ErrorContains(t, err, "not the output of 'weir bench --json'")
+
 	var result map[string]any
 	require.NoError(t, json.Unmarshal([]byte(output), &result))
 	require.Subset(t, result, map[string]any{
