@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"runtime"
 	"sync"
 	"time"
 
@@ -43,7 +42,9 @@ type Options struct {
 	// Directory holds the segment files of all logs. It is created if absent.
 	Directory string
 	WAL       *wal.WAL
-	// Workers is the number of apply goroutines. The default is GOMAXPROCS, within 4 to 8.
+	// ThreadCount is the highest GOMAXPROCS that the process will have.
+	ThreadCount int
+	// Workers is the number of apply goroutines. The default is ThreadCount, within 4 to 8.
 	Workers int
 	// UrgentDirtyBytes is the amount of applied data without a checkpoint from which segment fsyncs run
 	// concurrently, at the price of the WAL's latency. The default is 512 MiB.
@@ -103,7 +104,7 @@ type Engine struct {
 func New(options Options) (*Engine, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.UrgentDirtyBytes = cmp.Or(options.UrgentDirtyBytes, 512<<20)
-	options.Workers = cmp.Or(options.Workers, min(max(runtime.GOMAXPROCS(0), minWorkers), maxWorkers))
+	options.Workers = cmp.Or(options.Workers, min(max(options.ThreadCount, minWorkers), maxWorkers))
 	directory, err := store.OpenDirectory(store.Options{
 		FS: options.FS, Path: options.Directory, BufferBytes: options.BufferBytes,
 		MaxOpenFiles: options.MaxOpenFiles, SegmentBytes: options.SegmentBytes, BlockBytes: options.BlockBytes,

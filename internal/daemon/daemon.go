@@ -8,7 +8,6 @@ import (
 	"math"
 	"net"
 	"os"
-	"runtime"
 	"runtime/pprof"
 	"time"
 
@@ -26,12 +25,7 @@ import (
 	"github.com/saltmarsh/weir/internal/server"
 )
 
-const (
-	stopTimeout = 10 * time.Second
-	// maxDefaultThreads is more than a node uses at the limit of a fast disk. Further threads only spin in the
-	// scheduler and join every garbage collection; see journal/event-loop.md.
-	maxDefaultThreads = 8
-)
+const stopTimeout = 10 * time.Second
 
 // ErrTerminated, as the cause with which Run's context is cancelled, requests leadership transfers before
 // the node stops.
@@ -48,7 +42,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 		}
 	}
 	logger = logger.With("node", settings.Name)
-	limitThreads()
+	threadCount := startThreadGovernor(ctx)
 	heapUsage := goheap.Configure(int64(settings.MemoryLimit))
 
 	var certificates *security.Certificates
@@ -75,7 +69,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 	defer httpListener.Close()
 
 	clusterConfig := newClusterConfig(settings, certificates, logger)
-	clusterConfig.Node.HeapUsagePercent = heapUsage.GetPercent
+	clusterConfig.Node.ThreadCount, clusterConfig.Node.HeapUsagePercent = threadCount, heapUsage.GetPercent
 	member, err := cluster.Open(clusterConfig)
 	if err != nil {
 		return err
@@ -113,13 +107,6 @@ func abortProcess(logger *slog.Logger) {
 	logger.Error("the node did not stop in time; its goroutines follow", "timeout", stopTimeout)
 	_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1)
 	os.Exit(1)
-}
-
-// limitThreads lowers GOMAXPROCS on a large machine, unless the variable is set.
-func limitThreads() {
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxDefaultThreads {
-		runtime.GOMAXPROCS(maxDefaultThreads)
-	}
 }
 
 func newClusterConfig(settings config.Node, certificates *security.Certificates, logger *slog.Logger) cluster.Config {

@@ -42,6 +42,8 @@ type Config struct {
 	BacklogLimitEntries int
 	MemoryLimit         int64
 	MaxAppendBytes      int
+	// ThreadCount is the highest GOMAXPROCS that the process will have. The default is the current one.
+	ThreadCount int
 	// HeapUsagePercent, if not nil, returns the process's live memory as a percentage of what it can hold.
 	HeapUsagePercent func() int64
 	// ThrottleWriters sets flow.Limits.ThrottleWriters.
@@ -53,6 +55,7 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.MemoryLimit = cmp.Or(c.MemoryLimit, flow.DefaultMemoryBytes)
 	c.MaxAppendBytes = cmp.Or(c.MaxAppendBytes, defaultMaxAppendBytes)
+	c.ThreadCount = cmp.Or(c.ThreadCount, runtime.GOMAXPROCS(0))
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	if c.HeapUsagePercent == nil {
 		c.HeapUsagePercent = func() int64 { return 0 }
@@ -70,6 +73,6 @@ func (c Config) deriveLimits() flow.Limits {
 }
 
 // computeShardCount leaves half of the cores to the goroutines that feed the shards and drain them.
-func computeShardCount() int {
-	return min(max(runtime.GOMAXPROCS(0)/coresPerShard, 1), maxShards)
+func (c Config) computeShardCount() int {
+	return min(max(c.ThreadCount/coresPerShard, 1), maxShards)
 }

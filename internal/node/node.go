@@ -151,6 +151,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		FS:          n.fileSystem,
 		Directory:   storeDirectory,
 		WAL:         n.wal,
+		ThreadCount: n.config.ThreadCount,
 		BufferBytes: n.computeWriteBufferLimit(0, 100),
 		OnFailure:   n.reportFailure,
 		Logger:      n.config.Logger,
@@ -187,7 +188,7 @@ func (n *Node) openTransport(witnesses []byte) error {
 
 func (n *Node) start() {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	shardCount := computeShardCount()
+	shardCount := n.config.computeShardCount()
 	n.loop = newEventLoop(n, shardCount)
 	for range shardCount {
 		n.shards = append(n.shards, newShard(n, n.pool.Limits().EntryCacheBytes/int64(shardCount)))

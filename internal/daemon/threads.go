@@ -1,0 +1,84 @@
+package daemon
+
+// This file keeps GOMAXPROCS near the load. While it has an idle thread, the Go scheduler wakes one at nearly every
+// hand-off between goroutines, and a replica's state moves between the caches of all of them. See
+// journal/append-latency.md.
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/pace"
+)
+
+const (
+	// minThreads leaves one thread for the network while two are in disk system calls.
+	minThreads = 3
+	// maxDefaultThreads is more than a node uses at the limit of a fast disk.
+	maxDefaultThreads = 8
+	// threadSampleInterval bounds how long a sudden load has too few threads.
+	threadSampleInterval = 100 * time.Millisecond
+	// One sample above saturatedUtilization restores all threads. The count falls, to targetUtilization, only after
+	// samplesPerDecrease lower ones.
+	saturatedUtilization, targetUtilization = 0.7, 0.55
+	samplesPerDecrease                      = 5
+)
+
+// startThreadGovernor adapts GOMAXPROCS until ctx ends, unless the variable is set. It returns the highest value.
+func startThreadGovernor(ctx context.Context) (maxCount int) {
+	maxCount = runtime.GOMAXPROCS(0)
+	if os.Getenv("GOMAXPROCS") != "" || maxCount <= minThreads {
+		return maxCount
+	}
+	maxCount = min(maxCount, maxDefaultThreads)
+	runtime.GOMAXPROCS(maxCount)
+	go (&threadGovernor{count: maxCount, maxCount: maxCount}).run(ctx)
+	return maxCount
+}
+
+type threadGovernor struct {
+	count, maxCount int
+	// sampleCount and coreSum describe the samples since the last decision.
+	sampleCount int
+	coreSum     float64
+}
+
+func (g *threadGovernor) run(ctx context.Context) {
+	for sampleTime, cpuTime := time.Now(), readCPUTime(); ; {
+		select {
+		case <-pace.AfterAligned(threadSampleInterval):
+		case <-ctx.Done():
+			runtime.GOMAXPROCS(g.maxCount)
+			return
+		}
+		previousTime, previousCPUTime, previousCount := sampleTime, cpuTime, g.count
+		sampleTime, cpuTime = time.Now(), readCPUTime()
+		if g.addSample(float64(cpuTime-previousCPUTime) / float64(sampleTime.Sub(previousTime))); g.count != previousCount {
+			runtime.GOMAXPROCS(g.count)
+		}
+	}
+}
+
+// addSample updates count after an interval in which the process kept usedCores busy.
+func (g *threadGovernor) addSample(usedCores float64) {
+	g.sampleCount, g.coreSum = g.sampleCount+1, g.coreSum+usedCores
+	switch {
+	case usedCores > saturatedUtilization*float64(g.count):
+		g.count = g.maxCount
+	case g.sampleCount == samplesPerDecrease:
+		g.count = min(g.count, max(int(math.Ceil(g.coreSum/samplesPerDecrease/targetUtilization)), minThreads))
+	default:
+		return
+	}
+	g.sampleCount, g.coreSum = 0, 0
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
