@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/saltmarsh/weir/internal/pace"
 )
 
 // refreshInterval is the greatest age of a usage of at least refreshPercent. A node that sheds load because of such
@@ -13,7 +15,7 @@ const refreshInterval, refreshPercent = 2 * time.Second, 85
 // A new connection's long-lived objects are allocated among garbage, and each then keeps a mostly empty span in use.
 // Only a collection lets later connections fill the same spans. One therefore starts, within pollInterval, whenever
 // the process has gained a goroutine for each limitBytesPerGoroutine of the runtime's limit.
-const pollInterval, limitBytesPerGoroutine = 250 * time.Millisecond, 512 << 10
+const pollInterval, limitBytesPerGoroutine = 200 * time.Millisecond, 512 << 10
 
 // overheadMetrics is the memory besides objects that counts toward the runtime's limit and cannot be returned.
 var overheadMetrics = []string{
@@ -44,13 +46,11 @@ func (u *Usage) waitForCollection() {
 	collected := make(chan struct{})
 	runtime.AddCleanup(new(*byte), func(collected chan struct{}) { close(collected) }, collected)
 	startTime, maxGoroutineCount := time.Now(), int64(runtime.NumGoroutine())+u.limitBytes/limitBytesPerGoroutine
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
 	for {
 		select {
 		case <-collected:
 			return
-		case <-ticker.C:
+		case <-pace.AfterAligned(pollInterval):
 			isStale := u.GetPercent() >= refreshPercent && time.Since(startTime) >= refreshInterval
 			if isStale || int64(runtime.NumGoroutine()) > maxGoroutineCount {
 				runtime.GC()

@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/peer"
+
+	"github.com/saltmarsh/weir/internal/rawsocket"
 )
 
 const (
@@ -69,7 +71,7 @@ func (l *connectionLimiter) Accept() (net.Conn, error) {
 			if l.limitBytes > 0 {
 				// It fails only for a nil connection.
 				rawSocket, _ := socket.(syscall.Conn).SyscallConn()
-				connection.reader = newSocketReader(rawSocket, connection.computeReadBytes)
+				connection.Conn, connection.reader = rawsocket.Wrap(socket), newSocketReader(rawSocket, connection.computeReadBytes)
 			}
 			return connection, nil
 		}

@@ -2,13 +2,12 @@ package server
 
 import (
 	"errors"
-	"io"
-	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/rawsocket"
 )
 
 const readBufferBytes = 64 << 10
@@ -65,22 +64,14 @@ func (r *socketReader) releaseBuffer() {
 // fillBuffer returns false if the socket has no data yet.
 func (r *socketReader) fillBuffer(descriptor uintptr) (isDone bool) {
 	r.buffer = weirv1.BufferPool.Get(r.computeReadBytes())
-	count, err := syscall.Read(int(descriptor), *r.buffer)
-	for errors.Is(err, syscall.EINTR) {
-		count, err = syscall.Read(int(descriptor), *r.buffer)
-	}
-	if count > 0 {
+	count, err := rawsocket.Read(descriptor, *r.buffer)
+	if err == nil {
 		r.unread = (*r.buffer)[:count]
 		return true
 	}
-	r.releaseBuffer()
-	switch {
-	case errors.Is(err, syscall.EAGAIN):
+	if r.releaseBuffer(); errors.Is(err, rawsocket.ErrNotReady) {
 		return false
-	case err != nil:
-		r.err = os.NewSyscallError("read", err)
-	default:
-		r.err = io.EOF
 	}
+	r.err = err
 	return true
 }

@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"syscall"
+
+	"github.com/saltmarsh/weir/internal/rawsocket"
 )
 
 // connection is a socket with its optional TLS layer.
@@ -25,6 +27,7 @@ type connection struct {
 
 // newConnection wraps socket. Unless config is nil, addTLS, which is tls.Client or tls.Server, adds the TLS layer.
 func newConnection(socket net.Conn, addTLS func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *connection {
+	socket = rawsocket.Wrap(socket)
 	c := &connection{Conn: socket, socket: socket, closed: make(chan struct{})}
 	if source, hasDescriptor := socket.(syscall.Conn); hasDescriptor {
 		c.rawSocket, _ = source.SyscallConn() // It fails only for a nil socket.
@@ -61,10 +64,10 @@ func (c *connection) writeWithoutBlocking(data []byte) (count int) {
 		return 0
 	}
 	_ = c.rawSocket.Write(func(descriptor uintptr) bool {
-		count, _ = syscall.Write(int(descriptor), data)
+		count, _ = rawsocket.Write(descriptor, data)
 		return true
 	})
-	return max(count, 0)
+	return count
 }
 
 // recordCollector lies between the TLS layer and the socket. From the first reset on it collects the written
