@@ -215,6 +215,16 @@ func (s *Service) ListLogs(ctx context.Context, request *weirv1.ListLogsRequest)
 	return response, nil
 }
 
+// readCatalogEntry returns the result of readCatalog, and its log called name.
+func (s *Service) readCatalogEntry(ctx context.Context, name string) (*catalog.State, *catalog.Log, error) {
+	state, err := s.readCatalog(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	log, err := findLog(state, name)
+	return state, log, err
+}
+
 // findLog is State.FindLog that also accepts the name of the catalog's own log.
 func findLog(state *catalog.State, name string) (*catalog.Log, error) {
 	if name == catalog.CatalogLogName {
@@ -226,11 +236,7 @@ func findLog(state *catalog.State, name string) (*catalog.Log, error) {
 
 // DescribeLog asks each replica of a log for its state.
 func (s *Service) DescribeLog(ctx context.Context, request *weirv1.DescribeLogRequest) (*weirv1.DescribeLogResponse, error) {
-	state, err := s.readCatalog(ctx)
-	if err != nil {
-		return nil, err
-	}
-	log, err := findLog(state, request.Name)
+	state, log, err := s.readCatalogEntry(ctx, request.Name)
 	if err != nil {
 		return nil, err
 	}

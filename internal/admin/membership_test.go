@@ -303,7 +303,9 @@ func TestRecoverKeepsTheRecordsOfASoleReplicaThatLostItsWAL(t *testing.T) {
 		values = append(values, fmt.Sprint("a", round), fmt.Sprint("b", round))
 		c.appendValues("payments", values[len(values)-2:]...)
 		log := holder.member.Catalog().LogByName("payments").ID
-		c.waitUntil(func(t *assert.CollectT) { require.Zero(t, holder.member.Node().ReplicaStatuses(log)[0].Backlog.Entries) })
+		c.waitUntil(func(t *assert.CollectT) {
+			require.Zero(t, holder.member.Node().ReplicaStatuses(log)[0].Backlog.Entries)
+		})
 		formerIndex := holder.member.Node().ReplicaStatuses(log)[0].CommitIndex
 		holder.loseWAL()
 

@@ -43,11 +43,7 @@ func (s *Service) MoveReplica(ctx context.Context, request *weirv1.MoveReplicaRe
 
 // TransferLeader returns once the named node leads the log.
 func (s *Service) TransferLeader(ctx context.Context, request *weirv1.TransferLeaderRequest) (*weirv1.TransferLeaderResponse, error) {
-	state, err := s.readCatalog(ctx)
-	if err != nil {
-		return nil, err
-	}
-	log, err := findLog(state, request.Log)
+	state, log, err := s.readCatalogEntry(ctx, request.Log)
 	if err != nil {
 		return nil, err
 	}

@@ -20,11 +20,7 @@ const recoveryTimeout = 10 * time.Second
 // RecoverLog finds the best surviving replica of a log that has lost its majority and, if the request
 // confirms it, makes that replica the only voter.
 func (s *Service) RecoverLog(ctx context.Context, request *weirv1.RecoverLogRequest) (*weirv1.RecoverLogResponse, error) {
-	state, err := s.readCatalog(ctx)
-	if err != nil {
-		return nil, err
-	}
-	log, err := findLog(state, request.Log)
+	state, log, err := s.readCatalogEntry(ctx, request.Log)
 	if err != nil {
 		return nil, err
 	}

@@ -31,8 +31,8 @@ const (
 type demo struct {
 	load  bench.Config
 	admin weirv1.AdminServiceClient
-	// narration receives the commentary: stdout, or stderr with --json.
-	narration io.Writer
+	// progressOutput is stdout, or stderr with --json.
+	progressOutput io.Writer
 }
 
 // demoResult is the JSON output of `weir demo`.
@@ -51,8 +51,8 @@ func newDemoCommand(options *globalOptions) *cobra.Command {
 			if d.load.Duration < demoMinDuration {
 				return fmt.Errorf("--duration=%v is below the minimum %v", d.load.Duration, demoMinDuration)
 			}
-			if d.narration = command.OutOrStdout(); options.json {
-				d.narration = command.ErrOrStderr()
+			if d.progressOutput = command.OutOrStdout(); options.json {
+				d.progressOutput = command.ErrOrStderr()
 			}
 			result, err := d.run(command)
 			if err != nil || !options.json {
@@ -67,13 +67,13 @@ func newDemoCommand(options *globalOptions) *cobra.Command {
 	return command
 }
 
-func (d *demo) narrate(format string, arguments ...any) {
-	_, _ = fmt.Fprintf(d.narration, format, arguments...)
+func (d *demo) printProgress(format string, arguments ...any) {
+	_, _ = fmt.Fprintf(d.progressOutput, format, arguments...)
 }
 
 func (d *demo) run(command *cobra.Command) (*demoResult, error) {
 	ctx := command.Context()
-	d.narrate("Starting %d node processes in a temporary directory, with a backlog limit of %v per replica.\n", demoNodeCount, demoBacklogLimit)
+	d.printProgress("Starting %d node processes in a temporary directory, with a backlog limit of %v per replica.\n", demoNodeCount, demoBacklogLimit)
 	cluster, stopCluster, err := startLocalCluster(command, devcluster.Options{
 		NodeCount:     demoNodeCount,
 		NodeArguments: []string{"--fault-injection", "--backlog-limit-bytes=" + demoBacklogLimit.String()},
@@ -89,15 +89,15 @@ func (d *demo) run(command *cobra.Command) (*demoResult, error) {
 	defer clusterClient.Close()
 	d.admin = clusterClient.Admin()
 
-	d.narrate("Appending %d records of 1 KiB per second to %d logs. An append is acknowledged once a majority\n"+
+	d.printProgress("Appending %d records of 1 KiB per second to %d logs. An append is acknowledged once a majority\n"+
 		"has synced it to disk, and is missed if that takes more than 2 s.\n\n", d.load.Rate, d.load.Logs)
 	load, err := d.runLoad(ctx, clusterClient)
 	if err != nil {
 		return nil, err
 	}
-	d.narrate("\n%d of %d appends acknowledged, %d missed; p50 %.1f ms, p99 %.1f ms, maximum %.1f ms.\n",
+	d.printProgress("\n%d of %d appends acknowledged, %d missed; p50 %.1f ms, p99 %.1f ms, maximum %.1f ms.\n",
 		load.Acknowledged, load.Offered, load.CountMissed(), load.P50Ms, load.P99Ms, load.MaxMs)
-	d.narrate("Read back %d acknowledged records: %d lost, %d duplicated, %d misplaced.\n",
+	d.printProgress("Read back %d acknowledged records: %d lost, %d duplicated, %d misplaced.\n",
 		load.Verify.Checked, load.Verify.Lost, load.Verify.Duplicated, load.Verify.Misplaced)
 	if err := load.CheckCorrectness(); err != nil {
 		return nil, err
@@ -112,7 +112,7 @@ func (d *demo) run(command *cobra.Command) (*demoResult, error) {
 	if err := checkVerification(verification); err != nil {
 		return nil, err
 	}
-	d.narrate("The replicas of all %d logs agree, by hashes recomputed from disk. Removing the cluster.\n", verification.CheckedCount)
+	d.printProgress("The replicas of all %d logs agree, by hashes recomputed from disk. Removing the cluster.\n", verification.CheckedCount)
 	return &demoResult{Load: load, VerifiedLogs: verification.CheckedCount}, nil
 }
 
@@ -128,8 +128,8 @@ func (d *demo) runLoad(ctx context.Context, clusterClient *client.Client) (resul
 		return err
 	})
 	group.Go(func() error {
-		d.narrate("%-34s  | %s\n", "  all logs", "node "+demoDegradedNode)
-		d.narrate(demoRowFormat, "second", "appended", "missed", "p99", "leaders", "backlog", "lag", "paused", "recovering")
+		d.printProgress("%-34s  | %s\n", "  all logs", "node "+demoDegradedNode)
+		d.printProgress(demoRowFormat, "second", "appended", "missed", "p99", "leaders", "backlog", "lag", "paused", "recovering")
 		for interval := range intervals {
 			if err := d.reportSecond(ctx, interval, secondCount); err != nil {
 				return err
@@ -152,21 +152,21 @@ func (d *demo) reportSecond(ctx context.Context, interval bench.Interval, second
 	elapsedSeconds := interval.Second + 1
 	for _, node := range status.Nodes {
 		if node.Node.GetName() == demoDegradedNode {
-			d.narrate(demoRowFormat, elapsedSeconds, interval.Acknowledged, interval.CountMissed(), formatMilliseconds(interval.P99Ms),
+			d.printProgress(demoRowFormat, elapsedSeconds, interval.Acknowledged, interval.CountMissed(), formatMilliseconds(interval.P99Ms),
 				node.LeaderCount, formatBytes(node.BacklogBytes), formatBytes(node.LagBytes), node.PausedCount, node.RecoveringCount)
 		}
 	}
 	switch elapsedSeconds {
 	case max(1, secondCount/5):
-		d.narrate("-- Degrading %s: every fsync stalls for %v, and apply is limited to %v/s.\n", demoDegradedNode, demoFsyncDelay, demoApplyRate)
+		d.printProgress("-- Degrading %s: every fsync stalls for %v, and apply is limited to %v/s.\n", demoDegradedNode, demoFsyncDelay, demoApplyRate)
 		_, err = d.admin.SetFaults(ctx, &weirv1.SetFaultsRequest{Node: demoDegradedNode, Faults: &weirv1.Faults{
 			FsyncDelayNanos: new(demoFsyncDelay.Nanoseconds()), ApplyBytesPerSecond: new(uint64(demoApplyRate)),
 		}})
 	case secondCount * 3 / 4:
 		for _, problem := range status.Problems {
-			d.narrate("-- weir status: %s\n", problem.Message)
+			d.printProgress("-- weir status: %s\n", problem.Message)
 		}
-		d.narrate("-- Clearing the faults: %s catches up under load.\n", demoDegradedNode)
+		d.printProgress("-- Clearing the faults: %s catches up under load.\n", demoDegradedNode)
 		_, err = d.admin.ClearFaults(ctx, &weirv1.ClearFaultsRequest{Node: demoDegradedNode})
 	}
 	return err

@@ -124,57 +124,6 @@ func addLogTable(text *textOutput, logs []*weirv1.Log) {
 	}
 }
 
-func newLogDescribeCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "describe NAME", Short: "Show a log's leader, offsets and replicas", Args: cobra.ExactArgs(1)}
-	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
-		log, err := admin.DescribeLog(ctx, &weirv1.DescribeLogRequest{Name: arguments[0]})
-		if err != nil {
-			return err
-		}
-		return options.printResult(command, log, func(text *textOutput) { addLogDescription(text, log) })
-	})
-}
-
-func addLogDescription(text *textOutput, log *weirv1.DescribeLogResponse) {
-	text.addRow("log:", log.Name)
-	text.addRow("leader:", formatOptional(log.Leader))
-	text.addRow("first offset:", log.FirstOffset)
-	text.addRow("next offset:", log.NextOffset)
-	if limitBytes := log.Settings.GetRetentionBytes(); limitBytes != 0 {
-		text.addRow("retention size:", formatBytes(limitBytes))
-	}
-	if limitMilliseconds := log.Settings.GetRetentionMs(); limitMilliseconds != 0 {
-		text.addRow("retention age:", time.Duration(limitMilliseconds)*time.Millisecond)
-	}
-	if windowMilliseconds := log.Settings.GetIdempotencyWindowMs(); windowMilliseconds != 0 {
-		text.addRow("idempotency window:", time.Duration(windowMilliseconds)*time.Millisecond)
-	}
-	if log.Problem != "" {
-		text.addRow("problem:", log.Problem)
-	}
-	text.addLine("")
-	text.addRow("NODE", "ROLE", "STATE", "BACKLOG", "BACKLOG ENTRIES", "LAG", "STORED", "RECOVERY")
-	for _, replica := range log.Replicas {
-		text.addRow(replica.Node, formatOptional(replica.Role), replica.State, formatBytes(replica.BacklogBytes), replica.BacklogEntries,
-			formatBytes(replica.LagBytes), formatBytes(replica.StoredBytes), formatRecovery(replica.Recovery))
-	}
-}
-
-func formatRecovery(recovery *weirv1.Recovery) string {
-	if recovery == nil {
-		return "-"
-	}
-	if recovery.BytesPerSecond == 0 {
-		return fmt.Sprintf("%s to copy, no transfer rate yet", formatBytes(recovery.RemainingBytes))
-	}
-	estimate := "not gaining on the writers"
-	if recovery.RemainingSeconds >= 0 {
-		estimate = fmt.Sprintf("about %.0f s left", recovery.RemainingSeconds)
-	}
-	return fmt.Sprintf("%s to copy from %s at %s/s, %s", formatBytes(recovery.RemainingBytes), formatOptional(recovery.SourceNode),
-		formatBytes(uint64(recovery.BytesPerSecond)), estimate)
-}
-
 func newLogUpdateCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "update NAME", Short: "Change a log's replica count or settings", Args: cobra.ExactArgs(1)}
 	var flags logFlags

@@ -59,8 +59,8 @@ type Cluster struct {
 	identityMutex sync.Mutex
 	identity      atomic.Pointer[identity]
 	session       atomic.Pointer[session]
-	// initialised wakes the join loop after Init.
-	initialised chan struct{}
+	// initialized wakes the join loop after Init.
+	initialized chan struct{}
 
 	// announcedNodes maps a node ID to an announcement of addresses that the catalog does not have yet.
 	announcedNodes sync.Map
@@ -97,7 +97,7 @@ func Open(config Config) (*Cluster, error) {
 	c := &Cluster{
 		config: config, logger: config.Logger, directory: directory,
 		catalog: newCatalogCache(), connections: newConnectionPool(config.DialOptions),
-		initialised: make(chan struct{}, 1), updateSlot: make(chan struct{}, 1), syncSlot: make(chan struct{}, 1),
+		initialized: make(chan struct{}, 1), updateSlot: make(chan struct{}, 1), syncSlot: make(chan struct{}, 1),
 		stopped: make(chan struct{}), failed: make(chan error, 1),
 	}
 	c.metrics = newMetrics(c)

@@ -131,8 +131,8 @@ func (c *Cluster) Init(ctx context.Context, tokens ...catalog.Token) (string, er
 	if err := c.adoptMembership(state, state.NodeByName(c.config.Name).ID); err != nil {
 		return "", err
 	}
-	c.logger.Info("initialised the cluster", "cluster_id", state.ClusterID)
-	c.initialised <- struct{}{}
+	c.logger.Info("initialized the cluster", "cluster_id", state.ClusterID)
+	c.initialized <- struct{}{}
 	return state.ClusterID, nil
 }
 
@@ -161,7 +161,7 @@ func (c *Cluster) waitForMembership(ctx context.Context) error {
 		}
 		logWaiting.Do(func() { c.logger.Info("waiting for 'weir cluster init' or for a cluster to join", "reason", err) })
 		select {
-		case <-c.initialised:
+		case <-c.initialized:
 		case <-time.After(min(max(time.Since(startTime)/10, minJoinDelay), maxJoinDelay)):
 		case <-ctx.Done():
 			return ctx.Err()
@@ -199,7 +199,7 @@ func (c *Cluster) requestJoin(ctx context.Context) (*clusterv1.JoinResponse, err
 	lastErr := errors.New("no --join address is set")
 	for _, address := range addresses {
 		if request.NodeId == 0 && c.NodeID() != 0 {
-			return nil, errors.New("this node was initialised meanwhile")
+			return nil, errors.New("this node was initialized meanwhile")
 		}
 		connection, err := c.connections.get(address)
 		if err != nil {

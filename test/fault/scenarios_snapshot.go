@@ -90,7 +90,7 @@ func (u *catchUp) fetchLagBytes(r *Run) int64 {
 	return int64(description.Replicas[index].LagBytes)
 }
 
-// getDiskLimit returns R for S2: 100 MB/s at full size.
+// getDiskLimit returns the transfer rate R of the s2 scenarios: 100 MB/s at full size.
 func getDiskLimit(r *Run) int { return r.getMainRate() * 2500 }
 
 func runInterruptedCatchUp(r *Run) {

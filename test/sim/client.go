@@ -36,7 +36,7 @@ func (s *simulation) runClients() {
 		return
 	}
 	log := s.logs[min(s.random.IntN(s.logCount), s.random.IntN(s.logCount))]
-	if h := s.selectHost(log); h != nil && s.chance(0.25) {
+	if h := s.selectHost(log); h != nil && s.drawBoolean(0.25) {
 		s.submitRead(h)
 	} else if h != nil {
 		for range choose(s, 1, 1, 1, 2, 3, 8) {
@@ -51,7 +51,7 @@ func (s *simulation) runClients() {
 func (s *simulation) selectHost(log *logState) *host {
 	hosts := log.listRunningHosts()
 	leaders := slices.DeleteFunc(slices.Clone(hosts), func(h *host) bool { return h.core.Role() != raft.RoleLeader })
-	if len(leaders) > 0 && s.chance(0.95) {
+	if len(leaders) > 0 && s.drawBoolean(0.95) {
 		hosts = leaders
 	}
 	if len(hosts) == 0 {

@@ -25,7 +25,7 @@ func (s *simulation) startFaults() {
 	probability := choose(s, 0.2, 0.5, 1)
 	s.enabledFaults = []fault{choose(s, allFaults...)}
 	for _, f := range allFaults {
-		if s.chance(probability) {
+		if s.drawBoolean(probability) {
 			s.enabledFaults = append(s.enabledFaults, f)
 		}
 	}
@@ -38,7 +38,7 @@ func (s *simulation) scheduleFault() {
 			return
 		}
 		victim := choose(s, s.nodes...)
-		if leader := choose(s, s.logs...).findLeader(); leader != nil && s.chance(0.4) {
+		if leader := choose(s, s.logs...).findLeader(); leader != nil && s.drawBoolean(0.4) {
 			victim = leader.node
 		}
 		choose(s, s.enabledFaults...)(s, victim)
@@ -48,7 +48,7 @@ func (s *simulation) scheduleFault() {
 
 // maybeTriggerFault aims a fault at the short window after a protocol step, which random times rarely hit.
 func (s *simulation) maybeTriggerFault(victim *node, weight float64) {
-	if !s.hasFaults || !s.chance(s.triggerProbability*weight) {
+	if !s.hasFaults || !s.drawBoolean(s.triggerProbability*weight) {
 		return
 	}
 	s.schedule(s.drawDuration(choose[time.Duration](s, 0, 1, 4)*(s.networkDelay+s.fsyncDelay)), func() {
@@ -130,7 +130,7 @@ func isolateUnawareNode(s *simulation, victim *node) {
 		victim.notifyHosts(func(h *host) { s.submitRead(h) })
 	}
 	victim.isDetectorStalled = true
-	if s.chance(0.5) {
+	if s.drawBoolean(0.5) {
 		degradeNetwork(s, victim)
 	}
 	s.schedule(s.drawDuration(2*s.networkDelay), func() { isolateNode(s, victim) })
@@ -146,7 +146,7 @@ func partitionNetwork(s *simulation, _ *node) {
 }
 
 func cutRandomLinks(s *simulation, _ *node) {
-	s.disturbLinks("link cut", func(l *link, _, _ *node) *bool { return selectIf(s.chance(0.3), &l.isCut) })
+	s.disturbLinks("link cut", func(l *link, _, _ *node) *bool { return selectIf(s.drawBoolean(0.3), &l.isCut) })
 }
 
 func cutReplicationLanes(s *simulation, victim *node) {
@@ -158,7 +158,9 @@ func congestLinks(s *simulation, victim *node) {
 }
 
 func misjudgeNode(s *simulation, victim *node) {
-	s.disturbLinks("false suspicion", func(l *link, from, _ *node) *bool { return selectIf(from == victim && s.chance(0.8), &l.isMisjudged) })
+	s.disturbLinks("false suspicion", func(l *link, from, _ *node) *bool {
+		return selectIf(from == victim && s.drawBoolean(0.8), &l.isMisjudged)
+	})
 }
 
 func degradeNetwork(s *simulation, _ *node) {

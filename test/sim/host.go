@@ -91,7 +91,7 @@ func (h *host) scheduleInput(delay time.Duration, input func()) {
 // requestFlush ends an input. The Flush may wait for further inputs, as it does on a busy shard.
 func (h *host) requestFlush() {
 	switch {
-	case len(h.completed) > 0 || !h.isFlushScheduled && !h.chance(h.batchProbability):
+	case len(h.completed) > 0 || !h.isFlushScheduled && !h.drawBoolean(h.batchProbability):
 		h.flush()
 	case !h.isFlushScheduled:
 		h.isFlushScheduled = true

@@ -27,7 +27,7 @@ type logState struct {
 
 func (s *simulation) createLog(id ids.LogID) {
 	log := &logState{id: id, settings: replica.Settings{KeyWindow: choose(s, time.Second, 5*time.Second)}}
-	if s.chance(0.2) {
+	if s.drawBoolean(0.2) {
 		log.settings.Retention = sequencer.Retention{MaxBytes: 4 << 10}
 	}
 	for i := range log.producers {
@@ -152,8 +152,8 @@ func (s *simulation) repairLostVoter(log *logState, leader *host) {
 	position := log.findLostVoter()
 	switch {
 	case position < 0:
-	case !log.findMember(log.target[position]).node.isWiped && s.chance(0.9):
-		if s.chance(0.3) {
+	case !log.findMember(log.target[position]).node.isWiped && s.drawBoolean(0.9):
+		if s.drawBoolean(0.3) {
 			_ = leader.replica.TransferLeadership(0) // A refusal is retried.
 		}
 	default:

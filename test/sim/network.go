@@ -49,7 +49,7 @@ func (s *simulation) sendMessage(from *node, original *raft.Message) {
 	s.fingerprint = (s.fingerprint ^ uint64(s.now) ^ uint64(original.Type)<<56 ^ original.Index<<40 ^ uint64(original.To)) * 0x100000001b3
 	to := s.nodes[original.To.Node()-1]
 	l := s.getLink(from, to)
-	isLost := !to.isUp || l.isCut || l.isReplicationCut && !original.Type.IsControl() || s.chance(s.network.lossProbability)
+	isLost := !to.isUp || l.isCut || l.isReplicationCut && !original.Type.IsControl() || s.drawBoolean(s.network.lossProbability)
 	if s.trace != nil {
 		summary := *original
 		summary.Entries = nil
@@ -74,14 +74,14 @@ func (s *simulation) sendMessage(from *node, original *raft.Message) {
 		})
 	}
 	s.schedule(s.drawMessageDelay(l, message.Type), deliver)
-	if s.chance(s.network.duplicateProbability) {
+	if s.drawBoolean(s.network.duplicateProbability) {
 		s.schedule(s.drawDuration(choose(s, s.networkDelay, time.Second)), deliver)
 	}
 }
 
 func (s *simulation) drawMessageDelay(l *link, messageType raft.MessageType) time.Duration {
 	delay := s.networkDelay/4 + s.drawDuration(s.networkDelay)
-	if s.chance(s.network.delayProbability) {
+	if s.drawBoolean(s.network.delayProbability) {
 		delay += s.drawDuration(choose(s, 100*time.Millisecond, 1500*time.Millisecond))
 	}
 	if s.reorders && s.hasFaults {

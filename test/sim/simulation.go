@@ -112,7 +112,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 
 func choose[T any](s *simulation, values ...T) T { return values[s.random.IntN(len(values))] }
 
-func (s *simulation) chance(probability float64) bool {
+func (s *simulation) drawBoolean(probability float64) bool {
 	return probability > 0 && s.random.Float64() < probability
 }
 
@@ -129,7 +129,7 @@ func (s *simulation) chooseParameters() {
 	s.requestInterval = s.faultDuration / choose[time.Duration](s, 15, 100, 200)
 	s.networkDelay, s.fsyncDelay = choose(s, ms/5, 2*ms, 20*ms), choose(s, ms/2, 5*ms, 30*ms)
 	s.batchProbability, s.triggerProbability = choose(s, 0, 0.3, 0.9), choose(s, 0, 0.05, 0.3)
-	s.reorders, s.reportsLoss, s.encodes = s.chance(0.4), s.chance(0.7), s.chance(0.1)
+	s.reorders, s.reportsLoss, s.encodes = s.drawBoolean(0.4), s.drawBoolean(0.7), s.drawBoolean(0.1)
 
 	backlog := flow.Amount{Bytes: choose[int64](s, 2<<10, 8<<10, 64<<10), Entries: choose[int64](s, 8, 32, 200)}
 	share := choose[int64](s, 3, 6, 64)
@@ -140,7 +140,7 @@ func (s *simulation) chooseParameters() {
 	s.limits.UndurableBytes, s.limits.UncommittedBytes = choose[int64](s, 2<<10, 1<<20), choose[int64](s, 2<<10, 1<<20)
 	s.limits.EntryCacheBytes = choose[int64](s, 256, 2<<10, 1<<20)
 	s.limits.CheckpointInterval = choose(s, 100*ms, 1000*ms, 5000*ms)
-	s.limits.ThrottleWriters = s.chance(0.1)
+	s.limits.ThrottleWriters = s.drawBoolean(0.1)
 	s.options = raft.Options{MaxMessageBytes: choose[int64](s, 1, 1<<10, 0), MaxInflightBytes: choose[int64](s, 1, 2<<10, 0)}
 }
 

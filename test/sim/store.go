@@ -135,7 +135,7 @@ func (h *host) pullSnapshot() {
 	}
 	checkpoint := choose(h.simulation, sources...).captureCheckpoint()
 	duration := h.drawDuration(20 * time.Millisecond)
-	if h.hasFaults && h.chance(0.3) {
+	if h.hasFaults && h.drawBoolean(0.3) {
 		duration = h.drawDuration(time.Second)
 	}
 	h.scheduleStoreWork(duration, func() { h.offerSnapshot(checkpoint) })
@@ -145,7 +145,7 @@ func (h *host) offerSnapshot(checkpoint replica.Checkpoint) {
 	switch {
 	case h.store.isCheckpointing:
 		h.scheduleStoreWork(suspendPollInterval+h.node.extraFsyncDelay, func() { h.offerSnapshot(checkpoint) })
-	case checkpoint.Index <= h.store.applied.Index || h.store.recovery.TargetIndex == 0 && h.chance(0.5):
+	case checkpoint.Index <= h.store.applied.Index || h.store.recovery.TargetIndex == 0 && h.drawBoolean(0.5):
 		h.scheduleInput(pullRetryInterval, h.pullSnapshot)
 	default:
 		h.store.isPulling = false
