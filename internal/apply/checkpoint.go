@@ -3,13 +3,9 @@ package apply
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/knob"
 	"github.com/saltmarsh/weir/internal/replica"
 	"github.com/saltmarsh/weir/internal/store"
 	"github.com/saltmarsh/weir/internal/wal"
@@ -178,27 +174,19 @@ func (e *Engine) runSyncWorker() {
 
 // syncJobs writes and syncs the segments of jobs and hands them to the committer.
 func (e *Engine) syncJobs(jobs []*checkpointJob, reportProgress func()) error {
-	batch := e.directory.NewSyncBatch()
-	var writers errgroup.Group
-	writers.SetLimit(e.getCheckpointWriterCount())
-	for index, job := range jobs {
-		writers.Go(func() error {
-			defer reportProgress()
-			if !job.captureState() {
-				e.finishCheckpoint(job)
-			} else if err := job.addStores(batch); isOutOfResources(err) {
-				e.retryCheckpoint(job)
-			} else {
-				return err
-			}
-			jobs[index] = nil
-			return nil
-		})
+	batch, synced := e.directory.NewSyncBatch(), jobs[:0]
+	for _, job := range jobs {
+		if !job.captureState() {
+			e.finishCheckpoint(job)
+		} else if err := job.addStores(batch); isOutOfResources(err) {
+			e.retryCheckpoint(job)
+		} else if err != nil {
+			return err
+		} else {
+			synced = append(synced, job)
+		}
+		reportProgress()
 	}
-	if err := writers.Wait(); err != nil {
-		return err
-	}
-	synced := slices.DeleteFunc(jobs, func(job *checkpointJob) bool { return job == nil })
 	if err := batch.Sync(); err != nil {
 		return err
 	}
@@ -327,13 +315,4 @@ func (e *Engine) finishCheckpoint(job *checkpointJob) {
 	log.durableIndex, log.syncedImportBytes = max(log.durableIndex, job.index), job.importedBytes
 	e.scheduleCheckpoint(log)
 	e.logChanged.Broadcast()
-}
-
-func (e *Engine) getCheckpointWriterCount() int {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.dirtyBytes >= uint64(knob.Get("UD", 384))<<20 {
-		return knob.Get("CW", 1)
-	}
-	return 1
 }

@@ -35,7 +35,7 @@ func computeBudgetPercent(previousPercent, heapUsagePercent int64) int64 {
 func (n *Node) resizeBudgets() {
 	percent := computeBudgetPercent(n.budgetPercent.Load(), n.config.HeapUsagePercent())
 	n.budgetPercent.Store(percent)
-	n.gate.setPressure(percent, n.measureApplyLagPercent(max(percent, minCachePercent)))
+	n.gate.setPressure(percent, n.measureApplyLagPercent())
 	percent = max(percent, minCachePercent)
 	for _, s := range n.shards {
 		s.cache.SetLimit(n.pool.Limits().EntryCacheBytes * percent / 100 / int64(len(n.shards)))

@@ -18,7 +18,6 @@ import (
 	"github.com/saltmarsh/weir/internal/apply"
 	"github.com/saltmarsh/weir/internal/flow"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/knob"
 	"github.com/saltmarsh/weir/internal/liveness"
 	"github.com/saltmarsh/weir/internal/pace"
 	"github.com/saltmarsh/weir/internal/snapshot"
@@ -135,7 +134,6 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		Directory:          walDirectory,
 		MaxSegmentBytes:    min(n.config.MemoryLimit/walSegmentDivisor, wal.DefaultMaxSegmentBytes),
 		OnCheckpointNeeded: n.requestCheckpoints,
-		CheckpointBytes:    int64(knob.Get("CB", 512)) << 20,
 		OnSync:             n.handleGroupCommit,
 		OnFatal:            n.reportFailure,
 	})
@@ -258,7 +256,7 @@ func markStateLoss(err error) error {
 // handleGroupCommit runs on the WAL's writer, after the callbacks of the batches have filled the inboxes.
 func (n *Node) handleGroupCommit(duration time.Duration, _ int) {
 	n.metrics.fsyncSeconds.Observe(duration.Seconds())
-	n.adjustWriteLimit(duration)
+	n.adjustSegmentWrites(duration)
 	n.fsyncCount.Add(1)
 	n.fsyncNanos.Add(uint64(duration))
 	if n.hasDurableWrites.Swap(false) {

@@ -14,6 +14,8 @@ const (
 	// maxRequestBuffers is the most staging buffers in one write. A file system runs the writes that extend one
 	// file in turn, so only a large write gives a busy log its share of a saturated disk.
 	maxRequestBuffers = maxFlushers / 2
+	// minBufferLimit is enough writes in flight to keep a disk busy beside the WAL.
+	minBufferLimit = 6
 )
 
 func alignDown(fileOffset uint64) uint64 { return fileOffset &^ (vfs.BlockBytes - 1) }
@@ -83,14 +85,14 @@ func (p *stagingPool) enforceLimit() {
 	}
 }
 
-// AdjustWriteLimit halves the bytes that segment writes may have in flight if shouldYield is true, down to one
-// request, and otherwise raises them by one request. It does not block.
+// AdjustWriteLimit halves the bytes that segment writes may have in flight if shouldYield is true, down to
+// minBufferLimit requests, and otherwise raises them by an eighth. It does not block.
 func (d *Directory) AdjustWriteLimit(shouldYield bool) {
 	p := d.staging
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if shouldYield {
-		p.bufferLimit = max(p.bufferLimit/2, 1)
+		p.bufferLimit = max(p.bufferLimit/2, minBufferLimit)
 	} else {
 		p.bufferLimit = min(p.bufferLimit+1+p.bufferLimit/8, maxFlushers)
 	}

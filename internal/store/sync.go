@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,11 +32,9 @@ func (d *Directory) CanShareSync() bool {
 	return !d.sharedSync.isUnsupported.Load() && (resumeTime == nil || time.Now().After(*resumeTime))
 }
 
-// SyncBatch makes the frames of several stores durable together. Calls of Add may be concurrent.
+// SyncBatch makes the frames of several stores durable together. One goroutine owns it.
 type SyncBatch struct {
-	directory *Directory
-
-	mutex           sync.Mutex
+	directory       *Directory
 	dirty, unsealed []segmentVersion
 }
 
@@ -55,8 +52,6 @@ func (b *SyncBatch) Add(s *Store) error {
 	if err := s.Flush(); err != nil {
 		return err
 	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, current := range s.segments {

@@ -76,7 +76,8 @@ func (p *segmentPool) addSpares(segments ...*segment) {
 	notify(p.wake)
 }
 
-// takeSpare returns a spare of at least sizeBytes that no reader uses, or nil.
+// takeSpare returns the newest spare of at least sizeBytes that no reader uses, or nil. A surplus from a burst thus
+// stays unused, and a disk with a cache sees few distinct blocks.
 func (p *segmentPool) takeSpare(sizeBytes int64) *segment {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
