@@ -179,3 +179,32 @@ func TestConnectionDoesNotReadWhileAStreamWaits(t *testing.T) {
 	require.True(t, canReceiveByte(connection))
 	require.GreaterOrEqual(t, time.Since(startTime), waitDuration)
 }
+
+func TestOnlyTailsThatAreBehindWaitForACatchUpSlot(t *testing.T) {
+	f := newFixture(t)
+	appendValues(t, f, 4, firstTailBytes)
+	client, slots := f.members[1].client, f.members[1].server.logs.catchUpSlots
+	for range cap(slots) {
+		slots <- struct{}{}
+	}
+	openTail := func(from uint64) <-chan uint64 {
+		stream, err := client.Tail(t.Context(), &weirv1.TailRequest{Log: testLogName, From: &from})
+		require.NoError(t, err)
+		offsets := make(chan uint64, 8)
+		go func() {
+			for response, err := stream.Recv(); err == nil; response, err = stream.Recv() {
+				for _, stored := range response.Records {
+					offsets <- stored.Offset
+				}
+			}
+		}()
+		return offsets
+	}
+	behind, current := openTail(0), openTail(4)
+	require.Zero(t, <-behind)
+	appendValues(t, f, 1, 1)
+	require.Equal(t, uint64(4), <-current)
+	require.Empty(t, behind)
+	<-slots
+	require.Equal(t, uint64(1), <-behind)
+}

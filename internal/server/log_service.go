@@ -36,6 +36,8 @@ type logService struct {
 	leaders         leaderCache
 	// decodingSlots has an element for each append stream that is decoding a request.
 	decodingSlots chan struct{}
+	// catchUpSlots has an element for each running read of a tail stream that is behind.
+	catchUpSlots chan struct{}
 }
 
 func newLogService(config Config, guard *security.Guard, responses *responseBudget, stopping <-chan struct{}) *logService {
@@ -47,6 +49,7 @@ func newLogService(config Config, guard *security.Guard, responses *responseBudg
 		stopping:       stopping,
 		responses:      responses,
 		decodingSlots:  make(chan struct{}, maxDecodingStreams),
+		catchUpSlots:   make(chan struct{}, maxCatchUpReads),
 	}
 }
 

@@ -23,6 +23,10 @@ const (
 	maxLookupLimit     = 10000
 
 	maxTailStreams = 16384
+	// firstTailBytes limits the first response of a stream, which is read before it is known whether the stream is behind.
+	firstTailBytes = 64 << 10
+	// maxCatchUpReads is the number of streams that read a backlog at one time. The second overlaps the disk's latency.
+	maxCatchUpReads = 2
 )
 
 // newReadRequest validates the fields that Read and Tail have in common.
@@ -112,9 +116,10 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 	}
 	sender := &tailSender{service: s, stream: stream}
 	defer func() { err = cmp.Or(sender.waitUntilQueued(), sender.waitUntilWritten(sender.last), err) }()
-	for requestedBytes := readRequest.MaxBytes; ; {
-		readRequest.MaxBytes = s.responses.reserve(requestedBytes)
-		result, err := localNode.Read(ctx, readRequest)
+	requestedBytes, isBehind := readRequest.MaxBytes, false
+	for limitBytes := min(requestedBytes, firstTailBytes); ; limitBytes = requestedBytes {
+		readRequest.MaxBytes = s.responses.reserve(limitBytes)
+		result, err := s.readForTail(ctx, localNode, readRequest, isBehind)
 		if err == nil {
 			err = sender.waitUntilQueued()
 		}
@@ -123,6 +128,7 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 			return err
 		}
 		nextOffset, endOffset := max(result.NextOffset, request.GetFrom()), result.EndOffset
+		isBehind = nextOffset < endOffset
 		// A start time in the future stays the condition until a record satisfies it.
 		if readRequest.FromTime == nil || len(result.Records) > 0 {
 			readRequest.From, readRequest.FromTime = new(nextOffset), nil
@@ -131,18 +137,32 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 		readRequest.Linearizable = false
 		response := &tailResponse{records: result.Records, nextOffset: nextOffset, endOffset: endOffset}
 		// The next read overlaps this response only while the budget is ample, and then its reservation covers it.
-		if readRequest.MaxBytes >= defaultReadBytes && nextOffset < endOffset {
+		if readRequest.MaxBytes >= defaultReadBytes && isBehind {
 			sender.startResponse(response)
 			continue
 		}
 		err = sender.sendResponse(response)
-		if err == nil && nextOffset >= endOffset {
+		if err == nil && !isBehind {
 			err = s.waitForRecord(localNode, log.ID, nextOffset, endOffset, sender)
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+// readForTail lets the streams that are behind read in turn. They never wait for records, so hundreds of them would
+// otherwise fill the scheduler's queues ahead of the appends. See journal/background-reads.md.
+func (s *logService) readForTail(ctx context.Context, localNode Node, request node.ReadRequest, isBehind bool) (node.ReadResult, error) {
+	if isBehind {
+		select {
+		case s.catchUpSlots <- struct{}{}:
+			defer func() { <-s.catchUpSlots }()
+		case <-ctx.Done():
+			return node.ReadResult{}, status.FromContextError(ctx.Err()).Err()
+		}
+	}
+	return localNode.Read(ctx, request)
 }
 
 // tailSender sends the responses of a stream. A stuck reader holds one, or two after startResponse.
