@@ -35,7 +35,7 @@ echo '|---|---|---|'
 check_mutation 'follower acknowledges before fsync' raft/follower.go \
 	'min(max(f.verified, r.commit), r.writes.durable)' 'max(f.verified, r.commit)'
 check_mutation 'leader counts itself before fsync' raft/leader.go 'return r.writes.durable' 'return r.log.last'
-check_mutation 'earlier term committed by count' raft/leader.go 'if index >= r.leading.firstIndex {' 'if true {'
+check_mutation 'earlier term committed by count' raft/leader.go 'if index >= r.leading.firstIndex && ' 'if '
 check_mutation 'restart forgets the vote' raft/raft.go 'vote: config.HardState.Vote' 'vote: 0'
 check_mutation 'two votes in one term' raft/election.go 'isFree := r.vote == m.From ||' 'r.vote = 0; isFree :='
 check_mutation 'vote request before fsync' raft/election.go 'e.expiry != never || !r.writes.isStateDurable()' 'e.expiry != never'
