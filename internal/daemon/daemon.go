@@ -23,6 +23,7 @@ import (
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/security"
 	"github.com/saltmarsh/weir/internal/server"
+	"github.com/saltmarsh/weir/internal/vfs"
 )
 
 const stopTimeout = 10 * time.Second
@@ -74,6 +75,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 	if err != nil {
 		return err
 	}
+	go writeDirtyPages(settings.DataDirectory)
 	stopWatchdog := time.AfterFunc(math.MaxInt64, func() { abortProcess(logger) })
 	defer stopWatchdog.Stop()
 	defer func() { err = errors.Join(err, member.Close()) }()
@@ -100,6 +102,12 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 	stopWatchdog.Reset(stopTimeout)
 	stopServing()
 	return errors.Join(err, <-serveResult)
+}
+
+// writeDirtyPages writes what other programs, such as a build or an installer, have left in the page cache of the file
+// system of directory. The first checkpoint's syncfs would write it instead, and stall the WAL under load.
+func writeDirtyPages(directory string) {
+	_ = vfs.OS.SyncAll(directory) // Nothing depends on it, and each file reports its own write errors.
 }
 
 // abortProcess ends a process that cannot stop in order, such as one whose disk hangs. It is as safe as a crash.
