@@ -73,7 +73,7 @@ func (n *Node) SubmitAppends(appends []Append, sink AppendSink) {
 			s.submitAppends(groups[index][:counts[index]], owner)
 		}
 	}
-	n.loop.runInline()
+	n.loop.runForProposals()
 }
 
 // submitAppends runs on the submitter's goroutine, and overwrites requests. It encodes only what the gate admits,
@@ -188,7 +188,7 @@ func (n *Node) Append(ctx context.Context, request Append) (AppendResult, error)
 	request.Timeout = max(n.computeDeadline(ctx)-n.now(), 1)
 	sink := make(resultChannel, 1)
 	n.findShard(request.Log).submitAppends([]*Append{&request}, &submission{sink: sink, startTime: n.now()})
-	n.loop.runInline()
+	n.loop.runForProposals()
 	return sink.waitForResult(ctx)
 }
 
@@ -205,7 +205,7 @@ func (n *Node) proposeAndWait(ctx context.Context, log ids.LogID, data []byte) (
 	if !s.inbox.addProposals(proposal{log: log, data: data, deadline: n.computeDeadline(ctx), token: replica.Token{Owner: owner, Charge: charge}}) {
 		return AppendResult{}, errClosed
 	}
-	n.loop.runInline()
+	n.loop.runForProposals()
 	return sink.waitForResult(ctx)
 }
 

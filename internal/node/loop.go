@@ -104,7 +104,7 @@ func (l *eventLoop) run() {
 	}
 }
 
-// addWork accounts for inputs that are queued. The caller then calls wake or runInline.
+// addWork accounts for inputs that are queued. The caller then requests an iteration.
 func (l *eventLoop) addWork(work int) {
 	if l.pendingWork.Add(int64(work)) > maxInlineWork {
 		l.wake()
@@ -132,6 +132,14 @@ func (l *eventLoop) wakeEventually() {
 func (l *eventLoop) runInline() {
 	if l.request() {
 		l.iterateInline()
+	}
+}
+
+// runForProposals is runInline, except during a short group commit. The proposals' writes and messages would wait for
+// its end anyway, and the iteration that follows it takes them.
+func (l *eventLoop) runForProposals() {
+	if !l.isIterationNear.Load() || l.node.wal.SyncDelay() >= maxMessageDelay {
+		l.runInline()
 	}
 }
 

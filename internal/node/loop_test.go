@@ -20,7 +20,9 @@ func TestEveryRequestCausesAnExclusiveIteration(t *testing.T) {
 	c := startTestCluster(t)
 	n := c.nodes[c.appendRecords(0, 1, 10)]
 	s, taskCount := n.findShard(testLog), 0
-	requests := []func(){n.loop.wake, n.loop.runInline, n.loop.wakeEventually, func() { n.loop.addWork(minParallelWork) }}
+	requests := []func(){
+		n.loop.wake, n.loop.runInline, n.loop.runForProposals, n.loop.wakeEventually, func() { n.loop.addWork(minParallelWork) },
+	}
 	var callers sync.WaitGroup
 	for _, request := range requests {
 		callers.Go(func() {
@@ -48,6 +50,33 @@ func TestMessagesDoNotWaitForAGroupCommitThatStalls(t *testing.T) {
 	for range 2 {
 		_, err := leader.Append(ctx, Append{Log: testLog, Records: []*weirv1.Record{createRecord(0, 10)}})
 		require.NoError(t, err)
+	}
+}
+
+// The first proposals start a timer and a write that stalls, so the later ones request no iteration of their own.
+func TestProposalsDoNotWaitForAGroupCommitThatStalls(t *testing.T) {
+	const fsyncDelay, proposalCount = time.Second, 20
+	c := startTestCluster(t)
+	leader := c.nodes[c.appendRecords(0, 20, 10)]
+	require.NoError(t, leader.SetFaults(Faults{FsyncDelay: new(fsyncDelay)}))
+	sink := make(resultChannel, proposalCount)
+	for range proposalCount {
+		leader.SubmitAppends([]Append{{Log: testLog, Records: []*weirv1.Record{createRecord(0, 10)}}}, splittingSink{sink})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), fsyncDelay/2)
+	defer cancel()
+	for range proposalCount {
+		_, err := sink.waitForResult(ctx)
+		require.NoError(t, err)
+	}
+}
+
+// splittingSink delivers every result of a group.
+type splittingSink struct{ results resultChannel }
+
+func (s splittingSink) CompleteAppends(results []AppendResult) {
+	for _, result := range results {
+		s.results <- result
 	}
 }
 
