@@ -43,8 +43,6 @@ type leaderCall[Response any] struct {
 	makeIdempotent func(ids.LogID) bool
 	callLocal      func(context.Context, Node, ids.LogID) (Response, error)
 	callRemote     func(context.Context, weirv1.LogServiceClient, ...grpc.CallOption) (Response, error)
-	// sendOnStream, if not nil, is tried before callRemote. It has the contract of appendForwarder.forwardAppend.
-	sendOnStream func(ctx context.Context, leader ids.NodeID, log ids.LogID) (response Response, isSent bool, err error)
 }
 
 // bindRequest returns a callRemote function that sends request by a method of weirv1.LogServiceClient.
@@ -123,7 +121,7 @@ func (c leaderCall[Response]) attempt(ctx context.Context, service *logService, 
 		service.waitForNewLeader(ctx, localNode, log, leader)
 		cancel()
 	}).Stop()
-	if response, err = c.forward(ctx, service, leader, log.ID); err == nil {
+	if response, err = c.forward(ctx, service, leader); err == nil {
 		service.leaders.store(log.ID, leader)
 	}
 	return response, isIdempotent, err
@@ -140,14 +138,16 @@ func (c leaderCall[Response]) applyDefaultTimeout(ctx context.Context) (context.
 }
 
 // forward sends the call to the presumed leader. It returns errNoLeader if the call certainly had no effect there.
-func (c leaderCall[Response]) forward(ctx context.Context, service *logService, leader ids.NodeID, log ids.LogID) (response Response, err error) {
-	isSent := false
-	if c.sendOnStream != nil {
-		response, isSent, err = c.sendOnStream(ctx, leader, log)
+func (c leaderCall[Response]) forward(ctx context.Context, service *logService, leader ids.NodeID) (response Response, err error) {
+	connection, err := service.cluster.Connection(leader)
+	if err != nil {
+		return response, errNoLeader
 	}
-	if !isSent {
-		response, isSent, err = c.sendCall(ctx, service, leader)
-	}
+	ctx = security.ForwardToken(ctx)
+	// gRPC fills recipient only if it opened a stream, so an empty address proves that nothing was sent.
+	var recipient peer.Peer
+	response, err = c.callRemote(metadata.AppendToOutgoingContext(ctx, forwardedHeader, "1"), weirv1.NewLogServiceClient(connection),
+		grpc.Peer(&recipient), grpc.WaitForReady(false), grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes), grpc.ForceCodecV2(weirv1.Codec{}))
 	if err == nil {
 		return response, nil
 	}
@@ -155,7 +155,7 @@ func (c leaderCall[Response]) forward(ctx context.Context, service *logService, 
 	case weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE:
 		return response, errNoLeader
 	case weirv1.ErrorCode_ERROR_CODE_UNSPECIFIED:
-		if !isSent {
+		if recipient.Addr == nil {
 			return response, errNoLeader
 		}
 		return response, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT,
@@ -163,19 +163,6 @@ func (c leaderCall[Response]) forward(ctx context.Context, service *logService, 
 	default:
 		return response, apiError
 	}
-}
-
-func (c leaderCall[Response]) sendCall(ctx context.Context, service *logService, leader ids.NodeID) (response Response, isSent bool, err error) {
-	connection, err := service.cluster.Connection(leader)
-	if err != nil {
-		return response, false, errNoLeader
-	}
-	ctx = security.ForwardToken(ctx)
-	// gRPC fills recipient only if it opened a stream, so an empty address proves that nothing was sent.
-	var recipient peer.Peer
-	response, err = c.callRemote(metadata.AppendToOutgoingContext(ctx, forwardedHeader, "1"), weirv1.NewLogServiceClient(connection),
-		grpc.Peer(&recipient), grpc.WaitForReady(false), grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes), grpc.ForceCodecV2(weirv1.Codec{}))
-	return response, recipient.Addr != nil, err
 }
 
 // waitForNewLeader returns once a node other than oldLeader leads log, or ctx ends.

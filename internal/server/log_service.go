@@ -31,7 +31,6 @@ type logService struct {
 	responses       *responseBudget
 	heartbeats      heartbeatSweeper
 	producers       producerPool
-	forwarder       appendForwarder
 	unaryCallCount  atomic.Int64
 	tailStreamCount atomic.Int64
 	leaders         leaderCache
@@ -49,7 +48,6 @@ func newLogService(config Config, guard *security.Guard, responses *responseBudg
 		maxAppendBytes: config.MaxAppendBytes,
 		stopping:       stopping,
 		responses:      responses,
-		forwarder:      appendForwarder{cluster: config.Cluster, streams: make(map[forwardKey]*forwardStream)},
 		decodingSlots:  make(chan struct{}, maxDecodingStreams),
 		catchUpSlots:   make(chan struct{}, maxCatchUpReads),
 	}
@@ -132,11 +130,6 @@ func (s *logService) Append(ctx context.Context, request *weirv1.AppendRequest) 
 			loan, request.Producer = s.producers.acquire(log)
 		}
 		return request.Producer != nil
-	}
-	if s.unaryCallCount.Load() >= minStreamedCalls {
-		call.sendOnStream = func(ctx context.Context, leader ids.NodeID, log ids.LogID) (*weirv1.AppendResponse, bool, error) {
-			return s.forwarder.forwardAppend(ctx, leader, log, request)
-		}
 	}
 	ctx, cancel := call.applyDefaultTimeout(ctx)
 	defer cancel()
