@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/prefetch"
 )
 
 // minEncodedEntryBytes is the size of an entry's term, kind and payload length.
@@ -18,6 +19,9 @@ const typicalEntryBytes, maxSpareEntries = 512, 128
 
 // ErrMalformed means that bytes are not a valid encoding.
 var ErrMalformed = errors.New("raft: malformed encoding")
+
+// Another core wrote the payloads, so AppendMessage prefetches the start of each while it copies earlier ones.
+const prefetchedEntryCount, maxPrefetchedBytes = 2, 2 << 10
 
 // AppendMessage appends the self-delimiting encoding of m to buffer. No entry may be evicted. The encoding has no
 // version of its own: the transport's protocol version covers it.
@@ -30,6 +34,9 @@ func AppendMessage(buffer []byte, m *Message) []byte {
 	case MessageAppend:
 		buffer = appendUvarints(buffer, m.RecoveryIndex, uint64(len(m.Entries)))
 		for i := range m.Entries {
+			if ahead := i + prefetchedEntryCount; ahead < len(m.Entries) {
+				prefetch.Slice(m.Entries[ahead].Data[:min(len(m.Entries[ahead].Data), maxPrefetchedBytes)])
+			}
 			entry := &m.Entries[i]
 			buffer = append(buffer, byte(entry.Kind))
 			buffer = appendUvarints(buffer, entry.Term, uint64(len(entry.Data)))

@@ -171,7 +171,7 @@ func (p *progress) hasCreditFor(s *slot) bool {
 }
 
 // findBatchEnd returns the last index of the next message to p, or p.next-1 if nothing may be sent.
-func (r *Raft) findBatchEnd(p *progress) uint64 {
+func (r *Raft) findBatchEnd(p *progress, limitBytes int64) uint64 {
 	end := p.next - 1
 	sentBytes := r.log.totalAt(end).Bytes
 	if sentBytes-r.log.totalAt(p.match).Bytes >= r.options.MaxInflightBytes {
@@ -180,17 +180,20 @@ func (r *Raft) findBatchEnd(p *progress) uint64 {
 	limit := min(r.log.last, end+maxMessageEntries)
 	for batchBytes := int64(0); end < limit; end++ {
 		s := r.log.at(end + 1)
-		if batchBytes += int64(s.Size); !p.hasCreditFor(s) || end >= p.next && batchBytes > r.options.MaxMessageBytes {
+		if batchBytes += int64(s.Size); !p.hasCreditFor(s) || end >= p.next && batchBytes > limitBytes {
 			break
 		}
 	}
 	return end
 }
 
+// messagesPerLoad makes one read of the WAL larger than a message.
+const messagesPerLoad = 4
+
 // sendEntries sends until it runs out of credit, inflight window, send queue, or payloads in memory and in loaded.
 func (r *Raft) sendEntries(p *progress, loaded []Entry) {
 	for p.next <= r.log.last {
-		end := r.findBatchEnd(p)
+		end := r.findBatchEnd(p, r.options.MaxMessageBytes)
 		if end < p.next {
 			return
 		}
@@ -210,7 +213,8 @@ func (r *Raft) sendEntries(p *progress, loaded []Entry) {
 		if len(r.scratch.entries) == 0 {
 			if !r.loadActive && !r.leading.loadFailed {
 				r.loadActive = true
-				r.host.LoadEntries(p.next, min(end, r.writes.durable), int(r.options.MaxMessageBytes))
+				loadBytes := messagesPerLoad * r.options.MaxMessageBytes
+				r.host.LoadEntries(p.next, min(r.findBatchEnd(p, loadBytes), r.writes.durable), int(loadBytes))
 			}
 			return
 		}

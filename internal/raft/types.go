@@ -196,7 +196,8 @@ type Options struct {
 	CommitNoticeDelay time.Duration
 	// TransferTimeout limits a leadership transfer. Default 500ms.
 	TransferTimeout time.Duration
-	// MaxMessageBytes limits the payload of a message, which holds at least one entry. Default 512 KiB.
+	// MaxMessageBytes limits the payload of a message, which holds at least one entry. Default 128 KiB, with
+	// which a frame stays within the transport's reused buffers.
 	MaxMessageBytes int64
 	// MaxInflightBytes limits the unacknowledged payload per follower. Default 16 MiB.
 	MaxInflightBytes int64
@@ -222,7 +223,7 @@ func (o Options) withDefaults() Options {
 	setDefault(&o.ResponseTimeout, time.Second)
 	setDefault(&o.CommitNoticeDelay, 150*time.Millisecond)
 	setDefault(&o.TransferTimeout, 500*time.Millisecond)
-	setDefault(&o.MaxMessageBytes, 512<<10)
+	setDefault(&o.MaxMessageBytes, 128<<10)
 	setDefault(&o.MaxInflightBytes, 16<<20)
 	setDefault(&o.PauseLag, Credit{8 << 20, 12_500})
 	setDefault(&o.MaxPin, Credit{32 << 20, 50_000})
