@@ -29,6 +29,8 @@ const (
 	// receiver has left, so the recovery must wait rather than the writers. It regains floorRecoveryShare per interval.
 	saturatedFsyncDelay = 25 * time.Millisecond
 	floorRecoveryShare  = 0.01
+	// saturationIntervals of such delays tell a queue that the transfer builds from a stall, which ends by itself.
+	saturationIntervals = 5
 )
 
 // budgetInput is what one direction of a node experienced during one budgetInterval.
@@ -55,6 +57,8 @@ type budgetController struct {
 	isSource    bool
 	// waivedShare is the part of the write rate that the lowest budget does not cover at present.
 	waivedShare float64
+	// slowCount rises with each interval above saturatedFsyncDelay, and falls twice as fast.
+	slowCount int
 }
 
 func (c *budgetController) updateRate(input budgetInput) float64 {
@@ -85,6 +89,11 @@ func (c *budgetController) updateRate(input budgetInput) float64 {
 		c.rate = min(c.rate, max(2*c.averageRate, initialBytesPerSecond))*factor + minBytesPerSecond/4
 	}
 	if c.isSource && input.hasForeground && input.fsyncDelay > max(saturatedFsyncDelay, 2*c.baselineDelay) {
+		c.slowCount = min(c.slowCount+1, saturationIntervals)
+	} else {
+		c.slowCount = max(c.slowCount-2, 0)
+	}
+	if c.slowCount == saturationIntervals {
 		c.waivedShare = 1 - (1-c.waivedShare)*budgetDecreaseFactor
 	} else {
 		c.waivedShare = max(c.waivedShare-floorRecoveryShare, 0)

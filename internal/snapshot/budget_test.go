@@ -51,7 +51,11 @@ func TestSourceYieldsBelowTheWriteRateOnlyWhileThatHelps(t *testing.T) {
 		return controller.rate
 	}
 	require.Greater(t, runIntervals(20, 20*time.Millisecond), float64(writeRate), "a small delay leaves the write rate")
-	require.Less(t, runIntervals(15, 60*time.Millisecond), 1.5*minBytesPerSecond, "a saturated disk")
+	for range 20 {
+		require.Greater(t, runIntervals(3, 300*time.Millisecond), float64(writeRate), "periodic stalls")
+		runIntervals(2, time.Millisecond)
+	}
+	require.Less(t, runIntervals(20, 60*time.Millisecond), 1.5*minBytesPerSecond, "a saturated disk")
 	require.Greater(t, runIntervals(150, 60*time.Millisecond), float64(writeRate), "a delay with another cause")
 }
 

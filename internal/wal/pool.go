@@ -121,13 +121,14 @@ func (p *segmentPool) runAllocator(stop <-chan struct{}) error {
 }
 
 // waitForFastSyncs holds back pre-writing, which doubles the WAL's writes while it grows, from a disk that has no
-// bandwidth to spare. It returns false once stop is closed or the writer needs the segment as it is.
+// bandwidth to spare. It returns false once stop is closed, the writer needs the segment as it is, or recycled
+// segments have made up the spares.
 func (p *segmentPool) waitForFastSyncs(stop <-chan struct{}) bool {
 	for !isClosed(stop) {
 		if !p.syncTimer.isContended() {
 			return true
 		}
-		if p.countSpareBytes() == 0 {
+		if spareBytes := p.countSpareBytes(); spareBytes == 0 || spareBytes >= 2*p.computeSegmentBytes() {
 			break
 		}
 		time.Sleep(slowSyncDelay)
