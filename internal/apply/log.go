@@ -40,10 +40,10 @@ type appliedLog struct {
 	reportMutex   sync.Mutex
 	reportedIndex uint64
 
-	// importMutex serialises the receiving side of snapshots, and guards receivedBytes, the bytes imported
-	// since the last install.
-	importMutex   sync.Mutex
-	receivedBytes int64
+	// importMutex serialises the receiving side of snapshots.
+	importMutex sync.Mutex
+	// importSegmentByte is the start of the segment that received the last import.
+	importSegmentByte atomic.Uint64
 
 	// stateMutex is held while a slice is applied and written, and guards the next three fields.
 	stateMutex sync.Mutex
@@ -91,15 +91,11 @@ func (l *appliedLog) reportCheckpoint(index uint64) {
 
 func (l *appliedLog) isIdle() bool { return !l.isOpening && !l.isApplying && !l.isCheckpointing }
 
-// closeStores writes buffered frames only if they may be imported ones. The WAL has the others.
+// closeStores drops the buffered frames, which the WAL has.
 func (l *appliedLog) closeStores() {
 	l.importMutex.Lock()
 	defer l.importMutex.Unlock()
 	for _, opened := range []*store.Store{l.primary, l.staged.Load()} {
-		if opened != nil && l.receivedBytes > 0 {
-			// A failure costs only another transfer of the frames.
-			_ = opened.Flush()
-		}
 		if opened != nil {
 			opened.Close()
 		}

@@ -21,11 +21,6 @@ const (
 	importSyncBytes = 16 << 20
 	// maxUnsyncedImportBytes bounds the progress of one log that a power loss can undo.
 	maxUnsyncedImportBytes = 64 << 20
-	// unwrittenImportDivisor is the inverse of the share of a transfer that may be only in memory.
-	unwrittenImportDivisor = 128
-	// Where that share is at least minBackgroundImportBytes, Import waits for a flusher, which keeps the disk busy
-	// between chunks. A smaller transfer writes by itself, because many of them would queue for one flusher.
-	minBackgroundImportBytes = 4 << 20
 )
 
 // Snapshot returns the log's state as of its applied index, and the stream position that a receiver must
@@ -94,8 +89,9 @@ func (e *Engine) ImportPosition(id ids.LogID) (position store.Position, err erro
 	return position, err
 }
 
-// Import verifies and stores chunk, and returns the new ImportPosition. It does not retain chunk.Frames. It
-// syncs in the background, together with checkpoints, and blocks while too many bytes are unsynced.
+// Import verifies and stores chunk, and returns the new ImportPosition. It does not retain chunk.Frames, but
+// may overwrite their whole capacity. It syncs in the background, together with checkpoints, and blocks while too many
+// bytes are unsynced.
 func (e *Engine) Import(ctx context.Context, id ids.LogID, chunk store.Chunk) (position store.Position, err error) {
 	end, err := chunk.Verify()
 	if err != nil {
@@ -106,31 +102,23 @@ func (e *Engine) Import(ctx context.Context, id ids.LogID, chunk store.Chunk) (p
 		if err != nil {
 			return err
 		}
-		if err := target.WaitForSpace(); err != nil {
+		if err := target.Import(chunk, end); err != nil {
 			return err
 		}
-		if err := target.WriteVerified(chunk, end); err != nil {
-			return err
-		}
-		if err := log.flushImport(target, len(chunk.Frames), chunk.SourceEnd-min(end.Byte, chunk.SourceEnd)); err != nil {
-			return err
-		}
+		log.importSegmentByte.Store(target.SegmentStartByte())
 		position = target.Extent().End
 		return e.countImport(ctx, log, uint64(len(chunk.Frames)))
 	})
 	return position, err
 }
 
-// flushImport writes imported frames at once, because no WAL holds them. The write overlaps the next chunk only
-// while the bytes that a killed process would lose are a small part of the transfer.
-func (l *appliedLog) flushImport(target *store.Store, byteCount int, remainingBytes uint64) error {
-	l.receivedBytes += int64(byteCount)
-	limitBytes := (l.receivedBytes + int64(remainingBytes)) / unwrittenImportDivisor
-	if target.BufferedBytes() > limitBytes && limitBytes < minBackgroundImportBytes {
-		return target.Flush()
+// PredictFileOffset returns the likely file offset of an imported frame at streamByte, by which the caller can align
+// a chunk for store.Store.Import. It does not block.
+func (e *Engine) PredictFileOffset(id ids.LogID, streamByte uint64) uint64 {
+	if log, err := e.getLog(id); err == nil {
+		streamByte -= log.importSegmentByte.Load()
 	}
-	target.StartFlush()
-	return target.WaitUntilBufferedBelow(limitBytes + 1)
+	return streamByte
 }
 
 // prepareImport returns the store for frames from position start. A gap means that the source has trimmed.
@@ -237,7 +225,6 @@ func (e *Engine) installState(log *appliedLog, state appliedState) error {
 	log.stateMutex.Lock()
 	log.state, log.primary = state, target
 	log.stateMutex.Unlock()
-	log.receivedBytes = 0
 	log.reportMutex.Lock()
 	log.reportedIndex = state.index
 	log.reportMutex.Unlock()

@@ -197,7 +197,7 @@ func (n *Node) start() {
 		Transport: n.transport, LocalHealth: n.buildHeartbeatHealth, OnChange: n.handlePeerChange, Logger: n.config.Logger,
 	}))
 	n.snapshots = snapshot.New(snapshot.Config{
-		Transport: n.transport, Store: snapshotStore{n.engine, n}, PeerStatus: n.monitor.Load().Peer, FsyncDelay: n.wal.SyncDelay,
+		Transport: n.transport, Store: snapshotStore{n.engine, n}, PeerStatus: n.monitor.Load().Peer, WAL: n.wal,
 		Logger: n.config.Logger,
 	})
 	n.background.Go(n.loop.run)

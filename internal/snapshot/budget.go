@@ -113,7 +113,11 @@ type budget struct {
 }
 
 func newBudget(maxRate float64, isSource bool) *budget {
-	initialRate := min(initialBytesPerSecond, maxRate)
+	initialRate := maxRate
+	if isSource {
+		// A receiver need not wait to learn its own load, because no source exceeds its budget.
+		initialRate = min(initialBytesPerSecond, maxRate)
+	}
 	return &budget{
 		limiter:    rate.NewLimiter(rate.Limit(initialRate), budgetBurstBytes),
 		controller: budgetController{maxRate: maxRate, rate: initialRate, isSource: isSource},

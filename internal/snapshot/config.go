@@ -17,9 +17,17 @@ type Store interface {
 	Snapshot(log ids.LogID) (checkpoint replica.Checkpoint, end store.Position, err error)
 	Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
 	ImportPosition(log ids.LogID) (store.Position, error)
+	PredictFileOffset(log ids.LogID, streamByte uint64) uint64
 	Import(ctx context.Context, log ids.LogID, chunk store.Chunk) (store.Position, error)
 	DiscardImport(log ids.LogID) error
 	Install(ctx context.Context, log ids.LogID, checkpoint replica.Checkpoint) error
+}
+
+// WAL is the part of *wal.WAL that shows a node's foreground writes. Its methods are documented there.
+type WAL interface {
+	SyncDelay() time.Duration
+	DurablePosition() uint64
+	PendingBytes() int64
 }
 
 // Config configures a Manager.
@@ -29,8 +37,8 @@ type Config struct {
 	Store Store
 	// PeerStatus is liveness.Monitor.Peer.
 	PeerStatus func(node ids.NodeID) liveness.PeerStatus
-	// FsyncDelay returns the recent duration of a WAL fsync. Transfers slow down while they raise it.
-	FsyncDelay func() time.Duration
+	// WAL is the node's *wal.WAL. Transfers slow down while they delay its writes.
+	WAL WAL
 	// MaxBytesPerSecond limits each direction of the node's transfers. By default only the budget does.
 	MaxBytesPerSecond float64
 	// ProgressTimeout is how long a transfer may move no bytes before it changes source. The default is 3 s.

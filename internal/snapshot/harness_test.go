@@ -91,7 +91,7 @@ func startNode(t testing.TB, id ids.NodeID, setup nodeSetup) *testNode {
 		Node: id, Listener: listener, Handler: n, DurablePosition: n.wal.DurablePosition, Logger: logger,
 	})
 	require.NoError(t, err)
-	config := Config{Transport: n.transport, Store: n.engine, PeerStatus: n.getPeerStatus, FsyncDelay: n.wal.SyncDelay, Logger: logger}
+	config := Config{Transport: n.transport, Store: n.engine, PeerStatus: n.getPeerStatus, WAL: n.wal, Logger: logger}
 	for _, option := range setup.options {
 		option(&config)
 	}

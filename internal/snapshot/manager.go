@@ -158,16 +158,17 @@ func (m *Manager) Close() {
 
 // superviseTransfers adjusts the budgets, aborts transfers from suspected sources and expires idle streams.
 func (m *Manager) superviseTransfers() {
-	var previousFrames uint64
+	wal := m.config.WAL
+	previousPosition := wal.DurablePosition()
 	for {
 		select {
 		case <-pace.AfterAligned(budgetInterval):
 		case <-m.ctx.Done():
 			return
 		}
-		frames := m.config.Transport.Stats().ReplicationFrames
-		common := budgetInput{fsyncDelay: m.config.FsyncDelay(), hasForeground: frames != previousFrames}
-		previousFrames = frames
+		position := wal.DurablePosition()
+		common := budgetInput{fsyncDelay: wal.SyncDelay(), hasForeground: position != previousPosition || wal.PendingBytes() > 0}
+		previousPosition = position
 		send, receive := m.inspectTransfers(common)
 		m.sendBudget.adjustRate(send)
 		m.receiveBudget.adjustRate(receive)

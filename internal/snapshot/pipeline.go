@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+
+	"github.com/saltmarsh/weir/internal/vfs"
 )
 
 const (
@@ -13,12 +15,15 @@ const (
 	pipelineDepth    = 4
 	// A transfer that begins while no other runs may use chunks of largeChunkBytes, and the others of chunkBytes.
 	minChunkBytes, chunkBytes, largeChunkBytes = 128 << 10, 512 << 10, 2 << 20
+	// alignmentBytes is the room in a receiver's buffer for the offset within a block, and for store.Store.Import.
+	alignmentBytes = 2 * vfs.BlockBytes
 )
 
 // chunkBuffers has a pool for each power of two up to largeChunkBytes, by exponent.
 var chunkBuffers = make([]sync.Pool, bits.Len(largeChunkBytes))
 
-// acquireBuffer returns sizeBytes with arbitrary content, and the function that releases them.
+// acquireBuffer returns sizeBytes with arbitrary content, fit for direct I/O up to largeChunkBytes, and the function
+// that releases them.
 func acquireBuffer(sizeBytes int) (buffer []byte, release func()) {
 	if sizeBytes > largeChunkBytes {
 		return make([]byte, sizeBytes), func() {}
@@ -26,7 +31,7 @@ func acquireBuffer(sizeBytes int) (buffer []byte, release func()) {
 	exponent := bits.Len(uint(max(sizeBytes, minChunkBytes) - 1))
 	pooled, isFound := chunkBuffers[exponent].Get().(*[]byte)
 	if !isFound {
-		pooled = new(make([]byte, 1<<exponent))
+		pooled = new(vfs.NewAlignedBuffer(1 << exponent))
 	}
 	return (*pooled)[:sizeBytes:sizeBytes], func() { chunkBuffers[exponent].Put(pooled) }
 }

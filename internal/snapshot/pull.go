@@ -15,6 +15,7 @@ import (
 	"github.com/saltmarsh/weir/internal/replica"
 	"github.com/saltmarsh/weir/internal/store"
 	"github.com/saltmarsh/weir/internal/transport"
+	"github.com/saltmarsh/weir/internal/vfs"
 )
 
 const streamIdleTimeout = 5 * time.Second
@@ -25,7 +26,7 @@ var (
 	errStreamFailed = errors.New("snapshot stream failed")
 )
 
-// chunkHandler receives an unverified chunk, which is valid only during the call, and its replyHeader.SourceTime.
+// chunkHandler receives a verified chunk, which is valid only during the call, and its replyHeader.SourceTime.
 type chunkHandler func(chunk store.Chunk, sourceTime time.Duration) error
 
 // pullChunks sends one request to source and passes each chunk to handleChunk. It returns the checkpoint, or nil if
@@ -75,7 +76,7 @@ func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, req
 	handleChunk chunkHandler) (header replyHeader, payload []byte, err error) {
 	imports := m.startPipeline()
 	defer func() { err = cmp.Or(imports.finish(), err) }()
-	request.Version, request.MaxChunkBytes = protocolVersion, uint32(imports.maxChunkBytes)
+	request.Version, request.MaxChunkBytes = protocolVersion, uint32(imports.maxChunkBytes-alignmentBytes)
 	if err := stream.WriteFrame(encodeFixed(request), nil); err != nil {
 		return replyHeader{}, nil, fmt.Errorf("%w: %w", errStreamFailed, err)
 	}
@@ -101,12 +102,14 @@ func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, req
 		if header.Kind == replyWait {
 			continue
 		}
-		if err := imports.submit(int(header.ChunkBytes), func(buffer []byte) (func() error, error) {
+		if err := imports.submit(int(header.ChunkBytes)+alignmentBytes, func(buffer []byte) (func() error, error) {
+			buffer = buffer[m.config.Store.PredictFileOffset(request.Log, header.Start.Byte)%vfs.BlockBytes:][:header.ChunkBytes]
 			if err := stream.ReadPayload(buffer); err != nil {
 				return nil, fmt.Errorf("%w: %w", errStreamFailed, err)
 			}
 			chunk, sourceTime := store.Chunk{Start: header.Start, Frames: buffer, SourceEnd: header.SourceEnd}, header.SourceTime
-			return func() error { return consumeChunk(chunk, sourceTime) }, nil
+			err := chunk.VerifyAhead()
+			return func() error { return consumeChunk(chunk, sourceTime) }, err
 		}); err != nil {
 			return replyHeader{}, nil, err
 		}
@@ -121,16 +124,14 @@ func (m *Manager) FetchChunk(ctx context.Context, log ids.LogID, sources []ids.N
 		var fetched store.Chunk
 		request := pullRequest{SingleChunk: true, Log: log, From: from}
 		_, err := m.pullChunks(ctx, source, request, func(chunk store.Chunk, _ time.Duration) error {
-			fetched, fetched.Frames = chunk, bytes.Clone(chunk.Frames)
+			fetched = store.Chunk{Start: chunk.Start, End: chunk.End, SourceEnd: chunk.SourceEnd, Frames: bytes.Clone(chunk.Frames)}
 			return nil
 		})
 		if err == nil && (fetched.Start != from || len(fetched.Frames) == 0) {
 			err = store.ErrTrimmed
 		}
 		if err == nil {
-			if fetched.End, err = fetched.Verify(); err == nil {
-				return fetched, nil
-			}
+			return fetched, nil
 		}
 		failures = append(failures, fmt.Errorf("node=%d: %w", source, err))
 	}

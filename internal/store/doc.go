@@ -29,7 +29,8 @@
 //
 // Write only copies frames to a buffer, where reads find them. Flushers write a buffer with direct I/O when it
 // is large, or when all buffers together near their limit; at the limit Write waits. Small reads of written frames go
-// through the page cache. Large ones, exports and scrubs bypass it.
+// through the page cache. Large ones, exports and scrubs bypass it. Import writes before it returns, and large chunks
+// straight from the caller's memory.
 //
 // SyncBatch.Sync followed by Directory.Sync makes earlier writes durable, after which the caller may record an
 // Extent in a checkpoint. RemoveBefore may run only once that is durable.

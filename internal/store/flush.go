@@ -52,11 +52,6 @@ func (s *Store) writeRequest(pending *segment) error {
 	s.mutex.RLock()
 	buffer, end := pending.buffer, pending.end
 	s.mutex.RUnlock()
-	if pending.expectedBytes > 0 {
-		// Only the first attempt may replace the file, because even a failed write leaves a handle open.
-		s.directory.spares.reuse(pending.data.path, pending.expectedBytes)
-		pending.expectedBytes = 0
-	}
 	low, high := alignDown(buffer.start), buffer.end
 	if !s.directory.writeback.isBehind(s) {
 		high = min(high, low+minRequestBytes)
@@ -67,14 +62,9 @@ func (s *Store) writeRequest(pending *segment) error {
 		return err
 	}
 	high = buffer.fillBlocks(staging)
-	err := pending.direct.use(vfs.Create, func(handle vfs.File) error { return handle.AppendBlocks(staging, int64(buffer.start)) })
-	if err != nil {
-		return err
-	}
 	last := staging[len(staging)-1]
-	pending.lastBlock = append(pending.lastBlock[:0], last[len(last)-vfs.BlockBytes:][:high-alignDown(high)]...)
-	if buffer.start == 0 {
-		s.directory.isDirty.Store(true)
+	if err := pending.appendBlocks(staging, buffer.start, last[len(last)-vfs.BlockBytes:][:high-alignDown(high)]); err != nil {
+		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -85,6 +75,25 @@ func (s *Store) writeRequest(pending *segment) error {
 		s.flushedEnd = end
 	}
 	s.directory.writeback.addPages(s, -pending.buffer.releaseBefore(high))
+	return nil
+}
+
+// appendBlocks writes blocks, whose new bytes begin at fileOffset and end with the incomplete lastBlock. It requires
+// flushMutex.
+func (s *segment) appendBlocks(blocks [][]byte, fileOffset uint64, lastBlock []byte) error {
+	directory := s.store.directory
+	if s.expectedBytes > 0 {
+		// Only the first attempt may replace the file, because even a failed write leaves a handle open.
+		directory.spares.reuse(s.data.path, s.expectedBytes)
+		s.expectedBytes = 0
+	}
+	if err := s.direct.use(vfs.Create, func(handle vfs.File) error { return handle.AppendBlocks(blocks, int64(fileOffset)) }); err != nil {
+		return err
+	}
+	s.lastBlock = append(s.lastBlock[:0], lastBlock...)
+	if fileOffset == 0 {
+		directory.isDirty.Store(true)
+	}
 	return nil
 }
 

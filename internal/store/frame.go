@@ -138,9 +138,20 @@ func visitFrames(buffer []byte, start Position, visit frameVisitor) (end Positio
 
 // Verify checks that c.Frames is a run of whole, valid frames from c.Start, and returns its end.
 func (c Chunk) Verify() (Position, error) {
+	if c.isVerified && c.End.Byte-c.Start.Byte == uint64(len(c.Frames)) {
+		return c.End, nil
+	}
 	end, _, err := visitFrames(c.Frames, c.Start, nil)
 	if err == nil && end.Byte-c.Start.Byte != uint64(len(c.Frames)) {
 		err = fmt.Errorf("%w: chunk ends inside the frame at stream byte %d", ErrCorrupt, end.Byte)
 	}
 	return end, err
+}
+
+// VerifyAhead sets End and saves the later calls of Verify their work, so that another goroutine than the writer can
+// do it. The caller must not change c afterwards.
+func (c *Chunk) VerifyAhead() (err error) {
+	c.End, err = c.Verify()
+	c.isVerified = err == nil
+	return err
 }

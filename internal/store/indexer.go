@@ -28,7 +28,15 @@ type indexer struct {
 	hasFailed     bool
 }
 
-// indexFrame adds the frame at the end of the active segment. It requires writeMutex and mutex.
+// indexFrames adds frames at the end of the active segment. It requires writeMutex and mutex.
+func (s *Store) indexFrames(frames []byte) {
+	for len(frames) > 0 {
+		f := frame(frames[:getFrameSize(frames)])
+		s.indexFrame(f)
+		frames = frames[len(f):]
+	}
+}
+
 func (s *Store) indexFrame(f frame) {
 	active, blockBytes := s.getActive(), s.directory.options.BlockBytes
 	start := active.end

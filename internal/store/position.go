@@ -72,4 +72,7 @@ type Chunk struct {
 	End Position
 	// SourceEnd is the stream length in bytes that the source has applied.
 	SourceEnd uint64
+
+	// isVerified means that Frames have been verified up to End.
+	isVerified bool
 }

@@ -58,17 +58,18 @@ func (s *Store) WriteVerified(chunk Chunk, end Position) error {
 	return nil
 }
 
-func (s *Store) appendFrames(frames []byte) {
-	if active := s.getActive(); active.buffer.end >= s.directory.options.SegmentBytes || s.indexer.keyCount >= maxSegmentKeys {
+// maybeBeginSegment requires writeMutex.
+func (s *Store) maybeBeginSegment() {
+	if s.getActive().buffer.end >= s.directory.options.SegmentBytes || s.indexer.keyCount >= maxSegmentKeys {
 		s.beginSegment()
 	}
+}
+
+func (s *Store) appendFrames(frames []byte) {
+	s.maybeBeginSegment()
 	s.mutex.Lock()
 	s.directory.writeback.addPages(s, s.getActive().buffer.add(frames))
-	for len(frames) > 0 {
-		f := frame(frames[:getFrameSize(frames)])
-		s.indexFrame(f)
-		frames = frames[len(f):]
-	}
+	s.indexFrames(frames)
 	s.mutex.Unlock()
 	s.maybeWriteBlock()
 }

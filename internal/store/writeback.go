@@ -97,13 +97,13 @@ func (w *writeback) addPages(s *Store, pageCount int) {
 	if pageCount < 0 {
 		w.changed.Broadcast()
 	} else {
-		w.schedule(s, flushBytes)
+		w.schedule(s)
 	}
 }
 
-// schedule requests a flush of s if it has minBytes, and starts a flusher if there is work. It requires mutex.
-func (w *writeback) schedule(s *Store, minBytes int64) {
-	if state := &s.writebackState; state.sizeBytes.Load() >= minBytes && !state.isRequested {
+// schedule requests a flush of s if it has flushBytes, and starts a flusher if there is work. It requires mutex.
+func (w *writeback) schedule(s *Store) {
+	if state := &s.writebackState; state.sizeBytes.Load() >= flushBytes && !state.isRequested {
 		state.isRequested, w.requested = true, append(w.requested, s)
 	}
 	flusherLimit := w.getFlusherLimit()
@@ -213,42 +213,27 @@ func (w *writeback) replaceStore(finished *Store) (next *Store) {
 
 // WaitForSpace returns once s may buffer more frames, or with the error that keeps buffers from being written.
 func (s *Store) WaitForSpace() error {
-	if w := &s.directory.writeback; w.isFull(s, maxStoreBufferBytes) {
-		w.waitCount.Add(1)
-	}
-	return s.WaitUntilBufferedBelow(maxStoreBufferBytes)
-}
-
-func (w *writeback) isFull(s *Store, limitBytes int64) bool {
-	return w.usedBytes.Load() >= w.limitBytes.Load() || s.BufferedBytes() >= limitBytes
-}
-
-// WaitCount returns the number of calls of WaitForSpace that have found a buffer full.
-func (d *Directory) WaitCount() uint64 { return d.writeback.waitCount.Load() }
-
-// WaitUntilBufferedBelow is WaitForSpace with a lower limit for s. Flushers continue with the rest of its buffer.
-func (s *Store) WaitUntilBufferedBelow(limitBytes int64) error {
-	limitBytes = min(limitBytes, maxStoreBufferBytes)
 	w := &s.directory.writeback
-	if !w.isFull(s, limitBytes) && !w.hasError.Load() {
+	if w.isFull(s) {
+		w.waitCount.Add(1)
+	} else if !w.hasError.Load() {
 		return nil
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for w.isFull(s, limitBytes) && w.err == nil {
-		w.schedule(s, min(flushBytes, limitBytes))
+	for w.isFull(s) && w.err == nil {
+		w.schedule(s)
 		w.changed.Wait()
 	}
 	return w.err
 }
 
-// StartFlush makes a flusher write the buffered frames soon, however few they are.
-func (s *Store) StartFlush() {
-	w := &s.directory.writeback
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.schedule(s, 1)
+func (w *writeback) isFull(s *Store) bool {
+	return w.usedBytes.Load() >= w.limitBytes.Load() || s.BufferedBytes() >= maxStoreBufferBytes
 }
+
+// WaitCount returns the number of calls of WaitForSpace that have found a buffer full.
+func (d *Directory) WaitCount() uint64 { return d.writeback.waitCount.Load() }
 
 // BufferedBytes returns the memory that the unwritten frames of s occupy.
 func (s *Store) BufferedBytes() int64 { return s.writebackState.sizeBytes.Load() }

@@ -113,9 +113,6 @@ func (r *laneReader) handleFrame(kind frameType, body []byte) error {
 			return err
 		}
 		t.witnesses.record(p.id, witness{BootEpoch: r.bootEpoch, Position: position})
-		if r.lane == LaneReplication {
-			t.replicationFrames.Add(1)
-		}
 		p.delivering[r.lane].Add(1)
 		t.config.Handler.HandleMessages(p.id, r.lane, messages)
 		p.delivering[r.lane].Add(-1)

@@ -39,7 +39,7 @@ type Transport struct {
 	answeredPeers map[ids.NodeID]bool
 	started       bool
 
-	droppedFrames, linkResets, replicationFrames atomic.Uint64
+	droppedFrames, linkResets atomic.Uint64
 	// laneQueuedBytes sums link.queuedBytes over the peers.
 	laneQueuedBytes [LaneCount]atomic.Int64
 }
@@ -47,9 +47,6 @@ type Transport struct {
 // Stats holds counters since the start of the transport.
 type Stats struct {
 	DroppedFrames, LinkResets uint64
-	// ReplicationFrames counts the received frames of appends and their responses. It is constant while no
-	// replica on this node takes part in a write.
-	ReplicationFrames uint64
 }
 
 // New returns a transport that is idle until the first call of SetPeers.
@@ -230,7 +227,7 @@ func (t *Transport) logConnectionError(err error) {
 func (t *Transport) Stats() Stats {
 	return Stats{
 		DroppedFrames: t.droppedFrames.Load(),
-		LinkResets:    t.linkResets.Load(), ReplicationFrames: t.replicationFrames.Load(),
+		LinkResets:    t.linkResets.Load(),
 	}
 }
 

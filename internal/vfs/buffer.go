@@ -40,3 +40,14 @@ func computePadding(buffer []byte, alignment int) int {
 }
 
 func alignDown(offset int64) int64 { return offset &^ (BlockBytes - 1) }
+
+// AlignToOffset moves data, if necessary, to an address that is congruent to fileOffset modulo BlockBytes, so that its
+// whole blocks are fit for direct I/O. data has BlockBytes of spare capacity.
+func AlignToOffset(data []byte, fileOffset int64) []byte {
+	shift := (computePadding(data, BlockBytes) + int(fileOffset%BlockBytes)) % BlockBytes
+	moved := data[shift : shift+len(data)]
+	if shift > 0 {
+		copy(moved, data)
+	}
+	return moved
+}
