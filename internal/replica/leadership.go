@@ -18,8 +18,8 @@ const (
 	// speedCheckInterval spaces a busy leader's checks of its own speed.
 	speedCheckInterval = 50 * time.Millisecond
 	// slowDuration is how long a leader must stay slow before it hands over. It keeps one slow fsync or
-	// checkpoint from moving thousands of logs.
-	slowDuration = 150 * time.Millisecond
+	// checkpoint from moving thousands of logs. It exceeds the 200 ms by which the followers' health may be older than its own.
+	slowDuration = 250 * time.Millisecond
 	// stallDuration replaces slowDuration while slow fsyncs are the only symptom. Followers commit without the leader's
 	// disk, so waiting costs nothing, and disks that stall together seldom resume together.
 	stallDuration = time.Second
