@@ -183,7 +183,8 @@ func (g *Gate) Update(now time.Duration, wallClock int64, fsyncDelay time.Durati
 	targetDelay := min(g.baseDelay+g.baseDelay/8+queueingDelay, burstDelay)
 	// With a short delay the rate only follows the load, and any refusals come from a few stuck logs. The
 	// appends of a probe do not use the capacity either.
-	isSaturated := delay > burstDelay/2 || now < g.overloadEndTime && delay > queueingDelayTarget/2
+	isBoundByApply := g.applyLagPercent > 0 && g.IsOverloaded(now)
+	isSaturated := isBoundByApply || delay > burstDelay/2 || now < g.overloadEndTime && delay > queueingDelayTarget/2
 	if isSaturated && now-delay >= g.probe.endTime {
 		g.capacity *= 1 - float64(step)/float64(capacityDecayTime)
 		// While the queue shrinks, half of the capacity remains for new appends.
@@ -203,9 +204,7 @@ func (g *Gate) Update(now time.Duration, wallClock int64, fsyncDelay time.Durati
 		g.allowedDelay = time.Duration(float64(g.maxLimitBytes) / g.capacity * float64(time.Second))
 	}
 	queueBytes := int64(g.capacity * g.allowedDelay.Seconds())
-	if g.applyLagPercent > 0 && g.IsOverloaded(now) {
-		// The overload lasts although commits no longer queue.
-		g.queueEndTime = g.overloadEndTime
+	if isBoundByApply {
 		queueBytes -= queueBytes * g.applyLagPercent / 100
 	}
 	g.limitBytes = minLimitBytes + queueBytes

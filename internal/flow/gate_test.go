@@ -197,3 +197,26 @@ func TestWaitsForCreditDoNotLowerTheLimit(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, gate.LimitBytes(), int64(initialLimitBytes))
 }
+
+func TestApplyLagLowersTheLimitOnlyDuringAnOverload(t *testing.T) {
+	const capacity, baseDelay = 100_000, 20 * time.Millisecond
+	m := newGateModel(capacity, baseDelay)
+	setApplyLag := func(percent int64) {
+		for _, gate := range m.gates {
+			gate.SetApplyLagPercent(percent)
+		}
+	}
+	setApplyLag(100)
+	require.Zero(t, m.offerLoad(capacity/2, 5*time.Second).refusedCount)
+
+	m.offerLoad(3*capacity, 5*time.Second)
+	lagging := m.offerLoad(3*capacity, 5*time.Second)
+	require.Less(t, lagging.goodput, capacity/4)
+	require.Positive(t, lagging.goodput)
+	require.Zero(t, lagging.quietRefusedCount)
+	require.True(t, m.gates[0].IsOverloaded(m.now))
+
+	setApplyLag(0)
+	m.offerLoad(3*capacity, time.Second)
+	require.Greater(t, m.offerLoad(3*capacity, 5*time.Second).goodput, capacity*90/100)
+}
