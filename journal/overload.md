@@ -188,4 +188,4 @@ made the leaders hand over.
 | 4 at a time; while fsyncs take over 10 ms, slices of 5 ms with pauses (chosen) | 0 and 0 | 17,947 and 19,025 |
 
 At 24,000/s the disks are 85% busy before the catch-up, a third of that with zeroing new WAL segments. Fsyncs still
-reach 100 ms there, and the first error is a hand-over. That case is open.
+reach 100 ms there, and the first error is a hand-over. `catch-up-on-busy-disks.md` continues this.

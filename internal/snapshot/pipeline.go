@@ -13,7 +13,9 @@ const (
 	// so many transfers keep the disk busy without overlap.
 	maxDeepPipelines = 3
 	pipelineDepth    = 4
-	// A transfer that begins while no other runs may use chunks of largeChunkBytes, and the others of chunkBytes.
+	// The first maxLargePipelines may use chunks of largeChunkBytes, and the others of chunkBytes. One is too few,
+	// because the catalog's short transfer begins together with that of a large log.
+	maxLargePipelines                          = 2
 	minChunkBytes, chunkBytes, largeChunkBytes = 128 << 10, 512 << 10, 2 << 20
 	// alignmentBytes is the room in a receiver's buffer for the offset within a block, and for store.Store.Import.
 	alignmentBytes = 2 * vfs.BlockBytes
@@ -52,7 +54,7 @@ type pipeline struct {
 
 func (m *Manager) startPipeline() *pipeline {
 	depth, maxChunkBytes := 1, chunkBytes
-	if count := m.pipelineCount.Add(1); count == 1 {
+	if count := m.pipelineCount.Add(1); count <= maxLargePipelines {
 		depth, maxChunkBytes = pipelineDepth, largeChunkBytes
 	} else if count <= maxDeepPipelines {
 		depth = pipelineDepth
