@@ -15,11 +15,11 @@ func runThawOnBusyDisks(r *Run, logCount int) {
 	// The small size has large values, because a disk of a few MB/s would take too long for a single request.
 	valueBytes := Select(r, 16*KiB, RecordBytes)
 	load := r.StartLoad(LoadOptions{Logs: logs, Rate: r.getMainRate(), ValueBytes: valueBytes})
-	r.Sleep(Select(r, 2*time.Second, 5*time.Second))
+	r.Sleep(Select(r, time.Second, 5*time.Second))
 	// The WAL and the store together write about 2.35 bytes for each byte of a value.
 	// The small size leaves more, because a limited disk also loses the time for which the node gets no CPU.
 	r.SetFaults(NewDiskLimit(r.getMainRate()*valueBytes*Select(r, 300, 275)/100), r.Cluster.Nodes...)
-	r.Sleep(Select(r, time.Second, 2*time.Second))
+	r.Sleep(Select(r, 0, 2*time.Second))
 	// With many logs, this node leads a third of them.
 	_, node, _ := r.FindRoles(logs[0])
 	r.Suspend(node)
@@ -36,7 +36,7 @@ func runThawOnBusyDisks(r *Run, logCount int) {
 	r.Sleep(Select(r, 0, 5*time.Second))
 	r.StopLoads()
 	r.ClearFaults(r.Cluster.Nodes...)
-	r.ExpectNoMiss(load, Window{From: failureTime})
-	r.ExpectLongestWait(Summarize(Window{From: failureTime - time.Second, To: returnTime}, load), stallWaitLimit, "in the outage")
+	r.ExpectNoMiss(load, Window{})
+	r.ExpectLongestWait(Summarize(Window{From: failureTime - Deadline, To: returnTime}, load), stallWaitLimit, "in the outage")
 	r.ExpectLongestWait(Summarize(Window{From: returnTime}, load), stallWaitLimit, "in the catch-up")
 }
