@@ -13,10 +13,13 @@ import (
 )
 
 const (
-	// maxWindow bounds the pipelined appends of one log. The log remembers the results of 16,384.
-	maxWindow = 8192
+	// maxWindow bounds the pipelined appends of one log. The log remembers the results of that many.
+	maxWindow = 16384
+	// From largeWindow on, halving the window is the whole backoff after a busy result, and the window grows by one
+	// for each largeWindowGrowthCount successes. A pause would idle the node, which then admits even less.
+	largeWindow, largeWindowGrowthCount = 256, 8
 	// A queue of up to minRefusedWindows times maxWindow is taken for a burst or a stall, not for overload.
-	minRefusedWindows = 4
+	minRefusedWindows = 2
 	// timerResolution bounds how often a producer scans its queue for expired appends.
 	timerResolution = 5 * time.Millisecond
 	never           = time.Duration(math.MaxInt64)
@@ -61,8 +64,10 @@ type producer struct {
 	target      target
 	interrupted bool
 	resumeTime  time.Duration
-	// window limits inFlightCount. It halves when the log is busy and grows by one with each success.
+	// window limits inFlightCount. It halves when the log is busy and grows with successes.
 	window int
+	// successCount counts the successes that have not yet enlarged window.
+	successCount int
 	// roundTripTime is how long the latest acknowledged append was in flight.
 	roundTripTime time.Duration
 	// probing limits inFlightCount to one until a node has proved to be the leader.

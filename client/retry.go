@@ -47,7 +47,9 @@ func (p *producer) endAttempt(pending *pendingAppend) {
 func (p *producer) decideAppend(pending *pendingAppend, result AppendResult, err error) {
 	p.endAttempt(pending)
 	p.completeAppend(pending, stateDecided, result, err)
-	p.window = min(p.window+1, maxWindow)
+	if p.successCount++; p.window < largeWindow || p.successCount >= largeWindowGrowthCount {
+		p.window, p.successCount = min(p.window+1, maxWindow), 0
+	}
 	if !p.interrupted {
 		p.probing, p.failureCount, p.followedRedirect = false, 0, false
 		if len(p.queue) <= p.sentCount {
@@ -143,7 +145,9 @@ func (p *producer) interruptRound(failure *weirv1.Error, now time.Duration) {
 	switch failure.Code {
 	case weirv1.ErrorCode_ERROR_CODE_BUSY:
 		p.window = max(min(p.window, p.inFlightCount+1)/2, 1)
-		p.resumeTime = now + getRetryDelay(failure) + computeBackoff(p.failureCount)
+		if p.resumeTime = now; p.window < largeWindow {
+			p.resumeTime += getRetryDelay(failure) + computeBackoff(p.failureCount)
+		}
 		p.shedAppends(now)
 	case weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		weirv1.ErrorCode_ERROR_CODE_TIMEOUT, weirv1.ErrorCode_ERROR_CODE_INTERNAL:
