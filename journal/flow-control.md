@@ -127,3 +127,34 @@ asks for priority, and those seconds fell to 12 ms or less.
 
 `--throttle-writers` gave 13,000 appends/s where 0.75 R was 21,500. A client backed off for over 200 ms after busy, and the
 bucket held 100 ms of tokens. With a bucket of 1 s and a retry delay of 50 ms, writers get 21,211/s.
+
+## Disks that stall together
+
+At 200,000/s, stalls of all three disks had caused up to 1,473 transfers. `common-disk-stalls` reproduces that: all fsyncs block at
+once, and the nodes resume after 50 to 700 ms each. One run per row, with the same stalls:
+
+| Change | 40,000/s on tmpfs, 10 stalls | 150,000/s on the disk, 7 stalls |
+|---|---|---|
+| None | 3,534 transfers, 1 election | |
+| Slow fsyncs alone must last 1 s; every check can start the hold for saturated disks | 0 | 1,967 transfers, 1 election |
+| Heartbeats report a stall for 250 ms after its end | | 771 transfers, 2 elections |
+| Any slowness must last 250 ms instead of 150 | | STALL4 |
+
+Followers commit without the leader's disk, so hurrying gains nothing until the leader's undurable bytes near their budget. From
+half of it the short delay applies, which is why the higher rate needed the other two changes. The last came from printing each
+leader's view: with its own fsync 280 ms old, it still had 84 ms for a follower that had stalled at the same instant. A heartbeat and the
+table of peers are each up to 100 ms old, and their timers are aligned, so the table is often built just before the heartbeat arrives.
+
+## The cost of a hand-over
+
+`move-all-replicas` had 12 appends that ended as busy. Printing the leader's state at each such refusal showed no follower that
+was behind. In 13 of 14 samples everything was committed and the leader had waited for over 100 ms. It had been removed from the
+configuration, so it gets no vote request, and it learned of its successor only from the answer to a commit notice or a probe.
+
+- The transferee now tells a removed leader at once.
+- An append waits up to 750 ms for a hand-over instead of 100. Busy made the client back off and halve its window, although the log was
+  not overloaded. With fsyncs of 120 ms, every transfer had caused busy (virtual).
+- The transferee holds appends while it is a candidate. It had answered that it knew no leader, and the client tried the other replicas.
+
+Afterwards, in a move of 2,000 logs at 15,000/s on tmpfs, no append got busy from a node, and 27 of 73,387 waited over 5 ms for a hand-over, at
+most 26 ms. The run's p99 of 29 ms was mostly outside the replicas: only 2 commits took over 30 ms. The three changes were not measured apart.
