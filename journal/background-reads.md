@@ -20,7 +20,7 @@ the WAL, so each leader read about 100 MB. The kernel saw consecutive chunks and
 | None, 95 s | up to 88, and up to 221 more that kernel workers issued for any node | 4 MiB | 18.5 ms (7.9%) |
 | `FADV_RANDOM` on the WAL's buffered handle; 34 s with a node limit of 900 MiB | up to 135 | 256 KiB | 16.1 ms (4.9%) |
 | Also keep payloads for followers without credit; the same run | up to 27 | 256 KiB | 5.9 ms (0.7%) |
-| Also for paused followers (`snapshot-transfer.md`), all within 3/8 of the cache; 85 s | below 2 | 256 KiB | 16.3 ms (19%; 25.8 before the fault) |
+| Also for paused followers (`catch-up-on-busy-disks.md`), all within 3/8 of the cache; 85 s | below 2 | 256 KiB | 16.3 ms (19%; 25.8 before the fault) |
 
 Smaller requests alone gained little, because four loads at a time still filled the disk. An earlier version cached for such
 followers without a bound and without pausing them (`flow-control.md`), and the reaction had been to cache nothing.

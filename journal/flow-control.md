@@ -62,7 +62,7 @@ Pins also have a node-wide budget, a quarter of the backlog limit, because 2,000
 
 ## Leaving a slow node
 
-A leader hands over after 150 ms with an fsync of 100 ms, an apply delay of 2 s, or half of its replica's or node's
+A leader hands over after 150 ms (since raised; see "Disks that stall together") with an fsync of 100 ms, an apply delay of 2 s, or half of its replica's or node's
 backlog limit, if a follower is four times better (twice for the node's backlog). Replicas are compared by what is
 unapplied, because a healthy follower holds up to a quarter of its limit between checkpoints.
 
@@ -148,7 +148,7 @@ table of peers are each up to 100 ms old, and their timers are aligned, so the t
 ## The cost of a hand-over
 
 `move-all-replicas` had 12 appends that ended as busy. Printing the leader's state at each such refusal showed no follower that
-was behind. In 13 of 14 samples everything was committed and the leader had waited for over 100 ms. It had been removed from the
+was far behind. In 13 of 14 samples everything was committed and the leader had waited for over 100 ms. It had been removed from the
 configuration, so it gets no vote request, and it learned of its successor only from the answer to a commit notice or a probe.
 
 - The transferee now tells a removed leader at once.
