@@ -183,6 +183,9 @@ func (e *Engine) Install(ctx context.Context, id ids.LogID, checkpoint replica.C
 		return err
 	}
 	return e.receive(id, func(log *appliedLog) error {
+		if err := e.waitForImportSync(ctx, log); err != nil {
+			return err
+		}
 		if err := e.suspend(ctx, log); err != nil {
 			return err
 		}
@@ -194,6 +197,18 @@ func (e *Engine) Install(ctx context.Context, id ids.LogID, checkpoint replica.C
 		}
 		return err
 	})
+}
+
+// waitForImportSync makes the imported bytes durable in a batch of checkpoints. Thousands of small recoveries then
+// share a few syncs, and installState usually finds nothing left to sync.
+func (e *Engine) waitForImportSync(ctx context.Context, log *appliedLog) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if log.syncedImportBytes < log.importedBytes {
+		log.requestedImportBytes, log.needsCheckpoint = log.importedBytes, true
+		e.scheduleCheckpoint(log)
+	}
+	return e.waitUntil(ctx, log, func() bool { return log.syncedImportBytes >= log.importedBytes })
 }
 
 // installState runs while the log is suspended.
