@@ -9,8 +9,9 @@
 // remainder is small it fixes a checkpoint, sends the bytes up to it and then the checkpoint, which the
 // receiver installs. Transfers time out on lack of progress, never on duration.
 //
-// A chunk is 1/256 of the transfer, from 128 KiB to 2 MiB, because an interruption loses about one. Each end hashes it
-// once, and the transport adds no checksum to it.
+// A chunk is 1/256 of the transfer, from 128 KiB to 4 MiB, because an interruption loses about one. Each end hashes it
+// once, and the transport adds no checksum to it. The source reads it with direct I/O into the buffer that it sends,
+// and the receiver writes it with direct I/O from the buffer that it received it in.
 //
 // # Scheduling
 //

@@ -159,7 +159,7 @@ func (m *Manager) Close() {
 // superviseTransfers adjusts the budgets, aborts transfers from suspected sources and expires idle streams.
 func (m *Manager) superviseTransfers() {
 	wal := m.config.WAL
-	previousPosition := wal.DurablePosition()
+	previousPosition, wasWriting := wal.DurablePosition(), false
 	for {
 		select {
 		case <-pace.AfterAligned(budgetInterval):
@@ -167,8 +167,10 @@ func (m *Manager) superviseTransfers() {
 			return
 		}
 		position := wal.DurablePosition()
-		common := budgetInput{fsyncDelay: wal.SyncDelay(), hasForeground: position != previousPosition || wal.PendingBytes() > 0}
-		previousPosition = position
+		isWriting := position != previousPosition || wal.PendingBytes() > 0
+		// A single write, such as the installation of another snapshot, is no reason to slow down.
+		common := budgetInput{fsyncDelay: wal.SyncDelay(), hasForeground: isWriting && wasWriting}
+		previousPosition, wasWriting = position, isWriting
 		send, receive := m.inspectTransfers(common)
 		m.sendBudget.adjustRate(send)
 		m.receiveBudget.adjustRate(receive)

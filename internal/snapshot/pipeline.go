@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/vfs"
 )
@@ -16,7 +17,9 @@ const (
 	// The first maxLargePipelines may use chunks of largeChunkBytes, and the others of chunkBytes. One is too few,
 	// because the catalog's short transfer begins together with that of a large log.
 	maxLargePipelines                          = 2
-	minChunkBytes, chunkBytes, largeChunkBytes = 128 << 10, 512 << 10, 2 << 20
+	minChunkBytes, chunkBytes, largeChunkBytes = 128 << 10, 512 << 10, 4 << 20
+	// chunkDuration times the budget limits a chunk above chunkBytes, because a WAL write may queue behind it.
+	chunkDuration = time.Millisecond
 	// alignmentBytes is the room in a receiver's buffer for the offset within a block, and for store.Store.Import.
 	alignmentBytes = 2 * vfs.BlockBytes
 )
@@ -70,6 +73,11 @@ func (m *Manager) startPipeline() *pipeline {
 		}
 	}()
 	return p
+}
+
+// limitChunkBytes returns the largest chunk that the buffers and the current budget allow.
+func (p *pipeline) limitChunkBytes(b *budget) int {
+	return int(min(max(float64(b.limiter.Limit())*chunkDuration.Seconds(), chunkBytes), float64(p.maxChunkBytes)))
 }
 
 // submit waits for a buffer of sizeBytes and calls produce, and then schedules the consumer that produce returns.

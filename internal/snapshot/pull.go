@@ -76,7 +76,7 @@ func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, req
 	handleChunk chunkHandler) (header replyHeader, payload []byte, err error) {
 	imports := m.startPipeline()
 	defer func() { err = cmp.Or(imports.finish(), err) }()
-	request.Version, request.MaxChunkBytes = protocolVersion, uint32(imports.maxChunkBytes-alignmentBytes)
+	request.Version, request.MaxChunkBytes = protocolVersion, uint32(imports.limitChunkBytes(m.receiveBudget)-alignmentBytes)
 	if err := stream.WriteFrame(encodeFixed(request), nil); err != nil {
 		return replyHeader{}, nil, fmt.Errorf("%w: %w", errStreamFailed, err)
 	}

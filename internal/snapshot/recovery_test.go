@@ -96,7 +96,8 @@ func TestTransferKeepsProgressAcrossFaultsUnderLoad(t *testing.T) {
 
 func TestManySmallRecoveriesConvergeUnderLoadAndShareFsyncs(t *testing.T) {
 	const logCount = 2000
-	fileSystem := vfs.NewFaultFS(vfs.NewMemFS())
+	memory := vfs.NewMemFS()
+	fileSystem := vfs.NewFaultFS(memory)
 	leader, follower, receiver := startCluster(t, nodeSetup{fileSystem: fileSystem, logCount: logCount})
 	writers := make([]*logWriter, logCount)
 	for i := range writers {
@@ -108,6 +109,13 @@ func TestManySmallRecoveriesConvergeUnderLoadAndShareFsyncs(t *testing.T) {
 		writeCount++
 		writers[writeCount%logCount].appendRecords(1, 256, leader, follower)
 	})
+	var syncCount atomic.Int64
+	memory.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OpSync {
+			syncCount.Add(1)
+		}
+		return nil
+	})
 	// One fsync after another would take logCount times this delay, which exceeds testTimeout.
 	fileSystem.SetFaults(vfs.Faults{FsyncDelay: 50 * time.Millisecond})
 	for _, writer := range writers {
@@ -117,6 +125,7 @@ func TestManySmallRecoveriesConvergeUnderLoadAndShareFsyncs(t *testing.T) {
 	stopWriter()
 	fileSystem.SetFaults(vfs.Faults{})
 	require.EqualValues(t, logCount, receiver.Stats().InstalledCount)
+	require.Less(t, syncCount.Load(), int64(logCount/2))
 	for _, writer := range writers {
 		receiver.requireCopyOf(t, leader, writer.log, 4)
 	}

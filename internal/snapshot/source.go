@@ -16,8 +16,6 @@ import (
 const (
 	// chunkDivisor is the inverse of the share of a transfer in one chunk. An interruption loses about one.
 	chunkDivisor = 256
-	// chunkDuration times the budget limits a chunk above chunkBytes, because a WAL write may queue behind its read.
-	chunkDuration = time.Millisecond
 	// finalGapBytes is the remainder below which the source stops following the end of its stream.
 	finalGapBytes = 4 << 20
 	// pullDuration is how long a source serves one request before it lets the receiver decide again.
@@ -164,8 +162,7 @@ func (p *servedPull) sendRounds() (replyKind, []byte, error) {
 // computeChunkBytes returns the size of the next chunk of a transfer up to endByte.
 func (p *servedPull) computeChunkBytes(endByte uint64) int {
 	transferBytes := p.request.ReceivedBytes + endByte - p.request.From.Byte
-	budgetBytes := max(uint64(float64(p.manager.sendBudget.limiter.Limit())*chunkDuration.Seconds()), chunkBytes)
-	sizeBytes := min(transferBytes/chunkDivisor, budgetBytes, uint64(p.request.MaxChunkBytes), uint64(p.pipeline.maxChunkBytes))
+	sizeBytes := min(transferBytes/chunkDivisor, uint64(p.request.MaxChunkBytes), uint64(p.pipeline.limitChunkBytes(p.manager.sendBudget)))
 	return max(int(sizeBytes), minChunkBytes)
 }
 

@@ -48,14 +48,18 @@ func (s *Store) writeInPlace(chunk Chunk) (isWritten bool, err error) {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
 	frames := vfs.AlignToOffset(chunk.Frames, int64(active.buffer.end))
-	if err := active.appendInPlace(frames); err != nil {
+	// Indexing takes a quarter of the time of the write.
+	writeResult := make(chan error, 1)
+	go func() { writeResult <- active.appendInPlace(frames) }()
+	tail := s.extendIndex(frames)
+	if err := <-writeResult; err != nil {
 		return false, fmt.Errorf("write %s: %w", active.data.path, err)
 	}
 	s.mutex.Lock()
 	active.buffer.start += uint64(len(frames))
 	active.buffer.end = active.buffer.start
 	active.writeCount++
-	s.indexFrames(frames)
+	s.publishIndex(&tail)
 	s.flushedEnd = active.end
 	s.mutex.Unlock()
 	s.maybeWriteBlock()

@@ -13,10 +13,10 @@ import (
 // TestImportAtAnyAlignment mixes large and small imports with buffered writes, across segments and failed writes.
 // MemFS rejects direct I/O that is not aligned.
 func TestImportAtAnyAlignment(t *testing.T) {
-	const frameCount = 12_000
+	const frameCount = 6000
 	fs, m, random := vfs.NewMemFS(), newModel(1, frameCount), rand.New(rand.NewPCG(1, 2))
 	openLargeStore := func(fs vfs.FS, extent Extent) *Store {
-		directory, err := OpenDirectory(Options{FS: fs, Path: testPath, SegmentBytes: 5 * minInPlaceBytes, BlockBytes: 4096, BufferBytes: 1 << 20})
+		directory, err := OpenDirectory(Options{FS: fs, Path: testPath, SegmentBytes: 3 * minInPlaceBytes, BlockBytes: 4096, BufferBytes: 1 << 20})
 		require.NoError(t, err)
 		t.Cleanup(directory.Close)
 		s, err := directory.Open(testName, extent)

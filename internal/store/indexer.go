@@ -28,26 +28,36 @@ type indexer struct {
 	hasFailed     bool
 }
 
-// indexFrames adds frames at the end of the active segment. It requires writeMutex and mutex.
-func (s *Store) indexFrames(frames []byte) {
-	for len(frames) > 0 {
-		f := frame(frames[:getFrameSize(frames)])
-		s.indexFrame(f)
-		frames = frames[len(f):]
-	}
+// indexTail is the part of the active segment's index that new frames extend.
+type indexTail struct {
+	recent        index
+	marks         []Position
+	fineMarkCount int
 }
 
-func (s *Store) indexFrame(f frame) {
+// extendIndex returns the active segment's index with frames at its end, and leaves the store unchanged. It requires
+// writeMutex.
+func (s *Store) extendIndex(frames []byte) indexTail {
 	active, blockBytes := s.getActive(), s.directory.options.BlockBytes
-	start := active.end
-	if active.recent.addFrame(active.start.Byte, blockBytes, start, f) {
-		// Clip makes append copy, so that the marks which readers hold are never overwritten.
-		s.marks, s.indexer.fineMarkCount = append(slices.Clip(s.marks[:len(s.marks)-s.indexer.fineMarkCount]), start), 0
-	} else if start.Byte-s.marks[len(s.marks)-1].Byte >= blockBytes/marksPerBlock {
-		s.marks = append(s.marks, start)
-		s.indexer.fineMarkCount++
+	t := indexTail{active.recent, s.marks, s.indexer.fineMarkCount}
+	for start := active.end; len(frames) > 0; start = t.recent.end {
+		f := frame(frames[:getFrameSize(frames)])
+		if t.recent.addFrame(active.start.Byte, blockBytes, start, f) {
+			// Clip makes append copy, so that the marks which readers hold are never overwritten.
+			t.marks, t.fineMarkCount = append(slices.Clip(t.marks[:len(t.marks)-t.fineMarkCount]), start), 0
+		} else if start.Byte-t.marks[len(t.marks)-1].Byte >= blockBytes/marksPerBlock {
+			t.marks = append(t.marks, start)
+			t.fineMarkCount++
+		}
+		frames = frames[len(f):]
 	}
-	active.end = active.recent.end
+	return t
+}
+
+// publishIndex makes the frames of tail part of the stream. It requires writeMutex and mutex.
+func (s *Store) publishIndex(tail *indexTail) {
+	active := s.getActive()
+	active.recent, active.end, s.marks, s.indexer.fineMarkCount = tail.recent, tail.recent.end, tail.marks, tail.fineMarkCount
 }
 
 // maybeWriteBlock moves the recent index to the block file once it is large. A failure only costs time, because

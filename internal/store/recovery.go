@@ -78,7 +78,8 @@ func (s *Store) recoverActive(durable Position, limit uint64) error {
 		active.end, active.recentStart = durable, durable
 	}
 	_, err = active.scan(active.end, min(fileEnd, limit), func(_ Position, f frame) bool {
-		s.indexFrame(f)
+		tail := s.extendIndex(f)
+		s.publishIndex(&tail)
 		s.maybeWriteBlock()
 		// The previous process may not have synced the frame.
 		active.writeCount++

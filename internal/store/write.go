@@ -67,9 +67,10 @@ func (s *Store) maybeBeginSegment() {
 
 func (s *Store) appendFrames(frames []byte) {
 	s.maybeBeginSegment()
+	tail := s.extendIndex(frames)
 	s.mutex.Lock()
 	s.directory.writeback.addPages(s, s.getActive().buffer.add(frames))
-	s.indexFrames(frames)
+	s.publishIndex(&tail)
 	s.mutex.Unlock()
 	s.maybeWriteBlock()
 }
