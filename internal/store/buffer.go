@@ -3,6 +3,8 @@ package store
 import (
 	"slices"
 	"sync"
+
+	"github.com/saltmarsh/weir/internal/vfs"
 )
 
 // pageBytes is the unit of buffer memory. Every log with unwritten frames wastes about half of one page.
@@ -57,7 +59,7 @@ func (b *writeBuffer) copyTo(destination []byte, offset uint64) {
 func (b *writeBuffer) fillBlocks(staging [][]byte) uint64 {
 	offset := b.start
 	for _, blocks := range staging {
-		blocks = blocks[offset-alignDown(offset):]
+		blocks = blocks[offset-vfs.AlignDown(offset):]
 		count := min(uint64(len(blocks)), b.end-offset)
 		b.copyTo(blocks[:count], offset)
 		clear(blocks[count:])

@@ -53,8 +53,8 @@ func (s *segment) readFramesDirectly(readAt func([]byte, uint64) ([]byte, error)
 	if high <= fileOffset || len(buffer) <= alignmentBytes {
 		return s.readFrames(from, limit, buffer, visit)
 	}
-	low, blocks := alignDown(fileOffset), vfs.AlignBuffer(buffer)
-	data, err := readAt(blocks[:min(uint64(len(blocks)), alignUp(high)-low)], low)
+	low, blocks := vfs.AlignDown(fileOffset), vfs.AlignBuffer(buffer)
+	data, err := readAt(blocks[:min(uint64(len(blocks)), vfs.AlignUp(high)-low)], low)
 	data = data[min(fileOffset-low, uint64(len(data))):min(high-low, uint64(len(data)))]
 	if err != nil || getFrameSize(data) > uint64(len(data)) {
 		// The first frame is large, partly buffered or damaged.

@@ -52,18 +52,18 @@ func (s *Store) writeRequest(pending *segment) error {
 	s.mutex.RLock()
 	buffer, end := pending.buffer, pending.end
 	s.mutex.RUnlock()
-	low, high := alignDown(buffer.start), buffer.end
+	low, high := vfs.AlignDown(buffer.start), buffer.end
 	if !s.directory.writeback.isBehind(s) {
 		high = min(high, low+minRequestBytes)
 	}
-	staging := s.directory.staging.acquire(alignUp(high - low))
+	staging := s.directory.staging.acquire(vfs.AlignUp(high - low))
 	defer s.directory.staging.release(staging)
 	if err := pending.loadLastBlock(staging[0][:buffer.start-low], low); err != nil {
 		return err
 	}
 	high = buffer.fillBlocks(staging)
 	last := staging[len(staging)-1]
-	if err := pending.appendBlocks(staging, buffer.start, last[len(last)-vfs.BlockBytes:][:high-alignDown(high)]); err != nil {
+	if err := pending.appendBlocks(staging, buffer.start, last[len(last)-vfs.BlockBytes:][:high-vfs.AlignDown(high)]); err != nil {
 		return err
 	}
 	s.mutex.Lock()

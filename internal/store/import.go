@@ -70,14 +70,14 @@ func (s *Store) writeInPlace(chunk Chunk) (isWritten bool, err error) {
 // requires flushMutex and an empty buffer.
 func (s *segment) appendInPlace(frames []byte) error {
 	start := s.buffer.start
-	prefixBytes := start - alignDown(start)
+	prefixBytes := start - vfs.AlignDown(start)
 	edges := vfs.NewAlignedBuffer(2 * vfs.BlockBytes)
 	first, last := edges[:vfs.BlockBytes], edges[vfs.BlockBytes:]
-	if err := s.loadLastBlock(first[:prefixBytes], alignDown(start)); err != nil {
+	if err := s.loadLastBlock(first[:prefixBytes], vfs.AlignDown(start)); err != nil {
 		return err
 	}
 	frames = frames[copy(first[prefixBytes:], frames):]
-	wholeBytes := alignDown(uint64(len(frames)))
+	wholeBytes := vfs.AlignDown(uint64(len(frames)))
 	suffixBytes := uint64(copy(last, frames[wholeBytes:]))
-	return s.appendBlocks([][]byte{first, frames[:wholeBytes], last[:alignUp(suffixBytes)]}, start, last[:suffixBytes])
+	return s.appendBlocks([][]byte{first, frames[:wholeBytes], last[:vfs.AlignUp(suffixBytes)]}, start, last[:suffixBytes])
 }

@@ -18,10 +18,6 @@ const (
 	minBufferLimit = 6
 )
 
-func alignDown(fileOffset uint64) uint64 { return fileOffset &^ (vfs.BlockBytes - 1) }
-
-func alignUp(fileOffset uint64) uint64 { return alignDown(fileOffset + vfs.BlockBytes - 1) }
-
 // stagingPool holds the aligned buffers from which segments are written, and so bounds the writes in flight.
 // Copying a request into contiguous memory costs less than handing the device a list of scattered pages.
 type stagingPool struct {

@@ -20,7 +20,7 @@ func NewAlignedBuffer(sizeBytes int) []byte {
 // AlignBuffer returns the largest part of buffer that is fit for direct I/O. buffer has at least BlockBytes.
 func AlignBuffer(buffer []byte) []byte {
 	buffer = buffer[computePadding(buffer, BlockBytes):]
-	return buffer[:alignDown(int64(len(buffer)))]
+	return buffer[:AlignDown(int64(len(buffer)))]
 }
 
 func allocateAligned(sizeBytes, alignment int) []byte {
@@ -39,7 +39,11 @@ func computePadding(buffer []byte, alignment int) int {
 	return int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) & uintptr(alignment-1))
 }
 
-func alignDown(offset int64) int64 { return offset &^ (BlockBytes - 1) }
+// AlignDown rounds an offset or a size down to a multiple of BlockBytes.
+func AlignDown[T int64 | uint64](byteCount T) T { return byteCount &^ (BlockBytes - 1) }
+
+// AlignUp rounds an offset or a size up to a multiple of BlockBytes.
+func AlignUp[T int64 | uint64](byteCount T) T { return AlignDown(byteCount + BlockBytes - 1) }
 
 // AlignToOffset moves data, if necessary, to an address that is congruent to fileOffset modulo BlockBytes, so that its
 // whole blocks are fit for direct I/O. data has BlockBytes of spare capacity.

@@ -64,7 +64,7 @@ func (f *faultFile) WriteAt(buffer []byte, offset int64) (count int, err error) 
 }
 
 func (f *faultFile) AppendBlocks(buffers [][]byte, offset int64) error {
-	end := alignDown(offset)
+	end := AlignDown(offset)
 	for _, buffer := range buffers {
 		end += int64(len(buffer))
 	}

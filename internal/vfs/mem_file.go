@@ -99,7 +99,7 @@ func (f *memFile) Sync() error {
 func (f *memFile) CheckWriteback() error { return f.run(OpRead, func() error { return nil }) }
 
 func (f *memFile) AppendBlocks(buffers [][]byte, offset int64) error {
-	offset = alignDown(offset)
+	offset = AlignDown(offset)
 	for _, buffer := range buffers {
 		if _, err := f.WriteAt(buffer, offset); err != nil {
 			return err

@@ -123,7 +123,7 @@ func (f osFile) Size() (int64, error) {
 }
 
 func (f osFile) AppendBlocks(buffers [][]byte, offset int64) error {
-	offset = alignDown(offset)
+	offset = AlignDown(offset)
 	return f.callSystem("pwritev", func(fd int) error {
 		for len(buffers) > 0 {
 			count, err := unix.Pwritev(fd, buffers, offset)

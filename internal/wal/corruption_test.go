@@ -219,5 +219,5 @@ func FuzzRecovery(f *testing.F) {
 }
 
 func resizeToBlocks(data []byte) []byte {
-	return append(data, make([]byte, alignUp(int64(len(data)))-int64(len(data)))...)
+	return append(data, make([]byte, vfs.AlignUp(int64(len(data)))-int64(len(data)))...)
 }

@@ -40,9 +40,6 @@ const (
 
 var littleEndian = binary.LittleEndian
 
-func alignUp(sizeBytes int64) int64   { return alignDown(sizeBytes + vfs.BlockBytes - 1) }
-func alignDown(sizeBytes int64) int64 { return sizeBytes &^ (vfs.BlockBytes - 1) }
-
 func encodeMetadata(salt uint64) []byte {
 	data := littleEndian.AppendUint32([]byte(metadataMagic), formatVersion)
 	data = littleEndian.AppendUint64(data, salt)
@@ -81,7 +78,7 @@ type frameHeader struct {
 
 // computeEnd returns the offset of the next frame.
 func (h *frameHeader) computeEnd() int64 {
-	return int64(h.offset) + alignUp(frameHeaderBytes+int64(h.payloadBytes))
+	return int64(h.offset) + vfs.AlignUp(frameHeaderBytes+int64(h.payloadBytes))
 }
 
 // encode writes the header to the start of frame. The checksum is keyed with the WAL's random salt, so that a

@@ -39,8 +39,8 @@ func (o Options) withDefaults() Options {
 	if o.FS == nil {
 		o.FS = vfs.OS
 	}
-	o.MaxSegmentBytes = alignUp(min(cmp.Or(o.MaxSegmentBytes, DefaultMaxSegmentBytes), maxFrameBytes))
-	o.MinSegmentBytes = alignUp(min(cmp.Or(o.MinSegmentBytes, 2<<20), o.MaxSegmentBytes))
+	o.MaxSegmentBytes = vfs.AlignUp(min(cmp.Or(o.MaxSegmentBytes, DefaultMaxSegmentBytes), maxFrameBytes))
+	o.MinSegmentBytes = vfs.AlignUp(min(cmp.Or(o.MinSegmentBytes, 2<<20), o.MaxSegmentBytes))
 	o.CheckpointBytes = cmp.Or(o.CheckpointBytes, 512<<20)
 	return o
 }

@@ -35,7 +35,7 @@ func isNoSpace(err error) bool {
 
 // computeSegmentBytes returns the size for a new segment.
 func (p *segmentPool) computeSegmentBytes() int64 {
-	return min(max(alignDown(p.totalBytes.Load()/4), p.options.MinSegmentBytes), p.options.MaxSegmentBytes)
+	return min(max(vfs.AlignDown(p.totalBytes.Load()/4), p.options.MinSegmentBytes), p.options.MaxSegmentBytes)
 }
 
 // createSegment allocates a file with a durable directory entry. A segment that is not pre-written is ready

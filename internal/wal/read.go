@@ -108,7 +108,7 @@ func (w *WAL) planRead(id ids.LogID, lo, hi uint64, maxBytes int64) (extents []e
 		}
 		s.first, s.count = next, uint32(min(s.end(), hi)-next)
 		next = s.end()
-		start, end := alignDown(int64(s.offset)), alignUp(int64(s.offset)+int64(s.sizeBytes))
+		start, end := vfs.AlignDown(int64(s.offset)), vfs.AlignUp(int64(s.offset)+int64(s.sizeBytes))
 		if len(extents) == 0 || !extents[len(extents)-1].canInclude(s.sequence, start, end) {
 			segment := w.index.findSegment(s.sequence)
 			segment.readerCount.Add(1)

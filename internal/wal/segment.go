@@ -62,7 +62,7 @@ func openSegment(fileSystem vfs.FS, path string, flags vfs.Flags) (*segment, err
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	capacityBytes := alignDown(min(info.Size, 2*maxFrameBytes))
+	capacityBytes := vfs.AlignDown(min(info.Size, 2*maxFrameBytes))
 	return &segment{file: file, pageCache: pageCache{file: buffered}, path: path, inode: info.Inode, capacityBytes: capacityBytes}, nil
 }
 

@@ -162,7 +162,7 @@ func (w *writer) waitForSegment(payloadBytes int64) error {
 
 // maybeRotate activates a segment with room for payloadBytes, unless the disk is full.
 func (w *writer) maybeRotate(payloadBytes int64) (isRotated bool, err error) {
-	sizeBytes := alignUp(frameHeaderBytes+payloadBytes) + vfs.BlockBytes
+	sizeBytes := vfs.AlignUp(frameHeaderBytes+payloadBytes) + vfs.BlockBytes
 	next := w.pool.takeSpare(sizeBytes)
 	if next == nil {
 		// Waiting for the allocator to pre-write a segment would stall every log.
@@ -217,7 +217,7 @@ func (w *writer) writeFrame(batches []*Batch, payloadBytes int64) error {
 // encodeFrame completes header and returns the padded frame, which is valid until the next call.
 func (w *writer) encodeFrame(header *frameHeader, batches []*Batch, payloadBytes int64) []byte {
 	frame, maxBufferBytes := w.buffer, int(w.options.MaxSegmentBytes)
-	if sizeBytes := int(alignUp(frameHeaderBytes + payloadBytes)); sizeBytes > maxBufferBytes {
+	if sizeBytes := int(vfs.AlignUp(frameHeaderBytes + payloadBytes)); sizeBytes > maxBufferBytes {
 		frame = vfs.NewAlignedBuffer(sizeBytes)
 	} else if sizeBytes > len(frame) {
 		w.buffer = vfs.NewAlignedBuffer(min(2*sizeBytes, maxBufferBytes))
@@ -235,7 +235,7 @@ func (w *writer) encodeFrame(header *frameHeader, batches []*Batch, payloadBytes
 	header.payloadBytes = uint32(len(frame) - frameHeaderBytes)
 	header.payloadChecksum = xxh3.Hash(frame[frameHeaderBytes:])
 	header.encode(frame, w.salt)
-	padded := frame[:alignUp(int64(len(frame)))]
+	padded := frame[:vfs.AlignUp(int64(len(frame)))]
 	clear(padded[len(frame):])
 	return padded
 }
