@@ -151,9 +151,6 @@ func (e *Engine) BufferedBytes() int64 { return e.directory.BufferedBytes() }
 // SetBufferLimit replaces Options.BufferBytes. It does not block.
 func (e *Engine) SetBufferLimit(limitBytes int64) { e.directory.SetBufferLimit(limitBytes) }
 
-// AdjustWriteLimit is store.Directory.AdjustWriteLimit.
-func (e *Engine) AdjustWriteLimit(shouldYield bool) { e.directory.AdjustWriteLimit(shouldYield) }
-
 // DiskWaitCount returns how often apply has waited for segment writes.
 func (e *Engine) DiskWaitCount() uint64 { return e.directory.WaitCount() }
 

@@ -35,10 +35,11 @@ func computeBudgetPercent(previousPercent, heapUsagePercent int64) int64 {
 func (n *Node) resizeBudgets() {
 	percent := computeBudgetPercent(n.budgetPercent.Load(), n.config.HeapUsagePercent())
 	n.budgetPercent.Store(percent)
-	n.gate.setPressure(percent, n.measureApplyLagPercent())
-	percent = max(percent, minCachePercent)
+	cachePercent := max(percent, minCachePercent)
+	cacheBytes, cacheLimitBytes := n.computeCacheBytes(), n.pool.Limits().EntryCacheBytes*cachePercent/100
+	n.gate.setPressure(percent, n.applyLag.measurePercent(n.now(), n.engine.DiskWaitCount(), cacheBytes, cacheLimitBytes))
 	for _, s := range n.shards {
-		s.cache.SetLimit(n.pool.Limits().EntryCacheBytes * percent / 100 / int64(len(n.shards)))
+		s.cache.SetLimit(cacheLimitBytes / int64(len(n.shards)))
 	}
-	n.engine.SetBufferLimit(n.computeWriteBufferLimit(n.computeCacheBytes(), percent))
+	n.engine.SetBufferLimit(n.computeWriteBufferLimit(cacheBytes, cachePercent))
 }

@@ -55,11 +55,11 @@ type Node struct {
 	deferrableLoads  deferrableLoads
 	readBudget       *semaphore.Weighted
 	damagedLogs      chan ids.LogID
-	diskWaits        diskWaits
 	// fsyncCount and fsyncNanos are the totals of all group commits.
 	fsyncCount, fsyncNanos atomic.Uint64
 	// budgetPercent is below 100 while memory is short; see resizeBudgets.
 	budgetPercent atomic.Int64
+	applyLag      applyLagMeter
 
 	// lifecycleMutex serialises the creation and deletion of replicas, and guards the next two fields.
 	lifecycleMutex sync.Mutex
@@ -256,7 +256,6 @@ func markStateLoss(err error) error {
 // handleGroupCommit runs on the WAL's writer, after the callbacks of the batches have filled the inboxes.
 func (n *Node) handleGroupCommit(duration time.Duration, _ int) {
 	n.metrics.fsyncSeconds.Observe(duration.Seconds())
-	n.adjustSegmentWrites(duration)
 	n.fsyncCount.Add(1)
 	n.fsyncNanos.Add(uint64(duration))
 	if n.hasDurableWrites.Swap(false) {

@@ -54,7 +54,7 @@ type Directory struct {
 	options    Options
 	files      fileCache
 	writeback  writeback
-	staging    *stagingPool
+	staging    stagingPool
 	spares     sparePool
 	sharedSync sharedSync
 	// querySlots has an element for each direct read of a query that is in flight.

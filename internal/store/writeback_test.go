@@ -243,31 +243,3 @@ func TestBulkReadsCrossFileAndBuffer(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
-
-func TestWriteLimitBoundsTheWritesInFlight(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const writeDuration = time.Second
-		fs, m := vfs.NewMemFS(), newModel(1, 3)
-		directory, stores := openStores(t, Options{FS: fs}, maxFlushers)
-		writeCount := countOperations(fs, vfs.OpWrite, writeDuration)
-		countConcurrentWrites := func(frameIndex int, shouldYield bool) int64 {
-			for range maxFlushers {
-				directory.AdjustWriteLimit(shouldYield)
-			}
-			writeCount.Store(0)
-			var group sync.WaitGroup
-			defer group.Wait()
-			for _, s := range stores {
-				_, err := s.Write(m.getChunk(frameIndex, frameIndex+1))
-				require.NoError(t, err)
-				group.Go(func() { assert.NoError(t, s.Flush()) })
-			}
-			time.Sleep(writeDuration / 2)
-			return writeCount.Load()
-		}
-		require.EqualValues(t, minBufferLimit, countConcurrentWrites(0, true))
-		require.EqualValues(t, maxFlushers, countConcurrentWrites(1, false))
-		require.EqualValues(t, minBufferLimit, countConcurrentWrites(2, true))
-		require.Zero(t, directory.BufferedBytes())
-	})
-}

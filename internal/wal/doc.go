@@ -4,7 +4,7 @@
 // # Layout
 //
 // Each group commit writes one frame: a header and the records of whole batches, padded to a block boundary.
-// Frames fill segments, which are pre-written files that are retired in order and then recycled. A file's
+// Frames fill segments, which are pre-written files that are recycled in first-in, first-out order. A file's
 // name means nothing; the sequence number in its first frame says which segment it holds.
 //
 // # Invariants

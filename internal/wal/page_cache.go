@@ -34,22 +34,6 @@ func (c *pageCache) markLoaded(sequence uint32, chunk int64) bool {
 	return !wasLoaded
 }
 
-func (c *pageCache) isLoaded(sequence uint32, chunk int64) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.sequence == sequence && c.loadedChunks[chunk]
-}
-
-// prefetchChunks starts the reads that readCached will wait for.
-func (e *extent) prefetchChunks() {
-	cache := &e.segment.pageCache
-	for start := e.start / chunkBytes * chunkBytes; start < e.end && start+chunkBytes <= e.durableBytes; start += chunkBytes {
-		if !cache.isLoaded(e.spans[0].sequence, start/chunkBytes) {
-			cache.file.Prefetch(start, chunkBytes)
-		}
-	}
-}
-
 // readCached returns the bytes of e in buffer, which has maxExtentBytes. It returns false if the caller must use
 // direct I/O: after an error, for an oversized extent, and for a chunk that may still be written.
 func (e *extent) readCached(buffer []byte) ([]byte, bool) {

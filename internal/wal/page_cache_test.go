@@ -14,7 +14,6 @@ import (
 type readCountingFS struct {
 	vfs.FS
 	directReadCount atomic.Int64
-	prefetchCount   atomic.Int64
 	isCacheStale    atomic.Bool
 }
 
@@ -40,26 +39,6 @@ func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 		return len(buffer), nil
 	}
 	return f.File.ReadAt(buffer, offset)
-}
-
-func (f readCountingFile) Prefetch(_, _ int64) { f.fileSystem.prefetchCount.Add(1) }
-
-func TestReadPrefetchesOnlyTheChunksThatItLacks(t *testing.T) {
-	const entryCount = 10
-	fileSystem := &readCountingFS{FS: vfs.NewMemFS()}
-	w, _ := openWAL(t, Options{FS: fileSystem, Directory: testDirectory, MinSegmentBytes: 16 << 20})
-	for index := uint64(1); index <= entryCount; index++ {
-		batch := NewBatch()
-		batch.AddEntries(1, testReplica, makeEntries(index, 1, 100))
-		batch.AddEntries(2, testReplica, makeEntries(index, 1, 2*chunkBytes))
-		require.NoError(t, w.Write(batch))
-	}
-	for range 2 {
-		entries, err := w.ReadEntries(1, 1, entryCount+1, 1<<20)
-		require.NoError(t, err)
-		require.Equal(t, makeEntries(1, entryCount, 100), entries)
-		require.EqualValues(t, entryCount-1, fileSystem.prefetchCount.Load())
-	}
 }
 
 func TestInterleavedLogsAreReadThroughThePageCache(t *testing.T) {

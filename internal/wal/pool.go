@@ -11,8 +11,14 @@ import (
 	"github.com/saltmarsh/weir/internal/vfs"
 )
 
-// spaceRetryInterval is the time between attempts to allocate on a full disk.
-const spaceRetryInterval = 100 * time.Millisecond
+const (
+	// spaceRetryInterval is the time between attempts to allocate on a full disk.
+	spaceRetryInterval = 100 * time.Millisecond
+	// A file system that discards freed blocks delays group commits during each removal of a surplus segment, so a
+	// pause of removalPauseFactor times its duration follows.
+	removalPauseFactor = 16
+	maxRemovalPause    = 250 * time.Millisecond
+)
 
 // segmentPool creates, recycles and removes segment files. It keeps two segments' worth of spares, which are
 // also the space reserved for a full disk.
@@ -76,13 +82,12 @@ func (p *segmentPool) addSpares(segments ...*segment) {
 	notify(p.wake)
 }
 
-// takeSpare returns the newest spare of at least sizeBytes that no reader uses, or nil. A surplus from a burst thus
-// stays unused, and a disk with a cache sees few distinct blocks.
+// takeSpare returns a spare of at least sizeBytes that no reader uses, or nil.
 func (p *segmentPool) takeSpare(sizeBytes int64) *segment {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	notify(p.wake)
-	for i, spare := range slices.Backward(p.spares) {
+	for i, spare := range p.spares {
 		if spare.capacityBytes >= sizeBytes && spare.readerCount.Load() == 0 {
 			p.spares = slices.Delete(p.spares, i, i+1)
 			return spare
@@ -158,8 +163,17 @@ func (p *segmentPool) adjustSpares(stop <-chan struct{}) error {
 		if spare == nil {
 			break
 		}
+		startTime := time.Now()
 		if err := p.removeSegment(spare); err != nil {
 			return err
+		}
+		if p.isFull.Load() {
+			continue
+		}
+		select {
+		case <-time.After(min(removalPauseFactor*time.Since(startTime), maxRemovalPause)):
+		case <-stop:
+			return ErrClosed
 		}
 	}
 	return nil

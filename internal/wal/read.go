@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/knob"
 	"github.com/saltmarsh/weir/internal/raft"
 	"github.com/saltmarsh/weir/internal/vfs"
 )
@@ -18,10 +17,6 @@ const (
 	maxGapBytes    = 16 << 10
 	maxExtentBytes = 512 << 10
 )
-
-// prefetchExtentCount is how far ReadEntries reads ahead. A busy log has entries in every frame, so with one read at a
-// time it would pass over the WAL more slowly than the WAL grows. See journal/disk-share.md.
-var prefetchExtentCount = knob.Get("P", 4)
 
 var extentBufferPool = sync.Pool{New: func() any {
 	buffer := vfs.NewAlignedBuffer(maxExtentBytes)
@@ -41,16 +36,11 @@ type extent struct {
 // their Data totals at most maxBytes. The caller owns the result. It blocks on disk. The error matches
 // ErrUnavailable if entry lo is not in the WAL, and ErrCorrupt if a checksum fails, which is also fatal.
 func (w *WAL) ReadEntries(log ids.LogID, lo, hi uint64, maxBytes int64) ([]raft.Entry, error) {
-	return w.readEntries(log, lo, hi, maxBytes, prefetchExtentCount, func() bool { return false })
+	return w.ReadEntriesUntil(log, lo, hi, maxBytes, func() bool { return false })
 }
 
 // ReadEntriesUntil is ReadEntries, but ends the prefix once shouldStop, which it calls between two reads, returns true.
-// It has one read in flight at a time.
 func (w *WAL) ReadEntriesUntil(log ids.LogID, lo, hi uint64, maxBytes int64, shouldStop func() bool) ([]raft.Entry, error) {
-	return w.readEntries(log, lo, hi, maxBytes, 0, shouldStop)
-}
-
-func (w *WAL) readEntries(log ids.LogID, lo, hi uint64, maxBytes int64, prefetchCount int, shouldStop func() bool) ([]raft.Entry, error) {
 	if isClosed(w.stop) {
 		return nil, ErrClosed
 	}
@@ -60,11 +50,7 @@ func (w *WAL) readEntries(log ids.LogID, lo, hi uint64, maxBytes int64, prefetch
 	}
 	entries := make([]raft.Entry, entryCount)
 	var err error
-	prefetchEnd := 1
-	for i, e := range extents {
-		for ; prefetchEnd < min(i+1+prefetchCount, len(extents)); prefetchEnd++ {
-			extents[prefetchEnd].prefetchChunks()
-		}
+	for _, e := range extents {
 		if index := e.spans[0].first - lo; err == nil && index < uint64(len(entries)) {
 			if index > 0 && shouldStop() {
 				entries = entries[:index]
