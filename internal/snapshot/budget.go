@@ -41,7 +41,9 @@ type budgetInput struct {
 	fsyncDelay   time.Duration
 	// hasForeground says that replicas on this node took part in writes.
 	hasForeground bool
-	hasUrgent     bool
+	// isContended says that fsyncs have been slow recently. A source then begins with the lowest budget.
+	isContended bool
+	hasUrgent   bool
 	// writeRate is the sum over the logs in recovery, in bytes per second.
 	writeRate float64
 }
@@ -72,6 +74,8 @@ func (c *budgetController) updateRate(input budgetInput) float64 {
 	}
 	c.baselineDelay = min(c.baselineDelay, input.fsyncDelay)
 	switch {
+	case idle && input.hasForeground && input.isContended && c.isSource:
+		c.rate = 0
 	case idle && input.hasForeground:
 		c.rate = initialBytesPerSecond
 	case input.hasUrgent:

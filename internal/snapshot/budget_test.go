@@ -63,4 +63,6 @@ func TestTransferBeginsSlowlyOnlyBesideForegroundWrites(t *testing.T) {
 	controller := budgetController{maxRate: defaultMaxBytesPerSecond}
 	require.EqualValues(t, defaultMaxBytesPerSecond, controller.updateRate(budgetInput{}))
 	require.EqualValues(t, initialBytesPerSecond, controller.updateRate(budgetInput{hasForeground: true}))
+	controller.isSource = true
+	require.EqualValues(t, minBytesPerSecond, controller.updateRate(budgetInput{hasForeground: true, isContended: true}))
 }

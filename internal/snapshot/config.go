@@ -26,6 +26,7 @@ type Store interface {
 // WAL is the part of *wal.WAL that shows a node's foreground writes. Its methods are documented there.
 type WAL interface {
 	SyncDelay() time.Duration
+	IsContended() bool
 	DurablePosition() uint64
 	PendingBytes() int64
 }

@@ -169,7 +169,7 @@ func (m *Manager) superviseTransfers() {
 		position := wal.DurablePosition()
 		isWriting := position != previousPosition || wal.PendingBytes() > 0
 		// A single write, such as the installation of another snapshot, is no reason to slow down.
-		common := budgetInput{fsyncDelay: wal.SyncDelay(), hasForeground: isWriting && wasWriting}
+		common := budgetInput{fsyncDelay: wal.SyncDelay(), isContended: wal.IsContended(), hasForeground: isWriting && wasWriting}
 		previousPosition, wasWriting = position, isWriting
 		send, receive := m.inspectTransfers(common)
 		m.sendBudget.adjustRate(send)

@@ -192,10 +192,14 @@ func (r *Run) MeasureLagBytes(node *Node) (lagBytes int64) {
 // WaitUntilCaughtUp waits until every replica on nodes is replicating and has applied what was committed one
 // interval earlier. It returns the time that this took. No node may be stopped by SIGSTOP.
 func (r *Run) WaitUntilCaughtUp(timeout time.Duration, nodes ...*Node) time.Duration {
+	return r.waitUntilAppliedWithin(Select(r, 300*time.Millisecond, time.Second), timeout, nodes...)
+}
+
+func (r *Run) waitUntilAppliedWithin(interval, timeout time.Duration, nodes ...*Node) time.Duration {
 	startTime := r.Now()
 	r.WaitUntil(timeout, fmt.Sprint(ListNames(nodes...), " catch up"), func() error {
 		points := r.fetchCommitPoints()
-		r.Sleep(Select(r, 300*time.Millisecond, time.Second))
+		r.Sleep(interval)
 		for _, node := range nodes {
 			replicas := r.FetchReplicas(node)
 			if len(replicas) == 0 {
