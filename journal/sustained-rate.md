@@ -93,7 +93,7 @@ With this change, 48 logs on F took all of 450,000/s for 9 s, at 2,800 MB/s and 
 
 On F, three bare writers of 48 KiB with `fdatasync` had a p50 of 0.27 ms and a p99 of 0.47 ms. weir's group commit took 0.4 ms on
 average, and an append had a p50 of 2.3 ms. The worst p99 of a second was 62 ms in the first 8 s, while the WAL grew, and 4 to 6 ms
-afterwards. So the fsync alone does not rule out a p99 of 2 ms on that machine. Where the rest goes was not traced.
+afterwards. So the fsync alone does not rule out a p99 of 2 ms on that machine. `append-latency.md` has the trace, and the causes of the slow start.
 
 ## Open
 
