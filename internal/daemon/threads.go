@@ -16,8 +16,11 @@ import (
 )
 
 const (
-	// minThreads leaves one thread for the network while two are in disk system calls.
-	minThreads = 3
+	// diskThreads may be in disk system calls at once. They use no core meanwhile, but count toward GOMAXPROCS, so a
+	// machine with one or two cores gets that many more; see journal/scale.md.
+	diskThreads = 2
+	// minThreads leaves one thread for the network.
+	minThreads = diskThreads + 1
 	// maxDefaultThreads is more than a node uses at the limit of a fast disk.
 	maxDefaultThreads = 8
 	// threadSampleInterval bounds how long a sudden load has too few threads.
@@ -28,10 +31,17 @@ const (
 	samplesPerDecrease                      = 5
 )
 
-// startThreadGovernor adapts GOMAXPROCS until ctx ends, unless the variable is set. It returns the highest value.
+// startThreadGovernor adapts GOMAXPROCS until ctx ends, unless the variable is set. It returns how many threads can run at once.
 func startThreadGovernor(ctx context.Context) (maxCount int) {
 	maxCount = runtime.GOMAXPROCS(0)
-	if os.Getenv("GOMAXPROCS") != "" || maxCount <= minThreads {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return maxCount
+	}
+	if maxCount <= minThreads {
+		// Under a CPU quota, more threads than the default would only be throttled.
+		if maxCount < minThreads && maxCount == runtime.NumCPU() {
+			runtime.GOMAXPROCS(maxCount + diskThreads)
+		}
 		return maxCount
 	}
 	maxCount = min(maxCount, maxDefaultThreads)
