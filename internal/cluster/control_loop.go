@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
@@ -20,6 +21,8 @@ const (
 	movingRoundInterval = 100 * time.Millisecond
 	// minRoundInterval limits the rounds that catalog changes start.
 	minRoundInterval = 20 * time.Millisecond
+	// baselineInterval separates a new controller's first calls. See journal/scale.md.
+	baselineInterval = 20 * time.Millisecond
 	// The controller shares its node with logs, so after a round it pauses for this multiple of the planning time.
 	planningPauseFactor = 4
 )
@@ -39,6 +42,10 @@ func (s *session) runController(ctx context.Context) error {
 		} else {
 			if active == nil {
 				active, baselines = controller.New(s.config.RepairAfter), map[ids.NodeID]*reportBaseline{}
+				if len(state.NodeIDs()) > callsPerBurst {
+					s.collectBaselines(ctx, state, baselines)
+					continue // This node may no longer lead the catalog.
+				}
 			}
 			reports := s.collectReports(ctx, state, baselines)
 			now := time.Since(start)
@@ -75,6 +82,36 @@ func (s *session) confirmLeadership(ctx context.Context) (*catalog.State, error)
 	return s.Catalog(), err
 }
 
+// collectBaselines contacts the nodes of a large cluster one by one. A first report costs a handshake and is complete,
+// and a round of those would stall the logs of a new controller for seconds, just when they may have lost a replica.
+func (s *session) collectBaselines(ctx context.Context, state *catalog.State, baselines map[ids.NodeID]*reportBaseline) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for _, id := range state.NodeIDs() {
+		if !pace.Wait(ctx, baselineInterval) {
+			return
+		}
+		baseline := &reportBaseline{}
+		baselines[id] = baseline
+		group.Go(func() {
+			callClusterService(ctx, s.Cluster, []ids.NodeID{id}, attemptTimeout,
+				func(ctx context.Context, client nodeClient) (*clusterv1.ReconcileLeadersResponse, error) {
+					return s.fetchReport(ctx, client, state.Version, baseline)
+				})
+		})
+	}
+}
+
+func (s *session) fetchReport(ctx context.Context, client nodeClient, version uint64, baseline *reportBaseline) (*clusterv1.ReconcileLeadersResponse, error) {
+	response, err := client.ReconcileLeaders(ctx,
+		&clusterv1.ReconcileLeadersRequest{Recipient: client.recipient, Version: version, BaseReportId: baseline.id})
+	if err == nil {
+		s.metrics.reportBytes.Add(float64(response.SizeVT()))
+		baseline.restoreUnchanged(response)
+	}
+	return response, err
+}
+
 // collectReports returns the complete report of each node that answers, and updates baselines.
 func (s *session) collectReports(ctx context.Context, state *catalog.State, baselines map[ids.NodeID]*reportBaseline) controller.Reports {
 	nodes := state.NodeIDs()
@@ -86,14 +123,7 @@ func (s *session) collectReports(ctx context.Context, state *catalog.State, base
 	}
 	reports, _ := callClusterService(ctx, s.Cluster, nodes, attemptTimeout,
 		func(ctx context.Context, client nodeClient) (*clusterv1.ReconcileLeadersResponse, error) {
-			baseline := baselines[ids.NodeID(client.recipient.NodeId)]
-			response, err := client.ReconcileLeaders(ctx,
-				&clusterv1.ReconcileLeadersRequest{Recipient: client.recipient, Version: state.Version, BaseReportId: baseline.id})
-			if err == nil {
-				s.metrics.reportBytes.Add(float64(response.SizeVT()))
-				baseline.restoreUnchanged(response)
-			}
-			return response, err
+			return s.fetchReport(ctx, client, state.Version, baselines[ids.NodeID(client.recipient.NodeId)])
 		})
 	return reports
 }
