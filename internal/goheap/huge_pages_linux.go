@@ -2,6 +2,7 @@ package goheap
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"unsafe"
@@ -43,6 +44,10 @@ func adviseHugePages(sizeBytes int64) (pages hugePages) {
 // populate faults in, without changing them, the pages by which the heap will grow if its goal has risen to
 // goalBytes. It leaves alone the lower pages that the runtime has returned.
 func (h *hugePages) populate(goalBytes int64) {
+	// With one core, this would only gather the faults into a stall of seconds. See journal/scale.md.
+	if runtime.NumCPU() == 1 {
+		return
+	}
 	endBytes := min(goalBytes+goalBytes/goalMarginDivisor, h.sizeBytes) / hugePageBytes * hugePageBytes
 	for offset := h.populatedBytes; offset < endBytes; offset += hugePageBytes {
 		touchPage(h.address + uintptr(offset))
