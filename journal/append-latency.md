@@ -12,7 +12,7 @@ append cost 123 µs of server CPU against 100. One append at a time took 0.84 to
 follower that completed the quorum. It also switches variants about once a second under one continuous load, because the
 machines drift: the same variant had a p50 of 1.1 to 2.8 ms within an hour on the shared one. "Quiet" is a 32-core virtual
 machine that ran nothing else. "Shared" is 18 cores of a like machine with other work on the rest. The tracer costs
-about 3% of the CPU time. Differences below 5% in CPU time or 10% in latency are within the noise.
+about 5% of the CPU time. Differences below 5% in CPU time or 10% in latency are within the noise.
 
 ## The trace
 
@@ -34,7 +34,7 @@ Before any change, on the shared machine with 0.3% of steal, in µs:
 | All | 1,850 | 3,543 | 968 |
 
 **No stage dominates, and the tail is the median with every stage doubled.** The four that depend on the disk make 44% of the
-median and 59% of the difference. Three WALs and their stores share one queue, and the kernel has one flush in flight.
+median and 61% of the difference. Three WALs and their stores share one queue, and the kernel has one flush in flight.
 
 **A hop costs 100 µs and more, where a busy loopback round trip takes 18.** In a scheduler trace, waking a thread on an idle
 core costs the waker 15 to 20 µs, and the thread starts 45 to 60 µs later. A Go process pays the first twice more in each hop:
@@ -101,7 +101,7 @@ idle between hops, and its three fsyncs share the disk.
 |---|---|---|
 | One thread in each process | Quiet: 702 and 570, against 822 and 682 | Any disk call or long task then stops the node's network |
 | Readers poll for 1 ms before they sleep | Quiet: 797 and 719 | No gain, and 5 cores instead of 1.5 |
-| Idle-priority loops keep all cores awake | Quiet: 830 and 783, against 836 and 759 | No gain: the wake-up's interrupt still goes through the host |
+| Idle-priority loops keep all cores awake | Quiet: 830 and 783, against 836 and 759 | No gain, probably because the interrupt still goes through the host |
 | The spare follower's frames wait 2 ms, on loopback too | Shared: 887 against 954 | It gains only where replicas share a disk, and a stall of the other follower costs 2 ms |
 | `rawsocket` in the client | Shared: 903 against 954 | gRPC then keeps a read buffer for each idle connection |
 | The last two, and one thread | Shared: 672 against 954 | |
