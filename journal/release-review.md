@@ -28,3 +28,38 @@ of one or two nodes cannot recover from the loss of the WAL of its catalog's onl
 
 Read without a finding: 161c6b5, leader balancing and draining, batched joins, the replacement of a machine, the return of a
 replaced one, and a copied directory that runs beside its original.
+
+## The commits after 4545000
+
+They contained no loss of acknowledged data and no wrong answer that this review found.
+
+| Finding | Fix | Test |
+|---|---|---|
+| 8e55285 let a snapshot source go below the write rate while its fsyncs were slow. Periodic stalls with another cause kept it there for good: a model with 3 slow intervals in 10 gave 15 MB/s against writers of 40, and 92 MB/s before. | 06d2f0f requires five slow intervals in a row. Longer stalls that recur still starve a transfer, which the guarantees now say. | `TestSourceYieldsBelowTheWriteRateOnlyWhileThatHelps` |
+| On a disk that is always slower than 10 ms, the WAL's allocator waited to pre-write a segment, and never removed surplus ones. | 06d2f0f ends the wait once there are enough spares. | Read, not tested |
+| A new controller's first pass sent one catalog version for up to 20 s. That call also steers configurations, so a leader with an outdated catalog could have pursued an earlier target. | Each call sends the newest known version. | Read, not tested |
+
+### Changes to existing tests
+
+| Change | Verdict |
+|---|---|
+| `thaw-on-busy-disks` counted misses only from the freeze on, and waited 2 s longer before it (06d2f0f) | Looser. Restored in 362168d; the original passed 3 of 3 runs on a loaded machine. |
+| Its test for having caught up allows 400 ms instead of 300 (8209d6b) | Justified. A healthy follower applies a quiet log's entry up to 350 ms after its commit, so one run needed 50 s to pass by chance. |
+| `TestFullPoolIsFreedBySnapshots` allows 2.5 MiB of cache instead of 1 MiB (0408637) | Follows the new behaviour. The cache is now 4 MiB, so caching without the limit of 3/8 still fails. |
+| The budget test allows 20 intervals instead of 15 to reach the lowest rate (06d2f0f) | Follows the fix above, and adds periodic stalls. |
+| `TestManySmallRecoveriesConvergeUnderLoadAndShareFsyncs` counts fsyncs | Stricter. |
+| `TestEveryRequestCausesAnExclusiveIteration` has one more kind of request | Stricter. |
+| A pattern in `mutate.sh` | Stricter: the mutation applies again. |
+| The tests of the write limit and of WAL prefetching are gone (be34b25) | They left with their code, which was also new in this range. |
+| `CountRecords` moved into its tests; renamed helpers; new parameters of harnesses | Equal. |
+
+### Read without a finding
+
+- Appends that wait for a change of leader, and the notice to a removed leader.
+- The client's encoding outside its locks, its timer scan, and its window of 16,384 against the results that a log remembers.
+- Imports from the socket's buffers, indexing during the write, and installations that wait for a batch of checkpoints.
+- Proposals that wait for the end of a group commit, raw socket calls, the changing thread count, and the heap's atomic page faults.
+- The limits on clients' reads, the gate's response to a lagging apply, and leaders that leave slow nodes.
+- The stop at an undecodable payload: every proposal is decoded first, so no client can cause it.
+
+Not reviewed: the benchmarks, and most of the changes to the CLI and to local clusters.

@@ -96,7 +96,8 @@ func (s *session) collectBaselines(ctx context.Context, state *catalog.State, ba
 		group.Go(func() {
 			callClusterService(ctx, s.Cluster, []ids.NodeID{id}, attemptTimeout,
 				func(ctx context.Context, client nodeClient) (*clusterv1.ReconcileLeadersResponse, error) {
-					return s.fetchReport(ctx, client, state.Version, baseline)
+					// The call also steers configurations, and state may be many seconds old by now.
+					return s.fetchReport(ctx, client, s.Catalog().Version, baseline)
 				})
 		})
 	}
