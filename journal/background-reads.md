@@ -21,13 +21,24 @@ the WAL, so each leader read about 100 MB. The kernel saw consecutive chunks and
 | `FADV_RANDOM` on the WAL's buffered handle; 34 s with a node limit of 900 MiB | up to 135 | 256 KiB | 16.1 ms (4.9%) |
 | Also keep payloads for followers without credit; the same run | up to 27 | 256 KiB | 5.9 ms (0.7%) |
 | Also for paused followers (`catch-up-on-busy-disks.md`), all within 3/8 of the cache; 85 s | below 2 | 256 KiB | 16.3 ms (19%; 25.8 before the fault) |
+| A later build with all of it, 110 s, default limits | | | 6.0 ms (0.1%; 4.1 before the fault) |
 
 Smaller requests alone gained little, because four loads at a time still filled the disk. An earlier version cached for such
 followers without a bound and without pausing them (`flow-control.md`), and the reaction had been to cache nothing.
 
 Left as it is: the slow node reads 10 to 65 MB/s to apply 4, and copies forward up to 60 MB/s, in requests of 64 KiB, one at
 a time. Copying later would need up to 900 MB more WAL, and those seconds did not stand out. When the fault ends, the node applies
-its backlog at the speed of the disk, and the p99 is 28 to 40 ms for 2 to 5 s. That reaches appends only through a shared disk.
+its backlog at the speed of the disk, and the p99 is 28 to 48 ms for 2 to 5 s. That reaches appends only through a shared disk.
+
+`s1-many-logs` had the same cause in part: about every 13 s the leaders read 70 to 90 MB each, when the slow node had briefly lacked
+credit. With payloads kept there were no such reads, and the p99 fell from 9.8 to 7.3 ms (25 and 35 s; steal 0.8 and 0.3%). The rest
+is the slow node's group commits of 8 MB, each of which occupies the shared disk for 5 to 7 ms.
+
+`everyone-slow` needed no change. With apply at a tenth of the load, so that the pools fill within a short run, the p99 from 5 s after the drain
+was 6.6 ms (steal 3.6%). The earlier 14 ms came from a run on crowded cores. Just after the drain the WALs remove their surplus segments, and
+each discard blocks the disk for about 11 ms.
+
+These runs were interrupted once they had printed their latency, so they did not verify their histories.
 
 ## `slow-readers`: the first two seconds
 
