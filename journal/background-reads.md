@@ -62,3 +62,8 @@ also slows down by itself when the loop is busy.
 
 Two turns were chosen over one. With one, all readers of a node would wait for each other's disk latency, which on a network
 volume caps them at about 250 MB/s together (computed, not measured). Unary reads take no turn: a client's round trip paces them.
+
+What remains is the first 100 to 200 ms, with a p99 of 13 to 45 ms. It has a collection, and the higher figures are from a build that runs
+3 or 4 threads until its next sample of the load. Two of four later runs also had one stall of 70 to 95 ms on a single node. The one that was
+traced was on another node than the 500 readers', just after a collection, with the WAL's writer, the sweeper and the scavenger
+all running without progress. Its cause was not found.

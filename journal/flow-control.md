@@ -138,7 +138,7 @@ once, and the nodes resume after 50 to 700 ms each. One run per row, with the sa
 | None | 3,534 transfers, 1 election | |
 | Slow fsyncs alone must last 1 s; every check can start the hold for saturated disks | 0 | 1,967 transfers, 1 election |
 | Heartbeats report a stall for 250 ms after its end | | 771 transfers, 2 elections |
-| Any slowness must last 250 ms instead of 150 | | STALL4 |
+| Any slowness must last 250 ms instead of 150 | | 9 transfers, no election |
 
 Followers commit without the leader's disk, so hurrying gains nothing until the leader's undurable bytes near their budget. From
 half of it the short delay applies, which is why the higher rate needed the other two changes. The last came from printing each
