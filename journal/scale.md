@@ -217,3 +217,90 @@ controller's. The rest is the garbage collector's headroom. Under load the contr
 On 300 machines the repair had not finished 55 s after it began: a round took 0.7 s, so there was one every 5 s, with at most
 1,000 changes. Rounds then became cheaper and larger. With 1,008 nodes, every log that had a majority was whole again within
 35 s of `--repair-after`.
+
+## Second series
+
+The machines were of the same kind, and each figure is again from one run. No verification found a wrong record.
+
+### Ten minutes on 60 machines
+
+At 40,000/s, 4545000 missed none of 24,000,000 appends: p50 7.3 ms, p99 22.4 ms, slowest 654 ms. The idle floor's p99 was 9.4 to
+17 ms by generator, and 10.6 ms merged over 9,306 requests in a later measurement, so **the target of 16 ms is missed**. The first six
+minutes included profiling and the first three experiments below. The p99 of single seconds was 15 to 30 ms, apart from a few. Each generator
+read all 24 GB in 100 s, and `weir verify` took 3 s.
+
+The tail follows CPU steal. Typically a sixth of the machines had 10 to 50% of a core stolen, and which ones changed within a minute. On
+those, 8 to 37% of the fsyncs took over 2 ms, against 0.3% on the best, and 20 to 68% of the commits took over 8 ms, against 1 to 3%. Eight
+leaders of 60 had most of the commits above 16 ms. In one 12 s run, the six generators with little steal had a p99 of 18.3 to 18.8 ms, and the
+two with 20 and 24% had 23 and 28 ms. A node had 12,700 context switches a second, and two thirds of its CPU time was in the kernel.
+Garbage collection and checkpoints were not among the profile's 90 largest entries. Logs with 5 replicas were not measured apart.
+
+Variants alternated under one continuous load.
+
+| Variant | Result | Verdict |
+|---|---|---|
+| 2 ms of timer slack on the Go runtime's monitor thread | 35% of a core instead of 47%, and the same commit latency | It needs a privilege. Socket calls now avoid waking that thread. |
+| Nice -10; `SCHED_BATCH` | Commits above 16 ms: 0.3 to 1.4%; 1.0%. Unchanged: 0.3 to 0.7%. | No gain |
+| No waits of frames or client batches | p99 24 to 44 ms, against 18 to 28 ms | Worse |
+| Half of those waits | Mean p99 of 18 samples 19.5 ms, against 18.0 ms | Worse |
+| `GOMAXPROCS` 4 instead of 2, with one shard | 18.0 ms against 18.8 ms; 20.5 ms against 22.2 ms in an earlier series | Adopted |
+| Busy leaders leave nodes whose mean fsync is 1.5 times the median | 18.3, 16.7 and 19.6 ms against 18.7, 17.5 and 20.4 ms. Earlier, 17.6 to 21.1 ms against 19.1 to 21.7 ms. The same 42 ms at 120,000/s. | Adopted |
+| The same at 1.2 times | 21.1 and 19.1 ms | Worse |
+
+Avoiding slow leaders was expected to gain far more. The slow machines remain followers and generators, and the steal moves on.
+
+Under a steady load, leader balancing kept transferring for six minutes, because its tolerance of 3% was below the noise of the
+measured rates. It now stops at that noise. The effect on latency was not measured.
+
+These faults ran with 4 threads, before leaders avoided slow nodes. No deadline was missed. **The 20 ms target is missed by 3 to 7 ms**,
+except with slow apply. The victim's logs consist mostly of the busiest one.
+
+| Fault | Slowest append, ms | p99 from 3 s after the onset: the victim's logs; the others |
+|---|---|---|
+| Killed | 77 | 23.8; 18.7 |
+| Power loss | 776 | 23.5; 18.3 |
+| Frozen | 718 | 26.5; 21.6 |
+| Partition | 937 | 22.8; 18.0 |
+| One way | 786 | 23.7; 18.2 |
+| Slow disk | 107 | 24.9; 17.7 |
+| Slow apply | 34 | 19.3; 25.2 |
+| Zone cut off | 994 | 23.7; 22.7 |
+
+A cell has p50 and p99 in ms, over 12 s, and none missed an append. The builds differ: 4545000, f56e126, and ba26e63 with 4 threads.
+At 60 machines the generators began up to 5 s apart, which flatters the higher rates.
+
+| Appends/s per machine | 6 machines | 15 | 60 |
+|---|---|---|---|
+| 667 | 6.8, 17 | 6.0, 20 | 6.8, 23 |
+| 2,000 | 8.3, 17 | 11.3, 37 | 13.6, 44 |
+| 3,333 | | 13.8, 48 | 20.4, 61 |
+| 6,667 | 12.8, 30 | 19.7, 56 | 33.3, 99 |
+
+So 400,000/s is carried, but only about 120,000/s within 50 ms, and **the rate per machine is not within 20%** across sizes. A machine
+of the three clusters has 5, 14 and 16 peers, and 1, 2 and 8 generators, so the same appends travel in ever more packets.
+
+### 288 machines with one core
+
+100,000 logs, and 20 generators with three cores. The logs existed 25 s after the first process had started. The median idle node used
+5.8% of a core and 335 MiB, while tokens were still being created. The floor was p50 5.6 ms and p99 12 ms. At 100,000/s nothing missed,
+with a p99 of 220 ms in the first minute and 80 to 110 ms in quiet seconds later. A sampled machine was saturated: 31% weir, 29% tunnel,
+10% disk threads and 23% steal. With `GOMAXPROCS` 1, 2 and 4 the mean p50 was 18.4, 15.6 and 15.0 ms, and the p99 too noisy to compare.
+
+The controller and 14 other machines were then frozen. The repair of 16,090 logs took 24 s. The other logs' p99 by second was 77 to 467 ms
+meanwhile, against 86 to 234 ms before it, and saving the catalog was 2 to 12% of a node's CPU time. `weir verify` took 19 s.
+
+| Slowest append in the first seconds, s | Led by a victim | Followed by one | Neither |
+|---|---|---|---|
+| First run | 4.0 | **5.4** | 3.7 |
+| A new controller contacts one node per 20 ms | 1.2 (one generator) | 2.7 (one generator) | 1.2 |
+
+The stall began with the new controller. The catalog's voters share logs, so it is often the last follower of logs that have just lost
+one, and within a third of a second it dialed 287 nodes and decoded 100,000 reports.
+
+The second run was not clean. Of 359,000 appends to logs that were grouped as keeping a majority, 46 missed a deadline of 10 s, and
+neither cause was confirmed. 36 missed at a steady 2 per second. The victims were still being refilled after the first run, so one log probably got
+a second replica on them after the grouping. Ten missed 16 s after the onset, in a stall of 6 s. The controller's first planning then took
+10 s instead of 0.4 s, its heap grew to 800 MiB, the catalog changed its leader, and the test ran `weir status` there. Faulting in a raised
+heap goal took up to 1 s of CPU time in other profiles, so a machine with one core no longer does that. That change ran only on 21 machines.
+
+Once, on those 21, `weir status` called 1 of 7,000 logs unavailable while 46 were moving. `weir verify` passed a second later. This was not diagnosed.
