@@ -62,9 +62,10 @@ func (r *Replica) sequenceEntry(entry *raft.Entry) {
 		result = r.state.Sequence(entry.Index, entry.Term, entry.Data)
 	}
 	decided := decision{result: result, nextOffset: r.state.NextOffset()}
-	if result.Outcome == sequencer.OutcomeStored {
+	switch result.Outcome {
+	case sequencer.OutcomeStored:
 		decided.keys = computeKeyFilter(entry.Data)
-	} else if result.Outcome == sequencer.OutcomeInvalid {
+	case sequencer.OutcomeInvalid:
 		r.requireKnownPayload(entry)
 	}
 	r.decisions.push(decided)
