@@ -377,3 +377,35 @@ func TestFormerMajorityThatRestartsFollowsTheRecovery(t *testing.T) {
 	}, 4*time.Second, 10*time.Millisecond, "the former majority elected a leader")
 	c.requireValues("payments", "a", "b")
 }
+
+func TestRecoverContinuesATrimmedLogThatLostItsWAL(t *testing.T) {
+	c := startCluster(t, 3, time.Hour)
+	c.createLogs(1, "payments")
+	leader := c.describeLog("payments").Leader
+	holder := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.config.Name == leader })]
+	local, log := holder.member.Node(), holder.member.Catalog().LogByName("payments").ID
+	_, err := local.Append(t.Context(), node.Append{Log: log, Records: []*weirv1.Record{{Value: []byte("trimmed")}}})
+	require.NoError(t, err)
+	require.NoError(t, local.Trim(t.Context(), log, 1))
+	c.waitUntil(func(t *assert.CollectT) {
+		status := local.ReplicaStatuses(log)[0]
+		require.Equal(t, status.CommitIndex, status.AppliedIndex)
+	})
+	c.appendValues("payments", "a")
+	c.waitUntil(func(t *assert.CollectT) {
+		require.Zero(t, local.ReplicaStatuses(log)[0].Backlog.Entries)
+		firstSegments, _ := filepath.Glob(filepath.Join(holder.config.DataDirectory, "node-*", "store", fmt.Sprintf("%x-0-0-*.seg", uint64(log))))
+		require.Empty(t, firstSegments)
+	})
+	holder.loseWAL()
+
+	response, err := c.getAdmin().RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: "payments", Confirm: true})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, response.NextOffset)
+	c.appendValues("payments", "b")
+	holder.stop()
+	holder.start()
+	c.requireValues("payments", "a", "b")
+	require.EqualValues(t, 1, holder.member.Node().ReplicaStatuses(log)[0].FirstOffset)
+	c.requireVerified()
+}
