@@ -42,7 +42,7 @@ With the source on tmpfs, the first change gave 1,199 MB/s (quiet, one run), so 
   and its first write faults in the staging buffers (68 ms, crowded).
 - CPU seconds per GB, crowded: socket write 0.33, socket read 0.19, import 0.44 (hash 0.08, copy and index 0.27). Each is one goroutine, which
   caps a stream near 2.3 GB/s. The flusher copies to its staging buffers and writes in turn. Going further takes direct writes from the
-  chunk buffers and several streams, which were not built.
+  chunk buffers and several streams. `direct-import.md` continues this.
 
 **A slow receiver underestimated the write rate**, so `s2-lag` sometimes never reported "not gaining". Chunks wait in socket buffers
 for seconds, and their `SourceEnd` was divided by the receiver's clock. It now comes with the source's. Three of three runs pass.

@@ -37,13 +37,26 @@ and any further delay started the hand-overs. A load that keeps the disks 85% bu
 | Pre-writing yields; a follower that waits for reads is paused; the source's floor yields | 35,000/s: no miss, p99 56 ms, no recovery left after 12 s | 37,000/s: no miss, p99 164 ms; the transfer gets 18 MB/s |
 
 The three changes of the last row were not measured apart. The one-log run has no WAL reads and, in its catch-up, no pre-writing, so
-its gain is the floor's. The small scenarios then showed two more causes:
+its gain is the floor's. The small scenarios then showed three more causes:
 
 - **The source read a chunk before it waited for the budget**, so 16 transfers began with 16 unpaced reads, and the budget began at
   128 MiB/s. It now begins at 32 MiB/s and rises by 40% per 100 ms while fsyncs take under 3.3 ms. With 200 logs, the p99 of the
   catch-up fell from 442 ms to 358 and 286.
 - **Pre-writing flapped like the reads**, and still took a tenth of a saturated disk. Both now ask `WAL.IsContended`. With a disk
   that is 9% faster as well, that p99 was 71 and 201 ms.
+- **32 MiB/s is still most of a 49 MB/s disk.** With six small clusters at once on crowded cores, 2 of 17 runs had busy errors and 4 had
+  a p99 over 0.85 s. The return coincides with the first checkpoints of all logs, which saturate the disk by themselves. A source whose
+  WAL is contended now begins at 4 MiB/s. The next six runs had no miss and a p99 of 118 to 330 ms.
+
+At full size, 40,000/s through 112 MB/s, one run each:
+
+| Scenario | Missed | p99 in the catch-up | Caught up |
+|---|---|---|---|
+| `thaw-on-busy-disks` | 0 | 59 ms | In 10.4 s |
+| `thaw-on-busy-disks-one-log` | 0 | 165 ms | 2.3 s after the limit's removal |
+
+The first missed the failover's target of 1.2 s with one wait of 1.29 s, before the node returned. `s2` with 1.9 GB on tmpfs took
+1.19 x S/(R - W), with a p99 of 10.5 ms. Both small scenarios fail with the former build, with 1,500 to 5,200 busy errors.
 
 Not built:
 
@@ -58,6 +71,8 @@ Not built:
 - **The first yielding floor never came back on a source with periodic stalls.** With 3 slow intervals in 10, a model of the controller
   gave 15 MB/s against a write rate of 40. A queue that the transfer builds persists, and a stall ends by itself, so the floor now
   yields after five slow intervals in a row. A disk that stalls for over 0.5 s every few seconds still starves a transfer.
+- **Catch-ups of 45 s were the test's.** The timeline had no recovery and no lag after 9 s. `WaitUntilCaughtUp` allows 300 ms from commit
+  to apply at the small size, and a healthy follower of a quiet log takes up to 350. With 200 logs it passed by chance, so this scenario allows 400.
 - **Freezing the leader of the one log tests something else.** The failover leaves 0.7 s of appends, which 15% of spare bandwidth
   needs 4 s to drain. In one small run the admission gate refused 257 appends there, before the node returned. The one-log
   scenario freezes a follower; the other freezes the leader of a third of the logs.

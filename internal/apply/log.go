@@ -42,8 +42,9 @@ type appliedLog struct {
 
 	// importMutex serialises the receiving side of snapshots.
 	importMutex sync.Mutex
-	// importSegmentByte is the start of the segment that received the last import.
-	importSegmentByte atomic.Uint64
+	// importSegmentByte is the start of the segment that received the last import, and nextSegmentByte the predicted
+	// start of the following one.
+	importSegmentByte, nextSegmentByte atomic.Uint64
 
 	// stateMutex is held while a slice is applied and written, and guards the next three fields.
 	stateMutex sync.Mutex

@@ -112,13 +112,23 @@ func (e *Engine) Import(ctx context.Context, id ids.LogID, chunk store.Chunk) (p
 	return position, err
 }
 
-// PredictFileOffset returns the likely file offset of an imported frame at streamByte, by which the caller can align
-// a chunk for store.Store.Import. It does not block.
+// PredictFileOffset returns the likely file offset of the chunk at streamByte, by which the caller can align it for
+// store.Store.Import. The caller names its chunks in order, and may be ahead of their imports. It does not block.
 func (e *Engine) PredictFileOffset(id ids.LogID, streamByte uint64) uint64 {
-	if log, err := e.getLog(id); err == nil {
-		streamByte -= log.importSegmentByte.Load()
+	log, err := e.getLog(id)
+	if err != nil {
+		return 0
 	}
-	return streamByte
+	segmentByte := log.importSegmentByte.Load()
+	if streamByte-segmentByte < e.directory.SegmentBytes() {
+		return streamByte - segmentByte
+	}
+	// The first chunk beyond a full segment begins the next one.
+	if nextByte := log.nextSegmentByte.Load(); nextByte > segmentByte && nextByte <= streamByte {
+		return streamByte - nextByte
+	}
+	log.nextSegmentByte.Store(streamByte)
+	return 0
 }
 
 // prepareImport returns the store for frames from position start. A gap means that the source has trimmed.

@@ -26,6 +26,9 @@ func (s *Store) Import(chunk Chunk, end Position) error {
 	return s.Flush()
 }
 
+// SegmentBytes returns the size from which the next write begins a new segment.
+func (d *Directory) SegmentBytes() uint64 { return d.options.SegmentBytes }
+
 // SegmentStartByte returns the stream position of the active segment, from which file offsets count.
 func (s *Store) SegmentStartByte() uint64 {
 	s.mutex.RLock()
@@ -48,11 +51,12 @@ func (s *Store) writeInPlace(chunk Chunk) (isWritten bool, err error) {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
 	frames := vfs.AlignToOffset(chunk.Frames, int64(active.buffer.end))
-	// Indexing takes a quarter of the time of the write.
-	writeResult := make(chan error, 1)
-	go func() { writeResult <- active.appendInPlace(frames) }()
-	tail := s.extendIndex(frames)
-	if err := <-writeResult; err != nil {
+	// Indexing takes a quarter of the time of the write, so the disk never waits for that goroutine to be scheduled.
+	indexed := make(chan indexTail, 1)
+	go func() { indexed <- s.extendIndex(frames) }()
+	err = active.appendInPlace(frames)
+	tail := <-indexed
+	if err != nil {
 		return false, fmt.Errorf("write %s: %w", active.data.path, err)
 	}
 	s.mutex.Lock()
