@@ -29,6 +29,9 @@ const (
 	// samplesPerDecrease lower ones.
 	saturatedUtilization, targetUtilization = 0.7, 0.55
 	samplesPerDecrease                      = 5
+	// goroutinesPerCore count as one busy core. A collection scans every stack, and ends before a sample could add
+	// threads; see journal/wide-workloads.md.
+	goroutinesPerCore = 4000
 )
 
 // startThreadGovernor adapts GOMAXPROCS until ctx ends, unless the variable is set. It returns how many threads can run at once.
@@ -67,7 +70,8 @@ func (g *threadGovernor) run(ctx context.Context) {
 		}
 		previousTime, previousCPUTime, previousCount := sampleTime, cpuTime, g.count
 		sampleTime, cpuTime = time.Now(), readCPUTime()
-		if g.addSample(float64(cpuTime-previousCPUTime) / float64(sampleTime.Sub(previousTime))); g.count != previousCount {
+		usedCores := float64(cpuTime-previousCPUTime) / float64(sampleTime.Sub(previousTime))
+		if g.addSample(max(usedCores, float64(runtime.NumGoroutine())/goroutinesPerCore)); g.count != previousCount {
 			runtime.GOMAXPROCS(g.count)
 		}
 	}
