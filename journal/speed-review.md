@@ -108,5 +108,5 @@ acknowledged data and no wrong answer. Each finding has a test that failed befor
 
 ## Open
 
-- The tags of `StoredRecord` are declared in both `client` and `internal/server`. A test compares each with the generated code.
+- The tags of `StoredRecord` are declared in both `client` and `internal/server`. They have since moved to `internal/wiretag`.
 - Not reviewed: the balancing of leaders, the placement ring, joins, and the benchmarks.

@@ -97,9 +97,8 @@ afterwards. So the fsync alone does not rule out a p99 of 2 ms on that machine. 
 
 ## Open
 
-- With 48 logs and 450,000/s offered on D, goodput fell from 407,000 to 113,000/s with 1.5 million timeouts, while the leaders
-  answered in 12 ms and the generator ran 2 s late. Untested guess: `producer.handleTimer` scans the whole queue every 5 ms once
-  its head is near the deadline.
+- With 48 logs and 450,000/s offered on D, goodput fell from 407,000 to 113,000/s with 1.5 million timeouts, while the generator ran
+  2 s late. `wide-workloads.md` has the cause and the fix.
 - With one log, half to all of the flushes come with an inode write, presumably for a WAL segment's modification time. It
   adds a third request to those group commits.
 - One `bench/peers` trial of d0a80db, begun just after `s2` had written 36 GB to the same disk, held only 53,000/s for 60 s, with 0 to 1%
