@@ -92,7 +92,7 @@ The collapse on the other machine is not diagnosed. It begins about 10 s into th
 the CPU idle and 6 to 14% waiting for I/O. Seconds with a median of 140 ms alternate with seconds of 300 to 700 ms, and the
 limit stays mostly between 5 and 20 MB. Either that disk stalls once checkpoints begin, or the gate takes such stalls for a
 queue and lowers the limit. A run with `queueingDelayTarget` equal to `burstDelay`, beside `iostat`, would tell which.
-The number of threads was a wrong guess.
+The number of threads was a wrong guess. `disk-share.md` later traced it to that disk's slow periods.
 
 Wrong guesses:
 

@@ -69,7 +69,7 @@ None of these was kept.
 | The same, with checkpoints from 256 MiB of WAL instead of 512 | 200,000 against 174,000 (D), but 192,000 against 197,000 (E) |
 
 The last two failed to keep the WAL small: it reached 1.1 to 2.4 GB on each node. It grows whenever the disk is slow, probably
-because a batch of checkpoints writes its logs one after another. Bounding it is the next thing to try.
+because a batch of checkpoints writes its logs one after another. `disk-share.md` has the attempts to bound it.
 
 ## One log: the client's mutex
 
@@ -104,4 +104,4 @@ afterwards. So the fsync alone does not rule out a p99 of 2 ms on that machine. 
 - One `bench/peers` trial of d0a80db, begun just after `s2` had written 36 GB to the same disk, held only 53,000/s for 60 s, with 0 to 1%
   steal. 200,000/s passed for 3 s. Every hold from 236,000/s down to 67,000/s then failed, back to back, most within 1 to 2 s and with
   a backlog of 200 to 500 MiB. Failures at 67,000 and 80,000/s came after 35 s or more, and are near the 500 MB/s of a slow period. The
-  device was not sampled, so a regression since 517df70 is not excluded. The two commits must be compared on one machine.
+  device was not sampled. A later comparison on one machine found no regression since 517df70 (`disk-share.md`).
