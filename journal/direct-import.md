@@ -6,7 +6,7 @@ A snapshot transfer must reach 70% of the disk's write rate. It had 53% with the
 receiver copied each byte to the write buffer and again to a staging buffer, and its flusher copied and wrote in turn.
 
 All figures are single runs of `snapshot-rate -duration 40s` (1.67 GB, about one second) on the development machine's virtual disk.
-Its write rate varied from 1,928 to 2,951 MB/s between runs, so compare the shares. Temporary timers around each stage, summed
+Its write rate varied from 1,826 to 2,951 MB/s between runs, so compare the shares. Temporary timers around each stage, summed
 per 100 ms, served as the profile.
 
 ## Steps
@@ -18,8 +18,10 @@ per 100 ms, served as the profile.
 | Two transfers may have large chunks | 1,466, 62% | 1,260, 43%; 64% of a copy |
 | Chunks of 4 MiB instead of 2 | 1,646, 75% | |
 | Indexing beside the write; one WAL write is no foreground load | 1,779, 82%; 1,497, 65%; 1,568, 76%; 1,505, 55% | 1,036, 43% and 1,139, 40%; 65 and 63% of a copy |
+| The write on the caller's goroutine; the next segment predicted | 1,620, 79%; 1,564, 77%; 1,493, 75% | 1,095, 60%; 82% of a copy |
 
-Under 40,000 appends/s that build transferred 923 MB/s from tmpfs, with a p99 of 3.3 ms.
+The last row's yardstick was low, at 1,826 to 2,045 MB/s, and its rates are no higher than those of the row before. The target is met in
+those runs, but a yardstick above about 2,200 MB/s would miss it. Under 40,000 appends/s the row before transferred 923 MB/s from tmpfs, with a p99 of 3.3 ms.
 
 - **The first step gained nothing by itself.** The timers showed 512 KiB chunks for the whole first second: the catalog's recovery had
   taken the node's only large pipeline at the restart.
@@ -40,9 +42,9 @@ With the source on tmpfs the importer has one write in flight, where the yardsti
 10 to 85 ms. The source's reader and the socket are 60 to 90% busy at that rate, so a
 disk much faster than 2.5 GB/s would need several streams, which were not built.
 
-From the same disk the target is out of reach: a plain copy with four threads gets 65 to 68% of the write rate here, and 49% on another
+From the same disk the target would take a perfect copy: a plain copy with four threads gets 64 to 73% of the write rate here, and 49% on another
 machine. The device serves one request at a time, and the timers show the source in its read for 92% of the time and the receiver in its
-write for 82%. Neither larger chunks nor the removed copies changed the share of the copy rate.
+write for 82%. Neither larger chunks nor the removed copies changed the share of the copy rate; one run of the last step had 82%.
 
 ## Many small recoveries
 
