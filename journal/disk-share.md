@@ -45,7 +45,7 @@ Commits 8a54285 and 2b71c49 have the variants, selected by the environment. be34
 
 | Variant | Result | Verdict |
 |---|---|---|
-| Each group commit over 8 ms halves the segment writes in flight, down to 1, until 70% of the backlog is used | 190,000/s on B: 64% acknowledged, 4% timed out, a WAL of 4.4 GB (up to 10% steal) | Removed |
+| Each group commit over 8 ms halves the segment writes in flight, down to 1, until 70% of the backlog is used | With the fourth variant, 190,000/s on B: 64% acknowledged, 4% timed out, a WAL of 4.4 GB (up to 10% steal) | Removed |
 | The same, until 62% of the entry cache is used | 190,000/s on B: 99% acknowledged, against 69% without. But 250,000/s on a fast disk fell to 221,000, and 330,000 to 200,000, with 440 to 750 MB/s of reads | Removed |
 | Over 12 ms, down to 6, until 35% or 25% of the cache is used | 190,000/s on C: 70% and 75% acknowledged, against 82% without. 290,000/s on L: p99 63 against 188 ms, but at 220,000/s 180 against 60 ms. Two of these three runs had 526 and 981 leadership transfers | Removed |
 | A batch of checkpoints writes 8 or 16 logs at once while 384 MiB is dirty | 290,000/s on L: 80% acknowledged against 97%. 330,000/s on B: 97% against 99%, with a WAL of 1.6 GB against 1.9 | Removed |
