@@ -63,7 +63,10 @@ also slows down by itself when the loop is busy.
 Two turns were chosen over one. With one, all readers of a node would wait for each other's disk latency, which on a network
 volume caps them at about 250 MB/s together (computed, not measured). Unary reads take no turn: a client's round trip paces them.
 
-What remains is the first 100 to 200 ms, with a p99 of 13 to 45 ms. It has a collection, and the higher figures are from a build that runs
+Whole runs with two turns, as p99 without and with readers: 3.5 and 8.1 ms (10 s, steal 0.8%), 4.2 and 5.7 (6 s, 0.1%), 4.1 and 25.9 (6 s, 0.1%,
+with the stall below), 13.3 and 18.7 (30 s, 11%), and 10.5 and 9.8 (40 s, 4.5%; p99.9 15.6 and 23.6). The short ones overweight the start.
+
+What remains is the first 100 to 200 ms, with a p99 of 13 to 45 ms on quiet cores. It has a collection, and the higher figures are from a build that runs
 3 or 4 threads until its next sample of the load. Two of four later runs also had one stall of 70 to 95 ms on a single node. The one that was
 traced was on another node than the 500 readers', just after a collection, with the WAL's writer, the sweeper and the scavenger
 all running without progress. Its cause was not found.

@@ -158,3 +158,4 @@ configuration, so it gets no vote request, and it learned of its successor only 
 
 Afterwards, in a move of 2,000 logs at 15,000/s on tmpfs, no append got busy from a node, and 27 of 73,387 waited over 5 ms for a hand-over, at
 most 26 ms. The run's p99 of 29 ms was mostly outside the replicas: only 2 commits took over 30 ms. The three changes were not measured apart.
+At full size on the disk, none of 714,666 appends missed, with a p99 of 32 ms and a maximum of 182 (steal 8.4%).
