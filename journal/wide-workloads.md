@@ -51,8 +51,8 @@ timeout left, and the scan ends at the first distant deadline. A later run with 
 
 On tmpfs one log reaches 588,000/s and 48 logs 705,000/s. The targets, twice the best peer, are 916,000 and 1,594,000/s.
 
-- **On the disk the figures are lower and vary with the host.** One log gave 557,000, 583,000 and, with 4 to 10% steal, 364,000/s.
-  48 logs gave 532,000 and, with 9% steal, 316,000/s. 532,000/s is 3.3 GB/s of writes. A new cluster's first step is the slowest,
+- **On the disk the figures are lower and vary with the host.** One log gave 557,000, 583,000, 466,000 and, with 4 to 10% steal, 364,000/s.
+  48 logs gave 532,000, 421,000 and, with 9% steal, 316,000/s. 532,000/s is 3.3 GB/s of writes. A new cluster's first step is the slowest,
   probably because its WAL is still being allocated.
 - **One log is a pipeline of single goroutines.** At 380,000/s, before the smaller messages, the leader's loop took 0.66 of a core, its
   peer writers 0.38 and the stream's decoder 0.32. The loop copies each payload twice for each follower.
@@ -70,9 +70,8 @@ therefore not the cause.
 
 | Attempt | Result |
 |---|---|
-| Messages of 128 KiB with prefetching | No gain is apparent. Few of 2,000 logs have messages of that size. |
 | No pause after `BUSY` | 26 and 26 µs, against 27 and 25 |
-| One allocation for the payloads of a message, up to 32 KiB | Built, but its run was cut off, so it has no figure. It can save at most the 2% that followers spend allocating payloads, and some marking. |
+| One allocation for the payloads of a message, up to 32 KiB | 26 and 27 µs, against 26 and 26, alternating at 450,000/s. Not kept: over 2,000 logs, most messages probably have one or two entries. |
 
 ## Varied workloads
 
