@@ -369,12 +369,14 @@ func TestFormerMajorityThatRestartsFollowsTheRecovery(t *testing.T) {
 		n.start()
 	}
 	log := state.LogByName("payments")
-	require.Never(t, func() bool {
-		return slices.ContainsFunc(formerMajority, func(n *testNode) bool {
-			local := n.member.Node()
-			return local != nil && local.Leader(log.ID) != 0 && slices.Contains(log.Voters, local.HostedReplicas()[log.ID])
-		})
-	}, 4*time.Second, 10*time.Millisecond, "the former majority elected a leader")
+	// require.Never could still be reading the nodes when the test stops them.
+	for deadline := time.Now().Add(4 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		for _, n := range formerMajority {
+			if local := n.member.Node(); local != nil && local.Leader(log.ID) != 0 {
+				require.NotContains(t, log.Voters, local.HostedReplicas()[log.ID], "the former majority elected a leader")
+			}
+		}
+	}
 	c.requireValues("payments", "a", "b")
 }
 
