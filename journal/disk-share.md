@@ -71,7 +71,8 @@ Not built, by estimate:
 about 600 MB/s (up to 21% steal). While B's disk was fast, 960,000/s gave 279,000 and 335,000 beside a peak of 328,000.
 With a disk of constant speed (tmpfs, 250 MB/s for each node), 115,000/s was just sustained, and 345,000/s gave 111,000 to 117,000
 from its fourth second on: **96% or more of the peak**, and 0.01% of the appends timed out. The scenario now offers the sustained rate again
-after the overload, which shows whether the disk has changed. Its targets are the same.
+after the overload, which shows whether the disk has changed. Its targets are the same. On L, with steps of 6 s and a generator that shared the 18 cores,
+736,000/s gave 219,267: 89% of the best step and 89.9% of the sustained one, with none late and no timeout. The step after it gave 244,656.
 
 **The product's part was reading back.** In that run on B goodput went on to 151,000/s, with 400 MB/s of reads and 0.3% timeouts.
 Now, while the gate refuses and apply has waited for segment writes within a second, the limit falls as the entry cache goes from 25% to 65%.
