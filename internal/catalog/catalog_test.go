@@ -97,13 +97,14 @@ func TestDecodeRejectsEveryBitFlip(t *testing.T) {
 	for i := range encoded {
 		encoded[i] ^= 0x10
 		_, err := DecodeState(encoded)
-		if i == 0 {
-			require.ErrorIs(t, err, ErrFormatVersion)
-		} else {
-			require.ErrorIs(t, err, ErrCorrupt, "index=%d", i)
-		}
+		require.ErrorIs(t, err, ErrCorrupt, "index=%d", i)
 		encoded[i] ^= 0x10
 	}
+}
+
+func TestDecodeRejectsAnUnknownVersion(t *testing.T) {
+	_, err := DecodeState(addHeader(formatVersion+1, newTestState().Encode()[headerBytes:]))
+	require.ErrorIs(t, err, ErrFormatVersion)
 }
 
 func FuzzDecode(f *testing.F) {
@@ -112,10 +113,10 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_, _ = DecodeDelta(body)
 		// A valid header lets the input reach the code behind the checksum.
-		if delta, err := DecodeDelta(addHeader(body)); err == nil {
+		if delta, err := DecodeDelta(addHeader(formatVersion, body)); err == nil {
 			newTestState().Apply(delta).Encode()
 		}
-		if state, err := DecodeState(addHeader(body)); err == nil {
+		if state, err := DecodeState(addHeader(formatVersion, body)); err == nil {
 			_, err = DecodeState(state.Encode())
 			require.NoError(t, err)
 		}

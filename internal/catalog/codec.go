@@ -9,10 +9,12 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// Deltas and states are encoded as a format version byte, the big-endian CRC-32C of the body, and a body of fields; see coder.
+// Deltas and states are encoded as the big-endian CRC-32C of the rest, a format version byte, and a body of fields; see
+// coder. The checksum covers the version, so that a damaged version counts as corruption.
 const (
 	formatVersion = 1
-	headerBytes   = 5
+	checksumBytes = 4
+	headerBytes   = checksumBytes + 1
 )
 
 // Errors of decoding.
@@ -82,26 +84,26 @@ func encodeFields(logCount int, codeFields func(*coder)) []byte {
 	const typicalLogBytes = 48
 	encoder := &coder{data: make([]byte, 0, logCount*typicalLogBytes)}
 	codeFields(encoder)
-	return addHeader(encoder.data)
+	return addHeader(formatVersion, encoder.data)
 }
 
-func addHeader(body []byte) []byte {
-	data := append(make([]byte, 0, headerBytes+len(body)), formatVersion)
-	data = binary.BigEndian.AppendUint32(data, crc32.Checksum(body, crcTable))
-	return append(data, body...)
+func addHeader(version byte, body []byte) []byte {
+	data := append(append(make([]byte, checksumBytes, headerBytes+len(body)), version), body...)
+	binary.BigEndian.PutUint32(data, crc32.Checksum(data[checksumBytes:], crcTable))
+	return data
 }
 
 func decodeFields(data []byte, codeFields func(*coder)) error {
 	if len(data) < headerBytes {
 		return fmt.Errorf("%w: %d bytes, expected at least %d", ErrCorrupt, len(data), headerBytes)
 	}
-	if data[0] != formatVersion {
-		return fmt.Errorf("%w %d, expected %d", ErrFormatVersion, data[0], formatVersion)
-	}
-	body := data[headerBytes:]
-	if actual, expected := crc32.Checksum(body, crcTable), binary.BigEndian.Uint32(data[1:]); actual != expected {
+	if actual, expected := crc32.Checksum(data[checksumBytes:], crcTable), binary.BigEndian.Uint32(data); actual != expected {
 		return fmt.Errorf("%w: checksum is %08x, expected %08x", ErrCorrupt, actual, expected)
 	}
+	if version := data[checksumBytes]; version != formatVersion {
+		return fmt.Errorf("%w %d, expected %d", ErrFormatVersion, version, formatVersion)
+	}
+	body := data[headerBytes:]
 	decoder := &coder{data: body, isDecoding: true}
 	if codeFields(decoder); decoder.isMalformed || len(decoder.data) > 0 {
 		return fmt.Errorf("%w: the body of %d bytes is malformed", ErrCorrupt, len(body))
