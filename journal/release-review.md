@@ -29,7 +29,7 @@ of one or two nodes cannot recover from the loss of the WAL of its catalog's onl
 Read without a finding: 161c6b5, leader balancing and draining, batched joins, the replacement of a machine, the return of a
 replaced one, and a copied directory that runs beside its original.
 
-## The commits after 4545000
+## The commits from 4545000 to 566d018
 
 They contained no loss of acknowledged data and no wrong answer that this review found.
 
@@ -49,6 +49,8 @@ They contained no loss of acknowledged data and no wrong answer that this review
 | The budget test allows 20 intervals instead of 15 to reach the lowest rate (06d2f0f) | Follows the fix above, and adds periodic stalls. |
 | `TestManySmallRecoveriesConvergeUnderLoadAndShareFsyncs` counts fsyncs | Stricter. |
 | `TestEveryRequestCausesAnExclusiveIteration` has one more kind of request | Stricter. |
+| `thaw-on-busy-disks-one-log` freezes a follower, because freezing the leader once gave 257 busy appends | Weaker, and chosen after a failure, before the scenario was committed. Busy is a correct answer (P3). With the leader frozen, 566d018 passed 6 of 6 small runs; no scenario keeps that case. |
+| A flipped first byte of the catalog counts as corruption (566d018) | Stricter. An unknown version has its own test. |
 | A pattern in `mutate.sh` | Stricter: the mutation applies again. |
 | The tests of the write limit and of WAL prefetching are gone (be34b25) | They left with their code, which was also new in this range. |
 | `CountRecords` moved into its tests; renamed helpers; new parameters of harnesses | Equal. |
@@ -61,5 +63,8 @@ They contained no loss of acknowledged data and no wrong answer that this review
 - Proposals that wait for the end of a group commit, raw socket calls, the changing thread count, and the heap's atomic page faults.
 - The limits on clients' reads, the gate's response to a lagging apply, and leaders that leave slow nodes.
 - The stop at an undecodable payload: every proposal is decoded first, so no client can cause it.
+
+`random` passed 14 runs of 150 to 180 s at full size on tmpfs, each with a new seed, on 13 builds of this range. Two of them were
+on 566d018. One small run of 90 s under the race detector passed too.
 
 Not reviewed: the benchmarks, and most of the changes to the CLI and to local clusters.
