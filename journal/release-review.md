@@ -49,7 +49,7 @@ They contained no loss of acknowledged data and no wrong answer that this review
 | The budget test allows 20 intervals instead of 15 to reach the lowest rate (06d2f0f) | Follows the fix above, and adds periodic stalls. |
 | `TestManySmallRecoveriesConvergeUnderLoadAndShareFsyncs` counts fsyncs | Stricter. |
 | `TestEveryRequestCausesAnExclusiveIteration` has one more kind of request | Stricter. |
-| `thaw-on-busy-disks-one-log` freezes a follower, because freezing the leader once gave 257 busy appends | Weaker, and chosen after a failure, before the scenario was committed. Busy is a correct answer (P3). With the leader frozen, 566d018 passed 6 of 6 small runs; no scenario keeps that case. |
+| `thaw-on-busy-disks-one-log` freezes a follower, because freezing the leader once gave 257 busy appends | Weaker, and chosen after a failure, before the scenario was committed. Busy is a correct answer (P3). The original case is now `thaw-on-busy-disks-leader`, which 566d018 passed in 16 of 16 small runs. |
 | A flipped first byte of the catalog counts as corruption (566d018) | Stricter. An unknown version has its own test. |
 | A pattern in `mutate.sh` | Stricter: the mutation applies again. |
 | The tests of the write limit and of WAL prefetching are gone (be34b25) | They left with their code, which was also new in this range. |

@@ -4,12 +4,14 @@ import "time"
 
 func init() {
 	Register("thaw-on-busy-disks", "a frozen node catches up while the load alone keeps every disk 85% busy",
-		func(r *Run) { runThawOnBusyDisks(r, Select(r, 200, 2000)) })
+		func(r *Run) { runThawOnBusyDisks(r, Select(r, 200, 2000), false) })
 	Register("thaw-on-busy-disks-one-log", "thaw-on-busy-disks with one log, whose source cannot spare the write rate",
-		func(r *Run) { runThawOnBusyDisks(r, 1) })
+		func(r *Run) { runThawOnBusyDisks(r, 1, false) })
+	Register("thaw-on-busy-disks-leader", "thaw-on-busy-disks-one-log, where the frozen node is the leader",
+		func(r *Run) { runThawOnBusyDisks(r, 1, true) })
 }
 
-func runThawOnBusyDisks(r *Run, logCount int) {
+func runThawOnBusyDisks(r *Run, logCount int, isLeaderFrozen bool) {
 	r.StartCluster(Settings{BacklogLimitBytes: Select[int64](r, 32*MiB, 64*MiB)})
 	logs := r.CreateLogs(logCount, 3)
 	// The small size has large values, because a disk of a few MB/s would take too long for a single request.
@@ -21,7 +23,10 @@ func runThawOnBusyDisks(r *Run, logCount int) {
 	r.SetFaults(NewDiskLimit(r.getMainRate()*valueBytes*Select(r, 300, 275)/100), r.Cluster.Nodes...)
 	r.Sleep(Select(r, 0, 2*time.Second))
 	// With many logs, this node leads a third of them.
-	_, node, _ := r.FindRoles(logs[0])
+	leader, node, _ := r.FindRoles(logs[0])
+	if isLeaderFrozen {
+		node = leader
+	}
 	r.Suspend(node)
 	failureTime := r.Now()
 	r.Sleep(r.SelectDuration(resumeLimit, resumeLimit))
