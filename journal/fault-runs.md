@@ -187,3 +187,13 @@ Running two scenarios at once beside builds was a mistake for latency: the disk'
 scenario kept busy.
 
 All 21 fuzz targets then ran for 10 minutes each, with one worker, and the simulator for 100,000 seeds. Neither found a failure.
+
+## Full size, on the first release's code
+
+One run each of 566d018.
+
+**`bit-flip` failed, and the scenario was wrong.** It flipped a bit in a record that was over a second old, and required a new node ID. At
+40 MB/s that record's WAL segment had been checkpointed and retired. A build that printed the replayed segments showed this in four
+failures of five runs: the damage was in segment 23, and the replay began at 24. The history checks passed in the first failure, and were not looked at in
+these four. The scenario now stops the node's apply first, so the record must be live, and waits until later frames follow it. Its
+expectations are the same. It then passed four runs of four at full size, and three of three at the small size.

@@ -130,13 +130,28 @@ func fetchNodeID(r *Run, node *Node) uint32 {
 	return status.Status.Node.Id
 }
 
+// pinRecordInWAL stops apply on node, and returns the value of a record that its WAL must keep and that later
+// frames follow. An applied record may be in a retired WAL segment, which recovery does not read.
+func pinRecordInWAL(r *Run, node *Node, log *Log, load *Load) []byte {
+	r.SetFaults(NewApplyLimit(1), node)
+	load.WaitForAcknowledgements(load.Rate / 10)
+	offset := log.acknowledgedEnd.Load() - 1
+	r.WaitUntil(r.getRecoveryTimeout(), node.Name+" holds later records", func() error {
+		if replica := r.FetchReplicas(node)[log.ID]; replica.GetNextOffset() < offset+uint64(load.Rate/5) {
+			return fmt.Errorf("offset=%d, replica=%v", offset, replica)
+		}
+		return nil
+	})
+	return readValue(r, log, offset)
+}
+
 func runBitFlips(r *Run) {
 	const earlyOffset = 10
 	log, load := startSingleLog(r)
 	load.WaitForAcknowledgements(2 * load.Rate)
 	_, _, c := r.FindRoles(log)
+	waitUntilCaughtUp := func() { r.WaitUntilCaughtUp(r.getRecoveryTimeout(), c) }
 	leadAfterDamage := func(damage func()) {
-		r.WaitUntilCaughtUp(r.getRecoveryTimeout(), c)
 		r.Kill(c)
 		damage()
 		r.Restart(c)
@@ -148,12 +163,14 @@ func runBitFlips(r *Run) {
 		}
 	}
 
-	formerID, recentValue := fetchNodeID(r, c), readValue(r, log, log.acknowledgedEnd.Load()-1)
+	waitUntilCaughtUp()
+	formerID, recentValue := fetchNodeID(r, c), pinRecordInWAL(r, c, log, load)
 	leadAfterDamage(func() { flipBitInValue(r, c, walPattern, recentValue) })
 	nodeID := fetchNodeID(r, c)
 	r.Require(nodeID != formerID, "WAL damage is not taken for a torn tail", "node ID %d became %d", formerID, nodeID)
 
 	earlyValue := readValue(r, log, earlyOffset)
+	waitUntilCaughtUp()
 	leadAfterDamage(func() { flipBitInValue(r, c, segmentPattern, earlyValue) })
 	path := findValue(r, c, segmentPattern, earlyValue)
 	r.Require(path != "" && fetchNodeID(r, c) == nodeID, "the segment is repaired from a peer", "offset=%d is intact in %q", earlyOffset, path)
@@ -164,6 +181,7 @@ func runBitFlips(r *Run) {
 		}
 		return nil
 	})
+	waitUntilCaughtUp()
 	leadAfterDamage(func() {
 		paths := r.ListFiles(c, indexPattern)
 		r.Require(len(paths) > 0, "an index exists", "%d files", len(paths))
