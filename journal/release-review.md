@@ -68,3 +68,42 @@ They contained no loss of acknowledged data and no wrong answer that this review
 on 566d018. One small run of 90 s under the race detector passed too.
 
 Not reviewed: the benchmarks, and most of the changes to the CLI and to local clusters.
+
+## The last changes: 566d018, 8d413bc and 681a077
+
+This review did not write any of them, and found no defect.
+
+### `bit-flip` damages a record that recovery must read (681a077)
+
+**The scenario was wrong, not the product.** The former scenario ran twice at full size, with a build that printed the oldest live WAL
+segment. Both runs damaged segment 23. With the replay beginning at segment 1, the node took a new ID. With it beginning at 24, the
+node kept its ID, and the history check of 602,384 appends and `weir verify` passed. Recovery replays nothing from a retired segment,
+so that damage loses nothing.
+
+**The replacement is as strict.** It keeps every expectation, and the damage is now always in a live segment. It no longer damages a
+retired segment by chance. It can still fail, as these small runs show:
+
+| Build | Result |
+|---|---|
+| Unchanged | Passed, 1 run |
+| Recovery takes damage in the middle of the WAL for a torn tail | Passed, 1 run: the peers had witnessed a higher WAL position, so the node still took a new ID |
+| The check of witnessed positions is disabled | Passed, 1 run: recovery reports the damage |
+| Both mutations | Failed 3 of 3, at "WAL damage is not taken for a torn tail" |
+
+Like the former scenario, it tests the two defences together. `TestDamageIsNeverMistakenForTornTail` tests recovery alone, and fails
+when `checkNoLaterFrame` is disabled.
+
+### `thaw-on-busy-disks-leader` (8d413bc)
+
+It adds a case and weakens none. The two existing scenarios still freeze the same follower, and all three share the same load, limits
+and expectations. One small run passed, with no miss in 12,879 appends.
+
+### The catalog's checksum covers its version (566d018)
+
+Every reader agrees with the new layout. Only `addHeader` and `decodeFields` know it, and the `catalog` file, the join response, the
+fetched changes and the check of a proposal all go through `DecodeState` or `DecodeDelta`. The tests of the catalog, of the documents
+and of the rewritten v0.1.0 archive pass. The version stayed 1, so earlier, unreleased builds are not compatible with this one.
+
+In a cluster of three nodes, a node was killed and one bit of its `catalog` file was flipped: twice in the first byte and twice in the
+fifth, covering every node. Each time the node started with a warning and kept its identity. Within 4 s its file equalled its peers',
+and it then served every record. `weir verify` passed.
