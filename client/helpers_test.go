@@ -42,6 +42,11 @@ func startCluster(t testing.TB, options ...client.Option) (*clienttest.Cluster, 
 	c := connectClient(t, cluster, options...)
 	_, err := c.Read(t.Context(), testLog, client.Position{}, 1)
 	require.NoError(t, err)
+	// This registers the producer and stores nothing, so that a test's first fault meets an attempt that can be stored.
+	refused := newBatch("refused")
+	refused.ExpectedOffset = new(uint64(1))
+	_, err = c.AppendBatch(t.Context(), testLog, refused)
+	require.ErrorIs(t, err, client.ErrConditionFailed)
 	return cluster, c
 }
 

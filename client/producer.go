@@ -59,6 +59,10 @@ type producer struct {
 	nextBeginIndex uint64
 	// epochEnded means that the next unnumbered append starts an epoch, once the numbered ones are settled.
 	epochEnded bool
+	// isRegistering means that the epoch skips its first sequence, so that it stores nothing; see retry.go.
+	isRegistering bool
+	// registeredUntil is the time after which the log may soon forget the producer.
+	registeredUntil time.Duration
 
 	// target.session is nil until the round has selected a node. target.logID outlives the round.
 	target      target
@@ -219,7 +223,7 @@ func (p *producer) sendQueue(now time.Duration) {
 			p.abandonAppend(pending, context.DeadlineExceeded, now)
 		case p.target.session == nil:
 			p.selectTarget(pending, now)
-		case !p.assignSequence(pending):
+		case !p.assignSequence(pending, now):
 			return
 		default:
 			p.sendAppend(pending, now)
@@ -232,11 +236,12 @@ func (p *producer) sendQueue(now time.Duration) {
 
 // assignSequence returns false if pending must wait for the appends of the previous epoch, which the
 // first append of a new epoch would fence.
-func (p *producer) assignSequence(pending *pendingAppend) bool {
+func (p *producer) assignSequence(pending *pendingAppend, now time.Duration) bool {
 	if pending.numbered || !p.client.config.retriesEnabled {
 		return true
 	}
-	if p.epochEnded {
+	needsRegistration := now >= p.registeredUntil
+	if p.epochEnded = p.epochEnded || (needsRegistration && !p.isRegistering); p.epochEnded {
 		if p.sentCount > 0 {
 			return false
 		}
@@ -246,6 +251,9 @@ func (p *producer) assignSequence(pending *pendingAppend) bool {
 		p.epoch++
 		p.nextSequence, p.withdrawnSequence = weirv1.FirstSequence, math.MaxUint64
 		p.beginIndex, p.epochEnded = p.nextBeginIndex, false
+		if p.isRegistering = needsRegistration; p.isRegistering {
+			p.nextSequence, p.withdrawnSequence, p.probing = weirv1.FirstSequence+1, weirv1.FirstSequence, true
+		}
 	}
 	pending.numbered, pending.sequence = true, p.nextSequence
 	p.nextSequence++

@@ -9,6 +9,11 @@ package client
 // An append that may be stored keeps its number, so that rule 1 protects its retry. An append that cannot
 // be stored gets a new number in a new epoch. No number is ever given to two appends, so by rule 2 an
 // append that was refused in every attempt also proves that the later appends of its epoch are not stored.
+//
+// A log that has evicted any producer cannot tell a new one from an evicted one, and refuses both. After an
+// uncertain attempt, that refusal would leave the outcome unknown. So a new or idle producer registers first: it
+// sends an append in an epoch without a first sequence, which by rule 2 cannot be stored. The log either adds the
+// producer and reports the gap, or returns a begin index that it will accept.
 
 import (
 	"context"
@@ -25,15 +30,25 @@ func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult, now t
 	isCurrent := pending.inFlight && sent.number == pending.attemptCount
 	switch {
 	case failure == nil:
-		p.roundTripTime = now - pending.sendTime
+		p.roundTripTime, p.registeredUntil = now-pending.sendTime, now+weirv1.ProducerRegistrationInterval
 		p.decideAppend(pending, AppendResult{Offset: result.Offset, Duplicate: result.Duplicate}, nil)
 	case failure.Code == weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED, failure.Code == weirv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_CONFLICT:
 		p.decideAppend(pending, AppendResult{}, convertFailure(failure))
+	case isCurrent && p.isRegistering && weirv1.IsRegistrationResult(failure):
+		p.endAttempt(pending)
+		p.finishRegistration(failure, now)
 	case isCurrent:
 		p.endAttempt(pending)
 		p.handleFailure(pending, failure, now)
 	}
 	p.advance(now)
+}
+
+// finishRegistration starts the next round at once. The node that answered is the leader.
+func (p *producer) finishRegistration(result *weirv1.Error, now time.Duration) {
+	p.nextBeginIndex, p.registeredUntil = max(p.nextBeginIndex, result.CommitIndex), now+weirv1.ProducerRegistrationInterval
+	p.interrupted, p.resumeTime = true, now
+	p.probing, p.failureCount, p.followedRedirect = false, 0, false
 }
 
 func (p *producer) endAttempt(pending *pendingAppend) {
@@ -229,7 +244,7 @@ func (p *producer) selectTarget(first *pendingAppend, now time.Duration) {
 		// The name belongs to a new log, in which old sequence numbers and indexes mean nothing.
 		p.failAppends(fmt.Errorf("log %q was deleted", p.route.log), (*pendingAppend).mayBeStored)
 		p.releaseSequences(0)
-		p.id, p.nextBeginIndex, p.target = 0, 0, selected
+		p.id, p.nextBeginIndex, p.registeredUntil, p.target = 0, 0, 0, selected
 	default:
 		p.target = selected
 	}

@@ -155,10 +155,8 @@ func TestUnsentExpiredAppendLeavesNoGap(t *testing.T) {
 	require.Equal(t, []string{"probe", "before", "after"}, cluster.ListValues(testLog))
 }
 
-func TestEvictedProducerStartsAgain(t *testing.T) {
-	t.Parallel()
-	cluster, c := startCluster(t)
-	appendValue(t, c, "before")
+// evictProducers stores sequencer.MaxProducers records, each from another producer.
+func evictProducers(t *testing.T, cluster *clienttest.Cluster) {
 	producerID := uint64(0)
 	cluster.SetInterceptor(func(_ string, request *weirv1.StreamAppend) clienttest.Fault {
 		producerID += 2 // The client's own IDs are odd.
@@ -167,7 +165,37 @@ func TestEvictedProducerStartsAgain(t *testing.T) {
 	})
 	submitNumbers(t, connectClient(t, cluster), sequencer.MaxProducers)()
 	cluster.SetInterceptor(nil)
+}
+
+func TestEvictedProducerStartsAgain(t *testing.T) {
+	t.Parallel()
+	cluster, c := startCluster(t)
+	appendValue(t, c, "before")
+	evictProducers(t, cluster)
 	require.EqualValues(t, 1+sequencer.MaxProducers, appendValue(t, c, "after"))
+}
+
+func TestUnknownProducerSurvivesUncertainAttempts(t *testing.T) {
+	t.Parallel()
+	passed, lost := clienttest.Fault{}, clienttest.Fault{Skip: true}
+	for name, faults := range map[string][]clienttest.Fault{
+		"lost registration":    {lost, passed},
+		"unknown registration": {unknownFault, passed},
+		"lost append":          {passed, lost, passed},
+		"unknown append":       {passed, unknownFault, passed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, idleClient := startCluster(t)
+			evictProducers(t, cluster)
+			client.ExpireRegistration(idleClient, testLog)
+			for index, c := range []*client.Client{idleClient, connectClient(t, cluster)} {
+				injectFaults(cluster, faults...)
+				require.EqualValues(t, sequencer.MaxProducers+index, appendValue(t, c, "value"))
+			}
+			require.Len(t, cluster.ListValues(testLog), sequencer.MaxProducers+2)
+		})
+	}
 }
 
 func TestWithoutRetries(t *testing.T) {
@@ -240,6 +268,9 @@ func runRandomFaults(t *testing.T, seed uint64) (*clienttest.Cluster, []appendOu
 			cancel()
 			completed.Done()
 		})
+		if number%250 == 0 {
+			client.ExpireRegistration(c, testLog)
+		}
 		switch choice := random.IntN(200); {
 		case choice == 0:
 			cluster.SetLeader(testLog, random.IntN(3))

@@ -50,3 +50,19 @@ Backing off also keeps an overload from reaching the servers, which hides what a
 ## Still slow
 
 A unary read that a live follower forwards to a frozen leader waits for its attempt timeout of 1 s. Read p99 was 1.17 s in the SIGSTOP run.
+
+## Registering a producer
+
+On 60 machines, 2 to 26 appends of a million ended as `timeout` at each failure of a leader, with "the log no longer remembers the
+producer". Earlier runs were too short to show it: a log must first have evicted a producer, which takes 10 idle minutes. From then on it refuses
+every unknown producer with an old begin index. That is harmless, unless the first attempt went to the failed leader. The refusal of the
+second attempt then says nothing about the first. New clients and logs that were idle for 10 minutes were both affected, and so were forwarded unary calls.
+
+| Option | Verdict |
+|---|---|
+| The refusal reports how long ago the newest evicted producer wrote, and the client compares that with the age of its first attempt | Rejected unbuilt. A suspended client would store a second copy, and no answer may depend on a clock. |
+| The log keeps the IDs that it admitted with begin index 0 | Rejected unbuilt. It costs no round trip, but up to 8 KiB for each log for ever, and a new checkpoint format. |
+| A new or idle producer first sends an attempt that cannot be stored | Adopted. It needs no change of the log or the wire format. |
+
+The registration costs one more commit for a client's first append to a log. A log that had evicted a producer already charged that. The clock
+only decides when to register, so a wrong one costs at most the old `timeout`. A log with more than 1,024 active producers can still evict one between two attempts.

@@ -43,7 +43,9 @@ type fixture struct {
 	// offsets holds the result of each append that had a producer.
 	offsets map[string]uint64
 	// appendCount counts the appends that reached the leader.
-	appendCount int
+	appendCount        int
+	registrationCount  int
+	registrationErrors []weirv1.ErrorCode
 	// authorization holds the Authorization headers of the latest of them.
 	authorization []string
 }
@@ -164,13 +166,33 @@ func (m *fakeMember) checkLeadership(log ids.LogID) error {
 	return nil
 }
 
+// checkSequence refuses the second append of an epoch that lacks its first one, with the next of registrationErrors
+// or else as a gap.
+func (f *fixture) checkSequence(producer *weirv1.Producer) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	_, hasFirst := f.offsets[fmt.Sprint(producer.GetId(), producer.GetEpoch(), weirv1.FirstSequence)]
+	if hasFirst || producer.GetSequence() != weirv1.FirstSequence+1 {
+		return nil
+	}
+	code := weirv1.ErrorCode_ERROR_CODE_SEQUENCE_GAP
+	if f.registrationCount++; f.registrationCount <= len(f.registrationErrors) {
+		code = f.registrationErrors[f.registrationCount-1]
+	}
+	return weirv1.Errorf(code, "registration")
+}
+
 func (m *fakeMember) Append(ctx context.Context, request node.Append) (node.AppendResult, error) {
 	result := node.AppendResult{RequestID: request.RequestID, Err: m.checkLeadership(request.Log)}
 	if result.Err != nil {
 		return result, result.Err
 	}
-	defer m.waitWhileFrozen(ctx)
 	f := m.fixture
+	// A registration is answered even by a frozen member, so that a test's fault meets an attempt that can be stored.
+	if result.Err = f.checkSequence(request.Producer); result.Err != nil {
+		return result, result.Err
+	}
+	defer m.waitWhileFrozen(ctx)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.appendCount++

@@ -105,6 +105,18 @@ func TestExpiredProducerOfAForwardedAppendIsReplaced(t *testing.T) {
 	require.Equal(t, 3, f.getAppendCount())
 }
 
+func TestForwardedAppendRegistersItsProducerFirst(t *testing.T) {
+	f := newFixture(t)
+	f.registrationErrors = []weirv1.ErrorCode{weirv1.ErrorCode_ERROR_CODE_TIMEOUT, weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED}
+	for expectedOffset := range uint64(2) {
+		appended, err := f.members[2].client.Append(t.Context(), newAppendRequest("a"))
+		require.NoError(t, err)
+		require.Equal(t, expectedOffset, appended.Offset)
+	}
+	require.Equal(t, 2, f.getAppendCount())
+	require.Equal(t, 3, f.registrationCount, "the unknown one is repeated, and the second append needs none")
+}
+
 func TestProducerPoolIsBounded(t *testing.T) {
 	var pool producerPool
 	loan, first := pool.acquire(testLogID)
@@ -114,7 +126,7 @@ func TestProducerPoolIsBounded(t *testing.T) {
 	}
 	_, excess := pool.acquire(testLogID)
 	require.Nil(t, excess)
-	pool.release(loan, 0)
+	pool.release(loan, nil)
 	_, reused := pool.acquire(testLogID)
 	require.Equal(t, first.Id, reused.Id)
 	require.Greater(t, reused.Epoch, first.Epoch)

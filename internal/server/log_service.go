@@ -138,11 +138,12 @@ func (s *logService) Append(ctx context.Context, request *weirv1.AppendRequest) 
 		if loan == nil {
 			return response, err
 		}
-		apiError := weirv1.ExtractError(err)
-		s.producers.release(loan, apiError.GetCommitIndex())
+		needsRetry := s.producers.release(loan, err)
 		loan, request.Producer = nil, nil
-		// The call reports an expired producer only if no attempt can be stored, so it may start again.
-		if apiError.GetCode() != weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED {
+		if needsRetry && ctx.Err() != nil {
+			return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "log %q did not register a producer before the deadline", request.Log)
+		}
+		if !needsRetry {
 			if err == nil && request.IdempotencyKey == "" {
 				response.Duplicate = false // The earlier attempt belongs to this request.
 			}

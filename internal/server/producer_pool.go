@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -18,6 +19,7 @@ const (
 
 // producerPool lends producers to forwarded appends that have none, so that the log recognises a second attempt.
 // Each loan is a new epoch with one sequence number, so no loan depends on the outcome of an earlier one.
+// The loan of a new or idle producer skips FirstSequence. It stores nothing, and registers the producer with the log.
 type producerPool struct {
 	mutex sync.Mutex
 	logs  map[ids.LogID]*logProducers
@@ -34,6 +36,9 @@ type producerLoan struct {
 	owner *logProducers
 	id    uint64
 	epoch uint32
+	// registeredUntil is the time after which the log may soon forget the producer.
+	registeredUntil time.Time
+	isRegistering   bool
 }
 
 // acquire returns nil, nil if all producers of log are in use.
@@ -60,13 +65,24 @@ func (p *producerPool) acquire(log ids.LogID) (*producerLoan, *weirv1.Producer) 
 		loan.id, loan.epoch = rand.Uint64()|1, 0
 	}
 	loan.epoch++
-	return loan, &weirv1.Producer{Id: loan.id, Epoch: loan.epoch, Sequence: weirv1.FirstSequence, BeginIndex: owner.beginIndex}
+	producer := &weirv1.Producer{Id: loan.id, Epoch: loan.epoch, Sequence: weirv1.FirstSequence, BeginIndex: owner.beginIndex}
+	if loan.isRegistering = time.Now().After(loan.registeredUntil); loan.isRegistering {
+		producer.Sequence++
+	}
+	return loan, producer
 }
 
-// release ends a loan. commitIndex is that of the append's error, or 0.
-func (p *producerPool) release(loan *producerLoan, commitIndex uint64) {
+// release ends a loan whose append returned err. It reports whether that append stored nothing and needs another loan.
+func (p *producerPool) release(loan *producerLoan, err error) (needsRetry bool) {
+	failure := weirv1.ExtractError(err)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	owner := loan.owner
-	owner.idle, owner.loanCount, owner.beginIndex = append(owner.idle, loan), owner.loanCount-1, max(owner.beginIndex, commitIndex)
+	owner.idle, owner.loanCount, owner.beginIndex = append(owner.idle, loan), owner.loanCount-1, max(owner.beginIndex, failure.GetCommitIndex())
+	// A call reports a gap or an expired producer only if none of its attempts can be stored.
+	needsRetry = weirv1.IsRegistrationResult(failure)
+	if err == nil || needsRetry {
+		loan.registeredUntil = time.Now().Add(weirv1.ProducerRegistrationInterval)
+	}
+	return needsRetry || (loan.isRegistering && failure.GetCode() == weirv1.ErrorCode_ERROR_CODE_TIMEOUT)
 }

@@ -1,0 +1,9 @@
+package client
+
+// ExpireRegistration makes the producer of log act as if it had been idle for weirv1.ProducerRegistrationInterval.
+func ExpireRegistration(c *Client, log string) {
+	p := c.getProducer(log)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.registeredUntil = 0
+}
