@@ -270,8 +270,11 @@ func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
 		firstUnacknowledged: p.queue[0].sequence,
 		beginIndex:          p.beginIndex,
 	}
-	if pending.state == stateOrphaned {
-		envelope.timeout = p.client.config.appendTimeout
+	// After an outage the head of the queue is always about to expire. With only its remaining time, it would time out
+	// at the server and interrupt every round before the younger appends are sent.
+	isExpiringAfterFailure := p.lastFailure != nil && p.client.config.retriesEnabled && pending.isNearDeadline(now)
+	if pending.state == stateOrphaned || isExpiringAfterFailure {
+		envelope.timeout = max(envelope.timeout, p.client.config.appendTimeout)
 	}
 	sent := attempt{pending: pending, number: pending.attemptCount + 1, expiry: now + envelope.timeout + attemptRetention}
 	if failure := p.target.session.enqueueAttempt(sent, &envelope, now); failure != nil {

@@ -66,3 +66,21 @@ second attempt then says nothing about the first. New clients and logs that were
 
 The registration costs one more commit for a client's first append to a log. A log that had evicted a producer already charged that. The clock
 only decides when to register, so a wrong one costs at most the old `timeout`. A log with more than 1,024 active producers can still evict one between two attempts.
+
+## A queue whose head is always about to expire
+
+After a power loss on three real machines, one log of 27 resumed 5.8 s after the restart, and timed out 400 appends a second meanwhile. The first
+guess was that its store rebuilt an index, but the log had no idempotency keys to load. The cause was in the client. After an outage longer than the
+deadline, the oldest queued append always has about one arrival interval left. The client probed the leader with it, the server answered `TIMEOUT`, and
+the client tried another node, was redirected, and probed with the next one. Only a `BUSY`, which sheds the older half of the queue, ended the loop.
+On one machine a commit is mostly faster than that interval, so no scenario had shown it. **This broke P5.**
+
+`outage-beyond-deadline` stops all nodes for 5 s, with 20 ms fsyncs, twice in a run.
+
+| Client | Slowest log's resume time |
+|---|---|
+| Before | 0.5 to 3.7 s in four outages of six, 5.3 s in one, and not within 5 s in one |
+| A full timeout after a `TIMEOUT` | Not within 5 s in 11 of 16: the redirect in between replaces the last failure |
+| A full timeout after any failure, for an append past half of its time | 0.12 to 0.96 s in all 20 |
+
+The caller still gets `timeout` at its own deadline, and the append may be stored after that, as any append with that outcome may.
