@@ -107,3 +107,30 @@ and of the rewritten v0.1.0 archive pass. The version stayed 1, so earlier, unre
 In a cluster of three nodes, a node was killed and one bit of its `catalog` file was flipped: twice in the first byte and twice in the
 fifth, covering every node. Each time the node started with a warning and kept its identity. Within 4 s its file equalled its peers',
 and it then served every record. `weir verify` passed.
+
+### Producer registration (fc9feaf) and the expiring append's timeout (89131da)
+
+**fc9feaf has a livelock, which must be fixed before the release.** The client accepts a late acknowledgement, but it accepts a
+registration's result only from the current attempt. If every result takes longer than the stall timeout of 1 s, a new or idle producer
+never registers, whatever its deadline. The fix records a late result too, if the attempt had the current producer ID. That condition
+keeps a deleted log's commit index from becoming a begin index. `TestNewProducerAcceptsLateResults`, which comes with the fix, delays
+every result by 1.2 s while heartbeats continue:
+
+| Client | First append, with a 30 s deadline |
+|---|---|
+| Before fc9feaf | Acknowledged after 1.2 s |
+| 89131da | `timeout` after 30 s |
+| With the fix | Acknowledged after 3.3 s |
+
+Reading the client, the forwarding path and the sequencer's producer table found no duplicate, reordering, `busy` for a stored append
+or unbounded growth in either commit. `TestRandomFaults` passed 100 seeds, with and without the fix. The fault scenarios were not run
+for this review, and only `outage-beyond-deadline` tests 89131da.
+
+**No existing test became weaker** by reading, and three of four mutations confirm it. The fourth shows that a new condition had no test:
+
+| Mutation | Result |
+|---|---|
+| An append that expired without a number counts as a gap | 2 client tests fail |
+| An unknown result does not make an append uncertain | 6 client tests fail |
+| A forwarded call forgets an unknown outcome | 2 server tests fail |
+| The pool takes another loan after any `TIMEOUT`, not only a registration's | The forwarding tests pass, although this can store a duplicate. The fix adds an assertion to `TestRefusalAfterAnUnknownOutcomeIsATimeout`, which then fails |
