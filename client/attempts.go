@@ -7,6 +7,8 @@ type attempt struct {
 	pending *pendingAppend
 	// number is pending.attemptCount at the time of the transmission.
 	number uint32
+	// producerID tells a late result from that of a deleted log with the same name.
+	producerID uint64
 	// expiry is the time at which the session forgets the attempt.
 	expiry time.Duration
 }

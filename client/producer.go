@@ -276,7 +276,7 @@ func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
 	if pending.state == stateOrphaned || isExpiringAfterFailure {
 		envelope.timeout = max(envelope.timeout, p.client.config.appendTimeout)
 	}
-	sent := attempt{pending: pending, number: pending.attemptCount + 1, expiry: now + envelope.timeout + attemptRetention}
+	sent := attempt{pending: pending, number: pending.attemptCount + 1, producerID: p.id, expiry: now + envelope.timeout + attemptRetention}
 	if failure := p.target.session.enqueueAttempt(sent, &envelope, now); failure != nil {
 		p.handleFailure(pending, failure, now)
 		return

@@ -34,9 +34,13 @@ func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult, now t
 		p.decideAppend(pending, AppendResult{Offset: result.Offset, Duplicate: result.Duplicate}, nil)
 	case failure.Code == weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED, failure.Code == weirv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_CONFLICT:
 		p.decideAppend(pending, AppendResult{}, convertFailure(failure))
-	case isCurrent && p.isRegistering && weirv1.IsRegistrationResult(failure):
-		p.endAttempt(pending)
-		p.finishRegistration(failure, now)
+	case p.isRegistering && sent.producerID == p.id && weirv1.IsRegistrationResult(failure):
+		// A late result counts too, or a log that commits more slowly than the stall timeout would register nobody.
+		p.nextBeginIndex, p.registeredUntil = max(p.nextBeginIndex, failure.CommitIndex), now+weirv1.ProducerRegistrationInterval
+		if isCurrent {
+			p.endAttempt(pending)
+			p.finishRegistration(now)
+		}
 	case isCurrent:
 		p.endAttempt(pending)
 		p.handleFailure(pending, failure, now)
@@ -45,8 +49,7 @@ func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult, now t
 }
 
 // finishRegistration starts the next round at once. The node that answered is the leader.
-func (p *producer) finishRegistration(result *weirv1.Error, now time.Duration) {
-	p.nextBeginIndex, p.registeredUntil = max(p.nextBeginIndex, result.CommitIndex), now+weirv1.ProducerRegistrationInterval
+func (p *producer) finishRegistration(now time.Duration) {
 	p.interrupted, p.resumeTime = true, now
 	p.probing, p.failureCount, p.followedRedirect = false, 0, false
 }

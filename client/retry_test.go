@@ -284,3 +284,12 @@ func runRandomFaults(t *testing.T, seed uint64) (*clienttest.Cluster, []appendOu
 	cluster.DeliverDelayed()
 	return cluster, outcomes
 }
+
+// Every result arrives after the stall timeout of 1 s, when the client has already sent the next attempt.
+func TestNewProducerAcceptsLateResults(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startCluster(t)
+	injectFaults(cluster, clienttest.Fault{ResultDelay: 1200 * time.Millisecond})
+	require.Zero(t, appendValue(t, connectClient(t, cluster), "value"))
+	require.Equal(t, []string{"value"}, cluster.ListValues(testLog))
+}

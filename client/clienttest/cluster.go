@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -22,6 +23,8 @@ type Fault struct {
 	Error *weirv1.Error
 	// DropResult sends no result.
 	DropResult bool
+	// ResultDelay postpones the result while the node's heartbeats continue.
+	ResultDelay time.Duration
 }
 
 // Interceptor sees each attempt that reaches a log's leader. It may modify request. Calls do not overlap,

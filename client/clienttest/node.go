@@ -79,23 +79,28 @@ func (n *node) AppendStream(stream weirv1.LogService_AppendStreamServer) error {
 	heartbeats := time.NewTicker(weirv1.IdleHeartbeatInterval)
 	defer heartbeats.Stop()
 	var request *weirv1.AppendStreamRequest
+	var results []*weirv1.AppendResult
+	lateResults := make(chan *weirv1.AppendResult)
 	for isOpen := true; isOpen; {
 		if err := n.waitUntilRunning(ctx); err != nil {
 			return err
 		}
-		if err := stream.Send(&weirv1.AppendStreamResponse{Results: n.processAppends(request.GetAppends())}); err != nil {
+		results = append(results, n.processAppends(ctx, request.GetAppends(), lateResults)...)
+		if err := stream.Send(&weirv1.AppendStreamResponse{Results: results}); err != nil {
 			return err
 		}
+		request, results = nil, nil
 		select {
+		case result := <-lateResults:
+			results = append(results, result)
 		case request, isOpen = <-requests:
 		case <-heartbeats.C:
-			request = nil
 		}
 	}
 	return nil
 }
 
-func (n *node) processAppends(requests []*weirv1.StreamAppend) (results []*weirv1.AppendResult) {
+func (n *node) processAppends(ctx context.Context, requests []*weirv1.StreamAppend, lateResults chan<- *weirv1.AppendResult) (results []*weirv1.AppendResult) {
 	n.cluster.update(func() {
 		for _, request := range requests {
 			log := n.cluster.logsByID[request.LogId]
@@ -109,8 +114,17 @@ func (n *node) processAppends(requests []*weirv1.StreamAppend) (results []*weirv
 			} else if !fault.Skip {
 				result = log.storeAppend(request)
 			}
-			if !fault.DropResult {
-				result.RequestId, result.Error = request.RequestId, cmp.Or(fault.Error, result.Error)
+			result.RequestId, result.Error = request.RequestId, cmp.Or(fault.Error, result.Error)
+			switch {
+			case fault.DropResult:
+			case fault.ResultDelay > 0:
+				time.AfterFunc(fault.ResultDelay, func() {
+					select {
+					case lateResults <- result:
+					case <-ctx.Done():
+					}
+				})
+			default:
 				results = append(results, result)
 			}
 		}

@@ -86,6 +86,9 @@ func TestRefusalAfterAnUnknownOutcomeIsATimeout(t *testing.T) {
 		})
 		_, err := f.members[2].client.Append(t.Context(), newAppendRequest("a"))
 		requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_TIMEOUT, err)
+		if code == weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED {
+			require.Equal(t, 2, f.getAppendCount(), "an attempt with another loan could store a duplicate")
+		}
 	}
 }
 
