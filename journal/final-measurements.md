@@ -61,7 +61,7 @@ Round 1, commit 566d018. Short ceiling 532,462/s (672,270 with recycled segments
 - No miss in the latency and fault phases. Steal with 1 and 48 logs at most 1%.
 - weir's failed holds: 250,000 after 14 s (p99 405 ms), 200,000 after 22 s (422), 140,000 after 30 s (116). Peak step of 355,000: goodput 122,059.
 - baseline's failed holds: 112,000 after 30 s (62), 90,000 after 58 s (53). tls passed its only hold.
-- baseline with 1 log had 195,272/s in the preliminary step of 280,000/s, which the table does not count.
+- baseline with 1 log had 195,272/s in the preliminary step of 280,000/s. The table here omits that step; the published figure counts it.
 
 ## Round 2
 
