@@ -197,3 +197,10 @@ One run each of 566d018.
 failures of five runs: the damage was in segment 23, and the replay began at 24. The history checks passed in the first failure, and were not looked at in
 these four. The scenario now stops the node's apply first, so the record must be live, and waits until later frames follow it. Its
 expectations are the same. It then passed four runs of four at full size, and three of three at the small size.
+
+`random` ran for 30 minutes with seed 1201, and checked 7,058,703 appends. The client then got three fixes (`client-retries.md`). On 918b560,
+seed 1302 checked 6,923,191 appends and 677,926 reads, and the slowest of 64 resumes took 1.0 s. Seed 1301 was stopped after 7 minutes, for the third fix.
+Every disk and membership scenario, `s1-one-log`, `s1-many-logs`, `s1-worst`, `s2` and `s3` then met all its targets on 918b560, and the simulator passed
+100,000 seeds. `slow-volume` passed with `-duration 120s` on tmpfs. The other backlog and snapshot scenarios ran only on 566d018.
+
+Three scenarios and a build at once raised the steal to 13 to 19%. `s1-one-log` then had a p99 of 12.9 ms and `s3` of 25.3 ms, against 3.1 and 5.9 ms alone.

@@ -199,3 +199,21 @@ Single runs, commit 918b560, on one machine in this order. No promise was broken
 - Longest wait after SIGKILL and SIGSTOP: NATS without fsync at 17,750/s, 10,182 and 8,430 ms (64,128 and 35,143 missed); Dragonboat with a tick of 50 ms at 14,000/s, 894 and 932 ms (5,154 and 3,284 missed). NATS with fsync was not run, for lack of time.
 - Peak of NATS with fsync: 106,883/s on 1 log, 178,786/s on 48.
 - `overload`, offered and goodput: for 6 s, 180,000: all, and 270,000: 140,790; for 15 s, 179,776: 133,916; 152,809: all (p99 10.8 ms); 539,328: 83,841 (MISS: 47% of the peak, 55% of the sustained peak; the rest busy, no timeout, none late, p99 451 ms); 152,822 again: 152,859 after the first third (14,401 busy before). 799 MiB.
+
+## The cells that round 3 omitted
+
+On a fourth machine, with 918b560 and at most 1% steal. `baseline` with TLS did not start under this command, so it has no figure.
+
+| | weir | `baseline` | Dragonboat | NATS, no fsync | NATS, fsync |
+|---|---|---|---|---|---|
+| Peak, 1 log | 462,794 | 214,656 | | | |
+| Peak, 48 logs | 461,490 | 253,995 | 544,971 | | |
+| Peak, 2,000 logs | | | | 164,395 | 7,829 |
+| Highest rate | | | | 28,000 | 4,000 |
+| p99 at 40,000/s; CPU | | | | 57.3 ms; 538 µs | |
+| One at a time, p50 | | | | 0.78 ms | 1.64 ms |
+
+On 48 logs, weir's next two steps, 500,000 and 450,000/s, gave only 215,000 and 122,000/s. The device was not sampled.
+
+The `overload` run above contradicts `disk-share.md`'s verdict that the collapse is mostly the disk: 153,000/s held before and after the
+84,000/s. An untested guess is that the WAL grows under overload, and that its new blocks take the disk's share from the segments.
