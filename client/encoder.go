@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/prefetch"
+	"github.com/saltmarsh/weir/internal/sys/prefetch"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/prefetch"
+	"github.com/saltmarsh/weir/internal/sys/prefetch"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/wiretag"
+	"github.com/saltmarsh/weir/api/weir/v1/wiretag"
 )
 
 // recordBatch is the records of a TailResponse, which refer to the bytes in response. Decoding another response

@@ -15,7 +15,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/client/clienttest"
-	"github.com/saltmarsh/weir/internal/sequencer"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 )
 
 var seedCount = flag.Int("seeds", 8, "number of seeds for TestRandomFaults")

@@ -10,9 +10,9 @@ import (
 	"google.golang.org/grpc"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/pace"
-	"github.com/saltmarsh/weir/internal/prefetch"
-	"github.com/saltmarsh/weir/internal/tcpinfo"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/prefetch"
+	"github.com/saltmarsh/weir/internal/sys/socket"
 )
 
 const (
@@ -97,12 +97,12 @@ func (s *session) run() *weirv1.Error {
 // first wait for seconds to write a GOAWAY frame to a frozen node, with every call still blocked.
 func (s *session) newBoundDialer(lifetime context.Context) func(context.Context, string) (net.Conn, error) {
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		netConn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err == nil {
-			context.AfterFunc(lifetime, func() { _ = socket.Close() })
-			s.socket.Store(socket.(*net.TCPConn))
+			context.AfterFunc(lifetime, func() { _ = netConn.Close() })
+			s.socket.Store(netConn.(*net.TCPConn))
 		}
-		return socket, err
+		return netConn, err
 	}
 }
 
@@ -130,7 +130,7 @@ func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now tim
 // measureRoundTrip returns the network's round trip without queueing, or 0 if it is unknown.
 func (s *session) measureRoundTrip() time.Duration {
 	rawSocket, _ := s.socket.Load().SyscallConn() // It fails only for a closed socket.
-	info, _ := tcpinfo.Read(rawSocket)
+	info, _ := socket.ReadTCPInfo(rawSocket)
 	return info.MinRoundTrip
 }
 

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/internal/devcluster"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
 )
 
 type options struct {

@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/internal/bench"
-	"github.com/saltmarsh/weir/internal/devcluster"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/internal/app/loadgen"
 )
 
 const (
@@ -32,16 +32,16 @@ const (
 // workload is one row of the table. It differs from the row "plain" in one respect.
 type workload struct {
 	name   string
-	config bench.Config
+	config loadgen.Config
 	// coresPerNode is 0 for nodes that may use every core.
 	coresPerNode int
 	// newAppender is nil for appends through one Go client.
-	newAppender func(*devcluster.Cluster) (bench.Appender, error)
+	newAppender func(*devcluster.Cluster) (loadgen.Appender, error)
 }
 
 func listWorkloads(settings options) []workload {
 	derive := func(name string, modify func(*workload)) workload {
-		derived := workload{name: name, config: bench.Config{
+		derived := workload{name: name, config: loadgen.Config{
 			Logs: settings.logCount, Replicas: 3, Rate: settings.loadRate, Duration: settings.duration,
 			RecordBytes: loadValueBytes, Zipf: 0.8, Verify: true, Histograms: true,
 		}}
@@ -69,21 +69,21 @@ func newLoadClient(cluster *devcluster.Cluster) (*client.Client, error) {
 	return client.New(cluster.Addresses(), client.WithBufferBytes(workloadBufferBytes))
 }
 
-func newStreamAppender(cluster *devcluster.Cluster) (bench.Appender, error) {
+func newStreamAppender(cluster *devcluster.Cluster) (loadgen.Appender, error) {
 	separate, err := newLoadClient(cluster)
-	return bench.StreamAppender{Client: separate}, err
+	return loadgen.StreamAppender{Client: separate}, err
 }
 
-func newGRPCAppender(cluster *devcluster.Cluster) (bench.Appender, error) {
-	return bench.NewGRPCAppender(cluster.Addresses(), bench.Credentials{})
+func newGRPCAppender(cluster *devcluster.Cluster) (loadgen.Appender, error) {
+	return loadgen.NewGRPCAppender(cluster.Addresses(), loadgen.Credentials{})
 }
 
-func newHTTPAppender(cluster *devcluster.Cluster) (bench.Appender, error) {
+func newHTTPAppender(cluster *devcluster.Cluster) (loadgen.Appender, error) {
 	var addresses []string
 	for _, node := range cluster.Nodes {
 		addresses = append(addresses, node.HTTPAddress)
 	}
-	return bench.NewHTTPAppender(addresses, bench.Credentials{}), nil
+	return loadgen.NewHTTPAppender(addresses, loadgen.Credentials{}), nil
 }
 
 func selectWorkloads(settings options) ([]workload, error) {
@@ -199,7 +199,7 @@ func (w workload) printResult(ctx context.Context, cluster *devcluster.Cluster) 
 	config, warmUp := w.config, (w.config.Duration / warmUpDivisor).Truncate(time.Second)
 	if w.newAppender != nil {
 		config.AllowReordering = true
-		config.NewAppender = func() (bench.Appender, error) { return w.newAppender(cluster) }
+		config.NewAppender = func() (loadgen.Appender, error) { return w.newAppender(cluster) }
 	}
 	var first, last nodeUsage
 	var firstErr, lastErr error
@@ -213,7 +213,7 @@ func (w workload) printResult(ctx context.Context, cluster *devcluster.Cluster) 
 			last, lastErr = sampleNodeUsage(cluster)
 		}()
 	}
-	result, err := bench.Run(ctx, loadClient, config)
+	result, err := loadgen.Run(ctx, loadClient, config)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/pace"
+	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/saltmarsh/weir/bench/internal/hardware"
-	"github.com/saltmarsh/weir/internal/goheap"
+	"github.com/saltmarsh/weir/internal/sys/goruntime"
 )
 
 const generatorLimitBytes = 16 << 30
@@ -21,7 +21,7 @@ const generatorLimitBytes = 16 << 30
 func main() {
 	runNodeIfRequested()
 	// With small pages, TLB misses and page faults in the generator limit the fastest systems.
-	goheap.Configure(generatorLimitBytes)
+	goruntime.Configure(generatorLimitBytes)
 	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runCommand(ctx, os.Args[1:], os.Stdout, os.Stderr)
 	cancel()

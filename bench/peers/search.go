@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/bench/internal/hardware"
-	"github.com/saltmarsh/weir/internal/pace"
+	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/internal/security"
+	"github.com/saltmarsh/weir/internal/server/security"
 )
 
 // weirCluster runs weir with its default settings, through the public client.

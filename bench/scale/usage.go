@@ -19,7 +19,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/security"
+	"github.com/saltmarsh/weir/internal/server/security"
 )
 
 const scrapeTimeout = 10 * time.Second

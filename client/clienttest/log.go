@@ -6,8 +6,8 @@ import (
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/record"
-	"github.com/saltmarsh/weir/internal/sequencer"
 )
 
 // logState is one log. The cluster's mutex guards it.

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/sequencer"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 )
 
 // node serves the calls that package client makes, and the admin calls CreateLogs and DescribeLog.

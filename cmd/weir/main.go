@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/saltmarsh/weir/internal/cli"
+	"github.com/saltmarsh/weir/internal/app/cli"
 )
 
 func main() {

@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sequencer"
 )
 
 // admissionGate shares the node's flow.Gate between the submitters and the shards.

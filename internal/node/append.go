@@ -7,11 +7,11 @@ import (
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
-	"github.com/saltmarsh/weir/internal/replica"
-	"github.com/saltmarsh/weir/internal/sequencer"
 )
 
 const (

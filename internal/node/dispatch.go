@@ -4,9 +4,9 @@ package node
 // ones is being prefetched. With thousands of logs that state is not in the CPU's cache; see journal/append-cpu.md.
 
 import (
-	"github.com/saltmarsh/weir/internal/prefetch"
-	"github.com/saltmarsh/weir/internal/raft"
-	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/sys/prefetch"
 )
 
 const (

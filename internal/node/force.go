@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/replica"
 )
 
 // salvageIndexShift turns a replica's generation into an index beyond all that earlier replicas can have reached.

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/liveness"
-	"github.com/saltmarsh/weir/internal/transport"
-	"github.com/saltmarsh/weir/internal/wal"
+	"github.com/saltmarsh/weir/internal/peer/liveness"
+	"github.com/saltmarsh/weir/internal/peer/transport"
+	"github.com/saltmarsh/weir/internal/storage/wal"
 )
 
 const (

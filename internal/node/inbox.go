@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/raft"
-	"github.com/saltmarsh/weir/internal/replica"
-	"github.com/saltmarsh/weir/internal/transport"
+	"github.com/saltmarsh/weir/internal/peer/transport"
 )
 
 // itemOverheadBytes is charged for each message, so that small ones are bounded too.

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/pace"
+	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
 // inheritedScrubBytesPerSecond is above the rate of a background pass, because the disk is known to have failed.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/replica"
 )
 
 // inspection is a request to look at a replica on its shard.

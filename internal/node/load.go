@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/replica"
-	"github.com/saltmarsh/weir/internal/wal"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/storage/wal"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"context"
 	"slices"
 
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
-	"github.com/saltmarsh/weir/internal/replica"
 )
 
 // lookupPageEntries is how many unapplied entries a key lookup takes from the shard at a time.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/core/replica"
 )
 
 // Each append holds two records, and the key matches in several pages of the tail and in the store.

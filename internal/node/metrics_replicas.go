@@ -3,7 +3,7 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/core/replica"
 )
 
 // replicaGauge is a metric that is the sum or the maximum of one value per replica on the node.

@@ -15,15 +15,15 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/saltmarsh/weir/internal/apply"
-	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/liveness"
-	"github.com/saltmarsh/weir/internal/pace"
-	"github.com/saltmarsh/weir/internal/snapshot"
-	"github.com/saltmarsh/weir/internal/transport"
-	"github.com/saltmarsh/weir/internal/vfs"
-	"github.com/saltmarsh/weir/internal/wal"
+	"github.com/saltmarsh/weir/internal/peer/liveness"
+	"github.com/saltmarsh/weir/internal/peer/snapshot"
+	"github.com/saltmarsh/weir/internal/peer/transport"
+	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/internal/storage/wal"
+	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
 // Node hosts the replicas of one machine.

@@ -1,9 +1,9 @@
 package node
 
 import (
+	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/raft"
-	"github.com/saltmarsh/weir/internal/transport"
+	"github.com/saltmarsh/weir/internal/peer/transport"
 )
 
 // SetPeers replaces the nodes to which this node keeps connections: those that share a log with it.

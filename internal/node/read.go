@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
-	"github.com/saltmarsh/weir/internal/replica"
-	"github.com/saltmarsh/weir/internal/sequencer"
-	"github.com/saltmarsh/weir/internal/store"
-	"github.com/saltmarsh/weir/internal/wal"
+	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/storage/wal"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/replica"
-	"github.com/saltmarsh/weir/internal/snapshot"
-	"github.com/saltmarsh/weir/internal/wal"
+	"github.com/saltmarsh/weir/internal/peer/snapshot"
+	"github.com/saltmarsh/weir/internal/storage/wal"
 )
 
 // progressInterval is how often recovering replicas learn the rate of their transfers.

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/apply"
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/replica"
-	"github.com/saltmarsh/weir/internal/store"
+	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 const (

@@ -3,11 +3,11 @@ package node
 import (
 	"time"
 
-	"github.com/saltmarsh/weir/internal/entrycache"
-	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/core/entrycache"
+	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/raft"
-	"github.com/saltmarsh/weir/internal/wal"
+	"github.com/saltmarsh/weir/internal/storage/wal"
 )
 
 // shard drives a subset of the node's replicas. Only inbox and cache are for use outside the event loop.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/replica"
 )
 
 // applyPollInterval is how often ComputeHash checks whether apply has caught up.

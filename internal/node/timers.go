@@ -4,7 +4,7 @@ import (
 	"container/heap"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/core/replica"
 )
 
 // timerResolution is the grid to which deadlines are rounded up. It bounds the timer wake-ups of a shard, and

@@ -3,8 +3,8 @@ package node
 import (
 	"context"
 
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sequencer"
 )
 
 // Trim removes records below offset from a log that this node leads. Like retention, it may keep some of them.

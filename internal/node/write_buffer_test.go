@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/core/flow"
 )
 
 func TestWriteBufferDoesNotBorrowWhatPressureTookFromTheCache(t *testing.T) {

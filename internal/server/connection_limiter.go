@@ -12,7 +12,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/peer"
 
-	"github.com/saltmarsh/weir/internal/rawsocket"
+	"github.com/saltmarsh/weir/internal/sys/socket"
 )
 
 const (
@@ -63,19 +63,19 @@ func newConnectionLimiter(listener net.Listener, maxConnections int, limitBytes 
 // Accept closes the connections beyond the limit, so that their clients fail at once and try another node.
 func (l *connectionLimiter) Accept() (net.Conn, error) {
 	for {
-		socket, err := l.Listener.Accept()
+		netConn, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		if connection := (&limitedConnection{Conn: socket, limiter: l}); l.tryAdd(connection) {
+		if connection := (&limitedConnection{Conn: netConn, limiter: l}); l.tryAdd(connection) {
 			if l.limitBytes > 0 {
 				// It fails only for a nil connection.
-				rawSocket, _ := socket.(syscall.Conn).SyscallConn()
-				connection.Conn, connection.reader = rawsocket.Wrap(socket), newSocketReader(rawSocket, connection.computeReadBytes)
+				rawSocket, _ := netConn.(syscall.Conn).SyscallConn()
+				connection.Conn, connection.reader = socket.Wrap(netConn), newSocketReader(rawSocket, connection.computeReadBytes)
 			}
 			return connection, nil
 		}
-		_ = socket.Close()
+		_ = netConn.Close()
 		l.warnings.Do(func() {
 			l.logger.Warn("refusing client connections", "address", l.Addr().String(), "max_connections", l.maxConnections)
 		})

@@ -17,8 +17,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/config"
-	"github.com/saltmarsh/weir/internal/statuspage"
+	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/server/statuspage"
 )
 
 // newHTTPHandler returns the handler of every HTTP route for a listener bound to listenAddress.

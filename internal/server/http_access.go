@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/saltmarsh/weir/internal/config"
+	"github.com/saltmarsh/weir/internal/app/config"
 )
 
 // requireAuthorization checks a request's token before its body is read. A refusal has the form of the

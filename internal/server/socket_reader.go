@@ -7,7 +7,7 @@ import (
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/rawsocket"
+	"github.com/saltmarsh/weir/internal/sys/socket"
 )
 
 const readBufferBytes = 64 << 10
@@ -64,12 +64,12 @@ func (r *socketReader) releaseBuffer() {
 // fillBuffer returns false if the socket has no data yet.
 func (r *socketReader) fillBuffer(descriptor uintptr) (isDone bool) {
 	r.buffer = weirv1.BufferPool.Get(r.computeReadBytes())
-	count, err := rawsocket.Read(descriptor, *r.buffer)
+	count, err := socket.Read(descriptor, *r.buffer)
 	if err == nil {
 		r.unread = (*r.buffer)[:count]
 		return true
 	}
-	if r.releaseBuffer(); errors.Is(err, rawsocket.ErrNotReady) {
+	if r.releaseBuffer(); errors.Is(err, socket.ErrNotReady) {
 		return false
 	}
 	r.err = err

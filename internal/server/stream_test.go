@@ -12,7 +12,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
-	"github.com/saltmarsh/weir/internal/pace"
+	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
 // exchangeAppends sends one request, closes the sending side and returns the results by request ID.

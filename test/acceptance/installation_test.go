@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/saltmarsh/weir/internal/config"
+	"github.com/saltmarsh/weir/internal/app/config"
 )
 
 // requireDemoPasses runs an installed binary in an empty directory.

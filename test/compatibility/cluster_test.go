@@ -14,8 +14,8 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/internal/config"
-	"github.com/saltmarsh/weir/internal/devcluster"
+	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/internal/devcluster"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
 )
 
 var releaseName = flag.String("write", "", "release for which TestWriteArchive adds an archive to testdata, such as v0.2.0")

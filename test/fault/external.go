@@ -6,7 +6,7 @@ import (
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/devcluster"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
 	"github.com/saltmarsh/weir/test/fault/history"
 )
 

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/internal/pace"
+	"github.com/saltmarsh/weir/internal/sys/pace"
 	"github.com/saltmarsh/weir/test/fault/history"
 )
 

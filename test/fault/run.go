@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/internal/devcluster"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
 	"github.com/saltmarsh/weir/test/fault/history"
 )
 

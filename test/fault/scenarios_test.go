@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/saltmarsh/weir/internal/devcluster"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
 )
 
 var clusterCount = flag.Int("clusters", min(runtime.NumCPU()+1, 8), "number of scenarios that run at the same time")

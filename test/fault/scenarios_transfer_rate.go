@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/saltmarsh/weir/internal/vfs"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 func init() {

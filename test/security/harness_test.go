@@ -23,8 +23,8 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/internal/devcluster"
-	"github.com/saltmarsh/weir/internal/security"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/internal/server/security"
 )
 
 const (

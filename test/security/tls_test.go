@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/devcluster"
-	"github.com/saltmarsh/weir/internal/security"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/internal/server/security"
 )
 
 func TestOnlyNodesReachThePeerPort(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/internal/devcluster"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
 )
 
 const appendBody = `{"records": [{"value": "YQ=="}]}`

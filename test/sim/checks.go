@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/raft"
 )
 
 // checkStep runs after every Flush.

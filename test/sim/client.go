@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/raft"
-	"github.com/saltmarsh/weir/internal/replica"
-	"github.com/saltmarsh/weir/internal/sequencer"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 )
 
 const (

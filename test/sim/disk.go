@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
-	"github.com/saltmarsh/weir/internal/raft"
-	"github.com/saltmarsh/weir/internal/replica"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica"
 )
 
 // disk is what one replica finds after a crash. It keeps released entries, so that checks can see them.

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/raft"
-	"github.com/saltmarsh/weir/internal/replica"
-	"github.com/saltmarsh/weir/internal/sequencer"
 )
 
 // member is one replica across restarts.

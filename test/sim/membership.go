@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/raft"
-	"github.com/saltmarsh/weir/internal/replica"
-	"github.com/saltmarsh/weir/internal/sequencer"
 )
 
 const controllerInterval = 100 * time.Millisecond

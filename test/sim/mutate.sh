@@ -12,7 +12,7 @@ exit_status=0
 
 # check_mutation NAME FILE ORIGINAL REPLACEMENT
 check_mutation() {
-	local name=$1 file=internal/$2 original=$3 replacement=$4 source simulator scripted
+	local name=$1 file=internal/core/$2 original=$3 replacement=$4 source simulator scripted
 	[[ $name =~ $name_pattern ]] || return 0
 	source=$(<"$file")
 	printf '%s\n' "${source/"$original"/"$replacement"}" >"$work_directory/mutant.go"
@@ -25,7 +25,7 @@ check_mutation() {
 	fi
 	simulator=$(go test "$overlay" -vet=off ./test/sim -run TestSeeds -seeds "$seed_count" |
 		sed -nE 's/.*seed=([0-9]+) time=[^ ]+ ([^:]+):.*/\1 (\2)/p' | sort -n | sed -n 1p || true)
-	scripted=$(go test "$overlay" -vet=off ./internal/raft | sed -nE 's/^--- FAIL: ([^ ]+).*/\1/p' | sed -n 1p || true)
+	scripted=$(go test "$overlay" -vet=off ./internal/core/raft | sed -nE 's/^--- FAIL: ([^ ]+).*/\1/p' | sed -n 1p || true)
 	echo "| $name | ${simulator:-missed} | ${scripted:-missed} |"
 	[[ -n $simulator$scripted ]] || exit_status=1
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/raft"
+	"github.com/saltmarsh/weir/internal/core/raft"
 )
 
 // maxNodeCount limits the nodes of a run, those that replace wiped ones included.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/entrycache"
-	"github.com/saltmarsh/weir/internal/flow"
+	"github.com/saltmarsh/weir/internal/core/entrycache"
+	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/raft"
-	"github.com/saltmarsh/weir/internal/sequencer"
 )
 
 // committedEntry is an entry that some replica has considered committed.

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/vfs"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 // writePattern is how a file is written. An overwrite changes no metadata, so its fdatasync is cheaper.

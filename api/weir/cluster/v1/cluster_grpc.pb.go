@@ -35,7 +35,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // ClusterService is the protocol between nodes for membership, the catalog and the controller. It is
-// not for clients. Catalog states and deltas travel in the encoding of internal/catalog.
+// not for clients. Catalog states and deltas travel in the encoding of internal/control/catalog.
 type ClusterServiceClient interface {
 	// Identify tells who answers at an address.
 	Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error)
@@ -161,7 +161,7 @@ func (c *clusterServiceClient) FindStoredOffset(ctx context.Context, in *FindSto
 // for forward compatibility.
 //
 // ClusterService is the protocol between nodes for membership, the catalog and the controller. It is
-// not for clients. Catalog states and deltas travel in the encoding of internal/catalog.
+// not for clients. Catalog states and deltas travel in the encoding of internal/control/catalog.
 type ClusterServiceServer interface {
 	// Identify tells who answers at an address.
 	Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error)

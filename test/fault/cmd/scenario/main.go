@@ -12,7 +12,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/saltmarsh/weir/internal/devcluster"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
 	"github.com/saltmarsh/weir/test/fault"
 )
 

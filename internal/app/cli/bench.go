@@ -1,0 +1,196 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/app/loadgen"
+)
+
+const protocolStream = "stream"
+
+func newBenchCommand(options *globalOptions) *cobra.Command {
+	var settings loadgen.Config
+	var logSettings logFlags
+	var noRetries, showProgress bool
+	recordBytes, bufferBytes := config.KiB, config.GiB
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Offer open-loop load and report latency",
+		Long: "Offer open-loop load to the logs bench-0 (the busiest), bench-1 and so on, which are created if absent.\n" +
+			"Latency counts from the time at which an append was due. The exit status is 0 unless the load could\n" +
+			"not run or verification failed.",
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.IntVar(&settings.Logs, "logs", 100, "number of logs")
+	flags.StringVar(&settings.LogPrefix, "log-prefix", loadgen.DefaultLogPrefix, "start of the logs' names")
+	logSettings.register(command, 3)
+	flags.Float64Var(&settings.FiveReplicaShare, "five-replica-share", 0, "fraction of the created logs that get 5 replicas instead")
+	flags.IntVar(&settings.Rate, "rate", 10_000, "appends per second over all logs")
+	flags.IntVar(&settings.Publishers, "publishers", 0, "closed loop: this many publishers, each with one append at a time")
+	command.MarkFlagsMutuallyExclusive("rate", "publishers")
+	flags.IntVar(&settings.Connections, "connections", 1, "number of separate clients, each with its own connections")
+	protocol := flags.String("protocol", protocolStream, "how to append: stream (the Go client), grpc (unary calls) or http")
+	flags.DurationVar(&settings.Duration, "duration", 30*time.Second, "duration of the load")
+	flags.Var(&recordBytes, "record-bytes", "size of each record's value, at least 16")
+	flags.Float64Var(&settings.Zipf, "zipf", 0.8, "exponent of the load's distribution over the logs; 0 is uniform")
+	flags.DurationVar(&settings.Deadline, "deadline", weirv1.DefaultAppendTimeout, "deadline of each append")
+	flags.BoolVar(&settings.Verify, "verify", false, "read back every acknowledged record after the load")
+	flags.IntVar(&settings.Keys, "keys", 0, "give each record one of this many keys")
+	flags.BoolVar(&settings.IdempotencyKeys, "idempotency-keys", false, "give each append an idempotency key")
+	flags.IntVar(&settings.TailReaders, "tail-readers", 0, "number of logs, from the busiest, that get a tailing reader")
+	flags.IntVar(&settings.ReadRate, "read-rate", 0, "linearizable reads per second")
+	flags.BoolVar(&settings.GroupByLeader, "group-by-leader", false, "also report the logs that each node led when the load began")
+	flags.StringSliceVar(&settings.GroupByNodes, "group-by-nodes", nil, "also report the logs that these `nodes` led or followed when the load began")
+	flags.BoolVar(&settings.Histograms, "histograms", false, "include the histograms that 'weir bench merge' needs in the JSON")
+	flags.TimeVar(&settings.StartTime, "start-at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 time at which the load begins")
+	flags.Var(&bufferBytes, "buffer-bytes", "the client's limit on outstanding appends")
+	batchInterval := flags.Duration("batch-interval", client.DefaultBatchInterval, "minimum time between two writes to one node")
+	flags.BoolVar(&noRetries, "no-retries", false, "report busy at once, so that the full rate reaches overloaded servers")
+	flags.BoolVar(&showProgress, "progress", false, "print one line per second on stderr")
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		clientOptions := []client.Option{
+			client.WithAppendTimeout(settings.Deadline), client.WithBufferBytes(int64(bufferBytes)), client.WithBatchInterval(*batchInterval),
+		}
+		if noRetries {
+			clientOptions = append(clientOptions, client.WithoutRetries())
+		}
+		cluster, err := options.newClient(clientOptions...)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		if settings.LogSettings, err = logSettings.buildSettings(); err != nil {
+			return err
+		}
+		if *protocol != protocolStream || settings.Connections > 1 {
+			if settings.NewAppender, err = options.newAppenderFactory(command.Context(), cluster, *protocol, clientOptions); err != nil {
+				return err
+			}
+		}
+		settings.Replicas, settings.RecordBytes = logSettings.replicaCount, int(recordBytes)
+		settings.AllowReordering = settings.Publishers == 0 && (noRetries || settings.NewAppender != nil)
+		settings.OnStart = func() { command.PrintErrln("load started") }
+		if showProgress {
+			settings.OnSecond = func(interval loadgen.Interval) {
+				command.PrintErrf("second %d: acknowledged %d, missed %d, p50 %.1f ms, p99 %.1f ms, max %.1f ms\n",
+					interval.Second, interval.Acknowledged, interval.CountMissed(), interval.P50Ms, interval.P99Ms, interval.MaxMs)
+			}
+		}
+		result, err := loadgen.Run(command.Context(), cluster, settings)
+		if err != nil {
+			return err
+		}
+		return options.printBenchResult(command, result)
+	}
+	command.AddCommand(newBenchMergeCommand(options))
+	return command
+}
+
+// newAppenderFactory returns the loadgen.Config.NewAppender of a protocol.
+func (o *globalOptions) newAppenderFactory(ctx context.Context, cluster *client.Client, protocol string, clientOptions []client.Option) (func() (loadgen.Appender, error), error) {
+	tlsConfig, token, err := o.credentials.load()
+	if err != nil {
+		return nil, err
+	}
+	secrets := loadgen.Credentials{TLS: tlsConfig, Token: token}
+	switch protocol {
+	case protocolStream:
+		return func() (loadgen.Appender, error) {
+			separate, err := o.newClient(clientOptions...)
+			return loadgen.StreamAppender{Client: separate}, err
+		}, nil
+	case "grpc":
+		return func() (loadgen.Appender, error) { return loadgen.NewGRPCAppender(o.servers, secrets) }, nil
+	case "http":
+		ctx, cancel := context.WithTimeout(ctx, defaultCallTimeout)
+		defer cancel()
+		response, err := cluster.Admin().ListNodes(ctx, &weirv1.ListNodesRequest{})
+		var addresses []string
+		for _, node := range response.GetNodes() {
+			addresses = append(addresses, node.HttpAddress)
+		}
+		return func() (loadgen.Appender, error) { return loadgen.NewHTTPAppender(addresses, secrets), nil }, err
+	default:
+		return nil, fmt.Errorf("--protocol=%q is not stream, grpc or http", protocol)
+	}
+}
+
+func newBenchMergeCommand(options *globalOptions) *cobra.Command {
+	var from, to time.Time
+	command := &cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Combine the outputs of concurrent runs of 'weir bench --json --histograms'",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			results := make([]*loadgen.Result, len(paths))
+			for index, path := range paths {
+				contents, err := os.ReadFile(path)
+				if err != nil {
+					return err
+				}
+				results[index] = &loadgen.Result{}
+				if err := json.Unmarshal(contents, results[index]); err != nil {
+					return fmt.Errorf("%s: %w", path, err)
+				}
+				if results[index].StartTime.IsZero() {
+					return fmt.Errorf("%s has no start_time, so it is not the output of 'weir bench --json'", path)
+				}
+				if err := results[index].KeepSeconds(from, to); err != nil {
+					return fmt.Errorf("%s: %w", path, err)
+				}
+			}
+			merged, err := loadgen.MergeResults(results...)
+			if err != nil {
+				return err
+			}
+			return options.printBenchResult(command, merged)
+		},
+	}
+	command.Flags().TimeVar(&from, "from", time.Time{}, []string{time.RFC3339Nano}, "omit the seconds that ended by this RFC 3339 time")
+	command.Flags().TimeVar(&to, "to", time.Time{}, []string{time.RFC3339Nano}, "omit the seconds that began at or after this RFC 3339 time")
+	return command
+}
+
+// printBenchResult prints result, and then fails if the run saw a wrong answer.
+func (o *globalOptions) printBenchResult(command *cobra.Command, result *loadgen.Result) error {
+	err := o.printResult(command, result, func(text *textOutput) {
+		text.addRow("", "OFFERED", "ACKNOWLEDGED", "BUSY", "TIMED OUT", "FAILED", "P50 MS", "P99 MS", "P99.9 MS", "MAX MS")
+		addStatistics := func(name string, s *loadgen.Statistics) {
+			if s != nil {
+				text.addRow(name, s.Offered, s.Acknowledged, s.Busy, s.TimedOut, s.Failed, s.P50Ms, s.P99Ms, s.P999Ms, s.MaxMs)
+			}
+		}
+		addStatistics("appends", &result.Statistics)
+		for _, group := range slices.Sorted(maps.Keys(result.Groups)) {
+			addStatistics("  "+group, new(result.Groups[group]))
+		}
+		addStatistics("tail", result.Tail)
+		addStatistics("reads", result.Reads)
+		text.addLine("%.0f acknowledged per second; client CPU %.1f s, CPU steal %.1f%%, highest send lag %.1f ms",
+			result.AcknowledgedPerSecond, result.ClientCPUSeconds, result.CPUStealPercent, result.MaxSendLagMs)
+		if result.FirstError != "" {
+			text.addLine("first error: %q", result.FirstError)
+		}
+		if v := result.Verify; v != nil {
+			text.addLine("verify: checked %d, lost %d, duplicated %d, misplaced %d, removed by retention %d",
+				v.Checked, v.Lost, v.Duplicated, v.Misplaced, v.Trimmed)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return result.CheckCorrectness()
+}

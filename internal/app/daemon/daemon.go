@@ -1,0 +1,188 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"os"
+	"runtime/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/server"
+	"github.com/saltmarsh/weir/internal/server/admin"
+	"github.com/saltmarsh/weir/internal/server/security"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/internal/sys/goruntime"
+)
+
+const stopTimeout = 10 * time.Second
+
+// ErrTerminated, as the cause with which Run's context is cancelled, requests leadership transfers before
+// the node stops.
+var ErrTerminated = errors.New("termination requested")
+
+// Run serves until ctx ends or the node fails.
+func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err error) {
+	if err := settings.Validate(); err != nil {
+		return err
+	}
+	if settings.Name == "" {
+		if settings.Name, err = os.Hostname(); err != nil {
+			return fmt.Errorf("no --name given, and the host name is unknown: %w", err)
+		}
+	}
+	logger = logger.With("node", settings.Name)
+	threadCount := startThreadGovernor(ctx)
+	heapUsage := goruntime.Configure(int64(settings.MemoryLimit))
+
+	var certificates *security.Certificates
+	if settings.CertificateDirectory != "" {
+		if certificates, err = security.LoadCertificates(settings.CertificateDirectory); err != nil {
+			return fmt.Errorf("--certs-dir: %w", err)
+		}
+		watchContext, stopWatching := context.WithCancel(ctx)
+		defer stopWatching()
+		go certificates.Watch(watchContext, logger)
+	} else if settings.AllowInsecureNetwork {
+		logger.Warn("running with --insecure: anyone who can reach this node can read, write and delete every log")
+	}
+
+	grpcListener, err := net.Listen("tcp", settings.Address)
+	if err != nil {
+		return fmt.Errorf("--address: %w", err)
+	}
+	defer grpcListener.Close()
+	httpListener, err := net.Listen("tcp", settings.HTTPAddress)
+	if err != nil {
+		return fmt.Errorf("--http-address: %w", err)
+	}
+	defer httpListener.Close()
+
+	clusterConfig := newClusterConfig(settings, certificates, logger)
+	clusterConfig.Node.ThreadCount, clusterConfig.Node.HeapUsagePercent = threadCount, heapUsage.GetPercent
+	member, err := cluster.Open(clusterConfig)
+	if err != nil {
+		return err
+	}
+	go writeDirtyPages(settings.DataDirectory)
+	stopWatchdog := time.AfterFunc(math.MaxInt64, func() { abortProcess(logger) })
+	defer stopWatchdog.Stop()
+	defer func() { err = errors.Join(err, member.Close()) }()
+
+	serveContext, stopServing := context.WithCancel(context.Background())
+	defer stopServing()
+	serveResult := make(chan error, 1)
+	go func() {
+		serveResult <- newServer(settings, member, certificates, logger).Serve(serveContext, grpcListener, httpListener)
+	}()
+	logger.Info("listening", "address", settings.Address, "peer_address", settings.PeerAddress, "http_address", settings.HTTPAddress,
+		"tls", certificates != nil)
+
+	select {
+	case err = <-serveResult:
+		return err
+	case err = <-member.Failed():
+	case <-ctx.Done():
+		if errors.Is(context.Cause(ctx), ErrTerminated) {
+			transferLeaderships(member, settings, logger)
+		}
+	}
+	logger.Info("stopping")
+	stopWatchdog.Reset(stopTimeout)
+	stopServing()
+	return errors.Join(err, <-serveResult)
+}
+
+// writeDirtyPages writes what other programs, such as a build or an installer, have left in the page cache of the file
+// system of directory. The first checkpoint's syncfs would write it instead, and stall the WAL under load.
+func writeDirtyPages(directory string) {
+	_ = vfs.OS.SyncAll(directory) // Nothing depends on it, and each file reports its own write errors.
+}
+
+// abortProcess ends a process that cannot stop in order, such as one whose disk hangs. It is as safe as a crash.
+func abortProcess(logger *slog.Logger) {
+	logger.Error("the node did not stop in time; its goroutines follow", "timeout", stopTimeout)
+	_ = pprof.Lookup("goroutine").WriteTo(os.Stderr, 1)
+	os.Exit(1)
+}
+
+func newClusterConfig(settings config.Node, certificates *security.Certificates, logger *slog.Logger) cluster.Config {
+	joinAddresses, _ := config.NormalizeAddresses(settings.Join) // Validate has checked them.
+	clusterConfig := cluster.Config{
+		Name:          settings.Name,
+		Zone:          settings.Zone,
+		DataDirectory: settings.DataDirectory,
+		Address:       settings.AdvertisedAddress(settings.Address),
+		PeerAddress:   settings.AdvertisedAddress(settings.PeerAddress),
+		HTTPAddress:   settings.AdvertisedAddress(settings.HTTPAddress),
+		Join:          joinAddresses,
+		RepairAfter:   settings.RepairAfter,
+		Logger:        logger,
+		Node: node.Config{
+			PeerAddress:           settings.PeerAddress,
+			BacklogLimitBytes:     int64(settings.BacklogLimitBytes),
+			BacklogLimitEntries:   settings.BacklogLimitEntries,
+			MemoryLimit:           int64(settings.MemoryLimit),
+			MaxAppendBytes:        int(settings.MaxAppendBytes),
+			ThrottleWriters:       settings.ThrottleWriters,
+			AdvertisedPeerAddress: settings.AdvertisedAddress(settings.PeerAddress),
+			FaultInjection:        settings.FaultInjection,
+			Logger:                logger,
+		},
+	}
+	if certificates != nil {
+		clusterConfig.Node.PeerTLS = certificates.NewPeerConfig()
+		clusterConfig.DialOptions = []grpc.DialOption{grpc.WithTransportCredentials(credentials.NewTLS(certificates.NewPeerConfig()))}
+	}
+	return clusterConfig
+}
+
+func newServer(settings config.Node, member *cluster.Cluster, certificates *security.Certificates, logger *slog.Logger) *server.Server {
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), member)
+	adminService := admin.New(member)
+	adminService.Version = ReadVersion()
+	if certificates != nil {
+		adminService.RequireTokens = true
+		metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "weir_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's TLS certificate expires.",
+		}, func() float64 { return float64(certificates.Expiry().Unix()) }))
+	}
+	clientServer := server.New(server.Config{
+		Cluster: member,
+		LocalNode: func() server.Node {
+			if localNode := member.Node(); localNode != nil {
+				return localNode
+			}
+			return nil
+		},
+		Admin:          adminService,
+		Certificates:   certificates,
+		Metrics:        metrics,
+		MaxAppendBytes: int(settings.MaxAppendBytes),
+		BufferBytes:    int64(settings.MemoryLimit / 32),
+		Logger:         logger,
+	})
+	member.Register(clientServer.GRPCServer())
+	return clientServer
+}
+
+func transferLeaderships(member *cluster.Cluster, settings config.Node, logger *slog.Logger) {
+	ctx, cancel := context.WithTimeout(context.Background(), settings.ShutdownTimeout)
+	defer cancel()
+	logger.Info("transferring leaderships")
+	if err := member.TransferLeaderships(ctx); err != nil {
+		logger.Warn("stopping with leaderships left, whose logs will elect new leaders", "error", err)
+	}
+}

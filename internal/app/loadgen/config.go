@@ -1,0 +1,146 @@
+package loadgen
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+const (
+	// DefaultLogPrefix names the logs bench-0, bench-1 and so on.
+	DefaultLogPrefix = "bench-"
+
+	maxLogs        = 1_000_000
+	maxRate        = 100_000_000
+	maxConnections = 100_000
+	maxPublishers  = 5000
+	// maxPublisherRate is more than one publisher can reach in a closed loop. It sizes the verifier's table.
+	maxPublisherRate = 20_000
+	// maxVerifiedAppends keeps the verifier's table within 8 GiB.
+	maxVerifiedAppends = 1 << 30
+)
+
+// Config describes one run. Logs, Rate, Duration and RecordBytes are required.
+type Config struct {
+	// Logs is the number of logs. They are created if they are absent.
+	Logs int
+	// LogPrefix defaults to DefaultLogPrefix.
+	LogPrefix string
+	// Replicas is the replica count of the logs that the run creates. 0 selects 3.
+	Replicas int
+	// FiveReplicaShare is the fraction of those logs, spread evenly over the indexes, that get 5 replicas instead.
+	FiveReplicaShare float64
+	// LogSettings, which may be nil, applies to the logs that the run creates.
+	LogSettings *weirv1.LogSettings
+	// Rate is the number of appends per second, over all logs.
+	Rate int
+	// Publishers, if not 0, replaces Rate by a closed loop: each publisher submits an append when its previous one
+	// has completed, and latency counts from the submission.
+	Publishers int
+	Duration   time.Duration
+	// RecordBytes is the size of each record's value, at least 16.
+	RecordBytes int
+	// Zipf is the exponent s by which log k gets a share proportional to 1/(k+1)^s. 0 is uniform.
+	Zipf float64
+	// Deadline defaults to 2s. The client's append timeout must not be shorter.
+	Deadline time.Duration
+	// StartTime, if set, delays the load, so that runs on several machines start together.
+	StartTime time.Time
+
+	// NewAppender, if set, is called Connections times (by default once), and the appends go through its results.
+	// Otherwise they go through the client that Run is given.
+	NewAppender func() (Appender, error)
+	Connections int
+
+	// Verify reads back everything that the run appended.
+	Verify bool
+	// AllowReordering keeps Verify from checking the order, for a client that does not promise it.
+	AllowReordering bool
+	// Keys, if not 0, gives each record one of this many keys.
+	Keys int
+	// IdempotencyKeys gives each append a distinct idempotency key.
+	IdempotencyKeys bool
+	// TailReaders is the number of logs, from the busiest, that get a tailing reader.
+	TailReaders int
+	// ReadRate is the number of linearizable reads per second, spread over the logs like the appends.
+	ReadRate int
+
+	// GroupByLeader reports separately the logs that each node led when the load began.
+	GroupByLeader bool
+	// GroupByNodes reports separately the logs that these nodes led when the load began, those that they
+	// followed, those that have no majority without them, and the others. It overrides GroupByLeader.
+	GroupByNodes []string
+	// Groups reports separately the logs of each name. It has one name per log, or is nil. It excludes
+	// GroupByLeader and GroupByNodes.
+	Groups []string
+	// Histograms keeps the encoded histogram in every Statistics, which merging needs.
+	Histograms bool
+
+	// OnStart, if set, is called when the load begins.
+	OnStart func()
+	// OnSecond, if set, is called for each second in order, once all appends due in it have completed.
+	OnSecond func(Interval)
+}
+
+// FormatLogName returns the name of the log with the given index. Index 0 is the busiest.
+func (c *Config) FormatLogName(index int) string {
+	return cmp.Or(c.LogPrefix, DefaultLogPrefix) + strconv.Itoa(index)
+}
+
+func (c *Config) getDeadline() time.Duration { return cmp.Or(c.Deadline, weirv1.DefaultAppendTimeout) }
+
+func (c *Config) getConnections() int { return max(c.Connections, 1) }
+
+// getSchedule returns the rate, or an upper bound of it for a closed loop.
+func (c *Config) getSchedule() schedule {
+	return schedule(cmp.Or(c.Publishers*maxPublisherRate, c.Rate))
+}
+
+func (c *Config) getReplicaCount(logIndex int) int {
+	if int(float64(logIndex+1)*c.FiveReplicaShare) > int(float64(logIndex)*c.FiveReplicaShare) {
+		return 5
+	}
+	return c.Replicas
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.Logs < 1 || c.Logs > maxLogs:
+		return fmt.Errorf("logs=%d is not between 1 and %d", c.Logs, maxLogs)
+	case c.Replicas < 0 || c.Replicas > math.MaxUint8:
+		return fmt.Errorf("replicas=%d is not 1, 3 or 5", c.Replicas)
+	case !(c.FiveReplicaShare >= 0 && c.FiveReplicaShare <= 1):
+		return fmt.Errorf("five-replica share=%v is not between 0 and 1", c.FiveReplicaShare)
+	case c.Connections < 0 || c.Connections > maxConnections:
+		return fmt.Errorf("connections=%d is not between 1 and %d", c.Connections, maxConnections)
+	case c.Publishers < 0 || c.Publishers > maxPublishers:
+		return fmt.Errorf("publishers=%d is not between 0 and %d", c.Publishers, maxPublishers)
+	case c.Publishers > 0 && c.TailReaders > 0:
+		return fmt.Errorf("tail readers=%d need an open loop, but publishers=%d", c.TailReaders, c.Publishers)
+	case c.Publishers == 0 && (c.Rate < 1 || c.Rate > maxRate):
+		return fmt.Errorf("rate=%d is not between 1 and %d", c.Rate, maxRate)
+	case c.ReadRate < 0 || c.ReadRate > maxRate:
+		return fmt.Errorf("read rate=%d is not between 0 and %d", c.ReadRate, maxRate)
+	case c.Duration <= 0:
+		return fmt.Errorf("duration=%v is not positive", c.Duration)
+	case c.Deadline < 0 || c.Deadline > maxLatency:
+		return fmt.Errorf("deadline=%v is not between 0 and %v", c.Deadline, maxLatency)
+	case c.RecordBytes < identityBytes || c.RecordBytes > weirv1.MaxMessageBytes/2:
+		return fmt.Errorf("record bytes=%d is not between %d and %d", c.RecordBytes, identityBytes, weirv1.MaxMessageBytes/2)
+	case !(c.Zipf >= 0) || math.IsInf(c.Zipf, 0):
+		return fmt.Errorf("zipf=%v is not a finite number of at least 0", c.Zipf)
+	case c.Keys < 0:
+		return fmt.Errorf("keys=%d is negative", c.Keys)
+	case c.TailReaders < 0 || c.TailReaders > c.Logs:
+		return fmt.Errorf("tail readers=%d is not between 0 and logs=%d", c.TailReaders, c.Logs)
+	case c.Groups != nil && (len(c.Groups) != c.Logs || c.isGroupedByPlacement()):
+		return fmt.Errorf("groups has %d names for logs=%d, or is combined with grouping by leader or nodes", len(c.Groups), c.Logs)
+	case c.Verify && c.getSchedule().countDueBefore(c.Duration) > maxVerifiedAppends:
+		return fmt.Errorf("rate=%d for duration=%v exceeds the %d appends that one run can verify", c.getSchedule(), c.Duration, maxVerifiedAppends)
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package loadgen
+
+import (
+	"bytes"
+	"compress/flate"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func TestScheduleCountMatchesDueTimes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rate := schedule(rapid.Uint64Range(1, maxRate).Draw(t, "rate"))
+		limit := time.Duration(rapid.Int64Range(1, int64(1000*time.Hour)).Draw(t, "limit"))
+		count := rate.countDueBefore(limit)
+		require.Less(t, rate.getDueTime(count-1), limit)
+		require.GreaterOrEqual(t, rate.getDueTime(count), limit)
+	})
+}
+
+func TestZipfShares(t *testing.T) {
+	const sampleCount = 400_000
+	for _, exponent := range []float64{0, 0.8, 1, 1.5} {
+		load := newWorkload(&Config{Logs: 10, Zipf: exponent})
+		load.runID = 1
+		var counts [10]float64
+		for number := range uint64(sampleCount) {
+			counts[load.selectLog(number)]++
+		}
+		for index, count := range counts {
+			require.InEpsilon(t, math.Pow(float64(index+1), -exponent), count/counts[0], 0.05, "exponent=%v index=%d", exponent, index)
+		}
+	}
+}
+
+func TestValuesAreIncompressible(t *testing.T) {
+	load, value := newWorkload(&Config{Logs: 1}), make([]byte, 1021)
+	var compressed bytes.Buffer
+	writer, err := flate.NewWriter(&compressed, flate.BestCompression)
+	require.NoError(t, err)
+	for number := range uint64(200) {
+		load.fillValue(value, number)
+		_, err := writer.Write(value)
+		require.NoError(t, err)
+	}
+	require.NoError(t, writer.Close())
+	require.Greater(t, compressed.Len(), 200*(len(value)-identityBytes))
+}

@@ -1,0 +1,140 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+)
+
+// maxJoinsPerDelta keeps a delta of nodes with the longest names and addresses under the append size limit.
+const maxJoinsPerDelta = 256
+
+// pendingJoin is a join that waits for a catalog change. Its result is set before done is closed.
+type pendingJoin struct {
+	joiner   catalog.Node
+	done     chan struct{}
+	response *clusterv1.JoinResponse
+	err      error
+}
+
+// joinQueue collects the joins that arrive during one catalog change for the next one.
+type joinQueue struct {
+	mutex      sync.Mutex
+	joins      []*pendingJoin
+	isDraining bool
+}
+
+// push reports whether the caller must start to drain the queue.
+func (q *joinQueue) push(join *pendingJoin) (mustDrain bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.joins, mustDrain, q.isDraining = append(q.joins, join), !q.isDraining, true
+	return mustDrain
+}
+
+// popBatch ends the draining if it returns nothing.
+func (q *joinQueue) popBatch() (batch []*pendingJoin) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := min(len(q.joins), maxJoinsPerDelta)
+	batch, q.joins, q.isDraining = q.joins[:count], append([]*pendingJoin(nil), q.joins[count:]...), count > 0
+	return batch
+}
+
+// admitNode records a joining node in the catalog. It may do so even after ctx has ended.
+func (c *Cluster) admitNode(ctx context.Context, joiner catalog.Node) (*clusterv1.JoinResponse, error) {
+	join := &pendingJoin{joiner: joiner, done: make(chan struct{})}
+	if c.joins.push(join) {
+		go func() {
+			for batch := c.joins.popBatch(); len(batch) > 0; batch = c.joins.popBatch() {
+				c.admitBatch(context.WithoutCancel(ctx), batch)
+			}
+		}()
+	}
+	select {
+	case <-join.done:
+		return join.response, join.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (c *Cluster) admitBatch(ctx context.Context, batch []*pendingJoin) {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	state, err := c.UpdateCatalog(ctx, func(state *catalog.State) (delta catalog.Delta, _ error) {
+		var checks sync.WaitGroup
+		for _, join := range batch {
+			checks.Go(func() { join.err = c.checkAbsent(ctx, findPredecessor(state, &join.joiner), join.joiner.Address) })
+		}
+		checks.Wait()
+		names := map[string]catalog.Node{}
+		for _, join := range batch {
+			if other, found := names[join.joiner.Name]; found && other != join.joiner && join.err == nil {
+				join.err = fmt.Errorf("%w: another node with the name %q is joining", ErrUnavailable, other.Name)
+			}
+			if join.err == nil {
+				nodes := planJoin(state, join.joiner)
+				names[join.joiner.Name], delta.PutNodes = join.joiner, append(delta.PutNodes, nodes...)
+				state = state.Apply(&catalog.Delta{PutNodes: nodes})
+			}
+		}
+		return delta, nil
+	})
+	var encoded []byte
+	if err == nil {
+		encoded = state.Encode()
+	}
+	for _, join := range batch {
+		if join.err == nil && err == nil {
+			id := join.joiner.ID
+			if recorded := state.NodeByDisk(join.joiner.DiskID); recorded != nil {
+				id = recorded.ID
+			}
+			join.response = &clusterv1.JoinResponse{NodeId: uint32(id), State: encoded}
+		} else if join.err == nil {
+			join.err = err
+		}
+		close(join.done)
+	}
+}
+
+// findPredecessor returns the catalog's entry that a join would change or replace, or nil.
+func findPredecessor(state *catalog.State, joiner *catalog.Node) *catalog.Node {
+	if recorded := state.NodeByDisk(joiner.DiskID); recorded != nil || joiner.ID != 0 {
+		return recorded
+	}
+	return state.NodeByName(joiner.Name)
+}
+
+// planJoin returns the entries to put. A new disk with the name of another node replaces that node.
+func planJoin(state *catalog.State, joiner catalog.Node) []catalog.Node {
+	predecessor := findPredecessor(state, &joiner)
+	switch {
+	case predecessor == nil && joiner.ID != 0:
+		return nil // The node was removed, which it learns from the state.
+	case predecessor == nil:
+		joiner.ID, joiner.State = state.NextNodeID, catalog.NodeActive
+		return []catalog.Node{joiner}
+	case predecessor.DiskID != joiner.DiskID:
+		replaced := *predecessor
+		replaced.State, joiner.ID, joiner.State = catalog.NodeReplaced, state.NextNodeID, predecessor.State
+		return []catalog.Node{replaced, joiner}
+	case hasSameAttributes(predecessor, &joiner):
+		return nil
+	}
+	joiner.ID, joiner.State = predecessor.ID, predecessor.State
+	return []catalog.Node{joiner}
+}
+
+// checkAbsent fails if recorded, which may be nil, still runs at an address other than joinerAddress.
+func (c *Cluster) checkAbsent(ctx context.Context, recorded *catalog.Node, joinerAddress string) error {
+	if recorded != nil && recorded.Address != joinerAddress && c.identifyNode(ctx, recorded.Address).GetDiskId() == recorded.DiskID {
+		return fmt.Errorf("node name %q %w: a running node at %s has it", recorded.Name, catalog.ErrAlreadyExists, recorded.Address)
+	}
+	// A check that was cut short proves nothing.
+	return ctx.Err()
+}

@@ -1,0 +1,105 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+const (
+	catalogReadLimit    = 1000
+	catalogReadMaxBytes = 4 << 20
+	// trimInterval is also the least age of a trimmed delta, so that its author can no longer be retrying it.
+	trimInterval = 2 * catalogTimeout
+	// minTrimDeltas keeps the trim entries few.
+	minTrimDeltas = 64
+)
+
+func (c *Cluster) leadsCatalog() bool {
+	s := c.session.Load()
+	return s != nil && s.node.Leader(ids.CatalogLog) == s.identity.NodeID
+}
+
+// readCatalogLog applies every committed delta to the cache. It fails unless this node leads the catalog.
+func (s *session) readCatalogLog(ctx context.Context) error {
+	for {
+		version := s.Catalog().Version
+		result, err := s.node.Read(ctx, node.ReadRequest{
+			Log: ids.CatalogLog, From: &version, Limit: catalogReadLimit, MaxBytes: catalogReadMaxBytes, Linearizable: true,
+		})
+		if weirv1.ExtractError(err).GetCode() == weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE {
+			// Only a data directory that was restored from a backup has a copy from before a trim.
+			s.adoptNewestCopy(ctx, s.Catalog().NodeIDs())
+		}
+		if err != nil {
+			return err
+		}
+		if result.EndOffset < version {
+			if err := s.padCatalogLog(ctx, result.EndOffset, version); err != nil {
+				return err
+			}
+			continue
+		}
+		deltas := make([][]byte, len(result.Records))
+		for i := range result.Records {
+			deltas[i] = result.Records[i].Value
+		}
+		if err := s.catalog.applyDeltas(version, deltas); err != nil {
+			s.logger.Error("cannot apply catalog deltas", "version", version, "error", err)
+			return err
+		}
+		if version+uint64(len(deltas)) >= result.EndOffset {
+			return nil
+		}
+	}
+}
+
+// appendDelta commits an encoded delta at offset expectedVersion. It is idempotent: if the offset is taken,
+// it reports whether it was taken by an earlier attempt with the same delta.
+func (s *session) appendDelta(ctx context.Context, expectedVersion uint64, delta []byte) (committed bool, err error) {
+	_, err = s.node.Append(ctx, node.Append{
+		Log: ids.CatalogLog, Records: []*weirv1.Record{{Value: delta}}, ExpectedOffset: &expectedVersion,
+	})
+	if err == nil {
+		return true, nil
+	}
+	if failure, ok := errors.AsType[*weirv1.Error](err); !ok || failure.Code != weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED {
+		return false, err
+	}
+	existing, err := s.node.Read(ctx, node.ReadRequest{
+		Log: ids.CatalogLog, From: &expectedVersion, Limit: 1, MaxBytes: catalogReadMaxBytes, Linearizable: true,
+	})
+	if err != nil {
+		return false, err
+	}
+	if len(existing.Records) == 0 {
+		return false, fmt.Errorf("catalog has no delta at offset %d", expectedVersion)
+	}
+	return bytes.Equal(existing.Records[0].Value, delta), nil
+}
+
+// trimCatalogLog removes, while this node leads the catalog, the deltas that the durable copy on each of the
+// catalog's replicas includes. No later leader needs them: a new replica starts only from a newer copy.
+func (s *session) trimCatalogLog(ctx context.Context) error {
+	var trimmedVersion uint64
+	for version := s.Catalog().Version; pace.Wait(ctx, trimInterval); version = s.Catalog().Version {
+		if !s.leadsCatalog() || version < trimmedVersion+minTrimDeltas {
+			continue
+		}
+		state, err := s.confirmLeadership(ctx)
+		if err != nil || state.Log(ids.CatalogLog).Moving {
+			continue
+		}
+		nodes := state.Log(ids.CatalogLog).VoterNodes()
+		if len(s.WaitForNodes(ctx, nodes, state.Version, 0, attemptTimeout)) == len(nodes) && s.node.Trim(ctx, ids.CatalogLog, version) == nil {
+			trimmedVersion = version
+		}
+	}
+	return nil
+}

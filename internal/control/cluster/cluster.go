@@ -1,0 +1,228 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+)
+
+// ErrUnavailable means that the node is not a member yet, or that the catalog's leader did not answer.
+var ErrUnavailable = errors.New("unavailable")
+
+var errNotMember = fmt.Errorf("%w: this node has not joined a cluster: run 'weir cluster init' once, or start it with --join", ErrUnavailable)
+
+const defaultRepairAfter = 5 * time.Minute
+
+// Config configures a Cluster.
+type Config struct {
+	Name          string
+	Zone          string
+	DataDirectory string
+	// Address, PeerAddress and HTTPAddress are the addresses by which others reach this node.
+	Address     string
+	PeerAddress string
+	HTTPAddress string
+	// Join lists the gRPC addresses of nodes that may be members. It may include this node.
+	Join []string
+	// RepairAfter is how long a node may be unreachable before its replicas are replaced.
+	RepairAfter time.Duration
+	// DialOptions apply to connections to other nodes. Without transport credentials they are plaintext.
+	DialOptions []grpc.DialOption
+	Logger      *slog.Logger
+	// Node is the template for the node. ClusterID, NodeID, Directory, Peers and Suspect are filled in,
+	// and so are PeerAddress and Logger if they are empty.
+	Node node.Config
+}
+
+// Cluster is one node's membership.
+type Cluster struct {
+	config      Config
+	logger      *slog.Logger
+	directory   *dataDirectory
+	catalog     *catalogCache
+	connections *connectionPool
+	joins       joinQueue
+	metrics     *metrics
+
+	// identityMutex serialises changes of identity.
+	identityMutex sync.Mutex
+	identity      atomic.Pointer[identity]
+	session       atomic.Pointer[session]
+	// initialized wakes the join loop after Init.
+	initialized chan struct{}
+
+	// announcedNodes maps a node ID to an announcement of addresses that the catalog does not have yet.
+	announcedNodes sync.Map
+	leaderHint     atomic.Uint32
+	// updateSlot serialises this node's catalog updates, and syncSlot its linearizable fetches.
+	updateSlot, syncSlot chan struct{}
+	startedSyncs         atomic.Uint64
+	finishedSync         uint64 // guarded by syncSlot
+
+	// stopping is set once the node hands over its logs.
+	stopping atomic.Bool
+	cancel   context.CancelFunc
+	stopped  chan struct{}
+	failed   chan error
+	// closeErr is the error of closing the node. It is set before stopped is closed.
+	closeErr error
+}
+
+// Open locks the data directory and starts the node in the background. It does not wait for other nodes.
+func Open(config Config) (*Cluster, error) {
+	if err := validateNames(config.Name, config.Zone); err != nil {
+		return nil, err
+	}
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	if config.RepairAfter == 0 {
+		config.RepairAfter = defaultRepairAfter
+	}
+	directory, err := openDataDirectory(config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{
+		config: config, logger: config.Logger, directory: directory,
+		catalog: newCatalogCache(), connections: newConnectionPool(config.DialOptions),
+		initialized: make(chan struct{}, 1), updateSlot: make(chan struct{}, 1), syncSlot: make(chan struct{}, 1),
+		stopped: make(chan struct{}), failed: make(chan error, 1),
+	}
+	c.metrics = newMetrics(c)
+	if err := c.loadMembership(); err != nil {
+		return nil, errors.Join(err, directory.close())
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	c.cancel = cancel
+	go func() {
+		defer close(c.stopped)
+		if err := c.runSessions(ctx); ctx.Err() == nil {
+			c.failed <- err
+		}
+	}()
+	return c, nil
+}
+
+func validateNames(name, zone string) error {
+	if err := catalog.ValidateName("node", name); err != nil || zone == "" {
+		return err
+	}
+	return catalog.ValidateName("zone", zone)
+}
+
+// Close stops the node and releases the data directory. It must be called once.
+func (c *Cluster) Close() error {
+	c.cancel()
+	<-c.stopped
+	return errors.Join(c.closeErr, c.connections.close(), c.directory.close())
+}
+
+// Failed delivers the error that stopped the node for good, such as a failed fsync. The process should exit.
+func (c *Cluster) Failed() <-chan error { return c.failed }
+
+// Register adds the node-to-node service to server, which must listen at Config.Address.
+func (c *Cluster) Register(server grpc.ServiceRegistrar) {
+	clusterv1.RegisterClusterServiceServer(server, &service{cluster: c})
+}
+
+// Name returns the node's name.
+func (c *Cluster) Name() string { return c.config.Name }
+
+// NodeID returns the node's ID, or zero if it has not joined.
+func (c *Cluster) NodeID() ids.NodeID { return c.identity.Load().NodeID }
+
+// Node returns the open node, or nil. It changes when the node joins again, so callers must not keep it.
+func (c *Cluster) Node() *node.Node {
+	if s := c.session.Load(); s != nil {
+		return s.node
+	}
+	return nil
+}
+
+// Catalog returns the newest catalog that this node knows, without locking. It is never nil.
+func (c *Cluster) Catalog() *catalog.State { return c.catalog.state.Load() }
+
+// Ready reports whether the node is a member and has started its replicas.
+func (c *Cluster) Ready() bool {
+	s := c.session.Load()
+	return s != nil && s.reconciled.Load() != nil && c.Catalog().Node(s.identity.NodeID) != nil
+}
+
+// ResolveLog returns the user log with the given name. It asks the catalog's leader only if the local
+// copy lacks the name, so catalog.ErrLogNotFound is definite.
+func (c *Cluster) ResolveLog(ctx context.Context, name string) (*catalog.Log, error) {
+	if log := c.Catalog().LogByName(name); log != nil {
+		return log, nil
+	}
+	if err := catalog.ValidateName("log", name); err != nil {
+		return nil, err
+	}
+	state, err := c.SyncCatalog(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("log %q is not in this node's copy of the catalog: %w", name, err)
+	}
+	return state.FindLog(name)
+}
+
+// Connection returns a shared connection to a node's gRPC address. The caller must not close it.
+func (c *Cluster) Connection(id ids.NodeID) (*grpc.ClientConn, error) {
+	member := c.lookUpNode(c.Catalog(), id)
+	if member == nil {
+		return nil, fmt.Errorf("%w: node ID %d", catalog.ErrNodeNotFound, id)
+	}
+	return c.connections.get(member.Address)
+}
+
+// announcementExpiry outlasts the interval at which a node repeats its announcement. One that has returned to its
+// recorded addresses announces nothing.
+const announcementExpiry = time.Minute
+
+type announcement struct {
+	node       catalog.Node
+	receivedAt time.Time
+}
+
+// lookUpNode is State.Node with the newest addresses, so that a catalog whose voters have all changed
+// their addresses can still form a majority and record the change.
+func (c *Cluster) lookUpNode(state *catalog.State, id ids.NodeID) *catalog.Node {
+	member := state.Node(id)
+	if member == nil {
+		return nil
+	}
+	if id == c.NodeID() {
+		self := c.describeSelf()
+		return &self
+	}
+	if value, ok := c.announcedNodes.Load(id); ok {
+		announced := value.(announcement)
+		if !hasSameAttributes(member, &announced.node) && time.Since(announced.receivedAt) < announcementExpiry {
+			return &announced.node
+		}
+		c.announcedNodes.CompareAndDelete(id, value)
+	}
+	return member
+}
+
+func (c *Cluster) describeSelf() catalog.Node {
+	self := c.identity.Load()
+	return catalog.Node{
+		ID: self.NodeID, DiskID: self.DiskID, Name: c.config.Name, Zone: c.config.Zone,
+		Address: c.config.Address, PeerAddress: c.config.PeerAddress, HTTPAddress: c.config.HTTPAddress,
+	}
+}
+
+func hasSameAttributes(a, b *catalog.Node) bool {
+	return a.Zone == b.Zone && a.Address == b.Address && a.PeerAddress == b.PeerAddress && a.HTTPAddress == b.HTTPAddress
+}

@@ -1,0 +1,145 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+const (
+	// maxResponseBytes admits the catalog of a million logs.
+	maxResponseBytes = 256 << 20
+	// A fixed flow-control window turns off gRPC's bandwidth probing, which adds a ping to most forwarded calls.
+	windowBytes = 4 << 20
+	// A call to many nodes starts callsPerBurst calls every burstInterval. Starting all at once would stall the
+	// caller's own logs, and time out calls to healthy nodes. A limit on concurrency would let dead nodes delay the rest.
+	callsPerBurst = 16
+	burstInterval = 16 * time.Millisecond
+	// idleTimeout closes the connections that a join or a call to every node has left behind.
+	idleTimeout = 30 * time.Second
+)
+
+// connectionPool holds one gRPC connection per address. Unused connections go idle by themselves.
+type connectionPool struct {
+	options []grpc.DialOption
+
+	mutex     sync.RWMutex
+	byAddress map[string]*grpc.ClientConn // nil after close
+}
+
+func newConnectionPool(options []grpc.DialOption) *connectionPool {
+	defaults := []grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithNoProxy(),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(4 * windowBytes),
+		grpc.WithIdleTimeout(idleTimeout),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 300 * time.Millisecond},
+			MinConnectTimeout: 3 * time.Second,
+		}),
+	}
+	return &connectionPool{options: append(defaults, options...), byAddress: map[string]*grpc.ClientConn{}}
+}
+
+func (p *connectionPool) get(address string) (*grpc.ClientConn, error) {
+	p.mutex.RLock()
+	connection := p.byAddress[address]
+	p.mutex.RUnlock()
+	if connection != nil {
+		return connection, nil
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.byAddress == nil {
+		return nil, fmt.Errorf("%w: the node is stopping", ErrUnavailable)
+	}
+	if connection := p.byAddress[address]; connection != nil {
+		return connection, nil
+	}
+	connection, err := grpc.NewClient("passthrough:///"+address, p.options...)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %q: %w", address, err)
+	}
+	p.byAddress[address] = connection
+	return connection, nil
+}
+
+func (p *connectionPool) close() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var errs []error
+	for _, connection := range p.byAddress {
+		errs = append(errs, connection.Close())
+	}
+	p.byAddress = nil
+	return errors.Join(errs...)
+}
+
+// nodeClient calls the ClusterService of one node.
+type nodeClient struct {
+	clusterv1.ClusterServiceClient
+	recipient *clusterv1.Recipient
+}
+
+func (c *Cluster) dialNode(id ids.NodeID) (nodeClient, error) {
+	connection, err := c.Connection(id)
+	if err != nil {
+		return nodeClient{}, err
+	}
+	recipient := &clusterv1.Recipient{ClusterId: c.identity.Load().ClusterID, NodeId: uint32(id)}
+	return nodeClient{clusterv1.NewClusterServiceClient(connection), recipient}, nil
+}
+
+// CallNodes runs call for each node concurrently, each with the given timeout, and returns the results of
+// the calls that succeeded and the errors of the others.
+func CallNodes[Result any](ctx context.Context, nodes []ids.NodeID, timeout time.Duration,
+	call func(context.Context, ids.NodeID) (Result, error),
+) (map[ids.NodeID]Result, map[ids.NodeID]error) {
+	results, errs := map[ids.NodeID]Result{}, map[ids.NodeID]error{}
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for index, id := range nodes {
+		if index > 0 && index%callsPerBurst == 0 {
+			pace.Wait(ctx, burstInterval)
+		}
+		group.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			result, err := call(ctx, id)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				errs[id] = err
+			} else {
+				results[id] = result
+			}
+		})
+	}
+	group.Wait()
+	return results, errs
+}
+
+// callClusterService is CallNodes for the ClusterService.
+func callClusterService[Result any](ctx context.Context, c *Cluster, nodes []ids.NodeID, timeout time.Duration,
+	call func(context.Context, nodeClient) (Result, error),
+) (map[ids.NodeID]Result, map[ids.NodeID]error) {
+	return CallNodes(ctx, nodes, timeout, func(ctx context.Context, id ids.NodeID) (result Result, err error) {
+		client, err := c.dialNode(id)
+		if err != nil {
+			return result, err
+		}
+		return call(ctx, client)
+	})
+}

@@ -1,0 +1,99 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+const (
+	// relayFanout is the number of nodes that poll one node, the catalog's leader included, for changes.
+	relayFanout = 16
+	// relayRetryDelay is how long a node avoids a relay that has failed.
+	relayRetryDelay = 10 * time.Second
+	// relayExpiry is how long after its own last poll a node stops being a relay. It outlasts a failover.
+	relayExpiry = 8 * time.Second
+	// relayTimeout is how long a node that has been told of a version waits for it before it asks the leader.
+	relayTimeout = time.Second
+	pollTimeout  = longPollDuration + attemptTimeout
+)
+
+// listRelays returns the ancestors of self, parent first, in a tree of the nodes in ID order whose root is
+// the catalog's leader. The catalog's replicas have none, because one of them will be the next leader.
+func listRelays(state *catalog.State, self ids.NodeID) (relays []ids.NodeID) {
+	nodes := state.NodeIDs()
+	index, found := slices.BinarySearch(nodes, self)
+	for found && index >= relayFanout && state.Log(ids.CatalogLog).ReplicaOn(self) == 0 {
+		index = index/relayFanout - 1
+		relays = append(relays, nodes[index])
+	}
+	return relays
+}
+
+// followCatalog keeps the cache current: from the catalog's log while this node leads it, and otherwise
+// from the nearest relay that works, or else from the leader.
+func (s *session) followCatalog(ctx context.Context) error {
+	failureTimes := map[ids.NodeID]time.Time{}
+	s.polledAt.Store(new(time.Now()))
+	for ctx.Err() == nil {
+		maps.DeleteFunc(failureTimes, func(_ ids.NodeID, failedAt time.Time) bool { return time.Since(failedAt) > relayRetryDelay })
+		relays := slices.DeleteFunc(listRelays(s.Catalog(), s.identity.NodeID), func(id ids.NodeID) bool { return !failureTimes[id].IsZero() })
+		var err error
+		if len(relays) == 0 {
+			err = s.pollLeader(ctx)
+		} else if err = s.pollRelay(ctx, relays[0]); err != nil {
+			failureTimes[relays[0]] = time.Now()
+		}
+		if err == nil {
+			s.polledAt.Store(new(time.Now()))
+		} else {
+			pace.Wait(ctx, retryDelay)
+		}
+	}
+	return nil
+}
+
+func (s *session) pollLeader(ctx context.Context) (err error) {
+	pollCtx, cancel := context.WithTimeout(ctx, 2*catalogTimeout)
+	defer cancel()
+	if !s.leadsCatalog() {
+		err = s.fetchCatalog(pollCtx, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED, pollTimeout)
+	} else if err = s.readCatalogLog(pollCtx); err == nil {
+		s.polledAt.Store(new(time.Now()))
+		err = s.node.WaitForOffset(pollCtx, ids.CatalogLog, s.Catalog().Version)
+	}
+	if errors.Is(err, ErrUnavailable) {
+		return s.repeatJoin(ctx)
+	}
+	return err
+}
+
+func (s *session) pollRelay(ctx context.Context, relay ids.NodeID) error {
+	client, err := s.dialNode(relay)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	return s.fetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_RELAY)
+}
+
+// canRelay reports whether this node will learn of the next change, as far as it knows.
+func (s *session) canRelay() bool {
+	polledAt := s.polledAt.Load()
+	return polledAt != nil && time.Since(*polledAt) < relayExpiry
+}
+
+// adoptNewestCopy installs the newest catalog that any of nodes has.
+func (s *session) adoptNewestCopy(ctx context.Context, nodes []ids.NodeID) {
+	callClusterService(ctx, s.Cluster, nodes, attemptTimeout, func(ctx context.Context, client nodeClient) (bool, error) {
+		return true, s.fetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
+	})
+}

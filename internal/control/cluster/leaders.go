@@ -1,0 +1,154 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+const (
+	// maxCurrentLagBytes is the lag up to which a follower counts as caught up. Apply is paced in batches,
+	// so a healthy follower always has some.
+	maxCurrentLagBytes = 4 << 20
+	// versionTimeout is how long a node may take to reach the controller's catalog version.
+	versionTimeout = 500 * time.Millisecond
+	// handoverInterval is how often a stopping node repeats its transfers.
+	handoverInterval = 25 * time.Millisecond
+)
+
+// reconcileLeaders steers each log that this node leads towards its voters in the catalog, and reports it.
+// Only the controller calls it, with the newest version, so that a node with an outdated catalog cannot
+// turn a log back to an earlier configuration.
+func (s *session) reconcileLeaders(ctx context.Context, version uint64) *clusterv1.ReconcileLeadersResponse {
+	health := s.node.Health()
+	response := &clusterv1.ReconcileLeadersResponse{
+		Healthy: !s.stopping.Load() && !health.Overloaded &&
+			len(DiagnoseNode(health.FsyncDelay, health.ApplyDelay, health.DiskFreeBytes, health.PacketLossPercent)) == 0,
+		FsyncCount: health.FsyncCount, FsyncNanos: health.FsyncNanos,
+	}
+	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
+	defer cancel()
+	state, err := s.waitForVersion(ctx, version)
+	if err != nil {
+		return response
+	}
+	for _, log := range s.node.ListDamagedLogs() {
+		response.DamagedLogIds = append(response.DamagedLogIds, uint64(log))
+	}
+	if s.node.IsSuspect() {
+		for _, status := range s.node.ReplicaStatuses() {
+			if status.Suspect {
+				response.SuspectLogIds = append(response.SuspectLogIds, uint64(status.Log))
+			}
+		}
+	}
+	for _, status := range s.listLeaderStatuses() {
+		log := state.Log(status.Log)
+		if log == nil {
+			continue
+		}
+		report := buildLeaderReport(&status)
+		response.Logs = append(response.Logs, report)
+		if !log.Moving {
+			continue
+		}
+		// A leader that is about to be removed hands over first, which saves the log an election.
+		successor := slices.IndexFunc(log.Voters, func(voter ids.ReplicaID) bool { return slices.Contains(report.CurrentVoters, uint64(voter)) })
+		if !slices.Contains(log.Voters, status.ID) && successor >= 0 {
+			err = s.node.TransferLeadership(log.ID, log.Voters[successor].Node())
+		} else {
+			err = s.node.ChangeConfiguration(log.ID, log.Voters)
+		}
+		if err != nil {
+			s.logger.Debug("move postponed", "log", log.Name, "error", err)
+		}
+	}
+	return response
+}
+
+func (s *session) listLeaderStatuses() []node.ReplicaStatus {
+	var led []ids.LogID
+	for _, log := range s.Catalog().LogsOn(s.identity.NodeID) {
+		if s.node.Leader(log.ID) == s.identity.NodeID {
+			led = append(led, log.ID)
+		}
+	}
+	if len(led) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(s.node.ReplicaStatuses(led...), func(status node.ReplicaStatus) bool { return status.Role != replica.RoleLeader })
+}
+
+func buildLeaderReport(status *node.ReplicaStatus) *clusterv1.LeaderReport {
+	report := &clusterv1.LeaderReport{
+		LogId: uint64(status.Log), Term: status.Term, CommitIndex: status.CommitIndex, CommittedBytes: status.CommittedBytes,
+		CurrentVoters: []uint64{uint64(status.ID)},
+	}
+	configuration := status.Configuration
+	if !configuration.IsJoint() && len(configuration.Learners) == 0 && configuration.Equal(status.CommittedConfiguration) {
+		for _, voter := range configuration.Voters {
+			report.SettledVoters = append(report.SettledVoters, uint64(voter))
+		}
+	}
+	for _, follower := range status.Followers {
+		if follower.PauseCount > 0 {
+			if report.PauseCounts == nil {
+				report.PauseCounts = map[uint64]uint32{}
+			}
+			report.PauseCounts[uint64(follower.ID)] = follower.PauseCount
+		}
+		switch {
+		case !configuration.IsVoter(follower.ID):
+			report.Learners = append(report.Learners, uint64(follower.ID))
+		case follower.Suspected:
+		case follower.State != replica.StateReplicating:
+			report.PausedReplicas = append(report.PausedReplicas, uint64(follower.ID))
+		case follower.MatchIndex > 0 && follower.LagBytes <= maxCurrentLagBytes:
+			report.CurrentVoters = append(report.CurrentVoters, uint64(follower.ID))
+		}
+	}
+	return report
+}
+
+// TransferLeaderships hands over every log that this node leads, in preparation for Close. It returns once
+// no log with a reachable, replicating follower is left, or when ctx ends.
+func (c *Cluster) TransferLeaderships(ctx context.Context) error {
+	c.stopping.Store(true)
+	for {
+		s := c.session.Load()
+		if s == nil {
+			return nil
+		}
+		pendingCount := 0
+		for _, status := range s.listLeaderStatuses() {
+			if slices.ContainsFunc(status.Followers, func(follower replica.FollowerStatus) bool {
+				return !follower.Suspected && follower.State == replica.StateReplicating && status.Configuration.IsVoter(follower.ID)
+			}) {
+				pendingCount++
+				_ = s.node.TransferLeadership(status.Log, 0) // A refused transfer is repeated.
+			}
+		}
+		// The last delay lets the transfers' final messages and the clients' redirects leave the node.
+		if !pace.Wait(ctx, handoverInterval) || pendingCount == 0 {
+			return ctx.Err()
+		}
+	}
+}
+
+// TransferLeader asks leader to hand log over to the replica on target. It does not wait for the outcome.
+func (c *Cluster) TransferLeader(ctx context.Context, log ids.LogID, leader, target ids.NodeID) error {
+	client, err := c.dialNode(leader)
+	if err != nil {
+		return err
+	}
+	_, err = client.TransferLeaders(ctx, &clusterv1.TransferLeadersRequest{
+		Recipient: client.recipient, Transfers: []*clusterv1.LeaderTransfer{{LogId: uint64(log), NodeId: uint32(target)}},
+	})
+	return err
+}

@@ -1,0 +1,228 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+const (
+	reconcileRetryDelay = time.Second
+	// maxSaveDelay is how long the durable copy may lack changes of logs that other nodes host.
+	maxSaveDelay = 10 * time.Second
+	// saveIdleFactor times the duration of a save passes before the next, up to maxSaveIdleTime. It batches
+	// the versions of a large catalog.
+	saveIdleFactor     = 4
+	maxSaveIdleTime    = 200 * time.Millisecond
+	leaderPollInterval = 5 * time.Millisecond
+)
+
+// reconciler makes the node's replicas and peers match the catalog. One goroutine owns it.
+type reconciler struct {
+	*session
+	// saved is a catalog that is durable, apart from changes that do not concern this node.
+	saved *catalog.State
+	// saveDeadline is when those changes are to be saved, or zero if there are none.
+	saveDeadline time.Time
+	// saveIdleTime is the pause that the last save has caused.
+	saveIdleTime time.Duration
+	peers        map[ids.NodeID]string
+	// started has the catalog entry with which each replica was last started or updated.
+	started           map[ids.LogID]*catalog.Log
+	hasRemovedOrphans bool
+}
+
+func (s *session) reconcileReplicas(ctx context.Context) error {
+	r := &reconciler{session: s, started: map[ids.LogID]*catalog.Log{}}
+	// A node whose disk is full must still start the replicas that its durable copy has.
+	if saved, err := s.directory.loadCatalog(); err == nil {
+		if r.saved = s.Catalog(); r.saved.Version != saved.Version {
+			r.saved = saved
+		}
+	}
+	s.fetchStartCatalog(ctx)
+	for {
+		changed := s.catalog.changed.next()
+		state := s.Catalog()
+		if err := r.checkMembership(state); err != nil {
+			return err
+		}
+		var retry <-chan time.Time
+		if err := r.reconcileState(state); err != nil && ctx.Err() == nil {
+			s.logger.Error("cannot bring the replicas in line with the catalog; retrying", "version", state.Version, "error", err)
+			retry = time.After(reconcileRetryDelay)
+		} else if !r.saveDeadline.IsZero() {
+			retry = time.After(time.Until(r.saveDeadline))
+		}
+		pace.Wait(ctx, r.saveIdleTime)
+		select {
+		case <-changed:
+		case <-retry:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// checkMembership returns node.ErrStateLost if a later disk has taken over this node's name and position.
+// A node that was replaced while it ran elsewhere keeps serving until its replicas have moved.
+func (r *reconciler) checkMembership(state *catalog.State) error {
+	self, successor := state.Node(r.identity.NodeID), state.NodeByName(r.identity.Name)
+	if successor != nil && successor.ID > r.identity.NodeID && (self == nil || successor.Address == r.config.Address) {
+		return fmt.Errorf("%w: node ID %d has been replaced by %d", node.ErrStateLost, r.identity.NodeID, successor.ID)
+	}
+	if previous := r.reconciled.Load(); self == nil && (previous == nil || previous.Node(r.identity.NodeID) != nil) {
+		r.logger.Warn("this node has been decommissioned; stop it, or erase its data directory to join again")
+	}
+	return nil
+}
+
+// saveCatalog advances r.saved to state. It postpones the write if that is harmless, because the whole catalog
+// is written, and a repair changes it many times a second. A replica of the catalog never does; see trimCatalogLog.
+func (r *reconciler) saveCatalog(state *catalog.State) error {
+	r.saveIdleTime = 0
+	if r.saved != nil && r.saved.Version == state.Version && r.saveDeadline.IsZero() {
+		return nil
+	}
+	startTime, self := time.Now(), r.identity.NodeID
+	if r.saveDeadline.IsZero() {
+		r.saveDeadline = startTime.Add(maxSaveDelay)
+	}
+	if r.saved == nil || startTime.After(r.saveDeadline) || state.Log(ids.CatalogLog).ReplicaOn(self) != 0 || !state.IsSameFor(self, r.saved) {
+		if err := r.directory.saveCatalog(state); err != nil {
+			return err
+		}
+		r.saveDeadline, r.saveIdleTime = time.Time{}, min(saveIdleFactor*time.Since(startTime), maxSaveIdleTime)
+	}
+	r.saved = state
+	return nil
+}
+
+func (r *reconciler) reconcileState(state *catalog.State) error {
+	saveErr := r.saveCatalog(state)
+	if r.saved == nil {
+		return saveErr
+	}
+	if peers := r.listPeers(state); !maps.Equal(peers, r.peers) {
+		r.node.SetPeers(peers)
+		r.peers = peers
+		r.metrics.peerCount.Set(float64(len(peers)))
+	}
+	hosted := r.node.HostedReplicas()
+	if err := r.startReplicas(state, hosted); err != nil {
+		return err
+	}
+	for log, replica := range r.node.HostedReplicas() {
+		// A deleted log need not wait for the durable copy, and deleting it may be what frees the disk.
+		if r.saved.IsReplicaRemoved(log, replica) || state.IsLogDeleted(log) {
+			if err := r.node.DeleteReplica(log); err != nil {
+				return fmt.Errorf("delete replica %v of log %d: %w", replica, log, err)
+			}
+			delete(r.started, log)
+		}
+	}
+	r.reconciled.Store(r.saved)
+	r.reconciledChanged.broadcast()
+	if saveErr != nil {
+		return saveErr
+	}
+	return r.removeUnusedFiles()
+}
+
+// startReplicas starts or updates the replicas that the durable catalog assigns to this node.
+func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]ids.ReplicaID) error {
+	var specs []node.ReplicaSpec
+	for _, log := range r.saved.LogsOn(r.identity.NodeID) {
+		replica := log.ReplicaOn(r.identity.NodeID)
+		if r.started[log.ID] == log || newest.IsLogDeleted(log.ID) || hosted[log.ID].Generation() > replica.Generation() {
+			continue
+		}
+		spec := node.ReplicaSpec{Log: log.ID, Replica: replica, Settings: ConvertSettings(log.Settings), IsNew: r.isNewReplica(log.ID, replica)}
+		if slices.Contains(log.InitialVoters, replica) {
+			spec.InitialVoters = log.InitialVoters
+		}
+		for other := range log.Replicas() {
+			if other != replica {
+				spec.OtherNodes = append(spec.OtherNodes, other.Node())
+			}
+		}
+		specs = append(specs, spec)
+	}
+	if len(specs) == 0 {
+		return nil
+	}
+	if err := r.node.CreateReplicas(specs); err != nil {
+		return fmt.Errorf("start %d replicas: %w", len(specs), err)
+	}
+	for _, spec := range specs {
+		r.started[spec.Log] = r.saved.Log(spec.Log)
+	}
+	return nil
+}
+
+// removeUnusedFiles deletes the subdirectories of former node IDs that no log refers to any more and,
+// once per session, the files of replicas whose deletion a crash interrupted, or that no new replica inherited.
+func (r *reconciler) removeUnusedFiles() error {
+	for id, diskID := range r.identity.FormerDisks {
+		if r.saved.Node(id) == nil && catalog.ValidateName("disk", diskID) == nil {
+			if err := os.RemoveAll(r.directory.getNodePath(diskID)); err != nil {
+				return err
+			}
+		}
+	}
+	if r.hasRemovedOrphans || len(r.listFormerDirectories(r.saved)) > 0 {
+		return nil
+	}
+	r.hasRemovedOrphans = true
+	return r.node.RemoveOrphans()
+}
+
+// listPeers returns the peer addresses of the nodes that share a log with this one.
+func (s *session) listPeers(state *catalog.State) map[ids.NodeID]string {
+	peers := map[ids.NodeID]string{}
+	for id := range state.ListPeers(s.identity.NodeID) {
+		if peer := s.lookUpNode(state, id); peer != nil {
+			peers[id] = peer.PeerAddress
+		}
+	}
+	return peers
+}
+
+// ConvertSettings returns a log's settings in their API form.
+func ConvertSettings(settings catalog.Settings) *weirv1.LogSettings {
+	return &weirv1.LogSettings{
+		RetentionBytes:      settings.RetentionBytes,
+		RetentionMs:         uint64(settings.RetentionAge.Milliseconds()),
+		IdempotencyWindowMs: uint64(settings.IdempotencyWindow.Milliseconds()),
+	}
+}
+
+// waitForVersion returns the reconciled catalog once it has at least the given version.
+func (s *session) waitForVersion(ctx context.Context, version uint64) (*catalog.State, error) {
+	err := s.reconciledChanged.waitUntil(ctx, func() bool {
+		state := s.reconciled.Load()
+		return state != nil && state.Version >= version
+	})
+	return s.reconciled.Load(), err
+}
+
+// waitForLeaders returns once the local replicas of the logs from firstLog on know a leader.
+func (s *session) waitForLeaders(ctx context.Context, state *catalog.State, firstLog ids.LogID) error {
+	for _, log := range state.LogsOn(s.identity.NodeID) {
+		for log.ID >= firstLog && s.node.Leader(log.ID) == 0 {
+			if !pace.Wait(ctx, leaderPollInterval) {
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,221 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+)
+
+// service implements the node-to-node protocol.
+type service struct {
+	clusterv1.UnimplementedClusterServiceServer
+	cluster *Cluster
+}
+
+// ConvertError returns err in the form that a gRPC handler should return. Errors that already have a gRPC
+// status pass unchanged.
+func ConvertError(err error) error {
+	code := weirv1.ErrorCode_ERROR_CODE_INTERNAL
+	switch _, hasStatus := status.FromError(err); {
+	case hasStatus:
+		return err
+	case errors.Is(err, catalog.ErrLogNotFound), errors.Is(err, catalog.ErrNodeNotFound), errors.Is(err, catalog.ErrTokenNotFound):
+		code = weirv1.ErrorCode_ERROR_CODE_NOT_FOUND
+	case errors.Is(err, catalog.ErrAlreadyExists):
+		code = weirv1.ErrorCode_ERROR_CODE_ALREADY_EXISTS
+	case errors.Is(err, catalog.ErrInvalidArgument):
+		code = weirv1.ErrorCode_ERROR_CODE_INVALID
+	case errors.Is(err, catalog.ErrPrecondition):
+		code = weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION
+	case errors.Is(err, ErrUnavailable):
+		code = weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+		code = weirv1.ErrorCode_ERROR_CODE_TIMEOUT
+	}
+	return weirv1.Errorf(code, "%v", err)
+}
+
+// convertLeaderError is ConvertError that passes a leader hint on.
+func convertLeaderError(err error) error {
+	notLeader, ok := errors.AsType[*node.NotLeaderError](err)
+	if !ok {
+		return ConvertError(err)
+	}
+	detailed, err := status.New(codes.Unavailable, "not the catalog's leader").
+		WithDetails(&clusterv1.NotLeader{LeaderNodeId: uint32(notLeader.Leader)})
+	if err != nil {
+		return err
+	}
+	return detailed.Err()
+}
+
+// getSession returns the running session if it is the request's recipient.
+func (v *service) getSession(recipient *clusterv1.Recipient) (*session, error) {
+	s := v.cluster.session.Load()
+	switch {
+	case s == nil:
+		return nil, status.Errorf(codes.Unavailable, "node %s is starting or has not joined a cluster", v.cluster.Name())
+	case recipient.GetClusterId() != s.identity.ClusterID:
+		return nil, status.Errorf(codes.FailedPrecondition, "node %s belongs to cluster %s, not %q",
+			s.Name(), s.identity.ClusterID, recipient.GetClusterId())
+	case recipient.GetNodeId() != 0 && ids.NodeID(recipient.GetNodeId()) != s.identity.NodeID:
+		return nil, status.Errorf(codes.FailedPrecondition, "node %s has ID %d, not %d", s.Name(), s.identity.NodeID, recipient.GetNodeId())
+	}
+	return s, nil
+}
+
+func (v *service) Identify(context.Context, *clusterv1.IdentifyRequest) (*clusterv1.IdentifyResponse, error) {
+	self := v.cluster.identity.Load()
+	return &clusterv1.IdentifyResponse{ClusterId: self.ClusterID, NodeId: uint32(self.NodeID), Name: self.Name, DiskId: self.DiskID}, nil
+}
+
+func (v *service) Join(ctx context.Context, request *clusterv1.JoinRequest) (*clusterv1.JoinResponse, error) {
+	c := v.cluster
+	joiner := catalog.Node{
+		ID: ids.NodeID(request.NodeId), DiskID: request.DiskId, Name: request.Name, Zone: request.Zone,
+		Address: request.Address, PeerAddress: request.PeerAddress, HTTPAddress: request.HttpAddress,
+	}
+	if err := validateJoiner(joiner); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	state := c.Catalog()
+	if state.ClusterID == "" || c.NodeID() == 0 {
+		return nil, ConvertError(errNotMember)
+	}
+	if request.ClusterId != "" && request.ClusterId != state.ClusterID {
+		return nil, status.Errorf(codes.FailedPrecondition, "node %s belongs to cluster %s, not %q", c.Name(), state.ClusterID, request.ClusterId)
+	}
+	if recorded := state.Node(joiner.ID); recorded != nil && recorded.DiskID == joiner.DiskID && !hasSameAttributes(recorded, &joiner) {
+		if err := c.checkAbsent(ctx, recorded, joiner.Address); err != nil {
+			return nil, ConvertError(err)
+		}
+		c.announcedNodes.Store(joiner.ID, announcement{joiner, time.Now()})
+		c.catalog.changed.broadcast()
+	}
+	// Any node could admit the joiner, but on the leader concurrent joins queue instead of conflicting.
+	if leader, err := c.dialNode(ids.NodeID(c.leaderHint.Load())); err == nil && !request.Forwarded && !c.leadsCatalog() {
+		// A node of another cluster may have the leader's address by now.
+		request.Forwarded, request.ClusterId = true, state.ClusterID
+		return leader.Join(ctx, request)
+	}
+	response, err := c.admitNode(ctx, joiner)
+	return response, ConvertError(err)
+}
+
+func validateJoiner(joiner catalog.Node) error {
+	_, _, addressErr := net.SplitHostPort(joiner.Address)
+	_, _, peerAddressErr := net.SplitHostPort(joiner.PeerAddress)
+	return errors.Join(validateNames(joiner.Name, joiner.Zone), catalog.ValidateName("disk", joiner.DiskID), addressErr, peerAddressErr)
+}
+
+func (v *service) FetchCatalog(ctx context.Context, request *clusterv1.FetchCatalogRequest) (*clusterv1.FetchCatalogResponse, error) {
+	s, err := v.getSession(request.Recipient)
+	// A starting node has a copy too, by which another starting node can tell that its own is old.
+	if state := v.cluster.Catalog(); err != nil && request.Mode == clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED &&
+		request.Recipient.GetClusterId() == state.ClusterID && state.Version > request.Version {
+		return v.cluster.catalog.getChanges(request.Version), nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	hasChanges := func() bool { return s.Catalog().Version > request.Version }
+	switch {
+	case request.Mode == clusterv1.FetchCatalogRequest_MODE_LINEARIZABLE:
+		if err := s.readCatalogLog(ctx); err != nil {
+			return nil, convertLeaderError(err)
+		}
+	case s.leadsCatalog(), request.Mode == clusterv1.FetchCatalogRequest_MODE_RELAY && s.canRelay():
+		ctx, cancel := context.WithTimeout(ctx, longPollDuration)
+		defer cancel()
+		_ = s.catalog.changed.waitUntil(ctx, hasChanges) // After a timeout the response is empty.
+	case !hasChanges():
+		return nil, convertLeaderError(&node.NotLeaderError{Leader: s.node.Leader(ids.CatalogLog)})
+	}
+	changes := s.catalog.getChanges(request.Version)
+	changes.LeaderNodeId = cmp.Or(uint32(s.node.Leader(ids.CatalogLog)), s.leaderHint.Load())
+	s.metrics.catalogSentBytes.Add(float64(changes.SizeVT()))
+	return changes, nil
+}
+
+func (v *service) ProposeDelta(ctx context.Context, request *clusterv1.ProposeDeltaRequest) (*clusterv1.ProposeDeltaResponse, error) {
+	s, err := v.getSession(request.Recipient)
+	if err != nil {
+		return nil, err
+	}
+	// A committed delta that cannot be decoded would stop the catalog for good.
+	if _, err := catalog.DecodeDelta(request.Delta); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	committed, err := s.appendDelta(ctx, request.ExpectedVersion, request.Delta)
+	if err != nil {
+		return nil, convertLeaderError(err)
+	}
+	return &clusterv1.ProposeDeltaResponse{Committed: committed}, nil
+}
+
+func (v *service) WaitForVersion(ctx context.Context, request *clusterv1.WaitForVersionRequest) (*clusterv1.WaitForVersionResponse, error) {
+	s, err := v.getSession(request.Recipient)
+	if err != nil {
+		return nil, err
+	}
+	relayCtx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	if s.catalog.changed.waitUntil(relayCtx, func() bool { return s.Catalog().Version >= request.Version }) != nil {
+		_, _ = s.SyncCatalog(ctx) // If it fails, a relay may still deliver the version.
+	}
+	state, err := s.waitForVersion(ctx, request.Version)
+	if err == nil && request.FirstLogId != 0 {
+		err = s.waitForLeaders(ctx, state, ids.LogID(request.FirstLogId))
+	}
+	return &clusterv1.WaitForVersionResponse{}, ConvertError(err)
+}
+
+func (v *service) ReconcileLeaders(ctx context.Context, request *clusterv1.ReconcileLeadersRequest) (*clusterv1.ReconcileLeadersResponse, error) {
+	s, err := v.getSession(request.Recipient)
+	if err != nil {
+		return nil, err
+	}
+	response := s.reconcileLeaders(ctx, request.Version)
+	s.lastReport.omitUnchanged(request.BaseReportId, response)
+	return response, nil
+}
+
+func (v *service) TransferLeaders(_ context.Context, request *clusterv1.TransferLeadersRequest) (*clusterv1.TransferLeadersResponse, error) {
+	s, err := v.getSession(request.Recipient)
+	if err != nil {
+		return nil, err
+	}
+	for _, transfer := range request.Transfers {
+		// A log that has another leader by now is left as it is; the caller sees the outcome in its next report.
+		_ = s.node.TransferLeadership(ids.LogID(transfer.LogId), ids.NodeID(transfer.NodeId))
+	}
+	return &clusterv1.TransferLeadersResponse{}, nil
+}
+
+func (v *service) ForceSoleVoter(ctx context.Context, request *clusterv1.ForceSoleVoterRequest) (*clusterv1.ForceSoleVoterResponse, error) {
+	s, err := v.getSession(request.Recipient)
+	if err != nil {
+		return nil, err
+	}
+	return &clusterv1.ForceSoleVoterResponse{}, ConvertError(s.forceSoleVoter(ctx, ids.LogID(request.LogId)))
+}
+
+func (v *service) FindStoredOffset(_ context.Context, request *clusterv1.FindStoredOffsetRequest) (*clusterv1.FindStoredOffsetResponse, error) {
+	s, err := v.getSession(request.Recipient)
+	if err != nil {
+		return nil, err
+	}
+	nextOffset, err := s.node.FindStoredOffset(ids.LogID(request.LogId))
+	return &clusterv1.FindStoredOffsetResponse{NextOffset: nextOffset}, ConvertError(err)
+}

@@ -1,0 +1,153 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+// session is the life of the node under one node ID.
+type session struct {
+	*Cluster
+	identity *identity
+	node     *node.Node
+
+	// reconciled is the newest catalog that the node's replicas reflect, and nil before the first.
+	reconciled        atomic.Pointer[catalog.State]
+	reconciledChanged signal
+	// startCatalog has every replica that was placed before the session. Only a suspect node fetches it.
+	startCatalog atomic.Pointer[catalog.State]
+	// polledAt is when the node last found its catalog current.
+	polledAt atomic.Pointer[time.Time]
+	// lastReport is the last report to the controller.
+	lastReport reportBaseline
+}
+
+// runSessions runs the node, under a new ID whenever its disk has lost state, until ctx ends or it fails.
+func (c *Cluster) runSessions(ctx context.Context) error {
+	for {
+		if err := c.waitForMembership(ctx); err != nil {
+			return err
+		}
+		err := c.runSession(ctx)
+		if !errors.Is(err, node.ErrStateLost) {
+			return err
+		}
+		if len(c.Catalog().NodeIDs()) == 1 {
+			return fmt.Errorf("the cluster has no other node to recover from: %w", err)
+		}
+		c.logger.Warn("this node's data is outdated or damaged; joining again under a new node ID", "node_id", c.NodeID(), "reason", err)
+		if err := c.abandonIdentity(); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Cluster) runSession(ctx context.Context) error {
+	s := &session{Cluster: c, identity: c.identity.Load()}
+	if err := s.checkSoleVoters(ctx); err != nil {
+		return err
+	}
+	if err := s.openNode(); err != nil {
+		return err
+	}
+	c.session.Store(s)
+	group, ctx := errgroup.WithContext(ctx)
+	for _, job := range []func(context.Context) error{
+		s.followCatalog, s.trimCatalogLog, s.reconcileReplicas, s.announceAttributes, s.runController, s.resolveSuspicion,
+	} {
+		group.Go(func() error { return job(ctx) })
+	}
+	group.Go(func() (err error) {
+		select {
+		case err = <-s.node.Failed():
+		case <-ctx.Done():
+		}
+		return err
+	})
+	// Closing the node first ends any call in which a job is blocked.
+	<-ctx.Done()
+	c.session.Store(nil)
+	c.closeErr = s.node.Close()
+	return group.Wait()
+}
+
+func (s *session) openNode() (err error) {
+	state, config := s.Catalog(), s.config.Node
+	if count, err := hex.Decode(config.ClusterID[:], []byte(fmt.Sprintf("%.32s", s.identity.ClusterID))); err != nil || count != clusterIDBytes {
+		return fmt.Errorf("%s has the invalid cluster ID %q", identityFileName, s.identity.ClusterID)
+	}
+	config.NodeID, config.Directory = s.identity.NodeID, s.directory.getNodePath(s.identity.DiskID)
+	if _, err := os.Stat(config.Directory); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %s is missing", node.ErrStateLost, config.Directory)
+	}
+	if recorded := state.Node(config.NodeID); recorded != nil && recorded.DiskID != s.identity.DiskID {
+		return fmt.Errorf("%s has node ID %d, which belongs to node %s; delete the file to make this node join again as an empty one",
+			identityFileName, config.NodeID, recorded.Name)
+	}
+	config.PeerAddress, config.AdvertisedPeerAddress = cmp.Or(config.PeerAddress, s.config.PeerAddress), s.config.PeerAddress
+	config.Logger = cmp.Or(config.Logger, s.logger)
+	config.Peers, config.Suspect = s.listPeers(state), s.directory.isSuspect()
+	config.FormerDirectories = s.listFormerDirectories(state)
+	s.node, err = node.Open(config)
+	return err
+}
+
+// listFormerDirectories returns the subdirectories of the former node IDs that state still has, newest first.
+func (s *session) listFormerDirectories(state *catalog.State) (directories []string) {
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(s.identity.FormerDisks))) {
+		if diskID := s.identity.FormerDisks[id]; state.Node(id) != nil && catalog.ValidateName("disk", diskID) == nil {
+			directories = append(directories, s.directory.getNodePath(diskID))
+		}
+	}
+	return directories
+}
+
+// isNewReplica reports whether replica is known to have been placed after the session began.
+func (s *session) isNewReplica(log ids.LogID, replica ids.ReplicaID) bool {
+	state := s.startCatalog.Load()
+	if state == nil {
+		return false
+	}
+	if earlier := state.Log(log); earlier != nil {
+		return replica.Generation() >= earlier.NextGeneration
+	}
+	return log >= state.NextLogID
+}
+
+// resolveSuspicion ends the suspicion of a copied directory once none of its replicas is suspect any more. The
+// catalog in that directory is as old as the rest, so the catalog's leader must say which replicas those are.
+func (s *session) resolveSuspicion(ctx context.Context) error {
+	for s.node.IsSuspect() && s.startCatalog.Load() == nil && pace.Wait(ctx, retryDelay) {
+		if state, err := s.SyncCatalog(ctx); err == nil {
+			s.startCatalog.Store(state)
+			if _, err := s.waitForVersion(ctx, state.Version); err == nil {
+				s.node.ConfirmReplicas()
+			}
+		}
+	}
+	for s.directory.isSuspect() && pace.Wait(ctx, reconcileRetryDelay) {
+		if s.node.IsSuspect() {
+			continue
+		}
+		if err := s.directory.saveStamp(); err != nil {
+			s.logger.Warn("cannot renew the identity stamp", "error", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package controller
+
+import (
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/placement"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// A node is the destination of at most this many moves at a time. The snapshot budget limits their
+// bandwidth; the limit for repairs is high because small recoveries share fsyncs.
+const (
+	maxRepairsPerNode      = 256
+	maxBalanceMovesPerNode = 16
+)
+
+// replicaPlanner plans the replica moves of one round.
+type replicaPlanner struct {
+	*round
+	// placer is built on first use, because most rounds move nothing.
+	placer *placement.Placer
+	// unhealthyNodes are available, but the last choice for a repair.
+	unhealthyNodes []ids.NodeID
+}
+
+func (r *round) planReplicas() {
+	p := &replicaPlanner{round: r}
+	for _, node := range r.nodes {
+		if node.isAvailable && !node.isHealthy {
+			p.unhealthyNodes = append(p.unhealthyNodes, node.ID)
+		}
+	}
+	repairing := false
+	for _, log := range r.logs {
+		if log.report != nil && log.Moving {
+			r.plan.Moving = true
+			p.countMove(log.Log, log)
+			// A search for balance would slow down the rounds that finish a repair.
+			repairing = repairing || hasSameMembers(log.report.SettledVoters, log.Voters) &&
+				slices.ContainsFunc(log.Retiring, func(replica ids.ReplicaID) bool { return r.getNode(replica.Node()).isLost })
+		}
+	}
+	for _, log := range r.logs {
+		if log.report != nil && !p.isDeltaFull() {
+			repairing = p.planRepair(log) || repairing
+		}
+	}
+	if !repairing {
+		p.planBalance()
+	}
+}
+
+// isDeltaFull scales the limit with the number of logs, as the duration of a round does.
+func (p *replicaPlanner) isDeltaFull() bool {
+	return len(p.plan.Delta.PutLogs) >= max(catalog.MaxLogsPerDelta, len(p.logs)/10)
+}
+
+// countMove counts the unfinished copies of moved, which is the present or the planned entry of log.
+func (p *replicaPlanner) countMove(moved *catalog.Log, log *logHistory) {
+	for _, voter := range moved.Voters {
+		if !log.isCurrent(voter) {
+			p.getNode(voter.Node()).incomingCount++
+		}
+	}
+	for _, retiring := range moved.Retiring {
+		p.getNode(retiring.Node()).outgoingCount++
+	}
+}
+
+// startMove adds the move to the plan, unless a destination already has limit incoming moves.
+func (p *replicaPlanner) startMove(log *logHistory, target []ids.NodeID, limit int) bool {
+	if slices.ContainsFunc(target, func(id ids.NodeID) bool { return log.ReplicaOn(id) == 0 && p.getNode(id).incomingCount >= limit }) {
+		return false
+	}
+	if p.placer != nil {
+		p.placer.RemoveLog(log.VoterNodes(), log.load.getSustained())
+		p.placer.AddLog(target, log.load.getSustained())
+	}
+	moved := log.StartMove(target)
+	if log.ID == ids.CatalogLog {
+		moved.ReplicaCount = len(target)
+	}
+	p.countMove(&moved, log)
+	p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, moved)
+	p.plan.Moving = true
+	return true
+}
+
+// buildPlacer counts every log with its load.
+func (p *replicaPlanner) buildPlacer(isEligible func(*nodeHistory) bool) {
+	p.placer = newPlacer(p.state, func(id ids.NodeID) (eligible, pinned bool) {
+		return isEligible(p.getNode(id)), !p.getNode(id).isAvailable
+	})
+	var members []ids.NodeID
+	for _, log := range p.logs {
+		members = appendVoterNodes(members[:0], log.Log)
+		p.placer.AddLog(members, log.load.getSustained())
+	}
+}
+
+// BuildPlacer returns a Placer that counts every log in state, without its load.
+func BuildPlacer(state *catalog.State, isEligible func(ids.NodeID) bool) *placement.Placer {
+	placer := newPlacer(state, func(id ids.NodeID) (eligible, pinned bool) { return isEligible(id), !isEligible(id) })
+	var members []ids.NodeID
+	for _, log := range state.AllLogs() {
+		members = appendVoterNodes(members[:0], log)
+		placer.AddLog(members, 0)
+	}
+	return placer
+}
+
+// newPlacer orders the ring by node name, so a node that lost its disk returns to its old copysets.
+func newPlacer(state *catalog.State, classify func(ids.NodeID) (eligible, pinned bool)) *placement.Placer {
+	catalogNodes := slices.DeleteFunc(slices.Clone(state.Nodes()), func(node *catalog.Node) bool { return node.State == catalog.NodeReplaced })
+	slices.SortFunc(catalogNodes, catalog.CompareNodeNames)
+	nodes := make([]placement.Node, len(catalogNodes))
+	for i, node := range catalogNodes {
+		nodes[i] = placement.Node{ID: node.ID, Zone: node.Zone}
+		nodes[i].Eligible, nodes[i].Pinned = classify(node.ID)
+	}
+	return placement.NewPlacer(nodes)
+}
+
+func appendVoterNodes(nodes []ids.NodeID, log *catalog.Log) []ids.NodeID {
+	for _, voter := range log.Voters {
+		nodes = append(nodes, voter.Node())
+	}
+	return nodes
+}

@@ -1,0 +1,110 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	// A node must be healthy for its hold-down time before balancing sends it anything. The time doubles
+	// whenever the node fails by itself after having served it, so a node that is slow only under load, or only
+	// now and then, is tried ever more rarely. It is reset by maxHoldDown of health.
+	minHoldDown = 10 * time.Second
+	maxHoldDown = 10 * time.Minute
+	// minFailureDuration is how long a node that answers must be unhealthy to count as failed. On a busy cluster,
+	// single slow fsyncs would otherwise keep every node in its hold-down.
+	minFailureDuration = 500 * time.Millisecond
+)
+
+type nodeHistory struct {
+	*catalog.Node
+	hostsReplica bool
+	// successor is the node that has joined under the name of this replaced one, or zero.
+	successor ids.NodeID
+
+	isReachable, isHealthy, hasFailed bool
+	// isAvailable nodes may receive a replica that a log needs, and isStable nodes also those that balancing moves.
+	// The replicas of isLost nodes must be replaced.
+	isAvailable, isStable, isLost bool
+
+	unreachableSince, unhealthySince, recoveredAt time.Duration
+	holdDown                                      time.Duration
+
+	fsyncs fsyncMeter
+	// isSlow nodes are healthy, but clearly slower than most. They lead no busy log that another node can lead.
+	isSlow bool
+
+	// The remaining fields belong to the planners of one round.
+	incomingCount, outgoingCount, transferCount int
+	leaderLoad                                  float64
+}
+
+// getNode returns a lost node for an ID that the catalog lacks.
+func (c *Controller) getNode(id ids.NodeID) *nodeHistory {
+	if int(id) < len(c.nodesByID) && c.nodesByID[id] != nil {
+		return c.nodesByID[id]
+	}
+	return &nodeHistory{isLost: true}
+}
+
+func (r *round) adoptNodes() {
+	nodesByID := make([]*nodeHistory, r.state.NextNodeID)
+	r.nodes = nil
+	for _, entry := range r.state.Nodes() {
+		node := r.getNode(entry.ID)
+		if node.Node == nil {
+			node = &nodeHistory{hasFailed: true, unreachableSince: r.now, unhealthySince: r.now, holdDown: minHoldDown}
+		}
+		node.Node, node.hostsReplica = entry, false
+		if node.successor = 0; entry.State == catalog.NodeReplaced {
+			if successor := r.state.NodeByName(entry.Name); successor != nil {
+				node.successor = successor.ID
+			}
+		}
+		nodesByID[entry.ID], r.nodes = node, append(r.nodes, node)
+	}
+	r.nodesByID = nodesByID
+}
+
+func (r *round) recordNodes(reports Reports) {
+	unhealthyCount := 0
+	for _, report := range reports {
+		if !report.Healthy {
+			unhealthyCount++
+		}
+	}
+	for _, node := range r.nodes {
+		report := reports[node.ID]
+		if node.isReachable || report != nil {
+			node.unreachableSince = r.now
+		}
+		if node.isHealthy {
+			node.unhealthySince = r.now
+		}
+		node.isReachable, node.isHealthy = report != nil, report.GetHealthy()
+		node.recordFailure(r.now, node.isReachable && 2*unhealthyCount >= len(reports))
+
+		node.isAvailable = node.State == catalog.NodeActive && node.isReachable
+		node.isStable = node.isAvailable && node.isHealthy && r.now-node.recoveredAt >= node.holdDown
+		node.isLost = node.IsLeaving() || r.now-node.unreachableSince >= r.repairAfter
+		node.incomingCount, node.outgoingCount, node.transferCount, node.leaderLoad = 0, 0, 0, 0
+	}
+}
+
+// recordFailure updates the hold-down. isCommon means that most nodes are slow, which says nothing about this one.
+func (n *nodeHistory) recordFailure(now time.Duration, isCommon bool) {
+	healthyFor := now - n.recoveredAt
+	switch {
+	case n.hasFailed:
+		n.hasFailed, n.recoveredAt = !n.isHealthy, now
+	case n.isHealthy || isCommon || n.isReachable && now-n.unhealthySince < minFailureDuration:
+	case healthyFor >= maxHoldDown:
+		n.hasFailed, n.holdDown = true, minHoldDown
+	case healthyFor >= n.holdDown:
+		n.hasFailed, n.holdDown = true, min(2*n.holdDown, maxHoldDown)
+	default:
+		n.hasFailed = true
+	}
+}

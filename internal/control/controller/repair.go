@@ -1,0 +1,152 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/placement"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	// pauseMoveCooldown keeps balancing from returning a replica to the node on which it kept pausing.
+	pauseMoveCooldown = time.Hour
+	// successorTimeout is how long the repair of a replaced node waits for its successor to be reachable and healthy.
+	// The join itself starts a round, which usually precedes the successor's first report.
+	successorTimeout = 10 * time.Second
+)
+
+// planRepair finishes the log's move or starts one that the log needs. It reports whether it started one.
+func (p *replicaPlanner) planRepair(log *logHistory) bool {
+	settledVoters := log.report.SettledVoters
+	settled := hasSameMembers(settledVoters, log.Voters)
+	if log.Moving && settled {
+		p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, log.FinishMove())
+		return false
+	}
+	// The log has a leader, and so a majority without the replica that does not run.
+	if log.damagedNode != 0 {
+		if replica := log.ReplicaOn(log.damagedNode); slices.Contains(log.Voters, replica) {
+			p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, log.RenewReplica(replica))
+			return true
+		}
+	}
+	// A learner has no vote with which to clear its suspicion, and nothing depends on its data.
+	for _, node := range log.suspectNodes {
+		if replica := log.ReplicaOn(node); slices.Contains(log.Voters, replica) && slices.Contains(log.report.Learners, uint64(replica)) {
+			p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, log.RenewReplica(replica))
+			return true
+		}
+	}
+	target := p.chooseTarget(log)
+	// A leader that acted on an older target can leave a configuration that differs from the catalog.
+	if target == nil && !log.Moving && !settled && len(settledVoters) > 0 {
+		target = log.VoterNodes()
+	}
+	return target != nil && p.startMove(log, target, maxRepairsPerNode)
+}
+
+// chooseTarget returns the nodes that the log's voters should be on, or nil if they should stay.
+func (p *replicaPlanner) chooseTarget(log *logHistory) []ids.NodeID {
+	replicaCount := log.ReplicaCount
+	if log.ID == ids.CatalogLog {
+		replicaCount = CatalogReplicaCount(p.state.CountStayingNodes())
+	}
+	needsReplacement := func(voter ids.ReplicaID) bool {
+		return p.getNode(voter.Node()).isLost || !log.Moving && p.keepsPausing(log, voter)
+	}
+	if len(log.Voters) == replicaCount && !slices.ContainsFunc(log.Voters, needsReplacement) {
+		return nil
+	}
+	if p.placer == nil {
+		p.buildPlacer(func(node *nodeHistory) bool { return node.isAvailable })
+	}
+	var target, lost, pausing []ids.NodeID
+	for _, voter := range log.Voters {
+		switch {
+		case p.getNode(voter.Node()).isLost:
+			lost = append(lost, voter.Node())
+		case needsReplacement(voter):
+			pausing = append(pausing, voter.Node())
+		default:
+			target = append(target, voter.Node())
+		}
+	}
+	for len(target) > replicaCount {
+		target = removeNode(target, p.chooseRemoval(log, target))
+	}
+	// A node that has joined again may still have the log's records, and its zone keeps the log's diversity.
+	for _, id := range lost {
+		successor := p.getNode(p.getNode(id).successor)
+		switch {
+		case successor.isLost || successor.State != catalog.NodeActive || successor.Zone != p.getNode(id).Zone:
+		case log.ReplicaOn(successor.ID) != 0 || slices.Contains(target, successor.ID):
+		case successor.isHealthy:
+			target = appendUpTo(target, []ids.NodeID{successor.ID}, replicaCount)
+		case p.now-successor.unhealthySince < successorTimeout:
+			return nil
+		}
+	}
+	// Then, in order of preference: healthy nodes, pausing voters, any available node, and lost voters.
+	target = addNodes(p.placer, log, target, replicaCount, slices.Concat(lost, pausing, p.unhealthyNodes))
+	target = appendUpTo(target, pausing, replicaCount)
+	target = addNodes(p.placer, log, target, replicaCount, lost)
+	target = appendUpTo(target, lost, min(replicaCount, len(log.Voters)))
+	if len(target)%2 == 0 && len(target) > len(log.Voters) {
+		target = target[:len(target)-1] // An even count tolerates no more failures than one less.
+	}
+	if hasSameMembers(target, log.VoterNodes()) {
+		return nil
+	}
+	if len(pausing) > 0 {
+		log.replicaBackoff.extend(p.now + pauseMoveCooldown)
+	}
+	return target
+}
+
+// chooseRemoval prefers a voter that is not caught up, so that a smaller log keeps its best replicas.
+func (p *replicaPlanner) chooseRemoval(log *logHistory, members []ids.NodeID) ids.NodeID {
+	for _, node := range members {
+		if !log.isCurrent(log.ReplicaOn(node)) {
+			return node
+		}
+	}
+	return p.placer.ChooseRemoval(members, log.load.getSustained())
+}
+
+func addNodes(placer *placement.Placer, log *logHistory, members []ids.NodeID, count int, excluded []ids.NodeID) []ids.NodeID {
+	for len(members) < count {
+		node := placer.ChooseAddition(members, excluded, log.load.getSustained())
+		if node == 0 {
+			break
+		}
+		members = append(members, node)
+	}
+	return members
+}
+
+// CatalogReplicaCount returns the number of voters that the catalog has in a cluster of nodeCount nodes.
+func CatalogReplicaCount(nodeCount int) int {
+	switch {
+	case nodeCount >= 5:
+		return 5
+	case nodeCount >= 3:
+		return 3
+	default:
+		return 1
+	}
+}
+
+// hasSameMembers compares two lists without duplicates as sets.
+func hasSameMembers[A, B ~uint32 | ~uint64](a []A, b []B) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(member A) bool { return !slices.Contains(b, B(member)) })
+}
+
+func removeNode(nodes []ids.NodeID, removed ids.NodeID) []ids.NodeID {
+	return slices.DeleteFunc(nodes, func(node ids.NodeID) bool { return node == removed })
+}
+
+func appendUpTo(nodes, candidates []ids.NodeID, count int) []ids.NodeID {
+	return append(nodes, candidates[:min(len(candidates), max(0, count-len(nodes)))]...)
+}

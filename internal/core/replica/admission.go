@@ -1,0 +1,233 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	// admissionPollInterval is how often waiting appends look for room that other replicas have freed.
+	admissionPollInterval = 10 * time.Millisecond
+	// waitingOverheadBytes is charged for each waiting append, so that tiny ones are bounded too.
+	waitingOverheadBytes = 128
+	// uncommittedWindowDivisor keeps the uncommitted suffix to this fraction of the backlog limit, so that
+	// after a failover the followers can take all of it.
+	uncommittedWindowDivisor = 4
+	// commitDelayMargin is how many times the current commit delay must fit in an append's remaining time.
+	commitDelayMargin = 3
+	// maxHandoverWait replaces flow.Limits.MaxAdmissionWait during a change of leader, which is no sign of too much
+	// load. It outlasts a transfer that times out, and is below the time after which a client suspects the node.
+	maxHandoverWait = 750 * time.Millisecond
+)
+
+// Cause is why a leader refused an append.
+type Cause uint8
+
+// The causes.
+const (
+	CauseNone Cause = iota
+	// CauseHandover means that leadership is being transferred, or that the leader's no-op is not committed.
+	CauseHandover
+	// CauseUncommitted means that too much is waiting for its commit.
+	CauseUncommitted
+	// CauseLate means that the append would not commit before its deadline.
+	CauseLate
+	// CauseBacklog and CauseQuorumCredit mean that the leader, or the followers that it needs, have no credit.
+	CauseBacklog
+	CauseQuorumCredit
+	// CauseThrottle is the limit of flow.Limits.ThrottleWriters.
+	CauseThrottle
+	CauseKeys
+	CauseDiskFull
+)
+
+// refusal is why an append cannot be proposed now. The zero value admits it.
+type refusal struct {
+	code  Code
+	cause Cause
+	// canWait means that the cause may pass within the wait for admission.
+	canWait bool
+}
+
+var (
+	refuseNotLeader    = refusal{code: CodeNotLeader}
+	refuseCandidate    = refusal{code: CodeNotLeader, cause: CauseHandover, canWait: true}
+	refuseHandover     = refusal{code: CodeBusy, cause: CauseHandover, canWait: true}
+	refuseUncommitted  = refusal{code: CodeBusy, cause: CauseUncommitted, canWait: true}
+	refuseLate         = refusal{code: CodeBusy, cause: CauseLate}
+	refuseBacklog      = refusal{code: CodeBusy, cause: CauseBacklog, canWait: true}
+	refuseQuorumCredit = refusal{code: CodeBusy, cause: CauseQuorumCredit, canWait: true}
+	refuseThrottle     = refusal{code: CodeBusy, cause: CauseThrottle, canWait: true}
+	refuseKeys         = refusal{code: CodeBusy, cause: CauseKeys}
+	refuseDiskFull     = refusal{code: CodeDiskFull, cause: CauseDiskFull, canWait: true}
+)
+
+type waitingAppend struct {
+	data                  []byte
+	token                 Token
+	arrivalTime, deadline time.Duration
+}
+
+// computeWaitDeadline returns when request is refused for cause. The rest of its time is for a commit or a retry.
+func (r *Replica) computeWaitDeadline(request *waitingAppend, cause Cause) time.Duration {
+	timeout := request.deadline - request.arrivalTime
+	if cause == CauseHandover {
+		return request.arrivalTime + min(maxHandoverWait, timeout/2)
+	}
+	return request.arrivalTime + min(r.limits.MaxAdmissionWait, timeout/4)
+}
+
+type admissionState struct {
+	waiting queue[waitingAppend]
+	// waitRefusal is why the first of waiting was last not proposed.
+	waitRefusal refusal
+	// refused keeps appends that the sequencer would reject as a gap from using up credit under overload.
+	refused sequencer.RefusalTable[refusal]
+	// diskCheckTime is when hasDiskSpace must ask the host again.
+	diskCheckTime time.Duration
+}
+
+// Propose appends a sequencer payload. The replica takes ownership of data. deadline is on the host's clock.
+func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
+	var payload sequencer.Payload
+	// The catalog's entries are sized by the system, so a lower limit on clients' appends does not bind them.
+	if int64(len(data)) > r.limits.MaxEntryBytes && !r.account.IsExempt() || payload.Decode(data) != nil {
+		r.host.CompleteAppend(token, AppendResult{Code: CodeInvalid})
+		return
+	}
+	now := r.host.Now()
+	request := waitingAppend{data: data, token: token, arrivalTime: now, deadline: deadline}
+	refused := r.admission.waitRefusal
+	if r.admission.waiting.length == 0 {
+		if refused = r.tryPropose(now, &request, &payload); refused.code == CodeOK {
+			return
+		}
+	}
+	waitingBytes := int64(len(data)) + waitingOverheadBytes
+	if !refused.canWait || r.account.AvailableBytes(flow.Waiting) < waitingBytes {
+		r.refuse(now, token, &payload.Producer, refused)
+		return
+	}
+	r.account.SetUsed(flow.Waiting, r.account.Used(flow.Waiting)+waitingBytes)
+	request.token.Charge.HasWaited = true
+	r.admission.waiting.push(request)
+	r.admission.waitRefusal = refused
+}
+
+func (r *Replica) popWaiting() waitingAppend {
+	request := r.admission.waiting.pop()
+	r.account.SetUsed(flow.Waiting, r.account.Used(flow.Waiting)-int64(len(request.data))-waitingOverheadBytes)
+	return request
+}
+
+// admitWaiting proposes or refuses the waiting appends in order of arrival.
+func (r *Replica) admitWaiting(now time.Duration) {
+	for r.admission.waiting.length > 0 {
+		request := r.admission.waiting.get(0)
+		var payload sequencer.Payload
+		_ = payload.Decode(request.data) // Propose has validated it.
+		refused := r.tryPropose(now, request, &payload)
+		if waitDeadline := r.computeWaitDeadline(request, refused.cause); refused.canWait && now < waitDeadline {
+			r.admission.waitRefusal = refused
+			r.scheduleTick(min(waitDeadline, now+admissionPollInterval))
+			return
+		}
+		if token := r.popWaiting().token; refused.code != CodeOK {
+			r.refuse(now, token, &payload.Producer, refused)
+		}
+	}
+}
+
+func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload *sequencer.Payload) refusal {
+	size := int64(len(request.data))
+	if refused := r.checkAdmission(now, size, request.deadline, payload); refused.code != CodeOK {
+		return refused
+	}
+	payload.Stamp(request.data, r.host.WallClock(), now, r.settings.KeyWindow)
+	index, err := r.core.Propose(raft.EntryClient, request.data)
+	if err != nil {
+		return refuseHandover
+	}
+	r.needsCoreFlush = true
+	r.trackProposal(proposal{index: index, term: r.core.Term(), time: now, deadline: request.deadline, token: request.token})
+	r.updateAccount()
+	r.recovery.throttle.consume(size)
+	r.admission.refused.Remove(&payload.Producer)
+	return refusal{}
+}
+
+func (r *Replica) checkAdmission(now time.Duration, size int64, deadline time.Duration, payload *sequencer.Payload) refusal {
+	if !r.isLeader() {
+		if r.isTakingOver() {
+			return refuseCandidate
+		}
+		return refuseNotLeader
+	}
+	if refused, found := r.admission.refused.Find(now, &payload.Producer); found {
+		refused.canWait = false
+		return refused
+	}
+	// Full disks also delay commits, so they are checked first: the error then names the cause.
+	if !r.hasDiskSpace(now) {
+		return refuseDiskFull
+	}
+	// The oldest uncommitted append has waited this long, so a new one probably will too.
+	var commitDelay time.Duration
+	if r.proposals.pending.length > 0 {
+		commitDelay = now - r.proposals.pending.get(0).time
+	}
+	if now+commitDelayMargin*commitDelay >= deadline {
+		return refuseLate
+	}
+	if !r.core.HasCommittedInTerm() || r.core.Transferee() != 0 {
+		return refuseHandover
+	}
+	if payload.HasKey() && r.account.AvailableBytes(flow.Keys) < sequencer.KeyMemoryBytes && !r.state.ContainsKey(payload.Key) {
+		return refuseKeys
+	}
+	entry := flow.Amount{Bytes: size, Entries: 1}
+	uncommitted := r.getClientSize(r.core.CommitIndex(), r.core.LastIndex())
+	if uncommitted.Entries > 0 && !uncommitted.Add(entry).Fits(r.limits.ReplicaBacklog.Divide(uncommittedWindowDivisor)) {
+		return refuseUncommitted
+	}
+	if r.account.AvailableBytes(flow.Uncommitted) < size {
+		return refuseUncommitted
+	}
+	if r.credit.isStarved = !entry.Fits(r.account.LeaderCredit()); r.credit.isStarved {
+		return refuseBacklog
+	}
+	if !r.core.CheckQuorumCredit(int(size)) {
+		return refuseQuorumCredit
+	}
+	if !r.recovery.throttle.hasTokens(now) {
+		return refuseThrottle
+	}
+	return refusal{}
+}
+
+// hasDiskSpace reports whether the leader and a quorum can store entries. Credit alone does not tell,
+// because a follower reports it only in a response, which may be from before its disk filled.
+func (r *Replica) hasDiskSpace(now time.Duration) bool {
+	if now < r.admission.diskCheckTime || r.account.IsExempt() {
+		return true
+	}
+	hasSpace := func(id ids.ReplicaID) bool { return !r.host.GetHealth(id.Node()).DiskFull }
+	if configuration, _ := r.core.Configuration(); !hasSpace(r.id) || !configuration.HasQuorum(hasSpace) {
+		return false
+	}
+	r.admission.diskCheckTime = now + admissionPollInterval
+	return true
+}
+
+func (r *Replica) refuse(now time.Duration, token Token, producer *sequencer.Producer, refused refusal) {
+	if refused.code == CodeNotLeader {
+		r.core.VerifyLeader(now)
+	} else {
+		r.admission.refused.Add(now, producer, refused)
+	}
+	r.host.CompleteAppend(token, AppendResult{Code: refused.code, Cause: refused.cause, Leader: r.getLeaderHint(now)})
+}

@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
+)
+
+// Checkpoint layout, little endian: version u8, index u64, term u64, sequencer length u32, store length u32,
+// configuration, sequencer state, store state.
+const (
+	checkpointVersion     = 1
+	checkpointHeaderBytes = 25
+)
+
+// Checkpoint is a replica's state as of one applied index. It is also the metadata of a snapshot.
+type Checkpoint struct {
+	Index, Term   uint64
+	Configuration raft.Configuration
+	// Sequencer is the result of sequencer.AppliedState.Encode. It is empty for a new log.
+	Sequencer []byte
+	// Store is opaque to the replica.
+	Store []byte
+}
+
+func (c *Checkpoint) toSnapshot() raft.Snapshot {
+	return raft.Snapshot{Index: c.Index, Term: c.Term, Configuration: c.Configuration}
+}
+
+// AppendCheckpoint appends the encoding of checkpoint to destination.
+func AppendCheckpoint(destination []byte, checkpoint *Checkpoint) []byte {
+	order := binary.LittleEndian
+	destination = append(destination, checkpointVersion)
+	destination = order.AppendUint64(destination, checkpoint.Index)
+	destination = order.AppendUint64(destination, checkpoint.Term)
+	destination = order.AppendUint32(destination, uint32(len(checkpoint.Sequencer)))
+	destination = order.AppendUint32(destination, uint32(len(checkpoint.Store)))
+	destination = raft.AppendConfiguration(destination, checkpoint.Configuration)
+	return append(append(destination, checkpoint.Sequencer...), checkpoint.Store...)
+}
+
+// DecodeCheckpoint is the inverse of AppendCheckpoint. The result does not alias data.
+func DecodeCheckpoint(data []byte) (Checkpoint, error) {
+	if len(data) < checkpointHeaderBytes {
+		return Checkpoint{}, fmt.Errorf("%w: %d bytes, minimum is %d", ErrMalformedCheckpoint, len(data), checkpointHeaderBytes)
+	}
+	if data[0] != checkpointVersion {
+		return Checkpoint{}, fmt.Errorf("%w: unknown version=%d, expected %d", ErrMalformedCheckpoint, data[0], checkpointVersion)
+	}
+	configuration, rest, err := raft.DecodeConfiguration(data[checkpointHeaderBytes:])
+	if err != nil {
+		return Checkpoint{}, fmt.Errorf("%w: %w", ErrMalformedCheckpoint, err)
+	}
+	order := binary.LittleEndian
+	sequencerBytes, storeBytes := uint64(order.Uint32(data[17:])), uint64(order.Uint32(data[21:]))
+	if sequencerBytes+storeBytes != uint64(len(rest)) {
+		return Checkpoint{}, fmt.Errorf("%w: sequencerBytes=%d plus storeBytes=%d is not the remaining %d bytes",
+			ErrMalformedCheckpoint, sequencerBytes, storeBytes, len(rest))
+	}
+	checkpoint := Checkpoint{Index: order.Uint64(data[1:]), Term: order.Uint64(data[9:]), Configuration: configuration}
+	if sequencerBytes > 0 {
+		checkpoint.Sequencer = bytes.Clone(rest[:sequencerBytes])
+	}
+	if storeBytes > 0 {
+		checkpoint.Store = bytes.Clone(rest[sequencerBytes:])
+	}
+	return checkpoint, nil
+}

@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// coreHost is a Replica in its roles of raft.Host and entrycache.Evictor, which are not part of its API.
+type coreHost Replica
+
+func (h *coreHost) Send(message *raft.Message) { h.host.Send(message) }
+
+func (h *coreHost) IsCongested(node ids.NodeID, isCatchUp bool) bool {
+	return h.host.IsCongested(node, isCatchUp)
+}
+
+func (h *coreHost) WriteEntries(entries []raft.Entry) uint64 {
+	h.recovery.isPaused = false
+	return h.host.WriteEntries(entries)
+}
+
+func (h *coreHost) WriteHardState(state raft.HardState) uint64 { return h.host.WriteHardState(state) }
+
+func (h *coreHost) WriteSnapshot(snapshot raft.Snapshot, keepSuffix bool) uint64 {
+	return (*Replica)(h).writeSnapshot(snapshot, keepSuffix)
+}
+
+func (h *coreHost) LoadEntries(low, high uint64, maxBytes int) {
+	h.loads.requests.push(loadRequest{low: low, high: high + 1, maxBytes: maxBytes, isForCore: true})
+}
+
+func (h *coreHost) AvailableCredit(useReserve bool) raft.Credit {
+	return raft.Credit((*Replica)(h).advertiseCredit(useReserve))
+}
+
+func (h *coreHost) LocalStatus() raft.LocalStatus {
+	return raft.LocalStatus{
+		Applied: h.apply.appliedIndex, Checkpointed: h.apply.checkpointIndex, ImportedByte: h.recovery.importedByte,
+		Health: (*Replica)(h).getHealthHint(),
+	}
+}
+
+func (h *coreHost) IsSuspected(node ids.NodeID) bool { return slices.Contains(h.suspectedNodes, node) }
+
+func (h *coreHost) QueueDelay(node ids.NodeID) time.Duration {
+	return h.host.GetHealth(node).QueueDelay
+}
+
+func (h *coreHost) EvictPayloads(byteCount int64, force bool) int64 {
+	if force {
+		return (*Replica)(h).evictPayloads(h.core.LastIndex(), byteCount)
+	}
+	return (*Replica)(h).evictPayloads(h.sequencedIndex, byteCount)
+}

@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+)
+
+const (
+	// creditCheckInterval is how often a follower that is short of credit looks for more. Credit that other
+	// replicas return to the pool causes no input here.
+	creditCheckInterval = 50 * time.Millisecond
+	// reserveTimeout is how long a reserve slot stays with a replica whose leader has stopped using it.
+	reserveTimeout = time.Second
+)
+
+type creditState struct {
+	// isStarved means that the last credit computed was too small for normal operation.
+	isStarved bool
+	// advertised and useReserve belong to the last answer to the core.
+	advertised     flow.Amount
+	useReserve     bool
+	lastAnswerTime time.Duration
+	checkTime      time.Duration
+}
+
+// updateBacklog charges the pool for the entries that the core holds.
+func (r *Replica) updateBacklog() {
+	last := r.core.LastIndex()
+	r.account.SetBacklog(r.getClientSize(r.apply.checkpointIndex, last))
+	r.account.SetUsed(flow.Undurable, r.getClientSize(r.core.DurableIndex(), last).Bytes)
+}
+
+func (r *Replica) updateAccount() {
+	r.updateBacklog()
+	var uncommittedBytes int64
+	if r.isLeader() {
+		uncommittedBytes = r.getClientSize(r.core.CommitIndex(), r.core.LastIndex()).Bytes
+	}
+	r.account.SetUsed(flow.Uncommitted, uncommittedBytes)
+	r.account.SetUsed(flow.Keys, int64(r.state.KeyCount())*sequencer.KeyMemoryBytes)
+}
+
+func (r *Replica) isShortOfCredit(credit flow.Amount) bool {
+	normal := r.limits.ReplicaBacklog.Divide(8)
+	return credit.Bytes < min(normal.Bytes, r.limits.MaxEntryBytes) || credit.Entries < max(min(normal.Entries, 1024), 1)
+}
+
+func (r *Replica) computeFollowerCredit(useReserve bool) flow.Amount {
+	r.updateBacklog()
+	reserve := flow.NoReserve
+	// The reserve is for the entries before the leader's no-op. If the acknowledgement of the no-op still
+	// advertised it, the leader would admit appends that this replica then refuses.
+	if useReserve && !r.isOfCurrentTerm(r.core.LastIndex()) {
+		reserve = flow.SharedReserve
+		if r.getClientSize(r.apply.checkpointIndex, r.core.CommitIndex()).Entries == 0 {
+			reserve = flow.SlotReserve
+		}
+	}
+	return r.account.FollowerCredit(r.getLocalHealth().DiskFull, reserve)
+}
+
+func (r *Replica) isOfCurrentTerm(index uint64) bool {
+	term, _ := r.core.TermAt(index)
+	return term == r.core.Term()
+}
+
+func (r *Replica) advertiseCredit(useReserve bool) flow.Amount {
+	credit := r.computeFollowerCredit(useReserve)
+	r.credit.advertised, r.credit.useReserve, r.credit.lastAnswerTime = credit, useReserve, r.host.Now()
+	r.credit.isStarved = r.isShortOfCredit(credit)
+	return credit
+}
+
+// checkCredit tells the leader when a starved follower has regained credit.
+func (r *Replica) checkCredit(now time.Duration) {
+	if !r.isAwaitingCredit(now) || now < r.credit.checkTime {
+		return
+	}
+	r.credit.checkTime = now + creditCheckInterval
+	credit := r.computeFollowerCredit(r.credit.useReserve)
+	if credit.IsPositive() && (!r.isShortOfCredit(credit) || !credit.Divide(2).Fits(r.credit.advertised)) {
+		r.core.ReportStatus()
+	}
+}
+
+// isAwaitingCredit is true only shortly after the leader asked. Later the leader's own probes suffice.
+func (r *Replica) isAwaitingCredit(now time.Duration) bool {
+	return r.credit.isStarved && !r.isLeader() && now < r.credit.lastAnswerTime+reserveTimeout && r.recovery.request.TargetIndex == 0
+}
+
+func (r *Replica) scheduleCreditCheck(now time.Duration) {
+	if r.isAwaitingCredit(now) {
+		if r.credit.checkTime <= now {
+			r.credit.checkTime = now + creditCheckInterval
+		}
+		r.scheduleTick(r.credit.checkTime)
+	}
+	if !r.account.HoldsReserve() {
+		return
+	}
+	if !r.credit.useReserve || r.isOfCurrentTerm(r.core.CommitIndex()) || r.isDue(now, r.credit.lastAnswerTime+reserveTimeout) {
+		r.account.ReleaseReserve()
+	}
+}

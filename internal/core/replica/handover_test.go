@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+func (c *testCluster) setFsyncDelay(delay time.Duration) {
+	for _, node := range c.nodes {
+		node.fsyncDelay = delay
+	}
+}
+
+func (c *testCluster) startTransfer(target ids.NodeID) {
+	c.findLeader(firstLog).drive(func(r *Replica) {
+		require.NoError(c.t, r.TransferLeadership(c.getMember(target, firstLog).replica.id))
+	})
+}
+
+// A transfer takes several fsyncs in sequence, and here each exceeds flow.Limits.MaxAdmissionWait.
+func TestTransferOnSlowDisksCausesNoBusy(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	c.setFsyncDelay(120 * time.Millisecond)
+	writer := c.startLoad(firstLog, 1, 500)
+	c.runFor(time.Second)
+	c.startTransfer(2)
+	c.runFor(time.Second)
+	require.Equal(t, ids.NodeID(2), c.findLeader(firstLog).node.id)
+	c.setFsyncDelay(time.Millisecond)
+	c.requireConvergence(writer)
+	require.Zero(t, writer.countFailures(), "counts=%v", writer.counts)
+}
+
+func TestTransfereeHoldsAppendsUntilItIsElected(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	c.setFsyncDelay(10 * time.Millisecond)
+	c.startTransfer(2)
+	c.runFor(5 * time.Millisecond)
+	var results []AppendResult
+	c.getMember(2, firstLog).drive(func(r *Replica) {
+		require.False(t, r.isLeader())
+		r.Propose(encodeAppend(sequencer.Header{}, nil), c.now+clientDeadline, Token{Owner: func(result AppendResult) { results = append(results, result) }})
+	})
+	c.runFor(50 * time.Millisecond)
+	require.Len(t, results, 1)
+	require.Equal(t, CodeOK, results[0].Code)
+}
+
+// No member of the new configuration has a reason to send anything to the removed leader. It may have no commit
+// notice left to send either.
+func TestRemovedLeaderRedirectsAtOnce(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	leader := c.findLeader(firstLog)
+	c.dropMessage = func(message *raft.Message) bool { return message.Type == raft.MessageCommit }
+	leader.drive(func(r *Replica) { require.NoError(t, r.ChangeConfiguration(createReplicaIDs(2, 3, 4))) })
+	for deadline := c.now + time.Second; c.findLeader(firstLog) == leader; c.runFor(networkDelay) {
+		require.Less(t, c.now, deadline)
+	}
+	require.False(t, leader.replica.isLeader())
+	require.NotZero(t, leader.replica.getLeaderHint(c.now))
+}
+
+func TestStallOfTheLeadersDiskCausesNoTransfer(t *testing.T) {
+	c := startCluster(t, flow.NewLimits(flow.DefaultMemoryBytes), 1)
+	writer := c.startLoad(firstLog, 1, 1000)
+	c.runFor(2 * time.Second)
+	c.getNode(1).fsyncDelay = 700 * time.Millisecond
+	c.runFor(700 * time.Millisecond)
+	c.setFsyncDelay(time.Millisecond)
+	c.requireConvergence(writer)
+	require.Zero(t, c.eventCounts[EventLeaderTransfer])
+	require.Less(t, writer.maxLatency, 3*time.Millisecond)
+}
+
+func TestStalledLeaderHandsOverBeforeItsUndurableBytesCauseBusy(t *testing.T) {
+	limits := flow.NewLimits(flow.DefaultMemoryBytes)
+	limits.UndurableBytes, limits.MaxEntryBytes = 600*recordBytes, 2*recordBytes
+	c := startCluster(t, limits, 1)
+	writer := c.startLoad(firstLog, 1, 1000)
+	c.runFor(2 * time.Second)
+	c.getNode(1).fsyncDelay = 900 * time.Millisecond
+	c.runFor(2 * time.Second)
+	require.Equal(t, 1, c.eventCounts[EventLeaderTransfer])
+	require.Zero(t, writer.countFailures(), "counts=%v", writer.counts)
+}

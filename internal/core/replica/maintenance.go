@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+)
+
+// maintenanceInterval is the least time between a leader's control entries. They bypass credit, so this
+// and the single outstanding entry are what bounds them.
+const maintenanceInterval = time.Second
+
+// maintenanceState is reset with each term. The zero value plans at once.
+type maintenanceState struct {
+	planTime time.Duration
+	// proposedIndex is the last control entry of this leader.
+	proposedIndex uint64
+}
+
+// requestMaintenancePlan is called when the sequencer has advanced, which may have made a trim due.
+func (r *Replica) requestMaintenancePlan(now time.Duration) {
+	if r.settings.Retention != (sequencer.Retention{}) || r.state.KeyCount() > 0 {
+		r.maintenance.planTime = min(r.maintenance.planTime, now+maintenanceInterval)
+	}
+}
+
+// runMaintenance proposes the entries that enforce retention and expire the keys of an idle log.
+func (r *Replica) runMaintenance(now time.Duration) {
+	m := &r.maintenance
+	if r.sequencedIndex < max(m.proposedIndex, r.core.CommitIndex()) || !r.core.HasCommittedInTerm() || !r.isDue(now, m.planTime) {
+		return
+	}
+	plan := r.state.PlanMaintenance(r.settings.Retention, r.core.Term(), now)
+	switch {
+	case !plan.Needed:
+		m.planTime = NoDeadline
+	case plan.Delay > 0:
+		m.planTime = now + plan.Delay
+	default:
+		m.planTime = now + maintenanceInterval
+		r.proposeControl(now, plan.TrimOffset)
+	}
+	r.scheduleTick(m.planTime)
+}
+
+func (r *Replica) proposeControl(now time.Duration, trimOffset uint64) {
+	data := sequencer.EncodeAdvanceTime()
+	if trimOffset > 0 {
+		data = sequencer.EncodeTrim(trimOffset)
+	}
+	var payload sequencer.Payload
+	_ = payload.Decode(data) // It was just encoded.
+	payload.Stamp(data, r.host.WallClock(), now, 0)
+	// The core refuses during a transfer. The next plan tries again.
+	if index, err := r.core.Propose(raft.EntryControl, data); err == nil {
+		r.maintenance.proposedIndex, r.needsCoreFlush = index, true
+	}
+}

@@ -1,0 +1,243 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// testMember is the Host of one replica, with its WAL and its store.
+type testMember struct {
+	cluster  *testCluster
+	node     *testNode
+	log      ids.LogID
+	replica  *Replica
+	tickTime time.Duration
+
+	hardState     raft.HardState
+	entries       []raft.Entry
+	checkpoint    Checkpoint
+	writeSequence uint64
+	durableTime   time.Duration
+	loadCount     int
+
+	// applied holds the index, term and configuration of state.
+	applied   Checkpoint
+	state     *sequencer.AppliedState
+	keys      []sequencer.Key
+	task      *ApplyTask
+	taskBytes int64
+	applyRate int64
+
+	recovery      *Recovery
+	importedBytes uint64
+}
+
+func (m *testMember) start() {
+	c := m.cluster
+	m.restoreStore(m.checkpoint, m.keys)
+	m.task, m.recovery, m.tickTime = nil, nil, NoDeadline
+	m.ReleaseEntries(m.checkpoint.Index)
+	entries := slices.Clone(m.entries)
+	for i := range entries {
+		if entries[i].Kind == raft.EntryClient {
+			entries[i].Data = nil
+		}
+	}
+	var err error
+	m.replica, err = New(Config{
+		Log: m.log, ID: ids.NewReplicaID(m.node.id, 1), Settings: c.settings, Pool: m.node.pool, Cache: m.node.cache,
+		Checkpoint: m.checkpoint, Keys: m.keys, HardState: m.hardState, Entries: entries,
+	}, m)
+	require.NoError(c.t, err)
+	m.deliver(0, func(r *Replica) {
+		for _, node := range c.nodes {
+			if node.isDown {
+				r.OnPeerSuspected(node.id)
+			}
+		}
+	})
+}
+
+func (m *testMember) restoreStore(checkpoint Checkpoint, keys []sequencer.Key) {
+	state, err := sequencer.DecodeAppliedState(checkpoint.Sequencer)
+	require.NoError(m.cluster.t, err)
+	m.applied, m.state = checkpoint, state
+	m.keys = slices.DeleteFunc(slices.Clone(keys), func(key sequencer.Key) bool { return !state.IsKeyLive(&key) })
+}
+
+func (m *testMember) drive(input func(*Replica)) {
+	input(m.replica)
+	m.replica.Flush()
+	m.node.peakBacklog = m.node.peakBacklog.Max(m.node.pool.Backlog())
+	m.node.peakCacheBytes = max(m.node.peakCacheBytes, m.node.cache.SizeBytes())
+	if deadline := m.replica.NextDeadline(); deadline < m.tickTime {
+		m.tickTime = deadline
+		m.deliver(max(deadline-m.Now(), time.Microsecond), func(r *Replica) {
+			if m.tickTime == deadline {
+				m.tickTime = NoDeadline
+				r.Tick()
+			}
+		})
+	}
+}
+
+// deliver runs input later, unless the replica stops first.
+func (m *testMember) deliver(delay time.Duration, input func(*Replica)) {
+	replica := m.replica
+	m.cluster.schedule(delay, func() {
+		if replica != nil && replica == m.replica {
+			m.drive(input)
+		}
+	})
+}
+
+func (m *testMember) Now() time.Duration { return m.cluster.now }
+func (m *testMember) WallClock() int64   { return int64(time.Hour + m.cluster.now + m.node.wallOffset) }
+func (m *testMember) Notify(event Event) { m.cluster.eventCounts[event]++ }
+func (m *testMember) FinishInstall(bool) {}
+func (m *testMember) CancelRecovery()    { m.recovery = nil }
+
+func (m *testMember) StartRecovery(recovery Recovery) { m.recovery = &recovery }
+
+func (m *testMember) IsCongested(ids.NodeID, bool) bool { return false }
+
+func (m *testMember) GetHealth(node ids.NodeID) flow.Health {
+	return m.cluster.getHealth(m.cluster.getNode(node))
+}
+
+func (m *testMember) CompleteAppend(token Token, result AppendResult) {
+	token.Owner.(func(AppendResult))(result)
+}
+
+func (m *testMember) CompleteRead(token Token, result ReadResult) {
+	token.Owner.(func(ReadResult))(result)
+}
+
+func (m *testMember) Send(message *raft.Message) {
+	if m.cluster.dropMessage != nil && m.cluster.dropMessage(message) {
+		return
+	}
+	copied := *message
+	copied.Entries = slices.Clone(message.Entries)
+	m.cluster.getMember(message.To.Node(), m.log).deliver(networkDelay, func(r *Replica) { r.Step(&copied) })
+}
+
+func (m *testMember) submitWrite() uint64 {
+	m.writeSequence++
+	sequence := m.writeSequence
+	m.durableTime = max(m.durableTime, m.Now()+m.node.fsyncDelay)
+	m.deliver(m.durableTime-m.Now(), func(r *Replica) { r.OnDurable(sequence) })
+	return sequence
+}
+
+// findPosition returns the number of WAL entries below index.
+func (m *testMember) findPosition(index uint64) int {
+	if len(m.entries) == 0 || index < m.entries[0].Index {
+		return 0
+	}
+	return min(int(index-m.entries[0].Index), len(m.entries))
+}
+
+func (m *testMember) WriteEntries(entries []raft.Entry) uint64 {
+	m.entries = append(m.entries[:m.findPosition(entries[0].Index)], entries...)
+	return m.submitWrite()
+}
+
+func (m *testMember) WriteHardState(state raft.HardState) uint64 {
+	m.hardState = state
+	return m.submitWrite()
+}
+
+func (m *testMember) WriteSnapshot(checkpoint *Checkpoint, keepSuffix bool) uint64 {
+	m.checkpoint = *checkpoint
+	m.restoreStore(*checkpoint, m.cluster.getMember(ids.NodeID(checkpoint.Store[0]), m.log).keys)
+	if m.ReleaseEntries(checkpoint.Index); !keepSuffix {
+		m.entries = nil
+	}
+	return m.submitWrite()
+}
+
+func (m *testMember) ReleaseEntries(index uint64) {
+	require.LessOrEqual(m.cluster.t, index, m.checkpoint.Index, "release beyond the checkpoint")
+	m.entries = m.entries[m.findPosition(index+1):]
+}
+
+func (m *testMember) ShouldDeferLoads() bool { return m.node.isDeferringLoads }
+
+func (m *testMember) LoadEntries(low, high uint64, maxBytes int, _ bool) {
+	m.loadCount++
+	entries := m.entries[m.findPosition(low):m.findPosition(min(high, low+1+uint64(maxBytes/recordBytes)))]
+	entries = slices.Clone(entries)
+	m.deliver(time.Millisecond, func(r *Replica) { r.OnEntriesLoaded(entries) })
+}
+
+func (m *testMember) Apply(task ApplyTask) {
+	require.Nil(m.cluster.t, m.task, "two tasks in flight")
+	m.task, m.taskBytes = &task, 0
+	for _, entry := range task.Entries {
+		m.taskBytes += int64(entry.Size)
+	}
+}
+
+func (m *testMember) finishTask() {
+	task := m.task
+	for _, entry := range task.Entries {
+		if entry.Index <= m.applied.Index {
+			continue
+		}
+		if entry.Index != m.applied.Index+1 {
+			m.cluster.t.Fatalf("apply out of order: index=%d appliedIndex=%d", entry.Index, m.applied.Index)
+		}
+		if entry.IsEvicted() {
+			entry.Data = m.entries[m.findPosition(entry.Index)].Data
+		}
+		if effect := m.state.Apply(entry.Index, entry.Term, entry.Data, entry.Result); effect.HasKey {
+			m.keys = append(m.keys, effect.Key)
+		}
+		m.applied = Checkpoint{Index: entry.Index, Term: entry.Term, Configuration: task.Configuration}
+	}
+	m.task = nil
+	m.drive(func(r *Replica) { r.OnApplied(task.Entries[len(task.Entries)-1].Index) })
+}
+
+// createCheckpoint names its node in Store, so that a receiver finds the keys.
+func (m *testMember) createCheckpoint() Checkpoint {
+	checkpoint := m.applied
+	checkpoint.Sequencer, checkpoint.Store = m.state.Encode(nil), []byte{byte(m.node.id)}
+	return checkpoint
+}
+
+func (m *testMember) RequestCheckpoint(bool) {
+	checkpoint := m.createCheckpoint()
+	m.deliver(2*m.node.fsyncDelay, func(r *Replica) {
+		if checkpoint.Index > m.checkpoint.Index {
+			m.checkpoint = checkpoint
+		}
+		r.OnCheckpoint(checkpoint.Index)
+	})
+}
+
+// transfer imports one workInterval of bytes from the leader, and installs on reaching its end.
+func (m *testMember) transfer(bytesPerSecond int64) {
+	if m.recovery.Leader == 0 || bytesPerSecond == 0 {
+		return
+	}
+	source := m.cluster.getMember(m.recovery.Leader.Node(), m.log)
+	endBytes := source.state.TotalBytes()
+	m.importedBytes = min(max(m.importedBytes, m.state.TotalBytes())+uint64(bytesPerSecond/int64(time.Second/workInterval)), endBytes)
+	if m.importedBytes == endBytes && source.applied.Index >= m.recovery.TargetIndex {
+		m.recovery = nil
+		m.drive(func(r *Replica) { r.OnSnapshotReady(source.createCheckpoint(), source.keys) })
+	} else if m.Now()%time.Second == 0 {
+		m.drive(func(r *Replica) {
+			r.OnRecoveryProgress(uint64(bytesPerSecond), m.importedBytes, endBytes-m.importedBytes)
+		})
+	}
+}

@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+type recoveryState struct {
+	// request and leader are the parameters of the transfer that the host runs, if TargetIndex is not zero.
+	request raft.Recovery
+	leader  ids.ReplicaID
+	// isPaused lasts from a request until the next entry arrives, so that several rounds count as one pause.
+	isPaused bool
+	// rateHint is the health hint that carries the rate of a long transfer, or zero.
+	rateHint uint8
+	// importedByte is the stream position that the running transfer has reached, or zero.
+	importedByte uint64
+
+	// installing is the argument of OnSnapshotReady during that call.
+	installing      *Checkpoint
+	isInstalling    bool
+	installIndex    uint64
+	installSequence uint64
+
+	// throttle is used by a leader.
+	throttle writeThrottle
+}
+
+// updateRecovery keeps the host's transfer in step with what the leader has asked for.
+func (r *Replica) updateRecovery() {
+	state := &r.recovery
+	request, leader := r.core.Recovery(), r.core.Leader()
+	if request.TargetIndex > 0 && !state.isPaused {
+		state.isPaused = true
+		r.host.Notify(EventPaused)
+	}
+	if state.isInstalling || request == state.request && (leader == state.leader || request.TargetIndex == 0) {
+		return
+	}
+	state.request, state.leader = request, leader
+	if request.TargetIndex == 0 {
+		state.rateHint, state.importedByte = 0, 0
+		r.host.CancelRecovery()
+		return
+	}
+	configuration, _ := r.core.Configuration()
+	sources := slices.DeleteFunc(configuration.Members(), func(id ids.ReplicaID) bool { return id == r.id })
+	if leader != 0 && !slices.Contains(sources, leader) {
+		sources = append(sources, leader)
+	}
+	r.host.StartRecovery(Recovery{TargetIndex: request.TargetIndex, Leader: leader, Sources: sources, Urgent: request.Urgent})
+}
+
+// OnSnapshotReady reports that the store durably covers checkpoint. Host.FinishInstall follows.
+func (r *Replica) OnSnapshotReady(checkpoint Checkpoint, keys []sequencer.Key) {
+	// The transfer has ended. Flush starts another if the leader still asks for one.
+	r.recovery.request, r.recovery.rateHint, r.recovery.importedByte = raft.Recovery{}, 0, 0
+	if checkpoint.Index <= r.apply.appliedIndex || r.recovery.isInstalling || r.isLeader() || r.core.IsForeignTerm(checkpoint.Term) {
+		r.host.FinishInstall(false)
+		return
+	}
+	if checkpoint.Index <= r.sequencedIndex {
+		r.advanceApplied(checkpoint.Index)
+	} else if !r.restoreSequencer(&checkpoint, keys) {
+		r.host.FinishInstall(false)
+		return
+	}
+	r.recovery.installing, r.recovery.isInstalling, r.recovery.installIndex = &checkpoint, true, checkpoint.Index
+	r.core.InstallSnapshot(r.host.Now(), checkpoint.toSnapshot())
+	r.recovery.installing = nil
+	r.updateAccount()
+	r.host.Notify(EventCommitted)
+}
+
+func (r *Replica) restoreSequencer(checkpoint *Checkpoint, keys []sequencer.Key) bool {
+	state, err := sequencer.RestoreState(checkpoint.Sequencer, keys)
+	if err != nil {
+		return false
+	}
+	r.state, r.sequencedIndex, r.decisions = *state, checkpoint.Index, queue[decision]{}
+	r.apply.appliedIndex, r.apply.appliedOffset = checkpoint.Index, state.NextOffset()
+	// The snapshot hides the results of this replica's earlier proposals.
+	r.expireProposals(NoDeadline)
+	return true
+}
+
+func (r *Replica) writeSnapshot(snapshot raft.Snapshot, keepSuffix bool) uint64 {
+	checkpoint := r.recovery.installing
+	checkpoint.Configuration = snapshot.Configuration
+	r.recovery.installSequence = r.host.WriteSnapshot(checkpoint, keepSuffix)
+	return r.recovery.installSequence
+}
+
+func (r *Replica) maybeFinishInstall(durableSequence uint64) {
+	if !r.recovery.isInstalling || durableSequence < r.recovery.installSequence {
+		return
+	}
+	r.recovery.isInstalling = false
+	r.advanceCheckpoint(r.recovery.installIndex)
+	r.host.FinishInstall(true)
+	r.host.Notify(EventSnapshotInstalled)
+}

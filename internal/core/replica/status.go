@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// Role is a replica's part in its group.
+type Role string
+
+// The roles.
+const (
+	RoleLeader    Role = "leader"
+	RoleFollower  Role = "follower"
+	RoleCandidate Role = "candidate"
+	RoleLearner   Role = "learner"
+)
+
+// FlowState says how a replica receives its log.
+type FlowState string
+
+const (
+	// StateReplicating means that the replica receives entries.
+	StateReplicating FlowState = "replicating"
+	// StatePaused means that the leader has stopped sending entries.
+	StatePaused FlowState = "paused"
+	// StateRecovering means that the replica receives a snapshot, or replays its WAL after a restart.
+	StateRecovering FlowState = "recovering"
+)
+
+// Status is a copy of a replica's state.
+type Status struct {
+	ID     ids.ReplicaID
+	Leader ids.ReplicaID
+	Role   Role
+	State  FlowState
+	Term   uint64
+	// Suspect means that the replica's disk is still under suspicion of having lost state.
+	Suspect bool
+	// Configuration is the latest one in the log, which is in effect. CommittedConfiguration may be older.
+	Configuration, CommittedConfiguration raft.Configuration
+
+	LastIndex, CommitIndex, AppliedIndex, CheckpointIndex uint64
+	// LastTerm is the term of the entry at LastIndex.
+	LastTerm                               uint64
+	FirstOffset, AppliedOffset, NextOffset uint64
+	// CommittedBytes and AppliedBytes count the records ever committed and applied here. The lag of a replica
+	// is the leader's CommittedBytes minus that replica's AppliedBytes.
+	CommittedBytes, AppliedBytes uint64
+	// Backlog is the client entries beyond CheckpointIndex.
+	Backlog flow.Amount
+	// ApplyBehind is the time since apply was last up to date with the committed entries.
+	ApplyBehind time.Duration
+	// Cursors maps each named cursor to its offset.
+	Cursors map[string]uint64
+
+	// The remaining fields are set only on a leader.
+	Followers []FollowerStatus
+	// HasSpare means that the log would still commit at once after the loss of any one voter.
+	HasSpare bool
+	// WriteLimit is the limit on writers in bytes per second under flow.Limits.ThrottleWriters, or zero.
+	WriteLimit int64
+}
+
+// FollowerStatus is a leader's view of another replica.
+type FollowerStatus struct {
+	ID         ids.ReplicaID
+	State      FlowState
+	Suspected  bool
+	MatchIndex uint64
+	// LagBytes is estimated from the leader's commit index and the follower's applied index.
+	LagBytes uint64
+	// PauseCount counts the follower's pauses as a voter in this term.
+	PauseCount uint32
+	// ImportedByte is the stream position that the follower's snapshot transfer has reached, or zero. LagBytes does
+	// not account for it; see EstimateImportedBytes.
+	ImportedByte uint64
+}
+
+// EstimateImportedBytes converts the stream position of a snapshot transfer to the unit of Status.AppliedBytes,
+// which excludes the frames' headers. It scales by a replica that stores appliedBytes in streamBytes.
+func EstimateImportedBytes(positionByte, appliedBytes, streamBytes uint64) uint64 {
+	return uint64(float64(min(positionByte, streamBytes)) / float64(max(streamBytes, 1)) * float64(appliedBytes))
+}
+
+// Status returns a copy of the replica's state.
+func (r *Replica) Status() Status {
+	configuration, _ := r.core.Configuration()
+	commitIndex, committedBytes := r.core.CommitIndex(), r.state.TotalBytes()
+	unappliedBytes := uint64(r.getClientSize(r.apply.appliedIndex, r.sequencedIndex).Bytes)
+	status := Status{
+		ID: r.id, Leader: r.core.Leader(), Role: getMemberRole(configuration, r.id), State: StateReplicating,
+		Term: r.core.Term(), Suspect: r.core.IsSuspect(),
+		Configuration: configuration, CommittedConfiguration: r.core.ConfigurationAt(commitIndex),
+		LastIndex: r.core.LastIndex(), CommitIndex: commitIndex,
+		AppliedIndex: r.apply.appliedIndex, CheckpointIndex: r.apply.checkpointIndex,
+		FirstOffset: r.state.FirstOffset(), AppliedOffset: r.apply.appliedOffset, NextOffset: r.state.NextOffset(),
+		CommittedBytes: committedBytes, AppliedBytes: committedBytes - min(unappliedBytes, committedBytes),
+		Backlog: r.account.Backlog(), Cursors: r.state.Cursors(),
+	}
+	status.LastTerm, _ = r.core.TermAt(status.LastIndex)
+	if r.apply.isApplying {
+		status.ApplyBehind = r.host.Now() - r.apply.behindTime
+	}
+	// A replica that is replaying would acknowledge nothing as a leader, so the next node must not stop yet.
+	isReplaying := r.sequencedIndex < min(r.replayIndex, commitIndex)
+	if r.recovery.request.TargetIndex > 0 || r.recovery.isInstalling || isReplaying {
+		status.State = StateRecovering
+	}
+	switch r.core.Role() {
+	case raft.RolePreCandidate, raft.RoleCandidate:
+		status.Role = RoleCandidate
+	case raft.RoleLeader:
+		status.Role = RoleLeader
+		status.WriteLimit = int64(r.recovery.throttle.bytesPerSecond)
+		r.addFollowerStatuses(&status)
+	}
+	return status
+}
+
+func getMemberRole(configuration raft.Configuration, id ids.ReplicaID) Role {
+	if configuration.IsVoter(id) {
+		return RoleFollower
+	}
+	return RoleLearner
+}
+
+var flowStates = [...]FlowState{
+	raft.FollowerReplicating: StateReplicating, raft.FollowerPaused: StatePaused, raft.FollowerRecovering: StateRecovering,
+}
+
+func (r *Replica) addFollowerStatuses(status *Status) {
+	healthy := []ids.ReplicaID{r.id}
+	for _, follower := range r.getFollowers() {
+		if follower.Reachable && follower.State == raft.FollowerReplicating {
+			healthy = append(healthy, follower.ID)
+		}
+		appliedIndex := min(follower.Applied, status.CommitIndex)
+		lagBytes := uint64(r.getClientSize(appliedIndex, status.CommitIndex).Bytes)
+		if compactedIndex := r.core.FirstIndex() - 1; appliedIndex < compactedIndex {
+			lagBytes += (compactedIndex - appliedIndex) * (status.CommittedBytes / r.sequencedIndex)
+		}
+		status.Followers = append(status.Followers, FollowerStatus{
+			ID: follower.ID, State: flowStates[follower.State],
+			Suspected: !follower.Reachable, MatchIndex: follower.Match,
+			LagBytes: lagBytes, PauseCount: follower.PauseCount, ImportedByte: follower.ImportedByte,
+		})
+	}
+	status.HasSpare = !slices.ContainsFunc(healthy, func(lost ids.ReplicaID) bool {
+		return !status.Configuration.HasQuorum(func(id ids.ReplicaID) bool { return id != lost && slices.Contains(healthy, id) })
+	})
+}

@@ -1,0 +1,169 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/peer/transport"
+)
+
+// Cause says why a peer is suspected.
+type Cause string
+
+// The causes, in order of precedence.
+const (
+	CauseNone            Cause = ""
+	CauseRefused         Cause = "connection refused"
+	CauseSilent          Cause = "no heartbeat"
+	CauseOneWay          Cause = "peer receives no heartbeat"
+	CauseReplicationLane Cause = "replication connection stalled"
+	CauseShardStall      Cause = "shard stalled"
+	CauseDiskStall       Cause = "fsync stalled"
+)
+
+// PeerStatus is the current view of one peer. The zero value describes a node about which nothing is known.
+type PeerStatus struct {
+	// Alive says that the peer answers. A new peer is neither alive nor suspected for up to one timeout.
+	Alive bool
+	// Cause is why the peer is suspected, or CauseNone.
+	Cause Cause
+	// BootEpoch identifies the peer's process.
+	BootEpoch uint64
+	// Health is the peer's latest report, which is outdated unless Alive is set.
+	Health Health
+}
+
+// IsSuspected reports whether the peer is believed to be unusable.
+func (s PeerStatus) IsSuspected() bool { return s.Cause != CauseNone }
+
+// progressCounter records when a counter last changed.
+type progressCounter struct {
+	value     uint64
+	changedAt time.Duration
+}
+
+// observe records value. Zero is the value of a counter that has seen nothing, so it is never progress.
+func (c *progressCounter) observe(value uint64, now time.Duration) {
+	if value != 0 && value != c.value {
+		c.value, c.changedAt = value, now
+	}
+}
+
+// peerState is the evidence about one peer. Its times are detector.runningTime values.
+type peerState struct {
+	status           PeerStatus
+	received, echoed [transport.LaneCount]progressCounter
+	refused          bool
+	// healthyAt is when the peer last reported no stall, and sampledAt when the transport last listed it.
+	healthyAt, sampledAt time.Duration
+}
+
+// detector turns samples of the transport into a PeerStatus per peer.
+type detector struct {
+	timing      Timing
+	runningTime time.Duration
+	peers       map[ids.NodeID]*peerState
+}
+
+// advanceTime accounts for elapsed monotonic time, of which a pause of this process counts only a little.
+func (d *detector) advanceTime(elapsed time.Duration) {
+	d.runningTime += min(elapsed, 2*d.timing.Interval)
+}
+
+func (d *detector) observeSample(sample transport.PeerSample) {
+	now := d.runningTime
+	p := d.peers[sample.Node]
+	if p == nil {
+		p = &peerState{healthyAt: now}
+		for lane := range transport.LaneCount {
+			p.received[lane].changedAt, p.echoed[lane].changedAt = now, now
+		}
+		d.peers[sample.Node] = p
+	}
+	p.refused, p.status.BootEpoch, p.sampledAt = sample.Refused, sample.BootEpoch, now
+	beat, valid := decodeHeartbeat(sample.Heartbeat)
+	if valid {
+		p.status.Health = beat.Health
+	}
+	for lane := range transport.LaneCount {
+		p.received[lane].observe(sample.Activity[lane], now)
+		p.echoed[lane].observe(beat.Echo[lane], now)
+		if sample.IsHeartbeatHeld {
+			p.echoed[lane].changedAt = now // This node's own overload is no evidence against the peer.
+		}
+	}
+}
+
+// updateStatuses judges every peer and returns those that became alive or suspected. A node that is no
+// longer sampled turns silent, so that the followers of its logs campaign, and is then forgotten.
+func (d *detector) updateStatuses(local Health) (changed []ids.NodeID) {
+	for node, p := range d.peers {
+		previous := p.status
+		if previous.IsSuspected() && d.runningTime-p.sampledAt >= 2*d.timing.SuspectTimeout {
+			delete(d.peers, node)
+			continue
+		}
+		if p.status.Cause = d.findNetworkCause(p); p.status.Cause == CauseNone {
+			p.status.Cause = d.findStallCause(p, local)
+		}
+		p.status.Alive = !p.status.IsSuspected() && (previous.IsSuspected() || p.echoed[transport.LaneControl].value != 0)
+		if p.status.Alive != previous.Alive || p.status.IsSuspected() != previous.IsSuspected() {
+			changed = append(changed, node)
+		}
+	}
+	return changed
+}
+
+func (d *detector) findNetworkCause(p *peerState) Cause {
+	const control, replication = transport.LaneControl, transport.LaneReplication
+	timeout := d.timing.SuspectTimeout
+	switch {
+	case p.refused:
+		return CauseRefused
+	case d.isStale(p.received[control], timeout):
+		return CauseSilent
+	// An echo passes through one more interval on the peer than a heartbeat does.
+	case d.isStale(p.echoed[control], timeout+d.timing.Interval):
+		return CauseOneWay
+	// The first timeout ends with a new connection, which usually repairs the lane.
+	case d.isStale(p.received[replication], 2*timeout), d.isStale(p.echoed[replication], 2*timeout):
+		return CauseReplicationLane
+	}
+	return CauseNone
+}
+
+// findStallCause judges the health that a reachable peer reports. A stall does not count while this node
+// has one of at least half the limit, because elections between equally slow nodes gain nothing.
+func (d *detector) findStallCause(p *peerState, local Health) Cause {
+	cause := CauseNone
+	switch remote := p.status.Health; {
+	case remote.ShardStall >= d.timing.ShardStallLimit && local.ShardStall < d.timing.ShardStallLimit/2:
+		cause = CauseShardStall
+	case remote.FsyncDelay >= d.timing.FsyncDelayLimit && local.FsyncDelay < d.timing.FsyncDelayLimit/2:
+		cause = CauseDiskStall
+	default:
+		p.healthyAt = d.runningTime
+	}
+	// The first report of a process that was paused shows a stall that has already ended.
+	if d.runningTime-p.healthyAt <= 2*d.timing.Interval {
+		return CauseNone
+	}
+	return cause
+}
+
+func (d *detector) isStale(counter progressCounter, timeout time.Duration) bool {
+	return d.runningTime-counter.changedAt >= timeout
+}
+
+// findResetAge reports whether the outbound connection of lane has stopped delivering, and the age that it
+// must have before it is replaced. Dialing again avoids TCP's exponential retransmission delay.
+func (d *detector) findResetAge(node ids.NodeID, lane transport.Lane) (minAge time.Duration, reset bool) {
+	p := d.peers[node]
+	timeout := d.timing.SuspectTimeout
+	// The echo is evidence about one connection only while the peer's heartbeats arrive. Otherwise the
+	// peer is probably paused, and keeping the connection a little longer saves the queued messages.
+	if lane == transport.LaneControl || d.isStale(p.echoed[transport.LaneControl], timeout/2) {
+		timeout *= 3
+	}
+	return timeout, d.isStale(p.echoed[lane], timeout)
+}

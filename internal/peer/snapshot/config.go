@@ -1,0 +1,87 @@
+package snapshot
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/peer/liveness"
+	"github.com/saltmarsh/weir/internal/peer/transport"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+// Store is the part of *apply.Engine that transfers use. Its methods are documented there.
+type Store interface {
+	Snapshot(log ids.LogID) (checkpoint replica.Checkpoint, end store.Position, err error)
+	Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
+	ImportPosition(log ids.LogID) (store.Position, error)
+	PredictFileOffset(log ids.LogID, streamByte uint64) uint64
+	Import(ctx context.Context, log ids.LogID, chunk store.Chunk) (store.Position, error)
+	DiscardImport(log ids.LogID) error
+	Install(ctx context.Context, log ids.LogID, checkpoint replica.Checkpoint) error
+}
+
+// WAL is the part of *wal.WAL that shows a node's foreground writes. Its methods are documented there.
+type WAL interface {
+	SyncDelay() time.Duration
+	IsContended() bool
+	DurablePosition() uint64
+	PendingBytes() int64
+}
+
+// Config configures a Manager.
+type Config struct {
+	Transport *transport.Transport
+	// Store is the node's *apply.Engine.
+	Store Store
+	// PeerStatus is liveness.Monitor.Peer.
+	PeerStatus func(node ids.NodeID) liveness.PeerStatus
+	// WAL is the node's *wal.WAL. Transfers slow down while they delay its writes.
+	WAL WAL
+	// MaxBytesPerSecond limits each direction of the node's transfers. By default only the budget does.
+	MaxBytesPerSecond float64
+	// ProgressTimeout is how long a transfer may move no bytes before it changes source. The default is 3 s.
+	ProgressTimeout time.Duration
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Request asks for one snapshot of a log.
+type Request struct {
+	Log ids.LogID
+	// TargetIndex is the lowest index that is worth installing.
+	TargetIndex uint64
+	// Sources are the other nodes that host the log, the leader included. The manager keeps the slice.
+	Sources []ids.NodeID
+	// Leader is the node of the log's leader, or zero. It is used when no follower is as good.
+	Leader ids.NodeID
+	// Urgent says that the log has no quorum without this replica. It goes first and ignores the budget.
+	Urgent bool
+}
+
+// Progress describes a recovery.
+type Progress struct {
+	Log ids.LogID
+	// Source is zero while the recovery waits for its first transfer.
+	Source ids.NodeID
+	// ReceivedBytes counts the bytes of this recovery, and RemainingBytes those that the source is ahead.
+	ReceivedBytes, RemainingBytes uint64
+	// PositionByte is the position in the stream that the transfer has reached.
+	PositionByte uint64
+	// TransferRate (R) and WriteRate (W) are in bytes per second, and zero until measured.
+	TransferRate, WriteRate float64
+	// TimeLeft is RemainingBytes / (R - W), or zero if that is unknown or Diverging is set.
+	TimeLeft time.Duration
+	// Diverging says that R <= W, so the recovery cannot finish at the current rates.
+	Diverging bool
+	// LastError is the reason for the latest failure, and empty once the transfer moves again.
+	LastError string
+}
+
+// Stats holds counters since the start of the manager, and the current number of recoveries.
+type Stats struct {
+	ReceivedBytes, SentBytes, InstalledCount uint64
+	RecoveryCount                            int
+}

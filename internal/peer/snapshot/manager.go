@@ -1,0 +1,203 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+const (
+	// transferSlotCount is the number of ordinary recoveries, and of urgent ones, that transfer at once.
+	transferSlotCount = 16
+	// installLimitBytes limits the checkpoints that wait for their installation.
+	installLimitBytes = 32 << 20
+)
+
+var (
+	errInterrupted     = errors.New("recovery was cancelled or became urgent")
+	errSourceSuspected = errors.New("source is suspected")
+)
+
+// Manager serves snapshots to peers and pulls snapshots for this node's replicas.
+type Manager struct {
+	config     Config
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	warnings   rate.Sometimes
+	startTime  time.Time
+
+	streams                   streamPool
+	sendBudget, receiveBudget *budget
+	slots, urgentSlots        *semaphore.Weighted
+	installBytes              *semaphore.Weighted
+	installedCount            atomic.Uint64
+	pipelineCount             atomic.Int64
+
+	mutex      sync.Mutex
+	recoveries map[ids.LogID]*recovery
+	sources    map[ids.NodeID]*sourceNode
+	pulls      map[*servedPull]struct{}
+}
+
+// New starts a Manager, which becomes the only acceptor of the transport's streams.
+func New(config Config) *Manager {
+	config.MaxBytesPerSecond = cmp.Or(config.MaxBytesPerSecond, defaultMaxBytesPerSecond)
+	config.ProgressTimeout = cmp.Or(config.ProgressTimeout, 3*time.Second)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	m := &Manager{
+		config:        config,
+		startTime:     time.Now(),
+		warnings:      rate.Sometimes{First: 1, Interval: 10 * time.Second},
+		streams:       streamPool{transport: config.Transport},
+		sendBudget:    newBudget(config.MaxBytesPerSecond, true),
+		receiveBudget: newBudget(config.MaxBytesPerSecond, false),
+		slots:         semaphore.NewWeighted(transferSlotCount),
+		urgentSlots:   semaphore.NewWeighted(transferSlotCount),
+		installBytes:  semaphore.NewWeighted(installLimitBytes),
+		recoveries:    make(map[ids.LogID]*recovery),
+		sources:       make(map[ids.NodeID]*sourceNode),
+		pulls:         make(map[*servedPull]struct{}),
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.goroutines.Go(m.acceptStreams)
+	m.goroutines.Go(m.superviseTransfers)
+	return m
+}
+
+// readClock returns a monotonic time.
+func (m *Manager) readClock() time.Duration { return time.Since(m.startTime) }
+
+// StartRecovery starts pulling request.Log, or updates the parameters of its running recovery. It does not
+// block. The recovery retries until it has offered the store a checkpoint at or beyond the latest
+// TargetIndex, or until CancelRecovery.
+func (m *Manager) StartRecovery(request Request) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.ctx.Err() != nil {
+		return
+	}
+	r := m.recoveries[request.Log]
+	if r == nil {
+		r = &recovery{manager: m, interrupt: func(error) {}}
+		m.recoveries[request.Log] = r
+		m.goroutines.Go(r.run)
+	} else if request.Urgent && !r.request.Urgent {
+		r.interrupt(errInterrupted)
+	}
+	r.request, r.requested = request, true
+	r.requestCount++
+}
+
+// CancelRecovery stops the recovery of log, if there is one, without waiting. The bytes received so far stay,
+// and an installation that has begun still reaches the store's listener.
+func (m *Manager) CancelRecovery(log ids.LogID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if r := m.recoveries[log]; r != nil {
+		r.requested = false
+		r.interrupt(errInterrupted)
+	}
+}
+
+// Progress returns the progress of the recovery of log, and false if there is none.
+func (m *Manager) Progress(log ids.LogID) (Progress, bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if r := m.recoveries[log]; r != nil && r.requested {
+		return r.meter.computeProgress(log), true
+	}
+	return Progress{}, false
+}
+
+// ListProgress returns the progress of all recoveries, ordered by log.
+func (m *Manager) ListProgress() []Progress {
+	var list []Progress
+	m.mutex.Lock()
+	for log, r := range m.recoveries {
+		if r.requested {
+			list = append(list, r.meter.computeProgress(log))
+		}
+	}
+	m.mutex.Unlock()
+	slices.SortFunc(list, func(a, b Progress) int { return cmp.Compare(a.Log, b.Log) })
+	return list
+}
+
+// Stats returns the current counters.
+func (m *Manager) Stats() Stats {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return Stats{
+		ReceivedBytes:  m.receiveBudget.totalBytes.Load(),
+		SentBytes:      m.sendBudget.totalBytes.Load(),
+		InstalledCount: m.installedCount.Load(),
+		RecoveryCount:  len(m.recoveries),
+	}
+}
+
+// Close stops all transfers and waits until none uses the store.
+func (m *Manager) Close() {
+	m.mutex.Lock()
+	m.cancel()
+	m.mutex.Unlock()
+	m.goroutines.Wait()
+	m.streams.closeIdle(func(idleStream) bool { return true })
+}
+
+// superviseTransfers adjusts the budgets, aborts transfers from suspected sources and expires idle streams.
+func (m *Manager) superviseTransfers() {
+	wal := m.config.WAL
+	previousPosition, wasWriting := wal.DurablePosition(), false
+	for {
+		select {
+		case <-pace.AfterAligned(budgetInterval):
+		case <-m.ctx.Done():
+			return
+		}
+		position := wal.DurablePosition()
+		isWriting := position != previousPosition || wal.PendingBytes() > 0
+		// A single write, such as the installation of another snapshot, is no reason to slow down.
+		common := budgetInput{fsyncDelay: wal.SyncDelay(), isContended: wal.IsContended(), hasForeground: isWriting && wasWriting}
+		previousPosition, wasWriting = position, isWriting
+		send, receive := m.inspectTransfers(common)
+		m.sendBudget.adjustRate(send)
+		m.receiveBudget.adjustRate(receive)
+		m.streams.closeIdle(func(s idleStream) bool { return time.Since(s.since) > streamIdleTimeout })
+	}
+}
+
+// inspectTransfers completes the input of both budgets, and interrupts transfers from suspected sources.
+func (m *Manager) inspectTransfers(common budgetInput) (send, receive budgetInput) {
+	send, receive = common, common
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for pull := range m.pulls {
+		send.transferring = true
+		send.hasUrgent = send.hasUrgent || pull.request.Urgent
+		send.writeRate += float64(pull.request.WriteRate)
+	}
+	for _, r := range m.recoveries {
+		receive.writeRate += r.meter.writes.rate
+		if r.activeSource == 0 {
+			continue
+		}
+		receive.transferring = true
+		receive.hasUrgent = receive.hasUrgent || r.request.Urgent
+		if m.config.PeerStatus(r.activeSource).IsSuspected() {
+			r.interrupt(errSourceSuspected)
+		}
+	}
+	return send, receive
+}

@@ -1,0 +1,84 @@
+package snapshot
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/peer/transport"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+const protocolVersion = 1
+
+// pullRequest is the only frame that a receiver sends. The source answers it with any number of replyChunk
+// and replyWait frames and then one frame of another kind, after which the stream is free for the next.
+type pullRequest struct {
+	Version uint8
+	Urgent  bool
+	// SingleChunk asks for one chunk and no checkpoint.
+	SingleChunk bool
+	Log         ids.LogID
+	TargetIndex uint64
+	From        store.Position
+	// WriteRate is the log's write rate in bytes per second as far as the receiver has measured it.
+	WriteRate uint64
+	// ReceivedBytes counts the bytes of this recovery so far, and MaxChunkBytes is the size of the receiver's buffers.
+	ReceivedBytes uint64
+	MaxChunkBytes uint32
+}
+
+type replyKind uint8
+
+const (
+	replyChunk      replyKind = iota + 1 // store.Chunk.Frames follow the frame, because they have their own checksums
+	replyWait                            // the source is waiting for its budget
+	replyContinue                        // the source has more; ask again
+	replyCheckpoint                      // payload: the checkpoint that the chunks so far cover
+	replyBehind                          // the source has not applied the target index
+	replyDiverged                        // the position is not on the source's stream
+	replyFailed                          // payload: an error message
+	replyKindLimit
+)
+
+// replyHeader precedes the payload of every frame that a source sends.
+type replyHeader struct {
+	Kind replyKind
+	// PullCount is the number of pulls that the source is serving.
+	PullCount uint16
+	// Start and SourceEnd are the fields of store.Chunk.
+	Start     store.Position
+	SourceEnd uint64
+	// SourceTime is the source's monotonic clock at SourceEnd. A chunk may then wait in buffers for seconds.
+	SourceTime time.Duration
+	// ChunkBytes is the length of store.Chunk.Frames.
+	ChunkBytes uint32
+}
+
+// encodeFixed encodes a pullRequest or a replyHeader.
+func encodeFixed[T pullRequest | replyHeader](value T) []byte {
+	// binary.Append fails only for types without a fixed size.
+	encoded, _ := binary.Append(nil, binary.LittleEndian, &value)
+	return encoded
+}
+
+func decodeRequest(body []byte) (pullRequest, error) {
+	var request pullRequest
+	size, err := binary.Decode(body, binary.LittleEndian, &request)
+	if err != nil || size != len(body) || request.Version != protocolVersion {
+		return pullRequest{}, fmt.Errorf("%w: snapshot request has bodyBytes=%d version=%d, expected version %d",
+			transport.ErrMalformed, len(body), request.Version, protocolVersion)
+	}
+	return request, nil
+}
+
+// decodeReply splits body. The payload aliases it.
+func decodeReply(body []byte) (header replyHeader, payload []byte, err error) {
+	size, err := binary.Decode(body, binary.LittleEndian, &header)
+	if err != nil || header.Kind == 0 || header.Kind >= replyKindLimit || header.ChunkBytes > transport.MaxFrameBytes {
+		return replyHeader{}, nil, fmt.Errorf("%w: snapshot reply has bodyBytes=%d kind=%d chunkBytes=%d",
+			transport.ErrMalformed, len(body), header.Kind, header.ChunkBytes)
+	}
+	return header, body[size:], nil
+}

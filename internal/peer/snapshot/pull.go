@@ -1,0 +1,187 @@
+package snapshot
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/peer/transport"
+	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+const streamIdleTimeout = 5 * time.Second
+
+var (
+	errSourceBehind = errors.New("source has not applied the target index")
+	// errStreamFailed marks a failure of the connection, which affects every log of the source.
+	errStreamFailed = errors.New("snapshot stream failed")
+)
+
+// chunkHandler receives a verified chunk, which is valid only during the call, and its replyHeader.SourceTime.
+type chunkHandler func(chunk store.Chunk, sourceTime time.Duration) error
+
+// pullChunks sends one request to source and passes each chunk to handleChunk. It returns the checkpoint, or nil if
+// the source has more to send.
+func (m *Manager) pullChunks(ctx context.Context, source ids.NodeID, request pullRequest,
+	handleChunk chunkHandler) (*replica.Checkpoint, error) {
+	stream, err := m.streams.acquireStream(ctx, source)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errStreamFailed, err)
+	}
+	stream.SetProgressTimeout(m.config.ProgressTimeout)
+	detach := context.AfterFunc(ctx, stream.Close)
+	header, payload, err := m.readReplies(ctx, stream, request, handleChunk)
+	payload = bytes.Clone(payload) // The next user of the stream overwrites its buffer.
+	if detach() && err == nil {
+		m.streams.releaseStream(stream)
+	} else {
+		stream.Close()
+	}
+	if err != nil {
+		if errors.Is(err, errStreamFailed) {
+			// The source has probably restarted, in which case its other streams are dead too.
+			m.streams.closeIdle(func(s idleStream) bool { return s.stream.Peer() == source })
+		}
+		return nil, err
+	}
+	m.recordSourceLoad(source, int(header.PullCount))
+	switch header.Kind {
+	case replyCheckpoint:
+		checkpoint, err := replica.DecodeCheckpoint(payload)
+		if err != nil {
+			return nil, err
+		}
+		return &checkpoint, nil
+	case replyContinue:
+		return nil, nil
+	case replyBehind:
+		return nil, errSourceBehind
+	case replyDiverged:
+		return nil, fmt.Errorf("%w at position=%d", store.ErrDiverged, request.From.Byte)
+	}
+	return nil, fmt.Errorf("source failed: %.200q", payload)
+}
+
+// readReplies sends request, handles the chunks and returns the last reply.
+func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, request pullRequest,
+	handleChunk chunkHandler) (header replyHeader, payload []byte, err error) {
+	imports := m.startPipeline()
+	defer func() { err = cmp.Or(imports.finish(), err) }()
+	request.Version, request.MaxChunkBytes = protocolVersion, uint32(imports.limitChunkBytes(m.receiveBudget)-alignmentBytes)
+	if err := stream.WriteFrame(encodeFixed(request), nil); err != nil {
+		return replyHeader{}, nil, fmt.Errorf("%w: %w", errStreamFailed, err)
+	}
+	consumeChunk := func(chunk store.Chunk, sourceTime time.Duration) error {
+		m.receiveBudget.totalBytes.Add(uint64(len(chunk.Frames)))
+		// The import counts toward the wait, or a disk limit and the budget would add up.
+		resumeAt := time.Now().Add(m.receiveBudget.reserveBytes(len(chunk.Frames), request.Urgent))
+		if err := handleChunk(chunk, sourceTime); err != nil {
+			stream.Close() // The reader may be waiting for the source.
+			return err
+		}
+		pace.Wait(ctx, time.Until(resumeAt))
+		return context.Cause(ctx)
+	}
+	for {
+		body, err := stream.ReadFrame()
+		if err != nil {
+			return replyHeader{}, nil, fmt.Errorf("%w: %w", errStreamFailed, err)
+		}
+		if header, payload, err = decodeReply(body); err != nil || header.Kind > replyWait {
+			return header, payload, err
+		}
+		if header.Kind == replyWait {
+			continue
+		}
+		if err := imports.submit(int(header.ChunkBytes)+alignmentBytes, func(buffer []byte) (func() error, error) {
+			buffer = buffer[m.config.Store.PredictFileOffset(request.Log, header.Start.Byte)%vfs.BlockBytes:][:header.ChunkBytes]
+			if err := stream.ReadPayload(buffer); err != nil {
+				return nil, fmt.Errorf("%w: %w", errStreamFailed, err)
+			}
+			chunk, sourceTime := store.Chunk{Start: header.Start, Frames: buffer, SourceEnd: header.SourceEnd}, header.SourceTime
+			err := chunk.VerifyAhead()
+			return func() error { return consumeChunk(chunk, sourceTime) }, err
+		}); err != nil {
+			return replyHeader{}, nil, err
+		}
+	}
+}
+
+// FetchChunk returns the verified chunk of log at position from, out of the first of sources that has it.
+// It is the fetch function of apply.Engine.Scrub, and blocks.
+func (m *Manager) FetchChunk(ctx context.Context, log ids.LogID, sources []ids.NodeID, from store.Position) (store.Chunk, error) {
+	failures := []error{fmt.Errorf("no source has log=%d at position=%d", log, from.Byte)}
+	for _, source := range sources {
+		var fetched store.Chunk
+		request := pullRequest{SingleChunk: true, Log: log, From: from}
+		_, err := m.pullChunks(ctx, source, request, func(chunk store.Chunk, _ time.Duration) error {
+			fetched = store.Chunk{Start: chunk.Start, End: chunk.End, SourceEnd: chunk.SourceEnd, Frames: bytes.Clone(chunk.Frames)}
+			return nil
+		})
+		if err == nil && (fetched.Start != from || len(fetched.Frames) == 0) {
+			err = store.ErrTrimmed
+		}
+		if err == nil {
+			return fetched, nil
+		}
+		failures = append(failures, fmt.Errorf("node=%d: %w", source, err))
+	}
+	return store.Chunk{}, errors.Join(failures...)
+}
+
+type idleStream struct {
+	stream *transport.Stream
+	since  time.Time
+}
+
+// streamPool keeps streams between requests, so that a small recovery costs no handshake.
+type streamPool struct {
+	transport *transport.Transport
+	mutex     sync.Mutex
+	idle      []idleStream // oldest first
+}
+
+func (p *streamPool) acquireStream(ctx context.Context, node ids.NodeID) (*transport.Stream, error) {
+	p.mutex.Lock()
+	for index, s := range slices.Backward(p.idle) {
+		if s.stream.Peer() == node {
+			p.idle = slices.Delete(p.idle, index, index+1)
+			p.mutex.Unlock()
+			return s.stream, nil
+		}
+	}
+	p.mutex.Unlock()
+	return p.transport.DialStream(ctx, node)
+}
+
+func (p *streamPool) releaseStream(stream *transport.Stream) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.idle) == 2*transferSlotCount {
+		p.idle[0].stream.Close()
+		p.idle = slices.Delete(p.idle, 0, 1)
+	}
+	p.idle = append(p.idle, idleStream{stream, time.Now()})
+}
+
+// closeIdle closes the idle streams that match.
+func (p *streamPool) closeIdle(match func(idleStream) bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.idle = slices.DeleteFunc(p.idle, func(s idleStream) bool {
+		matched := match(s)
+		if matched {
+			s.stream.Close()
+		}
+		return matched
+	})
+}

@@ -1,0 +1,188 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+const (
+	// turnDuration is how long a recovery keeps its slot and its source before it queues again.
+	turnDuration  = 4 * time.Second
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+	// installOverheadBytes is charged for each waiting installation beside its checkpoint.
+	installOverheadBytes = 4 << 10
+)
+
+var errNoSource = errors.New("every source is suspected")
+
+// recovery is the receiver's side of one log. It outlives a cancellation until its goroutine has returned,
+// so a new request for the same log continues on that goroutine.
+type recovery struct {
+	manager *Manager
+
+	// Guarded by Manager.mutex.
+	request      Request
+	requested    bool
+	requestCount uint64
+	interrupt    context.CancelCauseFunc // ends the current turn
+	activeSource ids.NodeID
+	meter        progressMeter
+
+	// Owned by the recovery's goroutine.
+	failureCounts map[ids.NodeID]int
+	retryDelay    time.Duration
+}
+
+func (r *recovery) run() {
+	r.failureCounts = make(map[ids.NodeID]int)
+	for {
+		ctx, cancel := context.WithCancelCause(r.manager.ctx)
+		request, requested := r.beginTurn(cancel)
+		if !requested {
+			cancel(nil)
+			return
+		}
+		if err := r.runTurn(ctx, request); err != nil && ctx.Err() == nil {
+			r.recordFailure(request.Log, err)
+			r.retryDelay = min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
+			pace.Wait(ctx, r.retryDelay) // An interruption only shortens the delay.
+		}
+		cancel(nil)
+	}
+}
+
+// beginTurn returns the current request, or removes the recovery if there is none.
+func (r *recovery) beginTurn(interrupt context.CancelCauseFunc) (request Request, requested bool) {
+	m := r.manager
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !r.requested || m.ctx.Err() != nil {
+		delete(m.recoveries, r.request.Log)
+		return Request{}, false
+	}
+	r.interrupt = interrupt
+	return r.request, true
+}
+
+func (r *recovery) recordFailure(log ids.LogID, err error) {
+	m := r.manager
+	m.mutex.Lock()
+	r.meter.lastError = err.Error()
+	m.mutex.Unlock()
+	if r.retryDelay == maxRetryDelay {
+		m.warnings.Do(func() { m.config.Logger.Warn("snapshot transfer keeps failing", "log", log, "error", err) })
+	}
+}
+
+// runTurn waits for a slot, transfers for at most about turnDuration, and installs the checkpoint if the
+// transfer reached one.
+func (r *recovery) runTurn(ctx context.Context, request Request) error {
+	m := r.manager
+	slots := m.slots
+	if request.Urgent {
+		slots = m.urgentSlots
+	}
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	releaseSlot := sync.OnceFunc(func() { slots.Release(1) })
+	defer releaseSlot()
+	source, request := r.claimSource()
+	if source == 0 {
+		return errNoSource
+	}
+	checkpoint, err := r.transferChunks(ctx, source, request)
+	if checkpoint != nil {
+		weight := min(int64(len(checkpoint.Sequencer))+installOverheadBytes, installLimitBytes)
+		if err = m.installBytes.Acquire(ctx, weight); err == nil {
+			releaseSlot()
+			err = r.installCheckpoint(request.Log, *checkpoint)
+			m.installBytes.Release(weight)
+		}
+	}
+	if err == nil {
+		clear(r.failureCounts)
+		return nil
+	}
+	// A failed installation counts too, or a source with an unusable checkpoint would be chosen forever.
+	if ctx.Err() == nil {
+		r.failureCounts[source]++
+	}
+	return fmt.Errorf("snapshot from node=%d: %w", source, err)
+}
+
+// transferChunks pulls from the claimed source and releases it. It returns a checkpoint that the imported
+// bytes cover, or nil if the turn ended first.
+func (r *recovery) transferChunks(ctx context.Context, source ids.NodeID, request Request) (checkpoint *replica.Checkpoint, err error) {
+	for start := time.Now(); checkpoint == nil && err == nil && time.Since(start) < turnDuration; {
+		checkpoint, err = r.pullOnce(ctx, source)
+	}
+	r.releaseSource(errors.Is(err, errStreamFailed) && ctx.Err() == nil)
+	// Only a divergence from the leader discards progress, so that one damaged follower cannot cause it.
+	if errors.Is(err, store.ErrDiverged) && source == request.Leader {
+		err = errors.Join(err, r.manager.config.Store.DiscardImport(request.Log))
+	}
+	return checkpoint, err
+}
+
+func (r *recovery) pullOnce(ctx context.Context, source ids.NodeID) (*replica.Checkpoint, error) {
+	m := r.manager
+	m.mutex.Lock()
+	request := pullRequest{
+		Urgent: r.request.Urgent, Log: r.request.Log, TargetIndex: r.request.TargetIndex,
+		WriteRate: uint64(r.meter.writes.rate), ReceivedBytes: r.meter.receivedBytes,
+	}
+	m.mutex.Unlock()
+	var err error
+	if request.From, err = m.config.Store.ImportPosition(request.Log); err != nil {
+		return nil, err
+	}
+	return m.pullChunks(ctx, source, request, func(chunk store.Chunk, sourceTime time.Duration) error {
+		position, err := m.config.Store.Import(ctx, request.Log, chunk)
+		if err != nil {
+			return err
+		}
+		r.retryDelay = 0
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		r.meter.recordChunk(m.readClock(), len(chunk.Frames), position.Byte, sourceSample{source, sourceTime, chunk.SourceEnd})
+		return nil
+	})
+}
+
+// installCheckpoint offers the checkpoint to the store and ends the recovery unless the replica has asked
+// for more in the meantime.
+func (r *recovery) installCheckpoint(log ids.LogID, checkpoint replica.Checkpoint) error {
+	m := r.manager
+	m.mutex.Lock()
+	requestCount := r.requestCount
+	m.mutex.Unlock()
+	// The replica may cancel the recovery as a result of this very installation, so only Close aborts it.
+	err := m.config.Store.Install(m.ctx, log, checkpoint)
+	// After a forced recovery, inherited bytes of the former history may begin beyond the end of the new one.
+	if errors.Is(err, store.ErrDiverged) || errors.Is(err, apply.ErrIncompleteSnapshot) && raft.IsForcedTerm(checkpoint.Term) {
+		// The imported bytes are unusable, and no later chunk would replace them.
+		err = errors.Join(err, m.config.Store.DiscardImport(log))
+	}
+	if err != nil && !errors.Is(err, apply.ErrStaleSnapshot) {
+		return fmt.Errorf("install checkpoint at index=%d: %w", checkpoint.Index, err)
+	}
+	if err == nil {
+		m.installedCount.Add(1)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	r.requested = r.requested && (r.request.TargetIndex > checkpoint.Index || r.requestCount != requestCount)
+	return err
+}

@@ -1,0 +1,231 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/peer/transport"
+	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+const (
+	// chunkDivisor is the inverse of the share of a transfer in one chunk. An interruption loses about one.
+	chunkDivisor = 256
+	// finalGapBytes is the remainder below which the source stops following the end of its stream.
+	finalGapBytes = 4 << 20
+	// pullDuration is how long a source serves one request before it lets the receiver decide again.
+	pullDuration = time.Second
+	// maxServedPulls limits the chunk buffers of a source. Urgent pulls may use twice as many.
+	maxServedPulls   = 48
+	maxServedStreams = 1024
+	// receiverTimeout is long because a receiver with a slow disk stops reading for a while. It also ends
+	// abandoned streams, and must exceed streamIdleTimeout.
+	receiverTimeout = 30 * time.Second
+)
+
+func (m *Manager) acceptStreams() {
+	streamSlots := make(chan struct{}, maxServedStreams)
+	for {
+		stream, err := m.config.Transport.AcceptStream(m.ctx)
+		if err != nil {
+			return
+		}
+		select {
+		case streamSlots <- struct{}{}:
+			m.goroutines.Go(func() {
+				if err := m.serveStream(stream); errors.Is(err, transport.ErrMalformed) {
+					m.warnings.Do(func() {
+						m.config.Logger.Warn("snapshot request rejected", "peer", stream.Peer(), "error", err)
+					})
+				}
+				<-streamSlots
+			})
+		default:
+			stream.Close()
+		}
+	}
+}
+
+// serveStream answers requests until the stream fails.
+func (m *Manager) serveStream(stream *transport.Stream) error {
+	defer stream.Close()
+	defer context.AfterFunc(m.ctx, stream.Close)()
+	stream.SetProgressTimeout(receiverTimeout)
+	for {
+		body, err := stream.ReadFrame()
+		if err != nil {
+			return err
+		}
+		request, err := decodeRequest(body)
+		if err != nil {
+			return err
+		}
+		pull := &servedPull{manager: m, stream: stream, request: request, position: request.From}
+		if err := pull.serve(); err != nil {
+			return err
+		}
+	}
+}
+
+// servedPull is the source's side of one request.
+type servedPull struct {
+	manager   *Manager
+	stream    *transport.Stream
+	request   pullRequest
+	pullCount int
+	position  store.Position // the end of the chunks sent so far
+	pipeline  *pipeline
+	// reservedBytes is the budget that chunks have not used, because they end at a frame boundary. It is negative
+	// after a frame that exceeded the chunk size.
+	reservedBytes int
+}
+
+// serve sends all replies to the request. It returns an error only if the stream is unusable; a failed write
+// of a chunk shows as the failure of the last write.
+func (p *servedPull) serve() error {
+	kind, payload, err := p.sendAdmitted()
+	if errors.Is(err, store.ErrDiverged) {
+		kind = replyDiverged
+	} else if err != nil {
+		kind, payload = replyFailed, []byte(err.Error())
+	}
+	return p.writeReply(replyHeader{Kind: kind}, payload)
+}
+
+// sendAdmitted sends the chunks if the source has room for another pull, and returns the last reply.
+func (p *servedPull) sendAdmitted() (kind replyKind, payload []byte, err error) {
+	m := p.manager
+	limit := maxServedPulls
+	if p.request.Urgent {
+		limit *= 2
+	}
+	m.mutex.Lock()
+	if p.pullCount = len(m.pulls) + 1; p.pullCount <= limit {
+		m.pulls[p] = struct{}{}
+	}
+	m.mutex.Unlock()
+	if p.pullCount > limit {
+		return 0, nil, fmt.Errorf("source is serving its limit of %d pulls", limit)
+	}
+	p.pipeline = m.startPipeline()
+	defer func() {
+		err = cmp.Or(p.pipeline.finish(), err)
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		delete(m.pulls, p)
+	}()
+	if p.request.SingleChunk {
+		_, err := p.sendChunk(^uint64(0), chunkBytes)
+		return replyContinue, nil, err
+	}
+	return p.sendRounds()
+}
+
+// sendRounds sends the stream up to successive checkpoints until one is close or the time is used up.
+func (p *servedPull) sendRounds() (replyKind, []byte, error) {
+	deadline := time.Now().Add(pullDuration)
+	for {
+		checkpoint, end, err := p.manager.config.Store.Snapshot(p.request.Log)
+		if err != nil {
+			return 0, nil, err
+		}
+		final := end.Byte <= p.position.Byte+finalGapBytes
+		for p.position.Byte < end.Byte {
+			if !final && time.Now().After(deadline) {
+				return replyContinue, nil, nil
+			}
+			skipped, err := p.sendChunk(end.Byte, p.computeChunkBytes(end.Byte))
+			if err != nil {
+				return 0, nil, err
+			}
+			// Retention may have removed bytes that this checkpoint needs, so a newer one must follow.
+			final = final && !skipped
+		}
+		switch {
+		case !final:
+			continue
+		// A receiver that is further ahead checks the end against its own bytes, which may be of another history.
+		case p.position.Byte == end.Byte && p.position != end:
+			return 0, nil, store.ErrDiverged
+		case checkpoint.Index < p.request.TargetIndex:
+			return replyBehind, nil, nil
+		}
+		return replyCheckpoint, replica.AppendCheckpoint(nil, &checkpoint), nil
+	}
+}
+
+// computeChunkBytes returns the size of the next chunk of a transfer up to endByte.
+func (p *servedPull) computeChunkBytes(endByte uint64) int {
+	transferBytes := p.request.ReceivedBytes + endByte - p.request.From.Byte
+	sizeBytes := min(transferBytes/chunkDivisor, uint64(p.request.MaxChunkBytes), uint64(p.pipeline.limitChunkBytes(p.manager.sendBudget)))
+	return max(int(sizeBytes), minChunkBytes)
+}
+
+// sendChunk schedules the next chunk, which has about sizeBytes and ends at or before the frame boundary endByte
+// unless retention made the source skip forward.
+func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err error) {
+	if err := p.waitForBudget(int(min(uint64(sizeBytes), endByte-p.position.Byte))); err != nil {
+		return false, err
+	}
+	err = p.pipeline.submit(sizeBytes, func(buffer []byte) (func() error, error) {
+		chunk, err := p.manager.config.Store.Export(p.request.Log, p.position, buffer)
+		if err != nil {
+			return nil, err
+		}
+		if skipped = chunk.Start.Byte > p.position.Byte; !skipped {
+			if len(chunk.Frames) == 0 {
+				return nil, fmt.Errorf("source has no bytes at position=%d", p.position.Byte)
+			}
+			if chunk.End.Byte > endByte {
+				chunk.Frames = chunk.Frames[:endByte-chunk.Start.Byte]
+				chunk.End, err = chunk.Verify()
+			}
+		}
+		p.position = chunk.End
+		header := replyHeader{Kind: replyChunk, Start: chunk.Start, SourceEnd: chunk.SourceEnd, SourceTime: p.manager.readClock()}
+		p.manager.sendBudget.totalBytes.Add(uint64(len(chunk.Frames)))
+		p.reservedBytes -= len(chunk.Frames)
+		return func() error { return p.writeReply(header, chunk.Frames) }, err
+	})
+	return skipped, err
+}
+
+// waitForBudget precedes the read of a chunk, which is what delays the source's fsyncs.
+func (p *servedPull) waitForBudget(sizeBytes int) error {
+	m := p.manager
+	// The receiver must not take a wait for the budget for a lack of progress.
+	waitInterval := m.config.ProgressTimeout / 4
+	delay := m.sendBudget.reserveBytes(sizeBytes-p.reservedBytes, p.request.Urgent)
+	p.reservedBytes = max(p.reservedBytes, sizeBytes)
+	for ; delay > waitInterval; delay -= waitInterval {
+		if err := p.pipeline.submit(0, func([]byte) (func() error, error) {
+			return func() error { return p.writeReply(replyHeader{Kind: replyWait}, nil) }, nil
+		}); err != nil {
+			return err
+		}
+		pace.Wait(m.ctx, waitInterval)
+	}
+	if !pace.Wait(m.ctx, delay) {
+		return m.ctx.Err()
+	}
+	return nil
+}
+
+// writeReply sends one reply. After a failure it closes the stream, which may end inside a frame.
+func (p *servedPull) writeReply(header replyHeader, payload []byte) (err error) {
+	if header.PullCount = uint16(p.pullCount); header.Kind == replyChunk {
+		header.ChunkBytes = uint32(len(payload))
+		err = p.stream.WriteFrame(encodeFixed(header), payload)
+	} else {
+		err = p.stream.WriteFrame(append(encodeFixed(header), payload...), nil)
+	}
+	if err != nil {
+		p.stream.Close()
+	}
+	return err
+}

@@ -1,0 +1,104 @@
+package transport
+
+import (
+	"crypto/tls"
+	"net"
+	"sync"
+	"syscall"
+
+	"github.com/saltmarsh/weir/internal/sys/socket"
+)
+
+// connection is a socket with its optional TLS layer.
+type connection struct {
+	net.Conn
+	socket net.Conn
+	// rawSocket is nil if socket has no descriptor, and records is nil without TLS.
+	rawSocket syscall.RawConn
+	records   *recordCollector
+	// closed is closed together with the socket.
+	closed    chan struct{}
+	closeOnce sync.Once
+
+	// The handshake sets peerBootEpoch, and isShared if both ends may write frames of the lane.
+	peerBootEpoch uint64
+	isShared      bool
+}
+
+// newConnection wraps netConn. Unless config is nil, addTLS, which is tls.Client or tls.Server, adds the TLS layer.
+func newConnection(netConn net.Conn, addTLS func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *connection {
+	netConn = socket.Wrap(netConn)
+	c := &connection{Conn: netConn, socket: netConn, closed: make(chan struct{})}
+	if source, hasDescriptor := netConn.(syscall.Conn); hasDescriptor {
+		c.rawSocket, _ = source.SyscallConn() // It fails only for a nil netConn.
+	}
+	if config != nil {
+		c.records = &recordCollector{Conn: netConn}
+		c.Conn = addTLS(c.records, config)
+	}
+	return c
+}
+
+// close closes the socket directly, because closing the TLS layer can block on a peer that does not read.
+func (c *connection) close() {
+	c.closeOnce.Do(func() { close(c.closed) })
+	_ = c.socket.Close()
+}
+
+// encode returns the bytes that carry data on the socket. They are valid until the next call. It never blocks.
+// After the first call, the caller must write to the socket and not to c.
+func (c *connection) encode(data []byte) []byte {
+	if c.records == nil {
+		return data
+	}
+	c.records.reset()
+	if _, err := c.Write(data); err != nil {
+		c.close()
+	}
+	return c.records.getCollected()
+}
+
+// writeWithoutBlocking returns how many bytes of data the socket took. A blocking write of the rest reports any error.
+func (c *connection) writeWithoutBlocking(data []byte) (count int) {
+	if c.rawSocket == nil {
+		return 0
+	}
+	_ = c.rawSocket.Write(func(descriptor uintptr) bool {
+		count, _ = socket.Write(descriptor, data)
+		return true
+	})
+	return count
+}
+
+// recordCollector lies between the TLS layer and the socket. From the first reset on it collects the written
+// records, so that encryption cannot block and many records share one system call.
+type recordCollector struct {
+	net.Conn
+	// mutex is needed because a read of the TLS layer may write an alert.
+	mutex        sync.Mutex
+	isCollecting bool
+	collected    []byte
+}
+
+func (r *recordCollector) Write(record []byte) (int, error) {
+	r.mutex.Lock()
+	if !r.isCollecting {
+		r.mutex.Unlock()
+		return r.Conn.Write(record)
+	}
+	defer r.mutex.Unlock()
+	r.collected = append(r.collected, record...)
+	return len(record), nil
+}
+
+func (r *recordCollector) reset() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isCollecting, r.collected = true, r.collected[:0]
+}
+
+func (r *recordCollector) getCollected() []byte {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.collected
+}

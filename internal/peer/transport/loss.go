@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/socket"
+)
+
+const (
+	// lossDecay is the weight that earlier segments keep at each measurement.
+	lossDecay = 0.75
+	// toleratedRetransmissions per peer are not counted, because one delayed acknowledgement on an idle
+	// connection would otherwise be a large share.
+	toleratedRetransmissions = 2
+)
+
+// peerLoss holds decaying sums of the segments sent to one peer.
+type peerLoss struct {
+	sent, retransmitted float64
+	connections         [LaneCount]*connection
+	counts              [LaneCount]socket.TCPInfo
+}
+
+func (p *peerLoss) addSample(lane Lane, c *connection, counts socket.TCPInfo) {
+	if p.connections[lane] == c {
+		p.sent += float64(counts.SentCount - p.counts[lane].SentCount)
+		p.retransmitted += float64(counts.RetransmittedCount - p.counts[lane].RetransmittedCount)
+	}
+	p.connections[lane], p.counts[lane] = c, counts
+}
+
+// LossMeter estimates the packet loss of a node's own network link from the kernel's retransmission counts.
+// The zero value is ready for use. It is not goroutine-safe.
+type LossMeter struct{ peers map[ids.NodeID]*peerLoss }
+
+// MeasureLoss returns the percentage of recent segments that were retransmissions. It is 0 on systems other than Linux.
+func (m *LossMeter) MeasureLoss(t *Transport) int {
+	previous := m.peers
+	m.peers = make(map[ids.NodeID]*peerLoss, len(previous))
+	for _, p := range *t.peers.Load() {
+		loss := previous[p.id]
+		if loss == nil {
+			loss = &peerLoss{}
+		}
+		m.peers[p.id], loss.sent, loss.retransmitted = loss, lossDecay*loss.sent, lossDecay*loss.retransmitted
+		for lane, l := range p.links {
+			if c := l.getConnection(); c != nil {
+				if counts, found := socket.ReadTCPInfo(c.rawSocket); found {
+					loss.addSample(Lane(lane), c, counts)
+				}
+			}
+		}
+	}
+	return m.computePercent()
+}
+
+// computePercent returns the lower quartile over the peers, so that a lossy peer or a lost zone is not blamed on
+// this node. With one peer, either end may be the cause.
+func (m *LossMeter) computePercent() int {
+	var percents []int
+	for _, loss := range m.peers {
+		percents = append(percents, int(100*max(loss.retransmitted-toleratedRetransmissions, 0)/max(loss.sent, 1)))
+	}
+	if len(percents) < 2 {
+		return 0
+	}
+	slices.Sort(percents)
+	return percents[(len(percents)-1)/4]
+}

@@ -1,0 +1,107 @@
+package transport
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	positionBytes = 8
+	// targetFrameBytes is the size at which a frame is queued without waiting for Flush. Most frames then
+	// fit in the receiver's read buffer and are decoded in place.
+	targetFrameBytes = 256 << 10
+)
+
+// Outbox batches the messages of one goroutine into one frame per peer and lane.
+type Outbox struct {
+	transport  *Transport
+	frames     map[destination]*openFrame
+	dirty      []*openFrame
+	hasControl bool
+}
+
+type destination struct {
+	node ids.NodeID
+	lane Lane
+}
+
+// openFrame is a frameMessages that is being filled. Its buffer is empty when it holds no message.
+type openFrame struct {
+	destination
+	buffer []byte
+	dirty  bool
+	// isAwaited means that a message lacks raft.FlagDeferrable. The times are those passed to FlushDue.
+	isAwaited               bool
+	waitingSince, flushedAt time.Duration
+}
+
+// NewOutbox returns an Outbox for use by one goroutine.
+func (t *Transport) NewOutbox() *Outbox {
+	return &Outbox{transport: t, frames: make(map[destination]*openFrame)}
+}
+
+// Send encodes message for the node of message.To and keeps no reference to it. It never blocks. The
+// message leaves at the next Flush at the latest.
+func (o *Outbox) Send(message *raft.Message) {
+	to := destination{node: message.To.Node(), lane: LaneReplication}
+	if message.Type.IsControl() {
+		to.lane, o.hasControl = LaneControl, true
+	}
+	frame := o.frames[to]
+	if frame == nil {
+		frame = &openFrame{destination: to}
+		o.frames[to] = frame
+	}
+	if !frame.dirty {
+		frame.dirty = true
+		o.dirty = append(o.dirty, frame)
+	}
+	if len(frame.buffer) == 0 {
+		frame.buffer = binary.LittleEndian.AppendUint64(appendFrameHeader(frame.buffer, frameMessages), 0)
+	}
+	frame.isAwaited = frame.isAwaited || !message.Flags.Has(raft.FlagDeferrable)
+	frame.buffer = raft.AppendMessage(frame.buffer, message)
+	if len(frame.buffer) >= targetFrameBytes {
+		o.queueFrame(frame)
+	}
+}
+
+// Flush queues all encoded messages for sending. It never blocks.
+func (o *Outbox) Flush() {
+	for _, frame := range o.dirty {
+		o.closeFrame(frame)
+	}
+	o.dirty, o.hasControl = o.dirty[:0], false
+}
+
+func (o *Outbox) closeFrame(frame *openFrame) {
+	frame.dirty, frame.isAwaited, frame.waitingSince = false, false, 0
+	if len(frame.buffer) > 0 {
+		o.queueFrame(frame)
+	}
+}
+
+// CanWait reports whether the outbox has messages, none of which is for LaneControl.
+func (o *Outbox) CanWait() bool { return len(o.dirty) > 0 && !o.hasControl }
+
+// queueFrame stamps frame with a WAL position that covers every write for which its messages vouch.
+func (o *Outbox) queueFrame(frame *openFrame) {
+	t := o.transport
+	if p := t.findPeer(frame.node); p != nil {
+		binary.LittleEndian.PutUint64(frame.buffer[frameHeaderBytes:], t.config.DurablePosition())
+		sealFrame(frame.buffer)
+		p.links[frame.lane].enqueue(frame.buffer)
+		if frame.lane == LaneReplication {
+			p.hasReplicated.Store(true)
+		}
+	} else {
+		t.droppedFrames.Add(1) // If the node becomes a peer, its first connection reports a link reset.
+	}
+	// A node has one buffer per shard, peer and lane, so those that a large message enlarged are released.
+	if frame.buffer = frame.buffer[:0]; cap(frame.buffer) > 2*targetFrameBytes {
+		frame.buffer = nil
+	}
+}

@@ -1,0 +1,49 @@
+package transport
+
+import (
+	"math"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
+)
+
+func TestFramesWaitInProportionToTheRoundTrip(t *testing.T) {
+	const noDeadline, roundTrip = time.Duration(math.MaxInt64), 2 * time.Millisecond
+	sender, receiver := newTestNode(t, 1), newTestNode(t, 2)
+	connectNodes(t, sender, receiver)
+	outbox, now, sentCount := sender.NewOutbox(), time.Second, 0
+	send := func(kind raft.MessageType, flags raft.Flags, payload []byte) time.Duration {
+		message := newMessage(1, 2, kind, uint64(sentCount), payload)
+		message.Flags = flags
+		sentCount++
+		outbox.Send(&message)
+		return outbox.FlushDue(now)
+	}
+	require.Equal(t, noDeadline, send(raft.MessageAppend, raft.FlagDeferrable, nil), "no round trip is known")
+
+	sender.MeasureRoundTrips()
+	require.Equal(t, runtime.GOOS == "linux", sender.findPeer(2).roundTrip.Load() > 0)
+	sender.findPeer(2).roundTrip.Store(int64(roundTrip))
+	now += time.Second
+	require.Equal(t, noDeadline, send(raft.MessageAppend, 0, nil), "the link was idle")
+	require.Equal(t, now+roundTrip, send(raft.MessageAppend, 0, nil))
+	require.Equal(t, noDeadline, send(raft.MessageAppend, raft.FlagDeferrable, make([]byte, maxWaitingFrameBytes)))
+	require.Equal(t, noDeadline, send(raft.MessageVote, 0, nil))
+
+	now += time.Second
+	deadline := send(raft.MessageAppend, raft.FlagDeferrable, nil)
+	require.Equal(t, now+deferralRoundTrips*roundTrip, deadline)
+	now += roundTrip
+	require.Equal(t, deadline, send(raft.MessageCommit, raft.FlagDeferrable, nil), "a later message does not extend the wait")
+	require.Equal(t, noDeadline, send(raft.MessageAppend, 0, nil), "an awaited message takes the others along")
+
+	sender.findPeer(2).roundTrip.Store(int64(time.Second))
+	require.Equal(t, now+maxDeferral, send(raft.MessageAppend, raft.FlagDeferrable, nil))
+	require.Equal(t, now+maxFrameInterval, send(raft.MessageAppend, 0, nil))
+	require.Equal(t, noDeadline, outbox.FlushDue(now+maxFrameInterval))
+	waitUntil(t, "every message arrives", func() bool { return len(receiver.listMessages()) == sentCount })
+}

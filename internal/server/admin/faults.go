@@ -1,0 +1,106 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+)
+
+// exitDelay lets the response to InjectPowerLoss leave the process.
+const exitDelay = 50 * time.Millisecond
+
+// callNamedNode runs act if name is this node, and otherwise forwards the request to the named one.
+func callNamedNode[Request, Response any](ctx context.Context, s *Service, name string, request *Request,
+	forward func(weirv1.AdminServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),
+	act func(*node.Node) error,
+) (*Response, error) {
+	if name == s.cluster.Name() {
+		local, err := s.getLocalNode()
+		if err == nil {
+			err = act(local)
+		}
+		return new(Response), cluster.ConvertError(err)
+	}
+	target, err := s.cluster.Catalog().FindNode(name)
+	if err != nil {
+		return nil, cluster.ConvertError(err)
+	}
+	// Another node at the recorded address would forward the request to itself for ever.
+	if !s.cluster.ProbeNodes(ctx, []ids.NodeID{target.ID}, 2*reportTimeout)[target.ID] {
+		return nil, cluster.ConvertError(fmt.Errorf("%w: node %s does not answer at %s", catalog.ErrPrecondition, name, target.Address))
+	}
+	client, err := s.dialNode(target.ID)
+	if err != nil {
+		return nil, err
+	}
+	return forward(client, ctx, request)
+}
+
+// SetFaults injects faults into the named node.
+func (s *Service) SetFaults(ctx context.Context, request *weirv1.SetFaultsRequest) (*weirv1.SetFaultsResponse, error) {
+	return callNamedNode(ctx, s, request.Node, request, weirv1.AdminServiceClient.SetFaults, func(local *node.Node) error {
+		faults, err := s.parseFaults(ctx, request.Faults)
+		if err != nil {
+			return err
+		}
+		return local.SetFaults(faults)
+	})
+}
+
+func (s *Service) parseFaults(ctx context.Context, requested *weirv1.Faults) (faults node.Faults, err error) {
+	if requested == nil || requested.GetFsyncDelayNanos() < 0 {
+		return faults, fmt.Errorf("%w: faults must be set, and fsync_delay_nanos must not be negative", catalog.ErrInvalidArgument)
+	}
+	faults = node.Faults{
+		FsyncDelay: (*time.Duration)(requested.FsyncDelayNanos), ClockOffset: (*time.Duration)(requested.ClockOffsetNanos),
+		DiskBytesPerSecond: requested.DiskBytesPerSecond, DiskFull: requested.DiskFull,
+		ApplyBytesPerSecond: requested.ApplyBytesPerSecond, ApplyEntriesPerSecond: requested.ApplyEntriesPerSecond,
+	}
+	if requested.Log != "" {
+		log, err := s.cluster.ResolveLog(ctx, requested.Log)
+		if err != nil {
+			return faults, err
+		}
+		faults.ApplyLog = log.ID
+	}
+	if faults.DropFrom, err = findNodeIDs(s.cluster.Catalog(), requested.DropFrom); err == nil {
+		faults.DropTo, err = findNodeIDs(s.cluster.Catalog(), requested.DropTo)
+	}
+	return faults, err
+}
+
+func findNodeIDs(state *catalog.State, names []string) ([]ids.NodeID, error) {
+	nodes := make([]ids.NodeID, len(names))
+	for i, name := range names {
+		member, err := state.FindNode(name)
+		if err != nil {
+			return nil, err
+		}
+		nodes[i] = member.ID
+	}
+	return nodes, nil
+}
+
+// ClearFaults ends the injected faults of the named node.
+func (s *Service) ClearFaults(ctx context.Context, request *weirv1.ClearFaultsRequest) (*weirv1.ClearFaultsResponse, error) {
+	return callNamedNode(ctx, s, request.Node, request, weirv1.AdminServiceClient.ClearFaults, (*node.Node).ClearFaults)
+}
+
+// InjectPowerLoss makes the named node undo its unsynced writes and exit.
+func (s *Service) InjectPowerLoss(ctx context.Context, request *weirv1.InjectPowerLossRequest) (*weirv1.InjectPowerLossResponse, error) {
+	return callNamedNode(ctx, s, request.Node, request, weirv1.AdminServiceClient.InjectPowerLoss, func(local *node.Node) error {
+		err := local.InjectPowerLoss()
+		if err == nil {
+			time.AfterFunc(exitDelay, s.Exit)
+		}
+		return err
+	})
+}

@@ -1,0 +1,120 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/replica"
+)
+
+// logView is what a survey shows of one log.
+type logView struct {
+	log *catalog.Log
+	// replicas has one status for each of log.Replicas, with its lag filled in.
+	replicas []*weirv1.ReplicaStatus
+	// leader is nil if no replica claims to lead. newest has the highest commit index, or is nil.
+	leader, newest *weirv1.ReplicaStatus
+}
+
+func (v *survey) viewLog(log *catalog.Log) *logView {
+	view := &logView{log: log}
+	for id := range log.Replicas() {
+		status := v.replicas[replicaKey{log.ID, id}]
+		if status == nil {
+			view.replicas = append(view.replicas, &weirv1.ReplicaStatus{
+				Node: v.state.NodeName(id.Node()), Role: string(replica.RoleFollower), State: stateUnreachable, LogId: uint64(log.ID), ReplicaId: uint64(id),
+			})
+			continue
+		}
+		view.replicas = append(view.replicas, status)
+		if status.Role == string(replica.RoleLeader) && status.Term >= view.leader.GetTerm() {
+			view.leader = status
+		}
+		if status.CommitIndex >= view.newest.GetCommitIndex() {
+			view.newest = status
+		}
+	}
+	for _, status := range view.replicas {
+		if status.State != stateUnreachable {
+			importedBytes := replica.EstimateImportedBytes(status.Recovery.GetPositionByte(), view.newest.AppliedBytes, view.newest.StreamEndByte)
+			status.LagBytes = view.newest.CommittedBytes - min(max(status.AppliedBytes, importedBytes), view.newest.CommittedBytes)
+			status.LagEntries = view.newest.CommitIndex - min(status.AppliedIndex, view.newest.CommitIndex)
+		}
+		if status.Recovery != nil {
+			updateRecoveryEstimate(status.Recovery, status.LagBytes, view.newest)
+		}
+	}
+	return view
+}
+
+// updateRecoveryEstimate corrects the receiver's figures with the state of the newest replica. The receiver knows
+// only where the stream ended when its last chunk was sent, which is many seconds ago if its disk is slow.
+func updateRecoveryEstimate(recovery *weirv1.Recovery, lagBytes uint64, newest *weirv1.ReplicaStatus) {
+	missingBytes := newest.StreamEndByte - min(recovery.PositionByte, newest.StreamEndByte)
+	if recovery.ReceivedBytes == 0 {
+		missingBytes = lagBytes
+	}
+	recovery.RemainingBytes = max(recovery.RemainingBytes, min(missingBytes, newest.StoredBytes))
+	if recovery.RemainingSeconds >= 0 && recovery.BytesPerSecond > 0 {
+		recovery.RemainingSeconds = max(recovery.RemainingSeconds, float64(recovery.RemainingBytes)/recovery.BytesPerSecond)
+	}
+}
+
+// isFollowing reports whether a replica is a voter that takes entries from the log's leader.
+func (v *logView) isFollowing(status *weirv1.ReplicaStatus) bool {
+	return v.leader != nil && status.State == string(replica.StateReplicating) && status.Leader == v.leader.Node &&
+		status.Role != string(replica.RoleLearner)
+}
+
+func (v *logView) countReplicas(predicate func(*weirv1.ReplicaStatus) bool) int {
+	return len(slices.DeleteFunc(slices.Clone(v.replicas), func(status *weirv1.ReplicaStatus) bool { return !predicate(status) }))
+}
+
+func (v *logView) getQuorumSize() int { return int(v.leader.GetVoterCount())/2 + 1 }
+
+// isAvailable reports whether the log has a leader with a majority that is not known to be cut off from it.
+func (v *logView) isAvailable() bool {
+	return v.leader != nil && v.countReplicas(func(status *weirv1.ReplicaStatus) bool {
+		return status.State != stateUnreachable && status.State != stateSuspect
+	}) >= v.getQuorumSize()
+}
+
+// isDegraded reports whether fewer voters follow than the log should have.
+func (v *logView) isDegraded() bool { return v.countReplicas(v.isFollowing) < v.log.ReplicaCount }
+
+// lacksSpare reports whether the loss of one more voter would stop a log that should survive it.
+func (v *logView) lacksSpare() bool {
+	return v.log.ReplicaCount > 1 && v.countReplicas(v.isFollowing) <= v.getQuorumSize()
+}
+
+// describeProblem returns why the log is unavailable or degraded, or "".
+func (v *logView) describeProblem() string {
+	var details []string
+	for _, status := range v.replicas {
+		switch {
+		case status.State != string(replica.StateReplicating):
+			details = append(details, fmt.Sprintf("the replica on %s is %s", status.Node, status.State))
+		case status.Role == string(replica.RoleLearner):
+			details = append(details, fmt.Sprintf("the replica on %s does not vote yet", status.Node))
+		case v.leader != nil && !v.isFollowing(status):
+			details = append(details, fmt.Sprintf("the replica on %s does not follow the leader", status.Node))
+		}
+	}
+	var summary string
+	switch {
+	case !v.isAvailable():
+		summary = "unavailable: no leader with a majority of the voters"
+	case v.lacksSpare():
+		summary = "no spare replica"
+	case v.isDegraded():
+		summary = fmt.Sprintf("%d of %d voters are replicating", v.countReplicas(v.isFollowing), v.log.ReplicaCount)
+	case v.log.Moving || len(v.log.Voters) != v.log.ReplicaCount:
+		summary = "replicas are moving"
+	default:
+		return ""
+	}
+	return strings.Join(slices.Insert(details, 0, summary), "; ")
+}

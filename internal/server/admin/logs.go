@@ -1,0 +1,250 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/control/controller"
+	"github.com/saltmarsh/weir/internal/control/placement"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	defaultReplicaCount = 3
+	defaultPageSize     = 10_000
+	maxNamesPerCreate   = 100_000
+	// New logs avoid a node that does not answer within minProbeTimeout plus probeTimeoutPerLog for each of them.
+	// The more there are, the worse it is to mistake a busy node for a dead one, whose share the others then get.
+	minProbeTimeout    = 500 * time.Millisecond
+	probeTimeoutPerLog = time.Millisecond
+	maxProbeTimeout    = 15 * time.Second
+	// creationTimeout is how long CreateLogs waits for the first elections.
+	creationTimeout = 10 * time.Second
+)
+
+// CreateLogs creates logs, up to catalog.MaxLogsPerDelta in each catalog change, and waits for their leaders.
+func (s *Service) CreateLogs(ctx context.Context, request *weirv1.CreateLogsRequest) (*weirv1.CreateLogsResponse, error) {
+	createdCount, err := s.createLogs(ctx, request)
+	return &weirv1.CreateLogsResponse{CreatedCount: uint32(createdCount)}, cluster.ConvertError(err)
+}
+
+func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequest) (createdCount int, err error) {
+	replicaCount := int(cmp.Or(request.ReplicaCount, defaultReplicaCount))
+	settings, err := parseSettings(request.Settings)
+	if err = cmp.Or(err, catalog.ValidateReplicaCount(replicaCount), validateLogNames(request.Names)); err != nil {
+		return 0, err
+	}
+	isAbsent := func(state *catalog.State, name string) bool { return state.LogByName(name) == nil }
+	state, err := s.cluster.SyncCatalog(ctx)
+	if err != nil {
+		// Finding that there is nothing to do needs no majority of the catalog.
+		local := s.cluster.Catalog()
+		if request.IfAbsent && !slices.ContainsFunc(request.Names, func(name string) bool { return isAbsent(local, name) }) {
+			err = nil
+		}
+		return 0, err
+	}
+	names, err := selectAbsentNames(state, request.Names, request.IfAbsent)
+	if err != nil || len(names) == 0 {
+		return 0, err
+	}
+	firstLog := state.NextLogID
+	probeTimeout := min(minProbeTimeout+time.Duration(len(names))*probeTimeoutPerLog, maxProbeTimeout)
+	reachable := s.cluster.ProbeNodes(ctx, state.NodeIDs(), probeTimeout)
+	for batch := range slices.Chunk(names, catalog.MaxLogsPerDelta) {
+		var logs []catalog.Log
+		if state, err = s.cluster.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+			absent, err := selectAbsentNames(state, batch, request.IfAbsent)
+			if err == nil {
+				logs, err = placeLogs(state, absent, replicaCount, settings, reachable)
+			}
+			return catalog.Delta{PutLogs: logs}, err
+		}); err != nil {
+			return createdCount, err
+		}
+		createdCount += len(logs)
+	}
+	nodes := slices.DeleteFunc(state.NodeIDs(), func(id ids.NodeID) bool { return !reachable[id] })
+	s.cluster.WaitForNodes(ctx, nodes, state.Version, firstLog, creationTimeout)
+	return createdCount, nil
+}
+
+func validateLogNames(names []string) error {
+	if len(names) == 0 || len(names) > maxNamesPerCreate {
+		return fmt.Errorf("%w: %d log names, expected 1 to %d", catalog.ErrInvalidArgument, len(names), maxNamesPerCreate)
+	}
+	for _, name := range names {
+		if err := catalog.ValidateName("log", name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectAbsentNames returns the distinct names that no log has. Any other name is an error unless skipExisting.
+func selectAbsentNames(state *catalog.State, names []string, skipExisting bool) ([]string, error) {
+	var absent []string
+	seen := make(map[string]bool, len(names))
+	for _, name := range names {
+		if state.LogByName(name) != nil && !skipExisting {
+			return nil, fmt.Errorf("log %q %w", name, catalog.ErrAlreadyExists)
+		}
+		if state.LogByName(name) == nil && !seen[name] {
+			// A decoded name aliases the whole request, which the catalog must not retain.
+			absent, seen[name] = append(absent, strings.Clone(name)), true
+		}
+	}
+	return absent, nil
+}
+
+// placeLogs prefers reachable nodes. If there are too few, a log also gets replicas on unreachable ones,
+// which catch up when they return.
+func placeLogs(state *catalog.State, names []string, replicaCount int, settings catalog.Settings, reachable map[ids.NodeID]bool) ([]catalog.Log, error) {
+	isStaying := func(id ids.NodeID) bool { return !state.Node(id).IsLeaving() }
+	isPreferred := func(id ids.NodeID) bool { return state.Node(id).State == catalog.NodeActive && reachable[id] }
+	isEligible := isPreferred
+	if len(slices.DeleteFunc(state.NodeIDs(), func(id ids.NodeID) bool { return !isPreferred(id) })) < replicaCount {
+		isEligible = isStaying
+	}
+	placer := controller.BuildPlacer(state, isEligible)
+	logs := make([]catalog.Log, len(names))
+	for i, name := range names {
+		nodes, err := placer.PlaceLog(replicaCount)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", catalog.ErrPrecondition, err)
+		}
+		if leader := slices.IndexFunc(nodes, isPreferred); leader > 0 {
+			nodes[0], nodes[leader] = nodes[leader], nodes[0]
+		}
+		logs[i] = catalog.NewLog(state.NextLogID+ids.LogID(i), name, nodes)
+		logs[i].Settings = settings
+	}
+	return logs, nil
+}
+
+func parseSettings(settings *weirv1.LogSettings) (catalog.Settings, error) {
+	const maxMilliseconds = uint64(math.MaxInt64 / time.Millisecond)
+	if max(settings.GetRetentionMs(), settings.GetIdempotencyWindowMs()) > maxMilliseconds || settings.GetRetentionBytes() > math.MaxInt64 {
+		return catalog.Settings{}, fmt.Errorf("%w: retention_ms and idempotency_window_ms must not exceed %d, nor retention_bytes %d",
+			catalog.ErrInvalidArgument, maxMilliseconds, int64(math.MaxInt64))
+	}
+	return catalog.Settings{
+		RetentionBytes:    settings.GetRetentionBytes(),
+		RetentionAge:      time.Duration(settings.GetRetentionMs()) * time.Millisecond,
+		IdempotencyWindow: time.Duration(settings.GetIdempotencyWindowMs()) * time.Millisecond,
+	}, nil
+}
+
+// DeleteLog removes a log from the catalog, upon which its nodes delete its data.
+func (s *Service) DeleteLog(ctx context.Context, request *weirv1.DeleteLogRequest) (*weirv1.DeleteLogResponse, error) {
+	return &weirv1.DeleteLogResponse{}, s.updateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+		log, err := state.FindLog(request.Name)
+		if err != nil {
+			return catalog.Delta{}, err
+		}
+		return catalog.Delta{DeleteLogs: []ids.LogID{log.ID}}, nil
+	})
+}
+
+// updateLog applies change to a copy of the named log and commits it.
+func (s *Service) updateLog(ctx context.Context, name string, change func(*catalog.State, *catalog.Log) error) error {
+	return s.updateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+		log, err := state.FindLog(name)
+		if err != nil {
+			return catalog.Delta{}, err
+		}
+		changed := *log
+		err = change(state, &changed)
+		return catalog.Delta{PutLogs: []catalog.Log{changed}}, err
+	})
+}
+
+// UpdateLog changes a log's settings. The controller then adds or removes replicas.
+func (s *Service) UpdateLog(ctx context.Context, request *weirv1.UpdateLogRequest) (*weirv1.UpdateLogResponse, error) {
+	return &weirv1.UpdateLogResponse{}, s.updateLog(ctx, request.Name, func(state *catalog.State, log *catalog.Log) (err error) {
+		if request.ReplicaCount != nil {
+			log.ReplicaCount = int(*request.ReplicaCount)
+			if err := catalog.ValidateReplicaCount(log.ReplicaCount); err != nil {
+				return err
+			}
+			if nodeCount := state.CountStayingNodes(); log.ReplicaCount > nodeCount {
+				return fmt.Errorf("%w: %w: %d replicas requested, %d nodes available",
+					catalog.ErrPrecondition, placement.ErrTooFewNodes, log.ReplicaCount, nodeCount)
+			}
+		}
+		current := cluster.ConvertSettings(log.Settings)
+		log.Settings, err = parseSettings(&weirv1.LogSettings{
+			RetentionBytes:      *cmp.Or(request.RetentionBytes, &current.RetentionBytes),
+			RetentionMs:         *cmp.Or(request.RetentionMs, &current.RetentionMs),
+			IdempotencyWindowMs: *cmp.Or(request.IdempotencyWindowMs, &current.IdempotencyWindowMs),
+		})
+		return err
+	})
+}
+
+// ListLogs returns one page of logs in name order.
+func (s *Service) ListLogs(ctx context.Context, request *weirv1.ListLogsRequest) (*weirv1.ListLogsResponse, error) {
+	state, err := s.readCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	logs := slices.DeleteFunc(slices.Clone(state.Logs()), func(log *catalog.Log) bool {
+		return !strings.HasPrefix(log.Name, request.Prefix) || log.Name <= request.PageToken
+	})
+	slices.SortFunc(logs, func(a, b *catalog.Log) int { return cmp.Compare(a.Name, b.Name) })
+	response := &weirv1.ListLogsResponse{}
+	if pageSize := int(min(cmp.Or(request.PageSize, defaultPageSize), defaultPageSize)); len(logs) > pageSize {
+		logs = logs[:pageSize]
+		response.NextPageToken = logs[pageSize-1].Name
+	}
+	for _, log := range logs {
+		entry := &weirv1.Log{Name: log.Name, Id: uint64(log.ID), ReplicaCount: uint32(log.ReplicaCount), Settings: cluster.ConvertSettings(log.Settings)}
+		for _, voter := range log.Voters {
+			entry.Nodes = append(entry.Nodes, state.NodeName(voter.Node()))
+		}
+		response.Logs = append(response.Logs, entry)
+	}
+	return response, nil
+}
+
+// readCatalogEntry returns the result of readCatalog, and its log called name.
+func (s *Service) readCatalogEntry(ctx context.Context, name string) (*catalog.State, *catalog.Log, error) {
+	state, err := s.readCatalog(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	log, err := findLog(state, name)
+	return state, log, err
+}
+
+// findLog is State.FindLog that also accepts the name of the catalog's own log.
+func findLog(state *catalog.State, name string) (*catalog.Log, error) {
+	if name == catalog.CatalogLogName {
+		return state.Log(ids.CatalogLog), nil
+	}
+	log, err := state.FindLog(name)
+	return log, cluster.ConvertError(err)
+}
+
+// DescribeLog asks each replica of a log for its state.
+func (s *Service) DescribeLog(ctx context.Context, request *weirv1.DescribeLogRequest) (*weirv1.DescribeLogResponse, error) {
+	state, log, err := s.readCatalogEntry(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	view := s.surveyLogs(ctx, state, []*catalog.Log{log}).viewLog(log)
+	response := &weirv1.DescribeLogResponse{
+		Name: log.Name, Id: uint64(log.ID), ReplicaCount: uint32(log.ReplicaCount), Settings: cluster.ConvertSettings(log.Settings),
+		Leader: view.leader.GetNode(), NextOffset: view.newest.GetNextOffset(), FirstOffset: view.newest.GetFirstOffset(),
+		Replicas: view.replicas, Problem: view.describeProblem(),
+	}
+	return response, nil
+}

@@ -1,0 +1,102 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+)
+
+// Replica states that only the admin API knows.
+const (
+	stateUnreachable = "unreachable"
+	// stateSuspect means that the replica's disk may be an old copy, so that it follows no leader.
+	stateSuspect = "suspect"
+)
+
+// GetNodeStatus reports this node and its replicas.
+func (s *Service) GetNodeStatus(_ context.Context, request *weirv1.GetNodeStatusRequest) (*weirv1.GetNodeStatusResponse, error) {
+	local, err := s.getLocalNode()
+	if err != nil {
+		return nil, err
+	}
+	state, health := s.cluster.Catalog(), local.Health()
+	status := &weirv1.NodeStatus{
+		Node:      &weirv1.Node{Name: s.cluster.Name(), Id: uint32(s.cluster.NodeID())},
+		Reachable: true, Version: s.Version, PacketLossPercent: uint32(health.PacketLossPercent),
+		FsyncDelayMs: toMilliseconds(health.FsyncDelay), ApplyDelayMs: toMilliseconds(health.ApplyDelay), AppendP99Ms: toMilliseconds(health.AppendP99),
+		BacklogBytes: health.BacklogBytes, DiskFreeBytes: health.DiskFreeBytes, WalBytes: health.WALBytes, EntryCacheBytes: health.EntryCacheBytes,
+	}
+	if self := state.Node(s.cluster.NodeID()); self != nil {
+		status.Node = convertNode(state, self, 0)
+	}
+	peers := state.ListPeers(s.cluster.NodeID())
+	for _, peer := range health.SuspectedNodes {
+		if recorded := state.Node(peer); peers[peer] && recorded != nil && recorded.State != catalog.NodeReplaced {
+			status.SuspectedNodes = append(status.SuspectedNodes, recorded.Name)
+		}
+	}
+	logs := make([]ids.LogID, len(request.LogIds))
+	for i, id := range request.LogIds {
+		logs[i] = ids.LogID(id)
+	}
+	response := &weirv1.GetNodeStatusResponse{Status: status}
+	for _, hosted := range local.ReplicaStatuses(logs...) {
+		countReplica(status, &hosted)
+		if !request.OmitReplicas {
+			response.Replicas = append(response.Replicas, convertReplica(state, &hosted))
+		}
+	}
+	return response, nil
+}
+
+func toMilliseconds(duration time.Duration) float64 {
+	return float64(duration) / float64(time.Millisecond)
+}
+
+func fromMilliseconds(milliseconds float64) time.Duration {
+	return time.Duration(milliseconds * float64(time.Millisecond))
+}
+
+func countReplica(status *weirv1.NodeStatus, hosted *node.ReplicaStatus) {
+	if hosted.Log == ids.CatalogLog {
+		return
+	}
+	status.Node.ReplicaCount++
+	switch {
+	case hosted.Role == replica.RoleLeader:
+		status.LeaderCount++
+	case hosted.State == replica.StatePaused:
+		status.PausedCount++
+	case hosted.State == replica.StateRecovering:
+		status.RecoveringCount++
+	}
+}
+
+func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.ReplicaStatus {
+	status := &weirv1.ReplicaStatus{
+		Node: state.NodeName(hosted.ID.Node()), Role: string(hosted.Role), State: string(hosted.State),
+		BacklogBytes: uint64(hosted.Backlog.Bytes), BacklogEntries: uint64(hosted.Backlog.Entries),
+		LogId: uint64(hosted.Log), ReplicaId: uint64(hosted.ID), Term: hosted.Term,
+		LastIndex: hosted.LastIndex, LastTerm: hosted.LastTerm, CommitIndex: hosted.CommitIndex, AppliedIndex: hosted.AppliedIndex,
+		FirstOffset: hosted.FirstOffset, NextOffset: hosted.NextOffset, AppliedOffset: hosted.AppliedOffset,
+		StoredBytes: hosted.StoredBytes, CommittedBytes: hosted.CommittedBytes, AppliedBytes: hosted.AppliedBytes,
+		Leader: state.NodeName(hosted.Leader.Node()), VoterCount: uint32(len(hosted.Configuration.Voters)),
+		ApplyBehindMs: toMilliseconds(hosted.ApplyBehind), StreamEndByte: hosted.StreamEndByte,
+	}
+	if hosted.Suspect {
+		status.State = stateSuspect
+	}
+	if recovery, log := hosted.Recovery, state.Log(hosted.Log); recovery != nil && log != nil {
+		status.Recovery = &weirv1.Recovery{
+			Log: log.Name, Node: status.Node, SourceNode: state.NodeName(recovery.Source),
+			ReceivedBytes: recovery.ReceivedBytes, RemainingBytes: recovery.RemainingBytes, PositionByte: recovery.PositionByte,
+			BytesPerSecond: recovery.BytesPerSecond, RemainingSeconds: recovery.RemainingTime.Seconds(),
+		}
+	}
+	return status
+}

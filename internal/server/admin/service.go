@@ -1,0 +1,80 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+)
+
+const (
+	// reportTimeout is how long a report waits for one node, or for the catalog's leader.
+	reportTimeout = time.Second
+	// surveyTimeoutPerNode is added for each node that is asked. The answers wait for the asking node's CPU, which
+	// may have a TLS handshake to make with each.
+	surveyTimeoutPerNode = 4 * time.Millisecond
+	// propagationTimeout is how long a change waits for the nodes to act on it. It has been committed by then.
+	propagationTimeout = 2 * time.Second
+	pollInterval       = 50 * time.Millisecond
+)
+
+// Service is the admin API of one node. Its errors are *weirv1.Error values or gRPC statuses. The exported
+// fields may be set before it serves.
+type Service struct {
+	weirv1.UnimplementedAdminServiceServer
+	// Version is the program version that node statuses report.
+	Version string
+	// RequireTokens makes InitCluster create the first admin token.
+	RequireTokens bool
+	// Exit is called shortly after an injected power loss. By default it ends the process at once.
+	Exit func()
+
+	cluster *cluster.Cluster
+}
+
+// New returns the service of the node that member runs.
+func New(member *cluster.Cluster) *Service {
+	return &Service{cluster: member, Exit: func() { os.Exit(1) }}
+}
+
+// readCatalog returns the newest catalog or, if its leader does not answer soon, the local copy.
+func (s *Service) readCatalog(ctx context.Context) (*catalog.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	if _, err := s.cluster.SyncCatalog(ctx); err != nil && s.cluster.Catalog().ClusterID == "" {
+		return nil, cluster.ConvertError(err)
+	}
+	return s.cluster.Catalog(), nil
+}
+
+// updateCatalog commits a change and waits for the nodes to act on it, so that the caller's next request
+// sees it at any reachable node.
+func (s *Service) updateCatalog(ctx context.Context, build func(*catalog.State) (catalog.Delta, error)) error {
+	state, err := s.cluster.UpdateCatalog(ctx, build)
+	if err != nil {
+		return cluster.ConvertError(err)
+	}
+	s.cluster.WaitForNodes(ctx, state.NodeIDs(), state.Version, 0, propagationTimeout)
+	return nil
+}
+
+func (s *Service) getLocalNode() (*node.Node, error) {
+	if local := s.cluster.Node(); local != nil {
+		return local, nil
+	}
+	return nil, cluster.ConvertError(fmt.Errorf("%w: node %s is starting or has not joined a cluster", cluster.ErrUnavailable, s.cluster.Name()))
+}
+
+func (s *Service) dialNode(id ids.NodeID) (weirv1.AdminServiceClient, error) {
+	connection, err := s.cluster.Connection(id)
+	if err != nil {
+		return nil, cluster.ConvertError(err)
+	}
+	return weirv1.NewAdminServiceClient(connection), nil
+}

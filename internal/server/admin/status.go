@@ -1,0 +1,207 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	grpcstatus "google.golang.org/grpc/status"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/controller"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+const (
+	severityCritical = "critical"
+	severityWarning  = "warning"
+	// severityInfo marks work in progress, which leaves the cluster healthy.
+	severityInfo = "info"
+
+	maxLogsPerProblem = 10
+	maxRecoveries     = 100
+)
+
+// GetStatus asks every node for its state and names what is wrong.
+func (s *Service) GetStatus(ctx context.Context, _ *weirv1.GetStatusRequest) (*weirv1.GetStatusResponse, error) {
+	state, err := s.readCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	allNodes := map[ids.NodeID][]uint64{}
+	for _, id := range state.NodeIDs() {
+		allNodes[id] = nil
+	}
+	surveyed := s.surveyNodes(ctx, state, allNodes)
+	s.confirmLeaders(ctx, surveyed)
+	return buildStatus(surveyed), nil
+}
+
+// confirmLeaders asks again for the logs without an agreed leader. Nodes answer at different instants, so a
+// leadership transfer of a millisecond can fall between two answers.
+func (s *Service) confirmLeaders(ctx context.Context, surveyed *survey) {
+	logsByNode := map[ids.NodeID][]uint64{}
+	for _, log := range surveyed.state.AllLogs() {
+		if surveyed.hasAgreedLeader(log) {
+			continue
+		}
+		for hosted := range log.Replicas() {
+			if surveyed.nodes[hosted.Node()] != nil {
+				logsByNode[hosted.Node()] = append(logsByNode[hosted.Node()], uint64(log.ID))
+			}
+		}
+	}
+	if len(logsByNode) > 0 && pace.Wait(ctx, pollInterval) {
+		maps.Copy(surveyed.replicas, s.surveyNodes(ctx, surveyed.state, logsByNode).replicas)
+	}
+}
+
+// logList collects the logs that a problem affects.
+type logList struct {
+	examples []string
+	count    uint32
+}
+
+func (l *logList) add(log *catalog.Log) {
+	if l.count++; l.count <= maxLogsPerProblem {
+		l.examples = append(l.examples, log.Name)
+	}
+}
+
+// nodeFindings collects, over all logs, what concerns one node.
+type nodeFindings struct {
+	// hosted logs have a replica on the node, which is out of step in behind logs and distrusted in suspect logs.
+	hosted, behind, suspect logList
+	lagBytes                uint64
+	// slowApply logs have a replica on the node whose apply has long been behind.
+	slowApply logList
+}
+
+// statusBuilder turns a survey of all nodes into a report.
+type statusBuilder struct {
+	*survey
+	response                                           *weirv1.GetStatusResponse
+	findings                                           map[ids.NodeID]*nodeFindings
+	unavailable, unwritable, noSpare, degraded, moving logList
+}
+
+func buildStatus(surveyed *survey) *weirv1.GetStatusResponse {
+	state := surveyed.state
+	b := &statusBuilder{survey: surveyed, findings: map[ids.NodeID]*nodeFindings{}, response: &weirv1.GetStatusResponse{
+		ClusterId: state.ClusterID, CatalogVersion: state.Version, LogCount: uint32(len(state.Logs())), Health: "healthy",
+	}}
+	for _, id := range state.NodeIDs() {
+		b.findings[id] = &nodeFindings{}
+	}
+	for _, log := range state.Logs() {
+		b.addLog(surveyed.viewLog(log))
+	}
+	b.addLogProblem(severityCritical, "unavailable", b.unavailable, "have no leader with a majority; 'weir log describe' tells why")
+	b.addLogProblem(severityCritical, "unwritable", b.unwritable, "cannot commit appends, because too many of their replicas are on full or hung disks")
+	for _, member := range slices.SortedFunc(slices.Values(state.Nodes()), catalog.CompareNodeNames) {
+		b.addNode(member)
+	}
+	b.addCatalog(surveyed.viewLog(state.Log(ids.CatalogLog)))
+	b.addLogProblem(severityWarning, "no-spare-replica", b.noSpare, "have no spare replica: one more failure stops them until a replica has recovered")
+	b.addLogProblem(severityWarning, "under-replicated", b.degraded, "have a spare replica, but fewer than they should")
+	b.addLogProblem(severityInfo, "moving", b.moving, "are moving replicas")
+
+	response := b.response
+	response.UnavailableLogCount, response.DegradedLogCount = b.unavailable.count+b.unwritable.count, b.noSpare.count+b.degraded.count
+	slices.SortStableFunc(response.Recoveries, func(a, b *weirv1.Recovery) int { return cmp.Compare(b.RemainingBytes, a.RemainingBytes) })
+	response.Recoveries = response.Recoveries[:min(len(response.Recoveries), maxRecoveries)]
+	if response.UnavailableLogCount > 0 {
+		response.Health = "unavailable"
+	} else if slices.ContainsFunc(response.Problems, func(problem *weirv1.Problem) bool { return problem.Severity != severityInfo }) {
+		response.Health = "degraded"
+	}
+	return response
+}
+
+func (b *statusBuilder) addLog(view *logView) {
+	switch {
+	case !view.isAvailable():
+		b.unavailable.add(view.log)
+	case view.countReplicas(b.canWrite) < view.getQuorumSize():
+		b.unwritable.add(view.log)
+	case view.lacksSpare():
+		b.noSpare.add(view.log)
+	case view.isDegraded():
+		b.degraded.add(view.log)
+	}
+	if view.log.Moving {
+		b.moving.add(view.log)
+	}
+	for _, status := range view.replicas {
+		findings := b.findings[ids.ReplicaID(status.ReplicaId).Node()]
+		if findings == nil {
+			continue
+		}
+		findings.hosted.add(view.log)
+		findings.lagBytes += status.LagBytes
+		if fromMilliseconds(status.ApplyBehindMs) >= slowLogApplyDelay {
+			findings.slowApply.add(view.log)
+		}
+		switch status.State {
+		case stateSuspect:
+			findings.suspect.add(view.log)
+		case string(replica.StatePaused), string(replica.StateRecovering):
+			if status.Role != string(replica.RoleLearner) {
+				findings.behind.add(view.log)
+			}
+		}
+		if status.Recovery != nil {
+			b.response.Recoveries = append(b.response.Recoveries, status.Recovery)
+		}
+	}
+}
+
+func (b *statusBuilder) addProblem(severity, cause, nodeName string, logs logList, format string, arguments ...any) {
+	b.response.Problems = append(b.response.Problems, &weirv1.Problem{
+		Severity: severity, Cause: cause, Node: nodeName, Message: fmt.Sprintf(format, arguments...), Logs: logs.examples, LogCount: logs.count,
+	})
+}
+
+func (b *statusBuilder) addLogProblem(severity, cause string, logs logList, predicate string) {
+	if logs.count > 0 {
+		b.addProblem(severity, cause, "", logs, "%d of %d logs %s", logs.count, b.response.LogCount, predicate)
+	}
+}
+
+func (b *statusBuilder) addCatalog(view *logView) {
+	b.response.CatalogLeader = view.leader.GetNode()
+	expectedCount := controller.CatalogReplicaCount(b.state.CountStayingNodes())
+	switch problem := view.describeProblem(); {
+	case !view.isAvailable():
+		b.addProblem(severityCritical, "catalog", "", logList{}, "logs cannot be created, deleted or repaired, because the catalog is %s", problem)
+	case problem != "":
+		b.addProblem(severityWarning, "catalog", "", logList{}, "the catalog is degraded: %s", problem)
+	case len(view.log.Voters) < expectedCount:
+		b.addProblem(severityWarning, "catalog", "", logList{}, "the catalog has %d voters, expected %d", len(view.log.Voters), expectedCount)
+	}
+}
+
+func (b *statusBuilder) addNode(member *catalog.Node) {
+	findings, status := b.findings[member.ID], b.nodes[member.ID]
+	if member.State == catalog.NodeReplaced {
+		b.addProblem(severityWarning, "disk-lost", member.Name, findings.hosted,
+			"%s lost its data and joined again; %d of its former replicas are not replaced yet", member.Name, findings.hosted.count)
+		return
+	}
+	if status == nil {
+		status = &weirv1.NodeStatus{Error: grpcstatus.Convert(b.errs[member.ID]).Message()}
+		b.addProblem(severityWarning, "unreachable", member.Name, findings.hosted, "%s does not answer at %s: %s", member.Name, member.Address, status.Error)
+	} else {
+		b.diagnoseNode(member.Name, status, findings)
+	}
+	if member.State == catalog.NodeDecommissioning {
+		b.addProblem(severityInfo, "decommissioning", member.Name, findings.hosted, "%s has %d replicas left to move", member.Name, findings.hosted.count)
+	}
+	status.Node, status.LagBytes = convertNode(b.state, member, int(findings.hosted.count)), findings.lagBytes
+	b.response.Nodes = append(b.response.Nodes, status)
+}

@@ -1,0 +1,81 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+type replicaKey struct {
+	log     ids.LogID
+	replica ids.ReplicaID
+}
+
+// survey holds what nodes answered about themselves at about one instant.
+type survey struct {
+	state    *catalog.State
+	nodes    map[ids.NodeID]*weirv1.NodeStatus
+	errs     map[ids.NodeID]error
+	replicas map[replicaKey]*weirv1.ReplicaStatus
+}
+
+// surveyLogs asks the nodes that host logs for their replicas of them.
+func (s *Service) surveyLogs(ctx context.Context, state *catalog.State, logs []*catalog.Log) *survey {
+	logsByNode := map[ids.NodeID][]uint64{}
+	for _, log := range logs {
+		for hosted := range log.Replicas() {
+			logsByNode[hosted.Node()] = append(logsByNode[hosted.Node()], uint64(log.ID))
+		}
+	}
+	return s.surveyNodes(ctx, state, logsByNode)
+}
+
+// surveyNodes asks each node in logsByNode for the listed replicas, or for all if its list is empty.
+func (s *Service) surveyNodes(ctx context.Context, state *catalog.State, logsByNode map[ids.NodeID][]uint64) *survey {
+	timeout := reportTimeout + time.Duration(len(logsByNode))*surveyTimeoutPerNode
+	responses, errs := cluster.CallNodes(ctx, slices.Collect(maps.Keys(logsByNode)), timeout,
+		func(ctx context.Context, id ids.NodeID) (*weirv1.GetNodeStatusResponse, error) {
+			client, err := s.dialNode(id)
+			if err != nil {
+				return nil, err
+			}
+			response, err := client.GetNodeStatus(ctx, &weirv1.GetNodeStatusRequest{LogIds: logsByNode[id]})
+			if actual := response.GetStatus().GetNode(); err == nil && (ids.NodeID(actual.GetId()) != id || actual.GetName() != state.NodeName(id)) {
+				err = fmt.Errorf("node %s with ID %d answers at its address", actual.GetName(), actual.GetId())
+			}
+			return response, err
+		})
+	result := &survey{state: state, nodes: map[ids.NodeID]*weirv1.NodeStatus{}, errs: errs, replicas: map[replicaKey]*weirv1.ReplicaStatus{}}
+	for id, response := range responses {
+		result.nodes[id] = response.Status
+		for _, status := range response.Replicas {
+			result.replicas[replicaKey{ids.LogID(status.LogId), ids.ReplicaID(status.ReplicaId)}] = status
+		}
+	}
+	return result
+}
+
+// hasAgreedLeader reports whether a replica of log leads, and all that answered name the same leader.
+func (v *survey) hasAgreedLeader(log *catalog.Log) (hasLeader bool) {
+	var first *weirv1.ReplicaStatus
+	for id := range log.Replicas() {
+		status := v.replicas[replicaKey{log.ID, id}]
+		if status == nil {
+			continue
+		}
+		if first = cmp.Or(first, status); status.Leader != first.Leader {
+			return false
+		}
+		hasLeader = hasLeader || status.Role == string(replica.RoleLeader)
+	}
+	return hasLeader
+}

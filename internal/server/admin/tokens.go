@@ -1,0 +1,105 @@
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/cluster"
+)
+
+const (
+	firstTokenName    = "admin"
+	secretPrefix      = "weir_"
+	maxGrantsPerToken = 100
+)
+
+// rights is indexed by weirv1.Right.
+var rights = []catalog.Right{
+	weirv1.Right_RIGHT_READ: catalog.RightRead, weirv1.Right_RIGHT_APPEND: catalog.RightAppend, weirv1.Right_RIGHT_ADMIN: catalog.RightAdmin,
+	weirv1.Right_RIGHT_MONITOR: catalog.RightMonitor,
+}
+
+func generateToken(name string, grants []catalog.Grant) (token catalog.Token, secret string) {
+	secret = secretPrefix + rand.Text()
+	return catalog.Token{Name: name, Hash: catalog.HashSecret(secret), Grants: grants}, secret
+}
+
+func parseGrants(requested []*weirv1.Grant) ([]catalog.Grant, error) {
+	if len(requested) == 0 || len(requested) > maxGrantsPerToken {
+		return nil, fmt.Errorf("%w: %d grants, expected 1 to %d", catalog.ErrInvalidArgument, len(requested), maxGrantsPerToken)
+	}
+	grants := make([]catalog.Grant, len(requested))
+	for i, grant := range requested {
+		if grant.Right <= 0 || int(grant.Right) >= len(rights) {
+			return nil, fmt.Errorf("%w: right is %v, expected read, append, admin or monitor", catalog.ErrInvalidArgument, grant.Right)
+		}
+		if grant.Right == weirv1.Right_RIGHT_MONITOR && grant.LogPrefix != "" {
+			return nil, fmt.Errorf("%w: the monitor right covers the cluster and takes no log prefix", catalog.ErrInvalidArgument)
+		}
+		if err := catalog.ValidateName("log prefix", grant.LogPrefix); err != nil && grant.LogPrefix != "" {
+			return nil, err
+		}
+		grants[i] = catalog.Grant{Right: rights[grant.Right], Prefix: grant.LogPrefix}
+	}
+	return grants, nil
+}
+
+// CreateToken returns a new secret and stores its hash.
+func (s *Service) CreateToken(ctx context.Context, request *weirv1.CreateTokenRequest) (*weirv1.CreateTokenResponse, error) {
+	grants, err := parseGrants(request.Grants)
+	if err == nil {
+		err = catalog.ValidateName("token", request.Name)
+	}
+	if err != nil {
+		return nil, cluster.ConvertError(err)
+	}
+	token, secret := generateToken(request.Name, grants)
+	if err := s.updateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+		if state.TokenByName(token.Name) != nil {
+			return catalog.Delta{}, fmt.Errorf("token %q %w", token.Name, catalog.ErrAlreadyExists)
+		}
+		return catalog.Delta{PutTokens: []catalog.Token{token}}, nil
+	}); err != nil {
+		return nil, err
+	}
+	return &weirv1.CreateTokenResponse{Secret: secret}, nil
+}
+
+// ListTokens returns the names and grants of the tokens.
+func (s *Service) ListTokens(ctx context.Context, _ *weirv1.ListTokensRequest) (*weirv1.ListTokensResponse, error) {
+	state, err := s.readCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &weirv1.ListTokensResponse{}
+	for _, token := range state.Tokens() {
+		entry := &weirv1.Token{Name: token.Name}
+		for _, grant := range token.Grants {
+			entry.Grants = append(entry.Grants, &weirv1.Grant{Right: weirv1.Right(max(0, slices.Index(rights, grant.Right))), LogPrefix: grant.Prefix})
+		}
+		response.Tokens = append(response.Tokens, entry)
+	}
+	return response, nil
+}
+
+// RevokeToken deletes a token, unless it is the last that can administer the cluster.
+func (s *Service) RevokeToken(ctx context.Context, request *weirv1.RevokeTokenRequest) (*weirv1.RevokeTokenResponse, error) {
+	isClusterAdmin := func(token *catalog.Token) bool {
+		return slices.Contains(token.Grants, catalog.Grant{Right: catalog.RightAdmin})
+	}
+	return &weirv1.RevokeTokenResponse{}, s.updateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+		revoked := state.TokenByName(request.Name)
+		if revoked == nil {
+			return catalog.Delta{}, fmt.Errorf("%w: %q", catalog.ErrTokenNotFound, request.Name)
+		}
+		if s.RequireTokens && isClusterAdmin(revoked) &&
+			!slices.ContainsFunc(state.Tokens(), func(token *catalog.Token) bool { return token != revoked && isClusterAdmin(token) }) {
+			return catalog.Delta{}, fmt.Errorf("%w: %q is the last admin token; create another first", catalog.ErrPrecondition, request.Name)
+		}
+		return catalog.Delta{DeleteTokens: []string{revoked.Hash}}, nil
+	})
+}

@@ -1,0 +1,65 @@
+package security
+
+import (
+	"strings"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+)
+
+// anyRight, as a required right, is satisfied by a grant of append, read or admin.
+const anyRight catalog.Right = "append, read or admin"
+
+// Caller is the identity behind a call. The zero value has no rights.
+type Caller struct {
+	// isUnrestricted is set for a node, and for every caller of a cluster without authentication.
+	isUnrestricted bool
+	token          *catalog.Token
+}
+
+// HasRight reports whether the caller has right on the log with the given name, or equally on all logs
+// whose names start with it. The empty name thus stands for the whole cluster. It does not allocate.
+func (c Caller) HasRight(right catalog.Right, logName string) bool {
+	if c.token == nil {
+		return c.isUnrestricted
+	}
+	for _, grant := range c.token.Grants {
+		if strings.HasPrefix(logName, grant.Prefix) && includesRight(grant.Right, right) {
+			return true
+		}
+	}
+	return false
+}
+
+func includesRight(granted, required catalog.Right) bool {
+	switch required {
+	case anyRight:
+		return granted != catalog.RightMonitor
+	case catalog.RightMonitor:
+		return granted != catalog.RightAppend
+	default:
+		return granted == required || granted == catalog.RightAdmin
+	}
+}
+
+// CheckAnyRight returns a PERMISSION_DENIED error unless the caller can append to or read the log.
+func (c Caller) CheckAnyRight(logName string) error { return c.checkRight(anyRight, logName) }
+
+func (c Caller) checkRight(right catalog.Right, logName string) error {
+	switch {
+	case c.HasRight(right, logName):
+		return nil
+	case logName == "":
+		return c.newDenial("lacks the %s right on the whole cluster", right)
+	default:
+		return c.newDenial("lacks the %s right on log %q", right, logName)
+	}
+}
+
+func (c Caller) newDenial(format string, arguments ...any) error {
+	var name string
+	if c.token != nil {
+		name = c.token.Name
+	}
+	return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "token %q "+format, append([]any{name}, arguments...)...)
+}

@@ -1,0 +1,230 @@
+package security
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+)
+
+const (
+	authorizationHeader = "authorization"
+
+	// An unknown token may be newer than this node's catalog, so it causes a synchronization. The rate limit
+	// keeps callers without a valid token from loading the catalog's leader.
+	synchronizationsPerSecond = 20
+	synchronizationTimeout    = 500 * time.Millisecond
+)
+
+var (
+	errNoToken = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
+		"the cluster requires a token: send one header 'Authorization: Bearer TOKEN', or set WEIR_TOKEN for weir commands")
+	errUnknownToken = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the token is unknown or revoked")
+	errNoCatalog    = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"the token is unknown to this node, which has not joined a cluster or cannot reach the catalog's leader")
+)
+
+// CatalogSource is the part of *cluster.Cluster that provides the tokens.
+type CatalogSource interface {
+	Catalog() *catalog.State
+	SyncCatalog(ctx context.Context) (*catalog.State, error)
+}
+
+// Guard authenticates and authorizes calls. A nil Guard, for a cluster without authentication, allows all.
+type Guard struct {
+	source           CatalogSource
+	synchronizations *rate.Limiter
+}
+
+type callerKey struct{}
+
+// NewGuard returns a Guard that accepts the tokens in source.
+func NewGuard(source CatalogSource) *Guard {
+	return &Guard{source: source, synchronizations: rate.NewLimiter(synchronizationsPerSecond, synchronizationsPerSecond)}
+}
+
+// GetCaller returns the caller of the call whose handler was given ctx.
+func (g *Guard) GetCaller(ctx context.Context) Caller {
+	if g == nil {
+		return Caller{isUnrestricted: true}
+	}
+	caller, _ := ctx.Value(callerKey{}).(Caller)
+	return caller
+}
+
+// AuthorizeCall checks a unary call, and returns the context for its handler.
+func (g *Guard) AuthorizeCall(ctx context.Context, fullMethodName string, request any) (context.Context, error) {
+	if g == nil || publicEndpoints[fullMethodName] {
+		return ctx, nil
+	}
+	caller, err := g.authenticateCall(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return context.WithValue(ctx, callerKey{}, caller), findMethodRule(fullMethodName)(caller, request)
+}
+
+// AuthorizeRoute checks an HTTP request, by its route's pattern and its Authorization headers.
+func (g *Guard) AuthorizeRoute(ctx context.Context, pattern string, authorization []string) error {
+	if g == nil || publicEndpoints[pattern] {
+		return nil
+	}
+	caller, err := g.authenticateToken(ctx, authorization)
+	if err != nil {
+		return err
+	}
+	return findHTTPRule(pattern)(caller, nil)
+}
+
+// InterceptStream is a grpc.StreamServerInterceptor. The stream checks each request against the method's
+// rule, and fails on the first message, in either direction, after its token is revoked.
+func (g *Guard) InterceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if g == nil {
+		return handler(service, stream)
+	}
+	caller, err := g.authenticateCall(stream.Context())
+	if err != nil {
+		return err
+	}
+	checkRequest, isListed := methodRules[info.FullMethod]
+	if !isListed {
+		// The handler might send before it receives, so the check cannot wait for a request.
+		if err := requireNode(caller, nil); err != nil {
+			return err
+		}
+		checkRequest = requireNode
+	}
+	return handler(service, &guardedStream{
+		ServerStream: stream, ctx: context.WithValue(stream.Context(), callerKey{}, caller),
+		source: g.source, caller: caller, checkRequest: checkRequest,
+	})
+}
+
+// ForwardToken adds the token of the incoming call in ctx, if any, to the outgoing calls of ctx.
+func ForwardToken(ctx context.Context) context.Context {
+	for _, value := range metadata.ValueFromIncomingContext(ctx, authorizationHeader) {
+		ctx = metadata.AppendToOutgoingContext(ctx, authorizationHeader, value)
+	}
+	return ctx
+}
+
+// WrapRegistrar returns a registrar whose unary methods authenticate before they decode the request, which
+// can take many times its size in memory. An interceptor runs only after decoding.
+func (g *Guard) WrapRegistrar(next grpc.ServiceRegistrar) grpc.ServiceRegistrar {
+	if g == nil {
+		return next
+	}
+	return guardedRegistrar{guard: g, next: next}
+}
+
+type guardedRegistrar struct {
+	guard *Guard
+	next  grpc.ServiceRegistrar
+}
+
+func (r guardedRegistrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	wrapped := *description
+	wrapped.Methods = slices.Clone(description.Methods)
+	for index, method := range description.Methods {
+		wrapped.Methods[index].Handler = func(service any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+			caller, err := r.guard.authenticateCall(ctx)
+			if err != nil {
+				return nil, err
+			}
+			return method.Handler(service, context.WithValue(ctx, callerKey{}, caller), decode, interceptor)
+		}
+	}
+	r.next.RegisterService(&wrapped, implementation)
+}
+
+func (g *Guard) authenticateCall(ctx context.Context) (Caller, error) {
+	if caller, isAuthenticated := ctx.Value(callerKey{}).(Caller); isAuthenticated {
+		return caller, nil
+	}
+	authorization := metadata.ValueFromIncomingContext(ctx, authorizationHeader)
+	if len(authorization) == 0 && hasNodeCertificate(ctx) {
+		return Caller{isUnrestricted: true}, nil
+	}
+	return g.authenticateToken(ctx, authorization)
+}
+
+func hasNodeCertificate(ctx context.Context) bool {
+	remote, ok := peer.FromContext(ctx)
+	if !ok {
+		return false
+	}
+	info, ok := remote.AuthInfo.(credentials.TLSInfo)
+	return ok && len(info.State.VerifiedChains) > 0 && isNodeCertificate(info.State.VerifiedChains[0][0])
+}
+
+// authenticateToken looks the secret up by its hash, so the time it takes reveals nothing about a secret.
+func (g *Guard) authenticateToken(ctx context.Context, authorization []string) (Caller, error) {
+	if len(authorization) != 1 {
+		return Caller{}, errNoToken
+	}
+	scheme, secret, _ := strings.Cut(authorization[0], " ")
+	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
+		return Caller{}, errNoToken
+	}
+	hash, state := catalog.HashSecret(secret), g.source.Catalog()
+	if state.ClusterID == "" {
+		return Caller{}, errNoCatalog
+	}
+	if state.TokenByHash(hash) == nil && g.synchronizations.Allow() {
+		ctx, cancel := context.WithTimeout(ctx, synchronizationTimeout)
+		defer cancel()
+		var err error
+		if state, err = g.source.SyncCatalog(ctx); err != nil {
+			return Caller{}, errNoCatalog
+		}
+	}
+	if token := state.TokenByHash(hash); token != nil {
+		return Caller{token: token}, nil
+	}
+	return Caller{}, errUnknownToken
+}
+
+// guardedStream needs no timer for revocation, because the long-lived streams send heartbeats.
+type guardedStream struct {
+	grpc.ServerStream
+	ctx          context.Context
+	source       CatalogSource
+	caller       Caller
+	checkRequest rule
+}
+
+func (s *guardedStream) Context() context.Context { return s.ctx }
+
+func (s *guardedStream) RecvMsg(request any) error {
+	if err := s.ServerStream.RecvMsg(request); err != nil {
+		return err
+	}
+	if err := s.checkRevocation(); err != nil {
+		return err
+	}
+	return s.checkRequest(s.caller, request)
+}
+
+func (s *guardedStream) SendMsg(response any) error {
+	if err := s.checkRevocation(); err != nil {
+		return err
+	}
+	return s.ServerStream.SendMsg(response)
+}
+
+// checkRevocation need not read the grants again: those of a secret never change.
+func (s *guardedStream) checkRevocation() error {
+	if token := s.caller.token; token != nil && s.source.Catalog().TokenByHash(token.Hash) == nil {
+		return errUnknownToken
+	}
+	return nil
+}

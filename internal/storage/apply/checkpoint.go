@@ -1,0 +1,318 @@
+package apply
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/storage/wal"
+)
+
+const (
+	// largeCheckpointBytes separates the logs that need credit back soon from those that only hold old WAL.
+	largeCheckpointBytes = 512 << 10
+	// entryOverheadBytes makes many small entries count as a large checkpoint too.
+	entryOverheadBytes = 64
+	// commitInterval is the shortest time between two batches of checkpoint records.
+	commitInterval = 5 * time.Millisecond
+	// checkpointRetryInterval is the wait after a checkpoint that found the disk full.
+	checkpointRetryInterval = 500 * time.Millisecond
+	// maxBatchLogs is the most logs that share one sync. It bounds the burst of metadata writes.
+	maxBatchLogs = 64
+	// Requests gather into a batch for gatherDelayPerLog times the number of logs, up to maxGatherDelay. A large
+	// checkpoint waits for only one of the gatherStepCount steps.
+	gatherDelayPerLog = 100 * time.Microsecond
+	maxGatherDelay    = 100 * time.Millisecond
+	gatherStepCount   = 16
+	// maxUrgentBatches is the number of batches that run at once while checkpoints are urgent.
+	maxUrgentBatches = 4
+)
+
+// syncQueues alternates between two queues, so that a busy log's checkpoint does not wait behind those of
+// thousands of quiet logs, and neither kind starves.
+type syncQueues struct {
+	large, small logQueue
+	preferSmall  bool
+}
+
+func (q *syncQueues) pop() *appliedLog {
+	q.preferSmall = !q.preferSmall
+	if len(q.small) > 0 && (q.preferSmall || len(q.large) == 0) {
+		return q.small.pop()
+	}
+	if len(q.large) > 0 {
+		return q.large.pop()
+	}
+	return nil
+}
+
+// checkpointJob is one log's checkpoint on its way through a sync worker and the committer.
+type checkpointJob struct {
+	log           *appliedLog
+	durableIndex  uint64
+	importedBytes uint64
+
+	primary *store.Store
+	index   uint64
+	start   store.Position
+	// encoded is nil if the WAL has a checkpoint of index already.
+	encoded []byte
+}
+
+// RequestCheckpoint schedules a checkpoint of the applied index without blocking. Listener.OnCheckpoint
+// always follows, once for any number of requests that are made before the checkpoint begins.
+func (e *Engine) RequestCheckpoint(id ids.LogID) {
+	e.updateLog(id, func(log *appliedLog) {
+		log.needsCheckpoint = true
+		e.scheduleCheckpoint(log)
+	})
+}
+
+// RequestPriorityCheckpoint is RequestCheckpoint for a log that needs its credit back soon. The checkpoint is
+// scheduled like a large one, whatever its size.
+func (e *Engine) RequestPriorityCheckpoint(id ids.LogID) {
+	e.updateLog(id, func(log *appliedLog) {
+		log.needsCheckpoint, log.hasPriority = true, true
+		e.scheduleCheckpoint(log)
+	})
+}
+
+func (l *appliedLog) canCheckpoint() bool {
+	return l.needsCheckpoint && !l.isSuspended && !l.isCheckpointing && !l.isDeleted
+}
+
+// scheduleCheckpoint requires e.mutex.
+func (e *Engine) scheduleCheckpoint(log *appliedLog) {
+	if log.isInSyncQueue || !log.canCheckpoint() {
+		return
+	}
+	log.isInSyncQueue = true
+	if log.hasPriority || log.dirtyBytes+log.importedBytes-log.syncedImportBytes >= largeCheckpointBytes {
+		e.syncQueues.large.push(log)
+	} else {
+		e.syncQueues.small.push(log)
+	}
+	e.syncReady.Signal()
+}
+
+// setDirtyBytes requires e.mutex.
+func (e *Engine) setDirtyBytes(log *appliedLog, sizeBytes uint64) {
+	e.dirtyBytes += sizeBytes - log.dirtyBytes
+	log.dirtyBytes = sizeBytes
+}
+
+// gatherRequests waits until a batch is worth its sync or due. It requires e.mutex.
+func (e *Engine) gatherRequests() {
+	queues := &e.syncQueues
+	for len(queues.small)+len(queues.large) == 0 && !e.isStopped {
+		e.syncReady.Wait()
+	}
+	for !e.isStopped && e.directory.CanShareSync() && len(queues.small)+len(queues.large) < maxBatchLogs {
+		delay := min(time.Duration(len(e.logs))*gatherDelayPerLog, maxGatherDelay)
+		step := delay / gatherStepCount
+		if len(queues.large) > 0 {
+			delay = step
+		}
+		remaining := delay - time.Since(e.batchTime)
+		if remaining <= 0 {
+			return
+		}
+		e.mutex.Unlock()
+		time.Sleep(min(step, remaining))
+		e.mutex.Lock()
+	}
+}
+
+// takeCheckpointJobs waits for work. It returns nil once the engine has stopped. An urgent batch is not paced.
+func (e *Engine) takeCheckpointJobs() (jobs []*checkpointJob, isUrgent bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for len(jobs) == 0 {
+		if e.gatherRequests(); e.isStopped {
+			return nil, false
+		}
+		maxLogs, maxBatches := 1, syncWorkers
+		if e.directory.CanShareSync() {
+			maxLogs, maxBatches = maxBatchLogs, maxUrgentBatches
+		}
+		isUrgent = e.dirtyBytes >= e.options.UrgentDirtyBytes && e.syncCount+1 < maxBatches
+		for len(jobs) < maxLogs {
+			log := e.syncQueues.pop()
+			if log == nil {
+				break
+			}
+			if log.isInSyncQueue = false; log.canCheckpoint() {
+				jobs = append(jobs, &checkpointJob{log: log, durableIndex: log.durableIndex, importedBytes: log.importedBytes})
+				log.needsCheckpoint, log.hasPriority, log.isCheckpointing = false, false, true
+				e.setDirtyBytes(log, 0)
+			}
+		}
+	}
+	e.batchTime = time.Now()
+	e.syncCount++
+	return jobs, isUrgent
+}
+
+func (e *Engine) runSyncWorker() {
+	for {
+		// The jobs are chosen after the wait, so that a busy log does not queue behind the waiting workers.
+		e.syncPacer.acquire()
+		jobs, isUrgent := e.takeCheckpointJobs()
+		if jobs == nil {
+			e.syncPacer.release()
+			return
+		}
+		if err := e.syncPacer.run(isUrgent, func(reportProgress func()) error { return e.syncJobs(jobs, reportProgress) }); err != nil {
+			_ = e.fail(fmt.Errorf("checkpoint %d logs: %w", len(jobs), err))
+			return
+		}
+	}
+}
+
+// syncJobs writes and syncs the segments of jobs and hands them to the committer.
+func (e *Engine) syncJobs(jobs []*checkpointJob, reportProgress func()) error {
+	batch, synced := e.directory.NewSyncBatch(), jobs[:0]
+	for _, job := range jobs {
+		if !job.captureState() {
+			e.finishCheckpoint(job)
+		} else if err := job.addStores(batch); isOutOfResources(err) {
+			e.retryCheckpoint(job)
+		} else if err != nil {
+			return err
+		} else {
+			synced = append(synced, job)
+		}
+		reportProgress()
+	}
+	if err := batch.Sync(); err != nil {
+		return err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.syncCount--
+	e.synced = append(e.synced, synced...)
+	e.commitReady.Signal()
+	return nil
+}
+
+// retryCheckpoint abandons job, so that its log can be deleted meanwhile, and requests it again later.
+func (e *Engine) retryCheckpoint(job *checkpointJob) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	job.log.isCheckpointing = false
+	e.logChanged.Broadcast()
+	time.AfterFunc(checkpointRetryInterval, func() { e.RequestCheckpoint(job.log.id) })
+}
+
+// captureState returns false if the log was closed in the middle of a slice.
+func (j *checkpointJob) captureState() bool {
+	log := j.log
+	log.stateMutex.Lock()
+	defer log.stateMutex.Unlock()
+	if log.isAhead {
+		return false
+	}
+	j.primary, j.index, j.start = log.primary, log.state.index, log.state.extent.Start
+	if j.index > j.durableIndex {
+		checkpoint := log.state.createCheckpoint()
+		j.encoded = replica.AppendCheckpoint(nil, &checkpoint)
+	}
+	return true
+}
+
+func (j *checkpointJob) addStores(batch *store.SyncBatch) error {
+	if staged := j.log.staged.Load(); staged != nil {
+		// Import closes a staged store when it replaces it.
+		if err := batch.Add(staged); err != nil && !errors.Is(err, store.ErrClosed) {
+			return err
+		}
+	}
+	return batch.Add(j.primary)
+}
+
+// takeSyncedJobs waits for work. It returns nil once the engine has stopped.
+func (e *Engine) takeSyncedJobs() (jobs []*checkpointJob) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for len(e.synced) == 0 && !e.isStopped {
+		e.commitReady.Wait()
+	}
+	if !e.isStopped {
+		jobs, e.synced = e.synced, nil
+	}
+	return jobs
+}
+
+func (e *Engine) runCommitter() {
+	for jobs := e.takeSyncedJobs(); jobs != nil; jobs = e.takeSyncedJobs() {
+		if err := e.commitCheckpoints(jobs); err != nil {
+			_ = e.fail(fmt.Errorf("commit %d checkpoints: %w", len(jobs), err))
+			return
+		}
+		for _, job := range jobs {
+			job.log.reportCheckpoint(job.index)
+			if job.primary.Extent().Start == job.start && job.log.staged.Load() == nil {
+				e.finishCheckpoint(job)
+				continue
+			}
+			// Unlinking large files is slow, so it must not delay the next batch.
+			e.goroutines.Go(func() {
+				e.removeObsoleteFiles(job)
+				e.finishCheckpoint(job)
+			})
+		}
+		// Paced fsyncs end one at a time. Without a pause, each would get its own directory and WAL fsync.
+		time.Sleep(commitInterval)
+	}
+}
+
+// commitCheckpoints costs at most one directory fsync and one WAL fsync, whatever the number of jobs.
+func (e *Engine) commitCheckpoints(jobs []*checkpointJob) error {
+	if err := e.directory.Sync(); err != nil {
+		return err
+	}
+	batch := wal.NewBatch()
+	for _, job := range jobs {
+		if job.encoded != nil {
+			batch.AddCheckpoint(job.log.id, job.log.replica, job.index, job.encoded)
+		}
+	}
+	if batch.IsEmpty() {
+		return nil
+	}
+	return e.options.WAL.Write(batch)
+}
+
+// removeObsoleteFiles removes trimmed segments, and a staged store that apply has overtaken.
+func (e *Engine) removeObsoleteFiles(job *checkpointJob) {
+	log := job.log
+	err := job.primary.RemoveBefore(job.start)
+	// An install that holds importMutex is waiting for this checkpoint.
+	if log.importMutex.TryLock() {
+		if log.getImportStore() == job.primary {
+			err = errors.Join(err, log.replaceStaged(nil))
+		}
+		log.importMutex.Unlock()
+	}
+	e.logRemovalError(log, err)
+}
+
+// logRemovalError only logs, because the next Open removes the files that stay behind.
+func (e *Engine) logRemovalError(log *appliedLog, err error) {
+	if err != nil {
+		e.options.Logger.Warn("cannot remove obsolete segments", "log", log.id, "error", err)
+	}
+}
+
+func (e *Engine) finishCheckpoint(job *checkpointJob) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	log := job.log
+	log.isCheckpointing = false
+	log.durableIndex, log.syncedImportBytes = max(log.durableIndex, job.index), job.importedBytes
+	e.scheduleCheckpoint(log)
+	e.logChanged.Broadcast()
+}

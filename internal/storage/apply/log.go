@@ -1,0 +1,299 @@
+package apply
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/storage/wal"
+)
+
+// view is what readers see of a log. It is immutable.
+type view struct {
+	store       *store.Store
+	index       uint64
+	firstOffset uint64
+	extent      store.Extent
+}
+
+// appliedLog is one replica's state in the engine. The lock order is importMutex, stateMutex, Engine.mutex.
+type appliedLog struct {
+	id       ids.LogID
+	replica  ids.ReplicaID
+	listener Listener
+
+	view atomic.Pointer[view]
+	// staged receives a snapshot that does not connect to primary, because the source has trimmed the
+	// bytes between them. The replica needs primary until that snapshot is installed.
+	staged atomic.Pointer[store.Store]
+	// wasTruncated means that imported bytes were dropped since the last ImportPosition.
+	wasTruncated atomic.Bool
+
+	// reportMutex orders the calls of OnApplied and OnCheckpoint, and guards reportedIndex, the highest index
+	// that the listener knows to be applied.
+	reportMutex   sync.Mutex
+	reportedIndex uint64
+
+	// importMutex serialises the receiving side of snapshots.
+	importMutex sync.Mutex
+	// importSegmentByte is the start of the segment that received the last import, and nextSegmentByte the predicted
+	// start of the following one.
+	importSegmentByte, nextSegmentByte atomic.Uint64
+
+	// stateMutex is held while a slice is applied and written, and guards the next three fields.
+	stateMutex sync.Mutex
+	state      appliedState
+	primary    *store.Store
+	// isAhead means that state covers entries whose write was abandoned, so it must not be captured.
+	isAhead bool
+
+	// Engine.mutex guards the rest.
+	isOpen, isDeleted bool
+	// isSuspended keeps new slices and checkpoints from starting.
+	isSuspended bool
+	// isOpening, isApplying and isCheckpointing mean that a goroutine is working on the log.
+	isOpening, isApplying, isCheckpointing bool
+	isInApplyQueue, isInSyncQueue          bool
+	needsCheckpoint, hasPriority           bool
+	tasks                                  []task
+	durableIndex                           uint64
+	// dirtyBytes estimates the backlog that the next checkpoint frees.
+	dirtyBytes uint64
+	// importedBytes counts all imported bytes, syncedImportBytes those that are durable, and
+	// requestedImportBytes those for which a sync was requested.
+	importedBytes, syncedImportBytes, requestedImportBytes uint64
+	// installAnswer is nil until FinishInstall.
+	installAnswer *bool
+}
+
+func (l *appliedLog) publishView(source *store.Store, state *appliedState) {
+	l.view.Store(&view{store: source, index: state.index, firstOffset: state.sequencer.FirstOffset(), extent: state.extent})
+}
+
+func (l *appliedLog) reportApplied(index uint64) {
+	l.reportMutex.Lock()
+	defer l.reportMutex.Unlock()
+	l.reportedIndex = max(l.reportedIndex, index)
+	l.listener.OnApplied(l.id, index)
+}
+
+// reportCheckpoint leaves out the slices of an incomplete task, of which the listener does not know yet.
+func (l *appliedLog) reportCheckpoint(index uint64) {
+	l.reportMutex.Lock()
+	defer l.reportMutex.Unlock()
+	l.listener.OnCheckpoint(l.id, min(index, l.reportedIndex))
+}
+
+func (l *appliedLog) isIdle() bool { return !l.isOpening && !l.isApplying && !l.isCheckpointing }
+
+// closeStores drops the buffered frames, which the WAL has.
+func (l *appliedLog) closeStores() {
+	l.importMutex.Lock()
+	defer l.importMutex.Unlock()
+	for _, opened := range []*store.Store{l.primary, l.staged.Load()} {
+		if opened != nil {
+			opened.Close()
+		}
+	}
+}
+
+// Open registers the given replica of log id at checkpoint, which has index 0 and no state for a new replica.
+// It does not block, and tasks may be submitted at once. done receives the live idempotency keys, oldest
+// first, before any call of listener. On an error the log is not open.
+func (e *Engine) Open(id ids.LogID, replicaID ids.ReplicaID, checkpoint replica.Checkpoint, listener Listener, done func(keys []sequencer.Key, err error)) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isStopped || e.logs[id] != nil {
+		go done(nil, fmt.Errorf("open log %d: the log is open already or the engine has stopped", id))
+		return
+	}
+	log := &appliedLog{
+		id: id, replica: replicaID, listener: listener, isOpening: true, isSuspended: true,
+		durableIndex: checkpoint.Index, reportedIndex: checkpoint.Index,
+	}
+	e.logs[id] = log
+	e.goroutines.Go(func() {
+		keys, err := e.openStores(log, checkpoint)
+		if err != nil {
+			log.closeStores()
+		}
+		e.mutex.Lock()
+		log.isOpening, log.isOpen = false, err == nil
+		if err != nil && !log.isDeleted {
+			e.markDeleted(log)
+			delete(e.logs, id)
+		}
+		e.logChanged.Broadcast()
+		e.mutex.Unlock()
+		done(keys, err)
+		e.resume(log)
+	})
+}
+
+func (e *Engine) openStores(log *appliedLog, checkpoint replica.Checkpoint) (keys []sequencer.Key, err error) {
+	e.openSlots <- struct{}{}
+	defer func() { <-e.openSlots }()
+	e.orphanMutex.RLock()
+	defer e.orphanMutex.RUnlock()
+	// No other goroutine uses the log before it is open, apart from closeStores.
+	log.importMutex.Lock()
+	defer log.importMutex.Unlock()
+
+	state := &log.state
+	if *state, err = decodeAppliedState(checkpoint); err != nil {
+		return nil, err
+	}
+	starts := e.directory.ListStores(log.id)
+	if len(checkpoint.Store) == 0 {
+		state.generation = chooseFirstGeneration(starts)
+	}
+	if log.primary, err = e.directory.Open(store.Name{Log: log.id, Generation: state.generation}, state.extent); err != nil {
+		return nil, err
+	}
+	delete(starts, state.generation)
+	if err := e.openStagedStore(log, starts); err != nil {
+		return nil, err
+	}
+	log.publishView(log.primary, state)
+	return state.loadKeys(log.primary)
+}
+
+// chooseFirstGeneration returns the store for a replica without a checkpoint: one that holds the beginning
+// of the stream, left by a crash or by an earlier replica of the log, or else an unused one.
+func chooseFirstGeneration(starts map[uint64]store.Position) (unused uint64) {
+	for generation, start := range starts {
+		if start.Byte == 0 {
+			return generation
+		}
+		unused = max(unused, generation+1)
+	}
+	return unused
+}
+
+// openStagedStore opens the store that starts furthest beyond the primary one, and removes the others.
+func (e *Engine) openStagedStore(log *appliedLog, starts map[uint64]store.Position) error {
+	furthest := log.primary.Extent().End.Byte
+	for _, start := range starts {
+		furthest = max(furthest, start.Byte)
+	}
+	for generation, start := range starts {
+		name := store.Name{Log: log.id, Generation: generation}
+		if start.Byte < furthest || log.staged.Load() != nil {
+			if err := e.directory.Remove(name); err != nil {
+				return err
+			}
+			continue
+		}
+		staged, err := e.directory.Open(name, store.Extent{Start: start, End: start})
+		if err != nil {
+			return err
+		}
+		log.staged.Store(staged)
+	}
+	return nil
+}
+
+// suspend waits until no slice or checkpoint of log is in flight. Unless it fails, the caller must resume.
+func (e *Engine) suspend(ctx context.Context, log *appliedLog) error {
+	e.mutex.Lock()
+	err := e.waitUntil(ctx, log, func() bool { return !log.isSuspended })
+	if err != nil {
+		e.mutex.Unlock()
+		return err
+	}
+	log.isSuspended = true
+	err = e.waitUntil(ctx, log, log.isIdle)
+	e.mutex.Unlock()
+	if err != nil {
+		e.resume(log)
+	}
+	return err
+}
+
+func (e *Engine) resume(log *appliedLog) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	log.isSuspended = false
+	e.scheduleApply(log)
+	e.scheduleCheckpoint(log)
+	e.logChanged.Broadcast()
+}
+
+// markDeleted requires e.mutex.
+func (e *Engine) markDeleted(log *appliedLog) {
+	e.setDirtyBytes(log, 0)
+	e.delay.removeTasks(len(log.tasks))
+	log.isDeleted, log.tasks = true, nil
+	e.logChanged.Broadcast()
+}
+
+// Delete stops log id, writes the WAL record that deletes the given replica, removes the files and calls
+// done. It does not block, and the log need not be open.
+// The log may be opened again once done is called.
+func (e *Engine) Delete(id ids.LogID, replicaID ids.ReplicaID, done func(error)) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	log := e.logs[id]
+	if e.isStopped || (log != nil && log.isDeleted) {
+		go done(fmt.Errorf("delete log %d: %w", id, ErrUnknownLog))
+		return
+	}
+	if log == nil {
+		log = &appliedLog{id: id}
+		e.logs[id] = log
+	}
+	e.markDeleted(log)
+	e.goroutines.Go(func() { done(e.deleteLog(log, replicaID)) })
+}
+
+func (e *Engine) deleteLog(log *appliedLog, replicaID ids.ReplicaID) error {
+	e.mutex.Lock()
+	for !log.isIdle() && !e.isStopped {
+		e.logChanged.Wait()
+	}
+	isStopped := e.isStopped
+	e.mutex.Unlock()
+	if isStopped {
+		return fmt.Errorf("delete log %d: %w", log.id, ErrUnknownLog)
+	}
+	log.closeStores()
+	batch := wal.NewBatch()
+	batch.AddDelete(log.id, replicaID)
+	err := e.options.WAL.Write(batch)
+	if err == nil {
+		err = e.removeFiles(log.id)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(e.logs, log.id)
+	return err
+}
+
+func (e *Engine) removeFiles(id ids.LogID) (err error) {
+	for generation := range e.directory.ListStores(id) {
+		err = errors.Join(err, e.directory.Remove(store.Name{Log: id, Generation: generation}))
+	}
+	return err
+}
+
+// RemoveOrphans removes the files of logs that are not open, which a crash during Delete leaves behind. Call
+// it once the node has opened every replica that it should host. It blocks on disk.
+func (e *Engine) RemoveOrphans() (err error) {
+	for _, id := range e.directory.ListLogs() {
+		e.orphanMutex.Lock()
+		e.mutex.Lock()
+		isOrphan := e.logs[id] == nil && !e.isStopped
+		e.mutex.Unlock()
+		if isOrphan {
+			err = errors.Join(err, e.removeFiles(id))
+		}
+		e.orphanMutex.Unlock()
+	}
+	return err
+}

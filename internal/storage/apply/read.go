@@ -1,0 +1,86 @@
+package apply
+
+import (
+	"fmt"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+// Status describes a log as of its applied index.
+type Status struct {
+	AppliedIndex uint64
+	// FirstOffset and NextOffset bound the readable records.
+	FirstOffset, NextOffset uint64
+	// StoredBytes is the size of the retained stream.
+	StoredBytes uint64
+	// EndByte is the position at which the stream ends.
+	EndByte uint64
+}
+
+// Status returns the log's applied state. It does not block, and returns ErrUnknownLog until Open is done.
+func (e *Engine) Status(id ids.LogID) (Status, error) {
+	var v *view
+	e.updateLog(id, func(log *appliedLog) { v = log.view.Load() })
+	if v == nil {
+		return Status{}, ErrUnknownLog
+	}
+	return Status{
+		AppliedIndex: v.index, FirstOffset: v.firstOffset, NextOffset: v.extent.End.Offset,
+		StoredBytes: v.extent.End.Byte - v.extent.Start.Byte, EndByte: v.extent.End.Byte,
+	}, nil
+}
+
+// readView calls read with the log's current view. If read fails because a trim or a snapshot removed
+// files under it, it is called again with the new view.
+func (e *Engine) readView(id ids.LogID, read func(*view) error) error {
+	log, err := e.getLog(id)
+	if err != nil {
+		return err
+	}
+	for {
+		v := log.view.Load()
+		err := read(v)
+		if latest := log.view.Load(); err == nil || (latest.store == v.store && latest.extent.Start == v.extent.Start) {
+			return translateError(err)
+		}
+	}
+}
+
+// Read returns consecutive applied records in [from, limit): at most maxRecords and maxBytes, but at least
+// one if any exists. It blocks on disk, like all reads, which fail with store.ErrTrimmed, store.ErrCorrupt or
+// ErrUnknownLog.
+func (e *Engine) Read(id ids.LogID, from, limit uint64, maxRecords, maxBytes int) (records []record.Stored, err error) {
+	err = e.readView(id, func(v *view) (err error) {
+		if from < v.firstOffset {
+			return fmt.Errorf("%w: offset=%d firstOffset=%d", store.ErrTrimmed, from, v.firstOffset)
+		}
+		records, err = v.store.Read(store.Query{From: from, Until: limit, MaxRecords: maxRecords, MaxBytes: maxBytes}, v.extent.End)
+		return err
+	})
+	return records, err
+}
+
+// FindOffsetByTime returns the first retained offset whose timestamp is at least timestamp. If no applied
+// record has one, it returns the next offset and false.
+func (e *Engine) FindOffsetByTime(id ids.LogID, timestamp int64) (offset uint64, found bool, err error) {
+	err = e.readView(id, func(v *view) error {
+		position, err := v.store.SeekTime(timestamp, v.extent.End)
+		offset = max(position.Offset, v.firstOffset)
+		found = offset < v.extent.End.Offset
+		return err
+	})
+	return offset, found && err == nil, err
+}
+
+// LookupKey returns the retained, applied records that have key and an offset below limit, newest first: at
+// most maxRecords and maxBytes, but at least one if any exists.
+func (e *Engine) LookupKey(id ids.LogID, key []byte, limit uint64, maxRecords, maxBytes int) (records []record.Stored, err error) {
+	err = e.readView(id, func(v *view) (err error) {
+		query := store.Query{From: v.firstOffset, Until: limit, MaxRecords: maxRecords, MaxBytes: maxBytes}
+		records, err = v.store.LookupKey(key, query, v.extent.End)
+		return err
+	})
+	return records, err
+}

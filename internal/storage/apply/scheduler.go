@@ -1,0 +1,214 @@
+package apply
+
+import (
+	"math"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	// maxSliceBytes is the most that a log applies before the next log is served.
+	maxSliceBytes = 512 << 10
+	// throttleInterval is the time that one throttled slice is worth, and the burst that a throttle allows.
+	throttleInterval = 20 * time.Millisecond
+	// maxThrottleDebt keeps a tiny rate from overflowing a time.Duration.
+	maxThrottleDebt = 24 * time.Hour
+)
+
+// Throttle is an injected limit on apply. A zero rate is no limit.
+type Throttle struct {
+	BytesPerSecond   float64
+	EntriesPerSecond float64
+	// Log restricts the limit to one log. Zero limits the sum over all logs but the catalog.
+	Log ids.LogID
+}
+
+func (t Throttle) covers(id ids.LogID) bool {
+	return (t.BytesPerSecond > 0 || t.EntriesPerSecond > 0) && (t.Log == id || (t.Log == 0 && id != ids.CatalogLog))
+}
+
+// getCost returns the time that the limit charges for the given work.
+func (t Throttle) getCost(byteCount uint64, entryCount int) time.Duration {
+	seconds := 0.0
+	if t.BytesPerSecond > 0 {
+		seconds = float64(byteCount) / t.BytesPerSecond
+	}
+	if t.EntriesPerSecond > 0 {
+		seconds = math.Max(seconds, float64(entryCount)/t.EntriesPerSecond)
+	}
+	return time.Duration(math.Min(seconds, maxThrottleDebt.Seconds()) * float64(time.Second))
+}
+
+// task is the part of a replica.ApplyTask that is not applied yet.
+type task struct {
+	replica.ApplyTask
+	submitTime time.Time
+}
+
+// slice is the prefix of a task that a worker applies in one step.
+type slice struct {
+	log *appliedLog
+	replica.ApplyTask
+	byteCount uint64
+}
+
+// logQueue is a FIFO queue. A log is in it at most once, which bounds it.
+type logQueue []*appliedLog
+
+func (q *logQueue) push(log *appliedLog) { *q = append(*q, log) }
+
+func (q *logQueue) pop() *appliedLog {
+	log := (*q)[0]
+	(*q)[0], *q = nil, (*q)[1:]
+	return log
+}
+
+// scheduler serves logs round robin, which shares a limited apply rate max-min fairly: quiet logs keep up
+// and the busiest ones fall behind. Throttled logs wait in their own queue and occupy no worker.
+type scheduler struct {
+	unthrottled, throttled logQueue
+	throttle               Throttle
+	// throttleEnd is the time until which the slices served so far have used the throttle's rate.
+	throttleEnd time.Time
+	timer       *time.Timer
+}
+
+// Submit queues task without blocking; Listener.OnApplied follows. Entries that a snapshot covers are skipped.
+func (e *Engine) Submit(id ids.LogID, submitted replica.ApplyTask) {
+	if len(submitted.Entries) == 0 {
+		return
+	}
+	now := time.Now()
+	e.updateLog(id, func(log *appliedLog) {
+		log.tasks = append(log.tasks, task{ApplyTask: submitted, submitTime: now})
+		e.delay.addTask(now)
+		e.scheduleApply(log)
+	})
+}
+
+// SetThrottle replaces the injected limit.
+func (e *Engine) SetThrottle(throttle Throttle) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	waiting := append(e.scheduler.unthrottled, e.scheduler.throttled...)
+	e.scheduler = scheduler{throttle: throttle, timer: e.scheduler.timer}
+	for _, log := range waiting {
+		log.isInApplyQueue = false
+		e.scheduleApply(log)
+	}
+}
+
+func (l *appliedLog) canApply() bool { return len(l.tasks) > 0 && !l.isSuspended && !l.isApplying }
+
+// scheduleApply requires e.mutex.
+func (e *Engine) scheduleApply(log *appliedLog) {
+	if log.isInApplyQueue || !log.canApply() {
+		return
+	}
+	log.isInApplyQueue = true
+	if e.scheduler.throttle.covers(log.id) {
+		e.scheduler.throttled.push(log)
+	} else {
+		e.scheduler.unthrottled.push(log)
+	}
+	e.applyReady.Signal()
+}
+
+// takeSlice waits for work. It returns false once the engine has stopped.
+func (e *Engine) takeSlice() (slice, bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	s := &e.scheduler
+	for !e.isStopped {
+		var log *appliedLog
+		var throttle Throttle
+		switch {
+		case len(s.throttled) > 0 && !time.Now().Before(s.throttleEnd):
+			log, throttle = s.throttled.pop(), s.throttle
+		case len(s.unthrottled) > 0:
+			log = s.unthrottled.pop()
+		default:
+			e.waitForWork()
+			continue
+		}
+		if log.isInApplyQueue = false; !log.canApply() {
+			continue
+		}
+		log.isApplying = true
+		next := cutSlice(log, throttle)
+		if cost := throttle.getCost(next.byteCount, len(next.Entries)); cost > 0 {
+			if earliest := time.Now().Add(-throttleInterval); s.throttleEnd.Before(earliest) {
+				s.throttleEnd = earliest
+			}
+			s.throttleEnd = s.throttleEnd.Add(cost)
+		}
+		if len(s.throttled) > 0 {
+			// Another worker must serve that queue, or set its timer, in case this one blocks.
+			e.applyReady.Signal()
+		}
+		return next, true
+	}
+	return slice{}, false
+}
+
+// waitForWork requires e.mutex. It also returns when the throttle allows another slice.
+func (e *Engine) waitForWork() {
+	if s := &e.scheduler; len(s.throttled) > 0 {
+		if s.timer != nil {
+			s.timer.Stop()
+		}
+		s.timer = time.AfterFunc(time.Until(s.throttleEnd), func() {
+			e.mutex.Lock()
+			defer e.mutex.Unlock()
+			e.applyReady.Signal()
+		})
+	}
+	e.applyReady.Wait()
+}
+
+// cutSlice returns the next slice of log's first task. A task's configuration is valid only from its last
+// configuration entry on, so a slice never ends before that entry.
+func cutSlice(log *appliedLog, throttle Throttle) slice {
+	next := slice{log: log, ApplyTask: log.tasks[0].ApplyTask}
+	count, byteCount := 0, uint64(0)
+	for i := range next.Entries {
+		fits := byteCount < maxSliceBytes && throttle.getCost(byteCount, i) < throttleInterval
+		byteCount += uint64(next.Entries[i].Size)
+		if fits || next.Entries[i].Kind == raft.EntryConfig {
+			count, next.byteCount = i+1, byteCount
+		}
+	}
+	next.Entries = next.Entries[:count]
+	return next
+}
+
+// finishSlice records that applied is done, and reports its task if that is complete.
+func (e *Engine) finishSlice(applied slice, needsCheckpoint bool) {
+	log, now := applied.log, time.Now()
+	lastIndex := applied.Entries[len(applied.Entries)-1].Index
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !e.isClosed(log) {
+		e.setDirtyBytes(log, log.dirtyBytes+applied.byteCount+entryOverheadBytes*uint64(len(applied.Entries)))
+		log.needsCheckpoint = log.needsCheckpoint || needsCheckpoint
+		first := &log.tasks[0]
+		if first.Entries = first.Entries[len(applied.Entries):]; len(first.Entries) == 0 {
+			e.delay.completeTask(first.submitTime, now)
+			count := copy(log.tasks, log.tasks[1:])
+			log.tasks[count], log.tasks = task{}, log.tasks[:count]
+			// isApplying stays set during the call, which keeps the log's reports in order.
+			e.mutex.Unlock()
+			log.reportApplied(lastIndex)
+			e.mutex.Lock()
+		}
+	}
+	log.isApplying = false
+	e.scheduleApply(log)
+	e.scheduleCheckpoint(log)
+	if log.isSuspended || log.isDeleted {
+		e.logChanged.Broadcast()
+	}
+}

@@ -1,0 +1,301 @@
+package apply
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+// A transfer runs as follows. None of its calls is subject to the apply throttle.
+//
+//	from := receiver.ImportPosition()
+//	checkpoint, end := source.Snapshot()
+//	for from.Byte < end.Byte { from = receiver.Import(source.Export(from)) }
+//	receiver.Install(checkpoint)
+const (
+	// importSyncBytes is the amount of imported bytes after which a background sync starts.
+	importSyncBytes = 16 << 20
+	// maxUnsyncedImportBytes bounds the progress of one log that a power loss can undo.
+	maxUnsyncedImportBytes = 64 << 20
+)
+
+// Snapshot returns the log's state as of its applied index, and the stream position that a receiver must
+// reach to install it. It waits at most for one slice.
+func (e *Engine) Snapshot(id ids.LogID) (checkpoint replica.Checkpoint, end store.Position, err error) {
+	log, err := e.getLog(id)
+	if err != nil {
+		return checkpoint, end, err
+	}
+	log.stateMutex.Lock()
+	defer log.stateMutex.Unlock()
+	if log.isAhead {
+		return checkpoint, end, ErrUnknownLog
+	}
+	return log.state.createCheckpoint(), log.state.extent.End, nil
+}
+
+// Export returns verified whole frames from position from, up to cap(buffer) bytes and in buffer, except that
+// a larger first frame is returned by itself. After store.ErrDiverged the receiver must call DiscardImport.
+func (e *Engine) Export(id ids.LogID, from store.Position, buffer []byte) (chunk store.Chunk, err error) {
+	err = e.readView(id, func(v *view) (err error) {
+		chunk, err = v.store.Export(from, v.extent.End, buffer)
+		return err
+	})
+	return chunk, err
+}
+
+// receive calls operation under the log's importMutex.
+func (e *Engine) receive(id ids.LogID, operation func(*appliedLog) error) error {
+	log, err := e.getLog(id)
+	if err != nil {
+		return err
+	}
+	log.importMutex.Lock()
+	defer log.importMutex.Unlock()
+	if err := e.checkOpen(log); err != nil {
+		return err
+	}
+	return translateError(operation(log))
+}
+
+// getImportStore returns the store that reaches furthest. It requires importMutex, which Install holds
+// while it replaces primary.
+func (l *appliedLog) getImportStore() *store.Store {
+	if staged := l.staged.Load(); staged != nil && staged.Extent().End.Byte > l.primary.Extent().End.Byte {
+		return staged
+	}
+	return l.primary
+}
+
+// replaceStaged removes the staged store, if any. It requires importMutex.
+func (l *appliedLog) replaceStaged(replacement *store.Store) error {
+	if previous := l.staged.Swap(replacement); previous != nil {
+		return previous.Remove()
+	}
+	return nil
+}
+
+// ImportPosition returns the end of the receiver's verified bytes. It survives restarts.
+func (e *Engine) ImportPosition(id ids.LogID) (position store.Position, err error) {
+	err = e.receive(id, func(log *appliedLog) error {
+		log.wasTruncated.Store(false)
+		position = log.getImportStore().Extent().End
+		return nil
+	})
+	return position, err
+}
+
+// Import verifies and stores chunk, and returns the new ImportPosition. It does not retain chunk.Frames, but
+// may overwrite their whole capacity. It syncs in the background, together with checkpoints, and blocks while too many
+// bytes are unsynced.
+func (e *Engine) Import(ctx context.Context, id ids.LogID, chunk store.Chunk) (position store.Position, err error) {
+	end, err := chunk.Verify()
+	if err != nil {
+		return position, err
+	}
+	err = e.receive(id, func(log *appliedLog) error {
+		target, err := e.prepareImport(log, chunk.Start)
+		if err != nil {
+			return err
+		}
+		if err := target.Import(chunk, end); err != nil {
+			return err
+		}
+		log.importSegmentByte.Store(target.SegmentStartByte())
+		position = target.Extent().End
+		return e.countImport(ctx, log, uint64(len(chunk.Frames)))
+	})
+	return position, err
+}
+
+// PredictFileOffset returns the likely file offset of the chunk at streamByte, by which the caller can align it for
+// store.Store.Import. The caller names its chunks in order, and may be ahead of their imports. It does not block.
+func (e *Engine) PredictFileOffset(id ids.LogID, streamByte uint64) uint64 {
+	log, err := e.getLog(id)
+	if err != nil {
+		return 0
+	}
+	segmentByte := log.importSegmentByte.Load()
+	if streamByte-segmentByte < e.directory.SegmentBytes() {
+		return streamByte - segmentByte
+	}
+	// The first chunk beyond a full segment begins the next one.
+	if nextByte := log.nextSegmentByte.Load(); nextByte > segmentByte && nextByte <= streamByte {
+		return streamByte - nextByte
+	}
+	log.nextSegmentByte.Store(streamByte)
+	return 0
+}
+
+// prepareImport returns the store for frames from position start. A gap means that the source has trimmed.
+func (e *Engine) prepareImport(log *appliedLog, start store.Position) (*store.Store, error) {
+	target := log.getImportStore()
+	if start.Byte <= target.Extent().End.Byte {
+		return target, nil
+	}
+	if log.wasTruncated.Load() {
+		return nil, fmt.Errorf("%w: the bytes before position %+v were dropped during the transfer", store.ErrDiverged, start)
+	}
+	name := log.primary.Name()
+	if staged := log.staged.Load(); staged != nil {
+		name.Generation = max(name.Generation, staged.Name().Generation)
+	}
+	name.Generation++
+	staged, err := e.directory.Open(name, store.Extent{Start: start, End: start})
+	if err != nil {
+		return nil, err
+	}
+	e.logRemovalError(log, log.replaceStaged(staged))
+	return staged, nil
+}
+
+func (e *Engine) countImport(ctx context.Context, log *appliedLog, byteCount uint64) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if log.importedBytes += byteCount; log.importedBytes-log.requestedImportBytes >= importSyncBytes {
+		log.requestedImportBytes, log.needsCheckpoint = log.importedBytes, true
+		e.scheduleCheckpoint(log)
+	}
+	return e.waitUntil(ctx, log, func() bool { return log.importedBytes-log.syncedImportBytes < maxUnsyncedImportBytes })
+}
+
+// DiscardImport drops the bytes beyond the applied position.
+func (e *Engine) DiscardImport(id ids.LogID) error {
+	return e.receive(id, func(log *appliedLog) error {
+		if err := e.suspend(context.Background(), log); err != nil {
+			return err
+		}
+		defer e.resume(log)
+		return e.discardUnapplied(log)
+	})
+}
+
+// discardUnapplied runs while the log is suspended.
+func (e *Engine) discardUnapplied(log *appliedLog) error {
+	e.logRemovalError(log, log.replaceStaged(nil))
+	log.wasTruncated.Store(true)
+	err := log.primary.Truncate(log.view.Load().extent.End)
+	if err != nil && !errors.Is(err, store.ErrClosed) {
+		return e.fail(fmt.Errorf("truncate log %d: %w", log.id, err))
+	}
+	return err
+}
+
+// Install syncs the imported bytes, hands checkpoint to Listener.OnSnapshotReady and returns after
+// FinishInstall. Once the listener has been called, ctx no longer interrupts it.
+func (e *Engine) Install(ctx context.Context, id ids.LogID, checkpoint replica.Checkpoint) error {
+	state, err := decodeAppliedState(checkpoint)
+	if err != nil {
+		return err
+	}
+	return e.receive(id, func(log *appliedLog) error {
+		if err := e.waitForImportSync(ctx, log); err != nil {
+			return err
+		}
+		if err := e.suspend(ctx, log); err != nil {
+			return err
+		}
+		defer e.resume(log)
+		err := e.installState(log, state)
+		if errors.Is(err, store.ErrDiverged) || errors.Is(err, store.ErrCorrupt) {
+			// No further transfer would replace the imported bytes that are wrong.
+			err = errors.Join(err, e.discardUnapplied(log))
+		}
+		return err
+	})
+}
+
+// waitForImportSync makes the imported bytes durable in a batch of checkpoints. Thousands of small recoveries then
+// share a few syncs, and installState usually finds nothing left to sync.
+func (e *Engine) waitForImportSync(ctx context.Context, log *appliedLog) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if log.syncedImportBytes < log.importedBytes {
+		log.requestedImportBytes, log.needsCheckpoint = log.importedBytes, true
+		e.scheduleCheckpoint(log)
+	}
+	return e.waitUntil(ctx, log, func() bool { return log.syncedImportBytes >= log.importedBytes })
+}
+
+// installState runs while the log is suspended.
+func (e *Engine) installState(log *appliedLog, state appliedState) error {
+	previous := log.view.Load()
+	if state.index <= previous.index {
+		return fmt.Errorf("%w: index=%d appliedIndex=%d", ErrStaleSnapshot, state.index, previous.index)
+	}
+	target, err := log.findCoveringStore(&state)
+	if err != nil {
+		return err
+	}
+	state.generation, state.extent.Start = target.Name().Generation, target.PlanTrim(state.sequencer.FirstOffset())
+	if err := e.syncStore(target); err != nil {
+		return err
+	}
+	keys, err := state.loadKeys(target)
+	if err != nil {
+		return err
+	}
+
+	// The replica may read up to the snapshot's end as soon as it has been told of it.
+	log.publishView(target, &state)
+	log.listener.OnSnapshotReady(log.id, state.createCheckpoint(), keys)
+	if err := e.waitForAnswer(log, state.index); err != nil {
+		log.view.Store(previous)
+		return err
+	}
+	log.stateMutex.Lock()
+	log.state, log.primary = state, target
+	log.stateMutex.Unlock()
+	log.reportMutex.Lock()
+	log.reportedIndex = state.index
+	log.reportMutex.Unlock()
+	if target != previous.store {
+		log.staged.Store(nil)
+		err = previous.store.Remove()
+	}
+	e.logRemovalError(log, errors.Join(err, target.RemoveBefore(state.extent.Start)))
+	return nil
+}
+
+// findCoveringStore returns the store that holds all retained records of state.
+func (l *appliedLog) findCoveringStore(state *appliedState) (*store.Store, error) {
+	for _, candidate := range []*store.Store{l.primary, l.staged.Load()} {
+		if candidate == nil {
+			continue
+		}
+		if extent := candidate.Extent(); extent.Start.Offset <= state.sequencer.FirstOffset() && extent.End.Byte >= state.extent.End.Byte {
+			return candidate, candidate.CheckPosition(state.extent.End)
+		}
+	}
+	return nil, fmt.Errorf("%w: firstOffset=%d end=%+v imported=%+v",
+		ErrIncompleteSnapshot, state.sequencer.FirstOffset(), state.extent.End, l.getImportStore().Extent())
+}
+
+func (e *Engine) waitForAnswer(log *appliedLog, index uint64) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if err := e.waitUntil(context.Background(), log, func() bool { return log.installAnswer != nil }); err != nil {
+		return err
+	}
+	accepted := *log.installAnswer
+	if log.installAnswer = nil; !accepted {
+		return fmt.Errorf("%w: the replica refused index %d", ErrStaleSnapshot, index)
+	}
+	log.durableIndex = index
+	return nil
+}
+
+// FinishInstall answers one OnSnapshotReady, exactly once and without blocking: true once the WAL snapshot
+// record is durable, or false if the replica refused the snapshot.
+func (e *Engine) FinishInstall(id ids.LogID, accepted bool) {
+	e.updateLog(id, func(log *appliedLog) {
+		if log.isSuspended && log.isOpen {
+			log.installAnswer = &accepted
+			e.logChanged.Broadcast()
+		}
+	})
+}

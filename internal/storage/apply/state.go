@@ -1,0 +1,133 @@
+package apply
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+const (
+	storeStateVersion = 1
+	storeStateSize    = 1 + 8 + 2*store.PositionSize + 8 + sequencer.EncodedKeyBytes
+)
+
+// storeState is the content of replica.Checkpoint.Store. The zero value describes an empty log.
+type storeState struct {
+	// generation and extent.Start are local to a node. The other fields are equal on all replicas.
+	generation uint64
+	extent     store.Extent
+	// lastKey is the newest idempotency key, and no live key has an offset below firstKeyOffset. Together
+	// they bound the index that Open reads, whatever the length of the log.
+	firstKeyOffset uint64
+	lastKey        sequencer.Key
+}
+
+func (s *storeState) encode() []byte {
+	data := binary.LittleEndian.AppendUint64(append(make([]byte, 0, storeStateSize), storeStateVersion), s.generation)
+	data = store.AppendPosition(store.AppendPosition(data, s.extent.Start), s.extent.End)
+	return sequencer.AppendKey(binary.LittleEndian.AppendUint64(data, s.firstKeyOffset), &s.lastKey)
+}
+
+func decodeStoreState(data []byte) (state storeState, err error) {
+	switch {
+	case len(data) == 0:
+		return state, nil
+	case data[0] != storeStateVersion:
+		return state, fmt.Errorf("%w: checkpoint has version %d, expected %d", store.ErrVersion, data[0], storeStateVersion)
+	case len(data) != storeStateSize:
+		return state, fmt.Errorf("%w: checkpoint has %d bytes, expected %d", store.ErrCorrupt, len(data), storeStateSize)
+	}
+	// The length check above makes the decoders infallible.
+	state.generation, data = binary.LittleEndian.Uint64(data[1:]), data[9:]
+	state.extent.Start, _ = store.DecodePosition(data)
+	state.extent.End, _ = store.DecodePosition(data[store.PositionSize:])
+	data = data[2*store.PositionSize:]
+	state.firstKeyOffset = binary.LittleEndian.Uint64(data)
+	state.lastKey, _ = sequencer.DecodeKey(data[8:])
+	if state.extent.Start.Byte > state.extent.End.Byte {
+		return storeState{}, fmt.Errorf("%w: checkpoint has the inverted extent %+v", store.ErrCorrupt, state.extent)
+	}
+	return state, nil
+}
+
+// appliedState is everything that a checkpoint holds, in decoded form.
+type appliedState struct {
+	index, term   uint64
+	configuration raft.Configuration
+	sequencer     *sequencer.AppliedState
+	storeState
+}
+
+func decodeAppliedState(checkpoint replica.Checkpoint) (state appliedState, err error) {
+	state = appliedState{index: checkpoint.Index, term: checkpoint.Term, configuration: checkpoint.Configuration}
+	if state.sequencer, err = sequencer.DecodeAppliedState(checkpoint.Sequencer); err != nil {
+		return state, err
+	}
+	if state.storeState, err = decodeStoreState(checkpoint.Store); err != nil {
+		return state, err
+	}
+	if next := state.sequencer.NextOffset(); next != state.extent.End.Offset {
+		return state, fmt.Errorf("%w: checkpoint has nextOffset=%d and ends at %+v", store.ErrCorrupt, next, state.extent.End)
+	}
+	return state, nil
+}
+
+func (s *appliedState) createCheckpoint() replica.Checkpoint {
+	return replica.Checkpoint{
+		Index: s.index, Term: s.term, Configuration: s.configuration,
+		Sequencer: s.sequencer.Encode(nil), Store: s.encode(),
+	}
+}
+
+// applyEntry advances s over entry, whose payload is data, and appends its frame, if any, to frames.
+func (s *appliedState) applyEntry(frames []byte, entry *replica.CommittedEntry, data []byte) []byte {
+	if entry.Index != s.index+1 {
+		panic(fmt.Sprintf("apply out of order: entry.Index=%d appliedIndex=%d", entry.Index, s.index))
+	}
+	s.index, s.term = entry.Index, entry.Term
+	effect := s.sequencer.Apply(entry.Index, entry.Term, data, entry.Result)
+	if entry.Result.Outcome != sequencer.OutcomeStored {
+		return frames
+	}
+	batch := store.Batch{Timestamp: entry.Result.Timestamp, RecordCount: entry.Result.RecordCount, Records: effect.Records}
+	var annotation [sequencer.EncodedKeyBytes]byte
+	if effect.HasKey {
+		if !s.sequencer.IsKeyLive(&s.lastKey) {
+			s.firstKeyOffset = effect.Key.Offset
+		}
+		s.lastKey = effect.Key
+		batch.Annotation = sequencer.AppendKey(annotation[:0], &effect.Key)
+	}
+	frames, s.extent.End = store.AppendFrame(frames, s.extent.End, batch)
+	return frames
+}
+
+// loadKeys returns the live idempotency keys, oldest first.
+func (s *appliedState) loadKeys(source *store.Store) ([]sequencer.Key, error) {
+	if !s.sequencer.IsKeyLive(&s.lastKey) {
+		return nil, nil
+	}
+	var keys []sequencer.Key
+	var decodeErr error
+	err := source.ScanAnnotations(max(s.firstKeyOffset, s.sequencer.FirstOffset()), s.extent.End, func(annotation []byte) bool {
+		var key sequencer.Key
+		if key, decodeErr = sequencer.DecodeKey(annotation); decodeErr != nil || !s.sequencer.IsKeyLive(&key) {
+			return false
+		}
+		keys = append(keys, key)
+		return true
+	})
+	if err == nil {
+		err = decodeErr
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load idempotency keys: %w", err)
+	}
+	slices.Reverse(keys)
+	return keys, nil
+}

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+const (
+	// bulkReadBytes is the size of a query from which it bypasses the page cache.
+	bulkReadBytes = 256 << 10
+	// alignmentBytes is the most of a buffer that aligning a direct read leaves unused.
+	alignmentBytes = 3 * vfs.BlockBytes
+	// readHintCount is the number of sequential readers of one log that need no seek.
+	readHintCount = 4
+	// All queries together have at most maxQueryRequests direct reads of maxQueryRequestBytes in flight, because a WAL
+	// write may queue behind them. See journal/background-reads.md.
+	maxQueryRequests, maxQueryRequestBytes = 2, 512 << 10
+)
+
+// readFramesInBulk is readFrames for a caller that passes over much of a segment once. It reads with direct I/O,
+// because filling the page cache costs more than the read and displaces the indexes. The frames need not begin
+// at the start of buffer.
+func (s *segment) readFramesInBulk(from Position, limit uint64, buffer []byte, visit frameVisitor) (frames []byte, end Position, stopped bool, err error) {
+	return s.readFramesDirectly(s.direct.readAt, from, limit, buffer, visit)
+}
+
+// queryFramesInBulk is readFramesInBulk for clients, whose number and pace nothing else limits.
+func (s *segment) queryFramesInBulk(from Position, limit uint64, buffer []byte, visit frameVisitor) (frames []byte, end Position, stopped bool, err error) {
+	return s.readFramesDirectly(s.readInTurns, from, limit, buffer, visit)
+}
+
+// readInTurns is direct.readAt in requests that each wait for one of the directory's querySlots.
+func (s *segment) readInTurns(buffer []byte, offset uint64) ([]byte, error) {
+	slots, count := s.store.directory.querySlots, 0
+	for request := range slices.Chunk(buffer, maxQueryRequestBytes) {
+		slots <- struct{}{}
+		data, err := s.direct.readAt(request, offset+uint64(count))
+		<-slots
+		if count += len(data); err != nil || len(data) < len(request) {
+			return buffer[:count], err
+		}
+	}
+	return buffer, nil
+}
+
+func (s *segment) readFramesDirectly(readAt func([]byte, uint64) ([]byte, error), from Position, limit uint64, buffer []byte, visit frameVisitor) (frames []byte, end Position, stopped bool, err error) {
+	fileOffset := from.Byte - s.start.Byte
+	s.store.mutex.RLock()
+	high := min(s.buffer.start, limit-s.start.Byte)
+	s.store.mutex.RUnlock()
+	if high <= fileOffset || len(buffer) <= alignmentBytes {
+		return s.readFrames(from, limit, buffer, visit)
+	}
+	low, blocks := vfs.AlignDown(fileOffset), vfs.AlignBuffer(buffer)
+	data, err := readAt(blocks[:min(uint64(len(blocks)), vfs.AlignUp(high)-low)], low)
+	data = data[min(fileOffset-low, uint64(len(data))):min(high-low, uint64(len(data)))]
+	if err != nil || getFrameSize(data) > uint64(len(data)) {
+		// The first frame is large, partly buffered or damaged.
+		return s.readFrames(from, limit, buffer, visit)
+	}
+	if end, stopped, err = visitFrames(data, from, visit); err != nil {
+		err = fmt.Errorf("%s: %w", s.data.path, err)
+	}
+	return data[:end.Byte-from.Byte], end, stopped, err
+}
+
+// addReadHint records the start of the frame at which a bulk read ended, where the next one will begin.
+func (s *Store) addReadHint(start Position, v view) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if v.truncationCount == s.truncationCount {
+		s.readHints = append(s.readHints[max(len(s.readHints)-readHintCount+1, 0):], start)
+	}
+}

@@ -1,0 +1,188 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+const (
+	defaultSegmentBytes = 64 << 20
+	defaultBlockBytes   = 256 << 10
+	defaultMaxOpenFiles = 8192
+	defaultBufferBytes  = 128 << 20
+
+	dataSuffix   = ".seg"
+	blocksSuffix = ".blk"
+	sealedSuffix = ".idx"
+)
+
+// Options configures a Directory. A zero limit selects its default.
+type Options struct {
+	FS   vfs.FS
+	Path string
+	// MaxOpenFiles bounds the handles that are kept open between calls. The default is 8,192.
+	MaxOpenFiles int
+	// SegmentBytes is the size at which a new segment begins. The default is 64 MiB.
+	SegmentBytes uint64
+	// BlockBytes is the stream length that one index block covers. The default is 256 KiB.
+	BlockBytes uint64
+	// BufferBytes bounds the frames of all stores that wait in memory for a write. Each concurrent Write may exceed
+	// it by its own size. The default is 128 MiB.
+	BufferBytes int64
+}
+
+// Name identifies one store. A log has a second store, of a higher generation, while it receives a
+// snapshot that does not connect to the bytes it has.
+type Name struct {
+	Log        ids.LogID
+	Generation uint64
+}
+
+// Directory holds the stores of all logs on a node.
+type Directory struct {
+	options    Options
+	files      fileCache
+	writeback  writeback
+	staging    stagingPool
+	spares     sparePool
+	sharedSync sharedSync
+	// querySlots has an element for each direct read of a query that is in flight.
+	querySlots chan struct{}
+
+	// isDirty means that a file was created since the last Sync began.
+	isDirty   atomic.Bool
+	syncMutex sync.Mutex
+
+	mutex sync.Mutex
+	// unopened holds the segment starts of the stores that are on disk and not open, by log and generation.
+	unopened map[ids.LogID]map[uint64][]Position
+}
+
+// OpenDirectory creates options.Path if necessary and lists it. It ignores files that it did not name.
+func OpenDirectory(options Options) (*Directory, error) {
+	options.MaxOpenFiles = cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles)
+	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
+	options.BlockBytes = cmp.Or(options.BlockBytes, defaultBlockBytes)
+	options.BufferBytes = cmp.Or(options.BufferBytes, defaultBufferBytes)
+	if err := vfs.CreateDirectory(options.FS, options.Path); err != nil {
+		return nil, err
+	}
+	fileNames, err := options.FS.List(options.Path)
+	if err != nil {
+		return nil, err
+	}
+	d := &Directory{
+		options:    options,
+		files:      fileCache{fs: options.FS, maxCount: options.MaxOpenFiles},
+		unopened:   map[ids.LogID]map[uint64][]Position{},
+		staging:    newStagingPool(options.BufferBytes),
+		spares:     sparePool{fs: options.FS, path: options.Path},
+		querySlots: make(chan struct{}, maxQueryRequests),
+	}
+	d.writeback.limitBytes.Store(options.BufferBytes)
+	d.writeback.changed.L = &d.writeback.mutex
+	// The previous process may have created files without syncing the directory.
+	d.isDirty.Store(len(fileNames) > 0)
+	for _, fileName := range fileNames {
+		name, start, suffix, ok := parseFileName(fileName)
+		if !ok {
+			d.spares.adopt(fileName)
+			continue
+		}
+		if _, hasData := slices.BinarySearch(fileNames, strings.TrimSuffix(fileName, suffix)+dataSuffix); !hasData {
+			if err := options.FS.Remove(filepath.Join(options.Path, fileName)); err != nil {
+				return nil, err
+			}
+		} else if suffix == dataSuffix {
+			d.addUnopened(name, start)
+		}
+	}
+	return d, nil
+}
+
+// Close stops the removal of spare files. The caller closes the stores.
+func (d *Directory) Close() { d.spares.close() }
+
+// getSegmentPath returns the path of a segment's files without their suffix.
+func (d *Directory) getSegmentPath(name Name, start Position) string {
+	return filepath.Join(d.options.Path, fmt.Sprintf("%x-%x-%x-%x-%x-%x",
+		uint64(name.Log), name.Generation, start.Byte, start.Offset, uint64(start.Timestamp), start.Hash))
+}
+
+func parseFileName(fileName string) (name Name, start Position, suffix string, ok bool) {
+	suffix = filepath.Ext(fileName)
+	texts := strings.Split(strings.TrimSuffix(fileName, suffix), "-")
+	var fields [6]uint64
+	if len(texts) != len(fields) || (suffix != dataSuffix && suffix != blocksSuffix && suffix != sealedSuffix) {
+		return Name{}, Position{}, "", false
+	}
+	for i, text := range texts {
+		var err error
+		if fields[i], err = strconv.ParseUint(text, 16, 64); err != nil {
+			return Name{}, Position{}, "", false
+		}
+	}
+	return Name{ids.LogID(fields[0]), fields[1]}, Position{fields[2], fields[3], int64(fields[4]), fields[5]}, suffix, true
+}
+
+func (d *Directory) addUnopened(name Name, start Position) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.unopened[name.Log] == nil {
+		d.unopened[name.Log] = map[uint64][]Position{}
+	}
+	d.unopened[name.Log][name.Generation] = append(d.unopened[name.Log][name.Generation], start)
+}
+
+// takeUnopened transfers a store's segment starts to the caller, in stream order.
+func (d *Directory) takeUnopened(name Name) []Position {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	starts := d.unopened[name.Log][name.Generation]
+	if delete(d.unopened[name.Log], name.Generation); len(d.unopened[name.Log]) == 0 {
+		delete(d.unopened, name.Log)
+	}
+	slices.SortFunc(starts, compareBytes)
+	return starts
+}
+
+func compareBytes(a, b Position) int { return cmp.Compare(a.Byte, b.Byte) }
+
+// ListLogs returns the logs that have a store on disk which is not open.
+func (d *Directory) ListLogs() []ids.LogID {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Collect(maps.Keys(d.unopened))
+}
+
+// ListStores returns the start of each store of log that is on disk and not open, by generation.
+func (d *Directory) ListStores(log ids.LogID) map[uint64]Position {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	starts := map[uint64]Position{}
+	for generation, segmentStarts := range d.unopened[log] {
+		starts[generation] = slices.MinFunc(segmentStarts, compareBytes)
+	}
+	return starts
+}
+
+// Remove deletes the files of a store that is not open.
+func (d *Directory) Remove(name Name) error {
+	var err error
+	unopened := &Store{directory: d, name: name}
+	for _, start := range d.takeUnopened(name) {
+		err = errors.Join(err, unopened.newSegment(start).remove())
+	}
+	return err
+}

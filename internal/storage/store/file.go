@@ -1,0 +1,205 @@
+package store
+
+import (
+	"container/list"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+// fileCache bounds the handles that stay open between calls.
+type fileCache struct {
+	fs       vfs.FS
+	maxCount int
+
+	mutex sync.Mutex
+	// open holds each *file that has a handle, least recently used last.
+	open list.List
+}
+
+// sharedHandle is closed when the cache and all calls have released it.
+type sharedHandle struct {
+	vfs.File
+	referenceCount atomic.Int32
+}
+
+// release ignores the error of Close, because only Sync says whether data is durable.
+func (h *sharedHandle) release() {
+	if h != nil && h.referenceCount.Add(-1) == 0 {
+		_ = h.Close()
+	}
+}
+
+// file is a path whose handle is opened on demand. Handles belong to the object and not to the path, so
+// that a path that is removed and created again never gets the old handle.
+type file struct {
+	cache *fileCache
+	path  string
+	// flags is added to those of every Open.
+	flags vfs.Flags
+
+	// pathMutex orders opening against removal and close.
+	pathMutex sync.Mutex
+	isClosed  atomic.Bool
+
+	// cache.mutex guards handle and element.
+	handle  *sharedHandle
+	element *list.Element
+}
+
+// acquireCached returns the handle, which the caller must release, or nil if it is not open.
+func (f *file) acquireCached() *sharedHandle {
+	f.cache.mutex.Lock()
+	defer f.cache.mutex.Unlock()
+	if f.handle != nil {
+		f.handle.referenceCount.Add(1)
+		f.cache.open.MoveToFront(f.element)
+	}
+	return f.handle
+}
+
+func (f *file) acquire(flags vfs.Flags) (*sharedHandle, error) {
+	if handle := f.acquireCached(); handle != nil {
+		return handle, nil
+	}
+	f.pathMutex.Lock()
+	defer f.pathMutex.Unlock()
+	if f.isClosed.Load() {
+		return nil, ErrClosed
+	}
+	if handle := f.acquireCached(); handle != nil {
+		return handle, nil
+	}
+	opened, err := f.cache.fs.Open(f.path, flags|f.flags)
+	if err != nil {
+		return nil, err
+	}
+	handle := &sharedHandle{File: opened}
+	handle.referenceCount.Store(2)
+	var evicted *sharedHandle
+	f.cache.mutex.Lock()
+	f.handle, f.element = handle, f.cache.open.PushFront(f)
+	if f.cache.open.Len() > f.cache.maxCount {
+		evicted = f.cache.open.Back().Value.(*file).detachHandle()
+	}
+	f.cache.mutex.Unlock()
+	evicted.release()
+	return handle, nil
+}
+
+// detachHandle requires cache.mutex, and returns the cache's reference or nil.
+func (f *file) detachHandle() *sharedHandle {
+	handle := f.handle
+	if handle != nil {
+		f.cache.open.Remove(f.element)
+		f.handle, f.element = nil, nil
+	}
+	return handle
+}
+
+// evict drops the cached handle.
+func (f *file) evict() {
+	f.cache.mutex.Lock()
+	handle := f.detachHandle()
+	f.cache.mutex.Unlock()
+	handle.release()
+}
+
+// use calls operation with the handle, which it opens with flags if necessary.
+func (f *file) use(flags vfs.Flags, operation func(vfs.File) error) error {
+	handle, err := f.acquire(flags)
+	if err != nil {
+		return err
+	}
+	defer handle.release()
+	return operation(handle.File)
+}
+
+// close makes later calls fail with ErrClosed.
+func (f *file) close() {
+	f.pathMutex.Lock()
+	defer f.pathMutex.Unlock()
+	f.isClosed.Store(true)
+	f.evict()
+}
+
+// unlink deletes the path. Unless f is closed, a later write creates it again.
+func (f *file) unlink() error {
+	f.pathMutex.Lock()
+	defer f.pathMutex.Unlock()
+	f.evict()
+	return ignoreMissing(f.cache.fs.Remove(f.path))
+}
+
+func ignoreMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// readAt returns the part of buffer that it filled. A missing file reads as empty.
+func (f *file) readAt(buffer []byte, offset uint64) ([]byte, error) {
+	var count int
+	err := f.use(vfs.ReadWrite, func(handle vfs.File) (err error) {
+		if count, err = handle.ReadAt(buffer, int64(offset)); errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	})
+	if f.isClosed.Load() {
+		// Another segment may have reused the file during the read.
+		err = ErrClosed
+	}
+	if err = ignoreMissing(err); err != nil {
+		return nil, fmt.Errorf("read %s at %d: %w", f.path, offset, err)
+	}
+	return buffer[:count], nil
+}
+
+// prefetch starts to read a range into the page cache. A later read reports any error.
+func (f *file) prefetch(offset, lengthBytes uint64) {
+	_ = f.use(vfs.ReadWrite, func(handle vfs.File) error {
+		handle.Prefetch(int64(offset), int64(lengthBytes))
+		return nil
+	})
+}
+
+// writeAt creates the file if necessary.
+func (f *file) writeAt(data []byte, offset uint64) error {
+	return f.use(vfs.Create, func(handle vfs.File) error {
+		_, err := handle.WriteAt(data, int64(offset))
+		return err
+	})
+}
+
+// getSize returns 0 for a missing file.
+func (f *file) getSize() (uint64, error) {
+	var size int64
+	err := f.use(vfs.ReadWrite, func(handle vfs.File) (err error) {
+		size, err = handle.Size()
+		return err
+	})
+	return uint64(size), ignoreMissing(err)
+}
+
+// shrink truncates the file if it is longer than size.
+func (f *file) shrink(size uint64) error {
+	if current, err := f.getSize(); err != nil || current <= size {
+		return err
+	}
+	return f.use(vfs.ReadWrite, func(handle vfs.File) error { return handle.Truncate(int64(size)) })
+}
+
+// sync does nothing for a missing file.
+func (f *file) sync() error {
+	if err := ignoreMissing(f.use(vfs.ReadWrite, vfs.File.Sync)); err != nil {
+		return fmt.Errorf("sync %s: %w", f.path, err)
+	}
+	return nil
+}

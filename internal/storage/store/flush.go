@@ -1,0 +1,123 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+// Flush writes the frames that were buffered before the call to the files, where they survive the process but
+// not a power loss. After an error, such as vfs.ErrNoSpace, they stay buffered and the call may be repeated.
+func (s *Store) Flush() error {
+	limit := s.Extent().End
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	return s.flushUpTo(limit)
+}
+
+// flushUpTo requires flushMutex.
+func (s *Store) flushUpTo(limit Position) error {
+	for {
+		s.mutex.RLock()
+		isClosed, pending := s.isClosed, s.findBufferedSegment()
+		isDone := pending == nil || pending.start.Byte+pending.buffer.start >= limit.Byte
+		s.mutex.RUnlock()
+		if isClosed {
+			return ErrClosed
+		} else if isDone {
+			return nil
+		}
+		if err := s.writeRequest(pending); err != nil {
+			return fmt.Errorf("write %s: %w", pending.data.path, err)
+		}
+	}
+}
+
+// findBufferedSegment returns the oldest segment with buffered frames, or nil. It requires mutex.
+func (s *Store) findBufferedSegment() (oldest *segment) {
+	for _, current := range slices.Backward(s.segments) {
+		if !current.buffer.isEmpty() {
+			oldest = current
+		} else if current != s.getActive() {
+			break
+		}
+	}
+	return oldest
+}
+
+// writeRequest writes the beginning of the buffer of pending with one system call. It requires flushMutex.
+func (s *Store) writeRequest(pending *segment) error {
+	// Write only adds to the buffer, so a copy of it stays valid.
+	s.mutex.RLock()
+	buffer, end := pending.buffer, pending.end
+	s.mutex.RUnlock()
+	low, high := vfs.AlignDown(buffer.start), buffer.end
+	if !s.directory.writeback.isBehind(s) {
+		high = min(high, low+minRequestBytes)
+	}
+	staging := s.directory.staging.acquire(vfs.AlignUp(high - low))
+	defer s.directory.staging.release(staging)
+	if err := pending.loadLastBlock(staging[0][:buffer.start-low], low); err != nil {
+		return err
+	}
+	high = buffer.fillBlocks(staging)
+	last := staging[len(staging)-1]
+	if err := pending.appendBlocks(staging, buffer.start, last[len(last)-vfs.BlockBytes:][:high-vfs.AlignDown(high)]); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if pending != s.getActive() && high == pending.buffer.end {
+		pending.lastBlock = nil
+	}
+	if pending.writeCount++; high == buffer.end {
+		s.flushedEnd = end
+	}
+	s.directory.writeback.addPages(s, -pending.buffer.releaseBefore(high))
+	return nil
+}
+
+// appendBlocks writes blocks, whose new bytes begin at fileOffset and end with the incomplete lastBlock. It requires
+// flushMutex.
+func (s *segment) appendBlocks(blocks [][]byte, fileOffset uint64, lastBlock []byte) error {
+	directory := s.store.directory
+	if s.expectedBytes > 0 {
+		// Only the first attempt may replace the file, because even a failed write leaves a handle open.
+		directory.spares.reuse(s.data.path, s.expectedBytes)
+		s.expectedBytes = 0
+	}
+	if err := s.direct.use(vfs.Create, func(handle vfs.File) error { return handle.AppendBlocks(blocks, int64(fileOffset)) }); err != nil {
+		return err
+	}
+	s.lastBlock = append(s.lastBlock[:0], lastBlock...)
+	if fileOffset == 0 {
+		directory.isDirty.Store(true)
+	}
+	return nil
+}
+
+// loadLastBlock fills prefix with the file's bytes at offset, which a direct write of that block must repeat.
+func (s *segment) loadLastBlock(prefix []byte, offset uint64) error {
+	if len(s.lastBlock) == len(prefix) {
+		copy(prefix, s.lastBlock)
+		return nil
+	}
+	data, err := s.data.readAt(prefix, offset)
+	clear(prefix[len(data):])
+	return err
+}
+
+// discardSegments closes segments, which Flush no longer selects, and drops their unwritten frames.
+func (s *Store) discardSegments(segments []*segment) {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	for _, current := range segments {
+		current.close()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, current := range segments {
+		s.directory.writeback.addPages(s, -current.buffer.releaseBefore(current.buffer.end))
+	}
+}

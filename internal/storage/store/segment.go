@@ -1,0 +1,152 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+const (
+	scanBufferSize = 64 << 10
+	// scanPrefetchBytes is how far a long scan reads ahead.
+	scanPrefetchBytes = 4 * scanBufferSize
+)
+
+var scanBuffers = sync.Pool{New: func() any { return new([scanBufferSize]byte) }}
+
+// scratchBuffer is reusable memory for a read whose result is copied before release.
+type scratchBuffer struct{ data []byte }
+
+var scratchBuffers = sync.Pool{New: func() any { return new(scratchBuffer) }}
+
+func acquireScratchBuffer() *scratchBuffer { return scratchBuffers.Get().(*scratchBuffer) }
+
+// resize returns size bytes with arbitrary content.
+func (b *scratchBuffer) resize(size uint64) []byte {
+	b.data = slices.Grow(b.data[:0], int(size))[:size]
+	return b.data
+}
+
+func (b *scratchBuffer) release() {
+	if cap(b.data) <= maxReadBytes {
+		scratchBuffers.Put(b)
+	}
+}
+
+// segment is one run of the stream. Store.mutex guards the fields that change, unless stated otherwise.
+type segment struct {
+	store      *Store
+	start, end Position
+	// data and direct are the same file. Frames are appended through direct, which bypasses the page cache.
+	data, direct   *file
+	blocks, sealed *file
+
+	buffer writeBuffer
+	// lastBlock is empty, or a copy of the frames' bytes in the file's last, incomplete block. Store.flushMutex guards it.
+	lastBlock []byte
+	// expectedBytes selects a spare file. It is zero for a segment that must not get one. Store.flushMutex guards it.
+	expectedBytes uint64
+	// recent indexes the frames from recentStart to end, which the block file does not cover.
+	recent      index
+	recentStart Position
+	// sectionTable caches the beginning of the sealed index, and earlierStarts the block starts before Store.marks.
+	sectionTable  atomic.Pointer[[sectionTableSize]byte]
+	earlierStarts atomic.Pointer[[]Position]
+
+	// writeCount counts the writes to the file, and syncedCount those that are durable.
+	writeCount, syncedCount uint64
+	// isSealed is false if the sealed index is known to be absent or invalid.
+	isSealed bool
+	// isDamaged means that sealing failed on a corrupt frame, and is pointless until a repair.
+	isDamaged bool
+}
+
+func (s *Store) newSegment(start Position) *segment {
+	path := s.directory.getSegmentPath(s.name, start)
+	files := &s.directory.files
+	return &segment{
+		store: s, start: start, end: start, recentStart: start,
+		data:   &file{cache: files, path: path + dataSuffix, flags: vfs.NoReadahead},
+		direct: &file{cache: files, path: path + dataSuffix, flags: vfs.Direct},
+		blocks: &file{cache: files, path: path + blocksSuffix},
+		sealed: &file{cache: files, path: path + sealedSuffix},
+	}
+}
+
+// setEnd declares that the file holds the frames up to end, and that none is buffered or indexed in memory.
+func (s *segment) setEnd(end Position) {
+	s.end, s.recent, s.recentStart = end, index{}, end
+	s.buffer = writeBuffer{start: end.Byte - s.start.Byte, end: end.Byte - s.start.Byte}
+}
+
+// readAt reads from the file and the write buffer, and returns the part of destination that it filled.
+func (s *segment) readAt(destination []byte, fileOffset uint64) ([]byte, error) {
+	s.store.mutex.RLock()
+	destination = destination[:min(uint64(len(destination)), max(s.buffer.end, fileOffset)-fileOffset)]
+	writtenCount := min(uint64(len(destination)), max(s.buffer.start, fileOffset)-fileOffset)
+	s.buffer.copyTo(destination[writtenCount:], fileOffset+writtenCount)
+	s.store.mutex.RUnlock()
+	if writtenCount > 0 {
+		if data, err := s.data.readAt(destination[:writtenCount], fileOffset); uint64(len(data)) < writtenCount {
+			return data, err
+		}
+	}
+	return destination, nil
+}
+
+func (s *segment) remove() error {
+	s.close()
+	return errors.Join(s.sealed.unlink(), s.blocks.unlink(), s.data.unlink())
+}
+
+func (s *segment) close() {
+	s.sealed.close()
+	s.blocks.close()
+	s.data.close()
+	s.direct.close()
+}
+
+// readFrames reads once from position from into buffer, or into a larger one if the first frame needs
+// it, and visits the frames that end at or before stream byte limit. It returns the accepted frames and
+// their end. Unless it is stopped, it accepts at least one frame or returns an error.
+func (s *segment) readFrames(from Position, limit uint64, buffer []byte, visit frameVisitor) (frames []byte, end Position, stopped bool, err error) {
+	available := limit - from.Byte
+	for buffer = buffer[:min(uint64(len(buffer)), available)]; ; {
+		data, err := s.readAt(buffer, from.Byte-s.start.Byte)
+		if err != nil {
+			return nil, from, false, err
+		}
+		size := getFrameSize(data)
+		if size <= uint64(len(data)) {
+			if end, stopped, err = visitFrames(data, from, visit); err != nil {
+				err = fmt.Errorf("%s: %w", s.data.path, err)
+			}
+			return data[:end.Byte-from.Byte], end, stopped, err
+		}
+		// The last condition avoids a large read for the size field of garbage.
+		if size > available || len(data) < len(buffer) || (len(data) >= frameHeaderSize && frame(data).previousHash() != from.Hash) {
+			return nil, from, false, fmt.Errorf("%s: %w: incomplete frame at stream byte %d", s.data.path, ErrCorrupt, from.Byte)
+		}
+		buffer = make([]byte, size)
+	}
+}
+
+// scan visits the frames from position from to stream byte limit, and returns the position of the first
+// frame that it did not accept. The frames are valid only during visit.
+func (s *segment) scan(from Position, limit uint64, visit frameVisitor) (Position, error) {
+	buffer := scanBuffers.Get().(*[scanBufferSize]byte)
+	defer scanBuffers.Put(buffer)
+	var stopped bool
+	var err error
+	for start := from; from.Byte < limit && !stopped && err == nil; {
+		if from != start {
+			s.data.prefetch(from.Byte-s.start.Byte, min(limit-from.Byte, scanPrefetchBytes))
+		}
+		_, from, stopped, err = s.readFrames(from, limit, buffer[:], visit)
+	}
+	return from, err
+}

@@ -1,0 +1,135 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+const (
+	spareSuffix = ".spare"
+	// spareLifetime is how long a file waits for reuse.
+	spareLifetime = 10 * time.Second
+	// minSpareFreeBytes is the free space below which trimmed segments are removed at once.
+	minSpareFreeBytes = 1 << 30
+)
+
+// sparePool keeps the files of trimmed segments for new ones. An overwrite needs no allocation and no discard,
+// which together cost more than the write itself. The old frames fail the hash chain of the new segment.
+type sparePool struct {
+	fs   vfs.FS
+	path string
+
+	mutex sync.Mutex
+	// files is in the order of arrival.
+	files      []spareFile
+	nextNumber uint64
+	// timer is set while files is not empty.
+	timer    *time.Timer
+	isClosed bool
+}
+
+type spareFile struct {
+	path      string
+	sizeBytes uint64
+	addTime   time.Time
+}
+
+// add takes the closed file at path, and removes it unless it is worth keeping.
+func (p *sparePool) add(path string) error {
+	info, err := p.fs.Stat(path)
+	if err != nil {
+		return ignoreMissing(err)
+	}
+	if usage, err := p.fs.Usage(p.path); err != nil || usage.FreeBytes < minSpareFreeBytes {
+		return ignoreMissing(p.fs.Remove(path))
+	}
+	p.mutex.Lock()
+	sparePath := filepath.Join(p.path, fmt.Sprintf("%x%s", p.nextNumber, spareSuffix))
+	p.nextNumber++
+	p.mutex.Unlock()
+	if err := p.fs.Rename(path, sparePath); err != nil {
+		return ignoreMissing(p.fs.Remove(path))
+	}
+	p.insert(sparePath, uint64(info.Size))
+	return nil
+}
+
+// adopt schedules the removal of fileName if it is a spare of an earlier process. It runs before any add.
+func (p *sparePool) adopt(fileName string) {
+	if text, isSpare := strings.CutSuffix(fileName, spareSuffix); isSpare {
+		if number, err := strconv.ParseUint(text, 16, 63); err == nil {
+			p.nextNumber = max(p.nextNumber, number+1)
+			// A size of zero matches no segment.
+			p.insert(filepath.Join(p.path, fileName), 0)
+		}
+	}
+}
+
+func (p *sparePool) insert(path string, sizeBytes uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.files = append(p.files, spareFile{path, sizeBytes, time.Now()}); p.timer == nil && !p.isClosed {
+		p.timer = time.AfterFunc(spareLifetime, p.removeExpired)
+	}
+}
+
+// reuse moves the spare whose size is nearest to expectedBytes to path, if it is within a factor of two. That
+// bounds the space that a segment wastes.
+func (p *sparePool) reuse(path string, expectedBytes uint64) {
+	p.mutex.Lock()
+	bestIndex, bestRatio := -1, 2.0
+	for i, spare := range p.files {
+		if ratio := float64(max(spare.sizeBytes, expectedBytes)) / float64(min(spare.sizeBytes, expectedBytes)); ratio <= bestRatio {
+			bestIndex, bestRatio = i, ratio
+		}
+	}
+	var best spareFile
+	if bestIndex >= 0 {
+		best = p.files[bestIndex]
+		p.files = slices.Delete(p.files, bestIndex, bestIndex+1)
+	}
+	p.mutex.Unlock()
+	if bestIndex >= 0 && p.fs.Rename(best.path, path) != nil {
+		p.insert(best.path, best.sizeBytes)
+	}
+}
+
+// removeExpired ignores errors, because the next OpenDirectory finds the files that stay behind.
+func (p *sparePool) removeExpired() {
+	for path := p.takeExpired(); path != ""; path = p.takeExpired() {
+		_ = p.fs.Remove(path)
+	}
+}
+
+// takeExpired returns an empty path, and sets the timer, if no file has expired.
+func (p *sparePool) takeExpired() (path string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.files) == 0 || p.isClosed {
+		p.timer = nil
+	} else if remaining := spareLifetime - time.Since(p.files[0].addTime); remaining > 0 {
+		p.timer.Reset(remaining)
+	} else {
+		path, p.files = p.files[0].path, p.files[1:]
+	}
+	return path
+}
+
+func (p *sparePool) close() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isClosed = true
+}
+
+// recycle removes the indexes of a trimmed, closed segment and passes its file to the pool.
+func (s *segment) recycle() error {
+	return errors.Join(s.sealed.unlink(), s.blocks.unlink(), s.store.directory.spares.add(s.data.path))
+}

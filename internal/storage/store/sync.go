@@ -1,0 +1,178 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync/atomic"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+const (
+	// minSharedSyncFiles is the number of files from which syncfs and one fsync cost less than an fsync for each.
+	minSharedSyncFiles = 3
+	// A syncfs is slow if it took slowSharedSync longer than twice the fsyncs that it replaced, which happens
+	// while other programs write much to the file system. It is then not used for sharedSyncBackoff. A saturated
+	// disk must stay below this margin, because separate fsyncs would add to its load.
+	slowSharedSync    = 2 * time.Second
+	sharedSyncBackoff = 30 * time.Second
+)
+
+// sharedSync tracks whether syncfs is worth using.
+type sharedSync struct {
+	isUnsupported atomic.Bool
+	resumeTime    atomic.Pointer[time.Time]
+}
+
+// CanShareSync reports whether one SyncBatch of many stores is cheaper than concurrent batches of one.
+func (d *Directory) CanShareSync() bool {
+	resumeTime := d.sharedSync.resumeTime.Load()
+	return !d.sharedSync.isUnsupported.Load() && (resumeTime == nil || time.Now().After(*resumeTime))
+}
+
+// SyncBatch makes the frames of several stores durable together. One goroutine owns it.
+type SyncBatch struct {
+	directory       *Directory
+	dirty, unsealed []segmentVersion
+}
+
+// segmentVersion is a segment as of its given writeCount.
+type segmentVersion struct {
+	*segment
+	writeCount uint64
+}
+
+// NewSyncBatch returns an empty batch.
+func (d *Directory) NewSyncBatch() *SyncBatch { return &SyncBatch{directory: d} }
+
+// Add flushes s and adds the frames written before the call to the batch. Its errors are those of Store.Flush.
+func (b *SyncBatch) Add(s *Store) error {
+	if err := s.Flush(); err != nil {
+		return err
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, current := range s.segments {
+		version := segmentVersion{current, current.writeCount}
+		if current.writeCount > current.syncedCount {
+			b.dirty = append(b.dirty, version)
+		}
+		if s.needsSeal(current) {
+			b.unsealed = append(b.unsealed, version)
+		}
+	}
+	return nil
+}
+
+// Sync makes the added frames durable, apart from the names of new files (see Directory.Sync), and seals full
+// segments. After an error the durable state is unknown.
+func (b *SyncBatch) Sync() error {
+	if err := b.syncFiles(); err != nil {
+		return err
+	}
+	for _, synced := range b.dirty {
+		s := synced.store
+		s.mutex.Lock()
+		synced.syncedCount = max(synced.syncedCount, synced.writeCount)
+		isActive := synced.segment == s.getActive()
+		s.mutex.Unlock()
+		if !isActive {
+			synced.direct.evict()
+		}
+	}
+	for _, closed := range b.unsealed {
+		closed.store.seal(closed)
+	}
+	return nil
+}
+
+func (b *SyncBatch) syncFiles() error {
+	if len(b.dirty) >= minSharedSyncFiles && b.directory.CanShareSync() {
+		if isDone, err := b.syncFileSystem(); isDone || err != nil {
+			return err
+		}
+	}
+	for _, dirty := range b.dirty {
+		// A closed file belongs to a segment that was removed, or to a store that vouches for nothing any more.
+		if err := dirty.direct.sync(); err != nil && !errors.Is(err, ErrClosed) {
+			return err
+		}
+	}
+	return nil
+}
+
+// syncFileSystem replaces an inode write and a cache flush for each file by about one of each for all.
+func (b *SyncBatch) syncFileSystem() (isDone bool, err error) {
+	d, startTime := b.directory, time.Now()
+	if err := d.options.FS.SyncAll(d.options.Path); errors.Is(err, errors.ErrUnsupported) {
+		d.sharedSync.isUnsupported.Store(true)
+		return false, nil
+	} else if err != nil {
+		return false, fmt.Errorf("sync the file system of %s: %w", d.options.Path, err)
+	}
+	// Repairs go through the page cache, and so do all writes where the file system ignores O_DIRECT.
+	for _, dirty := range b.dirty {
+		if err := dirty.direct.use(vfs.ReadWrite, vfs.File.CheckWriteback); err != nil && !isRemoved(err) {
+			return false, fmt.Errorf("sync %s: %w", dirty.direct.path, err)
+		}
+	}
+	fsyncTime := time.Now()
+	if err := b.dirty[0].direct.use(vfs.ReadWrite, vfs.File.Sync); isRemoved(err) {
+		return false, nil
+	} else if err != nil {
+		return false, fmt.Errorf("sync %s: %w", b.dirty[0].direct.path, err)
+	}
+	if fsyncTime.Sub(startTime) > slowSharedSync+2*time.Duration(len(b.dirty))*time.Since(fsyncTime) {
+		d.sharedSync.resumeTime.Store(new(time.Now().Add(sharedSyncBackoff)))
+	}
+	return true, nil
+}
+
+func isRemoved(err error) bool { return errors.Is(err, ErrClosed) || errors.Is(err, fs.ErrNotExist) }
+
+// Sync makes the files that were created before the call durable.
+func (d *Directory) Sync() error {
+	d.syncMutex.Lock()
+	defer d.syncMutex.Unlock()
+	if !d.isDirty.Swap(false) {
+		return nil
+	}
+	return d.options.FS.SyncDirectory(d.options.Path)
+}
+
+// needsSeal requires mutex. A short segment whose whole index is in memory needs no file for it: only
+// retention ends a segment so early, and removes it soon.
+func (s *Store) needsSeal(current *segment) bool {
+	options := &s.directory.options
+	isShort := current.recentStart == current.start && current.end.Byte-current.start.Byte < options.SegmentBytes
+	return !current.isSealed && !current.isDamaged && !isShort && current != s.getActive() && current.buffer.isEmpty()
+}
+
+// seal writes the sealed index of a closed, durable segment. It does not sync, and ignores a failure, because an
+// index is rebuilt when it is missing.
+func (s *Store) seal(closed segmentVersion) {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	s.mutex.RLock()
+	isCurrent := !s.isClosed && s.needsSeal(closed.segment) && closed.segment.writeCount == closed.writeCount
+	v := s.createView(closed.segment, closed.end)
+	s.mutex.RUnlock()
+	if !isCurrent {
+		return
+	}
+	x, err := v.buildIndex(nil)
+	if err == nil {
+		err = closed.sealed.writeAt(encodeSealedIndex(closed.start, x), 0)
+	}
+	s.mutex.Lock()
+	if closed.isSealed, closed.isDamaged = err == nil, errors.Is(err, ErrCorrupt); err == nil {
+		closed.recent, closed.recentStart = index{}, closed.end
+	}
+	s.mutex.Unlock()
+	if err == nil {
+		// A block file that stays behind is removed with its segment.
+		_ = closed.blocks.unlink()
+	}
+}

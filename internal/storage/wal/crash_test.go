@@ -1,0 +1,135 @@
+package wal
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+var seedCount = flag.Int("wal.seeds", 2, "number of seeds for TestCrashAtEveryOperation")
+
+// crashTest checks a crash clone before every change to the file system.
+type crashTest struct {
+	t *testing.T
+
+	mutex  sync.Mutex
+	random *rand.Rand
+	// models[i] is the state after batch i.
+	models             []model
+	acknowledgedNumber int
+	durablePosition    uint64
+	crashCount         int
+}
+
+// openAndCompare recovers fileSystem, which must hold every acknowledged batch and only whole batches.
+func (c *crashTest) openAndCompare(fileSystem vfs.FS) (*WAL, int, error) {
+	w, recovered, err := Open(newTestOptions(fileSystem))
+	if err != nil {
+		return nil, 0, err
+	}
+	number, _ := strconv.Atoi(string(recovered.Values[batchNumberKey]))
+	if number < c.acknowledgedNumber || w.DurablePosition() < c.durablePosition || recovered.IsCopied {
+		err = fmt.Errorf("batchNumber=%d acknowledgedNumber=%d position=%d expectedPosition=%d IsCopied=%t",
+			number, c.acknowledgedNumber, w.DurablePosition(), c.durablePosition, recovered.IsCopied)
+	} else if err = c.models[number].compareRecovered(recovered); err == nil {
+		err = c.models[number].compareEntries(w)
+	}
+	return w, number, err
+}
+
+// installHook returns a function that removes the hook and returns the crash clone of a random operation.
+func (c *crashTest) installHook(fileSystem *vfs.MemFS) func() *vfs.MemFS {
+	isActive := true
+	var latest *vfs.MemFS
+	var acknowledgedNumber int
+	var durablePosition uint64
+	fileSystem.SetHook(func(operation vfs.Operation, path string) error {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if operation == vfs.OpRead || !isActive || c.t.Failed() {
+			return nil
+		}
+		c.crashCount++
+		clone := fileSystem.CrashClone(c.random)
+		if latest == nil || c.random.IntN(4) == 0 {
+			latest, acknowledgedNumber, durablePosition = clone.CrashClone(nil), c.acknowledgedNumber, c.durablePosition
+		}
+		w, _, err := c.openAndCompare(clone)
+		if err == nil {
+			err = w.Close()
+		}
+		if err != nil {
+			c.t.Errorf("crash before operation=%s path=%s: %v", operation, path, err)
+		}
+		return nil
+	})
+	return func() *vfs.MemFS {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		isActive, c.acknowledgedNumber, c.durablePosition = false, acknowledgedNumber, durablePosition
+		return latest
+	}
+}
+
+// writeBatches submits batches in bursts, so that some share a frame.
+func (c *crashTest) writeBatches(w *WAL, random *rand.Rand, burstCount int) {
+	for range burstCount {
+		var burst sync.WaitGroup
+		current := c.models[len(c.models)-1]
+		for range 1 + random.IntN(3) {
+			batch, next := current.generateBatch(random)
+			current = next
+			c.mutex.Lock()
+			c.models = append(c.models, next)
+			c.mutex.Unlock()
+			burst.Add(1)
+			w.Submit(batch, func(err error) {
+				defer burst.Done()
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				if err != nil || next.batchNumber != c.acknowledgedNumber+1 {
+					c.t.Errorf("batchNumber=%d acknowledgedNumber=%d: %v", next.batchNumber, c.acknowledgedNumber, err)
+				}
+				c.acknowledgedNumber, c.durablePosition = next.batchNumber, w.DurablePosition()
+			})
+		}
+		burst.Wait()
+		current.releaseCheckpoints(w)
+		require.NoError(c.t, current.compareEntries(w))
+	}
+}
+
+// The test runs a random workload on tiny segments and, before every write, fsync, creation and removal,
+// recovers a clone in which a random subset of the unsynced sectors survived. It then continues from one of
+// those clones, so that crashes during recovery, and writes over torn frames, are covered too.
+func TestCrashAtEveryOperation(t *testing.T) {
+	for seed := range uint64(*seedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 1))
+			c := &crashTest{t: t, random: rand.New(rand.NewPCG(seed, 2)), models: []model{newModel()}}
+			fileSystem := vfs.NewMemFS()
+			for range 10 {
+				removeHook := c.installHook(fileSystem)
+				w, recovered, err := Open(newTestOptions(fileSystem))
+				require.NoError(t, err)
+				number, _ := strconv.Atoi(string(recovered.Values[batchNumberKey]))
+				require.NoError(t, c.models[number].compareRecovered(recovered))
+				c.mutex.Lock()
+				c.models, c.acknowledgedNumber = c.models[:number+1], number
+				c.mutex.Unlock()
+				c.writeBatches(w, random, random.IntN(40))
+				fileSystem = removeHook()
+				require.NoError(t, w.Close())
+			}
+			t.Logf("crashCount=%d batchCount=%d", c.crashCount, len(c.models))
+		})
+	}
+}

@@ -1,0 +1,268 @@
+package wal
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+// The disk format. All integers are little-endian.
+//
+//	metadata file: magic[8] version:u32 salt:u64 checksum:u64
+//	segment file:  frames, each padded with zeros to a block boundary
+//	frame:         checksum:u64 sequence:u32 offset:u32 previousSequence:u32 previousEnd:u32
+//	               oldestSequence:u32 payloadBytes:u32 position:u64 inode:u64 payloadChecksum:u64, records
+//	record:        checksum:u32 sizeBytes:u32 kind:u8 log:u64 replica:u64 index:u64, body
+//	entries body:  repeated term:u64 kind:u8 sizeBytes:u32 data
+//	value body:    key (index is its length), value
+const (
+	formatVersion = 1
+	metadataMagic = "weir-wal"
+	metadataBytes = 28
+
+	frameHeaderBytes  = 56
+	recordHeaderBytes = 33
+	entryHeaderBytes  = 13
+	hardStateBytes    = 24
+
+	// maxFrameBytes keeps offsets within 32 bits.
+	maxFrameBytes = 1 << 30
+
+	// copiedKey is the value that persists Recovered.IsCopied.
+	copiedKey = "wal.copied"
+)
+
+var littleEndian = binary.LittleEndian
+
+func encodeMetadata(salt uint64) []byte {
+	data := littleEndian.AppendUint32([]byte(metadataMagic), formatVersion)
+	data = littleEndian.AppendUint64(data, salt)
+	return littleEndian.AppendUint64(data, xxh3.Hash(data))
+}
+
+// decodeMetadata checks the trailing checksum first, so that a damaged version field counts as corruption.
+func decodeMetadata(data []byte) (salt uint64, err error) {
+	end := len(data) - 8
+	if len(data) < metadataBytes || string(data[:8]) != metadataMagic || xxh3.Hash(data[:end]) != littleEndian.Uint64(data[end:]) {
+		return 0, fmt.Errorf("%w: invalid metadata file: sizeBytes=%d", ErrCorrupt, len(data))
+	}
+	if version := littleEndian.Uint32(data[8:]); version != formatVersion {
+		return 0, fmt.Errorf("%w: version=%d supportedVersion=%d", ErrVersion, version, formatVersion)
+	}
+	return littleEndian.Uint64(data[12:]), nil
+}
+
+// address is a byte offset in the segment with a sequence number. Sequence numbers start at 1.
+type address struct{ sequence, offset uint32 }
+
+// frameHeader describes one group commit.
+type frameHeader struct {
+	// address is where the frame was written. A stale frame in a recycled file has an older sequence.
+	address
+	// previousEnd is the end of the previous frame, which was durable before this one was written.
+	previousEnd address
+	// oldestSequence is the first segment that recovery needs.
+	oldestSequence uint32
+	payloadBytes   uint32
+	// position is the value of DurablePosition once this frame is durable.
+	position        uint64
+	inode           uint64
+	payloadChecksum uint64
+}
+
+// computeEnd returns the offset of the next frame.
+func (h *frameHeader) computeEnd() int64 {
+	return int64(h.offset) + vfs.AlignUp(frameHeaderBytes+int64(h.payloadBytes))
+}
+
+// encode writes the header to the start of frame. The checksum is keyed with the WAL's random salt, so that a
+// client's payload that is left in a recycled file cannot pass for a header.
+func (h *frameHeader) encode(frame []byte, salt uint64) {
+	for i, field := range [...]uint32{h.sequence, h.offset, h.previousEnd.sequence, h.previousEnd.offset, h.oldestSequence, h.payloadBytes} {
+		littleEndian.PutUint32(frame[8+4*i:], field)
+	}
+	for i, field := range [...]uint64{h.position, h.inode, h.payloadChecksum} {
+		littleEndian.PutUint64(frame[32+8*i:], field)
+	}
+	littleEndian.PutUint64(frame, xxh3.HashSeed(frame[8:frameHeaderBytes], salt))
+}
+
+// decodeFrameHeader returns the header at the start of data, which was read at offset, if there is a valid one.
+func decodeFrameHeader(data []byte, offset int64, salt uint64) (frameHeader, bool) {
+	if len(data) < frameHeaderBytes {
+		return frameHeader{}, false
+	}
+	data = data[:frameHeaderBytes]
+	header := frameHeader{
+		address:         address{littleEndian.Uint32(data[8:]), littleEndian.Uint32(data[12:])},
+		previousEnd:     address{littleEndian.Uint32(data[16:]), littleEndian.Uint32(data[20:])},
+		oldestSequence:  littleEndian.Uint32(data[24:]),
+		payloadBytes:    littleEndian.Uint32(data[28:]),
+		position:        littleEndian.Uint64(data[32:]),
+		inode:           littleEndian.Uint64(data[40:]),
+		payloadChecksum: littleEndian.Uint64(data[48:]),
+	}
+	return header, int64(header.offset) == offset && littleEndian.Uint64(data) == xxh3.HashSeed(data[8:], salt)
+}
+
+type recordKind uint8
+
+const (
+	kindEntries recordKind = iota + 1
+	// kindCopiedEntries is a copy of live entries. It replaces only those indexes and discards no suffix.
+	kindCopiedEntries
+	kindHardState
+	kindCheckpoint
+	kindSnapshotKeepSuffix
+	kindSnapshotDiscardSuffix
+	kindDeleteLog
+	kindSetValue
+	kindDeleteValue
+)
+
+func (k recordKind) isValue() bool { return k == kindSetValue || k == kindDeleteValue }
+
+// record is the decoded form of every kind of record.
+type record struct {
+	kind    recordKind
+	log     ids.LogID
+	replica ids.ReplicaID
+	// index is the first entry's index or the checkpoint's index.
+	index     uint64
+	entries   []raft.Entry
+	hardState raft.HardState
+	key       string
+	data      []byte
+
+	// location is set when the record is encoded or decoded.
+	location location
+	// source is set on a record that is being copied forward.
+	source *copySource
+}
+
+func (r *record) computeSize() int64 {
+	sizeBytes := recordHeaderBytes + len(r.key) + len(r.data)
+	if r.kind == kindHardState {
+		sizeBytes += hardStateBytes
+	}
+	for i := range r.entries {
+		sizeBytes += entryHeaderBytes + len(r.entries[i].Data)
+	}
+	return int64(sizeBytes)
+}
+
+// computeRecordChecksum is seeded with the record's address, so that a stale record fails it.
+func computeRecordChecksum(encoded []byte, start address) uint32 {
+	return uint32(xxh3.Hash(encoded[4:])) ^ start.sequence*0x9e3779b1 ^ start.offset
+}
+
+// appendTo encodes the record, which will be written at start, and sets its location.
+func (r *record) appendTo(buffer []byte, start address) []byte {
+	begin := len(buffer)
+	buffer = littleEndian.AppendUint64(buffer, 0)
+	buffer = append(buffer, byte(r.kind))
+	buffer = littleEndian.AppendUint64(buffer, uint64(r.log))
+	buffer = littleEndian.AppendUint64(buffer, uint64(r.replica))
+	if r.kind.isValue() {
+		r.index = uint64(len(r.key))
+	}
+	buffer = littleEndian.AppendUint64(buffer, r.index)
+	if r.kind == kindHardState {
+		buffer = littleEndian.AppendUint64(buffer, r.hardState.Term)
+		buffer = littleEndian.AppendUint64(buffer, uint64(r.hardState.Vote))
+		buffer = littleEndian.AppendUint64(buffer, r.hardState.Commit)
+	}
+	for i := range r.entries {
+		entry := &r.entries[i]
+		buffer = littleEndian.AppendUint64(buffer, entry.Term)
+		buffer = append(buffer, byte(entry.Kind))
+		buffer = littleEndian.AppendUint32(buffer, uint32(len(entry.Data)))
+		buffer = append(buffer, entry.Data...)
+	}
+	buffer = append(append(buffer, r.key...), r.data...)
+	encoded := buffer[begin:]
+	r.location = location{start, uint32(len(encoded))}
+	littleEndian.PutUint32(encoded[4:], r.location.sizeBytes)
+	littleEndian.PutUint32(encoded, computeRecordChecksum(encoded, start))
+	return buffer
+}
+
+// decode verifies and decodes the record at the start of data, which was read at start. The payloads alias
+// data, and r.entries is reused.
+func (r *record) decode(data []byte, start address) error {
+	if !r.parse(data, start) {
+		return fmt.Errorf("%w: invalid record: sequence=%d offset=%d", ErrCorrupt, start.sequence, start.offset)
+	}
+	return nil
+}
+
+func (r *record) parse(data []byte, start address) bool {
+	if len(data) < recordHeaderBytes {
+		return false
+	}
+	sizeBytes := littleEndian.Uint32(data[4:])
+	if sizeBytes < recordHeaderBytes || int64(sizeBytes) > int64(len(data)) ||
+		littleEndian.Uint32(data) != computeRecordChecksum(data[:sizeBytes], start) {
+		return false
+	}
+	*r = record{
+		kind:     recordKind(data[8]),
+		log:      ids.LogID(littleEndian.Uint64(data[9:])),
+		replica:  ids.ReplicaID(littleEndian.Uint64(data[17:])),
+		index:    littleEndian.Uint64(data[25:]),
+		entries:  r.entries[:0],
+		location: location{start, sizeBytes},
+	}
+	body := data[recordHeaderBytes:sizeBytes:sizeBytes]
+	if r.index > math.MaxInt64 {
+		return false
+	}
+	switch r.kind {
+	case kindEntries, kindCopiedEntries:
+		return r.index > 0 && r.parseEntries(body)
+	case kindHardState:
+		if len(body) != hardStateBytes {
+			return false
+		}
+		r.hardState = raft.HardState{
+			Term:   littleEndian.Uint64(body),
+			Vote:   ids.ReplicaID(littleEndian.Uint64(body[8:])),
+			Commit: littleEndian.Uint64(body[16:]),
+		}
+	case kindCheckpoint, kindSnapshotKeepSuffix, kindSnapshotDiscardSuffix, kindDeleteLog:
+		r.data = body
+	case kindSetValue, kindDeleteValue:
+		if r.index > uint64(len(body)) {
+			return false
+		}
+		r.key, r.data = string(body[:r.index]), body[r.index:]
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *record) parseEntries(body []byte) bool {
+	for len(body) >= entryHeaderBytes {
+		entry := raft.Entry{
+			Index: r.index + uint64(len(r.entries)),
+			Term:  littleEndian.Uint64(body),
+			Kind:  raft.EntryKind(body[8]),
+			Size:  littleEndian.Uint32(body[9:]),
+		}
+		if body = body[entryHeaderBytes:]; int64(entry.Size) > int64(len(body)) {
+			return false
+		}
+		if entry.Size > 0 {
+			entry.Data = body[:entry.Size:entry.Size]
+		}
+		r.entries, body = append(r.entries, entry), body[entry.Size:]
+	}
+	return len(body) == 0 && len(r.entries) > 0
+}

@@ -1,0 +1,86 @@
+package wal
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+// readCountingFS counts the reads that reach the disk, and can make the page cache return zeros.
+type readCountingFS struct {
+	vfs.FS
+	directReadCount atomic.Int64
+	isCacheStale    atomic.Bool
+}
+
+type readCountingFile struct {
+	vfs.File
+	fileSystem *readCountingFS
+	isDirect   bool
+}
+
+func (f *readCountingFS) Open(path string, flags vfs.Flags) (vfs.File, error) {
+	file, err := f.FS.Open(path, flags)
+	if err != nil {
+		return nil, err
+	}
+	return readCountingFile{file, f, flags&vfs.Direct != 0}, nil
+}
+
+func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.isDirect {
+		f.fileSystem.directReadCount.Add(1)
+	} else if f.fileSystem.isCacheStale.Load() {
+		clear(buffer)
+		return len(buffer), nil
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestInterleavedLogsAreReadThroughThePageCache(t *testing.T) {
+	const logCount, entryCount, entryBytes = 200, 40, 1000
+	fileSystem := &readCountingFS{FS: vfs.NewMemFS()}
+	w, _ := openWAL(t, Options{FS: fileSystem, Directory: testDirectory, MinSegmentBytes: 16 << 20})
+	for index := uint64(1); index <= entryCount; index++ {
+		batch := NewBatch()
+		for log := range ids.LogID(logCount) {
+			batch.AddEntries(log+1, testReplica, makeEntries(index, 1, entryBytes))
+		}
+		require.NoError(t, w.Write(batch))
+	}
+	checkEntries := func() {
+		for log := range ids.LogID(logCount) {
+			entries, err := w.ReadEntries(log+1, 1, entryCount+1, 1<<20)
+			require.NoError(t, err)
+			require.Equal(t, makeEntries(1, entryCount, entryBytes), entries)
+		}
+	}
+	fileSystem.directReadCount.Store(0)
+	checkEntries()
+	// Only the chunk that may still be written is read directly.
+	require.LessOrEqual(t, fileSystem.directReadCount.Load(), int64(chunkBytes/entryBytes))
+
+	fileSystem.isCacheStale.Store(true)
+	checkEntries()
+}
+
+func TestReadEndsEarlyWithAtLeastOneEntry(t *testing.T) {
+	const entryCount = 5
+	w, _ := openWAL(t, Options{FS: vfs.NewMemFS(), Directory: testDirectory})
+	for index := uint64(1); index <= entryCount; index++ {
+		batch := NewBatch()
+		batch.AddEntries(1, testReplica, makeEntries(index, 1, 100))
+		batch.AddEntries(2, testReplica, makeEntries(index, 1, 2*maxGapBytes))
+		require.NoError(t, w.Write(batch))
+	}
+	for expectedCount := 1; expectedCount <= entryCount; expectedCount++ {
+		callCount := 0
+		entries, err := w.ReadEntriesUntil(1, 1, entryCount+1, 1<<20, func() bool { callCount++; return callCount == expectedCount })
+		require.NoError(t, err)
+		require.Equal(t, makeEntries(1, expectedCount, 100), entries)
+	}
+}

@@ -1,0 +1,180 @@
+package wal
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+const (
+	// spaceRetryInterval is the time between attempts to allocate on a full disk.
+	spaceRetryInterval = 100 * time.Millisecond
+	// A file system that discards freed blocks delays group commits during each removal of a surplus segment, so a
+	// pause of removalPauseFactor times its duration follows.
+	removalPauseFactor = 16
+	maxRemovalPause    = 250 * time.Millisecond
+)
+
+// segmentPool creates, recycles and removes segment files. It keeps two segments' worth of spares, which are
+// also the space reserved for a full disk.
+type segmentPool struct {
+	options   *Options
+	syncTimer *syncTimer
+	wake      chan struct{}
+	// isFull is set while the spares are below their target for lack of space.
+	isFull     atomic.Bool
+	totalBytes atomic.Int64
+
+	mutex      sync.Mutex
+	spares     []*segment
+	lastNumber int
+}
+
+func isNoSpace(err error) bool {
+	return errors.Is(err, vfs.ErrNoSpace) || errors.Is(err, syscall.EDQUOT)
+}
+
+// computeSegmentBytes returns the size for a new segment.
+func (p *segmentPool) computeSegmentBytes() int64 {
+	return min(max(vfs.AlignDown(p.totalBytes.Load()/4), p.options.MinSegmentBytes), p.options.MaxSegmentBytes)
+}
+
+// createSegment allocates a file with a durable directory entry. A segment that is not pre-written is ready
+// sooner, but each fsync of its first use must also write file system metadata.
+func (p *segmentPool) createSegment(sizeBytes int64, prewrite func(*segment) error) (*segment, error) {
+	p.mutex.Lock()
+	p.lastNumber++
+	path := formatSegmentPath(p.options.Directory, p.lastNumber)
+	p.mutex.Unlock()
+	created, err := openSegment(p.options.FS, path, vfs.Create|vfs.Truncate)
+	if err != nil {
+		return nil, err
+	}
+	created.capacityBytes = sizeBytes
+	p.totalBytes.Add(sizeBytes)
+	err = created.file.Allocate(sizeBytes)
+	if err == nil && prewrite != nil {
+		err = prewrite(created)
+	}
+	if err == nil {
+		err = p.options.FS.SyncDirectory(p.options.Directory)
+	}
+	if err != nil {
+		return nil, errors.Join(err, p.removeSegment(created))
+	}
+	return created, nil
+}
+
+func (p *segmentPool) removeSegment(removed *segment) error {
+	p.totalBytes.Add(-removed.capacityBytes)
+	return errors.Join(removed.close(), p.options.FS.Remove(removed.path))
+}
+
+func (p *segmentPool) addSpares(segments ...*segment) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.spares = append(p.spares, segments...)
+	notify(p.wake)
+}
+
+// takeSpare returns a spare of at least sizeBytes that no reader uses, or nil.
+func (p *segmentPool) takeSpare(sizeBytes int64) *segment {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	notify(p.wake)
+	for i, spare := range p.spares {
+		if spare.capacityBytes >= sizeBytes && spare.readerCount.Load() == 0 {
+			p.spares = slices.Delete(p.spares, i, i+1)
+			return spare
+		}
+	}
+	return nil
+}
+
+func (p *segmentPool) countSpareBytes() (sizeBytes int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, spare := range p.spares {
+		sizeBytes += spare.capacityBytes
+	}
+	return sizeBytes
+}
+
+// runAllocator keeps the spares between their lower and upper targets until stop is closed.
+func (p *segmentPool) runAllocator(stop <-chan struct{}) error {
+	for {
+		err := p.adjustSpares(stop)
+		p.isFull.Store(isNoSpace(err))
+		var retry <-chan time.Time
+		if isNoSpace(err) {
+			retry = time.After(spaceRetryInterval)
+		} else if err != nil && !errors.Is(err, ErrClosed) {
+			return err
+		}
+		select {
+		case <-p.wake:
+		case <-retry:
+		case <-stop:
+			return nil
+		}
+	}
+}
+
+// waitForFastSyncs holds back pre-writing, which doubles the WAL's writes while it grows, from a disk that has no
+// bandwidth to spare. It returns false once stop is closed, the writer needs the segment as it is, or recycled
+// segments have made up the spares.
+func (p *segmentPool) waitForFastSyncs(stop <-chan struct{}) bool {
+	for !isClosed(stop) {
+		if !p.syncTimer.isContended() {
+			return true
+		}
+		if spareBytes := p.countSpareBytes(); spareBytes == 0 || spareBytes >= 2*p.computeSegmentBytes() {
+			break
+		}
+		time.Sleep(slowSyncDelay)
+	}
+	return false
+}
+
+func (p *segmentPool) adjustSpares(stop <-chan struct{}) error {
+	prewrite := func(s *segment) error {
+		p.isFull.Store(false)
+		err := s.writeZeros(s.capacityBytes, func() bool { return p.waitForFastSyncs(stop) })
+		if isClosed(stop) {
+			return ErrClosed
+		}
+		return err
+	}
+	for p.countSpareBytes() < 2*p.computeSegmentBytes() {
+		created, err := p.createSegment(p.computeSegmentBytes(), prewrite)
+		if err != nil {
+			return err
+		}
+		p.addSpares(created)
+	}
+	// One round of checkpoints frees about CheckpointBytes, which the next round needs again.
+	for p.countSpareBytes() > p.options.CheckpointBytes*3/2+3*p.options.MaxSegmentBytes {
+		spare := p.takeSpare(0)
+		if spare == nil {
+			break
+		}
+		startTime := time.Now()
+		if err := p.removeSegment(spare); err != nil {
+			return err
+		}
+		if p.isFull.Load() {
+			continue
+		}
+		select {
+		case <-time.After(min(removalPauseFactor*time.Since(startTime), maxRemovalPause)):
+		case <-stop:
+			return ErrClosed
+		}
+	}
+	return nil
+}

@@ -1,0 +1,26 @@
+package socket
+
+import (
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// ReadTCPInfo returns the zero TCPInfo and false if socket is nil, closed or not TCP.
+func ReadTCPInfo(socket syscall.RawConn) (result TCPInfo, found bool) {
+	if socket == nil {
+		return result, false
+	}
+	// Control fails only for a closed socket.
+	_ = socket.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			// Min_rtt has its highest value until the first sample.
+			result, found = TCPInfo{
+				SentCount: info.Data_segs_out, RetransmittedCount: info.Total_retrans,
+				RoundTrip: time.Duration(info.Rtt) * time.Microsecond, MinRoundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
+			}, true
+		}
+	})
+	return result, found
+}
