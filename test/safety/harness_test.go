@@ -1,0 +1,150 @@
+package safety
+
+import (
+	"context"
+	"crypto/tls"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/internal/server/security"
+)
+
+// callTimeout limits a call that is expected to succeed.
+const callTimeout = time.Minute
+
+var binaryPath = os.Getenv("WEIR_BINARY")
+
+func TestMain(m *testing.M) {
+	if binaryPath != "" {
+		os.Exit(m.Run())
+	}
+	os.Exit(devcluster.RunWithBinary(&binaryPath, m.Run))
+}
+
+// testCluster is a cluster of node processes that ends with its test.
+type testCluster struct {
+	*devcluster.Cluster
+	t *testing.T
+}
+
+func startCluster(t *testing.T, options devcluster.Options) *testCluster {
+	t.Helper()
+	options.Binary = binaryPath
+	options.Directory = t.TempDir()
+	cluster, err := devcluster.Start(t.Context(), options)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		cluster.Stop()
+		if t.Failed() {
+			for _, node := range cluster.Nodes {
+				t.Logf("log of %s:\n%s", node.Name, node.ReadLogTail())
+			}
+		}
+	})
+	return &testCluster{Cluster: cluster, t: t}
+}
+
+// dialNode returns a connection that uses gRPC's standard codec.
+func (c *testCluster) dialNode(node *devcluster.Node) *grpc.ClientConn {
+	c.t.Helper()
+	transport := insecure.NewCredentials()
+	if c.AuthorityPath != "" {
+		authorities, err := security.LoadAuthorities(c.AuthorityPath)
+		require.NoError(c.t, err)
+		transport = credentials.NewTLS(&tls.Config{RootCAs: authorities})
+	}
+	connection, err := grpc.NewClient("passthrough:///"+node.Address,
+		grpc.WithTransportCredentials(transport), grpc.WithNoProxy())
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+func (c *testCluster) dialAdminService(node *devcluster.Node) weirv1.AdminServiceClient {
+	return weirv1.NewAdminServiceClient(c.dialNode(node))
+}
+
+func (c *testCluster) dialLogService(node *devcluster.Node) weirv1.LogServiceClient {
+	return weirv1.NewLogServiceClient(c.dialNode(node))
+}
+
+// newClient returns a Go client with admin rights.
+func (c *testCluster) newClient(options ...client.Option) *client.Client {
+	c.t.Helper()
+	weirClient, err := client.New(c.Addresses(), append(c.ClientOptions(), options...)...)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = weirClient.Close() })
+	return weirClient
+}
+
+// newTokenContext returns a context whose calls carry token, unless it is empty.
+func (c *testCluster) newTokenContext(token string, timeout time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(c.t.Context(), timeout)
+	c.t.Cleanup(cancel)
+	if token == "" {
+		return ctx
+	}
+	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token)
+}
+
+// newAdminContext returns a context whose calls have admin rights.
+func (c *testCluster) newAdminContext(timeout time.Duration) context.Context {
+	c.t.Helper()
+	if c.TokenPath == "" {
+		return c.newTokenContext("", timeout)
+	}
+	content, err := os.ReadFile(c.TokenPath)
+	require.NoError(c.t, err)
+	return c.newTokenContext(strings.TrimSpace(string(content)), timeout)
+}
+
+// createLogs creates logs with up to three replicas. settings may be nil.
+func (c *testCluster) createLogs(node *devcluster.Node, settings *weirv1.LogSettings, names ...string) {
+	c.t.Helper()
+	request := &weirv1.CreateLogsRequest{Names: names, ReplicaCount: uint32(min(len(c.Nodes), 3)), Settings: settings}
+	_, err := c.dialAdminService(node).CreateLogs(c.newAdminContext(callTimeout), request)
+	require.NoError(c.t, err)
+}
+
+func (c *testCluster) describeLog(node *devcluster.Node, name string) *weirv1.DescribeLogResponse {
+	c.t.Helper()
+	request := &weirv1.DescribeLogRequest{Name: name}
+	response, err := c.dialAdminService(node).DescribeLog(c.newAdminContext(callTimeout), request)
+	require.NoError(c.t, err)
+	return response
+}
+
+// appendValue appends one record with a unary call to node.
+func (c *testCluster) appendValue(node *devcluster.Node, log, value string, timeout time.Duration) (uint64, error) {
+	request := &weirv1.AppendRequest{Log: log, Records: []*weirv1.Record{{Value: []byte(value)}}}
+	response, err := c.dialLogService(node).Append(c.newAdminContext(timeout), request)
+	return response.GetOffset(), err
+}
+
+// readValues returns the values of all records of log, which must begin at offset 0.
+func (c *testCluster) readValues(node *devcluster.Node, log string) (values []string) {
+	c.t.Helper()
+	service := c.dialLogService(node)
+	for {
+		request := &weirv1.ReadRequest{Log: log, From: new(uint64(len(values)))}
+		response, err := service.Read(c.newAdminContext(callTimeout), request)
+		require.NoError(c.t, err)
+		if len(response.Records) == 0 {
+			return values
+		}
+		for _, record := range response.Records {
+			values = append(values, string(record.Value))
+		}
+	}
+}
