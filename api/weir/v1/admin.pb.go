@@ -32,6 +32,8 @@ const (
 	Right_RIGHT_ADMIN Right = 3
 	// Status and metrics of the whole cluster, without access to records. It takes no log_prefix.
 	Right_RIGHT_MONITOR Right = 4
+	// Creating, moving and deleting cursors.
+	Right_RIGHT_CURSOR Right = 5
 )
 
 // Enum value maps for Right.
@@ -42,6 +44,7 @@ var (
 		2: "RIGHT_APPEND",
 		3: "RIGHT_ADMIN",
 		4: "RIGHT_MONITOR",
+		5: "RIGHT_CURSOR",
 	}
 	Right_value = map[string]int32{
 		"RIGHT_UNSPECIFIED": 0,
@@ -49,6 +52,7 @@ var (
 		"RIGHT_APPEND":      2,
 		"RIGHT_ADMIN":       3,
 		"RIGHT_MONITOR":     4,
+		"RIGHT_CURSOR":      5,
 	}
 )
 
@@ -707,6 +711,8 @@ type NodeStatus struct {
 	Error string `protobuf:"bytes,16,opt,name=error,proto3" json:"error,omitempty"`
 	// The share of recent TCP segments to most peers that were retransmissions.
 	PacketLossPercent uint32 `protobuf:"varint,17,opt,name=packet_loss_percent,json=packetLossPercent,proto3" json:"packet_loss_percent,omitempty"`
+	// The highest cluster version that the node supports. 0 if it is unreachable.
+	MaxClusterVersion uint32 `protobuf:"varint,18,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -856,6 +862,13 @@ func (x *NodeStatus) GetError() string {
 func (x *NodeStatus) GetPacketLossPercent() uint32 {
 	if x != nil {
 		return x.PacketLossPercent
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
 	}
 	return 0
 }
@@ -1418,8 +1431,11 @@ type UpdateLogRequest struct {
 	RetentionBytes      *uint64                `protobuf:"varint,3,opt,name=retention_bytes,json=retentionBytes,proto3,oneof" json:"retention_bytes,omitempty"`
 	RetentionMs         *uint64                `protobuf:"varint,4,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
 	IdempotencyWindowMs *uint64                `protobuf:"varint,5,opt,name=idempotency_window_ms,json=idempotencyWindowMs,proto3,oneof" json:"idempotency_window_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Permits a change that removes records at once or leaves the log with one replica. Without it, such a change
+	// fails with FAILED_PRECONDITION and a message that states the loss.
+	Confirm       bool `protobuf:"varint,6,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateLogRequest) Reset() {
@@ -1485,6 +1501,13 @@ func (x *UpdateLogRequest) GetIdempotencyWindowMs() uint64 {
 		return *x.IdempotencyWindowMs
 	}
 	return 0
+}
+
+func (x *UpdateLogRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
 }
 
 type UpdateLogResponse struct {
@@ -1871,8 +1894,10 @@ type GetStatusResponse struct {
 	Recoveries          []*Recovery   `protobuf:"bytes,8,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	CatalogLeader       string        `protobuf:"bytes,9,opt,name=catalog_leader,json=catalogLeader,proto3" json:"catalog_leader,omitempty"`
 	CatalogVersion      uint64        `protobuf:"varint,10,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Selects the replicated formats in use. It rises once every node has been upgraded.
+	ClusterVersion uint32 `protobuf:"varint,11,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1971,6 +1996,13 @@ func (x *GetStatusResponse) GetCatalogLeader() string {
 func (x *GetStatusResponse) GetCatalogVersion() uint64 {
 	if x != nil {
 		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -3574,7 +3606,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12#\n" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12#\n" +
-	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\xea\x04\n" +
+	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\x9a\x05\n" +
 	"\n" +
 	"NodeStatus\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.weir.v1.NodeR\x04node\x12\x1c\n" +
@@ -3594,7 +3626,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x11entry_cache_bytes\x18\x0e \x01(\x04R\x0fentryCacheBytes\x12'\n" +
 	"\x0fsuspected_nodes\x18\x0f \x03(\tR\x0esuspectedNodes\x12\x14\n" +
 	"\x05error\x18\x10 \x01(\tR\x05error\x12.\n" +
-	"\x13packet_loss_percent\x18\x11 \x01(\rR\x11packetLossPercent\"\x9a\x01\n" +
+	"\x13packet_loss_percent\x18\x11 \x01(\rR\x11packetLossPercent\x12.\n" +
+	"\x13max_cluster_version\x18\x12 \x01(\rR\x11maxClusterVersion\"\x9a\x01\n" +
 	"\aProblem\x12\x1a\n" +
 	"\bseverity\x18\x01 \x01(\tR\bseverity\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x12\n" +
@@ -3632,13 +3665,14 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\ffirst_offset\x18\x06 \x01(\x04R\vfirstOffset\x12#\n" +
 	"\rreplica_count\x18\a \x01(\rR\freplicaCount\x120\n" +
 	"\bsettings\x18\b \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\x12\x18\n" +
-	"\aproblem\x18\t \x01(\tR\aproblem\"\xb0\x02\n" +
+	"\aproblem\x18\t \x01(\tR\aproblem\"\xca\x02\n" +
 	"\x10UpdateLogRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\rreplica_count\x18\x02 \x01(\rH\x00R\freplicaCount\x88\x01\x01\x12,\n" +
 	"\x0fretention_bytes\x18\x03 \x01(\x04H\x01R\x0eretentionBytes\x88\x01\x01\x12&\n" +
 	"\fretention_ms\x18\x04 \x01(\x04H\x02R\vretentionMs\x88\x01\x01\x127\n" +
-	"\x15idempotency_window_ms\x18\x05 \x01(\x04H\x03R\x13idempotencyWindowMs\x88\x01\x01B\x10\n" +
+	"\x15idempotency_window_ms\x18\x05 \x01(\x04H\x03R\x13idempotencyWindowMs\x88\x01\x01\x12\x18\n" +
+	"\aconfirm\x18\x06 \x01(\bR\aconfirmB\x10\n" +
 	"\x0e_replica_countB\x12\n" +
 	"\x10_retention_bytesB\x0f\n" +
 	"\r_retention_msB\x18\n" +
@@ -3661,7 +3695,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
 	"nextOffset\x12\x1c\n" +
 	"\trecovered\x18\x03 \x01(\bR\trecovered\"\x12\n" +
-	"\x10GetStatusRequest\"\xa5\x03\n" +
+	"\x10GetStatusRequest\"\xce\x03\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -3676,7 +3710,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"recoveries\x12%\n" +
 	"\x0ecatalog_leader\x18\t \x01(\tR\rcatalogLeader\x12'\n" +
 	"\x0fcatalog_version\x18\n" +
-	" \x01(\x04R\x0ecatalogVersion\"T\n" +
+	" \x01(\x04R\x0ecatalogVersion\x12'\n" +
+	"\x0fcluster_version\x18\v \x01(\rR\x0eclusterVersion\"T\n" +
 	"\x14GetNodeStatusRequest\x12\x17\n" +
 	"\alog_ids\x18\x01 \x03(\x04R\x06logIds\x12#\n" +
 	"\romit_replicas\x18\x02 \x01(\bR\fomitReplicas\"x\n" +
@@ -3765,14 +3800,15 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\v2\x0e.weir.v1.TokenR\x06tokens\"(\n" +
 	"\x12RevokeTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x15\n" +
-	"\x13RevokeTokenResponse*d\n" +
+	"\x13RevokeTokenResponse*v\n" +
 	"\x05Right\x12\x15\n" +
 	"\x11RIGHT_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
 	"RIGHT_READ\x10\x01\x12\x10\n" +
 	"\fRIGHT_APPEND\x10\x02\x12\x0f\n" +
 	"\vRIGHT_ADMIN\x10\x03\x12\x11\n" +
-	"\rRIGHT_MONITOR\x10\x042\x83\x0e\n" +
+	"\rRIGHT_MONITOR\x10\x04\x12\x10\n" +
+	"\fRIGHT_CURSOR\x10\x052\x83\x0e\n" +
 	"\fAdminService\x12Z\n" +
 	"\n" +
 	"CreateLogs\x12\x1a.weir.v1.CreateLogsRequest\x1a\x1b.weir.v1.CreateLogsResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/logs\x12[\n" +

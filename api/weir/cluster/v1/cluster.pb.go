@@ -245,9 +245,11 @@ type JoinRequest struct {
 	PeerAddress string `protobuf:"bytes,7,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	HttpAddress string `protobuf:"bytes,8,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	// Set by the member that forwards the request, so that it is forwarded at most once.
-	Forwarded     bool `protobuf:"varint,9,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Forwarded bool `protobuf:"varint,9,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	// The highest cluster version that the node supports. 0 means 1.
+	MaxClusterVersion uint32 `protobuf:"varint,10,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -341,6 +343,13 @@ func (x *JoinRequest) GetForwarded() bool {
 		return x.Forwarded
 	}
 	return false
+}
+
+func (x *JoinRequest) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
 }
 
 type JoinResponse struct {
@@ -845,10 +854,12 @@ type ReconcileLeadersResponse struct {
 	// The logs whose replica on the node cannot start, because its stored records are damaged.
 	DamagedLogIds []uint64 `protobuf:"varint,7,rep,packed,name=damaged_log_ids,json=damagedLogIds,proto3" json:"damaged_log_ids,omitempty"`
 	// The number and total duration of the WAL's group commits since the process started.
-	FsyncCount    uint64 `protobuf:"varint,8,opt,name=fsync_count,json=fsyncCount,proto3" json:"fsync_count,omitempty"`
-	FsyncNanos    uint64 `protobuf:"varint,9,opt,name=fsync_nanos,json=fsyncNanos,proto3" json:"fsync_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FsyncCount uint64 `protobuf:"varint,8,opt,name=fsync_count,json=fsyncCount,proto3" json:"fsync_count,omitempty"`
+	FsyncNanos uint64 `protobuf:"varint,9,opt,name=fsync_nanos,json=fsyncNanos,proto3" json:"fsync_nanos,omitempty"`
+	// The highest cluster version that the node supports. 0 means 1.
+	MaxClusterVersion uint32 `protobuf:"varint,10,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReconcileLeadersResponse) Reset() {
@@ -940,6 +951,13 @@ func (x *ReconcileLeadersResponse) GetFsyncCount() uint64 {
 func (x *ReconcileLeadersResponse) GetFsyncNanos() uint64 {
 	if x != nil {
 		return x.FsyncNanos
+	}
+	return 0
+}
+
+func (x *ReconcileLeadersResponse) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
 	}
 	return 0
 }
@@ -1400,7 +1418,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x17\n" +
-	"\adisk_id\x18\x04 \x01(\tR\x06diskId\"\x84\x02\n" +
+	"\adisk_id\x18\x04 \x01(\tR\x06diskId\"\xb4\x02\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -1411,7 +1429,9 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12!\n" +
 	"\fpeer_address\x18\a \x01(\tR\vpeerAddress\x12!\n" +
 	"\fhttp_address\x18\b \x01(\tR\vhttpAddress\x12\x1c\n" +
-	"\tforwarded\x18\t \x01(\bR\tforwarded\"=\n" +
+	"\tforwarded\x18\t \x01(\bR\tforwarded\x12.\n" +
+	"\x13max_cluster_version\x18\n" +
+	" \x01(\rR\x11maxClusterVersion\"=\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\"\xed\x01\n" +
@@ -1445,7 +1465,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x17ReconcileLeadersRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
-	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\xde\x02\n" +
+	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\x8e\x03\n" +
 	"\x18ReconcileLeadersResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x121\n" +
 	"\x04logs\x18\x02 \x03(\v2\x1d.weir.cluster.v1.LeaderReportR\x04logs\x12&\n" +
@@ -1457,7 +1477,9 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\vfsync_count\x18\b \x01(\x04R\n" +
 	"fsyncCount\x12\x1f\n" +
 	"\vfsync_nanos\x18\t \x01(\x04R\n" +
-	"fsyncNanos\"\xab\x03\n" +
+	"fsyncNanos\x12.\n" +
+	"\x13max_cluster_version\x18\n" +
+	" \x01(\rR\x11maxClusterVersion\"\xab\x03\n" +
 	"\fLeaderReport\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
