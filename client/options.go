@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"strings"
 	"time"
 
@@ -41,6 +42,8 @@ type config struct {
 	retriesEnabled bool
 	tls            *tls.Config
 	token          string
+	// dial is nil without WithDialer.
+	dial func(context.Context, string) (net.Conn, error)
 }
 
 // WithAppendTimeout limits the duration of one append, retries included. An earlier deadline of the
@@ -95,6 +98,12 @@ func WithToken(token string) Option {
 	return func(c *config) { c.token = token }
 }
 
+// WithDialer opens every connection through dial, for a tunnel or an in-memory network. address is HOST:PORT, as given
+// to New or advertised by a node. The client adds TLS itself. A nil dial selects the default, TCP.
+func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)) Option {
+	return func(c *config) { c.dial = dial }
+}
+
 func newConfig(options []Option) (config, error) {
 	c := config{
 		appendTimeout:  weirv1.DefaultAppendTimeout,
@@ -140,6 +149,9 @@ func (c *config) buildDialOptions() []grpc.DialOption {
 		grpc.WithWriteBufferSize(socketBufferBytes),
 		experimental.WithBufferPool(weirv1.BufferPool),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes)),
+	}
+	if c.dial != nil {
+		options = append(options, grpc.WithContextDialer(c.dial))
 	}
 	if c.token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearerToken(c.token)))

@@ -31,7 +31,7 @@ const (
 // session is one connection to a node, with its append stream. Each session has a new TCP connection: the
 // old one may be deep in retransmission backoff when a partition heals.
 type session struct {
-	socket atomic.Pointer[net.TCPConn]
+	socket atomic.Pointer[net.Conn]
 	node   *node
 	// service is set before the session is published in node.session.
 	service weirv1.LogServiceClient
@@ -96,11 +96,15 @@ func (s *session) run() *weirv1.Error {
 // newBoundDialer returns a dialer whose sockets close when lifetime ends. ClientConn.Close alone would
 // first wait for seconds to write a GOAWAY frame to a frozen node, with every call still blocked.
 func (s *session) newBoundDialer(lifetime context.Context) func(context.Context, string) (net.Conn, error) {
+	dial := s.node.client.config.dial
+	if dial == nil {
+		dial = socket.OS.Dial
+	}
 	return func(ctx context.Context, address string) (net.Conn, error) {
-		netConn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		netConn, err := dial(ctx, address)
 		if err == nil {
 			context.AfterFunc(lifetime, func() { _ = netConn.Close() })
-			s.socket.Store(netConn.(*net.TCPConn))
+			s.socket.Store(&netConn)
 		}
 		return netConn, err
 	}
@@ -129,8 +133,7 @@ func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now tim
 
 // measureRoundTrip returns the network's round trip without queueing, or 0 if it is unknown.
 func (s *session) measureRoundTrip() time.Duration {
-	rawSocket, _ := s.socket.Load().SyscallConn() // It fails only for a closed socket.
-	info, _ := socket.ReadTCPInfo(rawSocket)
+	info, _ := socket.ReadTCPInfo(*s.socket.Load())
 	return info.MinRoundTrip
 }
 

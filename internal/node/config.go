@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"crypto/tls"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
 
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/socket"
 )
 
 const (
@@ -33,6 +35,10 @@ type Config struct {
 	// Peers has the peer addresses known at start. The node asks these peers for the WAL position that they
 	// witnessed before it sends or accepts any message.
 	Peers map[ids.NodeID]string
+	// Network carries the connections between nodes. The default is socket.OS.
+	Network socket.Network
+	// Seed determines the replicas' election timeouts and nonces, so each start needs another. The default is random.
+	Seed uint64
 	// PeerTLS enables mutual TLS between nodes. It serves both ends of a connection.
 	PeerTLS *tls.Config
 	// Suspect means that the directory may be an old copy; see package raft.
@@ -56,6 +62,8 @@ func (c Config) withDefaults() Config {
 	c.MemoryLimit = cmp.Or(c.MemoryLimit, flow.DefaultMemoryBytes)
 	c.MaxAppendBytes = cmp.Or(c.MaxAppendBytes, defaultMaxAppendBytes)
 	c.ThreadCount = cmp.Or(c.ThreadCount, runtime.GOMAXPROCS(0))
+	c.Network = cmp.Or(c.Network, socket.OS)
+	c.Seed = cmp.Or(c.Seed, rand.Uint64())
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	if c.HeapUsagePercent == nil {
 		c.HeapUsagePercent = func() int64 { return 0 }

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -23,6 +23,7 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/storage/wal"
+	"github.com/saltmarsh/weir/internal/sys/iolock"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
@@ -61,9 +62,10 @@ type Node struct {
 	budgetPercent atomic.Int64
 	applyLag      applyLagMeter
 
-	// lifecycleMutex serialises the creation and deletion of replicas, and guards the next two fields.
-	lifecycleMutex sync.Mutex
+	// lifecycleMutex serialises the creation and deletion of replicas, and guards the next three fields.
+	lifecycleMutex iolock.Mutex
 	hasAllReplicas bool
+	replicaSeeds   rand.PCG
 	// recovered has the state of the replicas that the WAL holds and that have not been started.
 	recovered map[ids.LogID]*wal.LogState
 	// replicas maps ids.LogID to *hostedReplica.
@@ -107,6 +109,7 @@ func Open(config Config) (*Node, error) {
 		n.faultFS = vfs.NewFaultFS(vfs.OS)
 		n.fileSystem = n.faultFS
 	}
+	n.replicaSeeds.Seed(config.Seed, uint64(config.NodeID))
 	n.budgetPercent.Store(100)
 	n.metrics = newMetrics(n)
 	witnesses, err := n.openStorage()
@@ -161,7 +164,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 }
 
 func (n *Node) openTransport(witnesses []byte) error {
-	listener, err := net.Listen("tcp", n.config.PeerAddress)
+	listener, err := n.config.Network.Listen(n.config.PeerAddress)
 	if err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
@@ -169,6 +172,7 @@ func (n *Node) openTransport(witnesses []byte) error {
 		ClusterID:            hex.EncodeToString(n.config.ClusterID[:]),
 		Node:                 n.config.NodeID,
 		Listener:             listener,
+		Network:              n.config.Network,
 		AdvertisedAddress:    n.config.AdvertisedPeerAddress,
 		ServerTLS:            n.config.PeerTLS,
 		ClientTLS:            n.config.PeerTLS,

@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -114,7 +113,7 @@ func (n *Node) buildReplicaConfig(spec ReplicaSpec) (replica.Config, error) {
 	s := n.findShard(spec.Log)
 	config := replica.Config{
 		Log: spec.Log, ID: spec.Replica, Settings: convertSettings(spec.Settings),
-		Pool: n.pool, Cache: s.cache, Ledger: &s.ledger, Scratch: &s.scratch, Seed: rand.Uint64(),
+		Pool: n.pool, Cache: s.cache, Ledger: &s.ledger, Scratch: &s.scratch, Seed: n.replicaSeeds.Uint64(),
 		Checkpoint: replica.Checkpoint{Configuration: raft.Configuration{Voters: slices.Clone(spec.InitialVoters)}},
 	}
 	state := n.recovered[spec.Log]

@@ -6,7 +6,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -69,9 +68,8 @@ func (l *connectionLimiter) Accept() (net.Conn, error) {
 		}
 		if connection := (&limitedConnection{Conn: netConn, limiter: l}); l.tryAdd(connection) {
 			if l.limitBytes > 0 {
-				// It fails only for a nil connection.
-				rawSocket, _ := netConn.(syscall.Conn).SyscallConn()
-				connection.Conn, connection.reader = socket.Wrap(netConn), newSocketReader(rawSocket, connection.computeReadBytes)
+				connection.Conn = socket.Wrap(netConn)
+				connection.reader = newSocketReader(netConn, connection.computeReadBytes)
 			}
 			return connection, nil
 		}

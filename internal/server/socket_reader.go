@@ -2,6 +2,8 @@ package server
 
 import (
 	"errors"
+	"io"
+	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -15,6 +17,8 @@ const readBufferBytes = 64 << 10
 // socketReader is a buffered reader that holds a buffer only while that has unread bytes, so an idle connection
 // holds none. gRPC does the same only for a bare *net.TCPConn, without TLS.
 type socketReader struct {
+	connection net.Conn
+	// socket is nil if connection has no descriptor. The reader then holds a buffer while it waits.
 	socket syscall.RawConn
 	// computeReadBytes returns the size of the next read.
 	computeReadBytes func() int
@@ -28,8 +32,11 @@ type socketReader struct {
 	isDrained      bool
 }
 
-func newSocketReader(socket syscall.RawConn, computeReadBytes func() int) *socketReader {
-	reader := &socketReader{socket: socket, computeReadBytes: computeReadBytes}
+func newSocketReader(connection net.Conn, computeReadBytes func() int) *socketReader {
+	reader := &socketReader{connection: connection, computeReadBytes: computeReadBytes}
+	if source, hasDescriptor := connection.(syscall.Conn); hasDescriptor {
+		reader.socket, _ = source.SyscallConn() // It fails only for a nil connection.
+	}
 	reader.onReadable = reader.fillBuffer
 	return reader
 }
@@ -40,11 +47,8 @@ func (r *socketReader) read(destination []byte) (count, receivedBytes int, err e
 		if r.isDrained && r.shouldCoalesce.Swap(false) {
 			time.Sleep(coalescingDelay)
 		}
-		if err := r.socket.Read(r.onReadable); err != nil {
+		if err := r.waitForData(); err != nil {
 			return 0, 0, err
-		}
-		if r.err != nil {
-			return 0, 0, r.err
 		}
 		receivedBytes = len(r.unread)
 		r.isDrained = receivedBytes < len(*r.buffer)
@@ -54,6 +58,23 @@ func (r *socketReader) read(destination []byte) (count, receivedBytes int, err e
 		r.releaseBuffer()
 	}
 	return count, receivedBytes, nil
+}
+
+// waitForData fills unread, unless it returns an error.
+func (r *socketReader) waitForData() error {
+	if r.socket != nil {
+		if err := r.socket.Read(r.onReadable); err != nil {
+			return err
+		}
+		return r.err
+	}
+	r.buffer = weirv1.BufferPool.Get(r.computeReadBytes())
+	count, err := io.ReadAtLeast(r.connection, *r.buffer, 1)
+	r.unread = (*r.buffer)[:count]
+	if err != nil {
+		r.releaseBuffer()
+	}
+	return err
 }
 
 func (r *socketReader) releaseBuffer() {

@@ -2,7 +2,6 @@ package server
 
 import (
 	"net"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,12 +19,10 @@ func TestCoalescingWaitsOnlyForAnEmptySocket(t *testing.T) {
 	receiver, err := listener.Accept()
 	require.NoError(t, err)
 	defer receiver.Close()
-	socket, err := receiver.(syscall.Conn).SyscallConn()
-	require.NoError(t, err)
 	_, err = sender.Write(make([]byte, fullReadCount*readBytes))
 	require.NoError(t, err)
 
-	reader := newSocketReader(socket, func() int { return readBytes })
+	reader := newSocketReader(receiver, func() int { return readBytes })
 	reader.shouldCoalesce.Store(true)
 	for range fullReadCount {
 		require.True(t, reader.shouldCoalesce.Load(), "the reader waited although the socket had data")

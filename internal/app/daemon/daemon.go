@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"net"
 	"os"
 	"runtime/pprof"
 	"time"
@@ -24,6 +23,7 @@ import (
 	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/sys/goruntime"
+	"github.com/saltmarsh/weir/internal/sys/socket"
 )
 
 const stopTimeout = 10 * time.Second
@@ -32,7 +32,22 @@ const stopTimeout = 10 * time.Second
 // the node stops.
 var ErrTerminated = errors.New("termination requested")
 
-// Run serves until ctx ends or the node fails.
+// Host is what a node uses of its machine and process.
+type Host struct {
+	FS      vfs.FS
+	Network socket.Network
+	// Seed, ThreadCount and HeapUsagePercent are those of node.Config.
+	Seed             uint64
+	ThreadCount      int
+	HeapUsagePercent func() int64
+	// Collectors provide the metrics of the process.
+	Collectors []prometheus.Collector
+	// Abort ends a node that does not stop within stopTimeout.
+	Abort func()
+}
+
+// Run serves until ctx ends or the node fails. It adapts the runtime's heap and threads to the node, so a process
+// calls it once.
 func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err error) {
 	if err := settings.Validate(); err != nil {
 		return err
@@ -45,7 +60,20 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 	logger = logger.With("node", settings.Name)
 	threadCount := startThreadGovernor(ctx)
 	heapUsage := goruntime.Configure(int64(settings.MemoryLimit))
+	return RunOnHost(ctx, Host{
+		FS:               vfs.OS,
+		Network:          socket.OS,
+		ThreadCount:      threadCount,
+		HeapUsagePercent: heapUsage.GetPercent,
+		Collectors: []prometheus.Collector{
+			collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		},
+		Abort: func() { abortProcess(logger) },
+	}, settings, logger)
+}
 
+// RunOnHost is Run without any effect on the process outside host. settings must be valid and have a name.
+func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slog.Logger) (err error) {
 	var certificates *security.Certificates
 	if settings.CertificateDirectory != "" {
 		if certificates, err = security.LoadCertificates(settings.CertificateDirectory); err != nil {
@@ -58,25 +86,25 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 		logger.Warn("running with --insecure: anyone who can reach this node can read, write and delete every log")
 	}
 
-	grpcListener, err := net.Listen("tcp", settings.Address)
+	grpcListener, err := host.Network.Listen(settings.Address)
 	if err != nil {
 		return fmt.Errorf("--address: %w", err)
 	}
 	defer grpcListener.Close()
-	httpListener, err := net.Listen("tcp", settings.HTTPAddress)
+	httpListener, err := host.Network.Listen(settings.HTTPAddress)
 	if err != nil {
 		return fmt.Errorf("--http-address: %w", err)
 	}
 	defer httpListener.Close()
 
 	clusterConfig := newClusterConfig(settings, certificates, logger)
-	clusterConfig.Node.ThreadCount, clusterConfig.Node.HeapUsagePercent = threadCount, heapUsage.GetPercent
+	host.applyTo(&clusterConfig)
 	member, err := cluster.Open(clusterConfig)
 	if err != nil {
 		return err
 	}
-	go writeDirtyPages(settings.DataDirectory)
-	stopWatchdog := time.AfterFunc(math.MaxInt64, func() { abortProcess(logger) })
+	go writeDirtyPages(host.FS, settings.DataDirectory)
+	stopWatchdog := time.AfterFunc(math.MaxInt64, host.Abort)
 	defer stopWatchdog.Stop()
 	defer func() { err = errors.Join(err, member.Close()) }()
 
@@ -84,7 +112,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 	defer stopServing()
 	serveResult := make(chan error, 1)
 	go func() {
-		serveResult <- newServer(settings, member, certificates, logger).Serve(serveContext, grpcListener, httpListener)
+		serveResult <- newServer(host, settings, member, certificates, logger).Serve(serveContext, grpcListener, httpListener)
 	}()
 	logger.Info("listening", "address", settings.Address, "peer_address", settings.PeerAddress, "http_address", settings.HTTPAddress,
 		"tls", certificates != nil)
@@ -104,10 +132,18 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 	return errors.Join(err, <-serveResult)
 }
 
+func (h Host) applyTo(config *cluster.Config) {
+	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(h.Network.Dial))
+	config.Node.Network = h.Network
+	config.Node.Seed = h.Seed
+	config.Node.ThreadCount = h.ThreadCount
+	config.Node.HeapUsagePercent = h.HeapUsagePercent
+}
+
 // writeDirtyPages writes what other programs, such as a build or an installer, have left in the page cache of the file
 // system of directory. The first checkpoint's syncfs would write it instead, and stall the WAL under load.
-func writeDirtyPages(directory string) {
-	_ = vfs.OS.SyncAll(directory) // Nothing depends on it, and each file reports its own write errors.
+func writeDirtyPages(fileSystem vfs.FS, directory string) {
+	_ = fileSystem.SyncAll(directory) // Nothing depends on it, and each file reports its own write errors.
 }
 
 // abortProcess ends a process that cannot stop in order, such as one whose disk hangs. It is as safe as a crash.
@@ -148,9 +184,12 @@ func newClusterConfig(settings config.Node, certificates *security.Certificates,
 	return clusterConfig
 }
 
-func newServer(settings config.Node, member *cluster.Cluster, certificates *security.Certificates, logger *slog.Logger) *server.Server {
+func newServer(host Host, settings config.Node, member *cluster.Cluster, certificates *security.Certificates,
+	logger *slog.Logger,
+) *server.Server {
 	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), member)
+	metrics.MustRegister(host.Collectors...)
+	metrics.MustRegister(member)
 	adminService := admin.New(member)
 	adminService.Version = ReadVersion()
 	if certificates != nil {

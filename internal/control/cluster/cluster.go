@@ -15,6 +15,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
 // ErrUnavailable means that the node is not a member yet, or that the catalog's leader did not answer.
@@ -56,7 +57,7 @@ type Cluster struct {
 	metrics     *metrics
 
 	// identityMutex serialises changes of identity.
-	identityMutex sync.Mutex
+	identityMutex iolock.Mutex
 	identity      atomic.Pointer[identity]
 	session       atomic.Pointer[session]
 	// initialized wakes the join loop after Init.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/socket"
 )
 
 // Lane is a class of traffic that has its own connection.
@@ -80,6 +81,8 @@ type Config struct {
 	Node ids.NodeID
 	// Listener accepts plain TCP connections from peers. The transport closes it.
 	Listener net.Listener
+	// Network dials the peers. The default is socket.OS.
+	Network socket.Network
 	// AdvertisedAddress is where peers reach Listener. Peers try it when the address in their catalog
 	// fails, so they follow a change of address while the catalog is down. The default is the address of Listener.
 	AdvertisedAddress string
@@ -126,6 +129,9 @@ func (c *Config) applyDefaults() error {
 	}
 	if c.TotalQueueLimitBytes == 0 {
 		c.TotalQueueLimitBytes = math.MaxInt
+	}
+	if c.Network == nil {
+		c.Network = socket.OS
 	}
 	if c.Logger == nil {
 		c.Logger = slog.Default()

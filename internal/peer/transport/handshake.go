@@ -84,15 +84,16 @@ func isSharingOffered(lane Lane, dialer, acceptor ids.NodeID) bool {
 // dialPeer opens and registers a connection. The caller ends it with t.connections.release.
 func (t *Transport) dialPeer(ctx context.Context, p *peer, lane Lane) (*connection, error) {
 	address := p.selectAddress()
-	dialer := net.Dialer{Timeout: handshakeTimeout}
-	socket, err := dialer.DialContext(ctx, "tcp", address)
+	dialContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	socket, err := t.config.Network.Dial(dialContext, address)
 	if err != nil {
 		return nil, err
 	}
 	config := t.config.ClientTLS
 	if config != nil && config.ServerName == "" {
 		config = config.Clone()
-		config.ServerName, _, _ = net.SplitHostPort(address) // DialContext has validated address.
+		config.ServerName, _, _ = net.SplitHostPort(address) // Dial has validated address.
 	}
 	c := newConnection(socket, tls.Client, config)
 	defer context.AfterFunc(ctx, c.close)()

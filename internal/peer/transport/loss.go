@@ -46,7 +46,7 @@ func (m *LossMeter) MeasureLoss(t *Transport) int {
 		m.peers[p.id], loss.sent, loss.retransmitted = loss, lossDecay*loss.sent, lossDecay*loss.retransmitted
 		for lane, l := range p.links {
 			if c := l.getConnection(); c != nil {
-				if counts, found := socket.ReadTCPInfo(c.rawSocket); found {
+				if counts, found := socket.ReadTCPInfo(c.socket); found {
 					loss.addSample(Lane(lane), c, counts)
 				}
 			}

@@ -29,7 +29,7 @@ func (t *Transport) MeasureRoundTrips() {
 	for _, p := range *t.peers.Load() {
 		// The replication lane's round trip would include its delayed acknowledgements.
 		if c := p.links[LaneControl].getConnection(); c != nil {
-			info, _ := socket.ReadTCPInfo(c.rawSocket)
+			info, _ := socket.ReadTCPInfo(c.socket)
 			p.roundTrip.Store(int64(min(info.RoundTrip, maxRoundTripGrowth*info.MinRoundTrip)))
 		}
 	}

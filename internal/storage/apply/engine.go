@@ -14,6 +14,7 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/storage/wal"
+	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
 const (
@@ -80,7 +81,7 @@ type Engine struct {
 	openSlots  chan struct{}
 	syncPacer  syncPacer
 	// orphanMutex keeps RemoveOrphans from deleting the files of a log that is being opened.
-	orphanMutex sync.RWMutex
+	orphanMutex iolock.Mutex
 
 	// mutex guards the fields below and each log's scheduling state. It is never held across I/O.
 	mutex     sync.Mutex

@@ -12,6 +12,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/wal"
+	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
 // view is what readers see of a log. It is immutable.
@@ -41,13 +42,13 @@ type appliedLog struct {
 	reportedIndex uint64
 
 	// importMutex serialises the receiving side of snapshots.
-	importMutex sync.Mutex
+	importMutex iolock.Mutex
 	// importSegmentByte is the start of the segment that received the last import, and nextSegmentByte the predicted
 	// start of the following one.
 	importSegmentByte, nextSegmentByte atomic.Uint64
 
 	// stateMutex is held while a slice is applied and written, and guards the next three fields.
-	stateMutex sync.Mutex
+	stateMutex iolock.Mutex
 	state      appliedState
 	primary    *store.Store
 	// isAhead means that state covers entries whose write was abandoned, so it must not be captured.

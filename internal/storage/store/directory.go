@@ -14,6 +14,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
 const (
@@ -62,7 +63,7 @@ type Directory struct {
 
 	// isDirty means that a file was created since the last Sync began.
 	isDirty   atomic.Bool
-	syncMutex sync.Mutex
+	syncMutex iolock.Mutex
 
 	mutex sync.Mutex
 	// unopened holds the segment starts of the stores that are on disk and not open, by log and generation.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
 // fileCache bounds the handles that stay open between calls.
@@ -44,7 +45,7 @@ type file struct {
 	flags vfs.Flags
 
 	// pathMutex orders opening against removal and close.
-	pathMutex sync.Mutex
+	pathMutex iolock.Mutex
 	isClosed  atomic.Bool
 
 	// cache.mutex guards handle and element.

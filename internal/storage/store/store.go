@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+
+	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
 // Extent is the part of the stream that a checkpoint vouches for.
@@ -19,14 +21,14 @@ type Store struct {
 	name      Name
 
 	// maintenanceMutex is held by the calls that seal, truncate or remove files.
-	maintenanceMutex sync.Mutex
+	maintenanceMutex iolock.Mutex
 
 	// writeMutex orders the calls that move the end of the stream, and guards indexer.
-	writeMutex sync.Mutex
+	writeMutex iolock.Mutex
 	indexer    indexer
 
 	// flushMutex is held across the writes to segment files.
-	flushMutex     sync.Mutex
+	flushMutex     iolock.Mutex
 	writebackState writebackState
 
 	// mutex is never held across I/O.

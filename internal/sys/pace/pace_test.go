@@ -3,6 +3,7 @@ package pace
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -35,4 +36,12 @@ func TestWaitUntilEndsWithContext(t *testing.T) {
 	defer cancel()
 	require.False(t, WaitUntil(ctx, time.Now().Add(time.Hour)))
 	require.True(t, WaitUntil(t.Context(), time.Time{}))
+}
+
+func TestSleepFollowsVirtualTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		Sleep(time.Hour)
+		require.Equal(t, time.Hour, time.Since(startTime))
+	})
 }

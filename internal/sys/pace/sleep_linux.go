@@ -27,6 +27,11 @@ func Sleep(duration time.Duration) {
 		return
 	}
 	wakeTime := time.Now().Add(duration)
+	// A time without a monotonic reading is from the virtual clock of testing/synctest, which no timerfd follows.
+	if isVirtual := wakeTime == wakeTime.Round(0); isVirtual { //nolint:staticcheck // Equal ignores the reading.
+		time.Sleep(duration)
+		return
+	}
 	idle, found := timers.Get().(*timer)
 	if !found {
 		idle = newTimer()

@@ -1,6 +1,10 @@
 package socket
 
-import "time"
+import (
+	"net"
+	"syscall"
+	"time"
+)
 
 // TCPInfo holds the kernel's statistics of one connection. Only Linux provides them.
 type TCPInfo struct {
@@ -8,4 +12,18 @@ type TCPInfo struct {
 	SentCount, RetransmittedCount uint32
 	// RoundTrip is a moving average, which includes queueing. MinRoundTrip is the lowest of the last minutes.
 	RoundTrip, MinRoundTrip time.Duration
+}
+
+// ReadTCPInfo returns the zero TCPInfo and false if connection is closed or has no statistics. A connection that is
+// not the kernel's can provide them through a method TCPInfo.
+func ReadTCPInfo(connection net.Conn) (result TCPInfo, found bool) {
+	switch source := connection.(type) {
+	case interface{ TCPInfo() TCPInfo }:
+		return source.TCPInfo(), true
+	case syscall.Conn:
+		if rawSocket, err := source.SyscallConn(); err == nil {
+			return readKernelTCPInfo(rawSocket)
+		}
+	}
+	return result, false
 }

@@ -7,11 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ReadTCPInfo returns the zero TCPInfo and false if socket is nil, closed or not TCP.
-func ReadTCPInfo(socket syscall.RawConn) (result TCPInfo, found bool) {
-	if socket == nil {
-		return result, false
-	}
+func readKernelTCPInfo(socket syscall.RawConn) (result TCPInfo, found bool) {
 	// Control fails only for a closed socket.
 	_ = socket.Control(func(descriptor uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {

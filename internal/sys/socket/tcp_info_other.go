@@ -4,5 +4,4 @@ package socket
 
 import "syscall"
 
-// ReadTCPInfo returns the zero TCPInfo and false.
-func ReadTCPInfo(syscall.RawConn) (result TCPInfo, found bool) { return result, false }
+func readKernelTCPInfo(syscall.RawConn) (result TCPInfo, found bool) { return result, false }
