@@ -41,8 +41,8 @@ type Config struct {
 	Seed uint64
 	// PeerTLS enables mutual TLS between nodes. It serves both ends of a connection.
 	PeerTLS *tls.Config
-	// Suspect means that the directory may be an old copy; see package raft.
-	Suspect bool
+	// IsRollbackPossible means that the directory may be an old copy; see package raft.
+	IsRollbackPossible bool
 
 	BacklogLimitBytes   int64
 	BacklogLimitEntries int

@@ -69,8 +69,8 @@ type Node struct {
 	// recovered has the state of the replicas that the WAL holds and that have not been started.
 	recovered map[ids.LogID]*wal.LogState
 	// replicas maps ids.LogID to *hostedReplica.
-	replicas                     sync.Map
-	isSuspect, hasRemovedOrphans atomic.Bool
+	replicas                              sync.Map
+	isRollbackPossible, hasRemovedOrphans atomic.Bool
 
 	// healthMutex orders the writers of health.
 	healthMutex       sync.Mutex
@@ -147,7 +147,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		return nil, errors.Join(err, n.wal.Close())
 	}
 	n.recovered = recovered.Logs
-	n.isSuspect.Store(n.config.Suspect || recovered.IsCopied)
+	n.isRollbackPossible.Store(n.config.IsRollbackPossible || recovered.IsCopied)
 	n.engine, err = apply.New(apply.Options{
 		FS:          n.fileSystem,
 		Directory:   storeDirectory,
@@ -217,8 +217,8 @@ func (n *Node) start() {
 	if len(n.config.FormerDirectories) > 0 {
 		n.background.Go(n.scrubInheritedReplicas)
 	}
-	if n.IsSuspect() {
-		n.background.Go(func() { n.repeat(progressInterval, n.maybeClearSuspicion) })
+	if n.IsRollbackPossible() {
+		n.background.Go(func() { n.repeat(progressInterval, n.maybeClearRollbackMark) })
 	}
 }
 

@@ -87,7 +87,7 @@ func TestOldCopyOfDirectoryReportsStateLoss(t *testing.T) {
 	n, err := Open(config)
 	require.NoError(t, err)
 	c.nodes[id] = n
-	require.True(t, n.IsSuspect())
+	require.True(t, n.IsRollbackPossible())
 	select {
 	case err := <-n.Failed():
 		require.ErrorIs(t, err, ErrStateLost)

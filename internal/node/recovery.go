@@ -53,9 +53,9 @@ func (n *Node) findRecovery(log ids.LogID) *RecoveryStatus {
 	return status
 }
 
-// IsSuspect reports whether the directory may be an old copy. It becomes false, durably, after ConfirmReplicas,
+// IsRollbackPossible reports whether the directory may be an old copy. It becomes false, durably, after ConfirmReplicas,
 // once each replica has taken part in a unanimous election or has been deleted.
-func (n *Node) IsSuspect() bool { return n.isSuspect.Load() }
+func (n *Node) IsRollbackPossible() bool { return n.isRollbackPossible.Load() }
 
 // ConfirmReplicas states that CreateReplicas has been given every replica that was placed on the node before
 // its start. An old copy of the directory does not know them all.
@@ -65,19 +65,19 @@ func (n *Node) ConfirmReplicas() {
 	n.hasAllReplicas = true
 }
 
-func (n *Node) maybeClearSuspicion() {
-	if !n.IsSuspect() {
+func (n *Node) maybeClearRollbackMark() {
+	if !n.IsRollbackPossible() {
 		return
 	}
 	n.lifecycleMutex.Lock()
 	defer n.lifecycleMutex.Unlock()
 	if !n.hasAllReplicas || n.hasStoppedReplicas() ||
-		slices.ContainsFunc(n.ReplicaStatuses(), func(status ReplicaStatus) bool { return status.Suspect }) || n.ctx.Err() != nil {
+		slices.ContainsFunc(n.ReplicaStatuses(), func(status ReplicaStatus) bool { return status.IsRollbackPossible }) || n.ctx.Err() != nil {
 		return
 	}
 	batch := wal.NewBatch()
 	batch.ClearCopied()
 	if n.wal.Write(batch) == nil {
-		n.isSuspect.Store(false)
+		n.isRollbackPossible.Store(false)
 	}
 }

@@ -118,7 +118,7 @@ func (n *Node) buildReplicaConfig(spec ReplicaSpec) (replica.Config, error) {
 	}
 	state := n.recovered[spec.Log]
 	// A replica without state may have lost all of it, if the directory is a copy from before its creation.
-	config.Suspect = n.isSuspect.Load() && !spec.IsNew
+	config.IsRollbackPossible = n.isRollbackPossible.Load() && !spec.IsNew
 	if state == nil {
 		return config, nil
 	}

@@ -74,21 +74,21 @@ func TestReplicaWithoutStateInOldCopyIsSuspect(t *testing.T) {
 	c := startTestCluster(t)
 	c.stopAllNodes()
 	config := c.configs[1]
-	config.Suspect = true
+	config.IsRollbackPossible = true
 	n, err := Open(config)
 	require.NoError(t, err)
 	c.nodes[1] = n
 	require.NoError(t, n.DeleteReplica(testLog))
 	require.NoError(t, n.CreateReplicas(nil))
-	n.maybeClearSuspicion()
-	require.True(t, n.IsSuspect(), "the newest catalog may name more replicas")
+	n.maybeClearRollbackMark()
+	require.True(t, n.IsRollbackPossible(), "the newest catalog may name more replicas")
 
 	require.NoError(t, n.CreateReplicas([]ReplicaSpec{{Log: testLog + 1, Replica: ids.NewReplicaID(1, 4)}}))
-	require.True(t, n.ReplicaStatuses(testLog + 1)[0].Suspect)
+	require.True(t, n.ReplicaStatuses(testLog + 1)[0].IsRollbackPossible)
 	require.NoError(t, n.CreateReplicas([]ReplicaSpec{{Log: testLog + 1, Replica: ids.NewReplicaID(1, 5), IsNew: true}}))
 	n.ConfirmReplicas()
-	n.maybeClearSuspicion()
-	require.False(t, n.IsSuspect())
+	n.maybeClearRollbackMark()
+	require.False(t, n.IsRollbackPossible())
 }
 
 // After a forced recovery the files hold another history. If it is longer, no source ever reaches its end.

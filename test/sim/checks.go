@@ -101,7 +101,7 @@ func (h *host) checkVote(term uint64, candidate ids.ReplicaID) {
 		h.failf("vote durability: replica=%v votes in term=%d with durable state=%+v", h.member.id, term, durable)
 	}
 	id := voteID{h.member, term}
-	if earlier, found := h.log.votes[id]; found && earlier != candidate && !h.member.isSuspect {
+	if earlier, found := h.log.votes[id]; found && earlier != candidate && !h.member.isRollbackPossible {
 		h.failf("single vote: replica=%v votes for %v and %v in term=%d", h.member.id, earlier, candidate, term)
 	}
 	h.log.votes[id] = candidate

@@ -234,7 +234,7 @@ func rollBackDisk(s *simulation, victim *node) {
 		s.record("disk rollback", victim.id)
 		crashNode(s, victim)
 		for i, m := range members {
-			m.lostDisks, m.disk, m.isSuspect = append(m.lostDisks, m.disk), backups[i], true
+			m.lostDisks, m.disk, m.isRollbackPossible = append(m.lostDisks, m.disk), backups[i], true
 		}
 		s.replaceLostMembers(victim)
 	})

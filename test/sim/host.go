@@ -18,9 +18,9 @@ type member struct {
 	id   ids.ReplicaID
 	disk disk
 	// lostDisks holds the contents from before each rollback, which earlier acknowledgements vouched for.
-	lostDisks []disk
-	isSuspect bool
-	isDeleted bool
+	lostDisks          []disk
+	isRollbackPossible bool
+	isDeleted          bool
 	// host is nil while the replica is not running.
 	host *host
 }
@@ -61,7 +61,7 @@ func (m *member) open() {
 	var err error
 	h.replica, err = replica.New(replica.Config{
 		Log: m.log.id, ID: m.id, Settings: m.log.settings, Pool: m.node.pool, Cache: m.node.cache, Seed: s.random.Uint64(),
-		Suspect: m.isSuspect, RaftOptions: s.options,
+		IsRollbackPossible: m.isRollbackPossible, RaftOptions: s.options,
 		Checkpoint: checkpoint, Keys: m.log.getKeys(checkpoint.Index), HardState: m.disk.hardState, Entries: entries,
 	}, h)
 	if err != nil {
@@ -106,7 +106,7 @@ func (h *host) requestFlush() {
 func (h *host) flush() {
 	h.replica.Flush()
 	h.checkStep()
-	h.member.isSuspect = h.core.IsSuspect()
+	h.member.isRollbackPossible = h.core.IsRollbackPossible()
 	deadline := h.replica.NextDeadline()
 	if deadline >= h.timerTime {
 		return

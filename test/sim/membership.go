@@ -78,7 +78,7 @@ func (log *logState) findLeader() (leader *host) {
 	return leader
 }
 
-func (m *member) isLost() bool { return m.node.isWiped || m.isSuspect }
+func (m *member) isLost() bool { return m.node.isWiped || m.isRollbackPossible }
 
 // addTargetVoter creates a replica on a random node that has none, and reports whether there was such a node.
 func (s *simulation) addTargetVoter(log *logState) bool {

@@ -56,7 +56,7 @@ check_mutation 'old heartbeat response confirms a read' raft/leader.go 'max(p.re
 check_mutation 'snapshot confirms a stale leader' raft/replication.go 'r.log.contains(m.Index, m.LogTerm)' 'm.Index <= r.log.last'
 check_mutation 'snapshot drops a matching suffix' raft/storage.go \
 	'keepSuffix := r.log.contains(snapshot.Index, snapshot.Term)' 'keepSuffix := snapshot.Index <= r.commit'
-check_mutation 'suspect vote counts' raft/election.go 'FlagReject|FlagSuspect' 'FlagReject'
+check_mutation 'suspect vote counts' raft/election.go 'FlagReject|FlagUnanimousOnly' 'FlagReject'
 check_mutation 'suspicion ends before catch-up' raft/follower.go 'if r.log.termAt(index) == r.term {' 'if true {'
 check_mutation 'follower ignores its credit' raft/follower.go '!credit.Covers(Credit{})' 'false'
 check_mutation 'credit exceeds the backlog limit' flow/account.go \

@@ -189,7 +189,7 @@ func (s *simulation) describeReplicas() string {
 			if h := m.host; h != nil {
 				status := h.replica.Status()
 				fmt.Fprintf(&text, "  %v %v term=%d leader=%v suspect=%t configuration=%v first=%d checkpoint=%d applied=%d commit=%d last=%d backlog=%v recovery=%v\n",
-					m.id, h.core.Role(), status.Term, status.Leader, h.core.IsSuspect(), status.Configuration, h.core.FirstIndex(),
+					m.id, h.core.Role(), status.Term, status.Leader, h.core.IsRollbackPossible(), status.Configuration, h.core.FirstIndex(),
 					status.CheckpointIndex, status.AppliedIndex, status.CommitIndex, status.LastIndex, status.Backlog, h.core.Recovery())
 				for _, follower := range h.core.AppendFollowers(nil) {
 					fmt.Fprintf(&text, "    %+v\n", follower)

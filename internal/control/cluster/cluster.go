@@ -41,7 +41,7 @@ type Config struct {
 	// DialOptions apply to connections to other nodes. Without transport credentials they are plaintext.
 	DialOptions []grpc.DialOption
 	Logger      *slog.Logger
-	// Node is the template for the node. ClusterID, NodeID, Directory, Peers and Suspect are filled in,
+	// Node is the template for the node. ClusterID, NodeID, Directory, Peers and IsRollbackPossible are filled in,
 	// and so are PeerAddress and Logger if they are empty.
 	Node node.Config
 }

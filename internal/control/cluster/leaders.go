@@ -41,9 +41,9 @@ func (s *session) reconcileLeaders(ctx context.Context, version uint64) *cluster
 	for _, log := range s.node.ListDamagedLogs() {
 		response.DamagedLogIds = append(response.DamagedLogIds, uint64(log))
 	}
-	if s.node.IsSuspect() {
+	if s.node.IsRollbackPossible() {
 		for _, status := range s.node.ReplicaStatuses() {
-			if status.Suspect {
+			if status.IsRollbackPossible {
 				response.SuspectLogIds = append(response.SuspectLogIds, uint64(status.Log))
 			}
 		}

@@ -102,7 +102,7 @@ func (s *session) openNode() (err error) {
 	}
 	config.PeerAddress, config.AdvertisedPeerAddress = cmp.Or(config.PeerAddress, s.config.PeerAddress), s.config.PeerAddress
 	config.Logger = cmp.Or(config.Logger, s.logger)
-	config.Peers, config.Suspect = s.listPeers(state), s.directory.isSuspect()
+	config.Peers, config.IsRollbackPossible = s.listPeers(state), s.directory.isSuspect()
 	config.FormerDirectories = s.listFormerDirectories(state)
 	s.node, err = node.Open(config)
 	return err
@@ -133,7 +133,7 @@ func (s *session) isNewReplica(log ids.LogID, replica ids.ReplicaID) bool {
 // resolveSuspicion ends the suspicion of a copied directory once none of its replicas is suspect any more. The
 // catalog in that directory is as old as the rest, so the catalog's leader must say which replicas those are.
 func (s *session) resolveSuspicion(ctx context.Context) error {
-	for s.node.IsSuspect() && s.startCatalog.Load() == nil && pace.Wait(ctx, retryDelay) {
+	for s.node.IsRollbackPossible() && s.startCatalog.Load() == nil && pace.Wait(ctx, retryDelay) {
 		if state, err := s.SyncCatalog(ctx); err == nil {
 			s.startCatalog.Store(state)
 			if _, err := s.waitForVersion(ctx, state.Version); err == nil {
@@ -142,7 +142,7 @@ func (s *session) resolveSuspicion(ctx context.Context) error {
 		}
 	}
 	for s.directory.isSuspect() && pace.Wait(ctx, reconcileRetryDelay) {
-		if s.node.IsSuspect() {
+		if s.node.IsRollbackPossible() {
 			continue
 		}
 		if err := s.directory.saveStamp(); err != nil {

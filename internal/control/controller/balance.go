@@ -80,7 +80,7 @@ func (p *replicaPlanner) planBalance() {
 // canMove requires that the voters which stay are caught up, and that those which leave are neither paused nor
 // at their node's limit.
 func (p *replicaPlanner) canMove(log *logHistory, target []ids.NodeID) bool {
-	return len(log.report.PausedReplicas)+len(log.suspectNodes) == 0 && !slices.ContainsFunc(log.Voters, func(voter ids.ReplicaID) bool {
+	return len(log.report.PausedReplicas)+len(log.rollbackNodes) == 0 && !slices.ContainsFunc(log.Voters, func(voter ids.ReplicaID) bool {
 		if slices.Contains(target, voter.Node()) {
 			return !log.isCurrent(voter)
 		}

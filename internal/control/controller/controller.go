@@ -80,7 +80,7 @@ func (r *round) isQuiet() bool {
 		}
 	}
 	for _, log := range r.logs {
-		if log.report == nil || len(log.suspectNodes) > 0 {
+		if log.report == nil || len(log.rollbackNodes) > 0 {
 			return false
 		}
 		for _, pause := range log.pauses {

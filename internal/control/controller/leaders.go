@@ -60,7 +60,7 @@ func (r *round) planLeaders() {
 	for _, log := range r.logs {
 		switch leader := r.getNode(log.leader); {
 		case log.report == nil || leader.transferCount >= maxDrainTransfersPerNode:
-		case len(log.suspectNodes) > 0:
+		case len(log.rollbackNodes) > 0:
 			r.planUnanimousElection(log)
 		case !log.Moving && !leader.isAvailable:
 			r.transferLeader(log, func(node *nodeHistory) bool { return node.isAvailable && node.isHealthy })
@@ -80,7 +80,7 @@ func (r *round) planUnanimousElection(log *logHistory) {
 	if r.now < log.nextElectionAt || slices.ContainsFunc(log.Voters, func(voter ids.ReplicaID) bool { return !r.getNode(voter.Node()).isReachable }) {
 		return
 	}
-	if r.transferLeader(log, func(node *nodeHistory) bool { return node.isReachable && !slices.Contains(log.suspectNodes, node.ID) }) {
+	if r.transferLeader(log, func(node *nodeHistory) bool { return node.isReachable && !slices.Contains(log.rollbackNodes, node.ID) }) {
 		log.nextElectionAt = r.now + unanimousElectionInterval
 	}
 }
@@ -150,7 +150,7 @@ func (r *round) planLeaderBalance(totalRate float64) {
 
 // canBalanceLeader accepts a leader on an unhealthy node, which may be unhealthy because of its load.
 func (r *round) canBalanceLeader(log *logHistory) bool {
-	return log.report != nil && len(log.suspectNodes) == 0 && !log.leaderBackoff.isActive(r.now) &&
+	return log.report != nil && len(log.rollbackNodes) == 0 && !log.leaderBackoff.isActive(r.now) &&
 		r.getNode(log.leader).isAvailable && !log.Moving && log.ID != ids.CatalogLog
 }
 

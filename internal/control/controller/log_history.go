@@ -25,8 +25,8 @@ type logHistory struct {
 	// report is nil if no leader reported the log in this round. reporter sent it.
 	report           *clusterv1.LeaderReport
 	reporter, leader ids.NodeID
-	// suspectNodes reported their replica as suspect in this round.
-	suspectNodes []ids.NodeID
+	// rollbackNodes reported their replica as suspect in this round.
+	rollbackNodes []ids.NodeID
 	// damagedNode reported in this round that its replica cannot start, or is zero.
 	damagedNode ids.NodeID
 	load        loadMeter
@@ -71,12 +71,12 @@ func (r *round) adoptLogs() {
 
 func (r *round) recordLogs(reports Reports) {
 	for _, log := range r.logs {
-		log.report, log.suspectNodes, log.damagedNode = nil, nil, 0
+		log.report, log.rollbackNodes, log.damagedNode = nil, nil, 0
 	}
 	for node, report := range reports {
 		for _, id := range report.GetSuspectLogIds() {
 			if log := r.logsByID[ids.LogID(id)]; log != nil {
-				log.suspectNodes = append(log.suspectNodes, node)
+				log.rollbackNodes = append(log.rollbackNodes, node)
 			}
 		}
 		for _, id := range report.GetDamagedLogIds() {

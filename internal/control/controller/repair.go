@@ -33,7 +33,7 @@ func (p *replicaPlanner) planRepair(log *logHistory) bool {
 		}
 	}
 	// A learner has no vote with which to clear its suspicion, and nothing depends on its data.
-	for _, node := range log.suspectNodes {
+	for _, node := range log.rollbackNodes {
 		if replica := log.ReplicaOn(node); slices.Contains(log.Voters, replica) && slices.Contains(log.report.Learners, uint64(replica)) {
 			p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, log.RenewReplica(replica))
 			return true

@@ -62,8 +62,8 @@ func (r *Raft) isUnanimous() bool {
 }
 
 func (r *Raft) hasWon() bool {
-	return r.isUnanimous() || !r.suspect && r.configuration().HasQuorum(func(id ids.ReplicaID) bool {
-		return r.election.hasBallotWithout(id, FlagReject|FlagSuspect)
+	return r.isUnanimous() || !r.isRollbackPossible && r.configuration().HasQuorum(func(id ids.ReplicaID) bool {
+		return r.election.hasBallotWithout(id, FlagReject|FlagUnanimousOnly)
 	})
 }
 
@@ -74,8 +74,8 @@ func (r *Raft) hasLost() bool {
 	if !slices.ContainsFunc(e.ballots, func(b ballot) bool { return b.flags.Has(FlagReject) }) {
 		return false
 	}
-	return r.suspect || !r.configuration().HasQuorum(func(id ids.ReplicaID) bool {
-		return e.hasBallotWithout(id, FlagReject|FlagSuspect) || e.findBallot(id) < 0 && r.isAvailable(id)
+	return r.isRollbackPossible || !r.configuration().HasQuorum(func(id ids.ReplicaID) bool {
+		return e.hasBallotWithout(id, FlagReject|FlagUnanimousOnly) || e.findBallot(id) < 0 && r.isAvailable(id)
 	})
 }
 
@@ -208,7 +208,7 @@ func (r *Raft) requestBallots(messageType MessageType, term uint64, flags Flags)
 
 func (r *Raft) sendBallot(messageType MessageType, to ids.ReplicaID, granted bool, term, nonce uint64) {
 	m := r.newMessage(messageType, to)
-	m.Term, m.Sequence, m.Flags = term, nonce, flagIf(!granted, FlagReject)|flagIf(r.suspect, FlagSuspect)
+	m.Term, m.Sequence, m.Flags = term, nonce, flagIf(!granted, FlagReject)|flagIf(r.isRollbackPossible, FlagUnanimousOnly)
 	r.host.Send(m)
 }
 
@@ -245,7 +245,7 @@ func (r *Raft) handlePreVoteResponse(m *Message) {
 func (r *Raft) handleVote(m *Message) {
 	// A unanimous election proves nothing if the other votes are older than the restore of a suspect disk. A first
 	// request goes to all voters at once and reaches no later process, but a frozen candidate can repeat it at any time.
-	isFree := r.vote == m.From || r.vote == 0 && (!r.suspect || !m.Flags.Has(FlagRepeated))
+	isFree := r.vote == m.From || r.vote == 0 && (!r.isRollbackPossible || !m.Flags.Has(FlagRepeated))
 	if m.Term < r.term || !isFree || !r.isUpToDate(m) {
 		r.sendBallot(MessageVoteResponse, m.From, false, r.term, 0)
 		return

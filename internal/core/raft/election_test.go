@@ -103,7 +103,7 @@ func TestCandidateGivesUpWhenOnlySuspectVotesRemain(t *testing.T) {
 	c := newTestCluster(t, 3, Options{})
 	c.connect(1, 3)
 	c.replicas[1].propose(1)
-	c.replicas[2].durable.Suspect = true
+	c.replicas[2].durable.IsRollbackPossible = true
 	c.replicas[2].restart()
 	c.connect(1, 2)
 	c.replicas[1].propose(1)
@@ -114,9 +114,9 @@ func TestCandidateGivesUpWhenOnlySuspectVotesRemain(t *testing.T) {
 func TestFrozenCandidateGetsNoVoteFromDiskRestoredMeanwhile(t *testing.T) {
 	c := newTestCluster(t, 5, Options{})
 	backup := c.replicas[2].durable
-	backup.Entries, backup.Suspect = slices.Clone(backup.Entries), true
+	backup.Entries, backup.IsRollbackPossible = slices.Clone(backup.Entries), true
 	c.connect(1, 3, 4, 5)
-	c.replicas[3].durable.Suspect = true
+	c.replicas[3].durable.IsRollbackPossible = true
 	c.replicas[3].restart()
 	require.Equal(t, RoleCandidate, c.campaign(3).Role(), "a suspect candidate needs the vote of replica 2")
 
@@ -128,7 +128,7 @@ func TestFrozenCandidateGetsNoVoteFromDiskRestoredMeanwhile(t *testing.T) {
 	c.connect(2, 3)
 	c.advance(time.Second)
 	require.NotEqual(t, RoleLeader, c.replicas[3].Role())
-	require.True(t, c.replicas[2].IsSuspect())
+	require.True(t, c.replicas[2].IsRollbackPossible())
 }
 
 // Every message waits longer than any timeout, as in the queue of an overloaded node.

@@ -94,7 +94,7 @@ func (r *Raft) handleLeaderMessage(m *Message) {
 		f.unanimous = true
 	}
 	// A suspect replica may have forgotten a higher term, so its response could confirm a deposed leader.
-	if r.suspect && !f.unanimous || f.retired {
+	if r.isRollbackPossible && !f.unanimous || f.retired {
 		return
 	}
 	if r.role == RoleCandidate {
@@ -216,7 +216,7 @@ func (r *Raft) flushFollower() {
 	}
 	// A suspect replica has regained whatever it lost only when it holds an entry of the unanimous leader.
 	if r.log.termAt(index) == r.term {
-		r.suspect = false
+		r.isRollbackPossible = false
 	}
 	credit, status := r.computeCredit(index), r.host.LocalStatus()
 	m := r.newMessage(MessageAppendResponse, f.leader)

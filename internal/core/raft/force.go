@@ -34,7 +34,7 @@ func (r *Raft) ForceSoleVoter(now time.Duration) {
 		return
 	}
 	r.becomeFollower((r.term>>generationShift + 1) << generationShift)
-	r.suspect, r.recovery = false, Recovery{}
+	r.isRollbackPossible, r.recovery = false, Recovery{}
 	r.appendEntry(EntryConfig, AppendConfiguration(nil, forced))
 	r.election.deadline = now
 }

@@ -31,7 +31,7 @@ type readState struct {
 }
 
 func (r *Raft) becomeLeader() {
-	r.role, r.suspect, r.recovery = RoleLeader, false, Recovery{}
+	r.role, r.isRollbackPossible, r.recovery = RoleLeader, false, Recovery{}
 	r.election.preVoteCount, r.election.electionCount = 0, 0
 	r.leading = leadingState{
 		firstIndex: r.log.last + 1, unanimous: r.isUnanimous(), retryDeadline: never, transferDeadline: never,

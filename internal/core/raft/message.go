@@ -59,8 +59,8 @@ type Flags uint8
 const (
 	// FlagReject marks a refused vote, or an append that was not accepted in full.
 	FlagReject Flags = 1 << iota
-	// FlagSuspect marks a vote that counts only in a unanimous election.
-	FlagSuspect
+	// FlagUnanimousOnly marks a vote that counts only in a unanimous election.
+	FlagUnanimousOnly
 	// FlagUnanimous marks an append from a leader for which every voter voted.
 	FlagUnanimous
 	// FlagUseReserve marks an append from a leader whose no-op is not committed.

@@ -23,12 +23,12 @@ type Raft struct {
 	random  rand.PCG
 	now     time.Duration
 
-	role    Role
-	term    uint64
-	vote    ids.ReplicaID
-	commit  uint64
-	log     entryLog
-	suspect bool
+	role               Role
+	term               uint64
+	vote               ids.ReplicaID
+	commit             uint64
+	log                entryLog
+	isRollbackPossible bool
 	// listedLeader is following.leader at the last change that TakeChangedPeers reported.
 	listedLeader ids.ReplicaID
 
@@ -60,7 +60,7 @@ func (s *Scratch) releaseEntries() {
 func New(now time.Duration, config Config, host Host) (*Raft, error) {
 	r := &Raft{
 		logID: config.Log, id: config.ID, host: host, options: config.Options.withDefaults(), now: now,
-		term: config.HardState.Term, vote: config.HardState.Vote, suspect: config.Suspect,
+		term: config.HardState.Term, vote: config.HardState.Vote, isRollbackPossible: config.IsRollbackPossible,
 		scratch: cmp.Or(config.Scratch, &Scratch{}),
 	}
 	r.random.Seed(config.Seed^uint64(config.Log)*0x9e3779b97f4a7c15, uint64(config.ID))
@@ -261,8 +261,8 @@ func (r *Raft) Leader() ids.ReplicaID {
 	return 0
 }
 
-// IsSuspect reports whether the mark that Config.Suspect set is still in force.
-func (r *Raft) IsSuspect() bool { return r.suspect }
+// IsRollbackPossible reports whether the mark that Config.IsRollbackPossible set is still in force.
+func (r *Raft) IsRollbackPossible() bool { return r.isRollbackPossible }
 
 // CommitIndex returns the highest index known to be committed. It may exceed DurableIndex.
 func (r *Raft) CommitIndex() uint64 { return r.commit }

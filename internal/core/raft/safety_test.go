@@ -146,7 +146,7 @@ func TestSnapshotDoesNotConfirmStaleLeader(t *testing.T) {
 // entry, it must not form a majority, neither as the same replica nor under a new ID.
 func TestLostDiskCannotElectIncompleteLeader(t *testing.T) {
 	for name, loseDisk := range map[string]func(*Config){
-		"suspect": func(backup *Config) { backup.Suspect = true },
+		"suspect": func(backup *Config) { backup.IsRollbackPossible = true },
 		"new ID":  func(backup *Config) { *backup = Config{Log: backup.Log, ID: backup.ID + 1} },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -172,7 +172,7 @@ func TestLostDiskCannotElectIncompleteLeader(t *testing.T) {
 func TestSuspicionEndsOnlyAfterCatchingUp(t *testing.T) {
 	c := newTestCluster(t, 3, Options{})
 	for _, r := range c.replicas {
-		r.durable.Suspect = true
+		r.durable.IsRollbackPossible = true
 		r.restart()
 	}
 	c.connect(1, 2)
@@ -182,11 +182,11 @@ func TestSuspicionEndsOnlyAfterCatchingUp(t *testing.T) {
 	c.drop(func(m *Message) bool { return m.To == toID(3) && len(m.Entries) > 0 })
 	require.Equal(t, RoleLeader, c.campaign(1).Role())
 	c.advance(500 * time.Millisecond)
-	require.False(t, c.replicas[2].IsSuspect())
-	require.True(t, c.replicas[3].IsSuspect())
+	require.False(t, c.replicas[2].IsRollbackPossible())
+	require.True(t, c.replicas[3].IsRollbackPossible())
 	c.filter = nil
 	c.advance(time.Second)
-	require.False(t, c.replicas[3].IsSuspect())
+	require.False(t, c.replicas[3].IsRollbackPossible())
 }
 
 // A heartbeat response that was delayed past an election must not confirm a later read.

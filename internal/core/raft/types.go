@@ -246,9 +246,9 @@ type Config struct {
 	Snapshot Snapshot
 	// Entries follow Snapshot.Index without a gap. Client entries may be evicted.
 	Entries []Entry
-	// Suspect marks a disk that may have been rolled back. The replica's vote counts only in a unanimous
+	// IsRollbackPossible marks a disk that may have been rolled back. The replica's vote counts only in a unanimous
 	// election, and it follows only the winner of one. The mark ends once it has caught up with that leader.
 	// The mark cannot protect a log that is rolled back to a time when this replica was its only voter;
 	// the host must detect that by other means.
-	Suspect bool
+	IsRollbackPossible bool
 }

@@ -39,8 +39,8 @@ type Config struct {
 	Scratch *raft.Scratch
 	// Seed drives the randomized timeouts.
 	Seed uint64
-	// Suspect means that the disk may have lost state; see package raft.
-	Suspect bool
+	// IsRollbackPossible means that the disk may have lost state; see package raft.
+	IsRollbackPossible bool
 	// RaftOptions overrides the defaults of the consensus core.
 	RaftOptions raft.Options
 
@@ -110,7 +110,7 @@ func New(config Config, host Host) (*Replica, error) {
 	options.PauseLag = cmp.Or(options.PauseLag, raft.Credit(r.limits.ReplicaBacklog.Divide(8).Max(flow.Amount{Bytes: 1, Entries: 1})))
 	options.MaxPin = cmp.Or(options.MaxPin, raft.Credit(r.limits.ReplicaBacklog.Divide(2)))
 	core, err := raft.New(host.Now(), raft.Config{
-		Log: config.Log, ID: config.ID, Seed: config.Seed, Options: options, Scratch: config.Scratch, Suspect: config.Suspect,
+		Log: config.Log, ID: config.ID, Seed: config.Seed, Options: options, Scratch: config.Scratch, IsRollbackPossible: config.IsRollbackPossible,
 		HardState: config.HardState, Snapshot: config.Checkpoint.toSnapshot(), Entries: config.Entries,
 	}, (*coreHost)(r))
 	if err != nil {

@@ -39,8 +39,8 @@ type Status struct {
 	Role   Role
 	State  FlowState
 	Term   uint64
-	// Suspect means that the replica's disk is still under suspicion of having lost state.
-	Suspect bool
+	// IsRollbackPossible means that the replica's disk is still under suspicion of having lost state.
+	IsRollbackPossible bool
 	// Configuration is the latest one in the log, which is in effect. CommittedConfiguration may be older.
 	Configuration, CommittedConfiguration raft.Configuration
 
@@ -94,7 +94,7 @@ func (r *Replica) Status() Status {
 	unappliedBytes := uint64(r.getClientSize(r.apply.appliedIndex, r.sequencedIndex).Bytes)
 	status := Status{
 		ID: r.id, Leader: r.core.Leader(), Role: getMemberRole(configuration, r.id), State: StateReplicating,
-		Term: r.core.Term(), Suspect: r.core.IsSuspect(),
+		Term: r.core.Term(), IsRollbackPossible: r.core.IsRollbackPossible(),
 		Configuration: configuration, CommittedConfiguration: r.core.ConfigurationAt(commitIndex),
 		LastIndex: r.core.LastIndex(), CommitIndex: commitIndex,
 		AppliedIndex: r.apply.appliedIndex, CheckpointIndex: r.apply.checkpointIndex,

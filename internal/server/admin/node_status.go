@@ -88,7 +88,7 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 		Leader: state.NodeName(hosted.Leader.Node()), VoterCount: uint32(len(hosted.Configuration.Voters)),
 		ApplyBehindMs: toMilliseconds(hosted.ApplyBehind), StreamEndByte: hosted.StreamEndByte,
 	}
-	if hosted.Suspect {
+	if hosted.IsRollbackPossible {
 		status.State = stateSuspect
 	}
 	if recovery, log := hosted.Recovery, state.Log(hosted.Log); recovery != nil && log != nil {
