@@ -10,6 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/sys/socket"
 )
 
@@ -23,6 +24,8 @@ const (
 type Config struct {
 	ClusterID [16]byte
 	NodeID    ids.NodeID
+	// FS holds Directory. The default is vfs.OS.
+	FS vfs.FS
 	// Directory holds the WAL and the store. The caller has locked it.
 	Directory string
 	// FormerDirectories are those of earlier node IDs on this disk that logs still refer to, newest first. A new
@@ -59,6 +62,7 @@ type Config struct {
 }
 
 func (c Config) withDefaults() Config {
+	c.FS = SelectFileSystem(c.FS, c.FaultInjection)
 	c.MemoryLimit = cmp.Or(c.MemoryLimit, flow.DefaultMemoryBytes)
 	c.MaxAppendBytes = cmp.Or(c.MaxAppendBytes, defaultMaxAppendBytes)
 	c.ThreadCount = cmp.Or(c.ThreadCount, runtime.GOMAXPROCS(0))
@@ -69,6 +73,18 @@ func (c Config) withDefaults() Config {
 		c.HeapUsagePercent = func() int64 { return 0 }
 	}
 	return c
+}
+
+// SelectFileSystem returns the file system that a node uses if Config.FS is base, which may be nil. A caller that
+// passes the result as Config.FS has the node's injected faults applied to its own files too.
+func SelectFileSystem(base vfs.FS, faultInjection bool) vfs.FS {
+	if base == nil {
+		base = vfs.OS
+	}
+	if _, isWrapped := base.(*vfs.FaultFS); faultInjection && !isWrapped {
+		return vfs.NewFaultFS(base)
+	}
+	return base
 }
 
 func (c Config) deriveLimits() flow.Limits {

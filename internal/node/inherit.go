@@ -1,13 +1,8 @@
 package node
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/datadir"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
@@ -17,24 +12,11 @@ const inheritedScrubBytesPerSecond = 8 * scrubBytesPerSecond
 // inheritStore moves the store of a former node ID to storeDirectory, unless that exists. A store holds only
 // committed records, so a new replica continues from its last frame that verifies, as after an interrupted snapshot.
 func (n *Node) inheritStore(storeDirectory string) error {
-	if _, err := os.Stat(storeDirectory); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	for _, directory := range n.config.FormerDirectories {
-		err := os.Rename(filepath.Join(directory, filepath.Base(storeDirectory)), storeDirectory)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err == nil {
-			err = errors.Join(n.fileSystem.SyncDirectory(n.config.Directory), n.fileSystem.SyncDirectory(directory))
-		}
-		if err != nil {
-			return fmt.Errorf("keep the store of %s: %w", directory, err)
-		}
+	directory, err := datadir.InheritStore(n.fileSystem, storeDirectory, n.config.FormerDirectories)
+	if directory != "" {
 		n.config.Logger.Info("keeping the stored records of the former node ID", "directory", directory)
-		break
 	}
-	return nil
+	return err
 }
 
 // scrubInheritedReplicas verifies each replica once it votes, and repairs it. Opening a store does not read its

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -98,7 +97,7 @@ func Open(config Config) (*Node, error) {
 		config:      config,
 		startTime:   time.Now().Add(-time.Second),
 		failures:    make(chan error, 1),
-		fileSystem:  vfs.OS,
+		fileSystem:  config.FS,
 		damagedLogs: make(chan ids.LogID, repairQueueLength),
 		pool:        flow.NewPool(config.deriveLimits()),
 		gate:        admissionGate{gate: flow.NewGate(config.deriveLimits())},
@@ -106,8 +105,7 @@ func Open(config Config) (*Node, error) {
 		readBudget:  semaphore.NewWeighted(max(config.MemoryLimit/readBudgetDivisor, maxReadBytes)),
 	}
 	if config.FaultInjection {
-		n.faultFS = vfs.NewFaultFS(vfs.OS)
-		n.fileSystem = n.faultFS
+		n.faultFS = config.FS.(*vfs.FaultFS)
 	}
 	n.replicaSeeds.Seed(config.Seed, uint64(config.NodeID))
 	n.budgetPercent.Store(100)
@@ -126,8 +124,8 @@ func Open(config Config) (*Node, error) {
 func (n *Node) openStorage() (witnesses []byte, err error) {
 	walDirectory, storeDirectory := filepath.Join(n.config.Directory, "wal"), filepath.Join(n.config.Directory, "store")
 	// The WAL is durable before the store's directory is created. wal.Open would start an empty one.
-	if _, err := os.Stat(storeDirectory); err == nil {
-		if files, err := os.ReadDir(walDirectory); errors.Is(err, fs.ErrNotExist) || err == nil && len(files) == 0 {
+	if _, err := n.fileSystem.Stat(storeDirectory); err == nil {
+		if files, err := n.fileSystem.List(walDirectory); errors.Is(err, fs.ErrNotExist) || err == nil && len(files) == 0 {
 			return nil, fmt.Errorf("%w: %s is missing or empty", ErrStateLost, walDirectory)
 		}
 	}

@@ -15,6 +15,8 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/storage/datadir"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
@@ -30,6 +32,8 @@ type Config struct {
 	Name          string
 	Zone          string
 	DataDirectory string
+	// FS holds DataDirectory. The default is vfs.OS.
+	FS vfs.FS
 	// Address, PeerAddress and HTTPAddress are the addresses by which others reach this node.
 	Address     string
 	PeerAddress string
@@ -41,7 +45,7 @@ type Config struct {
 	// DialOptions apply to connections to other nodes. Without transport credentials they are plaintext.
 	DialOptions []grpc.DialOption
 	Logger      *slog.Logger
-	// Node is the template for the node. ClusterID, NodeID, Directory, Peers and IsRollbackPossible are filled in,
+	// Node is the template for the node. ClusterID, NodeID, FS, Directory, Peers and IsRollbackPossible are filled in,
 	// and so are PeerAddress and Logger if they are empty.
 	Node node.Config
 }
@@ -50,7 +54,7 @@ type Config struct {
 type Cluster struct {
 	config      Config
 	logger      *slog.Logger
-	directory   *dataDirectory
+	directory   *datadir.Directory
 	catalog     *catalogCache
 	connections *connectionPool
 	joins       joinQueue
@@ -58,7 +62,7 @@ type Cluster struct {
 
 	// identityMutex serialises changes of identity.
 	identityMutex iolock.Mutex
-	identity      atomic.Pointer[identity]
+	identity      atomic.Pointer[datadir.Identity]
 	session       atomic.Pointer[session]
 	// initialized wakes the join loop after Init.
 	initialized chan struct{}
@@ -91,7 +95,8 @@ func Open(config Config) (*Cluster, error) {
 	if config.RepairAfter == 0 {
 		config.RepairAfter = defaultRepairAfter
 	}
-	directory, err := openDataDirectory(config.DataDirectory)
+	config.Node.FS = node.SelectFileSystem(config.FS, config.Node.FaultInjection)
+	directory, err := datadir.Open(config.Node.FS, config.DataDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +108,7 @@ func Open(config Config) (*Cluster, error) {
 	}
 	c.metrics = newMetrics(c)
 	if err := c.loadMembership(); err != nil {
-		return nil, errors.Join(err, directory.close())
+		return nil, errors.Join(err, directory.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	c.cancel = cancel
@@ -127,7 +132,7 @@ func validateNames(name, zone string) error {
 func (c *Cluster) Close() error {
 	c.cancel()
 	<-c.stopped
-	return errors.Join(c.closeErr, c.connections.close(), c.directory.close())
+	return errors.Join(c.closeErr, c.connections.close(), c.directory.Close())
 }
 
 // Failed delivers the error that stopped the node for good, such as a failed fsync. The process should exit.

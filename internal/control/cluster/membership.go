@@ -17,6 +17,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/datadir"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
@@ -30,10 +31,10 @@ const (
 
 // loadMembership reads the identity and the catalog copy, or gives an empty directory its identity.
 func (c *Cluster) loadMembership() error {
-	self, err := c.directory.loadIdentity()
-	if errors.Is(err, errCorruptIdentity) {
+	self, err := c.directory.LoadIdentity()
+	if errors.Is(err, datadir.ErrCorruptIdentity) {
 		var rebuildErr error
-		if self, rebuildErr = c.directory.rebuildIdentity(c.config.Name); rebuildErr != nil {
+		if self, rebuildErr = c.rebuildIdentity(); rebuildErr != nil {
 			return errors.Join(err, fmt.Errorf("rebuild it from the catalog: %w", rebuildErr))
 		}
 		c.logger.Warn("rebuilt a corrupt identity file from the copy of the catalog")
@@ -43,32 +44,32 @@ func (c *Cluster) loadMembership() error {
 		return err
 	}
 	if self == nil {
-		return c.setIdentity(identity{FormatVersion: identityFormatVersion, Name: c.config.Name, DiskID: generateHexID(diskIDBytes)})
+		return c.setIdentity(datadir.Identity{FormatVersion: datadir.IdentityFormatVersion, Name: c.config.Name, DiskID: generateHexID(diskIDBytes)})
 	}
 	if self.Name != c.config.Name {
-		return fmt.Errorf("data directory %q belongs to node %q, not %q", c.directory.path, self.Name, c.config.Name)
+		return fmt.Errorf("data directory %q belongs to node %q, not %q", c.directory.Path(), self.Name, c.config.Name)
 	}
 	c.identity.Store(self)
 	if self.ClusterID == "" {
 		return nil
 	}
-	state, err := c.directory.loadCatalog()
+	state, err := c.loadCatalog()
 	switch {
 	case errors.Is(err, catalog.ErrCorrupt) || errors.Is(err, fs.ErrNotExist):
 		c.logger.Warn("the copy of the catalog is unusable; fetching it from the --join addresses", "error", err)
 	case err != nil:
-		return fmt.Errorf("load %s: %w", c.directory.joinPath(catalogFileName), err)
+		return fmt.Errorf("load %s: %w", c.directory.JoinPath(datadir.CatalogFileName), err)
 	case state.ClusterID != self.ClusterID:
 		return fmt.Errorf("data directory %q has the identity of cluster %s and the catalog of cluster %s",
-			c.directory.path, self.ClusterID, state.ClusterID)
+			c.directory.Path(), self.ClusterID, state.ClusterID)
 	default:
 		c.catalog.installState(state)
 	}
 	return nil
 }
 
-func (c *Cluster) setIdentity(self identity) error {
-	if err := c.directory.saveIdentity(&self); err != nil {
+func (c *Cluster) setIdentity(self datadir.Identity) error {
+	if err := c.directory.SaveIdentity(&self); err != nil {
 		return fmt.Errorf("save identity: %w", err)
 	}
 	c.identity.Store(&self)
@@ -81,7 +82,7 @@ func (c *Cluster) adoptMembership(state *catalog.State, id ids.NodeID) error {
 	if self.ClusterID != "" && self.ClusterID != state.ClusterID {
 		return fmt.Errorf("joined cluster %s, but this node belongs to cluster %s", state.ClusterID, self.ClusterID)
 	}
-	if err := c.directory.saveCatalog(state); err != nil {
+	if err := c.directory.SaveCatalog(state.Encode()); err != nil {
 		return fmt.Errorf("save catalog: %w", err)
 	}
 	// Saving an unchanged identity would renew its stamp and so clear a suspicion.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -44,7 +43,7 @@ type reconciler struct {
 func (s *session) reconcileReplicas(ctx context.Context) error {
 	r := &reconciler{session: s, started: map[ids.LogID]*catalog.Log{}}
 	// A node whose disk is full must still start the replicas that its durable copy has.
-	if saved, err := s.directory.loadCatalog(); err == nil {
+	if saved, err := s.loadCatalog(); err == nil {
 		if r.saved = s.Catalog(); r.saved.Version != saved.Version {
 			r.saved = saved
 		}
@@ -98,7 +97,7 @@ func (r *reconciler) saveCatalog(state *catalog.State) error {
 		r.saveDeadline = startTime.Add(maxSaveDelay)
 	}
 	if r.saved == nil || startTime.After(r.saveDeadline) || state.Log(ids.CatalogLog).ReplicaOn(self) != 0 || !state.IsSameFor(self, r.saved) {
-		if err := r.directory.saveCatalog(state); err != nil {
+		if err := r.directory.SaveCatalog(state.Encode()); err != nil {
 			return err
 		}
 		r.saveDeadline, r.saveIdleTime = time.Time{}, min(saveIdleFactor*time.Since(startTime), maxSaveIdleTime)
@@ -174,7 +173,7 @@ func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]i
 func (r *reconciler) removeUnusedFiles() error {
 	for id, diskID := range r.identity.FormerDisks {
 		if r.saved.Node(id) == nil && catalog.ValidateName("disk", diskID) == nil {
-			if err := os.RemoveAll(r.directory.getNodePath(diskID)); err != nil {
+			if err := r.directory.RemoveNode(diskID); err != nil {
 				return err
 			}
 		}

@@ -6,9 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,13 +16,14 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/storage/datadir"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
 // session is the life of the node under one node ID.
 type session struct {
 	*Cluster
-	identity *identity
+	identity *datadir.Identity
 	node     *node.Node
 
 	// reconciled is the newest catalog that the node's replicas reflect, and nil before the first.
@@ -90,19 +89,19 @@ func (c *Cluster) runSession(ctx context.Context) error {
 func (s *session) openNode() (err error) {
 	state, config := s.Catalog(), s.config.Node
 	if count, err := hex.Decode(config.ClusterID[:], []byte(fmt.Sprintf("%.32s", s.identity.ClusterID))); err != nil || count != clusterIDBytes {
-		return fmt.Errorf("%s has the invalid cluster ID %q", identityFileName, s.identity.ClusterID)
+		return fmt.Errorf("%s has the invalid cluster ID %q", datadir.IdentityFileName, s.identity.ClusterID)
 	}
-	config.NodeID, config.Directory = s.identity.NodeID, s.directory.getNodePath(s.identity.DiskID)
-	if _, err := os.Stat(config.Directory); errors.Is(err, fs.ErrNotExist) {
+	config.NodeID, config.Directory = s.identity.NodeID, s.directory.GetNodePath(s.identity.DiskID)
+	if s.directory.IsNodeMissing(s.identity.DiskID) {
 		return fmt.Errorf("%w: %s is missing", node.ErrStateLost, config.Directory)
 	}
 	if recorded := state.Node(config.NodeID); recorded != nil && recorded.DiskID != s.identity.DiskID {
 		return fmt.Errorf("%s has node ID %d, which belongs to node %s; delete the file to make this node join again as an empty one",
-			identityFileName, config.NodeID, recorded.Name)
+			datadir.IdentityFileName, config.NodeID, recorded.Name)
 	}
 	config.PeerAddress, config.AdvertisedPeerAddress = cmp.Or(config.PeerAddress, s.config.PeerAddress), s.config.PeerAddress
 	config.Logger = cmp.Or(config.Logger, s.logger)
-	config.Peers, config.IsRollbackPossible = s.listPeers(state), s.directory.isSuspect()
+	config.Peers, config.IsRollbackPossible = s.listPeers(state), s.directory.IsSuspect()
 	config.FormerDirectories = s.listFormerDirectories(state)
 	s.node, err = node.Open(config)
 	return err
@@ -112,7 +111,7 @@ func (s *session) openNode() (err error) {
 func (s *session) listFormerDirectories(state *catalog.State) (directories []string) {
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(s.identity.FormerDisks))) {
 		if diskID := s.identity.FormerDisks[id]; state.Node(id) != nil && catalog.ValidateName("disk", diskID) == nil {
-			directories = append(directories, s.directory.getNodePath(diskID))
+			directories = append(directories, s.directory.GetNodePath(diskID))
 		}
 	}
 	return directories
@@ -141,11 +140,11 @@ func (s *session) resolveSuspicion(ctx context.Context) error {
 			}
 		}
 	}
-	for s.directory.isSuspect() && pace.Wait(ctx, reconcileRetryDelay) {
+	for s.directory.IsSuspect() && pace.Wait(ctx, reconcileRetryDelay) {
 		if s.node.IsRollbackPossible() {
 			continue
 		}
-		if err := s.directory.saveStamp(); err != nil {
+		if err := s.directory.SaveStamp(); err != nil {
 			s.logger.Warn("cannot renew the identity stamp", "error", err)
 		}
 	}

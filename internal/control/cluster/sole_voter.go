@@ -22,7 +22,7 @@ func (s *session) checkSoleVoters(ctx context.Context) error {
 	soleLogs := slices.DeleteFunc(slices.Clone(s.Catalog().LogsOn(s.identity.NodeID)), func(log *catalog.Log) bool {
 		return len(log.Voters) > 1 || log.Moving
 	})
-	if len(soleLogs) == 0 || !s.directory.isSuspect() {
+	if len(soleLogs) == 0 || !s.directory.IsSuspect() {
 		return nil
 	}
 	logWaiting := rate.Sometimes{Interval: joinLogInterval}

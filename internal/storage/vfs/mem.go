@@ -44,6 +44,7 @@ type MemFS struct {
 type memNode struct {
 	inode    uint64
 	isLocked bool
+	times    memTimes
 
 	// A directory has non-nil children.
 	children, durableChildren map[string]*memNode
@@ -82,7 +83,7 @@ func (m *MemFS) CrashClone(random *rand.Rand) *MemFS {
 }
 
 func (n *memNode) cloneAfterCrash(survives func() bool) *memNode {
-	clone := &memNode{inode: n.inode}
+	clone := &memNode{inode: n.inode, times: n.times}
 	if n.children != nil {
 		children := n.durableChildren
 		if survives() {
@@ -117,6 +118,7 @@ func resizeWithZeros(data []byte, sizeBytes int) []byte {
 }
 
 func (n *memNode) markDirty(start, end int) {
+	n.times.recordWrite()
 	if n.dirtyStart < n.dirtyEnd {
 		start, end = min(start, n.dirtyStart), max(end, n.dirtyEnd)
 	}
@@ -144,7 +146,7 @@ func (n *memNode) sync(isRecursive bool) {
 
 func (m *MemFS) newNode(isDirectory bool) *memNode {
 	m.lastInode++
-	node := &memNode{inode: m.lastInode}
+	node := &memNode{inode: m.lastInode, times: newMemTimes()}
 	if isDirectory {
 		node.children = map[string]*memNode{}
 	}
@@ -263,7 +265,11 @@ func (m *MemFS) List(directory string) (names []string, err error) {
 // Stat implements FS.
 func (m *MemFS) Stat(path string) (info FileInfo, err error) {
 	err = m.runOnNode("", path, func(node *memNode) error {
-		info = FileInfo{int64(len(node.data)), node.children != nil, node.inode}
+		info = FileInfo{
+			Size: int64(len(node.data)), IsDirectory: node.children != nil, Inode: node.inode,
+			BirthTimeNanos: node.times.birthNanos, ModifyTimeNanos: node.times.modifyNanos,
+			ChangeTimeNanos: node.times.changeNanos,
+		}
 		return nil
 	})
 	return info, err
@@ -281,6 +287,7 @@ func (m *MemFS) Rename(oldPath, newPath string) error {
 		}
 		delete(m.findSiblings(oldPath), filepath.Base(oldPath))
 		siblings[filepath.Base(newPath)] = node
+		node.times.recordChange()
 		return nil
 	})
 }

@@ -66,9 +66,12 @@ func (osFS) Stat(path string) (FileInfo, error) {
 		return FileInfo{}, &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
 	return FileInfo{
-		Size:        stat.Size,
-		IsDirectory: stat.Mode&unix.S_IFMT == unix.S_IFDIR,
-		Inode:       stat.Ino,
+		Size:            stat.Size,
+		IsDirectory:     stat.Mode&unix.S_IFMT == unix.S_IFDIR,
+		Inode:           stat.Ino,
+		BirthTimeNanos:  readBirthTime(path, &stat),
+		ModifyTimeNanos: stat.Mtim.Nano(),
+		ChangeTimeNanos: stat.Ctim.Nano(),
 	}, nil
 }
 

@@ -1,6 +1,10 @@
 package vfs
 
-import "errors"
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
 
 // macOS is supported for development: it has no O_DIRECT, fallocate or syncfs.
 const openDirectFlag = 0
@@ -16,3 +20,5 @@ func requestHugePages([]byte) {}
 func (osFile) Prefetch(_, _ int64) {}
 
 func (osFile) disableReadahead() {}
+
+func readBirthTime(_ string, stat *unix.Stat_t) int64 { return stat.Btim.Nano() }

@@ -51,3 +51,13 @@ func (f osFile) Prefetch(offset, lengthBytes int64) {
 func (f osFile) disableReadahead() {
 	_ = f.callSystem("fadvise", func(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) })
 }
+
+// readBirthTime returns 0 if the kernel or the file system does not report the birth time.
+func readBirthTime(path string, _ *unix.Stat_t) int64 {
+	var stat unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat)
+	if err != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
+}

@@ -48,6 +48,12 @@ type FileInfo struct {
 	IsDirectory bool
 	// Inode differs in a copy of the file.
 	Inode uint64
+	// BirthTimeNanos is the Unix time at which the inode was created, or 0 if the file system does not record it.
+	BirthTimeNanos int64
+	// ModifyTimeNanos is the Unix time of the last write (mtime). A program can set it to any value.
+	ModifyTimeNanos int64
+	// ChangeTimeNanos is the Unix time of the last write, rename or change of attributes (ctime). No program can set it.
+	ChangeTimeNanos int64
 }
 
 // Usage describes the space of a file system.

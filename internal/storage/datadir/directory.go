@@ -1,0 +1,87 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+// The files at the top level of a data directory.
+const (
+	lockFileName     = "lock"
+	IdentityFileName = "identity.json"
+	stampFileName    = "identity.stamp"
+	CatalogFileName  = "catalog"
+)
+
+// Directory is a locked data directory.
+type Directory struct {
+	fileSystem vfs.FS
+	path       string
+	lock       io.Closer
+}
+
+// Open creates the directory at path if necessary, and locks it.
+func Open(fileSystem vfs.FS, path string) (*Directory, error) {
+	if err := fileSystem.MkdirAll(path); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	lock, err := fileSystem.Lock(filepath.Join(path, lockFileName))
+	if errors.Is(err, vfs.ErrLocked) {
+		return nil, fmt.Errorf("data directory %q is in use by another process", path)
+	} else if err != nil {
+		return nil, fmt.Errorf("open data directory: %w", err)
+	}
+	return &Directory{fileSystem: fileSystem, path: path, lock: lock}, nil
+}
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Close() }
+
+// Path returns the path that was passed to Open.
+func (d *Directory) Path() string { return d.path }
+
+// JoinPath returns the path of the entry called name.
+func (d *Directory) JoinPath(name string) string { return filepath.Join(d.path, name) }
+
+// GetNodePath returns the path of the subdirectory that holds the WAL and the store of diskID.
+func (d *Directory) GetNodePath(diskID string) string { return d.JoinPath("node-" + diskID) }
+
+// IsNodeMissing reports whether the subdirectory of diskID is known not to exist.
+func (d *Directory) IsNodeMissing(diskID string) bool {
+	_, err := d.fileSystem.Stat(d.GetNodePath(diskID))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// RemoveNode removes the subdirectory of diskID.
+func (d *Directory) RemoveNode(diskID string) error {
+	return d.fileSystem.RemoveAll(d.GetNodePath(diskID))
+}
+
+// LoadCatalog returns the encoded copy of the catalog.
+func (d *Directory) LoadCatalog() ([]byte, error) { return d.readFile(CatalogFileName) }
+
+// SaveCatalog replaces the copy of the catalog atomically and durably.
+func (d *Directory) SaveCatalog(encoded []byte) error { return d.replaceFile(CatalogFileName, encoded) }
+
+func (d *Directory) readFile(name string) ([]byte, error) {
+	return vfs.ReadFile(d.fileSystem, d.JoinPath(name))
+}
+
+func (d *Directory) replaceFile(name string, data []byte) error {
+	return vfs.WriteFileAtomic(d.fileSystem, d.JoinPath(name), data)
+}
+
+// syncWithParent makes the directory and its entries durable.
+func (d *Directory) syncWithParent() error {
+	err := d.fileSystem.SyncDirectory(filepath.Dir(filepath.Clean(d.path)))
+	// If the parent is unreadable, this process did not create its child.
+	if err != nil && !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return d.fileSystem.SyncDirectory(d.path)
+}
