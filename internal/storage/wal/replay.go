@@ -18,6 +18,15 @@ type LogState struct {
 	CheckpointIndex uint64
 	// Entries are consecutive from CheckpointIndex+1. Client entries have Size but no Data.
 	Entries []raft.Entry
+	// VoteFloor is zero unless the replica lost entries or a snapshot in an unreadable last write.
+	VoteFloor VoteFloor
+}
+
+// VoteFloor identifies the most up-to-date entry that a replica may have acknowledged and no longer has.
+type VoteFloor struct {
+	Term, Index uint64
+	// HasConfiguration is true if a lost record was a snapshot or held a configuration entry.
+	HasConfiguration bool
 }
 
 // Recovered is the state that Open found.
