@@ -37,7 +37,7 @@ const (
 	ErrorCode_ERROR_CODE_NOT_FOUND ErrorCode = 4
 	// The request is malformed or exceeds a size limit. HTTP 400.
 	ErrorCode_ERROR_CODE_INVALID ErrorCode = 5
-	// expected_offset is not the log's next offset. HTTP 409.
+	// expected_offset is not the log's next offset, or fencing_token is not the cursor's. HTTP 409.
 	ErrorCode_ERROR_CODE_CONDITION_FAILED ErrorCode = 6
 	// The idempotency key was used with another payload. HTTP 409.
 	ErrorCode_ERROR_CODE_IDEMPOTENCY_CONFLICT ErrorCode = 7
@@ -48,7 +48,7 @@ const (
 	// The log no longer remembers this producer or this sequence number. This attempt was not stored, but
 	// an earlier attempt may have been.
 	ErrorCode_ERROR_CODE_PRODUCER_EXPIRED ErrorCode = 10
-	// Retention has removed the offset, or a cursor was set past the end of the log. HTTP 400.
+	// Retention has removed the offset, or it is past the end of the log. HTTP 400.
 	ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE ErrorCode = 11
 	// The node cannot serve the request now: it is starting or stopping, or no leader is reachable. HTTP 503.
 	ErrorCode_ERROR_CODE_UNAVAILABLE ErrorCode = 12
@@ -150,7 +150,9 @@ type Error struct {
 	// With OFFSET_OUT_OF_RANGE: the lowest offset that retention has kept.
 	FirstOffset uint64 `protobuf:"varint,6,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
 	// With PRODUCER_EXPIRED: a Producer.begin_index that a new producer can use.
-	CommitIndex   uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	CommitIndex uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// With CONDITION_FAILED of a cursor update: the cursor's current fencing token.
+	FencingToken  uint64 `protobuf:"fixed64,8,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,11 +236,18 @@ func (x *Error) GetCommitIndex() uint64 {
 	return 0
 }
 
+func (x *Error) GetFencingToken() uint64 {
+	if x != nil {
+		return x.FencingToken
+	}
+	return 0
+}
+
 var File_weir_v1_error_proto protoreflect.FileDescriptor
 
 const file_weir_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x13weir/v1/error.proto\x12\aweir.v1\"\xfd\x01\n" +
+	"\x13weir/v1/error.proto\x12\aweir.v1\"\xa2\x02\n" +
 	"\x05Error\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.weir.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -247,7 +256,8 @@ const file_weir_v1_error_proto_rawDesc = "" +
 	"\vnext_offset\x18\x05 \x01(\x04R\n" +
 	"nextOffset\x12!\n" +
 	"\ffirst_offset\x18\x06 \x01(\x04R\vfirstOffset\x12!\n" +
-	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex*\xa3\x04\n" +
+	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12#\n" +
+	"\rfencing_token\x18\b \x01(\x06R\ffencingToken*\xa3\x04\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fERROR_CODE_BUSY\x10\x01\x12\x16\n" +

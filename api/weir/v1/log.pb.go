@@ -297,6 +297,60 @@ func (x *Producer) GetFirstUnacknowledged() uint64 {
 	return 0
 }
 
+// NodeTime is a reading of one node process's monotonic clock. It is compared only with other readings of that clock.
+type NodeTime struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random for each start of the process, and not zero.
+	ClockId       uint64 `protobuf:"fixed64,1,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	ElapsedMs     uint64 `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeTime) Reset() {
+	*x = NodeTime{}
+	mi := &file_weir_v1_log_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeTime) ProtoMessage() {}
+
+func (x *NodeTime) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_log_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeTime.ProtoReflect.Descriptor instead.
+func (*NodeTime) Descriptor() ([]byte, []int) {
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NodeTime) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+func (x *NodeTime) GetElapsedMs() uint64 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
+}
+
 type AppendRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Log     string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -306,14 +360,18 @@ type AppendRequest struct {
 	// If set, the append succeeds only if its first record gets this offset.
 	ExpectedOffset *uint64 `protobuf:"varint,4,opt,name=expected_offset,json=expectedOffset,proto3,oneof" json:"expected_offset,omitempty"`
 	// Optional.
-	Producer      *Producer `protobuf:"bytes,5,opt,name=producer,proto3" json:"producer,omitempty"`
+	Producer *Producer `protobuf:"bytes,5,opt,name=producer,proto3" json:"producer,omitempty"`
+	// Optional: a time of the receiving node, from GetRoutes, that is not later than the sending of this request. The
+	// call's timeout and the idempotency window then count from it, so a request that was delayed in the network beyond
+	// either is refused. Another clock_id is refused with UNAVAILABLE.
+	SendTime      *NodeTime `protobuf:"bytes,6,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_weir_v1_log_proto_msgTypes[4]
+	mi := &file_weir_v1_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +383,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[4]
+	mi := &file_weir_v1_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +396,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{4}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AppendRequest) GetLog() string {
@@ -376,6 +434,13 @@ func (x *AppendRequest) GetProducer() *Producer {
 	return nil
 }
 
+func (x *AppendRequest) GetSendTime() *NodeTime {
+	if x != nil {
+		return x.SendTime
+	}
+	return nil
+}
+
 type AppendResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The offset of the first record.
@@ -388,7 +453,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_weir_v1_log_proto_msgTypes[5]
+	mi := &file_weir_v1_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +465,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[5]
+	mi := &file_weir_v1_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +478,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{5}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AppendResponse) GetOffset() uint64 {
@@ -439,7 +504,7 @@ type AppendStreamRequest struct {
 
 func (x *AppendStreamRequest) Reset() {
 	*x = AppendStreamRequest{}
-	mi := &file_weir_v1_log_proto_msgTypes[6]
+	mi := &file_weir_v1_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +516,7 @@ func (x *AppendStreamRequest) String() string {
 func (*AppendStreamRequest) ProtoMessage() {}
 
 func (x *AppendStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[6]
+	mi := &file_weir_v1_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +529,7 @@ func (x *AppendStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendStreamRequest.ProtoReflect.Descriptor instead.
 func (*AppendStreamRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{6}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AppendStreamRequest) GetAppends() []*StreamAppend {
@@ -486,14 +551,16 @@ type StreamAppend struct {
 	ExpectedOffset *uint64   `protobuf:"varint,5,opt,name=expected_offset,json=expectedOffset,proto3,oneof" json:"expected_offset,omitempty"`
 	Producer       *Producer `protobuf:"bytes,6,opt,name=producer,proto3" json:"producer,omitempty"`
 	// The time left until the client's deadline. 0 selects the default of 2,000.
-	TimeoutMs     uint32 `protobuf:"varint,7,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,7,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// AppendRequest.send_time on the clock of AppendStreamResponse.node_time_ms. 0 means the time of arrival.
+	SendTimeMs    uint64 `protobuf:"varint,8,opt,name=send_time_ms,json=sendTimeMs,proto3" json:"send_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamAppend) Reset() {
 	*x = StreamAppend{}
-	mi := &file_weir_v1_log_proto_msgTypes[7]
+	mi := &file_weir_v1_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +572,7 @@ func (x *StreamAppend) String() string {
 func (*StreamAppend) ProtoMessage() {}
 
 func (x *StreamAppend) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[7]
+	mi := &file_weir_v1_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +585,7 @@ func (x *StreamAppend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamAppend.ProtoReflect.Descriptor instead.
 func (*StreamAppend) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{7}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StreamAppend) GetRequestId() uint64 {
@@ -570,17 +637,26 @@ func (x *StreamAppend) GetTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *StreamAppend) GetSendTimeMs() uint64 {
+	if x != nil {
+		return x.SendTimeMs
+	}
+	return 0
+}
+
 // AppendStreamResponse without results is a heartbeat.
 type AppendStreamResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*AppendResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*AppendResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// NodeTime.elapsed_ms when the node sent this response. It is 0 from a node of v0.1.0.
+	NodeTimeMs    uint64 `protobuf:"varint,2,opt,name=node_time_ms,json=nodeTimeMs,proto3" json:"node_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendStreamResponse) Reset() {
 	*x = AppendStreamResponse{}
-	mi := &file_weir_v1_log_proto_msgTypes[8]
+	mi := &file_weir_v1_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +668,7 @@ func (x *AppendStreamResponse) String() string {
 func (*AppendStreamResponse) ProtoMessage() {}
 
 func (x *AppendStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[8]
+	mi := &file_weir_v1_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +681,7 @@ func (x *AppendStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendStreamResponse.ProtoReflect.Descriptor instead.
 func (*AppendStreamResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{8}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AppendStreamResponse) GetResults() []*AppendResult {
@@ -613,6 +689,13 @@ func (x *AppendStreamResponse) GetResults() []*AppendResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *AppendStreamResponse) GetNodeTimeMs() uint64 {
+	if x != nil {
+		return x.NodeTimeMs
+	}
+	return 0
 }
 
 type AppendResult struct {
@@ -628,7 +711,7 @@ type AppendResult struct {
 
 func (x *AppendResult) Reset() {
 	*x = AppendResult{}
-	mi := &file_weir_v1_log_proto_msgTypes[9]
+	mi := &file_weir_v1_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +723,7 @@ func (x *AppendResult) String() string {
 func (*AppendResult) ProtoMessage() {}
 
 func (x *AppendResult) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[9]
+	mi := &file_weir_v1_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +736,7 @@ func (x *AppendResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResult.ProtoReflect.Descriptor instead.
 func (*AppendResult) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{9}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AppendResult) GetRequestId() uint64 {
@@ -688,7 +771,8 @@ type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	// The first offset to return. If neither from nor from_time_unix_nanos is set, the read starts at the
-	// oldest record that retention has kept. An offset at or past the end returns no records.
+	// oldest record that retention has kept. The end of the log returns no records, and a higher offset fails with
+	// OFFSET_OUT_OF_RANGE.
 	From *uint64 `protobuf:"varint,2,opt,name=from,proto3,oneof" json:"from,omitempty"`
 	// The maximum number of records. 0 selects the default of 1,000.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -704,7 +788,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_weir_v1_log_proto_msgTypes[10]
+	mi := &file_weir_v1_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +800,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[10]
+	mi := &file_weir_v1_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +813,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{10}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadRequest) GetLog() string {
@@ -789,7 +873,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_weir_v1_log_proto_msgTypes[11]
+	mi := &file_weir_v1_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +885,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[11]
+	mi := &file_weir_v1_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +898,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{11}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadResponse) GetRecords() []*StoredRecord {
@@ -860,7 +944,7 @@ type TailRequest struct {
 
 func (x *TailRequest) Reset() {
 	*x = TailRequest{}
-	mi := &file_weir_v1_log_proto_msgTypes[12]
+	mi := &file_weir_v1_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +956,7 @@ func (x *TailRequest) String() string {
 func (*TailRequest) ProtoMessage() {}
 
 func (x *TailRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[12]
+	mi := &file_weir_v1_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +969,7 @@ func (x *TailRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRequest.ProtoReflect.Descriptor instead.
 func (*TailRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{12}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TailRequest) GetLog() string {
@@ -937,7 +1021,7 @@ type TailResponse struct {
 
 func (x *TailResponse) Reset() {
 	*x = TailResponse{}
-	mi := &file_weir_v1_log_proto_msgTypes[13]
+	mi := &file_weir_v1_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1033,7 @@ func (x *TailResponse) String() string {
 func (*TailResponse) ProtoMessage() {}
 
 func (x *TailResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[13]
+	mi := &file_weir_v1_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1046,7 @@ func (x *TailResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailResponse.ProtoReflect.Descriptor instead.
 func (*TailResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{13}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TailResponse) GetRecords() []*StoredRecord {
@@ -1000,7 +1084,7 @@ type LookupKeyRequest struct {
 
 func (x *LookupKeyRequest) Reset() {
 	*x = LookupKeyRequest{}
-	mi := &file_weir_v1_log_proto_msgTypes[14]
+	mi := &file_weir_v1_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1096,7 @@ func (x *LookupKeyRequest) String() string {
 func (*LookupKeyRequest) ProtoMessage() {}
 
 func (x *LookupKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[14]
+	mi := &file_weir_v1_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1109,7 @@ func (x *LookupKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupKeyRequest.ProtoReflect.Descriptor instead.
 func (*LookupKeyRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{14}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LookupKeyRequest) GetLog() string {
@@ -1065,7 +1149,7 @@ type LookupKeyResponse struct {
 
 func (x *LookupKeyResponse) Reset() {
 	*x = LookupKeyResponse{}
-	mi := &file_weir_v1_log_proto_msgTypes[15]
+	mi := &file_weir_v1_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1161,7 @@ func (x *LookupKeyResponse) String() string {
 func (*LookupKeyResponse) ProtoMessage() {}
 
 func (x *LookupKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[15]
+	mi := &file_weir_v1_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1174,7 @@ func (x *LookupKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupKeyResponse.ProtoReflect.Descriptor instead.
 func (*LookupKeyResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{15}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookupKeyResponse) GetRecords() []*StoredRecord {
@@ -1114,7 +1198,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_weir_v1_log_proto_msgTypes[16]
+	mi := &file_weir_v1_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1210,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[16]
+	mi := &file_weir_v1_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1223,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{16}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Cursor) GetName() string {
@@ -1164,17 +1248,23 @@ func (x *Cursor) GetLagRecords() uint64 {
 }
 
 type SetCursorRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Log           string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Log    string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Offset uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// If set, the update fails with CONDITION_FAILED unless this is the cursor's current fencing token, which that error
+	// carries. Every update and every change of leader replaces the token, so a delayed request cannot overwrite a later
+	// one. 0 is never current.
+	FencingToken *uint64 `protobuf:"fixed64,4,opt,name=fencing_token,json=fencingToken,proto3,oneof" json:"fencing_token,omitempty"`
+	// If not 0, the call fails with NOT_FOUND unless the log has this ID.
+	LogId         uint64 `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetCursorRequest) Reset() {
 	*x = SetCursorRequest{}
-	mi := &file_weir_v1_log_proto_msgTypes[17]
+	mi := &file_weir_v1_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1276,7 @@ func (x *SetCursorRequest) String() string {
 func (*SetCursorRequest) ProtoMessage() {}
 
 func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[17]
+	mi := &file_weir_v1_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1289,7 @@ func (x *SetCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorRequest.ProtoReflect.Descriptor instead.
 func (*SetCursorRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{17}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetCursorRequest) GetLog() string {
@@ -1223,15 +1313,31 @@ func (x *SetCursorRequest) GetOffset() uint64 {
 	return 0
 }
 
+func (x *SetCursorRequest) GetFencingToken() uint64 {
+	if x != nil && x.FencingToken != nil {
+		return *x.FencingToken
+	}
+	return 0
+}
+
+func (x *SetCursorRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
 type SetCursorResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The token for the cursor's next update.
+	FencingToken  uint64 `protobuf:"fixed64,1,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetCursorResponse) Reset() {
 	*x = SetCursorResponse{}
-	mi := &file_weir_v1_log_proto_msgTypes[18]
+	mi := &file_weir_v1_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1349,7 @@ func (x *SetCursorResponse) String() string {
 func (*SetCursorResponse) ProtoMessage() {}
 
 func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[18]
+	mi := &file_weir_v1_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1362,14 @@ func (x *SetCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursorResponse.ProtoReflect.Descriptor instead.
 func (*SetCursorResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{18}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SetCursorResponse) GetFencingToken() uint64 {
+	if x != nil {
+		return x.FencingToken
+	}
+	return 0
 }
 
 type GetCursorRequest struct {
@@ -1269,7 +1382,7 @@ type GetCursorRequest struct {
 
 func (x *GetCursorRequest) Reset() {
 	*x = GetCursorRequest{}
-	mi := &file_weir_v1_log_proto_msgTypes[19]
+	mi := &file_weir_v1_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1394,7 @@ func (x *GetCursorRequest) String() string {
 func (*GetCursorRequest) ProtoMessage() {}
 
 func (x *GetCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[19]
+	mi := &file_weir_v1_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1407,7 @@ func (x *GetCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCursorRequest.ProtoReflect.Descriptor instead.
 func (*GetCursorRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{19}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetCursorRequest) GetLog() string {
@@ -1320,7 +1433,7 @@ type GetCursorResponse struct {
 
 func (x *GetCursorResponse) Reset() {
 	*x = GetCursorResponse{}
-	mi := &file_weir_v1_log_proto_msgTypes[20]
+	mi := &file_weir_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1445,7 @@ func (x *GetCursorResponse) String() string {
 func (*GetCursorResponse) ProtoMessage() {}
 
 func (x *GetCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[20]
+	mi := &file_weir_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1458,7 @@ func (x *GetCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCursorResponse.ProtoReflect.Descriptor instead.
 func (*GetCursorResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetCursorResponse) GetCursor() *Cursor {
@@ -1364,7 +1477,7 @@ type ListCursorsRequest struct {
 
 func (x *ListCursorsRequest) Reset() {
 	*x = ListCursorsRequest{}
-	mi := &file_weir_v1_log_proto_msgTypes[21]
+	mi := &file_weir_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1489,7 @@ func (x *ListCursorsRequest) String() string {
 func (*ListCursorsRequest) ProtoMessage() {}
 
 func (x *ListCursorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[21]
+	mi := &file_weir_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1502,7 @@ func (x *ListCursorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCursorsRequest.ProtoReflect.Descriptor instead.
 func (*ListCursorsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListCursorsRequest) GetLog() string {
@@ -1408,7 +1521,7 @@ type ListCursorsResponse struct {
 
 func (x *ListCursorsResponse) Reset() {
 	*x = ListCursorsResponse{}
-	mi := &file_weir_v1_log_proto_msgTypes[22]
+	mi := &file_weir_v1_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1533,7 @@ func (x *ListCursorsResponse) String() string {
 func (*ListCursorsResponse) ProtoMessage() {}
 
 func (x *ListCursorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[22]
+	mi := &file_weir_v1_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1546,7 @@ func (x *ListCursorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCursorsResponse.ProtoReflect.Descriptor instead.
 func (*ListCursorsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{22}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListCursorsResponse) GetCursors() []*Cursor {
@@ -1444,16 +1557,18 @@ func (x *ListCursorsResponse) GetCursors() []*Cursor {
 }
 
 type DeleteCursorRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Log           string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// See SetCursorRequest.
+	FencingToken  *uint64 `protobuf:"fixed64,3,opt,name=fencing_token,json=fencingToken,proto3,oneof" json:"fencing_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteCursorRequest) Reset() {
 	*x = DeleteCursorRequest{}
-	mi := &file_weir_v1_log_proto_msgTypes[23]
+	mi := &file_weir_v1_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1580,7 @@ func (x *DeleteCursorRequest) String() string {
 func (*DeleteCursorRequest) ProtoMessage() {}
 
 func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[23]
+	mi := &file_weir_v1_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1593,7 @@ func (x *DeleteCursorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCursorRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{23}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeleteCursorRequest) GetLog() string {
@@ -1495,6 +1610,13 @@ func (x *DeleteCursorRequest) GetName() string {
 	return ""
 }
 
+func (x *DeleteCursorRequest) GetFencingToken() uint64 {
+	if x != nil && x.FencingToken != nil {
+		return *x.FencingToken
+	}
+	return 0
+}
+
 type DeleteCursorResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1503,7 +1625,7 @@ type DeleteCursorResponse struct {
 
 func (x *DeleteCursorResponse) Reset() {
 	*x = DeleteCursorResponse{}
-	mi := &file_weir_v1_log_proto_msgTypes[24]
+	mi := &file_weir_v1_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1637,7 @@ func (x *DeleteCursorResponse) String() string {
 func (*DeleteCursorResponse) ProtoMessage() {}
 
 func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[24]
+	mi := &file_weir_v1_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1650,7 @@ func (x *DeleteCursorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursorResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCursorResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{24}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{25}
 }
 
 type GetRoutesRequest struct {
@@ -1540,7 +1662,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_weir_v1_log_proto_msgTypes[25]
+	mi := &file_weir_v1_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1674,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[25]
+	mi := &file_weir_v1_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1687,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{25}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetRoutesRequest) GetLogs() []string {
@@ -1581,13 +1703,15 @@ type GetRoutesResponse struct {
 	Routes []*Route `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// The size limit of one append's records. 0 means the default of 1 MiB.
 	MaxAppendBytes uint32 `protobuf:"varint,2,opt,name=max_append_bytes,json=maxAppendBytes,proto3" json:"max_append_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The answering node's time, for AppendRequest.send_time.
+	NodeTime      *NodeTime `protobuf:"bytes,3,opt,name=node_time,json=nodeTime,proto3" json:"node_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_weir_v1_log_proto_msgTypes[26]
+	mi := &file_weir_v1_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1723,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[26]
+	mi := &file_weir_v1_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1736,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{26}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -1627,6 +1751,13 @@ func (x *GetRoutesResponse) GetMaxAppendBytes() uint32 {
 		return x.MaxAppendBytes
 	}
 	return 0
+}
+
+func (x *GetRoutesResponse) GetNodeTime() *NodeTime {
+	if x != nil {
+		return x.NodeTime
+	}
+	return nil
 }
 
 // Route tells a client where a log's replicas are.
@@ -1646,7 +1777,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_weir_v1_log_proto_msgTypes[27]
+	mi := &file_weir_v1_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1789,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_log_proto_msgTypes[27]
+	mi := &file_weir_v1_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1802,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_weir_v1_log_proto_rawDescGZIP(), []int{27}
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Route) GetLog() string {
@@ -1733,19 +1864,24 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vbegin_index\x18\x04 \x01(\x04R\n" +
 	"beginIndex\x121\n" +
-	"\x14first_unacknowledged\x18\x05 \x01(\x04R\x13firstUnacknowledged\"\xe6\x01\n" +
+	"\x14first_unacknowledged\x18\x05 \x01(\x04R\x13firstUnacknowledged\"D\n" +
+	"\bNodeTime\x12\x19\n" +
+	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x02 \x01(\x04R\telapsedMs\"\x96\x02\n" +
 	"\rAppendRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12)\n" +
 	"\arecords\x18\x02 \x03(\v2\x0f.weir.v1.RecordR\arecords\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12,\n" +
 	"\x0fexpected_offset\x18\x04 \x01(\x04H\x00R\x0eexpectedOffset\x88\x01\x01\x12-\n" +
-	"\bproducer\x18\x05 \x01(\v2\x11.weir.v1.ProducerR\bproducerB\x12\n" +
+	"\bproducer\x18\x05 \x01(\v2\x11.weir.v1.ProducerR\bproducer\x12.\n" +
+	"\tsend_time\x18\x06 \x01(\v2\x11.weir.v1.NodeTimeR\bsendTimeB\x12\n" +
 	"\x10_expected_offset\"F\n" +
 	"\x0eAppendResponse\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\"F\n" +
 	"\x13AppendStreamRequest\x12/\n" +
-	"\aappends\x18\x01 \x03(\v2\x15.weir.v1.StreamAppendR\aappends\"\xa8\x02\n" +
+	"\aappends\x18\x01 \x03(\v2\x15.weir.v1.StreamAppendR\aappends\"\xca\x02\n" +
 	"\fStreamAppend\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x15\n" +
@@ -1755,10 +1891,14 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x0fexpected_offset\x18\x05 \x01(\x04H\x00R\x0eexpectedOffset\x88\x01\x01\x12-\n" +
 	"\bproducer\x18\x06 \x01(\v2\x11.weir.v1.ProducerR\bproducer\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\a \x01(\rR\ttimeoutMsB\x12\n" +
-	"\x10_expected_offset\"G\n" +
+	"timeout_ms\x18\a \x01(\rR\ttimeoutMs\x12 \n" +
+	"\fsend_time_ms\x18\b \x01(\x04R\n" +
+	"sendTimeMsB\x12\n" +
+	"\x10_expected_offset\"i\n" +
 	"\x14AppendStreamResponse\x12/\n" +
-	"\aresults\x18\x01 \x03(\v2\x15.weir.v1.AppendResultR\aresults\"\x89\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x15.weir.v1.AppendResultR\aresults\x12 \n" +
+	"\fnode_time_ms\x18\x02 \x01(\x04R\n" +
+	"nodeTimeMs\"\x89\x01\n" +
 	"\fAppendResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
@@ -1807,12 +1947,16 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1f\n" +
 	"\vlag_records\x18\x03 \x01(\x04R\n" +
-	"lagRecords\"P\n" +
+	"lagRecords\"\xa3\x01\n" +
 	"\x10SetCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\"\x13\n" +
-	"\x11SetCursorResponse\"8\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12(\n" +
+	"\rfencing_token\x18\x04 \x01(\x06H\x00R\ffencingToken\x88\x01\x01\x12\x15\n" +
+	"\x06log_id\x18\x05 \x01(\x04R\x05logIdB\x10\n" +
+	"\x0e_fencing_token\"8\n" +
+	"\x11SetCursorResponse\x12#\n" +
+	"\rfencing_token\x18\x01 \x01(\x06R\ffencingToken\"8\n" +
 	"\x10GetCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"<\n" +
@@ -1821,16 +1965,19 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x12ListCursorsRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\"@\n" +
 	"\x13ListCursorsResponse\x12)\n" +
-	"\acursors\x18\x01 \x03(\v2\x0f.weir.v1.CursorR\acursors\";\n" +
+	"\acursors\x18\x01 \x03(\v2\x0f.weir.v1.CursorR\acursors\"w\n" +
 	"\x13DeleteCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x16\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
+	"\rfencing_token\x18\x03 \x01(\x06H\x00R\ffencingToken\x88\x01\x01B\x10\n" +
+	"\x0e_fencing_token\"\x16\n" +
 	"\x14DeleteCursorResponse\"&\n" +
 	"\x10GetRoutesRequest\x12\x12\n" +
-	"\x04logs\x18\x01 \x03(\tR\x04logs\"e\n" +
+	"\x04logs\x18\x01 \x03(\tR\x04logs\"\x95\x01\n" +
 	"\x11GetRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.weir.v1.RouteR\x06routes\x12(\n" +
-	"\x10max_append_bytes\x18\x02 \x01(\rR\x0emaxAppendBytes\"\xaa\x01\n" +
+	"\x10max_append_bytes\x18\x02 \x01(\rR\x0emaxAppendBytes\x12.\n" +
+	"\tnode_time\x18\x03 \x01(\v2\x11.weir.v1.NodeTimeR\bnodeTime\"\xaa\x01\n" +
 	"\x05Route\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12+\n" +
@@ -1862,80 +2009,83 @@ func file_weir_v1_log_proto_rawDescGZIP() []byte {
 	return file_weir_v1_log_proto_rawDescData
 }
 
-var file_weir_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_weir_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_weir_v1_log_proto_goTypes = []any{
 	(*Record)(nil),               // 0: weir.v1.Record
 	(*Header)(nil),               // 1: weir.v1.Header
 	(*StoredRecord)(nil),         // 2: weir.v1.StoredRecord
 	(*Producer)(nil),             // 3: weir.v1.Producer
-	(*AppendRequest)(nil),        // 4: weir.v1.AppendRequest
-	(*AppendResponse)(nil),       // 5: weir.v1.AppendResponse
-	(*AppendStreamRequest)(nil),  // 6: weir.v1.AppendStreamRequest
-	(*StreamAppend)(nil),         // 7: weir.v1.StreamAppend
-	(*AppendStreamResponse)(nil), // 8: weir.v1.AppendStreamResponse
-	(*AppendResult)(nil),         // 9: weir.v1.AppendResult
-	(*ReadRequest)(nil),          // 10: weir.v1.ReadRequest
-	(*ReadResponse)(nil),         // 11: weir.v1.ReadResponse
-	(*TailRequest)(nil),          // 12: weir.v1.TailRequest
-	(*TailResponse)(nil),         // 13: weir.v1.TailResponse
-	(*LookupKeyRequest)(nil),     // 14: weir.v1.LookupKeyRequest
-	(*LookupKeyResponse)(nil),    // 15: weir.v1.LookupKeyResponse
-	(*Cursor)(nil),               // 16: weir.v1.Cursor
-	(*SetCursorRequest)(nil),     // 17: weir.v1.SetCursorRequest
-	(*SetCursorResponse)(nil),    // 18: weir.v1.SetCursorResponse
-	(*GetCursorRequest)(nil),     // 19: weir.v1.GetCursorRequest
-	(*GetCursorResponse)(nil),    // 20: weir.v1.GetCursorResponse
-	(*ListCursorsRequest)(nil),   // 21: weir.v1.ListCursorsRequest
-	(*ListCursorsResponse)(nil),  // 22: weir.v1.ListCursorsResponse
-	(*DeleteCursorRequest)(nil),  // 23: weir.v1.DeleteCursorRequest
-	(*DeleteCursorResponse)(nil), // 24: weir.v1.DeleteCursorResponse
-	(*GetRoutesRequest)(nil),     // 25: weir.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),    // 26: weir.v1.GetRoutesResponse
-	(*Route)(nil),                // 27: weir.v1.Route
-	(*Error)(nil),                // 28: weir.v1.Error
+	(*NodeTime)(nil),             // 4: weir.v1.NodeTime
+	(*AppendRequest)(nil),        // 5: weir.v1.AppendRequest
+	(*AppendResponse)(nil),       // 6: weir.v1.AppendResponse
+	(*AppendStreamRequest)(nil),  // 7: weir.v1.AppendStreamRequest
+	(*StreamAppend)(nil),         // 8: weir.v1.StreamAppend
+	(*AppendStreamResponse)(nil), // 9: weir.v1.AppendStreamResponse
+	(*AppendResult)(nil),         // 10: weir.v1.AppendResult
+	(*ReadRequest)(nil),          // 11: weir.v1.ReadRequest
+	(*ReadResponse)(nil),         // 12: weir.v1.ReadResponse
+	(*TailRequest)(nil),          // 13: weir.v1.TailRequest
+	(*TailResponse)(nil),         // 14: weir.v1.TailResponse
+	(*LookupKeyRequest)(nil),     // 15: weir.v1.LookupKeyRequest
+	(*LookupKeyResponse)(nil),    // 16: weir.v1.LookupKeyResponse
+	(*Cursor)(nil),               // 17: weir.v1.Cursor
+	(*SetCursorRequest)(nil),     // 18: weir.v1.SetCursorRequest
+	(*SetCursorResponse)(nil),    // 19: weir.v1.SetCursorResponse
+	(*GetCursorRequest)(nil),     // 20: weir.v1.GetCursorRequest
+	(*GetCursorResponse)(nil),    // 21: weir.v1.GetCursorResponse
+	(*ListCursorsRequest)(nil),   // 22: weir.v1.ListCursorsRequest
+	(*ListCursorsResponse)(nil),  // 23: weir.v1.ListCursorsResponse
+	(*DeleteCursorRequest)(nil),  // 24: weir.v1.DeleteCursorRequest
+	(*DeleteCursorResponse)(nil), // 25: weir.v1.DeleteCursorResponse
+	(*GetRoutesRequest)(nil),     // 26: weir.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),    // 27: weir.v1.GetRoutesResponse
+	(*Route)(nil),                // 28: weir.v1.Route
+	(*Error)(nil),                // 29: weir.v1.Error
 }
 var file_weir_v1_log_proto_depIdxs = []int32{
 	1,  // 0: weir.v1.Record.headers:type_name -> weir.v1.Header
 	1,  // 1: weir.v1.StoredRecord.headers:type_name -> weir.v1.Header
 	0,  // 2: weir.v1.AppendRequest.records:type_name -> weir.v1.Record
 	3,  // 3: weir.v1.AppendRequest.producer:type_name -> weir.v1.Producer
-	7,  // 4: weir.v1.AppendStreamRequest.appends:type_name -> weir.v1.StreamAppend
-	0,  // 5: weir.v1.StreamAppend.records:type_name -> weir.v1.Record
-	3,  // 6: weir.v1.StreamAppend.producer:type_name -> weir.v1.Producer
-	9,  // 7: weir.v1.AppendStreamResponse.results:type_name -> weir.v1.AppendResult
-	28, // 8: weir.v1.AppendResult.error:type_name -> weir.v1.Error
-	2,  // 9: weir.v1.ReadResponse.records:type_name -> weir.v1.StoredRecord
-	2,  // 10: weir.v1.TailResponse.records:type_name -> weir.v1.StoredRecord
-	2,  // 11: weir.v1.LookupKeyResponse.records:type_name -> weir.v1.StoredRecord
-	16, // 12: weir.v1.GetCursorResponse.cursor:type_name -> weir.v1.Cursor
-	16, // 13: weir.v1.ListCursorsResponse.cursors:type_name -> weir.v1.Cursor
-	27, // 14: weir.v1.GetRoutesResponse.routes:type_name -> weir.v1.Route
-	28, // 15: weir.v1.Route.error:type_name -> weir.v1.Error
-	4,  // 16: weir.v1.LogService.Append:input_type -> weir.v1.AppendRequest
-	6,  // 17: weir.v1.LogService.AppendStream:input_type -> weir.v1.AppendStreamRequest
-	10, // 18: weir.v1.LogService.Read:input_type -> weir.v1.ReadRequest
-	12, // 19: weir.v1.LogService.Tail:input_type -> weir.v1.TailRequest
-	14, // 20: weir.v1.LogService.LookupKey:input_type -> weir.v1.LookupKeyRequest
-	17, // 21: weir.v1.LogService.SetCursor:input_type -> weir.v1.SetCursorRequest
-	19, // 22: weir.v1.LogService.GetCursor:input_type -> weir.v1.GetCursorRequest
-	21, // 23: weir.v1.LogService.ListCursors:input_type -> weir.v1.ListCursorsRequest
-	23, // 24: weir.v1.LogService.DeleteCursor:input_type -> weir.v1.DeleteCursorRequest
-	25, // 25: weir.v1.LogService.GetRoutes:input_type -> weir.v1.GetRoutesRequest
-	5,  // 26: weir.v1.LogService.Append:output_type -> weir.v1.AppendResponse
-	8,  // 27: weir.v1.LogService.AppendStream:output_type -> weir.v1.AppendStreamResponse
-	11, // 28: weir.v1.LogService.Read:output_type -> weir.v1.ReadResponse
-	13, // 29: weir.v1.LogService.Tail:output_type -> weir.v1.TailResponse
-	15, // 30: weir.v1.LogService.LookupKey:output_type -> weir.v1.LookupKeyResponse
-	18, // 31: weir.v1.LogService.SetCursor:output_type -> weir.v1.SetCursorResponse
-	20, // 32: weir.v1.LogService.GetCursor:output_type -> weir.v1.GetCursorResponse
-	22, // 33: weir.v1.LogService.ListCursors:output_type -> weir.v1.ListCursorsResponse
-	24, // 34: weir.v1.LogService.DeleteCursor:output_type -> weir.v1.DeleteCursorResponse
-	26, // 35: weir.v1.LogService.GetRoutes:output_type -> weir.v1.GetRoutesResponse
-	26, // [26:36] is the sub-list for method output_type
-	16, // [16:26] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	4,  // 4: weir.v1.AppendRequest.send_time:type_name -> weir.v1.NodeTime
+	8,  // 5: weir.v1.AppendStreamRequest.appends:type_name -> weir.v1.StreamAppend
+	0,  // 6: weir.v1.StreamAppend.records:type_name -> weir.v1.Record
+	3,  // 7: weir.v1.StreamAppend.producer:type_name -> weir.v1.Producer
+	10, // 8: weir.v1.AppendStreamResponse.results:type_name -> weir.v1.AppendResult
+	29, // 9: weir.v1.AppendResult.error:type_name -> weir.v1.Error
+	2,  // 10: weir.v1.ReadResponse.records:type_name -> weir.v1.StoredRecord
+	2,  // 11: weir.v1.TailResponse.records:type_name -> weir.v1.StoredRecord
+	2,  // 12: weir.v1.LookupKeyResponse.records:type_name -> weir.v1.StoredRecord
+	17, // 13: weir.v1.GetCursorResponse.cursor:type_name -> weir.v1.Cursor
+	17, // 14: weir.v1.ListCursorsResponse.cursors:type_name -> weir.v1.Cursor
+	28, // 15: weir.v1.GetRoutesResponse.routes:type_name -> weir.v1.Route
+	4,  // 16: weir.v1.GetRoutesResponse.node_time:type_name -> weir.v1.NodeTime
+	29, // 17: weir.v1.Route.error:type_name -> weir.v1.Error
+	5,  // 18: weir.v1.LogService.Append:input_type -> weir.v1.AppendRequest
+	7,  // 19: weir.v1.LogService.AppendStream:input_type -> weir.v1.AppendStreamRequest
+	11, // 20: weir.v1.LogService.Read:input_type -> weir.v1.ReadRequest
+	13, // 21: weir.v1.LogService.Tail:input_type -> weir.v1.TailRequest
+	15, // 22: weir.v1.LogService.LookupKey:input_type -> weir.v1.LookupKeyRequest
+	18, // 23: weir.v1.LogService.SetCursor:input_type -> weir.v1.SetCursorRequest
+	20, // 24: weir.v1.LogService.GetCursor:input_type -> weir.v1.GetCursorRequest
+	22, // 25: weir.v1.LogService.ListCursors:input_type -> weir.v1.ListCursorsRequest
+	24, // 26: weir.v1.LogService.DeleteCursor:input_type -> weir.v1.DeleteCursorRequest
+	26, // 27: weir.v1.LogService.GetRoutes:input_type -> weir.v1.GetRoutesRequest
+	6,  // 28: weir.v1.LogService.Append:output_type -> weir.v1.AppendResponse
+	9,  // 29: weir.v1.LogService.AppendStream:output_type -> weir.v1.AppendStreamResponse
+	12, // 30: weir.v1.LogService.Read:output_type -> weir.v1.ReadResponse
+	14, // 31: weir.v1.LogService.Tail:output_type -> weir.v1.TailResponse
+	16, // 32: weir.v1.LogService.LookupKey:output_type -> weir.v1.LookupKeyResponse
+	19, // 33: weir.v1.LogService.SetCursor:output_type -> weir.v1.SetCursorResponse
+	21, // 34: weir.v1.LogService.GetCursor:output_type -> weir.v1.GetCursorResponse
+	23, // 35: weir.v1.LogService.ListCursors:output_type -> weir.v1.ListCursorsResponse
+	25, // 36: weir.v1.LogService.DeleteCursor:output_type -> weir.v1.DeleteCursorResponse
+	27, // 37: weir.v1.LogService.GetRoutes:output_type -> weir.v1.GetRoutesResponse
+	28, // [28:38] is the sub-list for method output_type
+	18, // [18:28] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_log_proto_init() }
@@ -1944,18 +2094,20 @@ func file_weir_v1_log_proto_init() {
 		return
 	}
 	file_weir_v1_error_proto_init()
-	file_weir_v1_log_proto_msgTypes[4].OneofWrappers = []any{}
-	file_weir_v1_log_proto_msgTypes[7].OneofWrappers = []any{}
-	file_weir_v1_log_proto_msgTypes[10].OneofWrappers = []any{}
-	file_weir_v1_log_proto_msgTypes[12].OneofWrappers = []any{}
-	file_weir_v1_log_proto_msgTypes[14].OneofWrappers = []any{}
+	file_weir_v1_log_proto_msgTypes[5].OneofWrappers = []any{}
+	file_weir_v1_log_proto_msgTypes[8].OneofWrappers = []any{}
+	file_weir_v1_log_proto_msgTypes[11].OneofWrappers = []any{}
+	file_weir_v1_log_proto_msgTypes[13].OneofWrappers = []any{}
+	file_weir_v1_log_proto_msgTypes[15].OneofWrappers = []any{}
+	file_weir_v1_log_proto_msgTypes[18].OneofWrappers = []any{}
+	file_weir_v1_log_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_v1_log_proto_rawDesc), len(file_weir_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
