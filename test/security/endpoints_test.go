@@ -57,6 +57,7 @@ var expectedAccess = map[string][]string{
 	"GetStatus": monitors, "GetNodeStatus": monitors, "ListNodes": monitors,
 	"MoveReplica": clusterAdmins, "TransferLeader": clusterAdmins, "RecoverLog": clusterAdmins, "ComputeHashes": clusterAdmins,
 	"SetFaults": clusterAdmins, "ClearFaults": clusterAdmins, "InjectPowerLoss": clusterAdmins,
+	"ReadArchive": clusterAdmins, "DeleteArchive": clusterAdmins,
 	"DrainNode": clusterAdmins, "DecommissionNode": clusterAdmins,
 	"CreateToken": clusterAdmins, "ListTokens": clusterAdmins, "RevokeToken": clusterAdmins,
 

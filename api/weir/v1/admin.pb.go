@@ -713,8 +713,10 @@ type NodeStatus struct {
 	PacketLossPercent uint32 `protobuf:"varint,17,opt,name=packet_loss_percent,json=packetLossPercent,proto3" json:"packet_loss_percent,omitempty"`
 	// The highest cluster version that the node supports. 0 if it is unreachable.
 	MaxClusterVersion uint32 `protobuf:"varint,18,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Omitted if GetNodeStatusRequest.log_ids selects logs.
+	Archives      []*Archive `protobuf:"bytes,19,rep,name=archives,proto3" json:"archives,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -871,6 +873,13 @@ func (x *NodeStatus) GetMaxClusterVersion() uint32 {
 		return x.MaxClusterVersion
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetArchives() []*Archive {
+	if x != nil {
+		return x.Archives
+	}
+	return nil
 }
 
 // Problem is one finding of GetStatus.
@@ -1077,8 +1086,12 @@ func (x *CreateLogsResponse) GetCreatedCount() uint32 {
 }
 
 type DeleteLogRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Deletes the log even if its unreachable replicas could still serve it. Their nodes archive its records on return.
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// If not 0, the call fails with NOT_FOUND unless the log has this ID, so a delayed request spares a later log.
+	LogId         uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1131,20 @@ func (x *DeleteLogRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *DeleteLogRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *DeleteLogRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
 }
 
 type DeleteLogResponse struct {
@@ -1326,9 +1353,11 @@ type DescribeLogResponse struct {
 	ReplicaCount uint32           `protobuf:"varint,7,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	Settings     *LogSettings     `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Why the log is unavailable or degraded, if it is.
-	Problem       string `protobuf:"bytes,9,opt,name=problem,proto3" json:"problem,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problem string `protobuf:"bytes,9,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The offset at which each forced recovery began, oldest first. Their number is the recovery generation.
+	RecoveryOffsets []uint64 `protobuf:"varint,10,rep,packed,name=recovery_offsets,json=recoveryOffsets,proto3" json:"recovery_offsets,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DescribeLogResponse) Reset() {
@@ -1422,6 +1451,13 @@ func (x *DescribeLogResponse) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *DescribeLogResponse) GetRecoveryOffsets() []uint64 {
+	if x != nil {
+		return x.RecoveryOffsets
+	}
+	return nil
 }
 
 type UpdateLogRequest struct {
@@ -1734,7 +1770,9 @@ type RecoverLogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	// If false, the call only reports what a recovery would do.
-	Confirm       bool `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Confirm bool `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// The node whose records the log continues from. Empty selects the longest history.
+	FromNode      string `protobuf:"bytes,3,opt,name=from_node,json=fromNode,proto3" json:"from_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1781,6 +1819,13 @@ func (x *RecoverLogRequest) GetConfirm() bool {
 		return x.Confirm
 	}
 	return false
+}
+
+func (x *RecoverLogRequest) GetFromNode() string {
+	if x != nil {
+		return x.FromNode
+	}
+	return ""
 }
 
 type RecoverLogResponse struct {
@@ -1845,6 +1890,306 @@ func (x *RecoverLogResponse) GetRecovered() bool {
 	return false
 }
 
+// Archive holds the records of a replica that a forced recovery or a forced deletion removed from its log. They may
+// have been acknowledged.
+type Archive struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique in the cluster.
+	Id    string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Node  string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Log   string `protobuf:"bytes,3,opt,name=log,proto3" json:"log,omitempty"`
+	LogId uint64 `protobuf:"varint,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// "log-recovery", "catalog-recovery" or "forced-deletion".
+	Cause string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The archive has the records from first_offset up to, and not including, next_offset.
+	FirstOffset uint64 `protobuf:"varint,6,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	NextOffset  uint64 `protobuf:"varint,7,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	// Why the archive cannot be read, if its manifest is damaged.
+	Error         string `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archive) Reset() {
+	*x = Archive{}
+	mi := &file_weir_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archive) ProtoMessage() {}
+
+func (x *Archive) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archive.ProtoReflect.Descriptor instead.
+func (*Archive) Descriptor() ([]byte, []int) {
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Archive) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Archive) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Archive) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
+}
+
+func (x *Archive) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *Archive) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Archive) GetFirstOffset() uint64 {
+	if x != nil {
+		return x.FirstOffset
+	}
+	return 0
+}
+
+func (x *Archive) GetNextOffset() uint64 {
+	if x != nil {
+		return x.NextOffset
+	}
+	return 0
+}
+
+func (x *Archive) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+type ReadArchiveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// An offset below the archive's first selects the first.
+	From          uint64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadArchiveRequest) Reset() {
+	*x = ReadArchiveRequest{}
+	mi := &file_weir_v1_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadArchiveRequest) ProtoMessage() {}
+
+func (x *ReadArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadArchiveRequest.ProtoReflect.Descriptor instead.
+func (*ReadArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ReadArchiveRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ReadArchiveRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ReadArchiveRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+type ReadArchiveResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty at the end of the archive.
+	Records       []*StoredRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadArchiveResponse) Reset() {
+	*x = ReadArchiveResponse{}
+	mi := &file_weir_v1_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadArchiveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadArchiveResponse) ProtoMessage() {}
+
+func (x *ReadArchiveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadArchiveResponse.ProtoReflect.Descriptor instead.
+func (*ReadArchiveResponse) Descriptor() ([]byte, []int) {
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ReadArchiveResponse) GetRecords() []*StoredRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+type DeleteArchiveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteArchiveRequest) Reset() {
+	*x = DeleteArchiveRequest{}
+	mi := &file_weir_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteArchiveRequest) ProtoMessage() {}
+
+func (x *DeleteArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteArchiveRequest.ProtoReflect.Descriptor instead.
+func (*DeleteArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *DeleteArchiveRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *DeleteArchiveRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type DeleteArchiveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteArchiveResponse) Reset() {
+	*x = DeleteArchiveResponse{}
+	mi := &file_weir_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteArchiveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteArchiveResponse) ProtoMessage() {}
+
+func (x *DeleteArchiveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteArchiveResponse.ProtoReflect.Descriptor instead.
+func (*DeleteArchiveResponse) Descriptor() ([]byte, []int) {
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1853,7 +2198,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[23]
+	mi := &file_weir_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +2210,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[23]
+	mi := &file_weir_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +2223,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type GetStatusResponse struct {
@@ -1902,7 +2247,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[24]
+	mi := &file_weir_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2259,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[24]
+	mi := &file_weir_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2272,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -2018,7 +2363,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[25]
+	mi := &file_weir_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2375,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[25]
+	mi := &file_weir_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2388,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetNodeStatusRequest) GetLogIds() []uint64 {
@@ -2070,7 +2415,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[26]
+	mi := &file_weir_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2427,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[26]
+	mi := &file_weir_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2440,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetNodeStatusResponse) GetStatus() *NodeStatus {
@@ -2122,7 +2467,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[27]
+	mi := &file_weir_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2479,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[27]
+	mi := &file_weir_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2492,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VerifyRequest) GetLogs() []string {
@@ -2167,7 +2512,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[28]
+	mi := &file_weir_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2524,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[28]
+	mi := &file_weir_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2537,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VerifyResponse) GetCheckedCount() uint32 {
@@ -2219,7 +2564,7 @@ type VerifyFailure struct {
 
 func (x *VerifyFailure) Reset() {
 	*x = VerifyFailure{}
-	mi := &file_weir_v1_admin_proto_msgTypes[29]
+	mi := &file_weir_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2576,7 @@ func (x *VerifyFailure) String() string {
 func (*VerifyFailure) ProtoMessage() {}
 
 func (x *VerifyFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[29]
+	mi := &file_weir_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2589,7 @@ func (x *VerifyFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyFailure.ProtoReflect.Descriptor instead.
 func (*VerifyFailure) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VerifyFailure) GetLog() string {
@@ -2275,7 +2620,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_weir_v1_admin_proto_msgTypes[30]
+	mi := &file_weir_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2632,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[30]
+	mi := &file_weir_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2645,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HashRange) GetLogId() uint64 {
@@ -2343,7 +2688,7 @@ type ReplicaHash struct {
 
 func (x *ReplicaHash) Reset() {
 	*x = ReplicaHash{}
-	mi := &file_weir_v1_admin_proto_msgTypes[31]
+	mi := &file_weir_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2700,7 @@ func (x *ReplicaHash) String() string {
 func (*ReplicaHash) ProtoMessage() {}
 
 func (x *ReplicaHash) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[31]
+	mi := &file_weir_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2713,7 @@ func (x *ReplicaHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaHash.ProtoReflect.Descriptor instead.
 func (*ReplicaHash) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplicaHash) GetLogId() uint64 {
@@ -2401,7 +2746,7 @@ type ComputeHashesRequest struct {
 
 func (x *ComputeHashesRequest) Reset() {
 	*x = ComputeHashesRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[32]
+	mi := &file_weir_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2758,7 @@ func (x *ComputeHashesRequest) String() string {
 func (*ComputeHashesRequest) ProtoMessage() {}
 
 func (x *ComputeHashesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[32]
+	mi := &file_weir_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2771,7 @@ func (x *ComputeHashesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeHashesRequest.ProtoReflect.Descriptor instead.
 func (*ComputeHashesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ComputeHashesRequest) GetRanges() []*HashRange {
@@ -2446,7 +2791,7 @@ type ComputeHashesResponse struct {
 
 func (x *ComputeHashesResponse) Reset() {
 	*x = ComputeHashesResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[33]
+	mi := &file_weir_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2803,7 @@ func (x *ComputeHashesResponse) String() string {
 func (*ComputeHashesResponse) ProtoMessage() {}
 
 func (x *ComputeHashesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[33]
+	mi := &file_weir_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2816,7 @@ func (x *ComputeHashesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeHashesResponse.ProtoReflect.Descriptor instead.
 func (*ComputeHashesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ComputeHashesResponse) GetHashes() []*ReplicaHash {
@@ -2501,7 +2846,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_weir_v1_admin_proto_msgTypes[34]
+	mi := &file_weir_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2858,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[34]
+	mi := &file_weir_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2871,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Faults) GetFsyncDelayNanos() int64 {
@@ -2602,7 +2947,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[35]
+	mi := &file_weir_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2959,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[35]
+	mi := &file_weir_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2972,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetFaultsRequest) GetNode() string {
@@ -2652,7 +2997,7 @@ type SetFaultsResponse struct {
 
 func (x *SetFaultsResponse) Reset() {
 	*x = SetFaultsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[36]
+	mi := &file_weir_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +3009,7 @@ func (x *SetFaultsResponse) String() string {
 func (*SetFaultsResponse) ProtoMessage() {}
 
 func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[36]
+	mi := &file_weir_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +3022,7 @@ func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 type ClearFaultsRequest struct {
@@ -2689,7 +3034,7 @@ type ClearFaultsRequest struct {
 
 func (x *ClearFaultsRequest) Reset() {
 	*x = ClearFaultsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	mi := &file_weir_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +3046,7 @@ func (x *ClearFaultsRequest) String() string {
 func (*ClearFaultsRequest) ProtoMessage() {}
 
 func (x *ClearFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	mi := &file_weir_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +3059,7 @@ func (x *ClearFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearFaultsRequest.ProtoReflect.Descriptor instead.
 func (*ClearFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ClearFaultsRequest) GetNode() string {
@@ -2732,7 +3077,7 @@ type ClearFaultsResponse struct {
 
 func (x *ClearFaultsResponse) Reset() {
 	*x = ClearFaultsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[38]
+	mi := &file_weir_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +3089,7 @@ func (x *ClearFaultsResponse) String() string {
 func (*ClearFaultsResponse) ProtoMessage() {}
 
 func (x *ClearFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[38]
+	mi := &file_weir_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +3102,7 @@ func (x *ClearFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearFaultsResponse.ProtoReflect.Descriptor instead.
 func (*ClearFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 type InjectPowerLossRequest struct {
@@ -2769,7 +3114,7 @@ type InjectPowerLossRequest struct {
 
 func (x *InjectPowerLossRequest) Reset() {
 	*x = InjectPowerLossRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[39]
+	mi := &file_weir_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +3126,7 @@ func (x *InjectPowerLossRequest) String() string {
 func (*InjectPowerLossRequest) ProtoMessage() {}
 
 func (x *InjectPowerLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[39]
+	mi := &file_weir_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +3139,7 @@ func (x *InjectPowerLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectPowerLossRequest.ProtoReflect.Descriptor instead.
 func (*InjectPowerLossRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *InjectPowerLossRequest) GetNode() string {
@@ -2812,7 +3157,7 @@ type InjectPowerLossResponse struct {
 
 func (x *InjectPowerLossResponse) Reset() {
 	*x = InjectPowerLossResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[40]
+	mi := &file_weir_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3169,7 @@ func (x *InjectPowerLossResponse) String() string {
 func (*InjectPowerLossResponse) ProtoMessage() {}
 
 func (x *InjectPowerLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[40]
+	mi := &file_weir_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3182,7 @@ func (x *InjectPowerLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectPowerLossResponse.ProtoReflect.Descriptor instead.
 func (*InjectPowerLossResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 type InitClusterRequest struct {
@@ -2848,7 +3193,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[41]
+	mi := &file_weir_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +3205,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[41]
+	mi := &file_weir_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +3218,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 type InitClusterResponse struct {
@@ -2887,7 +3232,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[42]
+	mi := &file_weir_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +3244,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[42]
+	mi := &file_weir_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3257,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -2937,7 +3282,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[43]
+	mi := &file_weir_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3294,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[43]
+	mi := &file_weir_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3307,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 type ListNodesResponse struct {
@@ -2974,7 +3319,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[44]
+	mi := &file_weir_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3331,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[44]
+	mi := &file_weir_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3344,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3020,7 +3365,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[45]
+	mi := &file_weir_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3377,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[45]
+	mi := &file_weir_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3390,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -3070,7 +3415,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[46]
+	mi := &file_weir_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3427,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[46]
+	mi := &file_weir_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3440,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 type DecommissionNodeRequest struct {
@@ -3107,7 +3452,7 @@ type DecommissionNodeRequest struct {
 
 func (x *DecommissionNodeRequest) Reset() {
 	*x = DecommissionNodeRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[47]
+	mi := &file_weir_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3464,7 @@ func (x *DecommissionNodeRequest) String() string {
 func (*DecommissionNodeRequest) ProtoMessage() {}
 
 func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[47]
+	mi := &file_weir_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3477,7 @@ func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DecommissionNodeRequest) GetNode() string {
@@ -3150,7 +3495,7 @@ type DecommissionNodeResponse struct {
 
 func (x *DecommissionNodeResponse) Reset() {
 	*x = DecommissionNodeResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[48]
+	mi := &file_weir_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3507,7 @@ func (x *DecommissionNodeResponse) String() string {
 func (*DecommissionNodeResponse) ProtoMessage() {}
 
 func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[48]
+	mi := &file_weir_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3520,7 @@ func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 // Grant gives one right on the logs whose names start with log_prefix.
@@ -3189,7 +3534,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_weir_v1_admin_proto_msgTypes[49]
+	mi := &file_weir_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3546,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[49]
+	mi := &file_weir_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3559,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Grant) GetRight() Right {
@@ -3241,7 +3586,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_weir_v1_admin_proto_msgTypes[50]
+	mi := &file_weir_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3598,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[50]
+	mi := &file_weir_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3611,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Token) GetName() string {
@@ -3293,7 +3638,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[51]
+	mi := &file_weir_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3650,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[51]
+	mi := &file_weir_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3663,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CreateTokenRequest) GetName() string {
@@ -3345,7 +3690,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[52]
+	mi := &file_weir_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3357,7 +3702,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[52]
+	mi := &file_weir_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3370,7 +3715,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CreateTokenResponse) GetSecret() string {
@@ -3388,7 +3733,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[53]
+	mi := &file_weir_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3745,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[53]
+	mi := &file_weir_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3758,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 type ListTokensResponse struct {
@@ -3425,7 +3770,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[54]
+	mi := &file_weir_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3782,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[54]
+	mi := &file_weir_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +3795,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -3469,7 +3814,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[55]
+	mi := &file_weir_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3826,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[55]
+	mi := &file_weir_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3839,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -3512,7 +3857,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[56]
+	mi := &file_weir_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3869,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[56]
+	mi := &file_weir_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,14 +3882,14 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 var File_weir_v1_admin_proto protoreflect.FileDescriptor
 
 const file_weir_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13weir/v1/admin.proto\x12\aweir.v1\x1a\x1cgoogle/api/annotations.proto\"\x8d\x01\n" +
+	"\x13weir/v1/admin.proto\x12\aweir.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x11weir/v1/log.proto\"\x8d\x01\n" +
 	"\vLogSettings\x12'\n" +
 	"\x0fretention_bytes\x18\x01 \x01(\x04R\x0eretentionBytes\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x122\n" +
@@ -3606,7 +3951,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12#\n" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12#\n" +
-	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\x9a\x05\n" +
+	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\xc8\x05\n" +
 	"\n" +
 	"NodeStatus\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.weir.v1.NodeR\x04node\x12\x1c\n" +
@@ -3627,7 +3972,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x0fsuspected_nodes\x18\x0f \x03(\tR\x0esuspectedNodes\x12\x14\n" +
 	"\x05error\x18\x10 \x01(\tR\x05error\x12.\n" +
 	"\x13packet_loss_percent\x18\x11 \x01(\rR\x11packetLossPercent\x12.\n" +
-	"\x13max_cluster_version\x18\x12 \x01(\rR\x11maxClusterVersion\"\x9a\x01\n" +
+	"\x13max_cluster_version\x18\x12 \x01(\rR\x11maxClusterVersion\x12,\n" +
+	"\barchives\x18\x13 \x03(\v2\x10.weir.v1.ArchiveR\barchives\"\x9a\x01\n" +
 	"\aProblem\x12\x1a\n" +
 	"\bseverity\x18\x01 \x01(\tR\bseverity\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x12\n" +
@@ -3641,9 +3987,11 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\bsettings\x18\x03 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\x12\x1b\n" +
 	"\tif_absent\x18\x04 \x01(\bR\bifAbsent\"9\n" +
 	"\x12CreateLogsResponse\x12#\n" +
-	"\rcreated_count\x18\x01 \x01(\rR\fcreatedCount\"&\n" +
+	"\rcreated_count\x18\x01 \x01(\rR\fcreatedCount\"S\n" +
 	"\x10DeleteLogRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x13\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12\x15\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\x13\n" +
 	"\x11DeleteLogResponse\"e\n" +
 	"\x0fListLogsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1b\n" +
@@ -3654,7 +4002,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x04logs\x18\x01 \x03(\v2\f.weir.v1.LogR\x04logs\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"(\n" +
 	"\x12DescribeLogRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xba\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xe5\x02\n" +
 	"\x13DescribeLogResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1f\n" +
@@ -3665,7 +4013,9 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\ffirst_offset\x18\x06 \x01(\x04R\vfirstOffset\x12#\n" +
 	"\rreplica_count\x18\a \x01(\rR\freplicaCount\x120\n" +
 	"\bsettings\x18\b \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\x12\x18\n" +
-	"\aproblem\x18\t \x01(\tR\aproblem\"\xca\x02\n" +
+	"\aproblem\x18\t \x01(\tR\aproblem\x12)\n" +
+	"\x10recovery_offsets\x18\n" +
+	" \x03(\x04R\x0frecoveryOffsets\"\xca\x02\n" +
 	"\x10UpdateLogRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\rreplica_count\x18\x02 \x01(\rH\x00R\freplicaCount\x88\x01\x01\x12,\n" +
@@ -3686,15 +4036,36 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x15TransferLeaderRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x17\n" +
 	"\ato_node\x18\x02 \x01(\tR\x06toNode\"\x18\n" +
-	"\x16TransferLeaderResponse\"?\n" +
+	"\x16TransferLeaderResponse\"\\\n" +
 	"\x11RecoverLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x18\n" +
-	"\aconfirm\x18\x02 \x01(\bR\aconfirm\"g\n" +
+	"\aconfirm\x18\x02 \x01(\bR\aconfirm\x12\x1b\n" +
+	"\tfrom_node\x18\x03 \x01(\tR\bfromNode\"g\n" +
 	"\x12RecoverLogResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
 	"nextOffset\x12\x1c\n" +
-	"\trecovered\x18\x03 \x01(\bR\trecovered\"\x12\n" +
+	"\trecovered\x18\x03 \x01(\bR\trecovered\"\xc6\x01\n" +
+	"\aArchive\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x10\n" +
+	"\x03log\x18\x03 \x01(\tR\x03log\x12\x15\n" +
+	"\x06log_id\x18\x04 \x01(\x04R\x05logId\x12\x14\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\x12!\n" +
+	"\ffirst_offset\x18\x06 \x01(\x04R\vfirstOffset\x12\x1f\n" +
+	"\vnext_offset\x18\a \x01(\x04R\n" +
+	"nextOffset\x12\x14\n" +
+	"\x05error\x18\b \x01(\tR\x05error\"L\n" +
+	"\x12ReadArchiveRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\"F\n" +
+	"\x13ReadArchiveResponse\x12/\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.weir.v1.StoredRecordR\arecords\":\n" +
+	"\x14DeleteArchiveRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x17\n" +
+	"\x15DeleteArchiveResponse\"\x12\n" +
 	"\x10GetStatusRequest\"\xce\x03\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
@@ -3808,7 +4179,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\fRIGHT_APPEND\x10\x02\x12\x0f\n" +
 	"\vRIGHT_ADMIN\x10\x03\x12\x11\n" +
 	"\rRIGHT_MONITOR\x10\x04\x12\x10\n" +
-	"\fRIGHT_CURSOR\x10\x052\x83\x0e\n" +
+	"\fRIGHT_CURSOR\x10\x052\x9d\x0f\n" +
 	"\fAdminService\x12Z\n" +
 	"\n" +
 	"CreateLogs\x12\x1a.weir.v1.CreateLogsRequest\x1a\x1b.weir.v1.CreateLogsResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/logs\x12[\n" +
@@ -3820,7 +4191,9 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\vMoveReplica\x12\x1b.weir.v1.MoveReplicaRequest\x1a\x1c.weir.v1.MoveReplicaResponse\x12Q\n" +
 	"\x0eTransferLeader\x12\x1e.weir.v1.TransferLeaderRequest\x1a\x1f.weir.v1.TransferLeaderResponse\x12E\n" +
 	"\n" +
-	"RecoverLog\x12\x1a.weir.v1.RecoverLogRequest\x1a\x1b.weir.v1.RecoverLogResponse\x12V\n" +
+	"RecoverLog\x12\x1a.weir.v1.RecoverLogRequest\x1a\x1b.weir.v1.RecoverLogResponse\x12H\n" +
+	"\vReadArchive\x12\x1b.weir.v1.ReadArchiveRequest\x1a\x1c.weir.v1.ReadArchiveResponse\x12N\n" +
+	"\rDeleteArchive\x12\x1d.weir.v1.DeleteArchiveRequest\x1a\x1e.weir.v1.DeleteArchiveResponse\x12V\n" +
 	"\tGetStatus\x12\x19.weir.v1.GetStatusRequest\x1a\x1a.weir.v1.GetStatusResponse\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12`\n" +
 	"\rGetNodeStatus\x12\x1d.weir.v1.GetNodeStatusRequest\x1a\x1e.weir.v1.GetNodeStatusResponse\"\x10\x82\xd3\xe4\x93\x02\n" +
@@ -3852,7 +4225,7 @@ func file_weir_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_weir_v1_admin_proto_goTypes = []any{
 	(Right)(0),                       // 0: weir.v1.Right
 	(*LogSettings)(nil),              // 1: weir.v1.LogSettings
@@ -3878,112 +4251,124 @@ var file_weir_v1_admin_proto_goTypes = []any{
 	(*TransferLeaderResponse)(nil),   // 21: weir.v1.TransferLeaderResponse
 	(*RecoverLogRequest)(nil),        // 22: weir.v1.RecoverLogRequest
 	(*RecoverLogResponse)(nil),       // 23: weir.v1.RecoverLogResponse
-	(*GetStatusRequest)(nil),         // 24: weir.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 25: weir.v1.GetStatusResponse
-	(*GetNodeStatusRequest)(nil),     // 26: weir.v1.GetNodeStatusRequest
-	(*GetNodeStatusResponse)(nil),    // 27: weir.v1.GetNodeStatusResponse
-	(*VerifyRequest)(nil),            // 28: weir.v1.VerifyRequest
-	(*VerifyResponse)(nil),           // 29: weir.v1.VerifyResponse
-	(*VerifyFailure)(nil),            // 30: weir.v1.VerifyFailure
-	(*HashRange)(nil),                // 31: weir.v1.HashRange
-	(*ReplicaHash)(nil),              // 32: weir.v1.ReplicaHash
-	(*ComputeHashesRequest)(nil),     // 33: weir.v1.ComputeHashesRequest
-	(*ComputeHashesResponse)(nil),    // 34: weir.v1.ComputeHashesResponse
-	(*Faults)(nil),                   // 35: weir.v1.Faults
-	(*SetFaultsRequest)(nil),         // 36: weir.v1.SetFaultsRequest
-	(*SetFaultsResponse)(nil),        // 37: weir.v1.SetFaultsResponse
-	(*ClearFaultsRequest)(nil),       // 38: weir.v1.ClearFaultsRequest
-	(*ClearFaultsResponse)(nil),      // 39: weir.v1.ClearFaultsResponse
-	(*InjectPowerLossRequest)(nil),   // 40: weir.v1.InjectPowerLossRequest
-	(*InjectPowerLossResponse)(nil),  // 41: weir.v1.InjectPowerLossResponse
-	(*InitClusterRequest)(nil),       // 42: weir.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),      // 43: weir.v1.InitClusterResponse
-	(*ListNodesRequest)(nil),         // 44: weir.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 45: weir.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),         // 46: weir.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 47: weir.v1.DrainNodeResponse
-	(*DecommissionNodeRequest)(nil),  // 48: weir.v1.DecommissionNodeRequest
-	(*DecommissionNodeResponse)(nil), // 49: weir.v1.DecommissionNodeResponse
-	(*Grant)(nil),                    // 50: weir.v1.Grant
-	(*Token)(nil),                    // 51: weir.v1.Token
-	(*CreateTokenRequest)(nil),       // 52: weir.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 53: weir.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 54: weir.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 55: weir.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 56: weir.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 57: weir.v1.RevokeTokenResponse
+	(*Archive)(nil),                  // 24: weir.v1.Archive
+	(*ReadArchiveRequest)(nil),       // 25: weir.v1.ReadArchiveRequest
+	(*ReadArchiveResponse)(nil),      // 26: weir.v1.ReadArchiveResponse
+	(*DeleteArchiveRequest)(nil),     // 27: weir.v1.DeleteArchiveRequest
+	(*DeleteArchiveResponse)(nil),    // 28: weir.v1.DeleteArchiveResponse
+	(*GetStatusRequest)(nil),         // 29: weir.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 30: weir.v1.GetStatusResponse
+	(*GetNodeStatusRequest)(nil),     // 31: weir.v1.GetNodeStatusRequest
+	(*GetNodeStatusResponse)(nil),    // 32: weir.v1.GetNodeStatusResponse
+	(*VerifyRequest)(nil),            // 33: weir.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 34: weir.v1.VerifyResponse
+	(*VerifyFailure)(nil),            // 35: weir.v1.VerifyFailure
+	(*HashRange)(nil),                // 36: weir.v1.HashRange
+	(*ReplicaHash)(nil),              // 37: weir.v1.ReplicaHash
+	(*ComputeHashesRequest)(nil),     // 38: weir.v1.ComputeHashesRequest
+	(*ComputeHashesResponse)(nil),    // 39: weir.v1.ComputeHashesResponse
+	(*Faults)(nil),                   // 40: weir.v1.Faults
+	(*SetFaultsRequest)(nil),         // 41: weir.v1.SetFaultsRequest
+	(*SetFaultsResponse)(nil),        // 42: weir.v1.SetFaultsResponse
+	(*ClearFaultsRequest)(nil),       // 43: weir.v1.ClearFaultsRequest
+	(*ClearFaultsResponse)(nil),      // 44: weir.v1.ClearFaultsResponse
+	(*InjectPowerLossRequest)(nil),   // 45: weir.v1.InjectPowerLossRequest
+	(*InjectPowerLossResponse)(nil),  // 46: weir.v1.InjectPowerLossResponse
+	(*InitClusterRequest)(nil),       // 47: weir.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),      // 48: weir.v1.InitClusterResponse
+	(*ListNodesRequest)(nil),         // 49: weir.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 50: weir.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),         // 51: weir.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 52: weir.v1.DrainNodeResponse
+	(*DecommissionNodeRequest)(nil),  // 53: weir.v1.DecommissionNodeRequest
+	(*DecommissionNodeResponse)(nil), // 54: weir.v1.DecommissionNodeResponse
+	(*Grant)(nil),                    // 55: weir.v1.Grant
+	(*Token)(nil),                    // 56: weir.v1.Token
+	(*CreateTokenRequest)(nil),       // 57: weir.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 58: weir.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 59: weir.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 60: weir.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 61: weir.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 62: weir.v1.RevokeTokenResponse
+	(*StoredRecord)(nil),             // 63: weir.v1.StoredRecord
 }
 var file_weir_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: weir.v1.Log.settings:type_name -> weir.v1.LogSettings
 	4,  // 1: weir.v1.ReplicaStatus.recovery:type_name -> weir.v1.Recovery
 	5,  // 2: weir.v1.NodeStatus.node:type_name -> weir.v1.Node
-	1,  // 3: weir.v1.CreateLogsRequest.settings:type_name -> weir.v1.LogSettings
-	2,  // 4: weir.v1.ListLogsResponse.logs:type_name -> weir.v1.Log
-	3,  // 5: weir.v1.DescribeLogResponse.replicas:type_name -> weir.v1.ReplicaStatus
-	1,  // 6: weir.v1.DescribeLogResponse.settings:type_name -> weir.v1.LogSettings
-	6,  // 7: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
-	7,  // 8: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
-	4,  // 9: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
-	6,  // 10: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
-	3,  // 11: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
-	30, // 12: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
-	31, // 13: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
-	32, // 14: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
-	35, // 15: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
-	5,  // 16: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
-	0,  // 17: weir.v1.Grant.right:type_name -> weir.v1.Right
-	50, // 18: weir.v1.Token.grants:type_name -> weir.v1.Grant
-	50, // 19: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
-	51, // 20: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
-	8,  // 21: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
-	10, // 22: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
-	12, // 23: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
-	14, // 24: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
-	16, // 25: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
-	18, // 26: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
-	20, // 27: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
-	22, // 28: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
-	24, // 29: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
-	26, // 30: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
-	28, // 31: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
-	33, // 32: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
-	36, // 33: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
-	38, // 34: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
-	40, // 35: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
-	42, // 36: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
-	44, // 37: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
-	46, // 38: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
-	48, // 39: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
-	52, // 40: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
-	54, // 41: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
-	56, // 42: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
-	9,  // 43: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
-	11, // 44: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
-	13, // 45: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
-	15, // 46: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
-	17, // 47: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
-	19, // 48: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
-	21, // 49: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
-	23, // 50: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
-	25, // 51: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
-	27, // 52: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
-	29, // 53: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
-	34, // 54: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
-	37, // 55: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
-	39, // 56: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
-	41, // 57: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
-	43, // 58: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
-	45, // 59: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
-	47, // 60: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
-	49, // 61: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
-	53, // 62: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
-	55, // 63: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
-	57, // 64: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
-	43, // [43:65] is the sub-list for method output_type
-	21, // [21:43] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	24, // 3: weir.v1.NodeStatus.archives:type_name -> weir.v1.Archive
+	1,  // 4: weir.v1.CreateLogsRequest.settings:type_name -> weir.v1.LogSettings
+	2,  // 5: weir.v1.ListLogsResponse.logs:type_name -> weir.v1.Log
+	3,  // 6: weir.v1.DescribeLogResponse.replicas:type_name -> weir.v1.ReplicaStatus
+	1,  // 7: weir.v1.DescribeLogResponse.settings:type_name -> weir.v1.LogSettings
+	63, // 8: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
+	6,  // 9: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
+	7,  // 10: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
+	4,  // 11: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
+	6,  // 12: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
+	3,  // 13: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
+	35, // 14: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
+	36, // 15: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
+	37, // 16: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
+	40, // 17: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
+	5,  // 18: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
+	0,  // 19: weir.v1.Grant.right:type_name -> weir.v1.Right
+	55, // 20: weir.v1.Token.grants:type_name -> weir.v1.Grant
+	55, // 21: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
+	56, // 22: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
+	8,  // 23: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
+	10, // 24: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
+	12, // 25: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
+	14, // 26: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
+	16, // 27: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
+	18, // 28: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
+	20, // 29: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
+	22, // 30: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
+	25, // 31: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
+	27, // 32: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
+	29, // 33: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
+	31, // 34: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
+	33, // 35: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
+	38, // 36: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
+	41, // 37: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
+	43, // 38: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
+	45, // 39: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
+	47, // 40: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
+	49, // 41: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
+	51, // 42: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
+	53, // 43: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
+	57, // 44: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
+	59, // 45: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
+	61, // 46: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
+	9,  // 47: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
+	11, // 48: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
+	13, // 49: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
+	15, // 50: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
+	17, // 51: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
+	19, // 52: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
+	21, // 53: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
+	23, // 54: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
+	26, // 55: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
+	28, // 56: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
+	30, // 57: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
+	32, // 58: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
+	34, // 59: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
+	39, // 60: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
+	42, // 61: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
+	44, // 62: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
+	46, // 63: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
+	48, // 64: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
+	50, // 65: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
+	52, // 66: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
+	54, // 67: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
+	58, // 68: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
+	60, // 69: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
+	62, // 70: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
+	47, // [47:71] is the sub-list for method output_type
+	23, // [23:47] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_admin_proto_init() }
@@ -3991,15 +4376,16 @@ func file_weir_v1_admin_proto_init() {
 	if File_weir_v1_admin_proto != nil {
 		return
 	}
+	file_weir_v1_log_proto_init()
 	file_weir_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[34].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_v1_admin_proto_rawDesc), len(file_weir_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   57,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,8 @@ const (
 	AdminService_MoveReplica_FullMethodName      = "/weir.v1.AdminService/MoveReplica"
 	AdminService_TransferLeader_FullMethodName   = "/weir.v1.AdminService/TransferLeader"
 	AdminService_RecoverLog_FullMethodName       = "/weir.v1.AdminService/RecoverLog"
+	AdminService_ReadArchive_FullMethodName      = "/weir.v1.AdminService/ReadArchive"
+	AdminService_DeleteArchive_FullMethodName    = "/weir.v1.AdminService/DeleteArchive"
 	AdminService_GetStatus_FullMethodName        = "/weir.v1.AdminService/GetStatus"
 	AdminService_GetNodeStatus_FullMethodName    = "/weir.v1.AdminService/GetNodeStatus"
 	AdminService_Verify_FullMethodName           = "/weir.v1.AdminService/Verify"
@@ -52,7 +54,7 @@ const (
 type AdminServiceClient interface {
 	// CreateLogs creates logs in one catalog change.
 	CreateLogs(ctx context.Context, in *CreateLogsRequest, opts ...grpc.CallOption) (*CreateLogsResponse, error)
-	// DeleteLog removes a log and its data.
+	// DeleteLog removes a log and its data. It succeeds once too few of the log's replicas are left to serve it.
 	DeleteLog(ctx context.Context, in *DeleteLogRequest, opts ...grpc.CallOption) (*DeleteLogResponse, error)
 	// ListLogs returns logs in name order.
 	ListLogs(ctx context.Context, in *ListLogsRequest, opts ...grpc.CallOption) (*ListLogsResponse, error)
@@ -66,6 +68,10 @@ type AdminServiceClient interface {
 	TransferLeader(ctx context.Context, in *TransferLeaderRequest, opts ...grpc.CallOption) (*TransferLeaderResponse, error)
 	// RecoverLog rebuilds a log that has lost its majority from its best surviving replica.
 	RecoverLog(ctx context.Context, in *RecoverLogRequest, opts ...grpc.CallOption) (*RecoverLogResponse, error)
+	// ReadArchive returns records of an archive in offset order. NodeStatus lists the archives.
+	ReadArchive(ctx context.Context, in *ReadArchiveRequest, opts ...grpc.CallOption) (*ReadArchiveResponse, error)
+	// DeleteArchive removes the records of an archive. Nothing else does.
+	DeleteArchive(ctx context.Context, in *DeleteArchiveRequest, opts ...grpc.CallOption) (*DeleteArchiveResponse, error)
 	// GetStatus asks every node for its state and reports the health of the cluster.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*GetStatusResponse, error)
 	// GetNodeStatus reports the called node and its replicas.
@@ -178,6 +184,26 @@ func (c *adminServiceClient) RecoverLog(ctx context.Context, in *RecoverLogReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecoverLogResponse)
 	err := c.cc.Invoke(ctx, AdminService_RecoverLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) ReadArchive(ctx context.Context, in *ReadArchiveRequest, opts ...grpc.CallOption) (*ReadArchiveResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadArchiveResponse)
+	err := c.cc.Invoke(ctx, AdminService_ReadArchive_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) DeleteArchive(ctx context.Context, in *DeleteArchiveRequest, opts ...grpc.CallOption) (*DeleteArchiveResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteArchiveResponse)
+	err := c.cc.Invoke(ctx, AdminService_DeleteArchive_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -333,7 +359,7 @@ func (c *adminServiceClient) RevokeToken(ctx context.Context, in *RevokeTokenReq
 type AdminServiceServer interface {
 	// CreateLogs creates logs in one catalog change.
 	CreateLogs(context.Context, *CreateLogsRequest) (*CreateLogsResponse, error)
-	// DeleteLog removes a log and its data.
+	// DeleteLog removes a log and its data. It succeeds once too few of the log's replicas are left to serve it.
 	DeleteLog(context.Context, *DeleteLogRequest) (*DeleteLogResponse, error)
 	// ListLogs returns logs in name order.
 	ListLogs(context.Context, *ListLogsRequest) (*ListLogsResponse, error)
@@ -347,6 +373,10 @@ type AdminServiceServer interface {
 	TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error)
 	// RecoverLog rebuilds a log that has lost its majority from its best surviving replica.
 	RecoverLog(context.Context, *RecoverLogRequest) (*RecoverLogResponse, error)
+	// ReadArchive returns records of an archive in offset order. NodeStatus lists the archives.
+	ReadArchive(context.Context, *ReadArchiveRequest) (*ReadArchiveResponse, error)
+	// DeleteArchive removes the records of an archive. Nothing else does.
+	DeleteArchive(context.Context, *DeleteArchiveRequest) (*DeleteArchiveResponse, error)
 	// GetStatus asks every node for its state and reports the health of the cluster.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
 	// GetNodeStatus reports the called node and its replicas.
@@ -408,6 +438,12 @@ func (UnimplementedAdminServiceServer) TransferLeader(context.Context, *Transfer
 }
 func (UnimplementedAdminServiceServer) RecoverLog(context.Context, *RecoverLogRequest) (*RecoverLogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecoverLog not implemented")
+}
+func (UnimplementedAdminServiceServer) ReadArchive(context.Context, *ReadArchiveRequest) (*ReadArchiveResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadArchive not implemented")
+}
+func (UnimplementedAdminServiceServer) DeleteArchive(context.Context, *DeleteArchiveRequest) (*DeleteArchiveResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteArchive not implemented")
 }
 func (UnimplementedAdminServiceServer) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -612,6 +648,42 @@ func _AdminService_RecoverLog_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServiceServer).RecoverLog(ctx, req.(*RecoverLogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_ReadArchive_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadArchiveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).ReadArchive(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_ReadArchive_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).ReadArchive(ctx, req.(*ReadArchiveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_DeleteArchive_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteArchiveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).DeleteArchive(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_DeleteArchive_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).DeleteArchive(ctx, req.(*DeleteArchiveRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -906,6 +978,14 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecoverLog",
 			Handler:    _AdminService_RecoverLog_Handler,
+		},
+		{
+			MethodName: "ReadArchive",
+			Handler:    _AdminService_ReadArchive_Handler,
+		},
+		{
+			MethodName: "DeleteArchive",
+			Handler:    _AdminService_DeleteArchive_Handler,
 		},
 		{
 			MethodName: "GetStatus",

@@ -152,9 +152,13 @@ type Error struct {
 	// With PRODUCER_EXPIRED: a Producer.begin_index that a new producer can use.
 	CommitIndex uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// With CONDITION_FAILED of a cursor update: the cursor's current fencing token.
-	FencingToken  uint64 `protobuf:"fixed64,8,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FencingToken uint64 `protobuf:"fixed64,8,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
+	// With OFFSET_OUT_OF_RANGE, if a forced recovery is the cause: the log's recovery generation, which is then not 0,
+	// and the offset from which records may differ from those that the client has read.
+	RecoveryGeneration uint32 `protobuf:"varint,9,opt,name=recovery_generation,json=recoveryGeneration,proto3" json:"recovery_generation,omitempty"`
+	RecoveryOffset     uint64 `protobuf:"varint,10,opt,name=recovery_offset,json=recoveryOffset,proto3" json:"recovery_offset,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -243,11 +247,25 @@ func (x *Error) GetFencingToken() uint64 {
 	return 0
 }
 
+func (x *Error) GetRecoveryGeneration() uint32 {
+	if x != nil {
+		return x.RecoveryGeneration
+	}
+	return 0
+}
+
+func (x *Error) GetRecoveryOffset() uint64 {
+	if x != nil {
+		return x.RecoveryOffset
+	}
+	return 0
+}
+
 var File_weir_v1_error_proto protoreflect.FileDescriptor
 
 const file_weir_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x13weir/v1/error.proto\x12\aweir.v1\"\xa2\x02\n" +
+	"\x13weir/v1/error.proto\x12\aweir.v1\"\xfc\x02\n" +
 	"\x05Error\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.weir.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -257,7 +275,10 @@ const file_weir_v1_error_proto_rawDesc = "" +
 	"nextOffset\x12!\n" +
 	"\ffirst_offset\x18\x06 \x01(\x04R\vfirstOffset\x12!\n" +
 	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12#\n" +
-	"\rfencing_token\x18\b \x01(\x06R\ffencingToken*\xa3\x04\n" +
+	"\rfencing_token\x18\b \x01(\x06R\ffencingToken\x12/\n" +
+	"\x13recovery_generation\x18\t \x01(\rR\x12recoveryGeneration\x12'\n" +
+	"\x0frecovery_offset\x18\n" +
+	" \x01(\x04R\x0erecoveryOffset*\xa3\x04\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fERROR_CODE_BUSY\x10\x01\x12\x16\n" +

@@ -50,6 +50,16 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryOffset))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.RecoveryGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryGeneration))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.FencingToken != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FencingToken))
@@ -129,6 +139,12 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.FencingToken != 0 {
 		n += 9
+	}
+	if m.RecoveryGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryGeneration))
+	}
+	if m.RecoveryOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -340,6 +356,44 @@ func (m *Error) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.FencingToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			m.RecoveryGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryOffset", wireType)
+			}
+			m.RecoveryOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -576,6 +630,44 @@ func (m *Error) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.FencingToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			m.RecoveryGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryOffset", wireType)
+			}
+			m.RecoveryOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -364,9 +364,12 @@ type AppendRequest struct {
 	// Optional: a time of the receiving node, from GetRoutes, that is not later than the sending of this request. The
 	// call's timeout and the idempotency window then count from it, so a request that was delayed in the network beyond
 	// either is refused. Another clock_id is refused with UNAVAILABLE.
-	SendTime      *NodeTime `protobuf:"bytes,6,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SendTime *NodeTime `protobuf:"bytes,6,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// The highest recovery generation of the log that the client has seen. Replicas from before that recovery refuse
+	// the append.
+	RecoveryGeneration uint32 `protobuf:"varint,7,opt,name=recovery_generation,json=recoveryGeneration,proto3" json:"recovery_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -439,6 +442,13 @@ func (x *AppendRequest) GetSendTime() *NodeTime {
 		return x.SendTime
 	}
 	return nil
+}
+
+func (x *AppendRequest) GetRecoveryGeneration() uint32 {
+	if x != nil {
+		return x.RecoveryGeneration
+	}
+	return 0
 }
 
 type AppendResponse struct {
@@ -553,9 +563,10 @@ type StreamAppend struct {
 	// The time left until the client's deadline. 0 selects the default of 2,000.
 	TimeoutMs uint32 `protobuf:"varint,7,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// AppendRequest.send_time on the clock of AppendStreamResponse.node_time_ms. 0 means the time of arrival.
-	SendTimeMs    uint64 `protobuf:"varint,8,opt,name=send_time_ms,json=sendTimeMs,proto3" json:"send_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SendTimeMs         uint64 `protobuf:"varint,8,opt,name=send_time_ms,json=sendTimeMs,proto3" json:"send_time_ms,omitempty"`
+	RecoveryGeneration uint32 `protobuf:"varint,9,opt,name=recovery_generation,json=recoveryGeneration,proto3" json:"recovery_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StreamAppend) Reset() {
@@ -640,6 +651,13 @@ func (x *StreamAppend) GetTimeoutMs() uint32 {
 func (x *StreamAppend) GetSendTimeMs() uint64 {
 	if x != nil {
 		return x.SendTimeMs
+	}
+	return 0
+}
+
+func (x *StreamAppend) GetRecoveryGeneration() uint32 {
+	if x != nil {
+		return x.RecoveryGeneration
 	}
 	return 0
 }
@@ -781,9 +799,12 @@ type ReadRequest struct {
 	// Starts at the first record whose timestamp is at least this value. It excludes from.
 	FromTimeUnixNanos *int64 `protobuf:"varint,5,opt,name=from_time_unix_nanos,json=fromTimeUnixNanos,proto3,oneof" json:"from_time_unix_nanos,omitempty"`
 	// If not 0, the call fails with NOT_FOUND unless the log has this ID.
-	LogId         uint64 `protobuf:"varint,6,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogId uint64 `protobuf:"varint,6,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// The recovery_generation of the response or cursor that supplied the offset in from. If a later forced recovery may
+	// have replaced records below from, the call fails with OFFSET_OUT_OF_RANGE.
+	RecoveryGeneration *uint32 `protobuf:"varint,7,opt,name=recovery_generation,json=recoveryGeneration,proto3,oneof" json:"recovery_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -858,6 +879,13 @@ func (x *ReadRequest) GetLogId() uint64 {
 	return 0
 }
 
+func (x *ReadRequest) GetRecoveryGeneration() uint32 {
+	if x != nil && x.RecoveryGeneration != nil {
+		return *x.RecoveryGeneration
+	}
+	return 0
+}
+
 type ReadResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*StoredRecord        `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -866,9 +894,11 @@ type ReadResponse struct {
 	// The offset that the next appended record will get.
 	EndOffset uint64 `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
 	// The lowest offset that retention has kept.
-	FirstOffset   uint64 `protobuf:"varint,4,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstOffset uint64 `protobuf:"varint,4,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	// The number of forced recoveries of the log. Send it with next_offset.
+	RecoveryGeneration uint32 `protobuf:"varint,5,opt,name=recovery_generation,json=recoveryGeneration,proto3" json:"recovery_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -929,17 +959,25 @@ func (x *ReadResponse) GetFirstOffset() uint64 {
 	return 0
 }
 
+func (x *ReadResponse) GetRecoveryGeneration() uint32 {
+	if x != nil {
+		return x.RecoveryGeneration
+	}
+	return 0
+}
+
 // TailRequest has the fields of ReadRequest, with the same meaning.
 type TailRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	From  *uint64                `protobuf:"varint,2,opt,name=from,proto3,oneof" json:"from,omitempty"`
 	// Applies to each response.
-	MaxBytes          uint32 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	FromTimeUnixNanos *int64 `protobuf:"varint,4,opt,name=from_time_unix_nanos,json=fromTimeUnixNanos,proto3,oneof" json:"from_time_unix_nanos,omitempty"`
-	LogId             uint64 `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	MaxBytes           uint32  `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	FromTimeUnixNanos  *int64  `protobuf:"varint,4,opt,name=from_time_unix_nanos,json=fromTimeUnixNanos,proto3,oneof" json:"from_time_unix_nanos,omitempty"`
+	LogId              uint64  `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	RecoveryGeneration *uint32 `protobuf:"varint,6,opt,name=recovery_generation,json=recoveryGeneration,proto3,oneof" json:"recovery_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TailRequest) Reset() {
@@ -1007,6 +1045,13 @@ func (x *TailRequest) GetLogId() uint64 {
 	return 0
 }
 
+func (x *TailRequest) GetRecoveryGeneration() uint32 {
+	if x != nil && x.RecoveryGeneration != nil {
+		return *x.RecoveryGeneration
+	}
+	return 0
+}
+
 // TailResponse without records is a heartbeat.
 type TailResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1014,9 +1059,11 @@ type TailResponse struct {
 	// The from value that resumes the stream after this response.
 	NextOffset uint64 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
 	// The end of the log as this replica knows it.
-	EndOffset     uint64 `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndOffset uint64 `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	// See ReadResponse.
+	RecoveryGeneration uint32 `protobuf:"varint,4,opt,name=recovery_generation,json=recoveryGeneration,proto3" json:"recovery_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TailResponse) Reset() {
@@ -1066,6 +1113,13 @@ func (x *TailResponse) GetNextOffset() uint64 {
 func (x *TailResponse) GetEndOffset() uint64 {
 	if x != nil {
 		return x.EndOffset
+	}
+	return 0
+}
+
+func (x *TailResponse) GetRecoveryGeneration() uint32 {
+	if x != nil {
+		return x.RecoveryGeneration
 	}
 	return 0
 }
@@ -1191,9 +1245,11 @@ type Cursor struct {
 	// The next offset that the consumer will read.
 	Offset uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The number of records from offset to the end of the log.
-	LagRecords    uint64 `protobuf:"varint,3,opt,name=lag_records,json=lagRecords,proto3" json:"lag_records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LagRecords uint64 `protobuf:"varint,3,opt,name=lag_records,json=lagRecords,proto3" json:"lag_records,omitempty"`
+	// The log's recovery generation, in which offset is valid. See ReadRequest.
+	RecoveryGeneration uint32 `protobuf:"varint,4,opt,name=recovery_generation,json=recoveryGeneration,proto3" json:"recovery_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Cursor) Reset() {
@@ -1247,6 +1303,13 @@ func (x *Cursor) GetLagRecords() uint64 {
 	return 0
 }
 
+func (x *Cursor) GetRecoveryGeneration() uint32 {
+	if x != nil {
+		return x.RecoveryGeneration
+	}
+	return 0
+}
+
 type SetCursorRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Log    string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
@@ -1257,9 +1320,11 @@ type SetCursorRequest struct {
 	// one. 0 is never current.
 	FencingToken *uint64 `protobuf:"fixed64,4,opt,name=fencing_token,json=fencingToken,proto3,oneof" json:"fencing_token,omitempty"`
 	// If not 0, the call fails with NOT_FOUND unless the log has this ID.
-	LogId         uint64 `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogId uint64 `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// The recovery_generation of the response that supplied offset. See ReadRequest.
+	RecoveryGeneration *uint32 `protobuf:"varint,6,opt,name=recovery_generation,json=recoveryGeneration,proto3,oneof" json:"recovery_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SetCursorRequest) Reset() {
@@ -1323,6 +1388,13 @@ func (x *SetCursorRequest) GetFencingToken() uint64 {
 func (x *SetCursorRequest) GetLogId() uint64 {
 	if x != nil {
 		return x.LogId
+	}
+	return 0
+}
+
+func (x *SetCursorRequest) GetRecoveryGeneration() uint32 {
+	if x != nil && x.RecoveryGeneration != nil {
+		return *x.RecoveryGeneration
 	}
 	return 0
 }
@@ -1770,9 +1842,11 @@ type Route struct {
 	// The leader's gRPC address, if the answering node knows it.
 	LeaderAddress string `protobuf:"bytes,4,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
 	// Set if the name could not be resolved.
-	Error         *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// The number of forced recoveries of the log that the answering node knows.
+	RecoveryGeneration uint32 `protobuf:"varint,6,opt,name=recovery_generation,json=recoveryGeneration,proto3" json:"recovery_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -1840,6 +1914,13 @@ func (x *Route) GetError() *Error {
 	return nil
 }
 
+func (x *Route) GetRecoveryGeneration() uint32 {
+	if x != nil {
+		return x.RecoveryGeneration
+	}
+	return 0
+}
+
 var File_weir_v1_log_proto protoreflect.FileDescriptor
 
 const file_weir_v1_log_proto_rawDesc = "" +
@@ -1868,20 +1949,21 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\bNodeTime\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x04R\telapsedMs\"\x96\x02\n" +
+	"elapsed_ms\x18\x02 \x01(\x04R\telapsedMs\"\xc7\x02\n" +
 	"\rAppendRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12)\n" +
 	"\arecords\x18\x02 \x03(\v2\x0f.weir.v1.RecordR\arecords\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12,\n" +
 	"\x0fexpected_offset\x18\x04 \x01(\x04H\x00R\x0eexpectedOffset\x88\x01\x01\x12-\n" +
 	"\bproducer\x18\x05 \x01(\v2\x11.weir.v1.ProducerR\bproducer\x12.\n" +
-	"\tsend_time\x18\x06 \x01(\v2\x11.weir.v1.NodeTimeR\bsendTimeB\x12\n" +
+	"\tsend_time\x18\x06 \x01(\v2\x11.weir.v1.NodeTimeR\bsendTime\x12/\n" +
+	"\x13recovery_generation\x18\a \x01(\rR\x12recoveryGenerationB\x12\n" +
 	"\x10_expected_offset\"F\n" +
 	"\x0eAppendResponse\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\"F\n" +
 	"\x13AppendStreamRequest\x12/\n" +
-	"\aappends\x18\x01 \x03(\v2\x15.weir.v1.StreamAppendR\aappends\"\xca\x02\n" +
+	"\aappends\x18\x01 \x03(\v2\x15.weir.v1.StreamAppendR\aappends\"\xfb\x02\n" +
 	"\fStreamAppend\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x15\n" +
@@ -1893,7 +1975,8 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\a \x01(\rR\ttimeoutMs\x12 \n" +
 	"\fsend_time_ms\x18\b \x01(\x04R\n" +
-	"sendTimeMsB\x12\n" +
+	"sendTimeMs\x12/\n" +
+	"\x13recovery_generation\x18\t \x01(\rR\x12recoveryGenerationB\x12\n" +
 	"\x10_expected_offset\"i\n" +
 	"\x14AppendStreamResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.weir.v1.AppendResultR\aresults\x12 \n" +
@@ -1904,37 +1987,43 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1c\n" +
 	"\tduplicate\x18\x03 \x01(\bR\tduplicate\x12$\n" +
-	"\x05error\x18\x04 \x01(\v2\x0e.weir.v1.ErrorR\x05error\"\xda\x01\n" +
+	"\x05error\x18\x04 \x01(\v2\x0e.weir.v1.ErrorR\x05error\"\xa8\x02\n" +
 	"\vReadRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\x124\n" +
 	"\x14from_time_unix_nanos\x18\x05 \x01(\x03H\x01R\x11fromTimeUnixNanos\x88\x01\x01\x12\x15\n" +
-	"\x06log_id\x18\x06 \x01(\x04R\x05logIdB\a\n" +
+	"\x06log_id\x18\x06 \x01(\x04R\x05logId\x124\n" +
+	"\x13recovery_generation\x18\a \x01(\rH\x02R\x12recoveryGeneration\x88\x01\x01B\a\n" +
 	"\x05_fromB\x17\n" +
-	"\x15_from_time_unix_nanos\"\xa2\x01\n" +
+	"\x15_from_time_unix_nanosB\x16\n" +
+	"\x14_recovery_generation\"\xd3\x01\n" +
 	"\fReadResponse\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.weir.v1.StoredRecordR\arecords\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
 	"nextOffset\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x03 \x01(\x04R\tendOffset\x12!\n" +
-	"\ffirst_offset\x18\x04 \x01(\x04R\vfirstOffset\"\xc4\x01\n" +
+	"\ffirst_offset\x18\x04 \x01(\x04R\vfirstOffset\x12/\n" +
+	"\x13recovery_generation\x18\x05 \x01(\rR\x12recoveryGeneration\"\x92\x02\n" +
 	"\vTailRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x1b\n" +
 	"\tmax_bytes\x18\x03 \x01(\rR\bmaxBytes\x124\n" +
 	"\x14from_time_unix_nanos\x18\x04 \x01(\x03H\x01R\x11fromTimeUnixNanos\x88\x01\x01\x12\x15\n" +
-	"\x06log_id\x18\x05 \x01(\x04R\x05logIdB\a\n" +
+	"\x06log_id\x18\x05 \x01(\x04R\x05logId\x124\n" +
+	"\x13recovery_generation\x18\x06 \x01(\rH\x02R\x12recoveryGeneration\x88\x01\x01B\a\n" +
 	"\x05_fromB\x17\n" +
-	"\x15_from_time_unix_nanos\"\x7f\n" +
+	"\x15_from_time_unix_nanosB\x16\n" +
+	"\x14_recovery_generation\"\xb0\x01\n" +
 	"\fTailResponse\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.weir.v1.StoredRecordR\arecords\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
 	"nextOffset\x12\x1d\n" +
 	"\n" +
-	"end_offset\x18\x03 \x01(\x04R\tendOffset\"\x88\x01\n" +
+	"end_offset\x18\x03 \x01(\x04R\tendOffset\x12/\n" +
+	"\x13recovery_generation\x18\x04 \x01(\rR\x12recoveryGeneration\"\x88\x01\n" +
 	"\x10LookupKeyRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -1942,19 +2031,22 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\rbefore_offset\x18\x04 \x01(\x04H\x00R\fbeforeOffset\x88\x01\x01B\x10\n" +
 	"\x0e_before_offset\"D\n" +
 	"\x11LookupKeyResponse\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.weir.v1.StoredRecordR\arecords\"U\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.weir.v1.StoredRecordR\arecords\"\x86\x01\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1f\n" +
 	"\vlag_records\x18\x03 \x01(\x04R\n" +
-	"lagRecords\"\xa3\x01\n" +
+	"lagRecords\x12/\n" +
+	"\x13recovery_generation\x18\x04 \x01(\rR\x12recoveryGeneration\"\xf1\x01\n" +
 	"\x10SetCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12(\n" +
 	"\rfencing_token\x18\x04 \x01(\x06H\x00R\ffencingToken\x88\x01\x01\x12\x15\n" +
-	"\x06log_id\x18\x05 \x01(\x04R\x05logIdB\x10\n" +
-	"\x0e_fencing_token\"8\n" +
+	"\x06log_id\x18\x05 \x01(\x04R\x05logId\x124\n" +
+	"\x13recovery_generation\x18\x06 \x01(\rH\x01R\x12recoveryGeneration\x88\x01\x01B\x10\n" +
+	"\x0e_fencing_tokenB\x16\n" +
+	"\x14_recovery_generation\"8\n" +
 	"\x11SetCursorResponse\x12#\n" +
 	"\rfencing_token\x18\x01 \x01(\x06R\ffencingToken\"8\n" +
 	"\x10GetCursorRequest\x12\x10\n" +
@@ -1977,13 +2069,14 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x11GetRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.weir.v1.RouteR\x06routes\x12(\n" +
 	"\x10max_append_bytes\x18\x02 \x01(\rR\x0emaxAppendBytes\x12.\n" +
-	"\tnode_time\x18\x03 \x01(\v2\x11.weir.v1.NodeTimeR\bnodeTime\"\xaa\x01\n" +
+	"\tnode_time\x18\x03 \x01(\v2\x11.weir.v1.NodeTimeR\bnodeTime\"\xdb\x01\n" +
 	"\x05Route\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12+\n" +
 	"\x11replica_addresses\x18\x03 \x03(\tR\x10replicaAddresses\x12%\n" +
 	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\x12$\n" +
-	"\x05error\x18\x05 \x01(\v2\x0e.weir.v1.ErrorR\x05error2\xa5\a\n" +
+	"\x05error\x18\x05 \x01(\v2\x0e.weir.v1.ErrorR\x05error\x12/\n" +
+	"\x13recovery_generation\x18\x06 \x01(\rR\x12recoveryGeneration2\xa5\a\n" +
 	"\n" +
 	"LogService\x12\\\n" +
 	"\x06Append\x12\x16.weir.v1.AppendRequest\x1a\x17.weir.v1.AppendResponse\"!\x82\xd3\xe4\x93\x02\x1b:\x01*\"\x16/v1/logs/{log}/records\x12O\n" +

@@ -328,6 +328,11 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryGeneration))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.SendTime != nil {
 		size, err := m.SendTime.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -504,6 +509,11 @@ func (m *StreamAppend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveryGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryGeneration))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.SendTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTimeMs))
@@ -705,6 +715,11 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryGeneration != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RecoveryGeneration))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LogId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogId))
 		i--
@@ -770,6 +785,11 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryGeneration))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.FirstOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstOffset))
 		i--
@@ -830,6 +850,11 @@ func (m *TailRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryGeneration != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RecoveryGeneration))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LogId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogId))
 		i--
@@ -889,6 +914,11 @@ func (m *TailResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveryGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryGeneration))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.EndOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndOffset))
@@ -1047,6 +1077,11 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryGeneration))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.LagRecords != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagRecords))
 		i--
@@ -1096,6 +1131,11 @@ func (m *SetCursorRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveryGeneration != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RecoveryGeneration))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.LogId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogId))
@@ -1562,6 +1602,11 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryGeneration))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Error != nil {
 		size, err := m.Error.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1747,6 +1792,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 		l = m.SendTime.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RecoveryGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1817,6 +1865,9 @@ func (m *StreamAppend) SizeVT() (n int) {
 	}
 	if m.SendTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTimeMs))
+	}
+	if m.RecoveryGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1889,6 +1940,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.LogId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogId))
 	}
+	if m.RecoveryGeneration != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RecoveryGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1913,6 +1967,9 @@ func (m *ReadResponse) SizeVT() (n int) {
 	}
 	if m.FirstOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstOffset))
+	}
+	if m.RecoveryGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1940,6 +1997,9 @@ func (m *TailRequest) SizeVT() (n int) {
 	if m.LogId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogId))
 	}
+	if m.RecoveryGeneration != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RecoveryGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1961,6 +2021,9 @@ func (m *TailResponse) SizeVT() (n int) {
 	}
 	if m.EndOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndOffset))
+	}
+	if m.RecoveryGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2022,6 +2085,9 @@ func (m *Cursor) SizeVT() (n int) {
 	if m.LagRecords != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagRecords))
 	}
+	if m.RecoveryGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2048,6 +2114,9 @@ func (m *SetCursorRequest) SizeVT() (n int) {
 	}
 	if m.LogId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogId))
+	}
+	if m.RecoveryGeneration != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RecoveryGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2224,6 +2293,9 @@ func (m *Route) SizeVT() (n int) {
 	if m.Error != nil {
 		l = m.Error.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RecoveryGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3174,6 +3246,25 @@ func (m *AppendRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			m.RecoveryGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3618,6 +3709,25 @@ func (m *StreamAppend) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SendTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			m.RecoveryGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryGeneration |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4075,6 +4185,26 @@ func (m *ReadRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecoveryGeneration = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4221,6 +4351,25 @@ func (m *ReadResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			m.RecoveryGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryGeneration |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4394,6 +4543,26 @@ func (m *TailRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecoveryGeneration = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4521,6 +4690,25 @@ func (m *TailResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			m.RecoveryGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryGeneration |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4911,6 +5099,25 @@ func (m *Cursor) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			m.RecoveryGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5083,6 +5290,26 @@ func (m *SetCursorRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecoveryGeneration = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6196,6 +6423,25 @@ func (m *Route) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			m.RecoveryGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7160,6 +7406,25 @@ func (m *AppendRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			m.RecoveryGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7608,6 +7873,25 @@ func (m *StreamAppend) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SendTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			m.RecoveryGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryGeneration |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8069,6 +8353,26 @@ func (m *ReadRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecoveryGeneration = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8215,6 +8519,25 @@ func (m *ReadResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			m.RecoveryGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryGeneration |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8392,6 +8715,26 @@ func (m *TailRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecoveryGeneration = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8519,6 +8862,25 @@ func (m *TailResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			m.RecoveryGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryGeneration |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8914,6 +9276,25 @@ func (m *Cursor) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			m.RecoveryGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9094,6 +9475,26 @@ func (m *SetCursorRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecoveryGeneration = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10243,6 +10644,25 @@ func (m *Route) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
+			}
+			m.RecoveryGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

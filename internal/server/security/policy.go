@@ -64,6 +64,8 @@ var methodRules = map[string]rule{
 	weirv1.AdminService_MoveReplica_FullMethodName:      requireAdmin,
 	weirv1.AdminService_TransferLeader_FullMethodName:   requireAdmin,
 	weirv1.AdminService_RecoverLog_FullMethodName:       requireAdmin,
+	weirv1.AdminService_ReadArchive_FullMethodName:      requireAdmin,
+	weirv1.AdminService_DeleteArchive_FullMethodName:    requireAdmin,
 	weirv1.AdminService_ComputeHashes_FullMethodName:    requireAdmin,
 	weirv1.AdminService_SetFaults_FullMethodName:        requireAdmin,
 	weirv1.AdminService_ClearFaults_FullMethodName:      requireAdmin,

@@ -78,9 +78,11 @@ type Recipient struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// 0 accepts any node of the cluster.
-	NodeId        uint32 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeId uint32 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The history ID of the caller's catalog, to which the versions in the request refer.
+	CatalogHistoryId uint64 `protobuf:"varint,3,opt,name=catalog_history_id,json=catalogHistoryId,proto3" json:"catalog_history_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Recipient) Reset() {
@@ -123,6 +125,13 @@ func (x *Recipient) GetClusterId() string {
 func (x *Recipient) GetNodeId() uint32 {
 	if x != nil {
 		return x.NodeId
+	}
+	return 0
+}
+
+func (x *Recipient) GetCatalogHistoryId() uint64 {
+	if x != nil {
+		return x.CatalogHistoryId
 	}
 	return 0
 }
@@ -528,6 +537,94 @@ func (x *FetchCatalogResponse) GetLeaderNodeId() uint32 {
 	return 0
 }
 
+type InstallCatalogRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	State         []byte                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstallCatalogRequest) Reset() {
+	*x = InstallCatalogRequest{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstallCatalogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstallCatalogRequest) ProtoMessage() {}
+
+func (x *InstallCatalogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstallCatalogRequest.ProtoReflect.Descriptor instead.
+func (*InstallCatalogRequest) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *InstallCatalogRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *InstallCatalogRequest) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+type InstallCatalogResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstallCatalogResponse) Reset() {
+	*x = InstallCatalogResponse{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstallCatalogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstallCatalogResponse) ProtoMessage() {}
+
+func (x *InstallCatalogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstallCatalogResponse.ProtoReflect.Descriptor instead.
+func (*InstallCatalogResponse) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
 // NotLeader is the error detail of a call that needs the catalog's leader.
 type NotLeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -539,7 +636,7 @@ type NotLeader struct {
 
 func (x *NotLeader) Reset() {
 	*x = NotLeader{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[7]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +648,7 @@ func (x *NotLeader) String() string {
 func (*NotLeader) ProtoMessage() {}
 
 func (x *NotLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[7]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +661,7 @@ func (x *NotLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotLeader.ProtoReflect.Descriptor instead.
 func (*NotLeader) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NotLeader) GetLeaderNodeId() uint32 {
@@ -585,7 +682,7 @@ type ProposeDeltaRequest struct {
 
 func (x *ProposeDeltaRequest) Reset() {
 	*x = ProposeDeltaRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[8]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +694,7 @@ func (x *ProposeDeltaRequest) String() string {
 func (*ProposeDeltaRequest) ProtoMessage() {}
 
 func (x *ProposeDeltaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[8]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +707,7 @@ func (x *ProposeDeltaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeDeltaRequest.ProtoReflect.Descriptor instead.
 func (*ProposeDeltaRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProposeDeltaRequest) GetRecipient() *Recipient {
@@ -644,7 +741,7 @@ type ProposeDeltaResponse struct {
 
 func (x *ProposeDeltaResponse) Reset() {
 	*x = ProposeDeltaResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +753,7 @@ func (x *ProposeDeltaResponse) String() string {
 func (*ProposeDeltaResponse) ProtoMessage() {}
 
 func (x *ProposeDeltaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +766,7 @@ func (x *ProposeDeltaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeDeltaResponse.ProtoReflect.Descriptor instead.
 func (*ProposeDeltaResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProposeDeltaResponse) GetCommitted() bool {
@@ -691,7 +788,7 @@ type WaitForVersionRequest struct {
 
 func (x *WaitForVersionRequest) Reset() {
 	*x = WaitForVersionRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +800,7 @@ func (x *WaitForVersionRequest) String() string {
 func (*WaitForVersionRequest) ProtoMessage() {}
 
 func (x *WaitForVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +813,7 @@ func (x *WaitForVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForVersionRequest.ProtoReflect.Descriptor instead.
 func (*WaitForVersionRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WaitForVersionRequest) GetRecipient() *Recipient {
@@ -748,7 +845,7 @@ type WaitForVersionResponse struct {
 
 func (x *WaitForVersionResponse) Reset() {
 	*x = WaitForVersionResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +857,7 @@ func (x *WaitForVersionResponse) String() string {
 func (*WaitForVersionResponse) ProtoMessage() {}
 
 func (x *WaitForVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +870,7 @@ func (x *WaitForVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForVersionResponse.ProtoReflect.Descriptor instead.
 func (*WaitForVersionResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 type ReconcileLeadersRequest struct {
@@ -789,7 +886,7 @@ type ReconcileLeadersRequest struct {
 
 func (x *ReconcileLeadersRequest) Reset() {
 	*x = ReconcileLeadersRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +898,7 @@ func (x *ReconcileLeadersRequest) String() string {
 func (*ReconcileLeadersRequest) ProtoMessage() {}
 
 func (x *ReconcileLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +911,7 @@ func (x *ReconcileLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileLeadersRequest.ProtoReflect.Descriptor instead.
 func (*ReconcileLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReconcileLeadersRequest) GetRecipient() *Recipient {
@@ -858,13 +955,15 @@ type ReconcileLeadersResponse struct {
 	FsyncNanos uint64 `protobuf:"varint,9,opt,name=fsync_nanos,json=fsyncNanos,proto3" json:"fsync_nanos,omitempty"`
 	// The highest cluster version that the node supports. 0 means 1.
 	MaxClusterVersion uint32 `protobuf:"varint,10,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The history ID of the node's catalog. If it is not the caller's, the response has no other field.
+	CatalogHistoryId uint64 `protobuf:"varint,11,opt,name=catalog_history_id,json=catalogHistoryId,proto3" json:"catalog_history_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReconcileLeadersResponse) Reset() {
 	*x = ReconcileLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +975,7 @@ func (x *ReconcileLeadersResponse) String() string {
 func (*ReconcileLeadersResponse) ProtoMessage() {}
 
 func (x *ReconcileLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +988,7 @@ func (x *ReconcileLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileLeadersResponse.ProtoReflect.Descriptor instead.
 func (*ReconcileLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReconcileLeadersResponse) GetHealthy() bool {
@@ -962,6 +1061,13 @@ func (x *ReconcileLeadersResponse) GetMaxClusterVersion() uint32 {
 	return 0
 }
 
+func (x *ReconcileLeadersResponse) GetCatalogHistoryId() uint64 {
+	if x != nil {
+		return x.CatalogHistoryId
+	}
+	return 0
+}
+
 // LeaderReport is a leader's view of its log.
 type LeaderReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -987,7 +1093,7 @@ type LeaderReport struct {
 
 func (x *LeaderReport) Reset() {
 	*x = LeaderReport{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1105,7 @@ func (x *LeaderReport) String() string {
 func (*LeaderReport) ProtoMessage() {}
 
 func (x *LeaderReport) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1118,7 @@ func (x *LeaderReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderReport.ProtoReflect.Descriptor instead.
 func (*LeaderReport) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LeaderReport) GetLogId() uint64 {
@@ -1088,7 +1194,7 @@ type TransferLeadersRequest struct {
 
 func (x *TransferLeadersRequest) Reset() {
 	*x = TransferLeadersRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1206,7 @@ func (x *TransferLeadersRequest) String() string {
 func (*TransferLeadersRequest) ProtoMessage() {}
 
 func (x *TransferLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1219,7 @@ func (x *TransferLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadersRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TransferLeadersRequest) GetRecipient() *Recipient {
@@ -1140,7 +1246,7 @@ type LeaderTransfer struct {
 
 func (x *LeaderTransfer) Reset() {
 	*x = LeaderTransfer{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1258,7 @@ func (x *LeaderTransfer) String() string {
 func (*LeaderTransfer) ProtoMessage() {}
 
 func (x *LeaderTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1271,7 @@ func (x *LeaderTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTransfer.ProtoReflect.Descriptor instead.
 func (*LeaderTransfer) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LeaderTransfer) GetLogId() uint64 {
@@ -1190,7 +1296,7 @@ type TransferLeadersResponse struct {
 
 func (x *TransferLeadersResponse) Reset() {
 	*x = TransferLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1308,7 @@ func (x *TransferLeadersResponse) String() string {
 func (*TransferLeadersResponse) ProtoMessage() {}
 
 func (x *TransferLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1321,7 @@ func (x *TransferLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadersResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 type ForceSoleVoterRequest struct {
@@ -1228,7 +1334,7 @@ type ForceSoleVoterRequest struct {
 
 func (x *ForceSoleVoterRequest) Reset() {
 	*x = ForceSoleVoterRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1346,7 @@ func (x *ForceSoleVoterRequest) String() string {
 func (*ForceSoleVoterRequest) ProtoMessage() {}
 
 func (x *ForceSoleVoterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1359,7 @@ func (x *ForceSoleVoterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSoleVoterRequest.ProtoReflect.Descriptor instead.
 func (*ForceSoleVoterRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ForceSoleVoterRequest) GetRecipient() *Recipient {
@@ -1278,7 +1384,7 @@ type ForceSoleVoterResponse struct {
 
 func (x *ForceSoleVoterResponse) Reset() {
 	*x = ForceSoleVoterResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1396,7 @@ func (x *ForceSoleVoterResponse) String() string {
 func (*ForceSoleVoterResponse) ProtoMessage() {}
 
 func (x *ForceSoleVoterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1409,7 @@ func (x *ForceSoleVoterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSoleVoterResponse.ProtoReflect.Descriptor instead.
 func (*ForceSoleVoterResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 type FindStoredOffsetRequest struct {
@@ -1316,7 +1422,7 @@ type FindStoredOffsetRequest struct {
 
 func (x *FindStoredOffsetRequest) Reset() {
 	*x = FindStoredOffsetRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1434,7 @@ func (x *FindStoredOffsetRequest) String() string {
 func (*FindStoredOffsetRequest) ProtoMessage() {}
 
 func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1447,7 @@ func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredOffsetRequest.ProtoReflect.Descriptor instead.
 func (*FindStoredOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FindStoredOffsetRequest) GetRecipient() *Recipient {
@@ -1361,14 +1467,16 @@ func (x *FindStoredOffsetRequest) GetLogId() uint64 {
 type FindStoredOffsetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The offset after the last stored record.
-	NextOffset    uint64 `protobuf:"varint,1,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextOffset uint64 `protobuf:"varint,1,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	// The offset that the node's replica reaches if all its entries commit.
+	ReplicaNextOffset uint64 `protobuf:"varint,2,opt,name=replica_next_offset,json=replicaNextOffset,proto3" json:"replica_next_offset,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FindStoredOffsetResponse) Reset() {
 	*x = FindStoredOffsetResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1488,7 @@ func (x *FindStoredOffsetResponse) String() string {
 func (*FindStoredOffsetResponse) ProtoMessage() {}
 
 func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1501,7 @@ func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredOffsetResponse.ProtoReflect.Descriptor instead.
 func (*FindStoredOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FindStoredOffsetResponse) GetNextOffset() uint64 {
@@ -1403,15 +1511,23 @@ func (x *FindStoredOffsetResponse) GetNextOffset() uint64 {
 	return 0
 }
 
+func (x *FindStoredOffsetResponse) GetReplicaNextOffset() uint64 {
+	if x != nil {
+		return x.ReplicaNextOffset
+	}
+	return 0
+}
+
 var File_weir_cluster_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1dweir/cluster/v1/cluster.proto\x12\x0fweir.cluster.v1\"C\n" +
+	"\x1dweir/cluster/v1/cluster.proto\x12\x0fweir.cluster.v1\"q\n" +
 	"\tRecipient\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"\x11\n" +
+	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12,\n" +
+	"\x12catalog_history_id\x18\x03 \x01(\x04R\x10catalogHistoryId\"\x11\n" +
 	"\x0fIdentifyRequest\"w\n" +
 	"\x10IdentifyResponse\x12\x1d\n" +
 	"\n" +
@@ -1447,7 +1563,11 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x14FetchCatalogResponse\x12\x16\n" +
 	"\x06deltas\x18\x01 \x03(\fR\x06deltas\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12$\n" +
-	"\x0eleader_node_id\x18\x03 \x01(\rR\fleaderNodeId\"1\n" +
+	"\x0eleader_node_id\x18\x03 \x01(\rR\fleaderNodeId\"g\n" +
+	"\x15InstallCatalogRequest\x128\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\x18\n" +
+	"\x16InstallCatalogResponse\"1\n" +
 	"\tNotLeader\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\"\x90\x01\n" +
 	"\x13ProposeDeltaRequest\x128\n" +
@@ -1465,7 +1585,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x17ReconcileLeadersRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
-	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\x8e\x03\n" +
+	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\xbc\x03\n" +
 	"\x18ReconcileLeadersResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x121\n" +
 	"\x04logs\x18\x02 \x03(\v2\x1d.weir.cluster.v1.LeaderReportR\x04logs\x12&\n" +
@@ -1479,7 +1599,8 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\vfsync_nanos\x18\t \x01(\x04R\n" +
 	"fsyncNanos\x12.\n" +
 	"\x13max_cluster_version\x18\n" +
-	" \x01(\rR\x11maxClusterVersion\"\xab\x03\n" +
+	" \x01(\rR\x11maxClusterVersion\x12,\n" +
+	"\x12catalog_history_id\x18\v \x01(\x04R\x10catalogHistoryId\"\xab\x03\n" +
 	"\fLeaderReport\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -1506,14 +1627,16 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x16ForceSoleVoterResponse\"j\n" +
 	"\x17FindStoredOffsetRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x15\n" +
-	"\x06log_id\x18\x02 \x01(\x04R\x05logId\";\n" +
+	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"k\n" +
 	"\x18FindStoredOffsetResponse\x12\x1f\n" +
 	"\vnext_offset\x18\x01 \x01(\x04R\n" +
-	"nextOffset2\xde\x06\n" +
+	"nextOffset\x12.\n" +
+	"\x13replica_next_offset\x18\x02 \x01(\x04R\x11replicaNextOffset2\xc1\a\n" +
 	"\x0eClusterService\x12O\n" +
 	"\bIdentify\x12 .weir.cluster.v1.IdentifyRequest\x1a!.weir.cluster.v1.IdentifyResponse\x12C\n" +
 	"\x04Join\x12\x1c.weir.cluster.v1.JoinRequest\x1a\x1d.weir.cluster.v1.JoinResponse\x12[\n" +
-	"\fFetchCatalog\x12$.weir.cluster.v1.FetchCatalogRequest\x1a%.weir.cluster.v1.FetchCatalogResponse\x12[\n" +
+	"\fFetchCatalog\x12$.weir.cluster.v1.FetchCatalogRequest\x1a%.weir.cluster.v1.FetchCatalogResponse\x12a\n" +
+	"\x0eInstallCatalog\x12&.weir.cluster.v1.InstallCatalogRequest\x1a'.weir.cluster.v1.InstallCatalogResponse\x12[\n" +
 	"\fProposeDelta\x12$.weir.cluster.v1.ProposeDeltaRequest\x1a%.weir.cluster.v1.ProposeDeltaResponse\x12a\n" +
 	"\x0eWaitForVersion\x12&.weir.cluster.v1.WaitForVersionRequest\x1a'.weir.cluster.v1.WaitForVersionResponse\x12g\n" +
 	"\x10ReconcileLeaders\x12(.weir.cluster.v1.ReconcileLeadersRequest\x1a).weir.cluster.v1.ReconcileLeadersResponse\x12d\n" +
@@ -1534,7 +1657,7 @@ func file_weir_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(FetchCatalogRequest_Mode)(0),    // 0: weir.cluster.v1.FetchCatalogRequest.Mode
 	(*Recipient)(nil),                // 1: weir.cluster.v1.Recipient
@@ -1544,58 +1667,63 @@ var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(*JoinResponse)(nil),             // 5: weir.cluster.v1.JoinResponse
 	(*FetchCatalogRequest)(nil),      // 6: weir.cluster.v1.FetchCatalogRequest
 	(*FetchCatalogResponse)(nil),     // 7: weir.cluster.v1.FetchCatalogResponse
-	(*NotLeader)(nil),                // 8: weir.cluster.v1.NotLeader
-	(*ProposeDeltaRequest)(nil),      // 9: weir.cluster.v1.ProposeDeltaRequest
-	(*ProposeDeltaResponse)(nil),     // 10: weir.cluster.v1.ProposeDeltaResponse
-	(*WaitForVersionRequest)(nil),    // 11: weir.cluster.v1.WaitForVersionRequest
-	(*WaitForVersionResponse)(nil),   // 12: weir.cluster.v1.WaitForVersionResponse
-	(*ReconcileLeadersRequest)(nil),  // 13: weir.cluster.v1.ReconcileLeadersRequest
-	(*ReconcileLeadersResponse)(nil), // 14: weir.cluster.v1.ReconcileLeadersResponse
-	(*LeaderReport)(nil),             // 15: weir.cluster.v1.LeaderReport
-	(*TransferLeadersRequest)(nil),   // 16: weir.cluster.v1.TransferLeadersRequest
-	(*LeaderTransfer)(nil),           // 17: weir.cluster.v1.LeaderTransfer
-	(*TransferLeadersResponse)(nil),  // 18: weir.cluster.v1.TransferLeadersResponse
-	(*ForceSoleVoterRequest)(nil),    // 19: weir.cluster.v1.ForceSoleVoterRequest
-	(*ForceSoleVoterResponse)(nil),   // 20: weir.cluster.v1.ForceSoleVoterResponse
-	(*FindStoredOffsetRequest)(nil),  // 21: weir.cluster.v1.FindStoredOffsetRequest
-	(*FindStoredOffsetResponse)(nil), // 22: weir.cluster.v1.FindStoredOffsetResponse
-	nil,                              // 23: weir.cluster.v1.LeaderReport.PauseCountsEntry
+	(*InstallCatalogRequest)(nil),    // 8: weir.cluster.v1.InstallCatalogRequest
+	(*InstallCatalogResponse)(nil),   // 9: weir.cluster.v1.InstallCatalogResponse
+	(*NotLeader)(nil),                // 10: weir.cluster.v1.NotLeader
+	(*ProposeDeltaRequest)(nil),      // 11: weir.cluster.v1.ProposeDeltaRequest
+	(*ProposeDeltaResponse)(nil),     // 12: weir.cluster.v1.ProposeDeltaResponse
+	(*WaitForVersionRequest)(nil),    // 13: weir.cluster.v1.WaitForVersionRequest
+	(*WaitForVersionResponse)(nil),   // 14: weir.cluster.v1.WaitForVersionResponse
+	(*ReconcileLeadersRequest)(nil),  // 15: weir.cluster.v1.ReconcileLeadersRequest
+	(*ReconcileLeadersResponse)(nil), // 16: weir.cluster.v1.ReconcileLeadersResponse
+	(*LeaderReport)(nil),             // 17: weir.cluster.v1.LeaderReport
+	(*TransferLeadersRequest)(nil),   // 18: weir.cluster.v1.TransferLeadersRequest
+	(*LeaderTransfer)(nil),           // 19: weir.cluster.v1.LeaderTransfer
+	(*TransferLeadersResponse)(nil),  // 20: weir.cluster.v1.TransferLeadersResponse
+	(*ForceSoleVoterRequest)(nil),    // 21: weir.cluster.v1.ForceSoleVoterRequest
+	(*ForceSoleVoterResponse)(nil),   // 22: weir.cluster.v1.ForceSoleVoterResponse
+	(*FindStoredOffsetRequest)(nil),  // 23: weir.cluster.v1.FindStoredOffsetRequest
+	(*FindStoredOffsetResponse)(nil), // 24: weir.cluster.v1.FindStoredOffsetResponse
+	nil,                              // 25: weir.cluster.v1.LeaderReport.PauseCountsEntry
 }
 var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: weir.cluster.v1.FetchCatalogRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	0,  // 1: weir.cluster.v1.FetchCatalogRequest.mode:type_name -> weir.cluster.v1.FetchCatalogRequest.Mode
-	1,  // 2: weir.cluster.v1.ProposeDeltaRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 3: weir.cluster.v1.WaitForVersionRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 4: weir.cluster.v1.ReconcileLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	15, // 5: weir.cluster.v1.ReconcileLeadersResponse.logs:type_name -> weir.cluster.v1.LeaderReport
-	23, // 6: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
-	1,  // 7: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	17, // 8: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
-	1,  // 9: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 10: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	2,  // 11: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
-	4,  // 12: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
-	6,  // 13: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
-	9,  // 14: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
-	11, // 15: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
-	13, // 16: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
-	16, // 17: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
-	19, // 18: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
-	21, // 19: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
-	3,  // 20: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
-	5,  // 21: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
-	7,  // 22: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
-	10, // 23: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
-	12, // 24: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
-	14, // 25: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
-	18, // 26: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
-	20, // 27: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
-	22, // 28: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
-	20, // [20:29] is the sub-list for method output_type
-	11, // [11:20] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	1,  // 2: weir.cluster.v1.InstallCatalogRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 3: weir.cluster.v1.ProposeDeltaRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 4: weir.cluster.v1.WaitForVersionRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 5: weir.cluster.v1.ReconcileLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	17, // 6: weir.cluster.v1.ReconcileLeadersResponse.logs:type_name -> weir.cluster.v1.LeaderReport
+	25, // 7: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
+	1,  // 8: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	19, // 9: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
+	1,  // 10: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 11: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	2,  // 12: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
+	4,  // 13: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
+	6,  // 14: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
+	8,  // 15: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
+	11, // 16: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
+	13, // 17: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
+	15, // 18: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
+	18, // 19: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
+	21, // 20: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
+	23, // 21: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
+	3,  // 22: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
+	5,  // 23: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
+	7,  // 24: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
+	9,  // 25: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
+	12, // 26: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
+	14, // 27: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
+	16, // 28: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
+	20, // 29: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
+	22, // 30: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
+	24, // 31: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
+	22, // [22:32] is the sub-list for method output_type
+	12, // [12:22] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_weir_cluster_v1_cluster_proto_init() }
@@ -1609,7 +1737,7 @@ func file_weir_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_cluster_v1_cluster_proto_rawDesc), len(file_weir_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

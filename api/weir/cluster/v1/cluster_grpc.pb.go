@@ -22,6 +22,7 @@ const (
 	ClusterService_Identify_FullMethodName         = "/weir.cluster.v1.ClusterService/Identify"
 	ClusterService_Join_FullMethodName             = "/weir.cluster.v1.ClusterService/Join"
 	ClusterService_FetchCatalog_FullMethodName     = "/weir.cluster.v1.ClusterService/FetchCatalog"
+	ClusterService_InstallCatalog_FullMethodName   = "/weir.cluster.v1.ClusterService/InstallCatalog"
 	ClusterService_ProposeDelta_FullMethodName     = "/weir.cluster.v1.ClusterService/ProposeDelta"
 	ClusterService_WaitForVersion_FullMethodName   = "/weir.cluster.v1.ClusterService/WaitForVersion"
 	ClusterService_ReconcileLeaders_FullMethodName = "/weir.cluster.v1.ClusterService/ReconcileLeaders"
@@ -43,6 +44,8 @@ type ClusterServiceClient interface {
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
 	// FetchCatalog returns the changes that the caller lacks.
 	FetchCatalog(ctx context.Context, in *FetchCatalogRequest, opts ...grpc.CallOption) (*FetchCatalogResponse, error)
+	// InstallCatalog hands the catalog to a node that follows a history from before a forced recovery.
+	InstallCatalog(ctx context.Context, in *InstallCatalogRequest, opts ...grpc.CallOption) (*InstallCatalogResponse, error)
 	// ProposeDelta commits a delta if the catalog has the expected version. Only the catalog's leader accepts it.
 	ProposeDelta(ctx context.Context, in *ProposeDeltaRequest, opts ...grpc.CallOption) (*ProposeDeltaResponse, error)
 	// WaitForVersion returns once the called node's replicas reflect a catalog version.
@@ -90,6 +93,16 @@ func (c *clusterServiceClient) FetchCatalog(ctx context.Context, in *FetchCatalo
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FetchCatalogResponse)
 	err := c.cc.Invoke(ctx, ClusterService_FetchCatalog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) InstallCatalog(ctx context.Context, in *InstallCatalogRequest, opts ...grpc.CallOption) (*InstallCatalogResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InstallCatalogResponse)
+	err := c.cc.Invoke(ctx, ClusterService_InstallCatalog_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -169,6 +182,8 @@ type ClusterServiceServer interface {
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
 	// FetchCatalog returns the changes that the caller lacks.
 	FetchCatalog(context.Context, *FetchCatalogRequest) (*FetchCatalogResponse, error)
+	// InstallCatalog hands the catalog to a node that follows a history from before a forced recovery.
+	InstallCatalog(context.Context, *InstallCatalogRequest) (*InstallCatalogResponse, error)
 	// ProposeDelta commits a delta if the catalog has the expected version. Only the catalog's leader accepts it.
 	ProposeDelta(context.Context, *ProposeDeltaRequest) (*ProposeDeltaResponse, error)
 	// WaitForVersion returns once the called node's replicas reflect a catalog version.
@@ -200,6 +215,9 @@ func (UnimplementedClusterServiceServer) Join(context.Context, *JoinRequest) (*J
 }
 func (UnimplementedClusterServiceServer) FetchCatalog(context.Context, *FetchCatalogRequest) (*FetchCatalogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FetchCatalog not implemented")
+}
+func (UnimplementedClusterServiceServer) InstallCatalog(context.Context, *InstallCatalogRequest) (*InstallCatalogResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method InstallCatalog not implemented")
 }
 func (UnimplementedClusterServiceServer) ProposeDelta(context.Context, *ProposeDeltaRequest) (*ProposeDeltaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProposeDelta not implemented")
@@ -290,6 +308,24 @@ func _ClusterService_FetchCatalog_Handler(srv interface{}, ctx context.Context, 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServiceServer).FetchCatalog(ctx, req.(*FetchCatalogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_InstallCatalog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InstallCatalogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).InstallCatalog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_InstallCatalog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).InstallCatalog(ctx, req.(*InstallCatalogRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -420,6 +456,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FetchCatalog",
 			Handler:    _ClusterService_FetchCatalog_Handler,
+		},
+		{
+			MethodName: "InstallCatalog",
+			Handler:    _ClusterService_InstallCatalog_Handler,
 		},
 		{
 			MethodName: "ProposeDelta",
