@@ -85,6 +85,8 @@ func (s *shard) dispatchInputs(batch *inputs) {
 			if hosted := s.replicas[messages[i].Log]; hosted != nil {
 				prefetch.Object(hosted)
 				s.dispatched = append(s.dispatched, dispatchedInput{hosted: hosted, message: &messages[i]})
+			} else if !s.unstartedLogs[messages[i].Log] {
+				s.sendAbstention(&messages[i])
 			}
 		}
 	}
@@ -105,6 +107,14 @@ func (s *shard) dispatchInputs(batch *inputs) {
 		} else {
 			list.last.next, list.last = input, input
 		}
+	}
+}
+
+// sendAbstention answers a request for the vote of a replica that this node lacks or cannot start.
+func (s *shard) sendAbstention(request *raft.Message) {
+	response, isNeeded := raft.NewAbstention(request)
+	if isNeeded {
+		s.outbox.Send(&response)
 	}
 }
 
@@ -154,6 +164,8 @@ func (h *hostedReplica) run() {
 				r.Propose(p.data, p.deadline, p.token)
 			} else if input.message.To == h.id {
 				r.Step(input.message)
+			} else {
+				h.shard.sendAbstention(input.message)
 			}
 		}
 		if h.inputs.isTimerDue {

@@ -193,6 +193,9 @@ func (n *Node) start() {
 	for range shardCount {
 		n.shards = append(n.shards, newShard(n, n.pool.Limits().EntryCacheBytes/int64(shardCount)))
 	}
+	for log := range n.recovered {
+		n.findShard(log).unstartedLogs[log] = true
+	}
 	n.measureDiskSpace()
 	n.refreshHealth()
 	n.monitor.Store(liveness.Start(liveness.Config{

@@ -90,6 +90,7 @@ func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 			err = fmt.Errorf("start replica=%v of log=%d: %w", spec.Replica, spec.Log, err)
 			n.reportFailure(err)
 		}
+		s.inbox.addTask(func() { delete(s.unstartedLogs, spec.Log) })
 		started <- err
 	}
 	config, err := n.buildReplicaConfig(spec)
@@ -123,6 +124,7 @@ func (n *Node) buildReplicaConfig(spec ReplicaSpec) (replica.Config, error) {
 		return config, nil
 	}
 	config.HardState, config.Entries = state.HardState, state.Entries
+	config.VoteFloor = raft.Position{Term: state.VoteFloor.Term, Index: state.VoteFloor.Index}
 	var err error
 	if state.Checkpoint != nil {
 		config.Checkpoint, err = replica.DecodeCheckpoint(state.Checkpoint)
@@ -176,6 +178,8 @@ func (n *Node) deleteReplica(log ids.LogID) error {
 			return err
 		}
 	}
+	s := n.findShard(log)
+	s.inbox.addTask(func() { delete(s.unstartedLogs, log) })
 	delete(n.recovered, log)
 	n.replicas.Delete(log)
 	deleted := make(chan error, 1)

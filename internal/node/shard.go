@@ -20,6 +20,8 @@ type shard struct {
 	inputs    *inputs
 	isStopped bool
 	replicas  map[ids.LogID]*hostedReplica
+	// unstartedLogs have a recovered replica that may yet start. Candidates wait for its answer.
+	unstartedLogs map[ids.LogID]bool
 	// dirty lists the replicas that had an input in this iteration.
 	dirty      []*hostedReplica
 	dispatched []dispatchedInput
@@ -60,6 +62,7 @@ func newShard(node *Node, cacheBytes int64) *shard {
 		inputs:        &inputs{},
 		cache:         entrycache.New(cacheBytes),
 		replicas:      make(map[ids.LogID]*hostedReplica),
+		unstartedLogs: make(map[ids.LogID]bool),
 		peerEvents:    peerEvents{peers: make(map[ids.NodeID]*peerReplicas)},
 		batch:         wal.NewBatch(),
 		batchSequence: 1,

@@ -14,12 +14,6 @@ const (
 	maxElectionBackoff = 4
 )
 
-// ballot is one voter's answer.
-type ballot struct {
-	voter ids.ReplicaID
-	flags Flags
-}
-
 type electionState struct {
 	// deadline is the time of the next pre-vote or, for a candidate, of the next vote request.
 	deadline, extendedDeadline time.Duration
@@ -28,55 +22,17 @@ type electionState struct {
 	// graceUntil is the time before which the candidate that this replica voted for is not disturbed.
 	graceUntil time.Duration
 	ballots    []ballot
+	// pendingVoters have told the candidate that their vote waits for their disk.
+	pendingVoters []ids.ReplicaID
 	// nonce tells this process's pre-vote responses from those that an earlier process requested.
 	nonce                       uint64
 	preVoteCount, electionCount int
 	// owesVote is true while a granted vote waits for the hard state write.
 	owesVote bool
+	// voteFlags restricts the vote that was last granted.
+	voteFlags Flags
 	// grantedTerm is the newest term in which this process granted a vote.
 	grantedTerm uint64
-}
-
-func (e *electionState) findBallot(voter ids.ReplicaID) int {
-	return slices.IndexFunc(e.ballots, func(b ballot) bool { return b.voter == voter })
-}
-
-func (e *electionState) recordBallot(voter ids.ReplicaID, flags Flags) {
-	if position := e.findBallot(voter); position >= 0 {
-		e.ballots[position].flags = flags
-		return
-	}
-	e.ballots = append(e.ballots, ballot{voter, flags})
-}
-
-// hasBallotWithout reports whether voter has answered with none of the excluded flags.
-func (e *electionState) hasBallotWithout(voter ids.ReplicaID, excluded Flags) bool {
-	position := e.findBallot(voter)
-	return position >= 0 && !e.ballots[position].flags.Has(excluded)
-}
-
-func (r *Raft) isUnanimous() bool {
-	isMissing := func(id ids.ReplicaID) bool { return !r.election.hasBallotWithout(id, FlagReject) }
-	c := r.configuration()
-	return !slices.ContainsFunc(c.Voters, isMissing) && !slices.ContainsFunc(c.OutgoingVoters, isMissing)
-}
-
-func (r *Raft) hasWon() bool {
-	return r.isUnanimous() || !r.isRollbackPossible && r.configuration().HasQuorum(func(id ids.ReplicaID) bool {
-		return r.election.hasBallotWithout(id, FlagReject|FlagUnanimousOnly)
-	})
-}
-
-// hasLost reports whether a voter has refused and no quorum can be expected any more. The candidate then
-// ends its candidacy early, since it refuses pre-votes for as long as that lasts.
-func (r *Raft) hasLost() bool {
-	e := &r.election
-	if !slices.ContainsFunc(e.ballots, func(b ballot) bool { return b.flags.Has(FlagReject) }) {
-		return false
-	}
-	return r.isRollbackPossible || !r.configuration().HasQuorum(func(id ids.ReplicaID) bool {
-		return e.hasBallotWithout(id, FlagReject|FlagUnanimousOnly) || e.findBallot(id) < 0 && r.isAvailable(id)
-	})
 }
 
 func (r *Raft) isAvailable(id ids.ReplicaID) bool {
@@ -88,11 +44,16 @@ func (r *Raft) canCampaign() bool {
 	newest := r.log.newest
 	isVoter := newest.configuration.IsVoter(r.id) ||
 		newest.index > r.commit && r.ConfigurationAt(newest.index-1).IsVoter(r.id)
-	return isVoter && newest.configuration.HasQuorum(r.isAvailable)
+	return isVoter && r.divergence == nil && newest.configuration.HasQuorum(r.isAvailable)
 }
 
+// isUpToDate reports whether the log of the candidate that sent m permits this replica's vote.
 func (r *Raft) isUpToDate(m *Message) bool {
-	return m.LogTerm > r.log.lastTerm() || m.LogTerm == r.log.lastTerm() && m.Index >= r.log.last
+	// A learner cannot win with its longer log, so its refusal would leave the log without any leader.
+	if m.Flags.Has(FlagUnanimousOnly) && !r.configuration().IsVoter(r.id) {
+		return true
+	}
+	return m.position().Reaches(r.log.lastPosition())
 }
 
 // computeCampaignDelay staggers the voters that notice a failure together. The order rotates with the log
@@ -120,7 +81,7 @@ func (r *Raft) flushElection() {
 	e := &r.election
 	if e.owesVote && r.writes.isStateDurable() {
 		e.owesVote = false
-		r.sendBallot(MessageVoteResponse, r.vote, true, r.term, 0)
+		r.sendBallot(MessageVoteResponse, r.vote, e.voteFlags, r.term, 0)
 		e.graceUntil = r.now + r.options.ElectionTimeout
 		e.deadline = r.now + r.randomize(r.options.ElectionTimeout)
 	}
@@ -160,7 +121,8 @@ func (r *Raft) tickElection() {
 	}
 	// Grants of earlier rounds stay valid, so that a round trip may exceed CampaignInterval.
 	if r.role != RolePreCandidate {
-		r.role, e.ballots = RolePreCandidate, append(e.ballots[:0], ballot{voter: r.id})
+		r.role = RolePreCandidate
+		r.resetBallots()
 	}
 	if r.hasWon() {
 		r.becomeCandidate()
@@ -173,18 +135,22 @@ func (r *Raft) becomeCandidate() {
 	r.becomeFollower(r.term + 1)
 	r.role, r.vote = RoleCandidate, r.id
 	e := &r.election
-	e.ballots, e.deadline, e.expiry = append(e.ballots[:0], ballot{voter: r.id}), never, never
+	e.deadline, e.expiry = never, never
+	r.resetBallots()
 }
 
 // flushCandidate starts the election once the candidate's term and vote are durable. A candidate that
 // asked earlier could win, crash, and win the same term again.
 func (r *Raft) flushCandidate() {
 	e := &r.election
-	if e.expiry != never || !r.writes.isStateDurable() {
+	if !r.writes.isStateDurable() {
 		return
 	}
 	if r.hasWon() {
 		r.becomeLeader()
+		return
+	}
+	if e.expiry != never {
 		return
 	}
 	e.expiry = r.now + r.randomize(r.options.ElectionTimeout<<min(e.electionCount, maxElectionBackoff))
@@ -196,19 +162,20 @@ func (r *Raft) flushCandidate() {
 func (r *Raft) requestBallots(messageType MessageType, term uint64, flags Flags) {
 	c := r.configuration()
 	for _, id := range c.Members() {
-		if id == r.id || !c.IsVoter(id) || messageType == MessageVote && r.election.findBallot(id) >= 0 {
+		if id == r.id || messageType == MessageVote && r.election.findBallot(id) != nil {
 			continue
 		}
 		m := r.newMessage(messageType, id)
 		m.Term, m.Index, m.LogTerm, m.Sequence = term, r.log.last, r.log.lastTerm(), r.election.nonce
-		m.Flags = flags
+		m.Flags = flags | flagIf(!c.IsVoter(id), FlagUnanimousOnly)
 		r.host.Send(m)
 	}
 }
 
-func (r *Raft) sendBallot(messageType MessageType, to ids.ReplicaID, granted bool, term, nonce uint64) {
+func (r *Raft) sendBallot(messageType MessageType, to ids.ReplicaID, flags Flags, term, nonce uint64) {
 	m := r.newMessage(messageType, to)
-	m.Term, m.Sequence, m.Flags = term, nonce, flagIf(!granted, FlagReject)|flagIf(r.isRollbackPossible, FlagUnanimousOnly)
+	m.Term, m.Sequence, m.Flags = term, nonce, flags
+	m.Index, m.LogTerm = r.log.last, r.log.lastTerm()
 	r.host.Send(m)
 }
 
@@ -224,18 +191,26 @@ func (r *Raft) handlePreVote(m *Message) {
 	isElectionRunning := r.role == RoleCandidate || r.election.owesVote ||
 		r.now < r.election.graceUntil && m.From != r.vote && r.following.leader == 0 && !r.following.retired
 	if m.Term > r.term && r.Leader() == 0 && !isElectionRunning && r.isUpToDate(m) {
-		r.sendBallot(MessagePreVoteResponse, m.From, true, m.Term, m.Sequence)
+		r.sendBallot(MessagePreVoteResponse, m.From, r.computeBallotFlags(m.position()), m.Term, m.Sequence)
 		return
 	}
-	r.sendBallot(MessagePreVoteResponse, m.From, false, r.term, m.Sequence)
+	r.sendBallot(MessagePreVoteResponse, m.From, FlagReject, r.term, m.Sequence)
 }
 
 func (r *Raft) handlePreVoteResponse(m *Message) {
-	isForNextTerm := m.Term == r.term+1 || m.Flags.Has(FlagReject)
-	if r.role != RolePreCandidate || !isForNextTerm || m.Sequence != r.election.nonce || !r.configuration().IsVoter(m.From) {
+	e := &r.election
+	if m.Sequence != e.nonce || !r.configuration().isMember(m.From) {
 		return
 	}
-	r.election.recordBallot(m.From, m.Flags)
+	isVotePending := r.role == RoleCandidate && m.Term == r.term && m.Flags.Has(FlagRepeated)
+	if isVotePending && !slices.Contains(e.pendingVoters, m.From) {
+		e.pendingVoters = append(e.pendingVoters, m.From)
+	}
+	isForNextTerm := m.Term == r.term+1 || m.Flags.Has(FlagReject)
+	if r.role != RolePreCandidate || !isForNextTerm {
+		return
+	}
+	r.recordBallot(m)
 	if r.Leader() == 0 && r.hasWon() {
 		r.becomeCandidate()
 	}
@@ -243,26 +218,31 @@ func (r *Raft) handlePreVoteResponse(m *Message) {
 
 // handleVote applies no leader stickiness: the candidate has passed a pre-vote or received a transfer.
 func (r *Raft) handleVote(m *Message) {
-	// A unanimous election proves nothing if the other votes are older than the restore of a suspect disk. A first
+	// A unanimous election proves nothing if the other votes are older than the restore of a disk. A first
 	// request goes to all voters at once and reaches no later process, but a frozen candidate can repeat it at any time.
 	isFree := r.vote == m.From || r.vote == 0 && (!r.isRollbackPossible || !m.Flags.Has(FlagRepeated))
 	if m.Term < r.term || !isFree || !r.isUpToDate(m) {
-		r.sendBallot(MessageVoteResponse, m.From, false, r.term, 0)
+		r.sendBallot(MessageVoteResponse, m.From, FlagReject, r.term, 0)
 		return
 	}
 	if r.vote == 0 {
 		r.vote, r.writes.hardStateDirty = m.From, true
 		r.election.grantedTerm = r.term
 	}
+	// A candidate that only needs to know that this log is not ahead must not wait for a slow disk.
+	if r.election.owesVote {
+		r.sendBallot(MessagePreVoteResponse, m.From, FlagRepeated, r.term, m.Sequence)
+	}
 	r.role, r.election.owesVote = RoleFollower, true
+	r.election.voteFlags = r.computeBallotFlags(m.position())
 }
 
 func (r *Raft) handleVoteResponse(m *Message) {
 	e := &r.election
-	if m.Term != r.term || r.role != RoleCandidate && r.role != RoleLeader || !r.configuration().IsVoter(m.From) {
+	if m.Term != r.term || r.role != RoleCandidate && r.role != RoleLeader || !r.configuration().isMember(m.From) {
 		return
 	}
-	e.recordBallot(m.From, m.Flags)
+	r.recordBallot(m)
 	switch {
 	case r.role == RoleLeader:
 		// Late votes are judged by the configuration of the election, which an append may have replaced.

@@ -93,7 +93,7 @@ func (r *Raft) handleLeaderMessage(m *Message) {
 	if m.Flags.Has(FlagUnanimous) && r.election.grantedTerm == r.term {
 		f.unanimous = true
 	}
-	// A suspect replica may have forgotten a higher term, so its response could confirm a deposed leader.
+	// A rollback may have erased a higher term, so a response could confirm a deposed leader.
 	if r.isRollbackPossible && !f.unanimous || f.retired {
 		return
 	}
@@ -135,14 +135,15 @@ func (r *Raft) handleAppend(m *Message) {
 	if index < r.log.base {
 		// The response reports the commit index, from which the leader continues.
 		f.epoch, f.owesResponse = m.Sequence, true
+		r.checkLeaderEntry(m, Position{Term: term, Index: index})
 		return
 	}
-	// A leader that conflicts with a committed entry gets no response. It is stale, and the entry came in
-	// a snapshot from a later term.
+	// A leader that conflicts with a committed entry gets no response.
 	if !r.log.contains(index, term) {
 		if index > r.commit {
 			r.rejectAppend(m, max(r.log.findMatchCandidate(index, term), r.log.base))
 		}
+		r.checkLeaderEntry(m, Position{Term: term, Index: index})
 		return
 	}
 	for len(entries) > 0 && r.log.contains(entries[0].Index, entries[0].Term) {
@@ -150,6 +151,7 @@ func (r *Raft) handleAppend(m *Message) {
 	}
 	// No correct leader contradicts what it has sent before, and verified must stay within the log.
 	if len(entries) > 0 && index < max(r.commit, f.verified) {
+		r.checkLeaderEntry(m, Position{Term: entries[0].Term, Index: entries[0].Index})
 		return
 	}
 	count := r.countAcceptable(index, entries)
@@ -214,9 +216,10 @@ func (r *Raft) flushFollower() {
 	if f.leader == 0 || !hasNews || !r.writes.isStateDurable() {
 		return
 	}
-	// A suspect replica has regained whatever it lost only when it holds an entry of the unanimous leader.
+	// A rolled-back replica has regained whatever it lost only when it holds an entry of the unanimous leader.
 	if r.log.termAt(index) == r.term {
 		r.isRollbackPossible = false
+		r.isRestarted = r.isRestarted && index < f.leaderCommit
 	}
 	credit, status := r.computeCredit(index), r.host.LocalStatus()
 	m := r.newMessage(MessageAppendResponse, f.leader)

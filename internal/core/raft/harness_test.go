@@ -120,6 +120,17 @@ func (c *testCluster) connect(numbers ...int) {
 	c.filter = func(m *Message) bool { return slices.Contains(members, m.From) && slices.Contains(members, m.To) }
 }
 
+// partition is connect with failure detectors that notice it.
+func (c *testCluster) partition(numbers ...int) {
+	c.connect(numbers...)
+	for observer := range c.replicas {
+		for peer := range c.replicas {
+			isConnected := slices.Contains(numbers, observer) && slices.Contains(numbers, peer)
+			c.setSuspected(observer, peer, observer != peer && !isConnected)
+		}
+	}
+}
+
 // drop adds a reason to lose a message.
 func (c *testCluster) drop(predicate func(*Message) bool) {
 	previous := c.filter

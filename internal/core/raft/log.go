@@ -74,6 +74,8 @@ func (l *entryLog) termAt(index uint64) uint64 {
 
 func (l *entryLog) lastTerm() uint64 { return l.termAt(l.last) }
 
+func (l *entryLog) lastPosition() Position { return Position{Term: l.lastTerm(), Index: l.last} }
+
 func (l *entryLog) contains(index, term uint64) bool {
 	return index >= l.base && index <= l.last && l.termAt(index) == term
 }

@@ -59,7 +59,7 @@ type Flags uint8
 const (
 	// FlagReject marks a refused vote, or an append that was not accepted in full.
 	FlagReject Flags = 1 << iota
-	// FlagUnanimousOnly marks a vote that counts only in a unanimous election.
+	// FlagUnanimousOnly marks a vote that counts only in a unanimous election, and a request for a learner's vote.
 	FlagUnanimousOnly
 	// FlagUnanimous marks an append from a leader for which every voter voted.
 	FlagUnanimous
@@ -67,10 +67,13 @@ const (
 	FlagUseReserve
 	// FlagUrgent marks a recovery request to a follower that the quorum needs.
 	FlagUrgent
-	// FlagRepeated marks a vote request that follows an earlier one of its term.
+	// FlagRepeated marks a vote request that follows an earlier one of its term. On a MessagePreVoteResponse it
+	// answers such a request while the vote is not durable.
 	FlagRepeated
 	// FlagDeferrable marks a message that no commit is expected to wait for. The host may delay it by some round trips.
 	FlagDeferrable
+	// FlagRestarted marks the vote of a replica that has not caught up with a leader since it started.
+	FlagRestarted
 )
 
 // Has reports whether flag is set.
@@ -93,7 +96,7 @@ type Message struct {
 	To    ids.ReplicaID
 	Term  uint64
 
-	// Index and LogTerm name one entry; see the message types.
+	// Index and LogTerm name one entry; see the message types. A vote or pre-vote response names the voter's last.
 	Index   uint64
 	LogTerm uint64
 	// Commit is the sender's commit index.
@@ -113,3 +116,5 @@ type Message struct {
 	Credit    Credit
 	Status    LocalStatus
 }
+
+func (m *Message) position() Position { return Position{Term: m.LogTerm, Index: m.Index} }

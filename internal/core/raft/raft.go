@@ -23,12 +23,19 @@ type Raft struct {
 	random  rand.PCG
 	now     time.Duration
 
-	role               Role
-	term               uint64
-	vote               ids.ReplicaID
-	commit             uint64
-	log                entryLog
+	role   Role
+	term   uint64
+	vote   ids.ReplicaID
+	commit uint64
+	log    entryLog
+	// snapshotIndex is the index of the snapshot that was last restored or installed.
+	snapshotIndex uint64
+	// isRollbackPossible and voteFloor are the fields of Config, for as long as they are in force.
 	isRollbackPossible bool
+	voteFloor          Position
+	// isRestarted is true until this process has led, or has durably stored all that a leader has committed.
+	isRestarted bool
+	divergence  *Divergence
 	// listedLeader is following.leader at the last change that TakeChangedPeers reported.
 	listedLeader ids.ReplicaID
 
@@ -61,7 +68,8 @@ func New(now time.Duration, config Config, host Host) (*Raft, error) {
 	r := &Raft{
 		logID: config.Log, id: config.ID, host: host, options: config.Options.withDefaults(), now: now,
 		term: config.HardState.Term, vote: config.HardState.Vote, isRollbackPossible: config.IsRollbackPossible,
-		scratch: cmp.Or(config.Scratch, &Scratch{}),
+		scratch: cmp.Or(config.Scratch, &Scratch{}), snapshotIndex: config.Snapshot.Index,
+		voteFloor: config.VoteFloor, isRestarted: true,
 	}
 	r.random.Seed(config.Seed^uint64(config.Log)*0x9e3779b97f4a7c15, uint64(config.ID))
 	r.log.reset(config.Snapshot)
@@ -79,6 +87,7 @@ func New(now time.Duration, config Config, host Host) (*Raft, error) {
 	}
 	r.commit = max(r.log.base, min(config.HardState.Commit, r.log.last))
 	r.writes.written, r.writes.durable = r.log.last, r.log.last
+	r.maybeClearVoteFloor()
 	r.resetFollowing()
 	r.election.nonce = r.random.Uint64()
 	if r.log.lastTerm() > r.term {
@@ -96,7 +105,7 @@ func New(now time.Duration, config Config, host Host) (*Raft, error) {
 // Step processes one message. It retains the payloads of m.Entries, but not m or the slice.
 func (r *Raft) Step(now time.Duration, m *Message) {
 	r.now = now
-	if m.To != r.id || m.Log != r.logID || m.From == r.id || m.From == 0 || r.IsForeignTerm(m.Term) {
+	if m.To != r.id || m.Log != r.logID || m.From == r.id || m.From == 0 || r.IsForeignTerm(m.Term) || r.divergence != nil {
 		return
 	}
 	// A pre-vote and its grant carry a term that nobody has entered.

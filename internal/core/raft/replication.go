@@ -62,6 +62,10 @@ func (p *progress) restartProbing() {
 
 func (r *Raft) handleAppendResponse(p *progress, m *Message) {
 	p.silentSince, p.unresponsive = never, false
+	// A follower that has lost its last write rejects what it once acknowledged. This response sets its match anew.
+	if m.Flags.Has(FlagReject) && m.Sequence == p.epoch && r.log.findMatchCandidate(m.HintIndex, m.HintTerm) < p.match {
+		p.match = 0
+	}
 	// After a snapshot, a follower reports an entry that it never compared with this leader's.
 	if m.Index >= p.match && r.log.contains(m.Index, m.LogTerm) {
 		if m.Index > p.match {

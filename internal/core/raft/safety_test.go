@@ -24,6 +24,8 @@ func TestFigure8(t *testing.T) {
 	// (c) S1 wins term 3. Its entry 2 reaches S3, but its no-op does not.
 	s1.restart()
 	c.connect(1, 2, 3)
+	c.setSuspected(1, 4, true)
+	c.setSuspected(1, 5, true)
 	c.drop(func(m *Message) bool {
 		return m.To == toID(3) && m.Index == 2 && len(m.Entries) > 0 && c.replicas[3].LastIndex() == 2
 	})
@@ -34,9 +36,11 @@ func TestFigure8(t *testing.T) {
 	// (d) S5 wins term 4 and overwrites entry 2 everywhere.
 	s5.restart()
 	c.connect(3, 4, 5)
+	c.setSuspected(5, 1, true)
+	c.setSuspected(5, 2, true)
 	c.campaign(5)
 	require.Equal(t, RoleLeader, c.campaign(5).Role())
-	c.filter = nil
+	c.partition(1, 2, 3, 4, 5)
 	c.advance(3 * time.Second)
 	for _, r := range c.replicas {
 		require.Equal(t, uint64(3), r.CommitIndex())

@@ -71,10 +71,12 @@ func (r *Raft) OnDurable(sequence uint64) {
 		w.durable = max(w.durable, w.pending[count].index)
 	}
 	w.pending = slices.Delete(w.pending, 0, count)
+	r.maybeClearVoteFloor()
 }
 
 // InstallSnapshot reports that the state machine has replaced its state with snapshot, which any replica
-// may have supplied. It calls Host.WriteSnapshot. snapshot.Index must be at least FirstIndex-1.
+// may have supplied. It calls Host.WriteSnapshot. snapshot.Index must be at least FirstIndex-1, and
+// CheckSnapshot must have accepted snapshot.
 func (r *Raft) InstallSnapshot(now time.Duration, snapshot Snapshot) {
 	r.now = now
 	keepSuffix := r.log.contains(snapshot.Index, snapshot.Term)
@@ -95,6 +97,7 @@ func (r *Raft) InstallSnapshot(now time.Duration, snapshot Snapshot) {
 		r.following.verified, r.following.acknowledged = 0, 0
 	}
 	r.commit = max(r.commit, snapshot.Index)
+	r.snapshotIndex = snapshot.Index
 	r.writes.barrier = r.host.WriteSnapshot(snapshot, keepSuffix)
 	r.writes.addPending(r.writes.barrier, r.log.last)
 	r.following.owesResponse = true

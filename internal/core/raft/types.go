@@ -32,6 +32,17 @@ type Entry struct {
 // IsEvicted reports whether the payload must be read from the WAL.
 func (e *Entry) IsEvicted() bool { return e.Data == nil && e.Size > 0 }
 
+// Position identifies an entry, and so a log that ends with it.
+type Position struct {
+	Term  uint64
+	Index uint64
+}
+
+// Reaches reports whether a log that ends at p is at least as up to date as one that ends at other.
+func (p Position) Reaches(other Position) bool {
+	return p.Term > other.Term || p.Term == other.Term && p.Index >= other.Index
+}
+
 // HardState is the state that a replica persists beside its entries. Commit is a lower bound, written
 // only when Term or Vote changes.
 type HardState struct {
@@ -248,7 +259,11 @@ type Config struct {
 	Entries []Entry
 	// IsRollbackPossible marks a disk that may have been rolled back. The replica's vote counts only in a unanimous
 	// election, and it follows only the winner of one. The mark ends once it has caught up with that leader.
-	// The mark cannot protect a log that is rolled back to a time when this replica was its only voter;
+	// The mark cannot protect a log that is rolled back to a time when this replica was its only member;
 	// the host must detect that by other means.
 	IsRollbackPossible bool
+	// VoteFloor is the last entry of an unreadable write that the replica may have acknowledged. HardState must include
+	// that write's term and vote. Until the durable log reaches the floor, a vote for a log that does not reach it counts
+	// only in a unanimous election.
+	VoteFloor Position
 }

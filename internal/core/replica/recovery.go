@@ -62,6 +62,10 @@ func (r *Replica) OnSnapshotReady(checkpoint Checkpoint, keys []sequencer.Key) {
 		r.host.FinishInstall(false)
 		return
 	}
+	if !r.core.CheckSnapshot(checkpoint.toSnapshot()) {
+		r.host.FinishInstall(false)
+		return
+	}
 	if checkpoint.Index <= r.sequencedIndex {
 		r.advanceApplied(checkpoint.Index)
 	} else if !r.restoreSequencer(&checkpoint, keys) {

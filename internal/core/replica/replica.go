@@ -41,6 +41,8 @@ type Config struct {
 	Seed uint64
 	// IsRollbackPossible means that the disk may have lost state; see package raft.
 	IsRollbackPossible bool
+	// VoteFloor is raft.Config.VoteFloor.
+	VoteFloor raft.Position
 	// RaftOptions overrides the defaults of the consensus core.
 	RaftOptions raft.Options
 
@@ -112,6 +114,7 @@ func New(config Config, host Host) (*Replica, error) {
 	core, err := raft.New(host.Now(), raft.Config{
 		Log: config.Log, ID: config.ID, Seed: config.Seed, Options: options, Scratch: config.Scratch, IsRollbackPossible: config.IsRollbackPossible,
 		HardState: config.HardState, Snapshot: config.Checkpoint.toSnapshot(), Entries: config.Entries,
+		VoteFloor: config.VoteFloor,
 	}, (*coreHost)(r))
 	if err != nil {
 		return nil, fmt.Errorf("start replica=%v of log=%d: %w", config.ID, config.Log, err)
@@ -240,6 +243,9 @@ func (r *Replica) SetSettings(settings Settings) {
 
 // Leader returns the leader that this replica knows, or zero.
 func (r *Replica) Leader() ids.ReplicaID { return r.core.Leader() }
+
+// Divergence is raft.Raft.Divergence.
+func (r *Replica) Divergence() *raft.Divergence { return r.core.Divergence() }
 
 // Core returns the consensus core, for checkers that only read it.
 func (r *Replica) Core() *raft.Raft { return &r.core }

@@ -39,8 +39,12 @@ type Status struct {
 	Role   Role
 	State  FlowState
 	Term   uint64
-	// IsRollbackPossible means that the replica's disk is still under suspicion of having lost state.
+	// IsRollbackPossible means that the replica's disk may have lost any amount of state.
 	IsRollbackPossible bool
+	// VoteFloor is an entry that the replica may have acknowledged and lost, or the zero value.
+	VoteFloor raft.Position
+	// Divergence is nil unless a leader or a snapshot has contradicted a committed entry.
+	Divergence *raft.Divergence
 	// Configuration is the latest one in the log, which is in effect. CommittedConfiguration may be older.
 	Configuration, CommittedConfiguration raft.Configuration
 
@@ -95,6 +99,7 @@ func (r *Replica) Status() Status {
 	status := Status{
 		ID: r.id, Leader: r.core.Leader(), Role: getMemberRole(configuration, r.id), State: StateReplicating,
 		Term: r.core.Term(), IsRollbackPossible: r.core.IsRollbackPossible(),
+		VoteFloor: r.core.VoteFloor(), Divergence: r.core.Divergence(),
 		Configuration: configuration, CommittedConfiguration: r.core.ConfigurationAt(commitIndex),
 		LastIndex: r.core.LastIndex(), CommitIndex: commitIndex,
 		AppliedIndex: r.apply.appliedIndex, CheckpointIndex: r.apply.checkpointIndex,

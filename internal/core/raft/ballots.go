@@ -1,0 +1,141 @@
+package raft
+
+// This file decides when a candidate has won, given that a restarted voter may have lost acknowledged entries.
+
+import (
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// ballot is one member's answer.
+type ballot struct {
+	voter ids.ReplicaID
+	flags Flags
+	// isAhead is true if the member's log is more up to date than the candidate's.
+	isAhead bool
+}
+
+func (e *electionState) findBallot(voter ids.ReplicaID) *ballot {
+	for i := range e.ballots {
+		if e.ballots[i].voter == voter {
+			return &e.ballots[i]
+		}
+	}
+	return nil
+}
+
+// hasBallotWithout reports whether voter has answered with none of the excluded flags.
+func (e *electionState) hasBallotWithout(voter ids.ReplicaID, excluded Flags) bool {
+	b := e.findBallot(voter)
+	return b != nil && !b.flags.Has(excluded)
+}
+
+// resetBallots starts a count with the candidate's own ballot.
+func (r *Raft) resetBallots() {
+	own := ballot{voter: r.id, flags: r.computeBallotFlags(r.log.lastPosition())}
+	r.election.ballots = append(r.election.ballots[:0], own)
+	r.election.pendingVoters = nil
+}
+
+func (r *Raft) recordBallot(m *Message) {
+	received := ballot{voter: m.From, flags: m.Flags, isAhead: !r.log.lastPosition().Reaches(m.position())}
+	if earlier := r.election.findBallot(m.From); earlier != nil {
+		*earlier = received
+		return
+	}
+	r.election.ballots = append(r.election.ballots, received)
+}
+
+// computeBallotFlags returns the restrictions on this replica's vote for a log that ends at candidate.
+func (r *Raft) computeBallotFlags(candidate Position) Flags {
+	mayLackEntry := r.isRollbackPossible || !candidate.Reaches(r.voteFloor)
+	return flagIf(mayLackEntry, FlagUnanimousOnly) | flagIf(r.isRestarted, FlagRestarted)
+}
+
+// hasQuorumWithout reports whether a quorum has answered with none of the excluded flags.
+func (r *Raft) hasQuorumWithout(excluded Flags) bool {
+	return r.configuration().HasQuorum(func(id ids.ReplicaID) bool { return r.election.hasBallotWithout(id, excluded) })
+}
+
+func (r *Raft) hasWon() bool {
+	if r.isUnanimous() {
+		return true
+	}
+	// The candidate may have forgotten that it has already led this term.
+	if r.isRollbackPossible {
+		return false
+	}
+	if r.hasQuorumWithout(FlagReject | FlagUnanimousOnly | FlagRestarted) {
+		return true
+	}
+	// A rollback can leave no trace on a restarted voter's disk. Only another voter's log then reveals it.
+	return r.hasQuorumWithout(FlagReject|FlagUnanimousOnly) && !r.configuration().hasVoter(r.mayBeAhead)
+}
+
+// mayBeAhead reports whether voter is reachable and has not shown that the candidate's log reaches its own.
+func (r *Raft) mayBeAhead(voter ids.ReplicaID) bool {
+	if !r.isAvailable(voter) {
+		return false
+	}
+	if b := r.election.findBallot(voter); b != nil {
+		return b.isAhead
+	}
+	return !slices.Contains(r.election.pendingVoters, voter)
+}
+
+// isUnanimous reports whether every member that can hold a committed entry has granted its vote.
+func (r *Raft) isUnanimous() bool {
+	c := r.configuration()
+	isMissing := func(id ids.ReplicaID) bool { return !r.election.hasBallotWithout(id, FlagReject) }
+	if c.hasVoter(isMissing) {
+		return false
+	}
+	// If a quorum may have lost entries, one of them may be a committed configuration that promoted the learners.
+	mayLackEntry := func(id ids.ReplicaID) bool { return !r.election.hasBallotWithout(id, FlagUnanimousOnly) }
+	return !c.HasQuorum(mayLackEntry) || !slices.ContainsFunc(c.Learners, isMissing)
+}
+
+// hasLost reports whether a voter has refused and no quorum can be expected any more. The candidate then
+// ends its candidacy early, since it refuses pre-votes for as long as that lasts.
+func (r *Raft) hasLost() bool {
+	e := &r.election
+	if !slices.ContainsFunc(e.ballots, func(b ballot) bool { return b.flags.Has(FlagReject) }) {
+		return false
+	}
+	return r.isRollbackPossible || !r.configuration().HasQuorum(func(id ids.ReplicaID) bool {
+		return e.hasBallotWithout(id, FlagReject|FlagUnanimousOnly) || e.findBallot(id) == nil && r.isAvailable(id)
+	})
+}
+
+// maybeClearVoteFloor ends the floor once the durable log has reached it.
+func (r *Raft) maybeClearVoteFloor() {
+	if r.voteFloor == (Position{}) {
+		return
+	}
+	term, isKnown := r.TermAt(r.writes.durable)
+	if isKnown && (Position{Term: term, Index: r.writes.durable}).Reaches(r.voteFloor) {
+		r.voteFloor = Position{}
+	}
+}
+
+// VoteFloor returns Config.VoteFloor while it is in force, and the zero value afterwards.
+func (r *Raft) VoteFloor() Position { return r.voteFloor }
+
+// NewAbstention returns the answer to request of a node that has no usable log of the addressed replica, or false
+// if request needs none. Without it, a candidate would wait for as long as that node is reachable.
+func NewAbstention(request *Message) (Message, bool) {
+	response := Message{Flags: FlagReject, Log: request.Log, From: request.To, To: request.From}
+	switch {
+	case request.Type == MessagePreVote && request.Term > 0:
+		response.Type = MessagePreVoteResponse
+		response.Term = request.Term - 1
+		response.Sequence = request.Sequence
+	case request.Type == MessageVote:
+		response.Type = MessageVoteResponse
+		response.Term = request.Term
+	default:
+		return Message{}, false
+	}
+	return response, true
+}

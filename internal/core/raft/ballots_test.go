@@ -1,0 +1,164 @@
+package raft
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// rollBack restarts the replica without its entries above index, and leaves no trace of them.
+func (r *testReplica) rollBack(index uint64) {
+	r.durable.Entries = slices.Clone(r.durable.Entries[:index-r.durable.Snapshot.Index])
+	r.restart()
+}
+
+// loseLastWrite restarts the replica as if one unreadable write held its entries above index.
+func (r *testReplica) loseLastWrite(index uint64) {
+	r.durable.VoteFloor = r.log.lastPosition()
+	r.rollBack(index)
+}
+
+// runElection lets the given replicas reach only each other, and returns the number of their leader, or 0.
+func (c *testCluster) runElection(numbers ...int) int {
+	c.partition(numbers...)
+	c.advance(3 * time.Second)
+	for _, number := range numbers {
+		if c.replicas[number].HasCommittedInTerm() {
+			return number
+		}
+	}
+	return 0
+}
+
+// newClusterWithLaggingVoter returns three replicas, of which 1 and 2 hold the committed entry 2.
+func newClusterWithLaggingVoter(t *testing.T) *testCluster {
+	c := newTestCluster(t, 3, Options{})
+	c.connect(1, 2)
+	index := c.replicas[1].propose(1)
+	require.Equal(t, index, c.replicas[1].CommitIndex())
+	return c
+}
+
+func TestVoteFloorWaitsForTheHolderOfItsEntry(t *testing.T) {
+	c := newClusterWithLaggingVoter(t)
+	c.replicas[2].loseLastWrite(1)
+	require.Zero(t, c.runElection(2, 3))
+	require.Equal(t, Position{Term: 1, Index: 2}, c.replicas[2].VoteFloor())
+
+	require.Equal(t, 1, c.runElection(1, 2))
+	require.Equal(t, EntryClient, c.replicas[2].Entry(2).Kind)
+	require.Zero(t, c.replicas[2].VoteFloor())
+	c.replicas[2].restart()
+	require.Zero(t, c.replicas[2].VoteFloor(), "the log has reached the stored floor")
+}
+
+func TestWriteThatIsTornEverywhereNeedsEveryVoterOnce(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.replicas[1].isStalled = true
+	c.replicas[2].isStalled = true
+	c.replicas[1].propose(5)
+	for _, r := range c.replicas {
+		r.loseLastWrite(1)
+	}
+	require.Zero(t, c.runElection(1, 2))
+	require.NotZero(t, c.runElection(1, 2, 3))
+	for _, r := range c.replicas {
+		require.Zero(t, r.VoteFloor())
+	}
+}
+
+func TestLeaderResendsWhatAFollowerAcknowledgedAndLost(t *testing.T) {
+	c := newTestCluster(t, 5, Options{})
+	leader, follower := c.replicas[1], c.replicas[2]
+	c.connect(1, 2)
+	index := leader.propose(3)
+	follower.loseLastWrite(1)
+	follower.isStalled = true
+	leader.OnLinkReset(c.now, 2)
+	c.settle()
+	require.Equal(t, uint64(1), leader.getFollower(2).Match)
+	require.Equal(t, index, follower.LastIndex())
+	require.NotZero(t, follower.VoteFloor(), "the entries are not durable yet")
+
+	follower.isStalled = false
+	c.settle()
+	require.Equal(t, index, leader.getFollower(2).Match)
+	require.Zero(t, follower.VoteFloor())
+}
+
+// newSoleVoterWithLearners returns a cluster whose entry 2 has added the learners 2 and 3.
+func newSoleVoterWithLearners(t *testing.T) *testCluster {
+	c := newTestCluster(t, 1, Options{})
+	c.addReplica(2, Configuration{})
+	c.addReplica(3, Configuration{})
+	require.NoError(t, c.replicas[1].ProposeConfiguration(toIDs(1), toIDs(2, 3)))
+	c.advance(time.Second)
+	return c
+}
+
+func TestFormerSoleVoterDoesNotOverruleForgottenVoters(t *testing.T) {
+	c := newSoleVoterWithLearners(t)
+	require.NoError(t, c.replicas[1].ProposeConfiguration(toIDs(1, 2, 3), nil))
+	c.advance(time.Second)
+	c.replicas[1].loseLastWrite(2)
+	require.Zero(t, c.runElection(1))
+	require.Contains(t, []int{2, 3}, c.runElection(1, 2, 3))
+}
+
+func TestLearnerWithLongerLogDoesNotBlockSoleVoter(t *testing.T) {
+	c := newSoleVoterWithLearners(t)
+	c.replicas[1].isStalled = true
+	c.replicas[1].propose(1)
+	c.replicas[1].loseLastWrite(2)
+	require.Equal(t, 1, c.runElection(1, 2, 3))
+}
+
+func TestRestartedMajorityYieldsToReachableVoter(t *testing.T) {
+	c := newClusterWithLaggingVoter(t)
+	c.replicas[1].restart()
+	c.replicas[2].rollBack(1)
+	c.connect(2, 3)
+	require.Equal(t, RoleCandidate, c.campaign(3).Role(), "replica 1 is not suspected and has not answered")
+
+	c.filter = func(m *Message) bool { return m.From != toID(1) || m.Type != MessagePreVote }
+	c.advance(3 * time.Second)
+	require.Equal(t, uint64(1), c.replicas[3].LastIndex(), "no leader may be elected without entry 2")
+	require.Equal(t, 1, c.runElection(1, 2, 3))
+}
+
+func TestVotersThatHaveCaughtUpDoNotWaitForOthers(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.replicas[2].restart()
+	c.replicas[1].OnLinkReset(c.now, 2)
+	c.settle()
+	c.connect(2, 3)
+	require.Equal(t, RoleLeader, c.campaign(3).Role())
+}
+
+func TestRestartedMajorityDoesNotWaitForSlowDisk(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	for _, r := range c.replicas {
+		r.restart()
+	}
+	c.replicas[1].isStalled = true
+	c.campaign(3)
+	c.advance(200 * time.Millisecond)
+	require.Equal(t, RoleLeader, c.replicas[3].Role())
+}
+
+func TestRestartedMajorityDoesNotWaitForAbstainingNode(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.replicas[2].restart()
+	c.replicas[3].restart()
+	c.filter = func(m *Message) bool {
+		response, isNeeded := NewAbstention(m)
+		if isNeeded && m.To == toID(1) {
+			c.replicas[int(m.From.Node())].Step(c.now, &response)
+		}
+		return m.From != toID(1) && m.To != toID(1)
+	}
+	c.advance(2 * time.Second)
+	require.Contains(t, toIDs(2, 3), c.replicas[2].Leader())
+}
