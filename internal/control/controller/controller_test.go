@@ -210,6 +210,19 @@ func TestSuspectReplicasGetAnElectionOnceEveryVoterIsUp(t *testing.T) {
 	require.Zero(t, m.sumLeaderLoad(3))
 }
 
+func TestVoterThatHasPausedDoesNotPostponeTheUnanimousElection(t *testing.T) {
+	m := newModel(t, 3, 1, 30)
+	m.slow[3] = true
+	m.run(time.Second)
+	for count := range uint32(3) {
+		m.pauseCounts = map[ids.NodeID]uint32{1: count, 2: count}
+		m.run(time.Second)
+	}
+	m.suspect[3] = true
+	m.run(unanimousElectionInterval)
+	require.Equal(t, len(m.state.AllLogs()), m.transferCount)
+}
+
 func TestGrowthEndsBalancedAndStopsMoving(t *testing.T) {
 	const logCount = 2000
 	m := newModel(t, 6, 3, logCount)

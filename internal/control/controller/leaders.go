@@ -80,33 +80,51 @@ func (r *round) planUnanimousElection(log *logHistory) {
 	if r.now < log.nextElectionAt || slices.ContainsFunc(log.Voters, func(voter ids.ReplicaID) bool { return !r.getNode(voter.Node()).isReachable }) {
 		return
 	}
-	if r.transferLeader(log, func(node *nodeHistory) bool { return node.isReachable && !slices.Contains(log.rollbackNodes, node.ID) }) {
+	isIntact := func(node *nodeHistory) bool { return node.isReachable && !slices.Contains(log.rollbackNodes, node.ID) }
+	to := r.chooseSteadyFollower(log, isIntact)
+	if to == nil {
+		// A leader that falls behind hands over by itself, so it is better than a voter that stays out of the quorum.
+		to = r.chooseFollower(log, isIntact)
+	}
+	if to != nil {
+		r.moveLeader(log, to)
 		log.nextElectionAt = r.now + unanimousElectionInterval
 	}
 }
 
 // transferLeader plans a transfer to the best acceptable follower, and reports whether there is one.
 func (r *round) transferLeader(log *logHistory, isAcceptable func(*nodeHistory) bool) bool {
-	from := r.getNode(log.leader)
-	to := r.chooseLeader(log, func(node *nodeHistory) bool { return node != from && isAcceptable(node) })
-	if to == nil {
-		return false
+	to := r.chooseSteadyFollower(log, isAcceptable)
+	if to != nil {
+		r.moveLeader(log, to)
 	}
+	return to != nil
+}
+
+// moveLeader plans a transfer and accounts for its load.
+func (r *round) moveLeader(log *logHistory, to *nodeHistory) {
+	from := r.getNode(log.leader)
 	from.leaderLoad, to.leaderLoad = from.leaderLoad-log.getLeaderLoad(), to.leaderLoad+log.getLeaderLoad()
 	from.transferCount++
 	r.addTransfer(log, to)
-	return true
 }
 
 func (r *round) addTransfer(log *logHistory, to *nodeHistory) {
 	r.plan.Transfers[log.leader] = append(r.plan.Transfers[log.leader], &clusterv1.LeaderTransfer{LogId: uint64(log.ID), NodeId: uint32(to.ID)})
 }
 
-// chooseLeader returns the least loaded acceptable node with a voter that is caught up, or nil.
-func (r *round) chooseLeader(log *logHistory, isAcceptable func(*nodeHistory) bool) (best *nodeHistory) {
+// chooseSteadyFollower is chooseFollower without the voters that may pause again.
+func (r *round) chooseSteadyFollower(log *logHistory, isAcceptable func(*nodeHistory) bool) *nodeHistory {
+	return r.chooseFollower(log, func(node *nodeHistory) bool {
+		return isAcceptable(node) && !r.mayPauseAgain(log, log.ReplicaOn(node.ID))
+	})
+}
+
+// chooseFollower returns the least loaded acceptable node with a follower that is caught up, or nil.
+func (r *round) chooseFollower(log *logHistory, isAcceptable func(*nodeHistory) bool) (best *nodeHistory) {
 	for _, voter := range log.report.CurrentVoters {
 		node := r.getNode(ids.ReplicaID(voter).Node())
-		if (best == nil || node.leaderLoad < best.leaderLoad) && isAcceptable(node) && !r.mayPauseAgain(log, ids.ReplicaID(voter)) {
+		if (best == nil || node.leaderLoad < best.leaderLoad) && node.ID != log.leader && isAcceptable(node) {
 			best = node
 		}
 	}
