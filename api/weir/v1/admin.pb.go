@@ -232,7 +232,7 @@ type ReplicaStatus struct {
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// "leader", "follower", "candidate" or "learner".
 	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	// "replicating", "paused", "recovering", "suspect" or "unreachable".
+	// "replicating", "paused", "recovering", "uncertain", "suspect" or "unreachable".
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// Committed and not yet applied.
 	BacklogBytes   uint64 `protobuf:"varint,4,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
@@ -714,9 +714,11 @@ type NodeStatus struct {
 	// The highest cluster version that the node supports. 0 if it is unreachable.
 	MaxClusterVersion uint32 `protobuf:"varint,18,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// Omitted if GetNodeStatusRequest.log_ids selects logs.
-	Archives      []*Archive `protobuf:"bytes,19,rep,name=archives,proto3" json:"archives,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Archives []*Archive `protobuf:"bytes,19,rep,name=archives,proto3" json:"archives,omitempty"`
+	// The data directory may be an old copy. While this is set, a restart makes every replica of the node "suspect".
+	RollbackPossible bool `protobuf:"varint,20,opt,name=rollback_possible,json=rollbackPossible,proto3" json:"rollback_possible,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -880,6 +882,13 @@ func (x *NodeStatus) GetArchives() []*Archive {
 		return x.Archives
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetRollbackPossible() bool {
+	if x != nil {
+		return x.RollbackPossible
+	}
+	return false
 }
 
 // Problem is one finding of GetStatus.
@@ -3951,7 +3960,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12#\n" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12#\n" +
-	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\xc8\x05\n" +
+	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\xf5\x05\n" +
 	"\n" +
 	"NodeStatus\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.weir.v1.NodeR\x04node\x12\x1c\n" +
@@ -3973,7 +3982,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x05error\x18\x10 \x01(\tR\x05error\x12.\n" +
 	"\x13packet_loss_percent\x18\x11 \x01(\rR\x11packetLossPercent\x12.\n" +
 	"\x13max_cluster_version\x18\x12 \x01(\rR\x11maxClusterVersion\x12,\n" +
-	"\barchives\x18\x13 \x03(\v2\x10.weir.v1.ArchiveR\barchives\"\x9a\x01\n" +
+	"\barchives\x18\x13 \x03(\v2\x10.weir.v1.ArchiveR\barchives\x12+\n" +
+	"\x11rollback_possible\x18\x14 \x01(\bR\x10rollbackPossible\"\x9a\x01\n" +
 	"\aProblem\x12\x1a\n" +
 	"\bseverity\x18\x01 \x01(\tR\bseverity\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x12\n" +
