@@ -133,6 +133,7 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 }
 
 func (h Host) applyTo(config *cluster.Config) {
+	config.FS = h.FS
 	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(h.Network.Dial))
 	config.Node.Network = h.Network
 	config.Node.Seed = h.Seed
