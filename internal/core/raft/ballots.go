@@ -53,6 +53,19 @@ func (r *Raft) computeBallotFlags(candidate Position) Flags {
 	return flagIf(mayLackEntry, FlagUnanimousOnly) | flagIf(r.isRestarted, FlagRestarted)
 }
 
+// SetOtherReplicas names the log's other replicas according to the catalog, and retains the slice.
+func (r *Raft) SetOtherReplicas(replicas []ids.ReplicaID) { r.otherReplicas = replicas }
+
+// listElectors returns the replicas that a candidate asks for a ballot.
+func (r *Raft) listElectors() []ids.ReplicaID {
+	members := r.configuration().Members()
+	// The disk may be from before the other replicas became members.
+	if r.isRollbackPossible && len(members) == 1 {
+		return append(members, r.otherReplicas...)
+	}
+	return members
+}
+
 // hasQuorumWithout reports whether a quorum has answered with none of the excluded flags.
 func (r *Raft) hasQuorumWithout(excluded Flags) bool {
 	return r.configuration().HasQuorum(func(id ids.ReplicaID) bool { return r.election.hasBallotWithout(id, excluded) })
@@ -93,7 +106,7 @@ func (r *Raft) isUnanimous() bool {
 	}
 	// If a quorum may have lost entries, one of them may be a committed configuration that promoted the learners.
 	mayLackEntry := func(id ids.ReplicaID) bool { return !r.election.hasBallotWithout(id, FlagUnanimousOnly) }
-	return !c.HasQuorum(mayLackEntry) || !slices.ContainsFunc(c.Learners, isMissing)
+	return !c.HasQuorum(mayLackEntry) || !slices.ContainsFunc(r.listElectors(), isMissing)
 }
 
 // hasLost reports whether a voter has refused and no quorum can be expected any more. The candidate then

@@ -107,6 +107,26 @@ func TestFormerSoleVoterDoesNotOverruleForgottenVoters(t *testing.T) {
 	require.Contains(t, []int{2, 3}, c.runElection(1, 2, 3))
 }
 
+func TestRolledBackSoleVoterAsksTheReplicasOfTheCatalog(t *testing.T) {
+	for name, hasGrown := range map[string]bool{"the others vote": true, "the others are learners": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newSoleVoterWithLearners(t)
+			former := c.replicas[1]
+			expectedLeaders := []int{1}
+			if hasGrown {
+				require.NoError(t, former.ProposeConfiguration(toIDs(1, 2, 3), nil))
+				c.advance(time.Second)
+				expectedLeaders = []int{2, 3}
+			}
+			former.durable.IsRollbackPossible = true
+			former.rollBack(1)
+			former.SetOtherReplicas(toIDs(2, 3))
+			require.Zero(t, c.runElection(1))
+			require.Contains(t, expectedLeaders, c.runElection(1, 2, 3))
+		})
+	}
+}
+
 func TestLearnerWithLongerLogDoesNotBlockSoleVoter(t *testing.T) {
 	c := newSoleVoterWithLearners(t)
 	c.replicas[1].isStalled = true

@@ -32,10 +32,6 @@ func (c Configuration) IsVoter(id ids.ReplicaID) bool {
 	return slices.Contains(c.Voters, id) || slices.Contains(c.OutgoingVoters, id)
 }
 
-func (c Configuration) isMember(id ids.ReplicaID) bool {
-	return c.IsVoter(id) || slices.Contains(c.Learners, id)
-}
-
 // hasVoter reports whether an incoming or outgoing voter satisfies predicate.
 func (c Configuration) hasVoter(predicate func(ids.ReplicaID) bool) bool {
 	return slices.ContainsFunc(c.Voters, predicate) || slices.ContainsFunc(c.OutgoingVoters, predicate)

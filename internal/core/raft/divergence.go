@@ -24,17 +24,32 @@ func (d *Divergence) String() string {
 		d.Entry.Index, d.Entry.Term, source, d.Committed.Index, d.Committed.Term)
 }
 
-// Divergence returns the conflict that the replica has found, or nil. From then on the replica ignores every
-// message and does not campaign. The result is not durable.
+// Divergence returns the conflict for which the replica has called MarkDiverged by itself, or nil.
 func (r *Raft) Divergence() *Divergence { return r.divergence }
+
+// IsDiverged reports whether MarkDiverged is in force.
+func (r *Raft) IsDiverged() bool { return r.isDiverged }
+
+// MarkDiverged ends any leadership or recovery. Until ForceSoleVoter, the replica ignores every message and
+// snapshot, and does not campaign. The host makes the mark durable.
+func (r *Raft) MarkDiverged() {
+	if r.role == RoleLeader {
+		r.stepDown()
+	}
+	r.becomeFollower(r.term)
+	r.retireLeader()
+	r.isDiverged = true
+	r.recovery = Recovery{}
+	r.election.owesVote = false
+}
 
 // CheckSnapshot reports whether snapshot agrees with the committed entries. If not, the replica has diverged.
 func (r *Raft) CheckSnapshot(snapshot Snapshot) bool {
 	entry := Position{Term: snapshot.Term, Index: snapshot.Index}
-	if r.divergence == nil && r.contradictsCommitted(entry) {
+	if !r.isDiverged && r.contradictsCommitted(entry) {
 		r.recordDivergence(0, entry)
 	}
-	return r.divergence == nil
+	return !r.isDiverged
 }
 
 // checkLeaderEntry records a divergence if entry, which the sender of m holds, proves one.
@@ -60,7 +75,5 @@ func (r *Raft) contradictsCommitted(entry Position) bool {
 func (r *Raft) recordDivergence(leader ids.ReplicaID, entry Position) {
 	committed := Position{Term: r.log.termAt(r.commit), Index: r.commit}
 	r.divergence = &Divergence{Leader: leader, Entry: entry, Committed: committed}
-	r.recovery = Recovery{}
-	r.becomeFollower(r.term)
-	r.retireLeader()
+	r.MarkDiverged()
 }

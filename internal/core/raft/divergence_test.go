@@ -29,6 +29,21 @@ func TestFollowerDetectsLeaderWithoutItsCommittedEntry(t *testing.T) {
 	}
 }
 
+func TestDivergedReplicaTakesNoPartUntilItIsForced(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.replicas[1].MarkDiverged()
+	c.settle()
+	require.Zero(t, c.replicas[2].Leader())
+	require.Zero(t, c.runElection(1, 2))
+	c.replicas[1].ForceSoleVoter(c.now)
+	require.Equal(t, 1, c.runElection(1))
+
+	c.replicas[1].MarkDiverged()
+	require.Zero(t, c.runElection(1))
+	c.replicas[1].ForceSoleVoter(c.now)
+	require.Equal(t, 1, c.runElection(1))
+}
+
 func TestSnapshotThatContradictsCommittedEntryIsDivergence(t *testing.T) {
 	r := newClusterWithLaggingVoter(t).replicas[1]
 	require.True(t, r.CheckSnapshot(Snapshot{Index: 2, Term: 1}))

@@ -44,7 +44,7 @@ func (r *Raft) canCampaign() bool {
 	newest := r.log.newest
 	isVoter := newest.configuration.IsVoter(r.id) ||
 		newest.index > r.commit && r.ConfigurationAt(newest.index-1).IsVoter(r.id)
-	return isVoter && r.divergence == nil && newest.configuration.HasQuorum(r.isAvailable)
+	return isVoter && !r.isDiverged && newest.configuration.HasQuorum(r.isAvailable)
 }
 
 // isUpToDate reports whether the log of the candidate that sent m permits this replica's vote.
@@ -161,7 +161,7 @@ func (r *Raft) flushCandidate() {
 
 func (r *Raft) requestBallots(messageType MessageType, term uint64, flags Flags) {
 	c := r.configuration()
-	for _, id := range c.Members() {
+	for _, id := range r.listElectors() {
 		if id == r.id || messageType == MessageVote && r.election.findBallot(id) != nil {
 			continue
 		}
@@ -199,7 +199,7 @@ func (r *Raft) handlePreVote(m *Message) {
 
 func (r *Raft) handlePreVoteResponse(m *Message) {
 	e := &r.election
-	if m.Sequence != e.nonce || !r.configuration().isMember(m.From) {
+	if m.Sequence != e.nonce || !slices.Contains(r.listElectors(), m.From) {
 		return
 	}
 	isVotePending := r.role == RoleCandidate && m.Term == r.term && m.Flags.Has(FlagRepeated)
@@ -239,7 +239,7 @@ func (r *Raft) handleVote(m *Message) {
 
 func (r *Raft) handleVoteResponse(m *Message) {
 	e := &r.election
-	if m.Term != r.term || r.role != RoleCandidate && r.role != RoleLeader || !r.configuration().isMember(m.From) {
+	if m.Term != r.term || r.role != RoleCandidate && r.role != RoleLeader || !slices.Contains(r.listElectors(), m.From) {
 		return
 	}
 	r.recordBallot(m)

@@ -30,11 +30,13 @@ func (r *Raft) IsForeignTerm(term uint64) bool {
 func (r *Raft) ForceSoleVoter(now time.Duration) {
 	r.now = now
 	forced := Configuration{Voters: []ids.ReplicaID{r.id}}
-	if r.configuration().Equal(forced) {
+	if r.configuration().Equal(forced) && !r.isRollbackPossible && !r.isDiverged {
 		return
 	}
 	r.becomeFollower((r.term>>generationShift + 1) << generationShift)
 	r.isRollbackPossible, r.recovery = false, Recovery{}
+	r.isDiverged = false
+	r.divergence = nil
 	r.appendEntry(EntryConfig, AppendConfiguration(nil, forced))
 	r.election.deadline = now
 }

@@ -35,7 +35,11 @@ type Raft struct {
 	voteFloor          Position
 	// isRestarted is true until this process has led, or has durably stored all that a leader has committed.
 	isRestarted bool
-	divergence  *Divergence
+	// divergence is nil unless isDiverged.
+	isDiverged bool
+	divergence *Divergence
+	// otherReplicas is the argument of SetOtherReplicas.
+	otherReplicas []ids.ReplicaID
 	// listedLeader is following.leader at the last change that TakeChangedPeers reported.
 	listedLeader ids.ReplicaID
 
@@ -105,7 +109,7 @@ func New(now time.Duration, config Config, host Host) (*Raft, error) {
 // Step processes one message. It retains the payloads of m.Entries, but not m or the slice.
 func (r *Raft) Step(now time.Duration, m *Message) {
 	r.now = now
-	if m.To != r.id || m.Log != r.logID || m.From == r.id || m.From == 0 || r.IsForeignTerm(m.Term) || r.divergence != nil {
+	if m.To != r.id || m.Log != r.logID || m.From == r.id || m.From == 0 || r.IsForeignTerm(m.Term) || r.isDiverged {
 		return
 	}
 	// A pre-vote and its grant carry a term that nobody has entered.

@@ -260,7 +260,7 @@ type Config struct {
 	// IsRollbackPossible marks a disk that may have been rolled back. The replica's vote counts only in a unanimous
 	// election, and it follows only the winner of one. The mark ends once it has caught up with that leader.
 	// The mark cannot protect a log that is rolled back to a time when this replica was its only member;
-	// the host must detect that by other means.
+	// the host must detect that, or call SetOtherReplicas with a catalog that was not rolled back.
 	IsRollbackPossible bool
 	// VoteFloor is the last entry of an unreadable write that the replica may have acknowledged. HardState must include
 	// that write's term and vote. Until the durable log reaches the floor, a vote for a log that does not reach it counts

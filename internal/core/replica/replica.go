@@ -43,6 +43,8 @@ type Config struct {
 	IsRollbackPossible bool
 	// VoteFloor is raft.Config.VoteFloor.
 	VoteFloor raft.Position
+	// Diverged starts the replica as after MarkDiverged.
+	Diverged bool
 	// RaftOptions overrides the defaults of the consensus core.
 	RaftOptions raft.Options
 
@@ -120,6 +122,9 @@ func New(config Config, host Host) (*Replica, error) {
 		return nil, fmt.Errorf("start replica=%v of log=%d: %w", config.ID, config.Log, err)
 	}
 	r.core = *core
+	if config.Diverged {
+		r.MarkDiverged()
+	}
 	r.leadership.term, r.replayIndex = config.HardState.Term, r.core.LastIndex()
 	r.updateAccount()
 	return r, nil
@@ -246,6 +251,15 @@ func (r *Replica) Leader() ids.ReplicaID { return r.core.Leader() }
 
 // Divergence is raft.Raft.Divergence.
 func (r *Replica) Divergence() *raft.Divergence { return r.core.Divergence() }
+
+// MarkDiverged is raft.Raft.MarkDiverged. The replica then refuses appends and read barriers.
+func (r *Replica) MarkDiverged() { r.core.MarkDiverged() }
+
+// IsDiverged is raft.Raft.IsDiverged.
+func (r *Replica) IsDiverged() bool { return r.core.IsDiverged() }
+
+// SetOtherReplicas is raft.Raft.SetOtherReplicas.
+func (r *Replica) SetOtherReplicas(replicas []ids.ReplicaID) { r.core.SetOtherReplicas(replicas) }
 
 // Core returns the consensus core, for checkers that only read it.
 func (r *Replica) Core() *raft.Raft { return &r.core }

@@ -43,6 +43,8 @@ type Status struct {
 	IsRollbackPossible bool
 	// VoteFloor is an entry that the replica may have acknowledged and lost, or the zero value.
 	VoteFloor raft.Position
+	// Diverged is Replica.IsDiverged.
+	Diverged bool
 	// Divergence is nil unless a leader or a snapshot has contradicted a committed entry.
 	Divergence *raft.Divergence
 	// Configuration is the latest one in the log, which is in effect. CommittedConfiguration may be older.
@@ -99,7 +101,7 @@ func (r *Replica) Status() Status {
 	status := Status{
 		ID: r.id, Leader: r.core.Leader(), Role: getMemberRole(configuration, r.id), State: StateReplicating,
 		Term: r.core.Term(), IsRollbackPossible: r.core.IsRollbackPossible(),
-		VoteFloor: r.core.VoteFloor(), Divergence: r.core.Divergence(),
+		VoteFloor: r.core.VoteFloor(), Diverged: r.core.IsDiverged(), Divergence: r.core.Divergence(),
 		Configuration: configuration, CommittedConfiguration: r.core.ConfigurationAt(commitIndex),
 		LastIndex: r.core.LastIndex(), CommitIndex: commitIndex,
 		AppliedIndex: r.apply.appliedIndex, CheckpointIndex: r.apply.checkpointIndex,
