@@ -1324,6 +1324,199 @@ func (*TransferLeadersResponse) Descriptor() ([]byte, []int) {
 	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
+type CompareReplicasRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	Digests       []*ReplicaDigest       `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareReplicasRequest) Reset() {
+	*x = CompareReplicasRequest{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareReplicasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareReplicasRequest) ProtoMessage() {}
+
+func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareReplicasRequest.ProtoReflect.Descriptor instead.
+func (*CompareReplicasRequest) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *CompareReplicasRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *CompareReplicasRequest) GetDigests() []*ReplicaDigest {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+type CompareReplicasResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The logs whose digest is part of the called node's history.
+	MatchingLogIds []uint64 `protobuf:"varint,1,rep,packed,name=matching_log_ids,json=matchingLogIds,proto3" json:"matching_log_ids,omitempty"`
+	// The called node's own digests of the other logs, which it has not applied as far or which have diverged.
+	Digests       []*ReplicaDigest `protobuf:"bytes,2,rep,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareReplicasResponse) Reset() {
+	*x = CompareReplicasResponse{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareReplicasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareReplicasResponse) ProtoMessage() {}
+
+func (x *CompareReplicasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareReplicasResponse.ProtoReflect.Descriptor instead.
+func (*CompareReplicasResponse) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *CompareReplicasResponse) GetMatchingLogIds() []uint64 {
+	if x != nil {
+		return x.MatchingLogIds
+	}
+	return nil
+}
+
+func (x *CompareReplicasResponse) GetDigests() []*ReplicaDigest {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+// ReplicaDigest identifies everything that a replica has applied.
+type ReplicaDigest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	LogId        uint64                 `protobuf:"varint,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	ReplicaId    uint64                 `protobuf:"fixed64,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	NextOffset   uint64                 `protobuf:"varint,4,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	// The running hash of the records below next_offset.
+	Hash uint64 `protobuf:"fixed64,5,opt,name=hash,proto3" json:"hash,omitempty"`
+	// Whether the replica has stopped because the log has diverged.
+	Diverged      bool `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaDigest) Reset() {
+	*x = ReplicaDigest{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaDigest) ProtoMessage() {}
+
+func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
+func (*ReplicaDigest) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ReplicaDigest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *ReplicaDigest) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ReplicaDigest) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaDigest) GetNextOffset() uint64 {
+	if x != nil {
+		return x.NextOffset
+	}
+	return 0
+}
+
+func (x *ReplicaDigest) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *ReplicaDigest) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
+}
+
 type ForceSoleVoterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
@@ -1334,7 +1527,7 @@ type ForceSoleVoterRequest struct {
 
 func (x *ForceSoleVoterRequest) Reset() {
 	*x = ForceSoleVoterRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1539,7 @@ func (x *ForceSoleVoterRequest) String() string {
 func (*ForceSoleVoterRequest) ProtoMessage() {}
 
 func (x *ForceSoleVoterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1552,7 @@ func (x *ForceSoleVoterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSoleVoterRequest.ProtoReflect.Descriptor instead.
 func (*ForceSoleVoterRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ForceSoleVoterRequest) GetRecipient() *Recipient {
@@ -1384,7 +1577,7 @@ type ForceSoleVoterResponse struct {
 
 func (x *ForceSoleVoterResponse) Reset() {
 	*x = ForceSoleVoterResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1589,7 @@ func (x *ForceSoleVoterResponse) String() string {
 func (*ForceSoleVoterResponse) ProtoMessage() {}
 
 func (x *ForceSoleVoterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1602,7 @@ func (x *ForceSoleVoterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSoleVoterResponse.ProtoReflect.Descriptor instead.
 func (*ForceSoleVoterResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 type FindStoredOffsetRequest struct {
@@ -1422,7 +1615,7 @@ type FindStoredOffsetRequest struct {
 
 func (x *FindStoredOffsetRequest) Reset() {
 	*x = FindStoredOffsetRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1627,7 @@ func (x *FindStoredOffsetRequest) String() string {
 func (*FindStoredOffsetRequest) ProtoMessage() {}
 
 func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1640,7 @@ func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredOffsetRequest.ProtoReflect.Descriptor instead.
 func (*FindStoredOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FindStoredOffsetRequest) GetRecipient() *Recipient {
@@ -1476,7 +1669,7 @@ type FindStoredOffsetResponse struct {
 
 func (x *FindStoredOffsetResponse) Reset() {
 	*x = FindStoredOffsetResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1681,7 @@ func (x *FindStoredOffsetResponse) String() string {
 func (*FindStoredOffsetResponse) ProtoMessage() {}
 
 func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1694,7 @@ func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredOffsetResponse.ProtoReflect.Descriptor instead.
 func (*FindStoredOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FindStoredOffsetResponse) GetNextOffset() uint64 {
@@ -1620,7 +1813,22 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0eLeaderTransfer\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"\x19\n" +
-	"\x17TransferLeadersResponse\"h\n" +
+	"\x17TransferLeadersResponse\"\x8c\x01\n" +
+	"\x16CompareReplicasRequest\x128\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x128\n" +
+	"\adigests\x18\x02 \x03(\v2\x1e.weir.cluster.v1.ReplicaDigestR\adigests\"}\n" +
+	"\x17CompareReplicasResponse\x12(\n" +
+	"\x10matching_log_ids\x18\x01 \x03(\x04R\x0ematchingLogIds\x128\n" +
+	"\adigests\x18\x02 \x03(\v2\x1e.weir.cluster.v1.ReplicaDigestR\adigests\"\xbb\x01\n" +
+	"\rReplicaDigest\x12\x15\n" +
+	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x06R\treplicaId\x12#\n" +
+	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12\x1f\n" +
+	"\vnext_offset\x18\x04 \x01(\x04R\n" +
+	"nextOffset\x12\x12\n" +
+	"\x04hash\x18\x05 \x01(\x06R\x04hash\x12\x1a\n" +
+	"\bdiverged\x18\x06 \x01(\bR\bdiverged\"h\n" +
 	"\x15ForceSoleVoterRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"\x18\n" +
@@ -1631,7 +1839,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x18FindStoredOffsetResponse\x12\x1f\n" +
 	"\vnext_offset\x18\x01 \x01(\x04R\n" +
 	"nextOffset\x12.\n" +
-	"\x13replica_next_offset\x18\x02 \x01(\x04R\x11replicaNextOffset2\xc1\a\n" +
+	"\x13replica_next_offset\x18\x02 \x01(\x04R\x11replicaNextOffset2\xa7\b\n" +
 	"\x0eClusterService\x12O\n" +
 	"\bIdentify\x12 .weir.cluster.v1.IdentifyRequest\x1a!.weir.cluster.v1.IdentifyResponse\x12C\n" +
 	"\x04Join\x12\x1c.weir.cluster.v1.JoinRequest\x1a\x1d.weir.cluster.v1.JoinResponse\x12[\n" +
@@ -1640,7 +1848,8 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\fProposeDelta\x12$.weir.cluster.v1.ProposeDeltaRequest\x1a%.weir.cluster.v1.ProposeDeltaResponse\x12a\n" +
 	"\x0eWaitForVersion\x12&.weir.cluster.v1.WaitForVersionRequest\x1a'.weir.cluster.v1.WaitForVersionResponse\x12g\n" +
 	"\x10ReconcileLeaders\x12(.weir.cluster.v1.ReconcileLeadersRequest\x1a).weir.cluster.v1.ReconcileLeadersResponse\x12d\n" +
-	"\x0fTransferLeaders\x12'.weir.cluster.v1.TransferLeadersRequest\x1a(.weir.cluster.v1.TransferLeadersResponse\x12a\n" +
+	"\x0fTransferLeaders\x12'.weir.cluster.v1.TransferLeadersRequest\x1a(.weir.cluster.v1.TransferLeadersResponse\x12d\n" +
+	"\x0fCompareReplicas\x12'.weir.cluster.v1.CompareReplicasRequest\x1a(.weir.cluster.v1.CompareReplicasResponse\x12a\n" +
 	"\x0eForceSoleVoter\x12&.weir.cluster.v1.ForceSoleVoterRequest\x1a'.weir.cluster.v1.ForceSoleVoterResponse\x12g\n" +
 	"\x10FindStoredOffset\x12(.weir.cluster.v1.FindStoredOffsetRequest\x1a).weir.cluster.v1.FindStoredOffsetResponseB9Z7github.com/saltmarsh/weir/api/weir/cluster/v1;clusterv1b\x06proto3"
 
@@ -1657,7 +1866,7 @@ func file_weir_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(FetchCatalogRequest_Mode)(0),    // 0: weir.cluster.v1.FetchCatalogRequest.Mode
 	(*Recipient)(nil),                // 1: weir.cluster.v1.Recipient
@@ -1680,11 +1889,14 @@ var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(*TransferLeadersRequest)(nil),   // 18: weir.cluster.v1.TransferLeadersRequest
 	(*LeaderTransfer)(nil),           // 19: weir.cluster.v1.LeaderTransfer
 	(*TransferLeadersResponse)(nil),  // 20: weir.cluster.v1.TransferLeadersResponse
-	(*ForceSoleVoterRequest)(nil),    // 21: weir.cluster.v1.ForceSoleVoterRequest
-	(*ForceSoleVoterResponse)(nil),   // 22: weir.cluster.v1.ForceSoleVoterResponse
-	(*FindStoredOffsetRequest)(nil),  // 23: weir.cluster.v1.FindStoredOffsetRequest
-	(*FindStoredOffsetResponse)(nil), // 24: weir.cluster.v1.FindStoredOffsetResponse
-	nil,                              // 25: weir.cluster.v1.LeaderReport.PauseCountsEntry
+	(*CompareReplicasRequest)(nil),   // 21: weir.cluster.v1.CompareReplicasRequest
+	(*CompareReplicasResponse)(nil),  // 22: weir.cluster.v1.CompareReplicasResponse
+	(*ReplicaDigest)(nil),            // 23: weir.cluster.v1.ReplicaDigest
+	(*ForceSoleVoterRequest)(nil),    // 24: weir.cluster.v1.ForceSoleVoterRequest
+	(*ForceSoleVoterResponse)(nil),   // 25: weir.cluster.v1.ForceSoleVoterResponse
+	(*FindStoredOffsetRequest)(nil),  // 26: weir.cluster.v1.FindStoredOffsetRequest
+	(*FindStoredOffsetResponse)(nil), // 27: weir.cluster.v1.FindStoredOffsetResponse
+	nil,                              // 28: weir.cluster.v1.LeaderReport.PauseCountsEntry
 }
 var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: weir.cluster.v1.FetchCatalogRequest.recipient:type_name -> weir.cluster.v1.Recipient
@@ -1694,36 +1906,41 @@ var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 4: weir.cluster.v1.WaitForVersionRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	1,  // 5: weir.cluster.v1.ReconcileLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	17, // 6: weir.cluster.v1.ReconcileLeadersResponse.logs:type_name -> weir.cluster.v1.LeaderReport
-	25, // 7: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
+	28, // 7: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
 	1,  // 8: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	19, // 9: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
-	1,  // 10: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 11: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	2,  // 12: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
-	4,  // 13: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
-	6,  // 14: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
-	8,  // 15: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
-	11, // 16: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
-	13, // 17: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
-	15, // 18: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
-	18, // 19: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
-	21, // 20: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
-	23, // 21: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
-	3,  // 22: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
-	5,  // 23: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
-	7,  // 24: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
-	9,  // 25: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
-	12, // 26: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
-	14, // 27: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
-	16, // 28: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
-	20, // 29: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
-	22, // 30: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
-	24, // 31: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
-	22, // [22:32] is the sub-list for method output_type
-	12, // [12:22] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1,  // 10: weir.cluster.v1.CompareReplicasRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	23, // 11: weir.cluster.v1.CompareReplicasRequest.digests:type_name -> weir.cluster.v1.ReplicaDigest
+	23, // 12: weir.cluster.v1.CompareReplicasResponse.digests:type_name -> weir.cluster.v1.ReplicaDigest
+	1,  // 13: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 14: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	2,  // 15: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
+	4,  // 16: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
+	6,  // 17: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
+	8,  // 18: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
+	11, // 19: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
+	13, // 20: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
+	15, // 21: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
+	18, // 22: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
+	21, // 23: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
+	24, // 24: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
+	26, // 25: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
+	3,  // 26: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
+	5,  // 27: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
+	7,  // 28: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
+	9,  // 29: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
+	12, // 30: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
+	14, // 31: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
+	16, // 32: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
+	20, // 33: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
+	22, // 34: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
+	25, // 35: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
+	27, // 36: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
+	26, // [26:37] is the sub-list for method output_type
+	15, // [15:26] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_weir_cluster_v1_cluster_proto_init() }
@@ -1737,7 +1954,7 @@ func file_weir_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_cluster_v1_cluster_proto_rawDesc), len(file_weir_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	ClusterService_WaitForVersion_FullMethodName   = "/weir.cluster.v1.ClusterService/WaitForVersion"
 	ClusterService_ReconcileLeaders_FullMethodName = "/weir.cluster.v1.ClusterService/ReconcileLeaders"
 	ClusterService_TransferLeaders_FullMethodName  = "/weir.cluster.v1.ClusterService/TransferLeaders"
+	ClusterService_CompareReplicas_FullMethodName  = "/weir.cluster.v1.ClusterService/CompareReplicas"
 	ClusterService_ForceSoleVoter_FullMethodName   = "/weir.cluster.v1.ClusterService/ForceSoleVoter"
 	ClusterService_FindStoredOffset_FullMethodName = "/weir.cluster.v1.ClusterService/FindStoredOffset"
 )
@@ -55,6 +56,8 @@ type ClusterServiceClient interface {
 	ReconcileLeaders(ctx context.Context, in *ReconcileLeadersRequest, opts ...grpc.CallOption) (*ReconcileLeadersResponse, error)
 	// TransferLeaders starts leadership transfers of logs that the called node leads.
 	TransferLeaders(ctx context.Context, in *TransferLeadersRequest, opts ...grpc.CallOption) (*TransferLeadersResponse, error)
+	// CompareReplicas compares what the caller's and the called node's replicas have applied.
+	CompareReplicas(ctx context.Context, in *CompareReplicasRequest, opts ...grpc.CallOption) (*CompareReplicasResponse, error)
 	// ForceSoleVoter makes the called node's replica the only voter of a log that has lost its majority.
 	ForceSoleVoter(ctx context.Context, in *ForceSoleVoterRequest, opts ...grpc.CallOption) (*ForceSoleVoterResponse, error)
 	// FindStoredOffset reports the records that the called node has of a log, with or without a replica of it.
@@ -149,6 +152,16 @@ func (c *clusterServiceClient) TransferLeaders(ctx context.Context, in *Transfer
 	return out, nil
 }
 
+func (c *clusterServiceClient) CompareReplicas(ctx context.Context, in *CompareReplicasRequest, opts ...grpc.CallOption) (*CompareReplicasResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CompareReplicasResponse)
+	err := c.cc.Invoke(ctx, ClusterService_CompareReplicas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterServiceClient) ForceSoleVoter(ctx context.Context, in *ForceSoleVoterRequest, opts ...grpc.CallOption) (*ForceSoleVoterResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ForceSoleVoterResponse)
@@ -193,6 +206,8 @@ type ClusterServiceServer interface {
 	ReconcileLeaders(context.Context, *ReconcileLeadersRequest) (*ReconcileLeadersResponse, error)
 	// TransferLeaders starts leadership transfers of logs that the called node leads.
 	TransferLeaders(context.Context, *TransferLeadersRequest) (*TransferLeadersResponse, error)
+	// CompareReplicas compares what the caller's and the called node's replicas have applied.
+	CompareReplicas(context.Context, *CompareReplicasRequest) (*CompareReplicasResponse, error)
 	// ForceSoleVoter makes the called node's replica the only voter of a log that has lost its majority.
 	ForceSoleVoter(context.Context, *ForceSoleVoterRequest) (*ForceSoleVoterResponse, error)
 	// FindStoredOffset reports the records that the called node has of a log, with or without a replica of it.
@@ -230,6 +245,9 @@ func (UnimplementedClusterServiceServer) ReconcileLeaders(context.Context, *Reco
 }
 func (UnimplementedClusterServiceServer) TransferLeaders(context.Context, *TransferLeadersRequest) (*TransferLeadersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TransferLeaders not implemented")
+}
+func (UnimplementedClusterServiceServer) CompareReplicas(context.Context, *CompareReplicasRequest) (*CompareReplicasResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CompareReplicas not implemented")
 }
 func (UnimplementedClusterServiceServer) ForceSoleVoter(context.Context, *ForceSoleVoterRequest) (*ForceSoleVoterResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ForceSoleVoter not implemented")
@@ -402,6 +420,24 @@ func _ClusterService_TransferLeaders_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_CompareReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CompareReplicasRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).CompareReplicas(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_CompareReplicas_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).CompareReplicas(ctx, req.(*CompareReplicasRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_ForceSoleVoter_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ForceSoleVoterRequest)
 	if err := dec(in); err != nil {
@@ -476,6 +512,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TransferLeaders",
 			Handler:    _ClusterService_TransferLeaders_Handler,
+		},
+		{
+			MethodName: "CompareReplicas",
+			Handler:    _ClusterService_CompareReplicas_Handler,
 		},
 		{
 			MethodName: "ForceSoleVoter",
