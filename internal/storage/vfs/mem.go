@@ -1,7 +1,6 @@
 package vfs
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -49,7 +48,7 @@ type memNode struct {
 	// A directory has non-nil children.
 	children, durableChildren map[string]*memNode
 
-	data, durableData []byte
+	data, durableData memContent
 	// data and durableData are equal outside [dirtyStart, dirtyEnd), up to the shorter length.
 	dirtyStart, dirtyEnd int
 }
@@ -96,25 +95,20 @@ func (n *memNode) cloneAfterCrash(survives func() bool) *memNode {
 		clone.durableChildren = maps.Clone(clone.children)
 		return clone
 	}
-	clone.data = bytes.Clone(n.durableData)
+	clone.data = n.durableData.clone()
 	if survives() {
-		clone.data = resizeWithZeros(clone.data, len(n.data))
+		clone.data.resize(n.data.sizeBytes)
 	}
-	end := min(n.dirtyEnd, len(n.data), len(clone.data))
+	end := min(n.dirtyEnd, n.data.sizeBytes, clone.data.sizeBytes)
 	for start := n.dirtyStart &^ (sectorBytes - 1); start < end; start += sectorBytes {
 		if survives() {
-			copy(clone.data[start:], n.data[start:min(start+sectorBytes, end)])
+			written := make([]byte, min(sectorBytes, end-start))
+			n.data.readAt(written, start)
+			clone.data.writeAt(written, start)
 		}
 	}
-	clone.durableData = bytes.Clone(clone.data)
+	clone.durableData = clone.data.clone()
 	return clone
-}
-
-func resizeWithZeros(data []byte, sizeBytes int) []byte {
-	if sizeBytes <= len(data) {
-		return data[:sizeBytes]
-	}
-	return append(data, make([]byte, sizeBytes-len(data))...)
 }
 
 func (n *memNode) markDirty(start, end int) {
@@ -126,14 +120,15 @@ func (n *memNode) markDirty(start, end int) {
 }
 
 func (n *memNode) resize(sizeBytes int) {
-	n.markDirty(min(sizeBytes, len(n.data)), max(sizeBytes, len(n.data)))
-	n.data = resizeWithZeros(n.data, sizeBytes)
+	n.markDirty(min(sizeBytes, n.data.sizeBytes), max(sizeBytes, n.data.sizeBytes))
+	n.data.resize(sizeBytes)
 }
 
 func (n *memNode) sync(isRecursive bool) {
-	n.durableData = resizeWithZeros(n.durableData, len(n.data))
-	if end := min(n.dirtyEnd, len(n.data)); n.dirtyStart < end {
-		copy(n.durableData[n.dirtyStart:], n.data[n.dirtyStart:end])
+	n.durableData.resize(n.data.sizeBytes)
+	if end := min(n.dirtyEnd, n.data.sizeBytes); n.dirtyStart < end {
+		first := n.dirtyStart / sectorBytes
+		copy(n.durableData.sectors[first:], n.data.sectors[first:countSectors(end)])
 	}
 	n.dirtyStart, n.dirtyEnd = 0, 0
 	n.durableChildren = maps.Clone(n.children)
@@ -266,7 +261,7 @@ func (m *MemFS) List(directory string) (names []string, err error) {
 func (m *MemFS) Stat(path string) (info FileInfo, err error) {
 	err = m.runOnNode("", path, func(node *memNode) error {
 		info = FileInfo{
-			Size: int64(len(node.data)), IsDirectory: node.children != nil, Inode: node.inode,
+			Size: int64(node.data.sizeBytes), IsDirectory: node.children != nil, Inode: node.inode,
 			BirthTimeNanos: node.times.birthNanos, ModifyTimeNanos: node.times.modifyNanos,
 			ChangeTimeNanos: node.times.changeNanos,
 		}

@@ -40,7 +40,8 @@ func (f *memFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		if !f.isValidRange(buffer, offset) {
 			return syscall.EINVAL
 		}
-		if count = copy(buffer, f.node.data[min(int(offset), len(f.node.data)):]); count < len(buffer) {
+		count = f.node.data.readAt(buffer, int(offset))
+		if count < len(buffer) {
 			return io.EOF
 		}
 		return nil
@@ -57,11 +58,12 @@ func (f *memFile) WriteAt(buffer []byte, offset int64) (count int, err error) {
 			return nil
 		}
 		end := int(offset) + len(buffer)
-		if end > len(f.node.data) {
+		if end > f.node.data.sizeBytes {
 			f.node.resize(end)
 		}
 		f.node.markDirty(int(offset), end)
-		count = copy(f.node.data[offset:], buffer)
+		f.node.data.writeAt(buffer, int(offset))
+		count = len(buffer)
 		return nil
 	})
 	return count, err
@@ -69,7 +71,7 @@ func (f *memFile) WriteAt(buffer []byte, offset int64) (count int, err error) {
 
 func (f *memFile) Size() (sizeBytes int64, err error) {
 	err = f.run("", func() error {
-		sizeBytes = int64(len(f.node.data))
+		sizeBytes = int64(f.node.data.sizeBytes)
 		return nil
 	})
 	return sizeBytes, err
@@ -84,7 +86,7 @@ func (f *memFile) Truncate(sizeBytes int64) error {
 
 func (f *memFile) Allocate(sizeBytes int64) error {
 	return f.run(OpWrite, func() error {
-		f.node.resize(max(int(sizeBytes), len(f.node.data)))
+		f.node.resize(max(int(sizeBytes), f.node.data.sizeBytes))
 		return nil
 	})
 }
