@@ -35,8 +35,12 @@ var busyErrors = [...]error{
 	replica.CauseBacklog:      newBusyError("the log's backlog is at its limit", 200*time.Millisecond),
 	replica.CauseQuorumCredit: newBusyError("the log's followers are at their backlog limit, paused or unreachable", 200*time.Millisecond),
 	replica.CauseThrottle:     newBusyError("the log's writers are throttled while a replica recovers", 50*time.Millisecond),
-	replica.CauseKeys:         newBusyError("the node's memory for idempotency keys is at its limit", time.Second),
-	replica.CauseDiskFull:     newBusyError("the log's disks are full", time.Second),
+	replica.CauseKeys: newBusyError("the log's idempotency keys fill their share of a node's memory: "+
+		"lower the log's --idempotency-window, or raise --memory-limit", time.Second),
+	replica.CauseProducers: newBusyError("the log's producers fill their share of a node's memory", 200*time.Millisecond),
+	replica.CauseCursors: newBusyError("the log's cursors fill their share of a node's memory: "+
+		"delete cursors, or raise --memory-limit", time.Second),
+	replica.CauseDiskFull: newBusyError("the log's disks are full", time.Second),
 }
 
 // NotLeaderError means that a request was not proposed, because this node does not lead the log. Every other

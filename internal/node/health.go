@@ -61,6 +61,7 @@ func (n *Node) measureHealth() liveness.Health {
 		BacklogLimitBytes: n.pool.Limits().NodeBacklog.Bytes,
 		DiskFreeBytes:     n.diskFreeBytes.Load(),
 		PacketLossPercent: uint8(min(n.packetLossPercent.Load(), 100)),
+		Rooms:             n.pool.ComputeRooms(),
 	}
 	health.BacklogBytes = max(n.pool.Backlog().Bytes, health.BacklogLimitBytes/100*int64(n.pool.BacklogPercent()))
 	if n.wal.IsFull() {
@@ -77,6 +78,7 @@ func convertHealth(health liveness.Health) flow.Health {
 		BacklogPercent:    int(health.BacklogBytes * 100 / max(health.BacklogLimitBytes, 1)),
 		DiskFull:          health.DiskFreeBytes < ReservedDiskBytes,
 		PacketLossPercent: int(health.PacketLossPercent),
+		Rooms:             health.Rooms,
 	}
 }
 

@@ -3,6 +3,8 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/saltmarsh/weir/internal/core/flow"
 )
 
 // metrics holds the node's instruments. None has a label per log, so their number is constant.
@@ -49,6 +51,16 @@ func newMetrics(n *Node) *metrics {
 		func() float64 { return float64(n.transport.Stats().DroppedFrames) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "weir_peer_link_resets_total", Help: "Times that messages between the node and a peer may have been lost."},
 		func() float64 { return float64(n.transport.Stats().LinkResets) })
+	addStateGauge := func(name, help string, read func(flow.Resource) int64) {
+		for resource, state := range flow.StateNames {
+			options := prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{"state": state}}
+			factory.NewGaugeFunc(options, func() float64 { return float64(read(flow.Resource(resource))) })
+		}
+	}
+	addStateGauge("weir_state_bytes", "Memory of the replicas' idempotency keys, producers or cursors, by `state`.",
+		func(resource flow.Resource) int64 { return n.pool.UsedBytes(resource) })
+	addStateGauge("weir_state_budget_bytes", "Budget of `weir_state_bytes`. One log can fill three quarters of it.",
+		func(resource flow.Resource) int64 { return n.pool.BudgetBytes(resource) })
 	registry.MustRegister(replicaCollector{n})
 	return &metrics{
 		registry:           registry,

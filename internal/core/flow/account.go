@@ -36,13 +36,17 @@ type Account struct {
 
 // NewAccount returns an empty account. An exempt account is never refused for the node's sake, not even on
 // a full disk: the catalog needs that to commit the deletes that free space.
-func (p *Pool) NewAccount(isExempt bool) Account { return Account{pool: p, isExempt: isExempt} }
+func (p *Pool) NewAccount(isExempt bool) Account {
+	p.accountCount.Add(1)
+	return Account{pool: p, isExempt: isExempt}
+}
 
 // SetLedger makes the account's changes reach the pool through ledger, which may be nil.
 func (a *Account) SetLedger(ledger *Ledger) { a.ledger = ledger }
 
 // Close returns everything that the account holds.
 func (a *Account) Close() {
+	a.pool.accountCount.Add(-1)
 	a.SetBacklog(Amount{})
 	a.SetPinned(Amount{})
 	for resource := range resourceCount {
@@ -101,7 +105,7 @@ func (a *Account) AvailableBytes(resource Resource) int64 {
 		return a.pool.budgets[resource] - a.used[resource]
 	}
 	free := a.pool.budgets[resource] - a.ledger.getUsedBytes(a.pool, resource)
-	return min(free, thresholdFactors[resource]*free-a.used[resource])
+	return min(free, thresholdFactor*free-a.used[resource])
 }
 
 // getThreshold returns the backlog up to which a leader may propose. That is what is free in the pool, except for a

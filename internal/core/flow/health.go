@@ -27,6 +27,8 @@ type Health struct {
 	BacklogPercent int
 	// PacketLossPercent is the share of retransmissions towards most of the node's peers.
 	PacketLossPercent int
+	// Rooms is the node's Pool.ComputeRooms.
+	Rooms Rooms
 	// DiskFull means that only the space reserved for votes and deletes is left.
 	DiskFull bool
 	// Overloaded is the local node's Gate.IsOverloaded. Peers do not report it.

@@ -14,8 +14,8 @@ type Limits struct {
 	UncommittedBytes int64
 	// EntryCacheBytes is the node's entry cache. Each shard gets an equal part.
 	EntryCacheBytes int64
-	// KeyBytes bounds the memory of live idempotency keys.
-	KeyBytes int64
+	// KeyBytes, ProducerBytes and CursorBytes are the budgets of Keys, Producers and Cursors.
+	KeyBytes, ProducerBytes, CursorBytes int64
 	// MaxEntryBytes is the largest payload of one entry. It must not exceed ReplicaBacklog.Bytes.
 	MaxEntryBytes int64
 	// MaxAdmissionWait is the longest that an append waits for credit before it gets busy.
@@ -42,7 +42,9 @@ func NewLimits(memoryBytes int64) Limits {
 		UndurableBytes:     memoryBytes / 16,
 		UncommittedBytes:   memoryBytes / 16,
 		EntryCacheBytes:    memoryBytes / 4,
-		KeyBytes:           memoryBytes / 4,
+		KeyBytes:           memoryBytes / 16 * 5,
+		ProducerBytes:      memoryBytes / 8,
+		CursorBytes:        memoryBytes / 32,
 		MaxEntryBytes:      1<<20 + 4<<10,
 		MaxAdmissionWait:   100 * time.Millisecond,
 		CheckpointInterval: 10 * time.Second,

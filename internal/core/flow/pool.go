@@ -9,22 +9,27 @@ import (
 type Resource uint8
 
 const (
+	// Keys, Producers and Cursors are the memory of replicated state: live idempotency keys, producers with their
+	// results, and cursors. A Room admits them.
+	Keys Resource = iota
+	Producers
+	Cursors
 	// Undurable is payload that waits for the WAL.
-	Undurable Resource = iota
+	Undurable
 	// Uncommitted is payload that a leader has proposed and not yet committed.
 	Uncommitted
 	// Waiting is payload that waits for admission.
 	Waiting
 	// Applying is payload that apply tasks refer to, which the entry cache cannot evict.
 	Applying
-	// Keys is the memory of live idempotency keys.
-	Keys
 	resourceCount
+
+	stateResourceCount = Cursors + 1
 )
 
-// thresholdFactors is the multiple of a budget's free part that one replica may hold. A lone replica gets
-// factor/(factor+1) of the budget. Keys are held for minutes, so one hot log needs most of their budget.
-var thresholdFactors = [resourceCount]int64{Undurable: 2, Uncommitted: 2, Waiting: 2, Applying: 2, Keys: 16}
+// thresholdFactor is the multiple of a payload budget's free part that one replica may hold. A lone replica gets
+// factor/(factor+1) of the budget.
+const thresholdFactor = 2
 
 // counter fills a cache line, because all shards update it.
 type counter struct {
@@ -68,6 +73,8 @@ type Pool struct {
 	peak      amountCounter
 	used      [resourceCount]counter
 	freeSlots counter
+	// accountCount is the number of accounts that are not closed.
+	accountCount counter
 }
 
 // NewPool returns the pool of a node with the given limits.
@@ -88,6 +95,8 @@ func NewPool(limits Limits) *Pool {
 			Waiting:     max(limits.UncommittedBytes/2, 2*limits.MaxEntryBytes),
 			Applying:    limits.EntryCacheBytes / 2,
 			Keys:        limits.KeyBytes,
+			Producers:   limits.ProducerBytes,
+			Cursors:     limits.CursorBytes,
 		},
 	}
 	pool.freeSlots.Store(max(1, min(slotSpace.Bytes/max(replica.Bytes, 1), slotSpace.Entries/max(replica.Entries, 1))))

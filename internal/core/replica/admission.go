@@ -41,7 +41,10 @@ const (
 	CauseQuorumCredit
 	// CauseThrottle is the limit of flow.Limits.ThrottleWriters.
 	CauseThrottle
+	// CauseKeys, CauseProducers and CauseCursors mean that a member's node has no flow.Room for more of them.
 	CauseKeys
+	CauseProducers
+	CauseCursors
 	CauseDiskFull
 )
 
@@ -62,7 +65,6 @@ var (
 	refuseBacklog      = refusal{code: CodeBusy, cause: CauseBacklog, canWait: true}
 	refuseQuorumCredit = refusal{code: CodeBusy, cause: CauseQuorumCredit, canWait: true}
 	refuseThrottle     = refusal{code: CodeBusy, cause: CauseThrottle, canWait: true}
-	refuseKeys         = refusal{code: CodeBusy, cause: CauseKeys}
 	refuseDiskFull     = refusal{code: CodeDiskFull, cause: CauseDiskFull, canWait: true}
 )
 
@@ -99,6 +101,10 @@ func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
 		r.host.CompleteAppend(token, AppendResult{Code: CodeInvalid})
 		return
 	}
+	isAnswered := r.answerRegistration(&payload.Producer, token)
+	if isAnswered {
+		return
+	}
 	now := r.host.Now()
 	request := waitingAppend{data: data, token: token, arrivalTime: now, deadline: deadline}
 	refused := r.admission.waitRefusal
@@ -126,6 +132,7 @@ func (r *Replica) popWaiting() waitingAppend {
 
 // admitWaiting proposes or refuses the waiting appends in order of arrival.
 func (r *Replica) admitWaiting(now time.Duration) {
+	defer r.expireRefusals(now)
 	for r.admission.waiting.length > 0 {
 		request := r.admission.waiting.get(0)
 		var payload sequencer.Payload
@@ -186,8 +193,8 @@ func (r *Replica) checkAdmission(now time.Duration, size int64, deadline time.Du
 	if !r.core.HasCommittedInTerm() || r.core.Transferee() != 0 {
 		return refuseHandover
 	}
-	if payload.HasKey() && r.account.AvailableBytes(flow.Keys) < sequencer.KeyMemoryBytes && !r.state.ContainsKey(payload.Key) {
-		return refuseKeys
+	if refused := r.checkStateMemory(now, payload); refused.code != CodeOK {
+		return refused
 	}
 	entry := flow.Amount{Bytes: size, Entries: 1}
 	uncommitted := r.getClientSize(r.core.CommitIndex(), r.core.LastIndex())

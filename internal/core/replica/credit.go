@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/flow"
-	"github.com/saltmarsh/weir/internal/core/sequencer"
 )
 
 const (
@@ -39,7 +38,7 @@ func (r *Replica) updateAccount() {
 		uncommittedBytes = r.getClientSize(r.core.CommitIndex(), r.core.LastIndex()).Bytes
 	}
 	r.account.SetUsed(flow.Uncommitted, uncommittedBytes)
-	r.account.SetUsed(flow.Keys, int64(r.state.KeyCount())*sequencer.KeyMemoryBytes)
+	r.chargeState()
 }
 
 func (r *Replica) isShortOfCredit(credit flow.Amount) bool {

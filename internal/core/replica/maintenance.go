@@ -11,6 +11,9 @@ import (
 // and the single outstanding entry are what bounds them.
 const maintenanceInterval = time.Second
 
+// versionPollInterval is how often an idle leader checks for a rise of the cluster version, which causes no input.
+const versionPollInterval = 10 * time.Second
+
 // maintenanceState is reset with each term. The zero value plans at once.
 type maintenanceState struct {
 	planTime time.Duration
@@ -20,35 +23,47 @@ type maintenanceState struct {
 
 // requestMaintenancePlan is called when the sequencer has advanced, which may have made a trim due.
 func (r *Replica) requestMaintenancePlan(now time.Duration) {
-	if r.settings.Retention != (sequencer.Retention{}) || r.state.KeyCount() > 0 {
+	if r.hasExpiringState() || r.settings.Retention != (sequencer.Retention{}) {
 		r.maintenance.planTime = min(r.maintenance.planTime, now+maintenanceInterval)
 	}
 }
 
-// runMaintenance proposes the entries that enforce retention and expire the keys of an idle log.
+func (r *Replica) hasExpiringState() bool {
+	return r.state.KeyCount() > 0 || r.state.ProducerBytes() > minProducerQuotaBytes/2
+}
+
+// runMaintenance proposes the entries that enforce retention and quotas, and free the state of an idle log.
 func (r *Replica) runMaintenance(now time.Duration) {
 	m := &r.maintenance
 	if r.sequencedIndex < max(m.proposedIndex, r.core.CommitIndex()) || !r.core.HasCommittedInTerm() || !r.isDue(now, m.planTime) {
 		return
 	}
-	plan := r.state.PlanMaintenance(r.settings.Retention, r.core.Term(), now)
+	plan := r.state.PlanMaintenance(r.buildPolicy(), r.core.Term(), now)
 	switch {
-	case !plan.Needed:
+	case plan.Command == 0:
 		m.planTime = NoDeadline
 	case plan.Delay > 0:
 		m.planTime = now + plan.Delay
 	default:
 		m.planTime = now + maintenanceInterval
-		r.proposeControl(now, plan.TrimOffset)
+		r.proposeControl(now, sequencer.EncodeControl(plan.Command, plan.Operand))
+	}
+	if r.hasExpiringState() && !r.canEnforceQuotas() {
+		m.planTime = min(m.planTime, now+versionPollInterval)
 	}
 	r.scheduleTick(m.planTime)
 }
 
-func (r *Replica) proposeControl(now time.Duration, trimOffset uint64) {
-	data := sequencer.EncodeAdvanceTime()
-	if trimOffset > 0 {
-		data = sequencer.EncodeTrim(trimOffset)
+func (r *Replica) buildPolicy() sequencer.Policy {
+	policy := sequencer.Policy{Retention: r.settings.Retention}
+	if r.canEnforceQuotas() {
+		policy.KeyWindow = r.settings.KeyWindow
+		policy.ProducerQuotaBytes = r.computeProducerQuota()
 	}
+	return policy
+}
+
+func (r *Replica) proposeControl(now time.Duration, data []byte) {
 	var payload sequencer.Payload
 	_ = payload.Decode(data) // It was just encoded.
 	payload.Stamp(data, r.host.WallClock(), now, 0)

@@ -25,6 +25,5 @@ func (r *Replica) Prefetch(depth int) {
 		for distance := range uint64(payloadPrefetchDistance) {
 			r.core.PrefetchPayload(r.sequencedIndex + 1 + distance)
 		}
-		r.state.PrefetchResults()
 	}
 }

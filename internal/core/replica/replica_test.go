@@ -141,7 +141,7 @@ func TestBusyAppendRefusesItsSuccessors(t *testing.T) {
 
 func TestFullKeyBudgetRefusesUntilKeysExpire(t *testing.T) {
 	limits := createTestLimits()
-	limits.KeyBytes = 100 * sequencer.KeyMemoryBytes
+	limits.KeyBytes = 100 * sequencer.KeyMemoryBytes * 4 / 3 // One log can fill three quarters.
 	c := startCluster(t, limits, 1)
 	c.setSettings(Settings{KeyWindow: 10 * time.Second})
 	appendKey := func(number int) AppendResult {

@@ -63,6 +63,8 @@ type Status struct {
 	ApplyBehind time.Duration
 	// Cursors maps each named cursor to its offset.
 	Cursors map[string]uint64
+	// FullResources lists the state for which the local node has little or no more room in this log.
+	FullResources []flow.Resource
 
 	// The remaining fields are set only on a leader.
 	Followers []FollowerStatus
@@ -107,7 +109,7 @@ func (r *Replica) Status() Status {
 		AppliedIndex: r.apply.appliedIndex, CheckpointIndex: r.apply.checkpointIndex,
 		FirstOffset: r.state.FirstOffset(), AppliedOffset: r.apply.appliedOffset, NextOffset: r.state.NextOffset(),
 		CommittedBytes: committedBytes, AppliedBytes: committedBytes - min(unappliedBytes, committedBytes),
-		Backlog: r.account.Backlog(), Cursors: r.state.Cursors(),
+		Backlog: r.account.Backlog(), Cursors: r.state.Cursors(), FullResources: r.listFullResources(),
 	}
 	status.LastTerm, _ = r.core.TermAt(status.LastIndex)
 	if r.apply.isApplying {

@@ -47,6 +47,8 @@ func (s *AppliedState) Apply(index, term uint64, data []byte, result Result) Eff
 		s.executeCursorCommand(&payload)
 	case CommandTrim:
 		s.trim(result.Offset)
+	default:
+		s.executeControl(&payload)
 	}
 	return Effect{}
 }

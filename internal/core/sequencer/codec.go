@@ -8,8 +8,16 @@ import (
 	"time"
 )
 
-// stateVersion is the first byte of an encoded state. Unsigned varints follow.
-const stateVersion = 1
+// stateVersion is the highest value of an encoded state's first byte. Unsigned varints follow.
+const stateVersion = 2
+
+// getVersion returns 1 until an entry with payload version 2 has changed the state.
+func (s *logState) getVersion() byte {
+	if s.producers.quotaBytes == 0 && s.keyCutoff == (keyCutoff{}) {
+		return 1
+	}
+	return stateVersion
+}
 
 func appendVarints(data []byte, values ...uint64) []byte {
 	for _, value := range values {
@@ -23,7 +31,8 @@ func appendMark(data []byte, m mark) []byte {
 }
 
 func (s *logState) encode(data []byte) []byte {
-	data = append(data, stateVersion)
+	version := s.getVersion()
+	data = append(data, version)
 	data = appendVarints(data, s.stampTerm, uint64(s.stamp), uint64(s.logTime), s.firstOffset, s.firstBytes,
 		uint64(s.timestamp), uint64(s.lastKeyExpiry), s.producers.evictedIndex)
 	data = appendMark(data, s.end)
@@ -31,18 +40,42 @@ func (s *logState) encode(data []byte) []byte {
 	for _, m := range s.marks {
 		data = appendMark(data, m)
 	}
-	data = appendVarints(data, uint64(len(s.producers.byID)))
-	for p := s.producers.oldest; p != nil; p = p.newer {
-		data = appendVarints(data, p.id, uint64(p.epoch), p.nextSequence, p.lastIndex, uint64(p.lastTime), uint64(len(p.runs)))
-		for _, run := range p.runs {
-			data = appendVarints(data, run.firstSequence, run.firstOffset, uint64(run.count), uint64(run.stride), uint64(run.outcome))
-		}
-	}
+	data = s.producers.encode(data, version)
 	data = appendVarints(data, uint64(len(s.cursors)))
 	for _, name := range slices.Sorted(maps.Keys(s.cursors)) {
 		data = append(appendVarints(data, s.cursors[name], uint64(len(name))), name...)
 	}
+	if version >= 2 {
+		data = appendVarints(data, s.producers.quotaBytes,
+			s.keyCutoff.firstOffset, s.keyCutoff.pendingOffset, uint64(s.keyCutoff.pendingSeconds))
+	}
 	return data
+}
+
+func (t *producerTable) encode(data []byte, version byte) []byte {
+	data = appendVarints(data, uint64(t.count))
+	for p := range t.iterate() {
+		data = appendVarints(data, p.id, uint64(p.epoch), p.nextSequence, p.lastIndex, uint64(p.lastTime))
+		if p.lastRun.count == 0 {
+			data = appendVarints(data, 0)
+			continue
+		}
+		runs := t.closedRuns[p.id]
+		data = appendVarints(data, uint64(len(runs)+1))
+		for _, run := range runs {
+			data = appendRun(data, run)
+			if version >= 2 {
+				data = appendVarints(data, uint64(run.expirySeconds))
+			}
+		}
+		data = appendRun(data, p.copyLastRun())
+	}
+	return data
+}
+
+func appendRun(data []byte, run closedRun) []byte {
+	return appendVarints(data,
+		run.firstSequence, run.firstOffset, uint64(run.count), uint64(run.stride), uint64(run.outcome))
 }
 
 // stateDecoder returns zeros after its first failure.
@@ -77,15 +110,39 @@ func (d *stateDecoder) readMark() mark {
 	return mark{offset: d.readUint(), bytes: d.readUint(), logTime: d.readDuration()}
 }
 
-func (d *stateDecoder) readProducer() *producerState {
-	p := &producerState{id: d.readUint(), epoch: uint32(d.readUint()), nextSequence: d.readUint(), lastIndex: d.readUint(), lastTime: d.readDuration()}
-	for range d.readCount(MaxUnacknowledged) {
-		p.runs = append(p.runs, resultRun{
-			firstSequence: d.readUint(), firstOffset: d.readUint(),
-			count: uint32(d.readUint()), stride: uint32(d.readUint()), outcome: Outcome(d.readUint()),
-		})
+func (d *stateDecoder) readRun() (run closedRun) {
+	run.firstSequence = d.readUint()
+	run.firstOffset = d.readUint()
+	run.count = uint32(d.readUint())
+	run.stride = uint32(d.readUint())
+	run.outcome = Outcome(d.readUint())
+	d.failed = d.failed || run.count == 0
+	return run
+}
+
+// readProducer adds a producer to table.
+func (d *stateDecoder) readProducer(table *producerTable, version byte) error {
+	p := producerState{
+		id: d.readUint(), epoch: uint32(d.readUint()), nextSequence: d.readUint(),
+		lastIndex: d.readUint(), lastTime: d.readDuration(),
 	}
-	return p
+	if table.findSlot(p.id) != 0 {
+		return fmt.Errorf("%w: state repeats producer id=%d", ErrMalformed, p.id)
+	}
+	runCount := d.readCount(MaxUnacknowledged)
+	for range runCount - 1 {
+		run := d.readRun()
+		if version >= 2 {
+			run.expirySeconds = uint32(d.readUint())
+		}
+		table.addClosedRun(p.id, run)
+	}
+	if runCount > 0 {
+		p.lastRun = d.readRun().resultRun
+		table.lastRunCount++
+	}
+	table.add(p)
+	return nil
 }
 
 // decode fills an empty state.
@@ -93,8 +150,9 @@ func (s *logState) decode(data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}
-	if data[0] != stateVersion {
-		return fmt.Errorf("%w: unknown state version=%d, expected %d", ErrMalformed, data[0], stateVersion)
+	version := data[0]
+	if version < 1 || version > stateVersion {
+		return fmt.Errorf("%w: unknown state version=%d, expected 1 to %d", ErrMalformed, version, stateVersion)
 	}
 	d := stateDecoder{data: data[1:]}
 	s.stampTerm, s.stamp, s.logTime = d.readUint(), d.readDuration(), d.readDuration()
@@ -105,18 +163,19 @@ func (s *logState) decode(data []byte) error {
 		s.marks = append(s.marks, d.readMark())
 	}
 	for range d.readCount(MaxProducers) {
-		producer := d.readProducer()
-		if s.producers.byID[producer.id] != nil {
-			return fmt.Errorf("%w: state repeats producer id=%d", ErrMalformed, producer.id)
+		if err := d.readProducer(&s.producers, version); err != nil {
+			return err
 		}
-		s.producers.insert(producer)
 	}
 	for range d.readCount(MaxCursors) {
-		if s.cursors == nil {
-			s.cursors = make(map[string]uint64)
-		}
-		offset, nameBytes := d.readUint(), d.readCount(MaxCursorNameBytes)
-		s.cursors[string(d.data[:nameBytes])], d.data = offset, d.data[nameBytes:]
+		offset := d.readUint()
+		nameBytes := d.readCount(MaxCursorNameBytes)
+		s.setCursor(string(d.data[:nameBytes]), offset)
+		d.data = d.data[nameBytes:]
+	}
+	if version >= 2 {
+		s.producers.quotaBytes = d.readUint()
+		s.keyCutoff = keyCutoff{firstOffset: d.readUint(), pendingOffset: d.readUint(), pendingSeconds: uint32(d.readUint())}
 	}
 	if d.failed || len(d.data) > 0 {
 		return fmt.Errorf("%w: state of %d bytes is truncated, exceeds a limit or has trailing data", ErrMalformed, len(data))

@@ -1,7 +1,7 @@
 package sequencer
 
 import (
-	"encoding/binary"
+	"hash/maphash"
 	"sort"
 	"time"
 )
@@ -43,7 +43,7 @@ type keyTable struct {
 type keyIndex []uint32
 
 func (x keyIndex) getHomeSlot(hash []byte) int {
-	return int(uint64(binary.LittleEndian.Uint32(hash)) * uint64(len(x)) >> 32)
+	return int(maphash.Comparable(hashSeed, KeyHash(hash)) >> 32 * uint64(len(x)) >> 32)
 }
 
 func (x keyIndex) getNextSlot(slot int) int {
@@ -120,17 +120,21 @@ func (t *keyTable) migrateKeys() {
 	}
 }
 
-// expire forgets the keys whose expiry is not after logTime.
-func (t *keyTable) expire(logTime time.Duration) {
+// expire forgets the keys whose expiry is not after logTime, and those with an offset below firstOffset.
+func (t *keyTable) expire(logTime time.Duration, firstOffset uint64) {
 	if t.count == 0 {
 		return
 	}
-	if hasExpired(t.getOldest().ExpirySeconds, logTime) {
-		newCount := sort.Search(t.count, func(i int) bool {
-			return !hasExpired(t.getByPosition(t.expiredCount+i).decode().ExpirySeconds, logTime)
-		})
-		if t.expiredCount, t.count = t.expiredCount+newCount, t.count-newCount; t.count == 0 {
-			*t = keyTable{}
+	isLive := func(position int) bool {
+		key := t.getByPosition(t.expiredCount + position).decode()
+		return key.isLive(logTime, firstOffset)
+	}
+	if !isLive(0) {
+		newCount := sort.Search(t.count, isLive)
+		t.expiredCount += newCount
+		t.count -= newCount
+		if t.count == 0 || t.count <= keysPerChunk && t.expiredCount > maxRemovalKeys {
+			t.rebuild()
 			return
 		}
 	}
@@ -142,6 +146,25 @@ func (t *keyTable) expire(logTime time.Duration) {
 		t.resizeIndex()
 	}
 	t.migrateKeys()
+}
+
+// restoreExpiryOrder limits the expiry of each key to that of the next. Stored keys are out of order at a keyCutoff,
+// which a salvaged state has lost.
+func (t *keyTable) restoreExpiryOrder() {
+	for position := t.getLength() - 2; position >= 0; position-- {
+		key := t.getByPosition(position).decode()
+		key.ExpirySeconds = min(key.ExpirySeconds, t.getByPosition(position+1).decode().ExpirySeconds)
+		AppendKey(t.getByPosition(position)[:0], &key)
+	}
+}
+
+// rebuild keeps only the live keys. A log with few of them has too few entries to remove many expired keys in steps.
+func (t *keyTable) rebuild() {
+	former := *t
+	*t = keyTable{}
+	for position := former.expiredCount; position < former.getLength(); position++ {
+		t.insert(new(former.getByPosition(position).decode()))
+	}
 }
 
 // removeOldest uses backward-shift deletion, so that the index needs no tombstones.

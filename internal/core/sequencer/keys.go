@@ -18,7 +18,7 @@ type Key struct {
 	Hash        KeyHash
 	PayloadHash uint64
 	Offset      uint64
-	// ExpirySeconds is the log time at which the key is forgotten. It never decreases within a log.
+	// ExpirySeconds is the log time at which the key is forgotten. It decreases only at a keyCutoff.
 	ExpirySeconds uint32
 }
 
@@ -44,6 +44,45 @@ func DecodeKey(data []byte) (Key, error) {
 func (k *encodedKey) decode() Key {
 	order := binary.LittleEndian
 	return Key{Hash: KeyHash(k[:16]), PayloadHash: order.Uint64(k[16:]), Offset: order.Uint64(k[24:]), ExpirySeconds: order.Uint32(k[32:])}
+}
+
+func (k *Key) isLive(logTime time.Duration, firstOffset uint64) bool {
+	return k.Offset >= firstOffset && !hasExpired(k.ExpirySeconds, logTime)
+}
+
+// keyCutoff ends keys before the expiry that is stored with them, after their log's window was shortened.
+type keyCutoff struct {
+	// firstOffset is the lowest offset that a live key can have.
+	firstOffset uint64
+	// pendingOffset becomes firstOffset at the log time pendingSeconds. Both are zero if no cutoff is pending.
+	pendingOffset  uint64
+	pendingSeconds uint32
+}
+
+func (c *keyCutoff) advance(logTime time.Duration) {
+	if c.pendingSeconds != 0 && hasExpired(c.pendingSeconds, logTime) {
+		*c = keyCutoff{firstOffset: c.pendingOffset}
+	}
+}
+
+// hasKeyBeyond reports whether a key outlives one that is created at logTime with a window of windowSeconds.
+func (s *logState) hasKeyBeyond(logTime time.Duration, windowSeconds uint64) bool {
+	nowSeconds := roundUpToSeconds(logTime)
+	return s.lastKeyExpiry > nowSeconds && uint64(s.lastKeyExpiry-nowSeconds) > windowSeconds
+}
+
+// shortenKeys makes all present keys expire within windowSeconds. It does nothing while an earlier cutoff is
+// pending, because replacing that would take the keys out of expiry order.
+func (s *logState) shortenKeys(windowSeconds uint64) {
+	if windowSeconds == 0 || !s.hasKeyBeyond(s.logTime, windowSeconds) {
+		return
+	}
+	expirySeconds := roundUpToSeconds(s.logTime) + uint32(windowSeconds)
+	if s.keyCutoff.pendingSeconds == 0 || expirySeconds <= s.keyCutoff.pendingSeconds {
+		s.keyCutoff.pendingOffset = s.end.offset
+		s.keyCutoff.pendingSeconds = expirySeconds
+		s.lastKeyExpiry = expirySeconds
+	}
 }
 
 func hasExpired(expirySeconds uint32, logTime time.Duration) bool {

@@ -28,7 +28,7 @@ func TestKeyTableFindsExactlyTheLiveKeys(t *testing.T) {
 				table.insert(&key)
 				keys = append(keys, key)
 			}
-			table.expire(time.Duration(second) * time.Second)
+			table.expire(time.Duration(second)*time.Second, 0)
 			for _, key := range keys {
 				if actual, found := table.find(key.Hash); found != (key.ExpirySeconds > second) || found && actual != key {
 					t.Fatalf("second=%d key=%+v: found=%v actual=%+v", second, key, found, actual)
@@ -37,7 +37,7 @@ func TestKeyTableFindsExactlyTheLiveKeys(t *testing.T) {
 			memoryBytes := (len(table.chunks)-2)*keysPerChunk*EncodedKeyBytes + 4*len(table.index)
 			require.LessOrEqual(t, memoryBytes, table.count*KeyMemoryBytes)
 		}
-		table.expire(time.Hour)
+		table.expire(time.Hour, 0)
 		require.Equal(t, keyTable{}, table)
 	}
 }
@@ -51,7 +51,7 @@ func TestKeyTableBoundsTheWorkOfEachCall(t *testing.T) {
 	for second := range uint32(40) {
 		for step := range []int{20_000, 20_000, 3000, 50, 50, 2000, 50}[second%7] {
 			before := table
-			table.expire(time.Duration(second) * time.Second)
+			table.expire(time.Duration(second)*time.Second, 0)
 			hash := createTestHash(random.Uint64N(distinctKeyCount))
 			actual, found := table.find(hash)
 			if key := expected[hash]; found != (key.ExpirySeconds > second) || found && actual != key {
@@ -61,7 +61,7 @@ func TestKeyTableBoundsTheWorkOfEachCall(t *testing.T) {
 				expected[hash] = Key{Hash: hash, Offset: uint64(step), ExpirySeconds: second + windowSeconds}
 				table.insert(new(expected[hash]))
 			}
-			if removedCount := int(table.firstSerial - before.firstSerial); table.count > 1 && removedCount > minRemovalKeys+maxRemovalKeys {
+			if removedCount := int(table.firstSerial - before.firstSerial); table.count > keysPerChunk+1 && removedCount > minRemovalKeys+maxRemovalKeys {
 				t.Fatalf("second=%d step=%d: removedCount=%d", second, step, removedCount)
 			}
 			maxUnmigratedCount, maxExpiredCount = max(maxUnmigratedCount, table.unmigratedCount), max(maxExpiredCount, table.expiredCount)
@@ -79,7 +79,7 @@ func BenchmarkKeyTable(b *testing.B) {
 		var table keyTable
 		for number := range uint64(keyRate * (windowSeconds + 30)) {
 			startTime, key := time.Now(), Key{Hash: createTestHash(number), ExpirySeconds: uint32(number/keyRate) + windowSeconds}
-			table.expire(time.Duration(number) * time.Second / keyRate)
+			table.expire(time.Duration(number)*time.Second/keyRate, 0)
 			if _, found := table.find(key.Hash); !found {
 				table.insert(&key)
 			}

@@ -26,16 +26,29 @@ const (
 	CommandTrim
 	// CommandAdvanceTime only advances log time, so that an idle log expires its keys.
 	CommandAdvanceTime
+	// CommandSetProducerQuota sets the bytes of producer state above which the log evicts early.
+	CommandSetProducerQuota
+	// CommandShortenKeys makes all idempotency keys expire within a number of seconds.
+	CommandShortenKeys
+	commandLimit
 )
+
+// getPayloadVersion returns the version that introduced the command, with which its payloads are written.
+func (c Command) getPayloadVersion() byte {
+	if c <= CommandAdvanceTime {
+		return 1
+	}
+	return payloadVersion
+}
 
 // Payload layout, little endian. The optional sections follow the base in this order, then the body.
 //
 //	base      version u8, command u8, flags u16, recordCount u32, timestamp i64, stamp i64
 //	key       hash [16], payloadHash u64, windowSeconds u32
 //	producer  id u64, epoch u32, sequence u64, firstUnacknowledged u64, beginIndex u64
-//	offset    u64: the expected offset of an append, or the operand of a cursor or trim command
+//	offset    u64: the expected offset of an append, or the operand of another command
 const (
-	payloadVersion = 1
+	payloadVersion = 2
 
 	baseBytes     = 24
 	keyBytes      = 28
@@ -118,13 +131,11 @@ func EncodeDeleteCursor(name string) []byte {
 }
 
 // EncodeTrim returns the payload that removes the records below offset.
-func EncodeTrim(offset uint64) []byte {
-	return appendHeader(nil, CommandTrim, &Header{HasExpectedOffset: true, ExpectedOffset: offset})
-}
+func EncodeTrim(offset uint64) []byte { return EncodeControl(CommandTrim, offset) }
 
-// EncodeAdvanceTime returns the payload that only advances log time.
-func EncodeAdvanceTime() []byte {
-	return appendHeader(nil, CommandAdvanceTime, &Header{})
+// EncodeControl returns the payload of a command that State.PlanMaintenance has planned.
+func EncodeControl(command Command, operand uint64) []byte {
+	return appendHeader(nil, command, &Header{HasExpectedOffset: operand != 0, ExpectedOffset: operand})
 }
 
 func appendHeader(data []byte, command Command, header *Header) []byte {
@@ -139,7 +150,7 @@ func appendHeader(data []byte, command Command, header *Header) []byte {
 		flags |= flagOffset
 	}
 	order := binary.LittleEndian
-	data = append(data, payloadVersion, byte(command))
+	data = append(data, command.getPayloadVersion(), byte(command))
 	data = order.AppendUint16(data, flags)
 	data = order.AppendUint32(data, header.RecordCount)
 	data = order.AppendUint64(order.AppendUint64(data, 0), 0)
@@ -167,7 +178,8 @@ func (p *Payload) Decode(data []byte) error {
 	}
 	order := binary.LittleEndian
 	command, flags := Command(data[1]), order.Uint16(data[2:])
-	if data[0] != payloadVersion || command < CommandAppend || command > CommandAdvanceTime || flags&^knownFlags != 0 {
+	isKnownCommand := command >= CommandAppend && command < commandLimit
+	if !isKnownCommand || data[0] != command.getPayloadVersion() || flags&^knownFlags != 0 {
 		return fmt.Errorf("%w: unknown payload version=%d command=%d flags=%#x", ErrMalformed, data[0], command, flags)
 	}
 	headerBytes := baseBytes + int(flags&1)*keyBytes + int(flags>>1&1)*producerBytes + int(flags>>2&1)*offsetBytes

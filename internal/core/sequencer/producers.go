@@ -1,7 +1,7 @@
 package sequencer
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,60 +10,66 @@ import (
 
 const (
 	// MaxProducers is the number of producers that a log remembers. One more evicts the least recently used.
-	MaxProducers = 1024
+	MaxProducers = 32768
+	// maxProducersWithoutQuota replaces MaxProducers until the first CommandSetProducerQuota.
+	maxProducersWithoutQuota = 1024
 	// ProducerIdleTimeout is the log time after which an unused producer is evicted.
 	ProducerIdleTimeout = 10 * time.Minute
+	// MinProducerRetention is the log time for which a log above its quota keeps an unused producer, or a result.
+	MinProducerRetention = 5 * time.Second
 	// MaxUnacknowledged is the number of results beyond Producer.FirstUnacknowledged that a log remembers
 	// for one producer, however their offsets interleave with those of other producers.
 	MaxUnacknowledged = 16384
 	// maxRunsPerLog bounds the results of all producers together. Past it, the producer that adds a
 	// result loses its oldest one.
 	maxRunsPerLog = 8 * MaxUnacknowledged
+
+	// These are the memory of a producerState and of a closedRun in State and AppliedState together, with the
+	// spare capacity of their arrays, and the memory of an element of producerTable.closedRuns in both.
+	producerMemoryBytes  = 200
+	closedRunMemoryBytes = 128
+	runListMemoryBytes   = 128
 )
 
-// resultRun holds the results of consecutive sequences whose offsets are evenly spaced.
-type resultRun struct {
-	firstSequence uint64
-	firstOffset   uint64
-	count         uint32
-	stride        uint32
-	outcome       Outcome
-}
-
-func (r *resultRun) getEndSequence() uint64 { return r.firstSequence + uint64(r.count) }
-
-// tryExtend adds the result of the next sequence if it continues the run.
-func (r *resultRun) tryExtend(outcome Outcome, offset uint64) bool {
-	if outcome != r.outcome || offset < r.firstOffset || r.count == 1<<32-1 {
-		return false
-	}
-	if distance := offset - r.firstOffset; r.count == 1 && distance < 1<<32 {
-		r.stride = uint32(distance)
-	} else if distance != uint64(r.count)*uint64(r.stride) {
-		return false
-	}
-	r.count++
-	return true
-}
-
-type producerState struct {
-	id           uint64
-	epoch        uint32
-	nextSequence uint64
-	lastIndex    uint64
-	lastTime     time.Duration
-	runs         []resultRun
-	older, newer *producerState
-}
-
-// producerTable holds the producers in order of use.
+// producerTable holds the producers of a log, and the results that their retries must return.
 type producerTable struct {
-	byID           map[uint64]*producerState
-	oldest, newest *producerState
-	runCount       int
+	producerList
+	// closedRuns has no empty list. Only a producer with pipelined appends needs one.
+	closedRuns map[uint64][]closedRun
+	// removedListCount is the number of deletions from closedRuns since it was allocated.
+	removedListCount int
+	// closedRunCount is the sum over closedRuns, and lastRunCount the number of producers with a lastRun.
+	closedRunCount, lastRunCount int
 	// evictedIndex is the highest index of any entry of an evicted producer. An unknown producer that
 	// began at or after it cannot have been evicted.
 	evictedIndex uint64
+	// quotaBytes is the memory above which only MinProducerRetention is kept. Zero means no quota.
+	quotaBytes uint64
+}
+
+func (t *producerTable) getMemoryBytes() uint64 {
+	return uint64(t.count*producerMemoryBytes + len(t.closedRuns)*runListMemoryBytes +
+		t.closedRunCount*closedRunMemoryBytes)
+}
+
+func (t *producerTable) isAboveQuota() bool {
+	return t.quotaBytes != 0 && t.getMemoryBytes() > t.quotaBytes
+}
+
+// setQuota ignores a quotaBytes of zero.
+func (t *producerTable) setQuota(quotaBytes uint64, logTime time.Duration) {
+	if quotaBytes == 0 {
+		return
+	}
+	if t.quotaBytes == 0 {
+		for _, runs := range t.closedRuns {
+			for index := range runs {
+				runs[index].expirySeconds = roundUpToSeconds(logTime + MinProducerRetention)
+			}
+		}
+	}
+	t.quotaBytes = quotaBytes
+	t.evictIdle(logTime)
 }
 
 // check returns a result with OutcomeNone if the append is the producer's next one. The caller then
@@ -72,51 +78,45 @@ func (t *producerTable) check(producer *Producer, index uint64, logTime time.Dur
 	if producer.ID == 0 {
 		return nil, Result{}
 	}
-	state := t.newest
-	if state == nil || state.id != producer.ID {
-		state = t.byID[producer.ID]
-	}
+	slot := t.findSlot(producer.ID)
 	switch {
-	case state != nil && producer.Epoch < state.epoch:
+	case slot != 0 && producer.Epoch < t.get(slot).epoch:
 		return nil, Result{Outcome: OutcomeProducerFenced}
-	case state == nil && producer.BeginIndex < t.evictedIndex:
+	case slot != 0:
+		t.markUsed(slot)
+	case producer.BeginIndex < t.evictedIndex:
 		return nil, Result{Outcome: OutcomeProducerExpired}
-	case state == nil:
-		if len(t.byID) >= MaxProducers {
+	default:
+		if t.count >= MaxProducers || t.quotaBytes == 0 && t.count >= maxProducersWithoutQuota {
 			t.evictOldest()
 		}
-		state = &producerState{id: producer.ID, epoch: producer.Epoch, nextSequence: ids.FirstSequence}
-		t.insert(state)
-	case state != t.newest:
-		t.unlink(state)
-		t.link(state)
+		slot = t.add(producerState{id: producer.ID, epoch: producer.Epoch, nextSequence: ids.FirstSequence})
 	}
-	state.lastIndex, state.lastTime = index, logTime
+	state := t.get(slot)
+	state.lastIndex = index
+	state.lastTime = logTime
 	if producer.Epoch > state.epoch {
-		state.epoch, state.nextSequence = producer.Epoch, ids.FirstSequence
-		t.dropRuns(state, len(state.runs))
+		state.epoch = producer.Epoch
+		state.nextSequence = ids.FirstSequence
+		t.dropAllRuns(state)
+	}
+	if t.isAboveQuota() {
+		t.dropClosedRuns(state, func(run *closedRun) bool { return hasExpired(run.expirySeconds, logTime) })
 	}
 	switch {
 	case producer.Sequence > state.nextSequence:
 		return nil, Result{Outcome: OutcomeSequenceGap}
-	case producer.Sequence < state.nextSequence:
-		return nil, state.findResult(producer.Sequence)
+	case producer.Sequence == state.nextSequence:
+		return state, Result{}
 	}
-	return state, Result{}
+	if last := state.copyLastRun(); producer.Sequence >= last.firstSequence {
+		return nil, findResult([]closedRun{last}, producer.Sequence)
+	}
+	return nil, findResult(t.closedRuns[state.id], producer.Sequence)
 }
 
-func (p *producerState) findResult(sequence uint64) Result {
-	position, found := slices.BinarySearchFunc(p.runs, sequence, func(run resultRun, sequence uint64) int {
-		return cmp.Compare(run.firstSequence, sequence)
-	})
-	if !found {
-		position--
-	}
-	if position < 0 {
-		return Result{Outcome: OutcomeProducerExpired}
-	}
-	run := &p.runs[position]
-	return Result{Outcome: run.outcome, Offset: run.firstOffset + (sequence-run.firstSequence)*uint64(run.stride)}
+func (p *producerState) copyLastRun() closedRun {
+	return closedRun{resultRun: p.lastRun, firstSequence: p.nextSequence - uint64(p.lastRun.count)}
 }
 
 // recordResult consumes the producer's sequence and remembers what a retry of it must return.
@@ -128,75 +128,102 @@ func (t *producerTable) recordResult(state *producerState, producer *Producer, r
 	if outcome == OutcomeStored {
 		outcome = OutcomeDuplicate
 	}
+	if !state.lastRun.tryExtend(outcome, result.Offset) {
+		t.closeLastRun(state, producer.FirstUnacknowledged)
+		state.lastRun = resultRun{firstOffset: result.Offset, count: 1, outcome: outcome}
+		t.lastRunCount++
+	}
 	state.nextSequence++
-	if count := len(state.runs); count > 0 && state.runs[count-1].tryExtend(outcome, result.Offset) {
-		return
-	}
-	acknowledged := 0
-	for acknowledged < len(state.runs) && state.runs[acknowledged].getEndSequence() <= producer.FirstUnacknowledged {
-		acknowledged++
-	}
-	if acknowledged == 0 && len(state.runs) > 0 && (len(state.runs) >= MaxUnacknowledged || t.runCount >= maxRunsPerLog) {
-		acknowledged = 1
-	}
-	t.dropRuns(state, acknowledged)
-	state.runs = append(state.runs, resultRun{firstSequence: producer.Sequence, firstOffset: result.Offset, count: 1, outcome: outcome})
-	t.runCount++
 }
 
-func (t *producerTable) dropRuns(state *producerState, count int) {
-	t.runCount -= count
-	// A small array is reused. A large one is resliced, so that the next append that outgrows it frees it.
-	const reusedCapacity = 16
-	if cap(state.runs) <= reusedCapacity {
-		state.runs = slices.Delete(state.runs, 0, count)
-	} else {
-		state.runs = state.runs[count:]
+// closeLastRun empties state.lastRun. It drops the acknowledged runs or, at a limit and without any, the oldest run.
+func (t *producerTable) closeLastRun(state *producerState, firstUnacknowledged uint64) {
+	runs := t.closedRuns[state.id]
+	isAtLimit := len(runs)+1 >= MaxUnacknowledged || t.closedRunCount+t.lastRunCount >= maxRunsPerLog
+	if state.lastRun.count == 0 || state.nextSequence <= firstUnacknowledged || isAtLimit && len(runs) == 0 {
+		t.dropAllRuns(state)
+		return
 	}
+	if isAtLimit {
+		firstUnacknowledged = max(firstUnacknowledged, runs[0].getEndSequence())
+	}
+	closed := state.copyLastRun()
+	if t.quotaBytes != 0 {
+		closed.expirySeconds = roundUpToSeconds(state.lastTime + MinProducerRetention)
+	}
+	t.addClosedRun(state.id, closed)
+	t.dropLastRun(state)
+	t.dropClosedRuns(state, func(run *closedRun) bool { return run.getEndSequence() <= firstUnacknowledged })
+}
+
+func (t *producerTable) addClosedRun(id uint64, run closedRun) {
+	if t.closedRuns == nil {
+		t.closedRuns = make(map[uint64][]closedRun)
+	}
+	t.closedRuns[id] = append(t.closedRuns[id], run)
+	t.closedRunCount++
+}
+
+func (t *producerTable) dropLastRun(state *producerState) {
+	if state.lastRun.count > 0 {
+		state.lastRun = resultRun{}
+		t.lastRunCount--
+	}
+}
+
+func (t *producerTable) dropAllRuns(state *producerState) {
+	t.dropLastRun(state)
+	t.dropClosedRuns(state, func(*closedRun) bool { return true })
+}
+
+// dropClosedRuns drops the oldest closed runs of state, up to the first that is not obsolete.
+func (t *producerTable) dropClosedRuns(state *producerState, isObsolete func(*closedRun) bool) {
+	runs := t.closedRuns[state.id]
+	count := 0
+	for count < len(runs) && isObsolete(&runs[count]) {
+		count++
+	}
+	t.closedRunCount -= count
+	switch keptCount := len(runs) - count; {
+	case count == 0:
+	case keptCount == 0:
+		t.removeRunList(state.id)
+	case keptCount < count:
+		// The copy frees the array. Otherwise the append that outgrows it does.
+		t.closedRuns[state.id] = slices.Clone(runs[count:])
+	default:
+		t.closedRuns[state.id] = runs[count:]
+	}
+}
+
+// removeRunList replaces the map once more lists were removed than remain, because a map never shrinks.
+func (t *producerTable) removeRunList(id uint64) {
+	const minRemovedListCount = 8
+	delete(t.closedRuns, id)
+	t.removedListCount++
+	if t.removedListCount > max(len(t.closedRuns), minRemovedListCount) {
+		t.closedRuns = maps.Collect(maps.All(t.closedRuns))
+		t.removedListCount = 0
+	}
+}
+
+// getIdleTimeout returns the log time after which the least recently used producer is evicted.
+func (t *producerTable) getIdleTimeout() time.Duration {
+	if t.isAboveQuota() {
+		return MinProducerRetention
+	}
+	return ProducerIdleTimeout
 }
 
 func (t *producerTable) evictIdle(logTime time.Duration) {
-	for t.oldest != nil && logTime-t.oldest.lastTime >= ProducerIdleTimeout {
+	for t.count > 0 && logTime-t.get(t.oldest).lastTime >= t.getIdleTimeout() {
 		t.evictOldest()
 	}
 }
 
 func (t *producerTable) evictOldest() {
-	state := t.oldest
+	state := t.get(t.oldest)
 	t.evictedIndex = max(t.evictedIndex, state.lastIndex)
-	t.runCount -= len(state.runs)
-	t.unlink(state)
-	delete(t.byID, state.id)
-}
-
-func (t *producerTable) insert(state *producerState) {
-	if t.byID == nil {
-		t.byID = make(map[uint64]*producerState)
-	}
-	t.byID[state.id] = state
-	t.runCount += len(state.runs)
-	t.link(state)
-}
-
-func (t *producerTable) link(state *producerState) {
-	state.older, state.newer = t.newest, nil
-	if t.newest != nil {
-		t.newest.newer = state
-	} else {
-		t.oldest = state
-	}
-	t.newest = state
-}
-
-func (t *producerTable) unlink(state *producerState) {
-	if state.older != nil {
-		state.older.newer = state.newer
-	} else {
-		t.oldest = state.newer
-	}
-	if state.newer != nil {
-		state.newer.older = state.older
-	} else {
-		t.newest = state.older
-	}
+	t.dropAllRuns(state)
+	t.removeOldest()
 }

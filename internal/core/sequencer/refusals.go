@@ -55,3 +55,8 @@ func (t *RefusalTable[Cause]) Remove(producer *Producer) {
 		delete(t.producers, producer.ID)
 	}
 }
+
+// ExpiryTime returns when the table no longer refuses anything. isUsed is false if it holds no memory.
+func (t *RefusalTable[Cause]) ExpiryTime() (expiryTime time.Duration, isUsed bool) {
+	return t.lastAddTime + refusalTimeout, t.producers != nil
+}

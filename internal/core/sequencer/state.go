@@ -3,6 +3,8 @@ package sequencer
 import (
 	"maps"
 	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 const (
@@ -10,6 +12,8 @@ const (
 	MaxCursors = 256
 	// MaxCursorNameBytes is the longest cursor name.
 	MaxCursorNameBytes = 255
+	// cursorOverheadBytes is the memory of an element of logState.cursors without its name.
+	cursorOverheadBytes = 56
 )
 
 // logState is what State and AppliedState have in common: everything except the idempotency keys.
@@ -28,8 +32,11 @@ type logState struct {
 
 	// lastKeyExpiry keeps keys in expiry order when the window is shortened.
 	lastKeyExpiry uint32
+	keyCutoff     keyCutoff
 	producers     producerTable
 	cursors       map[string]uint64
+	// cursorNameBytes is the total length of the keys of cursors.
+	cursorNameBytes int
 }
 
 // NextOffset returns the offset that the next stored record gets.
@@ -60,7 +67,7 @@ func (s *logState) Cursors() map[string]uint64 {
 
 // IsKeyLive reports whether key belongs to this state: its append is included and it has not expired.
 func (s *logState) IsKeyLive(key *Key) bool {
-	return key.Offset < s.end.offset && !hasExpired(key.ExpirySeconds, s.logTime)
+	return key.Offset < s.end.offset && key.isLive(s.logTime, s.keyCutoff.firstOffset)
 }
 
 func (s *logState) advanceTime(term uint64, stamp time.Duration) {
@@ -72,6 +79,7 @@ func (s *logState) advanceTime(term uint64, stamp time.Duration) {
 	}
 	s.stampTerm, s.stamp = term, stamp
 	s.producers.evictIdle(s.logTime)
+	s.keyCutoff.advance(s.logTime)
 }
 
 // storeRecords accounts for the records of an accepted append.
@@ -97,18 +105,41 @@ func (s *logState) executeCursorCommand(payload *Payload) Result {
 		return Result{Outcome: OutcomeInvalid, Offset: s.end.offset}
 	}
 	name := string(payload.Body)
+	_, exists := s.cursors[name]
 	if payload.Command == CommandDeleteCursor {
-		delete(s.cursors, name)
+		if exists {
+			delete(s.cursors, name)
+			s.cursors = maps.Collect(maps.All(s.cursors)) // A map never shrinks.
+			s.cursorNameBytes -= len(name)
+		}
 		return Result{Outcome: OutcomeExecuted}
 	}
-	if _, found := s.cursors[name]; !found && len(s.cursors) >= MaxCursors {
+	if !exists && len(s.cursors) >= MaxCursors {
 		return Result{Outcome: OutcomeCursorLimit}
 	}
+	s.setCursor(name, payload.ExpectedOffset)
+	return Result{Outcome: OutcomeExecuted, Offset: payload.ExpectedOffset}
+}
+
+func (s *logState) setCursor(name string, offset uint64) {
 	if s.cursors == nil {
 		s.cursors = make(map[string]uint64)
 	}
-	s.cursors[name] = payload.ExpectedOffset
-	return Result{Outcome: OutcomeExecuted, Offset: payload.ExpectedOffset}
+	if _, exists := s.cursors[name]; !exists {
+		s.cursorNameBytes += len(name)
+	}
+	s.cursors[name] = offset
+}
+
+// executeControl executes the commands that have no result.
+func (s *logState) executeControl(payload *Payload) {
+	switch payload.Command {
+	case CommandSetProducerQuota:
+		s.producers.setQuota(payload.ExpectedOffset, s.logTime)
+	case CommandShortenKeys:
+		s.shortenKeys(payload.ExpectedOffset)
+	default:
+	}
 }
 
 // State is the sequencer at the commit index. The zero value is the state of an empty log.
@@ -129,11 +160,39 @@ func RestoreState(data []byte, keys []Key) (*State, error) {
 			state.keys.insert(&keys[i])
 		}
 	}
+	state.keys.restoreExpiryOrder()
 	return state, nil
 }
 
 // KeyCount returns the number of live idempotency keys.
 func (s *State) KeyCount() int { return s.keys.count }
+
+// ProducerBytes returns the memory of the producers in this state and in the AppliedState that follows it.
+func (s *State) ProducerBytes() int64 { return int64(s.producers.getMemoryBytes()) }
+
+// CursorBytes returns the memory of the cursors in this state and in the AppliedState that follows it.
+func (s *State) CursorBytes() int64 {
+	return 2 * int64(len(s.cursors)*cursorOverheadBytes+s.cursorNameBytes)
+}
+
+// MayAddProducerState reports whether an append of producer may increase ProducerBytes: the producer is unknown,
+// or it has results that it does not acknowledge. A retry of a committed append adds nothing.
+func (s *State) MayAddProducerState(producer *Producer) bool {
+	if producer.ID == 0 {
+		return false
+	}
+	state := s.producers.get(s.producers.findSlot(producer.ID))
+	return state == nil || producer.Epoch == state.epoch &&
+		producer.FirstUnacknowledged < state.nextSequence && state.nextSequence <= producer.Sequence
+}
+
+// NeedsBeginIndex reports whether producer is unknown, and cannot start in its present epoch: it may have been
+// evicted, or it will not send the epoch's first sequence. A leader may then answer OutcomeProducerExpired without
+// an entry, since that outcome claims nothing about other attempts.
+func (s *State) NeedsBeginIndex(producer *Producer) bool {
+	canStart := producer.BeginIndex >= s.producers.evictedIndex && producer.FirstUnacknowledged <= ids.FirstSequence
+	return producer.ID != 0 && !canStart && s.producers.findSlot(producer.ID) == 0
+}
 
 // ContainsKey reports whether hash is a live idempotency key.
 func (s *State) ContainsKey(hash KeyHash) bool {
@@ -149,7 +208,7 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 		return Result{Outcome: OutcomeInvalid}
 	}
 	s.advanceTime(term, payload.stamp)
-	s.keys.expire(s.logTime)
+	s.keys.expire(s.logTime, s.keyCutoff.firstOffset)
 	switch payload.Command {
 	case CommandAppend:
 		owner, result := s.producers.check(&payload.Producer, index, s.logTime)
@@ -164,6 +223,7 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 		s.trim(min(payload.ExpectedOffset, s.getTrimLimit()))
 		return Result{Outcome: OutcomeTrimmed, Offset: s.firstOffset}
 	default:
+		s.executeControl(&payload)
 		return Result{Outcome: OutcomeExecuted}
 	}
 }

@@ -23,16 +23,17 @@ type testLog struct {
 	term      uint64
 	now       time.Duration
 	wallClock int64
+	keyWindow time.Duration
 }
 
 func createTestLog(t require.TestingT) *testLog {
-	return &testLog{t: t, state: &State{}, applied: &AppliedState{}, term: 1}
+	return &testLog{t: t, state: &State{}, applied: &AppliedState{}, term: 1, keyWindow: testKeyWindow}
 }
 
 func (l *testLog) commit(data []byte) Result {
 	var payload Payload
 	if payload.Decode(data) == nil {
-		payload.Stamp(data, l.wallClock, l.now, testKeyWindow)
+		payload.Stamp(data, l.wallClock, l.now, l.keyWindow)
 	}
 	l.index++
 	result := l.state.Sequence(l.index, l.term, data)
@@ -107,7 +108,7 @@ func TestFailedConditionIsRepeatedOnRetry(t *testing.T) {
 func TestEvictedProducerIsNeverStoredTwice(t *testing.T) {
 	for name, evict := range map[string]func(*testLog){
 		"by count": func(l *testLog) {
-			for id := range uint64(MaxProducers) {
+			for id := range uint64(maxProducersWithoutQuota) {
 				l.commitAppend(createNumbered(id+2, 0, 1), "other")
 			}
 		},
@@ -134,8 +135,8 @@ func TestResultsAreBoundedByAcknowledgementAndByLimit(t *testing.T) {
 		l.commitAppend(acknowledging, "a")
 		l.commitAppend(createNumbered(2, 0, sequence), "b")
 	}
-	require.Len(t, l.state.producers.byID[1].runs, 1)
-	require.Len(t, l.state.producers.byID[2].runs, MaxUnacknowledged)
+	require.Empty(t, l.state.producers.closedRuns[1])
+	require.Len(t, l.state.producers.closedRuns[2], MaxUnacknowledged-1)
 	l.restart()
 	l.requireAppend(createNumbered(2, 0, 1), "b", OutcomeProducerExpired, 0)
 	require.Equal(t, OutcomeDuplicate, l.commitAppend(createNumbered(2, 0, 2*MaxUnacknowledged+1), "b").Outcome)
@@ -179,7 +180,7 @@ func TestTrimKeepsRecordsOfLiveKeys(t *testing.T) {
 	l.commitAppend(Header{Key: HashKey("payment")}, body)
 	l.commitAppend(Header{}, body)
 	require.Equal(t, Result{Outcome: OutcomeTrimmed, Offset: 1}, l.commit(EncodeTrim(3)))
-	require.Equal(t, Maintenance{Needed: true, Delay: testKeyWindow}, l.state.PlanMaintenance(Retention{MaxBytes: 1}, l.term, l.now))
+	require.Equal(t, Maintenance{Command: CommandAdvanceTime, Delay: testKeyWindow}, l.state.PlanMaintenance(Policy{Retention: Retention{MaxBytes: 1}}, l.term, l.now))
 	l.now += testKeyWindow
 	require.Equal(t, Result{Outcome: OutcomeTrimmed, Offset: 3}, l.commit(EncodeTrim(3)))
 	require.Zero(t, l.state.RetainedBytes())
@@ -198,8 +199,8 @@ func TestRetentionIsNeverEarlyAndNotMuchLate(t *testing.T) {
 			if count < recordCount/2 {
 				continue
 			}
-			if plan := l.state.PlanMaintenance(retention, l.term, l.now); plan.TrimOffset > 0 {
-				l.commit(EncodeTrim(plan.TrimOffset))
+			if plan := l.state.PlanMaintenance(Policy{Retention: retention}, l.term, l.now); plan.Command == CommandTrim {
+				l.commit(EncodeTrim(plan.Operand))
 			}
 			retainedCount := count - l.state.FirstOffset()
 			if retainedCount < keptCount || retainedCount > keptCount*5/4 || len(l.state.marks) > maxMarks {

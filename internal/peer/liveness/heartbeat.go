@@ -2,12 +2,15 @@ package liveness
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/peer/transport"
 )
 
-const heartbeatVersion = 1
+// heartbeatVersion 2 added Health.Rooms.
+const heartbeatVersion = 2
 
 // Health is what a node reports about itself in every heartbeat.
 type Health struct {
@@ -25,6 +28,8 @@ type Health struct {
 	DiskFreeBytes int64
 	// PacketLossPercent is the result of transport.LossMeter.
 	PacketLossPercent uint8
+	// Rooms is the node's memory for replicated state. It is zero in a heartbeat of version 1.
+	Rooms flow.Rooms
 }
 
 // heartbeat is the payload on the control lane. Later versions may append fields.
@@ -45,7 +50,10 @@ func (h *heartbeat) appendTo(buffer []byte) []byte {
 // decodeHeartbeat parses payload and reports whether it is valid.
 func decodeHeartbeat(payload []byte) (heartbeat, bool) {
 	var h heartbeat
-	if _, err := binary.Decode(payload, binary.LittleEndian, &h); err != nil || h.Version < heartbeatVersion {
+	if len(payload) > 0 && payload[0] == 1 {
+		payload = append(slices.Clip(payload), make([]byte, binary.Size(h.Health.Rooms))...)
+	}
+	if _, err := binary.Decode(payload, binary.LittleEndian, &h); err != nil || h.Version == 0 {
 		return heartbeat{}, false
 	}
 	return h, true

@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"iter"
+	"math"
+	"math/bits"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// minProducerQuotaBytes spares a log with a few producers any maintenance.
+const minProducerQuotaBytes = 2 << 10
+
+// chargeState charges the pool for the sequencer's state.
+func (r *Replica) chargeState() {
+	r.account.SetUsed(flow.Keys, int64(r.state.KeyCount())*sequencer.KeyMemoryBytes)
+	r.account.SetUsed(flow.Producers, r.state.ProducerBytes())
+	r.account.SetUsed(flow.Cursors, r.state.CursorBytes())
+}
+
+// iterateRooms yields the Room for resource of each member's node.
+func (r *Replica) iterateRooms(resource flow.Resource) iter.Seq[flow.Room] {
+	return func(yield func(flow.Room) bool) {
+		configuration, _ := r.core.Configuration()
+		for _, members := range [...][]ids.ReplicaID{configuration.Voters, configuration.Learners} {
+			for _, id := range members {
+				if id != r.id && !yield(r.host.GetHealth(id.Node()).Rooms[resource]) {
+					return
+				}
+			}
+		}
+		yield(r.account.ComputeRoom(resource))
+	}
+}
+
+// canGrow reports whether every member's node has room for more of resource in this log.
+func (r *Replica) canGrow(resource flow.Resource) bool {
+	usedBytes := r.account.Used(resource)
+	if usedBytes == 0 || r.account.IsExempt() {
+		return true
+	}
+	for room := range r.iterateRooms(resource) {
+		if !room.CanGrow(usedBytes) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkStateMemory refuses an entry that would add a key, a producer, a result or a cursor for which a node has no room.
+func (r *Replica) checkStateMemory(now time.Duration, payload *sequencer.Payload) refusal {
+	if payload.HasKey() && !r.canGrow(flow.Keys) && !r.state.ContainsKey(payload.Key) {
+		return refusal{code: CodeBusy, cause: CauseKeys}
+	}
+	// Without a quota, nothing would free the room that a producer waits for.
+	if r.state.MayAddProducerState(&payload.Producer) && !r.canGrow(flow.Producers) && r.canEnforceQuotas() {
+		r.requestMaintenancePlan(now)
+		return refusal{code: CodeBusy, cause: CauseProducers}
+	}
+	if payload.Command == sequencer.CommandSetCursor && !r.canGrow(flow.Cursors) {
+		if _, exists := r.state.Cursor(string(payload.Body)); !exists {
+			return refusal{code: CodeBusy, cause: CauseCursors}
+		}
+	}
+	return refusal{}
+}
+
+// computeProducerQuota returns the lowest share of the members' nodes. It rounds down to a power of two, so that
+// the quota seldom changes.
+func (r *Replica) computeProducerQuota() uint64 {
+	shareBytes := int64(math.MaxInt64)
+	for room := range r.iterateRooms(flow.Producers) {
+		if room != (flow.Room{}) {
+			shareBytes = min(shareBytes, room.ShareBytes)
+		}
+	}
+	return max(uint64(1)<<(bits.Len64(uint64(shareBytes))-1), minProducerQuotaBytes)
+}
+
+// answerRegistration gives a producer that needs a begin index one at once, which saves it a commit. It reports
+// whether it has answered.
+func (r *Replica) answerRegistration(producer *sequencer.Producer, token Token) bool {
+	// A state that lags would report producers as expired that the log remembers.
+	isCurrent := r.isLeader() && r.core.HasCommittedInTerm() && r.sequencedIndex == r.core.CommitIndex()
+	if !isCurrent || !r.state.NeedsBeginIndex(producer) {
+		return false
+	}
+	result := sequencer.Result{Outcome: sequencer.OutcomeProducerExpired}
+	r.host.CompleteAppend(token, AppendResult{Result: result, Index: r.sequencedIndex, Leader: r.id})
+	return true
+}
+
+// expireRefusals frees the table of refused appends, which a log that has become idle would otherwise keep.
+func (r *Replica) expireRefusals(now time.Duration) {
+	expiryTime, isUsed := r.admission.refused.ExpiryTime()
+	isExpired := isUsed && r.isDue(now, expiryTime)
+	if isExpired {
+		r.admission.refused = sequencer.RefusalTable[refusal]{}
+	}
+}
+
+// canEnforceQuotas reports whether every node understands the control entries that free producers and keys.
+func (r *Replica) canEnforceQuotas() bool { return false }
+
+// listFullResources returns the state of which the log holds over nine tenths of what the local node allows it.
+func (r *Replica) listFullResources() (resources []flow.Resource) {
+	for _, resource := range [...]flow.Resource{flow.Keys, flow.Producers, flow.Cursors} {
+		if !r.account.ComputeRoom(resource).CanGrow(r.account.Used(resource) * 10 / 9) {
+			resources = append(resources, resource)
+		}
+	}
+	return resources
+}

@@ -1,0 +1,53 @@
+package sequencer
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+)
+
+// Nodes of v0.1.0 and later ones share logs during an upgrade, so entries of payload version 1 must give the same
+// results and checkpoints on both. expectedHash is what this test computes on v0.1.0. The phases reach the limits
+// on producers, on the results of one producer and on the results of the log.
+func TestVersion1EntriesKeepTheirResults(t *testing.T) {
+	const expectedHash = "0cd20b3b96d97580"
+	l := createTestLog(t)
+	random := rand.New(rand.NewPCG(1, 2))
+	hash := xxh3.New()
+	for phase, producerCount := range []uint64{1500, 4, 2, 20} {
+		producers := make([]Producer, producerCount)
+		acknowledges := phase < 2
+		for step := range []int{20_000, 20_000, 120_000, 400_000}[phase] {
+			index := random.Uint64N(producerCount)
+			producer := &producers[index]
+			producer.ID = uint64(phase)<<32 + index + 1
+			header := Header{RecordCount: 1 + random.Uint32N(9), Producer: *producer, HasExpectedOffset: step%7 == 0}
+			if random.IntN(8) == 0 {
+				header.Producer.Sequence = producer.Sequence + 1 - random.Uint64N(producer.Sequence+2)>>random.IntN(12)
+			}
+			l.now += time.Millisecond
+			result := l.commitAppend(header, "a")
+			_, _ = fmt.Fprint(hash, result.Outcome, result.Offset)
+			switch {
+			case header.Producer.Sequence != producer.Sequence:
+			case result.Outcome == OutcomeProducerExpired || acknowledges && random.IntN(200) == 0:
+				*producer = Producer{Epoch: producer.Epoch + 1, BeginIndex: l.index}
+			default:
+				producer.Sequence++
+			}
+			if acknowledges && random.IntN(3) == 0 {
+				producer.FirstUnacknowledged += random.Uint64N(producer.Sequence - producer.FirstUnacknowledged + 1)
+			}
+			if step%10_000 == 9999 {
+				_, _ = hash.Write(l.applied.Encode(nil))
+			}
+		}
+		l.restart()
+		l.now += ProducerIdleTimeout / 2
+	}
+	require.Equal(t, expectedHash, fmt.Sprintf("%016x", hash.Sum64()))
+}

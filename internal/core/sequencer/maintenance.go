@@ -1,0 +1,110 @@
+package sequencer
+
+import (
+	"cmp"
+	"time"
+)
+
+// Policy is what a leader enforces through control entries. A zero field is not enforced.
+type Policy struct {
+	Retention Retention
+	// KeyWindow is the longest remaining life of an idempotency key. It needs payload version 2.
+	KeyWindow time.Duration
+	// ProducerQuotaBytes is the operand of CommandSetProducerQuota. It needs payload version 2.
+	ProducerQuotaBytes uint64
+}
+
+// Maintenance is the next control entry that a leader must propose.
+type Maintenance struct {
+	// Command is zero if nothing will become due without another append.
+	Command Command
+	Operand uint64
+	// Delay is the time until the entry is due. The leader then plans again.
+	Delay time.Duration
+}
+
+// maintenancePlanner selects the earliest of the control entries that a state needs.
+type maintenancePlanner struct {
+	*State
+	// currentTime is the log time that an entry proposed now would have.
+	currentTime time.Duration
+	plan        Maintenance
+}
+
+// PlanMaintenance returns what the leader of term must propose to enforce policy and to free expired state.
+// now is that leader's monotonic clock.
+func (s *State) PlanMaintenance(policy Policy, term uint64, now time.Duration) Maintenance {
+	planner := maintenancePlanner{State: s, currentTime: s.logTime}
+	if term == s.stampTerm {
+		planner.currentTime += max(now-s.stamp, 0)
+	}
+	// Of the commands that are due, the last one planned wins. Trims come first, because they can be due every time.
+	planner.planTrim(policy.Retention)
+	planner.planKeys(policy.KeyWindow)
+	planner.planProducers(policy.ProducerQuotaBytes)
+	if term != s.stampTerm {
+		// Log time stands still until this term has a stamped entry.
+		planner.plan.Delay = 0
+	}
+	return planner.plan
+}
+
+// scheduleEntry plans an entry that advances log time to dueTime, unless an earlier one is planned.
+func (p *maintenancePlanner) scheduleEntry(dueTime time.Duration) {
+	if delay := max(dueTime-p.currentTime, 0); p.plan.Command == 0 || delay < p.plan.Delay {
+		p.plan = Maintenance{Command: CommandAdvanceTime, Delay: delay}
+	}
+}
+
+func (p *maintenancePlanner) planTrim(retention Retention) {
+	trimLimit := p.getTrimLimit()
+	for i := 0; i <= len(p.marks); i++ {
+		candidate := p.end
+		if i < len(p.marks) {
+			candidate = p.marks[i]
+		}
+		if candidate.offset == p.firstOffset || candidate.offset > trimLimit {
+			return
+		}
+		beyondSize := retention.MaxBytes > 0 && p.end.bytes-candidate.bytes >= retention.MaxBytes
+		beyondAge := retention.MaxAge > 0 && p.currentTime-candidate.logTime >= retention.MaxAge
+		if !beyondSize && !beyondAge {
+			if retention.MaxAge > 0 {
+				p.scheduleEntry(candidate.logTime + retention.MaxAge)
+			}
+			return
+		}
+		p.plan = Maintenance{Command: CommandTrim, Operand: candidate.offset}
+	}
+}
+
+func (p *maintenancePlanner) planKeys(window time.Duration) {
+	if p.keys.count == 0 {
+		return
+	}
+	// Appends expire keys as they arrive. An idle log needs one entry, when its newest key expires.
+	p.scheduleEntry(time.Duration(p.lastKeyExpiry) * time.Second)
+	windowSeconds := uint64(roundUpToSeconds(window))
+	if windowSeconds == 0 || !p.hasKeyBeyond(p.currentTime, windowSeconds) {
+		return
+	}
+	pendingSeconds := uint64(p.keyCutoff.pendingSeconds)
+	if pendingSeconds != 0 && pendingSeconds < uint64(roundUpToSeconds(p.currentTime))+windowSeconds {
+		p.scheduleEntry(time.Duration(pendingSeconds) * time.Second)
+	} else {
+		p.plan = Maintenance{Command: CommandShortenKeys, Operand: windowSeconds}
+	}
+}
+
+func (p *maintenancePlanner) planProducers(quotaBytes uint64) {
+	table := &p.producers
+	if table.quotaBytes != 0 && table.count > 0 {
+		// Appends evict producers as they arrive. An idle log needs one entry, when all its producers may be evicted.
+		p.scheduleEntry(table.get(table.newest).lastTime + table.getIdleTimeout())
+	}
+	// A log that is far below both quotas needs no entry.
+	presentBytes := cmp.Or(table.quotaBytes, maxProducersWithoutQuota*producerMemoryBytes)
+	if quotaBytes != 0 && quotaBytes != table.quotaBytes && table.getMemoryBytes() > min(quotaBytes, presentBytes)/2 {
+		p.plan = Maintenance{Command: CommandSetProducerQuota, Operand: quotaBytes}
+	}
+}
