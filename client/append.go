@@ -1,10 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"slices"
+	"math"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -141,20 +140,10 @@ func (b *Batch) validate() (requestBytes int, err error) {
 	return requestBytes, nil
 }
 
-func (b *Batch) clone() Batch {
-	cloned := Batch{Records: slices.Clone(b.Records), IdempotencyKey: b.IdempotencyKey}
-	if b.ExpectedOffset != nil {
-		cloned.ExpectedOffset = new(*b.ExpectedOffset)
-	}
-	for index := range cloned.Records {
-		record := &cloned.Records[index]
-		record.Key, record.Value, record.Headers = bytes.Clone(record.Key), bytes.Clone(record.Value), slices.Clone(record.Headers)
-		for headerIndex := range record.Headers {
-			record.Headers[headerIndex].Value = bytes.Clone(record.Headers[headerIndex].Value)
-		}
-	}
-	return cloned
-}
+// placeholderBatch takes the place of an orphaned append. It consumes the sequence number and stores nothing, because
+// its condition cannot hold. The append itself could be stored long after its deadline, even a second time if the
+// application has repeated its idempotency key and the window has passed.
+var placeholderBatch = Batch{Records: []Record{{}}, ExpectedOffset: new(uint64(math.MaxUint64))}
 
 // appendState is the stage of an append in its producer's queue.
 type appendState uint8
@@ -162,8 +151,8 @@ type appendState uint8
 const (
 	// stateActive means that the application waits for the outcome.
 	stateActive appendState = iota
-	// stateOrphaned means that the application got ErrTimeout, and that the append may be stored. It is
-	// resent only while a later append of its epoch needs its sequence number to be filled.
+	// stateOrphaned means that the application got ErrTimeout, and that the append may be stored. If a
+	// later append of its epoch needs its sequence number to be filled, placeholderBatch is sent with it.
 	stateOrphaned
 	// stateDecided means that the log has consumed the sequence number.
 	stateDecided
@@ -209,11 +198,11 @@ func (a *pendingAppend) readBatch(read func(*Batch)) (isRead bool) {
 	return isRead
 }
 
-// releaseBatch ends every reference to the application's memory. It keeps a copy for an orphaned append.
+// releaseBatch ends every reference to the application's memory.
 func (a *pendingAppend) releaseBatch() {
 	var kept Batch
 	if a.state == stateOrphaned {
-		kept = a.batch.clone()
+		kept = placeholderBatch
 	}
 	a.batchMutex.Lock()
 	a.batch = kept

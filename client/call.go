@@ -7,6 +7,9 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
 
+// failoverTimeout is the time within which a log with a healthy majority has a leader again.
+const failoverTimeout = 5 * time.Second
+
 // callLeader runs call against the leader of log, and repeats it after temporary failures until ctx ends.
 // call must be safe to repeat.
 func (c *Client) callLeader(ctx context.Context, log string, call func(target) error) error {
@@ -25,7 +28,7 @@ func (c *Client) callLeader(ctx context.Context, log string, call func(target) e
 				return nil
 			}
 			if ctx.Err() != nil {
-				return newTimeoutError(ctx.Err(), lastFailure)
+				return logRoute.newTimeoutError(ctx.Err(), lastFailure)
 			}
 			failure = classifyCallError(selected.session.node.address, err)
 			if !isPermanent(failure) && failure.Code != weirv1.ErrorCode_ERROR_CODE_BUSY {
@@ -35,9 +38,15 @@ func (c *Client) callLeader(ctx context.Context, log string, call func(target) e
 		if isPermanent(failure) {
 			return convertFailure(failure)
 		}
+		// Until then an election may be the cause, and the node with the certificate only a follower.
+		if c.getTime()-startTime >= failoverTimeout {
+			if refusal := logRoute.findCertificateFailure(); refusal != nil {
+				return &Error{kind: ErrCertificate, message: refusal.Message}
+			}
+		}
 		lastFailure = failure
 		if !waitForDelay(ctx, getRetryDelay(failure)+computeBackoff(failureCount-1), routeChanged) {
-			return newTimeoutError(ctx.Err(), lastFailure)
+			return logRoute.newTimeoutError(ctx.Err(), lastFailure)
 		}
 	}
 	return ErrClosed

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
@@ -15,12 +16,30 @@ type Cursor struct {
 	LagRecords uint64
 }
 
-// SetCursor stores offset under name. The last write wins, and an attempt that timed out may take effect
-// after a later one, so a consumer must tolerate reading records again.
+// SetCursor stores offset under name. An update that returned an error may still take effect, but never after an update
+// that began later, from any client. It returns ErrOffsetOutOfRange if the log ends before offset, and ErrNotFound if
+// the log from which the client has read was deleted, even if another log now has its name.
 func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64) error {
-	_, err := callUnary(ctx, c, log, func(ctx context.Context, service weirv1.LogServiceClient) (*weirv1.SetCursorResponse, error) {
-		return service.SetCursor(ctx, &weirv1.SetCursorRequest{Log: log, Name: name, Offset: offset})
+	logRoute := &c.getProducer(log).route
+	request := &weirv1.SetCursorRequest{Log: log, Name: name, Offset: offset}
+	if offset > 0 {
+		request.LogId = logRoute.getReadLogID()
+	}
+	cached, _ := logRoute.fencingTokens.LoadAndDelete(name)
+	cachedToken, _ := cached.(uint64)
+	type response = *weirv1.SetCursorResponse
+	result, err := callUnary(ctx, c, log, func(ctx context.Context, service weirv1.LogServiceClient) (response, error) {
+		return weirv1.SendCursorUpdate(cachedToken, func(token *uint64) (response, error) {
+			request.FencingToken = token
+			return service.SetCursor(ctx, request)
+		})
 	})
+	if err == nil {
+		logRoute.fencingTokens.Store(name, result.FencingToken)
+	} else if errors.Is(err, ErrNotFound) {
+		// The application now knows of the deletion. Without a reader to close, it could not say so otherwise.
+		logRoute.pageLogID.CompareAndSwap(request.LogId, 0)
+	}
 	return err
 }
 
@@ -44,10 +63,14 @@ func (c *Client) ListCursors(ctx context.Context, log string) ([]Cursor, error) 
 	return cursors, err
 }
 
-// DeleteCursor removes the cursor name if it exists.
+// DeleteCursor removes the cursor name if it exists. It is ordered with other updates as SetCursor is.
 func (c *Client) DeleteCursor(ctx context.Context, log, name string) error {
-	_, err := callUnary(ctx, c, log, func(ctx context.Context, service weirv1.LogServiceClient) (*weirv1.DeleteCursorResponse, error) {
-		return service.DeleteCursor(ctx, &weirv1.DeleteCursorRequest{Log: log, Name: name})
+	c.getProducer(log).route.fencingTokens.Delete(name)
+	type response = *weirv1.DeleteCursorResponse
+	_, err := callUnary(ctx, c, log, func(ctx context.Context, service weirv1.LogServiceClient) (response, error) {
+		return weirv1.SendCursorUpdate(0, func(token *uint64) (response, error) {
+			return service.DeleteCursor(ctx, &weirv1.DeleteCursorRequest{Log: log, Name: name, FencingToken: token})
+		})
 	})
 	return err
 }

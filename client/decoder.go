@@ -11,6 +11,11 @@ const itemsFieldNumber = 1
 
 // visitItems calls visit with each encoded element of a response's repeated field, and skips its other fields.
 func visitItems(response []byte, visit func(item []byte) error) error {
+	return visitFields(response, visit, func([]byte) error { return nil })
+}
+
+// visitFields is visitItems that calls visitOther with each other field, including its tag.
+func visitFields(response []byte, visit, visitOther func([]byte) error) error {
 	for len(response) > 0 {
 		// This is the general case below, for a tag of one byte.
 		if item, rest := cutBytesField(response, itemsFieldNumber<<3|byte(protowire.BytesType)); item != nil {
@@ -20,23 +25,20 @@ func visitItems(response []byte, visit func(item []byte) error) error {
 			response = rest
 			continue
 		}
-		number, wireType, length := protowire.ConsumeTag(response)
+		number, wireType, length := protowire.ConsumeField(response)
 		if length < 0 {
 			return protowire.ParseError(length)
 		}
-		response = response[length:]
+		var err error
 		if number == itemsFieldNumber && wireType == protowire.BytesType {
-			var item []byte
-			if item, length = protowire.ConsumeBytes(response); length >= 0 {
-				if err := visit(item); err != nil {
-					return err
-				}
-			}
+			_, _, tagLength := protowire.ConsumeTag(response)
+			item, _ := protowire.ConsumeBytes(response[tagLength:])
+			err = visit(item)
 		} else {
-			length = protowire.ConsumeFieldValue(number, wireType, response)
+			err = visitOther(response[:length])
 		}
-		if length < 0 {
-			return protowire.ParseError(length)
+		if err != nil {
+			return err
 		}
 		response = response[length:]
 	}
@@ -44,12 +46,18 @@ func visitItems(response []byte, visit func(item []byte) error) error {
 }
 
 // resultBatch is a decoded AppendStreamResponse. The next response reuses its memory.
-type resultBatch []weirv1.AppendResult
+type resultBatch struct {
+	results    []weirv1.AppendResult
+	nodeTimeMs uint64
+}
 
 func (b *resultBatch) decode(response []byte) error {
-	*b = (*b)[:0]
-	return visitItems(response, func(item []byte) error {
-		*b = append(*b, weirv1.AppendResult{})
-		return (*b)[len(*b)-1].UnmarshalVT(item)
-	})
+	b.results = b.results[:0]
+	var otherFields weirv1.AppendStreamResponse
+	err := visitFields(response, func(item []byte) error {
+		b.results = append(b.results, weirv1.AppendResult{})
+		return b.results[len(b.results)-1].UnmarshalVT(item)
+	}, otherFields.UnmarshalVT)
+	b.nodeTimeMs = otherFields.NodeTimeMs
+	return err
 }

@@ -31,9 +31,9 @@ func FuzzResponseDecoders(f *testing.F) {
 		var results resultBatch
 		var response weirv1.AppendStreamResponse
 		if results.decode(wire) == nil && response.UnmarshalVT(wire) == nil {
-			require.Len(t, results, len(response.Results))
-			for index := range results {
-				require.True(t, proto.Equal(response.Results[index], &results[index]))
+			require.Len(t, results.results, len(response.Results))
+			for index := range results.results {
+				require.True(t, proto.Equal(response.Results[index], &results.results[index]))
 			}
 		}
 	})

@@ -19,7 +19,7 @@ const (
 	// fieldPrefixBytes bounds the tag and the length of one field.
 	fieldPrefixBytes = 6
 	// envelopeBytes is about the most that an appendEnvelope and a request ID take in a request.
-	envelopeBytes = 64
+	envelopeBytes = 80
 	// prefetchCount is the number of appends whose cache misses overlap. Another core wrote them, or they have queued.
 	prefetchCount = 16
 	// maxPrefetchBytes is the start of a value, after which the CPU's own prefetcher follows the copy.
@@ -33,6 +33,8 @@ type encodedBatch []byte
 type appendEnvelope struct {
 	logID   uint64
 	timeout time.Duration
+	// sendTimeMs is the start of timeout on the node's clock.
+	sendTimeMs uint64
 	// A producerID of 0 sends the append without a sequence number.
 	producerID          uint64
 	epoch               uint32
@@ -108,7 +110,7 @@ func prefetchBatches(attempts []unsentAttempt) {
 func (e *batchEncoder) encodeAppend(target *encodedBatch, unsent *unsentAttempt, batch *Batch, remainingBytes int) *encodedBatch {
 	e.fillMessage(unsent.requestID, &unsent.envelope, batch)
 	size := e.message.SizeVT()
-	if target == nil || cap(*target)-len(*target) < fieldPrefixBytes+size {
+	if target == nil || min(cap(*target), batchBytes)-len(*target) < fieldPrefixBytes+size {
 		// gRPC bounds its queue by length, not capacity, so the capacity must be near the final length.
 		target = (*encodedBatch)(weirv1.BufferPool.Get(max(min(remainingBytes, batchBytes), fieldPrefixBytes+size)))
 		*target = (*target)[:0]
@@ -138,6 +140,7 @@ func (e *batchEncoder) fillMessage(requestID uint64, envelope *appendEnvelope, b
 	message := &e.message
 	message.RequestId, message.LogId = requestID, envelope.logID
 	message.TimeoutMs = uint32(min(max(envelope.timeout.Milliseconds(), 1), math.MaxUint32))
+	message.SendTimeMs = envelope.sendTimeMs
 	message.Records = e.records[:len(batch.Records)]
 	message.IdempotencyKey, message.ExpectedOffset = batch.IdempotencyKey, batch.ExpectedOffset
 	message.Producer = nil

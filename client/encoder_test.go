@@ -24,6 +24,9 @@ func TestEncoderNeverReadsMemoryThatTheApplicationMayReuse(t *testing.T) {
 		} else {
 			expectedValues[id] = bytes.Clone(value)
 		}
+		if pending.state == stateOrphaned {
+			expectedValues[id] = nil
+		}
 		if pending.state != stateActive {
 			pending.releaseBatch()
 			clear(value)

@@ -26,13 +26,16 @@ var (
 	ErrConditionFailed = errors.New("condition failed")
 	// ErrIdempotencyConflict means that the idempotency key was used with another payload.
 	ErrIdempotencyConflict = errors.New("idempotency key conflict")
-	// ErrOffsetOutOfRange means that the offset is not between Error.FirstOffset and Error.NextOffset,
-	// usually because retention has removed it.
+	// ErrOffsetOutOfRange means that the offset is not between Error.FirstOffset and Error.NextOffset:
+	// retention has removed it, or the log ends before it.
 	ErrOffsetOutOfRange = errors.New("offset out of range")
 	// ErrUnauthenticated means that the token is missing, unknown or revoked.
 	ErrUnauthenticated = errors.New("unauthenticated")
 	// ErrPermissionDenied means that the token lacks the right.
 	ErrPermissionDenied = errors.New("permission denied")
+	// ErrCertificate means that a read or cursor call needs a node whose certificate the client has refused for
+	// several seconds. An append returns ErrTimeout instead, with the same cause in its message.
+	ErrCertificate = errors.New("untrusted certificate")
 	// ErrClosed means that the client or the reader was closed before the request was sent.
 	ErrClosed = errors.New("client closed")
 )

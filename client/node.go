@@ -45,6 +45,14 @@ func (n *node) describeOutage() *weirv1.Error {
 	return &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, Message: failure.Message}
 }
 
+// getCertificateFailure returns why the node has no session if the reason is its certificate, and otherwise nil.
+func (n *node) getCertificateFailure() *weirv1.Error {
+	if failure := n.lastFailure.Load(); n.session.Load() == nil && isCertificateFailure(failure) {
+		return failure
+	}
+	return nil
+}
+
 func (n *node) run() {
 	for n.demand.wait(n.client.lifetime) {
 		current := newSession(n)

@@ -41,6 +41,7 @@ type config struct {
 	bufferBytes    int64
 	retriesEnabled bool
 	tls            *tls.Config
+	authorityPath  string
 	token          string
 	// dial is nil without WithDialer.
 	dial func(context.Context, string) (net.Conn, error)
@@ -92,7 +93,14 @@ func WithTLS(tlsConfig *tls.Config) Option {
 	return func(c *config) { c.tls = tlsConfig }
 }
 
-// WithToken sends token as a bearer token with every call. Without WithTLS, it travels unencrypted.
+// WithAuthorityFile connects with TLS and trusts the CA certificates in the PEM file at path. The file is read again
+// for each new connection, so the client follows a change of the CA. It replaces the RootCAs of WithTLS, unless path
+// is empty.
+func WithAuthorityFile(path string) Option {
+	return func(c *config) { c.authorityPath = path }
+}
+
+// WithToken sends token as a bearer token with every call. Without TLS, it travels unencrypted.
 // New rejects a token that contains whitespace, such as the final newline of a token file.
 func WithToken(token string) Option {
 	return func(c *config) { c.token = token }
@@ -132,13 +140,16 @@ func newConfig(options []Option) (config, error) {
 	case c.bufferBytes <= 0:
 		return c, fmt.Errorf("%w: buffer size %d is not positive", ErrInvalid, c.bufferBytes)
 	}
+	if _, err := c.loadTLSConfig(); err != nil {
+		return c, fmt.Errorf("%w: authority file: %w", ErrInvalid, err)
+	}
 	return c, nil
 }
 
 func (c *config) buildDialOptions() []grpc.DialOption {
 	transport := insecure.NewCredentials()
-	if c.tls != nil {
-		transport = credentials.NewTLS(c.tls)
+	if c.tls != nil || c.authorityPath != "" {
+		transport = reloadingCredentials{TransportCredentials: credentials.NewTLS(c.tls), config: c}
 	}
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(transport),

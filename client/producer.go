@@ -264,6 +264,7 @@ func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
 	envelope := appendEnvelope{
 		logID:               p.target.logID,
 		timeout:             pending.deadline - now,
+		sendTimeMs:          p.target.session.clock.convertTime(now),
 		producerID:          p.id,
 		epoch:               p.epoch,
 		sequence:            pending.sequence,

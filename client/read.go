@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -59,10 +60,22 @@ func (c *Client) Read(ctx context.Context, log string, start Position, limit int
 	}, nil
 }
 
+// fetchPage reads from the log that has the name now, and records its ID for SetCursor.
 func (c *Client) fetchPage(ctx context.Context, request *weirv1.ReadRequest) (*weirv1.ReadResponse, error) {
-	return callUnary(ctx, c, request.Log, func(ctx context.Context, service weirv1.LogServiceClient) (*weirv1.ReadResponse, error) {
+	logRoute := &c.getProducer(request.Log).route
+	read := func(ctx context.Context, service weirv1.LogServiceClient) (*weirv1.ReadResponse, error) {
+		request.LogId = logRoute.getLogID()
 		return service.Read(ctx, request)
-	})
+	}
+	response, err := callUnary(ctx, c, request.Log, read)
+	if errors.Is(err, ErrNotFound) && request.LogId != 0 {
+		logRoute.discardReplicas()
+		response, err = callUnary(ctx, c, request.Log, read)
+	}
+	if err == nil {
+		logRoute.pageLogID.Store(request.LogId)
+	}
+	return response, err
 }
 
 // LookupKey returns the newest records with key, newest first. A limit of 0 selects 100. It is linearizable.

@@ -3,13 +3,11 @@ package client
 import (
 	"context"
 	"fmt"
-	"time"
+	"slices"
+	"sync/atomic"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
-
-// tailSilenceTimeout ends a stream that a live node has stopped serving.
-const tailSilenceTimeout = 3 * weirv1.TailHeartbeatInterval
 
 // reusedResponseBytes is the size of a response that needs no allocation. Large ones cost the server less per byte.
 const reusedResponseBytes = 4 << 20
@@ -19,118 +17,130 @@ const reusedResponseBytes = 4 << 20
 type Reader struct {
 	// ReuseRecords lets Next overwrite the records that it returned before, with their keys, values and headers. That
 	// saves all allocation, which dominates a catch-up read of small records (see journal/bulk-reads.md). It is off by
-	// default because the caller must then copy whatever it retains, and the reader keeps up to about 12 MiB.
+	// default because the caller must then copy whatever it retains, and the reader keeps up to about 24 MiB.
 	ReuseRecords bool
 
 	client *Client
+	route  *route
 	// request holds the position that a new stream resumes from.
-	request  *weirv1.TailRequest
+	request *weirv1.TailRequest
+	// logID is request.LogId for other goroutines. It is 0 until the first stream opens.
+	logID    atomic.Uint64
 	lifetime context.Context
 	cancel   context.CancelFunc
 
-	stream       weirv1.LogService_TailClient
-	cancelStream context.CancelFunc
-	// session carries stream.
-	session *session
-	// reusedBatch holds the last response if ReuseRecords is set.
-	reusedBatch recordBatch
-	// silenceTimer cancels stream. It runs only during a call to Next.
-	silenceTimer *time.Timer
+	// stream is nil until a node has answered, and after a failure.
+	stream *tailStream
+	// returnedBatches holds the records of the last call to Next if ReuseRecords was set.
+	returnedBatches []*recordBatch
 }
 
 // NewReader returns a reader of log that begins at start. The caller must close it.
 func (c *Client) NewReader(log string, start Position) *Reader {
-	// The cached route may belong to a deleted log of the same name.
-	c.getProducer(log).route.discardReplicas()
-	reader := &Reader{client: c, request: &weirv1.TailRequest{Log: log, From: start.offset, FromTimeUnixNanos: start.unixNanos}}
+	reader := &Reader{
+		client:  c,
+		route:   &c.getProducer(log).route,
+		request: &weirv1.TailRequest{Log: log, From: start.offset, FromTimeUnixNanos: start.unixNanos},
+	}
 	reader.lifetime, reader.cancel = context.WithCancel(c.lifetime)
+	// The cached route may belong to a deleted log of the same name.
+	reader.route.discardReplicas()
+	reader.route.newestReader.Store(reader)
 	return reader
 }
 
-// Next waits for the next records and returns at least one. When ctx ends it returns ErrTimeout, and the
-// reader stays usable. It returns ErrOffsetOutOfRange if retention has removed the next record, and
-// ErrNotFound if the log was deleted, even if another log now has its name.
+// Next waits for a record, and returns all that have arrived. When ctx ends it returns ErrTimeout. It returns
+// ErrOffsetOutOfRange if retention has removed the next record or the log ends before it, ErrNotFound if the log was
+// deleted, even if another log now has its name, and ErrCertificate if a node that it needs is not trusted. The reader
+// stays usable after an error.
 func (r *Reader) Next(ctx context.Context) ([]StoredRecord, error) {
+	if r.stream != nil {
+		r.stream.recycleBatches(r.returnedBatches)
+	}
+	r.returnedBatches = nil
 	for r.lifetime.Err() == nil {
-		records, err := r.receiveResponse(ctx)
-		if err != nil {
-			if r.lifetime.Err() != nil {
-				break
-			}
+		batches, err := r.receiveBatches(ctx)
+		if err != nil && r.lifetime.Err() == nil {
 			return nil, err
 		}
-		if from := r.request.From; from != nil && len(records) > 0 && records[0].Offset != *from {
-			r.closeStream()
-			return nil, fmt.Errorf("log %q: the server sent offset %d, expected %d", r.request.Log, records[0].Offset, *from)
-		}
-		// A time keeps its meaning until a record has matched it.
-		if len(records) > 0 {
-			r.request.From, r.request.FromTimeUnixNanos = new(records[len(records)-1].Offset+1), nil
-			return records, nil
+		if len(batches) > 0 {
+			return r.acceptBatches(batches)
 		}
 	}
 	return nil, ErrClosed
 }
 
 // Close ends the reader and any call to Next.
-func (r *Reader) Close() { r.cancel() }
+func (r *Reader) Close() {
+	r.cancel()
+	r.route.newestReader.CompareAndSwap(r, nil)
+}
 
-func (r *Reader) receiveResponse(ctx context.Context) (records []StoredRecord, err error) {
-	if r.stream != nil {
-		if records, err = r.receiveFromStream(ctx); err == nil {
-			return records, nil
+// acceptBatches returns the records of batches, and moves the reader's position behind them.
+func (r *Reader) acceptBatches(batches []*recordBatch) ([]StoredRecord, error) {
+	nextOffset := r.request.From
+	for _, batch := range batches {
+		if firstOffset := batch.records[0].Offset; nextOffset != nil && firstOffset != *nextOffset {
+			r.closeStream()
+			return nil, fmt.Errorf("log %q: the server sent offset %d, expected %d", r.request.Log, firstOffset, *nextOffset)
 		}
+		nextOffset = new(batch.records[len(batch.records)-1].Offset + 1)
+	}
+	// A time keeps its meaning until a record has matched it.
+	r.request.From = nextOffset
+	r.request.FromTimeUnixNanos = nil
+	if r.ReuseRecords {
+		r.returnedBatches = batches
+	}
+	records := slices.Clip(batches[0].records)
+	for _, batch := range batches[1:] {
+		records = append(records, batch.records...)
+	}
+	return records, nil
+}
+
+// receiveBatches returns no batch for a heartbeat.
+func (r *Reader) receiveBatches(ctx context.Context) (batches []*recordBatch, err error) {
+	if r.stream != nil {
+		batches, err = r.stream.takeBatches(ctx)
+		if err == nil {
+			return batches, nil
+		}
+		if ctx.Err() != nil {
+			return nil, newTimeoutError(ctx.Err(), nil)
+		}
+		r.closeStream()
 	}
 	// A new stream reports any permanent error of the old one again.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.lifetime, cancel)()
 	err = r.client.callLeader(ctx, r.request.Log, func(selected target) (err error) {
-		if err = r.openStream(selected); err == nil {
-			records, err = r.receiveFromStream(ctx)
-		}
+		batches, err = r.openStream(ctx, selected)
 		return err
 	})
-	return records, err
+	return batches, err
 }
 
-func (r *Reader) openStream(selected target) error {
-	if r.request.LogId == 0 {
-		r.request.LogId = selected.logID
-	}
+// openStream sets r.stream and returns its first response.
+func (r *Reader) openStream(ctx context.Context, selected target) (batches []*recordBatch, err error) {
+	r.logID.CompareAndSwap(0, selected.logID)
+	r.request.LogId = r.logID.Load()
 	if r.ReuseRecords {
 		r.request.MaxBytes = reusedResponseBytes
 	}
-	ctx, cancel := context.WithCancel(r.lifetime)
-	stream, err := selected.session.service.Tail(ctx, r.request)
+	r.stream, err = openTailStream(r.lifetime, selected.session, r.request)
 	if err != nil {
-		cancel()
-		return err
+		return nil, err
 	}
-	r.stream, r.cancelStream, r.session = stream, cancel, selected.session
-	r.silenceTimer = time.AfterFunc(tailSilenceTimeout, cancel)
-	return nil
-}
-
-// receiveFromStream closes the stream if it fails.
-func (r *Reader) receiveFromStream(ctx context.Context) (records []StoredRecord, err error) {
-	defer context.AfterFunc(ctx, r.cancelStream)()
-	r.silenceTimer.Reset(tailSilenceTimeout)
-	r.session.beginCall()
-	batch := &r.reusedBatch
-	if !r.ReuseRecords {
-		batch = new(recordBatch)
-	}
-	err = r.stream.RecvMsg(batch)
-	r.session.endCall()
-	r.silenceTimer.Stop()
+	batches, err = r.stream.takeBatches(ctx)
 	if err != nil {
 		r.closeStream()
 	}
-	return batch.records, err
+	return batches, err
 }
 
 func (r *Reader) closeStream() {
-	r.cancelStream()
+	r.stream.cancel()
 	r.stream = nil
 }

@@ -121,11 +121,11 @@ func (p *producer) failAppend(pending *pendingAppend, err error) {
 func (p *producer) abandonAppend(pending *pendingAppend, reason error, now time.Duration) {
 	switch {
 	case pending.mayBeStored():
-		p.completeAppend(pending, stateOrphaned, AppendResult{}, newTimeoutError(reason, p.lastFailure))
+		p.completeAppend(pending, stateOrphaned, AppendResult{}, p.route.newTimeoutError(reason, p.lastFailure))
 	case errors.Is(reason, context.DeadlineExceeded) && p.lastFailure.GetCode() == weirv1.ErrorCode_ERROR_CODE_BUSY:
 		p.completeAppend(pending, stateWithdrawn, AppendResult{}, convertFailure(p.lastFailure))
 	default:
-		p.completeAppend(pending, stateWithdrawn, AppendResult{}, newTimeoutError(reason, p.lastFailure))
+		p.completeAppend(pending, stateWithdrawn, AppendResult{}, p.route.newTimeoutError(reason, p.lastFailure))
 	}
 	// startRound must see an append that has a number but no attempt in flight.
 	if pending.numbered && !pending.inFlight && !p.interrupted {

@@ -112,8 +112,8 @@ func TestAbandonedAppendIsFenced(t *testing.T) {
 	require.Equal(t, []string{"later"}, cluster.ListValues(testLog))
 }
 
-// An append that may be stored keeps its sequence number, so the expired append before it must still be
-// sent, from the client's own copy of the payload.
+// An append that may be stored keeps its sequence number, so that of the expired append before it must still be
+// filled. The expired append itself is not sent again.
 func TestExpiredAppendDoesNotFailItsSuccessor(t *testing.T) {
 	t.Parallel()
 	cluster, c := startCluster(t)
@@ -130,7 +130,7 @@ func TestExpiredAppendDoesNotFailItsSuccessor(t *testing.T) {
 	require.ErrorIs(t, <-errs, client.ErrTimeout)
 	cluster.SetInterceptor(nil)
 	require.NoError(t, <-errs)
-	require.Equal(t, []string{"first", "expired", "successor"}, cluster.ListValues(testLog))
+	require.Equal(t, []string{"first", "successor"}, cluster.ListValues(testLog))
 }
 
 // An append that expires before it is sent has no sequence number. It must not be taken for a gap, which

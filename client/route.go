@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -14,6 +16,12 @@ const refreshInterval = 200 * time.Millisecond
 type route struct {
 	client *Client
 	log    string
+	// newestReader is the log's latest Reader until it is closed, and otherwise nil.
+	newestReader atomic.Pointer[Reader]
+	// pageLogID is the ID of the log that answered the latest Read, or 0.
+	pageLogID atomic.Uint64
+	// fencingTokens maps a cursor's name to the token from its latest update.
+	fencingTokens sync.Map
 
 	mutex    sync.Mutex
 	logID    uint64
@@ -78,6 +86,41 @@ func (r *route) recordFailure(failed *node, leaderAddress string, failureCount i
 		r.maybeRequestRefresh()
 	}
 	return isRedirected
+}
+
+// findCertificateFailure returns the refusal of the certificate of a node that the log may need, or nil.
+func (r *route) findCertificateFailure() *weirv1.Error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	candidates := r.replicas
+	if len(candidates) == 0 {
+		candidates = r.client.listNodes()
+	}
+	for _, candidate := range candidates {
+		if failure := candidate.getCertificateFailure(); failure != nil {
+			return failure
+		}
+	}
+	return nil
+}
+
+// newTimeoutError names a refused certificate in place of lastFailure, which is then usually a redirect to that node.
+func (r *route) newTimeoutError(reason error, lastFailure *weirv1.Error) error {
+	return newTimeoutError(reason, cmp.Or(r.findCertificateFailure(), lastFailure))
+}
+
+func (r *route) getLogID() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.logID
+}
+
+// getReadLogID returns the ID of the log to which the application's offsets belong, or 0 if it has read none.
+func (r *route) getReadLogID() uint64 {
+	if reader := r.newestReader.Load(); reader != nil {
+		return reader.logID.Load()
+	}
+	return r.pageLogID.Load()
 }
 
 // discardReplicas makes the next selectTarget wait for a lookup.

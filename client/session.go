@@ -37,6 +37,7 @@ type session struct {
 	service weirv1.LogServiceClient
 	wakeup  signal
 	heard   atomic.Bool
+	clock   nodeClock
 	// congestion is the refusal of a full queue, built once because overload returns it for every append.
 	congestion *weirv1.Error
 
@@ -175,12 +176,14 @@ func (s *session) forgetAttempt(requestID uint64) {
 }
 
 func (s *session) receiveResults(stream weirv1.LogService_AppendStreamClient) error {
-	var results resultBatch
+	var response resultBatch
 	var answered []attempt
 	for {
-		if err := stream.RecvMsg(&results); err != nil {
+		if err := stream.RecvMsg(&response); err != nil {
 			return err
 		}
+		results := response.results
+		s.clock.addReading(response.nodeTimeMs, s.node.client.getTime())
 		s.heard.Store(true)
 		if s.node.session.Load() == nil {
 			s.node.session.Store(s)
@@ -200,7 +203,7 @@ func (s *session) receiveResults(stream weirv1.LogService_AppendStreamClient) er
 
 // deliverResults passes results[i] to the producer of answered[i]. Consecutive results of one log share a lock: with a
 // full window each result also sends an append, and would contend with the application's every submission.
-func deliverResults(answered []attempt, results resultBatch) {
+func deliverResults(answered []attempt, results []weirv1.AppendResult) {
 	for index := 0; index < len(answered); {
 		if answered[index].pending == nil {
 			index++

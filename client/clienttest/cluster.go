@@ -52,6 +52,7 @@ func Start(t testing.TB, nodeCount int, options ...grpc.ServerOption) *Cluster {
 	c := &Cluster{changed: make(chan struct{}), logsByName: map[string]*logState{}, logsByID: map[uint64]*logState{}}
 	options = append(slices.Clip(options),
 		grpc.ForceServerCodecV2(weirv1.Codec{}),
+		weirv1.AllowKeepalive(),
 		grpc.MaxRecvMsgSize(weirv1.MaxMessageBytes),
 		grpc.StaticStreamWindowSize(8<<20),
 		grpc.StaticConnWindowSize(16<<20))

@@ -29,7 +29,7 @@ var outcomeCodes = map[sequencer.Outcome]weirv1.ErrorCode{
 	sequencer.OutcomeProducerFenced:  weirv1.ErrorCode_ERROR_CODE_PRODUCER_FENCED,
 	sequencer.OutcomeProducerExpired: weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED,
 	sequencer.OutcomeCursorLimit:     weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
-	sequencer.OutcomeInvalid:         weirv1.ErrorCode_ERROR_CODE_INVALID,
+	sequencer.OutcomeInvalid:         weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE,
 }
 
 func (l *logState) commitPayload(payload []byte) (sequencer.Result, *weirv1.Error) {
@@ -89,9 +89,9 @@ func (l *logState) readRecords(request *weirv1.ReadRequest) (*weirv1.ReadRespons
 		})
 		start = max(start, uint64(index))
 	}
-	if start < l.firstOffset {
+	if start < l.firstOffset || start > l.getEndOffset() {
 		return nil, &weirv1.Error{
-			Code: weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE, Message: "retention has removed the offset",
+			Code: weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE, Message: "the log does not have the offset",
 			FirstOffset: l.firstOffset, NextOffset: l.getEndOffset(),
 		}
 	}

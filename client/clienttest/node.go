@@ -200,15 +200,21 @@ func (n *node) LookupKey(ctx context.Context, request *weirv1.LookupKeyRequest) 
 }
 
 func (n *node) SetCursor(ctx context.Context, request *weirv1.SetCursorRequest) (*weirv1.SetCursorResponse, error) {
-	return commitCommand[weirv1.SetCursorResponse](ctx, n, request.Log, sequencer.EncodeSetCursor(request.Name, request.Offset))
+	return commitCommand[weirv1.SetCursorResponse](ctx, n, request.Log, request.LogId,
+		sequencer.EncodeSetCursor(request.Name, request.Offset))
 }
 
 func (n *node) DeleteCursor(ctx context.Context, request *weirv1.DeleteCursorRequest) (*weirv1.DeleteCursorResponse, error) {
-	return commitCommand[weirv1.DeleteCursorResponse](ctx, n, request.Log, sequencer.EncodeDeleteCursor(request.Name))
+	return commitCommand[weirv1.DeleteCursorResponse](ctx, n, request.Log, 0, sequencer.EncodeDeleteCursor(request.Name))
 }
 
-func commitCommand[Response any](ctx context.Context, n *node, name string, payload []byte) (*Response, error) {
+func commitCommand[Response any](
+	ctx context.Context, n *node, name string, logID uint64, payload []byte,
+) (*Response, error) {
 	return callLog(ctx, n, name, func(log *logState) (*Response, error) {
+		if logID != 0 && logID != log.id {
+			return nil, newNotFoundError(name)
+		}
 		if _, failure := log.commitPayload(payload); failure != nil {
 			return nil, failure
 		}

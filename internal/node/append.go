@@ -192,13 +192,18 @@ func (n *Node) Append(ctx context.Context, request Append) (AppendResult, error)
 	return sink.waitForResult(ctx)
 }
 
+// admitCommand passes an entry without a producer through the gate.
+func (n *Node) admitCommand(now time.Duration, log ids.LogID, sizeBytes int) (flow.Charge, bool) {
+	n.gate.mutex.Lock()
+	defer n.gate.mutex.Unlock()
+	return n.gate.admit(now, log, &sequencer.Producer{}, sizeBytes)
+}
+
 // proposeAndWait proposes an encoded command.
 func (n *Node) proposeAndWait(ctx context.Context, log ids.LogID, data []byte) (AppendResult, error) {
 	s, sink := n.findShard(log), make(resultChannel, 1)
 	owner := &submission{sink: sink, startTime: n.now()}
-	n.gate.mutex.Lock()
-	charge, isAdmitted := n.gate.admit(owner.startTime, log, &sequencer.Producer{}, len(data))
-	n.gate.mutex.Unlock()
+	charge, isAdmitted := n.admitCommand(owner.startTime, log, len(data))
 	if !isAdmitted {
 		return AppendResult{}, errOverloaded
 	}

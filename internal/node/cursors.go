@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/replica"
@@ -11,22 +12,66 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// SetCursor durably stores offset under name.
-func (n *Node) SetCursor(ctx context.Context, log ids.LogID, name string, offset uint64) error {
-	return n.proposeCursorCommand(ctx, log, name, sequencer.EncodeSetCursor(name, offset))
+// CursorUpdate sets or deletes one cursor.
+type CursorUpdate struct {
+	Log  ids.LogID
+	Name string
+	// Offset is nil to delete the cursor, which need not exist.
+	Offset *uint64
+	// FencingToken, if not nil, must be the cursor's current token.
+	FencingToken *uint64
 }
 
-// DeleteCursor removes the cursor name, if it exists.
-func (n *Node) DeleteCursor(ctx context.Context, log ids.LogID, name string) error {
-	return n.proposeCursorCommand(ctx, log, name, sequencer.EncodeDeleteCursor(name))
-}
-
-func (n *Node) proposeCursorCommand(ctx context.Context, log ids.LogID, name string, data []byte) error {
-	if len(name) == 0 || len(name) > sequencer.MaxCursorNameBytes {
-		return newInvalidError("the cursor name has %d bytes, expected 1 to %d", len(name), sequencer.MaxCursorNameBytes)
+// UpdateCursor commits update, and returns the fencing token for the cursor's next update.
+func (n *Node) UpdateCursor(ctx context.Context, update CursorUpdate) (uint64, error) {
+	if len(update.Name) == 0 || len(update.Name) > sequencer.MaxCursorNameBytes {
+		return 0, newInvalidError("the cursor name has %d bytes, expected 1 to %d",
+			len(update.Name), sequencer.MaxCursorNameBytes)
 	}
-	_, err := n.proposeAndWait(ctx, log, data)
-	return err
+	s, sink := n.findShard(update.Log), make(resultChannel, 1)
+	owner := &submission{sink: sink, startTime: n.now()}
+	deadline := n.computeDeadline(ctx)
+	isQueued := s.inbox.addTask(func() {
+		if ctx.Err() != nil {
+			return
+		}
+		err := s.proposeCursorUpdate(&update, deadline, owner)
+		if err != nil {
+			sink <- AppendResult{Err: err}
+		}
+	})
+	if !isQueued {
+		return 0, errClosed
+	}
+	result, err := sink.waitForResult(ctx)
+	return result.RequestID, err
+}
+
+// proposeCursorUpdate checks the fencing token and proposes in one step, so that the log has the updates in the order
+// of their checks. The RequestID of the result is the next token. After an error, owner gets no result.
+func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration, owner *submission) error {
+	hosted := s.replicas[update.Log]
+	if hosted == nil {
+		return &NotLeaderError{}
+	}
+	if leader := hosted.replica.Leader(); leader != hosted.id {
+		return &NotLeaderError{Leader: leader.Node()}
+	}
+	key := cursorKey{log: update.Log, name: update.Name}
+	nextToken, err := s.cursorFence.admitUpdate(key, hosted.replica.Core().Term(), update.FencingToken)
+	if err != nil {
+		return err
+	}
+	data := sequencer.EncodeDeleteCursor(update.Name)
+	if update.Offset != nil {
+		data = sequencer.EncodeSetCursor(update.Name, *update.Offset)
+	}
+	charge, isAdmitted := s.node.admitCommand(owner.startTime, update.Log, len(data))
+	if !isAdmitted {
+		return errOverloaded
+	}
+	hosted.touch().Propose(data, deadline, replica.Token{Owner: owner, ID: nextToken, Charge: charge})
+	return nil
 }
 
 // ListCursors returns the cursors of log in name order. It is linearizable.

@@ -30,6 +30,8 @@ type shard struct {
 	scratch    raft.Scratch
 	ledger     flow.Ledger
 
+	cursorFence cursorFence
+
 	// now, wallClock, health and output are those of the running iteration.
 	now       time.Duration
 	wallClock int64

@@ -38,6 +38,7 @@ const (
 var (
 	errInvalidLogID = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "log_id is not the ID of a user log; get it from GetRoutes")
 	errLogDeleted   = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "the log with this log_id was deleted")
+	errForeignLog   = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "this log_id belongs to another cluster")
 	errAppendDenied = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "the token lacks the append right on this log")
 )
 
@@ -157,6 +158,7 @@ func (a *appendStream) releaseDecodingSlot() { <-a.service.decodingSlots }
 func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []node.Append) []node.Append {
 	localNode := a.service.localNode()
 	state, canAppendToAll := a.service.cluster.Catalog(), a.caller.HasRight(catalog.RightAppend, "")
+	nowMs := a.service.clock.readMilliseconds()
 	for _, request := range appends {
 		var refusal error
 		if !canAppendToAll {
@@ -167,20 +169,18 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: errInvalidLogID}})
 		case localNode == nil:
 			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: errNotMember}})
+		case state.IsForeignLog(ids.LogID(request.LogId)):
+			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: errForeignLog}})
 		case refusal != nil:
 			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: refusal}})
 		default:
-			timeout := weirv1.DefaultAppendTimeout
-			if request.TimeoutMs != 0 {
-				timeout = time.Duration(request.TimeoutMs) * time.Millisecond
-			}
 			batch = append(batch, node.Append{
 				Log:            ids.LogID(request.LogId),
 				Records:        request.Records,
 				IdempotencyKey: request.IdempotencyKey,
 				ExpectedOffset: request.ExpectedOffset,
 				Producer:       request.Producer,
-				Timeout:        timeout,
+				Timeout:        computeStreamTimeout(state, request, nowMs),
 				RequestID:      request.RequestId,
 			})
 		}
@@ -287,6 +287,7 @@ func (a *appendStream) sendResults(results []node.AppendResult) error {
 		}
 		a.response.Results = append(a.response.Results, message)
 	}
+	a.response.NodeTimeMs = a.service.clock.readMilliseconds()
 	a.hasResponded.Store(true)
 	return a.stream.Send(&a.response)
 }

@@ -234,10 +234,10 @@ func (m *fakeMember) waitWhileFrozen(ctx context.Context) {
 	}
 }
 
-func (m *fakeMember) SetCursor(ctx context.Context, log ids.LogID, _ string, _ uint64) error {
-	err := m.checkLeadership(log)
+func (m *fakeMember) UpdateCursor(ctx context.Context, update node.CursorUpdate) (uint64, error) {
+	err := m.checkLeadership(update.Log)
 	m.waitWhileFrozen(ctx)
-	return err
+	return 0, err
 }
 
 func (m *fakeMember) Read(ctx context.Context, request node.ReadRequest) (node.ReadResult, error) {

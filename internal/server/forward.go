@@ -41,14 +41,19 @@ type leaderCall[Response any] struct {
 	// makeIdempotent, if not nil, runs before each forwarded attempt. If it returns true, the log executes that
 	// attempt and all later ones at most once together.
 	makeIdempotent func(ids.LogID) bool
-	callLocal      func(context.Context, Node, ids.LogID) (Response, error)
-	callRemote     func(context.Context, weirv1.LogServiceClient, ...grpc.CallOption) (Response, error)
+	// sendTime, if not nil, is the field of the request that gets the leader's time before each forwarded attempt.
+	sendTime   **weirv1.NodeTime
+	callLocal  func(context.Context, Node, ids.LogID) (Response, error)
+	callRemote remoteCall[Response]
 }
+
+// remoteCall sends a request to another node.
+type remoteCall[Response any] func(context.Context, weirv1.LogServiceClient, ...grpc.CallOption) (Response, error)
 
 // bindRequest returns a callRemote function that sends request by a method of weirv1.LogServiceClient.
 func bindRequest[Request, Response any](
 	method func(weirv1.LogServiceClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
-) func(context.Context, weirv1.LogServiceClient, ...grpc.CallOption) (Response, error) {
+) remoteCall[Response] {
 	return func(ctx context.Context, client weirv1.LogServiceClient, options ...grpc.CallOption) (Response, error) {
 		return method(client, ctx, request, options...)
 	}
@@ -143,16 +148,24 @@ func (c leaderCall[Response]) forward(ctx context.Context, service *logService, 
 	if err != nil {
 		return response, errNoLeader
 	}
+	client := weirv1.NewLogServiceClient(connection)
+	if c.sendTime != nil {
+		*c.sendTime, err = service.peerClocks.estimateTime(ctx, leader, client)
+		if err != nil {
+			return response, errNoLeader
+		}
+	}
 	ctx = security.ForwardToken(ctx)
 	// gRPC fills recipient only if it opened a stream, so an empty address proves that nothing was sent.
 	var recipient peer.Peer
-	response, err = c.callRemote(metadata.AppendToOutgoingContext(ctx, forwardedHeader, "1"), weirv1.NewLogServiceClient(connection),
+	response, err = c.callRemote(metadata.AppendToOutgoingContext(ctx, forwardedHeader, "1"), client,
 		grpc.Peer(&recipient), grpc.WaitForReady(false), grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes), grpc.ForceCodecV2(weirv1.Codec{}))
 	if err == nil {
 		return response, nil
 	}
 	switch apiError := weirv1.ExtractError(err); apiError.GetCode() {
 	case weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE:
+		service.peerClocks.discardReading(leader)
 		return response, errNoLeader
 	case weirv1.ErrorCode_ERROR_CODE_UNSPECIFIED:
 		if recipient.Addr == nil {

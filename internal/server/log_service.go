@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +27,8 @@ type logService struct {
 	maxAppendBytes int
 	stopping       <-chan struct{}
 
+	clock           nodeClock
+	peerClocks      clockCache
 	responses       *responseBudget
 	heartbeats      heartbeatSweeper
 	producers       producerPool
@@ -47,6 +48,7 @@ func newLogService(config Config, guard *security.Guard, responses *responseBudg
 		localNode:      config.LocalNode,
 		maxAppendBytes: config.MaxAppendBytes,
 		stopping:       stopping,
+		clock:          newNodeClock(),
 		responses:      responses,
 		decodingSlots:  make(chan struct{}, maxDecodingStreams),
 		catchUpSlots:   make(chan struct{}, maxCatchUpReads),
@@ -97,7 +99,7 @@ func (s *logService) GetRoutes(ctx context.Context, request *weirv1.GetRoutesReq
 		}
 		state = s.cluster.Catalog()
 	}
-	response := &weirv1.GetRoutesResponse{MaxAppendBytes: uint32(s.maxAppendBytes)}
+	response := &weirv1.GetRoutesResponse{MaxAppendBytes: uint32(s.maxAppendBytes), NodeTime: s.clock.readTime()}
 	for _, name := range request.Logs {
 		route := &weirv1.Route{Log: name}
 		response.Routes = append(response.Routes, route)
@@ -133,6 +135,12 @@ func (s *logService) Append(ctx context.Context, request *weirv1.AppendRequest) 
 	}
 	ctx, cancel := call.applyDefaultTimeout(ctx)
 	defer cancel()
+	deadline, err := s.computeDeadline(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel = context.WithDeadline(ctx, deadline)
+	defer cancel()
 	for {
 		response, err := call.run(ctx, s)
 		if loan == nil {
@@ -156,6 +164,7 @@ func newAppendCall(request *weirv1.AppendRequest) leaderCall[*weirv1.AppendRespo
 	return leaderCall[*weirv1.AppendResponse]{
 		logName:    request.Log,
 		isWrite:    true,
+		sendTime:   &request.SendTime,
 		callRemote: bindRequest(weirv1.LogServiceClient.Append, request),
 		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.AppendResponse, error) {
 			result, err := localNode.Append(ctx, node.Append{
@@ -171,57 +180,4 @@ func newAppendCall(request *weirv1.AppendRequest) leaderCall[*weirv1.AppendRespo
 			return &weirv1.AppendResponse{Offset: result.Offset, Duplicate: result.Duplicate}, err
 		},
 	}
-}
-
-func (s *logService) SetCursor(ctx context.Context, request *weirv1.SetCursorRequest) (*weirv1.SetCursorResponse, error) {
-	return leaderCall[*weirv1.SetCursorResponse]{
-		logName:    request.Log,
-		isWrite:    true,
-		callRemote: bindRequest(weirv1.LogServiceClient.SetCursor, request),
-		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.SetCursorResponse, error) {
-			if err := catalog.ValidateName("cursor", request.Name); err != nil {
-				return nil, err
-			}
-			return &weirv1.SetCursorResponse{}, localNode.SetCursor(ctx, log, request.Name, request.Offset)
-		},
-	}.run(ctx, s)
-}
-
-func (s *logService) DeleteCursor(ctx context.Context, request *weirv1.DeleteCursorRequest) (*weirv1.DeleteCursorResponse, error) {
-	return leaderCall[*weirv1.DeleteCursorResponse]{
-		logName:    request.Log,
-		isWrite:    true,
-		callRemote: bindRequest(weirv1.LogServiceClient.DeleteCursor, request),
-		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.DeleteCursorResponse, error) {
-			if err := catalog.ValidateName("cursor", request.Name); err != nil {
-				return nil, err
-			}
-			return &weirv1.DeleteCursorResponse{}, localNode.DeleteCursor(ctx, log, request.Name)
-		},
-	}.run(ctx, s)
-}
-
-func (s *logService) ListCursors(ctx context.Context, request *weirv1.ListCursorsRequest) (*weirv1.ListCursorsResponse, error) {
-	return leaderCall[*weirv1.ListCursorsResponse]{
-		logName:    request.Log,
-		callRemote: bindRequest(weirv1.LogServiceClient.ListCursors, request),
-		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.ListCursorsResponse, error) {
-			cursors, err := localNode.ListCursors(ctx, log)
-			return &weirv1.ListCursorsResponse{Cursors: cursors}, err
-		},
-	}.run(ctx, s)
-}
-
-func (s *logService) GetCursor(ctx context.Context, request *weirv1.GetCursorRequest) (*weirv1.GetCursorResponse, error) {
-	list, err := s.ListCursors(ctx, &weirv1.ListCursorsRequest{Log: request.Log})
-	if err != nil {
-		return nil, err
-	}
-	index, isFound := slices.BinarySearchFunc(list.Cursors, request.Name, func(cursor *weirv1.Cursor, name string) int {
-		return strings.Compare(cursor.Name, name)
-	})
-	if !isFound {
-		return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "cursor %q of log %q not found", request.Name, request.Log)
-	}
-	return &weirv1.GetCursorResponse{Cursor: list.Cursors[index]}, nil
 }

@@ -68,6 +68,7 @@ func (p *producerPool) acquire(log ids.LogID) (*producerLoan, *weirv1.Producer) 
 	producer := &weirv1.Producer{Id: loan.id, Epoch: loan.epoch, Sequence: weirv1.FirstSequence, BeginIndex: owner.beginIndex}
 	if loan.isRegistering = time.Now().After(loan.registeredUntil); loan.isRegistering {
 		producer.Sequence++
+		producer.FirstUnacknowledged = producer.Sequence
 	}
 	return loan, producer
 }

@@ -29,17 +29,41 @@ const (
 	maxCatchUpReads = 2
 )
 
+// checkLogID fails unless expectedID, from a request, is 0 or the actualID that this node has for the log name.
+func (s *logService) checkLogID(name string, actualID, expectedID ids.LogID) error {
+	switch {
+	case expectedID == 0 || expectedID == actualID:
+		return nil
+	case s.cluster.Catalog().IsForeignLog(expectedID):
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND,
+			"log %q with log_id=%d belongs to another cluster", name, expectedID)
+	case expectedID > actualID:
+		return &node.NotLeaderError{} // The client has seen a later catalog than this node has.
+	default:
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "log %q with log_id=%d was deleted", name, expectedID)
+	}
+}
+
+// readRecords reads from the local replica, and refuses an offset beyond the end of the log.
+func readRecords(ctx context.Context, localNode Node, request node.ReadRequest) (node.ReadResult, error) {
+	result, err := localNode.Read(ctx, request)
+	if err != nil || request.From == nil || *request.From <= result.EndOffset {
+		return result, err
+	}
+	refusal := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE,
+		"offset=%d is beyond the end of the log: next_offset=%d", *request.From, result.EndOffset)
+	refusal.FirstOffset = result.FirstOffset
+	refusal.NextOffset = result.EndOffset
+	return node.ReadResult{}, refusal
+}
+
 // newReadRequest validates the fields that Read and Tail have in common.
-func newReadRequest(log ids.LogID, request *weirv1.ReadRequest) (node.ReadRequest, error) {
+func (s *logService) newReadRequest(log ids.LogID, request *weirv1.ReadRequest) (node.ReadRequest, error) {
 	if request.From != nil && request.FromTimeUnixNanos != nil {
 		return node.ReadRequest{}, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "from and from_time_unix_nanos exclude each other")
 	}
-	if request.LogId != 0 && ids.LogID(request.LogId) != log {
-		// A higher ID means that the client has seen a later catalog than this node has.
-		if ids.LogID(request.LogId) > log {
-			return node.ReadRequest{}, &node.NotLeaderError{}
-		}
-		return node.ReadRequest{}, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "log %q with log_id=%d was deleted", request.Log, request.LogId)
+	if err := s.checkLogID(request.Log, log, ids.LogID(request.LogId)); err != nil {
+		return node.ReadRequest{}, err
 	}
 	return node.ReadRequest{
 		Log:          log,
@@ -59,11 +83,11 @@ func (s *logService) Read(ctx context.Context, request *weirv1.ReadRequest) (*we
 		logName:    request.Log,
 		callRemote: bindRequest(weirv1.LogServiceClient.Read, request),
 		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.ReadResponse, error) {
-			readRequest, err := newReadRequest(log, request)
+			readRequest, err := s.newReadRequest(log, request)
 			if err != nil {
 				return nil, err
 			}
-			result, err := localNode.Read(ctx, readRequest)
+			result, err := readRecords(ctx, localNode, readRequest)
 			return &weirv1.ReadResponse{
 				Records: convertRecords(result.Records), NextOffset: result.NextOffset, EndOffset: result.EndOffset, FirstOffset: result.FirstOffset,
 			}, err
@@ -107,7 +131,7 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 	if err != nil {
 		return err
 	}
-	readRequest, err := newReadRequest(log.ID, &weirv1.ReadRequest{
+	readRequest, err := s.newReadRequest(log.ID, &weirv1.ReadRequest{
 		Log: request.Log, LogId: request.LogId, From: request.From, FromTimeUnixNanos: request.FromTimeUnixNanos,
 		Limit: maxReadLimit, MaxBytes: request.MaxBytes,
 	})
@@ -127,7 +151,7 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 		if err != nil {
 			return err
 		}
-		nextOffset, endOffset := max(result.NextOffset, request.GetFrom()), result.EndOffset
+		nextOffset, endOffset := result.NextOffset, result.EndOffset
 		isBehind = nextOffset < endOffset
 		// A start time in the future stays the condition until a record satisfies it.
 		if readRequest.FromTime == nil || len(result.Records) > 0 {
@@ -162,7 +186,7 @@ func (s *logService) readForTail(ctx context.Context, localNode Node, request no
 			return node.ReadResult{}, status.FromContextError(ctx.Err()).Err()
 		}
 	}
-	return localNode.Read(ctx, request)
+	return readRecords(ctx, localNode, request)
 }
 
 // tailSender sends the responses of a stream. A stuck reader holds one, or two after startResponse.

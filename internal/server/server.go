@@ -61,8 +61,7 @@ type Node interface {
 	Read(ctx context.Context, request node.ReadRequest) (node.ReadResult, error)
 	WaitForOffset(ctx context.Context, log ids.LogID, offset uint64) error
 	LookupKey(ctx context.Context, log ids.LogID, key []byte, beforeOffset uint64, limit int) ([]record.Stored, error)
-	SetCursor(ctx context.Context, log ids.LogID, name string, offset uint64) error
-	DeleteCursor(ctx context.Context, log ids.LogID, name string) error
+	UpdateCursor(ctx context.Context, update node.CursorUpdate) (nextFencingToken uint64, err error)
 	ListCursors(ctx context.Context, log ids.LogID) ([]*weirv1.Cursor, error)
 	Leader(log ids.LogID) ids.NodeID
 }
@@ -124,7 +123,7 @@ func New(config Config) *Server {
 		grpc.WriteBufferSize(int(min(config.BufferBytes/writeBufferDivisor, writeBufferBytes))),
 		grpc.MaxConcurrentStreams(maxConnectionStreams),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 20 * time.Second}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		weirv1.AllowKeepalive(),
 		grpc.UnaryInterceptor(server.interceptUnaryCall),
 		grpc.StreamInterceptor(server.guard.InterceptStream),
 	)

@@ -143,6 +143,8 @@ func TestAppendStreamSendsHeartbeatsOnlyWithUnprocessedBytes(t *testing.T) {
 func TestTailFollowsAppendsUntilLeadershipMoves(t *testing.T) {
 	f := newFixture(t)
 	client := f.members[1].client
+	_, err := client.Append(t.Context(), newAppendRequest("a"))
+	require.NoError(t, err)
 	stream, err := client.Tail(t.Context(), &weirv1.TailRequest{Log: testLogName, From: new(uint64(1))})
 	require.NoError(t, err)
 	for range 2 { // The start of the stream, then a heartbeat.
@@ -151,7 +153,7 @@ func TestTailFollowsAppendsUntilLeadershipMoves(t *testing.T) {
 		require.Empty(t, response.Records)
 		require.Equal(t, uint64(1), response.NextOffset)
 	}
-	for _, value := range []string{"a", "b", "c"} {
+	for _, value := range []string{"b", "c"} {
 		_, err := client.Append(t.Context(), newAppendRequest(value))
 		require.NoError(t, err)
 	}

@@ -111,7 +111,8 @@ func NewGRPCAppender(addresses []string, secrets Credentials) (Appender, error) 
 	}
 	appender := &unaryAppender{}
 	for _, address := range addresses {
-		connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transport))
+		connection, err := grpc.NewClient("passthrough:///"+address,
+			grpc.WithTransportCredentials(transport), weirv1.WithKeepalive())
 		if err != nil {
 			return nil, errors.Join(err, appender.Close())
 		}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
@@ -41,6 +42,7 @@ func newConnectionPool(options []grpc.DialOption) *connectionPool {
 	defaults := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithNoProxy(),
+		weirv1.WithKeepalive(),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(4 * windowBytes),
 		grpc.WithIdleTimeout(idleTimeout),

@@ -1,0 +1,82 @@
+package server
+
+// This file keeps an append that was delayed in the network from being proposed late. A timeout alone cannot, because
+// it starts again when the request arrives. The sender therefore states when it sent the request, on the receiver's
+// own monotonic clock, from a reading that it received earlier. See journal/late-requests.md.
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// nodeClock is the monotonic clock that a node shows to the senders of appends.
+type nodeClock struct {
+	id        uint64
+	startTime time.Time
+}
+
+func newNodeClock() nodeClock {
+	// No reading is 0, which means that a message has none.
+	return nodeClock{id: rand.Uint64() | 1, startTime: time.Now().Add(-time.Millisecond)}
+}
+
+func (c nodeClock) readMilliseconds() uint64 { return uint64(time.Since(c.startTime).Milliseconds()) }
+
+func (c nodeClock) readTime() *weirv1.NodeTime {
+	return &weirv1.NodeTime{ClockId: c.id, ElapsedMs: c.readMilliseconds()}
+}
+
+// computeTimeLeft returns what is left at nowMs of the timeout of an append that was sent at sendTimeMs. The result is
+// negative if nothing is. keyedLog is the append's log if it has an idempotency key, and otherwise nil: a repeat of the
+// key can be stored at any time after sendTimeMs, and the log may forget it one window later.
+func computeTimeLeft(nowMs, sendTimeMs uint64, timeout time.Duration, keyedLog *catalog.Log) time.Duration {
+	if keyedLog != nil {
+		window := cmp.Or(keyedLog.Settings.IdempotencyWindow, replica.DefaultKeyWindow)
+		timeout = min(timeout, max(window, time.Second)) // The log rounds its window up to seconds.
+	}
+	age := time.Duration(nowMs-min(sendTimeMs, nowMs)) * time.Millisecond
+	return cmp.Or(timeout-age, -time.Millisecond)
+}
+
+// computeStreamTimeout returns the time left for request at nowMs. If it is negative, the log refuses the append.
+func computeStreamTimeout(state *catalog.State, request *weirv1.StreamAppend, nowMs uint64) time.Duration {
+	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, weirv1.DefaultAppendTimeout)
+	if request.SendTimeMs == 0 {
+		return timeout
+	}
+	var keyedLog *catalog.Log
+	if request.IdempotencyKey != "" {
+		keyedLog = state.Log(ids.LogID(request.LogId))
+	}
+	return computeTimeLeft(nowMs, request.SendTimeMs, timeout, keyedLog)
+}
+
+// computeDeadline returns the time after which request must not be proposed. ctx must have a deadline.
+func (s *logService) computeDeadline(ctx context.Context, request *weirv1.AppendRequest) (time.Time, error) {
+	deadline, _ := ctx.Deadline()
+	if request.SendTime == nil {
+		return deadline, nil
+	}
+	if request.SendTime.ClockId != s.clock.id {
+		return deadline, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"send_time.clock_id=%d is that of another node or from before a restart", request.SendTime.ClockId)
+	}
+	var keyedLog *catalog.Log
+	if request.IdempotencyKey != "" {
+		keyedLog = s.cluster.Catalog().LogByName(request.Log)
+	}
+	now := time.Now()
+	timeLeft := computeTimeLeft(s.clock.readMilliseconds(), request.SendTime.ElapsedMs, deadline.Sub(now), keyedLog)
+	if timeLeft < 0 {
+		return deadline, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the append arrived %v after the end of its timeout or idempotency window", -timeLeft)
+	}
+	return now.Add(timeLeft), nil
+}
