@@ -15,6 +15,9 @@ func (h *host) checkStep() {
 		h.leaderTerm = h.core.Term()
 		h.checkNewLeader()
 	}
+	if h.replica.IsDiverged() {
+		h.failf("divergence: replica=%v reports that %v", h.member.id, h.replica.Divergence())
+	}
 	h.checkCommit()
 	for _, request := range h.completed {
 		h.checkAcknowledgement(request)
@@ -101,7 +104,8 @@ func (h *host) checkVote(term uint64, candidate ids.ReplicaID) {
 		h.failf("vote durability: replica=%v votes in term=%d with durable state=%+v", h.member.id, term, durable)
 	}
 	id := voteID{h.member, term}
-	if earlier, found := h.log.votes[id]; found && earlier != candidate && !h.member.isRollbackPossible {
+	mayHaveForgotten := h.member.isRollbackPossible || slices.Contains(h.untracedMembers, h.member)
+	if earlier, found := h.log.votes[id]; found && earlier != candidate && !mayHaveForgotten {
 		h.failf("single vote: replica=%v votes for %v and %v in term=%d", h.member.id, earlier, candidate, term)
 	}
 	h.log.votes[id] = candidate

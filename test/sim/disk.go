@@ -10,6 +10,7 @@ import (
 // disk is what one replica finds after a crash. It keeps released entries, so that checks can see them.
 type disk struct {
 	hardState  raft.HardState
+	voteFloor  raft.Position
 	checkpoint replica.Checkpoint
 	// entries follow base, and those up to released may no longer be read.
 	base, released uint64
@@ -23,6 +24,18 @@ func (d *disk) clone() disk {
 }
 
 func (d *disk) getLastIndex() uint64 { return d.base + uint64(len(d.entries)) }
+
+func (d *disk) getLastPosition() raft.Position {
+	if entries := d.getEntries(d.checkpoint.Index); len(entries) > 0 {
+		return getLastPosition(entries)
+	}
+	return raft.Position{Term: d.checkpoint.Term, Index: d.checkpoint.Index}
+}
+
+func getLastPosition(entries []raft.Entry) raft.Position {
+	last := &entries[len(entries)-1]
+	return raft.Position{Term: last.Term, Index: last.Index}
+}
 
 // getEntries returns the entries above index, which must be at least base.
 func (d *disk) getEntries(index uint64) []raft.Entry {
@@ -69,6 +82,9 @@ type walWrite struct {
 	// entries is set for an entry write, of which a crash may keep a prefix; update for any other write.
 	entries []raft.Entry
 	update  func(*disk)
+	// hardState and last, the end of the entries or the snapshot, survive if the write becomes unreadable.
+	hardState *raft.HardState
+	last      raft.Position
 	// onDurable is optional.
 	onDurable func()
 }
@@ -92,14 +108,15 @@ func (n *node) submitWrite(write walWrite) uint64 {
 }
 
 func (n *node) startSync() {
-	if n.isSyncing || len(n.pendingWrites) == 0 {
+	if n.syncingCount > 0 || len(n.pendingWrites) == 0 {
 		return
 	}
 	s, count := n.simulation, len(n.pendingWrites)
-	n.isSyncing = true
+	n.syncingCount = count
 	n.schedule(s.fsyncDelay/4+s.drawDuration(s.fsyncDelay)+n.extraFsyncDelay, func() {
 		synced := n.pendingWrites[:count:count]
-		n.pendingWrites, n.isSyncing = n.pendingWrites[count:], false
+		n.pendingWrites, n.syncingCount = n.pendingWrites[count:], 0
+		damage := n.prepareDamage(synced)
 		for i := range synced {
 			synced[i].applyTo(&synced[i].host.member.disk)
 		}
@@ -114,14 +131,21 @@ func (n *node) startSync() {
 				h.requestFlush()
 			}
 		}
+		if damage != nil {
+			damage()
+		}
 		n.startSync()
 	})
 }
 
-// loseUnsyncedWrites keeps a random prefix of the pending writes, which may end inside an entry write.
+// loseUnsyncedWrites keeps a random prefix of the pending writes, which may end inside an entry write,
+// or tears the running group commit.
 func (n *node) loseUnsyncedWrites() {
 	s := n.simulation
 	keptCount := choose(s, 0, s.random.IntN(len(n.pendingWrites)+1))
+	if keptCount == 0 && n.syncingCount > 0 && s.drawBoolean(0.7) {
+		n.tearLastWrite()
+	}
 	for i, write := range n.pendingWrites[:keptCount] {
 		if i == keptCount-1 && len(write.entries) > 1 {
 			write.entries = write.entries[:1+s.random.IntN(len(write.entries))]
@@ -129,5 +153,5 @@ func (n *node) loseUnsyncedWrites() {
 		write.applyTo(&write.host.member.disk)
 	}
 	s.counters["lost write"] += len(n.pendingWrites) - keptCount
-	n.pendingWrites, n.isSyncing = nil, false
+	n.pendingWrites, n.syncingCount = nil, 0
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 )
 
@@ -16,7 +15,8 @@ var allFaults = []fault{
 	crashNode, crashNode, crashAllNodes, pauseNode,
 	isolateNode, isolateUnawareNode, isolateUnawareNode, partitionNetwork, cutRandomLinks, cutReplicationLanes,
 	congestLinks, misjudgeNode, degradeNetwork,
-	stallDisk, slowDownApply, slowDownApply, fillDisk, stepWallClock, wipeDisk, rollBackDisk,
+	stallDisk, slowDownApply, slowDownApply, fillDisk, stepWallClock, wipeDisk,
+	rollBackDisk, rollBackDiskWithoutTrace, damageLastWrite, damageLastWrite,
 	transferLeadership, changeMembership, changeMembership, deliverLateSnapshot, deliverLateSnapshot,
 }
 
@@ -212,32 +212,6 @@ func wipeDisk(s *simulation, victim *node) {
 		victim.isWiped = true
 		s.replaceLostMembers(victim)
 	}
-}
-
-// rollBackDisk copies a node's disk and restores the copy later. The node keeps its ID and starts as suspect.
-func rollBackDisk(s *simulation, victim *node) {
-	members := slices.Clone(victim.members)
-	var backups []disk
-	for _, m := range members {
-		backups = append(backups, m.disk.clone())
-	}
-	s.scheduleRepair(func() {
-		if !s.hasFaults || !s.canLoseDisk(victim) || !slices.Equal(members, victim.members) {
-			return
-		}
-		// A former sole voter would be unanimous by itself. Only the peers' record of the node's WAL position
-		// reveals such a rollback, and the node then continues under a new ID.
-		if slices.ContainsFunc(backups, func(d disk) bool { return d.hasSoleVoter() }) {
-			wipeDisk(s, victim)
-			return
-		}
-		s.record("disk rollback", victim.id)
-		crashNode(s, victim)
-		for i, m := range members {
-			m.lostDisks, m.disk, m.isRollbackPossible = append(m.lostDisks, m.disk), backups[i], true
-		}
-		s.replaceLostMembers(victim)
-	})
 }
 
 // deliverLateSnapshot completes a transfer that nobody is waiting for any more, to a replica in any role.

@@ -21,6 +21,8 @@ type member struct {
 	lostDisks          []disk
 	isRollbackPossible bool
 	isDeleted          bool
+	// missing is the position at which the disk has regained what an unreadable write or a rollback without trace took.
+	missing raft.Position
 	// host is nil while the replica is not running.
 	host *host
 }
@@ -61,7 +63,7 @@ func (m *member) open() {
 	var err error
 	h.replica, err = replica.New(replica.Config{
 		Log: m.log.id, ID: m.id, Settings: m.log.settings, Pool: m.node.pool, Cache: m.node.cache, Seed: s.random.Uint64(),
-		IsRollbackPossible: m.isRollbackPossible, RaftOptions: s.options,
+		IsRollbackPossible: m.isRollbackPossible, VoteFloor: m.disk.voteFloor, RaftOptions: s.options,
 		Checkpoint: checkpoint, Keys: m.log.getKeys(checkpoint.Index), HardState: m.disk.hardState, Entries: entries,
 	}, h)
 	if err != nil {
@@ -149,7 +151,7 @@ func (h *host) WriteEntries(entries []raft.Entry) uint64 {
 		h.logf("write log=%d replica=%v entries=%d..%d term=%d", h.log.id, h.member.id, entries[0].Index, last.Index, last.Term)
 	}
 	h.checkEntryWrite(entries)
-	sequence := h.node.submitWrite(walWrite{host: h, entries: slices.Clone(entries)})
+	sequence := h.node.submitWrite(walWrite{host: h, entries: slices.Clone(entries), last: getLastPosition(entries)})
 	h.checkBacklog(&h.written)
 	return sequence
 }
@@ -161,7 +163,7 @@ func (h *host) WriteHardState(state raft.HardState) uint64 {
 	if state.Commit <= h.log.getCommitIndex() && !h.written.holds(state.Commit, h.log.committed[state.Commit].Term) {
 		h.failf("persisted commit: replica=%v writes commit=%d before the committed entry", h.member.id, state.Commit)
 	}
-	return h.node.submitWrite(walWrite{host: h, update: func(d *disk) { d.hardState = state }})
+	return h.node.submitWrite(walWrite{host: h, hardState: &state, update: func(d *disk) { d.hardState = state }})
 }
 
 func (h *host) WriteSnapshot(pointer *replica.Checkpoint, keepSuffix bool) uint64 {
@@ -172,7 +174,12 @@ func (h *host) WriteSnapshot(pointer *replica.Checkpoint, keepSuffix bool) uint6
 		h.record("snapshot replaces log", h.member.id)
 		h.checkDropAfter(checkpoint.Index, nil)
 	}
-	return h.node.submitWrite(walWrite{host: h, update: func(d *disk) { d.writeSnapshot(checkpoint, keepSuffix) }})
+	return h.node.submitWrite(walWrite{
+		host: h,
+		// The WAL does not decode a checkpoint, so it knows only an upper bound of its term.
+		last:   raft.Position{Term: h.written.hardState.Term, Index: checkpoint.Index},
+		update: func(d *disk) { d.writeSnapshot(checkpoint, keepSuffix) },
+	})
 }
 
 func (h *host) ShouldDeferLoads() bool { return h.node.extraFsyncDelay > 0 }

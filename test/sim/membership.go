@@ -141,13 +141,13 @@ func (s *simulation) runController(log *logState) {
 	s.schedule(controllerInterval, func() { s.runController(log) })
 }
 
-// findLostVoter returns the position in target of a wiped or suspect replica, or -1.
+// findLostVoter returns the position in target of a wiped or rolled-back replica, or -1.
 func (log *logState) findLostVoter() int {
 	return slices.IndexFunc(log.target, func(id ids.ReplicaID) bool { return log.findMember(id).isLost() })
 }
 
-// repairLostVoter replaces a lost voter. For a suspect one it usually causes an election instead, which
-// clears the suspicion if it is unanimous.
+// repairLostVoter replaces a lost voter. For a rolled-back one it usually causes an election instead, which
+// clears its mark if it is unanimous.
 func (s *simulation) repairLostVoter(log *logState, leader *host) {
 	position := log.findLostVoter()
 	switch {
@@ -180,7 +180,9 @@ func (log *logState) deleteRemovedMembers() {
 // canLoseDisk reports whether every log of n keeps a majority of intact voters without it.
 func (s *simulation) canLoseDisk(n *node) bool {
 	return len(s.nodes) < maxNodeCount && len(n.members) > 0 &&
-		!slices.ContainsFunc(n.members, func(m *member) bool { return m.log.isChanging || len(m.log.target) < 3 })
+		!slices.ContainsFunc(n.members, func(m *member) bool {
+			return m.log.isChanging || len(m.log.target) < 3 || m.log.hasMissingEntries()
+		})
 }
 
 // replaceLostMembers adds a node, and moves the replicas of n, which has lost its disk, elsewhere.

@@ -67,9 +67,11 @@ func (s *simulation) sendMessage(from *node, original *raft.Message) {
 			return
 		}
 		to.execute(func() {
-			if h := to.findHost(message.Log); h != nil {
+			if h := to.findHost(message.Log); h != nil && h.member.id == message.To {
 				h.replica.Step(message)
 				h.requestFlush()
+			} else if response, isNeeded := raft.NewAbstention(message); isNeeded {
+				s.sendMessage(to, &response)
 			}
 		})
 	}
@@ -134,7 +136,7 @@ func (s *simulation) scheduleDetection() {
 
 func (s *simulation) shouldSuspect(observer, peer *node) bool {
 	l := s.getLink(peer, observer)
-	return !peer.isRunning() || l.isCut || l.isMisjudged
+	return (!peer.isRunning() || l.isCut || l.isMisjudged) && !s.hasUntracedLoss()
 }
 
 func (s *simulation) detect(observer, peer *node) {

@@ -31,7 +31,10 @@ type node struct {
 
 	pendingWrites []walWrite
 	writeSequence uint64
-	isSyncing     bool
+	// syncingCount is the number of pendingWrites in the running group commit.
+	syncingCount int
+	// isDamageDue is set by damageLastWrite.
+	isDamageDue bool
 
 	extraFsyncDelay, extraApplyDelay, wallClockOffset time.Duration
 	isDiskFull                                        bool

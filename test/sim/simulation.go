@@ -66,6 +66,8 @@ type simulation struct {
 	logs     []*logState
 	requests []*request
 	network  network
+	// untracedMembers are the replicas of rollBackDiskWithoutTrace that may not have caught up.
+	untracedMembers []*member
 
 	hasFaults, hasClients bool
 	enabledFaults         []fault
@@ -188,8 +190,8 @@ func (s *simulation) describeReplicas() string {
 		for _, m := range log.members {
 			if h := m.host; h != nil {
 				status := h.replica.Status()
-				fmt.Fprintf(&text, "  %v %v term=%d leader=%v suspect=%t configuration=%v first=%d checkpoint=%d applied=%d commit=%d last=%d backlog=%v recovery=%v\n",
-					m.id, h.core.Role(), status.Term, status.Leader, h.core.IsRollbackPossible(), status.Configuration, h.core.FirstIndex(),
+				fmt.Fprintf(&text, "  %v %v term=%d leader=%v rollbackPossible=%t floor=%v configuration=%v first=%d checkpoint=%d applied=%d commit=%d last=%d backlog=%v recovery=%v\n",
+					m.id, h.core.Role(), status.Term, status.Leader, h.core.IsRollbackPossible(), status.VoteFloor, status.Configuration, h.core.FirstIndex(),
 					status.CheckpointIndex, status.AppliedIndex, status.CommitIndex, status.LastIndex, status.Backlog, h.core.Recovery())
 				for _, follower := range h.core.AppendFollowers(nil) {
 					fmt.Fprintf(&text, "    %+v\n", follower)

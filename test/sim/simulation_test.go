@@ -25,6 +25,7 @@ var requiredStates = []string{
 	"acknowledged append", "read", "busy", "timeout", "election", "leadership transfer", "log truncation", "lost write",
 	"pause", "urgent recovery", "snapshot keeps suffix", "snapshot replaces log", "entry load", "apply from WAL",
 	"configuration change", "replica deletion", "wiped disk", "disk rollback",
+	"torn last write", "damaged last write", "rollback without trace",
 }
 
 func TestSeeds(t *testing.T) {
