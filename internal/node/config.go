@@ -44,8 +44,10 @@ type Config struct {
 	Seed uint64
 	// PeerTLS enables mutual TLS between nodes. It serves both ends of a connection.
 	PeerTLS *tls.Config
-	// IsRollbackPossible means that the directory may be an old copy; see package raft.
+	// IsRollbackPossible means that the directory may be an old copy; see package raft. Open records it in the WAL.
 	IsRollbackPossible bool
+	// CleanStopPosition, if not 0, is the WALPosition after the last Close. Any other implies IsRollbackPossible.
+	CleanStopPosition uint64
 
 	BacklogLimitBytes   int64
 	BacklogLimitEntries int

@@ -47,6 +47,9 @@ type Node struct {
 	snapshots  *snapshot.Manager
 	metrics    *metrics
 
+	// recoveredCatalogVersion is constant after Open.
+	recoveredCatalogVersion uint64
+
 	shards []*shard
 	loop   *eventLoop
 	// hasDurableWrites means that the current group commit has a batch of a shard.
@@ -145,7 +148,10 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		return nil, errors.Join(err, n.wal.Close())
 	}
 	n.recovered = recovered.Logs
-	n.isRollbackPossible.Store(n.config.IsRollbackPossible || recovered.IsCopied)
+	n.recoveredCatalogVersion = decodeCatalogVersion(recovered)
+	if err := n.recordRollbackMark(recovered); err != nil {
+		return nil, errors.Join(err, n.wal.Close())
+	}
 	n.engine, err = apply.New(apply.Options{
 		FS:          n.fileSystem,
 		Directory:   storeDirectory,

@@ -15,7 +15,7 @@ import (
 
 var (
 	errNotMember = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-		"the node has not joined a cluster: run 'weir cluster init' once, or start the node with --join")
+		"the node is starting or has not joined a cluster yet; its log says what it waits for")
 	// errStopping has no weirv1.Error detail, because the outcome of a stream's pending appends is unknown.
 	errStopping = status.Error(codes.Unavailable, "the node is stopping")
 )

@@ -116,7 +116,7 @@ func (c *Cluster) proposeDelta(ctx context.Context, expectedVersion uint64, delt
 // callCatalogLeader repeats an idempotent call on likely leaders of the catalog until it succeeds or ctx ends.
 func (c *Cluster) callCatalogLeader(ctx context.Context, timeout time.Duration, call func(context.Context, nodeClient) error) error {
 	if c.Catalog().ClusterID == "" {
-		return errNotMember
+		return c.newNotMemberError()
 	}
 	lastFailure := "no time for an attempt"
 	for delay := retryDelay / 4; ; delay = min(2*delay, 10*retryDelay) {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
 	"slices"
 	"time"
 
@@ -17,7 +15,6 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/storage/datadir"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
@@ -29,84 +26,6 @@ const (
 	maxJoinDelay = time.Second
 )
 
-// loadMembership reads the identity and the catalog copy, or gives an empty directory its identity.
-func (c *Cluster) loadMembership() error {
-	self, err := c.directory.LoadIdentity()
-	if errors.Is(err, datadir.ErrCorruptIdentity) {
-		var rebuildErr error
-		if self, rebuildErr = c.rebuildIdentity(); rebuildErr != nil {
-			return errors.Join(err, fmt.Errorf("rebuild it from the catalog: %w", rebuildErr))
-		}
-		c.logger.Warn("rebuilt a corrupt identity file from the copy of the catalog")
-		err = nil
-	}
-	if err != nil {
-		return err
-	}
-	if self == nil {
-		return c.setIdentity(datadir.Identity{FormatVersion: datadir.IdentityFormatVersion, Name: c.config.Name, DiskID: generateHexID(diskIDBytes)})
-	}
-	if self.Name != c.config.Name {
-		return fmt.Errorf("data directory %q belongs to node %q, not %q", c.directory.Path(), self.Name, c.config.Name)
-	}
-	c.identity.Store(self)
-	if self.ClusterID == "" {
-		return nil
-	}
-	state, err := c.loadCatalog()
-	switch {
-	case errors.Is(err, catalog.ErrCorrupt) || errors.Is(err, fs.ErrNotExist):
-		c.logger.Warn("the copy of the catalog is unusable; fetching it from the --join addresses", "error", err)
-	case err != nil:
-		return fmt.Errorf("load %s: %w", c.directory.JoinPath(datadir.CatalogFileName), err)
-	case state.ClusterID != self.ClusterID:
-		return fmt.Errorf("data directory %q has the identity of cluster %s and the catalog of cluster %s",
-			c.directory.Path(), self.ClusterID, state.ClusterID)
-	default:
-		c.catalog.installState(state)
-	}
-	return nil
-}
-
-func (c *Cluster) setIdentity(self datadir.Identity) error {
-	if err := c.directory.SaveIdentity(&self); err != nil {
-		return fmt.Errorf("save identity: %w", err)
-	}
-	c.identity.Store(&self)
-	return nil
-}
-
-// adoptMembership records that this node is id in state. The caller holds identityMutex.
-func (c *Cluster) adoptMembership(state *catalog.State, id ids.NodeID) error {
-	self := *c.identity.Load()
-	if self.ClusterID != "" && self.ClusterID != state.ClusterID {
-		return fmt.Errorf("joined cluster %s, but this node belongs to cluster %s", state.ClusterID, self.ClusterID)
-	}
-	if err := c.directory.SaveCatalog(state.Encode()); err != nil {
-		return fmt.Errorf("save catalog: %w", err)
-	}
-	// Saving an unchanged identity would renew its stamp and so clear a suspicion.
-	if self.NodeID != id {
-		self.ClusterID, self.NodeID = state.ClusterID, id
-		if err := c.setIdentity(self); err != nil {
-			return err
-		}
-	}
-	c.catalog.installState(state)
-	return nil
-}
-
-// abandonIdentity gives up the node ID of a disk that has lost state. Its files stay until it is replaced.
-func (c *Cluster) abandonIdentity() error {
-	c.identityMutex.Lock()
-	defer c.identityMutex.Unlock()
-	self := *c.identity.Load()
-	formerDisks := map[ids.NodeID]string{self.NodeID: self.DiskID}
-	maps.Copy(formerDisks, self.FormerDisks)
-	self.NodeID, self.DiskID, self.FormerDisks = 0, generateHexID(diskIDBytes), formerDisks
-	return c.setIdentity(self)
-}
-
 // Init founds a cluster with the given tokens on this node and returns its ID. It is refused if this
 // node, or any that answers at a join address, already belongs to a cluster.
 func (c *Cluster) Init(ctx context.Context, tokens ...catalog.Token) (string, error) {
@@ -115,6 +34,20 @@ func (c *Cluster) Init(ctx context.Context, tokens ...catalog.Token) (string, er
 	if clusterID := c.identity.Load().ClusterID; clusterID != "" {
 		return "", fmt.Errorf("%w: node %s belongs to cluster %s", catalog.ErrAlreadyExists, c.config.Name, clusterID)
 	}
+	if err := c.checkNoClusterExists(ctx); err != nil {
+		return "", err
+	}
+	state := catalog.NewState(generateHexID(clusterIDBytes), c.describeSelf(), tokens...)
+	if err := c.adoptMembership(state, state.NodeByName(c.config.Name).ID); err != nil {
+		return "", err
+	}
+	c.logger.Info("initialized the cluster", "cluster_id", state.ClusterID)
+	c.initialized <- struct{}{}
+	return state.ClusterID, nil
+}
+
+// checkNoClusterExists fails if a node at a join address belongs to a cluster.
+func (c *Cluster) checkNoClusterExists(ctx context.Context) error {
 	var group errgroup.Group
 	for _, address := range c.config.Join {
 		group.Go(func() error {
@@ -125,16 +58,24 @@ func (c *Cluster) Init(ctx context.Context, tokens ...catalog.Token) (string, er
 			return nil
 		})
 	}
-	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
-		return "", err
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+// logJoinFailure mentions 'weir cluster init' only if Init would accept it.
+func (c *Cluster) logJoinFailure(ctx context.Context, reason error) {
+	if c.identity.Load().ClusterID == "" && c.checkNoClusterExists(ctx) == nil {
+		c.logger.Info("waiting for 'weir cluster init' or for a cluster to join", "reason", reason)
+		return
 	}
-	state := catalog.NewState(generateHexID(clusterIDBytes), c.describeSelf(), tokens...)
-	if err := c.adoptMembership(state, state.NodeByName(c.config.Name).ID); err != nil {
-		return "", err
+	c.logger.Info("waiting for a majority of the catalog's voters to admit this node", "reason", reason)
+}
+
+// newNotMemberError explains why a node without an ID or a catalog cannot serve a request.
+func (c *Cluster) newNotMemberError() error {
+	if clusterID := c.identity.Load().ClusterID; clusterID != "" {
+		return fmt.Errorf("%w: node %s is waiting to join cluster %s again", ErrUnavailable, c.Name(), clusterID)
 	}
-	c.logger.Info("initialized the cluster", "cluster_id", state.ClusterID)
-	c.initialized <- struct{}{}
-	return state.ClusterID, nil
+	return errNotMember
 }
 
 // identifyNode returns nil if no node answers at address.
@@ -160,7 +101,7 @@ func (c *Cluster) waitForMembership(ctx context.Context) error {
 		if status.Code(err) == codes.AlreadyExists {
 			return fmt.Errorf("join refused: %s", status.Convert(err).Message())
 		}
-		logWaiting.Do(func() { c.logger.Info("waiting for 'weir cluster init' or for a cluster to join", "reason", err) })
+		logWaiting.Do(func() { c.logJoinFailure(ctx, err) })
 		select {
 		case <-c.initialized:
 		case <-time.After(min(max(time.Since(startTime)/10, minJoinDelay), maxJoinDelay)):
@@ -197,10 +138,13 @@ func (c *Cluster) requestJoin(ctx context.Context) (*clusterv1.JoinResponse, err
 			}
 		}
 	}
-	lastErr := errors.New("no --join address is set")
+	lastErr := errors.New("--join names no other node")
 	for _, address := range addresses {
 		if request.NodeId == 0 && c.NodeID() != 0 {
 			return nil, errors.New("this node was initialized meanwhile")
+		}
+		if address == self.Address && c.session.Load() == nil {
+			continue
 		}
 		connection, err := c.connections.get(address)
 		if err != nil {

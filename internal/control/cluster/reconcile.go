@@ -72,13 +72,12 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 	}
 }
 
-// checkMembership returns node.ErrStateLost if a later disk has taken over this node's name and position.
-// A node that was replaced while it ran elsewhere keeps serving until its replicas have moved.
+// checkMembership returns node.ErrStateLost if this node's ID has no further use; see checkReplacement.
 func (r *reconciler) checkMembership(state *catalog.State) error {
-	self, successor := state.Node(r.identity.NodeID), state.NodeByName(r.identity.Name)
-	if successor != nil && successor.ID > r.identity.NodeID && (self == nil || successor.Address == r.config.Address) {
-		return fmt.Errorf("%w: node ID %d has been replaced by %d", node.ErrStateLost, r.identity.NodeID, successor.ID)
+	if err := r.checkReplacement(state); err != nil {
+		return err
 	}
+	self := state.Node(r.identity.NodeID)
 	if previous := r.reconciled.Load(); self == nil && (previous == nil || previous.Node(r.identity.NodeID) != nil) {
 		r.logger.Warn("this node has been decommissioned; stop it, or erase its data directory to join again")
 	}
@@ -100,6 +99,7 @@ func (r *reconciler) saveCatalog(state *catalog.State) error {
 		if err := r.directory.SaveCatalog(state.Encode()); err != nil {
 			return err
 		}
+		r.node.RecordCatalogVersion(state.Version)
 		r.saveDeadline, r.saveIdleTime = time.Time{}, min(saveIdleFactor*time.Since(startTime), maxSaveIdleTime)
 	}
 	r.saved = state
@@ -117,8 +117,12 @@ func (r *reconciler) reconcileState(state *catalog.State) error {
 		r.metrics.peerCount.Set(float64(len(peers)))
 	}
 	hosted := r.node.HostedReplicas()
-	if err := r.startReplicas(state, hosted); err != nil {
+	isOutdated := r.isOutdated(r.saved)
+	if err := r.startReplicas(state, hosted, isOutdated); err != nil {
 		return err
+	}
+	if isOutdated {
+		return saveErr
 	}
 	for log, replica := range r.node.HostedReplicas() {
 		// A deleted log need not wait for the durable copy, and deleting it may be what frees the disk.
@@ -138,11 +142,15 @@ func (r *reconciler) reconcileState(state *catalog.State) error {
 }
 
 // startReplicas starts or updates the replicas that the durable catalog assigns to this node.
-func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]ids.ReplicaID) error {
+func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]ids.ReplicaID, isOutdated bool) error {
 	var specs []node.ReplicaSpec
 	for _, log := range r.saved.LogsOn(r.identity.NodeID) {
 		replica := log.ReplicaOn(r.identity.NodeID)
 		if r.started[log.ID] == log || newest.IsLogDeleted(log.ID) || hosted[log.ID].Generation() > replica.Generation() {
+			continue
+		}
+		// An existing replica of the catalog may be needed for the majority that has a newer version.
+		if isOutdated && (log.ID != ids.CatalogLog || hosted[log.ID] != replica) {
 			continue
 		}
 		spec := node.ReplicaSpec{Log: log.ID, Replica: replica, Settings: ConvertSettings(log.Settings), IsNew: r.isNewReplica(log.ID, replica)}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"time"
 
@@ -91,7 +92,7 @@ func (v *service) Join(ctx context.Context, request *clusterv1.JoinRequest) (*cl
 	}
 	state := c.Catalog()
 	if state.ClusterID == "" || c.NodeID() == 0 {
-		return nil, ConvertError(errNotMember)
+		return nil, ConvertError(fmt.Errorf("%w: node %s has not joined a cluster", ErrUnavailable, c.Name()))
 	}
 	if request.ClusterId != "" && request.ClusterId != state.ClusterID {
 		return nil, status.Errorf(codes.FailedPrecondition, "node %s belongs to cluster %s, not %q", c.Name(), state.ClusterID, request.ClusterId)

@@ -14,10 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/datadir"
-	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
 // session is the life of the node under one node ID.
@@ -29,7 +27,7 @@ type session struct {
 	// reconciled is the newest catalog that the node's replicas reflect, and nil before the first.
 	reconciled        atomic.Pointer[catalog.State]
 	reconciledChanged signal
-	// startCatalog has every replica that was placed before the session. Only a suspect node fetches it.
+	// startCatalog has every replica that was placed before the session. See confirmReplicas.
 	startCatalog atomic.Pointer[catalog.State]
 	// polledAt is when the node last found its catalog current.
 	polledAt atomic.Pointer[time.Time]
@@ -59,18 +57,34 @@ func (c *Cluster) runSessions(ctx context.Context) error {
 
 func (c *Cluster) runSession(ctx context.Context) error {
 	s := &session{Cluster: c, identity: c.identity.Load()}
-	if err := s.checkSoleVoters(ctx); err != nil {
+	rollback, err := s.directory.CheckRollback(s.identity.DiskID)
+	if err != nil {
 		return err
 	}
-	if err := s.openNode(); err != nil {
+	if rollback.Evidence != nil {
+		s.logger.Warn("the data directory may be an old copy", "reason", rollback.Evidence)
+		if err := s.checkSoleVoters(ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.openNode(rollback); err != nil {
 		return err
+	}
+	// In this order, a crash at any point leaves a file that explains a chown after the last stop.
+	hasStamp := s.renewStamp()
+	if err := s.directory.RemoveCleanStop(); err != nil {
+		return errors.Join(err, s.node.Close())
 	}
 	c.session.Store(s)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, job := range []func(context.Context) error{
-		s.followCatalog, s.trimCatalogLog, s.reconcileReplicas, s.announceAttributes, s.runController, s.resolveSuspicion,
+		s.followCatalog, s.trimCatalogLog, s.reconcileReplicas, s.announceAttributes, s.runController,
+		s.confirmReplicas, s.reinstateNode,
 	} {
 		group.Go(func() error { return job(ctx) })
+	}
+	if !hasStamp {
+		group.Go(func() error { return s.retryStamp(ctx) })
 	}
 	group.Go(func() (err error) {
 		select {
@@ -83,10 +97,14 @@ func (c *Cluster) runSession(ctx context.Context) error {
 	<-ctx.Done()
 	c.session.Store(nil)
 	c.closeErr = s.node.Close()
-	return group.Wait()
+	err = group.Wait()
+	if err == nil && c.closeErr == nil {
+		s.recordCleanStop()
+	}
+	return err
 }
 
-func (s *session) openNode() (err error) {
+func (s *session) openNode(rollback datadir.RollbackCheck) (err error) {
 	state, config := s.Catalog(), s.config.Node
 	if count, err := hex.Decode(config.ClusterID[:], []byte(fmt.Sprintf("%.32s", s.identity.ClusterID))); err != nil || count != clusterIDBytes {
 		return fmt.Errorf("%s has the invalid cluster ID %q", datadir.IdentityFileName, s.identity.ClusterID)
@@ -101,7 +119,9 @@ func (s *session) openNode() (err error) {
 	}
 	config.PeerAddress, config.AdvertisedPeerAddress = cmp.Or(config.PeerAddress, s.config.PeerAddress), s.config.PeerAddress
 	config.Logger = cmp.Or(config.Logger, s.logger)
-	config.Peers, config.IsRollbackPossible = s.listPeers(state), s.directory.IsSuspect()
+	config.Peers = s.listPeers(state)
+	config.IsRollbackPossible = rollback.Evidence != nil
+	config.CleanStopPosition = rollback.CleanStopPosition
 	config.FormerDirectories = s.listFormerDirectories(state)
 	s.node, err = node.Open(config)
 	return err
@@ -115,38 +135,4 @@ func (s *session) listFormerDirectories(state *catalog.State) (directories []str
 		}
 	}
 	return directories
-}
-
-// isNewReplica reports whether replica is known to have been placed after the session began.
-func (s *session) isNewReplica(log ids.LogID, replica ids.ReplicaID) bool {
-	state := s.startCatalog.Load()
-	if state == nil {
-		return false
-	}
-	if earlier := state.Log(log); earlier != nil {
-		return replica.Generation() >= earlier.NextGeneration
-	}
-	return log >= state.NextLogID
-}
-
-// resolveSuspicion ends the suspicion of a copied directory once none of its replicas is suspect any more. The
-// catalog in that directory is as old as the rest, so the catalog's leader must say which replicas those are.
-func (s *session) resolveSuspicion(ctx context.Context) error {
-	for s.node.IsRollbackPossible() && s.startCatalog.Load() == nil && pace.Wait(ctx, retryDelay) {
-		if state, err := s.SyncCatalog(ctx); err == nil {
-			s.startCatalog.Store(state)
-			if _, err := s.waitForVersion(ctx, state.Version); err == nil {
-				s.node.ConfirmReplicas()
-			}
-		}
-	}
-	for s.directory.IsSuspect() && pace.Wait(ctx, reconcileRetryDelay) {
-		if s.node.IsRollbackPossible() {
-			continue
-		}
-		if err := s.directory.SaveStamp(); err != nil {
-			s.logger.Warn("cannot renew the identity stamp", "error", err)
-		}
-	}
-	return nil
 }

@@ -12,10 +12,13 @@ import (
 
 // The files at the top level of a data directory.
 const (
-	lockFileName     = "lock"
-	IdentityFileName = "identity.json"
-	stampFileName    = "identity.stamp"
-	CatalogFileName  = "catalog"
+	lockFileName            = "lock"
+	IdentityFileName        = "identity.json"
+	stampFileName           = "identity.stamp"
+	CatalogFileName         = "catalog"
+	previousCatalogFileName = "catalog.previous"
+	cleanStopFileName       = "clean-stop"
+	nodeDirectoryPrefix     = "node-"
 )
 
 // Directory is a locked data directory.
@@ -49,7 +52,9 @@ func (d *Directory) Path() string { return d.path }
 func (d *Directory) JoinPath(name string) string { return filepath.Join(d.path, name) }
 
 // GetNodePath returns the path of the subdirectory that holds the WAL and the store of diskID.
-func (d *Directory) GetNodePath(diskID string) string { return d.JoinPath("node-" + diskID) }
+func (d *Directory) GetNodePath(diskID string) string {
+	return d.JoinPath(nodeDirectoryPrefix + diskID)
+}
 
 // IsNodeMissing reports whether the subdirectory of diskID is known not to exist.
 func (d *Directory) IsNodeMissing(diskID string) bool {
@@ -62,18 +67,21 @@ func (d *Directory) RemoveNode(diskID string) error {
 	return d.fileSystem.RemoveAll(d.GetNodePath(diskID))
 }
 
-// LoadCatalog returns the encoded copy of the catalog.
-func (d *Directory) LoadCatalog() ([]byte, error) { return d.readFile(CatalogFileName) }
-
-// SaveCatalog replaces the copy of the catalog atomically and durably.
-func (d *Directory) SaveCatalog(encoded []byte) error { return d.replaceFile(CatalogFileName, encoded) }
-
 func (d *Directory) readFile(name string) ([]byte, error) {
 	return vfs.ReadFile(d.fileSystem, d.JoinPath(name))
 }
 
 func (d *Directory) replaceFile(name string, data []byte) error {
 	return vfs.WriteFileAtomic(d.fileSystem, d.JoinPath(name), data)
+}
+
+// removeFile makes the absence of a file durable.
+func (d *Directory) removeFile(name string) error {
+	err := d.fileSystem.Remove(d.JoinPath(name))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return d.fileSystem.SyncDirectory(d.path)
 }
 
 // syncWithParent makes the directory and its entries durable.

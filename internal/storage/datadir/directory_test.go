@@ -1,7 +1,7 @@
 package datadir
 
 import (
-	"os"
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,35 +9,43 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
-func openTestDirectory(t *testing.T, path string) *Directory {
+const testDiskID = "disk"
+
+func openTestDirectory(t *testing.T, fileSystem vfs.FS, path string) *Directory {
 	t.Helper()
-	directory, err := Open(vfs.OS, path)
+	directory, err := Open(fileSystem, path)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, directory.Close()) })
 	return directory
 }
 
-func TestCopiedDirectoryIsSuspectUntilItIsStamped(t *testing.T) {
-	original, copyPath := openTestDirectory(t, t.TempDir()), t.TempDir()
-	expected := &Identity{FormatVersion: IdentityFormatVersion, Name: "n1", DiskID: "disk", NodeID: 7}
-	require.NoError(t, original.SaveIdentity(expected))
-	require.False(t, original.IsSuspect())
-
-	require.NoError(t, os.CopyFS(copyPath, os.DirFS(original.path)))
-	copied := openTestDirectory(t, copyPath)
-	actual, err := copied.LoadIdentity()
-	require.NoError(t, err)
-	require.Equal(t, expected, actual)
-	require.True(t, copied.IsSuspect())
-	require.NoError(t, copied.SaveStamp())
-	require.False(t, copied.IsSuspect())
+func newTestIdentity() *Identity {
+	return &Identity{FormatVersion: IdentityFormatVersion, Name: "n1", DiskID: testDiskID, NodeID: 7}
 }
 
-func TestUnreadableIdentityIsAnError(t *testing.T) {
-	directory := openTestDirectory(t, t.TempDir())
-	for contents, expected := range map[string]string{`{"format_version": 2}`: "format version 2", `{"format_`: "corrupt"} {
-		require.NoError(t, os.WriteFile(directory.JoinPath(IdentityFileName), []byte(contents), 0o600))
-		_, err := directory.LoadIdentity()
-		require.ErrorContains(t, err, expected)
+func TestIdentityOfALaterFormatIsRefused(t *testing.T) {
+	directory := openTestDirectory(t, vfs.NewMemFS(), "data")
+	require.NoError(t, directory.replaceFile(IdentityFileName, []byte(`{"format_version": 2}`)))
+	_, err := directory.LoadIdentity()
+	require.ErrorContains(t, err, "format version 2")
+	require.NotErrorIs(t, err, ErrCorruptIdentity)
+}
+
+func TestEveryFlippedBitAndTruncationOfTheIdentityIsCorruption(t *testing.T) {
+	directory := openTestDirectory(t, vfs.NewMemFS(), "data")
+	require.NoError(t, directory.CreateIdentity(newTestIdentity()))
+	actual, err := directory.LoadIdentity()
+	require.NoError(t, err)
+	require.Equal(t, newTestIdentity(), actual)
+
+	intact := actual.encode()
+	for bitIndex := range 8 * len(intact) {
+		flipped := bytes.Clone(intact)
+		flipped[bitIndex/8] ^= 1 << (bitIndex % 8)
+		for _, damaged := range [][]byte{flipped, intact[:bitIndex/8]} {
+			require.NoError(t, directory.replaceFile(IdentityFileName, damaged))
+			_, err := directory.LoadIdentity()
+			require.ErrorIs(t, err, ErrCorruptIdentity, "bitIndex=%d", bitIndex)
+		}
 	}
 }

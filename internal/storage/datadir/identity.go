@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"syscall"
 
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -32,10 +33,15 @@ type Identity struct {
 	Checksum uint32 `json:"checksum"`
 }
 
-func (i Identity) encode() []byte {
+// computeChecksum requires that i.Checksum is zero.
+func (i Identity) computeChecksum() uint32 {
 	data, _ := json.Marshal(i) // No field can fail to encode.
-	i.Checksum = crc32.ChecksumIEEE(data)
-	data, _ = json.MarshalIndent(i, "", "  ")
+	return crc32.ChecksumIEEE(data)
+}
+
+func (i Identity) encode() []byte {
+	i.Checksum = i.computeChecksum()
+	data, _ := json.MarshalIndent(i, "", "  ")
 	return append(data, '\n')
 }
 
@@ -45,6 +51,8 @@ func (d *Directory) LoadIdentity() (*Identity, error) {
 	data, err := d.readFile(IdentityFileName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
+	} else if errors.Is(err, syscall.EIO) {
+		return nil, fmt.Errorf("%s %w: %w", path, ErrCorruptIdentity, err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -52,30 +60,49 @@ func (d *Directory) LoadIdentity() (*Identity, error) {
 	if err := json.Unmarshal(data, loaded); err != nil {
 		return nil, fmt.Errorf("%s %w: %w", path, ErrCorruptIdentity, err)
 	}
-	if loaded.FormatVersion != IdentityFormatVersion {
-		return nil, fmt.Errorf("%s has format version %d, expected %d", path, loaded.FormatVersion, IdentityFormatVersion)
+	version := loaded.FormatVersion
+	loaded.FormatVersion = IdentityFormatVersion
+	checksum := loaded.Checksum
+	loaded.Checksum = 0
+	// If the checksum fits the known version, only the version field is damaged.
+	if version > IdentityFormatVersion && checksum != loaded.computeChecksum() {
+		return nil, fmt.Errorf("%s has format version %d, expected %d", path, version, IdentityFormatVersion)
 	}
-	if loaded.Checksum = 0; !bytes.Equal(loaded.encode(), data) {
+	if !bytes.Equal(loaded.encode(), data) {
 		return nil, fmt.Errorf("%s %w: the checksum does not match", path, ErrCorruptIdentity)
 	}
 	return loaded, nil
 }
 
-// SaveIdentity also creates the node's subdirectory, so that its absence later proves a loss.
-func (d *Directory) SaveIdentity(saved *Identity) error {
-	if err := d.fileSystem.MkdirAll(d.GetNodePath(saved.DiskID)); err != nil {
+// CreateIdentity saves an identity whose disk ID has never voted, so that it has no state to lose.
+func (d *Directory) CreateIdentity(created *Identity) error {
+	if err := d.RemoveCleanStop(); err != nil {
+		return err
+	}
+	// The absence of the node's subdirectory later proves a loss.
+	if err := d.fileSystem.MkdirAll(d.GetNodePath(created.DiskID)); err != nil {
 		return err
 	}
 	if err := d.syncWithParent(); err != nil {
 		return err
 	}
-	if err := d.RepairIdentity(saved); err != nil {
+	if err := d.SaveIdentity(created); err != nil {
 		return err
 	}
-	return d.SaveStamp()
+	return d.SaveStamp(created.DiskID)
 }
 
-// RepairIdentity replaces identity.json without renewing the stamp, so the directory is suspect.
-func (d *Directory) RepairIdentity(rebuilt *Identity) error {
-	return d.replaceFile(IdentityFileName, rebuilt.encode())
+// SaveIdentity replaces identity.json. The stamp no longer matches then, so only a clean stop can exclude a rollback.
+func (d *Directory) SaveIdentity(saved *Identity) error {
+	return d.replaceFile(IdentityFileName, saved.encode())
+}
+
+// UpdateIdentity is SaveIdentity for an unchanged disk ID, and leaves the result of CheckRollback as it was. A copy from
+// before a join gets the same node ID again, which may have voted since.
+func (d *Directory) UpdateIdentity(updated *Identity) error {
+	evidence := d.checkStamp(updated.DiskID)
+	if err := d.SaveIdentity(updated); err != nil || evidence != nil {
+		return err
+	}
+	return d.SaveStamp(updated.DiskID)
 }

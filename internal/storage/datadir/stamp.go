@@ -1,28 +1,129 @@
 package datadir
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
 
-// computeStamp describes the identity file in terms that no file-level copy preserves.
-func (d *Directory) computeStamp() (string, error) {
-	info, err := d.fileSystem.Stat(d.JoinPath(IdentityFileName))
-	if err != nil {
-		return "", err
-	}
-	return fmt.Sprintf("v1 inode=%d ctime=%d\n", info.Inode, info.ChangeTimeNanos), nil
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+// stampFormatVersion 1 has one line, for identity.json. Version 2 adds one line per file of the WAL.
+const stampFormatVersion = 2
+
+// The names that package node and package wal use in a node's subdirectory.
+const (
+	walDirectoryName    = "wal"
+	walMetadataFileName = "metadata"
+)
+
+// stampedFile is identity.json or a file of the WAL.
+type stampedFile struct {
+	// name is relative to the data directory.
+	name string
+	vfs.FileInfo
 }
 
-// SaveStamp ends the suspicion of the directory.
-func (d *Directory) SaveStamp() error {
-	stamp, err := d.computeStamp()
+// formatLine returns the file's line of the stamp. A line needs no checksum, because a damaged one matches no file.
+func (f stampedFile) formatLine() string {
+	return fmt.Sprintf("v%d inode=%d ctime=%d %s\n", stampFormatVersion, f.Inode, f.ChangeTimeNanos, f.name)
+}
+
+// mayBeOwnWrite reports whether a write of the running node can have been the file's last change.
+func (f stampedFile) mayBeOwnWrite() bool {
+	isWrittenOnce := f.name == IdentityFileName || filepath.Base(f.name) == walMetadataFileName
+	return !isWrittenOnce && f.ChangeTimeNanos == f.ModifyTimeNanos
+}
+
+// listStampedFiles returns identity.json, followed by the files of the WAL of diskID.
+func (d *Directory) listStampedFiles(diskID string) ([]stampedFile, error) {
+	identityInfo, err := d.fileSystem.Stat(d.JoinPath(IdentityFileName))
+	if err != nil {
+		return nil, err
+	}
+	files := []stampedFile{{IdentityFileName, identityInfo}}
+	walDirectory := filepath.Join(nodeDirectoryPrefix+diskID, walDirectoryName)
+	names, err := d.fileSystem.List(d.JoinPath(walDirectory))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, name := range names {
+		name = filepath.Join(walDirectory, name)
+		info, err := d.fileSystem.Stat(d.JoinPath(name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // An open WAL removes surplus segments.
+		} else if err != nil {
+			return nil, err
+		}
+		files = append(files, stampedFile{name, info})
+	}
+	return files, nil
+}
+
+// SaveStamp declares the present state of the files of diskID explained. After CheckRollback has found evidence, the
+// caller must first have recorded that elsewhere. A failure can only make a later CheckRollback find evidence.
+func (d *Directory) SaveStamp(diskID string) error {
+	files, err := d.listStampedFiles(diskID)
 	if err != nil {
 		return err
 	}
-	return d.replaceFile(stampFileName, []byte(stamp))
+	var stamp []byte
+	for _, file := range files {
+		stamp = append(stamp, file.formatLine()...)
+	}
+	return d.replaceFile(stampFileName, stamp)
 }
 
-// IsSuspect reports whether the directory may have been copied or overwritten since SaveStamp.
-func (d *Directory) IsSuspect() bool {
-	actual, statErr := d.computeStamp()
-	expected, readErr := d.readFile(stampFileName)
-	return statErr != nil || readErr != nil || actual != string(expected)
+// checkStamp returns an error unless the node's own writes explain every change since SaveStamp.
+func (d *Directory) checkStamp(diskID string) error {
+	stamp, err := d.readFile(stampFileName)
+	if err != nil {
+		return err
+	}
+	files, err := d.listStampedFiles(diskID)
+	if err != nil {
+		return err
+	}
+	lines := slices.Collect(strings.Lines(string(stamp)))
+	switch string(stamp) {
+	case fmt.Sprintf("v1 inode=%d ctime=%d\n", files[0].Inode, files[0].ChangeTimeNanos):
+		lines, err = d.upgradeStamp(files)
+	case files[0].formatLine():
+		// The stamp precedes the creation of the WAL.
+		lines = append(lines, listMetadataLines(files)...)
+	}
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		if !file.mayBeOwnWrite() && !slices.Contains(lines, file.formatLine()) {
+			return fmt.Errorf("another program has replaced %s, or changed its content or attributes", d.JoinPath(file.name))
+		}
+	}
+	return nil
+}
+
+// upgradeStamp returns the lines that stand for a matching stamp of version 1.
+func (d *Directory) upgradeStamp(files []stampedFile) ([]string, error) {
+	stampInfo, err := d.fileSystem.Stat(d.JoinPath(stampFileName))
+	lines := listMetadataLines(files)
+	for _, file := range files {
+		if file.name == IdentityFileName || file.ChangeTimeNanos <= stampInfo.ModifyTimeNanos {
+			lines = append(lines, file.formatLine())
+		}
+	}
+	return lines, err
+}
+
+// listMetadataLines returns the line of the WAL's metadata file, if files has it.
+func listMetadataLines(files []stampedFile) (lines []string) {
+	for _, file := range files {
+		if filepath.Base(file.name) == walMetadataFileName {
+			lines = append(lines, file.formatLine())
+		}
+	}
+	return lines
 }

@@ -132,18 +132,25 @@ func ReadFile(fileSystem FS, path string) ([]byte, error) {
 	return data, nil
 }
 
+// WriteFile creates or overwrites the file at path, and makes its contents durable, but not its directory entry.
+func WriteFile(fileSystem FS, path string, data []byte) error {
+	file, err := fileSystem.Open(path, Create|Truncate)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, 0)
+	if err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
 // WriteFileAtomic durably replaces the file at path with data. A crash leaves the old or the new contents,
 // and possibly the file path+".tmp".
 func WriteFileAtomic(fileSystem FS, path string, data []byte) error {
 	temporaryPath := path + ".tmp"
-	file, err := fileSystem.Open(temporaryPath, Create|Truncate)
+	err := WriteFile(fileSystem, temporaryPath, data)
 	if err != nil {
-		return err
-	}
-	if _, err = file.WriteAt(data, 0); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
 	if err = fileSystem.Rename(temporaryPath, path); err != nil {

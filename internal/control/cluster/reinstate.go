@@ -1,0 +1,67 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+// checkReplacement returns node.ErrStateLost if another disk has this node's name, and either no log refers to this
+// node's ID any more, or that disk is a later one in this data directory. Otherwise a replaced node keeps serving,
+// because a log may have no majority without it.
+func (s *session) checkReplacement(state *catalog.State) error {
+	id, successor := s.identity.NodeID, state.NodeByName(s.identity.Name)
+	if successor == nil || state.Node(id) != nil && !s.hasLaterDisk(state) {
+		return nil
+	}
+	return fmt.Errorf("%w: node ID %d has been replaced by %d", node.ErrStateLost, id, successor.ID)
+}
+
+// reinstateNode takes this node's name back from a successor that does not run, such as one that a start without the
+// data volume has created. The successor becomes the replaced node. A successor that runs keeps the name.
+func (s *session) reinstateNode(ctx context.Context) error {
+	isReplaced := func() bool { return s.findSuccessor(s.Catalog()) != nil }
+	for s.catalog.changed.waitUntil(ctx, isReplaced) == nil {
+		_, err := s.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+			return s.planReinstatement(ctx, state)
+		})
+		if errors.Is(err, catalog.ErrAlreadyExists) {
+			s.logger.Warn("this node has been replaced; it serves until its replicas have moved", "reason", err)
+			break
+		}
+		if err == nil {
+			s.logger.Info("this disk has its node name back", "node_id", s.identity.NodeID)
+		}
+		if !pace.Wait(ctx, retryDelay) {
+			break
+		}
+	}
+	return nil
+}
+
+// findSuccessor returns the node in another data directory that has this node's name, if state lists this node as replaced.
+func (s *session) findSuccessor(state *catalog.State) *catalog.Node {
+	self := state.Node(s.identity.NodeID)
+	if self == nil || self.State != catalog.NodeReplaced || s.hasLaterDisk(state) {
+		return nil
+	}
+	return state.NodeByName(self.Name)
+}
+
+func (s *session) planReinstatement(ctx context.Context, state *catalog.State) (catalog.Delta, error) {
+	successor := s.findSuccessor(state)
+	if successor == nil {
+		return catalog.Delta{}, nil
+	}
+	if err := s.checkAbsent(ctx, successor, s.config.Address); err != nil {
+		return catalog.Delta{}, err
+	}
+	reinstated, replaced := *state.Node(s.identity.NodeID), *successor
+	reinstated.State = successor.State
+	replaced.State = catalog.NodeReplaced
+	return catalog.Delta{PutNodes: []catalog.Node{replaced, reinstated}}, nil
+}

@@ -1,0 +1,81 @@
+package cluster
+
+// This file handles a data directory, or a copy of the catalog, that may have been put back from an earlier time.
+
+import (
+	"context"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+// renewStamp saves the stamp, which fails while the disk is full. The open node's WAL holds any evidence of a rollback.
+func (s *session) renewStamp() bool {
+	err := s.directory.SaveStamp(s.identity.DiskID)
+	if err != nil {
+		s.logger.Warn("cannot renew the stamp of the data directory", "error", err)
+	}
+	return err == nil
+}
+
+// retryStamp repeats renewStamp until it succeeds.
+func (s *session) retryStamp(ctx context.Context) error {
+	for pace.Wait(ctx, maxSaveDelay) {
+		if s.renewStamp() {
+			break
+		}
+	}
+	return nil
+}
+
+// recordCleanStop requires that the node has closed without an error.
+func (s *session) recordCleanStop() {
+	if err := s.directory.SaveCleanStop(s.identity.DiskID, s.node.WALPosition()); err != nil {
+		s.logger.Warn("cannot record the clean stop; the next start treats it as a crash", "error", err)
+	}
+}
+
+// isOutdated reports whether the node has acted on a later catalog than state before this session. Following state
+// could then create a removed replica again, or bring back a log's former retention.
+func (s *session) isOutdated(state *catalog.State) bool {
+	minVersion := s.node.RecoveredCatalogVersion()
+	// A forced recovery of the catalog may have lost that version.
+	if confirmed := s.startCatalog.Load(); confirmed != nil {
+		minVersion = min(minVersion, confirmed.Version)
+	}
+	return state.Version < minVersion
+}
+
+// isNewReplica reports whether replica is known to have been placed after the session began.
+func (s *session) isNewReplica(log ids.LogID, replica ids.ReplicaID) bool {
+	state := s.startCatalog.Load()
+	if state == nil {
+		return false
+	}
+	if earlier := state.Log(log); earlier != nil {
+		return replica.Generation() >= earlier.NextGeneration
+	}
+	return log >= state.NextLogID
+}
+
+// confirmReplicas asks the catalog's leader which replicas this node has, if its own copy may be old.
+func (s *session) confirmReplicas(ctx context.Context) error {
+	if s.isOutdated(s.Catalog()) {
+		s.logger.Warn("the copy of the catalog is older than the WAL; user logs start once another node has sent a newer one",
+			"version", s.Catalog().Version, "expected_version", s.node.RecoveredCatalogVersion())
+	}
+	for (s.node.IsRollbackPossible() || s.isOutdated(s.Catalog())) && pace.Wait(ctx, retryDelay) {
+		state, err := s.SyncCatalog(ctx)
+		if err != nil {
+			continue
+		}
+		s.startCatalog.Store(state)
+		s.catalog.changed.broadcast()
+		if _, err := s.waitForVersion(ctx, state.Version); err == nil {
+			s.node.ConfirmReplicas()
+		}
+		break
+	}
+	return nil
+}

@@ -1,0 +1,56 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+const (
+	cleanStopFormatVersion = 1
+	cleanStopLayout        = "v%d disk=%s position=%d inode=%d btime=%d"
+)
+
+// cleanStop is the content of the file clean-stop.
+type cleanStop struct {
+	diskID      string
+	walPosition uint64
+	// inode and birthTimeNanos are those of the file itself.
+	inode          uint64
+	birthTimeNanos int64
+}
+
+func (c cleanStop) encode() string {
+	fields := fmt.Sprintf(cleanStopLayout, cleanStopFormatVersion, c.diskID, c.walPosition, c.inode, c.birthTimeNanos)
+	return fmt.Sprintf("%s checksum=%d\n", fields, crc32.ChecksumIEEE([]byte(fields)))
+}
+
+// SaveCleanStop records that the WAL of diskID was closed at walPosition. An interrupted call is as good as none.
+func (d *Directory) SaveCleanStop(diskID string, walPosition uint64) error {
+	path := d.JoinPath(cleanStopFileName)
+	file, err := d.fileSystem.Open(path, vfs.Create|vfs.Truncate)
+	if err != nil {
+		return err
+	}
+	info, err := d.fileSystem.Stat(path)
+	if err == nil {
+		_, err = file.WriteAt([]byte(cleanStop{diskID, walPosition, info.Inode, info.BirthTimeNanos}.encode()), 0)
+	}
+	return errors.Join(err, file.Sync(), file.Close(), d.fileSystem.SyncDirectory(d.path))
+}
+
+// RemoveCleanStop must succeed before the node acknowledges a write. It needs no free space.
+func (d *Directory) RemoveCleanStop() error { return d.removeFile(cleanStopFileName) }
+
+// loadCleanStop reports false if the file is missing or damaged.
+func (d *Directory) loadCleanStop() (stop cleanStop, isValid bool) {
+	data, err := d.readFile(cleanStopFileName)
+	if err != nil {
+		return stop, false
+	}
+	_, err = fmt.Sscanf(string(data), cleanStopLayout,
+		new(int), &stop.diskID, &stop.walPosition, &stop.inode, &stop.birthTimeNanos)
+	return stop, err == nil && stop.encode() == string(data)
+}
