@@ -16,7 +16,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/internal/server/security"
+	"github.com/saltmarsh/weir/internal/sys/pemfile"
 )
 
 // weirCluster runs weir with its default settings, through the public client.
@@ -149,7 +149,7 @@ func loadWeirCredentials(authorityPath, tokenPath string) ([]client.Option, erro
 	if authorityPath == "" {
 		return nil, nil
 	}
-	authorities, err := security.LoadAuthorities(authorityPath)
+	authorities, err := pemfile.LoadAuthorities(authorityPath)
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/server/security"
+	"github.com/saltmarsh/weir/internal/sys/pemfile"
 )
 
 const scrapeTimeout = 10 * time.Second
@@ -55,7 +56,7 @@ func newScraper(authorityPath, tokenPath string) (*scraper, error) {
 	if authorityPath == "" {
 		return s, nil
 	}
-	authorities, authorityErr := security.LoadAuthorities(authorityPath)
+	authorities, authorityErr := pemfile.LoadAuthorities(authorityPath)
 	token, tokenErr := os.ReadFile(tokenPath)
 	s.scheme, s.token = "https", strings.TrimSpace(string(token))
 	s.client.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS12}}

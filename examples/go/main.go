@@ -5,8 +5,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"log"
@@ -53,15 +51,7 @@ func runExample(logName string) error {
 func connectToCluster() (*client.Client, error) {
 	var options []client.Option
 	if path := os.Getenv("WEIR_CA_CERT"); path != "" {
-		certificates, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		authorities := x509.NewCertPool()
-		if !authorities.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("WEIR_CA_CERT=%s holds no PEM certificate", path)
-		}
-		options = append(options, client.WithTLS(&tls.Config{RootCAs: authorities}), client.WithToken(os.Getenv("WEIR_TOKEN")))
+		options = append(options, client.WithAuthorityFile(path), client.WithToken(os.Getenv("WEIR_TOKEN")))
 	}
 	return client.New(strings.Split(cmp.Or(os.Getenv("WEIR_SERVERS"), "127.0.0.1:7400"), ","), options...)
 }

@@ -17,7 +17,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
-	"github.com/saltmarsh/weir/internal/server/security"
+	"github.com/saltmarsh/weir/internal/sys/pemfile"
 )
 
 // callTimeout limits a call that is expected to succeed.
@@ -60,7 +60,7 @@ func (c *testCluster) dialNode(node *devcluster.Node) *grpc.ClientConn {
 	c.t.Helper()
 	transport := insecure.NewCredentials()
 	if c.AuthorityPath != "" {
-		authorities, err := security.LoadAuthorities(c.AuthorityPath)
+		authorities, err := pemfile.LoadAuthorities(c.AuthorityPath)
 		require.NoError(c.t, err)
 		transport = credentials.NewTLS(&tls.Config{RootCAs: authorities})
 	}

@@ -25,6 +25,7 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
 	"github.com/saltmarsh/weir/internal/server/security"
+	"github.com/saltmarsh/weir/internal/sys/pemfile"
 )
 
 const (
@@ -143,7 +144,7 @@ func (f *fixture) issueClientCertificate() credential {
 }
 
 func (f *fixture) newTLSConfig(caller credential) *tls.Config {
-	authorities, err := security.LoadAuthorities(f.AuthorityPath)
+	authorities, err := pemfile.LoadAuthorities(f.AuthorityPath)
 	require.NoError(f.t, err)
 	config := &tls.Config{RootCAs: authorities}
 	if caller.certificate != nil {

@@ -30,7 +30,11 @@ func (o *globalOptions) newClientOf(servers []string, extraOptions ...client.Opt
 	if err != nil {
 		return nil, err
 	}
-	return client.New(servers, append([]client.Option{client.WithTLS(tlsConfig), client.WithToken(token)}, extraOptions...)...)
+	options := []client.Option{client.WithTLS(tlsConfig), client.WithToken(token)}
+	if o.credentials.certificateDirectory == "" {
+		options = append(options, client.WithAuthorityFile(o.credentials.authorityPath))
+	}
+	return client.New(servers, append(options, extraOptions...)...)
 }
 
 // clientAction is the body of a command that calls the cluster. ctx ends at the command's --timeout.

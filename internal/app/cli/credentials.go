@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/saltmarsh/weir/internal/server/security"
+	"github.com/saltmarsh/weir/internal/sys/pemfile"
 )
 
 // credentialOptions holds the flags with which a command connects to a secured cluster.
@@ -51,7 +52,7 @@ func (o *credentialOptions) load() (tlsConfig *tls.Config, token string, err err
 		}
 		tlsConfig = certificates.NewPeerConfig()
 	} else if o.authorityPath != "" {
-		if tlsConfig.RootCAs, err = security.LoadAuthorities(o.authorityPath); err != nil {
+		if tlsConfig.RootCAs, err = pemfile.LoadAuthorities(o.authorityPath); err != nil {
 			return nil, "", fmt.Errorf("--ca-cert: %w", err)
 		}
 	}
@@ -61,7 +62,7 @@ func (o *credentialOptions) load() (tlsConfig *tls.Config, token string, err err
 func (o *credentialOptions) readToken() (string, error) {
 	token := o.token
 	if token == "" && o.tokenPath != "" {
-		content, err := security.ReadTextFile(o.tokenPath)
+		content, err := pemfile.ReadText(o.tokenPath)
 		if err != nil {
 			// The path is left out, because it may be a secret that was given to the wrong flag.
 			return "", fmt.Errorf("--token-file: %w", cmp.Or(errors.Unwrap(err), err))

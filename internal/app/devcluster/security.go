@@ -14,6 +14,7 @@ import (
 
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/server/security"
+	"github.com/saltmarsh/weir/internal/sys/pemfile"
 )
 
 const (
@@ -54,7 +55,7 @@ func (c *Cluster) prepareTLS() error {
 	if err := c.issueCertificates(c.Nodes...); err != nil {
 		return err
 	}
-	authorities, err := security.LoadAuthorities(c.AuthorityPath)
+	authorities, err := pemfile.LoadAuthorities(c.AuthorityPath)
 	c.access.tlsConfig = &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS12}
 	return err
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/sys/pemfile"
 )
 
 // The files of a node's certificate directory. They have the names of a Kubernetes TLS secret.
@@ -79,7 +80,7 @@ func IssueCertificates(outputDirectory string, nodes []NodeSubject, validity tim
 		return err
 	}
 	// The file may list more CAs than the signing one, during a change of CA.
-	trustedAuthorities, err := ReadTextFile(filepath.Join(outputDirectory, AuthorityFileName))
+	trustedAuthorities, err := pemfile.ReadText(filepath.Join(outputDirectory, AuthorityFileName))
 	if err != nil {
 		return err
 	}

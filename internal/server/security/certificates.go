@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/saltmarsh/weir/internal/sys/pemfile"
 )
 
 const (
@@ -44,22 +46,9 @@ func LoadCertificates(directory string) (*Certificates, error) {
 	return certificates, err
 }
 
-// LoadAuthorities reads a PEM file of CA certificates.
-func LoadAuthorities(path string) (*x509.CertPool, error) {
-	content, err := ReadTextFile(path)
-	if err != nil {
-		return nil, err
-	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
-	}
-	return authorities, nil
-}
-
 func loadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
-	certificate, certificateErr := ReadTextFile(certificatePath)
-	key, keyErr := ReadTextFile(keyPath)
+	certificate, certificateErr := pemfile.ReadText(certificatePath)
+	key, keyErr := pemfile.ReadText(keyPath)
 	if err := cmp.Or(certificateErr, keyErr); err != nil {
 		return tls.Certificate{}, err
 	}
@@ -79,7 +68,7 @@ func (c *Certificates) Reload() (hasChanged bool, err error) {
 
 func readCertificateSet(directory string) (set *certificateSet, err error) {
 	set = &certificateSet{}
-	if set.authorities, err = LoadAuthorities(filepath.Join(directory, AuthorityFileName)); err != nil {
+	if set.authorities, err = pemfile.LoadAuthorities(filepath.Join(directory, AuthorityFileName)); err != nil {
 		return nil, err
 	}
 	if set.keyPair, err = loadKeyPair(filepath.Join(directory, CertificateFileName), filepath.Join(directory, KeyFileName)); err != nil {

@@ -5,19 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
-
-// ReadTextFile returns the content of a PEM or token file as UTF-8, without the byte order mark that some editors add.
-func ReadTextFile(path string) ([]byte, error) {
-	content, err := os.ReadFile(path)
-	if err == nil {
-		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	}
-	return content, err
-}
 
 // WriteFile replaces the file at path atomically, and creates its directory. The content is never readable
 // beyond mode, whatever the mode of the file that it replaces.
