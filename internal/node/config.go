@@ -57,6 +57,9 @@ type Config struct {
 	ThreadCount int
 	// HeapUsagePercent, if not nil, returns the process's live memory as a percentage of what it can hold.
 	HeapUsagePercent func() int64
+	// GetClusterVersion returns the newest cluster version that the node knows. It is goroutine-safe and does not
+	// block. The default returns ids.MaxClusterVersion.
+	GetClusterVersion func() ids.ClusterVersion
 	// ThrottleWriters sets flow.Limits.ThrottleWriters.
 	ThrottleWriters bool
 	FaultInjection  bool
@@ -73,6 +76,9 @@ func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	if c.HeapUsagePercent == nil {
 		c.HeapUsagePercent = func() int64 { return 0 }
+	}
+	if c.GetClusterVersion == nil {
+		c.GetClusterVersion = func() ids.ClusterVersion { return ids.MaxClusterVersion }
 	}
 	return c
 }

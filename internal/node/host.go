@@ -61,6 +61,10 @@ func (h *hostedReplica) Now() time.Duration { return h.shard.now }
 
 func (h *hostedReplica) WallClock() int64 { return h.shard.wallClock }
 
+func (h *hostedReplica) ClusterVersion() ids.ClusterVersion {
+	return h.shard.node.config.GetClusterVersion()
+}
+
 func (h *hostedReplica) GetHealth(node ids.NodeID) flow.Health { return h.shard.health.find(node) }
 
 func (h *hostedReplica) Send(message *raft.Message) { h.shard.outbox.Send(message) }

@@ -230,3 +230,5 @@ func (h *host) restoreStore(checkpoint replica.Checkpoint) {
 	}
 	h.store.applied, h.store.state = checkpoint, state
 }
+
+func (h *host) ClusterVersion() ids.ClusterVersion { return ids.MaxClusterVersion }

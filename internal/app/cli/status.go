@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 // maxListedItems limits each list in text output. JSON output is complete.
@@ -38,8 +39,9 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 }
 
 func addClusterStatus(text *textOutput, status *weirv1.GetStatusResponse) {
-	text.addLine("cluster %s is %s: %d logs, %d degraded, %d unavailable; catalog leader %s\n", status.ClusterId, status.Health,
-		status.LogCount, status.DegradedLogCount, status.UnavailableLogCount, formatOptional(status.CatalogLeader))
+	text.addLine("cluster %s is %s: %d logs, %d degraded, %d unavailable; catalog leader %s; cluster version %d\n",
+		status.ClusterId, status.Health, status.LogCount, status.DegradedLogCount, status.UnavailableLogCount,
+		formatOptional(status.CatalogLeader), ids.DecodeClusterVersion(status.ClusterVersion))
 	text.addRow("NODE", "ZONE", "STATE", "REPLICAS", "LEADERS", "PAUSED", "RECOVERING", "BACKLOG", "LAG", "FSYNC", "APPLY DELAY", "APPEND P99", "DISK FREE")
 	for _, nodeStatus := range status.Nodes {
 		node := nodeStatus.Node

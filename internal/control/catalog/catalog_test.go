@@ -89,7 +89,7 @@ func TestLargestDeltaFitsInAnAppend(t *testing.T) {
 		log.Settings = Settings{RetentionBytes: 1 << 50, RetentionAge: 1 << 60, IdempotencyWindow: 1 << 60}
 		delta.PutLogs = append(delta.PutLogs, log.StartMove([]ids.NodeID{9006, 9007, 9008, 9009, 9010}))
 	}
-	require.Less(t, len(delta.Encode()), 1<<20)
+	require.Less(t, len(encodeMessage(delta.toMessage())), 1<<20)
 }
 
 func TestDecodeRejectsEveryBitFlip(t *testing.T) {
@@ -108,15 +108,18 @@ func TestDecodeRejectsAnUnknownVersion(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(newTestState().Encode()[headerBytes:])
-	f.Add((&Delta{DeleteLogs: []ids.LogID{1, 2}}).Encode()[headerBytes:])
-	f.Fuzz(func(t *testing.T, body []byte) {
+	delta := &Delta{DeleteLogs: []ids.LogID{1, 2}}
+	f.Add(byte(formatVersion), newTestState().Encode()[headerBytes:])
+	f.Add(byte(formatVersion), encodeMessage(delta.toMessage())[headerBytes:])
+	f.Add(byte(firstFormatVersion), encodeStateFields(newTestState()))
+	f.Add(byte(firstFormatVersion), encodeFields(func(c *coder) { codeDelta(c, delta) }))
+	f.Fuzz(func(t *testing.T, version byte, body []byte) {
 		_, _ = DecodeDelta(body)
 		// A valid header lets the input reach the code behind the checksum.
-		if delta, err := DecodeDelta(addHeader(formatVersion, body)); err == nil {
+		if delta, err := DecodeDelta(addHeader(version, body)); err == nil {
 			newTestState().Apply(delta).Encode()
 		}
-		if state, err := DecodeState(addHeader(formatVersion, body)); err == nil {
+		if state, err := DecodeState(addHeader(version, body)); err == nil {
 			_, err = DecodeState(state.Encode())
 			require.NoError(t, err)
 		}

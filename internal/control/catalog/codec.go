@@ -6,15 +6,20 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"google.golang.org/protobuf/proto"
+
+	catalogv1 "github.com/saltmarsh/weir/api/weir/catalog/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// Deltas and states are encoded as the big-endian CRC-32C of the rest, a format version byte, and a body of fields; see
-// coder. The checksum covers the version, so that a damaged version counts as corruption.
+// Deltas and states are encoded as the big-endian CRC-32C of the rest, a format version byte, and a body. The checksum
+// covers the version, so that a damaged version counts as corruption.
 const (
-	formatVersion = 1
-	checksumBytes = 4
-	headerBytes   = checksumBytes + 1
+	formatVersion = 2
+	// firstFormatVersion is written at cluster version 1.
+	firstFormatVersion = 1
+	checksumBytes      = 4
+	headerBytes        = checksumBytes + 1
 )
 
 // Errors of decoding.
@@ -25,54 +30,60 @@ var (
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
 
-// codeState codes the counters of state, followed by its contents.
-func codeState(c *coder, state *State, nodes *[]*Node, logs *[]*Log, tokens *[]*Token) {
-	codeString(c, &state.ClusterID)
-	codeInteger(c, &state.Version)
-	codeInteger(c, &state.NextNodeID)
-	codeInteger(c, &state.NextLogID)
-	codePointers(c, nodes, codeNode)
-	codePointers(c, logs, codeLog)
-	codePointers(c, tokens, codeToken)
-}
-
-// Encode returns the delta's disk and wire form.
-func (d *Delta) Encode() []byte {
-	return encodeFields(len(d.PutLogs), func(c *coder) { codeDelta(c, d) })
+// Encode returns the delta's disk and wire form for a catalog at clusterVersion. It returns ErrPrecondition if the
+// delta sets a field that the format of clusterVersion lacks.
+func (d *Delta) Encode(clusterVersion ids.ClusterVersion) ([]byte, error) {
+	if max(clusterVersion, d.ClusterVersion) >= ids.ClusterVersion2 {
+		return encodeMessage(d.toMessage()), nil
+	}
+	encoded := addHeader(firstFormatVersion, encodeFields(func(c *coder) { codeDelta(c, d) }))
+	decoded, err := DecodeDelta(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if !proto.Equal(decoded.toMessage(), d.toMessage()) {
+		return nil, newClusterVersionError("this change", ids.ClusterVersion2)
+	}
+	return encoded, nil
 }
 
 // DecodeDelta is the inverse of Delta.Encode.
 func DecodeDelta(data []byte) (*Delta, error) {
-	delta := &Delta{}
-	if err := decodeFields(data, func(c *coder) { codeDelta(c, delta) }); err != nil {
+	version, body, err := splitHeader(data)
+	if err != nil {
 		return nil, err
 	}
-	return delta, nil
+	if version == firstFormatVersion {
+		return decodeDeltaFields(body)
+	}
+	message := &catalogv1.Delta{}
+	if err := decodeMessage(body, message); err != nil {
+		return nil, err
+	}
+	return parseDelta(message), nil
 }
 
-// Encode returns the state's disk and wire form.
+// Encode returns the state's disk and wire form, in the format of its cluster version.
 func (s *State) Encode() []byte {
-	return encodeFields(len(s.AllLogs()), func(c *coder) { codeState(c, s, new(s.Nodes()), new(s.AllLogs()), new(s.Tokens())) })
+	if s.ClusterVersion() >= ids.ClusterVersion2 {
+		return encodeMessage(s.toMessage())
+	}
+	return addHeader(firstFormatVersion, encodeStateFields(s))
 }
 
 // DecodeState is the inverse of State.Encode.
 func DecodeState(data []byte) (*State, error) {
-	state := &State{nodes: map[ids.NodeID]*Node{}, tokensByHash: map[string]*Token{}}
-	var nodes []*Node
-	var logs []*Log
-	var tokens []*Token
-	if err := decodeFields(data, func(c *coder) { codeState(c, state, &nodes, &logs, &tokens) }); err != nil {
+	version, body, err := splitHeader(data)
+	if err != nil {
 		return nil, err
 	}
-	for _, node := range nodes {
-		state.nodes[node.ID] = node
+	decodeBody := decodeStateMessage
+	if version == firstFormatVersion {
+		decodeBody = decodeStateFields
 	}
-	editor := newLogTableEditor(&state.logs)
-	for _, log := range logs {
-		editor.setLog(log.ID, log)
-	}
-	for _, token := range tokens {
-		state.tokensByHash[token.Hash] = token
+	state, err := decodeBody(body)
+	if err != nil {
+		return nil, err
 	}
 	if state.Log(ids.CatalogLog) == nil {
 		return nil, fmt.Errorf("%w: state of version %d lacks the catalog log", ErrCorrupt, state.Version)
@@ -80,11 +91,38 @@ func DecodeState(data []byte) (*State, error) {
 	return state, nil
 }
 
-func encodeFields(logCount int, codeFields func(*coder)) []byte {
-	const typicalLogBytes = 48
-	encoder := &coder{data: make([]byte, 0, logCount*typicalLogBytes)}
-	codeFields(encoder)
-	return addHeader(formatVersion, encoder.data)
+func decodeStateMessage(body []byte) (*State, error) {
+	message := &catalogv1.State{}
+	if err := decodeMessage(body, message); err != nil {
+		return nil, err
+	}
+	return parseState(message), nil
+}
+
+// bodyMessage is a state or a delta in format 2.
+type bodyMessage interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+	GetClusterVersion() uint32
+}
+
+func encodeMessage(message bodyMessage) []byte {
+	body, err := message.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("marshal %T: %v", message, err))
+	}
+	return addHeader(formatVersion, body)
+}
+
+func decodeMessage(body []byte, message bodyMessage) error {
+	if err := message.UnmarshalVT(body); err != nil {
+		return fmt.Errorf("%w: the body of %d bytes is malformed: %w", ErrCorrupt, len(body), err)
+	}
+	if version := ids.ClusterVersion(message.GetClusterVersion()); version > ids.MaxClusterVersion {
+		return fmt.Errorf("%w: the cluster version is %d, and this program supports at most %d",
+			ErrFormatVersion, version, ids.MaxClusterVersion)
+	}
+	return nil
 }
 
 func addHeader(version byte, body []byte) []byte {
@@ -93,20 +131,17 @@ func addHeader(version byte, body []byte) []byte {
 	return data
 }
 
-func decodeFields(data []byte, codeFields func(*coder)) error {
+func splitHeader(data []byte) (version byte, body []byte, err error) {
 	if len(data) < headerBytes {
-		return fmt.Errorf("%w: %d bytes, expected at least %d", ErrCorrupt, len(data), headerBytes)
+		return 0, nil, fmt.Errorf("%w: %d bytes, expected at least %d", ErrCorrupt, len(data), headerBytes)
 	}
-	if actual, expected := crc32.Checksum(data[checksumBytes:], crcTable), binary.BigEndian.Uint32(data); actual != expected {
-		return fmt.Errorf("%w: checksum is %08x, expected %08x", ErrCorrupt, actual, expected)
+	actual := crc32.Checksum(data[checksumBytes:], crcTable)
+	if expected := binary.BigEndian.Uint32(data); actual != expected {
+		return 0, nil, fmt.Errorf("%w: checksum is %08x, expected %08x", ErrCorrupt, actual, expected)
 	}
-	if version := data[checksumBytes]; version != formatVersion {
-		return fmt.Errorf("%w %d, expected %d", ErrFormatVersion, version, formatVersion)
+	version = data[checksumBytes]
+	if version < firstFormatVersion || version > formatVersion {
+		return 0, nil, fmt.Errorf("%w %d, expected %d to %d", ErrFormatVersion, version, firstFormatVersion, formatVersion)
 	}
-	body := data[headerBytes:]
-	decoder := &coder{data: body, isDecoding: true}
-	if codeFields(decoder); decoder.isMalformed || len(decoder.data) > 0 {
-		return fmt.Errorf("%w: the body of %d bytes is malformed", ErrCorrupt, len(body))
-	}
-	return nil
+	return version, data[headerBytes:], nil
 }

@@ -6,12 +6,14 @@ import "github.com/saltmarsh/weir/internal/ids"
 // is committed on, so applying it cannot fail. A put inserts or replaces the whole value.
 type Delta struct {
 	// Nonce makes the encoding unique, so that an author can recognise its own delta after a timeout.
-	Nonce       string
-	PutNodes    []Node
-	DeleteNodes []ids.NodeID
-	PutLogs     []Log
-	DeleteLogs  []ids.LogID
-	PutTokens   []Token
+	Nonce string
+	// ClusterVersion, if it is above the present one, raises the cluster version.
+	ClusterVersion ids.ClusterVersion
+	PutNodes       []Node
+	DeleteNodes    []ids.NodeID
+	PutLogs        []Log
+	DeleteLogs     []ids.LogID
+	PutTokens      []Token
 	// DeleteTokens lists token hashes.
 	DeleteTokens []string
 }
@@ -21,7 +23,8 @@ const MaxLogsPerDelta = 1000
 
 // IsEmpty reports whether the delta changes nothing.
 func (d *Delta) IsEmpty() bool {
-	return len(d.PutNodes)+len(d.DeleteNodes)+len(d.PutLogs)+len(d.DeleteLogs)+len(d.PutTokens)+len(d.DeleteTokens) == 0
+	return d.ClusterVersion == 0 &&
+		len(d.PutNodes)+len(d.DeleteNodes)+len(d.PutLogs)+len(d.DeleteLogs)+len(d.PutTokens)+len(d.DeleteTokens) == 0
 }
 
 // Apply returns the state after deltas. It copies the indexes of nodes and tokens, and that of log names if a
@@ -29,7 +32,7 @@ func (d *Delta) IsEmpty() bool {
 func (s *State) Apply(deltas ...*Delta) *State {
 	next := &State{
 		ClusterID: s.ClusterID, Version: s.Version + uint64(len(deltas)), NextNodeID: s.NextNodeID, NextLogID: s.NextLogID,
-		nodes: cloneMap(s.nodes), logs: s.logs, tokensByHash: cloneMap(s.tokensByHash),
+		nodes: cloneMap(s.nodes), logs: s.logs, tokensByHash: cloneMap(s.tokensByHash), clusterVersion: s.clusterVersion,
 	}
 	logs := newLogTableEditor(&next.logs)
 	for _, delta := range deltas {
@@ -38,7 +41,15 @@ func (s *State) Apply(deltas ...*Delta) *State {
 	return next
 }
 
+// setContents fills a state that is being decoded with the puts of contents.
+func (s *State) setContents(contents *Delta) {
+	s.nodes = map[ids.NodeID]*Node{}
+	s.tokensByHash = map[string]*Token{}
+	s.applyDelta(contents, newLogTableEditor(&s.logs))
+}
+
 func (s *State) applyDelta(delta *Delta, logs *logTableEditor) {
+	s.clusterVersion = max(s.ClusterVersion(), delta.ClusterVersion)
 	for _, id := range delta.DeleteNodes {
 		delete(s.nodes, id)
 	}

@@ -83,7 +83,10 @@ func TestEveryFieldSurvivesEncoding(t *testing.T) {
 	expected, ok := quick.Value(reflect.TypeFor[Delta](), legacyrand.New(legacyrand.NewSource(1)))
 	require.True(t, ok)
 	delta := expected.Interface().(Delta)
-	actual, err := DecodeDelta(delta.Encode())
+	delta.ClusterVersion = ids.MaxClusterVersion
+	encoded, err := delta.Encode(ids.MaxClusterVersion)
+	require.NoError(t, err)
+	actual, err := DecodeDelta(encoded)
 	require.NoError(t, err)
 	// Formatting does not tell a nil slice from an empty one.
 	require.Equal(t, fmt.Sprintf("%+v", delta), fmt.Sprintf("%+v", *actual))

@@ -21,9 +21,10 @@ type State struct {
 	NextNodeID ids.NodeID
 	NextLogID  ids.LogID
 
-	nodes        map[ids.NodeID]*Node
-	logs         logTable
-	tokensByHash map[string]*Token
+	clusterVersion ids.ClusterVersion
+	nodes          map[ids.NodeID]*Node
+	logs           logTable
+	tokensByHash   map[string]*Token
 
 	sortOnce   sync.Once
 	sortedLogs []*Log
@@ -33,9 +34,10 @@ type State struct {
 func NewState(clusterID string, founder Node, tokens ...Token) *State {
 	founder.ID, founder.State = 1, NodeActive
 	state := (&State{ClusterID: clusterID}).Apply(&Delta{
-		PutNodes:  []Node{founder},
-		PutLogs:   []Log{NewLog(ids.CatalogLog, CatalogLogName, []ids.NodeID{founder.ID})},
-		PutTokens: tokens,
+		ClusterVersion: ids.MaxClusterVersion,
+		PutNodes:       []Node{founder},
+		PutLogs:        []Log{NewLog(ids.CatalogLog, CatalogLogName, []ids.NodeID{founder.ID})},
+		PutTokens:      tokens,
 	})
 	state.Version = 0
 	return state
@@ -140,7 +142,8 @@ func (s *State) LogsOn(node ids.NodeID) []*Log {
 // IsSameFor reports whether s, which was derived from older, differs from it only in the entries of existing
 // user logs that node does not host. It may report false for equal states that were decoded separately.
 func (s *State) IsSameFor(node ids.NodeID, older *State) bool {
-	return s.NextLogID == older.NextLogID && len(s.logs.idsByName) == len(older.logs.idsByName) &&
+	return s.clusterVersion == older.clusterVersion &&
+		s.NextLogID == older.NextLogID && len(s.logs.idsByName) == len(older.logs.idsByName) &&
 		maps.Equal(s.nodes, older.nodes) && maps.Equal(s.tokensByHash, older.tokensByHash) &&
 		s.Log(ids.CatalogLog) == older.Log(ids.CatalogLog) && slices.Equal(s.LogsOn(node), older.LogsOn(node))
 }

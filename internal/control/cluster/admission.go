@@ -7,6 +7,7 @@ import (
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 // maxJoinsPerDelta keeps a delta of nodes with the longest names and addresses under the append size limit.
@@ -14,10 +15,12 @@ const maxJoinsPerDelta = 256
 
 // pendingJoin is a join that waits for a catalog change. Its result is set before done is closed.
 type pendingJoin struct {
-	joiner   catalog.Node
-	done     chan struct{}
-	response *clusterv1.JoinResponse
-	err      error
+	joiner catalog.Node
+	// maxClusterVersion is the highest that the joiner supports.
+	maxClusterVersion ids.ClusterVersion
+	done              chan struct{}
+	response          *clusterv1.JoinResponse
+	err               error
 }
 
 // joinQueue collects the joins that arrive during one catalog change for the next one.
@@ -45,8 +48,10 @@ func (q *joinQueue) popBatch() (batch []*pendingJoin) {
 }
 
 // admitNode records a joining node in the catalog. It may do so even after ctx has ended.
-func (c *Cluster) admitNode(ctx context.Context, joiner catalog.Node) (*clusterv1.JoinResponse, error) {
-	join := &pendingJoin{joiner: joiner, done: make(chan struct{})}
+func (c *Cluster) admitNode(
+	ctx context.Context, joiner catalog.Node, maxClusterVersion ids.ClusterVersion,
+) (*clusterv1.JoinResponse, error) {
+	join := &pendingJoin{joiner: joiner, maxClusterVersion: maxClusterVersion, done: make(chan struct{})}
 	if c.joins.push(join) {
 		go func() {
 			for batch := c.joins.popBatch(); len(batch) > 0; batch = c.joins.popBatch() {
@@ -73,6 +78,10 @@ func (c *Cluster) admitBatch(ctx context.Context, batch []*pendingJoin) {
 		checks.Wait()
 		names := map[string]catalog.Node{}
 		for _, join := range batch {
+			if join.maxClusterVersion < state.ClusterVersion() {
+				join.err = fmt.Errorf("%w: the cluster version is %d, and node %q supports at most %d; upgrade the node",
+					catalog.ErrPrecondition, state.ClusterVersion(), join.joiner.Name, join.maxClusterVersion)
+			}
 			if other, found := names[join.joiner.Name]; found && other != join.joiner && join.err == nil {
 				join.err = fmt.Errorf("%w: another node with the name %q is joining", ErrUnavailable, other.Name)
 			}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 func newTestCache() *catalogCache {
@@ -16,7 +17,9 @@ func newTestCache() *catalogCache {
 }
 
 func encodeTokenDelta(name string) []byte {
-	return (&catalog.Delta{PutTokens: []catalog.Token{{Name: name, Hash: name[:1]}}}).Encode()
+	delta := catalog.Delta{PutTokens: []catalog.Token{{Name: name, Hash: name[:1]}}}
+	encoded, _ := delta.Encode(ids.MaxClusterVersion) // The newest format has every field.
+	return encoded
 }
 
 func TestCacheAppliesOverlappingDeltasOnce(t *testing.T) {

@@ -100,7 +100,11 @@ func (c *Cluster) proposeDelta(ctx context.Context, expectedVersion uint64, delt
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	delta.Nonce = generateHexID(8)
-	encoded := delta.Encode()
+	// If the cluster version has risen since expectedVersion, the delta is not committed.
+	encoded, err := delta.Encode(c.ClusterVersion())
+	if err != nil {
+		return false, err
+	}
 	err = c.callCatalogLeader(ctx, attemptTimeout, func(ctx context.Context, client nodeClient) error {
 		response, err := client.ProposeDelta(ctx,
 			&clusterv1.ProposeDeltaRequest{Recipient: client.recipient, ExpectedVersion: expectedVersion, Delta: encoded})

@@ -160,6 +160,9 @@ func (c *Cluster) Node() *node.Node {
 // Catalog returns the newest catalog that this node knows, without locking. It is never nil.
 func (c *Cluster) Catalog() *catalog.State { return c.catalog.state.Load() }
 
+// ClusterVersion returns the cluster version of Catalog.
+func (c *Cluster) ClusterVersion() ids.ClusterVersion { return c.Catalog().ClusterVersion() }
+
 // Ready reports whether the node is a member and has started its replicas.
 func (c *Cluster) Ready() bool {
 	s := c.session.Load()

@@ -161,6 +161,9 @@ func (s *session) logPlan(state *catalog.State, delta *catalog.Delta) {
 	if len(delta.PutLogs) > 0 {
 		s.logger.Info("moving replicas", "started_count", startedCount, "finished_count", len(delta.PutLogs)-startedCount)
 	}
+	if delta.ClusterVersion != 0 {
+		s.logger.Info("raised the cluster version", "cluster_version", delta.ClusterVersion)
+	}
 	for _, id := range delta.DeleteNodes {
 		s.logger.Info("removed a node from the catalog", "name", state.NodeName(id), "node_id", id)
 	}

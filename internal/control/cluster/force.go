@@ -118,10 +118,14 @@ func (s *session) fetchStartCatalog(ctx context.Context) {
 // offsets and versions agree again. No node applies them: every later replica starts from a newer copy.
 func (s *session) padCatalogLog(ctx context.Context, endOffset, version uint64) error {
 	s.logger.Warn("the catalog's log ends before this node's copy; continuing from the copy", "end_offset", endOffset, "version", version)
+	padding, err := (&catalog.Delta{}).Encode(s.ClusterVersion())
+	if err != nil {
+		return err
+	}
 	records := make([]*weirv1.Record, min(version-endOffset, maxPaddingDeltas))
 	for i := range records {
-		records[i] = &weirv1.Record{Value: (&catalog.Delta{}).Encode()}
+		records[i] = &weirv1.Record{Value: padding}
 	}
-	_, err := s.node.Append(ctx, node.Append{Log: ids.CatalogLog, Records: records, ExpectedOffset: &endOffset})
+	_, err = s.node.Append(ctx, node.Append{Log: ids.CatalogLog, Records: records, ExpectedOffset: &endOffset})
 	return err
 }

@@ -28,6 +28,7 @@ const (
 func (s *session) reconcileLeaders(ctx context.Context, version uint64) *clusterv1.ReconcileLeadersResponse {
 	health := s.node.Health()
 	response := &clusterv1.ReconcileLeadersResponse{
+		MaxClusterVersion: uint32(ids.MaxClusterVersion),
 		Healthy: !s.stopping.Load() && !health.Overloaded &&
 			len(DiagnoseNode(health.FsyncDelay, health.ApplyDelay, health.DiskFreeBytes, health.PacketLossPercent)) == 0,
 		FsyncCount: health.FsyncCount, FsyncNanos: health.FsyncNanos,

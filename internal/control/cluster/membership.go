@@ -129,6 +129,7 @@ func (c *Cluster) requestJoin(ctx context.Context) (*clusterv1.JoinResponse, err
 	request := &clusterv1.JoinRequest{
 		ClusterId: c.identity.Load().ClusterID, NodeId: uint32(self.ID), DiskId: self.DiskID, Name: self.Name, Zone: self.Zone,
 		Address: self.Address, PeerAddress: self.PeerAddress, HttpAddress: self.HTTPAddress,
+		MaxClusterVersion: uint32(ids.MaxClusterVersion),
 	}
 	addresses := slices.Clone(c.config.Join)
 	if state := c.Catalog(); state.ClusterID != "" {

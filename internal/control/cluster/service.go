@@ -110,7 +110,7 @@ func (v *service) Join(ctx context.Context, request *clusterv1.JoinRequest) (*cl
 		request.Forwarded, request.ClusterId = true, state.ClusterID
 		return leader.Join(ctx, request)
 	}
-	response, err := c.admitNode(ctx, joiner)
+	response, err := c.admitNode(ctx, joiner, ids.DecodeClusterVersion(request.MaxClusterVersion))
 	return response, ConvertError(err)
 }
 

@@ -123,6 +123,7 @@ func (s *session) openNode(rollback datadir.RollbackCheck) (err error) {
 	config.IsRollbackPossible = rollback.Evidence != nil
 	config.CleanStopPosition = rollback.CleanStopPosition
 	config.FormerDirectories = s.listFormerDirectories(state)
+	config.GetClusterVersion = s.ClusterVersion
 	s.node, err = node.Open(config)
 	return err
 }

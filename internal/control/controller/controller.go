@@ -68,6 +68,7 @@ func (c *Controller) PlanRound(now time.Duration, state *catalog.State, reports 
 	r.planReplicas()
 	r.planNodeRemovals()
 	r.planLeaders()
+	r.planClusterVersion(reports)
 	r.plan.Quiet = r.isQuiet()
 	return r.plan
 }

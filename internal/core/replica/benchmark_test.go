@@ -309,3 +309,5 @@ func BenchmarkAppendPath(b *testing.B) {
 		})
 	}
 }
+
+func (m *benchmarkMember) ClusterVersion() ids.ClusterVersion { return ids.MaxClusterVersion }

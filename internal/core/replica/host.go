@@ -17,6 +17,8 @@ type Host interface {
 	Now() time.Duration
 	// WallClock returns Unix nanoseconds. It is used only for record timestamps.
 	WallClock() int64
+	// ClusterVersion limits the formats that the replica may propose or send. It may be lower after a restart.
+	ClusterVersion() ids.ClusterVersion
 	// GetHealth returns the latest known health of a peer or of the local node. It is called on the hot path.
 	GetHealth(node ids.NodeID) flow.Health
 

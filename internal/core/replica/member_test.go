@@ -241,3 +241,5 @@ func (m *testMember) transfer(bytesPerSecond int64) {
 		})
 	}
 }
+
+func (m *testMember) ClusterVersion() ids.ClusterVersion { return ids.MaxClusterVersion }

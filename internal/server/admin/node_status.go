@@ -26,8 +26,9 @@ func (s *Service) GetNodeStatus(_ context.Context, request *weirv1.GetNodeStatus
 	}
 	state, health := s.cluster.Catalog(), local.Health()
 	status := &weirv1.NodeStatus{
-		Node:      &weirv1.Node{Name: s.cluster.Name(), Id: uint32(s.cluster.NodeID())},
-		Reachable: true, Version: s.Version, PacketLossPercent: uint32(health.PacketLossPercent),
+		Node:              &weirv1.Node{Name: s.cluster.Name(), Id: uint32(s.cluster.NodeID())},
+		MaxClusterVersion: uint32(ids.MaxClusterVersion),
+		Reachable:         true, Version: s.Version, PacketLossPercent: uint32(health.PacketLossPercent),
 		FsyncDelayMs: toMilliseconds(health.FsyncDelay), ApplyDelayMs: toMilliseconds(health.ApplyDelay), AppendP99Ms: toMilliseconds(health.AppendP99),
 		BacklogBytes: health.BacklogBytes, DiskFreeBytes: health.DiskFreeBytes, WalBytes: health.WALBytes, EntryCacheBytes: health.EntryCacheBytes,
 	}

@@ -106,6 +106,7 @@ func buildStatus(surveyed *survey) *weirv1.GetStatusResponse {
 	for _, member := range slices.SortedFunc(slices.Values(state.Nodes()), catalog.CompareNodeNames) {
 		b.addNode(member)
 	}
+	b.addClusterVersion()
 	b.addCatalog(surveyed.viewLog(state.Log(ids.CatalogLog)))
 	b.addLogProblem(severityWarning, "no-spare-replica", b.noSpare, "have no spare replica: one more failure stops them until a replica has recovered")
 	b.addLogProblem(severityWarning, "under-replicated", b.degraded, "have a spare replica, but fewer than they should")

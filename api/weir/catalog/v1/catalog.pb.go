@@ -329,7 +329,7 @@ type Log struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	ReplicaCount  uint32                 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	ReplicaCount  int64                  `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	InitialVoters []uint64               `protobuf:"varint,4,rep,packed,name=initial_voters,json=initialVoters,proto3" json:"initial_voters,omitempty"`
 	// Empty if equal to initial_voters.
 	Voters                 []uint64 `protobuf:"varint,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
@@ -387,7 +387,7 @@ func (x *Log) GetName() string {
 	return ""
 }
 
-func (x *Log) GetReplicaCount() uint32 {
+func (x *Log) GetReplicaCount() int64 {
 	if x != nil {
 		return x.ReplicaCount
 	}
@@ -601,7 +601,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
-	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12%\n" +
+	"\rreplica_count\x18\x03 \x01(\x03R\freplicaCount\x12%\n" +
 	"\x0einitial_voters\x18\x04 \x03(\x04R\rinitialVoters\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x04R\x06voters\x12\x1a\n" +
 	"\bretiring\x18\x06 \x03(\x04R\bretiring\x12\x16\n" +

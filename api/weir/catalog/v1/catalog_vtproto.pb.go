@@ -1885,7 +1885,7 @@ func (m *Log) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ReplicaCount |= uint32(b&0x7F) << shift
+				m.ReplicaCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3629,7 +3629,7 @@ func (m *Log) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ReplicaCount |= uint32(b&0x7F) << shift
+				m.ReplicaCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

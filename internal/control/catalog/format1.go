@@ -2,12 +2,13 @@ package catalog
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// coder encodes or decodes a sequence of fields, so that each type lists its fields once. Integers are
+// coder encodes or decodes the body of format 1, a fixed sequence of fields to which none may be added. Integers are
 // uvarints, and strings and lists begin with their length. Encoding does not write to the fields.
 type coder struct {
 	// data is the output so far, or the remaining input.
@@ -63,15 +64,6 @@ func codeList[T any](c *coder, field *[]T, codeElement func(*coder, *T)) {
 	}
 }
 
-func codePointers[T any](c *coder, field *[]*T, codeElement func(*coder, *T)) {
-	codeList(c, field, func(c *coder, element **T) {
-		if c.isDecoding {
-			*element = new(T)
-		}
-		codeElement(c, *element)
-	})
-}
-
 // codeReplica takes about 3 bytes, where one integer would take 6.
 func codeReplica(c *coder, replica *ids.ReplicaID) {
 	node, generation := replica.Node(), replica.Generation()
@@ -125,4 +117,59 @@ func codeDelta(c *coder, delta *Delta) {
 	codeList(c, &delta.DeleteLogs, codeInteger)
 	codeList(c, &delta.PutTokens, codeToken)
 	codeList(c, &delta.DeleteTokens, codeString)
+}
+
+// codeState codes the counters of state, followed by the puts of contents.
+func codeState(c *coder, state *State, contents *Delta) {
+	codeString(c, &state.ClusterID)
+	codeInteger(c, &state.Version)
+	codeInteger(c, &state.NextNodeID)
+	codeInteger(c, &state.NextLogID)
+	codeList(c, &contents.PutNodes, codeNode)
+	codeList(c, &contents.PutLogs, codeLog)
+	codeList(c, &contents.PutTokens, codeToken)
+}
+
+func dereference[T any](pointer *T) T { return *pointer }
+
+func encodeStateFields(state *State) []byte {
+	contents := &Delta{
+		PutNodes:  convertAll(state.Nodes(), dereference),
+		PutLogs:   convertAll(state.AllLogs(), dereference),
+		PutTokens: convertAll(state.Tokens(), dereference),
+	}
+	return encodeFields(func(c *coder) { codeState(c, state, contents) })
+}
+
+func decodeStateFields(body []byte) (*State, error) {
+	state := &State{}
+	contents := &Delta{}
+	if err := decodeFields(body, func(c *coder) { codeState(c, state, contents) }); err != nil {
+		return nil, err
+	}
+	state.setContents(contents)
+	return state, nil
+}
+
+func decodeDeltaFields(body []byte) (*Delta, error) {
+	delta := &Delta{}
+	if err := decodeFields(body, func(c *coder) { codeDelta(c, delta) }); err != nil {
+		return nil, err
+	}
+	return delta, nil
+}
+
+func encodeFields(codeFields func(*coder)) []byte {
+	encoder := &coder{}
+	codeFields(encoder)
+	return encoder.data
+}
+
+func decodeFields(body []byte, codeFields func(*coder)) error {
+	decoder := &coder{data: body, isDecoding: true}
+	codeFields(decoder)
+	if decoder.isMalformed || len(decoder.data) > 0 {
+		return fmt.Errorf("%w: the body of %d bytes is malformed", ErrCorrupt, len(body))
+	}
+	return nil
 }

@@ -1,0 +1,160 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	catalogv1 "github.com/saltmarsh/weir/api/weir/catalog/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// The body of format 2 is a message of catalog.proto. A new field needs a line there and in both conversions here.
+
+func (d *Delta) toMessage() *catalogv1.Delta {
+	return &catalogv1.Delta{
+		Nonce:          d.Nonce,
+		ClusterVersion: uint32(d.ClusterVersion),
+		PutNodes:       convertAll(d.PutNodes, Node.toMessage),
+		DeleteNodes:    convertIntegers[uint32](d.DeleteNodes),
+		PutLogs:        convertAll(d.PutLogs, Log.toMessage),
+		DeleteLogs:     convertIntegers[uint64](d.DeleteLogs),
+		PutTokens:      convertAll(d.PutTokens, Token.toMessage),
+		DeleteTokens:   d.DeleteTokens,
+	}
+}
+
+func parseDelta(message *catalogv1.Delta) *Delta {
+	return &Delta{
+		Nonce:          message.Nonce,
+		ClusterVersion: ids.ClusterVersion(message.ClusterVersion),
+		PutNodes:       convertAll(message.PutNodes, parseNode),
+		DeleteNodes:    convertIntegers[ids.NodeID](message.DeleteNodes),
+		PutLogs:        convertAll(message.PutLogs, parseLog),
+		DeleteLogs:     convertIntegers[ids.LogID](message.DeleteLogs),
+		PutTokens:      convertAll(message.PutTokens, parseToken),
+		DeleteTokens:   message.DeleteTokens,
+	}
+}
+
+func (s *State) toMessage() *catalogv1.State {
+	return &catalogv1.State{
+		ClusterId:      s.ClusterID,
+		Version:        s.Version,
+		ClusterVersion: uint32(s.ClusterVersion()),
+		NextNodeId:     uint32(s.NextNodeID),
+		NextLogId:      uint64(s.NextLogID),
+		Nodes:          convertAll(s.Nodes(), (*Node).toMessage),
+		Logs:           convertAll(s.AllLogs(), (*Log).toMessage),
+		Tokens:         convertAll(s.Tokens(), (*Token).toMessage),
+	}
+}
+
+func parseState(message *catalogv1.State) *State {
+	state := &State{
+		ClusterID:      message.ClusterId,
+		Version:        message.Version,
+		clusterVersion: ids.ClusterVersion(message.ClusterVersion),
+		NextNodeID:     ids.NodeID(message.NextNodeId),
+		NextLogID:      ids.LogID(message.NextLogId),
+	}
+	state.setContents(&Delta{
+		PutNodes:  convertAll(message.Nodes, parseNode),
+		PutLogs:   convertAll(message.Logs, parseLog),
+		PutTokens: convertAll(message.Tokens, parseToken),
+	})
+	return state
+}
+
+func (n Node) toMessage() *catalogv1.Node {
+	return &catalogv1.Node{
+		Id:          uint32(n.ID),
+		Name:        n.Name,
+		Zone:        n.Zone,
+		DiskId:      n.DiskID,
+		Address:     n.Address,
+		PeerAddress: n.PeerAddress,
+		HttpAddress: n.HTTPAddress,
+		State:       string(n.State),
+	}
+}
+
+func parseNode(message *catalogv1.Node) Node {
+	return Node{
+		ID:          ids.NodeID(message.Id),
+		Name:        message.Name,
+		Zone:        message.Zone,
+		DiskID:      message.DiskId,
+		Address:     message.Address,
+		PeerAddress: message.PeerAddress,
+		HTTPAddress: message.HttpAddress,
+		State:       NodeState(message.State),
+	}
+}
+
+func (l Log) toMessage() *catalogv1.Log {
+	message := &catalogv1.Log{
+		Id:                     uint64(l.ID),
+		Name:                   l.Name,
+		ReplicaCount:           int64(l.ReplicaCount),
+		InitialVoters:          convertIntegers[uint64](l.InitialVoters),
+		Retiring:               convertIntegers[uint64](l.Retiring),
+		Moving:                 l.Moving,
+		NextGeneration:         l.NextGeneration,
+		RetentionBytes:         l.Settings.RetentionBytes,
+		RetentionAgeNanos:      int64(l.Settings.RetentionAge),
+		IdempotencyWindowNanos: int64(l.Settings.IdempotencyWindow),
+	}
+	if !slices.Equal(l.Voters, l.InitialVoters) {
+		message.Voters = convertIntegers[uint64](l.Voters)
+	}
+	return message
+}
+
+func parseLog(message *catalogv1.Log) Log {
+	log := Log{
+		ID:             ids.LogID(message.Id),
+		Name:           message.Name,
+		ReplicaCount:   int(message.ReplicaCount),
+		InitialVoters:  convertIntegers[ids.ReplicaID](message.InitialVoters),
+		Voters:         convertIntegers[ids.ReplicaID](message.Voters),
+		Retiring:       convertIntegers[ids.ReplicaID](message.Retiring),
+		Moving:         message.Moving,
+		NextGeneration: message.NextGeneration,
+		Settings: Settings{
+			RetentionBytes:    message.RetentionBytes,
+			RetentionAge:      time.Duration(message.RetentionAgeNanos),
+			IdempotencyWindow: time.Duration(message.IdempotencyWindowNanos),
+		},
+	}
+	if len(log.Voters) == 0 {
+		log.Voters = log.InitialVoters
+	}
+	return log
+}
+
+func (t Token) toMessage() *catalogv1.Token {
+	grants := convertAll(t.Grants, func(grant Grant) *catalogv1.Grant {
+		return &catalogv1.Grant{Right: string(grant.Right), Prefix: grant.Prefix}
+	})
+	return &catalogv1.Token{Name: t.Name, Hash: t.Hash, Grants: grants}
+}
+
+func parseToken(message *catalogv1.Token) Token {
+	grants := convertAll(message.Grants, func(grant *catalogv1.Grant) Grant {
+		return Grant{Right: Right(grant.Right), Prefix: grant.Prefix}
+	})
+	return Token{Name: message.Name, Hash: message.Hash, Grants: grants}
+}
+
+// convertAll returns nil if values is empty.
+func convertAll[From, To any](values []From, convert func(From) To) []To {
+	converted := slices.Grow([]To(nil), len(values))
+	for _, value := range values {
+		converted = append(converted, convert(value))
+	}
+	return converted
+}
+
+func convertIntegers[To, From ~uint32 | ~uint64](values []From) []To {
+	return convertAll(values, func(value From) To { return To(value) })
+}

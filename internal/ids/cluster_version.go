@@ -1,0 +1,20 @@
+package ids
+
+// ClusterVersion selects the formats that nodes may replicate or send. It never decreases, and it rises only once every
+// node supports the new value. It restricts writers only: a node may receive a format before it learns of its version.
+type ClusterVersion uint32
+
+// The cluster versions.
+const (
+	// ClusterVersion1 has the formats of v0.1.0.
+	ClusterVersion1 ClusterVersion = 1
+	// ClusterVersion2 has the formats of v0.2.0.
+	ClusterVersion2 ClusterVersion = 2
+	// MaxClusterVersion is the highest version that this program supports. A new cluster starts at it.
+	MaxClusterVersion = ClusterVersion2
+)
+
+// DecodeClusterVersion converts the cluster version field of a message, which v0.1.0 leaves at zero.
+func DecodeClusterVersion(field uint32) ClusterVersion {
+	return max(ClusterVersion(field), ClusterVersion1)
+}
