@@ -12,6 +12,7 @@ import (
 	"net/http/pprof"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -87,6 +88,8 @@ func (s *Server) newGateway() http.Handler {
 	}
 	bodies := newBodyLimiter(s.config.MaxAppendBytes, s.config.BufferBytes)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// A call may run for longer than the server's WriteTimeout. budgetWriter starts that again with the response.
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{})
 		body, releaseBody, err := bodies.admitBody(writer, request)
 		if err != nil {
 			writeHTTPError(request.Context(), gateway, marshaler, writer, request, err)

@@ -49,6 +49,8 @@ const (
 	reservedBufferBytes      = 2 << 20
 	receiveBufferFactor      = 2
 
+	// handshakeTimeout is how long a new connection may occupy a slot without completing its handshake.
+	handshakeTimeout = 10 * time.Second
 	// drainTimeout is how long calls in progress may continue once the server stops.
 	drainTimeout = 500 * time.Millisecond
 )
@@ -124,6 +126,7 @@ func New(config Config) *Server {
 		grpc.MaxConcurrentStreams(maxConnectionStreams),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 20 * time.Second}),
 		weirv1.AllowKeepalive(),
+		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.UnaryInterceptor(server.interceptUnaryCall),
 		grpc.StreamInterceptor(server.guard.InterceptStream),
 	)
@@ -150,7 +153,8 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 	httpListener = newConnectionLimiter(httpListener, maxConnections, 0, s.config.Logger)
 	httpServer := &http.Server{
 		Handler:           s.newHTTPHandler(httpListener.Addr()),
-		ReadHeaderTimeout: 10 * time.Second,
+		ReadHeaderTimeout: handshakeTimeout,
+		WriteTimeout:      httpWriteTimeout,
 		ReadTimeout:       2 * time.Minute,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
