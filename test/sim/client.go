@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"strconv"
@@ -9,11 +10,14 @@ import (
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/record"
 )
 
 const (
 	requestTimeout = 2 * time.Second
 	requestIDBytes = 8
+	recordKeyCount = 4
+	cursorCount    = 3
 	producerCount  = 3
 )
 
@@ -27,6 +31,10 @@ type request struct {
 	minimumIndex uint64
 	// producer is the client's state, if the append has one.
 	producer *sequencer.Producer
+	// key is the key of an append's first record.
+	key []byte
+	// command is the payload of a cursor command.
+	command []byte
 }
 
 func (r *request) hasSucceeded() bool { return r.isComplete && r.result.Code == replica.CodeOK }
@@ -37,7 +45,10 @@ func (s *simulation) runClients() {
 	}
 	log := s.logs[min(s.random.IntN(s.logCount), s.random.IntN(s.logCount))]
 	if h := s.selectHost(log); h != nil && s.drawBoolean(0.25) {
+		h.checkTail()
 		s.submitRead(h)
+	} else if h != nil && s.drawBoolean(0.05) {
+		s.submitCursorCommand(h)
 	} else if h != nil {
 		for range choose(s, 1, 1, 1, 2, 3, 8) {
 			s.submitAppend(h)
@@ -73,7 +84,17 @@ func (s *simulation) submitRead(h *host) *request {
 	return r
 }
 
-// submitAppend proposes a payload that ends with the request's ID. The caller requests the Flush.
+func (s *simulation) submitCursorCommand(h *host) {
+	r, token := s.addRequest(h)
+	name := strconv.Itoa(s.random.IntN(cursorCount))
+	r.command = choose(s, sequencer.EncodeSetCursor(name, h.log.state.NextOffset()), sequencer.EncodeDeleteCursor(name))
+	h.replica.Propose(r.command, h.Now()+requestTimeout, token)
+	h.requestFlush()
+}
+
+func (s *simulation) drawRecordKey() []byte { return []byte{byte(s.random.IntN(recordKeyCount))} }
+
+// submitAppend proposes records whose first value begins with the request's ID. The caller requests the Flush.
 func (s *simulation) submitAppend(h *host) *request {
 	r, token := s.addRequest(h)
 	header := sequencer.Header{RecordCount: uint32(1 + s.random.IntN(3))}
@@ -89,8 +110,12 @@ func (s *simulation) submitAppend(h *host) *request {
 		header.Producer = *r.producer
 	}
 	data := sequencer.AppendHeader(make([]byte, 0, s.limits.MaxEntryBytes), &header)
-	data = data[:len(data)+s.random.IntN(choose(s, 16, maxPayloadBytes))]
-	data = binary.LittleEndian.AppendUint64(data, r.id)
+	r.key = s.drawRecordKey()
+	value := make([]byte, requestIDBytes+s.random.IntN(choose(s, 16, maxPayloadBytes)))
+	binary.LittleEndian.PutUint64(value, r.id)
+	records := make([]record.Record, header.RecordCount)
+	records[0] = record.Record{Key: r.key, Value: value}
+	data = record.AppendBatch(data, records)
 	h.replica.Propose(data, h.Now()+choose(s, requestTimeout, requestTimeout, requestTimeout/20), token)
 	return r
 }
@@ -101,7 +126,11 @@ func (s *simulation) findRequest(data []byte) *request {
 	if payload.Decode(data) != nil || payload.Command != sequencer.CommandAppend {
 		return nil
 	}
-	return s.requests[binary.LittleEndian.Uint64(data[len(data)-requestIDBytes:])]
+	records, err := record.DecodeBatch(payload.Body)
+	if err != nil {
+		s.failf("payload: %v", err)
+	}
+	return s.requests[binary.LittleEndian.Uint64(records[0].Value)]
 }
 
 func (h *host) completeRequest(token replica.Token, result replica.AppendResult) *request {
@@ -140,7 +169,8 @@ func (h *host) checkAcknowledgement(r *request) {
 		h.failf("P3: request=%d is acknowledged at index=%d, committed=%d", r.id, index, h.log.getCommitIndex())
 	}
 	entry := &h.log.committed[index]
-	if h.findRequest(entry.Data) != r || entry.result != r.result.Result {
+	isOwnEntry := h.findRequest(entry.Data) == r || r.command != nil && bytes.Equal(entry.Data, r.command)
+	if !isOwnEntry || entry.result != r.result.Result {
 		h.failf("P1: request=%d is acknowledged at index=%d with result=%+v; the entry there has term=%d result=%+v",
 			r.id, index, r.result.Result, entry.Term, entry.result)
 	}

@@ -14,7 +14,7 @@ type fault func(s *simulation, victim *node)
 var allFaults = []fault{
 	crashNode, crashNode, crashAllNodes, pauseNode,
 	isolateNode, isolateUnawareNode, isolateUnawareNode, partitionNetwork, cutRandomLinks, cutReplicationLanes,
-	congestLinks, misjudgeNode, degradeNetwork,
+	congestLinks, misjudgeNode, degradeNetwork, reportPoorHealth,
 	stallDisk, slowDownApply, slowDownApply, fillDisk, stepWallClock, wipeDisk,
 	rollBackDisk, rollBackDiskWithoutTrace, damageLastWrite, damageLastWrite,
 	transferLeadership, changeMembership, changeMembership, deliverLateSnapshot, deliverLateSnapshot,
@@ -127,7 +127,7 @@ func isolateNode(s *simulation, victim *node) {
 // peers' last messages may still be in flight.
 func isolateUnawareNode(s *simulation, victim *node) {
 	if victim.isRunning() {
-		victim.notifyHosts(func(h *host) { s.submitRead(h) })
+		victim.notifyHosts(victim, func(h *host) { s.submitRead(h) })
 	}
 	victim.isDetectorStalled = true
 	if s.drawBoolean(0.5) {
@@ -175,7 +175,7 @@ func stallDisk(s *simulation, victim *node) {
 	victim.extraFsyncDelay = choose(s, 200*time.Millisecond, time.Second)
 	s.scheduleRepair(func() { victim.extraFsyncDelay = 0 })
 	if victim.isRunning() {
-		victim.notifyHosts(func(h *host) { h.replica.CheckHealth() })
+		victim.notifyHosts(victim, func(h *host) { h.replica.CheckHealth() })
 	}
 }
 
@@ -189,6 +189,14 @@ func fillDisk(s *simulation, victim *node) {
 	s.record("full disk", victim.id)
 	victim.isDiskFull = true
 	s.scheduleRepair(func() { victim.isDiskFull = false })
+}
+
+// reportPoorHealth changes only what the victim reports, which extends timeouts or moves leaders.
+func reportPoorHealth(s *simulation, victim *node) {
+	s.record("poor health", victim.id)
+	symptom := choose(s, &victim.isOverloaded, &victim.isLosingPackets)
+	*symptom = true
+	s.scheduleRepair(func() { *symptom = false })
 }
 
 func stepWallClock(s *simulation, victim *node) {

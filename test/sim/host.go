@@ -40,6 +40,9 @@ type host struct {
 	written disk
 	store   storeState
 
+	// peerNodes is the last result of TakeChangedPeers.
+	peerNodes []ids.NodeID
+
 	isFlushScheduled bool
 	timerTime        time.Duration
 	isLoading        bool
@@ -62,7 +65,8 @@ func (m *member) open() {
 	}
 	var err error
 	h.replica, err = replica.New(replica.Config{
-		Log: m.log.id, ID: m.id, Settings: m.log.settings, Pool: m.node.pool, Cache: m.node.cache, Seed: s.random.Uint64(),
+		Log: m.log.id, ID: m.id, Settings: m.log.settings, Seed: s.random.Uint64(),
+		Pool: m.node.pool, Ledger: &m.node.ledger, Cache: m.node.cache,
 		IsRollbackPossible: m.isRollbackPossible, VoteFloor: m.disk.voteFloor, RaftOptions: s.options,
 		Checkpoint: checkpoint, Keys: m.log.getKeys(checkpoint.Index), HardState: m.disk.hardState, Entries: entries,
 	}, h)
@@ -70,11 +74,7 @@ func (m *member) open() {
 		s.failf("restart: %v", err)
 	}
 	m.host, h.core = h, h.replica.Core()
-	for i, isSuspected := range m.node.suspects {
-		if isSuspected {
-			h.replica.OnPeerSuspected(ids.NodeID(i + 1))
-		}
-	}
+	h.updatePeers()
 	h.flush()
 }
 
@@ -105,8 +105,33 @@ func (h *host) requestFlush() {
 	}
 }
 
+// updatePeers reports the suspicions among the replica's changed peers, and whether that gave it an input.
+func (h *host) updatePeers() (hasInput bool) {
+	nodes, isChanged := h.replica.TakeChangedPeers()
+	if !isChanged {
+		return false
+	}
+	for _, id := range h.peerNodes {
+		if !slices.Contains(nodes, id) {
+			h.replica.OnPeerAlive(id)
+		}
+	}
+	for _, id := range nodes {
+		if h.node.suspects[id-1] && !slices.Contains(h.peerNodes, id) {
+			h.replica.OnPeerSuspected(id)
+			hasInput = true
+		}
+	}
+	h.peerNodes = nodes
+	return hasInput
+}
+
 func (h *host) flush() {
 	h.replica.Flush()
+	for h.updatePeers() {
+		h.replica.Flush()
+	}
+	h.node.ledger.Publish(h.node.pool)
 	h.checkStep()
 	h.member.isRollbackPossible = h.core.IsRollbackPossible()
 	deadline := h.replica.NextDeadline()

@@ -171,10 +171,24 @@ func (log *logState) deleteRemovedMembers() {
 		m.node.simulation.record("replica deletion", m.id)
 		if m.host != nil {
 			m.host.replica.Close()
+			m.node.ledger.Publish(m.node.pool)
 		}
 		m.isDeleted, m.host = true, nil
 		m.node.members = slices.DeleteFunc(m.node.members, func(other *member) bool { return other == m })
 	}
+}
+
+// forceSoleVoter deletes all replicas of a converged log but one, which is forced to lead and then gets new voters.
+func (s *simulation) forceSoleVoter(log *logState) {
+	survivor := log.findMember(choose(s, log.target...))
+	s.record("forced recovery", survivor.id)
+	log.target = []ids.ReplicaID{survivor.id}
+	log.deleteRemovedMembers()
+	survivor.host.replica.ForceSoleVoter()
+	survivor.host.flush()
+	s.addTargetVoter(log)
+	s.addTargetVoter(log)
+	s.startController(log)
 }
 
 // canLoseDisk reports whether every log of n keeps a majority of intact voters without it.

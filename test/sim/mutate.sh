@@ -1,47 +1,65 @@
 #!/usr/bin/env bash
 # Breaks one safety rule at a time through "go test -overlay", and reports whether the simulator and the
-# scripted tests of package raft notice. Fails if neither does. Usage: mutate.sh [NAME_PATTERN]
+# scripted tests of package raft notice. Fails if neither does. Runs one mutation on each core.
+# Usage: [SEEDS=COUNT] [JOBS=COUNT] mutate.sh [NAME_PATTERN]
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
 name_pattern=${1:-.}
-seed_count=${SEEDS:-20000}
+job_count=${JOBS:-$(getconf _NPROCESSORS_ONLN)}
+# The duration is then about the same on every machine.
+seed_count=${SEEDS:-$((200 * job_count))}
 work_directory=$(mktemp -d)
-trap 'rm -rf "$work_directory"' EXIT
-exit_status=0
+trap 'wait; rm -rf "$work_directory"' EXIT
+mutation_count=0
+
+# run_mutation NAME DIRECTORY prints a table row, and creates DIRECTORY/detected if a test fails.
+run_mutation() {
+	local name=$1 directory=$2 simulator scripted
+	go test -c -vet=off -overlay "$directory/overlay.json" -o "$directory" ./test/sim ./internal/core/raft
+	simulator=$(GOMAXPROCS=1 GOGC=400 "$directory/sim.test" -test.run TestSeeds -test.timeout 10m \
+		-seeds "$seed_count" -failures 1 | sed -nE 's/.*seed=([0-9]+) time=[^ ]+ ([^:]+):.*/\1 (\2)/p' || true)
+	scripted=$("$directory/raft.test" -test.failfast -test.timeout 5m 2>&1 |
+		sed -nE 's/^--- FAIL: ([^ ]+).*/\1/p' || true)
+	rm "$directory"/*.test
+	echo "| $name | ${simulator:-missed} | ${scripted:-missed} |"
+	[[ -z $simulator$scripted ]] || touch "$directory/detected"
+}
 
 # check_mutation NAME FILE ORIGINAL REPLACEMENT
 check_mutation() {
-	local name=$1 file=internal/core/$2 original=$3 replacement=$4 source simulator scripted
+	local name=$1 file=internal/core/$2 original=$3 replacement=$4 source directory
 	[[ $name =~ $name_pattern ]] || return 0
+	mutation_count=$((mutation_count + 1))
+	directory=$work_directory/$mutation_count
+	mkdir "$directory"
 	source=$(<"$file")
-	printf '%s\n' "${source/"$original"/"$replacement"}" >"$work_directory/mutant.go"
-	printf '{"Replace": {"%s": "%s"}}' "$PWD/$file" "$work_directory/mutant.go" >"$work_directory/overlay.json"
-	local overlay=-overlay=$work_directory/overlay.json
-	if [[ $source != *"$original"* ]] || ! go build "$overlay" ./test/sim; then
-		echo "mutation \"$name\" no longer applies to $file" >&2
-		exit_status=1
+	if [[ $source != *"$original"* ]]; then
+		echo "| $name | no longer applies to $file | |" >"$directory/row"
 		return
 	fi
-	simulator=$(go test "$overlay" -vet=off ./test/sim -run TestSeeds -seeds "$seed_count" |
-		sed -nE 's/.*seed=([0-9]+) time=[^ ]+ ([^:]+):.*/\1 (\2)/p' | sort -n | sed -n 1p || true)
-	scripted=$(go test "$overlay" -vet=off ./internal/core/raft | sed -nE 's/^--- FAIL: ([^ ]+).*/\1/p' | sed -n 1p || true)
-	echo "| $name | ${simulator:-missed} | ${scripted:-missed} |"
-	[[ -n $simulator$scripted ]] || exit_status=1
+	printf '%s\n' "${source/"$original"/"$replacement"}" >"$directory/mutant.go"
+	printf '{"Replace": {"%s": "%s"}}' "$PWD/$file" "$directory/mutant.go" >"$directory/overlay.json"
+	while (($(jobs -pr | wc -l) >= job_count)); do
+		wait -n || true
+	done
+	run_mutation "$name" "$directory" >"$directory/row" &
 }
 
-echo '| Broken rule | Simulator: lowest failing seed (check) | First failing scripted test |'
-echo '|---|---|---|'
+# A failure without a mutation would count as the detection of every mutation.
+GOMAXPROCS=$job_count go test ./test/sim -run TestSeeds -seeds "$seed_count" >&2
+go test ./internal/core/raft >&2
+
 check_mutation 'follower acknowledges before fsync' raft/follower.go \
 	'min(max(f.verified, r.commit), r.writes.durable)' 'max(f.verified, r.commit)'
 check_mutation 'leader counts itself before fsync' raft/leader.go 'return r.writes.durable' 'return r.log.last'
 check_mutation 'earlier term committed by count' raft/leader.go 'if index >= r.leading.firstIndex && ' 'if '
 check_mutation 'restart forgets the vote' raft/raft.go 'vote: config.HardState.Vote' 'vote: 0'
 check_mutation 'two votes in one term' raft/election.go 'isFree := r.vote == m.From ||' 'r.vote = 0; isFree :='
-check_mutation 'vote request before fsync' raft/election.go 'e.expiry != never || !r.writes.isStateDurable()' 'e.expiry != never'
+check_mutation 'vote request before fsync' raft/election.go 'if !r.writes.isStateDurable() {' 'if false {'
 check_mutation 'vote before fsync' raft/election.go 'e.owesVote && r.writes.isStateDurable()' 'e.owesVote'
 check_mutation 'vote compares log length only' raft/election.go \
-	'm.LogTerm > r.log.lastTerm() || m.LogTerm == r.log.lastTerm() && m.Index' 'm.Index'
+	'm.position().Reaches(r.log.lastPosition())' 'm.Index >= r.log.last'
 check_mutation 'append ignores the previous term' raft/follower.go 'if !r.log.contains(index, term) {' 'if index > r.log.last {'
 check_mutation 'follower commits unverified entries' raft/follower.go 'min(f.leaderCommit, f.verified)' 'min(f.leaderCommit, r.log.last)'
 check_mutation 'truncated entries still count as durable' raft/storage.go \
@@ -56,11 +74,40 @@ check_mutation 'old heartbeat response confirms a read' raft/leader.go 'max(p.re
 check_mutation 'snapshot confirms a stale leader' raft/replication.go 'r.log.contains(m.Index, m.LogTerm)' 'm.Index <= r.log.last'
 check_mutation 'snapshot drops a matching suffix' raft/storage.go \
 	'keepSuffix := r.log.contains(snapshot.Index, snapshot.Term)' 'keepSuffix := snapshot.Index <= r.commit'
-check_mutation 'suspect vote counts' raft/election.go 'FlagReject|FlagUnanimousOnly' 'FlagReject'
-check_mutation 'suspicion ends before catch-up' raft/follower.go 'if r.log.termAt(index) == r.term {' 'if true {'
+check_mutation 'vote after a rollback counts' raft/ballots.go ':= r.isRollbackPossible || ' ':= '
+check_mutation 'rollback mark ends before catch-up' raft/follower.go 'if r.log.termAt(index) == r.term {' 'if true {'
+check_mutation 'candidate wins by a majority after a rollback' raft/ballots.go 'if r.isRollbackPossible {' 'if false {'
+check_mutation 'repeated request is granted after a rollback' raft/election.go '!m.Flags.Has(FlagRepeated))' 'true)'
+check_mutation 'any leader is followed after a rollback' raft/follower.go 'r.isRollbackPossible && !f.unanimous || ' ''
+check_mutation 'sole voter ignores the catalog after a rollback' raft/ballots.go 'len(members) == 1' 'false'
+check_mutation 'floor is ignored' raft/ballots.go ' || !candidate.Reaches(r.voteFloor)' ''
+check_mutation 'floor does not restrict the own vote' raft/ballots.go \
+	'r.computeBallotFlags(r.log.lastPosition())' 'r.computeBallotFlags(r.voteFloor)'
+check_mutation 'floor compares the index only' raft/ballots.go \
+	'!candidate.Reaches(r.voteFloor)' 'candidate.Index < r.voteFloor.Index'
+check_mutation 'floor ends with any write' raft/storage.go 'r.maybeClearVoteFloor()' 'r.voteFloor = Position{}'
+check_mutation 'floor forbids a unanimous election' raft/ballots.go \
+	'hasBallotWithout(id, FlagReject) }' 'hasBallotWithout(id, FlagReject|FlagUnanimousOnly) }'
+check_mutation 'unanimous election ignores the learners' raft/ballots.go \
+	'return !c.HasQuorum(mayLackEntry)' 'return true || !c.HasQuorum(mayLackEntry)'
+check_mutation 'learner refuses a shorter log' raft/election.go 'if m.Flags.Has(FlagUnanimousOnly) &&' 'if false &&'
+check_mutation 'leader keeps the match of a lost write' raft/replication.go 'p.match = 0' '_ = p'
+check_mutation 'restarted voters decide alone' raft/raft.go 'isRestarted: true' 'isRestarted: false'
+check_mutation 'restarted voters overrule a longer log' raft/ballots.go 'return b.isAhead' 'return false'
+check_mutation 'stale leader counts as divergence' raft/divergence.go '!mayBeStale &&' '(true || mayBeStale) &&'
+check_mutation 'divergence is not detected' raft/divergence.go '!mayBeStale &&' 'false && mayBeStale &&'
 check_mutation 'follower ignores its credit' raft/follower.go '!credit.Covers(Credit{})' 'false'
 check_mutation 'credit exceeds the backlog limit' flow/account.go \
 	'credit.Min(a.pool.limits.ReplicaBacklog.Subtract(a.backlog))' 'credit.Add(Amount{})'
 check_mutation 'WAL released before the checkpoint' replica/apply.go 'r.core.Compact(a.checkpointIndex)' 'r.core.Compact(a.appliedIndex)'
 check_mutation 'busy for a proposed append' replica/commit.go 'Code: CodeTimeout' 'Code: CodeBusy'
+wait
+
+echo "| Broken rule | Simulator: lowest failing seed of $seed_count (check) | First failing scripted test |"
+echo '|---|---|---|'
+exit_status=0
+for ((index = 1; index <= mutation_count; index++)); do
+	cat "$work_directory/$index/row"
+	[[ -e $work_directory/$index/detected ]] || exit_status=1
+done
 exit $exit_status

@@ -113,8 +113,8 @@ func (s *simulation) reportLoss(from, to *node) {
 		return
 	}
 	l.hasUnreportedLoss = false
-	from.notifyHosts(func(h *host) { h.replica.OnLinkReset(to.id) })
-	to.notifyHosts(func(h *host) { h.replica.OnLinkReset(from.id) })
+	from.notifyHosts(to, func(h *host) { h.replica.OnLinkReset(to.id) })
+	to.notifyHosts(from, func(h *host) { h.replica.OnLinkReset(from.id) })
 }
 
 // scheduleDetection lets each failure detector, after its own delay, catch up with a change of the network.
@@ -148,7 +148,7 @@ func (s *simulation) detect(observer, peer *node) {
 	if s.trace != nil {
 		s.logf("node=%d suspects node=%d: %t", observer.id, peer.id, suspects)
 	}
-	observer.notifyHosts(func(h *host) {
+	observer.notifyHosts(peer, func(h *host) {
 		if suspects {
 			h.replica.OnPeerSuspected(peer.id)
 		} else {

@@ -9,6 +9,8 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
+const overloadQueueDelay = 200 * time.Millisecond
+
 // node is one machine: a process with one shard, a WAL, a clock and a failure detector.
 type node struct {
 	simulation *simulation
@@ -24,6 +26,7 @@ type node struct {
 	deferred []func()
 
 	pool     *flow.Pool
+	ledger   flow.Ledger
 	cache    *entrycache.Cache
 	suspects [maxNodeCount]bool
 	// isDetectorStalled keeps suspects as it is.
@@ -37,7 +40,7 @@ type node struct {
 	isDamageDue bool
 
 	extraFsyncDelay, extraApplyDelay, wallClockOffset time.Duration
-	isDiskFull                                        bool
+	isDiskFull, isOverloaded, isLosingPackets         bool
 }
 
 func (s *simulation) addNode() *node {
@@ -73,9 +76,10 @@ func (n *node) findHost(log ids.LogID) *host {
 	return nil
 }
 
-func (n *node) notifyHosts(notify func(*host)) {
+// notifyHosts passes an event about peer to the replicas that have asked for that node's events.
+func (n *node) notifyHosts(peer *node, notify func(*host)) {
 	for _, m := range n.members {
-		if h := m.host; h != nil {
+		if h := m.host; h != nil && slices.Contains(h.peerNodes, peer.id) {
 			notify(h)
 			h.requestFlush()
 		}
@@ -90,6 +94,7 @@ func (n *node) start() {
 	s.logf("start node=%d", n.id)
 	n.isUp, n.bootTime, n.suspects = true, s.now, [maxNodeCount]bool{}
 	n.bootCount++
+	n.ledger = flow.Ledger{}
 	n.pool, n.cache = flow.NewPool(s.limits), entrycache.New(s.limits.EntryCacheBytes)
 	for _, m := range n.members {
 		m.open()
@@ -127,6 +132,13 @@ func (n *node) resume() {
 
 func (n *node) getHealth() flow.Health {
 	health := flow.Health{FsyncDelay: n.extraFsyncDelay, ApplyDelay: n.extraApplyDelay, DiskFull: n.isDiskFull}
+	if n.isOverloaded {
+		health.Overloaded = true
+		health.QueueDelay = overloadQueueDelay
+	}
+	if n.isLosingPackets {
+		health.PacketLossPercent = 20
+	}
 	if n.pool != nil {
 		health.BacklogPercent = n.pool.BacklogPercent()
 	}

@@ -102,14 +102,22 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	s.stopFaults()
 	s.hasClients = false
 	s.runUntil(s.now + settleDuration)
-	s.checkProgress()
+	s.checkRecovery()
+	if s.drawBoolean(0.1) {
+		s.forceSoleVoter(choose(s, s.logs...))
+		s.checkRecovery()
+	}
+	return result
+}
 
+// checkRecovery requires progress, and then silence and convergence.
+func (s *simulation) checkRecovery() {
+	s.checkProgress()
 	s.runUntil(s.now + quiescenceTimeout)
 	if len(s.events) > 0 {
 		s.failf("quiescence: %d events are pending %v after the last request", len(s.events), quiescenceTimeout)
 	}
 	s.checkConvergence()
-	return result
 }
 
 func choose[T any](s *simulation, values ...T) T { return values[s.random.IntN(len(values))] }

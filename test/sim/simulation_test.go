@@ -12,12 +12,11 @@ import (
 	"testing"
 )
 
-const maxReportedFailures = 5
-
 var (
-	firstSeed = flag.Uint64("first", 1, "first seed")
-	seedCount = flag.Uint64("seeds", 400, "number of consecutive seeds")
-	isTracing = flag.Bool("events", false, "print every event; use with -seeds 1")
+	firstSeed       = flag.Uint64("first", 1, "first seed")
+	seedCount       = flag.Uint64("seeds", 400, "number of consecutive seeds")
+	maxFailureCount = flag.Uint64("failures", 5, "number of failed seeds after which to stop")
+	isTracing       = flag.Bool("events", false, "print every event; use with -seeds 1")
 )
 
 // requiredStates must each occur in the fixed sample, or the simulator has stopped exercising them.
@@ -25,7 +24,7 @@ var requiredStates = []string{
 	"acknowledged append", "read", "busy", "timeout", "election", "leadership transfer", "log truncation", "lost write",
 	"pause", "urgent recovery", "snapshot keeps suffix", "snapshot replaces log", "entry load", "apply from WAL",
 	"configuration change", "replica deletion", "wiped disk", "disk rollback",
-	"torn last write", "damaged last write", "rollback without trace",
+	"torn last write", "damaged last write", "rollback without trace", "forced recovery",
 }
 
 func TestSeeds(t *testing.T) {
@@ -41,9 +40,9 @@ func TestSeeds(t *testing.T) {
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := startedCount.Add(1) - 1; i < *seedCount && failureCount.Load() < maxReportedFailures; i = startedCount.Add(1) - 1 {
+			for i := startedCount.Add(1) - 1; i < *seedCount && failureCount.Load() < *maxFailureCount; i = startedCount.Add(1) - 1 {
 				result := Run(*firstSeed+i, trace)
-				if result.Err != nil && failureCount.Add(1) <= maxReportedFailures {
+				if result.Err != nil && failureCount.Add(1) <= *maxFailureCount {
 					t.Error(result.Err)
 				}
 				mutex.Lock()

@@ -12,6 +12,8 @@ const (
 	applyDuration       = 3 * time.Millisecond
 	pullRetryInterval   = 100 * time.Millisecond
 	suspendPollInterval = 5 * time.Millisecond
+	// slowTransferBytesPerSecond is high enough to limit a log's writers.
+	slowTransferBytesPerSecond = 100 << 10
 )
 
 // storeState stands in for the apply engine and the snapshot transfer of one replica.
@@ -31,7 +33,11 @@ type storeState struct {
 func (h *host) captureCheckpoint() replica.Checkpoint {
 	checkpoint := h.store.applied
 	checkpoint.Sequencer = h.store.state.Encode(nil)
-	return checkpoint
+	decoded, err := replica.DecodeCheckpoint(replica.AppendCheckpoint(nil, &checkpoint))
+	if err != nil {
+		h.failf("checkpoint codec: replica=%v index=%d: %v", h.member.id, checkpoint.Index, err)
+	}
+	return decoded
 }
 
 // scheduleStoreWork runs work after delay, once no snapshot is being installed.
@@ -137,6 +143,7 @@ func (h *host) pullSnapshot() {
 	duration := h.drawDuration(20 * time.Millisecond)
 	if h.hasFaults && h.drawBoolean(0.3) {
 		duration = h.drawDuration(time.Second)
+		h.replica.OnRecoveryProgress(slowTransferBytesPerSecond, checkpoint.Index, slowTransferBytesPerSecond)
 	}
 	h.scheduleStoreWork(duration, func() { h.offerSnapshot(checkpoint) })
 }
