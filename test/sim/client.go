@@ -27,6 +27,8 @@ type request struct {
 	host                  *host
 	isComplete, isWritten bool
 	result                replica.AppendResult
+	// isRegistration means that the leader has asked the producer to begin anew, without a proposal.
+	isRegistration bool
 	// minimumIndex is what had been acknowledged when a read began.
 	minimumIndex uint64
 	// producer is the client's state, if the append has one.
@@ -145,6 +147,10 @@ func (h *host) completeRequest(token replica.Token, result replica.AppendResult)
 func (h *host) CompleteAppend(token replica.Token, result replica.AppendResult) {
 	r := h.completeRequest(token, result)
 	h.checkRefusal(r)
+	r.isRegistration = result.Outcome == sequencer.OutcomeProducerExpired && !r.isWritten
+	if r.isRegistration {
+		return
+	}
 	switch result.Code {
 	case replica.CodeOK:
 		h.counters["acknowledged append"]++
@@ -158,7 +164,8 @@ func (h *host) CompleteAppend(token replica.Token, result replica.AppendResult) 
 }
 
 func (s *simulation) checkRefusal(r *request) {
-	if code := r.result.Code; r.isWritten && code != replica.CodeOK && code != replica.CodeTimeout {
+	code := r.result.Code
+	if r.isWritten && (r.isRegistration || code != replica.CodeOK && code != replica.CodeTimeout) {
 		s.failf("I8: request=%d was refused with code=%d and stored", r.id, code)
 	}
 }
