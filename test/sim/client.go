@@ -147,7 +147,7 @@ func (h *host) completeRequest(token replica.Token, result replica.AppendResult)
 func (h *host) CompleteAppend(token replica.Token, result replica.AppendResult) {
 	r := h.completeRequest(token, result)
 	h.checkRefusal(r)
-	r.isRegistration = result.Outcome == sequencer.OutcomeProducerExpired && !r.isWritten
+	r.isRegistration = result.Result.Outcome == sequencer.OutcomeProducerExpired && !r.isWritten
 	if r.isRegistration {
 		return
 	}
