@@ -4,11 +4,14 @@ package cluster
 
 import (
 	"context"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
+
+const stampInterval = 10 * time.Second
 
 // renewStamp saves the stamp, which fails while the disk is full. The open node's WAL holds any evidence of a rollback.
 func (s *session) renewStamp() bool {
@@ -19,11 +22,14 @@ func (s *session) renewStamp() bool {
 	return err == nil
 }
 
-// retryStamp repeats renewStamp until it succeeds.
-func (s *session) retryStamp(ctx context.Context) error {
-	for pace.Wait(ctx, maxSaveDelay) {
-		if s.renewStamp() {
-			break
+// keepStampCurrent renews the stamp while the WAL advances, so that a copy of the directory soon has an outdated one.
+// isCurrent is the result of the last renewStamp.
+func (s *session) keepStampCurrent(ctx context.Context, isCurrent bool) error {
+	stampedPosition := s.node.WALPosition()
+	for pace.Wait(ctx, stampInterval) {
+		if position := s.node.WALPosition(); position != stampedPosition || !isCurrent {
+			stampedPosition = position
+			isCurrent = s.renewStamp()
 		}
 	}
 	return nil
@@ -31,6 +37,7 @@ func (s *session) retryStamp(ctx context.Context) error {
 
 // recordCleanStop requires that the node has closed without an error.
 func (s *session) recordCleanStop() {
+	s.renewStamp()
 	if err := s.directory.SaveCleanStop(s.identity.DiskID, s.node.WALPosition()); err != nil {
 		s.logger.Warn("cannot record the clean stop; the next start treats it as a crash", "error", err)
 	}

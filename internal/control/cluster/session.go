@@ -83,9 +83,7 @@ func (c *Cluster) runSession(ctx context.Context) error {
 	} {
 		group.Go(func() error { return job(ctx) })
 	}
-	if !hasStamp {
-		group.Go(func() error { return s.retryStamp(ctx) })
-	}
+	group.Go(func() error { return s.keepStampCurrent(ctx, hasStamp) })
 	group.Go(func() (err error) {
 		select {
 		case err = <-s.node.Failed():

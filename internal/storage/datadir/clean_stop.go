@@ -1,7 +1,6 @@
 package datadir
 
 import (
-	"errors"
 	"fmt"
 	"hash/crc32"
 
@@ -27,18 +26,11 @@ func (c cleanStop) encode() string {
 	return fmt.Sprintf("%s checksum=%d\n", fields, crc32.ChecksumIEEE([]byte(fields)))
 }
 
-// SaveCleanStop records that the WAL of diskID was closed at walPosition. An interrupted call is as good as none.
+// SaveCleanStop records that the WAL of diskID was closed at walPosition.
 func (d *Directory) SaveCleanStop(diskID string, walPosition uint64) error {
-	path := d.JoinPath(cleanStopFileName)
-	file, err := d.fileSystem.Open(path, vfs.Create|vfs.Truncate)
-	if err != nil {
-		return err
-	}
-	info, err := d.fileSystem.Stat(path)
-	if err == nil {
-		_, err = file.WriteAt([]byte(cleanStop{diskID, walPosition, info.Inode, info.BirthTimeNanos}.encode()), 0)
-	}
-	return errors.Join(err, file.Sync(), file.Close(), d.fileSystem.SyncDirectory(d.path))
+	return d.replaceSelfDescribingFile(cleanStopFileName, func(self vfs.FileInfo) string {
+		return cleanStop{diskID, walPosition, self.Inode, self.BirthTimeNanos}.encode()
+	})
 }
 
 // RemoveCleanStop must succeed before the node acknowledges a write. It needs no free space.

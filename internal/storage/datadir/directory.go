@@ -75,6 +75,24 @@ func (d *Directory) replaceFile(name string, data []byte) error {
 	return vfs.WriteFileAtomic(d.fileSystem, d.JoinPath(name), data)
 }
 
+// replaceSelfDescribingFile is replaceFile for content that depends on the new file's inode and birth time.
+func (d *Directory) replaceSelfDescribingFile(name string, encode func(vfs.FileInfo) string) error {
+	// vfs.WriteFileAtomic writes to this path. The inode of an interrupted call must not be used twice.
+	temporaryPath := d.JoinPath(name + ".tmp")
+	if err := d.fileSystem.RemoveAll(temporaryPath); err != nil {
+		return err
+	}
+	file, err := d.fileSystem.Open(temporaryPath, vfs.Create)
+	if err != nil {
+		return err
+	}
+	info, err := d.fileSystem.Stat(temporaryPath)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return d.replaceFile(name, []byte(encode(info)))
+}
+
 // removeFile makes the absence of a file durable.
 func (d *Directory) removeFile(name string) error {
 	err := d.fileSystem.Remove(d.JoinPath(name))

@@ -2,7 +2,7 @@
 //
 //	lock              held by the running process
 //	identity.json     the disk ID and, after joining, the cluster ID and node ID
-//	identity.stamp    the inodes and change times of identity.json and the WAL's files at the last start
+//	identity.stamp    the inodes and change times of identity.json and the WAL's files
 //	clean-stop        the WAL position of a clean stop; it exists only until the next start
 //	catalog           the copy of the catalog
 //	catalog.previous  the copy before it, from which a node finds its peers if catalog is damaged
@@ -15,7 +15,8 @@
 //     matches itself, it is from the last stop, and a WAL at its position is complete whatever the change times say.
 //   - Otherwise each file must be unchanged since identity.stamp, or have been changed last by a plain write, which
 //     sets the modification time and the change time to the same value. A restore either sets the modification time
-//     back, or also rewrites the files that the node never writes again.
+//     back, or rewrites the files that the node never writes again, or puts back an earlier identity.stamp, which
+//     also records its own inode and birth time.
 //
 // Every file access goes through a vfs.FS.
 package datadir

@@ -67,7 +67,10 @@ func (n *testNode) start() (isRollbackPossible bool) {
 	return check.Evidence != nil || check.CleanStopPosition != 0 && check.CleanStopPosition != n.position
 }
 
-func (n *testNode) stop() { require.NoError(n.t, n.SaveCleanStop(testDiskID, n.position)) }
+func (n *testNode) stop() {
+	require.NoError(n.t, n.SaveStamp(testDiskID))
+	require.NoError(n.t, n.SaveCleanStop(testDiskID, n.position))
+}
 
 // runScript runs script in the parent of the data directory.
 func (n *testNode) runScript(script string) {
@@ -122,6 +125,15 @@ func TestEveryRestoreIsDetected(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRestoreOfOnlyTheChangedFilesWithoutTheirTimesIsDetectedByAnOldStamp(t *testing.T) {
+	n := startTestNode(t, vfs.OS)
+	n.runScript("cp -a data backup")
+	n.writeWAL()
+	require.NoError(t, n.SaveStamp(testDiskID))
+	n.runScript("rsync -r --inplace --checksum --delete backup/ data")
+	require.True(t, n.start())
 }
 
 func TestChmodIsHarmlessOnlyAfterACleanStop(t *testing.T) {

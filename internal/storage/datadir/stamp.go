@@ -11,7 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
-// stampFormatVersion 1 has one line, for identity.json. Version 2 adds one line per file of the WAL.
+// stampFormatVersion 1 has one line, for identity.json. Version 2 adds lines for the stamp and the WAL's files.
 const stampFormatVersion = 2
 
 // The names that package node and package wal use in a node's subdirectory.
@@ -29,7 +29,7 @@ type stampedFile struct {
 
 // formatLine returns the file's line of the stamp. A line needs no checksum, because a damaged one matches no file.
 func (f stampedFile) formatLine() string {
-	return fmt.Sprintf("v%d inode=%d ctime=%d %s\n", stampFormatVersion, f.Inode, f.ChangeTimeNanos, f.name)
+	return fmt.Sprintf("inode=%d ctime=%d %s\n", f.Inode, f.ChangeTimeNanos, f.name)
 }
 
 // mayBeOwnWrite reports whether a write of the running node can have been the file's last change.
@@ -70,11 +70,17 @@ func (d *Directory) SaveStamp(diskID string) error {
 	if err != nil {
 		return err
 	}
-	var stamp []byte
-	for _, file := range files {
-		stamp = append(stamp, file.formatLine()...)
-	}
-	return d.replaceFile(stampFileName, stamp)
+	return d.replaceSelfDescribingFile(stampFileName, func(self vfs.FileInfo) string {
+		lines := []string{formatStampHeader(self)}
+		for _, file := range files {
+			lines = append(lines, file.formatLine())
+		}
+		return strings.Join(lines, "")
+	})
+}
+
+func formatStampHeader(self vfs.FileInfo) string {
+	return fmt.Sprintf("v%d inode=%d btime=%d\n", stampFormatVersion, self.Inode, self.BirthTimeNanos)
 }
 
 // checkStamp returns an error unless the node's own writes explain every change since SaveStamp.
@@ -87,16 +93,19 @@ func (d *Directory) checkStamp(diskID string) error {
 	if err != nil {
 		return err
 	}
-	lines := slices.Collect(strings.Lines(string(stamp)))
-	switch string(stamp) {
-	case fmt.Sprintf("v1 inode=%d ctime=%d\n", files[0].Inode, files[0].ChangeTimeNanos):
-		lines, err = d.upgradeStamp(files)
-	case files[0].formatLine():
-		// The stamp precedes the creation of the WAL.
-		lines = append(lines, listMetadataLines(files)...)
-	}
+	stampInfo, err := d.fileSystem.Stat(d.JoinPath(stampFileName))
 	if err != nil {
 		return err
+	}
+	lines := slices.Collect(strings.Lines(string(stamp)))
+	switch {
+	case string(stamp) == fmt.Sprintf("v1 inode=%d ctime=%d\n", files[0].Inode, files[0].ChangeTimeNanos):
+		lines = upgradeStamp(stampInfo, files)
+	case !slices.Contains(lines, formatStampHeader(stampInfo)):
+		return fmt.Errorf("%s is damaged, or is not the file that the node created", d.JoinPath(stampFileName))
+	case len(lines) == 2:
+		// The stamp lists only identity.json, so it precedes the creation of the WAL.
+		lines = append(lines, listMetadataLines(files)...)
 	}
 	for _, file := range files {
 		if !file.mayBeOwnWrite() && !slices.Contains(lines, file.formatLine()) {
@@ -107,15 +116,14 @@ func (d *Directory) checkStamp(diskID string) error {
 }
 
 // upgradeStamp returns the lines that stand for a matching stamp of version 1.
-func (d *Directory) upgradeStamp(files []stampedFile) ([]string, error) {
-	stampInfo, err := d.fileSystem.Stat(d.JoinPath(stampFileName))
+func upgradeStamp(stampInfo vfs.FileInfo, files []stampedFile) []string {
 	lines := listMetadataLines(files)
 	for _, file := range files {
 		if file.name == IdentityFileName || file.ChangeTimeNanos <= stampInfo.ModifyTimeNanos {
 			lines = append(lines, file.formatLine())
 		}
 	}
-	return lines, err
+	return lines
 }
 
 // listMetadataLines returns the line of the WAL's metadata file, if files has it.
