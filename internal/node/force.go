@@ -31,6 +31,7 @@ func (n *Node) ForceSoleVoter(ctx context.Context, log ids.LogID, settings *weir
 	if err := n.salvageRecords(ctx, log, settings); err != nil {
 		return fmt.Errorf("adopt the stored records of log=%d: %w", log, err)
 	}
+	defer n.saveDivergenceMark(log)
 	return n.callReplica(log, func(hosted *hostedReplica) error {
 		hosted.touch().ForceSoleVoter()
 		return nil

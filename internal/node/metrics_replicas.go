@@ -29,6 +29,8 @@ var replicaGauges = [...]replicaGauge{
 	newReplicaCount("weir_replicas", "Replicas that run on the node.", func(*replica.Status) bool { return true }),
 	newReplicaCount("weir_leaders", "Logs that the node leads.", func(s *replica.Status) bool { return s.Role == replica.RoleLeader }),
 	newReplicaCount("weir_replicas_leaderless", "Replicas on the node that know no leader.", func(s *replica.Status) bool { return s.Leader == 0 }),
+	newReplicaCount("weir_replicas_diverged", "Replicas on the node that have stopped because their log has two histories.",
+		func(s *replica.Status) bool { return s.Diverged }),
 	newReplicaCount("weir_replicas_recovering", "Replicas on the node that are paused, receive a snapshot or replay the WAL.",
 		func(s *replica.Status) bool { return s.State != replica.StateReplicating }),
 	newReplicaCount("weir_logs_without_spare", "Replicated logs that the node leads and that one more failure would stop.",

@@ -70,6 +70,8 @@ type Node struct {
 	replicaSeeds   rand.PCG
 	// recovered has the state of the replicas that the WAL holds and that have not been started.
 	recovered map[ids.LogID]*wal.LogState
+	// divergenceMarks has the replicas that the WAL marks as diverged.
+	divergenceMarks map[ids.LogID]ids.ReplicaID
 	// replicas maps ids.LogID to *hostedReplica.
 	replicas                              sync.Map
 	isRollbackPossible, hasRemovedOrphans atomic.Bool
@@ -148,6 +150,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		return nil, errors.Join(err, n.wal.Close())
 	}
 	n.recovered = recovered.Logs
+	n.divergenceMarks = decodeDivergenceMarks(recovered.Values)
 	n.recoveredCatalogVersion = decodeCatalogVersion(recovered)
 	if err := n.recordRollbackMark(recovered); err != nil {
 		return nil, errors.Join(err, n.wal.Close())

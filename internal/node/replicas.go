@@ -117,6 +117,7 @@ func (n *Node) buildReplicaConfig(spec ReplicaSpec) (replica.Config, error) {
 		Pool: n.pool, Cache: s.cache, Ledger: &s.ledger, Scratch: &s.scratch, Seed: n.replicaSeeds.Uint64(),
 		Checkpoint: replica.Checkpoint{Configuration: raft.Configuration{Voters: slices.Clone(spec.InitialVoters)}},
 	}
+	config.Diverged = n.divergenceMarks[spec.Log] == spec.Replica
 	state := n.recovered[spec.Log]
 	// A replica without state may have lost all of it, if the directory is a copy from before its creation.
 	config.IsRollbackPossible = n.isRollbackPossible.Load() && !spec.IsNew
@@ -186,6 +187,9 @@ func (n *Node) deleteReplica(log ids.LogID) error {
 	n.engine.Delete(log, id, func(err error) { deleted <- err })
 	select {
 	case err := <-deleted:
+		if err == nil {
+			n.removeDivergenceMark(log)
+		}
 		return err
 	case <-n.ctx.Done():
 		return errClosed

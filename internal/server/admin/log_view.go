@@ -75,9 +75,14 @@ func (v *logView) countReplicas(predicate func(*weirv1.ReplicaStatus) bool) int 
 
 func (v *logView) getQuorumSize() int { return int(v.leader.GetVoterCount())/2 + 1 }
 
+// isDiverged reports whether a replica has found that the log has two histories. The others stop when they hear of it.
+func (v *logView) isDiverged() bool {
+	return v.countReplicas(func(status *weirv1.ReplicaStatus) bool { return status.State == stateDiverged }) > 0
+}
+
 // isAvailable reports whether the log has a leader with a majority that is not known to be cut off from it.
 func (v *logView) isAvailable() bool {
-	return v.leader != nil && v.countReplicas(func(status *weirv1.ReplicaStatus) bool {
+	return v.leader != nil && !v.isDiverged() && v.countReplicas(func(status *weirv1.ReplicaStatus) bool {
 		return status.State != stateUnreachable && status.State != stateSuspect
 	}) >= v.getQuorumSize()
 }
@@ -105,6 +110,8 @@ func (v *logView) describeProblem() string {
 	}
 	var summary string
 	switch {
+	case v.isDiverged():
+		summary = "stopped: its replicas hold different histories; 'weir log recover --from NODE' chooses one"
 	case !v.isAvailable():
 		summary = "unavailable: no leader with a majority of the voters"
 	case v.lacksSpare():

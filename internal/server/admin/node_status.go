@@ -16,6 +16,8 @@ const (
 	stateUnreachable = "unreachable"
 	// stateSuspect means that the replica's disk may be an old copy, so that it follows no leader.
 	stateSuspect = "suspect"
+	// stateDiverged means that the replica has stopped, because its log has two histories.
+	stateDiverged = "diverged"
 )
 
 // GetNodeStatus reports this node and its replicas.
@@ -91,6 +93,9 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 	}
 	if hosted.IsRollbackPossible {
 		status.State = stateSuspect
+	}
+	if hosted.Diverged {
+		status.State = stateDiverged
 	}
 	if recovery, log := hosted.Recovery, state.Log(hosted.Log); recovery != nil && log != nil {
 		status.Recovery = &weirv1.Recovery{

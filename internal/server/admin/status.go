@@ -85,9 +85,9 @@ type nodeFindings struct {
 // statusBuilder turns a survey of all nodes into a report.
 type statusBuilder struct {
 	*survey
-	response                                           *weirv1.GetStatusResponse
-	findings                                           map[ids.NodeID]*nodeFindings
-	unavailable, unwritable, noSpare, degraded, moving logList
+	response                                                     *weirv1.GetStatusResponse
+	findings                                                     map[ids.NodeID]*nodeFindings
+	diverged, unavailable, unwritable, noSpare, degraded, moving logList
 }
 
 func buildStatus(surveyed *survey) *weirv1.GetStatusResponse {
@@ -101,6 +101,8 @@ func buildStatus(surveyed *survey) *weirv1.GetStatusResponse {
 	for _, log := range state.Logs() {
 		b.addLog(surveyed.viewLog(log))
 	}
+	b.addLogProblem(severityCritical, "diverged", b.diverged,
+		"are stopped because their replicas hold different histories; 'weir log recover --from NODE' chooses one")
 	b.addLogProblem(severityCritical, "unavailable", b.unavailable, "have no leader with a majority; 'weir log describe' tells why")
 	b.addLogProblem(severityCritical, "unwritable", b.unwritable, "cannot commit appends, because too many of their replicas are on full or hung disks")
 	for _, member := range slices.SortedFunc(slices.Values(state.Nodes()), catalog.CompareNodeNames) {
@@ -113,7 +115,8 @@ func buildStatus(surveyed *survey) *weirv1.GetStatusResponse {
 	b.addLogProblem(severityInfo, "moving", b.moving, "are moving replicas")
 
 	response := b.response
-	response.UnavailableLogCount, response.DegradedLogCount = b.unavailable.count+b.unwritable.count, b.noSpare.count+b.degraded.count
+	response.UnavailableLogCount = b.diverged.count + b.unavailable.count + b.unwritable.count
+	response.DegradedLogCount = b.noSpare.count + b.degraded.count
 	slices.SortStableFunc(response.Recoveries, func(a, b *weirv1.Recovery) int { return cmp.Compare(b.RemainingBytes, a.RemainingBytes) })
 	response.Recoveries = response.Recoveries[:min(len(response.Recoveries), maxRecoveries)]
 	if response.UnavailableLogCount > 0 {
@@ -126,6 +129,8 @@ func buildStatus(surveyed *survey) *weirv1.GetStatusResponse {
 
 func (b *statusBuilder) addLog(view *logView) {
 	switch {
+	case view.isDiverged():
+		b.diverged.add(view.log)
 	case !view.isAvailable():
 		b.unavailable.add(view.log)
 	case view.countReplicas(b.canWrite) < view.getQuorumSize():

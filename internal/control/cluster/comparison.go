@@ -1,0 +1,111 @@
+package cluster
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+// comparisonInterval is the pause between two comparisons of a node's replicas with those of its peers, and the
+// timeout of one.
+const comparisonInterval = 10 * time.Second
+
+// matchedDigests holds the digests that one peer has found in its own history. They are not sent again, so an idle log
+// costs no message.
+type matchedDigests map[ids.LogID]node.ReplicaDigest
+
+// compareReplicas finds the logs whose replicas have diverged. It needs neither a leader nor the catalog.
+func (s *session) compareReplicas(ctx context.Context) error {
+	var matchedByPeer map[ids.NodeID]matchedDigests
+	for pace.Wait(ctx, comparisonInterval) {
+		digestsByPeer := s.node.ListDigests()
+		previous := matchedByPeer
+		// A peer that does not answer gets all digests in the next round.
+		matchedByPeer, _ = CallNodes(ctx, slices.Collect(maps.Keys(digestsByPeer)), comparisonInterval,
+			func(ctx context.Context, peer ids.NodeID) (matchedDigests, error) {
+				return s.compareWithPeer(ctx, peer, digestsByPeer[peer], previous[peer])
+			})
+	}
+	return nil
+}
+
+// compareWithPeer sends peer those of digests that are not in previous, and returns all that match.
+func (s *session) compareWithPeer(
+	ctx context.Context, peer ids.NodeID, digests []node.ReplicaDigest, previous matchedDigests,
+) (matchedDigests, error) {
+	matched := matchedDigests{}
+	changed := map[ids.LogID]node.ReplicaDigest{}
+	for _, digest := range digests {
+		if previous[digest.Log] == digest {
+			matched[digest.Log] = digest
+		} else {
+			changed[digest.Log] = digest
+		}
+	}
+	if len(changed) == 0 {
+		return matched, nil
+	}
+	client, err := s.dialNode(peer)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.CompareReplicas(ctx, &clusterv1.CompareReplicasRequest{
+		Recipient: client.recipient, Digests: encodeDigests(slices.Collect(maps.Values(changed))),
+	})
+	if err != nil {
+		return nil, err
+	}
+	matchingLogs, _ := s.node.CompareDigests(decodeDigests(response.Digests))
+	for _, log := range response.MatchingLogIds {
+		matchingLogs = append(matchingLogs, ids.LogID(log))
+	}
+	// A peer that lags sends its own digest when it advances.
+	for _, log := range matchingLogs {
+		matched[log] = changed[log]
+	}
+	return matched, nil
+}
+
+func (v *service) CompareReplicas(
+	_ context.Context, request *clusterv1.CompareReplicasRequest,
+) (*clusterv1.CompareReplicasResponse, error) {
+	s, err := v.getSession(request.Recipient)
+	if err != nil {
+		return nil, err
+	}
+	matchingLogs, localDigests := s.node.CompareDigests(decodeDigests(request.Digests))
+	response := &clusterv1.CompareReplicasResponse{Digests: encodeDigests(localDigests)}
+	for _, log := range matchingLogs {
+		response.MatchingLogIds = append(response.MatchingLogIds, uint64(log))
+	}
+	return response, nil
+}
+
+func encodeDigests(digests []node.ReplicaDigest) []*clusterv1.ReplicaDigest {
+	messages := make([]*clusterv1.ReplicaDigest, len(digests))
+	for i, digest := range digests {
+		messages[i] = &clusterv1.ReplicaDigest{
+			LogId: uint64(digest.Log), ReplicaId: uint64(digest.Replica), Diverged: digest.IsDiverged,
+			AppliedIndex: digest.AppliedIndex, NextOffset: digest.NextOffset, Hash: digest.Hash,
+		}
+	}
+	return messages
+}
+
+func decodeDigests(messages []*clusterv1.ReplicaDigest) []node.ReplicaDigest {
+	digests := make([]node.ReplicaDigest, len(messages))
+	for i, message := range messages {
+		digests[i] = node.ReplicaDigest{
+			Log: ids.LogID(message.LogId), Replica: ids.ReplicaID(message.ReplicaId), IsDiverged: message.Diverged,
+			Digest: apply.Digest{AppliedIndex: message.AppliedIndex, NextOffset: message.NextOffset, Hash: message.Hash},
+		}
+	}
+	return digests
+}
