@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -20,6 +21,7 @@ const (
 	DirtyRead    Kind = "dirty read (P2)"
 	NoOutcome    Kind = "no outcome (P3)"
 	RefusedWrite Kind = "stored although refused (I8)"
+	WrongCursor  Kind = "wrong cursor (P2)"
 )
 
 const maxExamplesPerKind = 3
@@ -30,6 +32,20 @@ type Contents struct {
 	FirstOffset uint64
 	// IDs holds the result of IdentifyValue for each record from FirstOffset on.
 	IDs []ID
+	// Period selects the operations to which the promises apply. Others may have reached another log of the same name.
+	Period Period
+}
+
+// Period is a time in which a log was neither replaced under its name nor recovered by force. The zero value is the
+// whole run. Otherwise the contents must have been read between EndTime, unless that is 0, and the next such change.
+type Period struct{ StartTime, EndTime time.Duration }
+
+func (p Period) containsCall(startTime, endTime time.Duration) bool {
+	return startTime >= p.StartTime && (p.EndTime == 0 || endTime < p.EndTime)
+}
+
+func (p Period) containsAcknowledgement(operation *Append) bool {
+	return operation.Outcome == Acknowledged && p.containsCall(operation.StartTime, operation.EndTime)
 }
 
 func (c Contents) getEndOffset() uint64 { return c.FirstOffset + uint64(len(c.IDs)) }
@@ -66,6 +82,7 @@ func (h *History) Check(logs map[uint32]Contents) Verdict {
 	for log, contents := range logs {
 		c.checkRecords(log, contents)
 		c.checkReads(log, contents, h.reads[log])
+		c.checkCursor(log, contents.Period, h.cursorCalls[log])
 	}
 	for writerIndex, writer := range c.writers {
 		for number, isStored := range c.isStored[writerIndex] {
@@ -75,7 +92,7 @@ func (h *History) Check(logs map[uint32]Contents) Verdict {
 			case !isChecked:
 			case operation.Outcome == Pending:
 				c.addViolation(NoOutcome, "%+v", *operation)
-			case operation.Outcome == Acknowledged && operation.Offset >= contents.FirstOffset:
+			case contents.Period.containsAcknowledgement(operation) && operation.Offset >= contents.FirstOffset:
 				if c.AcknowledgedCount++; !isStored {
 					c.addViolation(Lost, "%+v, endOffset=%d", *operation, contents.getEndOffset())
 				}
@@ -105,7 +122,8 @@ func (c *checker) checkRecords(log uint32, contents Contents) {
 			continue
 		}
 		writerIndex, number := id.split()
-		isAcknowledged := operation.Outcome == Acknowledged
+		isAcknowledged := contents.Period.containsAcknowledgement(operation)
+		isOrdered := c.writers[writerIndex].isOrdered && contents.Period.containsCall(operation.StartTime, operation.EndTime)
 		var kind Kind
 		switch {
 		case c.isStored[writerIndex][number]:
@@ -114,7 +132,7 @@ func (c *checker) checkRecords(log uint32, contents Contents) {
 			kind = RefusedWrite
 		case operation.Log != log || isAcknowledged && operation.Offset != offset:
 			kind = Misplaced
-		case isAcknowledged && operation.EndTime < latestStartTime, c.writers[writerIndex].isOrdered && number < nextNumbers[writerIndex]:
+		case isAcknowledged && operation.EndTime < latestStartTime, isOrdered && number < nextNumbers[writerIndex]:
 			kind = Reordered
 		}
 		if kind != "" {
@@ -129,6 +147,9 @@ func (c *checker) checkRecords(log uint32, contents Contents) {
 // checkReads checks that each read returned a prefix of the final contents that was current at some time
 // during the call.
 func (c *checker) checkReads(log uint32, contents Contents, reads []Read) {
+	reads = slices.DeleteFunc(slices.Clone(reads), func(read Read) bool {
+		return !contents.Period.containsCall(read.StartTime, read.EndTime)
+	})
 	if len(reads) == 0 {
 		return
 	}
@@ -141,7 +162,7 @@ func (c *checker) checkReads(log uint32, contents Contents, reads []Read) {
 		knownTimes[index], sentTimes[index+1] = math.MaxInt64, sentTimes[index]
 		if operation := c.findAppend(id); operation != nil {
 			sentTimes[index+1] = max(sentTimes[index], operation.StartTime)
-			if operation.Outcome == Acknowledged {
+			if contents.Period.containsAcknowledgement(operation) {
 				knownTimes[index] = operation.EndTime
 			}
 		}
@@ -161,7 +182,7 @@ func (c *checker) checkReads(log uint32, contents Contents, reads []Read) {
 		switch {
 		case index > uint64(length) || sentTimes[index] > read.EndTime:
 			c.addViolation(DirtyRead, "log=%d: the read at %v returned endOffset=%d, which was not committed", log, read.StartTime, read.EndOffset)
-		case knownTimes[index] < read.StartTime:
+		case !read.IsTail && knownTimes[index] < read.StartTime:
 			c.addViolation(StaleRead, "log=%d: the read at %v returned endOffset=%d, but a client knew of more at %v",
 				log, read.StartTime, read.EndOffset, knownTimes[index])
 		}

@@ -36,6 +36,13 @@ func (f *fixture) addRead(startTime time.Duration, endOffset uint64, records ...
 	f.history.AddRead(Read{StartTime: startTime, EndTime: startTime + 1, EndOffset: endOffset, Records: records})
 }
 
+// addCursorCalls adds one call for each offset, of the kind at the same index.
+func (f *fixture) addCursorCalls(kinds []CursorCallKind, offsets ...uint64) {
+	for index, offset := range offsets {
+		f.history.AddCursorCall(0, CursorCall{Kind: kinds[index], Offset: offset})
+	}
+}
+
 func (f *fixture) swapFirstAppends() {
 	f.contents.IDs[0], f.contents.IDs[1] = f.ids[1], f.ids[0]
 	f.appends[0].Offset, f.appends[1].Offset = 1, 0
@@ -51,7 +58,7 @@ func TestCheck(t *testing.T) {
 		{name: "correct history", modify: func(f *fixture) { f.addRead(16, 2, Observation{1, f.ids[1]}) }},
 		{name: "append that timed out is stored", modify: func(f *fixture) { f.storeAppend(3) }},
 		{name: "reads that overlap an append", modify: func(f *fixture) { f.addRead(21, 2); f.addRead(23, 3) }},
-		{name: "retention removed a prefix", modify: func(f *fixture) { f.contents = Contents{2, f.ids[2:3]}; f.addRead(16, 2) }},
+		{name: "retention removed a prefix", modify: func(f *fixture) { f.contents = Contents{FirstOffset: 2, IDs: f.ids[2:3]}; f.addRead(16, 2) }},
 		{name: "concurrent appends of an unordered client", isUnordered: true, modify: func(f *fixture) { f.swapFirstAppends(); f.appends[0].EndTime = 12 }},
 
 		{name: "lost last record", expected: []Kind{Lost}, modify: func(f *fixture) { f.contents.IDs = f.ids[:2] }},
@@ -74,6 +81,33 @@ func TestCheck(t *testing.T) {
 		{name: "read of a record that was never committed", expected: []Kind{DirtyRead}, modify: func(f *fixture) { f.addRead(50, 4) }},
 		{name: "read before the append was sent", expected: []Kind{DirtyRead}, modify: func(f *fixture) { f.addRead(16, 3) }},
 		{name: "read of a different record", expected: []Kind{DirtyRead}, modify: func(f *fixture) { f.addRead(50, 3, Observation{2, f.ids[3]}) }},
+
+		{name: "tail behind the end", modify: func(f *fixture) {
+			f.history.AddRead(Read{StartTime: 26, EndTime: 27, EndOffset: 2, IsTail: true})
+		}},
+		{name: "tail of an uncommitted record", expected: []Kind{DirtyRead}, modify: func(f *fixture) {
+			f.history.AddRead(Read{EndTime: 50, EndOffset: 4, IsTail: true})
+		}},
+		{name: "operations after the period", modify: func(f *fixture) {
+			f.contents = Contents{IDs: f.ids[:2], Period: Period{EndTime: 22}}
+			f.addRead(30, 0)
+		}},
+		{name: "operations before the period", modify: func(f *fixture) {
+			f.contents = Contents{IDs: f.ids[1:3], Period: Period{StartTime: 12}}
+			f.appends[2].Offset = 1
+		}},
+		{name: "lost within the period", expected: []Kind{Lost}, modify: func(f *fixture) {
+			f.contents = Contents{Period: Period{StartTime: 12, EndTime: 26}}
+		}},
+		{name: "cursor updates that timed out apply in any order", modify: func(f *fixture) {
+			f.addCursorCalls([]CursorCallKind{CursorSet, CursorMaybeSet, CursorMaybeSet, CursorRead, CursorRead}, 1, 2, 3, 1, 2)
+		}},
+		{name: "late cursor update overwrites an acknowledged one", expected: []Kind{WrongCursor}, modify: func(f *fixture) {
+			f.addCursorCalls([]CursorCallKind{CursorMaybeSet, CursorSet, CursorRead}, 1, 2, 1)
+		}},
+		{name: "cursor returns to a replaced value", expected: []Kind{WrongCursor}, modify: func(f *fixture) {
+			f.addCursorCalls([]CursorCallKind{CursorSet, CursorMaybeSet, CursorRead, CursorRead}, 1, 2, 2, 1)
+		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFixture(!test.isUnordered)

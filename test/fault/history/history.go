@@ -49,7 +49,7 @@ type Append struct {
 	Outcome                     Outcome
 }
 
-// Read is one successful linearizable read.
+// Read is one successful read.
 type Read struct {
 	Log                uint32
 	StartTime, EndTime time.Duration
@@ -57,6 +57,8 @@ type Read struct {
 	EndOffset uint64
 	// Records lists the records of the response.
 	Records []Observation
+	// IsTail marks a response to a reader that has followed the log since StartTime. It need not be current.
+	IsTail bool
 }
 
 // Observation is one record that a reader received.
@@ -87,9 +89,10 @@ func (id ID) split() (writerIndex, number uint64) {
 
 // History is the record of one run. Its zero value is ready for use.
 type History struct {
-	mutex   sync.Mutex
-	writers atomic.Pointer[[]*Writer]
-	reads   map[uint32][]Read
+	mutex       sync.Mutex
+	writers     atomic.Pointer[[]*Writer]
+	reads       map[uint32][]Read
+	cursorCalls map[uint32][]CursorCall
 }
 
 // Writer is a sequence of appends that one goroutine submits.

@@ -1,0 +1,105 @@
+package seeded
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/test/fault/history"
+)
+
+const (
+	// These are the mean pauses between the calls of one goroutine.
+	appendInterval = 100 * time.Millisecond
+	readInterval   = 150 * time.Millisecond
+	cursorInterval = 300 * time.Millisecond
+
+	maxBurstLength = 3
+	valueBytes     = 100
+	requestTimeout = time.Second
+	cursorName     = "consumer"
+)
+
+// clientHosts has one host for the Go client that consumes each log.
+var clientHosts = []string{"client-0", "client-1"}
+
+// startClients starts the workload. stopClients returns when no call is outstanding.
+func (s *scenario) startClients() (stopClients func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var calls sync.WaitGroup
+	repeatCall := func(meanInterval time.Duration, call func(*rand.Rand)) {
+		random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
+		calls.Go(func() {
+			for pace.Wait(ctx, drawDuration(random, time.Millisecond, 2*meanInterval)) {
+				call(random)
+			}
+		})
+	}
+	for index, host := range clientHosts {
+		goClient := s.NewClient(host, client.WithRequestTimeout(requestTimeout))
+		writer := s.history.AddWriter(valueBytes, true)
+		repeatCall(appendInterval, func(random *rand.Rand) {
+			log := drawElement(random, s.logs...)
+			for range 1 + random.IntN(maxBurstLength) {
+				s.submitAppend(goClient, writer, log, &calls)
+			}
+		})
+		c := &consumer{scenario: s, client: goClient, log: s.logs[index]}
+		repeatCall(readInterval, func(*rand.Rand) { c.readNewRecords(ctx) })
+		repeatCall(readInterval, func(*rand.Rand) { c.followLog(ctx) })
+		repeatCall(cursorInterval, func(*rand.Rand) { c.readAndAdvanceCursor(ctx) })
+		repeatCall(2*appendInterval, s.newUnaryPublisher(host).appendWithKey)
+	}
+	return func() {
+		cancel()
+		calls.Wait()
+	}
+}
+
+func (s *scenario) submitAppend(goClient *client.Client, writer *history.Writer, log *logState, calls *sync.WaitGroup) {
+	value := make([]byte, valueBytes)
+	operation := writer.AddAppend(log.index, s.getTime(), s.getTime(), value)
+	batch := client.Batch{Records: []client.Record{{Value: value}}}
+	calls.Add(1)
+	goClient.AppendAsync(context.Background(), log.name, batch, func(result client.AppendResult, err error) {
+		defer calls.Done()
+		operation.EndTime = s.getTime()
+		operation.Offset = result.Offset
+		switch {
+		case err == nil:
+			operation.Outcome = history.Acknowledged
+			select {
+			case log.acknowledged <- struct{}{}:
+			default:
+			}
+		case errors.Is(err, client.ErrTimeout):
+			operation.Outcome = history.TimedOut
+		default:
+			operation.Outcome = history.Refused
+		}
+	})
+}
+
+// waitForAcknowledgement returns true at the instant at which a Go client's append to log is acknowledged.
+func (s *scenario) waitForAcknowledgement(log *logState) bool {
+	select {
+	case <-log.acknowledged:
+		return true
+	case <-time.After(operationTimeout):
+		return false
+	}
+}
+
+// requireKnownError fails the test for an error that no fault of the scenario explains.
+func (s *scenario) requireKnownError(err error) {
+	if !errors.Is(err, client.ErrTimeout) && !errors.Is(err, client.ErrNotFound) &&
+		!errors.Is(err, client.ErrOffsetOutOfRange) {
+		assert.NoError(s.t, err, "at %v", s.getTime())
+	}
+}

@@ -1,0 +1,122 @@
+package seeded
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+var (
+	seedCount     = flag.Uint64("seeds", 6, "number of seeds")
+	firstSeed     = flag.Uint64("first-seed", 1, "lowest seed")
+	actionPattern = flag.String("actions", "", "regular expression that selects actions by name")
+)
+
+const (
+	actionsPerSeed = 10
+	maxActionPause = 1200 * time.Millisecond
+)
+
+type action struct {
+	name   string
+	weight int
+	run    func(*scenario)
+}
+
+var actions = []action{
+	{"heal", 6, (*scenario).healFaults},
+	{"crash", 5, (*scenario).crashNode},
+	{"crash-all", 2, (*scenario).crashAllNodes},
+	{"crash-before-write", 3, (*scenario).schedulePowerLoss},
+	{"restart", 4, (*scenario).restartNode},
+	{"freeze", 2, (*scenario).freezeNode},
+	{"slow-disk", 2, (*scenario).slowDisk},
+	{"partition", 3, (*scenario).partitionNodes},
+	{"degrade-link", 3, (*scenario).degradeLink},
+	{"degrade-interface", 2, (*scenario).degradeInterface},
+	{"reset-connections", 1, (*scenario).resetConnections},
+	{"late-requests", 2, (*scenario).deliverRequestsLate},
+	{"back-up-disks", 2, (*scenario).backUpDisks},
+	{"damage-disk", 2, (*scenario).damageAnyDisk},
+	{"damage-holder", 5, (*scenario).damageHolder},
+	{"roll-back-disk", 1, (*scenario).rollBackDisk},
+	{"move-replica", 2, (*scenario).moveReplica},
+	{"change-replica-count", 1, (*scenario).changeReplicaCount},
+	{"transfer-leader", 2, (*scenario).transferLeader},
+	{"drain-node", 1, (*scenario).drainNode},
+	{"add-or-remove-node", 2, (*scenario).addOrRemoveNode},
+	{"recreate-log", 3, (*scenario).recreateLog},
+	{"force-recovery", 2, (*scenario).forceRecovery},
+}
+
+func TestSeeds(t *testing.T) {
+	pattern, err := regexp.Compile(*actionPattern)
+	require.NoError(t, err)
+	var weighted []action
+	for _, candidate := range actions {
+		for range candidate.weight {
+			if pattern.MatchString(candidate.name) {
+				weighted = append(weighted, candidate)
+			}
+		}
+	}
+	require.NotEmpty(t, weighted, "-actions=%q selects nothing", *actionPattern)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			runSeed(t, seed, weighted)
+		})
+	}
+}
+
+func runSeed(t *testing.T, seed uint64, weighted []action) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	virtual.Run(t, drawOptions(random, seed), func(t *testing.T, c *virtual.Cluster) {
+		s := newScenario(t, c, random)
+		stopClients := s.startClients()
+		defer stopClients()
+		for step := range uint64(actionsPerSeed) {
+			// How many numbers an action draws depends on timing, so each has a source of its own.
+			s.random = rand.New(rand.NewPCG(seed, step+1))
+			s.sleepBetween(0, maxActionPause)
+			selected := drawElement(s.random, weighted...)
+			s.logEvent("ACTION " + selected.name)
+			selected.run(s)
+		}
+		s.sleepBetween(0, maxActionPause)
+		s.restoreHealth()
+		stopClients()
+		s.checkFinalState()
+	})
+}
+
+func drawOptions(random *rand.Rand, seed uint64) virtual.Options {
+	// A short repair delay replaces the replicas of crashed nodes, and a small backlog makes followers take snapshots.
+	repairAfter := drawElement(random, 2*time.Second, 5*time.Minute, 5*time.Minute)
+	backlogLimitEntries := drawElement(random, 32, 100_000, 100_000)
+	return virtual.Options{
+		NodeCount: drawElement(random, 3, 3, 4, 5, 5),
+		Zones:     drawElement(random, nil, []string{"a", "b", "c"}),
+		Seed:      seed,
+		Configure: func(settings *config.Node) {
+			settings.RepairAfter = repairAfter
+			settings.BacklogLimitEntries = backlogLimitEntries
+		},
+	}
+}
+
+func drawElement[Element any](random *rand.Rand, elements ...Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Duration {
+	return minimum + time.Duration(random.Int64N(int64(maximum-minimum)))
+}
