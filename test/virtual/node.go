@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -33,18 +34,17 @@ var errStopTimeout = errors.New("the node did not stop in time")
 // and do nothing if there is none.
 type Node struct {
 	Name string
-	// Settings, ThreadCount, Disk and OnWrite are read by Start. Change them only while the node is not running.
+	// Settings, ThreadCount and Disk are read by Start. Change them only while the node is not running.
 	Settings    config.Node
 	ThreadCount int
 	Disk        *disk.Disk
-	// OnWrite, if not nil, is disk.Hooks.AfterWrite.
-	OnWrite func(disk.Write)
 	// Admin and Logs call this node from OperatorHost.
 	Admin weirv1.AdminServiceClient
 	Logs  weirv1.LogServiceClient
 
-	cluster *Cluster
-	logger  *slog.Logger
+	cluster       *Cluster
+	logger        *slog.Logger
+	writeObserver atomic.Pointer[func(disk.Write)]
 	// goroutines includes those of killed processes, which stop in the background without reaching disk or network.
 	goroutines sync.WaitGroup
 
@@ -117,7 +117,7 @@ func (n *Node) startProcess(settings config.Node) {
 	n.logger.Info("PROCESS starts")
 	ctx, cancel := context.WithCancelCause(context.Background())
 	p := &process{sockets: n.cluster.Network.StartProcess(n.Name), cancel: cancel, ended: make(chan struct{})}
-	p.mount = n.Disk.Mount(disk.Hooks{BeforeChange: n.countWrite, AfterWrite: n.OnWrite})
+	p.mount = n.Disk.Mount(disk.Hooks{BeforeChange: n.countWrite, AfterWrite: n.reportWrite})
 	n.process = p
 	n.exitErr = nil
 	host := daemon.Host{
@@ -185,6 +185,15 @@ func (n *Node) countWrite() {
 		n.cutPower()
 	}
 	n.remainingWriteCount = max(n.remainingWriteCount-1, 0)
+}
+
+// ObserveWrites makes every process of the node call observer, concurrently, after each write at an offset.
+func (n *Node) ObserveWrites(observer func(disk.Write)) { n.writeObserver.Store(&observer) }
+
+func (n *Node) reportWrite(write disk.Write) {
+	if observer := n.writeObserver.Load(); observer != nil {
+		(*observer)(write)
+	}
 }
 
 // Stop is SIGINT. It returns when the process has exited.

@@ -11,11 +11,11 @@ import (
 
 // ListFiles returns the sorted paths of the regular files at and under path, which need not exist.
 func (d *Disk) ListFiles(path string) (paths []string) {
-	info, err := d.files.Stat(path)
+	info, err := d.Files().Stat(path)
 	if err == nil && !info.IsDirectory {
 		return []string{path}
 	}
-	names, _ := d.files.List(path) // It fails only for a missing path.
+	names, _ := d.Files().List(path) // It fails only for a missing path.
 	for _, name := range names {
 		paths = append(paths, d.ListFiles(filepath.Join(path, name))...)
 	}
@@ -23,27 +23,27 @@ func (d *Disk) ListFiles(path string) (paths []string) {
 }
 
 // FlipBit inverts the lowest bit of one byte of a file, as the medium would: the file's times stay.
-func (d *Disk) FlipBit(path string, offset int64) error { return d.files.FlipBit(path, offset) }
+func (d *Disk) FlipBit(path string, offset int64) error { return d.Files().FlipBit(path, offset) }
 
 // RestoreFiles durably makes the files equal to those of backup, as "rsync -a --delete" does. With isInPlace, existing
 // files keep their inodes.
 func (d *Disk) RestoreFiles(backup *Disk, isInPlace bool) error {
-	if err := d.restorePath(backup.files, "/", isInPlace); err != nil {
+	if err := d.restorePath(backup.Files(), "/", isInPlace); err != nil {
 		return err
 	}
-	return d.files.SyncAll("/")
+	return d.Files().SyncAll("/")
 }
 
 func (d *Disk) restorePath(backup vfs.FS, path string, isInPlace bool) error {
 	info, err := backup.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return d.files.RemoveAll(path)
+		return d.Files().RemoveAll(path)
 	}
 	if !info.IsDirectory {
 		return d.restoreFile(backup, path, info, isInPlace)
 	}
-	errs := []error{d.files.MkdirAll(path)}
-	currentNames, _ := d.files.List(path) // Both directories exist.
+	errs := []error{d.Files().MkdirAll(path)}
+	currentNames, _ := d.Files().List(path) // Both directories exist.
 	backupNames, _ := backup.List(path)
 	names := slices.Concat(currentNames, backupNames)
 	slices.Sort(names)
@@ -54,21 +54,21 @@ func (d *Disk) restorePath(backup vfs.FS, path string, isInPlace bool) error {
 }
 
 func (d *Disk) restoreFile(backup vfs.FS, path string, info vfs.FileInfo, isInPlace bool) error {
-	current, err := d.files.Stat(path)
+	current, err := d.Files().Stat(path)
 	if err == nil && current.Size == info.Size && current.ModifyTimeNanos == info.ModifyTimeNanos {
 		return nil
 	}
 	data, err := vfs.ReadFile(backup, path)
 	if err == nil && !isInPlace {
-		err = d.files.RemoveAll(path)
+		err = d.Files().RemoveAll(path)
 	}
 	if err != nil {
 		return err
 	}
-	restored, err := d.files.Open(path, vfs.Create|vfs.Truncate)
+	restored, err := d.Files().Open(path, vfs.Create|vfs.Truncate)
 	if err != nil {
 		return err
 	}
 	_, err = restored.WriteAt(data, 0)
-	return errors.Join(err, restored.Close(), d.files.SetModifyTime(path, info.ModifyTimeNanos))
+	return errors.Join(err, restored.Close(), d.Files().SetModifyTime(path, info.ModifyTimeNanos))
 }

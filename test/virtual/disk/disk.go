@@ -9,6 +9,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -34,9 +35,9 @@ type Write struct {
 	Data []byte
 }
 
-// Disk is goroutine-safe, but Files, LosePower and the methods that change files require that it is not mounted.
+// Disk is goroutine-safe, but LosePower and the methods that change files require that it is not mounted.
 type Disk struct {
-	files *vfs.MemFS
+	files atomic.Pointer[vfs.MemFS]
 
 	mutex sync.Mutex
 	speed Speed
@@ -51,19 +52,20 @@ type Disk struct {
 func New() *Disk { return newDisk(vfs.NewMemFS()) }
 
 func newDisk(files *vfs.MemFS) *Disk {
-	d := &Disk{files: files, speed: DefaultSpeed}
+	d := &Disk{speed: DefaultSpeed}
+	d.files.Store(files)
 	d.queueLifetime, d.endQueue = context.WithCancel(context.Background())
 	return d
 }
 
 // Files returns the contents of the disk, without any delay. The result is valid until LosePower.
-func (d *Disk) Files() *vfs.MemFS { return d.files }
+func (d *Disk) Files() *vfs.MemFS { return d.files.Load() }
 
 // Clone returns a block-level copy of what is durable. Its files keep their inodes and times.
-func (d *Disk) Clone() *Disk { return newDisk(d.files.CrashClone(nil)) }
+func (d *Disk) Clone() *Disk { return newDisk(d.Files().CrashClone(nil)) }
 
 // LosePower discards the unsynced changes. Unless random is nil, some of their sectors survive.
-func (d *Disk) LosePower(random *rand.Rand) { d.files = d.files.CrashClone(random) }
+func (d *Disk) LosePower(random *rand.Rand) { d.files.Store(d.Files().CrashClone(random)) }
 
 // SetSpeed changes the speed, and completes the requests that are waiting.
 func (d *Disk) SetSpeed(speed Speed) {

@@ -34,7 +34,7 @@ type Mount struct {
 
 // Mount gives a new process access to the disk.
 func (d *Disk) Mount(hooks Hooks) *Mount {
-	m := &Mount{disk: d, files: d.files, hooks: hooks}
+	m := &Mount{disk: d, files: d.Files(), hooks: hooks}
 	m.resumed.L = &m.mutex
 	return m
 }

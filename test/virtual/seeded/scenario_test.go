@@ -62,7 +62,9 @@ func (s *scenario) addMember(node *virtual.Node) {
 // getTime returns the time as the messages of the nodes show it.
 func (s *scenario) getTime() time.Duration { return time.Since(s.startTime) }
 
-func (s *scenario) logEvent(event string, attributes ...any) { s.Logger.Info("TEST "+event, attributes...) }
+func (s *scenario) logEvent(event string, attributes ...any) {
+	s.Logger.Info("TEST "+event, attributes...)
+}
 
 func (s *scenario) sleepBetween(minimum, maximum time.Duration) {
 	time.Sleep(drawDuration(s.random, minimum, maximum))
