@@ -14,6 +14,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/iolock"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
@@ -34,7 +35,7 @@ const (
 type connectionPool struct {
 	options []grpc.DialOption
 
-	mutex     sync.RWMutex
+	mutex     iolock.Mutex
 	byAddress map[string]*grpc.ClientConn // nil after close
 }
 

@@ -20,7 +20,7 @@ type connection struct {
 	inbound, outbound *pipe
 	reader, writer    waiter
 	isClosed          bool
-	// isReset means that this end has queued a reset, so it can write no more.
+	// isReset means that this end has queued a reset, after which its writes are discarded.
 	isReset bool
 }
 
@@ -84,6 +84,15 @@ func (c *connection) getArrivalTime() time.Time {
 	return c.inbound.segments[0].arrivalTime
 }
 
+// getResetTime returns when writes begin to fail, or zero. That is never before reads do, or gRPC would retry its calls
+// on the connection without a pause.
+func (c *connection) getResetTime() time.Time {
+	if c.process.isFrozen {
+		return time.Time{}
+	}
+	return c.inbound.resetTime
+}
+
 func (c *connection) countFreeBytes() int {
 	return c.process.network.BufferBytes - c.outbound.data.Len()
 }
@@ -104,7 +113,7 @@ func (c *connection) scheduleWrite() {
 	case c.isClosed || c.isReset || c.countFreeBytes() > 0:
 		c.writer.wakeAt(time.Now())
 	default:
-		c.writer.wakeAt(c.inbound.resetTime)
+		c.writer.wakeAt(c.getResetTime())
 	}
 }
 
@@ -154,10 +163,12 @@ func (c *connection) Write(data []byte) (count int, err error) {
 		switch {
 		case c.isClosed:
 			return count, wrapError("write", c.address, net.ErrClosed)
-		case c.isReset || hasPassed(c.inbound.resetTime):
+		case hasPassed(c.getResetTime()):
 			return count, wrapError("write", c.address, syscall.ECONNRESET)
 		case hasPassed(c.writer.deadline):
 			return count, wrapError("write", c.address, os.ErrDeadlineExceeded)
+		case c.isReset:
+			return len(data), nil
 		case c.countFreeBytes() == 0:
 			c.waitForChange(&c.writer, (*connection).scheduleWrite)
 		default:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -23,6 +24,8 @@ var (
 const (
 	actionsPerSeed = 10
 	maxActionPause = 1200 * time.Millisecond
+	// heapGrowthPercent spaces the collections, each of which scans thousands of stacks.
+	heapGrowthPercent = 300
 )
 
 type action struct {
@@ -58,6 +61,7 @@ var actions = []action{
 }
 
 func TestSeeds(t *testing.T) {
+	debug.SetGCPercent(heapGrowthPercent)
 	pattern, err := regexp.Compile(*actionPattern)
 	require.NoError(t, err)
 	var weighted []action
@@ -102,11 +106,13 @@ func drawOptions(random *rand.Rand, seed uint64) virtual.Options {
 	// A short repair delay replaces the replicas of crashed nodes, and a small backlog makes followers take snapshots.
 	repairAfter := drawElement(random, 2*time.Second, 5*time.Minute, 5*time.Minute)
 	backlogLimitEntries := drawElement(random, 32, 100_000, 100_000)
+	memoryLimit := drawElement(random, 256*config.MiB, 256*config.MiB, config.GiB)
 	return virtual.Options{
 		NodeCount: drawElement(random, 3, 3, 4, 5, 5),
 		Zones:     drawElement(random, nil, []string{"a", "b", "c"}),
 		Seed:      seed,
 		Configure: func(settings *config.Node) {
+			settings.MemoryLimit = memoryLimit
 			settings.RepairAfter = repairAfter
 			settings.BacklogLimitEntries = backlogLimitEntries
 		},
