@@ -136,3 +136,17 @@ func (s *scenario) checkFinalState() {
 	s.t.Logf("virtualSeconds=%.0f acknowledgedCount=%d readCount=%d", s.getTime().Seconds(), acknowledgedCount, readCount)
 	s.VerifyReplicas()
 }
+
+func (s *scenario) logReplicasAfterFailure() {
+	if !s.t.Failed() {
+		return
+	}
+	for _, node := range s.Nodes {
+		ctx, cancel := context.WithTimeout(s.t.Context(), operationTimeout)
+		status, _ := node.Admin.GetNodeStatus(ctx, &weirv1.GetNodeStatusRequest{}) // The node may be down.
+		cancel()
+		for _, replica := range status.GetReplicas() {
+			s.logEvent("ends with", "replica", replica)
+		}
+	}
+}

@@ -87,6 +87,7 @@ func runSeed(t *testing.T, seed uint64, weighted []action) {
 		s := newScenario(t, c, random)
 		stopClients := s.startClients()
 		defer stopClients()
+		defer s.logReplicasAfterFailure()
 		for step := range uint64(actionsPerSeed) {
 			// How many numbers an action draws depends on timing, so each has a source of its own.
 			s.random = rand.New(rand.NewPCG(seed, step+1))
