@@ -6,12 +6,30 @@ linters:
     - bodyclose
     - copyloopvar
     - errorlint
+    - forbidigo
     - nolintlint
     - unconvert
+  settings:
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^(os|syscall|unix)\.(Open|Creat|ReadFile|ReadDir|WriteFile|Stat|Lstat|Mkdir|Remove|Unlink|Rename|Link|Symlink|Truncate|Ch(mod|own|times)|Flock|DirFS|CopyFS)
+          msg: use the node's vfs.FS, so that injected faults reach the file
+        - pattern: ^filepath\.(Walk|Glob|EvalSymlinks)
+          msg: use the node's vfs.FS, so that injected faults reach the file
+        - pattern: ^(net|tls)\.(Dial|Lookup|Listen($|TCP|Config))
+          msg: use the node's socket.Network, so that the code runs on a simulated network
   exclusions:
     generated: strict
     presets:
       - std-error-handling
+    rules:
+      # Only the code of a running node is restricted.
+      - linters: [forbidigo]
+        path-except: ^internal/(app/daemon|control|core|node|peer|server|storage)/
+      # Certificates are the operator's files, and not part of a node's state.
+      - linters: [forbidigo]
+        path: _test\.go$|^internal/storage/vfs/os|^internal/server/security/(authority|files)\.go$
 
 formatters:
   enable:

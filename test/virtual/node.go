@@ -122,6 +122,7 @@ func (n *Node) startProcess(settings config.Node) {
 	n.exitErr = nil
 	host := daemon.Host{
 		FS: p.mount, Network: p.sockets, Seed: n.random.Uint64(), ThreadCount: n.ThreadCount,
+		Exit:  func() { n.handleExit(p, nil) },
 		Abort: func() { n.handleExit(p, errStopTimeout) },
 	}
 	logger := slog.New(processHandler{Handler: n.logger.Handler(), ended: p.ended})

@@ -42,8 +42,8 @@ type Host struct {
 	HeapUsagePercent func() int64
 	// Collectors provide the metrics of the process.
 	Collectors []prometheus.Collector
-	// Abort ends a node that does not stop within stopTimeout.
-	Abort func()
+	// Exit ends the process at once. Abort does so for a node that has not stopped within stopTimeout.
+	Exit, Abort func()
 }
 
 // Run serves until ctx ends or the node fails. It adapts the runtime's heap and threads to the node, so a process
@@ -68,6 +68,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 		Collectors: []prometheus.Collector{
 			collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		},
+		Exit:  func() { os.Exit(1) },
 		Abort: func() { abortProcess(logger) },
 	}, settings, logger)
 }
@@ -192,6 +193,7 @@ func newServer(host Host, settings config.Node, member *cluster.Cluster, certifi
 	metrics.MustRegister(host.Collectors...)
 	metrics.MustRegister(member)
 	adminService := admin.New(member)
+	adminService.Exit = host.Exit
 	adminService.Version = ReadVersion()
 	if certificates != nil {
 		adminService.RequireTokens = true
