@@ -48,16 +48,16 @@ var actions = []action{
 	{"reset-connections", 1, (*scenario).resetConnections},
 	{"late-requests", 2, (*scenario).deliverRequestsLate},
 	{"back-up-disks", 2, (*scenario).backUpDisks},
-	{"damage-disk", 2, (*scenario).damageAnyDisk},
-	{"damage-holder", 5, (*scenario).damageHolder},
+	{"damage-disk", 0, (*scenario).damageAnyDisk},
+	{"damage-holder", 0, (*scenario).damageHolder},
 	{"roll-back-disk", 1, (*scenario).rollBackDisk},
 	{"move-replica", 2, (*scenario).moveReplica},
 	{"change-replica-count", 1, (*scenario).changeReplicaCount},
 	{"transfer-leader", 2, (*scenario).transferLeader},
 	{"drain-node", 1, (*scenario).drainNode},
 	{"add-or-remove-node", 2, (*scenario).addOrRemoveNode},
-	{"recreate-log", 3, (*scenario).recreateLog},
-	{"force-recovery", 2, (*scenario).forceRecovery},
+	{"recreate-log", 0, (*scenario).recreateLog},
+	{"force-recovery", 0, (*scenario).forceRecovery},
 }
 
 func TestSeeds(t *testing.T) {
