@@ -155,7 +155,7 @@ func TestUnsentExpiredAppendLeavesNoGap(t *testing.T) {
 	require.Equal(t, []string{"probe", "before", "after"}, cluster.ListValues(testLog))
 }
 
-// evictProducers stores sequencer.MaxProducers records, each from another producer.
+// evictProducers stores sequencer.MaxProducersWithoutQuota records, each from another producer.
 func evictProducers(t *testing.T, cluster *clienttest.Cluster) {
 	producerID := uint64(0)
 	cluster.SetInterceptor(func(_ string, request *weirv1.StreamAppend) clienttest.Fault {
@@ -163,7 +163,7 @@ func evictProducers(t *testing.T, cluster *clienttest.Cluster) {
 		request.Producer = &weirv1.Producer{Id: producerID}
 		return clienttest.Fault{}
 	})
-	submitNumbers(t, connectClient(t, cluster), sequencer.MaxProducers)()
+	submitNumbers(t, connectClient(t, cluster), sequencer.MaxProducersWithoutQuota)()
 	cluster.SetInterceptor(nil)
 }
 
@@ -172,7 +172,7 @@ func TestEvictedProducerStartsAgain(t *testing.T) {
 	cluster, c := startCluster(t)
 	appendValue(t, c, "before")
 	evictProducers(t, cluster)
-	require.EqualValues(t, 1+sequencer.MaxProducers, appendValue(t, c, "after"))
+	require.EqualValues(t, 1+sequencer.MaxProducersWithoutQuota, appendValue(t, c, "after"))
 }
 
 func TestUnknownProducerSurvivesUncertainAttempts(t *testing.T) {
@@ -191,9 +191,9 @@ func TestUnknownProducerSurvivesUncertainAttempts(t *testing.T) {
 			client.ExpireRegistration(idleClient, testLog)
 			for index, c := range []*client.Client{idleClient, connectClient(t, cluster)} {
 				injectFaults(cluster, faults...)
-				require.EqualValues(t, sequencer.MaxProducers+index, appendValue(t, c, "value"))
+				require.EqualValues(t, sequencer.MaxProducersWithoutQuota+index, appendValue(t, c, "value"))
 			}
-			require.Len(t, cluster.ListValues(testLog), sequencer.MaxProducers+2)
+			require.Len(t, cluster.ListValues(testLog), sequencer.MaxProducersWithoutQuota+2)
 		})
 	}
 }

@@ -151,7 +151,7 @@ func (n *Node) encodeAppend(request *Append) ([]byte, error) {
 	for _, source := range request.Records {
 		converted := record.Record{Key: source.GetKey(), Value: source.GetValue()}
 		for _, header := range source.GetHeaders() {
-			converted.Headers = append(converted.Headers, record.Header{Name: []byte(header.GetKey()), Value: header.GetValue()})
+			converted.Headers.Add(header.GetKey(), header.GetValue())
 		}
 		records = append(records, converted)
 	}

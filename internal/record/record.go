@@ -4,23 +4,45 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"math/bits"
 )
 
 // ErrMalformed means that bytes are not a valid encoding of a batch.
 var ErrMalformed = errors.New("malformed record batch")
 
-// Header is one item of a record's metadata. Names may repeat.
-type Header struct {
-	Name  []byte
-	Value []byte
+// Headers is a record's metadata: pairs of a name, which may repeat, and a value. They stay encoded, because a
+// decoded header can take 24 times the memory. The zero value is empty.
+type Headers struct {
+	encoded []byte
+	count   int
+}
+
+// Add appends a copy of a header.
+func (h *Headers) Add(name string, value []byte) {
+	h.encoded = appendField(appendField(h.encoded, name), value)
+	h.count++
+}
+
+// All yields the name and the value of each header, in order.
+func (h Headers) All() iter.Seq2[[]byte, []byte] {
+	return func(yield func(name, value []byte) bool) {
+		for rest := h.encoded; len(rest) > 0; {
+			var name, value []byte
+			name, rest, _ = cutField(rest)
+			value, rest, _ = cutField(rest)
+			if !yield(name, value) {
+				return
+			}
+		}
+	}
 }
 
 // Record is the unit that a client appends. All fields are opaque bytes.
 type Record struct {
 	Key     []byte
 	Value   []byte
-	Headers []Header
+	Headers Headers
 }
 
 // Stored is a record together with the position and time that its log assigned.
@@ -33,11 +55,7 @@ type Stored struct {
 
 // EncodedSize returns the number of bytes that Append adds for r.
 func (r Record) EncodedSize() int {
-	size := fieldSize(r.Key) + fieldSize(r.Value) + uvarintSize(len(r.Headers))
-	for _, header := range r.Headers {
-		size += fieldSize(header.Name) + fieldSize(header.Value)
-	}
-	return size
+	return fieldSize(r.Key) + fieldSize(r.Value) + uvarintSize(r.Headers.count) + len(r.Headers.encoded)
 }
 
 // BatchSize returns the number of bytes that AppendBatch adds for records.
@@ -52,11 +70,8 @@ func BatchSize(records []Record) int {
 // Append appends the encoding of r to batch and returns the extended slice.
 func Append(batch []byte, r Record) []byte {
 	batch = appendField(appendField(batch, r.Key), r.Value)
-	batch = binary.AppendUvarint(batch, uint64(len(r.Headers)))
-	for _, header := range r.Headers {
-		batch = appendField(appendField(batch, header.Name), header.Value)
-	}
-	return batch
+	batch = binary.AppendUvarint(batch, uint64(r.Headers.count))
+	return append(batch, r.Headers.encoded...)
 }
 
 // AppendBatch appends the encoding of records to batch and returns the extended slice.
@@ -85,11 +100,10 @@ func FirstKey(batch []byte) []byte {
 
 // Iterator visits the records of a batch in order, without copying them.
 type Iterator struct {
-	remaining   []byte
-	key, value  []byte
-	headers     []byte
-	headerCount int
-	err         error
+	remaining  []byte
+	key, value []byte
+	headers    Headers
+	err        error
 }
 
 // NewIterator returns an iterator positioned before the first record of batch.
@@ -114,7 +128,13 @@ func (it *Iterator) Next() bool {
 			return it.setMalformed()
 		}
 	}
-	it.key, it.value, it.headers, it.headerCount, it.remaining = key, value, headers, int(headerCount), rest
+	it.key = key
+	it.value = value
+	it.headers = Headers{count: int(headerCount)}
+	if headerBytes := len(headers) - len(rest); headerBytes > 0 {
+		it.headers.encoded = headers[:headerBytes:headerBytes]
+	}
+	it.remaining = rest
 	return true
 }
 
@@ -126,7 +146,7 @@ func (it *Iterator) setMalformed() bool {
 // Key returns the current record's key.
 func (it *Iterator) Key() []byte { return it.key }
 
-// Record returns the current record. It allocates only if the record has headers.
+// Record returns the current record.
 func (it *Iterator) Record() Record {
 	var r Record
 	it.LoadRecord(&r)
@@ -135,14 +155,9 @@ func (it *Iterator) Record() Record {
 
 // LoadRecord sets the zero value target to the current record, which saves the copies of Record in a long loop.
 func (it *Iterator) LoadRecord(target *Record) {
-	if target.Key, target.Value = it.key, it.value; it.headerCount > 0 {
-		target.Headers = make([]Header, it.headerCount)
-		rest := it.headers
-		for i := range target.Headers {
-			target.Headers[i].Name, rest, _ = cutField(rest)
-			target.Headers[i].Value, rest, _ = cutField(rest)
-		}
-	}
+	target.Key = it.key
+	target.Value = it.value
+	target.Headers = it.headers
 }
 
 // RemainingBytes returns the size of the records after the current one.
@@ -155,7 +170,7 @@ func uvarintSize(value int) int { return (bits.Len(uint(value)|1) + 6) / 7 }
 
 func fieldSize(field []byte) int { return uvarintSize(len(field)) + len(field) }
 
-func appendField(buffer, field []byte) []byte {
+func appendField[Field string | []byte](buffer []byte, field Field) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
 }
 

@@ -11,7 +11,24 @@ var sampleRecords = []Record{
 	{},
 	{Value: []byte("line\r\n\x00")},
 	{Key: []byte("k"), Value: bytes.Repeat([]byte{0xff}, 128)},
-	{Key: bytes.Repeat([]byte{1}, 127), Headers: []Header{{Name: []byte("a"), Value: []byte("1")}, {Name: []byte("a")}, {}}},
+	{Key: bytes.Repeat([]byte{1}, 127), Headers: createHeaders(sampleHeaders)},
+}
+
+var sampleHeaders = [][2]string{{"a", "1"}, {"a", ""}, {"", ""}}
+
+func createHeaders(pairs [][2]string) (headers Headers) {
+	for _, pair := range pairs {
+		headers.Add(pair[0], []byte(pair[1]))
+	}
+	return headers
+}
+
+func TestHeadersKeepTheirOrder(t *testing.T) {
+	var actual [][2]string
+	for name, value := range createHeaders(sampleHeaders).All() {
+		actual = append(actual, [2]string{string(name), string(value)})
+	}
+	require.Equal(t, sampleHeaders, actual)
 }
 
 func TestBatchRoundTrip(t *testing.T) {

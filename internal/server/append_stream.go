@@ -27,6 +27,12 @@ const (
 	maxPendingAppends = 1 << 16
 	// maxResultBatch keeps a response of error results far below a client's message size limit.
 	maxResultBatch = 4096
+	// resultBytes is the charge to the response budget for a result, from its queue to its encoding.
+	resultBytes = 256
+	// maxFreeResults is the number of unsent results that a stream may have while that budget is exhausted.
+	maxFreeResults = 256
+	// stalledStreamBytes is the memory of a stream that waits for its client to read: a decoder, and what gRPC queues.
+	stalledStreamBytes = 256 << 10
 	// maxDecodingStreams bounds the streams that hold a decoder's memory: about 100 KiB and a copy of the request.
 	// On a node that is short of CPU, every stream would otherwise wait for the node's locks while it holds one.
 	maxDecodingStreams = 32
@@ -55,14 +61,23 @@ type appendStream struct {
 
 	mutex         sync.Mutex
 	queuedResults []node.AppendResult
+	// unsentCount is the number of results that are charged to the response budget. Once hasEnded, it stays zero.
+	unsentCount int
+	hasEnded    bool
 	// responseDue is signalled when queuedResults becomes non-empty, and for a heartbeat.
 	responseDue chan struct{}
 
-	// The sending goroutine reuses these for every response.
-	spareResults  []node.AppendResult
-	resultStorage []weirv1.AppendResult
-	response      weirv1.AppendStreamResponse
+	// spareResults is the next array of queuedResults. It belongs to the sending goroutine.
+	spareResults []node.AppendResult
 }
+
+// responseStorage is the memory of one response. It is pooled, so that an idle stream holds none.
+type responseStorage struct {
+	results  []weirv1.AppendResult
+	response weirv1.AppendStreamResponse
+}
+
+var responseStorages = sync.Pool{New: func() any { return new(responseStorage) }}
 
 func (s *logService) AppendStream(stream grpc.BidiStreamingServer[weirv1.AppendStreamRequest, weirv1.AppendStreamResponse]) error {
 	call := &appendStream{
@@ -73,6 +88,7 @@ func (s *logService) AppendStream(stream grpc.BidiStreamingServer[weirv1.AppendS
 		responseDue:    make(chan struct{}, 1),
 		connection:     findConnection(stream.Context()),
 	}
+	defer call.discardResults()
 	s.heartbeats.addStream(call)
 	defer s.heartbeats.removeStream(call)
 	receiveResult := make(chan error, 1)
@@ -112,27 +128,81 @@ func (a *appendStream) submitRequest(ctx context.Context, decoder *weirv1.Append
 		return nil, err
 	}
 	for {
-		appends, err := decoder.DecodeNext()
+		group, err := decoder.ScanNext()
+		if err != nil || group == (weirv1.AppendGroup{}) {
+			a.releaseDecodingSlot()
+			return batch, convertDecodingError(err)
+		}
+		if err := a.reserveResults(ctx, group); err != nil {
+			return nil, err
+		}
+		// Its holders only compute, so this wait needs no deadline.
+		elementCount := int64(min(group.ElementCount, weirv1.MaxRequestElements))
+		_ = a.service.decodedElements.Acquire(context.Background(), elementCount)
+		err = decoder.DecodeGroup(func(appends []*weirv1.StreamAppend) { batch = a.submitAppends(appends, batch[:0]) })
+		a.service.decodedElements.Release(elementCount)
 		if err != nil {
 			a.releaseDecodingSlot()
-			return nil, status.Errorf(codes.InvalidArgument, "malformed AppendStreamRequest: %v", err)
+			return nil, convertDecodingError(err)
 		}
-		if len(appends) == 0 {
-			a.releaseDecodingSlot()
-			return batch, nil
+		if group.Refusal != nil {
+			a.CompleteAppends([]node.AppendResult{{RequestID: group.RefusedRequestID, Err: group.Refusal}})
 		}
-		if !a.pendingAppends.TryAcquire(int64(len(appends))) {
-			// A client that does not read its results must not occupy a slot.
-			a.releaseDecodingSlot()
-			if err := a.pendingAppends.Acquire(ctx, int64(len(appends))); err != nil {
-				return nil, err
-			}
-			if err := a.acquireDecodingSlot(ctx); err != nil {
-				return nil, err
-			}
-		}
-		batch = a.submitAppends(appends, batch[:0])
 	}
+}
+
+func convertDecodingError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return status.Errorf(codes.InvalidArgument, "malformed AppendStreamRequest: %v", err)
+}
+
+// reserveResults waits until the stream has room for the results of group. The caller holds a decoding slot, and
+// loses it if there is an error.
+func (a *appendStream) reserveResults(ctx context.Context, group weirv1.AppendGroup) error {
+	resultCount := int64(group.AppendCount)
+	if group.Refusal != nil {
+		resultCount++
+	}
+	isReserved := a.hasResponseBudget() && a.pendingAppends.TryAcquire(resultCount)
+	if isReserved {
+		return nil
+	}
+	// A client that does not read its results must not occupy a slot.
+	a.releaseDecodingSlot()
+	a.connection.holdBytes(stalledStreamBytes)
+	defer a.connection.holdBytes(-stalledStreamBytes)
+	for !a.hasResponseBudget() && ctx.Err() == nil {
+		time.Sleep(pausePollInterval)
+	}
+	if err := a.pendingAppends.Acquire(ctx, resultCount); err != nil {
+		return err
+	}
+	return a.acquireDecodingSlot(ctx)
+}
+
+func (a *appendStream) hasResponseBudget() bool {
+	if !a.service.responses.isExhausted() {
+		return true
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.unsentCount <= maxFreeResults
+}
+
+// addUnsentResults requires a.mutex.
+func (a *appendStream) addUnsentResults(count int) {
+	a.unsentCount += count
+	a.service.responses.usedBytes.Add(int64(count * resultBytes))
+}
+
+// discardResults releases the unsent results, and makes the stream ignore later ones.
+func (a *appendStream) discardResults() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.addUnsentResults(-a.unsentCount)
+	a.hasEnded = true
 }
 
 // acquireDecodingSlot ends its wait with ctx, because a closed connection's queued requests are no longer counted.
@@ -212,7 +282,10 @@ func (a *appendStream) authorizeAppend(state *catalog.State, id ids.LogID) error
 func (a *appendStream) CompleteAppends(results []node.AppendResult) {
 	a.mutex.Lock()
 	wasEmpty := len(a.queuedResults) == 0
-	a.queuedResults = append(a.queuedResults, results...)
+	if !a.hasEnded {
+		a.queuedResults = append(a.queuedResults, results...)
+		a.addUnsentResults(len(results))
+	}
 	a.mutex.Unlock()
 	if wasEmpty {
 		a.wakeSender()
@@ -248,7 +321,13 @@ func (a *appendStream) sendQueuedResults() error {
 	results := a.queuedResults
 	a.queuedResults = a.spareResults[:0]
 	a.mutex.Unlock()
-	if a.spareResults = results; len(results) == 0 {
+	a.spareResults = results
+	// An array that a burst has left is freed.
+	const maxSpareFactor = 8
+	if cap(results) > max(maxSpareFactor*len(results), maxFreeResults) {
+		a.spareResults = nil
+	}
+	if len(results) == 0 {
 		return a.sendResults(nil)
 	}
 	for batch := range slices.Chunk(results, maxResultBatch) {
@@ -256,6 +335,9 @@ func (a *appendStream) sendQueuedResults() error {
 			return err
 		}
 		a.pendingAppends.Release(int64(len(batch)))
+		a.mutex.Lock()
+		a.addUnsentResults(-len(batch))
+		a.mutex.Unlock()
 	}
 	if a.isShedding(results) {
 		a.connection.coalesceReads()
@@ -275,19 +357,21 @@ func (a *appendStream) isShedding(results []node.AppendResult) bool {
 
 // sendResults sends one response. Send has encoded the response when it returns, so its memory is reusable.
 func (a *appendStream) sendResults(results []node.AppendResult) error {
-	if len(a.resultStorage) < len(results) {
-		a.resultStorage = make([]weirv1.AppendResult, min(2*len(results), maxResultBatch))
+	storage := responseStorages.Get().(*responseStorage)
+	defer responseStorages.Put(storage)
+	if len(storage.results) < len(results) {
+		storage.results = make([]weirv1.AppendResult, min(2*len(results), maxResultBatch))
 	}
-	a.response.Results = a.response.Results[:0]
+	storage.response.Results = storage.response.Results[:0]
 	for index, result := range results {
-		message := &a.resultStorage[index]
+		message := &storage.results[index]
 		message.RequestId, message.Offset, message.Duplicate, message.Error = result.RequestID, result.Offset, result.Duplicate, nil
 		if result.Err != nil {
 			message.Error = convertError(a.service.cluster.Catalog(), result.Err)
 		}
-		a.response.Results = append(a.response.Results, message)
+		storage.response.Results = append(storage.response.Results, message)
 	}
-	a.response.NodeTimeMs = a.service.clock.readMilliseconds()
+	storage.response.NodeTimeMs = a.service.clock.readMilliseconds()
 	a.hasResponded.Store(true)
-	return a.stream.Send(&a.response)
+	return a.stream.Send(&storage.response)
 }

@@ -2,10 +2,13 @@ package server
 
 import (
 	"bufio"
+	"bytes"
 	"io"
 	"net/http"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
@@ -48,4 +51,32 @@ func (l *bodyLimiter) admitBody(writer http.ResponseWriter, request *http.Reques
 		return nil, nil, newBusyError("the node's buffer for large HTTP requests has no room for %d bytes", sizeBytes)
 	}
 	return body, func() { l.budget.Release(sizeBytes) }, nil
+}
+
+// readBody is admitBody that also reads the body, removes its byte order mark, and reserves the memory of its
+// decoded form in requests.
+func (l *bodyLimiter) readBody(
+	writer http.ResponseWriter, request *http.Request, requests *requestBudget,
+) (body io.Reader, release func(), err error) {
+	body, releaseBody, err := l.admitBody(writer, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	content, err := io.ReadAll(body)
+	if err == nil {
+		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	}
+	if err != nil {
+		releaseBody()
+		return nil, nil, newMalformedRequestError(err)
+	}
+	reservedBytes, err := requests.reserveForJSON(content)
+	if err != nil {
+		releaseBody()
+		return nil, nil, err
+	}
+	return bytes.NewReader(content), func() {
+		requests.release(reservedBytes)
+		releaseBody()
+	}, nil
 }

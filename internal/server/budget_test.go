@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/server/security"
 )
 
 const waitTimeout, waitInterval = 30 * time.Second, 5 * time.Millisecond
@@ -100,6 +101,7 @@ func startLimiter(t *testing.T, maxConnections int, limitBytes int64) (limiter *
 		for connection, err := limiter.Accept(); err == nil; connection, err = limiter.Accept() {
 			go func(connection net.Conn) {
 				defer connection.Close()
+				_ = connection.(*limitedConnection).admitCaller(security.ClassClient)
 				if _, err := connection.Write([]byte{1}); err == nil {
 					_, _ = io.Copy(io.Discard, connection)
 				}
@@ -150,7 +152,8 @@ func TestLoneConnectionSurvivesAnExcessThatOthersCaused(t *testing.T) {
 	limiter.loneLimitBytes = 4 * limitBytes
 	socket, _ := net.Pipe()
 	lone, other := &limitedConnection{Conn: socket, limiter: limiter}, &limitedConnection{limiter: limiter}
-	require.True(t, limiter.tryAdd(lone) && limiter.tryAdd(other))
+	require.Nil(t, limiter.addConnection(lone))
+	require.Nil(t, limiter.addConnection(other))
 	lone.addHeldBytes(2 * limitBytes)
 	other.addHeldBytes(limitBytes / 2)
 	excessTime := new(time.Now())

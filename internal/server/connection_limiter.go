@@ -1,6 +1,7 @@
 package server
 
 import (
+	"container/list"
 	"context"
 	"log/slog"
 	"net"
@@ -50,6 +51,8 @@ type connectionLimiter struct {
 
 	mutex       sync.Mutex
 	connections map[*limitedConnection]struct{}
+	// anonymous lists the connections on which no client or node has made a call, oldest first.
+	anonymous list.List
 }
 
 func newConnectionLimiter(listener net.Listener, maxConnections int, limitBytes int64, logger *slog.Logger) *connectionLimiter {
@@ -59,35 +62,27 @@ func newConnectionLimiter(listener net.Listener, maxConnections int, limitBytes 
 	}
 }
 
-// Accept closes the connections beyond the limit, so that their clients fail at once and try another node.
+// Accept implements net.Listener. It closes a connection for each one beyond the limit; see addConnection.
 func (l *connectionLimiter) Accept() (net.Conn, error) {
 	for {
 		netConn, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		if connection := (&limitedConnection{Conn: netConn, limiter: l}); l.tryAdd(connection) {
-			if l.limitBytes > 0 {
-				connection.Conn = socket.Wrap(netConn)
-				connection.reader = newSocketReader(netConn, connection.computeReadBytes)
-			}
+		connection := &limitedConnection{Conn: netConn, limiter: l}
+		if l.limitBytes > 0 {
+			connection.Conn = socket.Wrap(netConn)
+			connection.reader = newSocketReader(netConn, connection.computeReadBytes)
+		}
+		excess := l.addConnection(connection)
+		if excess != nil {
+			_ = excess.Close()
+			l.warnOfLimit()
+		}
+		if excess != connection {
 			return connection, nil
 		}
-		_ = netConn.Close()
-		l.warnings.Do(func() {
-			l.logger.Warn("refusing client connections", "address", l.Addr().String(), "max_connections", l.maxConnections)
-		})
 	}
-}
-
-func (l *connectionLimiter) tryAdd(connection *limitedConnection) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.connections) >= l.maxConnections {
-		return false
-	}
-	l.connections[connection] = struct{}{}
-	return true
 }
 
 // hasRoom reports whether the budget is kept, or reader is alone and within loneLimitBytes.
@@ -155,6 +150,9 @@ func (l *connectionLimiter) findLargest() (largest *limitedConnection, largestBy
 type limitedConnection struct {
 	net.Conn
 	limiter *connectionLimiter
+	// anonymousElement is the connection's element of limiter.anonymous, until isAdmitted.
+	anonymousElement *list.Element
+	isAdmitted       atomic.Bool
 	// reader is nil if the limiter does not bound the bytes.
 	reader   *socketReader
 	hasLease atomic.Bool
@@ -219,6 +217,13 @@ func (c *limitedConnection) releaseMessage(sizeBytes int) {
 	}
 }
 
+// holdBytes charges the connection for memory other than received bytes, or ends such a charge. c may be nil.
+func (c *limitedConnection) holdBytes(deltaBytes int64) {
+	if c != nil {
+		c.addHeldBytes(deltaBytes)
+	}
+}
+
 // addWaitingStreams changes waitingStreamCount. The connection does not read while that is positive. c may be nil.
 func (c *limitedConnection) addWaitingStreams(delta int32) {
 	if c != nil {
@@ -257,8 +262,6 @@ func (c *limitedConnection) Close() error {
 	c.isClosed = true
 	c.mutex.Unlock()
 	c.addHeldBytes(-c.getHeldBytes())
-	c.limiter.mutex.Lock()
-	delete(c.limiter.connections, c)
-	c.limiter.mutex.Unlock()
+	c.limiter.removeConnection(c)
 	return c.Conn.Close()
 }

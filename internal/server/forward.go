@@ -159,7 +159,7 @@ func (c leaderCall[Response]) forward(ctx context.Context, service *logService, 
 	// gRPC fills recipient only if it opened a stream, so an empty address proves that nothing was sent.
 	var recipient peer.Peer
 	response, err = c.callRemote(metadata.AppendToOutgoingContext(ctx, forwardedHeader, "1"), client,
-		grpc.Peer(&recipient), grpc.WaitForReady(false), grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes), grpc.ForceCodecV2(weirv1.Codec{}))
+		grpc.Peer(&recipient), grpc.WaitForReady(false), grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes), grpc.ForceCodecV2(forwardCodec{}))
 	if err == nil {
 		return response, nil
 	}

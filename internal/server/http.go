@@ -26,7 +26,7 @@ import (
 func (s *Server) newHTTPHandler(listenAddress net.Addr) http.Handler {
 	mux := http.NewServeMux()
 	for pattern, handler := range s.newHTTPRoutes() {
-		mux.Handle(pattern, s.requireAuthorization(pattern, handler))
+		mux.Handle(pattern, s.requireAuthorization(pattern, s.calls.limitRoute(pattern, handler)))
 	}
 	handler := http.NewCrossOriginProtection().Handler(refuseFormContentTypes(mux))
 	if host, _, _ := net.SplitHostPort(listenAddress.String()); s.guard == nil && config.IsLoopbackHost(host) {
@@ -90,7 +90,7 @@ func (s *Server) newGateway() http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A call may run for longer than the server's WriteTimeout. budgetWriter starts that again with the response.
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{})
-		body, releaseBody, err := bodies.admitBody(writer, request)
+		body, releaseBody, err := bodies.readBody(writer, request, s.calls.requests)
 		if err != nil {
 			writeHTTPError(request.Context(), gateway, marshaler, writer, request, err)
 			return
@@ -102,10 +102,15 @@ func (s *Server) newGateway() http.Handler {
 	})
 }
 
-// writeHTTPError adds Retry-After, in whole seconds, to the gateway's response for a busy error.
+// writeHTTPError adds Retry-After to the gateway's response for a busy error.
 func writeHTTPError(ctx context.Context, gateway *runtime.ServeMux, marshaler runtime.Marshaler, writer http.ResponseWriter, request *http.Request, err error) {
+	setRetryAfter(writer, err)
+	runtime.DefaultHTTPErrorHandler(ctx, gateway, marshaler, writer, request, err)
+}
+
+// setRetryAfter sets the Retry-After header, in whole seconds, if err is a busy error.
+func setRetryAfter(writer http.ResponseWriter, err error) {
 	if apiError := weirv1.ExtractError(err); apiError.GetCode() == weirv1.ErrorCode_ERROR_CODE_BUSY {
 		writer.Header().Set("Retry-After", strconv.Itoa(max(1, (int(apiError.GetRetryAfterMs())+999)/1000)))
 	}
-	runtime.DefaultHTTPErrorHandler(ctx, gateway, marshaler, writer, request, err)
 }

@@ -22,16 +22,22 @@ func (s *Server) requireAuthorization(pattern string, next http.Handler) http.Ha
 			next.ServeHTTP(writer, request)
 			return
 		}
-		refusal := status.Convert(err)
-		body, _ := protojson.Marshal(refusal.Proto()) // The detail's type is linked in, so this cannot fail.
-		statusCode := runtime.HTTPStatusFromCode(refusal.Code())
-		if statusCode == http.StatusUnauthorized {
-			writer.Header().Set("WWW-Authenticate", `Bearer realm="weir"`)
-		}
-		writer.Header().Set("Content-Type", "application/json")
-		writer.WriteHeader(statusCode)
-		_, _ = writer.Write(body)
+		writeRefusal(writer, err)
 	})
+}
+
+// writeRefusal answers a request that does not reach its handler.
+func writeRefusal(writer http.ResponseWriter, err error) {
+	setRetryAfter(writer, err)
+	refusal := status.Convert(err)
+	body, _ := protojson.Marshal(refusal.Proto()) // The detail's type is linked in, so this cannot fail.
+	statusCode := runtime.HTTPStatusFromCode(refusal.Code())
+	if statusCode == http.StatusUnauthorized {
+		writer.Header().Set("WWW-Authenticate", `Bearer realm="weir"`)
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(statusCode)
+	_, _ = writer.Write(body)
 }
 
 // refuseFormContentTypes stops an HTML form in a browser too old to send Origin. The third form encoding,

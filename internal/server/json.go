@@ -12,8 +12,6 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/segmentio/asm/base64"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -21,7 +19,7 @@ import (
 )
 
 const (
-	// recordMessageBytes is about the memory of a record's or a header's message, without its bytes.
+	// recordMessageBytes is about the memory of a record's message, without its bytes.
 	recordMessageBytes = 160
 	// jsonPieceBytes is the size from which a part of a response is written.
 	jsonPieceBytes = 128 << 10
@@ -45,9 +43,6 @@ func newJSONMarshaler() *jsonMarshaler {
 func (m *jsonMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
 	return runtime.DecoderFunc(func(message any) error {
 		content, err := io.ReadAll(body)
-		if err == nil {
-			content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-		}
 		if err != nil {
 			return err
 		}
@@ -76,33 +71,29 @@ func (b *responseBudget) writeRecordsJSON(_ context.Context, writer http.Respons
 	records := response.GetRecords()
 	heldBytes := recordMessageBytes * len(records)
 	for _, stored := range records {
-		heldBytes += len(stored.Key) + len(stored.Value) + recordMessageBytes*len(stored.Headers)
-		for _, header := range stored.Headers {
-			heldBytes += 2*len(header.Key) + len(header.Value)
-		}
+		heldBytes += len(stored.Key) + len(stored.Value) + 2*len(getHeaderFields(stored))
 	}
 	b.usedBytes.Add(int64(heldBytes))
 	defer b.release(heldBytes)
 	buffer := weirv1.BufferPool.Get(2 * min(heldBytes, jsonPieceBytes))
 	defer weirv1.BufferPool.Put(buffer)
-	output, isFirstPiece := append((*buffer)[:0], `{"records":[`...), true
-	var encoder recordEncoder
+	output := append((*buffer)[:0], `{"records":[`...)
+	encoder := recordEncoder{writer: writer}
 	for index, stored := range records {
 		if index > 0 {
 			output = append(output, ',')
 		}
-		if output = encoder.appendRecord(output, stored); len(output) >= jsonPieceBytes {
-			if _, err := writer.Write(output); err != nil {
-				return nil //nolint:nilerr // The connection is lost, so the gateway cannot report an error either.
-			}
-			output, isFirstPiece = output[:0], false
+		output = encoder.writePiece(encoder.appendRecord(output, stored))
+		if encoder.writeError != nil {
+			return nil //nolint:nilerr // The connection is lost, so the gateway cannot report an error either.
 		}
 	}
 	output = append(output, ']')
 	if page, isPage := response.(*weirv1.ReadResponse); isPage {
 		output = fmt.Appendf(output, `,"nextOffset":"%d","endOffset":"%d","firstOffset":"%d"`, page.NextOffset, page.EndOffset, page.FirstOffset)
 	}
-	if output = append(output, '}'); isFirstPiece {
+	output = append(output, '}')
+	if !encoder.hasWritten {
 		writer.Header().Set("Content-Length", strconv.Itoa(len(output)))
 	}
 	_, _ = writer.Write(output)
@@ -113,6 +104,23 @@ func (b *responseBudget) writeRecordsJSON(_ context.Context, writer http.Respons
 type recordEncoder struct {
 	timestamp     int64
 	timestampText []byte
+
+	writer     io.Writer
+	hasWritten bool
+	// writeError is the first error of writer. Later pieces are dropped.
+	writeError error
+}
+
+// writePiece writes output if it has reached jsonPieceBytes, and returns what is left of it.
+func (e *recordEncoder) writePiece(output []byte) []byte {
+	if len(output) < jsonPieceBytes {
+		return output
+	}
+	if e.writeError == nil {
+		_, e.writeError = e.writer.Write(output)
+		e.hasWritten = true
+	}
+	return output[:0]
 }
 
 func (e *recordEncoder) appendRecord(output []byte, stored *weirv1.StoredRecord) []byte {
@@ -120,13 +128,13 @@ func (e *recordEncoder) appendRecord(output []byte, stored *weirv1.StoredRecord)
 	output = appendBase64(append(output, `","key":"`...), stored.Key)
 	output = appendBase64(append(output, `","value":"`...), stored.Value)
 	output = append(output, `","headers":[`...)
-	for index, header := range stored.Headers {
-		if index > 0 {
-			output = append(output, ',')
-		}
+	separator := ""
+	for header := range iterateHeaders(stored) {
 		key, _ := json.Marshal(header.Key) // Any string can be encoded.
-		output = append(append(output, `{"key":`...), key...)
+		output = append(append(append(output, separator...), `{"key":`...), key...)
 		output = append(appendBase64(append(output, `,"value":"`...), header.Value), `"}`...)
+		output = e.writePiece(output)
+		separator = ","
 	}
 	if e.timestampText == nil || stored.TimestampUnixNanos != e.timestamp {
 		e.timestamp, e.timestampText = stored.TimestampUnixNanos, strconv.AppendInt(e.timestampText[:0], stored.TimestampUnixNanos, 10)

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -37,21 +39,24 @@ type logService struct {
 	leaders         leaderCache
 	// decodingSlots has an element for each append stream that is decoding a request.
 	decodingSlots chan struct{}
+	// decodedElements has a unit acquired for each record and header that those streams have decoded.
+	decodedElements *semaphore.Weighted
 	// catchUpSlots has an element for each running read of a tail stream that is behind.
 	catchUpSlots chan struct{}
 }
 
 func newLogService(config Config, guard *security.Guard, responses *responseBudget, stopping <-chan struct{}) *logService {
 	return &logService{
-		cluster:        config.Cluster,
-		guard:          guard,
-		localNode:      config.LocalNode,
-		maxAppendBytes: config.MaxAppendBytes,
-		stopping:       stopping,
-		clock:          newNodeClock(),
-		responses:      responses,
-		decodingSlots:  make(chan struct{}, maxDecodingStreams),
-		catchUpSlots:   make(chan struct{}, maxCatchUpReads),
+		cluster:         config.Cluster,
+		guard:           guard,
+		localNode:       config.LocalNode,
+		maxAppendBytes:  config.MaxAppendBytes,
+		stopping:        stopping,
+		clock:           newNodeClock(),
+		responses:       responses,
+		decodingSlots:   make(chan struct{}, maxDecodingStreams),
+		decodedElements: semaphore.NewWeighted(weirv1.MaxRequestElements),
+		catchUpSlots:    make(chan struct{}, maxCatchUpReads),
 	}
 }
 

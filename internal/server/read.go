@@ -19,6 +19,10 @@ const (
 	defaultReadBytes = 1 << 20
 	maxReadBytes     = 8 << 20
 
+	// A record of any size takes this much memory besides its bytes, in a tail stream and in a read.
+	tailRecordBytes = 96
+	readRecordBytes = tailRecordBytes + recordMessageBytes
+
 	defaultLookupLimit = 100
 	maxLookupLimit     = 10000
 
@@ -79,6 +83,9 @@ func (s *logService) Read(ctx context.Context, request *weirv1.ReadRequest) (*we
 	// A response that another node reads is queued here too.
 	request.MaxBytes = uint32(s.responses.reserve(int(min(cmp.Or(request.MaxBytes, defaultReadBytes), maxReadBytes))))
 	defer s.responses.release(int(request.MaxBytes))
+	overheadBytes := s.responses.reserve(int(min(cmp.Or(request.Limit, defaultReadLimit), maxReadLimit)) * readRecordBytes)
+	defer s.responses.release(overheadBytes)
+	request.Limit = uint32(overheadBytes / readRecordBytes)
 	response, err := leaderCall[*weirv1.ReadResponse]{
 		logName:    request.Log,
 		callRemote: bindRequest(weirv1.LogServiceClient.Read, request),
@@ -143,6 +150,7 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 	requestedBytes, isBehind := readRequest.MaxBytes, false
 	for limitBytes := min(requestedBytes, firstTailBytes); ; limitBytes = requestedBytes {
 		readRequest.MaxBytes = s.responses.reserve(limitBytes)
+		readRequest.Limit = min(max(readRequest.MaxBytes, minReadBytes)/tailRecordBytes, maxReadLimit)
 		result, err := s.readForTail(ctx, localNode, readRequest, isBehind)
 		if err == nil {
 			err = sender.waitUntilQueued()

@@ -2,6 +2,7 @@ package server
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -10,19 +11,54 @@ import (
 	"github.com/saltmarsh/weir/internal/record"
 )
 
-// convertRecords returns the API form of records, which aliases their keys and values.
+// convertRecords returns the API form of records, which aliases their keys and values. Their Headers are
+// empty; see setHeaderFields.
 func convertRecords(records []record.Stored) []*weirv1.StoredRecord {
 	storage := make([]weirv1.StoredRecord, len(records))
 	converted := make([]*weirv1.StoredRecord, len(records))
 	for index := range records {
 		source, target := &records[index], &storage[index]
 		target.Offset, target.TimestampUnixNanos, target.Key, target.Value = source.Offset, source.Timestamp, source.Key, source.Value
-		for _, header := range source.Headers {
-			target.Headers = append(target.Headers, &weirv1.Header{Key: string(header.Name), Value: header.Value})
+		if sizeBytes := computeHeaderFieldsSize(source.Headers); sizeBytes > 0 {
+			setHeaderFields(target, appendHeaderFields(make([]byte, 0, sizeBytes), source.Headers))
 		}
 		converted[index] = target
 	}
 	return converted
+}
+
+// setHeaderFields gives stored its headers as encoded fields, which take a fortieth of the memory of the smallest
+// messages. They are kept as unknown fields, which an encoder writes unchanged.
+func setHeaderFields(stored *weirv1.StoredRecord, fields []byte) {
+	if len(fields) > 0 {
+		stored.ProtoReflect().SetUnknown(fields)
+	}
+}
+
+func getHeaderFields(stored *weirv1.StoredRecord) []byte { return stored.ProtoReflect().GetUnknown() }
+
+// iterateHeaders yields the headers of setHeaderFields, each valid until the next.
+func iterateHeaders(stored *weirv1.StoredRecord) iter.Seq[*weirv1.Header] {
+	return func(yield func(*weirv1.Header) bool) {
+		for fields := getHeaderFields(stored); len(fields) > 0 && fields[0] == wiretag.RecordHeaders; {
+			content, length := protowire.ConsumeBytes(fields[1:])
+			var header weirv1.Header
+			_ = header.UnmarshalVTUnsafe(content) // A node has encoded it.
+			if !yield(&header) {
+				return
+			}
+			fields = fields[1+length:]
+		}
+	}
+}
+
+func appendHeaderFields(output []byte, headers record.Headers) []byte {
+	for name, value := range headers.All() {
+		sizeBytes := computeBytesFieldSize(name) + computeBytesFieldSize(value)
+		output = binary.AppendUvarint(append(output, wiretag.RecordHeaders), uint64(sizeBytes))
+		output = appendBytesField(appendBytesField(output, wiretag.HeaderKey, name), wiretag.HeaderValue, value)
+	}
+	return output
 }
 
 // tailResponse is encoded as a weirv1.TailResponse, without a message for each record.
@@ -51,10 +87,7 @@ func (r *tailResponse) MarshalToSizedBufferVT(destination []byte) (int, error) {
 		output = binary.AppendUvarint(append(output, wiretag.TailRecords), uint64(computeRecordSize(stored)))
 		output = appendVarintField(output, wiretag.RecordOffset, stored.Offset)
 		output = appendBytesField(appendBytesField(output, wiretag.RecordKey, stored.Key), wiretag.RecordValue, stored.Value)
-		for _, header := range stored.Headers {
-			output = binary.AppendUvarint(append(output, wiretag.RecordHeaders), uint64(computeHeaderSize(header)))
-			output = appendBytesField(appendBytesField(output, wiretag.HeaderKey, header.Name), wiretag.HeaderValue, header.Value)
-		}
+		output = appendHeaderFields(output, stored.Headers)
 		if stored.Timestamp != timestamp {
 			timestamp = stored.Timestamp
 			timestampField = appendVarintField(timestampField[:0], wiretag.RecordTimestamp, uint64(timestamp))
@@ -66,16 +99,15 @@ func (r *tailResponse) MarshalToSizedBufferVT(destination []byte) (int, error) {
 }
 
 func computeRecordSize(stored *record.Stored) int {
-	sizeBytes := computeVarintFieldSize(stored.Offset) + computeVarintFieldSize(uint64(stored.Timestamp)) +
-		computeBytesFieldSize(stored.Key) + computeBytesFieldSize(stored.Value)
-	for _, header := range stored.Headers {
-		sizeBytes += 1 + protowire.SizeBytes(computeHeaderSize(header))
-	}
-	return sizeBytes
+	return computeVarintFieldSize(stored.Offset) + computeVarintFieldSize(uint64(stored.Timestamp)) +
+		computeBytesFieldSize(stored.Key) + computeBytesFieldSize(stored.Value) + computeHeaderFieldsSize(stored.Headers)
 }
 
-func computeHeaderSize(header record.Header) int {
-	return computeBytesFieldSize(header.Name) + computeBytesFieldSize(header.Value)
+func computeHeaderFieldsSize(headers record.Headers) (sizeBytes int) {
+	for name, value := range headers.All() {
+		sizeBytes += 1 + protowire.SizeBytes(computeBytesFieldSize(name)+computeBytesFieldSize(value))
+	}
+	return sizeBytes
 }
 
 // The functions below omit a field that has its default value, as proto3 does.

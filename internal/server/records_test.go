@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
@@ -15,15 +16,48 @@ import (
 
 func drawRecords(t *rapid.T) []record.Stored {
 	field := rapid.SliceOfN(rapid.Byte(), 0, 300)
-	header := rapid.Custom(func(t *rapid.T) record.Header {
-		return record.Header{Name: []byte(rapid.String().Draw(t, "name")), Value: field.Draw(t, "value")}
+	headers := rapid.Custom(func(t *rapid.T) (headers record.Headers) {
+		for range rapid.IntRange(0, 3).Draw(t, "headerCount") {
+			headers.Add(rapid.String().Draw(t, "name"), field.Draw(t, "value"))
+		}
+		return headers
 	})
 	return rapid.SliceOfN(rapid.Custom(func(t *rapid.T) record.Stored {
 		return record.Stored{
-			Record: record.Record{Key: field.Draw(t, "key"), Value: field.Draw(t, "value"), Headers: rapid.SliceOfN(header, 0, 3).Draw(t, "headers")},
+			Record: record.Record{Key: field.Draw(t, "key"), Value: field.Draw(t, "value"), Headers: headers.Draw(t, "headers")},
 			Offset: rapid.Uint64().Draw(t, "offset"), Timestamp: rapid.Int64().Draw(t, "timestamp"),
 		}
 	}), 0, 5).Draw(t, "records")
+}
+
+// convertFully is convertRecords with a message for each header.
+func convertFully(records []record.Stored) (converted []*weirv1.StoredRecord) {
+	for _, source := range records {
+		target := &weirv1.StoredRecord{
+			Offset: source.Offset, TimestampUnixNanos: source.Timestamp, Key: source.Key, Value: source.Value,
+		}
+		for name, value := range source.Headers.All() {
+			target.Headers = append(target.Headers, &weirv1.Header{Key: string(name), Value: value})
+		}
+		converted = append(converted, target)
+	}
+	return converted
+}
+
+func buildResponses(records []*weirv1.StoredRecord, offset uint64) []proto.Message {
+	return []proto.Message{
+		&weirv1.ReadResponse{Records: records, NextOffset: offset, EndOffset: offset / 2, FirstOffset: offset / 3},
+		&weirv1.LookupKeyResponse{Records: records},
+	}
+}
+
+// transmit encodes response as a server does, and decodes it with codec.
+func transmit(t *rapid.T, response proto.Message, codec encoding.CodecV2) proto.Message {
+	wire, err := weirv1.Codec{}.Marshal(response)
+	require.NoError(t, err)
+	received := response.ProtoReflect().New().Interface()
+	require.NoError(t, codec.Unmarshal(wire, received))
+	return received
 }
 
 func TestDirectEncodingsMatchTheLibraries(t *testing.T) {
@@ -34,18 +68,19 @@ func TestDirectEncodingsMatchTheLibraries(t *testing.T) {
 			records[1].Timestamp = records[0].Timestamp
 			records[0].Value = bytes.Repeat(records[0].Value, rapid.SampledFrom([]int{1, 1, 1, 5000}).Draw(t, "repeatCount"))
 		}
-		converted := convertRecords(records)
+		converted := convertFully(records)
 		expectedWire, err := proto.Marshal(&weirv1.TailResponse{Records: converted, NextOffset: offset, EndOffset: offset / 2})
 		require.NoError(t, err)
 		wire, err := weirv1.Codec{}.Marshal(&tailResponse{records: records, nextOffset: offset, endOffset: offset / 2})
 		require.NoError(t, err)
 		require.Equal(t, string(expectedWire), string(wire.Materialize()))
 
-		for _, response := range []proto.Message{
-			&weirv1.ReadResponse{Records: converted, NextOffset: offset, EndOffset: offset / 2, FirstOffset: offset / 3},
-			&weirv1.LookupKeyResponse{Records: converted},
-		} {
-			expected, err := marshaler.JSONPb.Marshal(response)
+		for index, local := range buildResponses(convertRecords(records), offset) {
+			expectedResponse := buildResponses(converted, offset)[index]
+			response := transmit(t, local, forwardCodec{})
+			require.True(t, proto.Equal(local, response))
+			require.True(t, proto.Equal(expectedResponse, transmit(t, response, encoding.GetCodecV2("proto"))))
+			expected, err := marshaler.JSONPb.Marshal(expectedResponse)
 			require.NoError(t, err)
 			actual, budget := httptest.NewRecorder(), &responseBudget{}
 			require.NoError(t, budget.writeRecordsJSON(t.Context(), actual, response))

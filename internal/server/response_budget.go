@@ -42,12 +42,17 @@ func (b *responseBudget) reserve(requestedBytes int) int {
 
 func (b *responseBudget) release(sizeBytes int) { b.usedBytes.Add(-int64(sizeBytes)) }
 
+// isExhausted reports whether large responses are refused.
+func (b *responseBudget) isExhausted() bool {
+	return b.usedBytes.Load() > largeResponseFactor*b.limitBytes
+}
+
 // checkRoom returns a busy error if a response with records must not be queued.
 func (b *responseBudget) checkRoom(response interface{ SizeVT() int }) error {
-	usedBytes := b.usedBytes.Load()
-	if usedBytes <= largeResponseFactor*b.limitBytes {
+	if !b.isExhausted() {
 		return nil
 	}
+	usedBytes := b.usedBytes.Load()
 	sizeBytes := response.SizeVT()
 	if sizeBytes <= 2*minReadBytes && usedBytes <= anyResponseFactor*b.limitBytes {
 		return nil
@@ -111,9 +116,21 @@ func (c budgetCodec) Marshal(message any) (mem.BufferSlice, error) {
 		return typed.encode(typed.message)
 	case *weirv1.ReadResponse, *weirv1.LookupKeyResponse:
 		return (&queuedResponse{budget: c.budget}).encode(message)
-	default:
-		return c.Codec.Marshal(message)
+	case *weirv1.AppendStreamResponse:
+		if len(typed.Results) > maxFreeResults {
+			return (&queuedResponse{budget: c.budget}).encode(message)
+		}
 	}
+	return c.Codec.Marshal(message)
+}
+
+// Unmarshal implements encoding.CodecV2.
+func (c budgetCodec) Unmarshal(data mem.BufferSlice, message any) error {
+	if encoded, isEncoded := message.(*encodedRequest); isEncoded {
+		*encoded = weirv1.JoinBuffers(data)
+		return nil
+	}
+	return c.Codec.Unmarshal(data, message)
 }
 
 // budgetWriter charges an HTTP response to budget while it is being written.

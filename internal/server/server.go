@@ -18,7 +18,6 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
-	"google.golang.org/protobuf/proto"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
@@ -40,6 +39,8 @@ const (
 	writeBufferDivisor = 32 << 20 / writeBufferBytes
 	// streamWorkerCount goroutines keep their grown stacks between calls. Any further call gets a new goroutine.
 	streamWorkerCount = 256
+	// maxHeaderBytes limits the metadata of a gRPC call, and the URL and headers of an HTTP request.
+	maxHeaderBytes = 16 << 10
 	// maxConnectionStreams exceeds maxTailStreams, so that readers cannot block the other calls of a client.
 	maxConnectionStreams = maxTailStreams + maxUnaryCalls
 
@@ -104,6 +105,7 @@ type Server struct {
 	localConnection *localConnection
 	logs            *logService
 	responses       *responseBudget
+	calls           *callLimiter
 }
 
 // New returns a server with the log, admin, health and reflection services.
@@ -113,10 +115,12 @@ func New(config Config) *Server {
 	if config.Certificates != nil {
 		server.guard, transport = security.NewGuard(config.Cluster), credentials.NewTLS(config.Certificates.NewGRPCConfig())
 	}
+	server.calls = newCallLimiter(server.guard, config.BufferBytes)
 	server.grpcServer = grpc.NewServer(
 		grpc.Creds(transport),
 		grpc.ForceServerCodecV2(budgetCodec{budget: server.responses}),
 		grpc.MaxRecvMsgSize(weirv1.MaxMessageBytes),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.InitialWindowSize(streamWindowBytes),
 		grpc.InitialConnWindowSize(connectionWindowBytes),
 		grpc.ReadBufferSize(0), // limitedConnection has the buffer.
@@ -128,7 +132,8 @@ func New(config Config) *Server {
 		weirv1.AllowKeepalive(),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.UnaryInterceptor(server.interceptUnaryCall),
-		grpc.StreamInterceptor(server.guard.InterceptStream),
+		grpc.ChainStreamInterceptor(
+			server.calls.limitStreamRequests, server.guard.InterceptStream, server.calls.countStream),
 	)
 	server.localConnection = newLocalConnection(server.interceptUnaryCall)
 	server.logs = newLogService(config, server.guard, server.responses, server.stopping)
@@ -136,13 +141,16 @@ func New(config Config) *Server {
 		weirv1.RegisterLogServiceServer(registrar, server.logs)
 		weirv1.RegisterAdminServiceServer(registrar, config.Admin)
 	}
-	grpc_health_v1.RegisterHealthServer(server.grpcServer, &healthService{isReady: server.isReady, stopping: server.stopping})
+	grpc_health_v1.RegisterHealthServer(limitedRegistrar{limiter: server.calls, next: server.grpcServer},
+		&healthService{isReady: server.isReady, stopping: server.stopping})
 	reflection.Register(server.grpcServer)
 	return server
 }
 
 // GRPCServer returns the gRPC server, on which the caller may register more services before Serve.
-func (s *Server) GRPCServer() grpc.ServiceRegistrar { return s.guard.WrapRegistrar(s.grpcServer) }
+func (s *Server) GRPCServer() grpc.ServiceRegistrar {
+	return limitedRegistrar{limiter: s.calls, next: s.guard.WrapRegistrar(s.grpcServer)}
+}
 
 // Serve serves until ctx ends or a listener fails, and then closes both listeners. Call it once.
 func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
@@ -153,6 +161,7 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 	httpListener = newConnectionLimiter(httpListener, maxConnections, 0, s.config.Logger)
 	httpServer := &http.Server{
 		Handler:           s.newHTTPHandler(httpListener.Addr()),
+		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: handshakeTimeout,
 		WriteTimeout:      httpWriteTimeout,
 		ReadTimeout:       2 * time.Minute,
@@ -205,11 +214,6 @@ func (s *Server) isReady() bool {
 
 // interceptUnaryCall runs around every unary call, whether it arrived by gRPC or by HTTP.
 func (s *Server) interceptUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if message, hasSize := request.(interface{ SizeVT() int }); hasSize {
-		defer findConnection(ctx).releaseMessage(message.SizeVT())
-	} else {
-		defer findConnection(ctx).releaseMessage(proto.Size(request.(proto.Message)))
-	}
 	ctx, err := s.guard.AuthorizeCall(ctx, info.FullMethod, request)
 	if err != nil {
 		return nil, err

@@ -12,17 +12,19 @@ import (
 const (
 	// appendsFieldNumber is the number of AppendStreamRequest.appends.
 	appendsFieldNumber = 1
-	// recordsFieldNumber is the number of StreamAppend.records.
-	recordsFieldNumber = 3
-	// maxDecodedAppends is the most appends that one call of AppendDecoder.DecodeNext returns.
+	// These are the numbers of StreamAppend.request_id and StreamAppend.records.
+	requestIDFieldNumber, recordsFieldNumber = 1, 3
+	// maxDecodedAppends is the most appends in an AppendGroup.
 	maxDecodedAppends = 256
+	// maxDecodedElements ends a group of appends once they have that many records and headers.
+	maxDecodedElements = 1024
 	// maxPooledBytes is the largest request whose decoder is reused.
 	maxPooledBytes = 1 << 20
 )
 
 // AppendDecoder decodes an AppendStreamRequest into reused memory, for a server that copies each append that it
 // accepts. Receive into it through Codec. The zero value is ready. It holds only the received buffers until the
-// first DecodeNext of a request, and no memory between requests.
+// first ScanNext of a request, and no memory between requests.
 type AppendDecoder struct {
 	received mem.BufferSlice
 	state    *decoderState
@@ -30,11 +32,14 @@ type AppendDecoder struct {
 
 type decoderState struct {
 	request, undecoded []byte
-	appends            [maxDecodedAppends]StreamAppend
-	producers          [maxDecodedAppends]Producer
-	firstRecords       [maxDecodedAppends]Record
-	records            [maxDecodedAppends][1]*Record
-	decoded            [maxDecodedAppends]*StreamAppend
+	// encoded has the appends of group.
+	encoded      [maxDecodedAppends][]byte
+	group        AppendGroup
+	appends      [maxDecodedAppends]StreamAppend
+	producers    [maxDecodedAppends]Producer
+	firstRecords [maxDecodedAppends]Record
+	records      [maxDecodedAppends][1]*Record
+	decoded      [maxDecodedAppends]*StreamAppend
 }
 
 var decoderStates = sync.Pool{New: func() any { return new(decoderState) }}
@@ -54,7 +59,7 @@ func (d *AppendDecoder) acquireState() {
 	d.received, d.state.undecoded = nil, d.state.request
 }
 
-// UndecodedBytes returns the size of what DecodeNext has not returned yet.
+// UndecodedBytes returns the size of what ScanNext has not passed yet.
 func (d *AppendDecoder) UndecodedBytes() int {
 	if d.state == nil {
 		return d.received.Len()
@@ -62,40 +67,107 @@ func (d *AppendDecoder) UndecodedBytes() int {
 	return len(d.state.undecoded)
 }
 
-// DecodeNext returns the request's next appends, or none at its end. They and all that they refer to are valid
-// only until the next call. An absent Producer is decoded as an empty one.
-func (d *AppendDecoder) DecodeNext() ([]*StreamAppend, error) {
+// AppendGroup describes consecutive appends of a request before they are decoded. The zero value ends the request.
+type AppendGroup struct {
+	// ElementCount is the number of records and headers in the group's AppendCount appends.
+	AppendCount, ElementCount int
+	// Refusal, if not nil, is the result of the append RefusedRequestID, which follows the group and is too large
+	// to decode.
+	Refusal          error
+	RefusedRequestID uint64
+}
+
+var getAppendCounter = sync.OnceValue(func() *ElementCounter {
+	return GetElementCounter((*StreamAppend)(nil).ProtoReflect().Descriptor())
+})
+
+// ScanNext advances to the request's next group of appends.
+func (d *AppendDecoder) ScanNext() (AppendGroup, error) {
 	if d.received != nil {
 		d.acquireState()
 	}
 	state := d.state
 	if state == nil {
-		return nil, nil
+		return AppendGroup{}, nil
 	}
-	count := 0
-	for len(state.undecoded) > 0 && count < maxDecodedAppends {
-		number, wireType, length := protowire.ConsumeField(state.undecoded)
+	group := &state.group
+	*group = AppendGroup{}
+	for len(state.undecoded) > 0 && group.Refusal == nil &&
+		group.AppendCount < maxDecodedAppends && group.ElementCount < maxDecodedElements {
+		if err := state.scanField(); err != nil {
+			return AppendGroup{}, err
+		}
+	}
+	if *group != (AppendGroup{}) {
+		return *group, nil
+	}
+	d.state = nil
+	if cap(state.request) <= maxPooledBytes {
+		decoderStates.Put(state)
+	}
+	return AppendGroup{}, nil
+}
+
+// scanField adds the first undecoded field to the group, if it is an append.
+func (s *decoderState) scanField() error {
+	number, wireType, length := protowire.ConsumeField(s.undecoded)
+	if length < 0 {
+		return protowire.ParseError(length)
+	}
+	field := s.undecoded[:length]
+	s.undecoded = s.undecoded[length:]
+	if number != appendsFieldNumber || wireType != protowire.BytesType {
+		return nil
+	}
+	encoded, counter := getFieldValue(field), getAppendCounter()
+	elementCount, err := counter.Count(encoded)
+	if err != nil {
+		return err
+	}
+	s.group.Refusal = counter.CheckCount(elementCount)
+	if s.group.Refusal != nil {
+		s.group.RefusedRequestID, err = findRequestID(encoded)
+		return err
+	}
+	s.encoded[s.group.AppendCount] = encoded
+	s.group.AppendCount++
+	s.group.ElementCount += elementCount
+	return nil
+}
+
+func findRequestID(encoded []byte) (requestID uint64, err error) {
+	for len(encoded) > 0 {
+		number, wireType, length := protowire.ConsumeField(encoded)
 		if length < 0 {
-			return nil, protowire.ParseError(length)
+			return 0, protowire.ParseError(length)
 		}
-		field := state.undecoded[:length]
-		state.undecoded = state.undecoded[length:]
-		if number != appendsFieldNumber || wireType != protowire.BytesType {
-			continue
+		if number == requestIDFieldNumber && wireType == protowire.VarintType {
+			_, _, tagLength := protowire.ConsumeTag(encoded)
+			requestID, _ = protowire.ConsumeVarint(encoded[tagLength:])
 		}
-		if err := state.decodeAppend(count, getFieldValue(field)); err != nil {
-			return nil, err
-		}
-		state.decoded[count] = &state.appends[count]
-		count++
+		encoded = encoded[length:]
 	}
-	if count == 0 {
-		if d.state = nil; cap(state.request) <= maxPooledBytes {
-			decoderStates.Put(state)
+	return requestID, nil
+}
+
+// DecodeGroup passes the appends of the last ScanNext to consume. They and all that they refer to are valid only
+// during that call. An absent Producer is decoded as an empty one.
+func (d *AppendDecoder) DecodeGroup(consume func([]*StreamAppend)) error {
+	state := d.state
+	count := state.group.AppendCount
+	for index, encoded := range state.encoded[:count] {
+		if err := state.decodeAppend(index, encoded); err != nil {
+			return err
 		}
-		return nil, nil
+		state.decoded[index] = &state.appends[index]
 	}
-	return state.decoded[:count], nil
+	consume(state.decoded[:count])
+	// The state must not retain the records and headers that the generated code has allocated.
+	for index := range count {
+		state.appends[index].Records = nil
+		state.firstRecords[index].Headers = nil
+	}
+	return nil
 }
 
 // decodeAppend decodes encoded into appends[index]. The generated code allocates every record, so the first one is

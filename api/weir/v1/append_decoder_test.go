@@ -30,8 +30,7 @@ func FuzzAppendDecoder(f *testing.F) {
 		var decoder AppendDecoder
 		require.NoError(t, Codec{}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(wire)}, &decoder))
 		count := 0
-		appends, err := decoder.DecodeNext()
-		for ; len(appends) > 0; appends, err = decoder.DecodeNext() {
+		compare := func(appends []*StreamAppend) {
 			for _, actual := range appends {
 				if expectedErr == nil && count < len(expected.Appends) {
 					if expected.Appends[count].Producer == nil {
@@ -40,6 +39,13 @@ func FuzzAppendDecoder(f *testing.F) {
 					require.True(t, proto.Equal(expected.Appends[count], actual), "index=%d", count)
 				}
 				count++
+			}
+		}
+		group, err := decoder.ScanNext()
+		for err == nil && group.AppendCount > 0 {
+			err = decoder.DecodeGroup(compare)
+			if err == nil {
+				group, err = decoder.ScanNext()
 			}
 		}
 		if err == nil && expectedErr == nil {

@@ -103,7 +103,7 @@ func (r *Replica) expireRefusals(now time.Duration) {
 }
 
 // canEnforceQuotas reports whether every node understands the control entries that free producers and keys.
-func (r *Replica) canEnforceQuotas() bool { return false }
+func (r *Replica) canEnforceQuotas() bool { return r.host.ClusterVersion() >= ids.ClusterVersion2 }
 
 // listFullResources returns the state of which the log holds over nine tenths of what the local node allows it.
 func (r *Replica) listFullResources() (resources []flow.Resource) {

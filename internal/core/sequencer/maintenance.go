@@ -103,7 +103,7 @@ func (p *maintenancePlanner) planProducers(quotaBytes uint64) {
 		p.scheduleEntry(table.get(table.newest).lastTime + table.getIdleTimeout())
 	}
 	// A log that is far below both quotas needs no entry.
-	presentBytes := cmp.Or(table.quotaBytes, maxProducersWithoutQuota*producerMemoryBytes)
+	presentBytes := cmp.Or(table.quotaBytes, MaxProducersWithoutQuota*producerMemoryBytes)
 	if quotaBytes != 0 && quotaBytes != table.quotaBytes && table.getMemoryBytes() > min(quotaBytes, presentBytes)/2 {
 		p.plan = Maintenance{Command: CommandSetProducerQuota, Operand: quotaBytes}
 	}

@@ -11,8 +11,8 @@ import (
 const (
 	// MaxProducers is the number of producers that a log remembers. One more evicts the least recently used.
 	MaxProducers = 32768
-	// maxProducersWithoutQuota replaces MaxProducers until the first CommandSetProducerQuota.
-	maxProducersWithoutQuota = 1024
+	// MaxProducersWithoutQuota replaces MaxProducers until the first CommandSetProducerQuota.
+	MaxProducersWithoutQuota = 1024
 	// ProducerIdleTimeout is the log time after which an unused producer is evicted.
 	ProducerIdleTimeout = 10 * time.Minute
 	// MinProducerRetention is the log time for which a log above its quota keeps an unused producer, or a result.
@@ -87,7 +87,7 @@ func (t *producerTable) check(producer *Producer, index uint64, logTime time.Dur
 	case producer.BeginIndex < t.evictedIndex:
 		return nil, Result{Outcome: OutcomeProducerExpired}
 	default:
-		if t.count >= MaxProducers || t.quotaBytes == 0 && t.count >= maxProducersWithoutQuota {
+		if t.count >= MaxProducers || t.quotaBytes == 0 && t.count >= MaxProducersWithoutQuota {
 			t.evictOldest()
 		}
 		slot = t.add(producerState{id: producer.ID, epoch: producer.Epoch, nextSequence: ids.FirstSequence})

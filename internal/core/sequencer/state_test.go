@@ -108,7 +108,7 @@ func TestFailedConditionIsRepeatedOnRetry(t *testing.T) {
 func TestEvictedProducerIsNeverStoredTwice(t *testing.T) {
 	for name, evict := range map[string]func(*testLog){
 		"by count": func(l *testLog) {
-			for id := range uint64(maxProducersWithoutQuota) {
+			for id := range uint64(MaxProducersWithoutQuota) {
 				l.commitAppend(createNumbered(id+2, 0, 1), "other")
 			}
 		},
