@@ -29,9 +29,6 @@ const (
 	OpRemove   Operation = "remove"
 )
 
-// sectorBytes is the unit that a disk writes atomically.
-const sectorBytes = 512
-
 // MemFS is an in-memory FS for tests. It tracks what is durable, and rejects unaligned Direct I/O.
 type MemFS struct {
 	mutex     sync.Mutex
@@ -51,6 +48,9 @@ type memNode struct {
 	data, durableData memContent
 	// data and durableData are equal outside [dirtyStart, dirtyEnd), up to the shorter length.
 	dirtyStart, dirtyEnd int
+	unsyncedWrites       []byteRange
+	// unreadableBlocks has the offsets of the blocks that fail with EIO.
+	unreadableBlocks map[int64]bool
 }
 
 // NewMemFS returns an empty file system. Relative paths start at its root.
@@ -71,6 +71,11 @@ func (m *MemFS) SetHook(hook func(operation Operation, path string) error) {
 // CrashClone returns the file system as a power loss would leave it now, and does not change m. With a nil
 // random it holds only durable state. Otherwise each unsynced sector, length and directory may also survive.
 func (m *MemFS) CrashClone(random *rand.Rand) *MemFS {
+	return m.cloneAfterCrash(random, func(*memNode, *memContent) {})
+}
+
+// cloneAfterCrash lets garble change the data that survives of each file.
+func (m *MemFS) cloneAfterCrash(random *rand.Rand, garble func(original *memNode, data *memContent)) *MemFS {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	survives := func() bool { return false }
@@ -78,10 +83,10 @@ func (m *MemFS) CrashClone(random *rand.Rand) *MemFS {
 		probability := []float64{0.1, 0.5, 0.9, 1}[random.IntN(4)]
 		survives = func() bool { return random.Float64() < probability }
 	}
-	return &MemFS{root: m.root.cloneAfterCrash(survives), lastInode: m.lastInode}
+	return &MemFS{root: m.root.cloneAfterCrash(survives, garble), lastInode: m.lastInode}
 }
 
-func (n *memNode) cloneAfterCrash(survives func() bool) *memNode {
+func (n *memNode) cloneAfterCrash(survives func() bool, garble func(*memNode, *memContent)) *memNode {
 	clone := &memNode{inode: n.inode, times: n.times}
 	if n.children != nil {
 		children := n.durableChildren
@@ -90,7 +95,7 @@ func (n *memNode) cloneAfterCrash(survives func() bool) *memNode {
 		}
 		clone.children = map[string]*memNode{}
 		for _, name := range slices.Sorted(maps.Keys(children)) {
-			clone.children[name] = children[name].cloneAfterCrash(survives)
+			clone.children[name] = children[name].cloneAfterCrash(survives, garble)
 		}
 		clone.durableChildren = maps.Clone(clone.children)
 		return clone
@@ -100,13 +105,15 @@ func (n *memNode) cloneAfterCrash(survives func() bool) *memNode {
 		clone.data.resize(n.data.sizeBytes)
 	}
 	end := min(n.dirtyEnd, n.data.sizeBytes, clone.data.sizeBytes)
-	for start := n.dirtyStart &^ (sectorBytes - 1); start < end; start += sectorBytes {
+	for start := n.dirtyStart &^ (SectorBytes - 1); start < end; start += SectorBytes {
 		if survives() {
-			written := make([]byte, min(sectorBytes, end-start))
+			written := make([]byte, min(SectorBytes, end-start))
 			n.data.readAt(written, start)
 			clone.data.writeAt(written, start)
 		}
 	}
+	garble(n, &clone.data)
+	clone.unreadableBlocks = maps.Clone(n.unreadableBlocks)
 	clone.durableData = clone.data.clone()
 	return clone
 }
@@ -122,15 +129,17 @@ func (n *memNode) markDirty(start, end int) {
 func (n *memNode) resize(sizeBytes int) {
 	n.markDirty(min(sizeBytes, n.data.sizeBytes), max(sizeBytes, n.data.sizeBytes))
 	n.data.resize(sizeBytes)
+	maps.DeleteFunc(n.unreadableBlocks, func(block int64, _ bool) bool { return block >= int64(sizeBytes) })
 }
 
 func (n *memNode) sync(isRecursive bool) {
 	n.durableData.resize(n.data.sizeBytes)
 	if end := min(n.dirtyEnd, n.data.sizeBytes); n.dirtyStart < end {
-		first := n.dirtyStart / sectorBytes
+		first := n.dirtyStart / SectorBytes
 		copy(n.durableData.sectors[first:], n.data.sectors[first:countSectors(end)])
 	}
 	n.dirtyStart, n.dirtyEnd = 0, 0
+	n.unsyncedWrites = n.unsyncedWrites[:0]
 	n.durableChildren = maps.Clone(n.children)
 	if isRecursive {
 		for _, child := range n.children {

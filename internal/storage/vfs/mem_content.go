@@ -2,7 +2,7 @@ package vfs
 
 import "slices"
 
-type sector [sectorBytes]byte
+type sector [SectorBytes]byte
 
 // memContent is the bytes of a MemFS file. Most of a WAL segment is zeros, which take no memory here, and a copy shares
 // the sectors of its original.
@@ -12,14 +12,14 @@ type memContent struct {
 	sizeBytes int
 }
 
-func countSectors(sizeBytes int) int { return (sizeBytes + sectorBytes - 1) / sectorBytes }
+func countSectors(sizeBytes int) int { return (sizeBytes + SectorBytes - 1) / SectorBytes }
 
 func (c *memContent) clone() memContent { return memContent{slices.Clone(c.sectors), c.sizeBytes} }
 
 func (c *memContent) resize(sizeBytes int) {
 	sectorCount := countSectors(sizeBytes)
 	if sizeBytes < c.sizeBytes {
-		c.writeAt(make([]byte, sectorCount*sectorBytes-sizeBytes), sizeBytes)
+		c.writeAt(make([]byte, sectorCount*SectorBytes-sizeBytes), sizeBytes)
 		c.sectors = c.sectors[:sectorCount]
 	}
 	c.sectors = append(c.sectors, make([]*sector, sectorCount-len(c.sectors))...)
@@ -30,9 +30,9 @@ func (c *memContent) resize(sizeBytes int) {
 func (c *memContent) readAt(buffer []byte, offset int) int {
 	buffer = buffer[:min(len(buffer), max(c.sizeBytes-offset, 0))]
 	clear(buffer)
-	for position := offset; position < offset+len(buffer); position += sectorBytes - position%sectorBytes {
-		if source := c.sectors[position/sectorBytes]; source != nil {
-			copy(buffer[position-offset:], source[position%sectorBytes:])
+	for position := offset; position < offset+len(buffer); position += SectorBytes - position%SectorBytes {
+		if source := c.sectors[position/SectorBytes]; source != nil {
+			copy(buffer[position-offset:], source[position%SectorBytes:])
 		}
 	}
 	return len(buffer)
@@ -40,13 +40,13 @@ func (c *memContent) readAt(buffer []byte, offset int) int {
 
 // writeAt does not extend the content.
 func (c *memContent) writeAt(data []byte, offset int) {
-	for position := offset; position < offset+len(data); position += sectorBytes - position%sectorBytes {
-		index := position / sectorBytes
+	for position := offset; position < offset+len(data); position += SectorBytes - position%SectorBytes {
+		index := position / SectorBytes
 		var updated sector
 		if c.sectors[index] != nil {
 			updated = *c.sectors[index]
 		}
-		copy(updated[position%sectorBytes:], data[position-offset:])
+		copy(updated[position%SectorBytes:], data[position-offset:])
 		c.sectors[index] = nil
 		if updated != (sector{}) {
 			c.sectors[index] = new(updated)

@@ -19,7 +19,7 @@ func TestMemContentMatchesAByteSlice(t *testing.T) {
 		for range 20 {
 			clone := content.clone()
 			expectedClone := slices.Clone(expected)
-			sizeBytes := rapid.IntRange(0, 4*sectorBytes).Draw(t, "sizeBytes")
+			sizeBytes := rapid.IntRange(0, 4*SectorBytes).Draw(t, "sizeBytes")
 			content.resize(sizeBytes)
 			expected = append(expected, make([]byte, sizeBytes)...)[:sizeBytes]
 			offsets := rapid.IntRange(0, sizeBytes)

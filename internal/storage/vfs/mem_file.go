@@ -40,6 +40,9 @@ func (f *memFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		if !f.isValidRange(buffer, offset) {
 			return syscall.EINVAL
 		}
+		if err := f.node.checkReadable(offset, offset+int64(len(buffer))); err != nil {
+			return err
+		}
 		count = f.node.data.readAt(buffer, int(offset))
 		if count < len(buffer) {
 			return io.EOF
@@ -58,6 +61,10 @@ func (f *memFile) WriteAt(buffer []byte, offset int64) (count int, err error) {
 			return nil
 		}
 		end := int(offset) + len(buffer)
+		if err := f.node.replaceUnreadableBlocks(offset, int64(end)); err != nil {
+			return err
+		}
+		f.node.unsyncedWrites = append(f.node.unsyncedWrites, byteRange{int(offset), end})
 		if end > f.node.data.sizeBytes {
 			f.node.resize(end)
 		}

@@ -138,8 +138,8 @@ func TestCrashCloneKeepsOnlyDurableState(t *testing.T) {
 
 func TestCrashCloneTearsWritesBySector(t *testing.T) {
 	fileSystem := NewMemFS()
-	require.NoError(t, WriteFileAtomic(fileSystem, "file", []byte(strings.Repeat("o", 2*sectorBytes))))
-	writeString(t, openFile(t, fileSystem, "file", ReadWrite), 0, strings.Repeat("n", 2*sectorBytes))
+	require.NoError(t, WriteFileAtomic(fileSystem, "file", []byte(strings.Repeat("o", 2*SectorBytes))))
+	writeString(t, openFile(t, fileSystem, "file", ReadWrite), 0, strings.Repeat("n", 2*SectorBytes))
 	random, outcomes := rand.New(rand.NewPCG(1, 1)), map[string]bool{}
 	for range 200 {
 		outcomes[readString(t, fileSystem.CrashClone(random), "file")] = true

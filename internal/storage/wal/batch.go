@@ -12,8 +12,9 @@ import (
 // this also bounds the excess that ReadEntries reads for one entry.
 const targetRecordBytes = 128 << 10
 
-// Batch is a list of records that become durable atomically and take effect in order. It references the
-// payloads passed to it, which must not change until its callback has run. It is not safe for concurrent use.
+// Batch is a list of records that take effect in order. It references the payloads passed to it, which must not
+// change until its callback has run. It is not safe for concurrent use. If its write is torn or damaged, Open may
+// return only a prefix of each replica's entries, snapshots and checkpoints; see LogState.VoteFloor.
 //
 // Every record names the local replica of its log. A record of a newer replica discards the state of the
 // log's previous replica, and a record of an older generation is ignored.
@@ -21,7 +22,7 @@ type Batch struct {
 	records []record
 	// entries backs the entries of all records, so that a recycled batch does not allocate.
 	entries   []raft.Entry
-	sizeBytes int64
+	size      frameSize
 	onDurable func(error)
 	// changesLog is true if the batch advances DurablePosition.
 	changesLog bool
@@ -48,7 +49,7 @@ func (b *Batch) IsEmpty() bool { return len(b.records) == 0 }
 
 func (b *Batch) addRecord(r record) {
 	b.records = append(b.records, r)
-	b.sizeBytes += r.computeSize()
+	b.size = b.size.add(frameSize{r.computeSize(), r.computeMaxSummaryBytes()})
 	b.changesLog = b.changesLog || (r.source == nil && !r.kind.isValue())
 }
 

@@ -116,9 +116,9 @@ func zeroEntrySector(t *testing.T, fileSystem vfs.FS, index byte) {
 	}
 }
 
-// The larger entry starts a new segment, whose sequence number then goes to another file.
-func TestTornTailIsDiscarded(t *testing.T) {
-	for _, sizeBytes := range []int{10_000, 24_000} {
+// The larger entry starts a new segment.
+func TestTornTailIsReplacedByVoteFloor(t *testing.T) {
+	for _, sizeBytes := range []int{10_000, 28_000} {
 		fileSystem := vfs.NewMemFS()
 		w, _ := openWAL(t, newTestOptions(fileSystem))
 		require.NoError(t, w.Write(makeEntryBatch(1, 1, 1, 2000)))
@@ -135,7 +135,8 @@ func TestTornTailIsDiscarded(t *testing.T) {
 		w, recovered := openWAL(t, newTestOptions(torn))
 		require.True(t, recovered.HasTornTail)
 		require.Len(t, recovered.Logs[1].Entries, 1)
-		require.EqualValues(t, 1, w.DurablePosition())
+		require.Equal(t, VoteFloor{Term: 1, Index: 2}, recovered.Logs[1].VoteFloor)
+		require.EqualValues(t, 2, w.DurablePosition())
 		w.Submit(makeEntryBatch(1, 2, 1, 2*testSegmentBytes), func(error) { clones <- torn.CrashClone(nil) })
 		_, recovered = openWAL(t, newTestOptions(<-clones))
 		require.Len(t, recovered.Logs[1].Entries, 2)
@@ -189,7 +190,7 @@ func FuzzRecovery(f *testing.F) {
 			offset += sizeBytes
 		}
 		header := frameHeader{
-			address: address{sequence: 1}, oldestSequence: 1,
+			address: address{sequence: 1}, oldestSequence: 1, trailerBytes: vfs.BlockBytes,
 			payloadBytes: uint32(len(payload)), payloadChecksum: xxh3.Hash(data[frameHeaderBytes:]),
 		}
 		header.encode(data, 1)

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -28,7 +29,7 @@ type crashTest struct {
 	crashCount         int
 }
 
-// openAndCompare recovers fileSystem, which must hold every acknowledged batch and only whole batches.
+// openAndCompare recovers fileSystem, which must hold every acknowledged batch and account for the rest.
 func (c *crashTest) openAndCompare(fileSystem vfs.FS) (*WAL, int, error) {
 	w, recovered, err := Open(newTestOptions(fileSystem))
 	if err != nil {
@@ -38,10 +39,20 @@ func (c *crashTest) openAndCompare(fileSystem vfs.FS) (*WAL, int, error) {
 	if number < c.acknowledgedNumber || w.DurablePosition() < c.durablePosition || recovered.IsCopied {
 		err = fmt.Errorf("batchNumber=%d acknowledgedNumber=%d position=%d expectedPosition=%d IsCopied=%t",
 			number, c.acknowledgedNumber, w.DurablePosition(), c.durablePosition, recovered.IsCopied)
-	} else if err = c.models[number].compareRecovered(recovered); err == nil {
-		err = c.models[number].compareEntries(w)
+	} else {
+		_, err = c.compareWithModel(w, recovered, number)
 	}
 	return w, number, err
+}
+
+// compareWithModel returns the model of what was recovered, which is that of batch number unless a frame was torn.
+func (c *crashTest) compareWithModel(w *WAL, recovered *Recovered, number int) (model, error) {
+	expected := c.models[number]
+	err := errors.Join(expected.compareRecovered(recovered), expected.compareEntries(w))
+	if err == nil || number == c.acknowledgedNumber {
+		return expected, err
+	}
+	return expected.compareSalvaged(c.models[c.acknowledgedNumber], w, recovered)
 }
 
 // installHook returns a function that removes the hook and returns the crash clone of a random operation.
@@ -121,8 +132,10 @@ func TestCrashAtEveryOperation(t *testing.T) {
 				w, recovered, err := Open(newTestOptions(fileSystem))
 				require.NoError(t, err)
 				number, _ := strconv.Atoi(string(recovered.Values[batchNumberKey]))
-				require.NoError(t, c.models[number].compareRecovered(recovered))
+				current, err := c.compareWithModel(w, recovered, number)
+				require.NoError(t, err)
 				c.mutex.Lock()
+				c.models[number] = current
 				c.models, c.acknowledgedNumber = c.models[:number+1], number
 				c.mutex.Unlock()
 				c.writeBatches(w, random, random.IntN(40))

@@ -3,13 +3,14 @@
 //
 // # Layout
 //
-// Each group commit writes one frame: a header and the records of whole batches, padded to a block boundary.
+// Each group commit writes one frame: a header, an identity and the records of whole batches, padded to a block
+// boundary. The same write puts a trailer after it, with copies of the header and the identity.
 // Frames fill segments, which are pre-written files that are recycled in first-in, first-out order. A file's
 // name means nothing; the sequence number in its first frame says which segment it holds.
 //
 // # Invariants
 //
-//   - A block that holds durable data is never written again until its segment is retired, so a torn write
+//   - A block of a durable frame is never written again until its segment is retired, so a torn write
 //     cannot damage acknowledged data.
 //   - A frame is written only after the previous one is durable. An invalid frame that is followed by a valid
 //     header is therefore corruption, and only the last frame can be torn. Close, and an idle period of
@@ -21,8 +22,17 @@
 //   - Space is allocated before it is used, so a full disk delays a batch and never fails it.
 //   - A failed write or fsync fails the WAL for good and is never retried.
 //
-// Two losses look like a torn tail, and only a peer that saw a higher DurablePosition can reveal them: damage to
-// a last frame that has no successor yet, and the removal of the newest segment's file.
+// # The last write
+//
+// An invalid last frame may be torn, or acknowledged and then damaged. Open reports one of four results (tail.go):
+//
+//   - Intact. That includes a frame with a sector that still has its earlier contents, whose fsync cannot have returned.
+//   - Uncertain, if a copy of the identity is readable. Valid records, terms, votes, deletions and values are kept,
+//     and a replica that lost entries or a snapshot gets a LogState.VoteFloor (salvage.go).
+//   - Recovered.IsCopied, if something shows a loss of unknown extent.
+//   - ErrCorrupt, if a later frame or the end marker (end_marker.go) proves that frames are missing.
+//
+// The result is durable before Open returns, and the invalid frame stays on disk until then (resume.go).
 //
 // # Goroutines
 //

@@ -9,30 +9,23 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 // The disk format. All integers are little-endian.
 //
 //	metadata file: magic[8] version:u32 salt:u64 checksum:u64
-//	segment file:  frames, each padded with zeros to a block boundary
-//	frame:         checksum:u64 sequence:u32 offset:u32 previousSequence:u32 previousEnd:u32
-//	               oldestSequence:u32 payloadBytes:u32 position:u64 inode:u64 payloadChecksum:u64, records
+//	segment file:  frames; see frame.go
 //	record:        checksum:u32 sizeBytes:u32 kind:u8 log:u64 replica:u64 index:u64, body
 //	entries body:  repeated term:u64 kind:u8 sizeBytes:u32 data
 //	value body:    key (index is its length), value
 const (
-	formatVersion = 1
+	formatVersion = 2
 	metadataMagic = "weir-wal"
 	metadataBytes = 28
 
-	frameHeaderBytes  = 56
 	recordHeaderBytes = 33
 	entryHeaderBytes  = 13
 	hardStateBytes    = 24
-
-	// maxFrameBytes keeps offsets within 32 bits.
-	maxFrameBytes = 1 << 30
 
 	// copiedKey is the value that persists Recovered.IsCopied.
 	copiedKey = "wal.copied"
@@ -47,68 +40,23 @@ func encodeMetadata(salt uint64) []byte {
 }
 
 // decodeMetadata checks the trailing checksum first, so that a damaged version field counts as corruption.
-func decodeMetadata(data []byte) (salt uint64, err error) {
+func decodeMetadata(data []byte) (version uint32, salt uint64, err error) {
 	end := len(data) - 8
 	if len(data) < metadataBytes || string(data[:8]) != metadataMagic || xxh3.Hash(data[:end]) != littleEndian.Uint64(data[end:]) {
-		return 0, fmt.Errorf("%w: invalid metadata file: sizeBytes=%d", ErrCorrupt, len(data))
+		return 0, 0, fmt.Errorf("%w: invalid metadata file: sizeBytes=%d", ErrCorrupt, len(data))
 	}
-	if version := littleEndian.Uint32(data[8:]); version != formatVersion {
-		return 0, fmt.Errorf("%w: version=%d supportedVersion=%d", ErrVersion, version, formatVersion)
+	version = littleEndian.Uint32(data[8:])
+	if version < 1 || version > formatVersion {
+		return 0, 0, fmt.Errorf("%w: version=%d supportedVersion=%d", ErrVersion, version, formatVersion)
 	}
-	return littleEndian.Uint64(data[12:]), nil
+	return version, littleEndian.Uint64(data[12:]), nil
 }
 
-// address is a byte offset in the segment with a sequence number. Sequence numbers start at 1.
-type address struct{ sequence, offset uint32 }
-
-// frameHeader describes one group commit.
-type frameHeader struct {
-	// address is where the frame was written. A stale frame in a recycled file has an older sequence.
-	address
-	// previousEnd is the end of the previous frame, which was durable before this one was written.
-	previousEnd address
-	// oldestSequence is the first segment that recovery needs.
-	oldestSequence uint32
-	payloadBytes   uint32
-	// position is the value of DurablePosition once this frame is durable.
-	position        uint64
-	inode           uint64
-	payloadChecksum uint64
-}
-
-// computeEnd returns the offset of the next frame.
-func (h *frameHeader) computeEnd() int64 {
-	return int64(h.offset) + vfs.AlignUp(frameHeaderBytes+int64(h.payloadBytes))
-}
-
-// encode writes the header to the start of frame. The checksum is keyed with the WAL's random salt, so that a
-// client's payload that is left in a recycled file cannot pass for a header.
-func (h *frameHeader) encode(frame []byte, salt uint64) {
-	for i, field := range [...]uint32{h.sequence, h.offset, h.previousEnd.sequence, h.previousEnd.offset, h.oldestSequence, h.payloadBytes} {
-		littleEndian.PutUint32(frame[8+4*i:], field)
+func encodeBool(value bool) byte {
+	if value {
+		return 1
 	}
-	for i, field := range [...]uint64{h.position, h.inode, h.payloadChecksum} {
-		littleEndian.PutUint64(frame[32+8*i:], field)
-	}
-	littleEndian.PutUint64(frame, xxh3.HashSeed(frame[8:frameHeaderBytes], salt))
-}
-
-// decodeFrameHeader returns the header at the start of data, which was read at offset, if there is a valid one.
-func decodeFrameHeader(data []byte, offset int64, salt uint64) (frameHeader, bool) {
-	if len(data) < frameHeaderBytes {
-		return frameHeader{}, false
-	}
-	data = data[:frameHeaderBytes]
-	header := frameHeader{
-		address:         address{littleEndian.Uint32(data[8:]), littleEndian.Uint32(data[12:])},
-		previousEnd:     address{littleEndian.Uint32(data[16:]), littleEndian.Uint32(data[20:])},
-		oldestSequence:  littleEndian.Uint32(data[24:]),
-		payloadBytes:    littleEndian.Uint32(data[28:]),
-		position:        littleEndian.Uint64(data[32:]),
-		inode:           littleEndian.Uint64(data[40:]),
-		payloadChecksum: littleEndian.Uint64(data[48:]),
-	}
-	return header, int64(header.offset) == offset && littleEndian.Uint64(data) == xxh3.HashSeed(data[8:], salt)
+	return 0
 }
 
 type recordKind uint8
@@ -124,6 +72,7 @@ const (
 	kindDeleteLog
 	kindSetValue
 	kindDeleteValue
+	kindVoteFloor
 )
 
 func (k recordKind) isValue() bool { return k == kindSetValue || k == kindDeleteValue }
@@ -237,6 +186,9 @@ func (r *record) parse(data []byte, start address) bool {
 		}
 	case kindCheckpoint, kindSnapshotKeepSuffix, kindSnapshotDiscardSuffix, kindDeleteLog:
 		r.data = body
+	case kindVoteFloor:
+		r.data = body
+		return len(body) == voteFloorBodyBytes
 	case kindSetValue, kindDeleteValue:
 		if r.index > uint64(len(body)) {
 			return false

@@ -35,6 +35,9 @@ type logIndex struct {
 	releasedIndex         uint64
 	// truncationCount invalidates copies that were read before a suffix was discarded.
 	truncationCount uint64
+	// voteFloor is stored at voteFloorRecord. Both are zero if there is none.
+	voteFloor       VoteFloor
+	voteFloorRecord location
 	// recovered accumulates the result of Open, and is nil afterwards.
 	recovered *LogState
 }
@@ -132,6 +135,9 @@ func (x *index) apply(r *record) *logIndex {
 		x.insertSpan(log, span{r.index, r.location, uint32(len(r.entries))})
 	case kindHardState:
 		x.replaceLocation(&log.hardState, r.location)
+	case kindVoteFloor:
+		log.voteFloor = r.decodeVoteFloor()
+		x.replaceLocation(&log.voteFloorRecord, r.location)
 	default:
 		if r.kind == kindSnapshotDiscardSuffix {
 			x.truncateSuffix(log, 0)
@@ -145,6 +151,7 @@ func (x *index) apply(r *record) *logIndex {
 			log.releasedIndex = max(log.releasedIndex, r.index)
 		}
 	}
+	x.maybeEndVoteFloor(log, r)
 	x.dropReleasedSpans(log)
 	return log
 }
@@ -153,6 +160,7 @@ func (x *index) deleteLog(log *logIndex) {
 	x.truncateSuffix(log, 0)
 	x.replaceLocation(&log.hardState, location{})
 	x.replaceLocation(&log.checkpoint, location{})
+	x.replaceLocation(&log.voteFloorRecord, location{})
 	delete(x.logs, log.id)
 }
 

@@ -144,6 +144,42 @@ func (m model) compareEntries(w *WAL) error {
 	return nil
 }
 
+// compareSalvaged checks a WAL whose batches after acknowledged, up to those of m, were in a torn frame. It returns the
+// model of what the WAL holds.
+func (m model) compareSalvaged(acknowledged model, w *WAL, recovered *Recovered) (model, error) {
+	actual := model{m.batchNumber, map[ids.LogID]LogState{}, recovered.Values}
+	for log, state := range recovered.Logs {
+		complete := *state
+		if len(state.Entries) > 0 {
+			var err error
+			complete.Entries, err = w.ReadEntries(log, state.CheckpointIndex+1, math.MaxUint64, math.MaxInt64)
+			if err != nil {
+				return actual, err
+			}
+		}
+		actual.logs[log] = complete
+	}
+	if !maps.EqualFunc(m.values, actual.values, bytes.Equal) {
+		return actual, fmt.Errorf("batchNumber=%d: values differ", m.batchNumber)
+	}
+	for log, expected := range m.logs {
+		state := actual.logs[log]
+		last := identifyLastEntry(expected.Entries)
+		isCovered := !last.isAfter(state.VoteFloor) || last.isReached(identifyLastEntry(state.Entries), state.CheckpointIndex)
+		if !isCovered || state.HardState.Term != expected.HardState.Term || state.HardState.Vote != expected.HardState.Vote {
+			return actual, fmt.Errorf("batchNumber=%d log=%d: last=%+v VoteFloor=%+v HardState=%+v expectedHardState=%+v",
+				m.batchNumber, log, last, state.VoteFloor, state.HardState, expected.HardState)
+		}
+		for _, entry := range acknowledged.logs[log].Entries {
+			isEntry := func(other raft.Entry) bool { return isEqualEntry(entry, other) }
+			if slices.ContainsFunc(expected.Entries, isEntry) && !slices.ContainsFunc(state.Entries, isEntry) {
+				return actual, fmt.Errorf("batchNumber=%d log=%d: lost index=%d", m.batchNumber, log, entry.Index)
+			}
+		}
+	}
+	return actual, nil
+}
+
 func (m model) releaseCheckpoints(w *WAL) {
 	for log, state := range m.logs {
 		w.Release(log, state.CheckpointIndex)

@@ -96,6 +96,16 @@ func (p *segmentPool) takeSpare(sizeBytes int64) *segment {
 	return nil
 }
 
+// acquireSegment returns a spare or a new segment of at least sizeBytes.
+func (p *segmentPool) acquireSegment(sizeBytes int64) (*segment, error) {
+	spare := p.takeSpare(sizeBytes)
+	if spare != nil {
+		return spare, nil
+	}
+	// Waiting for the allocator to pre-write a segment would stall every log.
+	return p.createSegment(max(sizeBytes, p.computeSegmentBytes()), nil)
+}
+
 func (p *segmentPool) countSpareBytes() (sizeBytes int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

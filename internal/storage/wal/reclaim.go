@@ -38,6 +38,8 @@ func (x *index) isOutdatedCopy(r record) bool {
 		return x.values[r.key] != r.source.location
 	case r.kind == kindCopiedEntries:
 		return log != r.source.log || log.truncationCount != r.source.truncationCount
+	case r.kind == kindVoteFloor:
+		return log == nil || log.voteFloorRecord != r.source.location
 	default:
 		return log == nil || (log.hardState != r.source.location && log.checkpoint != r.source.location)
 	}
@@ -96,7 +98,8 @@ func (w *WAL) canRetireSegment() bool {
 func (x *index) measureRetained() (segments []*segment, sizeBytes int64) {
 	segments = x.segments[x.findOldestLiveSequence()-x.segments[0].sequence:]
 	for _, s := range segments[:len(segments)-1] {
-		sizeBytes += s.capacityBytes
+		// Copying cannot free the first frame or the space for the last trailer.
+		sizeBytes += s.capacityBytes - emptyWriteBytes
 	}
 	return segments, sizeBytes + segments[len(segments)-1].usedBytes
 }
@@ -163,7 +166,7 @@ func (c *reclaimer) copyForward(source *segment) error {
 	var locations []location
 	for _, log := range c.index.listLogs() {
 		c.index.mutex.Lock()
-		locations = append(locations, log.hardState, log.checkpoint)
+		locations = append(locations, log.hardState, log.checkpoint, log.voteFloorRecord)
 		origin := &copySource{log: log, truncationCount: log.truncationCount}
 		var spans []span
 		for i := 0; i < len(log.spans) && source.spanCount > 0; i++ {
@@ -219,7 +222,7 @@ func (c *reclaimer) copySpans(origin *copySource, spans []span) error {
 	return nil
 }
 
-// copyRecord copies a hard state, checkpoint or value.
+// copyRecord copies a hard state, checkpoint, vote floor or value.
 func (c *reclaimer) copyRecord(original location) error {
 	data, err := c.source.readRecord(original)
 	if err != nil {
@@ -243,7 +246,7 @@ func (c *reclaimer) copyRecord(original location) error {
 // that little space is left unused at a segment's end.
 func (c *reclaimer) maybeWriteBatch() error {
 	limitBytes := min(max(minCopyBatchBytes, 2*c.PendingBytes()), c.pool.computeSegmentBytes()/8)
-	if c.batch.sizeBytes < limitBytes {
+	if c.batch.size.payloadBytes < limitBytes {
 		return nil
 	}
 	batch := c.batch

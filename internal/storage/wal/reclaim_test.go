@@ -26,6 +26,7 @@ func TestIdleWALIsSmallAndWritesNothing(t *testing.T) {
 			return nil
 		})
 		time.Sleep(time.Minute)
+		fileSystem.SetHook(nil)
 		require.EqualValues(t, 6<<20, w.SizeBytes())
 	})
 }

@@ -27,14 +27,25 @@ type recovery struct {
 	// files holds every open segment, and bySequence those that begin with a valid frame header.
 	files      []*segment
 	bySequence map[uint32]*segment
+	// version is the format version in the metadata file.
+	version         uint32
+	isMarkerDamaged bool
+	// last is the last valid frame, and tail is what follows it in its segment.
+	last frameHeader
+	tail tail
+	// tornSegment is the segment after that of last, if there is one. Its first frame is invalid.
+	tornSegment *segment
 }
 
 // recoverOrCreate prepares w to write. On failure it closes the files.
 func (w *writer) recoverOrCreate() (*Recovered, error) {
 	r := &recovery{writer: w, result: newRecovered(), bySequence: map[uint32]*segment{}}
 	if err := r.run(); err != nil {
-		for _, s := range r.files {
+		for _, s := range slices.Concat(r.files, r.index.segments) {
 			_ = s.close()
+		}
+		if r.marker != nil {
+			_ = r.marker.file.Close()
 		}
 		return nil, err
 	}
@@ -53,57 +64,84 @@ func (r *recovery) run() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return r.createWAL()
 	} else if err != nil {
-		return err
+		return markUnreadable(err)
 	}
-	if r.salt, err = decodeMetadata(metadata); err != nil {
-		return err
-	}
-	newest, err := r.identifyFiles()
+	r.version, r.salt, err = decodeMetadata(metadata)
 	if err != nil {
 		return err
 	}
-	last, tornSegment, err := r.findLastFrame(newest)
+	if err := r.findLastFrame(); err != nil {
+		return err
+	}
+	verdict, err := r.judgeTail()
 	if err != nil {
 		return err
 	}
-	if err := r.replaySegments(last); err != nil {
+	oldestSequence := r.last.oldestSequence
+	if verdict.uncertain != nil {
+		oldestSequence = verdict.uncertain.oldestSequence
+	}
+	if err := r.replaySegments(oldestSequence); err != nil {
 		return err
 	}
-	if err := r.index.finishReplay(r.result); err != nil {
+	if err := r.resumeWriting(verdict); err != nil {
 		return err
 	}
-	return r.resumeWriting(last, tornSegment)
+	_, r.result.IsCopied = r.result.Values[copiedKey]
+	delete(r.result.Values, copiedKey)
+	return r.index.finishReplay(r.result)
+}
+
+// judgeTail compares the end of the WAL with the end marker.
+func (r *recovery) judgeTail() (tailVerdict, error) {
+	marker, isDamaged, err := readEndMarker(&r.options, r.salt)
+	if err != nil {
+		return tailVerdict{}, err
+	}
+	r.isMarkerDamaged = isDamaged
+	// The marker durably names a segment before the segment's third frame is written.
+	isOutdated := marker.end.sequence < r.last.sequence && r.last.offset > vfs.BlockBytes
+	end := r.last.computeEndAddress()
+	r.result.HasBadEndMarker = !r.last.isVersion1() && (isDamaged || isOutdated)
+	r.result.IsCleanStop = marker.isCleanStop && marker.end == end
+	r.result.HasTornTail = r.tail.next != nil || r.tornSegment != nil
+	return r.tail.judge(r.last, r.bySequence[r.last.sequence].capacityBytes, marker)
 }
 
 func (r *recovery) openFiles() error {
 	names, err := r.options.FS.List(r.options.Directory)
 	if err != nil {
-		return err
+		return markUnreadable(err)
 	}
 	for _, name := range names {
 		if number, isSegment := parseSegmentName(name); isSegment {
 			opened, err := openSegment(r.options.FS, filepath.Join(r.options.Directory, name), 0)
-			if err != nil {
+			r.pool.lastNumber = max(r.pool.lastNumber, number)
+			if vfs.IsUnreadable(err) {
+				// Unless it is a spare, recovery reports it as missing.
+				continue
+			} else if err != nil {
 				return err
 			}
 			r.files = append(r.files, opened)
-			r.pool.lastNumber = max(r.pool.lastNumber, number)
 			r.pool.totalBytes.Add(opened.capacityBytes)
 		}
 	}
 	return nil
 }
 
-// createWAL writes the first frame and then the metadata file, so that a WAL with metadata always has a frame.
+// createWAL writes the first frame, the metadata file and the end marker, so that each proves those before it.
 func (r *recovery) createWAL() (err error) {
-	// An interrupted creation leaves only the first segment, with only its first block written.
+	if _, err := r.options.FS.Stat(filepath.Join(r.options.Directory, endMarkerFileName)); err == nil {
+		return fmt.Errorf("%w: the metadata file is missing: directory=%s", ErrCorrupt, r.options.Directory)
+	}
+	// An interrupted creation leaves only the first segment, with only an empty frame written.
 	for _, leftover := range r.files {
 		data, err := leftover.readRange(nil, 0, leftover.capacityBytes)
 		if err != nil {
 			return err
 		}
-		hasData := slices.ContainsFunc(data[min(len(data), vfs.BlockBytes):], func(b byte) bool { return b != 0 })
-		if r.pool.lastNumber > 1 || hasData {
+		if r.pool.lastNumber > 1 || hasSecondFrame(data) {
 			return fmt.Errorf("%w: segments exist without a metadata file: directory=%s", ErrCorrupt, r.options.Directory)
 		}
 		if err := r.pool.removeSegment(leftover); err != nil {
@@ -114,29 +152,43 @@ func (r *recovery) createWAL() (err error) {
 	var salt [8]byte
 	_, _ = rand.Read(salt[:]) // It never fails.
 	r.salt = littleEndian.Uint64(salt[:])
-	if r.active, err = r.pool.createSegment(max(r.options.MinSegmentBytes, 2*vfs.BlockBytes), nil); err != nil {
+	if r.active, err = r.pool.createSegment(max(r.options.MinSegmentBytes, emptyWriteBytes), nil); err != nil {
 		return err
 	}
 	r.active.sequence = 1
 	r.files, r.index.segments = []*segment{r.active}, []*segment{r.active}
-	if err := r.writeFrame(nil, 0); err != nil {
+	if err := r.writeEmptyFrame(); err != nil {
 		return err
 	}
 	r.result.IsNew = true
-	return vfs.WriteFileAtomic(r.options.FS, filepath.Join(r.options.Directory, metadataFileName), encodeMetadata(r.salt))
+	r.isMarkerDamaged = true
+	if err := r.writeMetadata(); err != nil {
+		return err
+	}
+	return r.openMarker()
+}
+
+// hasSecondFrame reports, without the salt, whether a segment holds more than an empty first frame and its trailer.
+func hasSecondFrame(data []byte) bool {
+	if len(data) < emptyWriteBytes {
+		return false
+	}
+	return decodeAddress(data[vfs.BlockBytes+8:]).offset != 0 ||
+		slices.ContainsFunc(data[emptyWriteBytes:], func(b byte) bool { return b != 0 })
 }
 
 // identifyFiles fills bySequence and returns the highest sequence. A file without a valid first header is a
 // spare, unless it holds a frame of a later segment, whose first header is then damaged.
 func (r *recovery) identifyFiles() (newest uint32, err error) {
 	var unidentified []*segment
-	var data []byte
+	block := vfs.NewAlignedBuffer(vfs.BlockBytes)
 	for _, s := range r.files {
-		if data, err = s.readRange(data, 0, min(vfs.BlockBytes, s.capacityBytes)); err != nil {
+		_, err := s.readRange(block, 0, vfs.BlockBytes)
+		if err != nil && !errors.Is(err, ErrCorrupt) {
 			return 0, err
 		}
-		header, isValid := decodeFrameHeader(data, 0, r.salt)
-		if !isValid {
+		header, isValid := decodeFrameHeader(block, r.salt)
+		if err != nil || !isValid || header.offset != 0 {
 			unidentified = append(unidentified, s)
 			continue
 		}
@@ -149,62 +201,49 @@ func (r *recovery) identifyFiles() (newest uint32, err error) {
 	var checks errgroup.Group
 	checks.SetLimit(readAheadSegments)
 	for _, s := range unidentified {
-		checks.Go(func() error { return r.checkNoLaterFrame(&scanWindow{segment: s}, 0, newest+1) })
+		checks.Go(func() error {
+			_, err := (&scanWindow{segment: s}).scanTail(address{sequence: newest + 1}, r.salt)
+			return err
+		})
 	}
 	return newest, checks.Wait()
 }
 
-// checkNoLaterFrame fails if a header of segment minSequence or later follows the invalid frame at offset. Such
-// a header proves that the invalid frame was once durable.
-func (r *recovery) checkNoLaterFrame(window *scanWindow, offset int64, minSequence uint32) error {
-	for later := offset + vfs.BlockBytes; later < window.segment.capacityBytes; later += vfs.BlockBytes {
-		header, isValid, err := window.readHeader(later, r.salt)
-		if err != nil {
-			return err
-		}
-		if isValid && header.sequence >= minSequence {
-			return fmt.Errorf("%w: an invalid frame precedes a valid one: path=%s invalidOffset=%d validOffset=%d",
-				ErrCorrupt, window.segment.path, offset, later)
-		}
+// findLastFrame sets last, tail and tornSegment.
+func (r *recovery) findLastFrame() error {
+	newest, err := r.identifyFiles()
+	if err != nil {
+		return err
 	}
-	return nil
-}
-
-// findLastFrame returns the last valid frame. If the very first frame of segment newest is torn, it also
-// returns that segment, and the last frame is in the previous one.
-func (r *recovery) findLastFrame(newest uint32) (last frameHeader, tornSegment *segment, err error) {
-	var tornPreviousEnd address
 	for sequence := newest; ; sequence-- {
 		s := r.bySequence[sequence]
 		if s == nil {
-			return last, nil, fmt.Errorf("%w: segment is missing: sequence=%d", ErrCorrupt, sequence)
+			return fmt.Errorf("%w: segment is missing: sequence=%d", ErrCorrupt, sequence)
 		}
 		window := &scanWindow{segment: s}
 		frames, err := window.scanFrames(r.salt, func([]byte, address) error { return nil })
 		if err != nil {
-			return last, nil, err
+			return err
 		}
-		next, isValid, err := window.readHeader(s.usedBytes, r.salt)
-		if err != nil {
-			return last, nil, err
+		end := address{sequence, uint32(s.usedBytes)}
+		isContinued := r.tornSegment == nil || r.tail.next.previousEnd == end
+		r.last = frames.last
+		r.tail, err = window.scanTail(end, r.salt)
+		switch {
+		case err != nil:
+			return err
+		case !isContinued || (s.usedBytes == 0 && r.tail.next == nil):
+			return fmt.Errorf("%w: invalid frame: path=%s offset=%d", ErrCorrupt, s.path, s.usedBytes)
+		case s.usedBytes > 0:
+			return nil
 		}
-		if err := r.checkNoLaterFrame(window, s.usedBytes, sequence); err != nil {
-			return last, nil, err
-		}
-		if tornSegment != nil && tornPreviousEnd != (address{sequence, uint32(s.usedBytes)}) {
-			return last, nil, fmt.Errorf("%w: invalid frame: path=%s offset=%d", ErrCorrupt, s.path, s.usedBytes)
-		}
-		r.result.HasTornTail = r.result.HasTornTail || (isValid && next.sequence == sequence)
-		if s.usedBytes > 0 {
-			return frames.last, tornSegment, nil
-		}
-		tornSegment, tornPreviousEnd = s, next.previousEnd
+		r.tornSegment = s
 	}
 }
 
-// replaySegments replays the segments that last declares live, reading ahead.
-func (r *recovery) replaySegments(last frameHeader) (err error) {
-	for sequence := min(last.oldestSequence, last.sequence); sequence <= last.sequence; sequence++ {
+// replaySegments replays the segments from oldestSequence on, reading ahead.
+func (r *recovery) replaySegments(oldestSequence uint32) (err error) {
+	for sequence := min(oldestSequence, r.last.sequence); sequence <= r.last.sequence; sequence++ {
 		if r.bySequence[sequence] == nil {
 			return fmt.Errorf("%w: segment is missing: sequence=%d", ErrCorrupt, sequence)
 		}
@@ -255,41 +294,5 @@ func (r *recovery) checkContinuity(scan *segmentScan) error {
 			ErrCorrupt, r.index.findSegment(r.end.sequence).path, r.end.offset, first.previousEnd.offset)
 	}
 	r.end = address{s.sequence, uint32(s.usedBytes)}
-	return nil
-}
-
-// resumeWriting makes what was recovered durable, since a killed process may have left it in the page cache,
-// and hands the unused files to the pool.
-func (r *recovery) resumeWriting(last frameHeader, tornSegment *segment) error {
-	r.active, r.isSealed = r.bySequence[last.sequence], last.payloadBytes == 0
-	r.position.Store(last.position)
-	if err := errors.Join(r.active.file.Sync(), r.options.FS.SyncDirectory(r.options.Directory)); err != nil {
-		return err
-	}
-	if tornSegment != nil {
-		// Another file may be the next to get this sequence number.
-		if err := tornSegment.writeZeros(vfs.BlockBytes, func() bool { return true }); err != nil {
-			return err
-		}
-	}
-	for _, s := range r.files {
-		if slices.Contains(r.index.segments, s) {
-			continue
-		}
-		if s.capacityBytes > 0 {
-			r.pool.addSpares(s)
-		} else if err := r.pool.removeSegment(s); err != nil {
-			return err
-		}
-	}
-	_, wasCopied := r.result.Values[copiedKey]
-	delete(r.result.Values, copiedKey)
-	r.result.IsCopied = wasCopied || last.inode != r.active.inode
-	if r.result.IsCopied && !wasCopied {
-		// The next frame records the new inode, so it must carry this fact.
-		batch := NewBatch()
-		batch.SetValue(copiedKey, nil)
-		r.Submit(batch, nil)
-	}
 	return nil
 }

@@ -22,24 +22,22 @@ type LogState struct {
 	VoteFloor VoteFloor
 }
 
-// VoteFloor identifies the most up-to-date entry that a replica may have acknowledged and no longer has.
-type VoteFloor struct {
-	Term, Index uint64
-	// HasConfiguration is true if a lost record was a snapshot or held a configuration entry.
-	HasConfiguration bool
-}
-
 // Recovered is the state that Open found.
 type Recovered struct {
 	Logs   map[ids.LogID]*LogState
 	Values map[string][]byte
 	// IsNew is true if Open created the WAL.
 	IsNew bool
-	// IsCopied is true if the files are copies of those that the WAL wrote, and so may be out of date.
-	// It stays true across restarts until a batch with ClearCopied is durable.
+	// IsCopied is true if writes of unknown extent may be missing: the files are copies of those that the WAL wrote,
+	// or the last write is unreadable together with its identity. It stays true across restarts until a batch with
+	// ClearCopied is durable.
 	IsCopied bool
-	// HasTornTail is true if Open discarded a last frame that had a valid header and an invalid payload.
+	// HasTornTail is true if the last frame was invalid. Any consequence is in IsCopied and the vote floors.
 	HasTornTail bool
+	// IsCleanStop is true if the WAL ends where Close left it.
+	IsCleanStop bool
+	// HasBadEndMarker is true if the end marker was missing, damaged or an older copy. Open has replaced it.
+	HasBadEndMarker bool
 }
 
 func newRecovered() *Recovered {
@@ -71,6 +69,7 @@ func (l *logIndex) replayRecord(r *record) {
 	}
 	state := l.recovered
 	switch r.kind {
+	case kindVoteFloor:
 	case kindHardState:
 		state.HardState = r.hardState
 	case kindEntries, kindCopiedEntries:
@@ -103,6 +102,7 @@ func (x *index) finishReplay(result *Recovered) error {
 				return fmt.Errorf("%w: entries are missing: log=%d index=%d expectedIndex=%d", ErrCorrupt, id, entry.Index, expected)
 			}
 		}
+		state.VoteFloor = log.voteFloor
 		result.Logs[id], log.recovered = state, nil
 	}
 	return nil

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/zeebo/xxh3"
 
@@ -24,6 +25,8 @@ type scanWindow struct {
 	// data is a prefix of buffer that holds the bytes from start on.
 	start int64
 	data  []byte
+	// unreadableBlocks has the offsets of the blocks that the disk could not read. They read as zeros.
+	unreadableBlocks map[int64]bool
 }
 
 // read returns the aligned range [start, end), which is valid until the next call. start never decreases.
@@ -35,12 +38,30 @@ func (w *scanWindow) read(start, end int64) ([]byte, error) {
 			w.buffer = vfs.NewAlignedBuffer(int(readEnd - start))
 		}
 		keptBytes := int64(copy(w.buffer, kept))
-		if _, err := w.segment.readRange(w.buffer[keptBytes:], start+keptBytes, readEnd); err != nil {
+		if err := w.fillBuffer(w.buffer[keptBytes:], start+keptBytes, readEnd); err != nil {
 			return nil, err
 		}
 		w.start, w.data = start, w.buffer[:readEnd-start]
 	}
 	return w.data[start-w.start : end-w.start], nil
+}
+
+// fillBuffer reads the aligned range [start, end) into buffer, and isolates unreadable blocks by bisection.
+func (w *scanWindow) fillBuffer(buffer []byte, start, end int64) error {
+	_, err := w.segment.readRange(buffer, start, end)
+	if !vfs.IsUnreadable(err) {
+		return err
+	}
+	if end-start > vfs.BlockBytes {
+		middle := vfs.AlignDown((start + end) / 2)
+		return errors.Join(w.fillBuffer(buffer, start, middle), w.fillBuffer(buffer[middle-start:], middle, end))
+	}
+	if w.unreadableBlocks == nil {
+		w.unreadableBlocks = map[int64]bool{}
+	}
+	w.unreadableBlocks[start] = true
+	clear(buffer[:vfs.BlockBytes])
+	return nil
 }
 
 // readHeader returns the frame header at offset, if there is a valid one.
@@ -49,8 +70,11 @@ func (w *scanWindow) readHeader(offset int64, salt uint64) (header frameHeader, 
 		return header, false, nil
 	}
 	block, err := w.read(offset, offset+vfs.BlockBytes)
-	header, isValid = decodeFrameHeader(block, offset, salt)
-	return header, isValid, err
+	if err != nil {
+		return header, false, err
+	}
+	header, isValid = decodeFrameHeader(block, salt)
+	return header, isValid && int64(header.offset) == offset, nil
 }
 
 // frameRange has the first and the last valid frame of a segment, unless its usedBytes is 0.
@@ -68,11 +92,12 @@ func (w *scanWindow) scanFrames(salt uint64, visit func(payload []byte, start ad
 		if err != nil {
 			return frames, err
 		}
-		payload := frame[frameHeaderBytes:][:header.payloadBytes]
+		payload := frame[header.computePayloadStart():][:header.payloadBytes]
 		if xxh3.Hash(payload) != header.payloadChecksum {
 			return frames, nil
 		}
-		if err := visit(payload, address{header.sequence, header.offset + frameHeaderBytes}); err != nil {
+		start := address{header.sequence, header.offset + uint32(header.computePayloadStart())}
+		if err := visit(payload, start); err != nil {
 			return frames, err
 		}
 		if frames.last = header; s.usedBytes == 0 {
@@ -110,14 +135,7 @@ func (s *segmentScan) decodeRecords(payload []byte, start address) error {
 			return err
 		}
 		payload, start.offset = payload[r.location.sizeBytes:], start.offset+r.location.sizeBytes
-		r.data = bytes.Clone(r.data)
-		for i := range r.entries {
-			if entry := &r.entries[i]; entry.Kind == raft.EntryClient {
-				entry.Data = nil
-			} else {
-				entry.Data = bytes.Clone(entry.Data)
-			}
-		}
+		r.detachData()
 		// If the entries did not fit, decode has moved them, and the batch is full.
 		s.records, s.entries = append(s.records, r), s.entries[:min(len(s.entries)+len(r.entries), cap(s.entries))]
 		if len(s.records) == cap(s.records) || len(s.entries) == cap(s.entries) {
@@ -126,4 +144,16 @@ func (s *segmentScan) decodeRecords(payload []byte, start address) error {
 		}
 	}
 	return nil
+}
+
+// detachData drops the payloads of client entries and copies all other data out of the buffer that it aliases.
+func (r *record) detachData() {
+	r.data = bytes.Clone(r.data)
+	for i := range r.entries {
+		if entry := &r.entries[i]; entry.Kind == raft.EntryClient {
+			entry.Data = nil
+		} else {
+			entry.Data = bytes.Clone(entry.Data)
+		}
+	}
 }

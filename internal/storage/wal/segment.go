@@ -95,7 +95,15 @@ func (s *segment) readRange(buffer []byte, start, end int64) ([]byte, error) {
 	if errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%w: segment is too short: path=%s expectedBytes=%d", ErrCorrupt, s.path, end)
 	}
-	return nil, err
+	return nil, markUnreadable(err)
+}
+
+// markUnreadable makes the error of a read match ErrCorrupt if the disk has lost the data.
+func markUnreadable(err error) error {
+	if vfs.IsUnreadable(err) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -27,6 +27,8 @@ type WAL struct {
 	options Options
 	index   index
 	pool    segmentPool
+	// marker is nil until recovery has written its frames.
+	marker *endMarkerFile
 
 	queueMutex sync.Mutex
 	queue      []*Batch
@@ -45,7 +47,7 @@ type WAL struct {
 	syncTimer         syncTimer
 }
 
-// Open opens or creates the WAL and returns its durable contents. It discards a torn last write. The error
+// Open opens or creates the WAL and returns its durable contents, with what they may lack. The error
 // matches ErrCorrupt if durable data is lost, and ErrVersion for an unknown format. The caller must ensure
 // that no other process uses the directory.
 func Open(options Options) (*WAL, *Recovered, error) {
@@ -78,7 +80,7 @@ func (w *WAL) Submit(batch *Batch, onDurable func(err error)) {
 	w.queueMutex.Lock()
 	err := w.stopErr
 	if err == nil {
-		w.pendingBytes.Add(batch.sizeBytes)
+		w.pendingBytes.Add(batch.size.payloadBytes)
 		w.queue = append(w.queue, batch)
 	}
 	w.queueMutex.Unlock()
@@ -165,6 +167,7 @@ func (w *WAL) Close() error {
 			w.closeErr = w.stopErr
 		}
 		w.queueMutex.Unlock()
+		w.closeErr = errors.Join(w.closeErr, w.marker.file.Close())
 		for _, s := range slices.Concat(w.index.segments, w.pool.spares) {
 			w.closeErr = errors.Join(w.closeErr, s.close())
 		}

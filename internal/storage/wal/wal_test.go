@@ -20,7 +20,7 @@ import (
 
 const (
 	testDirectory    = "/data/wal"
-	testSegmentBytes = 32 << 10
+	testSegmentBytes = 32<<10 + emptyWriteBytes
 )
 
 var testReplica = ids.NewReplicaID(1, 5)

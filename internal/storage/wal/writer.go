@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
@@ -21,11 +22,14 @@ type writer struct {
 	active *segment
 	// end is the end of the last durable frame.
 	end address
+	// requiredEnd is the value for endMarker.requiredEnd.
+	requiredEnd address
 	// isSealed is true if the last frame has no records.
 	isSealed bool
 	// pending holds the batches taken from the queue, in the order in which they will be written.
-	pending []*Batch
-	buffer  []byte
+	pending  []*Batch
+	buffer   []byte
+	identity []byte
 }
 
 // run writes batches until the WAL is closed or fails, and then fails those that remain.
@@ -49,7 +53,7 @@ func (w *writer) writeUntilStopped() error {
 		case len(w.pending) > 0:
 			err = w.writeGroup()
 		case stopErr != nil:
-			return w.maybeSeal()
+			return w.recordCleanStop()
 		default:
 			if !w.isSealed {
 				sealTimer.Reset(sealDelay)
@@ -84,70 +88,83 @@ func (w *writer) takeQueuedBatches() error {
 	return w.stopErr
 }
 
-// computeRoom returns the payload that still fits in the active segment. The last block is kept for the empty
-// frame that retires old segments when the disk is full.
-func (w *writer) computeRoom() int64 {
-	return w.active.capacityBytes - vfs.BlockBytes - w.active.usedBytes - frameHeaderBytes
+// hasRoom reports whether a frame of size fits in the active segment.
+func (w *writer) hasRoom(size frameSize) bool {
+	return w.active.usedBytes+size.computeRequiredBytes() <= w.active.capacityBytes
 }
 
 func (w *writer) maybeSeal() error {
 	if w.isSealed {
 		return nil
 	}
-	if w.computeRoom() < 0 {
-		if isRotated, err := w.maybeRotate(0); !isRotated {
-			return err
-		}
+	if w.hasRoom(frameSize{}) {
+		return w.writeEmptyFrame()
 	}
-	return w.writeFrame(nil, 0)
+	_, err := w.maybeRotate(frameSize{})
+	return err
+}
+
+func (w *writer) buildEndMarker() endMarker { return endMarker{end: w.end, requiredEnd: w.requiredEnd} }
+
+func (w *writer) recordCleanStop() error {
+	if err := w.maybeSeal(); err != nil {
+		return err
+	}
+	marker := w.buildEndMarker()
+	marker.isCleanStop = true
+	return w.marker.writeDurably(marker)
 }
 
 // writeGroup makes a prefix of pending durable.
 func (w *writer) writeGroup() error {
 	startTime := w.syncTimer.start()
-	payloadBytes := w.pending[0].sizeBytes
-	if payloadBytes > maxFrameBytes {
-		return fmt.Errorf("batch is too large: sizeBytes=%d maxFrameBytes=%d", payloadBytes, maxFrameBytes)
+	size := w.pending[0].size
+	if size.computeRequiredBytes() > maxFrameBytes {
+		return fmt.Errorf("batch is too large: sizeBytes=%d maxFrameBytes=%d", size.payloadBytes, maxFrameBytes)
 	}
-	if payloadBytes > w.computeRoom() {
-		if err := w.waitForSegment(payloadBytes); err != nil {
+	if !w.hasRoom(size) {
+		if err := w.waitForSegment(size); err != nil {
 			return err
 		}
 	}
 	// The size of a segment, divided by the fsync time, therefore bounds the throughput.
-	count, limitBytes := 1, min(w.computeRoom(), w.options.MaxSegmentBytes-frameHeaderBytes)
-	for ; count < len(w.pending) && payloadBytes+w.pending[count].sizeBytes <= limitBytes; count++ {
-		payloadBytes += w.pending[count].sizeBytes
+	count := 1
+	for ; count < len(w.pending); count++ {
+		larger := size.add(w.pending[count].size)
+		if !w.hasRoom(larger) || larger.computeRequiredBytes() > w.options.MaxSegmentBytes {
+			break
+		}
+		size = larger
 	}
-	if err := w.writeFrame(w.pending[:count], payloadBytes); err != nil {
+	if err := w.writeFrame(w.pending[:count], size); err != nil {
 		return err
 	}
 	duration := w.syncTimer.stop(startTime)
 	w.completeBatches(count, nil)
 	if w.options.OnSync != nil {
-		w.options.OnSync(duration, int(payloadBytes))
+		w.options.OnSync(duration, int(size.payloadBytes))
 	}
 	return nil
 }
 
 func (w *writer) completeBatches(count int, err error) {
 	for _, batch := range w.pending[:count] {
-		w.pendingBytes.Add(-batch.sizeBytes)
+		w.pendingBytes.Add(-batch.size.payloadBytes)
 		batch.complete(err)
 	}
 	w.pending = slices.Delete(w.pending, 0, count)
 }
 
-// waitForSegment activates a segment with room for payloadBytes. It waits while the disk is full.
-func (w *writer) waitForSegment(payloadBytes int64) error {
+// waitForSegment activates a segment with room for a frame of size. It waits while the disk is full.
+func (w *writer) waitForSegment(size frameSize) error {
 	defer w.isWaitingForSpace.Store(false)
 	for {
-		if isRotated, err := w.maybeRotate(payloadBytes); isRotated || err != nil {
+		if isRotated, err := w.maybeRotate(size); isRotated || err != nil {
 			return err
 		}
 		w.isWaitingForSpace.Store(true)
-		if w.canRetireSegment() && w.active.usedBytes < w.active.capacityBytes {
-			if err := w.writeFrame(nil, 0); err != nil {
+		if w.canRetireSegment() && w.active.usedBytes+emptyWriteBytes <= w.active.capacityBytes {
+			if err := w.writeEmptyFrame(); err != nil {
 				return err
 			}
 			continue
@@ -155,35 +172,51 @@ func (w *writer) waitForSegment(payloadBytes int64) error {
 		select {
 		case <-time.After(spaceRetryInterval):
 		case <-w.stop:
-			return fmt.Errorf("stopped while waiting for space: payloadBytes=%d: %w", payloadBytes, vfs.ErrNoSpace)
+			return fmt.Errorf("stopped while waiting for space: payloadBytes=%d: %w", size.payloadBytes, vfs.ErrNoSpace)
 		}
 	}
 }
 
-// maybeRotate activates a segment with room for payloadBytes, unless the disk is full.
-func (w *writer) maybeRotate(payloadBytes int64) (isRotated bool, err error) {
-	sizeBytes := vfs.AlignUp(frameHeaderBytes+payloadBytes) + vfs.BlockBytes
-	next := w.pool.takeSpare(sizeBytes)
-	if next == nil {
-		// Waiting for the allocator to pre-write a segment would stall every log.
-		next, err = w.pool.createSegment(max(sizeBytes, w.pool.computeSegmentBytes()), nil)
-		if isNoSpace(err) {
-			return false, nil
-		} else if err != nil {
-			return false, err
-		}
+// maybeRotate activates a segment with room for a frame of size, unless the disk is full. The segment starts with an
+// empty frame, because its first frame has no trailer to overwrite that would tell a torn write from damage.
+func (w *writer) maybeRotate(size frameSize) (isRotated bool, err error) {
+	next, err := w.pool.acquireSegment(vfs.BlockBytes + size.computeRequiredBytes())
+	if isNoSpace(err) {
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
+	w.activateSegment(next)
+	return true, w.writeEmptyFrame()
+}
+
+func (w *writer) activateSegment(next *segment) {
 	w.index.mutex.Lock()
 	defer w.index.mutex.Unlock()
-	next.sequence, next.usedBytes = w.end.sequence+1, 0
+	next.sequence = w.end.sequence + 1
+	next.usedBytes = 0
 	w.index.segments = append(w.index.segments, next)
 	w.active = next
 	notify(w.wakeReclaimer)
-	return true, nil
 }
 
-// writeFrame durably writes batches, whose sizes total payloadBytes, to the active segment and indexes them.
-func (w *writer) writeFrame(batches []*Batch, payloadBytes int64) error {
+func (w *writer) writeEmptyFrame() error { return w.writeFrame(nil, frameSize{}) }
+
+// writeFrame durably writes batches, whose sizes total size, to the active segment and indexes them.
+func (w *writer) writeFrame(batches []*Batch, size frameSize) error {
+	header, err := w.persistFrame(batches, size)
+	if err != nil {
+		return err
+	}
+	w.indexFrame(&header, batches)
+	if w.marker == nil {
+		return nil
+	}
+	return w.marker.write(w.buildEndMarker())
+}
+
+// persistFrame is the part of writeFrame that changes the segment.
+func (w *writer) persistFrame(batches []*Batch, size frameSize) (frameHeader, error) {
 	header := frameHeader{
 		address:     address{w.active.sequence, uint32(w.active.usedBytes)},
 		previousEnd: w.end,
@@ -200,44 +233,75 @@ func (w *writer) writeFrame(batches []*Batch, payloadBytes int64) error {
 	}
 	w.index.mutex.Unlock()
 
-	frame := w.encodeFrame(&header, batches, payloadBytes)
-	if _, err := w.active.file.WriteAt(frame, int64(header.offset)); err != nil {
-		return err
+	blocks := w.encodeFrame(&header, batches, size)
+	if _, err := w.active.file.WriteAt(blocks, int64(header.offset)); err != nil {
+		return header, err
 	}
-	if err := w.active.file.Sync(); err != nil {
-		return err
+	if err := w.syncFrame(&header); err != nil {
+		return header, err
 	}
-	w.end = address{header.sequence, uint32(header.computeEnd())}
+	w.end = header.computeEndAddress()
 	w.isSealed = header.payloadBytes == 0
+	if !w.isSealed || header.offset == 0 {
+		w.requiredEnd = w.end
+	}
 	w.position.Store(header.position)
-	w.indexFrame(&header, batches)
-	return nil
+	return header, nil
 }
 
-// encodeFrame completes header and returns the padded frame, which is valid until the next call.
-func (w *writer) encodeFrame(header *frameHeader, batches []*Batch, payloadBytes int64) []byte {
-	frame, maxBufferBytes := w.buffer, int(w.options.MaxSegmentBytes)
-	if sizeBytes := int(vfs.AlignUp(frameHeaderBytes + payloadBytes)); sizeBytes > maxBufferBytes {
-		frame = vfs.NewAlignedBuffer(sizeBytes)
-	} else if sizeBytes > len(frame) {
-		w.buffer = vfs.NewAlignedBuffer(min(2*sizeBytes, maxBufferBytes))
-		frame = w.buffer
+// syncFrame makes a written frame durable and, concurrently, the end marker of the previous frame if that is due.
+func (w *writer) syncFrame(header *frameHeader) error {
+	isIdle := header.payloadBytes == 0 && (header.offset > 0 || len(w.pending) == 0)
+	if w.marker == nil || !w.marker.isSyncDue(w.buildEndMarker(), isIdle) {
+		return w.active.file.Sync()
 	}
-	frame = frame[:frameHeaderBytes]
+	var syncs errgroup.Group
+	syncs.Go(func() error { return w.marker.writeDurably(w.buildEndMarker()) })
+	err := w.active.file.Sync()
+	return errors.Join(err, syncs.Wait())
+}
+
+// acquireBuffer returns at least sizeBytes, which are valid until the next call.
+func (w *writer) acquireBuffer(sizeBytes int64) []byte {
+	if sizeBytes > w.options.MaxSegmentBytes {
+		return vfs.NewAlignedBuffer(int(sizeBytes))
+	}
+	if sizeBytes > int64(len(w.buffer)) {
+		w.buffer = vfs.NewAlignedBuffer(int(min(2*sizeBytes, w.options.MaxSegmentBytes)))
+	}
+	return w.buffer
+}
+
+// encodeFrame completes header and returns the padded frame with its trailer, which is valid until the next call.
+func (w *writer) encodeFrame(header *frameHeader, batches []*Batch, size frameSize) []byte {
+	w.identity = encodeIdentity(w.identity, batches)
+	header.identityBytes = uint32(len(w.identity))
+	header.trailerBytes = uint32(computeTrailerBytes(int64(len(w.identity))))
+	frame := w.acquireBuffer(size.computeRequiredBytes())[:header.computePayloadStart()]
+	recordIndex := 0
 	for _, batch := range batches {
 		for i := range batch.records {
 			if i+1 < len(batch.records) {
 				batch.records[i+1].prefetchPayload()
 			}
-			frame = batch.records[i].appendTo(frame, address{header.sequence, header.offset + uint32(len(frame))})
+			start := len(frame)
+			frame = batch.records[i].appendTo(frame, address{header.sequence, header.offset + uint32(start)})
+			setRecordChecksum(w.identity, recordIndex, frame[start:])
+			recordIndex++
 		}
 	}
-	header.payloadBytes = uint32(len(frame) - frameHeaderBytes)
-	header.payloadChecksum = xxh3.Hash(frame[frameHeaderBytes:])
+	payload := frame[header.computePayloadStart():]
+	header.payloadBytes = uint32(len(payload))
+	header.payloadChecksum = xxh3.Hash(payload)
+	header.identityChecksum = xxh3.Hash(w.identity)
 	header.encode(frame, w.salt)
-	padded := frame[:vfs.AlignUp(int64(len(frame)))]
-	clear(padded[len(frame):])
-	return padded
+	copy(frame[frameHeaderBytes:], w.identity)
+
+	trailerStart := vfs.AlignUp(int64(len(frame)))
+	blocks := frame[:trailerStart+int64(header.trailerBytes)]
+	clear(blocks[len(frame):trailerStart])
+	fillTrailer(blocks[trailerStart:], frame[:frameHeaderBytes], w.identity)
+	return blocks
 }
 
 // indexFrame applies a durable frame to the index and retires the segments before its oldestSequence.

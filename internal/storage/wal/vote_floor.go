@@ -1,0 +1,63 @@
+package wal
+
+import "github.com/saltmarsh/weir/internal/core/raft"
+
+// voteFloorBodyBytes is the size of term:u64 hasConfiguration:u8. The index is in the record's header.
+const voteFloorBodyBytes = 9
+
+// VoteFloor identifies the most up-to-date entry that a replica may have acknowledged and no longer has. It ends
+// once the replica's durable log is at least as up to date, or the replica is deleted.
+type VoteFloor struct {
+	Term, Index uint64
+	// HasConfiguration is true if a lost record was a snapshot or held a configuration entry.
+	HasConfiguration bool
+}
+
+// identifyLastEntry returns the term and index of the last of entries, or the zero value.
+func identifyLastEntry(entries []raft.Entry) VoteFloor {
+	if len(entries) == 0 {
+		return VoteFloor{}
+	}
+	last := &entries[len(entries)-1]
+	return VoteFloor{Term: last.Term, Index: last.Index}
+}
+
+func (f VoteFloor) isAfter(other VoteFloor) bool {
+	return f.Term > other.Term || (f.Term == other.Term && f.Index > other.Index)
+}
+
+// isReached reports whether a log that ends with last has every committed entry that f stands for. A checkpoint
+// holds all committed entries up to its index, whatever their terms.
+func (f VoteFloor) isReached(last VoteFloor, checkpointIndex uint64) bool {
+	return f.Index <= checkpointIndex || !f.isAfter(last)
+}
+
+// merge returns the floor that covers both losses.
+func (f VoteFloor) merge(other VoteFloor) VoteFloor {
+	merged := f
+	if other.isAfter(f) {
+		merged = other
+	}
+	merged.HasConfiguration = f.HasConfiguration || other.HasConfiguration
+	return merged
+}
+
+func (f VoteFloor) encodeBody() []byte {
+	return append(littleEndian.AppendUint64(nil, f.Term), encodeBool(f.HasConfiguration))
+}
+
+func (r *record) decodeVoteFloor() VoteFloor {
+	return VoteFloor{Term: littleEndian.Uint64(r.data), Index: r.index, HasConfiguration: r.data[8] != 0}
+}
+
+// maybeEndVoteFloor ends the floor of log if r, which was just applied, has reached it. Segments retire in order, so
+// r outlives the floor's record, and a replay ends the floor too.
+func (x *index) maybeEndVoteFloor(log *logIndex, r *record) {
+	if log.voteFloor.Index == 0 || r.kind == kindCopiedEntries {
+		return
+	}
+	if log.voteFloor.isReached(identifyLastEntry(r.entries), log.checkpointIndex) {
+		log.voteFloor = VoteFloor{}
+		x.replaceLocation(&log.voteFloorRecord, location{})
+	}
+}
