@@ -253,7 +253,8 @@ func (e *Engine) Delete(id ids.LogID, replicaID ids.ReplicaID, done func(error))
 	e.goroutines.Go(func() { done(e.deleteLog(log, replicaID)) })
 }
 
-func (e *Engine) deleteLog(log *appliedLog, replicaID ids.ReplicaID) error {
+// closeWhenIdle closes the stores of a log that is marked as deleted, once no goroutine works on it.
+func (e *Engine) closeWhenIdle(log *appliedLog) error {
 	e.mutex.Lock()
 	for !log.isIdle() && !e.isStopped {
 		e.logChanged.Wait()
@@ -261,9 +262,16 @@ func (e *Engine) deleteLog(log *appliedLog, replicaID ids.ReplicaID) error {
 	isStopped := e.isStopped
 	e.mutex.Unlock()
 	if isStopped {
-		return fmt.Errorf("delete log %d: %w", log.id, ErrUnknownLog)
+		return fmt.Errorf("close log %d: %w", log.id, ErrUnknownLog)
 	}
 	log.closeStores()
+	return nil
+}
+
+func (e *Engine) deleteLog(log *appliedLog, replicaID ids.ReplicaID) error {
+	if err := e.closeWhenIdle(log); err != nil {
+		return err
+	}
 	batch := wal.NewBatch()
 	batch.AddDelete(log.id, replicaID)
 	err := e.options.WAL.Write(batch)

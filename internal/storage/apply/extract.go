@@ -1,0 +1,173 @@
+package apply
+
+import (
+	"errors"
+	"math"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/storage/wal"
+)
+
+const (
+	// replayChunkBytes bounds one read of replayEntries.
+	replayChunkBytes = 1 << 20
+	// replayedGeneration names the store that ExtractRecords writes. No replica's store reaches it.
+	replayedGeneration = math.MaxUint32
+)
+
+// FindReplayedOffset returns the next offset that the open log id has if all its durable entries commit.
+func (e *Engine) FindReplayedOffset(id ids.LogID) (uint64, error) {
+	checkpoint, _, err := e.Snapshot(id)
+	if err != nil {
+		return 0, err
+	}
+	state, err := decodeAppliedState(checkpoint)
+	if err != nil {
+		return 0, err
+	}
+	err = e.readView(id, func(v *view) error {
+		return e.replayEntries(id, &state, e.loadReadableKeys(&state, v.store), nil)
+	})
+	return state.extent.End.Offset, err
+}
+
+// ExtractRecords closes log id, whose replica has stopped, and writes the records of its WAL entries, committed or
+// not, to a new store in destination. It returns the durable extent of that store and of the log's own, by generation.
+// It leaves the log's state on disk, so the call may be repeated.
+func (e *Engine) ExtractRecords(id ids.LogID, destination *store.Directory) (map[uint64]store.Extent, error) {
+	if err := e.closeLog(id); err != nil {
+		return nil, err
+	}
+	state, err := e.loadDurableState(id)
+	if err != nil {
+		return nil, err
+	}
+	extents, keys, err := e.syncClosedStores(id, &state)
+	if err != nil {
+		return nil, err
+	}
+	name := store.Name{Log: id, Generation: replayedGeneration}
+	replayed, err := destination.Open(name, store.Extent{Start: state.extent.End, End: state.extent.End})
+	if err != nil {
+		return nil, err
+	}
+	defer replayed.Close()
+	if err := e.replayEntries(id, &state, keys, replayed); err != nil {
+		return nil, err
+	}
+	extents[replayedGeneration] = replayed.Extent()
+	batch := destination.NewSyncBatch()
+	if err := batch.Add(replayed); err != nil {
+		return nil, err
+	}
+	return extents, errors.Join(batch.Sync(), destination.Sync())
+}
+
+// MoveStores is store.Directory.MoveLog for a log that is not open.
+func (e *Engine) MoveStores(id ids.LogID, destination string) error {
+	return e.directory.MoveLog(id, destination)
+}
+
+// closeLog stops log id, if it is open, and keeps its files.
+func (e *Engine) closeLog(id ids.LogID) error {
+	var log *appliedLog
+	e.updateLog(id, func(opened *appliedLog) {
+		log = opened
+		e.markDeleted(opened)
+	})
+	if log == nil {
+		return nil
+	}
+	if err := e.closeWhenIdle(log); err != nil {
+		return err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(e.logs, id)
+	return nil
+}
+
+func (e *Engine) loadDurableState(id ids.LogID) (appliedState, error) {
+	var checkpoint replica.Checkpoint
+	encoded, err := e.options.WAL.ReadCheckpoint(id)
+	if err == nil && encoded != nil {
+		checkpoint, err = replica.DecodeCheckpoint(encoded)
+	}
+	if err != nil {
+		return appliedState{}, err
+	}
+	return decodeAppliedState(checkpoint)
+}
+
+// syncClosedStores makes the stores of log id durable. It returns their extents by generation, and the keys of state.
+func (e *Engine) syncClosedStores(id ids.LogID, state *appliedState) (map[uint64]store.Extent, []sequencer.Key, error) {
+	extents := map[uint64]store.Extent{}
+	var keys []sequencer.Key
+	for generation, start := range e.directory.ListStores(id) {
+		isPrimary := generation == state.generation && state.extent.End.Byte > 0
+		extents[generation] = store.Extent{Start: start, End: start}
+		if isPrimary {
+			extents[generation] = state.extent
+		}
+		opened, err := e.directory.Open(store.Name{Log: id, Generation: generation}, extents[generation])
+		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrDiverged) {
+			continue // The files are kept as they are, and a read of them reports the damage.
+		} else if err != nil {
+			return nil, nil, err
+		}
+		if isPrimary {
+			keys = e.loadReadableKeys(state, opened)
+		}
+		extents[generation] = opened.Extent()
+		err = e.syncStore(opened)
+		opened.Close()
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	return extents, keys, nil
+}
+
+// loadReadableKeys returns no keys if they cannot be read. A replay then keeps repeated appends too.
+func (e *Engine) loadReadableKeys(state *appliedState, source *store.Store) []sequencer.Key {
+	keys, err := state.loadKeys(source)
+	if err != nil {
+		e.options.Logger.Warn("replaying a log without its idempotency keys", "log", source.Name().Log, "error", err)
+	}
+	return keys
+}
+
+// replayEntries advances state over every later entry of log id in the WAL. Their records go to destination, unless it
+// is nil.
+func (e *Engine) replayEntries(id ids.LogID, state *appliedState, keys []sequencer.Key, destination *store.Store) error {
+	sequenced, err := sequencer.RestoreState(state.createCheckpoint().Sequencer, keys)
+	if err != nil {
+		return err
+	}
+	for {
+		entries, err := e.options.WAL.ReadEntries(id, state.index+1, math.MaxUint64, replayChunkBytes)
+		if errors.Is(err, wal.ErrUnavailable) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		chunk := store.Chunk{Start: state.extent.End}
+		for _, entry := range entries {
+			replayed := replica.CommittedEntry{Entry: entry}
+			if entry.Kind == raft.EntryClient || entry.Kind == raft.EntryControl {
+				replayed.Result = sequenced.Sequence(entry.Index, entry.Term, entry.Data)
+			}
+			chunk.Frames = state.applyEntry(chunk.Frames, &replayed, entry.Data)
+		}
+		if destination == nil {
+			continue
+		}
+		if _, err := destination.Write(chunk); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/internal/sys/iolock"
+)
+
+const (
+	manifestSuffix = ".json"
+	// The next two limits apply to the one archive that is open at a time.
+	writeBufferBytes = 4 << 20
+	maxOpenFiles     = 8
+)
+
+// ErrNotFound means that no archive with records has the given ID.
+var ErrNotFound = errors.New("archive not found")
+
+// Source holds the records of stopped replicas. apply.Engine implements it.
+type Source interface {
+	ExtractRecords(log ids.LogID, destination *store.Directory) (map[uint64]store.Extent, error)
+	MoveStores(log ids.LogID, destination string) error
+}
+
+// Directory holds the archives of one node. It is safe for concurrent use.
+type Directory struct {
+	fileSystem vfs.FS
+	path       string
+	// fileMutex serialises all access to files, and the changes of manifests.
+	fileMutex iolock.Mutex
+	// manifests maps an ID to its durable Manifest.
+	manifests sync.Map
+}
+
+// OpenDirectory loads the manifests under path, which is created with the first archive.
+func OpenDirectory(fileSystem vfs.FS, path string) (*Directory, error) {
+	fileNames, err := fileSystem.List(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	d := &Directory{fileSystem: fileSystem, path: path}
+	for _, fileName := range fileNames {
+		if id, isManifest := strings.CutSuffix(fileName, manifestSuffix); isManifest {
+			d.manifests.Store(id, d.loadManifest(id))
+		}
+	}
+	return d, nil
+}
+
+func (d *Directory) getStorePath(id string) string { return filepath.Join(d.path, id) }
+
+func (d *Directory) loadManifest(id string) (manifest Manifest) {
+	path := d.getStorePath(id) + manifestSuffix
+	data, err := vfs.ReadFile(d.fileSystem, path)
+	if err == nil {
+		manifest, err = decodeManifest(data)
+	}
+	if err != nil {
+		manifest.Err = fmt.Errorf("load %s: %w", path, err)
+	}
+	return manifest
+}
+
+func (d *Directory) saveManifest(id string, manifest Manifest) error {
+	manifest.FormatVersion = manifestVersion
+	if err := vfs.WriteFileAtomic(d.fileSystem, d.getStorePath(id)+manifestSuffix, manifest.encode()); err != nil {
+		return err
+	}
+	d.manifests.Store(id, manifest)
+	return nil
+}
+
+func (d *Directory) findManifest(id string) (Manifest, error) {
+	value, _ := d.manifests.Load(id)
+	manifest, _ := value.(Manifest)
+	if !manifest.mayHaveRecords() {
+		return manifest, fmt.Errorf("%w: %q", ErrNotFound, id)
+	}
+	return manifest, nil
+}
+
+func (d *Directory) openStores(id string) (*store.Directory, error) {
+	return store.OpenDirectory(store.Options{
+		FS: d.fileSystem, Path: d.getStorePath(id), BufferBytes: writeBufferBytes, MaxOpenFiles: maxOpenFiles,
+	})
+}
+
+// Contains reports whether the archive id was ever created. It does not block.
+func (d *Directory) Contains(id string) bool {
+	_, found := d.manifests.Load(id)
+	return found
+}
+
+// ListManifests returns the manifests of the archives that have records, by ID. It does not block.
+func (d *Directory) ListManifests() map[string]Manifest {
+	manifests := map[string]Manifest{}
+	for id, value := range d.manifests.Range {
+		if manifest := value.(Manifest); manifest.mayHaveRecords() {
+			manifests[id.(string)] = manifest
+		}
+	}
+	return manifests
+}
+
+// Create durably moves the records of origin from source to the archive id, or completes an earlier call.
+func (d *Directory) Create(id string, origin Origin, source Source) error {
+	d.fileMutex.Lock()
+	defer d.fileMutex.Unlock()
+	if !d.Contains(id) {
+		extents, err := d.extractRecords(id, origin.Log, source)
+		if err != nil {
+			return err
+		}
+		if err := d.saveManifest(id, Manifest{Origin: origin, Extents: extents}); err != nil {
+			return err
+		}
+	}
+	if _, err := d.findManifest(id); errors.Is(err, ErrNotFound) {
+		return d.fileSystem.RemoveAll(d.getStorePath(id))
+	}
+	if err := vfs.CreateDirectory(d.fileSystem, d.getStorePath(id)); err != nil {
+		return err
+	}
+	return source.MoveStores(origin.Log, d.getStorePath(id))
+}
+
+func (d *Directory) extractRecords(id string, log ids.LogID, source Source) (map[uint64]store.Extent, error) {
+	// Without a manifest, the directory holds only the output of an interrupted call.
+	if err := d.fileSystem.RemoveAll(d.getStorePath(id)); err != nil {
+		return nil, err
+	}
+	stores, err := d.openStores(id)
+	if err != nil {
+		return nil, err
+	}
+	defer stores.Close()
+	return source.ExtractRecords(log, stores)
+}
+
+// Delete removes the records of the archive id. The files go first, so that the call succeeds on a full disk.
+func (d *Directory) Delete(id string) error {
+	d.fileMutex.Lock()
+	defer d.fileMutex.Unlock()
+	manifest, err := d.findManifest(id)
+	if err != nil {
+		return err
+	}
+	if err := d.fileSystem.RemoveAll(d.getStorePath(id)); err != nil {
+		return err
+	}
+	return d.saveManifest(id, Manifest{Origin: manifest.Origin})
+}

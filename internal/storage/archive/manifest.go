@@ -1,0 +1,89 @@
+package archive
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+const manifestVersion = 1
+
+// Cause names the operation that removed a replica.
+type Cause string
+
+// The causes of archives.
+const (
+	CauseLogRecovery     Cause = "log-recovery"
+	CauseCatalogRecovery Cause = "catalog-recovery"
+	CauseForcedDeletion  Cause = "forced-deletion"
+)
+
+// Origin describes the replica that an archive is made of.
+type Origin struct {
+	Log     ids.LogID     `json:"log_id"`
+	LogName string        `json:"log"`
+	Replica ids.ReplicaID `json:"replica_id"`
+	Cause   Cause         `json:"cause"`
+	// SharedOffset is the end of the records that the log still has. The archive does not report those.
+	SharedOffset uint64 `json:"shared_offset"`
+}
+
+// Manifest describes an archive.
+type Manifest struct {
+	FormatVersion int `json:"format_version"`
+	Origin
+	// Extents has the durable part of each store, by generation. Delete empties it.
+	Extents map[uint64]store.Extent `json:"extents"`
+	// Checksum is the CRC-32 of the other fields. It is zero outside of the file.
+	Checksum uint32 `json:"checksum"`
+	// Err is why the file could not be loaded. All other fields are then zero.
+	Err error `json:"-"`
+}
+
+// ComputeOffsets returns the bounds of the archive's records, [first, next). They are equal if there is none.
+func (m *Manifest) ComputeOffsets() (first, next uint64) {
+	for _, extent := range m.Extents {
+		start := max(extent.Start.Offset, m.SharedOffset)
+		if start >= extent.End.Offset {
+			continue
+		}
+		if next == 0 || start < first {
+			first = start
+		}
+		next = max(next, extent.End.Offset)
+	}
+	return first, next
+}
+
+// mayHaveRecords is also true for a manifest that could not be loaded.
+func (m *Manifest) mayHaveRecords() bool {
+	first, next := m.ComputeOffsets()
+	return first < next || m.Err != nil
+}
+
+func (m Manifest) encode() []byte {
+	data, _ := json.Marshal(m) // No field can fail to encode.
+	m.Checksum = crc32.ChecksumIEEE(data)
+	data, _ = json.Marshal(m)
+	return data
+}
+
+func decodeManifest(data []byte) (Manifest, error) {
+	var manifest Manifest
+	if err := json.Unmarshal(data, &manifest); err != nil {
+		return Manifest{}, err
+	}
+	if manifest.FormatVersion != manifestVersion {
+		return Manifest{}, fmt.Errorf("the format version is %d, expected %d", manifest.FormatVersion, manifestVersion)
+	}
+	manifest.Checksum = 0
+	if !bytes.Equal(manifest.encode(), data) {
+		return Manifest{}, errors.New("the checksum does not match")
+	}
+	return manifest, nil
+}

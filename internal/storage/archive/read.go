@@ -1,0 +1,63 @@
+package archive
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+const (
+	maxReadRecords = 10_000
+	maxReadBytes   = 1 << 20
+)
+
+// ReadRecords returns consecutive records of the archive id, beginning with the first whose offset is at least from.
+// It returns none only at the archive's end: damage is an error.
+func (d *Directory) ReadRecords(id string, from uint64) ([]record.Stored, error) {
+	d.fileMutex.Lock()
+	defer d.fileMutex.Unlock()
+	manifest, err := d.findManifest(id)
+	if err != nil || manifest.Err != nil {
+		return nil, cmp.Or(err, manifest.Err)
+	}
+	stores, err := d.openStores(id)
+	if err != nil {
+		return nil, err
+	}
+	defer stores.Close()
+	from = manifest.findOffset(from)
+	var records []record.Stored
+	// Stores may overlap. The replica's own come first, because their records are known to be committed.
+	for _, generation := range slices.Sorted(maps.Keys(manifest.Extents)) {
+		extent := manifest.Extents[generation]
+		if len(records) == 0 && extent.Start.Offset <= from && from < extent.End.Offset {
+			records, err = readStore(stores, store.Name{Log: manifest.Log, Generation: generation}, extent, from)
+		}
+	}
+	return records, err
+}
+
+// findOffset returns the archive's first offset that is at least from, or math.MaxUint64.
+func (m *Manifest) findOffset(from uint64) uint64 {
+	offset := uint64(math.MaxUint64)
+	for _, extent := range m.Extents {
+		if start := max(from, m.SharedOffset, extent.Start.Offset); start < extent.End.Offset {
+			offset = min(offset, start)
+		}
+	}
+	return offset
+}
+
+func readStore(stores *store.Directory, name store.Name, extent store.Extent, from uint64) ([]record.Stored, error) {
+	opened, err := stores.Open(name, extent)
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	query := store.Query{From: from, Until: extent.End.Offset, MaxRecords: maxReadRecords, MaxBytes: maxReadBytes}
+	return opened.Read(query, extent.End)
+}
