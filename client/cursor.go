@@ -24,6 +24,7 @@ func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64)
 	request := &weirv1.SetCursorRequest{Log: log, Name: name, Offset: offset}
 	if offset > 0 {
 		request.LogId = logRoute.getReadLogID()
+		request.RecoveryGeneration = logRoute.getCursorGeneration()
 	}
 	cached, _ := logRoute.fencingTokens.LoadAndDelete(name)
 	cachedToken, _ := cached.(uint64)
@@ -40,6 +41,7 @@ func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64)
 		// The application now knows of the deletion. Without a reader to close, it could not say so otherwise.
 		logRoute.pageLogID.CompareAndSwap(request.LogId, 0)
 	}
+	logRoute.recordRecoveryError(err)
 	return err
 }
 
@@ -48,6 +50,10 @@ func (c *Client) GetCursor(ctx context.Context, log, name string) (Cursor, error
 	response, err := callUnary(ctx, c, log, func(ctx context.Context, service weirv1.LogServiceClient) (*weirv1.GetCursorResponse, error) {
 		return service.GetCursor(ctx, &weirv1.GetCursorRequest{Log: log, Name: name})
 	})
+	if err == nil {
+		logRoute := &c.getProducer(log).route
+		logRoute.recordGeneration(logRoute.getLogID(), response.GetCursor().GetRecoveryGeneration())
+	}
 	return convertCursor(response.GetCursor()), err
 }
 

@@ -31,8 +31,9 @@ type encodedBatch []byte
 
 // appendEnvelope holds the fields of a StreamAppend that the client chooses.
 type appendEnvelope struct {
-	logID   uint64
-	timeout time.Duration
+	logID              uint64
+	recoveryGeneration uint32
+	timeout            time.Duration
 	// sendTimeMs is the start of timeout on the node's clock.
 	sendTimeMs uint64
 	// A producerID of 0 sends the append without a sequence number.
@@ -140,6 +141,7 @@ func (e *batchEncoder) fillMessage(requestID uint64, envelope *appendEnvelope, b
 	message := &e.message
 	message.RequestId, message.LogId = requestID, envelope.logID
 	message.TimeoutMs = uint32(min(max(envelope.timeout.Milliseconds(), 1), math.MaxUint32))
+	message.RecoveryGeneration = envelope.recoveryGeneration
 	message.SendTimeMs = envelope.sendTimeMs
 	message.Records = e.records[:len(batch.Records)]
 	message.IdempotencyKey, message.ExpectedOffset = batch.IdempotencyKey, batch.ExpectedOffset

@@ -27,7 +27,7 @@ var (
 	// ErrIdempotencyConflict means that the idempotency key was used with another payload.
 	ErrIdempotencyConflict = errors.New("idempotency key conflict")
 	// ErrOffsetOutOfRange means that the offset is not between Error.FirstOffset and Error.NextOffset:
-	// retention has removed it, or the log ends before it.
+	// retention has removed it, the log ends before it, or it is from before a forced recovery.
 	ErrOffsetOutOfRange = errors.New("offset out of range")
 	// ErrUnauthenticated means that the token is missing, unknown or revoked.
 	ErrUnauthenticated = errors.New("unauthenticated")
@@ -50,6 +50,10 @@ type Error struct {
 	FirstOffset uint64
 	// NextOffset is the end of the log, with ErrConditionFailed and ErrOffsetOutOfRange.
 	NextOffset uint64
+	// RecoveryGeneration is not 0 if a forced recovery of the log is the cause of ErrOffsetOutOfRange. The records from
+	// RecoveryOffset on may then differ from those that were read before, and the two offsets above are not set.
+	RecoveryGeneration uint32
+	RecoveryOffset     uint64
 }
 
 // Error returns the kind of error and the server's message.
@@ -98,6 +102,9 @@ func convertFailure(failure *weirv1.Error) *Error {
 		RetryAfter:  getRetryDelay(failure),
 		FirstOffset: failure.FirstOffset,
 		NextOffset:  failure.NextOffset,
+
+		RecoveryGeneration: failure.RecoveryGeneration,
+		RecoveryOffset:     failure.RecoveryOffset,
 	}
 }
 

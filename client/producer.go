@@ -263,6 +263,7 @@ func (p *producer) assignSequence(pending *pendingAppend, now time.Duration) boo
 func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
 	envelope := appendEnvelope{
 		logID:               p.target.logID,
+		recoveryGeneration:  p.target.recoveryGeneration,
 		timeout:             pending.deadline - now,
 		sendTimeMs:          p.target.session.clock.convertTime(now),
 		producerID:          p.id,

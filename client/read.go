@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -22,10 +23,18 @@ type StoredRecord struct {
 type Position struct {
 	offset    *uint64
 	unixNanos *int64
+	// generation, if not nil, is the recovery generation in which offset was obtained.
+	generation *uint32
 }
 
 // AtOffset returns the position of the record with the given offset.
 func AtOffset(offset uint64) Position { return Position{offset: &offset} }
+
+// AtOffsetInGeneration is AtOffset for an offset from a Page with the given RecoveryGeneration. A read from it fails
+// with ErrOffsetOutOfRange if a later forced recovery may have replaced records below offset.
+func AtOffsetInGeneration(offset uint64, generation uint32) Position {
+	return Position{offset: &offset, generation: &generation}
+}
 
 // AtTime returns the position of the first record whose timestamp is not before start.
 func AtTime(start time.Time) Position {
@@ -42,13 +51,15 @@ type Page struct {
 	FirstOffset uint64
 	// EndOffset is the offset that the next appended record will get.
 	EndOffset uint64
+	// RecoveryGeneration is the number of forced recoveries of the log.
+	RecoveryGeneration uint32
 }
 
 // Read returns up to limit records, or about 1 MiB, from start. A limit of 0 selects 1,000. The result
 // reflects every append that was acknowledged before the call. At the end of the log it has no records.
 func (c *Client) Read(ctx context.Context, log string, start Position, limit int) (Page, error) {
 	request := &weirv1.ReadRequest{Log: log, From: start.offset, FromTimeUnixNanos: start.unixNanos, Limit: clampLimit(limit)}
-	response, err := c.fetchPage(ctx, request)
+	response, err := c.fetchPage(ctx, request, start.generation)
 	if err != nil {
 		return Page{}, err
 	}
@@ -57,14 +68,19 @@ func (c *Client) Read(ctx context.Context, log string, start Position, limit int
 		NextOffset:  response.NextOffset,
 		FirstOffset: response.FirstOffset,
 		EndOffset:   response.EndOffset,
+
+		RecoveryGeneration: response.RecoveryGeneration,
 	}, nil
 }
 
 // fetchPage reads from the log that has the name now, and records its ID for SetCursor.
-func (c *Client) fetchPage(ctx context.Context, request *weirv1.ReadRequest) (*weirv1.ReadResponse, error) {
+func (c *Client) fetchPage(
+	ctx context.Context, request *weirv1.ReadRequest, generation *uint32,
+) (*weirv1.ReadResponse, error) {
 	logRoute := &c.getProducer(request.Log).route
 	read := func(ctx context.Context, service weirv1.LogServiceClient) (*weirv1.ReadResponse, error) {
 		request.LogId = logRoute.getLogID()
+		request.RecoveryGeneration = cmp.Or(generation, logRoute.getReadGeneration(request.LogId))
 		return service.Read(ctx, request)
 	}
 	response, err := callUnary(ctx, c, request.Log, read)
@@ -74,7 +90,9 @@ func (c *Client) fetchPage(ctx context.Context, request *weirv1.ReadRequest) (*w
 	}
 	if err == nil {
 		logRoute.pageLogID.Store(request.LogId)
+		logRoute.recordGeneration(request.LogId, response.RecoveryGeneration)
 	}
+	logRoute.recordRecoveryError(err)
 	return response, err
 }
 

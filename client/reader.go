@@ -25,9 +25,11 @@ type Reader struct {
 	// request holds the position that a new stream resumes from.
 	request *weirv1.TailRequest
 	// logID is request.LogId for other goroutines. It is 0 until the first stream opens.
-	logID    atomic.Uint64
-	lifetime context.Context
-	cancel   context.CancelFunc
+	logID atomic.Uint64
+	// generation is the recovery generation in which request.From is valid. It is nil while that is unknown.
+	generation atomic.Pointer[uint32]
+	lifetime   context.Context
+	cancel     context.CancelFunc
 
 	// stream is nil until a node has answered, and after a failure.
 	stream *tailStream
@@ -42,6 +44,7 @@ func (c *Client) NewReader(log string, start Position) *Reader {
 		route:   &c.getProducer(log).route,
 		request: &weirv1.TailRequest{Log: log, From: start.offset, FromTimeUnixNanos: start.unixNanos},
 	}
+	reader.generation.Store(start.generation)
 	reader.lifetime, reader.cancel = context.WithCancel(c.lifetime)
 	// The cached route may belong to a deleted log of the same name.
 	reader.route.discardReplicas()
@@ -61,6 +64,7 @@ func (r *Reader) Next(ctx context.Context) ([]StoredRecord, error) {
 	for r.lifetime.Err() == nil {
 		batches, err := r.receiveBatches(ctx)
 		if err != nil && r.lifetime.Err() == nil {
+			r.route.recordRecoveryError(err)
 			return nil, err
 		}
 		if len(batches) > 0 {
@@ -102,7 +106,7 @@ func (r *Reader) acceptBatches(batches []*recordBatch) ([]StoredRecord, error) {
 // receiveBatches returns no batch for a heartbeat.
 func (r *Reader) receiveBatches(ctx context.Context) (batches []*recordBatch, err error) {
 	if r.stream != nil {
-		batches, err = r.stream.takeBatches(ctx)
+		batches, err = r.takeBatches(ctx)
 		if err == nil {
 			return batches, nil
 		}
@@ -126,6 +130,8 @@ func (r *Reader) receiveBatches(ctx context.Context) (batches []*recordBatch, er
 func (r *Reader) openStream(ctx context.Context, selected target) (batches []*recordBatch, err error) {
 	r.logID.CompareAndSwap(0, selected.logID)
 	r.request.LogId = r.logID.Load()
+	r.generation.CompareAndSwap(nil, r.route.getReadGeneration(r.request.LogId))
+	r.request.RecoveryGeneration = r.generation.Load()
 	if r.ReuseRecords {
 		r.request.MaxBytes = reusedResponseBytes
 	}
@@ -133,9 +139,19 @@ func (r *Reader) openStream(ctx context.Context, selected target) (batches []*re
 	if err != nil {
 		return nil, err
 	}
-	batches, err = r.stream.takeBatches(ctx)
+	batches, err = r.takeBatches(ctx)
 	if err != nil {
 		r.closeStream()
+	}
+	return batches, err
+}
+
+// takeBatches is tailStream.takeBatches that also adopts the recovery generation of the responses.
+func (r *Reader) takeBatches(ctx context.Context) ([]*recordBatch, error) {
+	batches, generation, err := r.stream.takeBatches(ctx)
+	if current := r.generation.Load(); err == nil && (current == nil || *current != generation) {
+		r.generation.Store(new(generation))
+		r.route.recordGeneration(r.request.LogId, generation)
 	}
 	return batches, err
 }

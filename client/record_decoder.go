@@ -14,8 +14,9 @@ import (
 // recordBatch is the records of a TailResponse, which refer to the bytes in response. Decoding another response
 // reuses the memory of both.
 type recordBatch struct {
-	response []byte
-	records  []StoredRecord
+	response           []byte
+	records            []StoredRecord
+	recoveryGeneration uint32
 }
 
 func (b *recordBatch) unmarshal(data mem.BufferSlice) error {
@@ -30,9 +31,11 @@ func (b *recordBatch) unmarshal(data mem.BufferSlice) error {
 
 func (b *recordBatch) decode(response []byte) error {
 	count := 0
-	if err := visitItems(response, func([]byte) error { count++; return nil }); err != nil {
+	var otherFields weirv1.TailResponse
+	if err := visitFields(response, func([]byte) error { count++; return nil }, otherFields.UnmarshalVT); err != nil {
 		return err
 	}
+	b.recoveryGeneration = otherFields.RecoveryGeneration
 	clear(b.records)
 	b.records = slices.Grow(b.records[:0], count)[:count]
 	remaining := b.records

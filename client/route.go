@@ -27,6 +27,9 @@ type route struct {
 	logID    uint64
 	replicas []*node
 	leader   *node
+	// recoveryGeneration is the highest that any node has reported for logID.
+	recoveryGeneration uint32
+	readHistory        readHistory
 	// nextReplica is the index in replicas of the next node to try without a hint.
 	nextReplica int
 	refreshing  bool
@@ -37,8 +40,9 @@ type route struct {
 
 // target is where to send a request.
 type target struct {
-	session *session
-	logID   uint64
+	session            *session
+	logID              uint64
+	recoveryGeneration uint32
 }
 
 // selectTarget returns the presumed leader, or else any live replica, without blocking. A caller that
@@ -59,7 +63,7 @@ func (r *route) selectTarget(startTime time.Duration) (selected target, failure 
 	}
 	for range len(r.replicas) + 1 {
 		if live := r.leader.getSession(); live != nil {
-			return target{session: live, logID: r.logID}, nil, 0
+			return target{session: live, logID: r.logID, recoveryGeneration: r.recoveryGeneration}, nil, 0
 		}
 		failure = r.leader.describeOutage()
 		r.rotateLeader()
@@ -165,6 +169,10 @@ func (r *route) applyLookup(result *weirv1.Route, lookupTime time.Duration) {
 	// Log IDs increase, so a lower one comes from a node whose catalog is out of date.
 	if result.Error != nil || len(result.ReplicaAddresses) == 0 || (result.LogId < r.logID && len(r.replicas) > 0) {
 		return
+	}
+	if result.LogId != r.logID || result.RecoveryGeneration > r.recoveryGeneration {
+		r.recoveryGeneration = result.RecoveryGeneration
+		r.leader = nil
 	}
 	r.replicas = r.replicas[:0]
 	for _, address := range result.ReplicaAddresses {

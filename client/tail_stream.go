@@ -31,6 +31,8 @@ type tailStream struct {
 	batchBytes int
 	// hasResponse means that a response, possibly a heartbeat, has arrived since the last takeBatches.
 	hasResponse bool
+	// generation is the recovery generation of the latest response.
+	generation uint32
 	// spareBatches may be overwritten.
 	spareBatches []*recordBatch
 	// err ended the stream, after the last of batches.
@@ -92,6 +94,7 @@ func (s *tailStream) addResponse(batch *recordBatch, err error) {
 		return
 	}
 	s.hasResponse = true
+	s.generation = batch.recoveryGeneration
 	if len(batch.records) > 0 {
 		s.batches = append(s.batches, batch)
 		s.batchBytes += len(batch.response)
@@ -100,17 +103,17 @@ func (s *tailStream) addResponse(batch *recordBatch, err error) {
 
 // takeBatches waits for a response, and returns all that have records, which may be none. It returns the stream's
 // error only after its last response. The end of ctx leaves the stream open.
-func (s *tailStream) takeBatches(ctx context.Context) ([]*recordBatch, error) {
+func (s *tailStream) takeBatches(ctx context.Context) (_ []*recordBatch, generation uint32, _ error) {
 	s.session.beginCall()
 	defer s.session.endCall()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for !s.hasResponse {
 		if s.err != nil {
-			return nil, s.err
+			return nil, 0, s.err
 		}
 		if ctx.Err() != nil {
-			return nil, ctx.Err()
+			return nil, 0, ctx.Err()
 		}
 		s.mutex.Unlock()
 		s.hasReceived.wait(ctx)
@@ -121,7 +124,7 @@ func (s *tailStream) takeBatches(ctx context.Context) ([]*recordBatch, error) {
 	s.batchBytes = 0
 	s.hasResponse = false
 	s.hasRoom.notify()
-	return batches, nil
+	return batches, s.generation, nil
 }
 
 // recycleBatches lets later responses overwrite batches.

@@ -27,6 +27,8 @@ type Append struct {
 	IdempotencyKey string
 	ExpectedOffset *uint64
 	Producer       *weirv1.Producer
+	// RecoveryGeneration is the highest that the client has seen.
+	RecoveryGeneration uint32
 	// Timeout is the time left until the client's deadline. The default is 2 s.
 	Timeout time.Duration
 	// RequestID is returned in the result.
@@ -143,6 +145,11 @@ func convertProducer(producer *weirv1.Producer) sequencer.Producer {
 // encodeAppend returns the entry payload of request. This is the only copy of the records on a leader before
 // the WAL and the peers' frames.
 func (n *Node) encodeAppend(request *Append) ([]byte, error) {
+	if request.RecoveryGeneration > 0 {
+		if err := n.getRecoveryOffsets(request.Log).checkGeneration(request.RecoveryGeneration); err != nil {
+			return nil, err
+		}
+	}
 	if len(request.Records) == 0 {
 		return nil, newInvalidError("an append needs at least one record")
 	}

@@ -20,6 +20,8 @@ type CursorUpdate struct {
 	Offset *uint64
 	// FencingToken, if not nil, must be the cursor's current token.
 	FencingToken *uint64
+	// RecoveryGeneration, if not nil, is the one in which the caller obtained Offset.
+	RecoveryGeneration *uint32
 }
 
 // UpdateCursor commits update, and returns the fencing token for the cursor's next update.
@@ -57,6 +59,9 @@ func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration
 	if leader := hosted.replica.Leader(); leader != hosted.id {
 		return &NotLeaderError{Leader: leader.Node()}
 	}
+	if err := s.node.getRecoveryOffsets(update.Log).checkOffset(update.Offset, update.RecoveryGeneration); err != nil {
+		return err
+	}
 	key := cursorKey{log: update.Log, name: update.Name}
 	nextToken, err := s.cursorFence.admitUpdate(key, hosted.replica.Core().Term(), update.FencingToken)
 	if err != nil {
@@ -78,6 +83,7 @@ func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration
 func (n *Node) ListCursors(ctx context.Context, log ids.LogID) ([]*weirv1.Cursor, error) {
 	var offsets map[string]uint64
 	var nextOffset uint64
+	generation := n.getRecoveryOffsets(log).getGeneration()
 	if err := n.inspectReplica(ctx, log, true, func(r *replica.Replica) {
 		offsets, nextOffset = r.Cursors(), r.Position().NextOffset
 	}); err != nil {
@@ -85,7 +91,9 @@ func (n *Node) ListCursors(ctx context.Context, log ids.LogID) ([]*weirv1.Cursor
 	}
 	cursors := make([]*weirv1.Cursor, 0, len(offsets))
 	for _, name := range slices.Sorted(maps.Keys(offsets)) {
-		cursors = append(cursors, &weirv1.Cursor{Name: name, Offset: offsets[name], LagRecords: nextOffset - offsets[name]})
+		cursors = append(cursors, &weirv1.Cursor{
+			Name: name, Offset: offsets[name], LagRecords: nextOffset - offsets[name], RecoveryGeneration: generation,
+		})
 	}
 	return cursors, nil
 }

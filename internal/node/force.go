@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -13,20 +14,49 @@ import (
 // salvageIndexShift turns a replica's generation into an index beyond all that earlier replicas can have reached.
 const salvageIndexShift = 40
 
-// FindStoredOffset returns the end of the records that this node has stored of log, with or without a replica of it.
-func (n *Node) FindStoredOffset(log ids.LogID) (uint64, error) {
+// StoredOffsets are the ends of the records that a node has of one log.
+type StoredOffsets struct {
+	// Store is the end of the store, whose records are all committed.
+	Store uint64
+	// Replica is the end that the replica reaches if all its entries commit, or 0 without a replica.
+	Replica uint64
+}
+
+// FindStoredOffsets returns how far a recovery could continue log on this node, with or without a replica of it.
+func (n *Node) FindStoredOffsets(log ids.LogID) (offsets StoredOffsets, err error) {
 	n.lifecycleMutex.Lock()
 	defer n.lifecycleMutex.Unlock()
-	// Opening the store of a stopped replica without its checkpoint could discard the segments after a damaged one.
-	if n.findHostedID(log) != 0 && len(n.ReplicaStatuses(log)) == 0 {
-		return 0, fmt.Errorf("the replica of log=%d does not run", log)
+	if n.findHostedID(log) != 0 {
+		// Opening the store of a stopped replica without its checkpoint could discard the segments after a damaged one.
+		if len(n.ReplicaStatuses(log)) == 0 {
+			return offsets, nil
+		}
+		offsets.Replica, err = n.engine.FindReplayedOffset(log)
+		if err != nil {
+			return offsets, err
+		}
 	}
 	end, err := n.engine.FindStoredEnd(log)
-	return end.Offset, err
+	offsets.Store = end.Offset
+	return offsets, err
+}
+
+// FindForcedTerm returns the term of the local replica of log if it is the only voter and the term follows a call of
+// ForceSoleVoter, and otherwise 0.
+func (n *Node) FindForcedTerm(ctx context.Context, log ids.LogID) (uint64, error) {
+	var status replica.Status
+	if err := n.inspectReplica(ctx, log, false, func(r *replica.Replica) { status = r.Status() }); err != nil {
+		return 0, err
+	}
+	soleVoter := raft.Configuration{Voters: []ids.ReplicaID{status.ID}}
+	if !raft.IsForcedTerm(status.Term) || !status.Configuration.Equal(soleVoter) {
+		return 0, nil
+	}
+	return status.Term, nil
 }
 
 // ForceSoleVoter makes the local replica the only voter of log, which may lose acknowledged appends; see
-// raft.Raft.ForceSoleVoter. A replica without entries continues after the records in its store.
+// raft.Raft.ForceSoleVoter. A replica whose entries end before its store does continues after the store's records.
 func (n *Node) ForceSoleVoter(ctx context.Context, log ids.LogID, settings *weirv1.LogSettings) error {
 	if err := n.salvageRecords(ctx, log, settings); err != nil {
 		return fmt.Errorf("adopt the stored records of log=%d: %w", log, err)
@@ -40,13 +70,20 @@ func (n *Node) ForceSoleVoter(ctx context.Context, log ids.LogID, settings *weir
 
 func (n *Node) salvageRecords(ctx context.Context, log ids.LogID, settings *weirv1.LogSettings) error {
 	statuses := n.ReplicaStatuses(log)
-	if len(statuses) == 0 || statuses[0].LastIndex > 0 {
+	offsets, err := n.FindStoredOffsets(log)
+	if err != nil || len(statuses) == 0 {
+		return err
+	}
+	status := statuses[0]
+	if status.LastIndex > 0 && offsets.Store <= max(offsets.Replica, status.NextOffset) {
 		return nil
 	}
-	checkpoint, err := n.engine.CreateSalvageCheckpoint(log, uint64(statuses[0].ID.Generation())<<salvageIndexShift,
-		cmp.Or(convertSettings(settings).KeyWindow, replica.DefaultKeyWindow))
+	index := max(uint64(status.ID.Generation()), status.LastIndex>>salvageIndexShift+1) << salvageIndexShift
+	keyWindow := cmp.Or(convertSettings(settings).KeyWindow, replica.DefaultKeyWindow)
+	checkpoint, err := n.engine.CreateSalvageCheckpoint(log, index, keyWindow)
 	if err != nil {
 		return err
 	}
+	checkpoint.Term = max(checkpoint.Term, status.Term)
 	return n.engine.Install(ctx, log, checkpoint)
 }

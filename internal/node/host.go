@@ -20,6 +20,8 @@ type hostedReplica struct {
 	leader atomic.Uint32
 	// isDamaged means that the replica could not start.
 	isDamaged atomic.Bool
+	// recoveryOffsets is never nil once the node lists the replica.
+	recoveryOffsets atomic.Pointer[[]uint64]
 
 	// replica is nil before the start and after the stop.
 	replica           *replica.Replica

@@ -20,6 +20,7 @@ import (
 	"github.com/saltmarsh/weir/internal/peer/snapshot"
 	"github.com/saltmarsh/weir/internal/peer/transport"
 	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/archive"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/storage/wal"
 	"github.com/saltmarsh/weir/internal/sys/iolock"
@@ -42,6 +43,7 @@ type Node struct {
 	gate       admissionGate
 	wal        *wal.WAL
 	engine     *apply.Engine
+	archives   *archive.Directory
 	transport  *transport.Transport
 	monitor    atomic.Pointer[liveness.Monitor]
 	snapshots  *snapshot.Manager
@@ -115,6 +117,13 @@ func Open(config Config) (*Node, error) {
 	n.replicaSeeds.Seed(config.Seed, uint64(config.NodeID))
 	n.budgetPercent.Store(100)
 	n.metrics = newMetrics(n)
+	// Archives outlast the node's ID, so they are beside its directory.
+	archivePath := filepath.Join(filepath.Dir(config.Directory), archive.DirectoryName)
+	archives, err := archive.OpenDirectory(n.fileSystem, archivePath)
+	if err != nil {
+		return nil, fmt.Errorf("open the archives: %w", err)
+	}
+	n.archives = archives
 	witnesses, err := n.openStorage()
 	if err != nil {
 		return nil, err

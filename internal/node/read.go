@@ -31,12 +31,16 @@ type ReadRequest struct {
 	Limit, MaxBytes int
 	// Linearizable needs the leader. Otherwise the local replica returns what it knows to be committed.
 	Linearizable bool
+	// RecoveryGeneration, if not nil, is the one in which the caller obtained From.
+	RecoveryGeneration *uint32
 }
 
 // ReadResult holds the records of a read. NextOffset continues it, and the log has [FirstOffset, EndOffset).
 type ReadResult struct {
 	Records                            []record.Stored
 	NextOffset, EndOffset, FirstOffset uint64
+	// RecoveryGeneration is the number of forced recoveries in the history that was read.
+	RecoveryGeneration uint32
 }
 
 // logView is the committed state of a log at one instant: the store below AppliedOffset, and a part of the tail.
@@ -76,6 +80,19 @@ func (n *Node) readDisk(ctx context.Context, sizeBytes int, read func() error) e
 // Read returns records in offset order. It merges the store with the committed, unapplied entries, so it does
 // not wait for apply.
 func (n *Node) Read(ctx context.Context, request ReadRequest) (ReadResult, error) {
+	recoveries := n.getRecoveryOffsets(request.Log)
+	if err := recoveries.checkOffset(request.From, request.RecoveryGeneration); err != nil {
+		return ReadResult{}, err
+	}
+	result, err := n.readRecords(ctx, request)
+	result.RecoveryGeneration = recoveries.getGeneration()
+	if n.getRecoveryOffsets(request.Log).getGeneration() != result.RecoveryGeneration {
+		return ReadResult{}, &NotLeaderError{} // The records may be those of another replica.
+	}
+	return result, err
+}
+
+func (n *Node) readRecords(ctx context.Context, request ReadRequest) (ReadResult, error) {
 	request.Limit = cmp.Or(request.Limit, defaultReadRecords)
 	request.MaxBytes = min(cmp.Or(request.MaxBytes, defaultReadBytes), maxReadBytes)
 	var from uint64

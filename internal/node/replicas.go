@@ -11,6 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/archive"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -25,6 +26,8 @@ type ReplicaSpec struct {
 	Settings   *weirv1.LogSettings
 	// IsNew means that the replica was placed after the node's start, so it has no state to lose.
 	IsNew bool
+	// RecoveryOffsets has the offset at which each forced recovery of the log began, oldest first.
+	RecoveryOffsets []uint64
 }
 
 func convertSettings(settings *weirv1.LogSettings) replica.Settings {
@@ -53,6 +56,7 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 			}
 		}
 		if hosted := n.findReplica(spec.Log); hosted != nil {
+			hosted.recoveryOffsets.Store(&spec.RecoveryOffsets)
 			settings := convertSettings(spec.Settings)
 			hosted.post(func(r *replica.Replica) {
 				hosted.otherNodes = spec.OtherNodes
@@ -79,8 +83,9 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 	s := n.findShard(spec.Log)
 	hosted := &hostedReplica{shard: s, log: spec.Log, id: spec.Replica, otherNodes: spec.OtherNodes, timerIndex: notScheduled}
+	hosted.recoveryOffsets.Store(&spec.RecoveryOffsets)
 	finish := func(err error) {
-		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrDiverged) {
+		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrDiverged) || errors.Is(err, errArchived) {
 			n.config.Logger.Error("a replica cannot start from its stored records; it is replaced if the log has a majority without it",
 				"log", spec.Log, "replica", spec.Replica, "error", err)
 			hosted.isDamaged.Store(true)
@@ -100,6 +105,10 @@ func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 	}
 	delete(n.recovered, spec.Log)
 	n.replicas.Store(spec.Log, hosted)
+	if n.archives.Contains(archive.FormatID(spec.Log, spec.Replica)) {
+		finish(errArchived)
+		return
+	}
 	n.engine.Open(spec.Log, spec.Replica, config.Checkpoint, hosted, func(keys []sequencer.Key, err error) {
 		if err != nil {
 			finish(err)
@@ -156,6 +165,21 @@ func (s *shard) stopReplica(hosted *hostedReplica) {
 	delete(s.replicas, hosted.log)
 }
 
+// stopReplica stops the local replica of log for good, if there is one. It requires lifecycleMutex.
+func (n *Node) stopReplica(log ids.LogID) error {
+	hosted := n.findReplica(log)
+	if hosted == nil {
+		return nil
+	}
+	return hosted.shard.call(func() {
+		if hosted.replica != nil {
+			hosted.shard.stopReplica(hosted)
+		}
+		// No record of the replica may follow the WAL's delete record.
+		hosted.shard.submitWrites()
+	})
+}
+
 // DeleteReplica stops the local replica of log, if there is one, and removes its data.
 func (n *Node) DeleteReplica(log ids.LogID) error {
 	n.lifecycleMutex.Lock()
@@ -168,16 +192,8 @@ func (n *Node) deleteReplica(log ids.LogID) error {
 	if id == 0 {
 		return nil
 	}
-	if hosted := n.findReplica(log); hosted != nil {
-		if err := hosted.shard.call(func() {
-			if hosted.replica != nil {
-				hosted.shard.stopReplica(hosted)
-			}
-			// No record of the replica may follow the WAL's delete record.
-			hosted.shard.submitWrites()
-		}); err != nil {
-			return err
-		}
+	if err := n.stopReplica(log); err != nil {
+		return err
 	}
 	s := n.findShard(log)
 	s.inbox.addTask(func() { delete(s.unstartedLogs, log) })
@@ -242,6 +258,11 @@ func (n *Node) findHostedID(log ids.LogID) ids.ReplicaID {
 	if state := n.recovered[log]; state != nil {
 		return state.Replica
 	}
+	return n.FindReplicaID(log)
+}
+
+// FindReplicaID returns the ID of the started replica of log, or 0. It does not block.
+func (n *Node) FindReplicaID(log ids.LogID) ids.ReplicaID {
 	if hosted := n.findReplica(log); hosted != nil {
 		return hosted.id
 	}

@@ -245,13 +245,14 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: refusal}})
 		default:
 			batch = append(batch, node.Append{
-				Log:            ids.LogID(request.LogId),
-				Records:        request.Records,
-				IdempotencyKey: request.IdempotencyKey,
-				ExpectedOffset: request.ExpectedOffset,
-				Producer:       request.Producer,
-				Timeout:        computeStreamTimeout(state, request, nowMs),
-				RequestID:      request.RequestId,
+				Log:                ids.LogID(request.LogId),
+				Records:            request.Records,
+				IdempotencyKey:     request.IdempotencyKey,
+				ExpectedOffset:     request.ExpectedOffset,
+				Producer:           request.Producer,
+				RecoveryGeneration: request.RecoveryGeneration,
+				Timeout:            computeStreamTimeout(state, request, nowMs),
+				RequestID:          request.RequestId,
 			})
 		}
 	}

@@ -26,6 +26,7 @@ func (s *logService) SetCursor(
 			}
 			nextToken, err := updateCursor(ctx, localNode, node.CursorUpdate{
 				Log: log, Name: request.Name, Offset: &request.Offset, FencingToken: request.FencingToken,
+				RecoveryGeneration: request.RecoveryGeneration,
 			})
 			return &weirv1.SetCursorResponse{FencingToken: nextToken}, err
 		},

@@ -48,7 +48,8 @@ func TestHTTPWritesZeroValues(t *testing.T) {
 	require.JSONEq(t, `{"offset": "0", "duplicate": false}`, member.sendHTTP(t, "POST", recordsPath, appendBody).body)
 	require.JSONEq(t, `{"offset": "1", "duplicate": false}`, member.sendHTTP(t, "POST", recordsPath, "\ufeff"+appendBody+"\r\n").body)
 	require.JSONEq(t, `{"records": [{"offset": "0", "key": "", "value": "YQ==", "headers": [], "timestampUnixNanos": "0"}],
-		"nextOffset": "1", "endOffset": "2", "firstOffset": "0"}`, member.sendHTTP(t, "GET", recordsPath+"?from=0&limit=1", "").body)
+		"nextOffset": "1", "endOffset": "2", "firstOffset": "0", "recoveryGeneration": 0}`,
+		member.sendHTTP(t, "GET", recordsPath+"?from=0&limit=1", "").body)
 }
 
 func TestHTTPStatusOfAppendErrors(t *testing.T) {

@@ -91,6 +91,7 @@ func (b *responseBudget) writeRecordsJSON(_ context.Context, writer http.Respons
 	output = append(output, ']')
 	if page, isPage := response.(*weirv1.ReadResponse); isPage {
 		output = fmt.Appendf(output, `,"nextOffset":"%d","endOffset":"%d","firstOffset":"%d"`, page.NextOffset, page.EndOffset, page.FirstOffset)
+		output = fmt.Appendf(output, `,"recoveryGeneration":%d`, page.RecoveryGeneration)
 	}
 	output = append(output, '}')
 	if !encoder.hasWritten {

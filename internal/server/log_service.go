@@ -112,6 +112,7 @@ func (s *logService) GetRoutes(ctx context.Context, request *weirv1.GetRoutesReq
 			route.Error = convertError(state, err)
 		} else if log := state.LogByName(name); log != nil {
 			route.LogId = uint64(log.ID)
+			route.RecoveryGeneration = uint32(len(log.Recoveries))
 			route.LeaderAddress = findAddress(state, localNode.Leader(log.ID))
 			for replica := range log.Replicas() {
 				if address := findAddress(state, replica.Node()); address != "" && !slices.Contains(route.ReplicaAddresses, address) {
@@ -173,11 +174,12 @@ func newAppendCall(request *weirv1.AppendRequest) leaderCall[*weirv1.AppendRespo
 		callRemote: bindRequest(weirv1.LogServiceClient.Append, request),
 		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.AppendResponse, error) {
 			result, err := localNode.Append(ctx, node.Append{
-				Log:            log,
-				Records:        request.Records,
-				IdempotencyKey: request.IdempotencyKey,
-				ExpectedOffset: request.ExpectedOffset,
-				Producer:       request.Producer,
+				Log:                log,
+				Records:            request.Records,
+				IdempotencyKey:     request.IdempotencyKey,
+				ExpectedOffset:     request.ExpectedOffset,
+				Producer:           request.Producer,
+				RecoveryGeneration: request.RecoveryGeneration,
 			})
 			if err == nil {
 				err = result.Err

@@ -70,12 +70,13 @@ func (s *logService) newReadRequest(log ids.LogID, request *weirv1.ReadRequest) 
 		return node.ReadRequest{}, err
 	}
 	return node.ReadRequest{
-		Log:          log,
-		From:         request.From,
-		FromTime:     request.FromTimeUnixNanos,
-		Limit:        int(min(cmp.Or(request.Limit, defaultReadLimit), maxReadLimit)),
-		MaxBytes:     int(min(cmp.Or(request.MaxBytes, defaultReadBytes), maxReadBytes)),
-		Linearizable: true,
+		Log:                log,
+		From:               request.From,
+		FromTime:           request.FromTimeUnixNanos,
+		Limit:              int(min(cmp.Or(request.Limit, defaultReadLimit), maxReadLimit)),
+		MaxBytes:           int(min(cmp.Or(request.MaxBytes, defaultReadBytes), maxReadBytes)),
+		Linearizable:       true,
+		RecoveryGeneration: request.RecoveryGeneration,
 	}, nil
 }
 
@@ -96,7 +97,8 @@ func (s *logService) Read(ctx context.Context, request *weirv1.ReadRequest) (*we
 			}
 			result, err := readRecords(ctx, localNode, readRequest)
 			return &weirv1.ReadResponse{
-				Records: convertRecords(result.Records), NextOffset: result.NextOffset, EndOffset: result.EndOffset, FirstOffset: result.FirstOffset,
+				Records: convertRecords(result.Records), RecoveryGeneration: result.RecoveryGeneration,
+				NextOffset: result.NextOffset, EndOffset: result.EndOffset, FirstOffset: result.FirstOffset,
 			}, err
 		},
 	}.run(ctx, s)
@@ -140,7 +142,7 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 	}
 	readRequest, err := s.newReadRequest(log.ID, &weirv1.ReadRequest{
 		Log: request.Log, LogId: request.LogId, From: request.From, FromTimeUnixNanos: request.FromTimeUnixNanos,
-		Limit: maxReadLimit, MaxBytes: request.MaxBytes,
+		Limit: maxReadLimit, MaxBytes: request.MaxBytes, RecoveryGeneration: request.RecoveryGeneration,
 	})
 	if err != nil {
 		return err
@@ -167,7 +169,10 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 		}
 		// Only the start needs a read barrier: committed records never change.
 		readRequest.Linearizable = false
-		response := &tailResponse{records: result.Records, nextOffset: nextOffset, endOffset: endOffset}
+		readRequest.RecoveryGeneration = new(result.RecoveryGeneration)
+		heartbeat := tailResponse{nextOffset: nextOffset, endOffset: endOffset, recoveryGeneration: result.RecoveryGeneration}
+		response := new(heartbeat)
+		response.records = result.Records
 		// The next read overlaps this response only while the budget is ample, and then its reservation covers it.
 		if readRequest.MaxBytes >= defaultReadBytes && isBehind {
 			sender.startResponse(response)
@@ -175,7 +180,7 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 		}
 		err = sender.sendResponse(response)
 		if err == nil && !isBehind {
-			err = s.waitForRecord(localNode, log.ID, nextOffset, endOffset, sender)
+			err = s.waitForRecord(localNode, log.ID, heartbeat, sender)
 		}
 		if err != nil {
 			return err
@@ -263,8 +268,8 @@ func (t *tailSender) waitUntilWritten(queued *queuedResponse) error {
 	}
 }
 
-// waitForRecord sends heartbeats until the record at offset is committed.
-func (s *logService) waitForRecord(localNode Node, log ids.LogID, offset, endOffset uint64, sender *tailSender) error {
+// waitForRecord repeats heartbeat until the record at its nextOffset is committed.
+func (s *logService) waitForRecord(localNode Node, log ids.LogID, heartbeat tailResponse, sender *tailSender) error {
 	for {
 		select {
 		case <-s.stopping:
@@ -272,13 +277,13 @@ func (s *logService) waitForRecord(localNode Node, log ids.LogID, offset, endOff
 		default:
 		}
 		ctx, cancel := context.WithTimeout(sender.stream.Context(), weirv1.TailHeartbeatInterval*9/10)
-		err := localNode.WaitForOffset(ctx, log, offset)
+		err := localNode.WaitForOffset(ctx, log, heartbeat.nextOffset)
 		isHeartbeatDue := ctx.Err() != nil
 		cancel()
 		if err == nil || !isHeartbeatDue {
 			return err
 		}
-		if err := sender.sendResponse(&tailResponse{nextOffset: offset, endOffset: endOffset}); err != nil {
+		if err := sender.sendResponse(new(heartbeat)); err != nil {
 			return err
 		}
 	}

@@ -65,11 +65,17 @@ func appendHeaderFields(output []byte, headers record.Headers) []byte {
 type tailResponse struct {
 	records               []record.Stored
 	nextOffset, endOffset uint64
+	recoveryGeneration    uint32
+}
+
+// buildTrailer returns the fields that follow the records.
+func (r *tailResponse) buildTrailer() *weirv1.TailResponse {
+	return &weirv1.TailResponse{NextOffset: r.nextOffset, EndOffset: r.endOffset, RecoveryGeneration: r.recoveryGeneration}
 }
 
 // SizeVT is called by weirv1.Codec.
 func (r *tailResponse) SizeVT() int {
-	sizeBytes := (&weirv1.TailResponse{NextOffset: r.nextOffset, EndOffset: r.endOffset}).SizeVT()
+	sizeBytes := r.buildTrailer().SizeVT()
 	for index := range r.records {
 		sizeBytes += 1 + protowire.SizeBytes(computeRecordSize(&r.records[index]))
 	}
@@ -94,7 +100,7 @@ func (r *tailResponse) MarshalToSizedBufferVT(destination []byte) (int, error) {
 		}
 		output = append(output, timestampField...)
 	}
-	count, err := (&weirv1.TailResponse{NextOffset: r.nextOffset, EndOffset: r.endOffset}).MarshalToSizedBufferVT(destination)
+	count, err := r.buildTrailer().MarshalToSizedBufferVT(destination)
 	return len(output) + count, err
 }
 

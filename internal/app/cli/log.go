@@ -87,12 +87,18 @@ func formatCreatedLogs(names []string, createdCount int) string {
 func newLogDeleteCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "delete NAME --yes", Short: "Delete a log and all of its records", Args: cobra.ExactArgs(1)}
 	isConfirmed := command.Flags().Bool("yes", false, "confirm the deletion")
+	isForced := command.Flags().Bool("force", false, "delete the log even if unreachable replicas could still serve it")
 	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
 		name := arguments[0]
 		if !*isConfirmed {
 			return fmt.Errorf("deleting log %q destroys its records: repeat the command with --yes to confirm", name)
 		}
-		if _, err := admin.DeleteLog(ctx, &weirv1.DeleteLogRequest{Name: name}); err != nil {
+		log, err := admin.DescribeLog(ctx, &weirv1.DescribeLogRequest{Name: name})
+		if err != nil {
+			return err
+		}
+		_, err = admin.DeleteLog(ctx, &weirv1.DeleteLogRequest{Name: name, LogId: log.Id, Force: *isForced})
+		if err != nil {
 			return err
 		}
 		return options.printMessage(command, map[string]string{"deleted": name}, "deleted log %s", name)

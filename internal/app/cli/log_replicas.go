@@ -89,22 +89,23 @@ func newLogTransferLeaderCommand(options *globalOptions) *cobra.Command {
 
 func newLogRecoverCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "recover NAME [--yes]",
+		Use:   "recover NAME [--from NODE] [--yes]",
 		Short: "Rebuild a log that has lost its majority for good; acknowledged records may be lost",
-		Long: "Rebuild a log that has lost its majority for good from its best surviving replica. Without --yes, the\n" +
-			"command changes nothing and reports which acknowledged records may be lost. Stop and erase the lost nodes\n" +
-			"first: if they run without reaching the others, they accept appends that are never part of the recovered log.",
+		Long: "Rebuild a log that cannot continue without loss from its longest surviving history. Without --yes, the\n" +
+			"command changes nothing and reports which acknowledged records may be lost. Stop the lost nodes first: while\n" +
+			"they are cut off, they accept appends that end in an archive (see 'weir archive'), not in the recovered log.",
 		Args: cobra.ExactArgs(1),
 	}
 	isConfirmed := command.Flags().Bool("yes", false, "accept the possible loss of acknowledged records")
+	fromNode := command.Flags().String("from", "", "continue from the records of this node, not the longest history")
 	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
 		name := arguments[0]
-		response, err := admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: name, Confirm: *isConfirmed})
+		response, err := admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: name, Confirm: *isConfirmed, FromNode: *fromNode})
 		if err != nil {
 			return err
 		}
 		if !response.Recovered {
-			return fmt.Errorf("the best surviving replica of log %q is on %s, and acknowledged records from offset %d on may be lost: "+
+			return fmt.Errorf("log %q would continue from its replica on %s, and acknowledged records from offset %d on may be lost: "+
 				"repeat the command with --yes to recover from it", name, response.Node, response.NextOffset)
 		}
 		return options.printMessage(command, response, "recovered log %s from %s; acknowledged records from offset %d on may have been lost",

@@ -71,6 +71,7 @@ func NewRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newAppendCommand(options),
+		newArchiveCommand(options),
 		newBenchCommand(options),
 		newCertsCommand(options),
 		newClusterCommand(options),

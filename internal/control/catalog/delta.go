@@ -1,6 +1,10 @@
 package catalog
 
-import "github.com/saltmarsh/weir/internal/ids"
+import (
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
 
 // Delta is an atomic change of the catalog. It is validated by its author against the version that it
 // is committed on, so applying it cannot fail. A put inserts or replaces the whole value.
@@ -15,7 +19,10 @@ type Delta struct {
 	DeleteLogs     []ids.LogID
 	PutTokens      []Token
 	// DeleteTokens lists token hashes.
-	DeleteTokens []string
+	DeleteTokens  []string
+	PutTombstones []Tombstone
+	// CatalogRecovery, if not nil, begins a new history of the catalog.
+	CatalogRecovery *Recovery
 }
 
 // MaxLogsPerDelta bounds PutLogs so that an encoded delta stays well under the append size limit.
@@ -23,7 +30,7 @@ const MaxLogsPerDelta = 1000
 
 // IsEmpty reports whether the delta changes nothing.
 func (d *Delta) IsEmpty() bool {
-	return d.ClusterVersion == 0 &&
+	return d.ClusterVersion == 0 && d.CatalogRecovery == nil && len(d.PutTombstones) == 0 &&
 		len(d.PutNodes)+len(d.DeleteNodes)+len(d.PutLogs)+len(d.DeleteLogs)+len(d.PutTokens)+len(d.DeleteTokens) == 0
 }
 
@@ -33,6 +40,7 @@ func (s *State) Apply(deltas ...*Delta) *State {
 	next := &State{
 		ClusterID: s.ClusterID, Version: s.Version + uint64(len(deltas)), NextNodeID: s.NextNodeID, NextLogID: s.NextLogID,
 		nodes: cloneMap(s.nodes), logs: s.logs, tokensByHash: cloneMap(s.tokensByHash), clusterVersion: s.clusterVersion,
+		tombstones: slices.Clip(s.tombstones),
 	}
 	logs := newLogTableEditor(&next.logs)
 	for _, delta := range deltas {
@@ -69,5 +77,9 @@ func (s *State) applyDelta(delta *Delta, logs *logTableEditor) {
 	}
 	for _, token := range delta.PutTokens {
 		s.tokensByHash[token.Hash] = &token
+	}
+	s.tombstones = append(s.tombstones, delta.PutTombstones...)
+	if delta.CatalogRecovery != nil {
+		s.applyCatalogRecovery(*delta.CatalogRecovery, logs)
 	}
 }

@@ -8,6 +8,8 @@
 // Invariants:
 //   - Node IDs, log IDs and a log's replica generations only increase and are never reused. An old State
 //     can therefore tell "removed" from "not created yet"; see State.IsReplicaRemoved.
+//   - A forced recovery of the catalog begins a new history; see State.HistoryID. Versions of different histories
+//     are unrelated, and the new one skips the IDs that the former may still assign.
 //   - A node hosts at most one replica of a log, counting retiring replicas.
 //   - The catalog records which replicas a log should have. Which replicas vote is decided by the log's
 //     own Raft configuration, and leaders are not recorded at all.

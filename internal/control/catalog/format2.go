@@ -11,7 +11,7 @@ import (
 // The body of format 2 is a message of catalog.proto. A new field needs a line there and in both conversions here.
 
 func (d *Delta) toMessage() *catalogv1.Delta {
-	return &catalogv1.Delta{
+	message := &catalogv1.Delta{
 		Nonce:          d.Nonce,
 		ClusterVersion: uint32(d.ClusterVersion),
 		PutNodes:       convertAll(d.PutNodes, Node.toMessage),
@@ -20,11 +20,16 @@ func (d *Delta) toMessage() *catalogv1.Delta {
 		DeleteLogs:     convertIntegers[uint64](d.DeleteLogs),
 		PutTokens:      convertAll(d.PutTokens, Token.toMessage),
 		DeleteTokens:   d.DeleteTokens,
+		PutTombstones:  convertAll(d.PutTombstones, Tombstone.toMessage),
 	}
+	if d.CatalogRecovery != nil {
+		message.CatalogRecovery = d.CatalogRecovery.toMessage()
+	}
+	return message
 }
 
 func parseDelta(message *catalogv1.Delta) *Delta {
-	return &Delta{
+	delta := &Delta{
 		Nonce:          message.Nonce,
 		ClusterVersion: ids.ClusterVersion(message.ClusterVersion),
 		PutNodes:       convertAll(message.PutNodes, parseNode),
@@ -33,7 +38,12 @@ func parseDelta(message *catalogv1.Delta) *Delta {
 		DeleteLogs:     convertIntegers[ids.LogID](message.DeleteLogs),
 		PutTokens:      convertAll(message.PutTokens, parseToken),
 		DeleteTokens:   message.DeleteTokens,
+		PutTombstones:  convertAll(message.PutTombstones, parseTombstone),
 	}
+	if message.CatalogRecovery != nil {
+		delta.CatalogRecovery = new(parseRecovery(message.CatalogRecovery))
+	}
+	return delta
 }
 
 func (s *State) toMessage() *catalogv1.State {
@@ -46,6 +56,7 @@ func (s *State) toMessage() *catalogv1.State {
 		Nodes:          convertAll(s.Nodes(), (*Node).toMessage),
 		Logs:           convertAll(s.AllLogs(), (*Log).toMessage),
 		Tokens:         convertAll(s.Tokens(), (*Token).toMessage),
+		Tombstones:     convertAll(s.tombstones, Tombstone.toMessage),
 	}
 }
 
@@ -58,9 +69,10 @@ func parseState(message *catalogv1.State) *State {
 		NextLogID:      ids.LogID(message.NextLogId),
 	}
 	state.setContents(&Delta{
-		PutNodes:  convertAll(message.Nodes, parseNode),
-		PutLogs:   convertAll(message.Logs, parseLog),
-		PutTokens: convertAll(message.Tokens, parseToken),
+		PutNodes:      convertAll(message.Nodes, parseNode),
+		PutLogs:       convertAll(message.Logs, parseLog),
+		PutTokens:     convertAll(message.Tokens, parseToken),
+		PutTombstones: convertAll(message.Tombstones, parseTombstone),
 	})
 	return state
 }
@@ -100,6 +112,8 @@ func (l Log) toMessage() *catalogv1.Log {
 		Retiring:               convertIntegers[uint64](l.Retiring),
 		Moving:                 l.Moving,
 		NextGeneration:         l.NextGeneration,
+		Deleting:               l.Deleting,
+		Recoveries:             convertAll(l.Recoveries, Recovery.toMessage),
 		RetentionBytes:         l.Settings.RetentionBytes,
 		RetentionAgeNanos:      int64(l.Settings.RetentionAge),
 		IdempotencyWindowNanos: int64(l.Settings.IdempotencyWindow),
@@ -120,6 +134,8 @@ func parseLog(message *catalogv1.Log) Log {
 		Retiring:       convertIntegers[ids.ReplicaID](message.Retiring),
 		Moving:         message.Moving,
 		NextGeneration: message.NextGeneration,
+		Deleting:       message.Deleting,
+		Recoveries:     convertAll(message.Recoveries, parseRecovery),
 		Settings: Settings{
 			RetentionBytes:    message.RetentionBytes,
 			RetentionAge:      time.Duration(message.RetentionAgeNanos),
@@ -130,6 +146,32 @@ func parseLog(message *catalogv1.Log) Log {
 		log.Voters = log.InitialVoters
 	}
 	return log
+}
+
+func (r Recovery) toMessage() *catalogv1.Recovery {
+	return &catalogv1.Recovery{
+		Offset:   r.Offset,
+		Survivor: uint64(r.Survivor),
+		Dropped:  convertIntegers[uint64](r.Dropped),
+		Term:     r.Term,
+	}
+}
+
+func parseRecovery(message *catalogv1.Recovery) Recovery {
+	return Recovery{
+		Offset:   message.Offset,
+		Survivor: ids.ReplicaID(message.Survivor),
+		Dropped:  convertIntegers[ids.ReplicaID](message.Dropped),
+		Term:     message.Term,
+	}
+}
+
+func (t Tombstone) toMessage() *catalogv1.Tombstone {
+	return &catalogv1.Tombstone{Id: uint64(t.ID), Name: t.Name}
+}
+
+func parseTombstone(message *catalogv1.Tombstone) Tombstone {
+	return Tombstone{ID: ids.LogID(message.Id), Name: message.Name}
 }
 
 func (t Token) toMessage() *catalogv1.Token {

@@ -88,7 +88,9 @@ func TestEveryFieldSurvivesEncoding(t *testing.T) {
 	require.NoError(t, err)
 	actual, err := DecodeDelta(encoded)
 	require.NoError(t, err)
-	// Formatting does not tell a nil slice from an empty one.
+	// Formatting does not tell a nil slice from an empty one, and prints a nested pointer as an address.
+	require.Equal(t, fmt.Sprintf("%+v", *delta.CatalogRecovery), fmt.Sprintf("%+v", *actual.CatalogRecovery))
+	actual.CatalogRecovery = delta.CatalogRecovery
 	require.Equal(t, fmt.Sprintf("%+v", delta), fmt.Sprintf("%+v", *actual))
 }
 

@@ -25,6 +25,7 @@ type State struct {
 	nodes          map[ids.NodeID]*Node
 	logs           logTable
 	tokensByHash   map[string]*Token
+	tombstones     []Tombstone
 
 	sortOnce   sync.Once
 	sortedLogs []*Log
@@ -160,14 +161,19 @@ func (s *State) ListPeers(node ids.NodeID) map[ids.NodeID]bool {
 	return peers
 }
 
-// IsLogDeleted reports whether the log was deleted, as opposed to existing or being newer than s.
-func (s *State) IsLogDeleted(id ids.LogID) bool { return id < s.NextLogID && s.Log(id) == nil }
+// IsLogDeleted reports whether the log was or is being deleted, as opposed to existing or being newer than s.
+func (s *State) IsLogDeleted(id ids.LogID) bool {
+	if log := s.Log(id); log != nil {
+		return log.Deleting
+	}
+	return id < s.NextLogID
+}
 
 // IsReplicaRemoved reports whether s proves that the replica's data may be deleted. It is false for a
 // replica that was added after s, so it is safe to call on an outdated State.
 func (s *State) IsReplicaRemoved(id ids.LogID, replica ids.ReplicaID) bool {
 	log := s.Log(id)
-	if log == nil {
+	if log == nil || log.Deleting {
 		return s.IsLogDeleted(id)
 	}
 	return replica.Generation() < log.NextGeneration && log.ReplicaOn(replica.Node()) != replica

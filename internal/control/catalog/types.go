@@ -108,6 +108,10 @@ type Log struct {
 	// NextGeneration is the generation of the next replica to be added.
 	NextGeneration uint32
 	Settings       Settings
+	// Deleting means that the nodes must delete their replicas. It is never cleared.
+	Deleting bool
+	// Recoveries lists the log's forced recoveries, oldest first. It only grows.
+	Recoveries []Recovery
 }
 
 // Replicas yields every replica that must exist: the voters, then the retiring replicas.
@@ -179,7 +183,7 @@ func (l Log) RenewReplica(voter ids.ReplicaID) Log {
 	return l
 }
 
-// KeepOnly returns a copy of the log whose only replica is survivor, which may be of NextGeneration. The nodes delete
+// KeepOnly returns a copy of the log whose only replica is survivor, which may be of NextGeneration. The nodes stop
 // the others at once.
 func (l Log) KeepOnly(survivor ids.ReplicaID) Log {
 	l.Voters, l.Retiring, l.Moving = []ids.ReplicaID{survivor}, nil, true

@@ -53,7 +53,7 @@ func (s *signal) waitUntil(ctx context.Context, condition func() bool) error {
 	}
 }
 
-// catalogCache holds the newest known catalog in memory. Its version never decreases.
+// catalogCache holds the newest known catalog in memory. Its position never decreases.
 type catalogCache struct {
 	state   atomic.Pointer[catalog.State]
 	changed signal
@@ -74,23 +74,23 @@ func newCatalogCache() *catalogCache {
 func (c *catalogCache) installState(state *catalog.State) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if current := c.state.Load(); current.ClusterID == "" || state.Version > current.Version {
+	if current := c.state.Load(); current.ClusterID == "" || state.Position().IsAfter(current.Position()) {
 		c.history, c.historyBytes = nil, 0
 		c.state.Store(state)
 		c.changed.broadcast()
 	}
 }
 
-// applyDeltas applies those of the encoded deltas that are new. The first one follows baseVersion, which
-// must be a version that the cache has had.
-func (c *catalogCache) applyDeltas(baseVersion uint64, encoded [][]byte) error {
+// applyDeltas applies those of the encoded deltas that are new. The first one follows base, which
+// must be a position that the cache has had.
+func (c *catalogCache) applyDeltas(base catalog.Position, encoded [][]byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	current := c.state.Load()
-	if current.Version >= baseVersion+uint64(len(encoded)) {
+	if current.HistoryID() != base.HistoryID || current.Version >= base.Version+uint64(len(encoded)) {
 		return nil
 	}
-	encoded = encoded[current.Version-baseVersion:]
+	encoded = encoded[current.Version-base.Version:]
 	deltas := make([]*catalog.Delta, len(encoded))
 	for i, data := range encoded {
 		var err error
@@ -111,10 +111,10 @@ func (c *catalogCache) applyDeltas(baseVersion uint64, encoded [][]byte) error {
 	return nil
 }
 
-// applyChanges applies the result of getChanges(baseVersion) on another node.
-func (c *catalogCache) applyChanges(baseVersion uint64, changes *clusterv1.FetchCatalogResponse) error {
+// applyChanges applies the result of getChanges(base) on another node.
+func (c *catalogCache) applyChanges(base catalog.Position, changes *clusterv1.FetchCatalogResponse) error {
 	if len(changes.State) == 0 {
-		return c.applyDeltas(baseVersion, changes.Deltas)
+		return c.applyDeltas(base, changes.Deltas)
 	}
 	state, err := catalog.DecodeState(changes.State)
 	if err == nil {
@@ -123,12 +123,16 @@ func (c *catalogCache) applyChanges(baseVersion uint64, changes *clusterv1.Fetch
 	return err
 }
 
-// getChanges returns what a node at baseVersion lacks.
-func (c *catalogCache) getChanges(baseVersion uint64) *clusterv1.FetchCatalogResponse {
+// getChanges returns what a node at base lacks.
+func (c *catalogCache) getChanges(base catalog.Position) *clusterv1.FetchCatalogResponse {
 	c.mutex.Lock()
 	current := c.state.Load()
-	missingCount := current.Version - min(baseVersion, current.Version)
-	if missingCount > uint64(len(c.history)) {
+	if !current.Position().IsAfter(base) {
+		c.mutex.Unlock()
+		return &clusterv1.FetchCatalogResponse{}
+	}
+	missingCount := current.Version - base.Version
+	if current.HistoryID() != base.HistoryID || missingCount > uint64(len(c.history)) {
 		c.mutex.Unlock()
 		return &clusterv1.FetchCatalogResponse{State: current.Encode()}
 	}

@@ -61,15 +61,16 @@ func (c *Cluster) fetchCatalog(ctx context.Context, mode clusterv1.FetchCatalogR
 }
 
 func (c *Cluster) fetchChanges(ctx context.Context, client nodeClient, mode clusterv1.FetchCatalogRequest_Mode) error {
-	version := c.Catalog().Version
-	changes, err := client.FetchCatalog(ctx, &clusterv1.FetchCatalogRequest{Recipient: client.recipient, Version: version, Mode: mode})
+	base := c.Catalog().Position()
+	changes, err := client.FetchCatalog(ctx,
+		&clusterv1.FetchCatalogRequest{Recipient: client.newRecipient(base.HistoryID), Version: base.Version, Mode: mode})
 	if err != nil {
 		return err
 	}
 	if mode == clusterv1.FetchCatalogRequest_MODE_RELAY {
 		c.leaderHint.Store(changes.LeaderNodeId)
 	}
-	return c.catalog.applyChanges(version, changes)
+	return c.catalog.applyChanges(base, changes)
 }
 
 // UpdateCatalog commits the delta that build returns for the newest catalog, and returns a catalog that
@@ -89,14 +90,14 @@ func (c *Cluster) UpdateCatalog(ctx context.Context, build func(*catalog.State) 
 		if err != nil || delta.IsEmpty() {
 			return state, err
 		}
-		if committed, err := c.proposeDelta(ctx, state.Version, delta); err != nil || committed {
+		if committed, err := c.proposeDelta(ctx, state.Position(), delta); err != nil || committed {
 			return c.Catalog(), err
 		}
 	}
 }
 
-// proposeDelta commits delta on expectedVersion, or reports that another delta was first.
-func (c *Cluster) proposeDelta(ctx context.Context, expectedVersion uint64, delta catalog.Delta) (committed bool, err error) {
+// proposeDelta commits delta on base, or reports that another delta was first.
+func (c *Cluster) proposeDelta(ctx context.Context, base catalog.Position, delta catalog.Delta) (committed bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	delta.Nonce = generateHexID(8)
@@ -106,15 +107,16 @@ func (c *Cluster) proposeDelta(ctx context.Context, expectedVersion uint64, delt
 		return false, err
 	}
 	err = c.callCatalogLeader(ctx, attemptTimeout, func(ctx context.Context, client nodeClient) error {
-		response, err := client.ProposeDelta(ctx,
-			&clusterv1.ProposeDeltaRequest{Recipient: client.recipient, ExpectedVersion: expectedVersion, Delta: encoded})
+		response, err := client.ProposeDelta(ctx, &clusterv1.ProposeDeltaRequest{
+			Recipient: client.newRecipient(base.HistoryID), ExpectedVersion: base.Version, Delta: encoded,
+		})
 		committed = response.GetCommitted()
 		return err
 	})
 	if !committed {
 		return false, err
 	}
-	return true, c.catalog.applyDeltas(expectedVersion, [][]byte{encoded})
+	return true, c.catalog.applyDeltas(base, [][]byte{encoded})
 }
 
 // callCatalogLeader repeats an idempotent call on likely leaders of the catalog until it succeeds or ctx ends.
@@ -165,7 +167,9 @@ func (c *Cluster) listLeaderCandidates() []ids.NodeID {
 	for replica := range state.Log(ids.CatalogLog).Replicas() {
 		addCandidate(replica.Node())
 	}
-	addCandidate(ids.NodeID(1 + rand.N(uint32(state.NextNodeID))))
+	if nodes := state.NodeIDs(); len(nodes) > 0 {
+		addCandidate(nodes[rand.N(len(nodes))])
+	}
 	return candidates
 }
 
@@ -178,13 +182,16 @@ func extractLeaderHint(err error) ids.NodeID {
 	return 0
 }
 
-// WaitForNodes waits up to timeout until each of nodes has started and deleted its replicas as of version,
+// WaitForNodes waits up to timeout until each of nodes has started and deleted its replicas as of position,
 // and knows a leader for those of logs from firstLog on, if firstLog is not zero. It returns the nodes
 // that did.
-func (c *Cluster) WaitForNodes(ctx context.Context, nodes []ids.NodeID, version uint64, firstLog ids.LogID, timeout time.Duration) map[ids.NodeID]bool {
+func (c *Cluster) WaitForNodes(
+	ctx context.Context, nodes []ids.NodeID, position catalog.Position, firstLog ids.LogID, timeout time.Duration,
+) map[ids.NodeID]bool {
 	finished, _ := callClusterService(ctx, c, nodes, timeout, func(ctx context.Context, client nodeClient) (bool, error) {
-		_, err := client.WaitForVersion(ctx,
-			&clusterv1.WaitForVersionRequest{Recipient: client.recipient, Version: version, FirstLogId: uint64(firstLog)})
+		_, err := client.WaitForVersion(ctx, &clusterv1.WaitForVersionRequest{
+			Recipient: client.newRecipient(position.HistoryID), Version: position.Version, FirstLogId: uint64(firstLog),
+		})
 		return true, err
 	})
 	return finished

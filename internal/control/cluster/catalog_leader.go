@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/sys/pace"
@@ -29,7 +30,11 @@ func (c *Cluster) leadsCatalog() bool {
 // readCatalogLog applies every committed delta to the cache. It fails unless this node leads the catalog.
 func (s *session) readCatalogLog(ctx context.Context) error {
 	for {
-		version := s.Catalog().Version
+		state := s.Catalog()
+		if err := s.checkCatalogReplica(state); err != nil {
+			return err
+		}
+		version := state.Version
 		result, err := s.node.Read(ctx, node.ReadRequest{
 			Log: ids.CatalogLog, From: &version, Limit: catalogReadLimit, MaxBytes: catalogReadMaxBytes, Linearizable: true,
 		})
@@ -50,19 +55,27 @@ func (s *session) readCatalogLog(ctx context.Context) error {
 		for i := range result.Records {
 			deltas[i] = result.Records[i].Value
 		}
-		if err := s.catalog.applyDeltas(version, deltas); err != nil {
+		if err := s.catalog.applyDeltas(state.Position(), deltas); err != nil {
 			s.logger.Error("cannot apply catalog deltas", "version", version, "error", err)
 			return err
 		}
-		if version+uint64(len(deltas)) >= result.EndOffset {
-			return nil
+		if version+uint64(len(deltas)) < result.EndOffset {
+			continue
+		}
+		hasGrown, err := s.recordCatalogRecovery(ctx, s.Catalog())
+		if err != nil || !hasGrown {
+			return err
 		}
 	}
 }
 
-// appendDelta commits an encoded delta at offset expectedVersion. It is idempotent: if the offset is taken,
+// appendDelta commits an encoded delta on base. It is idempotent: if the offset is taken,
 // it reports whether it was taken by an earlier attempt with the same delta.
-func (s *session) appendDelta(ctx context.Context, expectedVersion uint64, delta []byte) (committed bool, err error) {
+func (s *session) appendDelta(ctx context.Context, base catalog.Position, delta []byte) (committed bool, err error) {
+	state, expectedVersion := s.Catalog(), base.Version
+	if err := s.checkCatalogReplica(state); err != nil || state.HistoryID() != base.HistoryID {
+		return false, err
+	}
 	_, err = s.node.Append(ctx, node.Append{
 		Log: ids.CatalogLog, Records: []*weirv1.Record{{Value: delta}}, ExpectedOffset: &expectedVersion,
 	})
@@ -93,11 +106,11 @@ func (s *session) trimCatalogLog(ctx context.Context) error {
 			continue
 		}
 		state, err := s.confirmLeadership(ctx)
-		if err != nil || state.Log(ids.CatalogLog).Moving {
+		if err != nil || state.Log(ids.CatalogLog).Moving || state.Version < version {
 			continue
 		}
 		nodes := state.Log(ids.CatalogLog).VoterNodes()
-		if len(s.WaitForNodes(ctx, nodes, state.Version, 0, attemptTimeout)) == len(nodes) && s.node.Trim(ctx, ids.CatalogLog, version) == nil {
+		if len(s.WaitForNodes(ctx, nodes, state.Position(), 0, attemptTimeout)) == len(nodes) && s.node.Trim(ctx, ids.CatalogLog, version) == nil {
 			trimmedVersion = version
 		}
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -97,15 +98,21 @@ func (s *session) collectBaselines(ctx context.Context, state *catalog.State, ba
 			callClusterService(ctx, s.Cluster, []ids.NodeID{id}, attemptTimeout,
 				func(ctx context.Context, client nodeClient) (*clusterv1.ReconcileLeadersResponse, error) {
 					// The call also steers configurations, and state may be many seconds old by now.
-					return s.fetchReport(ctx, client, s.Catalog().Version, baseline)
+					return s.fetchReport(ctx, client, s.Catalog().Position(), baseline)
 				})
 		})
 	}
 }
 
-func (s *session) fetchReport(ctx context.Context, client nodeClient, version uint64, baseline *reportBaseline) (*clusterv1.ReconcileLeadersResponse, error) {
-	response, err := client.ReconcileLeaders(ctx,
-		&clusterv1.ReconcileLeadersRequest{Recipient: client.recipient, Version: version, BaseReportId: baseline.id})
+func (s *session) fetchReport(
+	ctx context.Context, client nodeClient, position catalog.Position, baseline *reportBaseline,
+) (*clusterv1.ReconcileLeadersResponse, error) {
+	response, err := client.ReconcileLeaders(ctx, &clusterv1.ReconcileLeadersRequest{
+		Recipient: client.newRecipient(position.HistoryID), Version: position.Version, BaseReportId: baseline.id,
+	})
+	if err == nil && response.CatalogHistoryId != position.HistoryID {
+		return nil, cmp.Or(s.exchangeCatalogs(ctx, client, response.CatalogHistoryId), errOtherHistory)
+	}
 	if err == nil {
 		s.metrics.reportBytes.Add(float64(response.SizeVT()))
 		baseline.restoreUnchanged(response)
@@ -124,7 +131,7 @@ func (s *session) collectReports(ctx context.Context, state *catalog.State, base
 	}
 	reports, _ := callClusterService(ctx, s.Cluster, nodes, attemptTimeout,
 		func(ctx context.Context, client nodeClient) (*clusterv1.ReconcileLeadersResponse, error) {
-			return s.fetchReport(ctx, client, state.Version, baselines[ids.NodeID(client.recipient.NodeId)])
+			return s.fetchReport(ctx, client, state.Position(), baselines[ids.NodeID(client.recipient.NodeId)])
 		})
 	return reports
 }
@@ -134,7 +141,7 @@ func (s *session) executePlan(ctx context.Context, state *catalog.State, plan *c
 	for version, rest := state.Version, plan.Delta; !rest.IsEmpty(); version++ {
 		delta, count := rest, min(len(rest.PutLogs), catalog.MaxLogsPerDelta)
 		delta.PutLogs, rest = rest.PutLogs[:count], catalog.Delta{PutLogs: rest.PutLogs[count:]}
-		committed, err := s.proposeDelta(ctx, version, delta)
+		committed, err := s.proposeDelta(ctx, catalog.Position{HistoryID: state.HistoryID(), Version: version}, delta)
 		if err != nil && ctx.Err() == nil {
 			s.logger.Warn("the controller cannot update the catalog", "error", err)
 		}

@@ -2,9 +2,12 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc/status"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -20,57 +23,76 @@ const (
 	startCatalogTimeout = time.Second
 )
 
-// FindStoredOffset returns the end of the records that a node has stored of log.
-func (c *Cluster) FindStoredOffset(ctx context.Context, log ids.LogID, id ids.NodeID) (uint64, error) {
-	client, err := c.dialNode(id)
-	if err != nil {
-		return 0, err
+// FindStoredOffsets returns the ends of the records that each of nodes has of log. It fails unless all of them answer.
+func (c *Cluster) FindStoredOffsets(
+	ctx context.Context, log ids.LogID, nodes []ids.NodeID, timeout time.Duration,
+) (map[ids.NodeID]*clusterv1.FindStoredOffsetResponse, error) {
+	offsets, errs := callClusterService(ctx, c, nodes, timeout,
+		func(ctx context.Context, client nodeClient) (*clusterv1.FindStoredOffsetResponse, error) {
+			request := &clusterv1.FindStoredOffsetRequest{Recipient: client.recipient, LogId: uint64(log)}
+			return client.FindStoredOffset(ctx, request)
+		})
+	for id, err := range errs {
+		return nil, fmt.Errorf("%w: node %s did not report its records: %s",
+			catalog.ErrPrecondition, c.Catalog().NodeName(id), status.Convert(err).Message())
 	}
-	response, err := client.FindStoredOffset(ctx, &clusterv1.FindStoredOffsetRequest{Recipient: client.recipient, LogId: uint64(log)})
-	return response.GetNextOffset(), err
+	return offsets, nil
 }
 
-// ForceSoleVoter rebuilds a log that has lost its majority for good from survivor, which is an existing replica or
-// the log's next one. Entries that survivor lacks are lost, and every other replica is deleted. The controller then
-// adds new replicas.
-func (c *Cluster) ForceSoleVoter(ctx context.Context, log ids.LogID, survivor ids.ReplicaID) error {
-	removeOthers := func() error {
-		state, err := c.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
-			if state.IsReplicaRemoved(log, survivor) {
-				return catalog.Delta{}, catalog.ErrLogNotFound
-			}
-			return catalog.Delta{PutLogs: []catalog.Log{state.Log(log).KeepOnly(survivor)}}, nil
-		})
-		if err == nil {
-			// If a new replica has not started by then, force fails and the call can be repeated.
-			c.WaitForNodes(ctx, []ids.NodeID{survivor.Node()}, state.Version, 0, catalogTimeout)
-		}
-		return err
-	}
-	force := func() error {
-		client, err := c.dialNode(survivor.Node())
-		if err == nil {
-			_, err = client.ForceSoleVoter(ctx, &clusterv1.ForceSoleVoterRequest{Recipient: client.recipient, LogId: uint64(log)})
-		}
-		return err
-	}
+// ForceSoleVoter rebuilds a log from recovery.Survivor, which is an existing replica or the log's next one. Every other
+// replica is archived. The controller then adds new replicas.
+func (c *Cluster) ForceSoleVoter(ctx context.Context, log ids.LogID, recovery catalog.Recovery) error {
 	// The other replicas go first, so that an interrupted call cannot let them join the new history. For
-	// the catalog's own log that order is impossible.
-	first, second := removeOthers, force
-	if log == ids.CatalogLog {
-		first, second = force, removeOthers
+	// the catalog's own log that order is impossible; see recordCatalogRecovery.
+	if log != ids.CatalogLog {
+		if err := c.dropOtherReplicas(ctx, log, recovery); err != nil {
+			return err
+		}
 	}
-	if err := first(); err != nil {
+	client, err := c.dialNode(recovery.Survivor.Node())
+	if err != nil {
 		return err
 	}
-	return second()
+	_, err = client.ForceSoleVoter(ctx, &clusterv1.ForceSoleVoterRequest{Recipient: client.recipient, LogId: uint64(log)})
+	if err != nil || log != ids.CatalogLog {
+		return err
+	}
+	c.leaderHint.Store(uint32(recovery.Survivor.Node()))
+	state, err := c.SyncCatalog(ctx)
+	if err != nil || state.ClusterVersion() >= ids.ClusterVersion2 {
+		return err
+	}
+	return c.dropOtherReplicas(ctx, log, recovery)
+}
+
+// dropOtherReplicas records recovery in the catalog, and waits until the survivor's node has acted on it.
+func (c *Cluster) dropOtherReplicas(ctx context.Context, log ids.LogID, recovery catalog.Recovery) error {
+	state, err := c.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+		if state.IsReplicaRemoved(log, recovery.Survivor) {
+			return catalog.Delta{}, catalog.ErrLogNotFound
+		}
+		recovered := state.Log(log).RecordRecovery(recovery)
+		// Lost nodes keep the cluster version from rising, so a recovery must not depend on it.
+		if state.ClusterVersion() < ids.ClusterVersion2 {
+			recovered.Recoveries = nil
+		}
+		return catalog.Delta{PutLogs: []catalog.Log{recovered}}, nil
+	})
+	if err != nil {
+		return err
+	}
+	id := recovery.Survivor.Node()
+	if !c.WaitForNodes(ctx, []ids.NodeID{id}, state.Position(), 0, catalogTimeout)[id] {
+		return fmt.Errorf("%w: node %s has not confirmed the recovery; repeat it", ErrUnavailable, state.NodeName(id))
+	}
+	return nil
 }
 
 func (s *session) forceSoleVoter(ctx context.Context, log ids.LogID) error {
 	if log == ids.CatalogLog {
 		// Any node's copy may be newer than the surviving replica, and nodes have acted on their copies.
 		s.adoptNewestCopy(ctx, s.Catalog().NodeIDs())
-		if _, err := s.waitForVersion(ctx, s.Catalog().Version); err != nil {
+		if _, err := s.waitForPosition(ctx, s.Catalog().Position()); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
@@ -25,7 +26,7 @@ const (
 // reconcileLeaders steers each log that this node leads towards its voters in the catalog, and reports it.
 // Only the controller calls it, with the newest version, so that a node with an outdated catalog cannot
 // turn a log back to an earlier configuration.
-func (s *session) reconcileLeaders(ctx context.Context, version uint64) *clusterv1.ReconcileLeadersResponse {
+func (s *session) reconcileLeaders(ctx context.Context, position catalog.Position) *clusterv1.ReconcileLeadersResponse {
 	health := s.node.Health()
 	response := &clusterv1.ReconcileLeadersResponse{
 		MaxClusterVersion: uint32(ids.MaxClusterVersion),
@@ -35,7 +36,7 @@ func (s *session) reconcileLeaders(ctx context.Context, version uint64) *cluster
 	}
 	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
 	defer cancel()
-	state, err := s.waitForVersion(ctx, version)
+	state, err := s.waitForPosition(ctx, position)
 	if err != nil {
 		return response
 	}

@@ -38,6 +38,7 @@ func (c *Cluster) Init(ctx context.Context, tokens ...catalog.Token) (string, er
 		return "", err
 	}
 	state := catalog.NewState(generateHexID(clusterIDBytes), c.describeSelf(), tokens...)
+	state.NextLogID = catalog.DeriveFirstLogID(state.ClusterID)
 	if err := c.adoptMembership(state, state.NodeByName(c.config.Name).ID); err != nil {
 		return "", err
 	}
@@ -169,7 +170,7 @@ func (s *session) repeatJoin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.catalog.applyChanges(0, &clusterv1.FetchCatalogResponse{State: response.State})
+	return s.catalog.applyChanges(catalog.Position{}, &clusterv1.FetchCatalogResponse{State: response.State})
 }
 
 // announceAttributes repeats the join until the catalog has this node's present zone and addresses.

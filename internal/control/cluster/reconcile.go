@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -38,13 +40,15 @@ type reconciler struct {
 	// started has the catalog entry with which each replica was last started or updated.
 	started           map[ids.LogID]*catalog.Log
 	hasRemovedOrphans bool
+	// archiveErrors has the logs whose records could not be archived yet. Their files must not be reused or removed.
+	archiveErrors map[ids.LogID]error
 }
 
 func (s *session) reconcileReplicas(ctx context.Context) error {
 	r := &reconciler{session: s, started: map[ids.LogID]*catalog.Log{}}
 	// A node whose disk is full must still start the replicas that its durable copy has.
 	if saved, err := s.loadCatalog(); err == nil {
-		if r.saved = s.Catalog(); r.saved.Version != saved.Version {
+		if r.saved = s.Catalog(); r.saved.Position() != saved.Position() {
 			r.saved = saved
 		}
 	}
@@ -52,7 +56,8 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 	for {
 		changed := s.catalog.changed.next()
 		state := s.Catalog()
-		if err := r.checkMembership(state); err != nil {
+		r.archiveReplicas(state)
+		if err := r.checkMembership(state); err != nil && len(r.archiveErrors) == 0 {
 			return err
 		}
 		var retry <-chan time.Time
@@ -74,7 +79,7 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 
 // checkMembership returns node.ErrStateLost if this node's ID has no further use; see checkReplacement.
 func (r *reconciler) checkMembership(state *catalog.State) error {
-	if err := r.checkReplacement(state); err != nil {
+	if err := cmp.Or(r.checkReplacement(state), r.checkUnreportedArchives(state)); err != nil {
 		return err
 	}
 	self := state.Node(r.identity.NodeID)
@@ -88,7 +93,7 @@ func (r *reconciler) checkMembership(state *catalog.State) error {
 // is written, and a repair changes it many times a second. A replica of the catalog never does; see trimCatalogLog.
 func (r *reconciler) saveCatalog(state *catalog.State) error {
 	r.saveIdleTime = 0
-	if r.saved != nil && r.saved.Version == state.Version && r.saveDeadline.IsZero() {
+	if r.saved != nil && r.saved.Position() == state.Position() && r.saveDeadline.IsZero() {
 		return nil
 	}
 	startTime, self := time.Now(), r.identity.NodeID
@@ -107,6 +112,10 @@ func (r *reconciler) saveCatalog(state *catalog.State) error {
 }
 
 func (r *reconciler) reconcileState(state *catalog.State) error {
+	archiveErr := errors.Join(slices.Collect(maps.Values(r.archiveErrors))...)
+	if archiveErr != nil && r.isHistoryReplaced(state) {
+		return archiveErr // Only the durable copy tells which replicas belong to the replaced history.
+	}
 	saveErr := r.saveCatalog(state)
 	if r.saved == nil {
 		return saveErr
@@ -126,7 +135,8 @@ func (r *reconciler) reconcileState(state *catalog.State) error {
 	}
 	for log, replica := range r.node.HostedReplicas() {
 		// A deleted log need not wait for the durable copy, and deleting it may be what frees the disk.
-		if r.saved.IsReplicaRemoved(log, replica) || state.IsLogDeleted(log) {
+		isRemoved := r.saved.IsReplicaRemoved(log, replica) || state.IsLogDeleted(log)
+		if isRemoved && r.archiveErrors[log] == nil {
 			if err := r.node.DeleteReplica(log); err != nil {
 				return fmt.Errorf("delete replica %v of log %d: %w", replica, log, err)
 			}
@@ -135,8 +145,8 @@ func (r *reconciler) reconcileState(state *catalog.State) error {
 	}
 	r.reconciled.Store(r.saved)
 	r.reconciledChanged.broadcast()
-	if saveErr != nil {
-		return saveErr
+	if err := errors.Join(saveErr, archiveErr); err != nil {
+		return err
 	}
 	return r.removeUnusedFiles()
 }
@@ -149,11 +159,15 @@ func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]i
 		if r.started[log.ID] == log || newest.IsLogDeleted(log.ID) || hosted[log.ID].Generation() > replica.Generation() {
 			continue
 		}
+		if r.archiveErrors[log.ID] != nil {
+			continue
+		}
 		// An existing replica of the catalog may be needed for the majority that has a newer version.
 		if isOutdated && (log.ID != ids.CatalogLog || hosted[log.ID] != replica) {
 			continue
 		}
 		spec := node.ReplicaSpec{Log: log.ID, Replica: replica, Settings: ConvertSettings(log.Settings), IsNew: r.isNewReplica(log.ID, replica)}
+		spec.RecoveryOffsets = log.ListRecoveryOffsets()
 		if slices.Contains(log.InitialVoters, replica) {
 			spec.InitialVoters = log.InitialVoters
 		}
@@ -213,19 +227,24 @@ func ConvertSettings(settings catalog.Settings) *weirv1.LogSettings {
 	}
 }
 
-// waitForVersion returns the reconciled catalog once it has at least the given version.
-func (s *session) waitForVersion(ctx context.Context, version uint64) (*catalog.State, error) {
+// waitForPosition returns the reconciled catalog once it has reached expected, and fails if it is of a later history.
+func (s *session) waitForPosition(ctx context.Context, expected catalog.Position) (*catalog.State, error) {
+	var state *catalog.State
 	err := s.reconciledChanged.waitUntil(ctx, func() bool {
-		state := s.reconciled.Load()
-		return state != nil && state.Version >= version
+		state = s.reconciled.Load()
+		return state != nil && !expected.IsAfter(state.Position())
 	})
-	return s.reconciled.Load(), err
+	if err == nil && state.HistoryID() != expected.HistoryID {
+		return nil, errOtherHistory
+	}
+	return state, err
 }
 
-// waitForLeaders returns once the local replicas of the logs from firstLog on know a leader.
+// waitForLeaders returns once the local replicas of the logs from firstLog on know a leader or are removed.
 func (s *session) waitForLeaders(ctx context.Context, state *catalog.State, firstLog ids.LogID) error {
 	for _, log := range state.LogsOn(s.identity.NodeID) {
-		for log.ID >= firstLog && s.node.Leader(log.ID) == 0 {
+		replica := log.ReplicaOn(s.identity.NodeID)
+		for log.ID >= firstLog && s.node.Leader(log.ID) == 0 && !s.Catalog().IsReplicaRemoved(log.ID, replica) {
 			if !pace.Wait(ctx, leaderPollInterval) {
 				return ctx.Err()
 			}

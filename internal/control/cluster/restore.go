@@ -79,7 +79,7 @@ func (s *session) confirmReplicas(ctx context.Context) error {
 		}
 		s.startCatalog.Store(state)
 		s.catalog.changed.broadcast()
-		if _, err := s.waitForVersion(ctx, state.Version); err == nil {
+		if _, err := s.waitForPosition(ctx, state.Position()); err == nil {
 			s.node.ConfirmReplicas()
 		}
 		break

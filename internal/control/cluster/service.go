@@ -16,6 +16,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/storage/archive"
 )
 
 // service implements the node-to-node protocol.
@@ -31,7 +32,8 @@ func ConvertError(err error) error {
 	switch _, hasStatus := status.FromError(err); {
 	case hasStatus:
 		return err
-	case errors.Is(err, catalog.ErrLogNotFound), errors.Is(err, catalog.ErrNodeNotFound), errors.Is(err, catalog.ErrTokenNotFound):
+	case errors.Is(err, catalog.ErrLogNotFound), errors.Is(err, catalog.ErrNodeNotFound),
+		errors.Is(err, catalog.ErrTokenNotFound), errors.Is(err, archive.ErrNotFound):
 		code = weirv1.ErrorCode_ERROR_CODE_NOT_FOUND
 	case errors.Is(err, catalog.ErrAlreadyExists):
 		code = weirv1.ErrorCode_ERROR_CODE_ALREADY_EXISTS
@@ -122,16 +124,19 @@ func validateJoiner(joiner catalog.Node) error {
 
 func (v *service) FetchCatalog(ctx context.Context, request *clusterv1.FetchCatalogRequest) (*clusterv1.FetchCatalogResponse, error) {
 	s, err := v.getSession(request.Recipient)
+	base := catalog.Position{HistoryID: request.Recipient.GetCatalogHistoryId(), Version: request.Version}
 	// A starting node has a copy too, by which another starting node can tell that its own is old.
 	if state := v.cluster.Catalog(); err != nil && request.Mode == clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED &&
-		request.Recipient.GetClusterId() == state.ClusterID && state.Version > request.Version {
-		return v.cluster.catalog.getChanges(request.Version), nil
+		request.Recipient.GetClusterId() == state.ClusterID && state.Position().IsAfter(base) {
+		return v.cluster.catalog.getChanges(base), nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	hasChanges := func() bool { return s.Catalog().Version > request.Version }
+	hasChanges := func() bool { return s.Catalog().Position().IsAfter(base) }
 	switch {
+	case base.HistoryID > s.Catalog().HistoryID():
+		return nil, convertLeaderError(&node.NotLeaderError{})
 	case request.Mode == clusterv1.FetchCatalogRequest_MODE_LINEARIZABLE:
 		if err := s.readCatalogLog(ctx); err != nil {
 			return nil, convertLeaderError(err)
@@ -143,7 +148,7 @@ func (v *service) FetchCatalog(ctx context.Context, request *clusterv1.FetchCata
 	case !hasChanges():
 		return nil, convertLeaderError(&node.NotLeaderError{Leader: s.node.Leader(ids.CatalogLog)})
 	}
-	changes := s.catalog.getChanges(request.Version)
+	changes := s.catalog.getChanges(base)
 	changes.LeaderNodeId = cmp.Or(uint32(s.node.Leader(ids.CatalogLog)), s.leaderHint.Load())
 	s.metrics.catalogSentBytes.Add(float64(changes.SizeVT()))
 	return changes, nil
@@ -158,7 +163,8 @@ func (v *service) ProposeDelta(ctx context.Context, request *clusterv1.ProposeDe
 	if _, err := catalog.DecodeDelta(request.Delta); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	committed, err := s.appendDelta(ctx, request.ExpectedVersion, request.Delta)
+	base := catalog.Position{HistoryID: request.Recipient.GetCatalogHistoryId(), Version: request.ExpectedVersion}
+	committed, err := s.appendDelta(ctx, base, request.Delta)
 	if err != nil {
 		return nil, convertLeaderError(err)
 	}
@@ -172,10 +178,11 @@ func (v *service) WaitForVersion(ctx context.Context, request *clusterv1.WaitFor
 	}
 	relayCtx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
-	if s.catalog.changed.waitUntil(relayCtx, func() bool { return s.Catalog().Version >= request.Version }) != nil {
+	expected := catalog.Position{HistoryID: request.Recipient.GetCatalogHistoryId(), Version: request.Version}
+	if s.catalog.changed.waitUntil(relayCtx, func() bool { return !expected.IsAfter(s.Catalog().Position()) }) != nil {
 		_, _ = s.SyncCatalog(ctx) // If it fails, a relay may still deliver the version.
 	}
-	state, err := s.waitForVersion(ctx, request.Version)
+	state, err := s.waitForPosition(ctx, expected)
 	if err == nil && request.FirstLogId != 0 {
 		err = s.waitForLeaders(ctx, state, ids.LogID(request.FirstLogId))
 	}
@@ -187,7 +194,12 @@ func (v *service) ReconcileLeaders(ctx context.Context, request *clusterv1.Recon
 	if err != nil {
 		return nil, err
 	}
-	response := s.reconcileLeaders(ctx, request.Version)
+	historyID := s.Catalog().HistoryID()
+	if request.Recipient.GetCatalogHistoryId() != historyID {
+		return &clusterv1.ReconcileLeadersResponse{CatalogHistoryId: historyID}, nil
+	}
+	response := s.reconcileLeaders(ctx, catalog.Position{HistoryID: historyID, Version: request.Version})
+	response.CatalogHistoryId = historyID
 	s.lastReport.omitUnchanged(request.BaseReportId, response)
 	return response, nil
 }
@@ -217,6 +229,7 @@ func (v *service) FindStoredOffset(_ context.Context, request *clusterv1.FindSto
 	if err != nil {
 		return nil, err
 	}
-	nextOffset, err := s.node.FindStoredOffset(ids.LogID(request.LogId))
-	return &clusterv1.FindStoredOffsetResponse{NextOffset: nextOffset}, ConvertError(err)
+	offsets, err := s.node.FindStoredOffsets(ids.LogID(request.LogId))
+	response := &clusterv1.FindStoredOffsetResponse{NextOffset: offsets.Store, ReplicaNextOffset: offsets.Replica}
+	return response, ConvertError(err)
 }

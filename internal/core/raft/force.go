@@ -17,6 +17,9 @@ const (
 // IsForcedTerm reports whether term follows a call of ForceSoleVoter.
 func IsForcedTerm(term uint64) bool { return term>>generationShift > 0 }
 
+// IsSameTermGeneration reports whether no call of ForceSoleVoter lies between the terms a and b.
+func IsSameTermGeneration(a, b uint64) bool { return a>>generationShift == b>>generationShift }
+
 // IsForeignTerm reports whether a message or snapshot of term must be dropped. Even a response to an earlier
 // generation would reveal the forced term, and the former group would elect a leader above it.
 func (r *Raft) IsForeignTerm(term uint64) bool {

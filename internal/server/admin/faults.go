@@ -22,12 +22,22 @@ func callNamedNode[Request, Response any](ctx context.Context, s *Service, name 
 	forward func(weirv1.AdminServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),
 	act func(*node.Node) error,
 ) (*Response, error) {
+	return queryNamedNode(ctx, s, name, request, forward,
+		func(local *node.Node) (*Response, error) { return new(Response), act(local) })
+}
+
+// queryNamedNode is callNamedNode for a call whose response has fields.
+func queryNamedNode[Request, Response any](ctx context.Context, s *Service, name string, request *Request,
+	forward func(weirv1.AdminServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),
+	query func(*node.Node) (*Response, error),
+) (*Response, error) {
 	if name == s.cluster.Name() {
 		local, err := s.getLocalNode()
-		if err == nil {
-			err = act(local)
+		if err != nil {
+			return nil, err
 		}
-		return new(Response), cluster.ConvertError(err)
+		response, err := query(local)
+		return response, cluster.ConvertError(err)
 	}
 	target, err := s.cluster.Catalog().FindNode(name)
 	if err != nil {

@@ -97,6 +97,9 @@ func (v *logView) lacksSpare() bool {
 
 // describeProblem returns why the log is unavailable or degraded, or "".
 func (v *logView) describeProblem() string {
+	if v.log.Deleting {
+		return "the log is being deleted"
+	}
 	var details []string
 	for _, status := range v.replicas {
 		switch {

@@ -73,7 +73,7 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 		createdCount += len(logs)
 	}
 	nodes := slices.DeleteFunc(state.NodeIDs(), func(id ids.NodeID) bool { return !reachable[id] })
-	s.cluster.WaitForNodes(ctx, nodes, state.Version, firstLog, creationTimeout)
+	s.cluster.WaitForNodes(ctx, nodes, state.Position(), firstLog, creationTimeout)
 	return createdCount, nil
 }
 
@@ -94,6 +94,9 @@ func selectAbsentNames(state *catalog.State, names []string, skipExisting bool) 
 	var absent []string
 	seen := make(map[string]bool, len(names))
 	for _, name := range names {
+		if log := state.LogByName(name); log != nil && log.Deleting {
+			return nil, fmt.Errorf("%w: log %q is being deleted", catalog.ErrPrecondition, name)
+		}
 		if state.LogByName(name) != nil && !skipExisting {
 			return nil, fmt.Errorf("log %q %w", name, catalog.ErrAlreadyExists)
 		}
@@ -143,15 +146,28 @@ func parseSettings(settings *weirv1.LogSettings) (catalog.Settings, error) {
 	}, nil
 }
 
-// DeleteLog removes a log from the catalog, upon which its nodes delete its data.
+// DeleteLog removes a log and its data; see cluster.Cluster.DeleteLog.
 func (s *Service) DeleteLog(ctx context.Context, request *weirv1.DeleteLogRequest) (*weirv1.DeleteLogResponse, error) {
-	return &weirv1.DeleteLogResponse{}, s.updateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
-		log, err := state.FindLog(request.Name)
-		if err != nil {
-			return catalog.Delta{}, err
-		}
-		return catalog.Delta{DeleteLogs: []ids.LogID{log.ID}}, nil
-	})
+	return &weirv1.DeleteLogResponse{}, cluster.ConvertError(s.deleteLog(ctx, request))
+}
+
+func (s *Service) deleteLog(ctx context.Context, request *weirv1.DeleteLogRequest) error {
+	state, err := s.cluster.SyncCatalog(ctx)
+	if err != nil {
+		return err
+	}
+	log, err := state.FindLog(request.Name)
+	if err != nil {
+		return err
+	}
+	if request.LogId != 0 && ids.LogID(request.LogId) != log.ID {
+		return fmt.Errorf("%w: %q with log_id=%d", catalog.ErrLogNotFound, request.Name, request.LogId)
+	}
+	state, err = s.cluster.DeleteLog(ctx, log, request.Force)
+	if err == nil {
+		s.waitForPropagation(ctx, state)
+	}
+	return err
 }
 
 // updateLog applies change to a copy of the named log and commits it.
@@ -244,7 +260,7 @@ func (s *Service) DescribeLog(ctx context.Context, request *weirv1.DescribeLogRe
 	response := &weirv1.DescribeLogResponse{
 		Name: log.Name, Id: uint64(log.ID), ReplicaCount: uint32(log.ReplicaCount), Settings: cluster.ConvertSettings(log.Settings),
 		Leader: view.leader.GetNode(), NextOffset: view.newest.GetNextOffset(), FirstOffset: view.newest.GetFirstOffset(),
-		Replicas: view.replicas, Problem: view.describeProblem(),
+		Replicas: view.replicas, Problem: view.describeProblem(), RecoveryOffsets: log.ListRecoveryOffsets(),
 	}
 	return response, nil
 }

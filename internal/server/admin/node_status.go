@@ -47,6 +47,9 @@ func (s *Service) GetNodeStatus(_ context.Context, request *weirv1.GetNodeStatus
 	for i, id := range request.LogIds {
 		logs[i] = ids.LogID(id)
 	}
+	if len(logs) == 0 {
+		status.Archives = ListArchives(local.Archives(), s.cluster.Name())
+	}
 	response := &weirv1.GetNodeStatusResponse{Status: status}
 	for _, hosted := range local.ReplicaStatuses(logs...) {
 		countReplica(status, &hosted)

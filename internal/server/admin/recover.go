@@ -5,94 +5,154 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
-// recoveryTimeout is how long RecoverLog waits for the survivor to lead.
+// recoveryTimeout is how long RecoverLog waits for a node to read its records, and for the survivor to lead.
 const recoveryTimeout = 10 * time.Second
 
-// RecoverLog finds the best surviving replica of a log that has lost its majority and, if the request
-// confirms it, makes that replica the only voter.
+// RecoverLog finds the longest history of a log that cannot continue without loss and, if the request confirms it,
+// makes the replica with that history the only voter.
 func (s *Service) RecoverLog(ctx context.Context, request *weirv1.RecoverLogRequest) (*weirv1.RecoverLogResponse, error) {
 	state, log, err := s.readCatalogEntry(ctx, request.Log)
 	if err != nil {
 		return nil, err
 	}
-	survivor, err := chooseSurvivor(s.surveyLogs(ctx, state, []*catalog.Log{log}).viewLog(log))
-	if err == nil && survivor.GetLastIndex() == 0 && log.ID != ids.CatalogLog {
-		survivor, err = s.chooseStoredRecords(ctx, state, log, survivor)
-	}
-	if err == nil && survivor == nil {
-		err = fmt.Errorf("%w: no replica of log %q is reachable, and no node that joined again has kept its records; if none will return, delete the log",
-			catalog.ErrPrecondition, log.Name)
-	}
+	recovery, err := s.planRecovery(ctx, state, log, request.FromNode)
 	if err != nil {
 		return nil, cluster.ConvertError(err)
 	}
-	response := &weirv1.RecoverLogResponse{Node: survivor.Node, NextOffset: survivor.NextOffset}
+	response := &weirv1.RecoverLogResponse{Node: state.NodeName(recovery.Survivor.Node()), NextOffset: recovery.Offset}
 	if !request.Confirm {
 		return response, nil
 	}
-	if err := s.cluster.ForceSoleVoter(ctx, log.ID, ids.ReplicaID(survivor.ReplicaId)); err != nil {
+	if err := s.cluster.ForceSoleVoter(ctx, log.ID, recovery); err != nil {
 		return nil, cluster.ConvertError(err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	recovered := log.KeepOnly(ids.ReplicaID(survivor.ReplicaId))
+	recovered := log.KeepOnly(recovery.Survivor)
 	for s.surveyLogs(ctx, state, []*catalog.Log{&recovered}).viewLog(&recovered).leader == nil {
 		if !pace.Wait(ctx, pollInterval) {
-			return nil, cluster.ConvertError(fmt.Errorf("the replica on %s does not lead log %q yet: %w", survivor.Node, log.Name, ctx.Err()))
+			err := fmt.Errorf("the replica on %s does not lead log %q yet: %w", response.Node, log.Name, ctx.Err())
+			return nil, cluster.ConvertError(err)
 		}
 	}
 	response.Recovered = true
 	return response, nil
 }
 
-// chooseStoredRecords returns a replica on the node that has stored the most records of log, for a log whose reachable
-// replicas have no entries. A node that lost its WAL keeps its records under its new ID. If no node has any record,
-// the result is emptyReplica, which may be nil.
-func (s *Service) chooseStoredRecords(ctx context.Context, state *catalog.State, log *catalog.Log, emptyReplica *weirv1.ReplicaStatus) (*weirv1.ReplicaStatus, error) {
-	var nodes []ids.NodeID
-	for replica := range log.Replicas() {
-		if member := state.NodeByName(state.NodeName(replica.Node())); member != nil && !slices.Contains(nodes, member.ID) {
-			nodes = append(nodes, member.ID)
-		}
+// planRecovery returns the Survivor and Offset of a recovery of log, from the node fromNode unless that is empty.
+func (s *Service) planRecovery(
+	ctx context.Context, state *catalog.State, log *catalog.Log, fromNode string,
+) (catalog.Recovery, error) {
+	view := s.surveyLogs(ctx, state, []*catalog.Log{log}).viewLog(log)
+	isDiverged := view.isDiverged()
+	switch {
+	case log.Deleting:
+		return catalog.Recovery{}, fmt.Errorf("%w: log %q is being deleted", catalog.ErrPrecondition, log.Name)
+	case isDiverged && fromNode == "":
+		return catalog.Recovery{}, fmt.Errorf("%w: the replicas of log %q have diverged (%s); choose one with --from",
+			catalog.ErrPrecondition, log.Name, describeHistories(view))
+	case !isDiverged && hasMajority(view):
+		return catalog.Recovery{}, fmt.Errorf("%w: log %q has not lost its majority", catalog.ErrPrecondition, log.Name)
 	}
-	offsets, _ := cluster.CallNodes(ctx, nodes, recoveryTimeout, func(ctx context.Context, id ids.NodeID) (uint64, error) {
-		return s.cluster.FindStoredOffset(ctx, log.ID, id)
-	})
-	best := emptyReplica
-	for _, id := range nodes {
-		if offsets[id] > best.GetNextOffset() {
-			replica := cmp.Or(log.ReplicaOn(id), ids.NewReplicaID(id, log.NextGeneration))
-			best = &weirv1.ReplicaStatus{Node: state.NodeName(id), ReplicaId: uint64(replica), NextOffset: offsets[id]}
-		}
+	nodes := listRecordHolders(state, log, fromNode)
+	if len(nodes) == 0 && fromNode != "" {
+		return catalog.Recovery{}, fmt.Errorf("%w: node %q has no replica of log %q",
+			catalog.ErrInvalidArgument, fromNode, log.Name)
 	}
-	return best, ctx.Err()
+	recovery, err := s.chooseLongestHistory(ctx, view, nodes)
+	if isDiverged {
+		recovery.Offset = 0 // The histories may differ anywhere.
+	}
+	return recovery, err
 }
 
-// chooseSurvivor returns the reachable replica that Raft would elect, or nil. It refuses a log that can still
-// recover without loss.
-func chooseSurvivor(view *logView) (*weirv1.ReplicaStatus, error) {
-	survivors := slices.DeleteFunc(slices.Clone(view.replicas), func(status *weirv1.ReplicaStatus) bool { return status.State == stateUnreachable })
-	if len(survivors) == 0 {
-		return nil, nil
-	}
-	best := slices.MaxFunc(survivors, func(a, b *weirv1.ReplicaStatus) int {
-		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
-	})
-	trustedCount := view.countReplicas(func(status *weirv1.ReplicaStatus) bool {
-		return status.State != stateUnreachable && status.State != stateSuspect
+// hasMajority reports whether the log can continue without loss.
+func hasMajority(view *logView) bool {
+	votingStates := []replica.FlowState{replica.StateReplicating, replica.StatePaused, replica.StateRecovering}
+	votingCount := view.countReplicas(func(status *weirv1.ReplicaStatus) bool {
+		return slices.Contains(votingStates, replica.FlowState(status.State))
 	})
 	// During a move the voters are uncertain, so only a leader shows that a majority is left.
-	if view.isAvailable() || !view.log.Moving && trustedCount > len(view.log.Voters)/2 {
-		return nil, fmt.Errorf("%w: log %q has not lost its majority", catalog.ErrPrecondition, view.log.Name)
+	return view.isAvailable() || !view.log.Moving && votingCount > len(view.log.Voters)/2
+}
+
+func describeHistories(view *logView) string {
+	var descriptions []string
+	for _, status := range view.replicas {
+		description := fmt.Sprintf("%s has next_offset=%d", status.Node, status.NextOffset)
+		if status.State == stateUnreachable {
+			description = status.Node + " is unreachable"
+		}
+		descriptions = append(descriptions, description)
 	}
-	return best, nil
+	return strings.Join(descriptions, ", ")
+}
+
+// listRecordHolders returns the nodes of the replicas of log and their successors: a node that lost its WAL keeps its
+// stored records under its new ID. A non-empty name selects the nodes with that name.
+func listRecordHolders(state *catalog.State, log *catalog.Log, name string) (nodes []ids.NodeID) {
+	for id := range log.Replicas() {
+		holderName := state.NodeName(id.Node())
+		if name != "" && holderName != name {
+			continue
+		}
+		nodes = append(nodes, id.Node())
+		if successor := state.NodeByName(holderName); successor != nil {
+			nodes = append(nodes, successor.ID)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// chooseLongestHistory chooses among nodes the replica that Raft would elect, unless a store has more records than that
+// replica has in its store and its entries together.
+func (s *Service) chooseLongestHistory(ctx context.Context, view *logView, nodes []ids.NodeID) (catalog.Recovery, error) {
+	reachable := s.cluster.ProbeNodes(ctx, nodes, reportTimeout)
+	nodes = slices.DeleteFunc(nodes, func(id ids.NodeID) bool { return !reachable[id] })
+	offsets, err := s.cluster.FindStoredOffsets(ctx, view.log.ID, nodes, recoveryTimeout)
+	if err != nil {
+		return catalog.Recovery{}, err
+	}
+	best := chooseNewestReplica(view, nodes)
+	survivor := ids.ReplicaID(best.GetReplicaId())
+	committedOffset := max(best.GetNextOffset(), offsets[survivor.Node()].GetNextOffset())
+	endOffset := max(committedOffset, offsets[survivor.Node()].GetReplicaNextOffset())
+	for _, id := range nodes {
+		// The catalog continues from its newest copy, so it needs no store.
+		if storedOffset := offsets[id].NextOffset; storedOffset > endOffset && view.log.ID != ids.CatalogLog {
+			survivor = cmp.Or(view.log.ReplicaOn(id), ids.NewReplicaID(id, view.log.NextGeneration))
+			committedOffset = storedOffset
+			endOffset = storedOffset
+		}
+	}
+	if survivor == 0 {
+		err = fmt.Errorf("%w: no replica of log %q is reachable, and no node that joined again has kept its records; "+
+			"if none will return, delete the log with --force", catalog.ErrPrecondition, view.log.Name)
+	}
+	return catalog.Recovery{Survivor: survivor, Offset: committedOffset}, err
+}
+
+// chooseNewestReplica returns the running replica on nodes that Raft would elect, or nil.
+func chooseNewestReplica(view *logView, nodes []ids.NodeID) *weirv1.ReplicaStatus {
+	candidates := slices.DeleteFunc(slices.Clone(view.replicas), func(status *weirv1.ReplicaStatus) bool {
+		return status.State == stateUnreachable || !slices.Contains(nodes, ids.ReplicaID(status.ReplicaId).Node())
+	})
+	if len(candidates) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(candidates, func(a, b *weirv1.ReplicaStatus) int {
+		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+	})
 }

@@ -60,8 +60,12 @@ func (s *Service) updateCatalog(ctx context.Context, build func(*catalog.State) 
 	if err != nil {
 		return cluster.ConvertError(err)
 	}
-	s.cluster.WaitForNodes(ctx, state.NodeIDs(), state.Version, 0, propagationTimeout)
+	s.waitForPropagation(ctx, state)
 	return nil
+}
+
+func (s *Service) waitForPropagation(ctx context.Context, state *catalog.State) {
+	s.cluster.WaitForNodes(ctx, state.NodeIDs(), state.Position(), 0, propagationTimeout)
 }
 
 func (s *Service) getLocalNode() (*node.Node, error) {

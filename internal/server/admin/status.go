@@ -88,6 +88,7 @@ type statusBuilder struct {
 	response                                                     *weirv1.GetStatusResponse
 	findings                                                     map[ids.NodeID]*nodeFindings
 	diverged, unavailable, unwritable, noSpare, degraded, moving logList
+	deleting                                                     logList
 }
 
 func buildStatus(surveyed *survey) *weirv1.GetStatusResponse {
@@ -112,6 +113,8 @@ func buildStatus(surveyed *survey) *weirv1.GetStatusResponse {
 	b.addCatalog(surveyed.viewLog(state.Log(ids.CatalogLog)))
 	b.addLogProblem(severityWarning, "no-spare-replica", b.noSpare, "have no spare replica: one more failure stops them until a replica has recovered")
 	b.addLogProblem(severityWarning, "under-replicated", b.degraded, "have a spare replica, but fewer than they should")
+	b.addLogProblem(severityInfo, "deleting", b.deleting,
+		"are being deleted, and wait for their nodes to confirm it; 'weir log delete --force' does not wait")
 	b.addLogProblem(severityInfo, "moving", b.moving, "are moving replicas")
 
 	response := b.response
@@ -128,6 +131,10 @@ func buildStatus(surveyed *survey) *weirv1.GetStatusResponse {
 }
 
 func (b *statusBuilder) addLog(view *logView) {
+	if view.log.Deleting {
+		b.deleting.add(view.log)
+		return
+	}
 	switch {
 	case view.isDiverged():
 		b.diverged.add(view.log)
@@ -204,6 +211,7 @@ func (b *statusBuilder) addNode(member *catalog.Node) {
 		b.addProblem(severityWarning, "unreachable", member.Name, findings.hosted, "%s does not answer at %s: %s", member.Name, member.Address, status.Error)
 	} else {
 		b.diagnoseNode(member.Name, status, findings)
+		b.addArchives(member.Name, status.Archives)
 	}
 	if member.State == catalog.NodeDecommissioning {
 		b.addProblem(severityInfo, "decommissioning", member.Name, findings.hosted, "%s has %d replicas left to move", member.Name, findings.hosted.count)

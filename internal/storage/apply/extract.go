@@ -67,6 +67,9 @@ func (e *Engine) ExtractRecords(id ids.LogID, destination *store.Directory) (map
 	return extents, errors.Join(batch.Sync(), destination.Sync())
 }
 
+// ListClosedLogs returns the logs that have files and are not open.
+func (e *Engine) ListClosedLogs() []ids.LogID { return e.directory.ListLogs() }
+
 // MoveStores is store.Directory.MoveLog for a log that is not open.
 func (e *Engine) MoveStores(id ids.LogID, destination string) error {
 	return e.directory.MoveLog(id, destination)

@@ -14,6 +14,9 @@ import (
 	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
+// DirectoryName is the subdirectory of a data directory that holds the archives.
+const DirectoryName = "archives"
+
 const (
 	manifestSuffix = ".json"
 	// The next two limits apply to the one archive that is open at a time.
@@ -55,6 +58,9 @@ func OpenDirectory(fileSystem vfs.FS, path string) (*Directory, error) {
 	return d, nil
 }
 
+// FormatID returns the ID of the archive of a replica.
+func FormatID(log ids.LogID, replica ids.ReplicaID) string { return fmt.Sprintf("%d-%v", log, replica) }
+
 func (d *Directory) getStorePath(id string) string { return filepath.Join(d.path, id) }
 
 func (d *Directory) loadManifest(id string) (manifest Manifest) {
@@ -74,7 +80,7 @@ func (d *Directory) saveManifest(id string, manifest Manifest) error {
 	if err := vfs.WriteFileAtomic(d.fileSystem, d.getStorePath(id)+manifestSuffix, manifest.encode()); err != nil {
 		return err
 	}
-	d.manifests.Store(id, manifest)
+	d.manifests.Store(strings.Clone(id), manifest) // A decoded ID aliases its request.
 	return nil
 }
 
@@ -110,8 +116,9 @@ func (d *Directory) ListManifests() map[string]Manifest {
 	return manifests
 }
 
-// Create durably moves the records of origin from source to the archive id, or completes an earlier call.
-func (d *Directory) Create(id string, origin Origin, source Source) error {
+// Create durably moves the records of origin from source to their archive, or completes an earlier call.
+func (d *Directory) Create(origin Origin, source Source) error {
+	id := FormatID(origin.Log, origin.Replica)
 	d.fileMutex.Lock()
 	defer d.fileMutex.Unlock()
 	if !d.Contains(id) {

@@ -35,6 +35,7 @@ type State struct {
 	Nodes          []*Node                `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Logs           []*Log                 `protobuf:"bytes,7,rep,name=logs,proto3" json:"logs,omitempty"`
 	Tokens         []*Token               `protobuf:"bytes,8,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Tombstones     []*Tombstone           `protobuf:"bytes,9,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -125,18 +126,27 @@ func (x *State) GetTokens() []*Token {
 	return nil
 }
 
+func (x *State) GetTombstones() []*Tombstone {
+	if x != nil {
+		return x.Tombstones
+	}
+	return nil
+}
+
 type Delta struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Nonce          string                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	ClusterVersion uint32                 `protobuf:"varint,2,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	PutNodes       []*Node                `protobuf:"bytes,3,rep,name=put_nodes,json=putNodes,proto3" json:"put_nodes,omitempty"`
-	DeleteNodes    []uint32               `protobuf:"varint,4,rep,packed,name=delete_nodes,json=deleteNodes,proto3" json:"delete_nodes,omitempty"`
-	PutLogs        []*Log                 `protobuf:"bytes,5,rep,name=put_logs,json=putLogs,proto3" json:"put_logs,omitempty"`
-	DeleteLogs     []uint64               `protobuf:"varint,6,rep,packed,name=delete_logs,json=deleteLogs,proto3" json:"delete_logs,omitempty"`
-	PutTokens      []*Token               `protobuf:"bytes,7,rep,name=put_tokens,json=putTokens,proto3" json:"put_tokens,omitempty"`
-	DeleteTokens   []string               `protobuf:"bytes,8,rep,name=delete_tokens,json=deleteTokens,proto3" json:"delete_tokens,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Nonce           string                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	ClusterVersion  uint32                 `protobuf:"varint,2,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	PutNodes        []*Node                `protobuf:"bytes,3,rep,name=put_nodes,json=putNodes,proto3" json:"put_nodes,omitempty"`
+	DeleteNodes     []uint32               `protobuf:"varint,4,rep,packed,name=delete_nodes,json=deleteNodes,proto3" json:"delete_nodes,omitempty"`
+	PutLogs         []*Log                 `protobuf:"bytes,5,rep,name=put_logs,json=putLogs,proto3" json:"put_logs,omitempty"`
+	DeleteLogs      []uint64               `protobuf:"varint,6,rep,packed,name=delete_logs,json=deleteLogs,proto3" json:"delete_logs,omitempty"`
+	PutTokens       []*Token               `protobuf:"bytes,7,rep,name=put_tokens,json=putTokens,proto3" json:"put_tokens,omitempty"`
+	DeleteTokens    []string               `protobuf:"bytes,8,rep,name=delete_tokens,json=deleteTokens,proto3" json:"delete_tokens,omitempty"`
+	PutTombstones   []*Tombstone           `protobuf:"bytes,9,rep,name=put_tombstones,json=putTombstones,proto3" json:"put_tombstones,omitempty"`
+	CatalogRecovery *Recovery              `protobuf:"bytes,10,opt,name=catalog_recovery,json=catalogRecovery,proto3" json:"catalog_recovery,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Delta) Reset() {
@@ -221,6 +231,20 @@ func (x *Delta) GetPutTokens() []*Token {
 func (x *Delta) GetDeleteTokens() []string {
 	if x != nil {
 		return x.DeleteTokens
+	}
+	return nil
+}
+
+func (x *Delta) GetPutTombstones() []*Tombstone {
+	if x != nil {
+		return x.PutTombstones
+	}
+	return nil
+}
+
+func (x *Delta) GetCatalogRecovery() *Recovery {
+	if x != nil {
+		return x.CatalogRecovery
 	}
 	return nil
 }
@@ -332,13 +356,15 @@ type Log struct {
 	ReplicaCount  int64                  `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	InitialVoters []uint64               `protobuf:"varint,4,rep,packed,name=initial_voters,json=initialVoters,proto3" json:"initial_voters,omitempty"`
 	// Empty if equal to initial_voters.
-	Voters                 []uint64 `protobuf:"varint,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Retiring               []uint64 `protobuf:"varint,6,rep,packed,name=retiring,proto3" json:"retiring,omitempty"`
-	Moving                 bool     `protobuf:"varint,7,opt,name=moving,proto3" json:"moving,omitempty"`
-	NextGeneration         uint32   `protobuf:"varint,8,opt,name=next_generation,json=nextGeneration,proto3" json:"next_generation,omitempty"`
-	RetentionBytes         uint64   `protobuf:"varint,9,opt,name=retention_bytes,json=retentionBytes,proto3" json:"retention_bytes,omitempty"`
-	RetentionAgeNanos      int64    `protobuf:"varint,10,opt,name=retention_age_nanos,json=retentionAgeNanos,proto3" json:"retention_age_nanos,omitempty"`
-	IdempotencyWindowNanos int64    `protobuf:"varint,11,opt,name=idempotency_window_nanos,json=idempotencyWindowNanos,proto3" json:"idempotency_window_nanos,omitempty"`
+	Voters                 []uint64    `protobuf:"varint,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Retiring               []uint64    `protobuf:"varint,6,rep,packed,name=retiring,proto3" json:"retiring,omitempty"`
+	Moving                 bool        `protobuf:"varint,7,opt,name=moving,proto3" json:"moving,omitempty"`
+	NextGeneration         uint32      `protobuf:"varint,8,opt,name=next_generation,json=nextGeneration,proto3" json:"next_generation,omitempty"`
+	RetentionBytes         uint64      `protobuf:"varint,9,opt,name=retention_bytes,json=retentionBytes,proto3" json:"retention_bytes,omitempty"`
+	RetentionAgeNanos      int64       `protobuf:"varint,10,opt,name=retention_age_nanos,json=retentionAgeNanos,proto3" json:"retention_age_nanos,omitempty"`
+	IdempotencyWindowNanos int64       `protobuf:"varint,11,opt,name=idempotency_window_nanos,json=idempotencyWindowNanos,proto3" json:"idempotency_window_nanos,omitempty"`
+	Deleting               bool        `protobuf:"varint,12,opt,name=deleting,proto3" json:"deleting,omitempty"`
+	Recoveries             []*Recovery `protobuf:"bytes,13,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -450,6 +476,140 @@ func (x *Log) GetIdempotencyWindowNanos() int64 {
 	return 0
 }
 
+func (x *Log) GetDeleting() bool {
+	if x != nil {
+		return x.Deleting
+	}
+	return false
+}
+
+func (x *Log) GetRecoveries() []*Recovery {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
+type Recovery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Survivor      uint64                 `protobuf:"varint,2,opt,name=survivor,proto3" json:"survivor,omitempty"`
+	Dropped       []uint64               `protobuf:"varint,3,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
+	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Recovery) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Recovery) GetSurvivor() uint64 {
+	if x != nil {
+		return x.Survivor
+	}
+	return 0
+}
+
+func (x *Recovery) GetDropped() []uint64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+func (x *Recovery) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+type Tombstone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tombstone) Reset() {
+	*x = Tombstone{}
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tombstone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tombstone) ProtoMessage() {}
+
+func (x *Tombstone) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
+func (*Tombstone) Descriptor() ([]byte, []int) {
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Tombstone) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Tombstone) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type Token struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -461,7 +621,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[4]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +633,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[4]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +646,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Token) GetName() string {
@@ -520,7 +680,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +692,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +705,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Grant) GetRight() string {
@@ -566,7 +726,7 @@ var File_weir_catalog_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dweir/catalog/v1/catalog.proto\x12\x0fweir.catalog.v1\"\xb2\x02\n" +
+	"\x1dweir/catalog/v1/catalog.proto\x12\x0fweir.catalog.v1\"\xee\x02\n" +
 	"\x05State\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -577,7 +737,10 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\vnext_log_id\x18\x05 \x01(\x04R\tnextLogId\x12+\n" +
 	"\x05nodes\x18\x06 \x03(\v2\x15.weir.catalog.v1.NodeR\x05nodes\x12(\n" +
 	"\x04logs\x18\a \x03(\v2\x14.weir.catalog.v1.LogR\x04logs\x12.\n" +
-	"\x06tokens\x18\b \x03(\v2\x16.weir.catalog.v1.TokenR\x06tokens\"\xcb\x02\n" +
+	"\x06tokens\x18\b \x03(\v2\x16.weir.catalog.v1.TokenR\x06tokens\x12:\n" +
+	"\n" +
+	"tombstones\x18\t \x03(\v2\x1a.weir.catalog.v1.TombstoneR\n" +
+	"tombstones\"\xd4\x03\n" +
 	"\x05Delta\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\tR\x05nonce\x12'\n" +
 	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x122\n" +
@@ -588,7 +751,10 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"deleteLogs\x125\n" +
 	"\n" +
 	"put_tokens\x18\a \x03(\v2\x16.weir.catalog.v1.TokenR\tputTokens\x12#\n" +
-	"\rdelete_tokens\x18\b \x03(\tR\fdeleteTokens\"\xcd\x01\n" +
+	"\rdelete_tokens\x18\b \x03(\tR\fdeleteTokens\x12A\n" +
+	"\x0eput_tombstones\x18\t \x03(\v2\x1a.weir.catalog.v1.TombstoneR\rputTombstones\x12D\n" +
+	"\x10catalog_recovery\x18\n" +
+	" \x01(\v2\x19.weir.catalog.v1.RecoveryR\x0fcatalogRecovery\"\xcd\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -597,7 +763,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12!\n" +
 	"\fpeer_address\x18\x06 \x01(\tR\vpeerAddress\x12!\n" +
 	"\fhttp_address\x18\a \x01(\tR\vhttpAddress\x12\x14\n" +
-	"\x05state\x18\b \x01(\tR\x05state\"\xfd\x02\n" +
+	"\x05state\x18\b \x01(\tR\x05state\"\xd4\x03\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -610,7 +776,19 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0fretention_bytes\x18\t \x01(\x04R\x0eretentionBytes\x12.\n" +
 	"\x13retention_age_nanos\x18\n" +
 	" \x01(\x03R\x11retentionAgeNanos\x128\n" +
-	"\x18idempotency_window_nanos\x18\v \x01(\x03R\x16idempotencyWindowNanos\"_\n" +
+	"\x18idempotency_window_nanos\x18\v \x01(\x03R\x16idempotencyWindowNanos\x12\x1a\n" +
+	"\bdeleting\x18\f \x01(\bR\bdeleting\x129\n" +
+	"\n" +
+	"recoveries\x18\r \x03(\v2\x19.weir.catalog.v1.RecoveryR\n" +
+	"recoveries\"l\n" +
+	"\bRecovery\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
+	"\bsurvivor\x18\x02 \x01(\x04R\bsurvivor\x12\x18\n" +
+	"\adropped\x18\x03 \x03(\x04R\adropped\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"/\n" +
+	"\tTombstone\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"_\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\tR\x04hash\x12.\n" +
@@ -631,28 +809,34 @@ func file_weir_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_weir_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_weir_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_weir_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_weir_catalog_v1_catalog_proto_goTypes = []any{
-	(*State)(nil), // 0: weir.catalog.v1.State
-	(*Delta)(nil), // 1: weir.catalog.v1.Delta
-	(*Node)(nil),  // 2: weir.catalog.v1.Node
-	(*Log)(nil),   // 3: weir.catalog.v1.Log
-	(*Token)(nil), // 4: weir.catalog.v1.Token
-	(*Grant)(nil), // 5: weir.catalog.v1.Grant
+	(*State)(nil),     // 0: weir.catalog.v1.State
+	(*Delta)(nil),     // 1: weir.catalog.v1.Delta
+	(*Node)(nil),      // 2: weir.catalog.v1.Node
+	(*Log)(nil),       // 3: weir.catalog.v1.Log
+	(*Recovery)(nil),  // 4: weir.catalog.v1.Recovery
+	(*Tombstone)(nil), // 5: weir.catalog.v1.Tombstone
+	(*Token)(nil),     // 6: weir.catalog.v1.Token
+	(*Grant)(nil),     // 7: weir.catalog.v1.Grant
 }
 var file_weir_catalog_v1_catalog_proto_depIdxs = []int32{
-	2, // 0: weir.catalog.v1.State.nodes:type_name -> weir.catalog.v1.Node
-	3, // 1: weir.catalog.v1.State.logs:type_name -> weir.catalog.v1.Log
-	4, // 2: weir.catalog.v1.State.tokens:type_name -> weir.catalog.v1.Token
-	2, // 3: weir.catalog.v1.Delta.put_nodes:type_name -> weir.catalog.v1.Node
-	3, // 4: weir.catalog.v1.Delta.put_logs:type_name -> weir.catalog.v1.Log
-	4, // 5: weir.catalog.v1.Delta.put_tokens:type_name -> weir.catalog.v1.Token
-	5, // 6: weir.catalog.v1.Token.grants:type_name -> weir.catalog.v1.Grant
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: weir.catalog.v1.State.nodes:type_name -> weir.catalog.v1.Node
+	3,  // 1: weir.catalog.v1.State.logs:type_name -> weir.catalog.v1.Log
+	6,  // 2: weir.catalog.v1.State.tokens:type_name -> weir.catalog.v1.Token
+	5,  // 3: weir.catalog.v1.State.tombstones:type_name -> weir.catalog.v1.Tombstone
+	2,  // 4: weir.catalog.v1.Delta.put_nodes:type_name -> weir.catalog.v1.Node
+	3,  // 5: weir.catalog.v1.Delta.put_logs:type_name -> weir.catalog.v1.Log
+	6,  // 6: weir.catalog.v1.Delta.put_tokens:type_name -> weir.catalog.v1.Token
+	5,  // 7: weir.catalog.v1.Delta.put_tombstones:type_name -> weir.catalog.v1.Tombstone
+	4,  // 8: weir.catalog.v1.Delta.catalog_recovery:type_name -> weir.catalog.v1.Recovery
+	4,  // 9: weir.catalog.v1.Log.recoveries:type_name -> weir.catalog.v1.Recovery
+	7,  // 10: weir.catalog.v1.Token.grants:type_name -> weir.catalog.v1.Grant
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_weir_catalog_v1_catalog_proto_init() }
@@ -666,7 +850,7 @@ func file_weir_catalog_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_catalog_v1_catalog_proto_rawDesc), len(file_weir_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,54 @@
+package client
+
+import "errors"
+
+// readHistory is the recovery generation of one log, to which the offsets that the application passes belong.
+type readHistory struct {
+	logID      uint64
+	generation uint32
+}
+
+// getReadGeneration returns the generation of the application's offsets in the log logID, or nil if it has read none.
+func (r *route) getReadGeneration(logID uint64) *uint32 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if logID == 0 || r.readHistory.logID != logID {
+		return nil
+	}
+	return new(r.readHistory.generation)
+}
+
+// getCursorGeneration is getReadGeneration, except that an open reader supplies the offsets of cursors.
+func (r *route) getCursorGeneration() *uint32 {
+	if reader := r.newestReader.Load(); reader != nil && reader.generation.Load() != nil {
+		return reader.generation.Load()
+	}
+	return r.getReadGeneration(r.getLogID())
+}
+
+// recordGeneration records the generation of a response. Only the first sets that of the application's offsets: another
+// goroutine may hold an offset from before a recovery, and must still learn of it.
+func (r *route) recordGeneration(logID uint64, generation uint32) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.readHistory.logID != logID {
+		r.readHistory = readHistory{logID: logID, generation: generation}
+	}
+	if r.logID == logID {
+		r.recoveryGeneration = max(r.recoveryGeneration, generation)
+	}
+}
+
+// recordRecoveryError advances the generation of the application's offsets if err tells it of a recovery.
+func (r *route) recordRecoveryError(err error) {
+	failure, isFailure := errors.AsType[*Error](err)
+	if !isFailure || failure.RecoveryGeneration == 0 {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.readHistory.generation = max(r.readHistory.generation, failure.RecoveryGeneration)
+	if r.logID == r.readHistory.logID {
+		r.recoveryGeneration = max(r.recoveryGeneration, failure.RecoveryGeneration)
+	}
+}

@@ -1,0 +1,179 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/server/admin"
+	"github.com/saltmarsh/weir/internal/storage/archive"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+func newArchiveCommand(options *globalOptions) *cobra.Command {
+	return newGroupCommand("archive", "Manage the records that a forced recovery or deletion removed from their logs",
+		newArchiveListCommand(options), newArchiveExportCommand(options), newArchiveDeleteCommand(options))
+}
+
+func addDataDirectoryFlag(command *cobra.Command) *string {
+	return command.Flags().String("data-dir", "", "read the data directory of a stopped node instead of the cluster")
+}
+
+func openArchives(dataDirectory string) (*archive.Directory, error) {
+	if _, err := vfs.OS.Stat(dataDirectory); err != nil {
+		return nil, err
+	}
+	return archive.OpenDirectory(vfs.OS, filepath.Join(dataDirectory, archive.DirectoryName))
+}
+
+// fetchArchives returns the archives of the reachable nodes, and names the other nodes on the error stream.
+func fetchArchives(
+	ctx context.Context, command *cobra.Command, service weirv1.AdminServiceClient,
+) (archives []*weirv1.Archive, err error) {
+	status, err := service.GetStatus(ctx, &weirv1.GetStatusRequest{})
+	for _, member := range status.GetNodes() {
+		if !member.Reachable {
+			command.PrintErrf("node %s is unreachable and may have further archives\n", member.Node.GetName())
+		}
+		archives = append(archives, member.Archives...)
+	}
+	return archives, err
+}
+
+func findArchive(
+	ctx context.Context, command *cobra.Command, service weirv1.AdminServiceClient, id string,
+) (*weirv1.Archive, error) {
+	archives, err := fetchArchives(ctx, command, service)
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(archives, func(candidate *weirv1.Archive) bool { return candidate.Id == id })
+	if index < 0 {
+		return nil, fmt.Errorf("no reachable node has archive %q; see 'weir archive list'", id)
+	}
+	return archives[index], nil
+}
+
+func newArchiveListCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List archives", Args: cobra.NoArgs}
+	dataDirectory := addDataDirectoryFlag(command)
+	return options.setAdminAction(command, defaultCallTimeout,
+		func(ctx context.Context, service weirv1.AdminServiceClient, _ []string) error {
+			if *dataDirectory == "" {
+				archives, err := fetchArchives(ctx, command, service)
+				if err != nil {
+					return err
+				}
+				return options.printArchives(command, archives)
+			}
+			directory, err := openArchives(*dataDirectory)
+			if err != nil {
+				return err
+			}
+			return options.printArchives(command, admin.ListArchives(directory, ""))
+		})
+}
+
+func (o *globalOptions) printArchives(command *cobra.Command, archives []*weirv1.Archive) error {
+	objects := []any{}
+	for _, archived := range archives {
+		objects = append(objects, convertMessage(archived.ProtoReflect()))
+	}
+	return o.printResult(command, map[string]any{"archives": objects}, func(text *textOutput) {
+		text.addRow("ARCHIVE", "NODE", "LOG", "CAUSE", "FIRST OFFSET", "NEXT OFFSET", "ERROR")
+		for _, archived := range archives {
+			text.addRow(archived.Id, formatOptional(archived.Node), formatOptional(archived.Log),
+				formatOptional(archived.Cause), archived.FirstOffset, archived.NextOffset, formatOptional(archived.Error))
+		}
+	})
+}
+
+func newArchiveExportCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use: "export ID", Short: "Print the records of an archive, as 'weir read --json' does", Args: cobra.ExactArgs(1),
+	}
+	dataDirectory := addDataDirectoryFlag(command)
+	firstOffset := command.Flags().Uint64("from", 0, "skip the records below this offset")
+	return options.setAdminAction(command, 0,
+		func(ctx context.Context, service weirv1.AdminServiceClient, arguments []string) error {
+			id := arguments[0]
+			if *dataDirectory != "" {
+				return exportFromDirectory(command, *dataDirectory, id, *firstOffset)
+			}
+			found, err := findArchive(ctx, command, service, id)
+			if err != nil {
+				return err
+			}
+			return exportRecords(command, *firstOffset, func(from uint64) ([]*weirv1.StoredRecord, error) {
+				response, err := service.ReadArchive(ctx, &weirv1.ReadArchiveRequest{Node: found.Node, Id: id, From: from})
+				return response.GetRecords(), err
+			})
+		})
+}
+
+func exportFromDirectory(command *cobra.Command, dataDirectory, id string, firstOffset uint64) error {
+	directory, err := openArchives(dataDirectory)
+	if err != nil {
+		return err
+	}
+	return exportRecords(command, firstOffset, func(from uint64) ([]*weirv1.StoredRecord, error) {
+		records, err := directory.ReadRecords(id, from)
+		return admin.ConvertRecords(records), err
+	})
+}
+
+// exportRecords prints the pages that readPage returns, until one is empty.
+func exportRecords(command *cobra.Command, from uint64, readPage func(uint64) ([]*weirv1.StoredRecord, error)) error {
+	output := bufio.NewWriter(command.OutOrStdout())
+	encoder := json.NewEncoder(output)
+	for {
+		records, err := readPage(from)
+		for _, stored := range records {
+			_ = encoder.Encode(newRecordJSON(convertStoredRecord(stored))) // Flush returns the first error.
+			from = stored.Offset + 1
+		}
+		err = errors.Join(err, output.Flush())
+		if err != nil || len(records) == 0 {
+			return err
+		}
+	}
+}
+
+func convertStoredRecord(stored *weirv1.StoredRecord) *client.StoredRecord {
+	converted := client.Record{Key: stored.Key, Value: stored.Value}
+	for _, header := range stored.Headers {
+		converted.Headers = append(converted.Headers, client.Header{Key: header.Key, Value: header.Value})
+	}
+	timestamp := time.Unix(0, stored.TimestampUnixNanos)
+	return &client.StoredRecord{Record: converted, Offset: stored.Offset, Timestamp: timestamp}
+}
+
+func newArchiveDeleteCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "delete ID --yes", Short: "Delete an archive", Args: cobra.ExactArgs(1)}
+	isConfirmed := command.Flags().Bool("yes", false, "confirm the deletion")
+	return options.setAdminAction(command, defaultCallTimeout,
+		func(ctx context.Context, service weirv1.AdminServiceClient, arguments []string) error {
+			found, err := findArchive(ctx, command, service, arguments[0])
+			if err != nil {
+				return err
+			}
+			if !*isConfirmed {
+				return fmt.Errorf("deleting archive %s destroys %d records of log %q: repeat the command with --yes to confirm",
+					found.Id, found.NextOffset-found.FirstOffset, found.Log)
+			}
+			_, err = service.DeleteArchive(ctx, &weirv1.DeleteArchiveRequest{Node: found.Node, Id: found.Id})
+			if err != nil {
+				return err
+			}
+			return options.printMessage(command, map[string]string{"deleted": found.Id}, "deleted archive %s", found.Id)
+		})
+}

@@ -1,0 +1,93 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// A former majority of the catalog may still assign IDs, so a recovery skips a multiple of these counts.
+const (
+	skippedLogIDs      = 1 << 22
+	skippedNodeIDs     = 1 << 12
+	skippedGenerations = 1 << 12
+)
+
+// Recovery records one forced recovery of a log.
+type Recovery struct {
+	// Offset is the first offset at which the log may differ from its history before the recovery.
+	Offset   uint64
+	Survivor ids.ReplicaID
+	// Dropped lists the log's other replicas. They may have acknowledged records that Survivor lacks.
+	Dropped []ids.ReplicaID
+	// Term is the Raft term in which Survivor recorded a recovery of the catalog. It is 0 for a user log.
+	Term uint64
+}
+
+// RecordRecovery returns KeepOnly(recovery.Survivor) with recovery, whose Dropped it fills in, as the last recovery.
+func (l Log) RecordRecovery(recovery Recovery) Log {
+	recovery.Dropped = slices.DeleteFunc(slices.Collect(l.Replicas()), func(replica ids.ReplicaID) bool {
+		return replica == recovery.Survivor
+	})
+	l.Recoveries = append(slices.Clip(l.Recoveries), recovery)
+	return l.KeepOnly(recovery.Survivor)
+}
+
+// ListRecoveryOffsets returns the Offset of each recovery, oldest first.
+func (l *Log) ListRecoveryOffsets() []uint64 {
+	return convertAll(l.Recoveries, func(recovery Recovery) uint64 { return recovery.Offset })
+}
+
+// FindDropped returns the last dropped replica that satisfies matches, or 0. The log still has that replica's records
+// below sharedOffset.
+func (l *Log) FindDropped(matches func(ids.ReplicaID) bool) (replica ids.ReplicaID, sharedOffset uint64) {
+	for generation, recovery := range slices.Backward(l.Recoveries) {
+		if index := slices.IndexFunc(recovery.Dropped, matches); index >= 0 {
+			return recovery.Dropped[index], slices.Min(l.ListRecoveryOffsets()[generation:])
+		}
+	}
+	return 0, 0
+}
+
+// HistoryID identifies the sequence of deltas that Version counts. It is 0 until the first forced recovery of the
+// catalog, and rises with each. Of two histories, the one with the higher ID replaces the other.
+func (s *State) HistoryID() uint64 {
+	log := s.Log(ids.CatalogLog)
+	if log == nil || len(log.Recoveries) == 0 {
+		return 0
+	}
+	// The checksum tells apart the recoveries on two sides of a partition.
+	last := log.Recoveries[len(log.Recoveries)-1]
+	fields := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(last.Survivor)), last.Offset)
+	return uint64(len(log.Recoveries))<<32 | uint64(crc32.ChecksumIEEE(fields))
+}
+
+// Position identifies one state of a cluster's catalog.
+type Position struct {
+	HistoryID, Version uint64
+}
+
+// Position returns the state's position.
+func (s *State) Position() Position { return Position{HistoryID: s.HistoryID(), Version: s.Version} }
+
+// IsAfter reports whether a node at other must adopt the state at p.
+func (p Position) IsAfter(other Position) bool {
+	return p.HistoryID > other.HistoryID || p.HistoryID == other.HistoryID && p.Version > other.Version
+}
+
+func (s *State) applyCatalogRecovery(recovery Recovery, logs *logTableEditor) {
+	// Each possible survivor skips to another range, in case both sides of a partition are recovered.
+	rangeCount := 2 + slices.Index(slices.Collect(s.Log(ids.CatalogLog).Replicas()), recovery.Survivor)
+	s.NextLogID += ids.LogID(rangeCount) * skippedLogIDs
+	s.NextNodeID += ids.NodeID(rangeCount) * skippedNodeIDs
+	for _, log := range logs.listLogs() {
+		changed := *log
+		if log.ID == ids.CatalogLog {
+			changed = log.RecordRecovery(recovery)
+		}
+		changed.NextGeneration += uint32(rangeCount) * skippedGenerations
+		logs.setLog(log.ID, &changed)
+	}
+}

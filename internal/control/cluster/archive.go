@@ -1,0 +1,125 @@
+package cluster
+
+// This file decides which replicas a node archives instead of deleting them.
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/storage/archive"
+)
+
+// archiveReplicas archives the replicas that forced operations up to state have removed, and sets r.archiveErrors.
+// state need not be durable, because an archived replica cannot start again.
+func (r *reconciler) archiveReplicas(state *catalog.State) {
+	var origins []archive.Origin
+	for log, replica := range r.node.HostedReplicas() {
+		origin := findForcedRemoval(state, log, replica)
+		if r.isHistoryReplaced(state) && (origin == nil || log == ids.CatalogLog) {
+			origin = r.findHistoryRemoval(state, log, replica)
+		}
+		if origin != nil {
+			origins = append(origins, *origin)
+		}
+	}
+	if !r.hasRemovedOrphans {
+		origins = append(origins, r.listDroppedStores(state)...)
+	}
+	if r.isHistoryReplaced(state) {
+		origins = append(origins, r.listRevivedReplicas(state)...)
+	}
+	r.archiveErrors = r.node.ArchiveReplicas(origins)
+	for _, origin := range origins {
+		delete(r.started, origin.Log)
+	}
+}
+
+// isHistoryReplaced reports whether a forced recovery of the catalog lies between the durable copy and state.
+func (r *reconciler) isHistoryReplaced(state *catalog.State) bool {
+	return r.saved != nil && r.saved.HistoryID() != state.HistoryID()
+}
+
+// findForcedRemoval returns nil unless a forced recovery or deletion of the user log id has removed replica.
+func findForcedRemoval(state *catalog.State, id ids.LogID, replica ids.ReplicaID) *archive.Origin {
+	if log := state.Log(id); log != nil {
+		return findDropped(log, func(dropped ids.ReplicaID) bool { return dropped == replica })
+	}
+	if tombstone := state.FindTombstone(id); tombstone != nil {
+		return &archive.Origin{Log: id, LogName: tombstone.Name, Replica: replica, Cause: archive.CauseForcedDeletion}
+	}
+	return nil
+}
+
+func findDropped(log *catalog.Log, matches func(ids.ReplicaID) bool) *archive.Origin {
+	replica, sharedOffset := log.FindDropped(matches)
+	if replica == 0 || log.ID == ids.CatalogLog {
+		return nil
+	}
+	return &archive.Origin{
+		Log: log.ID, LogName: log.Name, Replica: replica, Cause: archive.CauseLogRecovery, SharedOffset: sharedOffset,
+	}
+}
+
+// listDroppedStores returns the dropped replicas of former node IDs whose stored records this node has inherited.
+func (r *reconciler) listDroppedStores(state *catalog.State) (origins []archive.Origin) {
+	formerIDs := slices.Sorted(maps.Keys(r.identity.FormerDisks))
+	// The store is that of the newest former ID, which kept the records of the older ones that logs still referred to.
+	isInherited := func(replica ids.ReplicaID) bool {
+		index := slices.Index(formerIDs, replica.Node())
+		return index >= 0 && (index == len(formerIDs)-1 || r.saved != nil && r.saved.Node(replica.Node()) != nil)
+	}
+	for _, id := range r.node.ListUnhostedLogs() {
+		log := state.Log(id)
+		if log == nil || slices.ContainsFunc(slices.Collect(log.Replicas()), isInherited) {
+			continue
+		}
+		origin := findDropped(log, isInherited)
+		if origin != nil && log.Recoveries[len(log.Recoveries)-1].Survivor.Node() != r.identity.NodeID {
+			origins = append(origins, *origin)
+		}
+	}
+	return origins
+}
+
+// findHistoryRemoval returns nil unless replica, of the replaced history, is absent from state. Its absence does not
+// prove a deletion or a finished move, because the history of state may never have known it.
+func (r *reconciler) findHistoryRemoval(state *catalog.State, id ids.LogID, replica ids.ReplicaID) *archive.Origin {
+	log := state.Log(id)
+	if log != nil && log.ReplicaOn(replica.Node()) == replica {
+		return nil
+	}
+	origin := &archive.Origin{Log: id, Replica: replica, Cause: archive.CauseCatalogRecovery}
+	if former := r.saved.Log(id); former != nil {
+		origin.LogName = former.Name
+	}
+	if id == ids.CatalogLog {
+		_, origin.SharedOffset = log.FindDropped(func(dropped ids.ReplicaID) bool { return dropped == replica })
+	}
+	return origin
+}
+
+// listRevivedReplicas returns the replicas that this node deleted in the replaced history and that state still lists.
+// Started again, they would vote without the entries that they have acknowledged.
+func (r *reconciler) listRevivedReplicas(state *catalog.State) (origins []archive.Origin) {
+	for _, log := range state.LogsOn(r.identity.NodeID) {
+		replica := log.ReplicaOn(r.identity.NodeID)
+		if r.saved.IsReplicaRemoved(log.ID, replica) {
+			origins = append(origins,
+				archive.Origin{Log: log.ID, LogName: log.Name, Replica: replica, Cause: archive.CauseCatalogRecovery})
+		}
+	}
+	return origins
+}
+
+// checkUnreportedArchives returns node.ErrStateLost if this node has archives and was removed from state, so that it
+// joins again and the status of the cluster reports them.
+func (s *session) checkUnreportedArchives(state *catalog.State) error {
+	if state.Node(s.identity.NodeID) != nil || len(s.node.Archives().ListManifests()) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: node ID %d has archives and is not in the catalog", node.ErrStateLost, s.identity.NodeID)
+}

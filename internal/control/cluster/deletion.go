@@ -1,0 +1,119 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+// deletionInterval is how often the catalog's leader looks for deletions that their callers did not finish.
+const deletionInterval = 2 * time.Second
+
+// DeleteLog deletes log in two catalog changes. The first marks it, upon which its nodes delete their replicas. The
+// second frees its name, once so many nodes have durably confirmed the first that the others have no quorum. If
+// too few are reachable, the call changes nothing, unless isForced. It returns a catalog without the log.
+func (c *Cluster) DeleteLog(ctx context.Context, log *catalog.Log, isForced bool) (*catalog.State, error) {
+	reachable := c.probeReplicas(ctx, log)
+	state, err := c.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+		if state.Log(log.ID) == nil {
+			return catalog.Delta{}, fmt.Errorf("%w: %q", catalog.ErrLogNotFound, log.Name)
+		}
+		if current := state.Log(log.ID); current != log {
+			log = current
+			reachable = c.probeReplicas(ctx, log)
+		}
+		return planDeletion(state, *log, reachable, isForced)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.finishDeletion(ctx, state, log, reachable, isForced)
+}
+
+func planDeletion(
+	state *catalog.State, log catalog.Log, reachable map[ids.NodeID]bool, isForced bool,
+) (catalog.Delta, error) {
+	switch {
+	case log.Deleting:
+		return catalog.Delta{}, nil
+	case !isForced && log.MayHaveQuorumWithout(reachable):
+		return catalog.Delta{}, fmt.Errorf("%w: log %q was not deleted: %s",
+			catalog.ErrPrecondition, log.Name, describeUnconfirmed(state, &log, reachable))
+	case state.ClusterVersion() < ids.ClusterVersion2:
+		// This catalog format has no mark, so the name is free before the confirmation.
+		return catalog.Delta{DeleteLogs: []ids.LogID{log.ID}}, nil
+	}
+	log.Deleting = true
+	return catalog.Delta{PutLogs: []catalog.Log{log}}, nil
+}
+
+// probeReplicas returns the set of reachable nodes that host a replica of log.
+func (c *Cluster) probeReplicas(ctx context.Context, log *catalog.Log) map[ids.NodeID]bool {
+	var nodes []ids.NodeID
+	for replica := range log.Replicas() {
+		nodes = append(nodes, replica.Node())
+	}
+	reachable := c.ProbeNodes(ctx, nodes, attemptTimeout)
+	maps.DeleteFunc(reachable, func(_ ids.NodeID, isReachable bool) bool { return !isReachable })
+	return reachable
+}
+
+// finishDeletion removes log, which marked has deleted or is deleting, after the confirmation of reachable.
+func (c *Cluster) finishDeletion(
+	ctx context.Context, marked *catalog.State, log *catalog.Log, reachable map[ids.NodeID]bool, isForced bool,
+) (*catalog.State, error) {
+	confirmed := c.WaitForNodes(ctx, slices.Collect(maps.Keys(reachable)), marked.Position(), 0, catalogTimeout)
+	mayHaveQuorum := log.MayHaveQuorumWithout(confirmed)
+	if mayHaveQuorum && !isForced {
+		return nil, fmt.Errorf("%w: the deletion of log %q has begun, but is not complete: %s",
+			catalog.ErrPrecondition, log.Name, describeUnconfirmed(marked, log, confirmed))
+	}
+	return c.UpdateCatalog(ctx, func(state *catalog.State) (delta catalog.Delta, _ error) {
+		if current := state.Log(log.ID); current == nil {
+			return delta, nil
+		} else if !current.Deleting {
+			return delta, fmt.Errorf("%w: a recovery of the catalog undid the deletion", ErrUnavailable)
+		}
+		delta.DeleteLogs = []ids.LogID{log.ID}
+		// The replicas that a recovery dropped were not asked.
+		if mayHaveQuorum || len(log.Recoveries) > 0 {
+			delta.PutTombstones = []catalog.Tombstone{{ID: log.ID, Name: log.Name}}
+		}
+		return delta, nil
+	})
+}
+
+func describeUnconfirmed(state *catalog.State, log *catalog.Log, confirmed map[ids.NodeID]bool) string {
+	var names []string
+	for replica := range log.Replicas() {
+		if !confirmed[replica.Node()] {
+			names = append(names, state.NodeName(replica.Node()))
+		}
+	}
+	return fmt.Sprintf("its replicas on %s do not answer and could still serve it; "+
+		"make them reachable, or repeat the deletion with --force", strings.Join(names, ", "))
+}
+
+// finishDeletions completes interrupted deletions while this node leads the catalog.
+func (s *session) finishDeletions(ctx context.Context) error {
+	for pace.Wait(ctx, deletionInterval) {
+		if !s.leadsCatalog() {
+			continue
+		}
+		state := s.Catalog()
+		for _, log := range state.Logs() {
+			if log.Deleting {
+				// After an error, the status of the cluster reports the log until a later attempt succeeds.
+				_, _ = s.finishDeletion(ctx, state, log, s.probeReplicas(ctx, log), false)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/archive"
+)
+
+var errArchived = errors.New("a forced operation has archived the replica")
+
+// Archives returns the node's archives.
+func (n *Node) Archives() *archive.Directory { return n.archives }
+
+// ListUnhostedLogs returns the logs of which the node has stored records and no replica.
+func (n *Node) ListUnhostedLogs() []ids.LogID {
+	n.lifecycleMutex.Lock()
+	defer n.lifecycleMutex.Unlock()
+	return slices.DeleteFunc(n.engine.ListClosedLogs(), func(log ids.LogID) bool { return n.findHostedID(log) != 0 })
+}
+
+// ArchiveReplicas stops the replicas of origins, and then moves the records of each to an archive and deletes it. Such a
+// replica never starts again, even if the node did not host it. The result has the errors by log: those replicas
+// stay stopped, and the call must be repeated for them.
+func (n *Node) ArchiveReplicas(origins []archive.Origin) map[ids.LogID]error {
+	n.lifecycleMutex.Lock()
+	defer n.lifecycleMutex.Unlock()
+	errs := map[ids.LogID]error{}
+	for _, origin := range origins {
+		if err := n.stopReplica(origin.Log); err != nil {
+			errs[origin.Log] = err
+		}
+	}
+	for _, origin := range origins {
+		if errs[origin.Log] != nil {
+			continue
+		}
+		if err := n.archiveReplica(origin); err != nil {
+			errs[origin.Log] = fmt.Errorf("archive replica=%v of log %q: %w", origin.Replica, origin.LogName, err)
+		}
+	}
+	return errs
+}
+
+func (n *Node) archiveReplica(origin archive.Origin) error {
+	id := archive.FormatID(origin.Log, origin.Replica)
+	if err := n.archives.Create(origin, n.engine); err != nil {
+		return err
+	}
+	if _, hasRecords := n.archives.ListManifests()[id]; hasRecords {
+		n.config.Logger.Warn("archived records that a forced operation removed from their log; see 'weir archive'",
+			"archive", id, "log", origin.LogName, "cause", origin.Cause)
+	}
+	return n.deleteReplica(origin.Log)
+}

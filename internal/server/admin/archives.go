@@ -1,0 +1,95 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/storage/archive"
+)
+
+// ListArchives returns the archives in directory, which belongs to the node nodeName, in ID order.
+func ListArchives(directory *archive.Directory, nodeName string) (archives []*weirv1.Archive) {
+	manifests := directory.ListManifests()
+	for _, id := range slices.Sorted(maps.Keys(manifests)) {
+		manifest := manifests[id]
+		converted := &weirv1.Archive{
+			Id: id, Node: nodeName, Log: manifest.LogName, LogId: uint64(manifest.Log), Cause: string(manifest.Cause),
+		}
+		converted.FirstOffset, converted.NextOffset = manifest.ComputeOffsets()
+		if manifest.Err != nil {
+			converted.Error = manifest.Err.Error()
+		}
+		archives = append(archives, converted)
+	}
+	return archives
+}
+
+// ConvertRecords returns the API form of archived records, with a message for each header.
+func ConvertRecords(records []record.Stored) []*weirv1.StoredRecord {
+	converted := make([]*weirv1.StoredRecord, len(records))
+	for index, stored := range records {
+		message := &weirv1.StoredRecord{
+			Offset: stored.Offset, TimestampUnixNanos: stored.Timestamp, Key: stored.Key, Value: stored.Value,
+		}
+		for name, value := range stored.Headers.All() {
+			message.Headers = append(message.Headers, &weirv1.Header{Key: string(name), Value: value})
+		}
+		converted[index] = message
+	}
+	return converted
+}
+
+// ReadArchive returns one page of an archive on the named node.
+func (s *Service) ReadArchive(
+	ctx context.Context, request *weirv1.ReadArchiveRequest,
+) (*weirv1.ReadArchiveResponse, error) {
+	return queryNamedNode(ctx, s, request.Node, request, weirv1.AdminServiceClient.ReadArchive,
+		func(local *node.Node) (*weirv1.ReadArchiveResponse, error) {
+			records, err := local.Archives().ReadRecords(request.Id, request.From)
+			return &weirv1.ReadArchiveResponse{Records: ConvertRecords(records)}, err
+		})
+}
+
+// DeleteArchive removes the records of an archive on the named node.
+func (s *Service) DeleteArchive(
+	ctx context.Context, request *weirv1.DeleteArchiveRequest,
+) (*weirv1.DeleteArchiveResponse, error) {
+	return callNamedNode(ctx, s, request.Node, request, weirv1.AdminServiceClient.DeleteArchive,
+		func(local *node.Node) error { return local.Archives().Delete(request.Id) })
+}
+
+// requireNoArchives fails if the named node is reachable and has an archive.
+func (s *Service) requireNoArchives(ctx context.Context, name string) error {
+	state := s.cluster.Catalog()
+	member := state.NodeByName(name)
+	if member == nil {
+		return nil
+	}
+	status := s.surveyNodes(ctx, state, map[ids.NodeID][]uint64{member.ID: nil}).nodes[member.ID]
+	if count := len(status.GetArchives()); count > 0 {
+		return fmt.Errorf("%w: node %s has %d archives; export and delete them first with 'weir archive'",
+			catalog.ErrPrecondition, name, count)
+	}
+	return nil
+}
+
+func (b *statusBuilder) addArchives(nodeName string, archives []*weirv1.Archive) {
+	var logs logList
+	var recordCount uint64
+	for _, archived := range archives {
+		logs.add(&catalog.Log{Name: archived.Log})
+		recordCount += archived.NextOffset - archived.FirstOffset
+	}
+	if logs.count > 0 {
+		b.addProblem(severityWarning, "archived-records", nodeName, logs,
+			"%s has archived %d records that may have been acknowledged and are in no log; see 'weir archive list'",
+			nodeName, recordCount)
+	}
+}

@@ -1,0 +1,119 @@
+package fencing
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+// splitHistories recovers the catalog and testLog on n1, and appends on both sides of the partition.
+func (f fixture) splitHistories() {
+	f.isolateAndRecover(f.Nodes[0], catalogLog, testLog)
+	f.appendValues(f.Nodes[0], testLog, "new")
+	f.appendValues(f.Nodes[1], testLog, "former, stored")
+	time.Sleep(time.Minute)
+	f.appendValues(f.Nodes[1], testLog, "former, stored", "former, in the WAL")
+}
+
+var formerValues = []string{"former, stored", "former, in the WAL"}
+
+func TestFormerMajorityStopsAndArchivesItsRecords(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		f.splitHistories()
+		f.healPartition()
+		f.requireValues(testLog, "shared", "new")
+		f.Nodes[1].LosePower()
+		f.Nodes[1].Start()
+		time.Sleep(10 * time.Minute)
+		require.Equal(t, [][]string{formerValues, formerValues}, f.exportArchives(testLog))
+		_, err := f.Admin().DecommissionNode(t.Context(), &weirv1.DecommissionNodeRequest{Node: "n2"})
+		require.ErrorContains(t, err, "archives")
+		f.deleteArchives()
+	})
+}
+
+func TestDeletionOfARecoveredLogKeepsTheRecordsOfItsFormerMajority(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		f.isolateAndRecover(f.Nodes[0], catalogLog, testLog)
+		require.NoError(t, f.tryDeletion(f.Nodes[0], false))
+		f.appendValues(f.Nodes[1], testLog, "former")
+		f.healPartition()
+		require.Contains(t, f.exportArchives(testLog), []string{"shared", "former"})
+	})
+}
+
+func TestArchiveSurvivesAPowerLossBeforeEveryWrite(t *testing.T) {
+	sweepPowerLosses(t, 3, func(t *testing.T, f fixture, writeNumber int) bool {
+		f.splitHistories()
+		f.Nodes[1].LosePowerBeforeWrite(writeNumber)
+		f.healPartition()
+		hasLostPower := restartAfterPowerLoss(f.Nodes[1])
+		time.Sleep(healTime)
+		require.Equal(t, [][]string{formerValues, formerValues}, f.exportArchives(testLog))
+		f.deleteArchives()
+		f.requireValues(testLog, "shared", "new")
+		return hasLostPower
+	})
+}
+
+func TestRecoveryCanBeRepeatedAfterAPowerLossBeforeEveryWrite(t *testing.T) {
+	sweepPowerLosses(t, 3, func(t *testing.T, f fixture, writeNumber int) bool {
+		survivor := f.Nodes[0]
+		f.isolateAndRecover(survivor)
+		survivor.LosePowerBeforeWrite(writeNumber)
+		if f.tryRecovery(survivor, catalogLog) == nil {
+			_ = f.tryRecovery(survivor, testLog)
+		}
+		hasLostPower := restartAfterPowerLoss(survivor)
+		f.WaitUntil("the recovery", func(context.Context) error {
+			// A recovery that was complete is refused.
+			_ = f.tryRecovery(survivor, catalogLog)
+			_ = f.tryRecovery(survivor, testLog)
+			return f.tryAppend(survivor, testLog, "new")
+		})
+		f.appendValues(f.Nodes[1], testLog, "former")
+		f.healPartition()
+		exports := f.exportArchives(testLog)
+		require.Len(t, exports, 2)
+		// After a restart, the survivor may not know that the shared record was committed.
+		require.Subset(t, [][]string{{"former"}, {"shared", "former"}}, exports)
+		f.deleteArchives()
+		f.requireValues(testLog, "shared", "new")
+		return hasLostPower
+	})
+}
+
+func TestRecoveryFromAChosenNodeArchivesTheLongerHistory(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		f.CreateLogs(5, "wide")
+		f.appendValues(f.Nodes[0], "wide", "shared")
+		f.VerifyReplicas()
+		f.Isolate(f.Nodes[0])
+		f.appendValues(f.Nodes[1], "wide", "longer")
+		time.Sleep(time.Second)
+		for _, node := range f.Nodes[2:] {
+			node.Stop()
+		}
+		time.Sleep(5 * time.Second)
+		f.healPartition()
+		require.NoError(t, f.tryRecovery(f.Nodes[0], catalogLog))
+
+		request := &weirv1.RecoverLogRequest{Log: "wide"}
+		preview, err := f.Admin().RecoverLog(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, "n2", preview.Node)
+		request.FromNode, request.Confirm = "n9", true
+		_, err = f.Admin().RecoverLog(t.Context(), request)
+		requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_INVALID, err)
+		request.FromNode = "n1"
+		_, err = f.Admin().RecoverLog(t.Context(), request)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		require.Equal(t, [][]string{{"longer"}}, f.exportArchives("wide"))
+	})
+}
