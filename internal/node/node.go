@@ -66,7 +66,7 @@ type Node struct {
 	budgetPercent atomic.Int64
 	applyLag      applyLagMeter
 
-	// lifecycleMutex serialises the creation and deletion of replicas, and guards the next three fields.
+	// lifecycleMutex serialises the creation and deletion of replicas, and guards the next four fields.
 	lifecycleMutex iolock.Mutex
 	hasAllReplicas bool
 	replicaSeeds   rand.PCG

@@ -50,9 +50,16 @@ func (r commandRunner) requireSuccess(program string, arguments ...string) strin
 // startCluster starts three nodes, and returns the environment variables with which an admin reaches them.
 func startCluster(t *testing.T, isSecure bool, nodeArguments ...string) (*devcluster.Cluster, []string) {
 	t.Helper()
-	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
-		Binary: binaryPath, Directory: t.TempDir(), NodeCount: 3, Secure: isSecure, NodeArguments: nodeArguments,
+	return startClusterOf(t, devcluster.Options{
+		Binary: binaryPath, NodeCount: 3, Secure: isSecure, NodeArguments: nodeArguments,
 	})
+}
+
+// startClusterOf is startCluster with the given options, in a temporary directory.
+func startClusterOf(t *testing.T, options devcluster.Options) (*devcluster.Cluster, []string) {
+	t.Helper()
+	options.Directory = t.TempDir()
+	cluster, err := devcluster.Start(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(cluster.Stop)
 	return cluster, []string{

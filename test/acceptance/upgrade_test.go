@@ -1,0 +1,166 @@
+//go:build acceptance
+
+package acceptance
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/pemfile"
+)
+
+// firstReleaseCommit is v0.1.0.
+const firstReleaseCommit = "2779beb"
+
+var (
+	upgradeLogs = flag.String("upgrade-logs", "100", "number of logs during the rolling upgrade")
+	upgradeRate = flag.String("upgrade-rate", "4000", "appends per second from the Go client during the rolling upgrade")
+)
+
+// buildCommit returns the weir command of a commit in the repository's history.
+func buildCommit(t *testing.T, commit string) string {
+	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).Run() != nil {
+		t.Skipf("commit %s is not in this checkout; fetch the whole history", commit)
+	}
+	directory := t.TempDir()
+	archivePath := filepath.Join(directory, "source.tar")
+	newRepositoryRunner(t, ".").requireSuccess("git", "archive", "--output", archivePath, commit)
+	runner := commandRunner{t: t, directory: directory}
+	runner.requireSuccess("tar", "--extract", "--file", archivePath)
+	runner.requireSuccess("go", "build", "-buildvcs=false", "./cmd/weir")
+	return filepath.Join(directory, "weir")
+}
+
+// startBench returns once the load has begun. requireNoMiss waits for its end.
+func startBench(t *testing.T, binary string, environment []string, arguments ...string) (requireNoMiss func()) {
+	arguments = append([]string{"bench", "--json", "--verify", "--logs", *upgradeLogs}, arguments...)
+	command := exec.CommandContext(t.Context(), binary, arguments...)
+	command.Env = append(os.Environ(), environment...)
+	var stdout bytes.Buffer
+	command.Stdout = &stdout
+	pipe, err := command.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	stderr := bufio.NewReader(pipe)
+	for line := ""; !strings.Contains(line, "load started"); {
+		previous := line
+		line, err = stderr.ReadString('\n')
+		require.NoError(t, err, previous)
+	}
+	return func() {
+		remainder, _ := io.ReadAll(stderr)
+		require.NoError(t, command.Wait(), "%s\n%s", remainder, &stdout)
+		var result struct {
+			Offered, Acknowledged int
+			MaxMs                 float64 `json:"max_ms"`
+		}
+		require.NoError(t, json.Unmarshal(stdout.Bytes(), &result))
+		require.Positive(t, result.Offered)
+		assert.Equal(t, result.Offered, result.Acknowledged, "%v: %s", arguments, &stdout)
+		t.Logf("%v: %+v", arguments, result)
+	}
+}
+
+// appendThroughEachNode appends to log over HTTP, so that nodes of one version forward to those of the other. It repeats
+// a failed call on the next node, with the same idempotency key and within the deadline.
+func appendThroughEachNode(t *testing.T, cluster *devcluster.Cluster, log string, duration time.Duration) {
+	authorities, authorityErr := pemfile.LoadAuthorities(cluster.AuthorityPath)
+	token, tokenErr := os.ReadFile(cluster.TokenPath)
+	if !assert.NoError(t, errors.Join(authorityErr, tokenErr)) {
+		return
+	}
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}}
+	postRecord := func(ctx context.Context, node *devcluster.Node, offset int) error {
+		body := fmt.Sprintf(`{"records": [{"value": "YQ=="}], "idempotencyKey": "%d", "expectedOffset": "%[1]d"}`, offset)
+		url := node.HTTPURL + "/v1/logs/" + log + "/records"
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
+		if err != nil {
+			return err
+		}
+		request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
+		response, err := httpClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		content, err := io.ReadAll(response.Body)
+		if err == nil && response.StatusCode != http.StatusOK {
+			err = fmt.Errorf("%s: %s", response.Status, content)
+		}
+		return err
+	}
+	endTime := time.Now().Add(duration)
+	for offset := 0; time.Now().Before(endTime); offset++ {
+		ctx, cancel := context.WithTimeout(t.Context(), weirv1.DefaultAppendTimeout)
+		err := context.DeadlineExceeded
+		for attempt := 0; err != nil && pace.Wait(ctx, 5*time.Millisecond); attempt++ {
+			err = postRecord(ctx, cluster.Nodes[(offset+attempt)%len(cluster.Nodes)], offset)
+		}
+		cancel()
+		if !assert.NoError(t, err, "offset=%d", offset) {
+			return
+		}
+	}
+}
+
+func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
+	const loadDuration = 45 * time.Second
+	releasedBinary := buildCommit(t, firstReleaseCommit)
+	cluster, environment := startClusterOf(t, devcluster.Options{Binary: releasedBinary, NodeCount: 5, Secure: true})
+	operator, err := client.New(cluster.Addresses(), cluster.ClientOptions()...)
+	require.NoError(t, err)
+	defer operator.Close()
+	waitUntilHealthy := func(minClusterVersion ids.ClusterVersion) {
+		require.EventuallyWithT(t, func(collector *assert.CollectT) {
+			status, err := operator.Admin().GetStatus(t.Context(), &weirv1.GetStatusRequest{})
+			require.NoError(collector, err)
+			require.Equal(collector, "healthy", status.Health, "problems=%v", status.Problems)
+			require.GreaterOrEqual(collector, ids.ClusterVersion(status.ClusterVersion), minClusterVersion)
+		}, time.Minute, 100*time.Millisecond)
+	}
+
+	startTime := time.Now()
+	requireNoMiss := startBench(t, releasedBinary, environment, "--duration", loadDuration.String(),
+		"--rate", *upgradeRate, "--five-replica-share", "0.2", "--tail-readers", "10", "--read-rate", "50")
+	runner := newRepositoryRunner(t, ".", environment...)
+	runner.requireSuccess(releasedBinary, "log", "create", "forwarded")
+	var publishers sync.WaitGroup
+	defer publishers.Wait()
+	publishers.Go(func() { appendThroughEachNode(t, cluster, "forwarded", loadDuration) })
+	for _, node := range cluster.Nodes {
+		// Each mix of versions serves the load for a while.
+		time.Sleep(2 * time.Second)
+		node.Stop()
+		node.Command[0] = binaryPath
+		require.NoError(t, node.Start())
+		require.NoError(t, node.WaitUntilReady(t.Context()))
+		waitUntilHealthy(0)
+	}
+	waitUntilHealthy(ids.ClusterVersion2)
+	require.Less(t, time.Since(startTime), loadDuration, "the load ended before the upgrade")
+	requireNoMiss()
+	runner.requireSuccess(releasedBinary, "verify")
+}
