@@ -58,8 +58,9 @@ type checkpointJob struct {
 	primary *store.Store
 	index   uint64
 	start   store.Position
-	// encoded is nil if the WAL has a checkpoint of index already.
-	encoded []byte
+	end     store.Position
+	// checkpoint is nil if the WAL has a checkpoint of index already.
+	checkpoint *replica.Checkpoint
 }
 
 // RequestCheckpoint schedules a checkpoint of the applied index without blocking. Listener.OnCheckpoint
@@ -217,13 +218,18 @@ func (j *checkpointJob) captureState() bool {
 	}
 	j.primary, j.index, j.start = log.primary, log.state.index, log.state.extent.Start
 	if j.index > j.durableIndex {
-		checkpoint := log.state.createCheckpoint()
-		j.encoded = replica.AppendCheckpoint(nil, &checkpoint)
+		j.checkpoint = new(log.state.createCheckpoint())
+		j.end = log.state.extent.End
 	}
 	return true
 }
 
 func (j *checkpointJob) addStores(batch *store.SyncBatch) error {
+	if j.checkpoint != nil {
+		if err := attachLastBlock(j.checkpoint, j.primary, j.end); err != nil {
+			return err
+		}
+	}
 	if staged := j.log.staged.Load(); staged != nil {
 		// Import closes a staged store when it replaces it.
 		if err := batch.Add(staged); err != nil && !errors.Is(err, store.ErrClosed) {
@@ -276,8 +282,8 @@ func (e *Engine) commitCheckpoints(jobs []*checkpointJob) error {
 	}
 	batch := wal.NewBatch()
 	for _, job := range jobs {
-		if job.encoded != nil {
-			batch.AddCheckpoint(job.log.id, job.log.replica, job.index, job.encoded)
+		if job.checkpoint != nil {
+			batch.AddCheckpoint(job.log.id, job.log.replica, job.index, replica.AppendCheckpoint(nil, job.checkpoint))
 		}
 	}
 	if batch.IsEmpty() {

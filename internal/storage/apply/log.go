@@ -154,7 +154,10 @@ func (e *Engine) openStores(log *appliedLog, checkpoint replica.Checkpoint) (key
 	if len(checkpoint.Store) == 0 {
 		state.generation = chooseFirstGeneration(starts)
 	}
-	if log.primary, err = e.directory.Open(store.Name{Log: log.id, Generation: state.generation}, state.extent); err != nil {
+	name := store.Name{Log: log.id, Generation: state.generation}
+	log.primary, err = e.directory.OpenCheckpoint(name, state.extent, state.lastBlock)
+	state.lastBlock = nil
+	if err != nil {
 		return nil, err
 	}
 	delete(starts, state.generation)

@@ -239,10 +239,14 @@ func (e *Engine) installState(log *appliedLog, state appliedState) error {
 	if err != nil {
 		return err
 	}
+	checkpoint := state.createCheckpoint()
+	if err := attachLastBlock(&checkpoint, target, state.extent.End); err != nil {
+		return err
+	}
 
 	// The replica may read up to the snapshot's end as soon as it has been told of it.
 	log.publishView(target, &state)
-	log.listener.OnSnapshotReady(log.id, state.createCheckpoint(), keys)
+	log.listener.OnSnapshotReady(log.id, checkpoint, keys)
 	if err := e.waitForAnswer(log, state.index); err != nil {
 		log.view.Store(previous)
 		return err

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	storeStateVersion = 1
+	// Version 2 is version 1 followed by lastBlock. A snapshot has no lastBlock, so peers only ever get version 1.
+	storeStateVersion = 2
 	storeStateSize    = 1 + 8 + 2*store.PositionSize + 8 + sequencer.EncodedKeyBytes
 )
 
@@ -25,23 +26,34 @@ type storeState struct {
 	// they bound the index that Open reads, whatever the length of the log.
 	firstKeyOffset uint64
 	lastKey        sequencer.Key
+	// lastBlock is the result of store.Store.ReadLastBlock. Only decoding sets it; see attachLastBlock.
+	lastBlock []byte
 }
 
 func (s *storeState) encode() []byte {
-	data := binary.LittleEndian.AppendUint64(append(make([]byte, 0, storeStateSize), storeStateVersion), s.generation)
+	data := binary.LittleEndian.AppendUint64(append(make([]byte, 0, storeStateSize), 1), s.generation)
 	data = store.AppendPosition(store.AppendPosition(data, s.extent.Start), s.extent.End)
 	return sequencer.AppendKey(binary.LittleEndian.AppendUint64(data, s.firstKeyOffset), &s.lastKey)
+}
+
+// attachLastBlock completes a checkpoint of source, which ends at end, for the local WAL.
+func attachLastBlock(checkpoint *replica.Checkpoint, source *store.Store, end store.Position) error {
+	lastBlock, err := source.ReadLastBlock(end)
+	checkpoint.Store[0] = storeStateVersion
+	checkpoint.Store = append(checkpoint.Store, lastBlock...)
+	return err
 }
 
 func decodeStoreState(data []byte) (state storeState, err error) {
 	switch {
 	case len(data) == 0:
 		return state, nil
-	case data[0] != storeStateVersion:
+	case data[0] < 1 || data[0] > storeStateVersion:
 		return state, fmt.Errorf("%w: checkpoint has version %d, expected %d", store.ErrVersion, data[0], storeStateVersion)
-	case len(data) != storeStateSize:
+	case len(data) < storeStateSize || (data[0] == 1 && len(data) > storeStateSize):
 		return state, fmt.Errorf("%w: checkpoint has %d bytes, expected %d", store.ErrCorrupt, len(data), storeStateSize)
 	}
+	state.lastBlock = data[storeStateSize:]
 	// The length check above makes the decoders infallible.
 	state.generation, data = binary.LittleEndian.Uint64(data[1:]), data[9:]
 	state.extent.Start, _ = store.DecodePosition(data)

@@ -78,6 +78,25 @@ func TestBitFlipIsNeverServed(t *testing.T) {
 	}
 }
 
+func TestUnreadableBlockIsRepaired(t *testing.T) {
+	original, m := createSyncedStore(t)
+	for _, fileName := range listFiles(t, original) {
+		path := filepath.Join(testPath, fileName)
+		info, err := original.Stat(path)
+		require.NoError(t, err)
+		for offset := int64(0); offset < info.Size; offset += vfs.BlockBytes {
+			fs := original.CrashClone(nil)
+			require.NoError(t, fs.SetUnreadable(path, offset, 1))
+			repairCount := checkDamage(t, fs, m, fileName)
+			require.Equal(t, filepath.Ext(fileName) == dataSuffix, repairCount == 1, "file=%s offset=%d", fileName, offset)
+			if filepath.Ext(fileName) != blocksSuffix {
+				_, err = vfs.ReadFile(fs, path)
+				require.NoError(t, err)
+			}
+		}
+	}
+}
+
 func TestMissingOrShortFileIsRepaired(t *testing.T) {
 	original, m := createSyncedStore(t)
 	for _, fileName := range listFiles(t, original) {

@@ -33,7 +33,7 @@
 // straight from the caller's memory.
 //
 // SyncBatch.Sync followed by Directory.Sync makes earlier writes durable, after which the caller may record an
-// Extent in a checkpoint. RemoveBefore may run only once that is durable.
+// Extent and its last block (see ReadLastBlock) in a checkpoint. RemoveBefore may run only once that is durable.
 //
 // # Concurrency
 //

@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"sync"
 	"sync/atomic"
@@ -77,7 +76,9 @@ func (f *file) acquire(flags vfs.Flags) (*sharedHandle, error) {
 		return handle, nil
 	}
 	opened, err := f.cache.fs.Open(f.path, flags|f.flags)
-	if err != nil {
+	if vfs.IsUnreadable(err) {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
 		return nil, err
 	}
 	handle := &sharedHandle{File: opened}
@@ -144,13 +145,12 @@ func ignoreMissing(err error) error {
 	return err
 }
 
-// readAt returns the part of buffer that it filled. A missing file reads as empty.
+// readAt returns the part of buffer that it filled. A missing file reads as empty. A block that the disk cannot
+// read reads as zeros, which fail verification and are repaired like any other damage.
 func (f *file) readAt(buffer []byte, offset uint64) ([]byte, error) {
 	var count int
 	err := f.use(vfs.ReadWrite, func(handle vfs.File) (err error) {
-		if count, err = handle.ReadAt(buffer, int64(offset)); errors.Is(err, io.EOF) {
-			return nil
-		}
+		count, err = vfs.ReadAroundDamage(handle, buffer, int64(offset), func(int64) {})
 		return err
 	})
 	if f.isClosed.Load() {
@@ -177,6 +177,18 @@ func (f *file) writeAt(data []byte, offset uint64) error {
 		_, err := handle.WriteAt(data, int64(offset))
 		return err
 	})
+}
+
+// overwriteBlocks is writeAt in whole blocks. The kernel would read the rest of a block first, which fails if it is
+// unreadable.
+func (f *file) overwriteBlocks(data []byte, offset uint64) error {
+	start := vfs.AlignDown(offset)
+	blocks := make([]byte, vfs.AlignUp(offset+uint64(len(data)))-start)
+	if _, err := f.readAt(blocks, start); err != nil {
+		return err
+	}
+	copy(blocks[offset-start:], data)
+	return f.writeAt(blocks, start)
 }
 
 // getSize returns 0 for a missing file.

@@ -1,9 +1,10 @@
 package store
 
 import (
-	"fmt"
+	"errors"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/saltmarsh/weir/internal/record"
@@ -22,12 +23,16 @@ type keySearch struct {
 	collector
 	store   *Store
 	key     []byte
-	pending []frameLocation
+	pending []frameRun
 }
 
-type frameLocation struct {
-	view       *view
-	fileOffset uint64
+// frameRun is the frames from a known position to the last of entries. Only the hash chain from such a
+// position tells a frame from a valid one of another stream, which a lost or misdirected write can leave.
+type frameRun struct {
+	view *view
+	from Position
+	// entries names the frames that may have the key. It is sorted and not empty.
+	entries []keyEntry
 }
 
 // searchSegment adds the frames of v that have the key's hash, newest first.
@@ -44,17 +49,18 @@ func (k *keySearch) searchSegment(v view) (needsMore bool, err error) {
 		return true, nil
 	}
 	matched := new(v)
-	// A frame with several records of one key has several equal entries.
-	for _, entry := range slices.Backward(slices.Compact(keys)) {
-		if err != nil || k.isFull {
-			break
-		}
-		k.pending = append(k.pending, frameLocation{matched, entry.fileOffset()})
+	loadStarts := sync.OnceValue(func() []Position { return k.store.loadStarts(v) })
+	for len(keys) > 0 && err == nil && !k.isFull {
+		lastByte := v.start.Byte + keys[len(keys)-1].fileOffset()
+		from := v.findScanStart(func(p Position) bool { return p.Byte > lastByte }, loadStarts)
+		first := sort.Search(len(keys), func(i int) bool { return v.start.Byte+keys[i].fileOffset() >= from.Byte })
+		k.pending = append(k.pending, frameRun{matched, from, keys[first:]})
+		keys = keys[:first]
 		if len(k.pending) >= min(k.MaxRecords-len(k.records), maxPrefetchedFrames) {
 			err = k.readPending()
 			continue
 		}
-		v.data.prefetch(entry.fileOffset(), minReadBytes)
+		v.data.prefetch(from.Byte-v.start.Byte, lastByte-from.Byte+minReadBytes)
 	}
 	return !k.isFull, err
 }
@@ -66,7 +72,7 @@ func (k *keySearch) readPending() error {
 	matches, errs := make([][]record.Stored, len(pending)), make([]error, len(pending))
 	for low := 0; low < len(pending) && !k.isFull; low += maxConcurrentFrames {
 		high := min(low+maxConcurrentFrames, len(pending))
-		read := func(i int) { matches[i], errs[i] = pending[i].view.readMatches(k.key, pending[i].fileOffset) }
+		read := func(i int) { matches[i], errs[i] = pending[i].readMatches(k.key) }
 		var group sync.WaitGroup
 		for i := low + 1; i < high; i++ {
 			group.Go(func() { read(i) })
@@ -131,41 +137,29 @@ func (s *Store) findFrameEnd(start, limit Position) (Position, error) {
 	return end, s.explainError(err, v)
 }
 
-// matchesIndex reports whether f can be the frame of v to which an entry with keyHash refers. A lookup does not
-// follow the hash chain, and a write that the disk has lost leaves a valid frame of a reused file's former segment.
-// hasKey says that f is known to hold a key with that hash.
-func (v view) matchesIndex(f frame, keyHash uint32, hasKey bool) bool {
-	if f.offset() < v.start.Offset || f.offset() >= v.end.Offset || f.timestamp() < v.start.Timestamp || f.timestamp() > v.end.Timestamp {
-		return false
-	}
-	for records := record.NewIterator(f.records()); !hasKey && records.Next(); {
-		hasKey = hashKey(records.Key()) == keyHash
-	}
-	return hasKey
-}
-
-// readMatches returns the records with key in the frame at fileOffset.
-func (v view) readMatches(key []byte, fileOffset uint64) ([]record.Stored, error) {
-	available := v.limit - v.start.Byte - fileOffset
-	buffer := acquireScratchBuffer()
-	defer buffer.release()
-	data, err := v.readAt(buffer.resize(min(minReadBytes, available)), fileOffset)
-	size := getFrameSize(data)
-	if err == nil && size > uint64(len(data)) && size <= available {
-		data, err = v.readAt(buffer.resize(size), fileOffset)
-	}
-	if err != nil {
-		return nil, err
-	}
-	f := frame(data[:min(size, uint64(len(data)))])
-	matches := collector{Query: Query{Until: math.MaxUint64, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}}
-	if uint64(len(f)) < size || f.verifyChecksum() != nil || matches.addFrame(f, key) != nil || !v.matchesIndex(f, hashKey(key), len(matches.records) > 0) {
-		return nil, fmt.Errorf("%s: %w: invalid frame at file offset %d", v.data.path, ErrCorrupt, fileOffset)
-	}
-	for index := range matches.records {
-		// The copy outlives buffer.
-		decoded, _ := record.DecodeBatch(record.Append(nil, matches.records[index].Record))
-		matches.records[index].Record = decoded[0]
-	}
-	return matches.records, nil
+// readMatches returns the run's records with key, oldest first.
+func (r frameRun) readMatches(key []byte) (found []record.Stored, err error) {
+	entries := r.entries
+	var recordErr error
+	_, err = r.view.scan(r.from, r.view.limit, func(start Position, f frame) bool {
+		// A frame with several records of one key has several equal entries.
+		count := 0
+		for count < len(entries) && r.view.start.Byte+entries[count].fileOffset() <= start.Byte {
+			count++
+		}
+		if count == 0 {
+			return true
+		}
+		entries = entries[count:]
+		matches := collector{Query: Query{Until: math.MaxUint64, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}}
+		recordErr = matches.addFrame(f, key)
+		for _, match := range matches.records {
+			// The copy outlives the scan's buffer.
+			decoded, _ := record.DecodeBatch(record.Append(nil, match.Record))
+			match.Record = decoded[0]
+			found = append(found, match)
+		}
+		return recordErr == nil && len(entries) > 0
+	})
+	return found, errors.Join(recordErr, err)
 }

@@ -82,7 +82,7 @@ func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
 	}
 	size := end.Byte - chunk.Start.Byte
 	current.lastBlock = nil
-	if err := current.data.writeAt(chunk.Frames[:size], chunk.Start.Byte-current.start.Byte); err != nil {
+	if err := current.data.overwriteBlocks(chunk.Frames[:size], chunk.Start.Byte-current.start.Byte); err != nil {
 		return 0, err
 	}
 	s.directory.isDirty.Store(true)

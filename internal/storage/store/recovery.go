@@ -6,13 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
+
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 // hashSearchBytes is how far before a checkpoint's end Open looks for the header of its last frame.
 const hashSearchBytes = 16 << 10
 
 // recoverSegments finds the end of each segment, given that the stream is durable up to durable.
-func (s *Store) recoverSegments(durable Position) error {
+func (s *Store) recoverSegments(durable Position, lastBlock []byte) error {
 	all := s.segments
 	for i, current := range all {
 		hasSuccessor := i+1 < len(all)
@@ -29,7 +31,7 @@ func (s *Store) recoverSegments(durable Position) error {
 		if hasSuccessor {
 			limit = all[i+1].start.Byte
 		}
-		if err := s.recoverActive(durable, limit); err != nil {
+		if err := s.recoverActive(durable, limit, lastBlock); err != nil {
 			s.segments = all
 			return err
 		}
@@ -53,7 +55,7 @@ func (s *segment) isSealedAt(end Position) bool {
 
 // recoverActive finds the end of the last segment, at or before stream byte limit. It reads only the frames beyond durable, so its cost does not
 // depend on the segment's length. If the file does not reach durable, it closes the segment there and begins another.
-func (s *Store) recoverActive(durable Position, limit uint64) error {
+func (s *Store) recoverActive(durable Position, limit uint64, lastBlock []byte) error {
 	active := s.getActive()
 	fileSize, err := active.data.getSize()
 	if err == nil {
@@ -72,6 +74,9 @@ func (s *Store) recoverActive(durable Position, limit uint64) error {
 	// While the buffer is empty and at the end of the file, all reads go to the file.
 	active.buffer = writeBuffer{start: fileSize, end: fileSize}
 	if durable.Byte > active.start.Byte {
+		if err := active.restoreLastBlock(durable, fileEnd, lastBlock); err != nil {
+			return err
+		}
 		if err := active.checkHistory(durable, fileEnd); err != nil {
 			return err
 		}
@@ -101,12 +106,19 @@ func (s *segment) checkHistory(durable Position, fileEnd uint64) error {
 		return err
 	}
 	// The last frame is large, damaged or of another history.
-	end, err := s.scan(s.readBlocks(durable.Byte-1, func(int) bool { return false }).end, fileEnd,
-		func(start Position, _ frame) bool { return start.Byte < durable.Byte })
+	end, err := s.scanUpTo(durable, fileEnd)
 	if end.Byte >= durable.Byte && end != durable {
 		return fmt.Errorf("%s: %w: the frames do not contain position %+v", s.data.path, ErrDiverged, durable)
 	} else if errors.Is(err, ErrCorrupt) {
 		return nil
 	}
 	return err
+}
+
+// scanUpTo verifies the frames from an indexed position before the file block of durable up to durable, and
+// returns their end.
+func (s *segment) scanUpTo(durable Position, fileEnd uint64) (Position, error) {
+	lastBlockByte := s.start.Byte + vfs.AlignDown(durable.Byte-1-s.start.Byte)
+	return s.scan(s.readBlocks(lastBlockByte, func(int) bool { return false }).end, fileEnd,
+		func(start Position, _ frame) bool { return start.Byte < durable.Byte })
 }

@@ -105,19 +105,11 @@ func (s *Store) loadStarts(v view) []Position {
 	return x.starts
 }
 
-// seek returns the start of the first frame that ends past the target, or limit if there is none. The
-// result is the store's start if that is past the target itself. isExact recognises the result without its frame.
-func (s *Store) seek(limit Position, past isPast, isExact func(Position) bool) (Position, error) {
-	if !past(limit) {
-		return limit, nil
-	}
-	v, err := s.getView(limit, past)
-	if err != nil {
-		return Position{}, err
-	}
+// findScanStart returns the last known position of v that is not past the target. loadStarts returns its block starts.
+func (v view) findScanStart(past isPast, loadStarts func() []Position) Position {
 	marks := v.marks
 	if len(marks) == 0 || past(marks[0]) {
-		marks = s.loadStarts(v)
+		marks = loadStarts()
 	}
 	from := v.start
 	if i := sort.Search(len(marks), func(i int) bool { return past(marks[i]) }); i > 0 {
@@ -129,6 +121,20 @@ func (s *Store) seek(limit Position, past isPast, isExact func(Position) bool) (
 			from = hint
 		}
 	}
+	return from
+}
+
+// seek returns the start of the first frame that ends past the target, or limit if there is none. The
+// result is the store's start if that is past the target itself. isExact recognises the result without its frame.
+func (s *Store) seek(limit Position, past isPast, isExact func(Position) bool) (Position, error) {
+	if !past(limit) {
+		return limit, nil
+	}
+	v, err := s.getView(limit, past)
+	if err != nil {
+		return Position{}, err
+	}
+	from := v.findScanStart(past, func() []Position { return s.loadStarts(v) })
 	if from.Byte < v.limit && isExact(from) {
 		return from, nil
 	}

@@ -127,7 +127,11 @@ func TestLookupDetectsLostWriteToReusedFile(t *testing.T) {
 	for name, stale := range map[string]struct {
 		key       string
 		timestamp int64
-	}{"older with the same key": {"key", ownTimestamp - 1}, "of the same time with another key": {"yek", ownTimestamp}} {
+	}{
+		"older with the same key":            {"key", ownTimestamp - 1},
+		"of the same time with another key":  {"yek", ownTimestamp},
+		"of the same time with the same key": {"key", ownTimestamp},
+	} {
 		t.Run(name, func(t *testing.T) {
 			fs := vfs.NewMemFS()
 			_, stores := openStores(t, Options{FS: fs, BufferBytes: 1 << 20}, 2)

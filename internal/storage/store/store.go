@@ -52,6 +52,10 @@ type Store struct {
 // Open keeps every frame beyond extent.End that verifies. Damage within the extent does not fail Open:
 // reads of that range return ErrCorrupt until Repair.
 func (d *Directory) Open(name Name, extent Extent) (*Store, error) {
+	return d.openStore(name, extent, nil)
+}
+
+func (d *Directory) openStore(name Name, extent Extent, lastBlock []byte) (*Store, error) {
 	s := &Store{directory: d, name: name}
 	s.segments = []*segment{s.newSegment(extent.Start)}
 	var err error
@@ -63,7 +67,7 @@ func (d *Directory) Open(name Name, extent Extent) (*Store, error) {
 		}
 	}
 	if err == nil {
-		err = s.recoverSegments(extent.End)
+		err = s.recoverSegments(extent.End, lastBlock)
 	}
 	if err != nil {
 		s.Close()

@@ -164,6 +164,10 @@ func (s *Store) seal(closed segmentVersion) {
 	}
 	x, err := v.buildIndex(nil)
 	if err == nil {
+		// An earlier index may have unreadable blocks.
+		err = closed.sealed.shrink(0)
+	}
+	if err == nil {
 		err = closed.sealed.writeAt(encodeSealedIndex(closed.start, x), 0)
 	}
 	s.mutex.Lock()

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"bytes"
-	"errors"
 
 	"github.com/zeebo/xxh3"
 
@@ -38,30 +37,22 @@ func (w *scanWindow) read(start, end int64) ([]byte, error) {
 			w.buffer = vfs.NewAlignedBuffer(int(readEnd - start))
 		}
 		keptBytes := int64(copy(w.buffer, kept))
-		if err := w.fillBuffer(w.buffer[keptBytes:], start+keptBytes, readEnd); err != nil {
+		missing := w.buffer[keptBytes : readEnd-start]
+		count, err := vfs.ReadAroundDamage(w.segment.file, missing, start+keptBytes, w.addUnreadableBlock)
+		if err != nil {
 			return nil, err
 		}
+		clear(missing[count:])
 		w.start, w.data = start, w.buffer[:readEnd-start]
 	}
 	return w.data[start-w.start : end-w.start], nil
 }
 
-// fillBuffer reads the aligned range [start, end) into buffer, and isolates unreadable blocks by bisection.
-func (w *scanWindow) fillBuffer(buffer []byte, start, end int64) error {
-	_, err := w.segment.readRange(buffer, start, end)
-	if !vfs.IsUnreadable(err) {
-		return err
-	}
-	if end-start > vfs.BlockBytes {
-		middle := vfs.AlignDown((start + end) / 2)
-		return errors.Join(w.fillBuffer(buffer, start, middle), w.fillBuffer(buffer[middle-start:], middle, end))
-	}
+func (w *scanWindow) addUnreadableBlock(offset int64) {
 	if w.unreadableBlocks == nil {
 		w.unreadableBlocks = map[int64]bool{}
 	}
-	w.unreadableBlocks[start] = true
-	clear(buffer[:vfs.BlockBytes])
-	return nil
+	w.unreadableBlocks[offset] = true
 }
 
 // readHeader returns the frame header at offset, if there is a valid one.

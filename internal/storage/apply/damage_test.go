@@ -1,0 +1,82 @@
+package apply
+
+import (
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+func makeStoreUnreadable(t *testing.T, fs *vfs.MemFS) {
+	for _, name := range listFiles(t, fs) {
+		require.NoError(t, fs.SetUnreadable(filepath.Join(storePath, name), 0, math.MaxInt32))
+	}
+}
+
+func TestScrubRepairsUnreadableBlocks(t *testing.T) {
+	h, fs := newHistory(t, 1, 300), vfs.NewMemFS()
+	peer, n := startReplica(t, vfs.NewMemFS(), h, 300), startReplica(t, fs, h, 300)
+	n.waitForTrim()
+	makeStoreUnreadable(t, fs)
+	_, err := n.Read(testLog, 0, math.MaxUint64, 1, 1<<20)
+	require.ErrorIs(t, err, store.ErrCorrupt)
+	// Chunks smaller than a block repair it in several steps.
+	_, err = n.Scrub(t.Context(), testLog, 0, func(from store.Position) (store.Chunk, error) {
+		return peer.Export(testLog, from, make([]byte, 1500))
+	})
+	require.NoError(t, err)
+	require.Equal(t, peer.requireHistory(testLog, h), n.requireHistory(testLog, h))
+}
+
+// Any other error from Open would stop the node at every start.
+func TestUnreadableKeysAtOpenAreDamage(t *testing.T) {
+	fs := vfs.NewMemFS()
+	n := startReplica(t, fs, newHistory(t, 1, 100), 100)
+	n.checkpoint(testLog)
+	n.close()
+	makeStoreUnreadable(t, fs)
+	_, _, err := startNode(t, fs).tryOpen(testLog)
+	require.ErrorIs(t, err, store.ErrCorrupt)
+}
+
+// The power fails during the flush that follows a checkpoint or an installed snapshot, and garbles one of its sectors.
+func TestGarbledSectorLosesNoRecordOfASoleReplica(t *testing.T) {
+	h := newHistory(t, 1, 24)
+	for _, isInstalled := range []bool{false, true} {
+		fs, random := vfs.NewMemFS(), rand.New(rand.NewPCG(1, 1))
+		n := startReplica(t, fs, h, 0)
+		if isInstalled {
+			source := startReplica(t, vfs.NewMemFS(), h, 20)
+			n.pull(source, math.MaxInt)
+			require.NoError(t, n.install(source))
+		} else {
+			n.applyUpTo(testLog, h, 20)
+			n.checkpoint(testLog)
+		}
+		var mutex sync.Mutex
+		var crashes []*vfs.MemFS
+		fs.SetHook(func(operation vfs.Operation, path string) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for i := 0; i < 20 && operation == vfs.OpSync && filepath.Ext(path) == ".seg"; i++ {
+				crashes = append(crashes, fs.CrashCloneGarbled(random))
+			}
+			return nil
+		})
+		n.applyUpTo(testLog, h, 24)
+		n.checkpoint(testLog)
+		n.close()
+		require.NotEmpty(t, crashes)
+		for _, crashed := range crashes {
+			restarted := startReplica(t, crashed, h, 24)
+			restarted.requireHistory(testLog, h)
+			restarted.close()
+		}
+	}
+}
