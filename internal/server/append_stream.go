@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -94,7 +95,41 @@ func (s *logService) AppendStream(stream grpc.BidiStreamingServer[weirv1.AppendS
 	receiveResult := make(chan error, 1)
 	// Returning from the handler cancels the stream's context, which ends this goroutine.
 	go func() { receiveResult <- call.receiveAppends() }()
-	return call.sendResponses(receiveResult)
+	err := call.sendResponses(receiveResult)
+	if code := status.Code(err); code == codes.Unauthenticated || code == codes.InvalidArgument {
+		// These codes tell the client that its unanswered appends were not stored.
+		return cmp.Or(call.sendPendingResults(), err)
+	}
+	return err
+}
+
+// waitForPendingAppends returns once the result of every submitted append has been sent.
+func (a *appendStream) waitForPendingAppends() error {
+	err := a.pendingAppends.Acquire(a.stream.Context(), maxPendingAppends)
+	if err == nil {
+		a.pendingAppends.Release(maxPendingAppends)
+	}
+	return err
+}
+
+// sendPendingResults answers the submitted appends of a stream that submits no more.
+func (a *appendStream) sendPendingResults() error {
+	waitResult := make(chan error, 1)
+	go func() { waitResult <- a.waitForPendingAppends() }()
+	for {
+		select {
+		case <-a.responseDue:
+			err := a.sendQueuedResults()
+			// The guard refuses the heartbeats of a revoked token.
+			if err != nil && !errors.Is(err, security.ErrUnknownToken) {
+				return err
+			}
+		case err := <-waitResult:
+			return err
+		case <-a.service.stopping:
+			return errStopping
+		}
+	}
 }
 
 // receiveAppends submits appends until the stream fails, or the client closes its side and has been sent
@@ -106,7 +141,7 @@ func (a *appendStream) receiveAppends() error {
 	for {
 		err := a.stream.RecvMsg(&decoder)
 		if errors.Is(err, io.EOF) {
-			return a.pendingAppends.Acquire(ctx, maxPendingAppends)
+			return a.waitForPendingAppends()
 		}
 		if err != nil {
 			return err
@@ -229,9 +264,10 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 	localNode := a.service.localNode()
 	state, canAppendToAll := a.service.cluster.Catalog(), a.caller.HasRight(catalog.RightAppend, "")
 	nowMs := a.service.clock.readMilliseconds()
+	revocationErr := a.caller.CheckRevocation(state)
 	for _, request := range appends {
-		var refusal error
-		if !canAppendToAll {
+		refusal := revocationErr
+		if refusal == nil && !canAppendToAll {
 			refusal = a.authorizeAppend(state, ids.LogID(request.LogId))
 		}
 		switch {

@@ -140,6 +140,8 @@ func (m *fakeMember) Catalog() *catalog.State { return m.fixture.state }
 func (m *fakeMember) NodeID() ids.NodeID      { return m.id }
 func (m *fakeMember) Ready() bool             { return m.isJoined.Load() }
 
+func (m *fakeMember) RefreshCatalog(context.Context) {}
+
 func (m *fakeMember) SyncCatalog(context.Context) (*catalog.State, error) {
 	return m.fixture.state, nil
 }

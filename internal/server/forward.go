@@ -72,6 +72,10 @@ func (c leaderCall[Response]) run(ctx context.Context, service *logService) (res
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		var isIdempotent bool
 		response, isIdempotent, err = c.attempt(ctx, service, isFirstAttempt)
+		if err == nil && !c.isWrite {
+			// A read that has waited may hold records from after a revocation.
+			err = security.CheckRevocation(ctx, service.cluster.Catalog())
+		}
 		code := weirv1.ExtractError(err).GetCode()
 		switch {
 		case errors.Is(err, errNoLeader):
@@ -96,6 +100,9 @@ func (c leaderCall[Response]) run(ctx context.Context, service *logService) (res
 func (c leaderCall[Response]) attempt(ctx context.Context, service *logService, isFirstAttempt bool) (response Response, isIdempotent bool, err error) {
 	localNode, log, err := service.resolveLog(ctx, c.logName)
 	if err != nil {
+		return response, false, err
+	}
+	if err := security.CheckRevocation(ctx, service.cluster.Catalog()); err != nil {
 		return response, false, err
 	}
 	isForwarded := len(metadata.ValueFromIncomingContext(ctx, forwardedHeader)) > 0

@@ -219,8 +219,10 @@ func (s *Server) interceptUnaryCall(ctx context.Context, request any, info *grpc
 		return nil, err
 	}
 	response, err := handler(ctx, request)
+	err = convertCallError(s.config.Cluster.Catalog(), err)
+	s.logAdministrativeChange(ctx, info.FullMethod, request, err)
 	if err != nil {
-		return nil, convertCallError(s.config.Cluster.Catalog(), err)
+		return nil, err
 	}
 	return response, nil
 }

@@ -38,7 +38,8 @@ var (
 	logAdmins     = slices.Concat(clusterAdmins, []string{"admin:pay."})
 	appenders     = slices.Concat(logAdmins, []string{"append", "append:pay.", "node with token"})
 	readers       = slices.Concat(logAdmins, []string{"read", "read:pay."})
-	logUsers      = slices.Concat(appenders, readers)
+	cursorWriters = slices.Concat(logAdmins, []string{"cursor", "cursor:pay."})
+	logUsers      = slices.Concat(appenders, readers, cursorWriters)
 	monitors      = slices.Concat(clusterAdmins, []string{"read", "monitor"})
 	authenticated = slices.Concat(logUsers, monitors, []string{"admin:other."})
 	everyone      = slices.Concat(authenticated, []string{"none", "wrong", "revoked", "client certificate", "node with revoked token"})
@@ -49,7 +50,7 @@ var expectedAccess = map[string][]string{
 	"ClusterService": nodesOnly, "InitCluster": nodesOnly,
 
 	"Append": appenders, "Read": readers, "Tail": readers, "LookupKey": readers,
-	"SetCursor": readers, "GetCursor": readers, "ListCursors": readers, "DeleteCursor": readers,
+	"SetCursor": cursorWriters, "GetCursor": readers, "ListCursors": readers, "DeleteCursor": cursorWriters,
 	"AppendStream": authenticated, "GetRoutes": authenticated, // See TestBatchedCallsCheckEachLog.
 
 	"ListLogs": logUsers, "DescribeLog": logUsers,
@@ -76,7 +77,10 @@ func (f *fixture) newCallers() map[string]credential {
 	}
 	f.secrets = append(f.secrets, callers["wrong"].token)
 	f.runAdminCommand("token", "revoke", "revoked")
-	for index, grant := range []string{"admin", "append", "read", "monitor", "admin:pay.", "append:pay.", "read:pay.", "admin:other."} {
+	for index, grant := range []string{
+		"admin", "append", "read", "cursor", "monitor",
+		"admin:pay.", "append:pay.", "read:pay.", "cursor:pay.", "admin:other.",
+	} {
 		callers[grant] = f.createToken(fmt.Sprint("token-", index), grant)
 	}
 	// These are what a leader sees of a forwarded call.

@@ -21,8 +21,8 @@ func newTokenCreateCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "create NAME --grant RIGHT[:PREFIX]...",
 		Short: "Create a token and print its secret, which cannot be shown again",
-		Long: "Create a token and print its secret. RIGHT is append, read, admin or monitor. With a PREFIX it applies to the\n" +
-			"logs whose names start with PREFIX, and without one to the whole cluster.",
+		Long: "Create a token and print its secret. RIGHT is append, read, cursor, admin or monitor. With a PREFIX\n" +
+			"it applies to the logs whose names start with PREFIX, and without one to the whole cluster.",
 		Example: "  weir token create checkout --grant append:payments. --grant read:payments. > checkout.token",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -50,7 +50,7 @@ func parseGrant(text string) (*weirv1.Grant, error) {
 	rightName, prefix, hasPrefix := strings.Cut(strings.TrimSpace(text), ":")
 	right := weirv1.Right(weirv1.Right_value[rightEnumPrefix+strings.ToUpper(rightName)])
 	if right == weirv1.Right_RIGHT_UNSPECIFIED || hasPrefix && prefix == "" {
-		return nil, fmt.Errorf("--grant %q is not RIGHT or RIGHT:PREFIX, where RIGHT is append, read, admin or monitor", text)
+		return nil, fmt.Errorf("--grant %q is not RIGHT or RIGHT:PREFIX, where RIGHT is append, read, cursor, admin or monitor", text)
 	}
 	return &weirv1.Grant{Right: right, LogPrefix: prefix}, nil
 }
@@ -84,9 +84,16 @@ func newTokenRevokeCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "revoke NAME", Short: "Revoke a token and end its open streams", Args: cobra.ExactArgs(1)}
 	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
 		request := &weirv1.RevokeTokenRequest{Name: arguments[0]}
-		if _, err := admin.RevokeToken(ctx, request); err != nil {
+		response, err := admin.RevokeToken(ctx, request)
+		if err != nil {
 			return err
 		}
-		return options.printMessage(command, request, "revoked token %s", request.Name)
+		result := map[string]any{"name": request.Name, "unconfirmed_nodes": append([]string{}, response.UnconfirmedNodes...)}
+		return options.printResult(command, result, func(text *textOutput) {
+			text.addLine("revoked token %s", request.Name)
+			for _, name := range response.UnconfirmedNodes {
+				text.addLine("%s has not confirmed: if it is running but cut off, it accepts the token until it reconnects", name)
+			}
+		})
 	})
 }

@@ -103,10 +103,14 @@ func codeLog(c *coder, log *Log) {
 func codeToken(c *coder, token *Token) {
 	codeString(c, &token.Name)
 	codeString(c, &token.Hash)
-	codeList(c, &token.Grants, func(c *coder, grant *Grant) {
+	grants := removeCursorGrants(token.Grants)
+	codeList(c, &grants, func(c *coder, grant *Grant) {
 		codeString(c, &grant.Right)
 		codeString(c, &grant.Prefix)
 	})
+	if c.isDecoding {
+		token.Grants = ConvertToVersion1Grants(grants)
+	}
 }
 
 func codeDelta(c *coder, delta *Delta) {

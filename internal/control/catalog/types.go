@@ -207,6 +207,7 @@ const (
 	RightRead    Right = "read"
 	RightAdmin   Right = "admin"
 	RightMonitor Right = "monitor"
+	RightCursor  Right = "cursor"
 )
 
 // Grant gives a right on the logs whose names start with Prefix. An empty Prefix covers the cluster.

@@ -92,8 +92,8 @@ func (s *session) canRelay() bool {
 }
 
 // adoptNewestCopy installs the newest catalog that any of nodes has.
-func (s *session) adoptNewestCopy(ctx context.Context, nodes []ids.NodeID) {
-	callClusterService(ctx, s.Cluster, nodes, attemptTimeout, func(ctx context.Context, client nodeClient) (bool, error) {
-		return true, s.fetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
+func (c *Cluster) adoptNewestCopy(ctx context.Context, nodes []ids.NodeID) {
+	callClusterService(ctx, c, nodes, attemptTimeout, func(ctx context.Context, client nodeClient) (bool, error) {
+		return true, c.fetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
 	})
 }

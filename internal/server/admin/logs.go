@@ -61,7 +61,7 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 	reachable := s.cluster.ProbeNodes(ctx, state.NodeIDs(), probeTimeout)
 	for batch := range slices.Chunk(names, catalog.MaxLogsPerDelta) {
 		var logs []catalog.Log
-		if state, err = s.cluster.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+		if state, err = s.commitChange(ctx, func(state *catalog.State) (catalog.Delta, error) {
 			absent, err := selectAbsentNames(state, batch, request.IfAbsent)
 			if err == nil {
 				logs, err = placeLogs(state, absent, replicaCount, settings, reachable)

@@ -11,6 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/server/security"
 )
 
 const (
@@ -50,13 +51,26 @@ func (s *Service) readCatalog(ctx context.Context) (*catalog.State, error) {
 	if _, err := s.cluster.SyncCatalog(ctx); err != nil && s.cluster.Catalog().ClusterID == "" {
 		return nil, cluster.ConvertError(err)
 	}
-	return s.cluster.Catalog(), nil
+	state := s.cluster.Catalog()
+	return state, security.CheckRevocation(ctx, state)
+}
+
+// commitChange is Cluster.UpdateCatalog for a caller whose token must be in the version that the change follows.
+func (s *Service) commitChange(
+	ctx context.Context, build func(*catalog.State) (catalog.Delta, error),
+) (*catalog.State, error) {
+	return s.cluster.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+		if err := security.CheckRevocation(ctx, state); err != nil {
+			return catalog.Delta{}, err
+		}
+		return build(state)
+	})
 }
 
 // updateCatalog commits a change and waits for the nodes to act on it, so that the caller's next request
 // sees it at any reachable node.
 func (s *Service) updateCatalog(ctx context.Context, build func(*catalog.State) (catalog.Delta, error)) error {
-	state, err := s.cluster.UpdateCatalog(ctx, build)
+	state, err := s.commitChange(ctx, build)
 	if err != nil {
 		return cluster.ConvertError(err)
 	}

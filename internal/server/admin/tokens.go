@@ -9,6 +9,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 // rights is indexed by weirv1.Right.
 var rights = []catalog.Right{
 	weirv1.Right_RIGHT_READ: catalog.RightRead, weirv1.Right_RIGHT_APPEND: catalog.RightAppend, weirv1.Right_RIGHT_ADMIN: catalog.RightAdmin,
-	weirv1.Right_RIGHT_MONITOR: catalog.RightMonitor,
+	weirv1.Right_RIGHT_MONITOR: catalog.RightMonitor, weirv1.Right_RIGHT_CURSOR: catalog.RightCursor,
 }
 
 func generateToken(name string, grants []catalog.Grant) (token catalog.Token, secret string) {
@@ -35,7 +36,8 @@ func parseGrants(requested []*weirv1.Grant) ([]catalog.Grant, error) {
 	grants := make([]catalog.Grant, len(requested))
 	for i, grant := range requested {
 		if grant.Right <= 0 || int(grant.Right) >= len(rights) {
-			return nil, fmt.Errorf("%w: right is %v, expected read, append, admin or monitor", catalog.ErrInvalidArgument, grant.Right)
+			return nil, fmt.Errorf("%w: right is %v, expected read, cursor, append, admin or monitor",
+				catalog.ErrInvalidArgument, grant.Right)
 		}
 		if grant.Right == weirv1.Right_RIGHT_MONITOR && grant.LogPrefix != "" {
 			return nil, fmt.Errorf("%w: the monitor right covers the cluster and takes no log prefix", catalog.ErrInvalidArgument)
@@ -46,6 +48,21 @@ func parseGrants(requested []*weirv1.Grant) ([]catalog.Grant, error) {
 		grants[i] = catalog.Grant{Right: rights[grant.Right], Prefix: grant.LogPrefix}
 	}
 	return grants, nil
+}
+
+// adaptGrants returns grants in the form that state can store, or an error if that would change their meaning.
+func adaptGrants(state *catalog.State, grants []catalog.Grant) ([]catalog.Grant, error) {
+	err := state.RequireClusterVersion("a grant of only one of the rights read and cursor", ids.ClusterVersion2)
+	if err == nil {
+		return grants, nil
+	}
+	converted := catalog.ConvertToVersion1Grants(grants)
+	for _, grant := range slices.Concat(grants, converted) {
+		if slices.Contains(grants, grant) != slices.Contains(converted, grant) {
+			return nil, err
+		}
+	}
+	return converted, nil
 }
 
 // CreateToken returns a new secret and stores its hash.
@@ -62,7 +79,8 @@ func (s *Service) CreateToken(ctx context.Context, request *weirv1.CreateTokenRe
 		if state.TokenByName(token.Name) != nil {
 			return catalog.Delta{}, fmt.Errorf("token %q %w", token.Name, catalog.ErrAlreadyExists)
 		}
-		return catalog.Delta{PutTokens: []catalog.Token{token}}, nil
+		token.Grants, err = adaptGrants(state, grants)
+		return catalog.Delta{PutTokens: []catalog.Token{token}}, err
 	}); err != nil {
 		return nil, err
 	}
@@ -91,7 +109,7 @@ func (s *Service) RevokeToken(ctx context.Context, request *weirv1.RevokeTokenRe
 	isClusterAdmin := func(token *catalog.Token) bool {
 		return slices.Contains(token.Grants, catalog.Grant{Right: catalog.RightAdmin})
 	}
-	return &weirv1.RevokeTokenResponse{}, s.updateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+	state, err := s.commitChange(ctx, func(state *catalog.State) (catalog.Delta, error) {
 		revoked := state.TokenByName(request.Name)
 		if revoked == nil {
 			return catalog.Delta{}, fmt.Errorf("%w: %q", catalog.ErrTokenNotFound, request.Name)
@@ -102,4 +120,15 @@ func (s *Service) RevokeToken(ctx context.Context, request *weirv1.RevokeTokenRe
 		}
 		return catalog.Delta{DeleteTokens: []string{revoked.Hash}}, nil
 	})
+	if err != nil {
+		return nil, cluster.ConvertError(err)
+	}
+	confirmed := s.cluster.WaitForNodes(ctx, state.NodeIDs(), state.Version, 0, propagationTimeout)
+	response := &weirv1.RevokeTokenResponse{}
+	for _, member := range state.Nodes() {
+		if !confirmed[member.ID] && member.State != catalog.NodeReplaced {
+			response.UnconfirmedNodes = append(response.UnconfirmedNodes, member.Name)
+		}
+	}
+	return response, nil
 }

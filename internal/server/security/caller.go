@@ -7,8 +7,8 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 )
 
-// anyRight, as a required right, is satisfied by a grant of append, read or admin.
-const anyRight catalog.Right = "append, read or admin"
+// anyRight, as a required right, is satisfied by a grant of append, read, cursor or admin.
+const anyRight catalog.Right = "append, read, cursor or admin"
 
 // Caller is the identity behind a call. The zero value has no rights.
 type Caller struct {
@@ -36,7 +36,7 @@ func includesRight(granted, required catalog.Right) bool {
 	case anyRight:
 		return granted != catalog.RightMonitor
 	case catalog.RightMonitor:
-		return granted != catalog.RightAppend
+		return granted == catalog.RightMonitor || granted == catalog.RightRead || granted == catalog.RightAdmin
 	default:
 		return granted == required || granted == catalog.RightAdmin
 	}

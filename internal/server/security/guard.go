@@ -2,8 +2,10 @@ package security
 
 import (
 	"context"
+	"crypto/x509"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -28,28 +30,38 @@ const (
 var (
 	errNoToken = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
 		"the cluster requires a token: send one header 'Authorization: Bearer TOKEN', or set WEIR_TOKEN for weir commands")
-	errUnknownToken = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the token is unknown or revoked")
-	errNoCatalog    = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+	errNoCatalog = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		"the token is unknown to this node, which has not joined a cluster or cannot reach the catalog's leader")
 )
+
+// ErrUnknownToken is the refusal of a token that is not in the catalog.
+var ErrUnknownToken = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the token is unknown or revoked")
 
 // CatalogSource is the part of *cluster.Cluster that provides the tokens.
 type CatalogSource interface {
 	Catalog() *catalog.State
 	SyncCatalog(ctx context.Context) (*catalog.State, error)
+	RefreshCatalog(ctx context.Context)
 }
 
 // Guard authenticates and authorizes calls. A nil Guard, for a cluster without authentication, allows all.
 type Guard struct {
 	source           CatalogSource
 	synchronizations *rate.Limiter
+	firstRefresh     sync.Once
+	// refreshed is closed when the refresh that firstRefresh starts has ended.
+	refreshed chan struct{}
 }
 
 type callerKey struct{}
 
 // NewGuard returns a Guard that accepts the tokens in source.
 func NewGuard(source CatalogSource) *Guard {
-	return &Guard{source: source, synchronizations: rate.NewLimiter(synchronizationsPerSecond, synchronizationsPerSecond)}
+	return &Guard{
+		source:           source,
+		synchronizations: rate.NewLimiter(synchronizationsPerSecond, synchronizationsPerSecond),
+		refreshed:        make(chan struct{}),
+	}
 }
 
 // GetCaller returns the caller of the call whose handler was given ctx.
@@ -61,6 +73,17 @@ func (g *Guard) GetCaller(ctx context.Context) Caller {
 	return caller
 }
 
+// DescribeCaller names the credential of the call whose handler was given ctx, for a log message.
+func (g *Guard) DescribeCaller(ctx context.Context) string {
+	if token := g.GetCaller(ctx).token; token != nil {
+		return "token:" + token.Name
+	}
+	if certificate := findNodeCertificate(ctx); certificate != nil {
+		return "certificate:" + certificate.Subject.CommonName
+	}
+	return "anonymous"
+}
+
 // AuthorizeCall checks a unary call, and returns the context for its handler.
 func (g *Guard) AuthorizeCall(ctx context.Context, fullMethodName string, request any) (context.Context, error) {
 	if g == nil || publicEndpoints[fullMethodName] {
@@ -70,7 +93,20 @@ func (g *Guard) AuthorizeCall(ctx context.Context, fullMethodName string, reques
 	if err != nil {
 		return nil, err
 	}
-	return context.WithValue(ctx, callerKey{}, caller), findMethodRule(fullMethodName)(caller, request)
+	// The caller was authenticated when the call's headers arrived, which may be long before its request.
+	if err := caller.CheckRevocation(g.source.Catalog()); err != nil {
+		return nil, err
+	}
+	if err := findMethodRule(fullMethodName)(caller, request); err != nil {
+		return nil, err
+	}
+	ctx = context.WithValue(ctx, callerKey{}, caller)
+	if caller.token == nil || !IsAdministrativeChange(fullMethodName) {
+		return ctx, nil
+	}
+	// The handler acts on other nodes with this node's certificate, so they cannot check the token.
+	g.source.RefreshCatalog(context.WithoutCancel(ctx))
+	return ctx, caller.CheckRevocation(g.source.Catalog())
 }
 
 // AuthorizeRoute checks an HTTP request, by its route's pattern and its Authorization headers.
@@ -86,7 +122,8 @@ func (g *Guard) AuthorizeRoute(ctx context.Context, pattern string, authorizatio
 }
 
 // InterceptStream is a grpc.StreamServerInterceptor. The stream checks each request against the method's
-// rule, and fails on the first message, in either direction, after its token is revoked.
+// rule, and fails on the first message, in either direction, after its token is revoked. Only the results of
+// earlier appends still pass.
 func (g *Guard) InterceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	if g == nil {
 		return handler(service, stream)
@@ -151,19 +188,23 @@ func (g *Guard) authenticateCall(ctx context.Context) (Caller, error) {
 		return caller, nil
 	}
 	authorization := metadata.ValueFromIncomingContext(ctx, authorizationHeader)
-	if len(authorization) == 0 && hasNodeCertificate(ctx) {
+	if len(authorization) == 0 && findNodeCertificate(ctx) != nil {
 		return Caller{isUnrestricted: true}, nil
 	}
 	return g.authenticateToken(ctx, authorization)
 }
 
-func hasNodeCertificate(ctx context.Context) bool {
+// findNodeCertificate returns the verified certificate of the caller if it is that of a node, or nil.
+func findNodeCertificate(ctx context.Context) *x509.Certificate {
 	remote, ok := peer.FromContext(ctx)
 	if !ok {
-		return false
+		return nil
 	}
 	info, ok := remote.AuthInfo.(credentials.TLSInfo)
-	return ok && len(info.State.VerifiedChains) > 0 && isNodeCertificate(info.State.VerifiedChains[0][0])
+	if !ok || len(info.State.VerifiedChains) == 0 || !isNodeCertificate(info.State.VerifiedChains[0][0]) {
+		return nil
+	}
+	return info.State.VerifiedChains[0][0]
 }
 
 // authenticateToken looks the secret up by its hash, so the time it takes reveals nothing about a secret.
@@ -175,10 +216,14 @@ func (g *Guard) authenticateToken(ctx context.Context, authorization []string) (
 	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
 		return Caller{}, errNoToken
 	}
-	hash, state := catalog.HashSecret(secret), g.source.Catalog()
-	if state.ClusterID == "" {
+	if g.source.Catalog().ClusterID == "" {
 		return Caller{}, errNoCatalog
 	}
+	if err := g.waitForFirstRefresh(ctx); err != nil {
+		return Caller{}, err
+	}
+	hash := catalog.HashSecret(secret)
+	state := g.source.Catalog()
 	if state.TokenByHash(hash) == nil && g.synchronizations.Allow() {
 		ctx, cancel := context.WithTimeout(ctx, synchronizationTimeout)
 		defer cancel()
@@ -190,7 +235,7 @@ func (g *Guard) authenticateToken(ctx context.Context, authorization []string) (
 	if token := state.TokenByHash(hash); token != nil {
 		return Caller{token: token}, nil
 	}
-	return Caller{}, errUnknownToken
+	return Caller{}, ErrUnknownToken
 }
 
 // guardedStream needs no timer for revocation, because the long-lived streams send heartbeats.
@@ -208,23 +253,18 @@ func (s *guardedStream) RecvMsg(request any) error {
 	if err := s.ServerStream.RecvMsg(request); err != nil {
 		return err
 	}
-	if err := s.checkRevocation(); err != nil {
+	if err := s.caller.CheckRevocation(s.source.Catalog()); err != nil {
 		return err
 	}
 	return s.checkRequest(s.caller, request)
 }
 
 func (s *guardedStream) SendMsg(response any) error {
-	if err := s.checkRevocation(); err != nil {
-		return err
+	appendResponse, _ := response.(*weirv1.AppendStreamResponse)
+	if len(appendResponse.GetResults()) == 0 {
+		if err := s.caller.CheckRevocation(s.source.Catalog()); err != nil {
+			return err
+		}
 	}
 	return s.ServerStream.SendMsg(response)
-}
-
-// checkRevocation need not read the grants again: those of a secret never change.
-func (s *guardedStream) checkRevocation() error {
-	if token := s.caller.token; token != nil && s.source.Catalog().TokenByHash(token.Hash) == nil {
-		return errUnknownToken
-	}
-	return nil
 }

@@ -25,6 +25,8 @@ func newStaleSource() *staleSource {
 
 func (s *staleSource) Catalog() *catalog.State { return s.state }
 
+func (*staleSource) RefreshCatalog(context.Context) {}
+
 func (s *staleSource) SyncCatalog(context.Context) (*catalog.State, error) {
 	if s.synchronizationCount++; s.synchronizationErr == nil {
 		s.state = s.state.Apply(&catalog.Delta{PutTokens: []catalog.Token{{Name: "new", Hash: catalog.HashSecret("secret")}}})
@@ -46,9 +48,10 @@ func TestTokenNewerThanTheLocalCatalog(t *testing.T) {
 
 func TestUnknownTokensCauseFewSynchronizations(t *testing.T) {
 	source := newStaleSource()
-	guard := &Guard{source: source, synchronizations: rate.NewLimiter(0, 3)}
+	guard := NewGuard(source)
+	guard.synchronizations = rate.NewLimiter(0, 3)
 	for range 100 {
-		require.Equal(t, errUnknownToken, guard.AuthorizeRoute(t.Context(), "/v1/", []string{"Bearer wrong"}))
+		require.Equal(t, ErrUnknownToken, guard.AuthorizeRoute(t.Context(), "/v1/", []string{"Bearer wrong"}))
 	}
 	require.Equal(t, 3, source.synchronizationCount)
 }

@@ -4,6 +4,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
+	"strings"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
@@ -42,10 +43,10 @@ var methodRules = map[string]rule{
 	weirv1.LogService_Read_FullMethodName:         requireLogRight(catalog.RightRead, (*weirv1.ReadRequest).GetLog),
 	weirv1.LogService_Tail_FullMethodName:         requireLogRight(catalog.RightRead, (*weirv1.TailRequest).GetLog),
 	weirv1.LogService_LookupKey_FullMethodName:    requireLogRight(catalog.RightRead, (*weirv1.LookupKeyRequest).GetLog),
-	weirv1.LogService_SetCursor_FullMethodName:    requireLogRight(catalog.RightRead, (*weirv1.SetCursorRequest).GetLog),
+	weirv1.LogService_SetCursor_FullMethodName:    requireLogRight(catalog.RightCursor, (*weirv1.SetCursorRequest).GetLog),
 	weirv1.LogService_GetCursor_FullMethodName:    requireLogRight(catalog.RightRead, (*weirv1.GetCursorRequest).GetLog),
 	weirv1.LogService_ListCursors_FullMethodName:  requireLogRight(catalog.RightRead, (*weirv1.ListCursorsRequest).GetLog),
-	weirv1.LogService_DeleteCursor_FullMethodName: requireLogRight(catalog.RightRead, (*weirv1.DeleteCursorRequest).GetLog),
+	weirv1.LogService_DeleteCursor_FullMethodName: requireLogRight(catalog.RightCursor, (*weirv1.DeleteCursorRequest).GetLog),
 	// These two batch many logs, so their handlers check and refuse each item by itself.
 	weirv1.LogService_AppendStream_FullMethodName: allowAnyToken,
 	weirv1.LogService_GetRoutes_FullMethodName:    allowAnyToken,
@@ -80,6 +81,26 @@ var methodRules = map[string]rule{
 	grpc_health_v1.Health_Watch_FullMethodName:                                   allowAnyToken,
 	grpc_reflection_v1.ServerReflection_ServerReflectionInfo_FullMethodName:      allowAnyToken,
 	grpc_reflection_v1alpha.ServerReflection_ServerReflectionInfo_FullMethodName: allowAnyToken,
+}
+
+// readOnlyAdminMethods are the methods of the admin service that change nothing.
+var readOnlyAdminMethods = map[string]bool{
+	weirv1.AdminService_ListLogs_FullMethodName:      true,
+	weirv1.AdminService_DescribeLog_FullMethodName:   true,
+	weirv1.AdminService_Verify_FullMethodName:        true,
+	weirv1.AdminService_ComputeHashes_FullMethodName: true,
+	weirv1.AdminService_GetStatus_FullMethodName:     true,
+	weirv1.AdminService_GetNodeStatus_FullMethodName: true,
+	weirv1.AdminService_ListNodes_FullMethodName:     true,
+	weirv1.AdminService_ListTokens_FullMethodName:    true,
+	weirv1.AdminService_ReadArchive_FullMethodName:   true,
+}
+
+var adminMethodPrefix = "/" + weirv1.AdminService_ServiceDesc.ServiceName + "/"
+
+// IsAdministrativeChange reports whether a method belongs to the admin service and may change the cluster.
+func IsAdministrativeChange(fullMethodName string) bool {
+	return strings.HasPrefix(fullMethodName, adminMethodPrefix) && !readOnlyAdminMethods[fullMethodName]
 }
 
 func findMethodRule(fullMethodName string) rule {
