@@ -157,7 +157,7 @@ func TestMembershipCommands(t *testing.T) {
 	weir.requireSuccess("node", "decommission", "n1")
 	require.NotContains(t, weir.requireSuccess("node", "list"), "n1 ")
 	weir.requireSuccess("verify")
-	weir.requireSuccess("log", "update", "orders", "--replicas", "1")
+	weir.requireSuccess("log", "update", "orders", "--replicas", "1", "--yes")
 	require.Len(t, weir.describeLog("orders").Replicas, 1)
 	require.Equal(t, "a\n", weir.requireSuccess("read", "orders"))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/flow"
@@ -16,6 +17,8 @@ import (
 
 const (
 	defaultTimeout = 2 * time.Second
+	// maxTimeout keeps a deadline on the node's clock from overflowing.
+	maxTimeout = 365 * 24 * time.Hour
 	// submitChunkSize is how many appends share one acquisition of a shard's locks.
 	submitChunkSize = 64
 )
@@ -113,8 +116,9 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 			continue
 		}
 		proposals = append(proposals, proposal{
-			log: request.Log, data: data, deadline: owner.startTime + cmp.Or(request.Timeout, defaultTimeout),
-			token: replica.Token{Owner: owner, ID: request.RequestID, Charge: charges[i]},
+			log: request.Log, data: data,
+			deadline: owner.startTime + min(cmp.Or(request.Timeout, defaultTimeout), maxTimeout),
+			token:    replica.Token{Owner: owner, ID: request.RequestID, Charge: charges[i]},
 		})
 	}
 	if len(proposals) > 0 && !s.inbox.addProposals(proposals...) {
@@ -158,6 +162,9 @@ func (n *Node) encodeAppend(request *Append) ([]byte, error) {
 	for _, source := range request.Records {
 		converted := record.Record{Key: source.GetKey(), Value: source.GetValue()}
 		for _, header := range source.GetHeaders() {
+			if !utf8.ValidString(header.GetKey()) {
+				return nil, newInvalidError("header key %.100q is not valid UTF-8", header.GetKey())
+			}
 			converted.Headers.Add(header.GetKey(), header.GetValue())
 		}
 		records = append(records, converted)
@@ -233,7 +240,7 @@ func (c resultChannel) waitForResult(ctx context.Context) (AppendResult, error) 
 // computeDeadline returns the deadline of ctx on the node's clock.
 func (n *Node) computeDeadline(ctx context.Context) time.Duration {
 	if deadline, found := ctx.Deadline(); found {
-		return deadline.Sub(n.startTime)
+		return min(deadline.Sub(n.startTime), n.now()+maxTimeout)
 	}
 	return n.now() + defaultTimeout
 }

@@ -73,6 +73,7 @@ func (s *Server) newGateway() http.Handler {
 	marshaler := newJSONMarshaler()
 	gateway := runtime.NewServeMux(
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, marshaler),
+		runtime.WithMiddlewares(attachRoutedRequest),
 		runtime.WithErrorHandler(writeHTTPError),
 		runtime.WithUnescapingMode(runtime.UnescapingModeAllExceptReserved),
 		runtime.WithWriteContentLength(),

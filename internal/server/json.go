@@ -49,7 +49,10 @@ func (m *jsonMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
 		if len(bytes.TrimSpace(content)) == 0 {
 			return io.EOF
 		}
-		return m.UnmarshalOptions.Unmarshal(content, message.(proto.Message))
+		if err := m.UnmarshalOptions.Unmarshal(content, message.(proto.Message)); err != nil {
+			return err
+		}
+		return checkPathFields(body, message.(proto.Message))
 	})
 }
 

@@ -40,6 +40,9 @@ func (c *localConnection) Invoke(ctx context.Context, fullMethodName string, req
 	if !ok {
 		return status.Errorf(codes.Unimplemented, "unknown method %s", fullMethodName)
 	}
+	if err := checkUnusedParts(ctx, request.(proto.Message)); err != nil {
+		return err
+	}
 	headers, _ := metadata.FromOutgoingContext(ctx)
 	ctx = metadata.NewIncomingContext(metadata.NewOutgoingContext(ctx, nil), headers)
 	copyRequest := func(destination any) error {

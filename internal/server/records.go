@@ -1,8 +1,10 @@
 package server
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -54,11 +56,20 @@ func iterateHeaders(stored *weirv1.StoredRecord) iter.Seq[*weirv1.Header] {
 
 func appendHeaderFields(output []byte, headers record.Headers) []byte {
 	for name, value := range headers.All() {
+		name = convertHeaderName(name)
 		sizeBytes := computeBytesFieldSize(name) + computeBytesFieldSize(value)
 		output = binary.AppendUvarint(append(output, wiretag.RecordHeaders), uint64(sizeBytes))
 		output = appendBytesField(appendBytesField(output, wiretag.HeaderKey, name), wiretag.HeaderValue, value)
 	}
 	return output
+}
+
+// convertHeaderName returns name as valid UTF-8, which protobuf parsers require. v0.1.0 stored any bytes.
+func convertHeaderName(name []byte) []byte {
+	if utf8.Valid(name) {
+		return name
+	}
+	return bytes.ToValidUTF8(name, []byte(string(utf8.RuneError)))
 }
 
 // tailResponse is encoded as a weirv1.TailResponse, without a message for each record.
@@ -111,6 +122,7 @@ func computeRecordSize(stored *record.Stored) int {
 
 func computeHeaderFieldsSize(headers record.Headers) (sizeBytes int) {
 	for name, value := range headers.All() {
+		name = convertHeaderName(name)
 		sizeBytes += 1 + protowire.SizeBytes(computeBytesFieldSize(name)+computeBytesFieldSize(value))
 	}
 	return sizeBytes

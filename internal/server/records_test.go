@@ -89,3 +89,16 @@ func TestDirectEncodingsMatchTheLibraries(t *testing.T) {
 		}
 	})
 }
+
+func TestStoredHeaderNameThatIsNotUTF8IsReadable(t *testing.T) {
+	records := make([]record.Stored, 1)
+	records[0].Headers.Add("caf\xe9", []byte("\xe9"))
+	for _, response := range []any{&weirv1.TailResponse{Records: convertRecords(records)}, &tailResponse{records: records}} {
+		encoded, err := weirv1.Codec{}.Marshal(response)
+		require.NoError(t, err)
+		var decoded weirv1.TailResponse
+		require.NoError(t, proto.Unmarshal(encoded.Materialize(), &decoded))
+		require.Equal(t, "caf\uFFFD", decoded.Records[0].Headers[0].Key)
+		require.Equal(t, []byte("\xe9"), decoded.Records[0].Headers[0].Value)
+	}
+}

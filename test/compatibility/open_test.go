@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,6 +29,9 @@ func checkArchive(t *testing.T, path string) {
 	require.NoError(t, err)
 	var expected answers
 	require.NoError(t, json.Unmarshal(encoded, &expected))
+	if filepath.Base(path) == "v0.1.0.zip" {
+		addCursorGrants(expected.Contents.Tokens)
+	}
 
 	c := startCluster(t, directory)
 	c.requireEqualReplicas()
@@ -54,6 +58,17 @@ func checkArchive(t *testing.T, path string) {
 		metrics, err := node.FetchHTTP(c.ctx, "/metrics")
 		require.NoError(t, err)
 		require.Contains(t, string(metrics), "\nweir_store_repaired_bytes_total 0\n", node.Name)
+	}
+}
+
+// addCursorGrants adds the cursor right that each read grant of v0.1.0 included.
+func addCursorGrants(grantsByToken map[string][]string) {
+	for name, grants := range grantsByToken {
+		for _, grant := range grants {
+			if prefix, isRead := strings.CutPrefix(grant, "RIGHT_READ:"); isRead {
+				grantsByToken[name] = append(grantsByToken[name], "RIGHT_CURSOR:"+prefix)
+			}
+		}
 	}
 }
 

@@ -39,7 +39,7 @@ func (f *logFlags) register(command *cobra.Command, defaultReplicaCount int) {
 	flags := command.Flags()
 	flags.IntVar(&f.replicaCount, "replicas", defaultReplicaCount, "number of replicas: 1, 3 or 5")
 	flags.Var(&f.retentionBytes, "retention-bytes", "delete the oldest records beyond this size; 0 keeps all")
-	flags.DurationVar(&f.retentionAge, "retention-age", 0, "delete records older than this, such as 168h for a week; 0 keeps all")
+	flags.DurationVar(&f.retentionAge, "retention-age", 0, "delete records older than this, such as 90d; 0 keeps all")
 	flags.DurationVar(&f.idempotencyWindow, "idempotency-window", 0, "time for which the log remembers an idempotency key; 0 selects 2m")
 }
 
@@ -135,6 +135,7 @@ func newLogUpdateCommand(options *globalOptions) *cobra.Command {
 	var flags logFlags
 	flags.register(command, 0)
 	command.MarkFlagsOneRequired("replicas", "retention-bytes", "retention-age", "idempotency-window")
+	isConfirmed := command.Flags().Bool("yes", false, "confirm a change that removes records at once, or all redundancy")
 	shouldWait := addWaitFlag(command)
 	return options.setAdminAction(command, 0, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
 		settings, err := flags.buildSettings()
@@ -143,6 +144,7 @@ func newLogUpdateCommand(options *globalOptions) *cobra.Command {
 		}
 		request := &weirv1.UpdateLogRequest{
 			Name:                arguments[0],
+			Confirm:             *isConfirmed,
 			ReplicaCount:        getIfChanged(command, "replicas", uint32(flags.replicaCount)),
 			RetentionBytes:      getIfChanged(command, "retention-bytes", settings.RetentionBytes),
 			RetentionMs:         getIfChanged(command, "retention-age", settings.RetentionMs),

@@ -88,14 +88,15 @@ func NewRootCommand() *cobra.Command {
 		newVerifyCommand(options),
 		newVersionCommand(options),
 	)
-	requireDecimalIntegers(root)
+	normalizeFlagValues(root)
 	return root
 }
 
-func requireDecimalIntegers(command *cobra.Command) {
-	config.RequireDecimalIntegers(command.Flags())
+func normalizeFlagValues(command *cobra.Command) {
+	config.NormalizeValues(command.Flags())
+	config.NormalizeValues(command.PersistentFlags())
 	for _, subcommand := range command.Commands() {
-		requireDecimalIntegers(subcommand)
+		normalizeFlagValues(subcommand)
 	}
 }
 

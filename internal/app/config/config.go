@@ -12,7 +12,10 @@ import (
 	"github.com/spf13/pflag"
 )
 
-const fileFlagName = "config"
+const (
+	fileFlagName     = "config"
+	logLevelFlagName = "log-level"
+)
 
 // A node listens on PortsPerNode consecutive ports by default: gRPC, peer and HTTP.
 const (
@@ -91,7 +94,8 @@ func (s *Settings) NewFlagSet() *pflag.FlagSet {
 	flags.DurationVar(&s.ShutdownTimeout, "shutdown-timeout", 5*time.Second, "longest wait for leadership transfers after SIGTERM")
 	flags.BoolVar(&s.ThrottleWriters, "throttle-writers", false, "slow the writers of a log whose recovering replica is not gaining on them: redundancy before availability")
 	flags.BoolVar(&s.FaultInjection, "fault-injection", false, "accept the requests of 'weir fault'; for tests only")
-	flags.TextVar(&s.LogLevel, "log-level", slog.LevelInfo, "lowest `level` of diagnostic messages: debug, info, warn or error")
+	flags.TextVar(&s.LogLevel, logLevelFlagName, slog.LevelInfo,
+		"lowest `level` of diagnostic messages: debug, info, warn or error")
 	return flags
 }
 
@@ -131,8 +135,6 @@ func (n *Node) Validate() error {
 	}
 	if n.DataDirectory == "" {
 		errs = append(errs, errors.New("data-dir must not be empty"))
-	} else if strings.HasPrefix(n.DataDirectory, "~") {
-		errs = append(errs, fmt.Errorf("data-dir=%q starts with ~, which only a shell expands: write the full path", n.DataDirectory))
 	}
 	if _, err := netip.ParseAddr(n.AdvertiseHost); err != nil && strings.ContainsAny(n.AdvertiseHost, ":/ ") {
 		errs = append(errs, fmt.Errorf("advertise-host=%q must be a host name or an IP address, without a port", n.AdvertiseHost))

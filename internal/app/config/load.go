@@ -8,7 +8,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -39,6 +38,7 @@ func ApplyEnvironment(flags *pflag.FlagSet) error {
 // Load completes the parsed flags from the environment and then from the file that the flag "config"
 // names, if any.
 func Load(flags *pflag.FlagSet) error {
+	NormalizeValues(flags)
 	if err := ApplyEnvironment(flags); err != nil {
 		return err
 	}
@@ -102,14 +102,14 @@ func decodeMapping(content []byte) (values map[string]yaml.Node, err error) {
 }
 
 func setFromYAML(flags *pflag.FlagSet, flag *pflag.Flag, value *yaml.Node) error {
+	if value.ShortTag() == "!!null" && flag.Value.Type() == "bool" {
+		return flags.Set(flag.Name, "false")
+	}
 	var items []string
 	if _, isList := flag.Value.(pflag.SliceValue); isList && value.Kind == yaml.SequenceNode {
 		if err := value.Decode(&items); err != nil {
 			return err
 		}
-	} else if isEnabled := false; flag.Value.Type() == "bool" && value.Decode(&isEnabled) == nil {
-		// The decoder also accepts yes, no, on and off.
-		items = []string{strconv.FormatBool(isEnabled)}
 	} else {
 		items = make([]string, 1)
 		if err := value.Decode(&items[0]); err != nil {

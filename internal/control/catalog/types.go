@@ -6,6 +6,7 @@ import (
 	"iter"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
@@ -78,6 +79,9 @@ type Node struct {
 	HTTPAddress string
 	State       NodeState
 }
+
+// CanonicalZone returns the form in which zones are compared. Zone has the letter case of the node's setting.
+func (n *Node) CanonicalZone() string { return strings.ToLower(n.Zone) }
 
 // IsLeaving reports whether the node is to lose its replicas and be removed.
 func (n *Node) IsLeaving() bool { return n.State == NodeDecommissioning || n.State == NodeReplaced }

@@ -116,7 +116,7 @@ func newPlacer(state *catalog.State, classify func(ids.NodeID) (eligible, pinned
 	slices.SortFunc(catalogNodes, catalog.CompareNodeNames)
 	nodes := make([]placement.Node, len(catalogNodes))
 	for i, node := range catalogNodes {
-		nodes[i] = placement.Node{ID: node.ID, Zone: node.Zone}
+		nodes[i] = placement.Node{ID: node.ID, Zone: node.CanonicalZone()}
 		nodes[i].Eligible, nodes[i].Pinned = classify(node.ID)
 	}
 	return placement.NewPlacer(nodes)

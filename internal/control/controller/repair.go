@@ -80,7 +80,8 @@ func (p *replicaPlanner) chooseTarget(log *logHistory) []ids.NodeID {
 	for _, id := range lost {
 		successor := p.getNode(p.getNode(id).successor)
 		switch {
-		case successor.isLost || successor.State != catalog.NodeActive || successor.Zone != p.getNode(id).Zone:
+		case successor.isLost || successor.State != catalog.NodeActive ||
+			successor.CanonicalZone() != p.getNode(id).CanonicalZone():
 		case log.ReplicaOn(successor.ID) != 0 || slices.Contains(target, successor.ID):
 		case successor.isHealthy:
 			target = appendUpTo(target, []ids.NodeID{successor.ID}, replicaCount)

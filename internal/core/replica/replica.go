@@ -239,7 +239,8 @@ func (r *Replica) TakeChangedPeers() (nodes []ids.NodeID, isChanged bool) {
 
 // SetSettings replaces the log's settings.
 func (r *Replica) SetSettings(settings Settings) {
-	settings.KeyWindow = cmp.Or(settings.KeyWindow, DefaultKeyWindow)
+	settings.KeyWindow = min(cmp.Or(settings.KeyWindow, DefaultKeyWindow), sequencer.MaxDuration)
+	settings.Retention.MaxAge = min(settings.Retention.MaxAge, sequencer.MaxDuration)
 	if settings != r.settings {
 		r.settings = settings
 		r.maintenance.planTime = 0

@@ -14,6 +14,10 @@ const (
 	minMarkInterval   = time.Second
 )
 
+// MaxDuration is the longest key window and retention age that take effect. Key expiries are 32 bits of seconds of log
+// time, which is 136 years.
+const MaxDuration = 100 * 365 * 24 * time.Hour
+
 // Retention says which records a log may remove. A zero field sets no limit. A record is removed only
 // after it is beyond a limit, never before.
 type Retention struct {

@@ -17,7 +17,7 @@ type StoredRecords struct {
 // Log time resumes no later than the creation of the newest key, provided that its window was at most keyWindow.
 func NewSalvagedState(records StoredRecords, index uint64, keyWindow time.Duration) *AppliedState {
 	expiry := records.LastKey.ExpirySeconds
-	logTime := time.Duration(expiry-min(roundUpToSeconds(keyWindow)+1, expiry)) * time.Second
+	logTime := time.Duration(expiry-min(roundUpToSeconds(min(keyWindow, MaxDuration))+1, expiry)) * time.Second
 	return &AppliedState{logState{
 		logTime: logTime, timestamp: records.Timestamp, lastKeyExpiry: expiry,
 		firstOffset: records.FirstOffset, firstBytes: records.FirstBytes,

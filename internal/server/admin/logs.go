@@ -202,7 +202,10 @@ func (s *Service) UpdateLog(ctx context.Context, request *weirv1.UpdateLogReques
 			RetentionMs:         *cmp.Or(request.RetentionMs, &current.RetentionMs),
 			IdempotencyWindowMs: *cmp.Or(request.IdempotencyWindowMs, &current.IdempotencyWindowMs),
 		})
-		return err
+		if err != nil || request.Confirm {
+			return err
+		}
+		return s.checkLosslessUpdate(ctx, state, state.Log(log.ID), log)
 	})
 }
 

@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"google.golang.org/grpc"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+)
+
+// checkLosslessUpdate returns an ErrPrecondition that states the loss if the change from current to updated removes
+// records at once, or all redundancy.
+func (s *Service) checkLosslessUpdate(ctx context.Context, state *catalog.State, current, updated *catalog.Log) error {
+	var losses []string
+	if updated.ReplicaCount == 1 && current.ReplicaCount > 1 {
+		losses = append(losses, fmt.Sprintf("removes %d of %d replicas, so that one disk failure loses every record",
+			current.ReplicaCount-1, current.ReplicaCount))
+	}
+	tightened := catalog.Settings{
+		RetentionBytes: selectTightenedLimit(current.Settings.RetentionBytes, updated.Settings.RetentionBytes),
+		RetentionAge:   selectTightenedLimit(current.Settings.RetentionAge, updated.Settings.RetentionAge),
+	}
+	if loss := s.describeRetentionLoss(ctx, state, current, tightened); loss != "" {
+		losses = append(losses, loss)
+	}
+	if len(losses) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: this change of log %q %s; repeat it with --yes (confirm in the API) to accept that",
+		catalog.ErrPrecondition, current.Name, strings.Join(losses, ", and "))
+}
+
+// selectTightenedLimit returns updated if it is stricter than current, and otherwise zero, which is no limit.
+func selectTightenedLimit[T uint64 | time.Duration](current, updated T) T {
+	if current != 0 && updated >= current {
+		return 0
+	}
+	return updated
+}
+
+// describeRetentionLoss returns "" if no record of log is beyond limits.
+func (s *Service) describeRetentionLoss(
+	ctx context.Context, state *catalog.State, log *catalog.Log, limits catalog.Settings,
+) string {
+	const unknownLoss = "may remove records, which cannot be counted while the log is unavailable"
+	if limits == (catalog.Settings{}) {
+		return ""
+	}
+	view := s.surveyLogs(ctx, state, []*catalog.Log{log}).viewLog(log)
+	if !view.isAvailable() {
+		return unknownLoss
+	}
+	leader := view.leader
+	recordCount := leader.NextOffset - leader.FirstOffset
+	sizeBytes := leader.StoredBytes + leader.CommittedBytes - min(leader.AppliedBytes, leader.CommittedBytes)
+	keptCount := recordCount
+	if limits.RetentionBytes != 0 && sizeBytes > limits.RetentionBytes {
+		keptCount = uint64(float64(recordCount) * float64(limits.RetentionBytes) / float64(sizeBytes))
+	}
+	if limits.RetentionAge != 0 && recordCount > 0 {
+		firstKeptOffset, err := s.findOffsetAtTime(ctx, log, time.Now().Add(-limits.RetentionAge))
+		if err != nil {
+			return unknownLoss
+		}
+		keptCount = min(keptCount, leader.NextOffset-min(firstKeptOffset, leader.NextOffset))
+	}
+	if keptCount == recordCount {
+		return ""
+	}
+	return fmt.Sprintf("removes about %d of its %d records (%s in all) at once",
+		recordCount-keptCount, recordCount, humanize.IBytes(sizeBytes))
+}
+
+// findOffsetAtTime returns the offset of the first record of log that is not older than start, or the log's end.
+func (s *Service) findOffsetAtTime(ctx context.Context, log *catalog.Log, start time.Time) (uint64, error) {
+	connection, err := s.cluster.Connection(s.cluster.NodeID())
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, propagationTimeout)
+	defer cancel()
+	request := &weirv1.ReadRequest{Log: log.Name, LogId: uint64(log.ID), FromTimeUnixNanos: new(start.UnixNano()), Limit: 1}
+	response, err := weirv1.NewLogServiceClient(connection).Read(ctx, request,
+		grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes))
+	return response.GetNextOffset() - uint64(len(response.GetRecords())), err
+}
