@@ -40,21 +40,30 @@ func (c *localConnection) Invoke(ctx context.Context, fullMethodName string, req
 	if !ok {
 		return status.Errorf(codes.Unimplemented, "unknown method %s", fullMethodName)
 	}
-	if err := checkUnusedParts(ctx, request.(proto.Message)); err != nil {
-		return err
-	}
 	headers, _ := metadata.FromOutgoingContext(ctx)
 	ctx = metadata.NewIncomingContext(metadata.NewOutgoingContext(ctx, nil), headers)
 	copyRequest := func(destination any) error {
 		copyFields(destination, request)
 		return nil
 	}
-	result, err := method.handler(method.service, ctx, copyRequest, c.interceptor)
+	result, err := method.handler(method.service, ctx, copyRequest, c.interceptCall)
 	if err != nil {
 		return err
 	}
 	copyFields(response, result)
 	return nil
+}
+
+// interceptCall checks the HTTP request once the interceptor has authorized it.
+func (c *localConnection) interceptCall(
+	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
+) (any, error) {
+	return c.interceptor(ctx, request, info, func(ctx context.Context, request any) (any, error) {
+		if err := checkUnusedParts(ctx, request.(proto.Message)); err != nil {
+			return nil, err
+		}
+		return handler(ctx, request)
+	})
 }
 
 // copyFields makes the empty message destination a shallow copy of source.

@@ -123,7 +123,7 @@ func (s *Service) RevokeToken(ctx context.Context, request *weirv1.RevokeTokenRe
 	if err != nil {
 		return nil, cluster.ConvertError(err)
 	}
-	confirmed := s.cluster.WaitForNodes(ctx, state.NodeIDs(), state.Version, 0, propagationTimeout)
+	confirmed := s.cluster.WaitForNodes(ctx, state.NodeIDs(), state.Position(), 0, propagationTimeout)
 	response := &weirv1.RevokeTokenResponse{}
 	for _, member := range state.Nodes() {
 		if !confirmed[member.ID] && member.State != catalog.NodeReplaced {

@@ -44,7 +44,8 @@ func (g *Guard) ClassifyCall(ctx context.Context, fullMethodName string) Class {
 		return ClassAnonymous
 	case g == nil && isNodeMethod(fullMethodName):
 		return ClassNode
-	case g != nil && hasNodeCertificate(ctx) && len(metadata.ValueFromIncomingContext(ctx, authorizationHeader)) == 0:
+	case g != nil && findNodeCertificate(ctx) != nil &&
+		len(metadata.ValueFromIncomingContext(ctx, authorizationHeader)) == 0:
 		return ClassNode
 	default:
 		return ClassClient
