@@ -190,7 +190,7 @@ func TestRequestIsNotDecodedBeforeAuthentication(t *testing.T) {
 	f := startFixture(t, 1)
 	// In an AppendRequest, field 2 is a Record, which these bytes are not.
 	malformedRequest := &weirv1.Record{Value: []byte{0xff}}
-	for token, expectedCode := range map[string]codes.Code{"wrong": codes.Unauthenticated, f.adminToken: codes.Internal} {
+	for token, expectedCode := range map[string]codes.Code{"wrong": codes.Unauthenticated, f.adminToken: codes.InvalidArgument} {
 		connection, ctx := f.dialGRPC(f.Nodes[0], credential{token: token})
 		err := connection.Invoke(ctx, weirv1.LogService_Append_FullMethodName, malformedRequest, &weirv1.AppendResponse{})
 		require.Equal(t, expectedCode, status.Code(err), "err=%v", err)

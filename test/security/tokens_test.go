@@ -41,7 +41,8 @@ func TestBatchedCallsCheckEachLog(t *testing.T) {
 	}
 
 	// The catalog and a log that does not exist yet follow the three logs.
-	logIDs := []uint64{allRoutes.Routes[0].LogId, allRoutes.Routes[1].LogId, allRoutes.Routes[2].LogId, 1, 1000}
+	logIDs := []uint64{allRoutes.Routes[0].LogId, allRoutes.Routes[1].LogId, allRoutes.Routes[2].LogId, 1}
+	logIDs = append(logIDs, logIDs[0]+1000)
 	expectedCodes := []weirv1.ErrorCode{
 		weirv1.ErrorCode_ERROR_CODE_UNSPECIFIED, weirv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, weirv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
 		weirv1.ErrorCode_ERROR_CODE_INVALID, weirv1.ErrorCode_ERROR_CODE_NOT_LEADER,
