@@ -53,6 +53,8 @@ type Config struct {
 	BacklogLimitEntries int
 	MemoryLimit         int64
 	MaxAppendBytes      int
+	// MaxStoreFiles bounds the files that the store keeps open. The default is 8,192.
+	MaxStoreFiles int
 	// ThreadCount is the highest GOMAXPROCS that the process will have. The default is the current one.
 	ThreadCount int
 	// HeapUsagePercent, if not nil, returns the process's live memory as a percentage of what it can hold.

@@ -158,6 +158,8 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 	if err := n.inheritStore(storeDirectory); err != nil {
 		return nil, errors.Join(err, n.wal.Close())
 	}
+	n.config.Logger.Info("opened the WAL", "clean_stop", recovered.IsCleanStop, "invalid_last_write", recovered.HasTornTail,
+		"bad_end_marker", recovered.HasBadEndMarker)
 	n.recovered = recovered.Logs
 	n.divergenceMarks = decodeDivergenceMarks(recovered.Values)
 	n.recoveredCatalogVersion = decodeCatalogVersion(recovered)
@@ -165,13 +167,14 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		return nil, errors.Join(err, n.wal.Close())
 	}
 	n.engine, err = apply.New(apply.Options{
-		FS:          n.fileSystem,
-		Directory:   storeDirectory,
-		WAL:         n.wal,
-		ThreadCount: n.config.ThreadCount,
-		BufferBytes: n.computeWriteBufferLimit(0, 100),
-		OnFailure:   n.reportFailure,
-		Logger:      n.config.Logger,
+		FS:           n.fileSystem,
+		Directory:    storeDirectory,
+		WAL:          n.wal,
+		ThreadCount:  n.config.ThreadCount,
+		MaxOpenFiles: n.config.MaxStoreFiles,
+		BufferBytes:  n.computeWriteBufferLimit(0, 100),
+		OnFailure:    n.reportFailure,
+		Logger:       n.config.Logger,
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store: %w", err), n.wal.Close())

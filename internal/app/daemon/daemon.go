@@ -22,6 +22,7 @@ import (
 	"github.com/saltmarsh/weir/internal/server/admin"
 	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/internal/sys/filelimit"
 	"github.com/saltmarsh/weir/internal/sys/goruntime"
 	"github.com/saltmarsh/weir/internal/sys/socket"
 )
@@ -36,6 +37,8 @@ var ErrTerminated = errors.New("termination requested")
 type Host struct {
 	FS      vfs.FS
 	Network socket.Network
+	// Descriptors limits the node's open files and connections.
+	Descriptors filelimit.Budget
 	// Seed, ThreadCount and HeapUsagePercent are those of node.Config.
 	Seed             uint64
 	ThreadCount      int
@@ -58,10 +61,15 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 		}
 	}
 	logger = logger.With("node", settings.Name)
+	descriptors, err := filelimit.ReadBudget()
+	if err != nil {
+		return err
+	}
 	threadCount := startThreadGovernor(ctx)
 	heapUsage := goruntime.Configure(int64(settings.MemoryLimit))
 	return RunOnHost(ctx, Host{
-		FS:               vfs.OS,
+		FS:               vfs.WithDescriptorRetry(vfs.OS, logger),
+		Descriptors:      descriptors,
 		Network:          socket.OS,
 		ThreadCount:      threadCount,
 		HeapUsagePercent: heapUsage.GetPercent,
@@ -137,6 +145,7 @@ func (h Host) applyTo(config *cluster.Config) {
 	config.FS = h.FS
 	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(h.Network.Dial))
 	config.Node.Network = h.Network
+	config.Node.MaxStoreFiles = h.Descriptors.StoreFiles
 	config.Node.Seed = h.Seed
 	config.Node.ThreadCount = h.ThreadCount
 	config.Node.HeapUsagePercent = h.HeapUsagePercent
