@@ -266,6 +266,9 @@ type ReplicaStatus struct {
 	ApplyBehindMs float64 `protobuf:"fixed64,24,opt,name=apply_behind_ms,json=applyBehindMs,proto3" json:"apply_behind_ms,omitempty"`
 	// The end of the stored stream, which a snapshot transfer copies. Retention does not lower it.
 	StreamEndByte uint64 `protobuf:"varint,25,opt,name=stream_end_byte,json=streamEndByte,proto3" json:"stream_end_byte,omitempty"`
+	// The kinds of state for which the node has little or no more memory in this log: "idempotency-keys",
+	// "producers" or "cursors".
+	FullBudgets   []string `protobuf:"bytes,26,rep,name=full_budgets,json=fullBudgets,proto3" json:"full_budgets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +476,13 @@ func (x *ReplicaStatus) GetStreamEndByte() uint64 {
 		return x.StreamEndByte
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetFullBudgets() []string {
+	if x != nil {
+		return x.FullBudgets
+	}
+	return nil
 }
 
 // Recovery is the progress of a snapshot transfer.
@@ -3918,7 +3928,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x14\n" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x120\n" +
-	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xbb\x06\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xde\x06\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -3950,7 +3960,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"last_index\x18\x16 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\x17 \x01(\x04R\blastTerm\x12&\n" +
 	"\x0fapply_behind_ms\x18\x18 \x01(\x01R\rapplyBehindMs\x12&\n" +
-	"\x0fstream_end_byte\x18\x19 \x01(\x04R\rstreamEndByte\"\x9d\x02\n" +
+	"\x0fstream_end_byte\x18\x19 \x01(\x04R\rstreamEndByte\x12!\n" +
+	"\ffull_budgets\x18\x1a \x03(\tR\vfullBudgets\"\x9d\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1f\n" +
