@@ -30,6 +30,7 @@ type Client struct {
 	adminConnection *grpc.ClientConn
 	resolver        *routeResolver
 	producers       sync.Map // Log name to *producer.
+	registrations   weirv1.RegistrationPolicy
 	closed          atomic.Bool
 
 	// Every append writes bufferedBytes and reads the fields above, so they must not share a cache line.

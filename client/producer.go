@@ -240,7 +240,7 @@ func (p *producer) assignSequence(pending *pendingAppend, now time.Duration) boo
 	if pending.numbered || !p.client.config.retriesEnabled {
 		return true
 	}
-	needsRegistration := now >= p.registeredUntil
+	needsRegistration := p.client.registrations.NeedsRegistration(now, p.registeredUntil)
 	if p.epochEnded = p.epochEnded || (needsRegistration && !p.isRegistering); p.epochEnded {
 		if p.sentCount > 0 {
 			return false

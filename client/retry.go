@@ -90,6 +90,7 @@ func (p *producer) handleFailure(pending *pendingAppend, failure *weirv1.Error, 
 			return
 		}
 	case weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED:
+		p.client.registrations.RecordEviction(now)
 		p.nextBeginIndex = max(p.nextBeginIndex, failure.CommitIndex)
 		if pending.uncertain {
 			p.failAppend(pending, failure)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -173,6 +174,24 @@ func TestEvictedProducerStartsAgain(t *testing.T) {
 	appendValue(t, c, "before")
 	evictProducers(t, cluster)
 	require.EqualValues(t, 1+sequencer.MaxProducersWithoutQuota, appendValue(t, c, "after"))
+}
+
+func TestClientThatSawAnEvictionRegistersSooner(t *testing.T) {
+	t.Parallel()
+	cluster, c := startCluster(t)
+	appendValue(t, c, "before")
+	evictProducers(t, cluster)
+	appendValue(t, c, "after")
+
+	client.AddIdleTime(c, testLog, sequencer.MinProducerRetention-weirv1.DefaultAppendTimeout)
+	var sequences []uint64
+	cluster.SetInterceptor(func(_ string, request *weirv1.StreamAppend) clienttest.Fault {
+		sequences = append(sequences, request.Producer.Sequence)
+		return clienttest.Fault{}
+	})
+	appendValue(t, c, "idle")
+	cluster.SetInterceptor(nil)
+	require.Equal(t, []uint64{weirv1.FirstSequence + 1, weirv1.FirstSequence}, slices.Compact(sequences))
 }
 
 func TestUnknownProducerSurvivesUncertainAttempts(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/replica"
@@ -12,6 +13,9 @@ import (
 
 // applyPollInterval is how often ComputeHash checks whether apply has caught up.
 const applyPollInterval = 20 * time.Millisecond
+
+// statusChunkSize is the number of statuses that the event loop builds before it continues with other work.
+const statusChunkSize = 2048
 
 // ReplicaStatus describes one running replica.
 type ReplicaStatus struct {
@@ -38,19 +42,17 @@ type RecoveryStatus struct {
 func (n *Node) ReplicaStatuses(logs ...ids.LogID) []ReplicaStatus {
 	var statuses []ReplicaStatus
 	for _, s := range n.shards {
-		// A stopped shard has no running replica.
-		_ = s.call(func() {
-			if len(logs) == 0 {
-				for log, hosted := range s.replicas {
-					statuses = append(statuses, ReplicaStatus{Status: hosted.getStatus(), Log: log})
+		for chunk := range slices.Chunk(s.selectLogs(logs), statusChunkSize) {
+			statuses = slices.Grow(statuses, len(chunk))
+			// A stopped shard has no running replica.
+			_ = s.call(func() {
+				for _, log := range chunk {
+					if hosted := s.replicas[log]; hosted != nil {
+						statuses = append(statuses, ReplicaStatus{Status: hosted.getStatus(), Log: log})
+					}
 				}
-			}
-			for _, log := range logs {
-				if hosted := s.replicas[log]; hosted != nil {
-					statuses = append(statuses, ReplicaStatus{Status: hosted.getStatus(), Log: log})
-				}
-			}
-		})
+			})
+		}
 	}
 	for i := range statuses {
 		status := &statuses[i]
@@ -60,6 +62,20 @@ func (n *Node) ReplicaStatuses(logs ...ids.LogID) []ReplicaStatus {
 		status.Recovery = n.findRecovery(status.Log)
 	}
 	return statuses
+}
+
+// selectLogs returns the distinct logs of requested that belong to the shard, or all of its logs if requested is
+// empty. It runs on any goroutine.
+func (s *shard) selectLogs(requested []ids.LogID) []ids.LogID {
+	logs := slices.Clone(requested)
+	if len(requested) == 0 {
+		for log := range s.node.replicas.Range {
+			logs = append(logs, log.(ids.LogID))
+		}
+	}
+	logs = slices.DeleteFunc(logs, func(log ids.LogID) bool { return s.node.findShard(log) != s })
+	slices.Sort(logs)
+	return slices.Compact(logs)
 }
 
 // getStatus returns the replica's status, in which a follower's lag excludes what its snapshot transfer has copied.

@@ -179,7 +179,8 @@ func (p *Placer) ChooseAddition(members, excluded []ids.NodeID, load float64) id
 
 func (p *Placer) selectNode(candidates, members []*ringNode, excluded []ids.NodeID, rater *rater) (best *ringNode, bestScore score) {
 	for _, node := range candidates {
-		if !node.Eligible || slices.Contains(members, node) || best != nil && countInZone(members, node.zoneIndex) > bestScore.sameZoneCount {
+		if !node.canReceiveReplica() || slices.Contains(members, node) ||
+			best != nil && countInZone(members, node.zoneIndex) > bestScore.sameZoneCount {
 			continue
 		}
 		if nodeScore := p.scoreNode(node, members, rater); (best == nil || nodeScore.isBetterThan(bestScore)) && !slices.Contains(excluded, node.ID) {

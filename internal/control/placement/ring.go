@@ -24,6 +24,8 @@ type Node struct {
 	Eligible bool
 	// Pinned nodes lose no replica to balancing, and do not count towards the mean. They must not be Eligible.
 	Pinned bool
+	// MaxReplicaCount, unless zero, is the number of replicas from which ChooseAddition and a Balancer skip the node.
+	MaxReplicaCount int
 }
 
 type ringNode struct {
@@ -32,6 +34,10 @@ type ringNode struct {
 	replicaCount, leaderCount int
 	load                      float64
 	peers                     []peer
+}
+
+func (n *ringNode) canReceiveReplica() bool {
+	return n.Eligible && (n.MaxReplicaCount == 0 || n.replicaCount < n.MaxReplicaCount)
 }
 
 type peer struct {

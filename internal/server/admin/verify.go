@@ -48,8 +48,9 @@ func (s *Service) Verify(ctx context.Context, request *weirv1.VerifyRequest) (*w
 	}
 	logs := state.Logs()
 	if len(request.Logs) > 0 {
-		logs = make([]*catalog.Log, len(request.Logs))
-		for i, name := range request.Logs {
+		names := slices.Compact(slices.Sorted(slices.Values(request.Logs)))
+		logs = make([]*catalog.Log, len(names))
+		for i, name := range names {
 			if logs[i], err = findLog(state, name); err != nil {
 				return nil, err
 			}
