@@ -32,7 +32,7 @@ func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult, now t
 	case failure == nil:
 		p.roundTripTime, p.registeredUntil = now-pending.sendTime, now+weirv1.ProducerRegistrationInterval
 		p.decideAppend(pending, AppendResult{Offset: result.Offset, Duplicate: result.Duplicate}, nil)
-	case failure.Code == weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED, failure.Code == weirv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_CONFLICT:
+	case weirv1.IsDecision(failure.Code):
 		p.decideAppend(pending, AppendResult{}, convertFailure(failure))
 	case p.isRegistering && sent.producerID == p.id && weirv1.IsRegistrationResult(failure):
 		// A late result counts too, or a log that commits more slowly than the stall timeout would register nobody.

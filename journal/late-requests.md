@@ -73,7 +73,8 @@ both founded by v0.1.0 still share IDs.
 | Case | Without a keepalive | With it |
 |---|---|---|
 | A node restarts at another IP address (network namespaces) | Forwarded appends still failed when the run ended after 47 s | Healthy 3 s after the restart |
-| 60 s of isolation, in virtual time | Fails 3 s after healing | Succeeds |
+| 60 s of isolation (network namespaces), one run each | Forwarded appends resume 51.6 s after healing | 0.95 s |
+| The same in virtual time | Fails 3 s after healing | Succeeds |
 
 The audit of the other dials, handshakes, calls and servers:
 
@@ -92,3 +93,17 @@ receives up to 1 MiB ahead. A consumer that calls `Next` once per five appends h
 
 With a leader whose certificate the client refused, the last failure was always a follower's redirect. Errors now name
 the certificate. A reader fails only after 5 s, because during an election the untrusted node may be just a follower.
+
+## Forwarding and the client stay two implementations
+
+Forwarding now has its own package, and shares the protocol's rules with the client through `api/weir/v1`: the fencing
+token exchange, and which results register a producer or decide a sequence number. Leader discovery and the retry loop
+are still separate. Embedding the client in a node was rejected by reasoning. It orders a log's appends, so one caller's
+retry would hold up other callers. It retries busy for half of the deadline, where HTTP must answer 429 at once. It has
+one token, and a forwarded call carries its caller's. An append that brings its own producer would still need the
+unary path.
+
+A node relays `Tail` page by page, and waits with a stream that matches no record. Passing the leader's stream through
+would let every stuck reader fill a 4 MiB window outside the response budget. A relayed response costs two calls and two
+read barriers, so a client with an append stream is redirected as before: the Go client of v0.1.0 would otherwise stay
+on a relay after each failover.

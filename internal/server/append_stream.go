@@ -90,6 +90,7 @@ func (s *logService) AppendStream(stream grpc.BidiStreamingServer[weirv1.AppendS
 		connection:     findConnection(stream.Context()),
 	}
 	defer call.discardResults()
+	call.connection.followsRedirects.Store(true)
 	s.heartbeats.addStream(call)
 	defer s.heartbeats.removeStream(call)
 	receiveResult := make(chan error, 1)

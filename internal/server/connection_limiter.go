@@ -156,6 +156,8 @@ type limitedConnection struct {
 	// reader is nil if the limiter does not bound the bytes.
 	reader   *socketReader
 	hasLease atomic.Bool
+	// followsRedirects is set once the client has opened an append stream, for which it must find leaders by itself.
+	followsRedirects atomic.Bool
 	// waitingStreamCount is the number of streams that have a request and wait for the node to decode it.
 	waitingStreamCount atomic.Int32
 

@@ -4,10 +4,8 @@
 // HTTP requests are transcoded and then dispatched in process to the gRPC handlers, through the same
 // interceptor, so that the two interfaces cannot differ in rights, validation or errors.
 //
-// Any node accepts a unary call and forwards it, over at most one hop, to the log's leader. It abandons an
-// attempt once the log has another leader. A write is sent again only if the previous attempt was certainly not
-// proposed, or if it is an append with a producer, which the node lends. Streaming calls are not forwarded:
-// they answer NOT_LEADER with the leader's address.
+// Any node accepts a unary call, which package forward runs on the log's leader. Any node also serves Tail. An append
+// stream answers NOT_LEADER with the leader's address instead, and so does Tail on a connection that has one.
 //
 // An append stream has two goroutines. One receives batches and submits them to the node's shards. The
 // other, the handler's own, sends the results that the shards have queued, and heartbeats. A shard never

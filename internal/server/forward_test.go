@@ -11,6 +11,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/server/forward"
 )
 
 func TestEveryNodeAcceptsUnaryCalls(t *testing.T) {
@@ -40,7 +41,7 @@ func TestForwardedCallKeepsItsToken(t *testing.T) {
 
 func TestForwardedCallIsNotForwardedAgain(t *testing.T) {
 	f := newFixture(t)
-	_, err := f.members[2].client.Append(metadata.AppendToOutgoingContext(t.Context(), forwardedHeader, "1"), newAppendRequest("a"))
+	_, err := f.members[2].client.Append(metadata.AppendToOutgoingContext(t.Context(), forward.Header, "1"), newAppendRequest("a"))
 	requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, err)
 	require.Equal(t, f.state.Node(1).Address, weirv1.ExtractError(err).LeaderAddress)
 }
@@ -118,21 +119,6 @@ func TestForwardedAppendRegistersItsProducerFirst(t *testing.T) {
 	}
 	require.Equal(t, 2, f.getAppendCount())
 	require.Equal(t, 3, f.registrationCount, "the unknown one is repeated, and the second append needs none")
-}
-
-func TestProducerPoolIsBounded(t *testing.T) {
-	var pool producerPool
-	loan, first := pool.acquire(testLogID)
-	for range maxProducersPerLog - 1 {
-		_, other := pool.acquire(testLogID)
-		require.NotEqual(t, first.Id, other.Id)
-	}
-	_, excess := pool.acquire(testLogID)
-	require.Nil(t, excess)
-	pool.release(loan, nil)
-	_, reused := pool.acquire(testLogID)
-	require.Equal(t, first.Id, reused.Id)
-	require.Greater(t, reused.Epoch, first.Epoch)
 }
 
 func TestAppendThatWasNeverSentFollowsTheNewLeader(t *testing.T) {

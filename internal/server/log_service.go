@@ -13,6 +13,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/server/forward"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
 
@@ -30,13 +31,11 @@ type logService struct {
 	stopping       <-chan struct{}
 
 	clock           nodeClock
-	peerClocks      clockCache
+	forwarder       *forward.Forwarder
 	responses       *responseBudget
 	heartbeats      heartbeatSweeper
-	producers       producerPool
 	unaryCallCount  atomic.Int64
 	tailStreamCount atomic.Int64
-	leaders         leaderCache
 	// decodingSlots has an element for each append stream that is decoding a request.
 	decodingSlots chan struct{}
 	// decodedElements has a unit acquired for each record and header that those streams have decoded.
@@ -46,7 +45,7 @@ type logService struct {
 }
 
 func newLogService(config Config, guard *security.Guard, responses *responseBudget, stopping <-chan struct{}) *logService {
-	return &logService{
+	service := &logService{
 		cluster:         config.Cluster,
 		guard:           guard,
 		localNode:       config.LocalNode,
@@ -58,6 +57,8 @@ func newLogService(config Config, guard *security.Guard, responses *responseBudg
 		decodedElements: semaphore.NewWeighted(weirv1.MaxRequestElements),
 		catchUpSlots:    make(chan struct{}, maxCatchUpReads),
 	}
+	service.forwarder = service.newForwarder()
+	return service
 }
 
 // resolveLog returns the local node and the catalog's entry for a user log.
@@ -131,60 +132,34 @@ func (s *logService) GetRoutes(ctx context.Context, request *weirv1.GetRoutesReq
 }
 
 func (s *logService) Append(ctx context.Context, request *weirv1.AppendRequest) (*weirv1.AppendResponse, error) {
-	var loan *producerLoan
-	call := newAppendCall(request)
-	call.makeIdempotent = func(log ids.LogID) bool {
-		if request.Producer.GetId() == 0 {
-			loan, request.Producer = s.producers.acquire(log)
-		}
-		return request.Producer != nil
+	ctx, endCall, err := s.beginUnaryCall(ctx, weirv1.DefaultAppendTimeout)
+	if err != nil {
+		return nil, err
 	}
-	ctx, cancel := call.applyDefaultTimeout(ctx)
-	defer cancel()
+	defer endCall()
 	deadline, err := s.computeDeadline(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel = context.WithDeadline(ctx, deadline)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	for {
-		response, err := call.run(ctx, s)
-		if loan == nil {
-			return response, err
-		}
-		needsRetry := s.producers.release(loan, err)
-		loan, request.Producer = nil, nil
-		if needsRetry && ctx.Err() != nil {
-			return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "log %q did not register a producer before the deadline", request.Log)
-		}
-		if !needsRetry {
-			if err == nil && request.IdempotencyKey == "" {
-				response.Duplicate = false // The earlier attempt belongs to this request.
-			}
-			return response, err
-		}
-	}
+	return forward.Append(ctx, s.forwarder, s.newAppendCall(request), request)
 }
 
-func newAppendCall(request *weirv1.AppendRequest) leaderCall[*weirv1.AppendResponse] {
-	return leaderCall[*weirv1.AppendResponse]{
-		logName:    request.Log,
-		isWrite:    true,
-		sendTime:   &request.SendTime,
-		callRemote: bindRequest(weirv1.LogServiceClient.Append, request),
-		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.AppendResponse, error) {
-			result, err := localNode.Append(ctx, node.Append{
-				Log:                log,
-				Records:            request.Records,
-				IdempotencyKey:     request.IdempotencyKey,
-				ExpectedOffset:     request.ExpectedOffset,
-				Producer:           request.Producer,
-				RecoveryGeneration: request.RecoveryGeneration,
-			})
-			if err == nil {
-				err = result.Err
-			}
-			return &weirv1.AppendResponse{Offset: result.Offset, Duplicate: result.Duplicate}, err
-		},
+func (s *logService) newAppendCall(request *weirv1.AppendRequest) forward.Call[*weirv1.AppendResponse] {
+	callLocal := func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.AppendResponse, error) {
+		result, err := localNode.Append(ctx, node.Append{
+			Log:                log,
+			Records:            request.Records,
+			IdempotencyKey:     request.IdempotencyKey,
+			ExpectedOffset:     request.ExpectedOffset,
+			Producer:           request.Producer,
+			RecoveryGeneration: request.RecoveryGeneration,
+		})
+		if err == nil {
+			err = result.Err
+		}
+		return &weirv1.AppendResponse{Offset: result.Offset, Duplicate: result.Duplicate}, err
 	}
+	return newLeaderCall(s, weirv1.LogServiceClient.Append, request, callLocal)
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 
 	"google.golang.org/grpc"
@@ -11,6 +12,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/server/forward"
 )
 
 const (
@@ -27,6 +29,8 @@ const (
 	maxLookupLimit     = 10000
 
 	maxTailStreams = 16384
+	// tailWaitTimeout leaves time to send a heartbeat within its interval.
+	tailWaitTimeout = weirv1.TailHeartbeatInterval * 9 / 10
 	// firstTailBytes limits the first response of a stream, which is read before it is known whether the stream is behind.
 	firstTailBytes = 64 << 10
 	// maxCatchUpReads is the number of streams that read a backlog at one time. The second overlaps the disk's latency.
@@ -87,21 +91,18 @@ func (s *logService) Read(ctx context.Context, request *weirv1.ReadRequest) (*we
 	overheadBytes := s.responses.reserve(int(min(cmp.Or(request.Limit, defaultReadLimit), maxReadLimit)) * readRecordBytes)
 	defer s.responses.release(overheadBytes)
 	request.Limit = uint32(overheadBytes / readRecordBytes)
-	response, err := leaderCall[*weirv1.ReadResponse]{
-		logName:    request.Log,
-		callRemote: bindRequest(weirv1.LogServiceClient.Read, request),
-		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.ReadResponse, error) {
-			readRequest, err := s.newReadRequest(log, request)
-			if err != nil {
-				return nil, err
-			}
-			result, err := readRecords(ctx, localNode, readRequest)
-			return &weirv1.ReadResponse{
-				Records: convertRecords(result.Records), RecoveryGeneration: result.RecoveryGeneration,
-				NextOffset: result.NextOffset, EndOffset: result.EndOffset, FirstOffset: result.FirstOffset,
-			}, err
-		},
-	}.run(ctx, s)
+	callLocal := func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.ReadResponse, error) {
+		readRequest, err := s.newReadRequest(log, request)
+		if err != nil {
+			return nil, err
+		}
+		result, err := readRecords(ctx, localNode, readRequest)
+		return &weirv1.ReadResponse{
+			Records: convertRecords(result.Records), RecoveryGeneration: result.RecoveryGeneration,
+			NextOffset: result.NextOffset, EndOffset: result.EndOffset, FirstOffset: result.FirstOffset,
+		}, err
+	}
+	response, err := readFromLeader(ctx, s, newLeaderCall(s, weirv1.LogServiceClient.Read, request, callLocal))
 	return response, cmp.Or(err, s.responses.checkRoom(response))
 }
 
@@ -114,14 +115,11 @@ func (s *logService) LookupKey(ctx context.Context, request *weirv1.LookupKeyReq
 		beforeOffset = *request.BeforeOffset
 	}
 	limit := int(min(cmp.Or(request.Limit, defaultLookupLimit), maxLookupLimit))
-	response, err := leaderCall[*weirv1.LookupKeyResponse]{
-		logName:    request.Log,
-		callRemote: bindRequest(weirv1.LogServiceClient.LookupKey, request),
-		callLocal: func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.LookupKeyResponse, error) {
-			records, err := localNode.LookupKey(ctx, log, request.Key, beforeOffset, limit)
-			return &weirv1.LookupKeyResponse{Records: convertRecords(records)}, err
-		},
-	}.run(ctx, s)
+	callLocal := func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.LookupKeyResponse, error) {
+		records, err := localNode.LookupKey(ctx, log, request.Key, beforeOffset, limit)
+		return &weirv1.LookupKeyResponse{Records: convertRecords(records)}, err
+	}
+	response, err := readFromLeader(ctx, s, newLeaderCall(s, weirv1.LogServiceClient.LookupKey, request, callLocal))
 	return response, cmp.Or(err, s.responses.checkRoom(response))
 }
 
@@ -130,23 +128,45 @@ func (s *logService) Tail(request *weirv1.TailRequest, stream grpc.ServerStreami
 	if s.tailStreamCount.Add(1) > maxTailStreams {
 		return newBusyError("the node is serving %d tail streams, which is its limit", maxTailStreams)
 	}
-	return convertCallError(s.cluster.Catalog(), s.tailLog(request, stream))
+	ctx := stream.Context()
+	err := s.tailLog(request, stream)
+	_, isNotLeader := errors.AsType[*node.NotLeaderError](err)
+	if isNotLeader && !forward.IsForwarded(ctx) && !findConnection(ctx).followsRedirects.Load() {
+		err = s.relayTail(request, stream)
+	}
+	return convertCallError(s.cluster.Catalog(), err)
 }
 
-// tailLog returns only on an error.
+func convertTailRequest(request *weirv1.TailRequest) *weirv1.ReadRequest {
+	return &weirv1.ReadRequest{
+		Log: request.Log, LogId: request.LogId, From: request.From, FromTimeUnixNanos: request.FromTimeUnixNanos,
+		Limit: maxReadLimit, MaxBytes: request.MaxBytes, RecoveryGeneration: request.RecoveryGeneration,
+	}
+}
+
+// advancePosition makes position resume a stream after a response of recordCount records.
+func advancePosition(position *weirv1.TailRequest, recordCount int, nextOffset uint64, recoveryGeneration uint32) {
+	// A start time in the future stays the condition until a record satisfies it.
+	if position.FromTimeUnixNanos == nil || recordCount > 0 {
+		position.From = &nextOffset
+		position.FromTimeUnixNanos = nil
+	}
+	position.RecoveryGeneration = &recoveryGeneration
+}
+
+// tailLog serves a stream while this node leads the log, and keeps its position in request. It returns only on an
+// error.
 func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStreamingServer[weirv1.TailResponse]) (err error) {
 	ctx := stream.Context()
 	localNode, log, err := s.resolveLog(ctx, request.Log)
 	if err != nil {
 		return err
 	}
-	readRequest, err := s.newReadRequest(log.ID, &weirv1.ReadRequest{
-		Log: request.Log, LogId: request.LogId, From: request.From, FromTimeUnixNanos: request.FromTimeUnixNanos,
-		Limit: maxReadLimit, MaxBytes: request.MaxBytes, RecoveryGeneration: request.RecoveryGeneration,
-	})
+	readRequest, err := s.newReadRequest(log.ID, convertTailRequest(request))
 	if err != nil {
 		return err
 	}
+	request.LogId = uint64(log.ID)
 	sender := &tailSender{service: s, stream: stream}
 	defer func() { err = cmp.Or(sender.waitUntilQueued(), sender.waitUntilWritten(sender.last), err) }()
 	requestedBytes, isBehind := readRequest.MaxBytes, false
@@ -163,13 +183,12 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 		}
 		nextOffset, endOffset := result.NextOffset, result.EndOffset
 		isBehind = nextOffset < endOffset
-		// A start time in the future stays the condition until a record satisfies it.
-		if readRequest.FromTime == nil || len(result.Records) > 0 {
-			readRequest.From, readRequest.FromTime = new(nextOffset), nil
-		}
+		advancePosition(request, len(result.Records), nextOffset, result.RecoveryGeneration)
+		readRequest.From = request.From
+		readRequest.FromTime = request.FromTimeUnixNanos
+		readRequest.RecoveryGeneration = request.RecoveryGeneration
 		// Only the start needs a read barrier: committed records never change.
 		readRequest.Linearizable = false
-		readRequest.RecoveryGeneration = new(result.RecoveryGeneration)
 		heartbeat := tailResponse{nextOffset: nextOffset, endOffset: endOffset, recoveryGeneration: result.RecoveryGeneration}
 		response := new(heartbeat)
 		response.records = result.Records
@@ -229,7 +248,7 @@ func (t *tailSender) waitUntilQueued() error {
 }
 
 // queueResponse encodes response while the previous one is being written, and returns once that one is.
-func (t *tailSender) queueResponse(response *tailResponse) error {
+func (t *tailSender) queueResponse(response sizedMessage) error {
 	if err := t.service.responses.checkRoom(response); err != nil {
 		return err
 	}
@@ -244,7 +263,7 @@ func (t *tailSender) queueResponse(response *tailResponse) error {
 }
 
 // sendResponse returns once the connection has taken the response.
-func (t *tailSender) sendResponse(response *tailResponse) error {
+func (t *tailSender) sendResponse(response sizedMessage) error {
 	if err := t.queueResponse(response); err != nil {
 		return err
 	}
@@ -276,7 +295,7 @@ func (s *logService) waitForRecord(localNode Node, log ids.LogID, heartbeat tail
 			return errStopping
 		default:
 		}
-		ctx, cancel := context.WithTimeout(sender.stream.Context(), weirv1.TailHeartbeatInterval*9/10)
+		ctx, cancel := context.WithTimeout(sender.stream.Context(), tailWaitTimeout)
 		err := localNode.WaitForOffset(ctx, log, heartbeat.nextOffset)
 		isHeartbeatDue := ctx.Err() != nil
 		cancel()

@@ -47,8 +47,11 @@ func (b *responseBudget) isExhausted() bool {
 	return b.usedBytes.Load() > largeResponseFactor*b.limitBytes
 }
 
+// sizedMessage is a response that knows its encoded size.
+type sizedMessage interface{ SizeVT() int }
+
 // checkRoom returns a busy error if a response with records must not be queued.
-func (b *responseBudget) checkRoom(response interface{ SizeVT() int }) error {
+func (b *responseBudget) checkRoom(response sizedMessage) error {
 	if !b.isExhausted() {
 		return nil
 	}
@@ -66,7 +69,7 @@ type queuedResponse struct {
 	mem.NopBufferPool
 	budget *responseBudget
 	// message is set only on the way from a Tail handler to the codec.
-	message   *tailResponse
+	message   sizedMessage
 	sizeBytes int
 	encoded   mem.BufferSlice
 	// written, if not nil, is closed by Put.

@@ -145,6 +145,11 @@ func TestTailFollowsAppendsUntilLeadershipMoves(t *testing.T) {
 	client := f.members[1].client
 	_, err := client.Append(t.Context(), newAppendRequest("a"))
 	require.NoError(t, err)
+	// A client with an append stream is redirected.
+	appends, err := client.AppendStream(t.Context())
+	require.NoError(t, err)
+	_, err = appends.Recv()
+	require.NoError(t, err)
 	stream, err := client.Tail(t.Context(), &weirv1.TailRequest{Log: testLogName, From: new(uint64(1))})
 	require.NoError(t, err)
 	for range 2 { // The start of the stream, then a heartbeat.

@@ -36,7 +36,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // LogService appends to logs and reads them. Any node accepts a unary call and forwards it to the log's
-// leader. The streaming calls answer NOT_LEADER instead.
+// leader. Any node also serves Tail. AppendStream answers NOT_LEADER instead, and so does Tail on a connection
+// that has carried an AppendStream.
 type LogServiceClient interface {
 	// Append stores a batch of records atomically and returns once a majority has synced it to disk.
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
@@ -189,7 +190,8 @@ func (c *logServiceClient) GetRoutes(ctx context.Context, in *GetRoutesRequest, 
 // for forward compatibility.
 //
 // LogService appends to logs and reads them. Any node accepts a unary call and forwards it to the log's
-// leader. The streaming calls answer NOT_LEADER instead.
+// leader. Any node also serves Tail. AppendStream answers NOT_LEADER instead, and so does Tail on a connection
+// that has carried an AppendStream.
 type LogServiceServer interface {
 	// Append stores a batch of records atomically and returns once a majority has synced it to disk.
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)

@@ -37,3 +37,8 @@ func (p *RegistrationPolicy) NeedsRegistration(now, registeredUntil time.Duratio
 func IsRegistrationResult(failure *Error) bool {
 	return failure.GetCode() == ErrorCode_ERROR_CODE_SEQUENCE_GAP || failure.GetCode() == ErrorCode_ERROR_CODE_PRODUCER_EXPIRED
 }
+
+// IsDecision reports whether code is the log's final result for a sequence number, and so for all of its attempts.
+func IsDecision(code ErrorCode) bool {
+	return code == ErrorCode_ERROR_CODE_CONDITION_FAILED || code == ErrorCode_ERROR_CODE_IDEMPOTENCY_CONFLICT
+}

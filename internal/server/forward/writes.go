@@ -1,0 +1,65 @@
+package forward
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// Append runs call, which sends or proposes request. It modifies request. ctx must have a deadline.
+func Append(
+	ctx context.Context, f *Forwarder, call Call[*weirv1.AppendResponse], request *weirv1.AppendRequest,
+) (*weirv1.AppendResponse, error) {
+	var loan *producerLoan
+	call.isWrite = true
+	call.setSendTime = func(sendTime *weirv1.NodeTime) { request.SendTime = sendTime }
+	call.makeIdempotent = func(log ids.LogID) bool {
+		if request.Producer.GetId() == 0 {
+			loan, request.Producer = f.producers.acquire(log)
+		}
+		return request.Producer != nil
+	}
+	for {
+		response, err := call.run(ctx, f)
+		if loan == nil {
+			return response, err
+		}
+		needsRetry := f.producers.release(loan, err)
+		loan = nil
+		request.Producer = nil
+		if needsRetry && ctx.Err() != nil {
+			return nil, newTimeoutError("log %q did not register a producer before the deadline", request.Log)
+		}
+		if !needsRetry {
+			if err == nil && request.IdempotencyKey == "" {
+				response.Duplicate = false // The earlier attempt belongs to this request.
+			}
+			return response, err
+		}
+	}
+}
+
+// UpdateCursor runs a call that sets or deletes a cursor. token is the fencing token field of its request. If that is
+// nil, each forwarded attempt gets a token from the leader. ctx must have a deadline.
+func UpdateCursor[Response any](
+	ctx context.Context, f *Forwarder, call Call[Response], token **uint64,
+) (Response, error) {
+	call.isWrite = true
+	if *token != nil {
+		return call.run(ctx, f)
+	}
+	send := call.CallRemote
+	call.CallRemote = func(
+		ctx context.Context, client weirv1.LogServiceClient, options ...grpc.CallOption,
+	) (Response, error) {
+		defer func() { *token = nil }()
+		return weirv1.SendCursorUpdate(0, func(currentToken *uint64) (Response, error) {
+			*token = currentToken
+			return send(ctx, client, options...)
+		})
+	}
+	return call.run(ctx, f)
+}
