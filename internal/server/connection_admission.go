@@ -1,6 +1,9 @@
 package server
 
 import (
+	"maps"
+	"slices"
+
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
@@ -27,6 +30,15 @@ func (l *connectionLimiter) removeConnection(connection *limitedConnection) {
 	defer l.mutex.Unlock()
 	delete(l.connections, connection)
 	l.anonymous.Remove(connection.anonymousElement) // A second removal does nothing.
+}
+
+func (l *connectionLimiter) closeConnections() {
+	l.mutex.Lock()
+	connections := slices.Collect(maps.Keys(l.connections))
+	l.mutex.Unlock()
+	for _, connection := range connections {
+		_ = connection.Close()
+	}
 }
 
 // admitCaller records a call of class on the connection, or refuses it if it is a client's first call and only the

@@ -89,7 +89,9 @@ type Config struct {
 	// BufferBytes is the budget of read responses and, separately, of large HTTP request bodies. The limits on
 	// connections and on received gRPC messages are proportional to it.
 	BufferBytes int64
-	Logger      *slog.Logger
+	// MaxGRPCConnections and MaxHTTPConnections, unless zero, lower the limits on connections.
+	MaxGRPCConnections, MaxHTTPConnections int
+	Logger                                 *slog.Logger
 	// Certificates, if not nil, enables TLS and authentication.
 	Certificates *security.Certificates
 }
@@ -154,11 +156,12 @@ func (s *Server) GRPCServer() grpc.ServiceRegistrar {
 
 // Serve serves until ctx ends or a listener fails, and then closes both listeners. Call it once.
 func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
-	maxConnections := int((s.config.BufferBytes - reservedBufferBytes) / bufferBytesPerConnection)
-	grpcLimiter := newConnectionLimiter(grpcListener, maxConnections, receiveBufferFactor*s.config.BufferBytes, s.config.Logger)
+	grpcLimiter := newConnectionLimiter(grpcListener, s.computeConnectionLimit(s.config.MaxGRPCConnections),
+		receiveBufferFactor*s.config.BufferBytes, s.config.Logger)
 	grpcLimiter.loneLimitBytes = weirv1.MaxMessageBytes + streamWindowBytes
 	grpcListener = grpcLimiter
-	httpListener = newConnectionLimiter(httpListener, maxConnections, 0, s.config.Logger)
+	httpListener = newConnectionLimiter(httpListener, s.computeConnectionLimit(s.config.MaxHTTPConnections),
+		0, s.config.Logger)
 	httpServer := &http.Server{
 		Handler:           s.newHTTPHandler(httpListener.Addr()),
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -190,6 +193,8 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 	close(s.stopping)
 	forceStop := time.AfterFunc(drainTimeout, func() {
 		_ = httpServer.Close()
+		// Stop waits for unfinished handshakes, and does not close their connections.
+		grpcLimiter.closeConnections()
 		s.grpcServer.Stop()
 	})
 	defer forceStop.Stop()
@@ -201,6 +206,15 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 	})
 	s.grpcServer.GracefulStop()
 	return group.Wait()
+}
+
+// computeConnectionLimit returns the connections that a listener has memory for, up to descriptorLimit if that is set.
+func (s *Server) computeConnectionLimit(descriptorLimit int) int {
+	limit := int((s.config.BufferBytes - reservedBufferBytes) / bufferBytesPerConnection)
+	if descriptorLimit > 0 {
+		return min(limit, descriptorLimit)
+	}
+	return limit
 }
 
 func (s *Server) isReady() bool {

@@ -218,12 +218,14 @@ func newServer(host Host, settings config.Node, member *cluster.Cluster, certifi
 			}
 			return nil
 		},
-		Admin:          adminService,
-		Certificates:   certificates,
-		Metrics:        metrics,
-		MaxAppendBytes: int(settings.MaxAppendBytes),
-		BufferBytes:    int64(settings.MemoryLimit / 32),
-		Logger:         logger,
+		Admin:              adminService,
+		Certificates:       certificates,
+		Metrics:            metrics,
+		MaxAppendBytes:     int(settings.MaxAppendBytes),
+		BufferBytes:        int64(settings.MemoryLimit / 32),
+		MaxGRPCConnections: host.Descriptors.GRPCConnections,
+		MaxHTTPConnections: host.Descriptors.HTTPConnections,
+		Logger:             logger,
 	})
 	member.Register(clientServer.GRPCServer())
 	return clientServer
