@@ -53,11 +53,11 @@ func (l *bodyLimiter) admitBody(writer http.ResponseWriter, request *http.Reques
 	return body, func() { l.budget.Release(sizeBytes) }, nil
 }
 
-// readBody is admitBody that also reads the body, removes its byte order mark, and reserves the memory of its
-// decoded form in requests.
+// readBody is admitBody that also reads the body, removes its byte order mark and outer white space, and reserves the
+// memory of its decoded form in requests.
 func (l *bodyLimiter) readBody(
 	writer http.ResponseWriter, request *http.Request, requests *requestBudget,
-) (body io.Reader, release func(), err error) {
+) (_ *bytes.Reader, release func(), err error) {
 	body, releaseBody, err := l.admitBody(writer, request)
 	if err != nil {
 		return nil, nil, err
@@ -75,7 +75,7 @@ func (l *bodyLimiter) readBody(
 		releaseBody()
 		return nil, nil, err
 	}
-	return bytes.NewReader(content), func() {
+	return bytes.NewReader(bytes.TrimSpace(content)), func() {
 		requests.release(reservedBytes)
 		releaseBody()
 	}, nil

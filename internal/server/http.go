@@ -99,6 +99,7 @@ func (s *Server) newGateway() http.Handler {
 		defer releaseBody()
 		request = request.WithContext(request.Context()) // A shallow copy: net/http keeps the original body.
 		request.Body = io.NopCloser(body)
+		request.ContentLength = body.Size()
 		gateway.ServeHTTP(&budgetWriter{ResponseWriter: writer, budget: s.responses}, request)
 	})
 }

@@ -71,7 +71,7 @@ func TestIgnoredPartOfHTTPRequestIsAnError(t *testing.T) {
 		{"POST", recordsPath, `{"idempotencyId": "a", ` + records + "}", "idempotencyId"},
 		{"POST", recordsPath, "{" + records + ", " + records + "}", "records"},
 		{"PUT", "/v1/logs/payments/cursors/ledger?offset=0", "", "offset"},
-		{"PUT", "/v1/logs/payments/cursors/ledger", "", "body"},
+		{"PUT", "/v1/logs/payments/cursors/ledger", "\n", "body"},
 		{"DELETE", "/v1/logs/refunds?dryRun=true", "", "dryRun"},
 	} {
 		statusCode, body := cluster.sendHTTP(request.method, request.path, request.body, nil)
@@ -226,6 +226,14 @@ func TestValuesAsUsersWriteThem(t *testing.T) {
 	output, err := cluster.runCommand("log", "create", "payments", "--replicas=1", "--retention-age=90d")
 	if assert.NoError(t, err, output) {
 		assert.EqualValues(t, 90*24*3600*1000, cluster.describeLog(cluster.Nodes[0], "payments").Settings.RetentionMs)
+	}
+	for _, arguments := range [][]string{
+		{"append", "payments", "--idempotency-key="},
+		{"read", "payments", "--cursor="},
+		{"log", "update", "payments", "--retention-bytes=0.5"},
+	} {
+		output, _ := cluster.runCommand(arguments...)
+		assert.Contains(t, output, "invalid argument", "arguments=%q", arguments)
 	}
 	// A node whose settings are valid gets as far as its address, which the cluster's node holds.
 	const validSettingsMessage = "address already in use"

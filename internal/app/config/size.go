@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -19,11 +20,17 @@ const (
 	GiB ByteSize = 1 << 30
 )
 
+var fractionalBytesPattern = regexp.MustCompile(`\.\d*\s*[Bb]?\s*$`)
+
 // Set parses text as a size.
 func (s *ByteSize) Set(text string) error {
 	// ParseBytes drops commas, so it would read "1,5GB" as 15GB.
 	if strings.Contains(text, ",") {
 		return fmt.Errorf("the comma in size %q is ambiguous: write 1.5GB or 1500MB", text)
+	}
+	// ParseBytes would read "1.000" as 1, and "0.5" as 0, which often means no limit.
+	if fractionalBytesPattern.MatchString(text) {
+		return fmt.Errorf("size %q has a decimal point and no unit above bytes: write 1500 or 1.5GB", text)
 	}
 	byteCount, err := humanize.ParseBytes(strings.TrimSpace(text))
 	if err != nil || byteCount > math.MaxInt64 {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/big"
@@ -44,6 +45,8 @@ func NormalizeValues(flags *pflag.FlagSet) {
 			flag.Value = normalizedValue{flag.Value, normalizeBoolean}
 		case flag.Name == logLevelFlagName:
 			flag.Value = normalizedValue{flag.Value, normalizeLogLevel}
+		case nonEmptyFlagNames[flag.Name]:
+			flag.Value = normalizedValue{flag.Value, checkNonEmpty}
 		case strings.HasSuffix(flag.Name, "-dir"):
 			flag.Value = normalizedValue{flag.Value, checkExpandedPath}
 		}
@@ -105,4 +108,14 @@ func checkExpandedPath(path string) (string, error) {
 		return "", fmt.Errorf("%q contains %s, which only a shell expands: write the full path", path, reference)
 	}
 	return path, nil
+}
+
+// nonEmptyFlagNames are the flags that an unset shell variable would otherwise turn off silently.
+var nonEmptyFlagNames = map[string]bool{"idempotency-key": true, "cursor": true}
+
+func checkNonEmpty(text string) (string, error) {
+	if text == "" {
+		return "", errors.New("the value is empty: give one, or omit the flag")
+	}
+	return text, nil
 }

@@ -20,6 +20,8 @@ func TestValuesAreNormalizedOrRefusedWithTheirCause(t *testing.T) {
 		{"fault-injection", "off", "false", ""},
 		{"fault-injection", "1", "true", ""},
 		{"fault-injection", "maybe", "", "neither true nor false"},
+		{"memory-limit", "1.5GiB", "1536MiB", ""},
+		{"memory-limit", "1.000", "", "decimal point"},
 		{"log-level", "WARNING", "WARN", ""},
 		{"backlog-limit-entries", "99999999999999999999", "", "out of range"},
 		{"data-dir", "/srv/costs in $", "/srv/costs in $", ""},
