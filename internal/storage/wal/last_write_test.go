@@ -313,6 +313,22 @@ func TestVoteFloorStaysUntilItIsReached(t *testing.T) {
 	}
 }
 
+func TestLostSnapshotDoesNotLowerTheIndexOfAVoteFloor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		makeSnapshotBatch := func() *Batch {
+			batch := NewBatch()
+			batch.AddHardState(1, testReplica, lastHardState)
+			batch.AddSnapshot(1, testReplica, 5, nil, false)
+			return batch
+		}
+		fileSystem := loseBatch(t, vfs.NewMemFS(), makeEntryBatch(1, 1, 9, 10))
+		fileSystem = loseBatch(t, fileSystem, makeSnapshotBatch())
+		w, _ := openWAL(t, newTestOptions(fileSystem))
+		require.NoError(t, w.Write(makeSnapshotBatch()))
+		require.EqualValues(t, 9, reopenWAL(t, fileSystem.CrashClone(nil)).Logs[1].VoteFloor.Index)
+	})
+}
+
 // A torn frame leaves valid records at addresses that a later frame uses too.
 func TestRecordOfEarlierTornFrameIsNotSalvaged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -142,8 +142,9 @@ func (s *salvager) addVoteFloors() {
 		replica := s.replicas[log]
 		floor := replica.floor
 		if replica.lostSnapshotIndex > 0 {
-			// The replica's term is an upper bound for the snapshot's.
-			floor = floor.merge(VoteFloor{Term: replica.hardState.Term, Index: replica.lostSnapshotIndex, HasConfiguration: true})
+			// The replica's term is only an upper bound for the snapshot's, so it does not supersede a higher index.
+			index := max(replica.lostSnapshotIndex, floor.Index)
+			floor = floor.merge(VoteFloor{Term: replica.hardState.Term, Index: index, HasConfiguration: true})
 		}
 		if replica.hasLoss && !floor.isReached(replica.last, replica.checkpointIndex) {
 			s.batch.addRecord(record{kind: kindVoteFloor, log: log, replica: replica.id, index: floor.Index, data: floor.encodeBody()})
