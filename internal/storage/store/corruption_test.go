@@ -88,7 +88,8 @@ func TestUnreadableBlockIsRepaired(t *testing.T) {
 			fs := original.CrashClone(nil)
 			require.NoError(t, fs.SetUnreadable(path, offset, 1))
 			repairCount := checkDamage(t, fs, m, fileName)
-			require.Equal(t, filepath.Ext(fileName) == dataSuffix, repairCount == 1, "file=%s offset=%d", fileName, offset)
+			require.Equal(t, filepath.Ext(fileName) == dataSuffix, repairCount == 1,
+				"file=%s offset=%d", fileName, offset)
 			if filepath.Ext(fileName) != blocksSuffix {
 				_, err = vfs.ReadFile(fs, path)
 				require.NoError(t, err)

@@ -17,7 +17,9 @@ func TestGarbledSectorLeavesCheckpointedFrames(t *testing.T) {
 		lastBlock []byte
 	}
 	openCheckpoint := func(fs vfs.FS, c checkpoint) *Store {
-		directory, err := OpenDirectory(Options{FS: fs, Path: testPath, SegmentBytes: 10_000, BlockBytes: 100, BufferBytes: 1 << 20})
+		directory, err := OpenDirectory(Options{
+			FS: fs, Path: testPath, SegmentBytes: 10_000, BlockBytes: 100, BufferBytes: 1 << 20,
+		})
 		require.NoError(t, err)
 		s, err := directory.OpenCheckpoint(testName, c.extent, c.lastBlock)
 		require.NoError(t, err)

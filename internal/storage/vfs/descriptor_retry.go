@@ -18,7 +18,8 @@ type descriptorRetryFS struct {
 	warnings rate.Sometimes
 }
 
-// WithDescriptorRetry returns inner, except that EMFILE and ENFILE delay a call, as a slow disk would, and never fail it.
+// WithDescriptorRetry returns inner, except that EMFILE and ENFILE delay a call, as a slow disk would, and
+// never fail it.
 func WithDescriptorRetry(inner FS, logger *slog.Logger) FS {
 	return &descriptorRetryFS{FS: inner, logger: logger, warnings: rate.Sometimes{Interval: 10 * time.Second}}
 }

@@ -13,7 +13,8 @@ func (m *MemFS) SetUnreadable(path string, offset, lengthBytes int64) error {
 		if node.unreadableBlocks == nil {
 			node.unreadableBlocks = map[int64]bool{}
 		}
-		for block := AlignDown(offset); block < min(offset+lengthBytes, int64(node.data.sizeBytes)); block += BlockBytes {
+		end := min(offset+lengthBytes, int64(node.data.sizeBytes))
+		for block := AlignDown(offset); block < end; block += BlockBytes {
 			node.unreadableBlocks[block] = true
 		}
 		return nil

@@ -104,7 +104,8 @@ func TestBadEndMarkerIsReportedAndReplaced(t *testing.T) {
 	w, _ := openWAL(t, newTestOptions(fileSystem))
 	older, err := vfs.ReadFile(fileSystem, path)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(w.Write(makeEntryBatch(1, 1, 1, 26_000)), w.Write(makeEntryBatch(1, 2, 1, 5000)), w.Close()))
+	require.NoError(t, errors.Join(
+		w.Write(makeEntryBatch(1, 1, 1, 26_000)), w.Write(makeEntryBatch(1, 2, 1, 5000)), w.Close()))
 	for _, contents := range [][]byte{older, nil} {
 		replaceContents(t, fileSystem, path, contents)
 		require.True(t, reopenWAL(t, fileSystem).HasBadEndMarker)

@@ -41,7 +41,8 @@ func captureLastWrite(t *testing.T, w *WAL, fileSystem *vfs.MemFS, batch *Batch)
 	return write
 }
 
-// createLastWrite returns a WAL in which logs 1 to 3 have one entry, and get another and a hard state in the last frame.
+// createLastWrite returns a WAL in which logs 1 to 3 have one entry, and get another and a hard state in the
+// last frame.
 func createLastWrite(t *testing.T) (write lastWrite) {
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem := vfs.NewMemFS()
@@ -284,7 +285,7 @@ func TestIdentityCoversEveryKindOfRecord(t *testing.T) {
 func TestVoteFloorStaysUntilItIsReached(t *testing.T) {
 	for name, reachFloor := range map[string]func(*Batch){
 		"same entries": func(b *Batch) { b.AddEntries(1, testReplica, makeEntries(5, 1, 10)) },
-		"later term":   func(b *Batch) { b.AddEntries(1, testReplica, []raft.Entry{{Index: 1, Term: 2, Data: []byte{1}}}) },
+		"later term":   func(b *Batch) { b.AddEntries(1, testReplica, []raft.Entry{{Index: 1, Term: 2}}) },
 		"snapshot":     func(b *Batch) { b.AddSnapshot(1, testReplica, 5, nil, false) },
 		"new replica":  func(b *Batch) { b.AddHardState(1, testReplica+1, lastHardState) },
 	} {
@@ -338,6 +339,7 @@ func TestRecordOfEarlierTornFrameIsNotSalvaged(t *testing.T) {
 		start := w.index.logs[1].spans[0].address
 		stale := record{kind: kindEntries, log: 1, replica: testReplica, index: 1, entries: makeEntries(9, 1, 100)}
 		overwriteBytes(t, write.after, write.path, int(start.offset), stale.appendTo(nil, start))
-		require.Equal(t, &LogState{Replica: testReplica, VoteFloor: VoteFloor{Term: 1, Index: 1}}, reopenWAL(t, write.after).Logs[1])
+		require.Equal(t, &LogState{Replica: testReplica, VoteFloor: VoteFloor{Term: 1, Index: 1}},
+			reopenWAL(t, write.after).Logs[1])
 	})
 }

@@ -165,9 +165,11 @@ func (m model) compareSalvaged(acknowledged model, w *WAL, recovered *Recovered)
 	for log, expected := range m.logs {
 		state := actual.logs[log]
 		last := identifyLastEntry(expected.Entries)
-		isCovered := !last.isAfter(state.VoteFloor) || last.isReached(identifyLastEntry(state.Entries), state.CheckpointIndex)
-		if !isCovered || state.HardState.Term != expected.HardState.Term || state.HardState.Vote != expected.HardState.Vote {
-			return actual, fmt.Errorf("batchNumber=%d log=%d: last=%+v VoteFloor=%+v HardState=%+v expectedHardState=%+v",
+		isCovered := !last.isAfter(state.VoteFloor) ||
+			last.isReached(identifyLastEntry(state.Entries), state.CheckpointIndex)
+		if !isCovered || state.HardState.Term != expected.HardState.Term ||
+			state.HardState.Vote != expected.HardState.Vote {
+			return actual, fmt.Errorf("batchNumber=%d log=%d: last=%+v VoteFloor=%+v HardState=%+v expected=%+v",
 				m.batchNumber, log, last, state.VoteFloor, state.HardState, expected.HardState)
 		}
 		for _, entry := range acknowledged.logs[log].Entries {

@@ -50,7 +50,8 @@ func (r *recovery) resumeWriting(verdict tailVerdict) error {
 }
 
 func (r *recovery) writeMetadata() error {
-	return vfs.WriteFileAtomic(r.options.FS, filepath.Join(r.options.Directory, metadataFileName), encodeMetadata(r.salt))
+	path := filepath.Join(r.options.Directory, metadataFileName)
+	return vfs.WriteFileAtomic(r.options.FS, path, encodeMetadata(r.salt))
 }
 
 func (r *recovery) openMarker() (err error) {

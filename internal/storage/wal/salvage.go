@@ -147,7 +147,9 @@ func (s *salvager) addVoteFloors() {
 			floor = floor.merge(VoteFloor{Term: replica.hardState.Term, Index: index, HasConfiguration: true})
 		}
 		if replica.hasLoss && !floor.isReached(replica.last, replica.checkpointIndex) {
-			s.batch.addRecord(record{kind: kindVoteFloor, log: log, replica: replica.id, index: floor.Index, data: floor.encodeBody()})
+			s.batch.addRecord(record{
+				kind: kindVoteFloor, log: log, replica: replica.id, index: floor.Index, data: floor.encodeBody(),
+			})
 		}
 	}
 }

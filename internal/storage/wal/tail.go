@@ -44,7 +44,8 @@ func (w *scanWindow) scanTail(end address, salt uint64) (tail, error) {
 				next := header
 				result.next = &next
 			case header.address != end && header.offset > 0:
-				return result, fmt.Errorf("%w: an invalid frame precedes a valid one: path=%s invalidOffset=%d validOffset=%d",
+				return result, fmt.Errorf(
+					"%w: an invalid frame precedes a valid one: path=%s invalidOffset=%d validOffset=%d",
 					ErrCorrupt, w.segment.path, end.offset, header.offset)
 			}
 		}

@@ -29,7 +29,8 @@ func ReadBudget() (Budget, error) {
 		return Budget{}, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
 	}
 	if limit.Max < minLimit {
-		return Budget{}, fmt.Errorf("the open file limit (ulimit -n) is %d, and a node needs at least %d", limit.Max, minLimit)
+		return Budget{}, fmt.Errorf("the open file limit (ulimit -n) is %d, and a node needs at least %d",
+			limit.Max, minLimit)
 	}
 	return divideLimit(int(min(limit.Cur, math.MaxInt32))), nil
 }
