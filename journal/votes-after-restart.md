@@ -1,0 +1,37 @@
+# Votes after a restart
+
+## Problem
+
+In v0.1.0 a replica voted with whatever its WAL still held. Only a peer's record of its WAL position could expose a
+loss, and peers persist that record once a second. On processes (`test/safety/lost_writes_test.go`, 3 runs each), one
+flipped bit in the last write lost an append in every run, also with all nodes started together, and a removed WAL file
+lost 45 of 101.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Treat an unreadable last write like a copied directory | Rejected by reasoning. Each power loss would make all logs of a node need a unanimous election, including idle ones. |
+| A vote floor per log | Chosen. It restricts only the logs in that write, and only against candidates that lack its entries. |
+| Persist the peers' positions with every write | Rejected by reasoning. A follower's position reaches the leader after the leader's own write, so it would cost an fsync before each acknowledgement. |
+| A quorum with a restarted voter waits for all reachable voters | Chosen. The other logs are the durable witnesses. Voters that have caught up since their start do not wait, so failover is unchanged. |
+| Limit that wait by a timeout | Rejected. A node that starts thousands of replicas is reachable long before it answers. |
+
+## What the first design missed
+
+- A node that lacks the replica, or cannot start it, never answers, and would be waited for without end. It abstains.
+- A voter with a slow disk would delay the election by its fsync. It answers a repeated request at once, without a vote.
+- A sole voter that loses the entry which promoted its learners is unanimous by itself, so learners are asked too. A
+  learner can hold an entry that its leader never synced and cannot campaign, so it compares logs only if it is a voter
+  in its own configuration.
+- A candidate on a copied directory was briefly allowed to win by a majority of other voters. It may have led that term
+  before. `TestFrozenCandidateGetsNoVoteFromDiskRestoredMeanwhile` failed, and the rule was restored.
+- A conflict with a committed entry is not always a divergence: a snapshot from a later term contradicts a stale leader.
+
+## The simulator
+
+With torn writes, 5 of the first 1,829 seeds made no progress. Each had also wiped a disk of the same log. That wait is
+the rule's price, since the wiped disk may have held the entry, so the simulator no longer combines the two.
+
+Rollbacks without a trace lost entries in 2 seeds of 10,000. In both, the simulator had let the holder be suspected
+before the victim had caught up, which is the residual case.
