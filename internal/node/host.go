@@ -33,8 +33,8 @@ type hostedReplica struct {
 	offsetWaiters     map[*offsetWaiter]struct{}
 	// peerNodes are the nodes under which the shard's peerEvents lists the replica.
 	peerNodes []ids.NodeID
-	// otherNodes is ReplicaSpec.OtherNodes.
-	otherNodes []ids.NodeID
+	// otherReplicas is ReplicaSpec.OtherReplicas.
+	otherReplicas []ids.ReplicaID
 	// gaugeValues is the replica's part of each of replicaGauges. An input makes it outdated.
 	gaugeValues      gaugeValues
 	hasCurrentGauges bool

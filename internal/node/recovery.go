@@ -18,9 +18,9 @@ func (h *hostedReplica) StartRecovery(recovery replica.Recovery) {
 	for _, source := range recovery.Sources {
 		request.Sources = append(request.Sources, source.Node())
 	}
-	for _, node := range h.otherNodes {
-		if !slices.Contains(request.Sources, node) {
-			request.Sources = append(request.Sources, node)
+	for _, other := range h.otherReplicas {
+		if !slices.Contains(request.Sources, other.Node()) {
+			request.Sources = append(request.Sources, other.Node())
 		}
 	}
 	h.shard.node.snapshots.StartRecovery(request)

@@ -21,9 +21,9 @@ type ReplicaSpec struct {
 	Replica ids.ReplicaID
 	// InitialVoters is nil for a replica that is added to an existing log.
 	InitialVoters []ids.ReplicaID
-	// OtherNodes host the log's other replicas. They are the snapshot sources of a replica that has no configuration yet.
-	OtherNodes []ids.NodeID
-	Settings   *weirv1.LogSettings
+	// OtherReplicas are the snapshot sources of a replica without a configuration; see also raft.Raft.SetOtherReplicas.
+	OtherReplicas []ids.ReplicaID
+	Settings      *weirv1.LogSettings
 	// IsNew means that the replica was placed after the node's start, so it has no state to lose.
 	IsNew bool
 	// RecoveryOffsets has the offset at which each forced recovery of the log began, oldest first.
@@ -59,7 +59,8 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 			hosted.recoveryOffsets.Store(&spec.RecoveryOffsets)
 			settings := convertSettings(spec.Settings)
 			hosted.post(func(r *replica.Replica) {
-				hosted.otherNodes = spec.OtherNodes
+				hosted.otherReplicas = spec.OtherReplicas
+				r.SetOtherReplicas(spec.OtherReplicas)
 				r.SetSettings(settings)
 			})
 			continue
@@ -82,7 +83,7 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 // store is too damaged to start stays stopped; see ListDamagedLogs. Any other error is a failure of the node.
 func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 	s := n.findShard(spec.Log)
-	hosted := &hostedReplica{shard: s, log: spec.Log, id: spec.Replica, otherNodes: spec.OtherNodes, timerIndex: notScheduled}
+	hosted := &hostedReplica{shard: s, log: spec.Log, id: spec.Replica, otherReplicas: spec.OtherReplicas, timerIndex: notScheduled}
 	hosted.recoveryOffsets.Store(&spec.RecoveryOffsets)
 	finish := func(err error) {
 		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrDiverged) || errors.Is(err, errArchived) {
@@ -149,6 +150,7 @@ func (s *shard) runReplica(hosted *hostedReplica, config replica.Config) error {
 	}
 	s.replicas[hosted.log] = hosted
 	r := hosted.touch()
+	r.SetOtherReplicas(hosted.otherReplicas)
 	hosted.leader.Store(uint32(r.Leader().Node()))
 	hosted.updatePeers()
 	return nil

@@ -7,8 +7,8 @@ cd "$(dirname "$0")/../.."
 
 name_pattern=${1:-.}
 job_count=${JOBS:-$(getconf _NPROCESSORS_ONLN)}
-# The duration is then about the same on every machine.
-seed_count=${SEEDS:-$((200 * job_count))}
+# The duration is then similar on every machine.
+seed_count=${SEEDS:-$((400 + 150 * job_count))}
 work_directory=$(mktemp -d)
 trap 'wait; rm -rf "$work_directory"' EXIT
 mutation_count=0

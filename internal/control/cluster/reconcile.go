@@ -173,7 +173,7 @@ func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]i
 		}
 		for other := range log.Replicas() {
 			if other != replica {
-				spec.OtherNodes = append(spec.OtherNodes, other.Node())
+				spec.OtherReplicas = append(spec.OtherReplicas, other)
 			}
 		}
 		specs = append(specs, spec)

@@ -54,6 +54,56 @@ func TestVoteFloorWaitsForTheHolderOfItsEntry(t *testing.T) {
 	require.Zero(t, c.replicas[2].VoteFloor(), "the log has reached the stored floor")
 }
 
+func TestVoteFloorOutlastsAPartialRepair(t *testing.T) {
+	c := newTestCluster(t, 3, Options{MaxMessageBytes: 1})
+	c.connect(1, 2)
+	c.replicas[1].propose(2)
+	c.replicas[2].loseLastWrite(1)
+	c.drop(func(m *Message) bool { return m.Index == 2 && len(m.Entries) > 0 })
+	c.replicas[1].OnLinkReset(c.now, 2)
+	c.settle()
+	require.Equal(t, uint64(2), c.replicas[2].DurableIndex())
+	require.Zero(t, c.runElection(2, 3))
+}
+
+func TestLongerLogOfAnEarlierTermIsNotMoreUpToDate(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.connect(2, 3)
+	c.replicas[1].propose(5)
+	require.True(t, c.campaign(3).HasCommittedInTerm())
+	c.partition(1, 2)
+	c.settle()
+	c.campaign(1)
+	require.NotEqual(t, RoleLeader, c.campaign(1).Role())
+
+	c.replicas[2].loseLastWrite(1)
+	require.Zero(t, c.runElection(1, 2))
+}
+
+func TestRolledBackReplicaDoesNotConfirmADeposedLeader(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	deposed, restored := c.replicas[1], c.replicas[2]
+	backup := restored.durable
+	c.connect(2, 3)
+	require.True(t, c.campaign(3).HasCommittedInTerm())
+	restored.durable = backup
+	restored.durable.IsRollbackPossible = true
+	restored.restart()
+	c.connect(1, 2)
+	index := deposed.propose(1)
+	require.Less(t, deposed.CommitIndex(), index)
+}
+
+func TestRestartedVoterKeepsItsVote(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.connect(1, 2)
+	c.drop(isAppend)
+	require.Equal(t, RoleLeader, c.campaign(1).Role())
+	c.replicas[2].restart()
+	c.partition(2, 3)
+	require.NotEqual(t, RoleLeader, c.campaign(3).Role())
+}
+
 func TestWriteThatIsTornEverywhereNeedsEveryVoterOnce(t *testing.T) {
 	c := newTestCluster(t, 3, Options{})
 	c.replicas[1].isStalled = true

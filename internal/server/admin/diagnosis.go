@@ -69,6 +69,9 @@ func (b *statusBuilder) diagnoseNode(name string, status *weirv1.NodeStatus, fin
 	if findings.suspect.count > 0 {
 		b.addProblem(severityWarning, "suspect-disk", name, findings.suspect,
 			"the data directory of %s was copied or overwritten, so %d replicas wait to be replaced or confirmed", name, findings.suspect.count)
+	} else if status.RollbackPossible {
+		b.addProblem(severityWarning, "suspect-disk", name, findings.hosted,
+			"the data directory of %s was copied or overwritten, and its confirmation is not durable yet", name)
 	}
 	if findings.behind.count > 0 {
 		b.addProblem(severityWarning, "lag", name, findings.behind, "%s has %d paused or recovering replicas and lags by %s",

@@ -101,6 +101,9 @@ func (v *logView) describeProblem() string {
 		return "the log is being deleted"
 	}
 	var details []string
+	if wait := v.describeWait(); wait != "" {
+		details = append(details, wait)
+	}
 	for _, status := range v.replicas {
 		switch {
 		case status.State != string(replica.StateReplicating):

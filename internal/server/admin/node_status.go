@@ -34,6 +34,7 @@ func (s *Service) GetNodeStatus(_ context.Context, request *weirv1.GetNodeStatus
 		FsyncDelayMs: toMilliseconds(health.FsyncDelay), ApplyDelayMs: toMilliseconds(health.ApplyDelay), AppendP99Ms: toMilliseconds(health.AppendP99),
 		BacklogBytes: health.BacklogBytes, DiskFreeBytes: health.DiskFreeBytes, WalBytes: health.WALBytes, EntryCacheBytes: health.EntryCacheBytes,
 	}
+	status.RollbackPossible = local.IsRollbackPossible()
 	if self := state.Node(s.cluster.NodeID()); self != nil {
 		status.Node = convertNode(state, self, 0)
 	}
@@ -93,6 +94,9 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 		StoredBytes: hosted.StoredBytes, CommittedBytes: hosted.CommittedBytes, AppliedBytes: hosted.AppliedBytes,
 		Leader: state.NodeName(hosted.Leader.Node()), VoterCount: uint32(len(hosted.Configuration.Voters)),
 		ApplyBehindMs: toMilliseconds(hosted.ApplyBehind), StreamEndByte: hosted.StreamEndByte,
+	}
+	if isUncertain(&hosted.Status) {
+		status.State = stateUncertain
 	}
 	if hosted.IsRollbackPossible {
 		status.State = stateSuspect

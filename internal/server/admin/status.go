@@ -85,6 +85,7 @@ type nodeFindings struct {
 // statusBuilder turns a survey of all nodes into a report.
 type statusBuilder struct {
 	*survey
+	waiting                                                      waitingLogs
 	response                                                     *weirv1.GetStatusResponse
 	findings                                                     map[ids.NodeID]*nodeFindings
 	diverged, unavailable, unwritable, noSpare, degraded, moving logList
@@ -96,6 +97,7 @@ func buildStatus(surveyed *survey) *weirv1.GetStatusResponse {
 	b := &statusBuilder{survey: surveyed, findings: map[ids.NodeID]*nodeFindings{}, response: &weirv1.GetStatusResponse{
 		ClusterId: state.ClusterID, CatalogVersion: state.Version, LogCount: uint32(len(state.Logs())), Health: "healthy",
 	}}
+	b.waiting = waitingLogs{}
 	for _, id := range state.NodeIDs() {
 		b.findings[id] = &nodeFindings{}
 	}
@@ -104,6 +106,7 @@ func buildStatus(surveyed *survey) *weirv1.GetStatusResponse {
 	}
 	b.addLogProblem(severityCritical, "diverged", b.diverged,
 		"are stopped because their replicas hold different histories; 'weir log recover --from NODE' chooses one")
+	b.addWaitingLogs()
 	b.addLogProblem(severityCritical, "unavailable", b.unavailable, "have no leader with a majority; 'weir log describe' tells why")
 	b.addLogProblem(severityCritical, "unwritable", b.unwritable, "cannot commit appends, because too many of their replicas are on full or hung disks")
 	for _, member := range slices.SortedFunc(slices.Values(state.Nodes()), catalog.CompareNodeNames) {
@@ -140,6 +143,7 @@ func (b *statusBuilder) addLog(view *logView) {
 		b.diverged.add(view.log)
 	case !view.isAvailable():
 		b.unavailable.add(view.log)
+		b.waiting.add(view)
 	case view.countReplicas(b.canWrite) < view.getQuorumSize():
 		b.unwritable.add(view.log)
 	case view.lacksSpare():

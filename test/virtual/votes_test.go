@@ -1,0 +1,107 @@
+package virtual
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/virtual/network"
+)
+
+const lastValue = "the last acknowledged value"
+
+// appendAtOffset waits until testLog takes an append, and requires expectedOffset for it.
+func appendAtOffset(t *testing.T, c *Cluster, value string, expectedOffset uint64) {
+	t.Helper()
+	batch := client.Batch{IdempotencyKey: value, Records: []client.Record{{Value: []byte(value)}}}
+	var result client.AppendResult
+	c.WaitUntil("an append succeeds", func(ctx context.Context) (err error) {
+		result, err = c.Client.AppendBatch(ctx, testLog, batch)
+		return err
+	})
+	require.Equal(t, expectedOffset, result.Offset)
+}
+
+// startLogWithLaggingNode returns the nodes of a log with one record. lagging is not running.
+func startLogWithLaggingNode(t *testing.T, c *Cluster) (leader, follower, lagging *Node) {
+	c.CreateLogs(3, testLog)
+	appendAtOffset(t, c, "first", 0)
+	c.VerifyReplicas()
+	nodes := c.FindReplicas(testLog)
+	nodes[2].Kill()
+	time.Sleep(10 * time.Second)
+	return nodes[0], nodes[1], nodes[2]
+}
+
+func damageLastValue(t *testing.T, node *Node) {
+	for _, path := range node.Disk.ListFiles(DataDirectory) {
+		content, err := vfs.ReadFile(node.Disk.Files(), path)
+		require.NoError(t, err)
+		if position := bytes.Index(content, []byte(lastValue)); position >= 0 {
+			require.NoError(t, node.Disk.FlipBit(path, int64(position)))
+		}
+	}
+}
+
+// The leader ends before it has persisted the follower's WAL position, and its answers arrive last.
+func TestRollbackWithoutTraceYieldsToAReachableVoter(t *testing.T) {
+	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		leader, follower, _ := startLogWithLaggingNode(t, c)
+		backup := follower.Disk.Clone()
+		appendAtOffset(t, c, lastValue, 1)
+		time.Sleep(time.Millisecond)
+		leader.Kill()
+		follower.Kill()
+		follower.Disk = backup
+		c.Network.SetInterface(leader.Name, network.Conditions{Delay: 100 * time.Millisecond}, network.Conditions{})
+		for _, node := range c.Nodes {
+			node.Start()
+		}
+		appendAtOffset(t, c, "after the restart", 2)
+		c.WaitUntilHealthy()
+		c.VerifyReplicas()
+	})
+}
+
+func TestLogThatWaitsNamesTheNodeAndCanBeRecovered(t *testing.T) {
+	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		c.CreateLogs(3, "idle")
+		leader, follower, lagging := startLogWithLaggingNode(t, c)
+		appendAtOffset(t, c, lastValue, 1)
+		leader.Kill()
+		follower.Kill()
+		damageLastValue(t, follower)
+		for range 2 {
+			follower.Start()
+			time.Sleep(5 * time.Second)
+			follower.Stop()
+		}
+		follower.Start()
+		lagging.Start()
+		time.Sleep(time.Minute)
+
+		expected := "waiting for " + leader.Name + ", which may hold the only copy of acknowledged appends, " +
+			"because the last write of " + follower.Name + " is unreadable"
+		status, err := lagging.Admin.GetStatus(t.Context(), &weirv1.GetStatusRequest{})
+		require.NoError(t, err)
+		require.Equal(t, "unavailable", status.Health)
+		index := slices.IndexFunc(status.Problems, func(p *weirv1.Problem) bool { return p.Cause == "waiting-for-node" })
+		require.NotEqual(t, -1, index, status.Problems)
+		require.Contains(t, status.Problems[index].Message, expected)
+		require.Equal(t, []string{testLog}, status.Problems[index].Logs)
+		description, err := lagging.Admin.DescribeLog(t.Context(), &weirv1.DescribeLogRequest{Name: testLog})
+		require.NoError(t, err)
+		require.Contains(t, description.Problem, expected)
+
+		_, err = lagging.Admin.RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: testLog, Confirm: true})
+		require.NoError(t, err)
+		appendAtOffset(t, c, "after the recovery", 1)
+	})
+}
