@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/saltmarsh/weir/client"
@@ -19,7 +21,10 @@ const reconnectDelay = 100 * time.Millisecond
 // NewClient returns a Go client on the given host that knows the current nodes.
 func (c *Cluster) NewClient(host string, options ...client.Option) *client.Client {
 	sockets := c.Network.StartProcess(host)
-	created, err := client.New(c.listAddresses(), append([]client.Option{client.WithDialer(sockets.Dial)}, options...)...)
+	defaults := []client.Option{
+		client.WithDialer(sockets.Dial), client.WithTLS(c.access.tlsConfig), client.WithToken(c.access.adminToken),
+	}
+	created, err := client.New(c.listAddresses(), append(defaults, options...)...)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() {
 		sockets.Exit()
@@ -30,10 +35,19 @@ func (c *Cluster) NewClient(host string, options ...client.Option) *client.Clien
 
 // Connect returns a gRPC connection from the given host to the node. Its calls fail at once while the node refuses.
 func (n *Node) Connect(host string) *grpc.ClientConn {
+	return n.connectWithTLS(host, n.cluster.access.tlsConfig)
+}
+
+func (n *Node) connectWithTLS(host string, tlsConfig *tls.Config) *grpc.ClientConn {
+	transport := insecure.NewCredentials()
+	if tlsConfig != nil {
+		transport = credentials.NewTLS(tlsConfig)
+	}
 	sockets := n.cluster.Network.StartProcess(host)
 	connection, err := grpc.NewClient("passthrough:///"+n.Settings.Address,
 		grpc.WithContextDialer(sockets.Dial),
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithTransportCredentials(transport),
+		grpc.WithPerRPCCredentials(&n.cluster.access),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: reconnectDelay, Multiplier: 1, MaxDelay: reconnectDelay},
 			MinConnectTimeout: 2 * time.Second,
@@ -50,7 +64,14 @@ func (n *Node) Connect(host string) *grpc.ClientConn {
 func (c *Cluster) NewHTTPClient(host string) *http.Client {
 	sockets := c.Network.StartProcess(host)
 	c.t.Cleanup(sockets.Exit)
-	return &http.Client{Transport: &http.Transport{
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return sockets.Dial(ctx, address) },
-	}}
+	var transport http.RoundTripper = &http.Transport{
+		TLSClientConfig: c.access.tlsConfig,
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return sockets.Dial(ctx, address)
+		},
+	}
+	if c.options.IsSecure {
+		transport = secureTransport{RoundTripper: transport, adminToken: c.access.adminToken}
+	}
+	return &http.Client{Transport: transport}
 }

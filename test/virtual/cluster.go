@@ -39,6 +39,8 @@ type Options struct {
 	// Zones are assigned to the nodes in turn.
 	Zones []string
 	Seed  uint64
+	// IsSecure enables TLS and tokens. The clients that the cluster creates then have the first admin token.
+	IsSecure bool
 	// Configure, if not nil, changes the settings of each new node.
 	Configure func(*config.Node)
 }
@@ -55,6 +57,7 @@ type Cluster struct {
 
 	t       *testing.T
 	options Options
+	access  access
 }
 
 // Run forms a cluster, calls test once that is healthy, and ends every node and client afterwards.
@@ -77,8 +80,10 @@ func (c *Cluster) formCluster() {
 	for _, node := range c.Nodes {
 		node.Start()
 	}
-	_, err := c.Nodes[0].Admin.InitCluster(c.t.Context(), &weirv1.InitClusterRequest{})
+	founder := weirv1.NewAdminServiceClient(c.Nodes[0].connectWithTLS(OperatorHost, c.Nodes[0].loadNodeTLS()))
+	founding, err := founder.InitCluster(c.t.Context(), &weirv1.InitClusterRequest{})
 	require.NoError(c.t, err)
+	c.access.adminToken = founding.AdminToken
 	c.Client = c.NewClient(ClientHost)
 	c.WaitUntil("every node has joined", func(ctx context.Context) error {
 		response, err := c.Nodes[0].Admin.ListNodes(ctx, &weirv1.ListNodesRequest{})

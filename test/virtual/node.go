@@ -79,7 +79,10 @@ func (c *Cluster) AddNode() *Node {
 	n.Settings.Address = fmt.Sprintf("%s:%d", name, config.DefaultBasePort)
 	n.Settings.PeerAddress = fmt.Sprintf("%s:%d", name, config.DefaultBasePort+1)
 	n.Settings.HTTPAddress = fmt.Sprintf("%s:%d", name, config.DefaultBasePort+2)
-	n.Settings.AllowInsecureNetwork = true
+	n.Settings.AllowInsecureNetwork = !c.options.IsSecure
+	if c.options.IsSecure {
+		c.issueCertificate(n)
+	}
 	if zones := c.options.Zones; len(zones) > 0 {
 		n.Settings.Zone = zones[index%len(zones)]
 	}

@@ -80,7 +80,14 @@ func (c *Cluster) WaitUntilHealthy() {
 // VerifyReplicas fails the test unless "weir verify" would pass.
 func (c *Cluster) VerifyReplicas() {
 	c.t.Helper()
-	response, err := c.Admin().Verify(c.t.Context(), &weirv1.VerifyRequest{})
-	require.NoError(c.t, err)
-	require.Empty(c.t, response.Failures, "the replicas differ")
+	require.NoError(c.t, c.CompareReplicas(c.t.Context()))
+}
+
+// CompareReplicas returns an error unless "weir verify" would pass.
+func (c *Cluster) CompareReplicas(ctx context.Context) error {
+	response, err := c.Admin().Verify(ctx, &weirv1.VerifyRequest{})
+	if len(response.GetFailures()) > 0 {
+		return fmt.Errorf("the replicas differ: %v", response.Failures)
+	}
+	return err
 }

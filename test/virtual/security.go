@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/saltmarsh/weir/internal/server/security"
+	"github.com/saltmarsh/weir/internal/sys/pemfile"
 )
 
 const authorizationHeader = "authorization"
@@ -30,7 +31,7 @@ func (c *Cluster) issueCertificate(n *Node) {
 	require.NoError(c.t, security.IssueCertificates(c.access.certificateDirectory, subjects, security.DefaultValidity))
 	n.Settings.CertificateDirectory = filepath.Join(c.access.certificateDirectory, n.Name)
 	if c.access.tlsConfig == nil {
-		authorities, err := security.LoadAuthorities(filepath.Join(c.access.certificateDirectory, security.AuthorityFileName))
+		authorities, err := pemfile.LoadAuthorities(filepath.Join(c.access.certificateDirectory, security.AuthorityFileName))
 		require.NoError(c.t, err)
 		c.access.tlsConfig = &tls.Config{RootCAs: authorities}
 	}

@@ -25,6 +25,11 @@ func (d *Disk) ListFiles(path string) (paths []string) {
 // FlipBit inverts the lowest bit of one byte of a file, as the medium would: the file's times stay.
 func (d *Disk) FlipBit(path string, offset int64) error { return d.Files().FlipBit(path, offset) }
 
+// RemoveFile durably removes a file.
+func (d *Disk) RemoveFile(path string) error {
+	return errors.Join(d.Files().Remove(path), d.Files().SyncDirectory(filepath.Dir(path)))
+}
+
 // RestoreFiles durably makes the files equal to those of backup, as "rsync -a --delete" does. With isInPlace, existing
 // files keep their inodes.
 func (d *Disk) RestoreFiles(backup *Disk, isInPlace bool) error {

@@ -86,13 +86,11 @@ func (s *scenario) submitAppend(goClient *client.Client, writer *history.Writer,
 	})
 }
 
-// waitForAcknowledgement returns true at the instant at which a Go client's append to log is acknowledged.
-func (s *scenario) waitForAcknowledgement(log *logState) bool {
+// waitForAcknowledgement returns when a Go client's append to log is acknowledged, or after operationTimeout.
+func (s *scenario) waitForAcknowledgement(log *logState) {
 	select {
 	case <-log.acknowledged:
-		return true
 	case <-time.After(operationTimeout):
-		return false
 	}
 }
 

@@ -52,11 +52,17 @@ func (s *scenario) damageDisk(node *virtual.Node) {
 	s.hasDamagedDisk = true
 	kinds := []string{"empty", "restored", "restored in place"}
 	write := s.disks[node].lastWrite.Load()
-	if write != nil && len(node.Disk.ListFiles(write.path)) > 0 {
+	if write != nil && measureFile(node, write.path) > write.offset {
 		kinds = append(kinds, "last write damaged", "last write damaged", "newest WAL file removed")
 	}
+	paths := slices.DeleteFunc(node.Disk.ListFiles("/"), func(path string) bool { return measureFile(node, path) == 0 })
+	var path string
+	if len(paths) > 0 {
+		path = drawElement(s.random, paths...)
+		kinds = append(kinds, "any file damaged", "any file removed")
+	}
 	kind := drawElement(s.random, kinds...)
-	s.logEvent("damages the disk", "node", node.Name, "kind", kind, "last_write", write)
+	s.logEvent("damages the disk", "node", node.Name, "kind", kind, "last_write", write, "any_file", path)
 	switch kind {
 	case "empty":
 		node.Disk = disk.New()
@@ -65,9 +71,18 @@ func (s *scenario) damageDisk(node *virtual.Node) {
 	case "last write damaged":
 		require.NoError(s.t, node.Disk.FlipBit(write.path, write.offset+int64(s.random.IntN(write.sizeBytes))))
 	case "newest WAL file removed":
-		require.NoError(s.t, node.Disk.Files().Remove(write.path))
-		require.NoError(s.t, node.Disk.Files().SyncAll("/"))
+		require.NoError(s.t, node.Disk.RemoveFile(write.path))
+	case "any file damaged":
+		require.NoError(s.t, node.Disk.FlipBit(path, s.random.Int64N(measureFile(node, path))))
+	case "any file removed":
+		require.NoError(s.t, node.Disk.RemoveFile(path))
 	}
+}
+
+// measureFile returns 0 for a missing file.
+func measureFile(node *virtual.Node, path string) (sizeBytes int64) {
+	info, _ := node.Disk.Files().Stat(path)
+	return info.Size
 }
 
 func (s *scenario) damageAnyDisk() {

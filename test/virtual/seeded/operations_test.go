@@ -28,6 +28,10 @@ func tryOperation[Request, Response any](s *scenario,
 	return response
 }
 
+func isNotFound(err error) bool {
+	return weirv1.ExtractError(err).GetCode() == weirv1.ErrorCode_ERROR_CODE_NOT_FOUND
+}
+
 func (s *scenario) tryDescribeLog(log *logState) *weirv1.DescribeLogResponse {
 	return tryOperation(s, adminClient.DescribeLog, &weirv1.DescribeLogRequest{Name: log.name})
 }
@@ -88,7 +92,7 @@ func (s *scenario) finishDecommissioning() {
 	}
 	s.WaitUntil(s.leavingNode.Name+" has left", func(ctx context.Context) error {
 		_, err := s.members[0].Admin.DecommissionNode(ctx, &weirv1.DecommissionNodeRequest{Node: s.leavingNode.Name})
-		if weirv1.ExtractError(err).GetCode() == weirv1.ErrorCode_ERROR_CODE_NOT_FOUND {
+		if isNotFound(err) {
 			return nil
 		}
 		// A draining node takes no replicas.

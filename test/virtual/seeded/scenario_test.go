@@ -105,6 +105,17 @@ func (s *scenario) startNode(node *virtual.Node) {
 func (s *scenario) restoreHealth() {
 	s.healFaults()
 	s.finishDecommissioning()
+	s.waitForHealthyStatus()
+	if s.hasDamagedDisk {
+		// Damage to stored records is repaired only once something has read them.
+		s.WaitUntil("the damage is repaired", s.CompareReplicas)
+		s.waitForHealthyStatus()
+	}
+	s.logEvent("finds the cluster healthy")
+	s.hasDamagedDisk = false
+}
+
+func (s *scenario) waitForHealthyStatus() {
 	s.WaitUntil("the cluster is healthy", func(ctx context.Context) error {
 		for _, node := range s.members {
 			require.NoError(s.t, node.ExitError(), "%s exited", node.Name)
@@ -115,8 +126,6 @@ func (s *scenario) restoreHealth() {
 		}
 		return err
 	})
-	s.logEvent("finds the cluster healthy")
-	s.hasDamagedDisk = false
 }
 
 func (s *scenario) checkFinalState() {

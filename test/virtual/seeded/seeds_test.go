@@ -48,16 +48,17 @@ var actions = []action{
 	{"reset-connections", 1, (*scenario).resetConnections},
 	{"late-requests", 2, (*scenario).deliverRequestsLate},
 	{"back-up-disks", 2, (*scenario).backUpDisks},
-	{"damage-disk", 0, (*scenario).damageAnyDisk},
-	{"damage-holder", 0, (*scenario).damageHolder},
+	{"damage-disk", 2, (*scenario).damageAnyDisk},
+	{"damage-holder", 5, (*scenario).damageHolder},
 	{"roll-back-disk", 1, (*scenario).rollBackDisk},
 	{"move-replica", 2, (*scenario).moveReplica},
 	{"change-replica-count", 1, (*scenario).changeReplicaCount},
 	{"transfer-leader", 2, (*scenario).transferLeader},
 	{"drain-node", 1, (*scenario).drainNode},
 	{"add-or-remove-node", 2, (*scenario).addOrRemoveNode},
-	{"recreate-log", 0, (*scenario).recreateLog},
-	{"force-recovery", 0, (*scenario).forceRecovery},
+	{"recreate-log", 3, (*scenario).recreateLog},
+	{"force-recovery", 2, (*scenario).forceRecovery},
+	{"revoke-token", 3, (*scenario).revokeToken},
 }
 
 func TestSeeds(t *testing.T) {
@@ -111,6 +112,7 @@ func drawOptions(random *rand.Rand, seed uint64) virtual.Options {
 	return virtual.Options{
 		NodeCount: drawElement(random, 3, 3, 4, 5, 5),
 		Zones:     drawElement(random, nil, []string{"a", "b", "c"}),
+		IsSecure:  random.IntN(6) == 0,
 		Seed:      seed,
 		Configure: func(settings *config.Node) {
 			settings.MemoryLimit = memoryLimit
