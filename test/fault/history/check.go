@@ -34,6 +34,25 @@ type Contents struct {
 	IDs []ID
 	// Period selects the operations to which the promises apply. Others may have reached another log of the same name.
 	Period Period
+	// Recovery is the forced recovery that precedes Period, or nil.
+	Recovery *Recovery
+}
+
+// Recovery is what a forced recovery promises about the records from before it.
+type Recovery struct {
+	// KeptIDs are records from offset 0 on that the recovery has reported as kept.
+	KeptIDs []ID
+	// Each acknowledged append from FormerStartTime on is in the log or in IsArchived.
+	FormerStartTime time.Duration
+	IsArchived      map[ID]bool
+}
+
+// isUnarchived reports whether the append id, which the log does not hold, must be in an archive and is not.
+func (c Contents) isUnarchived(id ID, operation *Append) bool {
+	if c.Recovery == nil || c.Recovery.IsArchived[id] {
+		return false
+	}
+	return Period{StartTime: c.Recovery.FormerStartTime, EndTime: c.Period.EndTime}.containsAcknowledgement(operation)
 }
 
 // Period is a time in which a log was neither replaced under its name nor recovered by force. The zero value is the
@@ -96,6 +115,8 @@ func (h *History) Check(logs map[uint32]Contents) Verdict {
 				if c.AcknowledgedCount++; !isStored {
 					c.addViolation(Lost, "%+v, endOffset=%d", *operation, contents.getEndOffset())
 				}
+			case !isStored && contents.isUnarchived(writer.getID(uint64(number)), operation):
+				c.addViolation(Lost, "%+v is neither in the recovered log nor in an archive", *operation)
 			}
 		}
 	}
@@ -113,6 +134,9 @@ func (c *checker) findAppend(id ID) *Append {
 
 // checkRecords checks that each record has exactly one append that allows it at its offset.
 func (c *checker) checkRecords(log uint32, contents Contents) {
+	if r := contents.Recovery; r != nil && !slices.Equal(r.KeptIDs, contents.IDs[:min(len(contents.IDs), len(r.KeptIDs))]) {
+		c.addViolation(Lost, "log=%d lacks records below offset=%d of its recovery", log, len(r.KeptIDs))
+	}
 	var latestStartTime time.Duration
 	nextNumbers := make([]uint64, len(c.writers))
 	for index, id := range contents.IDs {

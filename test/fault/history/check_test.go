@@ -43,6 +43,12 @@ func (f *fixture) addCursorCalls(kinds []CursorCallKind, offsets ...uint64) {
 	}
 }
 
+// recoverLog removes append 2 by a forced recovery that reports keptCount records, and archives one append.
+func (f *fixture) recoverLog(keptCount, archivedIndex int) {
+	recovery := &Recovery{KeptIDs: f.ids[:keptCount], IsArchived: map[ID]bool{f.ids[archivedIndex]: true}}
+	f.contents = Contents{IDs: f.ids[:2], Period: Period{StartTime: 100}, Recovery: recovery}
+}
+
 func (f *fixture) swapFirstAppends() {
 	f.contents.IDs[0], f.contents.IDs[1] = f.ids[1], f.ids[0]
 	f.appends[0].Offset, f.appends[1].Offset = 1, 0
@@ -99,6 +105,9 @@ func TestCheck(t *testing.T) {
 		{name: "lost within the period", expected: []Kind{Lost}, modify: func(f *fixture) {
 			f.contents = Contents{Period: Period{StartTime: 12, EndTime: 26}}
 		}},
+		{name: "recovery archives a record", modify: func(f *fixture) { f.recoverLog(2, 2) }},
+		{name: "recovery discards a record", expected: []Kind{Lost}, modify: func(f *fixture) { f.recoverLog(2, 1) }},
+		{name: "recovery keeps less than it reports", expected: []Kind{Lost}, modify: func(f *fixture) { f.recoverLog(3, 2) }},
 		{name: "cursor updates that timed out apply in any order", modify: func(f *fixture) {
 			f.addCursorCalls([]CursorCallKind{CursorSet, CursorMaybeSet, CursorMaybeSet, CursorRead, CursorRead}, 1, 2, 3, 1, 2)
 		}},

@@ -142,10 +142,12 @@ func (w *Writer) AddAppend(log uint32, dueTime, startTime time.Duration, value [
 	}
 	operation := w.getAppend(number)
 	*operation = Append{Log: log, DueTime: dueTime, StartTime: startTime}
-	fillValue(value[:w.valueBytes], ID(w.index<<numberBits|number))
+	fillValue(value[:w.valueBytes], w.getID(number))
 	w.count.Add(1)
 	return operation
 }
+
+func (w *Writer) getID(number uint64) ID { return ID(w.index<<numberBits | number) }
 
 func (w *Writer) getAppend(number uint64) *Append {
 	return &w.chunks[number/chunkLength][number%chunkLength]

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -25,8 +24,8 @@ type logState struct {
 	// periodStartTime begins the current history.Period, and contents has those that have ended.
 	periodStartTime time.Duration
 	contents        []history.Contents
-	// expectedPrefix has the records that the forced recovery before the current period has promised to keep.
-	expectedPrefix []history.ID
+	// recovery precedes the current period, or is nil.
+	recovery *history.Recovery
 }
 
 func (s *scenario) drawReplicaCount() uint32 {
@@ -52,17 +51,15 @@ func (s *scenario) endPeriod(log *logState, timeout time.Duration) error {
 		if err != nil {
 			return err
 		}
-		prefix := ids[:min(len(ids), len(log.expectedPrefix))]
-		require.True(s.t, slices.Equal(log.expectedPrefix, prefix), "%s lost records below its recovery's offset", log.name)
-		log.contents = append(log.contents, history.Contents{IDs: ids, Period: period})
+		log.contents = append(log.contents, history.Contents{IDs: ids, Period: period, Recovery: log.recovery})
 		return nil
 	})
 }
 
-func (s *scenario) beginPeriod(log *logState, expectedPrefix []history.ID) {
+func (s *scenario) beginPeriod(log *logState, recovery *history.Recovery) {
 	s.logEvent("begins a period", "log", log.name)
 	log.periodStartTime = s.getTime()
-	log.expectedPrefix = expectedPrefix
+	log.recovery = recovery
 }
 
 func (s *scenario) readRecords(ctx context.Context, log *logState) (ids []history.ID, err error) {
@@ -138,16 +135,20 @@ func (s *scenario) forceRecovery() {
 	s.requestRecovery(minority[0], catalogLogName)
 	response := s.requestRecovery(minority[0], log.name)
 	former := log.contents[len(log.contents)-1].IDs
-	expectedPrefix := former[:min(uint64(len(former)), response.GetNextOffset())]
+	recovery := &history.Recovery{
+		KeptIDs:         former[:min(uint64(len(former)), response.GetNextOffset())],
+		FormerStartTime: log.periodStartTime,
+		IsArchived:      s.isArchived,
+	}
 	// A former majority serves until it meets the recovered log, so no promise holds while it may be running.
 	hasSingleHistory := isMajorityStopped && response.GetRecovered()
 	if hasSingleHistory {
-		s.beginPeriod(log, expectedPrefix)
+		s.beginPeriod(log, recovery)
 	}
 	s.sleepBetween(0, time.Second)
 	s.restoreHealth()
 	if !hasSingleHistory {
-		s.beginPeriod(log, expectedPrefix)
+		s.beginPeriod(log, recovery)
 	}
 }
 
@@ -158,4 +159,25 @@ func (s *scenario) requestRecovery(node *virtual.Node, logName string) *weirv1.R
 	response, err := node.Admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: logName, Confirm: true})
 	s.logEvent("has requested a recovery", "log", logName, "node", node.Name, "response", response, "error", err)
 	return response
+}
+
+// exportArchive records the contents of an archive and deletes it, which the cluster needs to be healthy again.
+func (s *scenario) exportArchive(ctx context.Context, archive *weirv1.Archive) error {
+	admin := s.members[0].Admin
+	for request := (&weirv1.ReadArchiveRequest{Node: archive.Node, Id: archive.Id}); ; {
+		page, err := admin.ReadArchive(ctx, request)
+		if err != nil {
+			return err
+		}
+		if len(page.Records) == 0 {
+			break
+		}
+		for _, record := range page.Records {
+			s.isArchived[s.history.IdentifyValue(record.Value)] = true
+			request.From = record.Offset + 1
+		}
+	}
+	s.logEvent("has exported", "archive", archive)
+	_, err := admin.DeleteArchive(ctx, &weirv1.DeleteArchiveRequest{Node: archive.Node, Id: archive.Id})
+	return err
 }

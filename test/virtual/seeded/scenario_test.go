@@ -2,6 +2,7 @@ package seeded
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -26,6 +27,8 @@ type scenario struct {
 	startTime time.Time
 	history   history.History
 	logs      []*logState
+	// isArchived has the records of all archives that have been exported.
+	isArchived map[history.ID]bool
 
 	// members are the nodes that have not been decommissioned. They are never fewer than initialNodeCount.
 	members          []*virtual.Node
@@ -40,7 +43,7 @@ type scenario struct {
 func newScenario(t *testing.T, c *virtual.Cluster, random *rand.Rand) *scenario {
 	s := &scenario{
 		Cluster: c, t: t, random: random, startTime: time.Now().Truncate(time.Hour),
-		initialNodeCount: len(c.Nodes), disks: map[*virtual.Node]*diskState{},
+		initialNodeCount: len(c.Nodes), disks: map[*virtual.Node]*diskState{}, isArchived: map[history.ID]bool{},
 	}
 	for index := range uint32(logCount) {
 		log := &logState{index: index, name: fmt.Sprintf("log-%d", index), acknowledged: make(chan struct{})}
@@ -121,6 +124,11 @@ func (s *scenario) waitForHealthyStatus() {
 			require.NoError(s.t, node.ExitError(), "%s exited", node.Name)
 		}
 		status, err := s.members[0].Admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
+		for _, node := range status.GetNodes() {
+			for _, archive := range node.Archives {
+				err = errors.Join(err, s.exportArchive(ctx, archive))
+			}
+		}
 		if err == nil && (status.Health != "healthy" || len(status.Nodes) != len(s.members)) {
 			return fmt.Errorf("health=%s nodeCount=%d problems=%v", status.Health, len(status.Nodes), status.Problems)
 		}
