@@ -83,7 +83,7 @@ func connectToAny(servers []string, settings *config) (*grpc.ClientConn, error) 
 		Backoff:           backoff.Config{BaseDelay: reconnectDelay, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second},
 		MinConnectTimeout: connectTimeout,
 	}
-	options := append(settings.buildDialOptions(),
+	options := append(settings.buildDialOptions(), grpc.WithUnaryInterceptor(addSendTime),
 		grpc.WithResolvers(addresses), grpc.WithConnectParams(reconnect), weirv1.WithKeepalive())
 	return grpc.NewClient("weir:///"+servers[0], options...)
 }

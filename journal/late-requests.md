@@ -13,6 +13,7 @@ holds a connection's writes and then delivers them.
 | A timed-out update, then one by another client | The first wins | The same |
 | A keyed append delayed between client and node beyond the window | Stored twice, also if its deadline is still a minute away | `TestDelayedKeyedAppendIsNotStoredAgain` |
 | An append delayed between two nodes | Proposed after its deadline | `TestForwardedAppendIsNotProposedAfterItsDeadline` |
+| `UpdateLog` times out, and a second one raises the retention | The lower retention wins | `TestDelayedAdministrativeChangeHasNoEffect` |
 
 Only the chosen options were built. The others were rejected by reasoning.
 
@@ -56,6 +57,10 @@ and remembered for a window, so an attempt that is proposed within a window of i
 Reading the client for other members of this kind found one. After `ErrTimeout`, it kept a copy of the append and sent
 it again whenever a later append needed the sequence number filled, with a fresh timeout. It now fills the number with
 a placeholder whose condition cannot hold.
+
+Administrative changes were another. `Client.Admin`, and so every command, now reads the node's time first and sends it
+in a header. The limit is the timeout or 3 s, after which the keepalive may have failed the call. A change that its caller
+cancels earlier can still arrive within that limit.
 
 A client that sends neither field, such as that of v0.1.0, is protected only between nodes. A node cannot know the age
 of a request that does not state it.

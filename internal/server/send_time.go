@@ -1,6 +1,6 @@
 package server
 
-// This file keeps an append that was delayed in the network from being proposed late. A timeout alone cannot, because
+// This file keeps a request that was delayed in the network from being executed late. A timeout alone cannot, because
 // it starts again when the request arrives. The sender therefore states when it sent the request, on the receiver's
 // own monotonic clock, from a reading that it received earlier. See journal/late-requests.md.
 
@@ -9,6 +9,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"google.golang.org/grpc/metadata"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
@@ -64,19 +66,45 @@ func (s *logService) computeDeadline(ctx context.Context, request *weirv1.Append
 	if request.SendTime == nil {
 		return deadline, nil
 	}
-	if request.SendTime.ClockId != s.clock.id {
-		return deadline, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"send_time.clock_id=%d is that of another node or from before a restart", request.SendTime.ClockId)
-	}
 	var keyedLog *catalog.Log
 	if request.IdempotencyKey != "" {
 		keyedLog = s.cluster.Catalog().LogByName(request.Log)
 	}
 	now := time.Now()
-	timeLeft := computeTimeLeft(s.clock.readMilliseconds(), request.SendTime.ElapsedMs, deadline.Sub(now), keyedLog)
-	if timeLeft < 0 {
-		return deadline, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"the append arrived %v after the end of its timeout or idempotency window", -timeLeft)
+	timeLeft, err := s.clock.checkSendTime(request.SendTime, deadline.Sub(now), keyedLog)
+	return now.Add(timeLeft), err
+}
+
+// checkSendTimeHeader refuses a call whose sender may have given up: at its deadline, or on a broken connection.
+func (c nodeClock) checkSendTimeHeader(ctx context.Context) error {
+	values := metadata.ValueFromIncomingContext(ctx, weirv1.SendTimeHeader)
+	if len(values) == 0 {
+		return nil
 	}
-	return now.Add(timeLeft), nil
+	var sendTime weirv1.NodeTime
+	if err := sendTime.UnmarshalVT([]byte(values[0])); err != nil {
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "header %s: %v", weirv1.SendTimeHeader, err)
+	}
+	timeout := weirv1.KeepaliveTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline))
+	}
+	_, err := c.checkSendTime(&sendTime, timeout, nil)
+	return err
+}
+
+// checkSendTime is computeTimeLeft for a unary call. It fails if no time is left.
+func (c nodeClock) checkSendTime(
+	sendTime *weirv1.NodeTime, timeout time.Duration, keyedLog *catalog.Log,
+) (time.Duration, error) {
+	if sendTime.ClockId != c.id {
+		return 0, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"send_time.clock_id=%d is that of another node or from before a restart", sendTime.ClockId)
+	}
+	timeLeft := computeTimeLeft(c.readMilliseconds(), sendTime.ElapsedMs, timeout, keyedLog)
+	if timeLeft < 0 {
+		return 0, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the request was delayed in the network, and arrived %v too late", -timeLeft)
+	}
+	return timeLeft, nil
 }

@@ -232,6 +232,9 @@ func (s *Server) interceptUnaryCall(ctx context.Context, request any, info *grpc
 	if err != nil {
 		return nil, err
 	}
+	if err := s.logs.clock.checkSendTimeHeader(ctx); err != nil {
+		return nil, err
+	}
 	response, err := handler(ctx, request)
 	err = convertCallError(s.config.Cluster.Catalog(), err)
 	s.logAdministrativeChange(ctx, info.FullMethod, request, err)

@@ -100,3 +100,22 @@ func TestDelayedKeyedAppendIsNotStoredAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestDelayedAdministrativeChangeHasNoEffect(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, devcluster.Options{NodeCount: 1})
+	cluster.createLogs(cluster.Nodes[0], nil, "payments")
+	operator, delayer := cluster.newDelayedClient("payments")
+	setRetention := func(caller *client.Client, retentionBytes uint64, timeout time.Duration) error {
+		request := &weirv1.UpdateLogRequest{Name: "payments", RetentionBytes: &retentionBytes}
+		_, err := caller.Admin().UpdateLog(cluster.newAdminContext(timeout), request)
+		return err
+	}
+	require.NoError(t, setRetention(operator, 1<<31, callTimeout))
+	delayer.StartAt([]byte("payments"))
+	require.Error(t, setRetention(operator, 1<<30, time.Second))
+	require.NoError(t, setRetention(cluster.newClient(), 1<<40, callTimeout))
+	delayer.Deliver()
+	time.Sleep(time.Second)
+	require.EqualValues(t, 1<<40, cluster.describeLog(cluster.Nodes[0], "payments").Settings.RetentionBytes)
+}

@@ -26,6 +26,9 @@ const (
 	AppendHeartbeatInterval = 100 * time.Millisecond
 	// IdleHeartbeatInterval is the longest time between two responses of an AppendStream otherwise.
 	IdleHeartbeatInterval = 5 * time.Second
+	// SendTimeHeader is the gRPC metadata key of an encoded NodeTime, as in AppendRequest.send_time. A unary call that
+	// arrives more than its timeout, or KeepaliveTimeout, after that time is refused with UNAVAILABLE.
+	SendTimeHeader = "weir-send-time-bin"
 	// TailHeartbeatInterval is the longest time between two responses of a Tail stream.
 	TailHeartbeatInterval = time.Second
 )

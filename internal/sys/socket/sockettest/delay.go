@@ -15,6 +15,8 @@ const deliveryInterval = 50 * time.Millisecond
 type Delayer struct {
 	mutex      sync.Mutex
 	isDelaying bool
+	// marker, if not nil, starts the delay at the first write that contains it.
+	marker []byte
 	// delayed holds the writes and closes since Start, in order.
 	delayed []func()
 }
@@ -31,6 +33,13 @@ func (d *Delayer) Start() {
 	d.isDelaying = true
 }
 
+// StartAt begins to delay with the next write that contains marker.
+func (d *Delayer) StartAt(marker []byte) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.marker = marker
+}
+
 // Deliver sends all that was delayed, even on a connection that its owner has closed, as a kernel does.
 func (d *Delayer) Deliver() {
 	d.mutex.Lock()
@@ -43,9 +52,13 @@ func (d *Delayer) Deliver() {
 	d.delayed = nil
 }
 
-func (d *Delayer) tryDelay(operation func()) bool {
+func (d *Delayer) tryDelay(data []byte, operation func()) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.marker != nil && bytes.Contains(data, d.marker) {
+		d.marker = nil
+		d.isDelaying = true
+	}
 	if d.isDelaying {
 		d.delayed = append(d.delayed, operation)
 	}
@@ -59,14 +72,14 @@ type delayedConnection struct {
 
 func (c *delayedConnection) Write(data []byte) (int, error) {
 	copied := bytes.Clone(data)
-	if c.delayer.tryDelay(func() { _, _ = c.Conn.Write(copied) }) {
+	if c.delayer.tryDelay(data, func() { _, _ = c.Conn.Write(copied) }) {
 		return len(data), nil
 	}
 	return c.Conn.Write(data)
 }
 
 func (c *delayedConnection) Close() error {
-	if c.delayer.tryDelay(func() { _ = c.Conn.Close() }) {
+	if c.delayer.tryDelay(nil, func() { _ = c.Conn.Close() }) {
 		return c.SetReadDeadline(time.Now())
 	}
 	return c.Conn.Close()
