@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"syscall"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/datadir"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 const (
@@ -181,5 +181,5 @@ func decodeCatalog(data []byte, readErr error) (*catalog.State, error) {
 }
 
 func isDamageError(err error) bool {
-	return errors.Is(err, catalog.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, catalog.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || vfs.IsUnreadable(err)
 }

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"syscall"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 // IdentityFormatVersion is the format version of identity.json.
@@ -51,7 +51,7 @@ func (d *Directory) LoadIdentity() (*Identity, error) {
 	data, err := d.readFile(IdentityFileName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	} else if errors.Is(err, syscall.EIO) {
+	} else if vfs.IsUnreadable(err) {
 		return nil, fmt.Errorf("%s %w: %w", path, ErrCorruptIdentity, err)
 	} else if err != nil {
 		return nil, err

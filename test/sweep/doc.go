@@ -1,0 +1,8 @@
+// Package sweep enumerates storage faults on whole clusters in virtual time: every kind of damage to every file of a
+// stopped node, and a power loss before every write of a join, a rejoin, a deletion and a forced recovery. After each,
+// the cluster must become healthy by itself and hold every acknowledged append.
+//
+// "go test" runs a sample. All cases run with:
+//
+//	go test ./test/sweep -stride 1
+package sweep
