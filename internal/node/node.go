@@ -49,8 +49,8 @@ type Node struct {
 	snapshots  *snapshot.Manager
 	metrics    *metrics
 
-	// recoveredCatalogVersion is constant after Open.
-	recoveredCatalogVersion uint64
+	// recoveredCatalogPosition is constant after Open.
+	recoveredCatalogPosition CatalogPosition
 
 	shards []*shard
 	loop   *eventLoop
@@ -162,7 +162,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		"bad_end_marker", recovered.HasBadEndMarker)
 	n.recovered = recovered.Logs
 	n.divergenceMarks = decodeDivergenceMarks(recovered.Values)
-	n.recoveredCatalogVersion = decodeCatalogVersion(recovered)
+	n.recoveredCatalogPosition = decodeCatalogPosition(recovered)
 	if err := n.recordRollbackMark(recovered); err != nil {
 		return nil, errors.Join(err, n.wal.Close())
 	}

@@ -40,7 +40,9 @@ func (r *reconciler) archiveReplicas(state *catalog.State) {
 
 // isHistoryReplaced reports whether a forced recovery of the catalog lies between the durable copy and state.
 func (r *reconciler) isHistoryReplaced(state *catalog.State) bool {
-	return r.saved != nil && r.saved.HistoryID() != state.HistoryID()
+	// The durable copy may be an outdated one, from before the node adopted the history of state.
+	isAdopted := r.node.RecoveredCatalogPosition().HistoryID == state.HistoryID()
+	return r.saved != nil && r.saved.HistoryID() != state.HistoryID() && !isAdopted
 }
 
 // findForcedRemoval returns nil unless a forced recovery or deletion of the user log id has removed replica.

@@ -104,7 +104,7 @@ func (r *reconciler) saveCatalog(state *catalog.State) error {
 		if err := r.directory.SaveCatalog(state.Encode()); err != nil {
 			return err
 		}
-		r.node.RecordCatalogVersion(state.Version)
+		r.node.RecordCatalogPosition(node.CatalogPosition(state.Position()))
 		r.saveDeadline, r.saveIdleTime = time.Time{}, min(saveIdleFactor*time.Since(startTime), maxSaveIdleTime)
 	}
 	r.saved = state

@@ -46,12 +46,12 @@ func (s *session) recordCleanStop() {
 // isOutdated reports whether the node has acted on a later catalog than state before this session. Following state
 // could then create a removed replica again, or bring back a log's former retention.
 func (s *session) isOutdated(state *catalog.State) bool {
-	minVersion := s.node.RecoveredCatalogVersion()
-	// A forced recovery of the catalog may have lost that version.
-	if confirmed := s.startCatalog.Load(); confirmed != nil {
-		minVersion = min(minVersion, confirmed.Version)
+	minPosition := catalog.Position(s.node.RecoveredCatalogPosition())
+	// A forced recovery of the catalog may have lost that position.
+	if confirmed := s.startCatalog.Load(); confirmed != nil && minPosition.IsAfter(confirmed.Position()) {
+		minPosition = confirmed.Position()
 	}
-	return state.Version < minVersion
+	return minPosition.IsAfter(state.Position())
 }
 
 // isNewReplica reports whether replica is known to have been placed after the session began.
@@ -70,7 +70,7 @@ func (s *session) isNewReplica(log ids.LogID, replica ids.ReplicaID) bool {
 func (s *session) confirmReplicas(ctx context.Context) error {
 	if s.isOutdated(s.Catalog()) {
 		s.logger.Warn("the copy of the catalog is older than the WAL; user logs start once another node has sent a newer one",
-			"version", s.Catalog().Version, "expected_version", s.node.RecoveredCatalogVersion())
+			"version", s.Catalog().Version, "expected_version", s.node.RecoveredCatalogPosition().Version)
 	}
 	for (s.node.IsRollbackPossible() || s.isOutdated(s.Catalog())) && pace.Wait(ctx, retryDelay) {
 		state, err := s.SyncCatalog(ctx)
