@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -180,4 +181,17 @@ func TestDamagedCatalogFilesOfAMajorityNeedNoOperator(t *testing.T) {
 			require.NotContains(t, string(messages), "cluster init")
 		})
 	}
+}
+
+func TestFormerMemberIsNotAdvisedToFoundACluster(t *testing.T) {
+	s := startDirectoryScenario(t, 3, 3)
+	erased := s.Nodes[1]
+	erased.Kill()
+	s.Nodes[2].Kill()
+	require.NoError(t, os.RemoveAll(erased.DataDirectory))
+	require.NoError(t, os.Truncate(erased.LogPath, 0))
+	require.NoError(t, erased.Start())
+	require.Eventually(t, func() bool { return strings.Contains(erased.ReadLogTail(), "waiting for") },
+		callTimeout, 50*time.Millisecond)
+	require.NotContains(t, erased.ReadLogTail(), "cluster init")
 }

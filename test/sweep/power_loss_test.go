@@ -191,7 +191,7 @@ var powerLosses = []powerLoss{
 	{"target", selectTarget, false}, {"catalog-leader", selectCatalogLeader, false}, {"all-nodes", selectTarget, true},
 }
 
-// runWithPowerLoss starts the target and calls run. It reports whether run got as far as the write with the given number.
+// runWithPowerLoss starts the target and calls run. It reports whether run reached write writeNumber.
 func (s *scenario) runWithPowerLoss(loss powerLoss, writeNumber int, run func()) bool {
 	hasLostPower := false
 	first := loss.selectNode(s)
@@ -250,7 +250,7 @@ func TestPowerLossBeforeEveryWrite(t *testing.T) {
 // sweepWrites ends after the first case in which the operation is complete before the power loss.
 func sweepWrites(t *testing.T, operation operation, loss powerLoss, firstWriteNumber int) {
 	isPastLastWrite := false
-	for writeNumber := firstWriteNumber; !isPastLastWrite && writeNumber <= maxWriteNumber; writeNumber += getWriteStride() {
+	for writeNumber := firstWriteNumber; writeNumber <= maxWriteNumber; writeNumber += getWriteStride() {
 		isPassed := t.Run(fmt.Sprint(writeNumber), func(t *testing.T) {
 			options := virtual.Options{NodeCount: operation.nodeCount, Seed: uint64(writeNumber)}
 			runScenario(t, options, func(s *scenario) {
@@ -260,7 +260,7 @@ func sweepWrites(t *testing.T, operation operation, loss powerLoss, firstWriteNu
 				s.requireRecovery()
 			})
 		})
-		if !isPassed {
+		if !isPassed || isPastLastWrite {
 			return
 		}
 	}

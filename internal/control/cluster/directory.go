@@ -69,7 +69,7 @@ func (c *Cluster) loadIdentity() error {
 		return c.rebuildIdentity(state)
 	}
 	if loadErr != nil {
-		return errors.Join(loadErr, fmt.Errorf("no copy of the catalog names a subdirectory of node %q", c.config.Name), err)
+		return errors.Join(loadErr, fmt.Errorf("no catalog file names a subdirectory of node %q", c.config.Name), err)
 	}
 	return c.createIdentity(datadir.Identity{FormatVersion: datadir.IdentityFormatVersion, Name: c.config.Name})
 }

@@ -43,7 +43,7 @@ func (s *session) reinstateNode(ctx context.Context) error {
 	return nil
 }
 
-// findSuccessor returns the node in another data directory that has this node's name, if state lists this node as replaced.
+// findSuccessor returns the node in another data directory that has this node's name, if this node is replaced.
 func (s *session) findSuccessor(state *catalog.State) *catalog.Node {
 	self := state.Node(s.identity.NodeID)
 	if self == nil || self.State != catalog.NodeReplaced || s.hasLaterDisk(state) {

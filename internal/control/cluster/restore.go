@@ -69,7 +69,7 @@ func (s *session) isNewReplica(log ids.LogID, replica ids.ReplicaID) bool {
 // confirmReplicas asks the catalog's leader which replicas this node has, if its own copy may be old.
 func (s *session) confirmReplicas(ctx context.Context) error {
 	if s.isOutdated(s.Catalog()) {
-		s.logger.Warn("the copy of the catalog is older than the WAL; user logs start once another node has sent a newer one",
+		s.logger.Warn("the copy of the catalog is older than the WAL; user logs wait for a newer one",
 			"version", s.Catalog().Version, "expected_version", s.node.RecoveredCatalogPosition().Version)
 	}
 	for (s.node.IsRollbackPossible() || s.isOutdated(s.Catalog())) && pace.Wait(ctx, retryDelay) {

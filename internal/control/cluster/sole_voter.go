@@ -28,7 +28,8 @@ func (s *session) checkSoleVoters(ctx context.Context) error {
 	for !s.fetchCatalogOfOthers(ctx) {
 		logWaiting.Do(func() {
 			s.logger.Warn("the data directory may be an old copy, and holds the only voter of a log; " +
-				"waiting for the catalog's leader or for every node in --join. Remove from --join the nodes that are gone for good")
+				"waiting for the catalog's leader or for every node in --join. " +
+				"Remove from --join the nodes that are gone for good")
 		})
 		if !pace.Wait(ctx, 2*retryDelay) {
 			return ctx.Err()

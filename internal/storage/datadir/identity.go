@@ -97,8 +97,8 @@ func (d *Directory) SaveIdentity(saved *Identity) error {
 	return d.replaceFile(IdentityFileName, saved.encode())
 }
 
-// UpdateIdentity is SaveIdentity for an unchanged disk ID, and leaves the result of CheckRollback as it was. A copy from
-// before a join gets the same node ID again, which may have voted since.
+// UpdateIdentity is SaveIdentity for an unchanged disk ID, and leaves the result of CheckRollback as it was. A copy
+// from before a join gets the same node ID again, which may have voted since.
 func (d *Directory) UpdateIdentity(updated *Identity) error {
 	evidence := d.checkStamp(updated.DiskID)
 	if err := d.SaveIdentity(updated); err != nil || evidence != nil {

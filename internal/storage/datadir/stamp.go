@@ -109,7 +109,7 @@ func (d *Directory) checkStamp(diskID string) error {
 	}
 	for _, file := range files {
 		if !file.mayBeOwnWrite() && !slices.Contains(lines, file.formatLine()) {
-			return fmt.Errorf("another program has replaced %s, or changed its content or attributes", d.JoinPath(file.name))
+			return fmt.Errorf("another program has changed the content or attributes of %s", d.JoinPath(file.name))
 		}
 	}
 	return nil
