@@ -20,6 +20,8 @@ import (
 const (
 	// smallFileBytes is the most content of a file in which every byte is flipped.
 	smallFileBytes = 1024
+	// failoverDuration outlasts the elections after a restart.
+	failoverDuration = 3 * time.Second
 	// minorityDuration is how long the damaged and the lagging replica run without the leader.
 	minorityDuration = 10 * time.Second
 )
@@ -41,19 +43,20 @@ func (o outage) String() string {
 func (s *scenario) beginOutage(o outage) (backup *disk.Disk) {
 	s.CreateLogs(3, "deleted")
 	time.Sleep(checkpointDelay)
+	if o.isLeaderDown {
+		// It must not witness a WAL position beyond that of the backup, which would expose every restore.
+		s.third.Kill()
+	}
 	if o.isCleanStop {
 		s.target.Stop()
 	}
 	backup = s.target.Disk.Clone()
 	s.target.Start()
-	s.WaitUntilHealthy()
+	time.Sleep(failoverDuration)
 	_, err := s.leader.Admin.DeleteLog(s.t.Context(), &weirv1.DeleteLogRequest{Name: "deleted"})
 	require.NoError(s.t, err)
 	s.appendRecords(s.leader, 2)
 	time.Sleep(checkpointDelay)
-	if o.isLeaderDown {
-		s.third.Kill()
-	}
 	s.appendRecords(s.leader, 2)
 	if o.isLeaderDown {
 		s.leader.Kill()
