@@ -285,9 +285,11 @@ func TestIdentityCoversEveryKindOfRecord(t *testing.T) {
 func TestVoteFloorStaysUntilItIsReached(t *testing.T) {
 	for name, reachFloor := range map[string]func(*Batch){
 		"same entries": func(b *Batch) { b.AddEntries(1, testReplica, makeEntries(5, 1, 10)) },
-		"later term":   func(b *Batch) { b.AddEntries(1, testReplica, []raft.Entry{{Index: 1, Term: 2}}) },
-		"snapshot":     func(b *Batch) { b.AddSnapshot(1, testReplica, 5, nil, false) },
-		"new replica":  func(b *Batch) { b.AddHardState(1, testReplica+1, lastHardState) },
+		"later term": func(b *Batch) {
+			b.AddEntries(1, testReplica, []raft.Entry{{Index: 1, Term: 2, Data: []byte{1}}})
+		},
+		"snapshot":    func(b *Batch) { b.AddSnapshot(1, testReplica, 5, nil, false) },
+		"new replica": func(b *Batch) { b.AddHardState(1, testReplica+1, lastHardState) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			fileSystem := loseBatch(t, vfs.NewMemFS(), makeEntryBatch(1, 1, 5, 10))
