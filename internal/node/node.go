@@ -158,8 +158,8 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 	if err := n.inheritStore(storeDirectory); err != nil {
 		return nil, errors.Join(err, n.wal.Close())
 	}
-	n.config.Logger.Info("opened the WAL", "clean_stop", recovered.IsCleanStop, "invalid_last_write", recovered.HasTornTail,
-		"bad_end_marker", recovered.HasBadEndMarker)
+	n.config.Logger.Info("opened the WAL", "clean_stop", recovered.IsCleanStop,
+		"invalid_last_write", recovered.HasTornTail, "bad_end_marker", recovered.HasBadEndMarker)
 	n.recovered = recovered.Logs
 	n.divergenceMarks = decodeDivergenceMarks(recovered.Values)
 	n.recoveredCatalogPosition = decodeCatalogPosition(recovered)

@@ -76,7 +76,7 @@ func (n *Node) maybeClearRollbackMark() {
 		return
 	}
 	batch := wal.NewBatch()
-	batch.ClearCopied()
+	batch.ClearRollbackMark()
 	if n.wal.Write(batch) == nil {
 		n.isRollbackPossible.Store(false)
 	}

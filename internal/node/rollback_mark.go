@@ -11,12 +11,12 @@ func (n *Node) recordRollbackMark(recovered *wal.Recovered) error {
 			"position", position, "expected_position", n.config.CleanStopPosition)
 		hasNewEvidence = true
 	}
-	n.isRollbackPossible.Store(hasNewEvidence || recovered.IsCopied)
+	n.isRollbackPossible.Store(hasNewEvidence || recovered.IsRollbackPossible)
 	if !n.IsRollbackPossible() {
 		return nil
 	}
 	batch := wal.NewBatch()
-	batch.SetCopied()
+	batch.SetRollbackMark()
 	return n.wal.Write(batch)
 }
 

@@ -112,8 +112,8 @@ func (b *Batch) SetValue(key string, value []byte) {
 // DeleteValue removes a node-level value.
 func (b *Batch) DeleteValue(key string) { b.addRecord(record{kind: kindDeleteValue, key: key}) }
 
-// SetCopied sets Recovered.IsCopied for later calls of Open.
-func (b *Batch) SetCopied() { b.SetValue(copiedKey, nil) }
+// SetRollbackMark sets Recovered.IsRollbackPossible for later calls of Open.
+func (b *Batch) SetRollbackMark() { b.SetValue(rollbackMarkKey, nil) }
 
-// ClearCopied resets Recovered.IsCopied for later calls of Open.
-func (b *Batch) ClearCopied() { b.DeleteValue(copiedKey) }
+// ClearRollbackMark resets Recovered.IsRollbackPossible for later calls of Open.
+func (b *Batch) ClearRollbackMark() { b.DeleteValue(rollbackMarkKey) }

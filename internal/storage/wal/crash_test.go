@@ -36,9 +36,10 @@ func (c *crashTest) openAndCompare(fileSystem vfs.FS) (*WAL, int, error) {
 		return nil, 0, err
 	}
 	number, _ := strconv.Atoi(string(recovered.Values[batchNumberKey]))
-	if number < c.acknowledgedNumber || w.DurablePosition() < c.durablePosition || recovered.IsCopied {
-		err = fmt.Errorf("batchNumber=%d acknowledgedNumber=%d position=%d expectedPosition=%d IsCopied=%t",
-			number, c.acknowledgedNumber, w.DurablePosition(), c.durablePosition, recovered.IsCopied)
+	if number < c.acknowledgedNumber || w.DurablePosition() < c.durablePosition || recovered.IsRollbackPossible {
+		err = fmt.Errorf(
+			"batchNumber=%d acknowledgedNumber=%d position=%d expectedPosition=%d IsRollbackPossible=%t",
+			number, c.acknowledgedNumber, w.DurablePosition(), c.durablePosition, recovered.IsRollbackPossible)
 	} else {
 		_, err = c.compareWithModel(w, recovered, number)
 	}

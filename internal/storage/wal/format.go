@@ -27,8 +27,8 @@ const (
 	entryHeaderBytes  = 13
 	hardStateBytes    = 24
 
-	// copiedKey is the value that persists Recovered.IsCopied.
-	copiedKey = "wal.copied"
+	// rollbackMarkKey is the value that persists Recovered.IsRollbackPossible.
+	rollbackMarkKey = "wal.copied"
 )
 
 var littleEndian = binary.LittleEndian

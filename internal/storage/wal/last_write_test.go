@@ -80,7 +80,7 @@ func reopenWAL(t *testing.T, fileSystem vfs.FS) *Recovered {
 func requireLastWriteAccounted(t *testing.T, fileSystem vfs.FS, description string) (floorCount int) {
 	t.Helper()
 	recovered := reopenWAL(t, fileSystem)
-	require.False(t, recovered.IsCopied, description)
+	require.False(t, recovered.IsRollbackPossible, description)
 	require.Equal(t, "value", string(recovered.Values["key"]), description)
 	require.Len(t, recovered.Logs, 3, description)
 	for _, state := range recovered.Logs {
@@ -175,7 +175,7 @@ func TestTornWriteNeverMakesRollbackPossible(t *testing.T) {
 				func(int) bool { return random.IntN(10) <= count%9 },
 			} {
 				reopened, recovered := openWAL(t, newTestOptions(write.tearWrite(t, isKept)))
-				require.False(t, recovered.IsCopied, "count=%d", count)
+				require.False(t, recovered.IsRollbackPossible, "count=%d", count)
 				require.Len(t, recovered.Logs, logCount)
 				require.NoError(t, reopened.Close())
 			}
@@ -225,7 +225,7 @@ func TestLossSurvivesPowerLossDuringRecovery(t *testing.T) {
 		withoutIdentity := write.after.CrashClone(nil)
 		damageKinds["zeros"](t, withoutIdentity, write.path, write.start+frameHeaderBytes, write.trailerEnd-write.start)
 		crashDuringRecovery(t, withoutIdentity, random, 2, func(crashed *vfs.MemFS) {
-			require.True(t, reopenWAL(t, crashed).IsCopied)
+			require.True(t, reopenWAL(t, crashed).IsRollbackPossible)
 		})
 	})
 }
@@ -234,11 +234,11 @@ func TestUnreadableOrTruncatedTailMakesRollbackPossible(t *testing.T) {
 	write := createLastWrite(t)
 	unreadable := write.after.CrashClone(nil)
 	damageKinds["EIO"](t, unreadable, write.path, write.start, write.trailerEnd-write.start)
-	require.True(t, reopenWAL(t, unreadable).IsCopied)
+	require.True(t, reopenWAL(t, unreadable).IsRollbackPossible)
 	for sizeBytes := write.start; sizeBytes < write.trailerEnd; sizeBytes += vfs.SectorBytes {
 		truncated := write.after.CrashClone(nil)
 		replaceContents(t, truncated, write.path, readFiles(t, truncated)[write.path][:sizeBytes])
-		require.True(t, reopenWAL(t, truncated).IsCopied, "sizeBytes=%d", sizeBytes)
+		require.True(t, reopenWAL(t, truncated).IsRollbackPossible, "sizeBytes=%d", sizeBytes)
 	}
 }
 

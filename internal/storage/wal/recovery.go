@@ -87,8 +87,8 @@ func (r *recovery) run() error {
 	if err := r.resumeWriting(verdict); err != nil {
 		return err
 	}
-	_, r.result.IsCopied = r.result.Values[copiedKey]
-	delete(r.result.Values, copiedKey)
+	_, r.result.IsRollbackPossible = r.result.Values[rollbackMarkKey]
+	delete(r.result.Values, rollbackMarkKey)
 	return r.index.finishReplay(r.result)
 }
 

@@ -28,11 +28,11 @@ type Recovered struct {
 	Values map[string][]byte
 	// IsNew is true if Open created the WAL.
 	IsNew bool
-	// IsCopied is true if writes of unknown extent may be missing: the files are copies of those that the WAL wrote,
-	// or the last write is unreadable together with its identity. It stays true across restarts until a batch with
-	// ClearCopied is durable.
-	IsCopied bool
-	// HasTornTail is true if the last frame was invalid. Any consequence is in IsCopied and the vote floors.
+	// IsRollbackPossible is true if writes of unknown extent may be missing: the files are copies of those that the WAL
+	// wrote, or the last write is unreadable together with its identity. It stays true across restarts until a batch
+	// with ClearRollbackMark is durable.
+	IsRollbackPossible bool
+	// HasTornTail is true if the last frame was invalid. IsRollbackPossible and the vote floors have the result.
 	HasTornTail bool
 	// IsCleanStop is true if the WAL ends where Close left it.
 	IsCleanStop bool

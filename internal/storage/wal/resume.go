@@ -62,7 +62,7 @@ func (r *recovery) openMarker() (err error) {
 	return r.options.FS.SyncDirectory(r.options.Directory)
 }
 
-// buildLossBatch returns the records that replace an uncertain frame and that persist Recovered.IsCopied.
+// buildLossBatch returns the records that replace an uncertain frame and that persist a possible rollback.
 func (r *recovery) buildLossBatch(verdict tailVerdict) (*Batch, error) {
 	batch := new(Batch)
 	isRollbackPossible := verdict.isExtentUnknown || r.last.inode != r.active.inode
@@ -77,7 +77,7 @@ func (r *recovery) buildLossBatch(verdict tailVerdict) (*Batch, error) {
 	}
 	// Version 1 acknowledged the first frame of a segment like any other.
 	if isRollbackPossible || (r.tornSegment != nil && r.last.isVersion1()) {
-		batch.SetValue(copiedKey, nil)
+		batch.SetValue(rollbackMarkKey, nil)
 	}
 	batch.changesLog = false
 	return batch, nil

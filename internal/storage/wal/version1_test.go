@@ -53,7 +53,7 @@ func TestVersion1OpensWhole(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		crashDuringRecovery(t, loadVersion1WAL(t, "5"), rand.New(rand.NewPCG(10, 10)), 1, func(crashed *vfs.MemFS) {
 			w, recovered := openWAL(t, newTestOptions(crashed))
-			require.False(t, recovered.IsCopied)
+			require.False(t, recovered.IsRollbackPossible)
 			require.GreaterOrEqual(t, len(recovered.Logs[1].Entries), 5)
 			require.NoError(t, w.Write(makeEntryBatch(1, 6, 1, 10)))
 			require.NoError(t, w.Close())
@@ -72,7 +72,7 @@ func TestTornTailOfVersion1MakesRollbackPossible(t *testing.T) {
 			zeroEntrySector(t, fileSystem, lastIndex)
 			crashDuringRecovery(t, fileSystem, rand.New(rand.NewPCG(11, 11)), 1, func(crashed *vfs.MemFS) {
 				recovered := reopenWAL(t, crashed)
-				require.True(t, recovered.IsCopied)
+				require.True(t, recovered.IsRollbackPossible)
 				require.Len(t, recovered.Logs[1].Entries, int(lastIndex)-1)
 			})
 		}

@@ -80,7 +80,7 @@ func TestRecoversOnRealFiles(t *testing.T) {
 		options.FS = fileSystem
 		w, recovered := openWAL(t, options)
 		require.Equal(t, round == 0, recovered.IsNew)
-		require.False(t, recovered.IsCopied)
+		require.False(t, recovered.IsRollbackPossible)
 		require.NoError(t, expected.compareRecovered(recovered))
 		expected = writeRandomBatches(t, w, expected, random, 60)
 		require.NoError(t, expected.compareEntries(w))
@@ -255,11 +255,11 @@ func TestCopiedDirectoryIsReportedUntilCleared(t *testing.T) {
 	}
 	for round, isExpected := range []bool{true, true, false} {
 		w, recovered := openWAL(t, options)
-		require.Equal(t, isExpected, recovered.IsCopied)
+		require.Equal(t, isExpected, recovered.IsRollbackPossible)
 		require.Empty(t, recovered.Values)
 		batch := NewBatch()
 		if round == 1 {
-			batch.ClearCopied()
+			batch.ClearRollbackMark()
 		}
 		require.NoError(t, w.Write(batch))
 		require.NoError(t, w.Close())
