@@ -87,6 +87,8 @@ func (n Node) toMessage() *catalogv1.Node {
 		PeerAddress: n.PeerAddress,
 		HttpAddress: n.HTTPAddress,
 		State:       string(n.State),
+
+		MemoryLimitBytes: n.MemoryLimitBytes,
 	}
 }
 
@@ -100,6 +102,8 @@ func parseNode(message *catalogv1.Node) Node {
 		PeerAddress: message.PeerAddress,
 		HTTPAddress: message.HttpAddress,
 		State:       NodeState(message.State),
+
+		MemoryLimitBytes: message.MemoryLimitBytes,
 	}
 }
 

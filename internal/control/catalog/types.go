@@ -78,6 +78,8 @@ type Node struct {
 	PeerAddress string
 	HTTPAddress string
 	State       NodeState
+	// MemoryLimitBytes is the node's --memory-limit. It is 0, for unknown, below cluster version 2.
+	MemoryLimitBytes int64
 }
 
 // CanonicalZone returns the form in which zones are compared. Zone has the letter case of the node's setting.

@@ -121,6 +121,9 @@ func findPredecessor(state *catalog.State, joiner *catalog.Node) *catalog.Node {
 
 // planJoin returns the entries to put. A new disk with the name of another node replaces that node.
 func planJoin(state *catalog.State, joiner catalog.Node) []catalog.Node {
+	if state.ClusterVersion() < ids.ClusterVersion2 {
+		joiner.MemoryLimitBytes = 0
+	}
 	predecessor := findPredecessor(state, &joiner)
 	switch {
 	case predecessor == nil && joiner.ID != 0:
@@ -132,7 +135,7 @@ func planJoin(state *catalog.State, joiner catalog.Node) []catalog.Node {
 		replaced := *predecessor
 		replaced.State, joiner.ID, joiner.State = catalog.NodeReplaced, state.NextNodeID, predecessor.State
 		return []catalog.Node{replaced, joiner}
-	case hasSameAttributes(predecessor, &joiner):
+	case isCurrentEntry(state, predecessor, &joiner):
 		return nil
 	}
 	joiner.ID, joiner.State = predecessor.ID, predecessor.State
@@ -146,4 +149,10 @@ func (c *Cluster) checkAbsent(ctx context.Context, recorded *catalog.Node, joine
 	}
 	// A check that was cut short proves nothing.
 	return ctx.Err()
+}
+
+// isCurrentEntry reports whether recorded has all that the format of state can store about actual.
+func isCurrentEntry(state *catalog.State, recorded, actual *catalog.Node) bool {
+	return hasSameAttributes(recorded, actual) &&
+		(recorded.MemoryLimitBytes == actual.MemoryLimitBytes || state.ClusterVersion() < ids.ClusterVersion2)
 }

@@ -229,6 +229,7 @@ func (c *Cluster) describeSelf() catalog.Node {
 	return catalog.Node{
 		ID: self.NodeID, DiskID: self.DiskID, Name: c.config.Name, Zone: c.config.Zone,
 		Address: c.config.Address, PeerAddress: c.config.PeerAddress, HTTPAddress: c.config.HTTPAddress,
+		MemoryLimitBytes: c.config.Node.MemoryLimit,
 	}
 }
 

@@ -130,7 +130,7 @@ func (c *Cluster) requestJoin(ctx context.Context) (*clusterv1.JoinResponse, err
 	request := &clusterv1.JoinRequest{
 		ClusterId: c.identity.Load().ClusterID, NodeId: uint32(self.ID), DiskId: self.DiskID, Name: self.Name, Zone: self.Zone,
 		Address: self.Address, PeerAddress: self.PeerAddress, HttpAddress: self.HTTPAddress,
-		MaxClusterVersion: uint32(ids.MaxClusterVersion),
+		MaxClusterVersion: uint32(ids.MaxClusterVersion), MemoryLimitBytes: self.MemoryLimitBytes,
 	}
 	addresses := slices.Clone(c.config.Join)
 	if state := c.Catalog(); state.ClusterID != "" {
@@ -179,13 +179,16 @@ func (s *session) announceAttributes(ctx context.Context) error {
 	logFailure := rate.Sometimes{Interval: joinLogInterval}
 	for {
 		if s.catalog.changed.waitUntil(ctx, func() bool {
-			recorded := s.Catalog().Node(self.ID)
-			return recorded != nil && !hasSameAttributes(recorded, &self)
+			state := s.Catalog()
+			recorded := state.Node(self.ID)
+			return recorded != nil && !isCurrentEntry(state, recorded, &self)
 		}) != nil {
 			return nil
 		}
 		if err := s.repeatJoin(ctx); err != nil && ctx.Err() == nil {
-			logFailure.Do(func() { s.logger.Warn("cannot record this node's new zone or addresses yet", "error", err) })
+			logFailure.Do(func() {
+				s.logger.Warn("cannot record this node's new zone, addresses or memory limit yet", "error", err)
+			})
 		}
 		if !pace.Wait(ctx, 10*retryDelay) {
 			return nil

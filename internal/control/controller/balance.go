@@ -47,7 +47,7 @@ func (p *replicaPlanner) planBalance() {
 	}
 	indexes := state.unsearched[:min(len(state.unsearched), maxSearchedLogs)]
 	state.unsearched = state.unsearched[len(indexes):]
-	p.buildPlacer(func(node *nodeHistory) bool { return node.isStable })
+	p.buildPlacer(fullLimitPercent, func(node *nodeHistory) bool { return node.isStable })
 	balancer, hasImbalance := placement.NewBalancer(p.placer, state.hasBegun), false
 	var members []ids.NodeID
 	for _, index := range indexes {

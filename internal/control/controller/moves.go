@@ -87,9 +87,12 @@ func (p *replicaPlanner) startMove(log *logHistory, target []ids.NodeID, limit i
 	return true
 }
 
-// buildPlacer counts every log with its load.
-func (p *replicaPlanner) buildPlacer(isEligible func(*nodeHistory) bool) {
-	p.placer = newPlacer(p.state, func(id ids.NodeID) (eligible, pinned bool) {
+// repairLimitPercent lets a repair exceed a node's replica limit, because lost redundancy is the greater risk.
+const fullLimitPercent, repairLimitPercent = 100, 150
+
+// buildPlacer counts every log with its load. It adds replicas to a node up to limitPercent of its replica limit.
+func (p *replicaPlanner) buildPlacer(limitPercent int, isEligible func(*nodeHistory) bool) {
+	p.placer = newPlacer(p.state, limitPercent, func(id ids.NodeID) (eligible, pinned bool) {
 		return isEligible(p.getNode(id)), !p.getNode(id).isAvailable
 	})
 	var members []ids.NodeID
@@ -99,9 +102,9 @@ func (p *replicaPlanner) buildPlacer(isEligible func(*nodeHistory) bool) {
 	}
 }
 
-// BuildPlacer returns a Placer that counts every log in state, without its load.
+// BuildPlacer returns a Placer that counts every log in state, without its load. It ignores replica limits.
 func BuildPlacer(state *catalog.State, isEligible func(ids.NodeID) bool) *placement.Placer {
-	placer := newPlacer(state, func(id ids.NodeID) (eligible, pinned bool) { return isEligible(id), !isEligible(id) })
+	placer := newPlacer(state, 0, func(id ids.NodeID) (eligible, pinned bool) { return isEligible(id), !isEligible(id) })
 	var members []ids.NodeID
 	for _, log := range state.AllLogs() {
 		members = appendVoterNodes(members[:0], log)
@@ -111,12 +114,15 @@ func BuildPlacer(state *catalog.State, isEligible func(ids.NodeID) bool) *placem
 }
 
 // newPlacer orders the ring by node name, so a node that lost its disk returns to its old copysets.
-func newPlacer(state *catalog.State, classify func(ids.NodeID) (eligible, pinned bool)) *placement.Placer {
+func newPlacer(
+	state *catalog.State, limitPercent int, classify func(ids.NodeID) (eligible, pinned bool),
+) *placement.Placer {
 	catalogNodes := slices.DeleteFunc(slices.Clone(state.Nodes()), func(node *catalog.Node) bool { return node.State == catalog.NodeReplaced })
 	slices.SortFunc(catalogNodes, catalog.CompareNodeNames)
 	nodes := make([]placement.Node, len(catalogNodes))
 	for i, node := range catalogNodes {
 		nodes[i] = placement.Node{ID: node.ID, Zone: node.CanonicalZone()}
+		nodes[i].MaxReplicaCount = node.ComputeReplicaLimit() * limitPercent / 100
 		nodes[i].Eligible, nodes[i].Pinned = classify(node.ID)
 	}
 	return placement.NewPlacer(nodes)

@@ -60,7 +60,7 @@ func (p *replicaPlanner) chooseTarget(log *logHistory) []ids.NodeID {
 		return nil
 	}
 	if p.placer == nil {
-		p.buildPlacer(func(node *nodeHistory) bool { return node.isAvailable })
+		p.buildPlacer(repairLimitPercent, func(node *nodeHistory) bool { return node.isAvailable })
 	}
 	var target, lost, pausing []ids.NodeID
 	for _, voter := range log.Voters {

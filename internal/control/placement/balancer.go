@@ -113,6 +113,9 @@ func (b *Balancer) ChooseMove(members []ids.NodeID, load float64) (target []ids.
 
 // buildCopyset returns first and its best neighbours, or nil if there are fewer than count.
 func (b *Balancer) buildCopyset(first *ringNode, count int, rater *rater) []*ringNode {
+	if !first.canReceiveReplica() {
+		return nil
+	}
 	nodes, neighbours := append(make([]*ringNode, 0, maxReplicaCount), first), b.listNeighbours(first)
 	for len(nodes) < count {
 		node, _ := b.selectNode(neighbours, nodes, nil, rater)

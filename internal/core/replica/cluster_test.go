@@ -218,7 +218,10 @@ func (c *testCluster) runWorkers(node *testNode) {
 }
 
 func (c *testCluster) getHealth(node *testNode) flow.Health {
-	return flow.Health{FsyncDelay: node.fsyncDelay, BacklogPercent: node.pool.BacklogPercent(), DiskFull: node.isDiskFull, Unavailable: node.isDown}
+	return flow.Health{
+		FsyncDelay: node.fsyncDelay, BacklogPercent: node.pool.BacklogPercent(), Rooms: node.pool.ComputeRooms(),
+		DiskFull: node.isDiskFull, Unavailable: node.isDown,
+	}
 }
 
 func encodeAppend(header sequencer.Header, body []byte) []byte {

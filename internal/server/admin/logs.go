@@ -59,6 +59,12 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 	firstLog := state.NextLogID
 	probeTimeout := min(minProbeTimeout+time.Duration(len(names))*probeTimeoutPerLog, maxProbeTimeout)
 	reachable := s.cluster.ProbeNodes(ctx, state.NodeIDs(), probeTimeout)
+	if len(names) > catalog.MaxLogsPerDelta {
+		// A trial refuses a call that does not fit before its first change.
+		if _, err := placeLogs(state, names, replicaCount, settings, reachable); err != nil {
+			return 0, err
+		}
+	}
 	for batch := range slices.Chunk(names, catalog.MaxLogsPerDelta) {
 		var logs []catalog.Log
 		if state, err = s.commitChange(ctx, func(state *catalog.State) (catalog.Delta, error) {
@@ -119,6 +125,7 @@ func placeLogs(state *catalog.State, names []string, replicaCount int, settings 
 	}
 	placer := controller.BuildPlacer(state, isEligible)
 	logs := make([]catalog.Log, len(names))
+	var destinations []ids.NodeID
 	for i, name := range names {
 		nodes, err := placer.PlaceLog(replicaCount)
 		if err != nil {
@@ -129,8 +136,9 @@ func placeLogs(state *catalog.State, names []string, replicaCount int, settings 
 		}
 		logs[i] = catalog.NewLog(state.NextLogID+ids.LogID(i), name, nodes)
 		logs[i].Settings = settings
+		destinations = append(destinations, nodes...)
 	}
-	return logs, nil
+	return logs, state.CheckCapacity(len(logs), destinations)
 }
 
 func parseSettings(settings *weirv1.LogSettings) (catalog.Settings, error) {
@@ -187,6 +195,7 @@ func (s *Service) updateLog(ctx context.Context, name string, change func(*catal
 func (s *Service) UpdateLog(ctx context.Context, request *weirv1.UpdateLogRequest) (*weirv1.UpdateLogResponse, error) {
 	return &weirv1.UpdateLogResponse{}, s.updateLog(ctx, request.Name, func(state *catalog.State, log *catalog.Log) (err error) {
 		if request.ReplicaCount != nil {
+			addedCount := int(*request.ReplicaCount) - log.ReplicaCount
 			log.ReplicaCount = int(*request.ReplicaCount)
 			if err := catalog.ValidateReplicaCount(log.ReplicaCount); err != nil {
 				return err
@@ -194,6 +203,9 @@ func (s *Service) UpdateLog(ctx context.Context, request *weirv1.UpdateLogReques
 			if nodeCount := state.CountStayingNodes(); log.ReplicaCount > nodeCount {
 				return fmt.Errorf("%w: %w: %d replicas requested, %d nodes available",
 					catalog.ErrPrecondition, placement.ErrTooFewNodes, log.ReplicaCount, nodeCount)
+			}
+			if err := state.CheckTotalCapacity(addedCount, 0); addedCount > 0 && err != nil {
+				return err
 			}
 		}
 		current := cluster.ConvertSettings(log.Settings)

@@ -37,7 +37,7 @@ func (s *Service) MoveReplica(ctx context.Context, request *weirv1.MoveReplicaRe
 		}
 		nodes[slices.Index(nodes, source.ID)] = destination.ID
 		*log = log.StartMove(nodes)
-		return nil
+		return state.CheckCapacity(0, []ids.NodeID{destination.ID})
 	})
 }
 

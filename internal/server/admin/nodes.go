@@ -106,6 +106,6 @@ func (s *Service) DecommissionNode(ctx context.Context, request *weirv1.Decommis
 					catalog.ErrPrecondition, log.Name, log.ReplicaCount, remainingCount)
 			}
 		}
-		return nil
+		return state.CheckTotalCapacity(0, member.ID)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/controller"
+	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/pace"
@@ -80,6 +81,8 @@ type nodeFindings struct {
 	lagBytes                uint64
 	// slowApply logs have a replica on the node whose apply has long been behind.
 	slowApply logList
+	// fullBudgets has, for each of flow.StateNames, the logs for which the node has little or no more memory.
+	fullBudgets [len(flow.StateNames)]logList
 }
 
 // statusBuilder turns a survey of all nodes into a report.
@@ -161,6 +164,11 @@ func (b *statusBuilder) addLog(view *logView) {
 		}
 		findings.hosted.add(view.log)
 		findings.lagBytes += status.LagBytes
+		for resource, name := range flow.StateNames {
+			if slices.Contains(status.FullBudgets, name) {
+				findings.fullBudgets[resource].add(view.log)
+			}
+		}
 		if fromMilliseconds(status.ApplyBehindMs) >= slowLogApplyDelay {
 			findings.slowApply.add(view.log)
 		}
@@ -215,6 +223,7 @@ func (b *statusBuilder) addNode(member *catalog.Node) {
 		b.addProblem(severityWarning, "unreachable", member.Name, findings.hosted, "%s does not answer at %s: %s", member.Name, member.Address, status.Error)
 	} else {
 		b.diagnoseNode(member.Name, status, findings)
+		b.diagnoseMemory(member, findings)
 		b.addArchives(member.Name, status.Archives)
 	}
 	if member.State == catalog.NodeDecommissioning {

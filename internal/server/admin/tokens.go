@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -80,7 +81,7 @@ func (s *Service) CreateToken(ctx context.Context, request *weirv1.CreateTokenRe
 			return catalog.Delta{}, fmt.Errorf("token %q %w", token.Name, catalog.ErrAlreadyExists)
 		}
 		token.Grants, err = adaptGrants(state, grants)
-		return catalog.Delta{PutTokens: []catalog.Token{token}}, err
+		return catalog.Delta{PutTokens: []catalog.Token{token}}, cmp.Or(err, state.CheckGrantCapacity(len(grants)))
 	}); err != nil {
 		return nil, err
 	}

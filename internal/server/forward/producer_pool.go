@@ -21,8 +21,19 @@ const (
 // Each loan is a new epoch with one sequence number, so no loan depends on the outcome of an earlier one.
 // The loan of a new or idle producer skips FirstSequence. It stores nothing, and registers the producer with the log.
 type producerPool struct {
-	mutex sync.Mutex
-	logs  map[ids.LogID]*logProducers
+	mutex         sync.Mutex
+	logs          map[ids.LogID]*logProducers
+	registrations weirv1.RegistrationPolicy
+	// startTime is that of the first getTime.
+	startTime time.Time
+}
+
+// getTime returns the pool's monotonic time. It requires p.mutex.
+func (p *producerPool) getTime() time.Duration {
+	if p.startTime.IsZero() {
+		p.startTime = time.Now()
+	}
+	return time.Since(p.startTime)
 }
 
 type logProducers struct {
@@ -37,7 +48,7 @@ type producerLoan struct {
 	id    uint64
 	epoch uint32
 	// registeredUntil is the time after which the log may soon forget the producer.
-	registeredUntil time.Time
+	registeredUntil time.Duration
 	isRegistering   bool
 }
 
@@ -66,7 +77,8 @@ func (p *producerPool) acquire(log ids.LogID) (*producerLoan, *weirv1.Producer) 
 	}
 	loan.epoch++
 	producer := &weirv1.Producer{Id: loan.id, Epoch: loan.epoch, Sequence: weirv1.FirstSequence, BeginIndex: owner.beginIndex}
-	if loan.isRegistering = time.Now().After(loan.registeredUntil); loan.isRegistering {
+	loan.isRegistering = p.registrations.NeedsRegistration(p.getTime(), loan.registeredUntil)
+	if loan.isRegistering {
 		producer.Sequence++
 		producer.FirstUnacknowledged = producer.Sequence
 	}
@@ -82,8 +94,11 @@ func (p *producerPool) release(loan *producerLoan, err error) (needsRetry bool) 
 	owner.idle, owner.loanCount, owner.beginIndex = append(owner.idle, loan), owner.loanCount-1, max(owner.beginIndex, failure.GetCommitIndex())
 	// A call reports a gap or an expired producer only if none of its attempts can be stored.
 	needsRetry = weirv1.IsRegistrationResult(failure)
+	if needsRetry && !loan.isRegistering {
+		p.registrations.RecordEviction(p.getTime())
+	}
 	if err == nil || needsRetry {
-		loan.registeredUntil = time.Now().Add(weirv1.ProducerRegistrationInterval)
+		loan.registeredUntil = p.getTime() + weirv1.ProducerRegistrationInterval
 	}
 	return needsRetry || (loan.isRegistering && failure.GetCode() == weirv1.ErrorCode_ERROR_CODE_TIMEOUT)
 }
