@@ -19,6 +19,9 @@ func (r *reconciler) archiveReplicas(state *catalog.State) {
 	var origins []archive.Origin
 	for log, replica := range r.node.HostedReplicas() {
 		origin := findForcedRemoval(state, log, replica)
+		if r.saved != nil && r.saved.ClusterVersion() < ids.ClusterVersion2 && origin == nil {
+			origin = inferRecovery(r.saved.Log(log), state, replica)
+		}
 		if r.isHistoryReplaced(state) && (origin == nil || log == ids.CatalogLog) {
 			origin = r.findHistoryRemoval(state, log, replica)
 		}
@@ -54,6 +57,21 @@ func findForcedRemoval(state *catalog.State, id ids.LogID, replica ids.ReplicaID
 		return &archive.Origin{Log: id, LogName: tombstone.Name, Replica: replica, Cause: archive.CauseForcedDeletion}
 	}
 	return nil
+}
+
+// inferRecovery replaces findForcedRemoval at cluster version 1, which records no recovery. A recovery, unlike a move,
+// removes all voters of former but one without retiring them first. former may be nil.
+func inferRecovery(former *catalog.Log, state *catalog.State, replica ids.ReplicaID) *archive.Origin {
+	if former == nil || state.IsLogDeleted(former.ID) || !state.IsReplicaRemoved(former.ID, replica) {
+		return nil
+	}
+	remaining := slices.DeleteFunc(slices.Clone(former.Voters), func(voter ids.ReplicaID) bool {
+		return state.IsReplicaRemoved(former.ID, voter)
+	})
+	if len(remaining) > 1 || !slices.Contains(former.Voters, replica) {
+		return nil
+	}
+	return &archive.Origin{Log: former.ID, LogName: former.Name, Replica: replica, Cause: archive.CauseLogRecovery}
 }
 
 func findDropped(log *catalog.Log, matches func(ids.ReplicaID) bool) *archive.Origin {

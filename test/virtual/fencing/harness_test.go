@@ -20,6 +20,8 @@ const (
 	callTimeout = 8 * time.Second
 	// healTime is the time after the end of a partition by which the replaced side must have stopped.
 	healTime = 10 * time.Second
+	// checkpointTime is the time within which an idle replica makes its stored records durable.
+	checkpointTime = 15 * time.Second
 )
 
 type fixture struct {

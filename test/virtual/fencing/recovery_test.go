@@ -2,12 +2,16 @@ package fencing
 
 import (
 	"context"
+	"path"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -16,7 +20,7 @@ func (f fixture) splitHistories() {
 	f.isolateAndRecover(f.Nodes[0], catalogLog, testLog)
 	f.appendValues(f.Nodes[0], testLog, "new")
 	f.appendValues(f.Nodes[1], testLog, "former, stored")
-	time.Sleep(time.Minute)
+	time.Sleep(checkpointTime)
 	f.appendValues(f.Nodes[1], testLog, "former, stored", "former, in the WAL")
 }
 
@@ -78,10 +82,7 @@ func TestRecoveryCanBeRepeatedAfterAPowerLossBeforeEveryWrite(t *testing.T) {
 		})
 		f.appendValues(f.Nodes[1], testLog, "former")
 		f.healPartition()
-		exports := f.exportArchives(testLog)
-		require.Len(t, exports, 2)
-		// After a restart, the survivor may not know that the shared record was committed.
-		require.Subset(t, [][]string{{"former"}, {"shared", "former"}}, exports)
+		require.Equal(t, [][]string{{"former"}, {"former"}}, f.exportUnsharedValues())
 		f.deleteArchives()
 		f.requireValues(testLog, "shared", "new")
 		return hasLostPower
@@ -116,4 +117,88 @@ func TestRecoveryFromAChosenNodeArchivesTheLongerHistory(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Equal(t, [][]string{{"longer"}}, f.exportArchives("wide"))
 	})
+}
+
+func TestReplicaStopsAndKeepsItsRecordsWhileAFullDiskPreventsItsArchive(t *testing.T) {
+	options := virtual.Options{Configure: func(settings *config.Node) { settings.FaultInjection = true }}
+	runFixture(t, options, func(t *testing.T, f fixture) {
+		f.splitHistories()
+		setDisksFull := func(isFull bool) {
+			for _, node := range f.Nodes[1:] {
+				request := &weirv1.SetFaultsRequest{Node: node.Name, Faults: &weirv1.Faults{DiskFull: &isFull}}
+				_, err := node.Admin.SetFaults(t.Context(), request)
+				require.NoError(t, err)
+			}
+		}
+		setDisksFull(true)
+		f.healPartition()
+		require.Empty(t, f.listArchives())
+		f.requireValues(testLog, "shared", "new")
+		setDisksFull(false)
+		time.Sleep(healTime)
+		require.Equal(t, [][]string{formerValues, formerValues}, f.exportArchives(testLog))
+		f.deleteArchives()
+	})
+}
+
+// loseWALs restarts nodes without their WALs, upon which they join again with their stores.
+func (f fixture) loseWALs(nodes ...*virtual.Node) {
+	for _, node := range nodes {
+		node.Kill()
+	}
+	for _, node := range nodes {
+		names, err := node.Disk.Files().List(virtual.DataDirectory)
+		require.NoError(f.t, err)
+		index := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "node-") })
+		require.NoError(f.t, node.Disk.Files().RemoveAll(path.Join(virtual.DataDirectory, names[index], "wal")))
+		node.Start()
+	}
+	time.Sleep(healTime)
+}
+
+func TestRecoveryCountsTheEntriesThatAReplicaHasNotStored(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas := f.FindReplicas(testLog)
+		replicas[2].Stop()
+		f.appendValues(replicas[0], testLog, "stored")
+		time.Sleep(checkpointTime)
+		replicas[2].Start()
+		time.Sleep(time.Second)
+		f.appendValues(replicas[0], testLog, "in the WAL")
+		time.Sleep(50 * time.Millisecond)
+		replicas[2].Kill()
+		f.loseWALs(replicas[:2]...)
+		replicas[2].Start()
+		time.Sleep(healTime)
+		require.NoError(t, f.tryRecovery(replicas[2], testLog))
+		f.requireValues(testLog, "shared", "stored", "in the WAL")
+	})
+}
+
+func TestStoresThatARecoveryDoesNotChooseAreArchived(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas := f.FindReplicas(testLog)
+		replicas[2].Stop()
+		f.appendValues(replicas[0], testLog, "stored")
+		time.Sleep(checkpointTime)
+		f.loseWALs(replicas[:2]...)
+		replicas[2].Start()
+		time.Sleep(healTime)
+		request := &weirv1.RecoverLogRequest{Log: testLog, FromNode: replicas[2].Name, Confirm: true}
+		_, err := f.Admin().RecoverLog(t.Context(), request)
+		require.NoError(t, err)
+		time.Sleep(healTime)
+		require.Equal(t, [][]string{{"stored"}, {"stored"}}, f.exportUnsharedValues())
+		f.deleteArchives()
+		f.requireValues(testLog, "shared")
+	})
+}
+
+// exportUnsharedValues omits the record "shared", which is archived too if the survivor restarted before it had
+// recorded its commit.
+func (f fixture) exportUnsharedValues() (exports [][]string) {
+	for _, values := range f.exportArchives(testLog) {
+		exports = append(exports, slices.DeleteFunc(values, func(value string) bool { return value == "shared" }))
+	}
+	return exports
 }
