@@ -79,7 +79,7 @@ func (c *Cluster) runSession(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, job := range []func(context.Context) error{
 		s.followCatalog, s.trimCatalogLog, s.reconcileReplicas, s.announceAttributes, s.runController,
-		s.confirmReplicas, s.reinstateNode, s.compareReplicas,
+		s.confirmReplicas, s.reinstateNode, s.finishDeletions, s.compareReplicas,
 	} {
 		group.Go(func() error { return job(ctx) })
 	}
