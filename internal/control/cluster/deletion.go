@@ -91,14 +91,18 @@ func (c *Cluster) finishDeletion(
 }
 
 func describeUnconfirmed(state *catalog.State, log *catalog.Log, confirmed map[ids.NodeID]bool) string {
+	return fmt.Sprintf("its replicas on %s do not answer and could still serve it; "+
+		"make them reachable, or repeat the deletion with --force", formatUnconfirmedNodes(state, log, confirmed))
+}
+
+func formatUnconfirmedNodes(state *catalog.State, log *catalog.Log, confirmed map[ids.NodeID]bool) string {
 	var names []string
 	for replica := range log.Replicas() {
 		if !confirmed[replica.Node()] {
 			names = append(names, state.NodeName(replica.Node()))
 		}
 	}
-	return fmt.Sprintf("its replicas on %s do not answer and could still serve it; "+
-		"make them reachable, or repeat the deletion with --force", strings.Join(names, ", "))
+	return strings.Join(names, ", ")
 }
 
 // finishDeletions completes interrupted deletions while this node leads the catalog.
