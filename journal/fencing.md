@@ -33,9 +33,13 @@ write because that job had been written but never started.
 ## Archives
 
 Copying a dropped replica's records to an export file would take time and space in proportion to the log, inside the loop
-that starts all other replicas. The store's files are renamed instead. Only the entries after the last checkpoint are
+that starts all other replicas. The store's files are moved instead. Only the entries after the last checkpoint are
 copied, and the backlog limit bounds those. They are replayed whether or not they are known to be committed, because a
 follower learns of a commit after the client does.
+
+The first version renamed them. The power-loss sweep lost a segment at its 40th write: the simulated disk kept the source
+directory's change and dropped the destination's. The files are now linked, the destination is synced, and only then are the old
+names removed.
 
 The manifest doubles as the fence. A node archives as soon as it learns of a recovery, before its catalog is durable, and
 the manifest keeps an old catalog from starting the replica again.

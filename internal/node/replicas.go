@@ -197,6 +197,12 @@ func (n *Node) deleteReplica(log ids.LogID) error {
 	if err := n.stopReplica(log); err != nil {
 		return err
 	}
+	// A crash may have left some files of the replica's archive in its store.
+	if n.archives.Contains(archive.FormatID(log, id)) {
+		if err := n.archives.Create(archive.Origin{Log: log, Replica: id}, n.engine); err != nil {
+			return err
+		}
+	}
 	s := n.findShard(log)
 	s.inbox.addTask(func() { delete(s.unstartedLogs, log) })
 	delete(n.recovered, log)

@@ -9,34 +9,35 @@ import (
 )
 
 // MoveLog durably moves the files of the stores of log that are not open to the existing directory destination.
-// After an error or a crash, the call may be repeated.
+// After an error or a crash, the call may be repeated. It does not rename them, because a power loss could keep only
+// the source directory's half of a rename.
 func (d *Directory) MoveLog(log ids.LogID, destination string) error {
 	for generation := range d.ListStores(log) {
 		name := Name{Log: log, Generation: generation}
 		var err error
 		for _, start := range d.takeUnopened(name) {
-			if err == nil {
-				err = d.moveSegment(name, start, destination)
-			}
-			if err != nil {
-				d.addUnopened(name, start)
-			}
+			d.addUnopened(name, start)
+			err = errors.Join(err, d.linkSegment(name, start, destination))
 		}
 		if err != nil {
 			return err
 		}
+		if err := d.options.FS.SyncDirectory(destination); err != nil {
+			return err
+		}
+		if err := d.Remove(name); err != nil {
+			return err
+		}
 	}
-	if err := d.options.FS.SyncDirectory(destination); err != nil {
-		return err
-	}
+	// A name that reappeared would let a new replica write to the moved file.
 	return d.options.FS.SyncDirectory(d.options.Path)
 }
 
-func (d *Directory) moveSegment(name Name, start Position, destination string) error {
-	for _, suffix := range []string{sealedSuffix, blocksSuffix, dataSuffix} {
+func (d *Directory) linkSegment(name Name, start Position, destination string) error {
+	for _, suffix := range []string{dataSuffix, blocksSuffix, sealedSuffix} {
 		path := d.getSegmentPath(name, start) + suffix
-		err := d.options.FS.Rename(path, filepath.Join(destination, filepath.Base(path)))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		err := d.options.FS.Link(path, filepath.Join(destination, filepath.Base(path)))
+		if ignoreMissing(err) != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}

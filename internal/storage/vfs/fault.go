@@ -233,6 +233,17 @@ func (f *FaultFS) Rename(oldPath, newPath string) error {
 	})
 }
 
+// Link implements FS.
+func (f *FaultFS) Link(oldPath, newPath string) error {
+	return f.runPowered(func() error {
+		err := f.inner.Link(oldPath, newPath)
+		if err == nil {
+			f.unsynced.addCreation(filepath.Clean(newPath))
+		}
+		return err
+	})
+}
+
 // Remove implements FS.
 func (f *FaultFS) Remove(path string) error { return f.removePath(path, f.inner.Remove) }
 

@@ -26,6 +26,7 @@ const (
 	OpTruncate Operation = "truncate"
 	OpSync     Operation = "sync"
 	OpRename   Operation = "rename"
+	OpLink     Operation = "link"
 	OpRemove   Operation = "remove"
 )
 
@@ -290,6 +291,22 @@ func (m *MemFS) Rename(oldPath, newPath string) error {
 			return fs.ErrExist
 		}
 		delete(m.findSiblings(oldPath), filepath.Base(oldPath))
+		siblings[filepath.Base(newPath)] = node
+		node.times.recordChange()
+		return nil
+	})
+}
+
+// Link implements FS. A clone has a separate file for each name.
+func (m *MemFS) Link(oldPath, newPath string) error {
+	return m.runOnNode(OpLink, oldPath, func(node *memNode) error {
+		siblings := m.findSiblings(newPath)
+		if siblings == nil {
+			return fs.ErrNotExist
+		}
+		if m.findNode(newPath) != nil {
+			return fs.ErrExist
+		}
 		siblings[filepath.Base(newPath)] = node
 		node.times.recordChange()
 		return nil

@@ -45,6 +45,7 @@ func (osFS) Open(path string, flags Flags) (File, error) {
 
 func (osFS) MkdirAll(directory string) error      { return os.MkdirAll(directory, 0o700) }
 func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+func (osFS) Link(oldPath, newPath string) error   { return os.Link(oldPath, newPath) }
 func (osFS) Remove(path string) error             { return os.Remove(path) }
 func (osFS) RemoveAll(path string) error          { return os.RemoveAll(path) }
 

@@ -73,6 +73,8 @@ type FS interface {
 	Stat(path string) (FileInfo, error)
 	// Rename moves a file or directory, atomically replacing a file at newPath.
 	Rename(oldPath, newPath string) error
+	// Link gives the file at oldPath the second name newPath, which must not exist.
+	Link(oldPath, newPath string) error
 	// Remove removes a file or an empty directory.
 	Remove(path string) error
 	// RemoveAll removes path and everything under it. A missing path is not an error.

@@ -141,6 +141,11 @@ func (m *Mount) Rename(oldPath, newPath string) error {
 	return m.runChange(func() error { return m.files.Rename(oldPath, newPath) })
 }
 
+// Link implements vfs.FS.
+func (m *Mount) Link(oldPath, newPath string) error {
+	return m.runChange(func() error { return m.files.Link(oldPath, newPath) })
+}
+
 // Remove implements vfs.FS.
 func (m *Mount) Remove(path string) error {
 	return m.runChange(func() error { return m.files.Remove(path) })
