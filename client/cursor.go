@@ -14,6 +14,8 @@ type Cursor struct {
 	Offset uint64
 	// LagRecords is the number of records from Offset to the end of the log.
 	LagRecords uint64
+	// RecoveryGeneration is the one in which Offset is valid; see AtOffsetInGeneration.
+	RecoveryGeneration uint32
 }
 
 // SetCursor stores offset under name. An update that returned an error may still take effect, but never after an update
@@ -82,5 +84,8 @@ func (c *Client) DeleteCursor(ctx context.Context, log, name string) error {
 }
 
 func convertCursor(message *weirv1.Cursor) Cursor {
-	return Cursor{Name: message.GetName(), Offset: message.GetOffset(), LagRecords: message.GetLagRecords()}
+	return Cursor{
+		Name: message.GetName(), Offset: message.GetOffset(), LagRecords: message.GetLagRecords(),
+		RecoveryGeneration: message.GetRecoveryGeneration(),
+	}
 }

@@ -35,7 +35,8 @@ func TestLogCommands(t *testing.T) {
 
 	weir.requireSuccess("cursor", "set", "orders", "billing", "2")
 	require.Equal(t, "2\n", weir.requireSuccess("cursor", "get", "orders", "billing"))
-	require.JSONEq(t, `{"cursors": [{"name": "billing", "offset": 2, "lag_records": 1}]}`, weir.requireSuccess("cursor", "list", "orders", "--json"))
+	require.JSONEq(t, `{"cursors": [{"name": "billing", "offset": 2, "lag_records": 1, "recovery_generation": 0}]}`,
+		weir.requireSuccess("cursor", "list", "orders", "--json"))
 	weir.requireSuccess("cursor", "delete", "orders", "billing")
 	weir.requireFailure("not found", "cursor", "get", "orders", "billing")
 

@@ -74,5 +74,8 @@ func newCursorDeleteCommand(options *globalOptions) *cobra.Command {
 }
 
 func convertCursor(cursor client.Cursor) *weirv1.Cursor {
-	return &weirv1.Cursor{Name: cursor.Name, Offset: cursor.Offset, LagRecords: cursor.LagRecords}
+	return &weirv1.Cursor{
+		Name: cursor.Name, Offset: cursor.Offset, LagRecords: cursor.LagRecords,
+		RecoveryGeneration: cursor.RecoveryGeneration,
+	}
 }
