@@ -132,9 +132,13 @@ func TestRecordsOfAFormerMajorityAreKept(t *testing.T) {
 
 	_, err := survivor.FetchHTTP(t.Context(), "/v1/logs/payments/records?from=2&recoveryGeneration=0")
 	assert.ErrorContains(t, err, "OFFSET_OUT_OF_RANGE", "a reader of the former history continues in the new one")
+	_, err = c.runCommandAt(survivor, "read", "payments", "--from", "2", "--recovery-generation", "0")
+	require.Error(t, err)
 	payments, refunds := c.waitForArchive(survivor, "payments"), c.waitForArchive(survivor, "refunds")
 	require.Equal(t, []string{"former"}, c.exportArchive(survivor, payments.Id))
 	require.Equal(t, []string{"shared", "new 1", "new 2"}, c.readValues(c.FindNode(payments.Node), "payments"))
+	output := c.requireCommandAt(survivor, "read", "payments", "--from", "2", "--recovery-generation", "1")
+	require.Equal(t, "new 2\n", string(output))
 
 	_, err = c.runCommandAt(survivor, "archive", "delete", payments.Id)
 	require.Error(t, err)

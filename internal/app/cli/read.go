@@ -39,6 +39,8 @@ func newReadCommand(options *globalOptions) *cobra.Command {
 	}
 	flags := command.Flags()
 	from := flags.Uint64("from", 0, "first offset to print")
+	generation := flags.Uint32("recovery-generation", 0,
+		"fail if a forced recovery after this generation (see 'log describe') may have replaced records below --from")
 	since := flags.Time("since", time.Time{}, []string{time.RFC3339Nano}, "start at the first record not older than this RFC 3339 time")
 	follow := flags.BoolP("follow", "f", false, "wait for new records until interrupted")
 	key := flags.String("key", "", "print only the newest records with this key, oldest first")
@@ -52,7 +54,12 @@ func newReadCommand(options *globalOptions) *cobra.Command {
 		if settings.limit < 0 {
 			return fmt.Errorf("--limit=%d must not be negative", settings.limit)
 		}
-		if flags.Changed("from") {
+		if flags.Changed("recovery-generation") && !flags.Changed("from") {
+			return errors.New("--recovery-generation needs --from")
+		}
+		if flags.Changed("recovery-generation") {
+			settings.start = client.AtOffsetInGeneration(*from, *generation)
+		} else if flags.Changed("from") {
 			settings.start = client.AtOffset(*from)
 		} else if flags.Changed("since") {
 			settings.start = client.AtTime(*since)
