@@ -48,7 +48,7 @@ const (
 	// The log no longer remembers this producer or this sequence number. This attempt was not stored, but
 	// an earlier attempt may have been.
 	ErrorCode_ERROR_CODE_PRODUCER_EXPIRED ErrorCode = 10
-	// Retention has removed the offset, or it is past the end of the log. HTTP 400.
+	// Retention has removed the offset, it is past the end of the log, or it is from before a forced recovery. HTTP 400.
 	ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE ErrorCode = 11
 	// The node cannot serve the request now: it is starting or stopping, or no leader is reachable. HTTP 503.
 	ErrorCode_ERROR_CODE_UNAVAILABLE ErrorCode = 12
