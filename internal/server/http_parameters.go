@@ -111,7 +111,8 @@ func (r *routedRequest) checkQuery(fields protoreflect.FieldDescriptors) error {
 	if len(validNames) == 0 {
 		return newInvalidRequestError("unknown query parameter %q: this request takes none", unknownName)
 	}
-	return newInvalidRequestError("unknown query parameter %q, expected %s", unknownName, strings.Join(validNames, ", "))
+	return newInvalidRequestError("unknown query parameter %q, expected %s",
+		unknownName, strings.Join(validNames, ", "))
 }
 
 func newInvalidRequestError(format string, arguments ...any) error {

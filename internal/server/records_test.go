@@ -93,7 +93,8 @@ func TestDirectEncodingsMatchTheLibraries(t *testing.T) {
 func TestStoredHeaderNameThatIsNotUTF8IsReadable(t *testing.T) {
 	records := make([]record.Stored, 1)
 	records[0].Headers.Add("caf\xe9", []byte("\xe9"))
-	for _, response := range []any{&weirv1.TailResponse{Records: convertRecords(records)}, &tailResponse{records: records}} {
+	responses := []any{&weirv1.TailResponse{Records: convertRecords(records)}, &tailResponse{records: records}}
+	for _, response := range responses {
 		encoded, err := weirv1.Codec{}.Marshal(response)
 		require.NoError(t, err)
 		var decoded weirv1.TailResponse

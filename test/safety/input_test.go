@@ -125,7 +125,8 @@ func TestDestructiveUpdateNeedsConfirmation(t *testing.T) {
 
 func TestAdministrativeChangesAreLoggedWithTheirCaller(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, devcluster.Options{NodeCount: 1, Secure: true, NodeArguments: []string{"--log-level=error"}})
+	cluster := startCluster(t,
+		devcluster.Options{NodeCount: 1, Secure: true, NodeArguments: []string{"--log-level=error"}})
 	node := cluster.Nodes[0]
 	cluster.createLogs(node, nil, "payments")
 	ctx := cluster.newTokenContext(cluster.createToken("alice", adminGrants), callTimeout)

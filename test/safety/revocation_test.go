@@ -61,7 +61,8 @@ func TestRequestThatArrivesAfterRevocationIsRefused(t *testing.T) {
 	}
 	calls := map[string]grpc.ClientStream{}
 	for method := range requests {
-		call, err := cluster.dialNode(node).NewStream(cluster.newTokenContext(token, callTimeout), &grpc.StreamDesc{}, method)
+		call, err := cluster.dialNode(node).NewStream(cluster.newTokenContext(token, callTimeout),
+			&grpc.StreamDesc{}, method)
 		require.NoError(t, err)
 		calls[method] = call
 	}
@@ -160,7 +161,8 @@ func TestRevocationEndsCallThatWaitsForALeader(t *testing.T) {
 
 func TestRevokedStreamAnswersItsStoredAppends(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, devcluster.Options{NodeCount: 1, Secure: true, NodeArguments: []string{"--fault-injection"}})
+	cluster := startCluster(t,
+		devcluster.Options{NodeCount: 1, Secure: true, NodeArguments: []string{"--fault-injection"}})
 	node := cluster.Nodes[0]
 	cluster.createLogs(node, nil, "payments")
 	logID := cluster.describeLog(node, "payments").Id

@@ -135,7 +135,8 @@ func newLogUpdateCommand(options *globalOptions) *cobra.Command {
 	var flags logFlags
 	flags.register(command, 0)
 	command.MarkFlagsOneRequired("replicas", "retention-bytes", "retention-age", "idempotency-window")
-	isConfirmed := command.Flags().Bool("yes", false, "confirm a change that removes records at once, or all redundancy")
+	isConfirmed := command.Flags().Bool("yes", false,
+		"confirm a change that removes records at once, or all redundancy")
 	shouldWait := addWaitFlag(command)
 	return options.setAdminAction(command, 0, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
 		settings, err := flags.buildSettings()

@@ -50,7 +50,8 @@ func parseGrant(text string) (*weirv1.Grant, error) {
 	rightName, prefix, hasPrefix := strings.Cut(strings.TrimSpace(text), ":")
 	right := weirv1.Right(weirv1.Right_value[rightEnumPrefix+strings.ToUpper(rightName)])
 	if right == weirv1.Right_RIGHT_UNSPECIFIED || hasPrefix && prefix == "" {
-		return nil, fmt.Errorf("--grant %q is not RIGHT or RIGHT:PREFIX, where RIGHT is append, read, cursor, admin or monitor", text)
+		return nil, fmt.Errorf(
+			"--grant %q is not RIGHT or RIGHT:PREFIX, where RIGHT is append, read, cursor, admin or monitor", text)
 	}
 	return &weirv1.Grant{Right: right, LogPrefix: prefix}, nil
 }
@@ -88,11 +89,13 @@ func newTokenRevokeCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result := map[string]any{"name": request.Name, "unconfirmed_nodes": append([]string{}, response.UnconfirmedNodes...)}
+		result := map[string]any{"name": request.Name,
+			"unconfirmed_nodes": append([]string{}, response.UnconfirmedNodes...)}
 		return options.printResult(command, result, func(text *textOutput) {
 			text.addLine("revoked token %s", request.Name)
 			for _, name := range response.UnconfirmedNodes {
-				text.addLine("%s has not confirmed: if it is running but cut off, it accepts the token until it reconnects", name)
+				text.addLine(
+					"%s has not confirmed: if it is running but cut off, it accepts the token until it reconnects", name)
 			}
 		})
 	})

@@ -73,7 +73,8 @@ func normalizeDuration(text string) (string, error) {
 	compact := unitSpacePattern.ReplaceAllString(strings.ToLower(strings.TrimSpace(text)), "$1")
 	duration, err := str2duration.ParseDuration(compact)
 	if err != nil {
-		return "", fmt.Errorf("%q is not a duration below 292 years with a unit, such as 500ms, 30s, 5m, 1h30m or 90d", text)
+		return "", fmt.Errorf("%q is not a duration below 292 years with a unit, such as 500ms, 30s, 5m, 1h30m or 90d",
+			text)
 	}
 	return duration.String(), nil
 }

@@ -141,7 +141,8 @@ func splitHeader(data []byte) (version byte, body []byte, err error) {
 	}
 	version = data[checksumBytes]
 	if version < firstFormatVersion || version > formatVersion {
-		return 0, nil, fmt.Errorf("%w %d, expected %d to %d", ErrFormatVersion, version, firstFormatVersion, formatVersion)
+		return 0, nil, fmt.Errorf("%w %d, expected %d to %d",
+			ErrFormatVersion, version, firstFormatVersion, formatVersion)
 	}
 	return version, data[headerBytes:], nil
 }

@@ -39,8 +39,9 @@ func (d *Delta) IsEmpty() bool {
 func (s *State) Apply(deltas ...*Delta) *State {
 	next := &State{
 		ClusterID: s.ClusterID, Version: s.Version + uint64(len(deltas)), NextNodeID: s.NextNodeID, NextLogID: s.NextLogID,
-		nodes: cloneMap(s.nodes), logs: s.logs, tokensByHash: cloneMap(s.tokensByHash), clusterVersion: s.clusterVersion,
-		tombstones: slices.Clip(s.tombstones),
+		nodes: cloneMap(s.nodes), logs: s.logs, tokensByHash: cloneMap(s.tokensByHash),
+		clusterVersion: s.clusterVersion,
+		tombstones:     slices.Clip(s.tombstones),
 	}
 	logs := newLogTableEditor(&next.logs)
 	for _, delta := range deltas {

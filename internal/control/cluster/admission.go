@@ -79,7 +79,8 @@ func (c *Cluster) admitBatch(ctx context.Context, batch []*pendingJoin) {
 		names := map[string]catalog.Node{}
 		for _, join := range batch {
 			if join.maxClusterVersion < state.ClusterVersion() {
-				join.err = fmt.Errorf("%w: the cluster version is %d, and node %q supports at most %d; upgrade the node",
+				join.err = fmt.Errorf(
+					"%w: the cluster version is %d, and node %q supports at most %d; upgrade the node",
 					catalog.ErrPrecondition, state.ClusterVersion(), join.joiner.Name, join.maxClusterVersion)
 			}
 			if other, found := names[join.joiner.Name]; found && other != join.joiner && join.err == nil {

@@ -84,7 +84,8 @@ func (s *Service) findOffsetAtTime(ctx context.Context, log *catalog.Log, start 
 	}
 	ctx, cancel := context.WithTimeout(ctx, propagationTimeout)
 	defer cancel()
-	request := &weirv1.ReadRequest{Log: log.Name, LogId: uint64(log.ID), FromTimeUnixNanos: new(start.UnixNano()), Limit: 1}
+	request := &weirv1.ReadRequest{Log: log.Name, LogId: uint64(log.ID),
+		FromTimeUnixNanos: new(start.UnixNano()), Limit: 1}
 	response, err := weirv1.NewLogServiceClient(connection).Read(ctx, request,
 		grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes))
 	return response.GetNextOffset() - uint64(len(response.GetRecords())), err

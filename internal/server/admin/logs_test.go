@@ -111,7 +111,8 @@ func TestReplicasAndLeadersMoveOnRequest(t *testing.T) {
 	require.Equal(t, to, c.describeLog("payments").Leader)
 
 	for _, replicaCount := range []uint32{5, 3} {
-		_, err = c.getAdmin().UpdateLog(t.Context(), &weirv1.UpdateLogRequest{Name: "payments", ReplicaCount: &replicaCount, Confirm: true})
+		_, err = c.getAdmin().UpdateLog(t.Context(),
+			&weirv1.UpdateLogRequest{Name: "payments", ReplicaCount: &replicaCount, Confirm: true})
 		require.NoError(t, err)
 		c.appendValues("payments", fmt.Sprint(replicaCount))
 		c.requireVerified()

@@ -329,7 +329,8 @@ func TestRecoverKeepsTheRecordsOfASoleReplicaThatLostItsWAL(t *testing.T) {
 	holder.start()
 	c.appendValues("payments", "c")
 	replicaCount := uint32(3)
-	_, err := c.getAdmin().UpdateLog(t.Context(), &weirv1.UpdateLogRequest{Name: "payments", ReplicaCount: &replicaCount, Confirm: true})
+	_, err := c.getAdmin().UpdateLog(t.Context(),
+		&weirv1.UpdateLogRequest{Name: "payments", ReplicaCount: &replicaCount, Confirm: true})
 	require.NoError(t, err)
 	c.waitUntilHealthy()
 	c.requireValues("payments", append(values, "c")...)
