@@ -28,6 +28,13 @@ lost 45 of 101.
   before. `TestFrozenCandidateGetsNoVoteFromDiskRestoredMeanwhile` failed, and the rule was restored.
 - A conflict with a committed entry is not always a divergence: a snapshot from a later term contradicts a stale leader.
 
+## Cost after a power loss on all six nodes
+
+| Cluster | All nodes return | One node stays dead |
+|---|---|---|
+| `test/virtual`, which tears writes: 300 logs, 4,000 appends/s of 1,000 bytes, fsyncs of 2 ms, 20 seeds per column | Every log has a leader after 0.65 s of virtual time | One log waits in one seed and none in the other 19 (mean 0.05) |
+| Real machines, whose injected power loss tears no direct write: 2,000 logs, 4,000 appends/s | All resume within 1.9 s of the start command | All resume within 2.0 s |
+
 ## The simulator
 
 With torn writes, 5 of the first 1,829 seeds made no progress. Each had also wiped a disk of the same log. That wait is
@@ -35,3 +42,7 @@ the rule's price, since the wiped disk may have held the entry, so the simulator
 
 Rollbacks without a trace lost entries in 2 seeds of 10,000. In both, the simulator had let the holder be suspected
 before the victim had caught up, which is the residual case.
+
+Two new mutations passed every test at first: a floor that compares only the index, and a rolled-back replica that
+follows any leader. Each now has a scripted test. With 6,400 seeds the simulator finds 32 of the 41 mutations, and the
+scripted tests find the other 9.

@@ -58,8 +58,9 @@ func (s *lostWriteScenario) startNodes(nodes ...*devcluster.Node) {
 }
 
 func (s *lostWriteScenario) waitUntilHealthy() {
+	service := s.dialAdminService(s.leader)
 	require.EventuallyWithT(s.t, func(t *assert.CollectT) {
-		status, err := s.dialAdminService(s.leader).GetStatus(s.newAdminContext(callTimeout), &weirv1.GetStatusRequest{})
+		status, err := service.GetStatus(s.newAdminContext(callTimeout), &weirv1.GetStatusRequest{})
 		require.NoError(t, err)
 		require.Equal(t, "healthy", status.Health, status.Problems)
 	}, callTimeout, 20*time.Millisecond)

@@ -77,7 +77,9 @@ func (n *node) prepareDamage(synced []walWrite) (damage func()) {
 			write.keepIdentity()
 		}
 		if leader := synced[0].host.log.findLeader(); leader != nil && s.drawBoolean(0.7) {
-			s.schedule(s.drawDuration(2*s.networkDelay), func() { choose[fault](s, crashNode, isolateNode)(s, leader.node) })
+			s.schedule(s.drawDuration(2*s.networkDelay), func() {
+				choose[fault](s, crashNode, isolateNode)(s, leader.node)
+			})
 		}
 	}
 }

@@ -92,7 +92,8 @@ func TestLogThatWaitsNamesTheNodeAndCanBeRecovered(t *testing.T) {
 		status, err := lagging.Admin.GetStatus(t.Context(), &weirv1.GetStatusRequest{})
 		require.NoError(t, err)
 		require.Equal(t, "unavailable", status.Health)
-		index := slices.IndexFunc(status.Problems, func(p *weirv1.Problem) bool { return p.Cause == "waiting-for-node" })
+		isWait := func(problem *weirv1.Problem) bool { return problem.Cause == "waiting-for-node" }
+		index := slices.IndexFunc(status.Problems, isWait)
 		require.NotEqual(t, -1, index, status.Problems)
 		require.Contains(t, status.Problems[index].Message, expected)
 		require.Equal(t, []string{testLog}, status.Problems[index].Logs)
