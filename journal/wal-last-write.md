@@ -4,7 +4,7 @@
 
 Format 1 could not tell a torn last frame from one that was acknowledged and then damaged, and discarded both. It had
 no record of how far it had reached, so it opened without its newest segment. In both cases the replica voted as if it
-had lost nothing. `TestRemovalOfTheNewestWALSegmentLosesNoAppend` on v0.1.0: after 30 acknowledged appends, the next one
+had lost nothing. With that segment removed from a node of v0.1.0: after 30 acknowledged appends, the next one
 got offset 18.
 
 ## The identity of a frame
@@ -62,5 +62,8 @@ alternate between the commits before and after format 2.
 | The same on the disk, p50 (µs) | 348, 435, 300, 324 | 352, 284, 319, 413 |
 | Three nodes on tmpfs, 2,000 logs, 40,000 appends/s: cores | 3.45, 3.10, 3.17 | 3.36, 3.21, 3.36 |
 | The same runs, p99 (ms) | 221, 119, 122 | 286, 167, 59 |
+| The same on the disk, load average 34 to 59: cores | 4.22, 5.06, 4.62 | 4.71, 4.41, 4.77 |
+| The same runs, p99 (ms) | 65, 50, 26 | 104, 87, 27 |
 
-A commit costs about 4 µs more. The p99 needs a quiet machine.
+A commit costs about 4 µs more, and the mean CPU differs by 2% on tmpfs and 0% on the disk. The p99 was higher in five of
+six pairs, but varied by a factor of 2 or more for one binary. It needs a quiet machine.
