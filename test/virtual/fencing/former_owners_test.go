@@ -48,3 +48,23 @@ func TestCutOffLeaderDoesNotServeAfterItsRemoval(t *testing.T) {
 		})
 	}
 }
+
+func TestSettingsChangeFailsWhileAMajorityOfTheLogCannotLearnOfIt(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas := f.FindReplicas(testLog)
+		setRetention := func(age time.Duration) error {
+			request := &weirv1.UpdateLogRequest{Name: testLog, RetentionMs: new(uint64(age.Milliseconds())), Confirm: true}
+			_, err := replicas[2].Admin.UpdateLog(f.newContext(time.Minute), request)
+			return err
+		}
+		f.Isolate(replicas[0])
+		time.Sleep(5 * time.Second)
+		require.NoError(t, setRetention(time.Hour))
+		f.Network.Heal()
+		f.Isolate(replicas[:2]...)
+		time.Sleep(5 * time.Second)
+		requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, setRetention(0))
+		f.healPartition()
+		require.NoError(t, setRetention(0))
+	})
+}

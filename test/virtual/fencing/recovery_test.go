@@ -159,14 +159,14 @@ func (f fixture) loseWALs(nodes ...*virtual.Node) {
 func TestRecoveryCountsTheEntriesThatAReplicaHasNotStored(t *testing.T) {
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
-		replicas[2].Stop()
 		f.appendValues(replicas[0], testLog, "stored")
-		time.Sleep(checkpointTime)
-		replicas[2].Start()
 		time.Sleep(time.Second)
+		f.Isolate(replicas[1])
 		f.appendValues(replicas[0], testLog, "in the WAL")
-		time.Sleep(50 * time.Millisecond)
+		replicas[0].Kill()
 		replicas[2].Kill()
+		time.Sleep(checkpointTime)
+		f.Network.Heal()
 		f.loseWALs(replicas[:2]...)
 		replicas[2].Start()
 		time.Sleep(healTime)
