@@ -15,6 +15,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/controller"
 	"github.com/saltmarsh/weir/internal/control/placement"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/server/security"
 )
 
 const (
@@ -164,6 +165,9 @@ func (s *Service) deleteLog(ctx context.Context, request *weirv1.DeleteLogReques
 	if err != nil {
 		return err
 	}
+	if err := security.CheckRevocation(ctx, state); err != nil {
+		return err
+	}
 	log, err := state.FindLog(request.Name)
 	if err != nil {
 		return err
@@ -193,7 +197,7 @@ func (s *Service) updateLog(ctx context.Context, name string, change func(*catal
 
 // UpdateLog changes a log's settings. The controller then adds or removes replicas.
 func (s *Service) UpdateLog(ctx context.Context, request *weirv1.UpdateLogRequest) (*weirv1.UpdateLogResponse, error) {
-	return &weirv1.UpdateLogResponse{}, s.updateLog(ctx, request.Name, func(state *catalog.State, log *catalog.Log) (err error) {
+	err := s.updateLog(ctx, request.Name, func(state *catalog.State, log *catalog.Log) (err error) {
 		if request.ReplicaCount != nil {
 			addedCount := int(*request.ReplicaCount) - log.ReplicaCount
 			log.ReplicaCount = int(*request.ReplicaCount)
@@ -219,6 +223,10 @@ func (s *Service) UpdateLog(ctx context.Context, request *weirv1.UpdateLogReques
 		}
 		return s.checkLosslessUpdate(ctx, state, state.Log(log.ID), log)
 	})
+	if err == nil && cmp.Or(request.RetentionBytes, request.RetentionMs, request.IdempotencyWindowMs) != nil {
+		err = s.cluster.ConfirmSettings(ctx, request.Name)
+	}
+	return &weirv1.UpdateLogResponse{}, cluster.ConvertError(err)
 }
 
 // ListLogs returns one page of logs in name order.
