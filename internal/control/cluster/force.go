@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
@@ -14,6 +15,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
 const (
@@ -30,7 +32,13 @@ func (c *Cluster) FindStoredOffsets(
 	offsets, errs := callClusterService(ctx, c, nodes, timeout,
 		func(ctx context.Context, client nodeClient) (*clusterv1.FindStoredOffsetResponse, error) {
 			request := &clusterv1.FindStoredOffsetRequest{Recipient: client.recipient, LogId: uint64(log)}
-			return client.FindStoredOffset(ctx, request)
+			for {
+				// A node that is still opening its files may have the longest history.
+				response, err := client.FindStoredOffset(ctx, request)
+				if status.Code(err) != codes.Unavailable || !pace.Wait(ctx, retryDelay) {
+					return response, err
+				}
+			}
 		})
 	for id, err := range errs {
 		return nil, fmt.Errorf("%w: node %s did not report its records: %s",

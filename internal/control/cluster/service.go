@@ -230,6 +230,9 @@ func (v *service) FindStoredOffset(_ context.Context, request *clusterv1.FindSto
 	if err != nil {
 		return nil, err
 	}
+	if s.reconciled.Load() == nil && ids.LogID(request.LogId) != ids.CatalogLog {
+		return nil, status.Errorf(codes.Unavailable, "node %s has not started its replicas", s.Name())
+	}
 	offsets, err := s.node.FindStoredOffsets(ids.LogID(request.LogId))
 	response := &clusterv1.FindStoredOffsetResponse{NextOffset: offsets.Store, ReplicaNextOffset: offsets.Replica}
 	return response, ConvertError(err)

@@ -70,7 +70,7 @@ func (s *Service) planRecovery(
 		return catalog.Recovery{}, fmt.Errorf("%w: node %q has no replica of log %q",
 			catalog.ErrInvalidArgument, fromNode, log.Name)
 	}
-	recovery, err := s.chooseLongestHistory(ctx, view, nodes)
+	recovery, err := s.chooseLongestHistory(ctx, state, log, nodes)
 	if isDiverged {
 		recovery.Offset = 0 // The histories may differ anywhere.
 	}
@@ -118,13 +118,17 @@ func listRecordHolders(state *catalog.State, log *catalog.Log, name string) (nod
 
 // chooseLongestHistory chooses among nodes the replica that Raft would elect, unless a store has more records than that
 // replica has in its store and its entries together.
-func (s *Service) chooseLongestHistory(ctx context.Context, view *logView, nodes []ids.NodeID) (catalog.Recovery, error) {
+func (s *Service) chooseLongestHistory(
+	ctx context.Context, state *catalog.State, log *catalog.Log, nodes []ids.NodeID,
+) (catalog.Recovery, error) {
 	reachable := s.cluster.ProbeNodes(ctx, nodes, reportTimeout)
 	nodes = slices.DeleteFunc(nodes, func(id ids.NodeID) bool { return !reachable[id] })
-	offsets, err := s.cluster.FindStoredOffsets(ctx, view.log.ID, nodes, recoveryTimeout)
+	offsets, err := s.cluster.FindStoredOffsets(ctx, log.ID, nodes, recoveryTimeout)
 	if err != nil {
 		return catalog.Recovery{}, err
 	}
+	// The survey follows the answers, so that it includes the replicas of a node that was starting.
+	view := s.surveyLogs(ctx, state, []*catalog.Log{log}).viewLog(log)
 	best := chooseNewestReplica(view, nodes)
 	survivor := ids.ReplicaID(best.GetReplicaId())
 	committedOffset := max(best.GetNextOffset(), offsets[survivor.Node()].GetNextOffset())
