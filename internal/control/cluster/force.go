@@ -109,7 +109,17 @@ func (s *session) forceSoleVoter(ctx context.Context, log ids.LogID) error {
 		return catalog.ErrLogNotFound
 	}
 	s.logger.Warn("forcing this replica to be the only voter of its log; acknowledged records may be lost", "log_id", log)
-	return s.node.ForceSoleVoter(ctx, log, ConvertSettings(entry.Settings))
+	err := s.node.ForceSoleVoter(ctx, log, ConvertSettings(entry.Settings))
+	if err != nil || log != ids.CatalogLog {
+		return err
+	}
+	// A caller that asked before the election would spend its whole timeout on the lost voters.
+	for s.readCatalogLog(ctx) != nil {
+		if !pace.Wait(ctx, retryDelay) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // fetchStartCatalog asks the catalog's other replicas and the join addresses for changes, until the catalog's leader
