@@ -5,13 +5,10 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-name_pattern=${1:-.}
-job_count=${JOBS:-$(getconf _NPROCESSORS_ONLN)}
+source_directory=internal/core
+source test/mutation.sh
 # The duration is then similar on every machine.
 seed_count=${SEEDS:-$((400 + 150 * job_count))}
-work_directory=$(mktemp -d)
-trap 'wait; rm -rf "$work_directory"' EXIT
-mutation_count=0
 
 # run_mutation NAME DIRECTORY prints a table row, and creates DIRECTORY/detected if a test fails.
 run_mutation() {
@@ -24,26 +21,6 @@ run_mutation() {
 	rm "$directory"/*.test
 	echo "| $name | ${simulator:-missed} | ${scripted:-missed} |"
 	[[ -z $simulator$scripted ]] || touch "$directory/detected"
-}
-
-# check_mutation NAME FILE ORIGINAL REPLACEMENT
-check_mutation() {
-	local name=$1 file=internal/core/$2 original=$3 replacement=$4 source directory
-	[[ $name =~ $name_pattern ]] || return 0
-	mutation_count=$((mutation_count + 1))
-	directory=$work_directory/$mutation_count
-	mkdir "$directory"
-	source=$(<"$file")
-	if [[ $source != *"$original"* ]]; then
-		echo "| $name | no longer applies to $file | |" >"$directory/row"
-		return
-	fi
-	printf '%s\n' "${source/"$original"/"$replacement"}" >"$directory/mutant.go"
-	printf '{"Replace": {"%s": "%s"}}' "$PWD/$file" "$directory/mutant.go" >"$directory/overlay.json"
-	while (($(jobs -pr | wc -l) >= job_count)); do
-		wait -n || true
-	done
-	run_mutation "$name" "$directory" >"$directory/row" &
 }
 
 # A failure without a mutation would count as the detection of every mutation.
@@ -101,13 +78,7 @@ check_mutation 'credit exceeds the backlog limit' flow/account.go \
 	'credit.Min(a.pool.limits.ReplicaBacklog.Subtract(a.backlog))' 'credit.Add(Amount{})'
 check_mutation 'WAL released before the checkpoint' replica/apply.go 'r.core.Compact(a.checkpointIndex)' 'r.core.Compact(a.appliedIndex)'
 check_mutation 'busy for a proposed append' replica/commit.go 'Code: CodeTimeout' 'Code: CodeBusy'
-wait
 
 echo "| Broken rule | Simulator: lowest failing seed of $seed_count (check) | First failing scripted test |"
 echo '|---|---|---|'
-exit_status=0
-for ((index = 1; index <= mutation_count; index++)); do
-	cat "$work_directory/$index/row"
-	[[ -e $work_directory/$index/detected ]] || exit_status=1
-done
-exit $exit_status
+report_mutations

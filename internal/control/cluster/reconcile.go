@@ -100,7 +100,8 @@ func (r *reconciler) saveCatalog(state *catalog.State) error {
 	if r.saveDeadline.IsZero() {
 		r.saveDeadline = startTime.Add(maxSaveDelay)
 	}
-	if r.saved == nil || startTime.After(r.saveDeadline) || state.Log(ids.CatalogLog).ReplicaOn(self) != 0 || !state.IsSameFor(self, r.saved) {
+	isDue := r.saved == nil || !startTime.Before(r.saveDeadline)
+	if isDue || state.Log(ids.CatalogLog).ReplicaOn(self) != 0 || !state.IsSameFor(self, r.saved) {
 		if err := r.directory.SaveCatalog(state.Encode()); err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ const (
 	// These are the mean pauses between the calls of one goroutine.
 	appendInterval = 100 * time.Millisecond
 	readInterval   = 150 * time.Millisecond
-	cursorInterval = 300 * time.Millisecond
+	cursorInterval = 150 * time.Millisecond
 
 	maxBurstLength = 3
 	valueBytes     = 100
@@ -53,7 +53,7 @@ func (s *scenario) startClients() (stopClients func()) {
 		c := &consumer{scenario: s, client: goClient, log: s.logs[index]}
 		repeatCall(readInterval, func(*rand.Rand) { c.readNewRecords(ctx) })
 		repeatCall(readInterval, func(*rand.Rand) { c.followLog(ctx) })
-		repeatCall(cursorInterval, func(*rand.Rand) { c.readAndAdvanceCursor(ctx) })
+		repeatCall(cursorInterval, func(random *rand.Rand) { drawElement(random, c.readCursor, c.advanceCursor)(ctx) })
 		repeatCall(2*appendInterval, s.newUnaryPublisher(host).appendWithKey)
 	}
 	return func() {

@@ -56,17 +56,18 @@ func (c *consumer) followLog(ctx context.Context) {
 	}
 }
 
-// readAndAdvanceCursor reads first, so that a late update has the whole pause between two calls to show.
-func (c *consumer) readAndAdvanceCursor(ctx context.Context) {
+func (c *consumer) readCursor(ctx context.Context) {
 	read := history.CursorCall{Kind: history.CursorRead, StartTime: c.getTime(), Offset: history.AbsentCursor}
 	cursors, err := c.client.ListCursors(ctx, c.log.name)
 	if len(cursors) > 0 {
 		read.Offset = cursors[0].Offset
 	}
 	c.recordCursorCall(read, err)
+}
 
+func (c *consumer) advanceCursor(ctx context.Context) {
 	update := history.CursorCall{Kind: history.CursorSet, StartTime: c.getTime(), Offset: c.nextOffset.Load()}
-	err = c.client.SetCursor(ctx, c.log.name, cursorName, update.Offset)
+	err := c.client.SetCursor(ctx, c.log.name, cursorName, update.Offset)
 	if errors.Is(err, client.ErrTimeout) {
 		update.Kind = history.CursorMaybeSet
 		err = nil

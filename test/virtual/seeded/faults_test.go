@@ -134,7 +134,7 @@ func (s *scenario) deliverRequestsLate() {
 	s.restoreHealth()
 	log := s.drawLog()
 	leader := s.FindLeader(log.name)
-	hosts := []string{drawElement(s.random, clientHosts...), drawElement(s.random, s.ListOthers(leader)...).Name}
+	hosts := []string{clientHosts[log.index], drawElement(s.random, s.ListOthers(leader)...).Name}
 	s.logEvent("holds requests", "from", hosts, "to", leader.Name)
 	for _, host := range hosts {
 		s.Network.SetLink(host, leader.Name, network.Conditions{IsHolding: true})

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"runtime"
 	"runtime/debug"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/test/virtual"
@@ -74,12 +76,16 @@ func TestSeeds(t *testing.T) {
 		}
 	}
 	require.NotEmpty(t, weighted, "-actions=%q selects nothing", *actionPattern)
+	// Unlike with t.Parallel, the seeds start in order and -failfast stops them.
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			t.Parallel()
-			runSeed(t, seed, weighted)
+		runs.Go(func() error {
+			t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) { runSeed(t, seed, weighted) })
+			return nil
 		})
 	}
+	require.NoError(t, runs.Wait())
 }
 
 func runSeed(t *testing.T, seed uint64, weighted []action) {

@@ -9,6 +9,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 // revokeToken revokes an admin token while one node is down or cut off, and uses it on that node as it returns.
@@ -30,6 +31,9 @@ func (s *scenario) revokeToken() {
 	isStopped := s.drawBool()
 	if isStopped {
 		s.crashNodes(absent)
+		// The delay lets a caller reach the restarted node before the catalog does.
+		conditions := network.Conditions{Delay: 40 * time.Millisecond}
+		s.Network.SetLinks([]string{absent.Name}, virtual.ListNames(nodes[1:]...), conditions)
 	} else {
 		s.isolateNodes(nodes[:1])
 	}
@@ -42,7 +46,8 @@ func (s *scenario) revokeToken() {
 	})
 	s.startNode(absent)
 	time.AfterFunc(operationTimeout/2, s.Network.Heal)
-	err := virtual.Retry(virtual.WithToken(s.t.Context(), token.Secret), operationTimeout, func(ctx context.Context) error {
+	ctx := virtual.WithToken(s.t.Context(), token.Secret)
+	err := virtual.Retry(ctx, 2*operationTimeout, func(ctx context.Context) error {
 		// A node that is only cut off cannot know of the revocation, so it may still serve its logs.
 		if isStopped {
 			_, err := absent.Logs.GetRoutes(ctx, &weirv1.GetRoutesRequest{Logs: []string{s.logs[0].name}})

@@ -1,0 +1,41 @@
+# shellcheck shell=bash
+# Applies mutations through "go test -overlay", one on each core. A script sources this file in the repository's root,
+# with an optional name pattern as its first argument. It sets source_directory, and defines
+# "run_mutation NAME DIRECTORY [ARGUMENT...]", which finds the overlay in DIRECTORY/overlay.json.
+
+name_pattern=${1:-.}
+job_count=${JOBS:-$(getconf _NPROCESSORS_ONLN)}
+work_directory=$(mktemp -d)
+trap 'wait; rm -rf "$work_directory"' EXIT
+mutation_count=0
+
+# check_mutation NAME FILE ORIGINAL REPLACEMENT [ARGUMENT...]
+check_mutation() {
+	local name=$1 file=$source_directory/$2 original=$3 replacement=$4 source directory
+	[[ $name =~ $name_pattern ]] || return 0
+	mutation_count=$((mutation_count + 1))
+	directory=$work_directory/$mutation_count
+	mkdir "$directory"
+	source=$(<"$file")
+	if [[ $source != *"$original"* ]]; then
+		echo "| $name | no longer applies to $file | |" >"$directory/row"
+		return
+	fi
+	printf '%s\n' "${source/"$original"/"$replacement"}" >"$directory/mutant.go"
+	printf '{"Replace": {"%s": "%s"}}' "$PWD/$file" "$directory/mutant.go" >"$directory/overlay.json"
+	while (($(jobs -pr | wc -l) >= job_count)); do
+		wait -n || true
+	done
+	run_mutation "$name" "$directory" "${@:5}" >"$directory/row" &
+}
+
+# report_mutations prints the rows in order, and fails unless every mutation was detected.
+report_mutations() {
+	local index exit_status=0
+	wait
+	for ((index = 1; index <= mutation_count; index++)); do
+		cat "$work_directory/$index/row"
+		[[ -e $work_directory/$index/detected ]] || exit_status=1
+	done
+	return $exit_status
+}

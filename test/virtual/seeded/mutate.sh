@@ -1,0 +1,46 @@
+#!/usr/bin/env bash
+# Reverts one protection at a time, and fails unless a seed of whole clusters then fails. Each mutation names the
+# actions that its seeds use; ALL_ACTIONS=1 uses the default mix instead, which needs more seeds.
+# Usage: [SEEDS=COUNT] [JOBS=COUNT] [ALL_ACTIONS=1] mutate.sh [NAME_PATTERN]
+set -euo pipefail
+cd "$(dirname "$0")/../../.."
+
+source_directory=internal
+source test/mutation.sh
+seed_count=${SEEDS:-100}
+
+# run_mutation NAME DIRECTORY ACTIONS prints a table row, and creates DIRECTORY/detected if a seed fails.
+run_mutation() {
+	local name=$1 directory=$2 actions=$3 seed check
+	[[ -z ${ALL_ACTIONS:-} ]] || actions=
+	go test -c -vet=off -overlay "$directory/overlay.json" -o "$directory" ./test/virtual/seeded
+	GOMAXPROCS=1 "$directory/seeded.test" -test.failfast -seeds "$seed_count" -actions "$actions" \
+		>"$directory/output" 2>&1 || true
+	rm "$directory/seeded.test"
+	seed=$(sed -nE '/--- FAIL: TestSeeds\/seed=/{s/.*seed=([0-9]+).*/\1/p;q;}' "$directory/output")
+	check=$(sed -nE '/Messages:/{s/.*Messages:[[:space:]]*//;s/ period=.*//;p;q;}' "$directory/output")
+	echo "| $name | ${seed:-missed} | $check |"
+	[[ -z $seed ]] || touch "$directory/detected"
+}
+
+check_mutation 'damaged last write leaves the vote free' node/replicas.go 'config.VoteFloor =' '_ =' damage-holder
+check_mutation 'removed WAL file goes unnoticed' storage/wal/tail.go \
+	'if end.isBefore(marker.requiredEnd) {' 'if false {' damage-holder
+check_mutation 'restore in place goes unnoticed' storage/datadir/rollback.go \
+	'd.examineFiles(diskID)' 'RollbackCheck{}' damage-holder
+check_mutation 'deletion ignores a cut-off majority' control/catalog/deletion.go \
+	'(stoppedNodes map[ids.NodeID]bool) bool {' '(stoppedNodes map[ids.NodeID]bool) bool { return false' recreate-log
+check_mutation 'recovery deletes the former majority' control/cluster/archive.go \
+	'r.node.ArchiveReplicas(origins)' 'nil' force-recovery
+check_mutation 'replaced catalog history goes on' control/cluster/history.go \
+	'if err != nil || term == 0 ||' 'if true ||' force-recovery
+check_mutation 'late cursor update is applied' node/cursor_fence.go 'expectedToken != nil &&' 'false &&' late-requests
+check_mutation 'late append is proposed' server/send_time.go 'if request.SendTime == nil {' 'if true {' late-requests
+check_mutation 'restarted node trusts its old tokens' server/security/revocation.go \
+	'g.source.RefreshCatalog(context.WithoutCancel(ctx))' '' revoke-token
+check_mutation 'token is checked only on arrival' server/security/revocation.go \
+	'if c.token != nil &&' 'if false &&' revoke-token
+
+echo "| Reverted protection | Lowest failing seed of $seed_count | Failed check |"
+echo '|---|---|---|'
+report_mutations
