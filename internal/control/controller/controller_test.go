@@ -116,6 +116,14 @@ func TestRepairWaitsForTheSuccessorOfAReplacedNode(t *testing.T) {
 		require.Equal(t, formerCount, m.countReplicas(7))
 		m.requireSettled(3)
 	})
+	t.Run("successor is drained", func(t *testing.T) {
+		m := replaceNode()
+		m.setNodeState(7, catalog.NodeDraining)
+		formerCount := m.countReplicas(2)
+		m.down[7] = false
+		m.run(5 * time.Second)
+		require.Equal(t, formerCount, m.countReplicas(7))
+	})
 	t.Run("successor stays down", func(t *testing.T) {
 		m := replaceNode()
 		m.run(6 * time.Second)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/placement"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -77,11 +76,11 @@ func (p *replicaPlanner) chooseTarget(log *logHistory) []ids.NodeID {
 		target = removeNode(target, p.chooseRemoval(log, target))
 	}
 	// A node that has joined again may still have the log's records, and its zone keeps the log's diversity.
+	// A drained node gets its own replicas back too, because it would have kept them.
 	for _, id := range lost {
 		successor := p.getNode(p.getNode(id).successor)
 		switch {
-		case successor.isLost || successor.State != catalog.NodeActive ||
-			successor.CanonicalZone() != p.getNode(id).CanonicalZone():
+		case successor.isLost || successor.CanonicalZone() != p.getNode(id).CanonicalZone():
 		case log.ReplicaOn(successor.ID) != 0 || slices.Contains(target, successor.ID):
 		case successor.isHealthy:
 			target = appendUpTo(target, []ids.NodeID{successor.ID}, replicaCount)
