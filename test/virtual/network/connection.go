@@ -30,6 +30,8 @@ type waiter struct {
 	// callMutex is held for a whole call.
 	callMutex iolock.Mutex
 	timer     *time.Timer
+	// wakeup replaces a timer that is due, which would fire only once every goroutine of the bubble is blocked.
+	wakeup    chan struct{}
 	deadline  time.Time
 	isWaiting bool
 }
@@ -39,7 +41,12 @@ func (w *waiter) wakeAt(wakeTime time.Time) {
 	if wakeTime.IsZero() || !w.deadline.IsZero() && w.deadline.Before(wakeTime) {
 		wakeTime = w.deadline
 	}
-	if !wakeTime.IsZero() {
+	if hasPassed(wakeTime) {
+		select {
+		case w.wakeup <- struct{}{}:
+		default:
+		}
+	} else if !wakeTime.IsZero() {
 		w.timer.Reset(time.Until(wakeTime))
 	}
 }
@@ -50,10 +57,11 @@ func hasPassed(instant time.Time) bool { return !instant.IsZero() && !instant.Af
 func newConnection(process *Process, address socketAddress, outbound route) *connection {
 	c := &connection{process: process, address: address}
 	c.outbound = &pipe{route: outbound, network: process.network, sender: c}
-	c.reader.timer = time.NewTimer(math.MaxInt64)
-	c.writer.timer = time.NewTimer(math.MaxInt64)
-	c.reader.timer.Stop()
-	c.writer.timer.Stop()
+	for _, w := range []*waiter{&c.reader, &c.writer} {
+		w.timer = time.NewTimer(math.MaxInt64)
+		w.timer.Stop()
+		w.wakeup = make(chan struct{}, 1)
+	}
 	process.network.pipes[c.outbound] = struct{}{}
 	return c
 }
@@ -71,7 +79,10 @@ func (c *connection) waitForChange(w *waiter, schedule func(*connection)) {
 	w.isWaiting = true
 	schedule(c)
 	c.process.network.mutex.Unlock()
-	<-w.timer.C
+	select {
+	case <-w.timer.C:
+	case <-w.wakeup:
+	}
 	c.process.network.mutex.Lock()
 	w.isWaiting = false
 }
@@ -164,6 +175,7 @@ func (c *connection) Write(data []byte) (count int, err error) {
 		case c.isClosed:
 			return count, wrapError("write", c.address, net.ErrClosed)
 		case hasPassed(c.getResetTime()):
+			c.scheduleRead()
 			return count, wrapError("write", c.address, syscall.ECONNRESET)
 		case hasPassed(c.writer.deadline):
 			return count, wrapError("write", c.address, os.ErrDeadlineExceeded)

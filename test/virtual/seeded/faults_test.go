@@ -136,9 +136,12 @@ func (s *scenario) deliverRequestsLate() {
 	leader := s.FindLeader(log.name)
 	hosts := []string{clientHosts[log.index], drawElement(s.random, s.ListOthers(leader)...).Name}
 	s.logEvent("holds requests", "from", hosts, "to", leader.Name)
+	const delay = keyedRetryDuration + idempotencyWindow
+	// A held request arrives together with its cancellation, and a delayed one before it.
+	conditions := drawElement(s.random, network.Conditions{IsHolding: true}, network.Conditions{Delay: delay})
 	for _, host := range hosts {
-		s.Network.SetLink(host, leader.Name, network.Conditions{IsHolding: true})
+		s.Network.SetLink(host, leader.Name, conditions)
 	}
-	time.Sleep(keyedRetryDuration + idempotencyWindow)
+	time.Sleep(delay)
 	s.Network.Heal()
 }
