@@ -22,6 +22,9 @@ import (
 	"github.com/saltmarsh/weir/internal/server/statuspage"
 )
 
+// maxConcurrentScrapes is the number of requests for /metrics in progress. Another gets the status 503.
+const maxConcurrentScrapes = 16
+
 // newHTTPHandler returns the handler of every HTTP route for a listener bound to listenAddress.
 func (s *Server) newHTTPHandler(listenAddress net.Addr) http.Handler {
 	mux := http.NewServeMux()
@@ -57,8 +60,10 @@ func (s *Server) newHTTPRoutes() map[string]http.Handler {
 			_, _ = io.WriteString(writer, "ok\n")
 		}),
 		"GET /metrics": promhttp.HandlerFor(s.config.Metrics, promhttp.HandlerOpts{
-			ErrorHandling: promhttp.ContinueOnError,
-			ErrorLog:      slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+			// A scrape visits every replica on the event loop.
+			MaxRequestsInFlight: maxConcurrentScrapes,
+			ErrorHandling:       promhttp.ContinueOnError,
+			ErrorLog:            slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 		}),
 		"GET /{$}":                 statuspage.NewHandler(),
 		"GET /assets/":             statuspage.NewHandler(),

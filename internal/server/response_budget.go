@@ -50,7 +50,7 @@ func (b *responseBudget) isExhausted() bool {
 // sizedMessage is a response that knows its encoded size.
 type sizedMessage interface{ SizeVT() int }
 
-// checkRoom returns a busy error if a response with records must not be queued.
+// checkRoom returns a busy error if response must not be queued.
 func (b *responseBudget) checkRoom(response sizedMessage) error {
 	if !b.isExhausted() {
 		return nil
@@ -106,10 +106,10 @@ func (q *queuedResponse) encode(message any) (mem.BufferSlice, error) {
 	return mem.BufferSlice{mem.NewBuffer(&data, q)}, nil
 }
 
-// budgetCodec charges encoded read responses to budget.
+// budgetCodec charges encoded responses to budget, or to listings.
 type budgetCodec struct {
 	weirv1.Codec
-	budget *responseBudget
+	budget, listings *responseBudget
 }
 
 // Marshal implements encoding.CodecV2.
@@ -123,6 +123,9 @@ func (c budgetCodec) Marshal(message any) (mem.BufferSlice, error) {
 		if len(typed.Results) > maxFreeResults {
 			return (&queuedResponse{budget: c.budget}).encode(message)
 		}
+	}
+	if findLargeListing(message) != nil {
+		return (&queuedResponse{budget: c.listings}).encode(message)
 	}
 	return c.Codec.Marshal(message)
 }

@@ -108,6 +108,7 @@ type Server struct {
 	logs            *logService
 	responses       *responseBudget
 	calls           *callLimiter
+	listings        *listingLimiter
 }
 
 // New returns a server with the log, admin, health and reflection services.
@@ -118,9 +119,10 @@ func New(config Config) *Server {
 		server.guard, transport = security.NewGuard(config.Cluster), credentials.NewTLS(config.Certificates.NewGRPCConfig())
 	}
 	server.calls = newCallLimiter(server.guard, config.BufferBytes)
+	server.listings = newListingLimiter(config.BufferBytes)
 	server.grpcServer = grpc.NewServer(
 		grpc.Creds(transport),
-		grpc.ForceServerCodecV2(budgetCodec{budget: server.responses}),
+		grpc.ForceServerCodecV2(budgetCodec{budget: server.responses, listings: &server.listings.responses}),
 		grpc.MaxRecvMsgSize(weirv1.MaxMessageBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.InitialWindowSize(streamWindowBytes),
@@ -235,7 +237,7 @@ func (s *Server) interceptUnaryCall(ctx context.Context, request any, info *grpc
 	if err := s.logs.clock.checkSendTimeHeader(ctx); err != nil {
 		return nil, err
 	}
-	response, err := handler(ctx, request)
+	response, err := s.listings.callHandler(ctx, info.FullMethod, request, handler)
 	err = convertCallError(s.config.Cluster.Catalog(), err)
 	s.logAdministrativeChange(ctx, info.FullMethod, request, err)
 	if err != nil {

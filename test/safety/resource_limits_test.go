@@ -194,6 +194,40 @@ func TestCallsWithoutATokenLeaveRoomForOthers(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestConcurrentListingsKeepTheMemoryLimit(t *testing.T) {
+	n := startSmallNode(t, false)
+	n.createLogs(n.node, nil, createLogNames(2000)...)
+	ctx := n.newAdminContext(callTimeout)
+	connection := n.dialNode(n.node)
+	var streams []grpc.ClientStream
+	for range 1000 {
+		stream, err := connection.NewStream(ctx, &grpc.StreamDesc{}, weirv1.AdminService_GetNodeStatus_FullMethodName)
+		require.NoError(t, err)
+		require.NoError(t, stream.SendMsg(&weirv1.GetNodeStatusRequest{}))
+		streams = append(streams, stream)
+	}
+	// Every call is answered, and no response is read.
+	for _, stream := range streams {
+		_, err := stream.Header()
+		require.NoError(t, err)
+	}
+	n.requireWritable()
+}
+
+func TestUnreadAppendResultsKeepTheMemoryLimit(t *testing.T) {
+	n := startSmallNode(t, false)
+	request := &weirv1.AppendStreamRequest{Appends: slices.Repeat([]*weirv1.StreamAppend{{}}, 60_000)}
+	for range 100 {
+		// The node may close the connection.
+		stream, err := n.logs.AppendStream(t.Context(), fastCodec)
+		if err == nil {
+			_ = stream.Send(request)
+		}
+	}
+	time.Sleep(2 * time.Second)
+	n.requireWritable()
+}
+
 func TestManyProducersOnManyLogsKeepTheMemoryLimit(t *testing.T) {
 	const logCount, producerCount = 500, 1000
 	n := startSmallNode(t, false)
