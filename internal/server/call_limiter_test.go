@@ -54,7 +54,8 @@ func TestConnectionsAreKeptForAuthenticatedCallersAndNodes(t *testing.T) {
 func TestJSONElementsAreCountedAndCharged(t *testing.T) {
 	budget := newRequestBudget(1 << 20)
 	reserveRecords := func(recordCount int) (int64, error) {
-		return budget.reserveForJSON([]byte(`{"records":[{}` + strings.Repeat(`,{"key":"","value":""}`, recordCount-1) + `]}`))
+		records := `{}` + strings.Repeat(`,{"key":"","value":""}`, recordCount-1)
+		return budget.reserveForJSON([]byte(`{"records":[` + records + `]}`))
 	}
 	_, err := reserveRecords(weirv1.MaxRequestElements + 1)
 	requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_INVALID, err)

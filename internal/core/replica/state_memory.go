@@ -50,7 +50,7 @@ func (r *Replica) canGrow(resource flow.Resource) bool {
 	return true
 }
 
-// checkStateMemory refuses an entry that would add a key, a producer, a result or a cursor for which a node has no room.
+// checkStateMemory refuses an entry that would add a key, producer, result or cursor for which a node has no room.
 func (r *Replica) checkStateMemory(now time.Duration, payload *sequencer.Payload) refusal {
 	if payload.HasKey() && !r.canGrow(flow.Keys) && !r.state.ContainsKey(payload.Key) {
 		return refusal{code: CodeBusy, cause: CauseKeys}

@@ -2,7 +2,7 @@
 // checks conditions, and executes cursor and retention commands. It also owns the entry payload format.
 //
 // The package is pure and deterministic. Replicas that feed it the same entries get the same results, so
-// every limit that affects a result is a constant, and every timeout is measured in log time.
+// every limit that affects a result is a constant or comes from an entry, and every timeout is measured in log time.
 //
 // # Two states
 //

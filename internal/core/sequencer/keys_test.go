@@ -61,7 +61,8 @@ func TestKeyTableBoundsTheWorkOfEachCall(t *testing.T) {
 				expected[hash] = Key{Hash: hash, Offset: uint64(step), ExpirySeconds: second + windowSeconds}
 				table.insert(new(expected[hash]))
 			}
-			if removedCount := int(table.firstSerial - before.firstSerial); table.count > keysPerChunk+1 && removedCount > minRemovalKeys+maxRemovalKeys {
+			removedCount := int(table.firstSerial - before.firstSerial)
+			if table.count > keysPerChunk+1 && removedCount > minRemovalKeys+maxRemovalKeys {
 				t.Fatalf("second=%d step=%d: removedCount=%d", second, step, removedCount)
 			}
 			maxUnmigratedCount, maxExpiredCount = max(maxUnmigratedCount, table.unmigratedCount), max(maxExpiredCount, table.expiredCount)

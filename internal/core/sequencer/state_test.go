@@ -180,7 +180,8 @@ func TestTrimKeepsRecordsOfLiveKeys(t *testing.T) {
 	l.commitAppend(Header{Key: HashKey("payment")}, body)
 	l.commitAppend(Header{}, body)
 	require.Equal(t, Result{Outcome: OutcomeTrimmed, Offset: 1}, l.commit(EncodeTrim(3)))
-	require.Equal(t, Maintenance{Command: CommandAdvanceTime, Delay: testKeyWindow}, l.state.PlanMaintenance(Policy{Retention: Retention{MaxBytes: 1}}, l.term, l.now))
+	require.Equal(t, Maintenance{Command: CommandAdvanceTime, Delay: testKeyWindow},
+		l.state.PlanMaintenance(Policy{Retention: Retention{MaxBytes: 1}}, l.term, l.now))
 	l.now += testKeyWindow
 	require.Equal(t, Result{Outcome: OutcomeTrimmed, Offset: 3}, l.commit(EncodeTrim(3)))
 	require.Zero(t, l.state.RetainedBytes())
