@@ -64,3 +64,19 @@ saved version, and with an older file only the node's existing replica of the ca
 - A flipped bit in the name or value of `format_version`, or `EIO` on `identity.json` or `catalog`, stopped the node.
 - A restored sole voter trusted the first node that answered, however old its catalog.
 - A WAL from a log's time with one voter, beside a current catalog, elected itself.
+
+## Results
+
+| Check | Cases | Failures | CPU time |
+|---|---|---|---|
+| `TestFileDamage`: a flipped bit, in each of 13 files | 12,449 | 0 | 54 minutes |
+| `TestFileDamage`: removal, truncation, an older copy, `EIO` | 815 | 0 | 4 minutes |
+| `TestPowerLossBeforeEveryWrite` | 2,280 | 0 | 9 minutes |
+| Restarts of real nodes, on ext4 and tmpfs, beginning with an upgrade from v0.1.0 under load | 120 | 0 suspect | |
+
+With the leader down and the third replica behind, the log continued without the leader after 5,399 of 6,238 flips,
+and waited for it after the others. The first run failed in 8 cases, in which `EIO` in a store segment stopped the
+node. The sweep's logs are too small to have index files, or more than one used WAL segment.
+
+The sweep's first scenario was too weak. Its backup preceded the stop of the third replica, which had therefore
+witnessed a later WAL position, and the restores passed with the directory's check removed. Now they fail without it.
