@@ -50,6 +50,7 @@ Early eviction is affordable because a registration no longer commits. `PRODUCER
 may answer it from memory, with its commit index. The round trip remains. Removing it needs a begin mark that is valid for all logs of a
 node, and so a new wire format. A client that has seen an eviction registers after 2 idle seconds. With 60 publishers on 2,000 logs at
 256 MiB, the producers at their quota, and one node frozen and then killed, none of 360,000 appends missed, was lost or was duplicated.
+The client of 2779beb lacks that rule, and 134 of its 288,000 appends timed out in the same test.
 
 The budget allows about 33,000 new pairs of publisher and log per second and node at 256 MiB. That is computed, not measured.
 
@@ -60,6 +61,8 @@ guaranteed share. A key stores its expiry and not its age, so a shorter window c
 A committed cutoff ends all present keys one new window later.
 
 5,000 chosen keys took 12.4 million probes. With a seed per process they take fewer than 50,000.
+In three alternating runs of `BenchmarkSequence`, all changes together took a keyed append from 1.0-1.3 to 1.5-1.6 µs, and any other
+from 45-87 to 63-96 ns.
 
 ## Logs
 
