@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var isLarge = flag.Bool("large", false, "search within larger bounds, which takes minutes and over 20 GiB of memory")
+var isLarge = flag.Bool("large", false, "search within larger bounds, which takes minutes and over 30 GiB of memory")
 
 func TestRuleKeepsEveryPromise(t *testing.T) {
 	configs := []Config{
@@ -22,8 +22,8 @@ func TestRuleKeepsEveryPromise(t *testing.T) {
 			{ReplicaCount: 3, CandidacyCount: 2, LogLength: 2, TornWriteCount: 3, LossCount: 2},
 			{ReplicaCount: 3, CandidacyCount: 3, LogLength: 2, TornWriteCount: 3, LossCount: 1},
 			{ReplicaCount: 3, CandidacyCount: 3, LogLength: 2, TornWriteCount: 1, LossCount: 2},
-			{ReplicaCount: 5, CandidacyCount: 2, LogLength: 2, TornWriteCount: 1, LossCount: 2},
-			{ReplicaCount: 5, CandidacyCount: 3, LogLength: 1, TornWriteCount: 0, LossCount: 2},
+			{ReplicaCount: 5, CandidacyCount: 2, LogLength: 1, TornWriteCount: 2, LossCount: 2},
+			{ReplicaCount: 5, CandidacyCount: 2, LogLength: 2, TornWriteCount: 1, LossCount: 1},
 		}
 	}
 	for _, config := range configs {
