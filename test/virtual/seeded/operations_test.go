@@ -68,6 +68,15 @@ func (s *scenario) drainNode() {
 	tryOperation(s, adminClient.DrainNode, &weirv1.DrainNodeRequest{Node: name, Cancel: true})
 }
 
+// cancelDrains ends the drains whose cancellation a fault has prevented. A drained node takes no new replicas.
+func (s *scenario) cancelDrains(ctx context.Context) (err error) {
+	for _, node := range s.members {
+		_, cancelErr := node.Admin.DrainNode(ctx, &weirv1.DrainNodeRequest{Node: node.Name, Cancel: true})
+		err = errors.Join(err, cancelErr)
+	}
+	return err
+}
+
 // addOrRemoveNode alternates between the two, so that every log has enough nodes.
 func (s *scenario) addOrRemoveNode() {
 	if s.leavingNode != nil {
@@ -95,12 +104,7 @@ func (s *scenario) finishDecommissioning() {
 		if isNotFound(err) {
 			return nil
 		}
-		// A draining node takes no replicas.
-		for _, node := range s.members {
-			_, cancelErr := node.Admin.DrainNode(ctx, &weirv1.DrainNodeRequest{Node: node.Name, Cancel: true})
-			err = errors.Join(err, cancelErr)
-		}
-		return errors.Join(errors.New("the node is still in the catalog"), err)
+		return errors.Join(errors.New("the node is still in the catalog"), err, s.cancelDrains(ctx))
 	})
 	s.leavingNode.Kill()
 	s.leavingNode = nil
