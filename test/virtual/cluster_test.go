@@ -90,7 +90,8 @@ func TestEveryNodeServesHTTP(t *testing.T) {
 		httpClient := c.NewHTTPClient(ClientHost)
 		for _, node := range c.Nodes {
 			url := "http://" + node.Settings.HTTPAddress + "/v1/logs/" + testLog + "/records"
-			response, err := httpClient.Post(url, "application/json", strings.NewReader(`{"records":[{"value":"YQ=="}]}`))
+			request := strings.NewReader(`{"records":[{"value":"YQ=="}]}`)
+			response, err := httpClient.Post(url, "application/json", request)
 			require.NoError(t, err)
 			body, err := io.ReadAll(response.Body)
 			require.NoError(t, err)

@@ -31,7 +31,8 @@ func (c *Cluster) issueCertificate(n *Node) {
 	require.NoError(c.t, security.IssueCertificates(c.access.certificateDirectory, subjects, security.DefaultValidity))
 	n.Settings.CertificateDirectory = filepath.Join(c.access.certificateDirectory, n.Name)
 	if c.access.tlsConfig == nil {
-		authorities, err := pemfile.LoadAuthorities(filepath.Join(c.access.certificateDirectory, security.AuthorityFileName))
+		path := filepath.Join(c.access.certificateDirectory, security.AuthorityFileName)
+		authorities, err := pemfile.LoadAuthorities(path)
 		require.NoError(c.t, err)
 		c.access.tlsConfig = &tls.Config{RootCAs: authorities}
 	}

@@ -24,7 +24,8 @@ func TestMemContentMatchesAByteSlice(t *testing.T) {
 			expected = append(expected, make([]byte, sizeBytes)...)[:sizeBytes]
 			offsets := rapid.IntRange(0, sizeBytes)
 			offset := offsets.Draw(t, "writeOffset")
-			data := slices.Repeat([]byte{rapid.Byte().Draw(t, "value")}, rapid.IntRange(0, sizeBytes-offset).Draw(t, "count"))
+			count := rapid.IntRange(0, sizeBytes-offset).Draw(t, "count")
+			data := slices.Repeat([]byte{rapid.Byte().Draw(t, "value")}, count)
 			content.writeAt(data, offset)
 			copy(expected[offset:], data)
 			offset = offsets.Draw(t, "readOffset")

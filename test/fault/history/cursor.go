@@ -55,7 +55,8 @@ func (c *checker) checkCursor(log uint32, period Period, calls []CursorCall) {
 		case known != nil:
 			c.ReadCount++
 			if call.Offset != known.Offset && !slices.Contains(pendingOffsets, call.Offset) {
-				c.addViolation(WrongCursor, "log=%d: the read at %v returned offset=%d, but it was %d at %v; pendingOffsets=%v",
+				c.addViolation(WrongCursor,
+					"log=%d: the read at %v returned offset=%d, but it was %d at %v; pendingOffsets=%v",
 					log, call.StartTime, call.Offset, known.Offset, known.EndTime, pendingOffsets)
 			}
 			known = &call

@@ -61,7 +61,8 @@ func (p *pipe) transmit() {
 	p.sender.scheduleWrite()
 }
 
-// prepareToSend reports whether a segment can leave at now. Otherwise sendTimer or a change of conditions calls transmit.
+// prepareToSend reports whether a segment can leave at now. Otherwise sendTimer or a change of conditions calls
+// transmit.
 func (p *pipe) prepareToSend(now time.Time) bool {
 	if p.sender.process.isFrozen || p.isHolding() {
 		return false

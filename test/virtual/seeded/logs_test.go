@@ -106,7 +106,7 @@ func (s *scenario) recreateLog() {
 		createErr := s.createLog(ctx, node, log)
 		current, err := node.Admin.DescribeLog(ctx, &weirv1.DescribeLogRequest{Name: log.name})
 		if err != nil || current.Id == former.Id {
-			return errors.Join(fmt.Errorf("logID=%d formerID=%d", current.GetId(), former.Id), deleteErr, createErr, err)
+			return errors.Join(fmt.Errorf("log ID %d has no successor", former.Id), deleteErr, createErr, err)
 		}
 		return nil
 	}

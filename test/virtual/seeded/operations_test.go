@@ -58,7 +58,8 @@ func (s *scenario) changeReplicaCount() {
 
 func (s *scenario) transferLeader() {
 	logName := drawElement(s.random, s.drawLog().name, s.drawLog().name, catalogLogName)
-	tryOperation(s, adminClient.TransferLeader, &weirv1.TransferLeaderRequest{Log: logName, ToNode: s.drawMember().Name})
+	request := &weirv1.TransferLeaderRequest{Log: logName, ToNode: s.drawMember().Name}
+	tryOperation(s, adminClient.TransferLeader, request)
 }
 
 func (s *scenario) drainNode() {

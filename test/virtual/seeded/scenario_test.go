@@ -150,7 +150,8 @@ func (s *scenario) checkFinalState() {
 		}
 	}
 	require.Positive(s.t, acknowledgedCount)
-	s.t.Logf("virtualSeconds=%.0f acknowledgedCount=%d readCount=%d", s.getTime().Seconds(), acknowledgedCount, readCount)
+	s.t.Logf("virtualSeconds=%.0f acknowledgedCount=%d readCount=%d",
+		s.getTime().Seconds(), acknowledgedCount, readCount)
 	s.VerifyReplicas()
 }
 
