@@ -1,0 +1,272 @@
+package iosched
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// minRequestBytes is the size below which a disk charges more for each byte.
+	minRequestBytes = 256 << 10
+	// requestsPerWindow keeps the disk busy while a finished request is replaced.
+	requestsPerWindow = 4
+	// pressureGain is the weight of one control interval in the moving average of the pressure.
+	pressureGain = 0.25
+)
+
+// Scheduler schedules the I/O of one disk.
+type Scheduler struct {
+	// mutex guards all fields. It is never held across I/O.
+	mutex      sync.Mutex
+	now        time.Time
+	classes    [ClassCount]classState
+	controller windowController
+	interval   intervalCounters
+	// timer is pending while any request waits.
+	timer *time.Timer
+
+	// virtualTime is the highest classState.virtualTime at which a request has entered the window.
+	virtualTime float64
+	// inFlightBytes is the sum of classState.inFlightBytes.
+	inFlightBytes int64
+	// pacedBytes rises with each grant in the window, and falls by one window in each pacingInterval.
+	pacedBytes float64
+
+	// commitStartTime is zero unless a group commit is in progress.
+	commitStartTime, commitEndTime time.Time
+	// applyBacklog and pressure are within [0, 1].
+	applyBacklog, pressure float64
+}
+
+type classState struct {
+	ClassStats
+	queue []*Request
+	// creditBytes is the unused minimum share. The last request may have made it negative.
+	creditBytes float64
+	// virtualTime advances by the size of each request in the window, divided by the class's weight.
+	virtualTime float64
+	// inFlightBytes is the size of the class's unfinished requests in the window.
+	inFlightBytes int64
+}
+
+// intervalCounters accumulates the current control interval.
+type intervalCounters struct {
+	startTime time.Time
+	// These are the sums of the durations of the group commits, and of their squares.
+	commitSeconds, squaredCommitSeconds float64
+	// drainedBytes is the fall of Scheduler.pacedBytes.
+	drainedBytes      float64
+	peakInFlightBytes int64
+}
+
+// ClassStats holds the totals of a class's granted requests.
+type ClassStats struct {
+	RequestCount, SizeBytes int64
+	QueueTime               time.Duration
+}
+
+// Stats describes a Scheduler.
+type Stats struct {
+	Classes       [ClassCount]ClassStats
+	WindowBytes   int64
+	LatencyTarget time.Duration
+}
+
+// New returns a Scheduler.
+func New() *Scheduler {
+	now := time.Now()
+	return &Scheduler{
+		now:        now,
+		controller: windowController{windowBytes: maxWindowBytes},
+		interval:   intervalCounters{startTime: now},
+	}
+}
+
+// RunCommit calls commit at once, which writes and syncs sizeBytes of the WAL, and returns its error. Calls must not
+// overlap.
+func (s *Scheduler) RunCommit(sizeBytes int64, commit func() error) error {
+	s.beginCommit(sizeBytes)
+	defer s.endCommit()
+	return commit()
+}
+
+func (s *Scheduler) beginCommit(sizeBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.commitStartTime = s.advanceClock()
+	s.classes[WAL].RequestCount++
+	s.classes[WAL].SizeBytes += sizeBytes
+	for class := range ClassCount {
+		// The limit bounds the burst of a class that was idle.
+		share := policies[class].minShare * s.computeBacklogFactor(class)
+		if s.classes[class].creditBytes < share*requestsPerWindow*minRequestBytes {
+			s.classes[class].creditBytes += share * float64(sizeBytes)
+		}
+	}
+	s.dispatchRequests()
+}
+
+func (s *Scheduler) endCommit() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.commitEndTime = s.advanceClock()
+	seconds := s.commitEndTime.Sub(s.commitStartTime).Seconds()
+	s.commitStartTime = time.Time{}
+	s.interval.commitSeconds += seconds
+	s.interval.squaredCommitSeconds += seconds * seconds
+	s.maybeEndInterval()
+}
+
+// SetApplyBacklog reports how much of the memory for unwritten segment data is in use: 0 for the normal amount or
+// less, and 1 when apply has to wait.
+func (s *Scheduler) SetApplyBacklog(fraction float64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.applyBacklog = min(max(fraction, 0), 1)
+}
+
+// PressurePercent is 0 while the disk keeps up with the appends. It is the apply backlog while the disk is saturated
+// although no write of apply is held back. Only fewer appends can then lower it.
+func (s *Scheduler) PressurePercent() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.advanceClock()
+	return int64(100*s.pressure + 0.5)
+}
+
+// RequestBytes returns the size into which callers should split large I/O, because a group commit may queue behind it.
+func (s *Scheduler) RequestBytes() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.advanceClock()
+	return max(int(s.controller.windowBytes)/requestsPerWindow/minRequestBytes, 1) * minRequestBytes
+}
+
+// Stats returns the current state and totals.
+func (s *Scheduler) Stats() Stats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.advanceClock()
+	stats := Stats{WindowBytes: int64(s.controller.windowBytes), LatencyTarget: s.controller.computeTarget()}
+	for class := range ClassCount {
+		stats.Classes[class] = s.classes[class].ClassStats
+	}
+	return stats
+}
+
+func (s *Scheduler) computeBacklogFactor(class Class) float64 {
+	if class != Apply {
+		return 1
+	}
+	return 1 + (fullBacklogFactor-1)*s.applyBacklog
+}
+
+// advanceClock brings the pacing and the window up to date, and returns the time.
+func (s *Scheduler) advanceClock() time.Time {
+	now := time.Now()
+	drainedBytes := min(s.pacedBytes, s.controller.windowBytes*float64(now.Sub(s.now))/float64(pacingInterval))
+	s.pacedBytes -= drainedBytes
+	s.interval.drainedBytes += drainedBytes
+	s.now = now
+	s.maybeEndInterval()
+	return now
+}
+
+// maybeEndInterval adjusts the window at most once for each group commit, because only the next one shows the effect.
+func (s *Scheduler) maybeEndInterval() {
+	o := observation{duration: s.now.Sub(s.interval.startTime), idleDuration: s.now.Sub(s.commitEndTime)}
+	if o.duration < controlInterval || !s.commitStartTime.IsZero() {
+		return
+	}
+	if s.interval.commitSeconds > 0 {
+		o.latency = time.Duration(s.interval.squaredCommitSeconds / s.interval.commitSeconds * float64(time.Second))
+	}
+	pacedWindowBytes := s.interval.drainedBytes * float64(pacingInterval) / float64(o.duration)
+	o.usedBytes = max(pacedWindowBytes, float64(s.interval.peakInFlightBytes))
+	s.controller.adjustWindow(o)
+	s.interval = intervalCounters{startTime: s.now, peakInFlightBytes: s.inFlightBytes}
+
+	pressure := 0.0
+	if o.latency > minTargetLatency && len(s.classes[Apply].queue) == 0 {
+		pressure = s.applyBacklog
+	}
+	s.pressure += pressureGain * (pressure - s.pressure)
+}
+
+// dispatchRequests grants every request that may start, and sets the timer if any remains.
+func (s *Scheduler) dispatchRequests() {
+	for class := range ClassCount {
+		state := &s.classes[class]
+		for len(state.queue) > 0 && (state.creditBytes > 0 || class == WAL) {
+			state.creditBytes -= float64(state.queue[0].sizeBytes)
+			s.grantFirst(state, stateOnMinShare)
+		}
+	}
+	for s.pacedBytes < s.controller.windowBytes {
+		class, isFound := s.selectClass()
+		if !isFound {
+			break
+		}
+		s.grantInWindow(class)
+	}
+	if slices.ContainsFunc(s.classes[:], func(state classState) bool { return len(state.queue) > 0 }) {
+		s.setTimer()
+	}
+}
+
+// selectClass returns the waiting class that is furthest behind its part of the window, of those for which it has room.
+func (s *Scheduler) selectClass() (selected Class, isFound bool) {
+	isFull := float64(s.inFlightBytes) >= s.controller.windowBytes
+	for class := range ClassCount {
+		state := &s.classes[class]
+		if len(state.queue) == 0 || (isFull && state.inFlightBytes > 0) {
+			continue
+		}
+		if !isFound || state.virtualTime < s.classes[selected].virtualTime {
+			selected = class
+			isFound = true
+		}
+	}
+	return selected, isFound
+}
+
+func (s *Scheduler) grantInWindow(class Class) {
+	state := &s.classes[class]
+	sizeBytes := state.queue[0].sizeBytes
+	s.virtualTime = max(s.virtualTime, state.virtualTime)
+	state.virtualTime = s.virtualTime + float64(sizeBytes)/(policies[class].weight*s.computeBacklogFactor(class))
+	state.inFlightBytes += sizeBytes
+	s.inFlightBytes += sizeBytes
+	s.pacedBytes += float64(sizeBytes)
+	s.interval.peakInFlightBytes = max(s.interval.peakInFlightBytes, s.inFlightBytes)
+	s.grantFirst(state, stateInWindow)
+}
+
+func (s *Scheduler) grantFirst(state *classState, grantedState requestState) {
+	request := state.queue[0]
+	state.queue = slices.Delete(state.queue, 0, 1)
+	state.RequestCount++
+	state.SizeBytes += request.sizeBytes
+	state.QueueTime += s.now.Sub(request.submitTime)
+	request.state = grantedState
+	close(request.granted)
+}
+
+// setTimer schedules a dispatch for when the pacing allows a grant or the window may have changed.
+func (s *Scheduler) setTimer() {
+	delay := controlInterval
+	if excess := s.pacedBytes/s.controller.windowBytes - 1; excess >= 0 {
+		delay = min(delay, time.Duration((excess+1.0/requestsPerWindow)*float64(pacingInterval)))
+	}
+	if s.timer != nil {
+		s.timer.Reset(delay)
+		return
+	}
+	s.timer = time.AfterFunc(delay, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.advanceClock()
+		s.dispatchRequests()
+	})
+}

@@ -1,0 +1,148 @@
+package iosched
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// unlimitedShare is the demand of a consumer that takes all that it gets.
+const unlimitedShare = 100
+
+func TestSnapshotTakesWhatBusyDiskCanSpare(t *testing.T) {
+	simulateDisks(t, func(t *testing.T, s *simulation) {
+		s.startAppends(0.85)
+		s.startConsumer(Snapshot, 16, unlimitedShare)
+		// The second period would show a baseline that creeps upwards.
+		for _, duration := range []time.Duration{2 * time.Second, 15 * time.Second} {
+			m := s.measurePeriod(t, duration)
+			require.Greater(t, m.diskShares[Snapshot], 0.12)
+			require.InDelta(t, 0.425, m.diskShares[Apply], 0.01)
+			require.Less(t, m.longest, 35*time.Millisecond+2*s.latency)
+		}
+	})
+}
+
+func TestClassesDivideWindowByWeightWhateverTheirConcurrency(t *testing.T) {
+	simulateDisks(t, func(t *testing.T, s *simulation) {
+		s.startAppends(0.3)
+		workerCounts := map[Class]int{CatchUp: 8, Snapshot: 16, ClientRead: 100, Maintenance: 50}
+		for class, workerCount := range workerCounts {
+			s.startConsumer(class, workerCount, unlimitedShare)
+		}
+		m := s.measurePeriod(t, 5*time.Second)
+		var totalShare, totalWeight float64
+		for class := range workerCounts {
+			totalShare += m.diskShares[class]
+			totalWeight += policies[class].weight
+		}
+		for class := range workerCounts {
+			require.InDelta(t, policies[class].weight/totalWeight, m.diskShares[class]/totalShare, 0.06, "class=%v", class)
+		}
+		require.Greater(t, totalShare, 0.55)
+		require.Less(t, m.p99, 30*time.Millisecond)
+	})
+}
+
+func TestLatencyWithAnotherCauseStarvesNoClass(t *testing.T) {
+	for name, newDelays := range map[string]func() func() time.Duration{
+		"constant": func() func() time.Duration {
+			return func() time.Duration { return 200 * time.Millisecond }
+		},
+		"random": func() func() time.Duration {
+			random := rand.New(rand.NewPCG(1, 1))
+			return func() time.Duration { return time.Duration(float64(5*time.Millisecond) * math.Exp(random.NormFloat64())) }
+		},
+		"short stalls": func() func() time.Duration { return newStalls(300*time.Millisecond, time.Second) },
+		"long stalls":  func() func() time.Duration { return newStalls(time.Second, 3*time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateDisks(t, func(t *testing.T, s *simulation) {
+				s.startAppends(0.3)
+				s.startConsumer(Snapshot, 16, unlimitedShare)
+				s.drawFsyncDelay.Store(new(newDelays()))
+				time.Sleep(13 * time.Second)
+				m := s.measurePeriod(t, 12*time.Second)
+				require.Greater(t, m.diskShares[Snapshot], m.diskShares[WAL], "a snapshot must gain on the appends")
+			})
+		})
+	}
+}
+
+func newStalls(duration, period time.Duration) func() time.Duration {
+	startTime := time.Now()
+	return func() time.Duration {
+		if time.Since(startTime) < period {
+			return 0
+		}
+		startTime = time.Now()
+		return duration
+	}
+}
+
+func TestBaselineFallsUnderLoadOnceDiskRecovers(t *testing.T) {
+	simulateDisks(t, func(t *testing.T, s *simulation) {
+		s.drawFsyncDelay.Store(new(func() time.Duration { return 200 * time.Millisecond }))
+		s.startAppends(0.3)
+		s.startConsumer(Snapshot, 16, unlimitedShare)
+		time.Sleep(5 * time.Second)
+		s.drawFsyncDelay.Store(nil)
+		time.Sleep(3 * probeInterval)
+		require.Less(t, s.measurePeriod(t, 2*time.Second).p99, 30*time.Millisecond)
+	})
+}
+
+func TestApplyWithFullBacklogGainsOnWALOfOverloadedDisk(t *testing.T) {
+	simulateDisks(t, func(t *testing.T, s *simulation) {
+		s.startAppends(0.3)
+		require.Zero(t, s.PressurePercent())
+		s.SetApplyBacklog(1)
+		s.startConsumer(Apply, 64, unlimitedShare)
+		s.startConsumer(ClientRead, 64, unlimitedShare)
+		m := s.measurePeriod(t, 3*time.Second)
+		require.Greater(t, m.diskShares[Apply], 3*m.diskShares[WAL])
+		require.Greater(t, m.diskShares[ClientRead], policies[ClientRead].minShare*m.diskShares[WAL])
+		require.Zero(t, s.PressurePercent(), "a backlog that drains is no reason to refuse appends")
+	})
+}
+
+func TestPressureReportsAppendsBeyondDiskRate(t *testing.T) {
+	simulateDisks(t, func(t *testing.T, s *simulation) {
+		s.SetApplyBacklog(1)
+		s.startAppends(1.1)
+		require.Greater(t, s.PressurePercent(), int64(90))
+	})
+}
+
+func TestHolderOfFullWindowCanWaitForApply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New()
+		require.NoError(t, s.Run(t.Context(), Snapshot, 2*maxWindowBytes, func() error {
+			return s.Run(t.Context(), Apply, 1, func() error { return nil })
+		}))
+	})
+}
+
+func TestWithdrawnRequestDelaysNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New()
+		first := s.Submit(Snapshot, maxWindowBytes)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, s.Run(ctx, Snapshot, maxWindowBytes, nil), context.DeadlineExceeded)
+		require.True(t, s.Submit(WAL, maxWindowBytes).IsGranted())
+
+		third := s.Submit(Snapshot, 1)
+		time.Sleep(time.Second)
+		require.False(t, third.IsGranted())
+		first.Finish()
+		require.True(t, third.IsGranted())
+		expected := ClassStats{RequestCount: 2, SizeBytes: maxWindowBytes + 1, QueueTime: time.Second}
+		require.Equal(t, expected, s.Stats().Classes[Snapshot])
+	})
+}

@@ -1,0 +1,95 @@
+package iosched
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// controlInterval is the least time between two changes of the window.
+	controlInterval = 20 * time.Millisecond
+	// pacingInterval is the time over which the grants of one window are spread.
+	pacingInterval = 4 * time.Millisecond
+	// The limits of the window pace at 2 MB/s and at 16 GB/s.
+	minWindowBytes, maxWindowBytes = 8 << 10, 64 << 20
+	// restWindowBytes is the most that an unused window keeps, so that a new consumer starts at 33 MB/s.
+	restWindowBytes = 128 << 10
+	maxGrowthFactor = 1.25
+	// The latency target is targetFactor times the baseline, and at least minTargetLatency.
+	targetFactor     = 2
+	minTargetLatency = 3 * time.Millisecond
+	// baselineTimeConstant is that of the baseline's moving average.
+	baselineTimeConstant = time.Second
+	// drainDuration is how long the queue that a large window has built may outlast it.
+	drainDuration = 500 * time.Millisecond
+	// A baseline that is too high allows a queue, which then hides the true one. So the window is divided by
+	// probeDivisor once in each probeInterval.
+	probeInterval = 4 * time.Second
+	probeDivisor  = 16
+	// maxBaselineRatio limits the baseline relative to any observed latency, so that one probe is enough.
+	maxBaselineRatio = 4
+	// idleTimeout is the time without a group commit after which there is no latency to protect.
+	idleTimeout = 100 * time.Millisecond
+)
+
+// observation describes one control interval.
+type observation struct {
+	duration time.Duration
+	// latency is the mean of the group commits that ended, weighted by their duration, or 0 if none did.
+	latency time.Duration
+	// idleDuration is the time since the last group commit ended.
+	idleDuration time.Duration
+	// usedBytes is the smallest window that would have allowed the same grants.
+	usedBytes float64
+}
+
+// windowController computes the window. It is pure.
+type windowController struct {
+	// windowBytes is within [minWindowBytes, maxWindowBytes].
+	windowBytes float64
+	// baseline estimates the latency that remains when only the minimum shares run. A smaller window cannot cure it.
+	baseline time.Duration
+	// lowDuration rises while the window is near its minimum and falls otherwise, within [0, 2*drainDuration].
+	lowDuration time.Duration
+	// probeAge is the time since the last probe.
+	probeAge time.Duration
+}
+
+func (c *windowController) computeTarget() time.Duration {
+	return max(targetFactor*c.baseline, minTargetLatency)
+}
+
+func (c *windowController) adjustWindow(o observation) {
+	if o.idleDuration >= idleTimeout {
+		c.windowBytes = maxWindowBytes
+		return
+	}
+	factor := maxGrowthFactor
+	if o.latency > 0 {
+		c.adjustBaseline(o)
+		// The latency of a saturated disk is proportional to the window. The root halves the gain, which damps noise.
+		factor = min(factor, math.Sqrt(float64(c.computeTarget())/float64(o.latency)))
+	}
+	c.probeAge += o.duration
+	if c.probeAge >= probeInterval && c.computeTarget() > minTargetLatency {
+		c.probeAge = 0
+		factor = min(factor, 1.0/probeDivisor)
+	}
+	// The latency says nothing about a window far above the one in use.
+	testedBytes := min(c.windowBytes, max(2*o.usedBytes, restWindowBytes))
+	c.windowBytes = min(max(testedBytes*factor, minWindowBytes), maxWindowBytes)
+}
+
+// adjustBaseline raises the baseline only while the window cannot be the cause of the latency.
+func (c *windowController) adjustBaseline(o observation) {
+	if c.windowBytes <= 2*minWindowBytes {
+		c.lowDuration = min(c.lowDuration+o.duration, 2*drainDuration)
+	} else {
+		c.lowDuration = max(c.lowDuration-o.duration, 0)
+	}
+	if o.latency < c.baseline || o.usedBytes == 0 || c.lowDuration > drainDuration {
+		gain := 1 - math.Exp(-float64(o.duration)/float64(baselineTimeConstant))
+		c.baseline += time.Duration(gain * float64(o.latency-c.baseline))
+	}
+	c.baseline = min(c.baseline, maxBaselineRatio*o.latency)
+}
