@@ -21,6 +21,7 @@ import (
 	"github.com/saltmarsh/weir/internal/peer/transport"
 	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/archive"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/storage/wal"
 	"github.com/saltmarsh/weir/internal/sys/iolock"
@@ -39,6 +40,7 @@ type Node struct {
 	failures   chan error
 
 	fileSystem vfs.FS
+	disk       *iosched.Scheduler
 	pool       *flow.Pool
 	gate       admissionGate
 	wal        *wal.WAL
@@ -55,11 +57,11 @@ type Node struct {
 	shards []*shard
 	loop   *eventLoop
 	// hasDurableWrites means that the current group commit has a batch of a shard.
-	hasDurableWrites atomic.Bool
-	loadSlots        *semaphore.Weighted
-	deferrableLoads  deferrableLoads
-	readBudget       *semaphore.Weighted
-	damagedLogs      chan ids.LogID
+	hasDurableWrites    atomic.Bool
+	loadSlots           *semaphore.Weighted
+	deferrableLoadCount atomic.Int32
+	readBudget          *semaphore.Weighted
+	damagedLogs         chan ids.LogID
 	// fsyncCount and fsyncNanos are the totals of all group commits.
 	fsyncCount, fsyncNanos atomic.Uint64
 	// budgetPercent is below 100 while memory is short; see resizeBudgets.
@@ -105,6 +107,7 @@ func Open(config Config) (*Node, error) {
 		startTime:   time.Now().Add(-time.Second),
 		failures:    make(chan error, 1),
 		fileSystem:  config.FS,
+		disk:        iosched.New(),
 		damagedLogs: make(chan ids.LogID, repairQueueLength),
 		pool:        flow.NewPool(config.deriveLimits()),
 		gate:        admissionGate{gate: flow.NewGate(config.deriveLimits())},
@@ -146,6 +149,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 	var recovered *wal.Recovered
 	n.wal, recovered, err = wal.Open(wal.Options{
 		FS:                 n.fileSystem,
+		Scheduler:          n.disk,
 		Directory:          walDirectory,
 		MaxSegmentBytes:    min(n.config.MemoryLimit/walSegmentDivisor, wal.DefaultMaxSegmentBytes),
 		OnCheckpointNeeded: n.requestCheckpoints,

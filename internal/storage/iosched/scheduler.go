@@ -11,8 +11,10 @@ const (
 	minRequestBytes = 256 << 10
 	// requestsPerWindow keeps the disk busy while a finished request is replaced.
 	requestsPerWindow = 4
-	// pressureGain is the weight of one control interval in the moving average of the pressure.
-	pressureGain = 0.25
+	// burstBytes is what the pacing saves up while the window is unused, so that an occasional read is not paced.
+	burstBytes = 2 << 20
+	// pressureTimeConstant is that of the pressure's moving average.
+	pressureTimeConstant = 100 * time.Millisecond
 )
 
 // Scheduler schedules the I/O of one disk.
@@ -30,7 +32,8 @@ type Scheduler struct {
 	virtualTime float64
 	// inFlightBytes is the sum of classState.inFlightBytes.
 	inFlightBytes int64
-	// pacedBytes rises with each grant in the window, and falls by one window in each pacingInterval.
+	// pacedBytes rises with each grant in the window, and falls by one window in each pacingInterval, down to
+	// -burstBytes.
 	pacedBytes float64
 
 	// commitStartTime is zero unless a group commit is in progress.
@@ -165,7 +168,7 @@ func (s *Scheduler) computeBacklogFactor(class Class) float64 {
 // advanceClock brings the pacing and the window up to date, and returns the time.
 func (s *Scheduler) advanceClock() time.Time {
 	now := time.Now()
-	drainedBytes := min(s.pacedBytes, s.controller.windowBytes*float64(now.Sub(s.now))/float64(pacingInterval))
+	drainedBytes := min(s.pacedBytes+burstBytes, s.controller.windowBytes*float64(now.Sub(s.now))/float64(pacingInterval))
 	s.pacedBytes -= drainedBytes
 	s.interval.drainedBytes += drainedBytes
 	s.now = now
@@ -191,7 +194,7 @@ func (s *Scheduler) maybeEndInterval() {
 	if o.latency > minTargetLatency && len(s.classes[Apply].queue) == 0 {
 		pressure = s.applyBacklog
 	}
-	s.pressure += pressureGain * (pressure - s.pressure)
+	s.pressure += computeGain(o.duration, pressureTimeConstant) * (pressure - s.pressure)
 }
 
 // dispatchRequests grants every request that may start, and sets the timer if any remains.

@@ -56,7 +56,9 @@ func TestLatencyWithAnotherCauseStarvesNoClass(t *testing.T) {
 		},
 		"random": func() func() time.Duration {
 			random := rand.New(rand.NewPCG(1, 1))
-			return func() time.Duration { return time.Duration(float64(5*time.Millisecond) * math.Exp(random.NormFloat64())) }
+			return func() time.Duration {
+				return time.Duration(float64(5*time.Millisecond) * math.Exp(random.NormFloat64()))
+			}
 		},
 		"short stalls": func() func() time.Duration { return newStalls(300*time.Millisecond, time.Second) },
 		"long stalls":  func() func() time.Duration { return newStalls(time.Second, 3*time.Second) },

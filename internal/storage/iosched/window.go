@@ -88,8 +88,12 @@ func (c *windowController) adjustBaseline(o observation) {
 		c.lowDuration = max(c.lowDuration-o.duration, 0)
 	}
 	if o.latency < c.baseline || o.usedBytes == 0 || c.lowDuration > drainDuration {
-		gain := 1 - math.Exp(-float64(o.duration)/float64(baselineTimeConstant))
-		c.baseline += time.Duration(gain * float64(o.latency-c.baseline))
+		c.baseline += time.Duration(computeGain(o.duration, baselineTimeConstant) * float64(o.latency-c.baseline))
 	}
 	c.baseline = min(c.baseline, maxBaselineRatio*o.latency)
+}
+
+// computeGain returns the weight, in an exponential moving average, of a sample that covers duration.
+func computeGain(duration, timeConstant time.Duration) float64 {
+	return 1 - math.Exp(-float64(duration)/float64(timeConstant))
 }

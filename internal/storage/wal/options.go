@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
@@ -16,6 +17,8 @@ const DefaultMaxSegmentBytes = 32 << 20
 type Options struct {
 	// FS defaults to vfs.OS.
 	FS vfs.FS
+	// Scheduler is that of the disk. By default the WAL has its own.
+	Scheduler *iosched.Scheduler
 	// Directory holds the WAL's files and nothing else. Open creates it.
 	Directory string
 	// MinSegmentBytes and MaxSegmentBytes bound the size of new segments, which grows with the WAL so that
@@ -39,6 +42,7 @@ func (o Options) withDefaults() Options {
 	if o.FS == nil {
 		o.FS = vfs.OS
 	}
+	o.Scheduler = cmp.Or(o.Scheduler, iosched.New())
 	o.MaxSegmentBytes = vfs.AlignUp(min(cmp.Or(o.MaxSegmentBytes, DefaultMaxSegmentBytes), maxFrameBytes))
 	o.MinSegmentBytes = vfs.AlignUp(min(cmp.Or(o.MinSegmentBytes, 2<<20), o.MaxSegmentBytes))
 	o.CheckpointBytes = cmp.Or(o.CheckpointBytes, 512<<20)

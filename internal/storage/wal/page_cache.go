@@ -34,11 +34,32 @@ func (c *pageCache) markLoaded(sequence uint32, chunk int64) bool {
 	return !wasLoaded
 }
 
+// isCacheable is false for an oversized extent, and for one with a chunk that may still be written.
+func (e *extent) isCacheable() bool {
+	return ((e.end-1)/chunkBytes+1)*chunkBytes <= e.durableBytes && e.end-e.start <= maxExtentBytes
+}
+
+// estimateDiskBytes returns what a read of e takes from the disk, if the kernel has kept the loaded chunks.
+func (e *extent) estimateDiskBytes() (diskBytes int64) {
+	if !e.isCacheable() {
+		return e.end - e.start
+	}
+	cache := &e.segment.pageCache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for chunk := e.start / chunkBytes; chunk*chunkBytes < e.end; chunk++ {
+		if cache.sequence != e.spans[0].sequence || !cache.loadedChunks[chunk] {
+			diskBytes += chunkBytes
+		}
+	}
+	return diskBytes
+}
+
 // readCached returns the bytes of e in buffer, which has maxExtentBytes. It returns false if the caller must use
-// direct I/O: after an error, for an oversized extent, and for a chunk that may still be written.
+// direct I/O: after an error, or if e is not cacheable.
 func (e *extent) readCached(buffer []byte) ([]byte, bool) {
 	cache, lastChunk := &e.segment.pageCache, (e.end-1)/chunkBytes
-	if (lastChunk+1)*chunkBytes > e.durableBytes || e.end-e.start > int64(len(buffer)) {
+	if !e.isCacheable() {
 		return nil, false
 	}
 	for chunk := e.start / chunkBytes; chunk <= lastChunk; chunk++ {

@@ -3,10 +3,12 @@ package wal
 import (
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
@@ -68,19 +70,30 @@ func TestInterleavedLogsAreReadThroughThePageCache(t *testing.T) {
 	checkEntries()
 }
 
-func TestReadEndsEarlyWithAtLeastOneEntry(t *testing.T) {
-	const entryCount = 5
-	w, _ := openWAL(t, Options{FS: vfs.NewMemFS(), Directory: testDirectory})
-	for index := uint64(1); index <= entryCount; index++ {
-		batch := NewBatch()
-		batch.AddEntries(1, testReplica, makeEntries(index, 1, 100))
-		batch.AddEntries(2, testReplica, makeEntries(index, 1, 2*maxGapBytes))
-		require.NoError(t, w.Write(batch))
-	}
-	for expectedCount := 1; expectedCount <= entryCount; expectedCount++ {
-		callCount := 0
-		entries, err := w.ReadEntriesUntil(1, 1, entryCount+1, 1<<20, func() bool { callCount++; return callCount == expectedCount })
+func TestCatchUpReadWaitsOnlyForItsFirstEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entryCount = 5
+		scheduler := iosched.New()
+		w, _ := openWAL(t, Options{FS: vfs.NewMemFS(), Scheduler: scheduler, Directory: testDirectory})
+		for index := uint64(1); index <= entryCount; index++ {
+			batch := NewBatch()
+			batch.AddEntries(1, testReplica, makeEntries(index, 1, 100))
+			batch.AddEntries(2, testReplica, makeEntries(index, 1, 2*maxGapBytes))
+			require.NoError(t, w.Write(batch))
+		}
+		// The read queues between two requests that each fill the window.
+		earlier := scheduler.Submit(iosched.CatchUp, 128<<20)
+		go func() {
+			synctest.Wait()
+			t.Cleanup(scheduler.Submit(iosched.CatchUp, 128<<20).Finish)
+			earlier.Finish()
+		}()
+		entries, err := w.ReadEntriesInClass(iosched.CatchUp, 1, 1, entryCount+1, 1<<20)
 		require.NoError(t, err)
-		require.Equal(t, makeEntries(1, expectedCount, 100), entries)
-	}
+		require.Equal(t, makeEntries(1, 1, 100), entries)
+
+		entries, err = w.ReadEntries(1, 1, entryCount+1, 1<<20)
+		require.NoError(t, err)
+		require.Equal(t, makeEntries(1, entryCount, 100), entries)
+	})
 }

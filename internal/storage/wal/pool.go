@@ -8,24 +8,24 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 const (
 	// spaceRetryInterval is the time between attempts to allocate on a full disk.
 	spaceRetryInterval = 100 * time.Millisecond
-	// A file system that discards freed blocks delays group commits during each removal of a surplus segment, so a
-	// pause of removalPauseFactor times its duration follows.
-	removalPauseFactor = 16
-	maxRemovalPause    = 250 * time.Millisecond
+	// zeroChunkBytes is small so that a group commit waits little behind the pre-writing of a segment.
+	zeroChunkBytes = 128 << 10
+	// removalCostDivisor is the cost of writing a segment relative to that of discarding its blocks.
+	removalCostDivisor = 32
 )
 
 // segmentPool creates, recycles and removes segment files. It keeps two segments' worth of spares, which are
 // also the space reserved for a full disk.
 type segmentPool struct {
-	options   *Options
-	syncTimer *syncTimer
-	wake      chan struct{}
+	options *Options
+	wake    chan struct{}
 	// isFull is set while the spares are below their target for lack of space.
 	isFull     atomic.Bool
 	totalBytes atomic.Int64
@@ -135,31 +135,61 @@ func (p *segmentPool) runAllocator(stop <-chan struct{}) error {
 	}
 }
 
-// waitForFastSyncs holds back pre-writing, which doubles the WAL's writes while it grows, from a disk that has no
-// bandwidth to spare. It returns false once stop is closed, the writer needs the segment as it is, or recycled
-// segments have made up the spares.
-func (p *segmentPool) waitForFastSyncs(stop <-chan struct{}) bool {
-	for !isClosed(stop) {
-		if !p.syncTimer.isContended() {
-			return true
-		}
-		if spareBytes := p.countSpareBytes(); spareBytes == 0 || spareBytes >= 2*p.computeSegmentBytes() {
+// prewriteSegment fills created with zeros. It leaves the rest unwritten if, while it waits for the disk, the writer
+// takes the last spare or recycled segments make up the spares.
+func (p *segmentPool) prewriteSegment(created *segment, stop <-chan struct{}) error {
+	p.isFull.Store(false)
+	zeros := vfs.NewAlignedBuffer(zeroChunkBytes)
+	for offset := int64(0); offset < created.capacityBytes; offset += zeroChunkBytes {
+		request := p.options.Scheduler.Submit(iosched.Maintenance, zeroChunkBytes)
+		if !p.waitToPrewrite(request, stop) {
+			request.Finish()
 			break
 		}
-		time.Sleep(slowSyncDelay)
+		_, err := created.file.WriteAt(zeros[:min(zeroChunkBytes, created.capacityBytes-offset)], offset)
+		request.Finish()
+		if err != nil {
+			return err
+		}
 	}
-	return false
+	if isClosed(stop) {
+		return ErrClosed
+	}
+	return created.file.Sync()
+}
+
+func (p *segmentPool) waitToPrewrite(request *iosched.Request, stop <-chan struct{}) (shouldWrite bool) {
+	for !request.IsGranted() && !isClosed(stop) {
+		select {
+		case <-request.Granted():
+		case <-stop:
+		case <-p.wake:
+			if spareBytes := p.countSpareBytes(); spareBytes == 0 || spareBytes >= 2*p.computeSegmentBytes() {
+				return false
+			}
+		}
+	}
+	return !isClosed(stop)
+}
+
+// removeSpare removes one spare, unless readers use them all.
+func (p *segmentPool) removeSpare(stop <-chan struct{}) (isRemoved bool, err error) {
+	request := p.options.Scheduler.Submit(iosched.Maintenance, p.options.MaxSegmentBytes/removalCostDivisor)
+	defer request.Finish()
+	select {
+	case <-request.Granted():
+	case <-stop:
+		return false, ErrClosed
+	}
+	spare := p.takeSpare(0)
+	if spare == nil {
+		return false, nil
+	}
+	return true, p.removeSegment(spare)
 }
 
 func (p *segmentPool) adjustSpares(stop <-chan struct{}) error {
-	prewrite := func(s *segment) error {
-		p.isFull.Store(false)
-		err := s.writeZeros(s.capacityBytes, func() bool { return p.waitForFastSyncs(stop) })
-		if isClosed(stop) {
-			return ErrClosed
-		}
-		return err
-	}
+	prewrite := func(created *segment) error { return p.prewriteSegment(created, stop) }
 	for p.countSpareBytes() < 2*p.computeSegmentBytes() {
 		created, err := p.createSegment(p.computeSegmentBytes(), prewrite)
 		if err != nil {
@@ -169,21 +199,9 @@ func (p *segmentPool) adjustSpares(stop <-chan struct{}) error {
 	}
 	// One round of checkpoints frees about CheckpointBytes, which the next round needs again.
 	for p.countSpareBytes() > p.options.CheckpointBytes*3/2+3*p.options.MaxSegmentBytes {
-		spare := p.takeSpare(0)
-		if spare == nil {
-			break
-		}
-		startTime := time.Now()
-		if err := p.removeSegment(spare); err != nil {
+		isRemoved, err := p.removeSpare(stop)
+		if !isRemoved || err != nil {
 			return err
-		}
-		if p.isFull.Load() {
-			continue
-		}
-		select {
-		case <-time.After(min(removalPauseFactor*time.Since(startTime), maxRemovalPause)):
-		case <-stop:
-			return ErrClosed
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
@@ -36,11 +37,12 @@ type extent struct {
 // their Data totals at most maxBytes. The caller owns the result. It blocks on disk. The error matches
 // ErrUnavailable if entry lo is not in the WAL, and ErrCorrupt if a checksum fails, which is also fatal.
 func (w *WAL) ReadEntries(log ids.LogID, lo, hi uint64, maxBytes int64) ([]raft.Entry, error) {
-	return w.ReadEntriesUntil(log, lo, hi, maxBytes, func() bool { return false })
+	return w.ReadEntriesInClass(iosched.WAL, log, lo, hi, maxBytes)
 }
 
-// ReadEntriesUntil is ReadEntries, but ends the prefix once shouldStop, which it calls between two reads, returns true.
-func (w *WAL) ReadEntriesUntil(log ids.LogID, lo, hi uint64, maxBytes int64, shouldStop func() bool) ([]raft.Entry, error) {
+// ReadEntriesInClass is ReadEntries with disk reads of class. Only the first may wait for the scheduler: the prefix
+// ends where another would.
+func (w *WAL) ReadEntriesInClass(class iosched.Class, log ids.LogID, lo, hi uint64, maxBytes int64) ([]raft.Entry, error) {
 	if isClosed(w.stop) {
 		return nil, ErrClosed
 	}
@@ -52,10 +54,10 @@ func (w *WAL) ReadEntriesUntil(log ids.LogID, lo, hi uint64, maxBytes int64, sho
 	var err error
 	for _, e := range extents {
 		if index := e.spans[0].first - lo; err == nil && index < uint64(len(entries)) {
-			if index > 0 && shouldStop() {
+			var isRead bool
+			isRead, err = w.maybeReadExtent(class, &e, index == 0, func() error { return e.readEntries(log, entries[index:]) })
+			if !isRead {
 				entries = entries[:index]
-			} else {
-				err = e.readEntries(log, entries[index:])
 			}
 		}
 		e.segment.readerCount.Add(-1)
@@ -73,6 +75,19 @@ func (w *WAL) ReadEntriesUntil(log ids.LogID, lo, hi uint64, maxBytes int64, sho
 		}
 	}
 	return entries, nil
+}
+
+// maybeReadExtent calls read, unless canWait is false and the scheduler would delay it.
+func (w *WAL) maybeReadExtent(class iosched.Class, e *extent, canWait bool, read func() error) (isRead bool, err error) {
+	if diskBytes := e.estimateDiskBytes(); diskBytes > 0 {
+		request := w.options.Scheduler.Submit(class, diskBytes)
+		defer request.Finish()
+		if !canWait && !request.IsGranted() {
+			return false, nil
+		}
+		<-request.Granted()
+	}
+	return true, read()
 }
 
 // planRead returns the extents to read, with their spans trimmed to [lo, hi). It increases the readerCount of

@@ -133,7 +133,10 @@ func (r *recovery) writeLossBatch(batch *Batch) error {
 func (r *recovery) eraseIncompleteFrames(verdict tailVerdict) error {
 	if r.tornSegment != nil {
 		// Another file may be the next to get this sequence number.
-		if err := r.tornSegment.writeZeros(vfs.BlockBytes, func() bool { return true }); err != nil {
+		if _, err := r.tornSegment.file.WriteAt(vfs.NewAlignedBuffer(vfs.BlockBytes), 0); err != nil {
+			return err
+		}
+		if err := r.tornSegment.file.Sync(); err != nil {
 			return err
 		}
 		r.pool.addSpares(r.tornSegment)

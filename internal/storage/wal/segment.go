@@ -6,7 +6,6 @@ import (
 	"io"
 	"path/filepath"
 	"sync/atomic"
-	"time"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
@@ -15,10 +14,6 @@ const (
 	metadataFileName  = "metadata"
 	segmentNameFormat = "segment-%06d"
 	segmentFlags      = vfs.ReadWrite | vfs.Direct | vfs.Recycled
-	// zeroChunkBytes is small so that a group commit waits little behind the pre-writing of a segment.
-	zeroChunkBytes  = 128 << 10
-	zeroPauseFactor = 2
-	maxZeroPause    = time.Millisecond
 )
 
 // segment is one file of the WAL, either in use or spare.
@@ -67,20 +62,6 @@ func openSegment(fileSystem vfs.FS, path string, flags vfs.Flags) (*segment, err
 }
 
 func (s *segment) close() error { return errors.Join(s.file.Close(), s.pageCache.file.Close()) }
-
-// writeZeros overwrites the first sizeBytes durably. It ends early when shouldContinue, which may block, returns false.
-func (s *segment) writeZeros(sizeBytes int64, shouldContinue func() bool) error {
-	zeros := vfs.NewAlignedBuffer(int(min(sizeBytes, zeroChunkBytes)))
-	for offset := int64(0); offset < sizeBytes && shouldContinue(); offset += zeroChunkBytes {
-		startTime := time.Now()
-		if _, err := s.file.WriteAt(zeros[:min(zeroChunkBytes, sizeBytes-offset)], offset); err != nil {
-			return err
-		}
-		// The pause leaves the disk to group commits for most of the time.
-		time.Sleep(min(zeroPauseFactor*time.Since(startTime), maxZeroPause))
-	}
-	return s.file.Sync()
-}
 
 // readRange returns the aligned range [start, end) of the file, in buffer if it is large enough.
 func (s *segment) readRange(buffer []byte, start, end int64) ([]byte, error) {

@@ -234,10 +234,13 @@ func (w *writer) persistFrame(batches []*Batch, size frameSize) (frameHeader, er
 	w.index.mutex.Unlock()
 
 	blocks := w.encodeFrame(&header, batches, size)
-	if _, err := w.active.file.WriteAt(blocks, int64(header.offset)); err != nil {
-		return header, err
-	}
-	if err := w.syncFrame(&header); err != nil {
+	err := w.options.Scheduler.RunCommit(int64(len(blocks)), func() error {
+		if _, err := w.active.file.WriteAt(blocks, int64(header.offset)); err != nil {
+			return err
+		}
+		return w.syncFrame(&header)
+	})
+	if err != nil {
 		return header, err
 	}
 	w.end = header.computeEndAddress()
