@@ -3,11 +3,9 @@ package node
 import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/datadir"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
-
-// inheritedScrubBytesPerSecond is above the rate of a background pass, because the disk is known to have failed.
-const inheritedScrubBytesPerSecond = 8 * scrubBytesPerSecond
 
 // inheritStore moves the store of a former node ID to storeDirectory, unless that exists. A store holds only
 // committed records, so a new replica continues from its last frame that verifies, as after an interrupted snapshot.
@@ -27,7 +25,7 @@ func (n *Node) scrubInheritedReplicas() {
 		isLast = n.hasRemovedOrphans.Load()
 		for _, status := range n.ReplicaStatuses() {
 			if !isScrubbed[status.Log] && status.Configuration.IsVoter(status.ID) {
-				n.scrubReplica(status.Log, inheritedScrubBytesPerSecond)
+				n.scrubReplica(status.Log, iosched.Snapshot)
 				isScrubbed[status.Log] = true
 			}
 		}

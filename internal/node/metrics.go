@@ -61,6 +61,7 @@ func newMetrics(n *Node) *metrics {
 		func(resource flow.Resource) int64 { return n.pool.UsedBytes(resource) })
 	addStateGauge("weir_state_budget_bytes", "Budget of `weir_state_bytes`. One log can fill three quarters of it.",
 		func(resource flow.Resource) int64 { return n.pool.BudgetBytes(resource) })
+	registerDiskMetrics(factory, n.disk)
 	registry.MustRegister(replicaCollector{n})
 	return &metrics{
 		registry:           registry,

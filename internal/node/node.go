@@ -174,6 +174,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		FS:           n.fileSystem,
 		Directory:    storeDirectory,
 		WAL:          n.wal,
+		Scheduler:    n.disk,
 		ThreadCount:  n.config.ThreadCount,
 		MaxOpenFiles: n.config.MaxStoreFiles,
 		BufferBytes:  n.computeWriteBufferLimit(0, 100),
@@ -227,8 +228,8 @@ func (n *Node) start() {
 		Transport: n.transport, LocalHealth: n.buildHeartbeatHealth, OnChange: n.handlePeerChange, Logger: n.config.Logger,
 	}))
 	n.snapshots = snapshot.New(snapshot.Config{
-		Transport: n.transport, Store: snapshotStore{n.engine, n}, PeerStatus: n.monitor.Load().Peer, WAL: n.wal,
-		Logger: n.config.Logger,
+		Transport: n.transport, Store: snapshotStore{n.engine, n}, PeerStatus: n.monitor.Load().Peer,
+		Scheduler: n.disk, Logger: n.config.Logger,
 	})
 	n.background.Go(n.loop.run)
 	n.transport.SetPeers(n.config.Peers)
@@ -237,7 +238,7 @@ func (n *Node) start() {
 	n.background.Go(n.persistWitnesses)
 	n.background.Go(func() { n.repeat(diskSpaceInterval, n.measureDiskSpace) })
 	n.background.Go(func() { n.repeat(progressInterval, n.reportRecoveryProgress) })
-	n.background.Go(func() { n.repeat(scrubInterval, n.scrubReplicas) })
+	n.background.Go(n.scrubReplicas)
 	n.background.Go(n.repairDamagedLogs)
 	n.background.Go(func() { n.repeat(healthInterval, n.resizeBudgets) })
 	if len(n.config.FormerDirectories) > 0 {

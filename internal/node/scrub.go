@@ -8,24 +8,33 @@ import (
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
 const (
-	// scrubInterval is the pause between two background passes over all replicas.
-	scrubInterval = time.Hour
-	// scrubBytesPerSecond keeps a background pass well below the disk's rate. It verifies 1.4 TB a day.
-	scrubBytesPerSecond = 16 << 20
+	// The pause before a background pass over all replicas is scrubPausePerGiB for what the previous pass verified,
+	// and at least minScrubPause. That is up to 1.5 TB a day.
+	minScrubPause    = time.Hour
+	scrubPausePerGiB = time.Minute
 	// repairQueueLength bounds the logs that wait for repair. A later read reports a dropped one again.
 	repairQueueLength = 64
 	// repairRetryDelay keeps the readers of a log that no peer can repair from occupying the disk.
 	repairRetryDelay = time.Second
 )
 
-// scrubReplicas verifies the stored bytes of every replica, and repairs damage from peers.
+// scrubReplicas verifies the stored bytes of every replica and repairs damage from peers, until the node closes.
 func (n *Node) scrubReplicas() {
-	for log := range n.replicas.Range {
-		n.scrubReplica(log.(ids.LogID), scrubBytesPerSecond)
+	var verifiedBytes uint64
+	for pace.Wait(n.ctx, max(minScrubPause, time.Duration(verifiedBytes>>30)*scrubPausePerGiB)) {
+		verifiedBytes = 0
+		for log := range n.replicas.Range {
+			n.scrubReplica(log.(ids.LogID), iosched.Maintenance)
+			if status, err := n.engine.Status(log.(ids.LogID)); err == nil {
+				verifiedBytes += status.StoredBytes
+			}
+		}
 	}
 }
 
@@ -64,7 +73,7 @@ func (n *Node) repairDamagedLogs() {
 		select {
 		case log := <-n.damagedLogs:
 			if n.now()-repairTimes[log] >= repairRetryDelay {
-				n.scrubReplica(log, 0)
+				n.scrubReplica(log, iosched.Snapshot)
 				repairTimes[log] = n.now()
 			}
 		case <-n.ctx.Done():
@@ -73,8 +82,8 @@ func (n *Node) repairDamagedLogs() {
 	}
 }
 
-func (n *Node) scrubReplica(log ids.LogID, bytesPerSecond float64) {
-	repairedBytes, err := n.engine.Scrub(n.ctx, log, bytesPerSecond, func(from store.Position) (store.Chunk, error) {
+func (n *Node) scrubReplica(log ids.LogID, class iosched.Class) {
+	repairedBytes, err := n.engine.Scrub(n.ctx, log, class, func(from store.Position) (store.Chunk, error) {
 		var sources []ids.NodeID
 		for _, status := range n.ReplicaStatuses(log) {
 			for _, member := range status.Configuration.Members() {

@@ -9,6 +9,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/liveness"
 	"github.com/saltmarsh/weir/internal/peer/transport"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -23,14 +24,6 @@ type Store interface {
 	Install(ctx context.Context, log ids.LogID, checkpoint replica.Checkpoint) error
 }
 
-// WAL is the part of *wal.WAL that shows a node's foreground writes. Its methods are documented there.
-type WAL interface {
-	SyncDelay() time.Duration
-	IsContended() bool
-	DurablePosition() uint64
-	PendingBytes() int64
-}
-
 // Config configures a Manager.
 type Config struct {
 	Transport *transport.Transport
@@ -38,10 +31,8 @@ type Config struct {
 	Store Store
 	// PeerStatus is liveness.Monitor.Peer.
 	PeerStatus func(node ids.NodeID) liveness.PeerStatus
-	// WAL is the node's *wal.WAL. Transfers slow down while they delay its writes.
-	WAL WAL
-	// MaxBytesPerSecond limits each direction of the node's transfers. By default only the budget does.
-	MaxBytesPerSecond float64
+	// Scheduler is that of Store's disk. It paces both ends of a transfer.
+	Scheduler *iosched.Scheduler
 	// ProgressTimeout is how long a transfer may move no bytes before it changes source. The default is 3 s.
 	ProgressTimeout time.Duration
 	// Logger defaults to slog.Default.
@@ -57,7 +48,7 @@ type Request struct {
 	Sources []ids.NodeID
 	// Leader is the node of the log's leader, or zero. It is used when no follower is as good.
 	Leader ids.NodeID
-	// Urgent says that the log has no quorum without this replica. It goes first and ignores the budget.
+	// Urgent says that the log has no quorum without this replica. It goes first and is not paced.
 	Urgent bool
 }
 

@@ -17,14 +17,11 @@
 //
 // A fixed number of recoveries transfer at once, in turns, over pooled streams. A recovery gives up its
 // transfer slot before it installs, so thousands of small recoveries wait for the same fsyncs. Urgent
-// recoveries have their own slots and ignore the budget. The budget, one per direction, shrinks while
-// transfers delay the fsyncs of foreground writes. It falls below the write rate of the logs in recovery only on a
-// source whose disk would otherwise be saturated.
+// recoveries have their own slots. The disk scheduler of each end paces the reads and writes of the others.
 //
 // # Goroutines
 //
 // Each recovery and each accepted stream has one goroutine, and a second for its pipeline while it transfers. One
-// more adjusts the budgets. At most one
-// goroutine imports into a log at a time. Manager.mutex guards all shared state and is never held across
-// I/O, so shards may call StartRecovery, CancelRecovery and Progress from their event loops.
+// more watches the sources. At most one goroutine imports into a log at a time. Manager.mutex guards all shared state
+// and is never held across I/O, so shards may call StartRecovery, CancelRecovery and Progress from their event loops.
 package snapshot

@@ -21,6 +21,8 @@ import (
 	"github.com/saltmarsh/weir/internal/peer/transport"
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
+	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/storage/wal"
 	"github.com/saltmarsh/weir/internal/sys/pace"
@@ -91,7 +93,7 @@ func startNode(t testing.TB, id ids.NodeID, setup nodeSetup) *testNode {
 		Node: id, Listener: listener, Handler: n, DurablePosition: n.wal.DurablePosition, Logger: logger,
 	})
 	require.NoError(t, err)
-	config := Config{Transport: n.transport, Store: n.engine, PeerStatus: n.getPeerStatus, WAL: n.wal, Logger: logger}
+	config := Config{Transport: n.transport, Store: n.engine, PeerStatus: n.getPeerStatus, Scheduler: iosched.New(), Logger: logger}
 	for _, option := range setup.options {
 		option(&config)
 	}
@@ -247,8 +249,19 @@ func repeatInBackground(t testing.TB, interval time.Duration, write func()) (sto
 	return stop
 }
 
+// slowStore imports at bytesPerSecond.
+type slowStore struct {
+	Store
+	bytesPerSecond float64
+}
+
+func (s slowStore) Import(ctx context.Context, log ids.LogID, chunk store.Chunk) (store.Position, error) {
+	time.Sleep(time.Duration(float64(len(chunk.Frames)) / s.bytesPerSecond * float64(time.Second)))
+	return s.Store.Import(ctx, log, chunk)
+}
+
 func withRateLimit(bytesPerSecond float64) func(*Config) {
-	return func(c *Config) { c.MaxBytesPerSecond = bytesPerSecond }
+	return func(c *Config) { c.Store = slowStore{c.Store, bytesPerSecond} }
 }
 
 func waitUntil(t testing.TB, description string, condition func() bool) {

@@ -21,7 +21,8 @@ const (
 	// transferSlotCount is the number of ordinary recoveries, and of urgent ones, that transfer at once.
 	transferSlotCount = 16
 	// installLimitBytes limits the checkpoints that wait for their installation.
-	installLimitBytes = 32 << 20
+	installLimitBytes   = 32 << 20
+	supervisionInterval = 100 * time.Millisecond
 )
 
 var (
@@ -38,37 +39,32 @@ type Manager struct {
 	warnings   rate.Sometimes
 	startTime  time.Time
 
-	streams                   streamPool
-	sendBudget, receiveBudget *budget
-	slots, urgentSlots        *semaphore.Weighted
-	installBytes              *semaphore.Weighted
-	installedCount            atomic.Uint64
-	pipelineCount             atomic.Int64
+	streams                  streamPool
+	sentBytes, receivedBytes atomic.Uint64
+	slots, urgentSlots       *semaphore.Weighted
+	installBytes             *semaphore.Weighted
+	installedCount           atomic.Uint64
+	pipelineCount, pullCount atomic.Int64
 
 	mutex      sync.Mutex
 	recoveries map[ids.LogID]*recovery
 	sources    map[ids.NodeID]*sourceNode
-	pulls      map[*servedPull]struct{}
 }
 
 // New starts a Manager, which becomes the only acceptor of the transport's streams.
 func New(config Config) *Manager {
-	config.MaxBytesPerSecond = cmp.Or(config.MaxBytesPerSecond, defaultMaxBytesPerSecond)
 	config.ProgressTimeout = cmp.Or(config.ProgressTimeout, 3*time.Second)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	m := &Manager{
-		config:        config,
-		startTime:     time.Now(),
-		warnings:      rate.Sometimes{First: 1, Interval: 10 * time.Second},
-		streams:       streamPool{transport: config.Transport},
-		sendBudget:    newBudget(config.MaxBytesPerSecond, true),
-		receiveBudget: newBudget(config.MaxBytesPerSecond, false),
-		slots:         semaphore.NewWeighted(transferSlotCount),
-		urgentSlots:   semaphore.NewWeighted(transferSlotCount),
-		installBytes:  semaphore.NewWeighted(installLimitBytes),
-		recoveries:    make(map[ids.LogID]*recovery),
-		sources:       make(map[ids.NodeID]*sourceNode),
-		pulls:         make(map[*servedPull]struct{}),
+		config:       config,
+		startTime:    time.Now(),
+		warnings:     rate.Sometimes{First: 1, Interval: 10 * time.Second},
+		streams:      streamPool{transport: config.Transport},
+		slots:        semaphore.NewWeighted(transferSlotCount),
+		urgentSlots:  semaphore.NewWeighted(transferSlotCount),
+		installBytes: semaphore.NewWeighted(installLimitBytes),
+		recoveries:   make(map[ids.LogID]*recovery),
+		sources:      make(map[ids.NodeID]*sourceNode),
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.goroutines.Go(m.acceptStreams)
@@ -140,8 +136,8 @@ func (m *Manager) Stats() Stats {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return Stats{
-		ReceivedBytes:  m.receiveBudget.totalBytes.Load(),
-		SentBytes:      m.sendBudget.totalBytes.Load(),
+		ReceivedBytes:  m.receivedBytes.Load(),
+		SentBytes:      m.sentBytes.Load(),
 		InstalledCount: m.installedCount.Load(),
 		RecoveryCount:  len(m.recoveries),
 	}
@@ -156,48 +152,25 @@ func (m *Manager) Close() {
 	m.streams.closeIdle(func(idleStream) bool { return true })
 }
 
-// superviseTransfers adjusts the budgets, aborts transfers from suspected sources and expires idle streams.
+// superviseTransfers aborts transfers from suspected sources and expires idle streams.
 func (m *Manager) superviseTransfers() {
-	wal := m.config.WAL
-	previousPosition, wasWriting := wal.DurablePosition(), false
 	for {
 		select {
-		case <-pace.AfterAligned(budgetInterval):
+		case <-pace.AfterAligned(supervisionInterval):
 		case <-m.ctx.Done():
 			return
 		}
-		position := wal.DurablePosition()
-		isWriting := position != previousPosition || wal.PendingBytes() > 0
-		// A single write, such as the installation of another snapshot, is no reason to slow down.
-		common := budgetInput{fsyncDelay: wal.SyncDelay(), isContended: wal.IsContended(), hasForeground: isWriting && wasWriting}
-		previousPosition, wasWriting = position, isWriting
-		send, receive := m.inspectTransfers(common)
-		m.sendBudget.adjustRate(send)
-		m.receiveBudget.adjustRate(receive)
+		m.interruptSuspectedTransfers()
 		m.streams.closeIdle(func(s idleStream) bool { return time.Since(s.since) > streamIdleTimeout })
 	}
 }
 
-// inspectTransfers completes the input of both budgets, and interrupts transfers from suspected sources.
-func (m *Manager) inspectTransfers(common budgetInput) (send, receive budgetInput) {
-	send, receive = common, common
+func (m *Manager) interruptSuspectedTransfers() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for pull := range m.pulls {
-		send.transferring = true
-		send.hasUrgent = send.hasUrgent || pull.request.Urgent
-		send.writeRate += float64(pull.request.WriteRate)
-	}
 	for _, r := range m.recoveries {
-		receive.writeRate += r.meter.writes.rate
-		if r.activeSource == 0 {
-			continue
-		}
-		receive.transferring = true
-		receive.hasUrgent = receive.hasUrgent || r.request.Urgent
-		if m.config.PeerStatus(r.activeSource).IsSuspected() {
+		if r.activeSource != 0 && m.config.PeerStatus(r.activeSource).IsSuspected() {
 			r.interrupt(errSourceSuspected)
 		}
 	}
-	return send, receive
 }

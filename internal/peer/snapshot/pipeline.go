@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
@@ -18,8 +17,6 @@ const (
 	// because the catalog's short transfer begins together with that of a large log.
 	maxLargePipelines                          = 2
 	minChunkBytes, chunkBytes, largeChunkBytes = 128 << 10, 512 << 10, 4 << 20
-	// chunkDuration times the budget limits a chunk above chunkBytes, because a WAL write may queue behind it.
-	chunkDuration = time.Millisecond
 	// alignmentBytes is the room in a receiver's buffer for the offset within a block, and for store.Store.Import.
 	alignmentBytes = 2 * vfs.BlockBytes
 )
@@ -75,9 +72,9 @@ func (m *Manager) startPipeline() *pipeline {
 	return p
 }
 
-// limitChunkBytes returns the largest chunk that the buffers and the current budget allow.
-func (p *pipeline) limitChunkBytes(b *budget) int {
-	return int(min(max(float64(b.limiter.Limit())*chunkDuration.Seconds(), chunkBytes), float64(p.maxChunkBytes)))
+// limitChunkBytes returns the largest chunk that the buffers and the disk scheduler allow.
+func (p *pipeline) limitChunkBytes() int {
+	return min(p.manager.config.Scheduler.RequestBytes(), p.maxChunkBytes)
 }
 
 // submit waits for a buffer of sizeBytes and calls produce, and then schedules the consumer that produce returns.
@@ -107,6 +104,14 @@ func (p *pipeline) submit(sizeBytes int, produce func(buffer []byte) (consume fu
 		}
 	}
 	return nil
+}
+
+// offerTask schedules task after the earlier consumers, unless it would have to wait for room.
+func (p *pipeline) offerTask(task func()) {
+	select {
+	case p.tasks <- task:
+	default:
+	}
 }
 
 func (p *pipeline) getError() error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/transport"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -22,18 +23,27 @@ type pullRequest struct {
 	Log         ids.LogID
 	TargetIndex uint64
 	From        store.Position
-	// WriteRate is the log's write rate in bytes per second as far as the receiver has measured it.
+	// WriteRate is the log's write rate in bytes per second as far as the receiver has measured it. Only a source
+	// of v0.1.0 uses it.
 	WriteRate uint64
 	// ReceivedBytes counts the bytes of this recovery so far, and MaxChunkBytes is the size of the receiver's buffers.
 	ReceivedBytes uint64
 	MaxChunkBytes uint32
 }
 
+// selectClass returns the class of the transfer's disk I/O. Commits wait for an urgent one.
+func (r *pullRequest) selectClass() iosched.Class {
+	if r.Urgent {
+		return iosched.WAL
+	}
+	return iosched.Snapshot
+}
+
 type replyKind uint8
 
 const (
 	replyChunk      replyKind = iota + 1 // store.Chunk.Frames follow the frame, because they have their own checksums
-	replyWait                            // the source is waiting for its budget
+	replyWait                            // the source is waiting for its disk scheduler
 	replyContinue                        // the source has more; ask again
 	replyCheckpoint                      // payload: the checkpoint that the chunks so far cover
 	replyBehind                          // the source has not applied the target index

@@ -15,7 +15,6 @@ import (
 	"github.com/saltmarsh/weir/internal/peer/transport"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
-	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
 const streamIdleTimeout = 5 * time.Second
@@ -76,19 +75,20 @@ func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, req
 	handleChunk chunkHandler) (header replyHeader, payload []byte, err error) {
 	imports := m.startPipeline()
 	defer func() { err = cmp.Or(imports.finish(), err) }()
-	request.Version, request.MaxChunkBytes = protocolVersion, uint32(imports.limitChunkBytes(m.receiveBudget)-alignmentBytes)
+	request.Version = protocolVersion
+	request.MaxChunkBytes = uint32(imports.limitChunkBytes() - alignmentBytes)
 	if err := stream.WriteFrame(encodeFixed(request), nil); err != nil {
 		return replyHeader{}, nil, fmt.Errorf("%w: %w", errStreamFailed, err)
 	}
 	consumeChunk := func(chunk store.Chunk, sourceTime time.Duration) error {
-		m.receiveBudget.totalBytes.Add(uint64(len(chunk.Frames)))
-		// The import counts toward the wait, or a disk limit and the budget would add up.
-		resumeAt := time.Now().Add(m.receiveBudget.reserveBytes(len(chunk.Frames), request.Urgent))
-		if err := handleChunk(chunk, sourceTime); err != nil {
+		m.receivedBytes.Add(uint64(len(chunk.Frames)))
+		// A chunk that has arrived is stored even after a cancellation.
+		err := m.config.Scheduler.Run(context.WithoutCancel(ctx), request.selectClass(), int64(len(chunk.Frames)),
+			func() error { return handleChunk(chunk, sourceTime) })
+		if err != nil {
 			stream.Close() // The reader may be waiting for the source.
 			return err
 		}
-		pace.Wait(ctx, time.Until(resumeAt))
 		return context.Cause(ctx)
 	}
 	for {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
@@ -263,15 +264,22 @@ func TestUrgentRecoveryPassesTheQueue(t *testing.T) {
 	receiver.requireCopyOf(t, leader, urgentLog, 1)
 }
 
-func TestWaitForSourceBudgetIsNotTimeout(t *testing.T) {
+func TestWaitForSourceDiskIsNotTimeout(t *testing.T) {
 	shortTimeout := withProgressTimeout(400 * time.Millisecond)
-	leader := startNode(t, leaderID, nodeSetup{options: append(withProgressTimeout(400*time.Millisecond), withRateLimit(chunkBytes))})
+	leader := startNode(t, leaderID, nodeSetup{options: shortTimeout})
 	receiver := startNode(t, receiverID, nodeSetup{options: shortTimeout})
 	connectNodes(leader, receiver)
 	writer := newLogWriter(testLog)
-	writer.appendRecords((budgetBurstBytes+chunkBytes)/largeValueBytes, largeValueBytes, leader)
+	writer.appendRecords(10, largeValueBytes, leader)
+	// This request fills the window.
+	earlier := leader.config.Scheduler.Submit(iosched.Snapshot, 128<<20)
 
 	receiver.StartRecovery(Request{Log: testLog, TargetIndex: writer.index, Sources: []ids.NodeID{leaderID}})
+	require.Never(t, func() bool {
+		progress, isRunning := receiver.Progress(testLog)
+		return !isRunning || progress.LastError != ""
+	}, time.Second, 10*time.Millisecond)
+	earlier.Finish()
 	receiver.waitUntilRecovered(t)
 	receiver.requireCopyOf(t, leader, testLog, writer.index)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/peer/transport"
 	"github.com/saltmarsh/weir/internal/storage/store"
-	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
 const (
@@ -80,9 +79,6 @@ type servedPull struct {
 	pullCount int
 	position  store.Position // the end of the chunks sent so far
 	pipeline  *pipeline
-	// reservedBytes is the budget that chunks have not used, because they end at a frame boundary. It is negative
-	// after a frame that exceeded the chunk size.
-	reservedBytes int
 }
 
 // serve sends all replies to the request. It returns an error only if the stream is unusable; a failed write
@@ -104,21 +100,13 @@ func (p *servedPull) sendAdmitted() (kind replyKind, payload []byte, err error) 
 	if p.request.Urgent {
 		limit *= 2
 	}
-	m.mutex.Lock()
-	if p.pullCount = len(m.pulls) + 1; p.pullCount <= limit {
-		m.pulls[p] = struct{}{}
-	}
-	m.mutex.Unlock()
+	p.pullCount = int(m.pullCount.Add(1))
+	defer m.pullCount.Add(-1)
 	if p.pullCount > limit {
 		return 0, nil, fmt.Errorf("source is serving its limit of %d pulls", limit)
 	}
 	p.pipeline = m.startPipeline()
-	defer func() {
-		err = cmp.Or(p.pipeline.finish(), err)
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		delete(m.pulls, p)
-	}()
+	defer func() { err = cmp.Or(p.pipeline.finish(), err) }()
 	if p.request.SingleChunk {
 		_, err := p.sendChunk(^uint64(0), chunkBytes)
 		return replyContinue, nil, err
@@ -162,18 +150,15 @@ func (p *servedPull) sendRounds() (replyKind, []byte, error) {
 // computeChunkBytes returns the size of the next chunk of a transfer up to endByte.
 func (p *servedPull) computeChunkBytes(endByte uint64) int {
 	transferBytes := p.request.ReceivedBytes + endByte - p.request.From.Byte
-	sizeBytes := min(transferBytes/chunkDivisor, uint64(p.request.MaxChunkBytes), uint64(p.pipeline.limitChunkBytes(p.manager.sendBudget)))
+	sizeBytes := min(transferBytes/chunkDivisor, uint64(p.request.MaxChunkBytes), uint64(p.pipeline.limitChunkBytes()))
 	return max(int(sizeBytes), minChunkBytes)
 }
 
 // sendChunk schedules the next chunk, which has about sizeBytes and ends at or before the frame boundary endByte
 // unless retention made the source skip forward.
 func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err error) {
-	if err := p.waitForBudget(int(min(uint64(sizeBytes), endByte-p.position.Byte))); err != nil {
-		return false, err
-	}
 	err = p.pipeline.submit(sizeBytes, func(buffer []byte) (func() error, error) {
-		chunk, err := p.manager.config.Store.Export(p.request.Log, p.position, buffer)
+		chunk, err := p.exportChunk(buffer, endByte)
 		if err != nil {
 			return nil, err
 		}
@@ -188,32 +173,28 @@ func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err
 		}
 		p.position = chunk.End
 		header := replyHeader{Kind: replyChunk, Start: chunk.Start, SourceEnd: chunk.SourceEnd, SourceTime: p.manager.readClock()}
-		p.manager.sendBudget.totalBytes.Add(uint64(len(chunk.Frames)))
-		p.reservedBytes -= len(chunk.Frames)
+		p.manager.sentBytes.Add(uint64(len(chunk.Frames)))
 		return func() error { return p.writeReply(header, chunk.Frames) }, err
 	})
 	return skipped, err
 }
 
-// waitForBudget precedes the read of a chunk, which is what delays the source's fsyncs.
-func (p *servedPull) waitForBudget(sizeBytes int) error {
+// exportChunk reads the next chunk once the disk scheduler allows it.
+func (p *servedPull) exportChunk(buffer []byte, endByte uint64) (store.Chunk, error) {
 	m := p.manager
-	// The receiver must not take a wait for the budget for a lack of progress.
-	waitInterval := m.config.ProgressTimeout / 4
-	delay := m.sendBudget.reserveBytes(sizeBytes-p.reservedBytes, p.request.Urgent)
-	p.reservedBytes = max(p.reservedBytes, sizeBytes)
-	for ; delay > waitInterval; delay -= waitInterval {
-		if err := p.pipeline.submit(0, func([]byte) (func() error, error) {
-			return func() error { return p.writeReply(replyHeader{Kind: replyWait}, nil) }, nil
-		}); err != nil {
-			return err
+	request := m.config.Scheduler.Submit(p.request.selectClass(), int64(min(uint64(len(buffer)), endByte-p.position.Byte)))
+	defer request.Finish()
+	for {
+		select {
+		case <-request.Granted():
+			return m.config.Store.Export(p.request.Log, p.position, buffer)
+		case <-m.ctx.Done():
+			return store.Chunk{}, m.ctx.Err()
+		case <-time.After(m.config.ProgressTimeout / 4):
+			// The receiver must not take the wait for a lack of progress. A failure shows in the next reply.
+			p.pipeline.offerTask(func() { _ = p.writeReply(replyHeader{Kind: replyWait}, nil) })
 		}
-		pace.Wait(m.ctx, waitInterval)
 	}
-	if !pace.Wait(m.ctx, delay) {
-		return m.ctx.Err()
-	}
-	return nil
 }
 
 // writeReply sends one reply. After a failure it closes the stream, which may end inside a frame.

@@ -2,29 +2,40 @@ package snapshot
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
+
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 )
 
 func TestChunkSize(t *testing.T) {
 	for name, test := range map[string]struct {
 		receivedBytes, remainingBytes uint64
 		receiverBytes                 uint32
-		budgetRate                    rate.Limit
+		isCommitting                  bool
 		expectedBytes                 int
 	}{
-		"small transfer":              {0, 20 << 20, largeChunkBytes, defaultMaxBytesPerSecond, minChunkBytes},
-		"large transfer":              {0, 20 << 30, largeChunkBytes, defaultMaxBytesPerSecond, largeChunkBytes},
-		"end of a large transfer":     {20 << 30, 1 << 20, largeChunkBytes, defaultMaxBytesPerSecond, largeChunkBytes},
-		"receiver with small buffers": {0, 20 << 30, chunkBytes, defaultMaxBytesPerSecond, chunkBytes},
-		"source that yields":          {0, 20 << 30, largeChunkBytes, initialBytesPerSecond, chunkBytes},
+		"small transfer":              {0, 20 << 20, largeChunkBytes, false, minChunkBytes},
+		"large transfer":              {0, 20 << 30, largeChunkBytes, false, largeChunkBytes},
+		"end of a large transfer":     {20 << 30, 1 << 20, largeChunkBytes, false, largeChunkBytes},
+		"receiver with small buffers": {0, 20 << 30, chunkBytes, false, chunkBytes},
+		"source that yields":          {0, 20 << 30, largeChunkBytes, true, 256 << 10},
 	} {
-		pull := servedPull{
-			manager:  &Manager{sendBudget: &budget{limiter: rate.NewLimiter(test.budgetRate, budgetBurstBytes)}},
-			request:  pullRequest{ReceivedBytes: test.receivedBytes, MaxChunkBytes: test.receiverBytes},
-			pipeline: &pipeline{maxChunkBytes: largeChunkBytes},
-		}
-		require.Equal(t, test.expectedBytes, pull.computeChunkBytes(test.remainingBytes), name)
+		synctest.Test(t, func(t *testing.T) {
+			scheduler := iosched.New()
+			if test.isCommitting {
+				require.NoError(t, scheduler.RunCommit(1, func() error {
+					time.Sleep(50 * time.Millisecond)
+					return nil
+				}))
+			}
+			pull := servedPull{
+				request:  pullRequest{ReceivedBytes: test.receivedBytes, MaxChunkBytes: test.receiverBytes},
+				pipeline: &pipeline{manager: &Manager{config: Config{Scheduler: scheduler}}, maxChunkBytes: largeChunkBytes},
+			}
+			require.Equal(t, test.expectedBytes, pull.computeChunkBytes(test.remainingBytes), name)
+		})
 	}
 }

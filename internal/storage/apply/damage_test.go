@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
@@ -27,7 +28,7 @@ func TestScrubRepairsUnreadableBlocks(t *testing.T) {
 	_, err := n.Read(testLog, 0, math.MaxUint64, 1, 1<<20)
 	require.ErrorIs(t, err, store.ErrCorrupt)
 	// Chunks smaller than a block repair it in several steps.
-	_, err = n.Scrub(t.Context(), testLog, 0, func(from store.Position) (store.Chunk, error) {
+	_, err = n.Scrub(t.Context(), testLog, iosched.Maintenance, func(from store.Position) (store.Chunk, error) {
 		return peer.Export(testLog, from, make([]byte, 1500))
 	})
 	require.NoError(t, err)

@@ -11,6 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/storage/wal"
@@ -43,6 +44,8 @@ type Options struct {
 	// Directory holds the segment files of all logs. It is created if absent.
 	Directory string
 	WAL       *wal.WAL
+	// Scheduler is that of the disk, and of WAL. By default the engine has its own.
+	Scheduler *iosched.Scheduler
 	// ThreadCount is the highest GOMAXPROCS that the process will have.
 	ThreadCount int
 	// Workers is the number of apply goroutines. The default is ThreadCount, within 4 to 8.
@@ -105,9 +108,10 @@ type Engine struct {
 func New(options Options) (*Engine, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.UrgentDirtyBytes = cmp.Or(options.UrgentDirtyBytes, 512<<20)
+	options.Scheduler = cmp.Or(options.Scheduler, iosched.New())
 	options.Workers = cmp.Or(options.Workers, min(max(options.ThreadCount, minWorkers), maxWorkers))
 	directory, err := store.OpenDirectory(store.Options{
-		FS: options.FS, Path: options.Directory, BufferBytes: options.BufferBytes,
+		FS: options.FS, Scheduler: options.Scheduler, Path: options.Directory, BufferBytes: options.BufferBytes,
 		MaxOpenFiles: options.MaxOpenFiles, SegmentBytes: options.SegmentBytes, BlockBytes: options.BlockBytes,
 	})
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
@@ -232,10 +233,10 @@ func TestScrubRepairsFromPeer(t *testing.T) {
 	ctx := context.Background()
 	_, err := n.ComputeHash(ctx, testLog, h.sequencer.NextOffset())
 	require.ErrorIs(t, err, store.ErrCorrupt)
-	_, err = n.Scrub(ctx, testLog, 0, nil)
+	_, err = n.Scrub(ctx, testLog, iosched.Maintenance, nil)
 	require.ErrorIs(t, err, store.ErrCorrupt)
 
-	repairedBytes, err := n.Scrub(ctx, testLog, 1<<30, func(from store.Position) (store.Chunk, error) {
+	repairedBytes, err := n.Scrub(ctx, testLog, iosched.Maintenance, func(from store.Position) (store.Chunk, error) {
 		return peer.Export(testLog, from, make([]byte, 1000))
 	})
 	require.NoError(t, err)
@@ -295,7 +296,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 			require.Len(t, keys, h.liveKeyCounts[checkpoint.Index-1], "crash=%d", i)
 			require.Equal(t, testConfiguration, checkpoint.Configuration)
 		}
-		_, err := restarted.Scrub(context.Background(), testLog, 0, nil)
+		_, err := restarted.Scrub(context.Background(), testLog, iosched.Maintenance, nil)
 		require.NoError(t, err, "crash=%d", i)
 		restarted.Submit(testLog, h.getTask(checkpoint.Index, h.getLastIndex()))
 		restarted.waitForIndex(restarted.applied, testLog, h.getLastIndex())

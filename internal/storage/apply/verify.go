@@ -5,28 +5,32 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/time/rate"
-
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 const verifyBufferBytes = 256 << 10
 
 // verifyFrames verifies the retained frames of v up to limit. It calls onRead after each read with that
-// read's start, end and error, and stops if onRead returns an error.
-func verifyFrames(ctx context.Context, v *view, limit store.Position, onRead func(from, end store.Position, err error) error) error {
+// read's end and error, and stops if onRead returns an error.
+func (e *Engine) verifyFrames(ctx context.Context, class iosched.Class, v *view, limit store.Position,
+	onRead func(end store.Position, err error) error) error {
 	// The files are what can be damaged. Frames that cannot be written are verified in memory.
 	_ = v.store.Flush()
 	from := v.extent.Start
 	buffer := make([]byte, min(verifyBufferBytes, limit.Byte-min(from.Byte, limit.Byte)))
 	for from.Byte < limit.Byte {
-		end, err := v.store.Verify(from, limit, buffer)
+		var end store.Position
+		err := e.options.Scheduler.Run(ctx, class, int64(len(buffer)), func() (err error) {
+			end, err = v.store.Verify(from, limit, buffer)
+			return err
+		})
 		if errors.Is(err, store.ErrTrimmed) {
 			from = v.store.Extent().Start
 			continue
 		}
-		if err := errors.Join(onRead(from, end, err), ctx.Err()); err != nil {
+		if err := errors.Join(onRead(end, err), ctx.Err()); err != nil {
 			return err
 		}
 		from = end
@@ -47,29 +51,23 @@ func (e *Engine) ComputeHash(ctx context.Context, id ids.LogID, nextOffset uint6
 			return fmt.Errorf("%w: nextOffset=%d previousBoundary=%d", ErrNotApplied, nextOffset, limit.Offset)
 		}
 		hash = limit.Hash
-		return verifyFrames(ctx, v, limit, func(_, _ store.Position, err error) error { return err })
+		return e.verifyFrames(ctx, iosched.ClientRead, v, limit, func(_ store.Position, err error) error { return err })
 	})
 	return hash, err
 }
 
-// Scrub verifies the log's retained bytes at bytesPerSecond (0 is unlimited) and overwrites each damaged
+// Scrub verifies the log's retained bytes with reads of class and overwrites each damaged
 // range with what fetch returns: another replica's Export from that position. It returns the number of
 // bytes that it rewrote. With a nil fetch it returns store.ErrCorrupt instead.
-func (e *Engine) Scrub(ctx context.Context, id ids.LogID, bytesPerSecond float64, fetch func(from store.Position) (store.Chunk, error)) (repairedBytes uint64, err error) {
+func (e *Engine) Scrub(ctx context.Context, id ids.LogID, class iosched.Class,
+	fetch func(from store.Position) (store.Chunk, error)) (repairedBytes uint64, err error) {
 	log, err := e.getLog(id)
 	if err != nil {
 		return 0, err
 	}
 	v := log.view.Load()
-	limiter := rate.NewLimiter(rate.Inf, verifyBufferBytes)
-	if bytesPerSecond > 0 {
-		limiter.SetLimit(rate.Limit(bytesPerSecond))
-	}
 	var lastRepair *store.Position
-	err = verifyFrames(ctx, v, v.extent.End, func(from, end store.Position, err error) error {
-		if err == nil {
-			return waitForBytes(ctx, limiter, end.Byte-from.Byte)
-		}
+	err = e.verifyFrames(ctx, class, v, v.extent.End, func(end store.Position, err error) error {
 		if !errors.Is(err, store.ErrCorrupt) || fetch == nil || (lastRepair != nil && *lastRepair == end) {
 			return err
 		}
@@ -82,13 +80,6 @@ func (e *Engine) Scrub(ctx context.Context, id ids.LogID, bytesPerSecond float64
 		return nil
 	})
 	return repairedBytes, translateError(err)
-}
-
-func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount uint64) (err error) {
-	for remaining := int(byteCount); remaining > 0 && err == nil; remaining -= limiter.Burst() {
-		err = limiter.WaitN(ctx, min(remaining, limiter.Burst()))
-	}
-	return err
 }
 
 func (e *Engine) repairFrames(v *view, from store.Position, fetch func(store.Position) (store.Chunk, error)) (uint64, error) {

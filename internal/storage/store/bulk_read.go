@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
@@ -14,9 +15,6 @@ const (
 	alignmentBytes = 3 * vfs.BlockBytes
 	// readHintCount is the number of sequential readers of one log that need no seek.
 	readHintCount = 4
-	// All queries together have at most maxQueryRequests direct reads of maxQueryRequestBytes in flight, because a WAL
-	// write may queue behind them. See journal/background-reads.md.
-	maxQueryRequests, maxQueryRequestBytes = 2, 512 << 10
 )
 
 // readFramesInBulk is readFrames for a caller that passes over much of a segment once. It reads with direct I/O,
@@ -28,17 +26,21 @@ func (s *segment) readFramesInBulk(from Position, limit uint64, buffer []byte, v
 
 // queryFramesInBulk is readFramesInBulk for clients, whose number and pace nothing else limits.
 func (s *segment) queryFramesInBulk(from Position, limit uint64, buffer []byte, visit frameVisitor) (frames []byte, end Position, stopped bool, err error) {
-	return s.readFramesDirectly(s.readInTurns, from, limit, buffer, visit)
+	return s.readFramesDirectly(s.readForClient, from, limit, buffer, visit)
 }
 
-// readInTurns is direct.readAt in requests that each wait for one of the directory's querySlots.
-func (s *segment) readInTurns(buffer []byte, offset uint64) ([]byte, error) {
-	slots, count := s.store.directory.querySlots, 0
-	for request := range slices.Chunk(buffer, maxQueryRequestBytes) {
-		slots <- struct{}{}
-		data, err := s.direct.readAt(request, offset+uint64(count))
-		<-slots
-		if count += len(data); err != nil || len(data) < len(request) {
+// readForClient is direct.readAt in requests that each wait for the disk scheduler.
+func (s *segment) readForClient(buffer []byte, offset uint64) ([]byte, error) {
+	directory := s.store.directory
+	count := 0
+	for request := range slices.Chunk(buffer, directory.options.Scheduler.RequestBytes()) {
+		var data []byte
+		err := directory.runScheduled(iosched.ClientRead, len(request), func() (err error) {
+			data, err = s.direct.readAt(request, offset+uint64(count))
+			return err
+		})
+		count += len(data)
+		if err != nil || len(data) < len(request) {
 			return buffer[:count], err
 		}
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
@@ -32,6 +34,8 @@ const (
 type Options struct {
 	FS   vfs.FS
 	Path string
+	// Scheduler is that of the disk. By default the directory has its own.
+	Scheduler *iosched.Scheduler
 	// MaxOpenFiles bounds the handles that are kept open between calls. The default is 8,192.
 	MaxOpenFiles int
 	// SegmentBytes is the size at which a new segment begins. The default is 64 MiB.
@@ -58,8 +62,6 @@ type Directory struct {
 	staging    stagingPool
 	spares     sparePool
 	sharedSync sharedSync
-	// querySlots has an element for each direct read of a query that is in flight.
-	querySlots chan struct{}
 
 	// isDirty means that a file was created since the last Sync began.
 	isDirty   atomic.Bool
@@ -72,6 +74,7 @@ type Directory struct {
 
 // OpenDirectory creates options.Path if necessary and lists it. It ignores files that it did not name.
 func OpenDirectory(options Options) (*Directory, error) {
+	options.Scheduler = cmp.Or(options.Scheduler, iosched.New())
 	options.MaxOpenFiles = cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles)
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	options.BlockBytes = cmp.Or(options.BlockBytes, defaultBlockBytes)
@@ -84,12 +87,11 @@ func OpenDirectory(options Options) (*Directory, error) {
 		return nil, err
 	}
 	d := &Directory{
-		options:    options,
-		files:      fileCache{fs: options.FS, maxCount: options.MaxOpenFiles},
-		unopened:   map[ids.LogID]map[uint64][]Position{},
-		staging:    newStagingPool(options.BufferBytes),
-		spares:     sparePool{fs: options.FS, path: options.Path},
-		querySlots: make(chan struct{}, maxQueryRequests),
+		options:  options,
+		files:    fileCache{fs: options.FS, maxCount: options.MaxOpenFiles},
+		unopened: map[ids.LogID]map[uint64][]Position{},
+		staging:  newStagingPool(options.BufferBytes),
+		spares:   sparePool{fs: options.FS, path: options.Path},
 	}
 	d.writeback.limitBytes.Store(options.BufferBytes)
 	d.writeback.changed.L = &d.writeback.mutex
@@ -114,6 +116,11 @@ func OpenDirectory(options Options) (*Directory, error) {
 
 // Close stops the removal of spare files. The caller closes the stores.
 func (d *Directory) Close() { d.spares.close() }
+
+// runScheduled calls operation, which moves about sizeBytes, once the disk scheduler allows it.
+func (d *Directory) runScheduled(class iosched.Class, sizeBytes int, operation func() error) error {
+	return d.options.Scheduler.Run(context.Background(), class, int64(sizeBytes), operation)
+}
 
 // getSegmentPath returns the path of a segment's files without their suffix.
 func (d *Directory) getSegmentPath(name Name, start Position) string {

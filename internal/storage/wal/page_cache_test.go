@@ -81,7 +81,8 @@ func TestCatchUpReadWaitsOnlyForItsFirstEntry(t *testing.T) {
 			batch.AddEntries(2, testReplica, makeEntries(index, 1, 2*maxGapBytes))
 			require.NoError(t, w.Write(batch))
 		}
-		// The read queues between two requests that each fill the window.
+		// One request spends the minimum share. The read queues between two others that each fill the window.
+		scheduler.Submit(iosched.CatchUp, 1<<20).Finish()
 		earlier := scheduler.Submit(iosched.CatchUp, 128<<20)
 		go func() {
 			synctest.Wait()

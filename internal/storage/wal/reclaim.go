@@ -14,8 +14,7 @@ const (
 	checkpointRequestInterval = 500 * time.Millisecond
 	// minCopyBatchBytes is small enough to add under a millisecond to the group commit that carries it.
 	minCopyBatchBytes = 512 << 10
-	// slowSyncDelay is the SyncDelay above which the disk is contended. An idle WAL then writes empty frames to
-	// measure it again.
+	// slowSyncDelay is the SyncDelay above which an idle WAL writes empty frames to measure it again.
 	slowSyncDelay = 10 * time.Millisecond
 )
 

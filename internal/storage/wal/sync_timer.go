@@ -5,18 +5,12 @@ import (
 	"time"
 )
 
-// contentionHoldDuration is how long the disk counts as contended after slow group commits. Their delay falls as soon
-// as optional I/O pauses, while the store still has to write what that I/O displaced.
-const contentionHoldDuration = 500 * time.Millisecond
-
 // syncTimer measures group commits. The writer calls start and stop; any goroutine may call computeDelay.
 type syncTimer struct {
 	origin time.Time
 	// startTime is when the group commit in progress began, as a positive time since origin, or 0.
 	startTime atomic.Int64
 	average   atomic.Int64
-	// contentionEndTime is a time since origin.
-	contentionEndTime atomic.Int64
 }
 
 func (t *syncTimer) start() time.Duration {
@@ -35,9 +29,6 @@ func (t *syncTimer) stop(startTime time.Duration) time.Duration {
 	} else {
 		t.average.Store(average + difference/2)
 	}
-	if time.Duration(t.average.Load()) > slowSyncDelay {
-		t.contentionEndTime.Store(int64(startTime + duration + contentionHoldDuration))
-	}
 	t.startTime.Store(0)
 	return duration
 }
@@ -48,8 +39,4 @@ func (t *syncTimer) computeDelay() time.Duration {
 		delay = max(delay, time.Since(t.origin)-time.Duration(startTime))
 	}
 	return delay
-}
-
-func (t *syncTimer) isContended() bool {
-	return t.computeDelay() > slowSyncDelay || time.Since(t.origin) < time.Duration(t.contentionEndTime.Load())
 }

@@ -121,9 +121,6 @@ func (w *WAL) DurablePosition() uint64 { return w.position.Load() }
 // is greater, so that a hung fsync is visible.
 func (w *WAL) SyncDelay() time.Duration { return w.syncTimer.computeDelay() }
 
-// IsContended reports whether group commits are slow or recently were, so that optional I/O should yield to them.
-func (w *WAL) IsContended() bool { return w.syncTimer.isContended() }
-
 // SizeBytes returns the disk space of all segments, including spares.
 func (w *WAL) SizeBytes() int64 { return w.pool.totalBytes.Load() }
 
