@@ -58,6 +58,8 @@ type intervalCounters struct {
 	startTime time.Time
 	// These are the sums of the durations of the group commits, and of their squares.
 	commitSeconds, squaredCommitSeconds float64
+	committedBytes                      int64
+	startedBytes                        [ClassCount]int64
 	// drainedBytes is the fall of Scheduler.pacedBytes.
 	drainedBytes      float64
 	peakInFlightBytes int64
@@ -98,6 +100,7 @@ func (s *Scheduler) beginCommit(sizeBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.commitStartTime = s.advanceClock()
+	s.interval.committedBytes += sizeBytes
 	s.classes[WAL].RequestCount++
 	s.classes[WAL].SizeBytes += sizeBytes
 	for class := range ClassCount {
@@ -129,8 +132,8 @@ func (s *Scheduler) SetApplyBacklog(fraction float64) {
 	s.applyBacklog = min(max(fraction, 0), 1)
 }
 
-// PressurePercent is 0 while the disk keeps up with the appends. It is the apply backlog while the disk is saturated
-// although no write of apply is held back. Only fewer appends can then lower it.
+// PressurePercent is 0 while the disk keeps up with the appends. It is the apply backlog, smoothed, while the disk
+// does not even complete the minimum share of Apply. Only fewer appends can then lower it.
 func (s *Scheduler) PressurePercent() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -188,13 +191,13 @@ func (s *Scheduler) maybeEndInterval() {
 	pacedWindowBytes := s.interval.drainedBytes * float64(pacingInterval) / float64(o.duration)
 	o.usedBytes = max(pacedWindowBytes, float64(s.interval.peakInFlightBytes))
 	s.controller.adjustWindow(o)
-	s.interval = intervalCounters{startTime: s.now, peakInFlightBytes: s.inFlightBytes}
 
 	pressure := 0.0
-	if o.latency > minTargetLatency && len(s.classes[Apply].queue) == 0 {
+	if float64(s.interval.startedBytes[Apply]) < policies[Apply].minShare*float64(s.interval.committedBytes) {
 		pressure = s.applyBacklog
 	}
 	s.pressure += computeGain(o.duration, pressureTimeConstant) * (pressure - s.pressure)
+	s.interval = intervalCounters{startTime: s.now, peakInFlightBytes: s.inFlightBytes}
 }
 
 // dispatchRequests grants every request that may start, and sets the timer if any remains.
@@ -249,6 +252,7 @@ func (s *Scheduler) grantInWindow(class Class) {
 func (s *Scheduler) grantFirst(state *classState, grantedState requestState) {
 	request := state.queue[0]
 	state.queue = slices.Delete(state.queue, 0, 1)
+	s.interval.startedBytes[request.class] += request.sizeBytes
 	state.RequestCount++
 	state.SizeBytes += request.sizeBytes
 	state.QueueTime += s.now.Sub(request.submitTime)

@@ -113,10 +113,13 @@ func TestApplyWithFullBacklogGainsOnWALOfOverloadedDisk(t *testing.T) {
 	})
 }
 
-func TestPressureReportsAppendsBeyondDiskRate(t *testing.T) {
+func TestPressureReportsApplyThatFallsBehindWAL(t *testing.T) {
 	simulateDisks(t, func(t *testing.T, s *simulation) {
 		s.SetApplyBacklog(1)
-		s.startAppends(1.1)
+		s.startWAL(0.6)
+		// The writes of one log run one at a time.
+		s.startConsumer(Apply, 1, unlimitedShare)
+		time.Sleep(3 * time.Second)
 		require.Greater(t, s.PressurePercent(), int64(90))
 	})
 }
