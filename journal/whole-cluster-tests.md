@@ -78,3 +78,24 @@ Not drawn: retention, key lookups, full disks, clock steps, `EIO`, mixed version
 
 `test/virtual/seeded/mutate.sh` reverts one protection at a time. The table has the lowest failing seed.
 
+| Reverted protection | Only the related action | All actions, 150 seeds | Symptom |
+|---|---|---|---|
+| Vote floor after a damaged last write | 1 | 12 | Lost appends |
+| End marker of the WAL | 1 | missed | Never healthy again |
+| Detection of a restore in place | 1 | 20 | Never healthy again |
+| Deletion waits for the replicas | 11 | missed | Lost appends |
+| Archives | 1 | 24 | Lost appends |
+| Catalog histories | 1 | 37 | Never healthy again |
+| Cursor fencing | 2 | 3 | Wrong cursor |
+| Send times | 1 | 21 | Duplicate |
+| Token refresh after a restart | 18 | 71 | Revoked token accepted |
+| Token check before a change | 18 | 35 | Revoked token accepted |
+
+The default mix dilutes each case, so the script selects the related action. It counts a seed only if that passes
+without the mutation. Three mutations failed at the same seed, and the first version could not have told them from a
+broken baseline.
+
+## Runs
+
+Seeds 3,000 to 5,499 took 9 minutes on 8 cores. One failed, on the drained node after a forced recovery. Another 120
+seeds of `damage-holder` alone, 120 of the fencing actions alone and 20 under the race detector passed.

@@ -8,6 +8,7 @@ cd "$(dirname "$0")/../../.."
 source_directory=internal
 source test/mutation.sh
 seed_count=${SEEDS:-100}
+go test -c -o "$work_directory/original.test" ./test/virtual/seeded
 
 # run_mutation NAME DIRECTORY ACTIONS prints a table row, and creates DIRECTORY/detected if a seed fails.
 run_mutation() {
@@ -19,6 +20,10 @@ run_mutation() {
 	rm "$directory/seeded.test"
 	seed=$(sed -nE '/--- FAIL: TestSeeds\/seed=/{s/.*seed=([0-9]+).*/\1/p;q;}' "$directory/output")
 	check=$(sed -nE '/Messages:/{s/.*Messages:[[:space:]]*//;s/ period=.*//;p;q;}' "$directory/output")
+	if [[ -n $seed ]] && ! "$work_directory/original.test" -first-seed "$seed" -seeds 1 -actions "$actions" >&2; then
+		echo "| $name | seed $seed fails without the mutation too | |"
+		return
+	fi
 	echo "| $name | ${seed:-missed} | $check |"
 	[[ -z $seed ]] || touch "$directory/detected"
 }
