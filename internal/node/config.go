@@ -62,6 +62,8 @@ type Config struct {
 	// GetClusterVersion returns the newest cluster version that the node knows. It is goroutine-safe and does not
 	// block. The default returns ids.MaxClusterVersion.
 	GetClusterVersion func() ids.ClusterVersion
+	// AreSettingsCurrent, if not nil, is replica.Host.AreSettingsCurrent. It is goroutine-safe and does not block.
+	AreSettingsCurrent func(ids.LogID) bool
 	// ThrottleWriters sets flow.Limits.ThrottleWriters.
 	ThrottleWriters bool
 	FaultInjection  bool

@@ -67,6 +67,11 @@ func (h *hostedReplica) ClusterVersion() ids.ClusterVersion {
 	return h.shard.node.config.GetClusterVersion()
 }
 
+func (h *hostedReplica) AreSettingsCurrent() bool {
+	areCurrent := h.shard.node.config.AreSettingsCurrent
+	return areCurrent == nil || areCurrent(h.log)
+}
+
 func (h *hostedReplica) GetHealth(node ids.NodeID) flow.Health { return h.shard.health.find(node) }
 
 func (h *hostedReplica) Send(message *raft.Message) { h.shard.outbox.Send(message) }

@@ -256,4 +256,6 @@ func (h *host) restoreStore(checkpoint replica.Checkpoint) {
 	h.store.applied, h.store.state = checkpoint, state
 }
 
+func (h *host) AreSettingsCurrent() bool { return true }
+
 func (h *host) ClusterVersion() ids.ClusterVersion { return ids.MaxClusterVersion }

@@ -174,12 +174,16 @@ func (c *Cluster) listLeaderCandidates() []ids.NodeID {
 }
 
 func extractLeaderHint(err error) ids.NodeID {
+	return ids.NodeID(extractNotLeader(err).GetLeaderNodeId())
+}
+
+func extractNotLeader(err error) *clusterv1.NotLeader {
 	for _, detail := range status.Convert(err).Details() {
 		if notLeader, ok := detail.(*clusterv1.NotLeader); ok {
-			return ids.NodeID(notLeader.LeaderNodeId)
+			return notLeader
 		}
 	}
-	return 0
+	return nil
 }
 
 // WaitForNodes waits up to timeout until each of nodes has started and deleted its replicas as of position,

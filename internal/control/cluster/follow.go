@@ -45,6 +45,7 @@ func (s *session) followCatalog(ctx context.Context) error {
 	for ctx.Err() == nil {
 		maps.DeleteFunc(failureTimes, func(_ ids.NodeID, failedAt time.Time) bool { return time.Since(failedAt) > relayRetryDelay })
 		relays := slices.DeleteFunc(listRelays(s.Catalog(), s.identity.NodeID), func(id ids.NodeID) bool { return !failureTimes[id].IsZero() })
+		startTime := time.Now()
 		var err error
 		if len(relays) == 0 {
 			err = s.pollLeader(ctx)
@@ -52,6 +53,7 @@ func (s *session) followCatalog(ctx context.Context) error {
 			failureTimes[relays[0]] = time.Now()
 		}
 		if err == nil {
+			s.catalogChecks.pollTime.Store(&startTime)
 			s.polledAt.Store(new(time.Now()))
 		} else {
 			pace.Wait(ctx, retryDelay)
@@ -67,10 +69,21 @@ func (s *session) pollLeader(ctx context.Context) (err error) {
 		err = s.fetchCatalog(pollCtx, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED, pollTimeout)
 	} else if err = s.readCatalogLog(pollCtx); err == nil {
 		s.polledAt.Store(new(time.Now()))
-		err = s.node.WaitForOffset(pollCtx, ids.CatalogLog, s.Catalog().Version)
+		err = s.waitForDelta(pollCtx)
 	}
 	if errors.Is(err, ErrUnavailable) {
 		return s.repeatJoin(ctx)
+	}
+	return err
+}
+
+// waitForDelta is the long poll of the catalog's leader on its own log.
+func (s *session) waitForDelta(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, longPollDuration)
+	defer cancel()
+	err := s.node.WaitForOffset(ctx, ids.CatalogLog, s.Catalog().Version)
+	if ctx.Err() != nil {
+		return nil
 	}
 	return err
 }

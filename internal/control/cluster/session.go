@@ -30,7 +30,8 @@ type session struct {
 	// startCatalog has every replica that was placed before the session. See confirmReplicas.
 	startCatalog atomic.Pointer[catalog.State]
 	// polledAt is when the node last found its catalog current.
-	polledAt atomic.Pointer[time.Time]
+	polledAt      atomic.Pointer[time.Time]
+	catalogChecks catalogChecks
 	// lastReport is the last report to the controller.
 	lastReport reportBaseline
 }
@@ -79,7 +80,7 @@ func (c *Cluster) runSession(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, job := range []func(context.Context) error{
 		s.followCatalog, s.trimCatalogLog, s.reconcileReplicas, s.announceAttributes, s.runController,
-		s.confirmReplicas, s.reinstateNode, s.finishDeletions, s.compareReplicas,
+		s.confirmReplicas, s.reinstateNode, s.finishDeletions, s.compareReplicas, s.followPeerCatalogs,
 	} {
 		group.Go(func() error { return job(ctx) })
 	}
@@ -122,6 +123,7 @@ func (s *session) openNode(rollback datadir.RollbackCheck) (err error) {
 	config.CleanStopPosition = rollback.CleanStopPosition
 	config.FormerDirectories = s.listFormerDirectories(state)
 	config.GetClusterVersion = s.ClusterVersion
+	config.AreSettingsCurrent = s.areSettingsCurrent
 	s.node, err = node.Open(config)
 	return err
 }

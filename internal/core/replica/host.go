@@ -19,6 +19,8 @@ type Host interface {
 	WallClock() int64
 	// ClusterVersion limits the formats that the replica may propose or send. It may be lower after a restart.
 	ClusterVersion() ids.ClusterVersion
+	// AreSettingsCurrent is false while the node may have missed a change of the log's Settings.
+	AreSettingsCurrent() bool
 	// GetHealth returns the latest known health of a peer or of the local node. It is called on the hot path.
 	GetHealth(node ids.NodeID) flow.Health
 

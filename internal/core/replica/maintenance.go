@@ -39,11 +39,14 @@ func (r *Replica) runMaintenance(now time.Duration) {
 		return
 	}
 	plan := r.state.PlanMaintenance(r.buildPolicy(), r.core.Term(), now)
+	dependsOnSettings := plan.Command == sequencer.CommandTrim || plan.Command == sequencer.CommandShortenKeys
 	switch {
 	case plan.Command == 0:
 		m.planTime = NoDeadline
 	case plan.Delay > 0:
 		m.planTime = now + plan.Delay
+	case dependsOnSettings && !r.host.AreSettingsCurrent():
+		m.planTime = now + maintenanceInterval
 	default:
 		m.planTime = now + maintenanceInterval
 		r.proposeControl(now, sequencer.EncodeControl(plan.Command, plan.Operand))

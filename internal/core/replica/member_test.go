@@ -242,4 +242,6 @@ func (m *testMember) transfer(bytesPerSecond int64) {
 	}
 }
 
+func (m *testMember) AreSettingsCurrent() bool { return true }
+
 func (m *testMember) ClusterVersion() ids.ClusterVersion { return ids.MaxClusterVersion }
