@@ -102,6 +102,17 @@ func (c *testCluster) startHTTPAppend(token string, body io.Reader) <-chan int {
 	return statusCode
 }
 
+func TestRevokeCommandFailsUnlessEveryNodeConfirms(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, devcluster.Options{NodeCount: 3, Secure: true})
+	cluster.createToken("former", adminGrants)
+	cluster.Nodes[2].Stop()
+	output, err := cluster.runCommandAt(cluster.Nodes[0], "token", "revoke", "former",
+		"--json", "--ca-cert", cluster.AuthorityPath, "--token-file", cluster.TokenPath)
+	require.Error(t, err)
+	require.JSONEq(t, `{"name": "former", "unconfirmed_nodes": ["`+cluster.Nodes[2].Name+`"]}`, string(output))
+}
+
 func TestRestartedNodeRefusesTokenRevokedWhileItWasDown(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, devcluster.Options{NodeCount: 3, Secure: true})

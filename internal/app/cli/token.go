@@ -91,12 +91,12 @@ func newTokenRevokeCommand(options *globalOptions) *cobra.Command {
 		}
 		result := map[string]any{"name": request.Name,
 			"unconfirmed_nodes": append([]string{}, response.UnconfirmedNodes...)}
-		return options.printResult(command, result, func(text *textOutput) {
-			text.addLine("revoked token %s", request.Name)
-			for _, name := range response.UnconfirmedNodes {
-				text.addLine(
-					"%s has not confirmed: if it is running but cut off, it accepts the token until it reconnects", name)
-			}
-		})
+		err = options.printResult(command, result, func(text *textOutput) { text.addLine("revoked token %s", request.Name) })
+		if err != nil || len(response.UnconfirmedNodes) == 0 {
+			return err
+		}
+		return fmt.Errorf("the revocation is recorded, but not confirmed by %s; "+
+			"a node that runs but is cut off accepts the token until it reconnects or is stopped",
+			strings.Join(response.UnconfirmedNodes, ", "))
 	})
 }

@@ -50,7 +50,7 @@ func (c *crashTest) openAndCompare(fileSystem vfs.FS) (*WAL, int, error) {
 func (c *crashTest) compareWithModel(w *WAL, recovered *Recovered, number int) (model, error) {
 	expected := c.models[number]
 	err := errors.Join(expected.compareRecovered(recovered), expected.compareEntries(w))
-	if err == nil || number == c.acknowledgedNumber {
+	if err == nil || number == c.acknowledgedNumber || !recovered.HasTornTail {
 		return expected, err
 	}
 	return expected.compareSalvaged(c.models[c.acknowledgedNumber], w, recovered)
