@@ -2857,10 +2857,14 @@ type Faults struct {
 	Log              string `protobuf:"bytes,6,opt,name=log,proto3" json:"log,omitempty"`
 	ClockOffsetNanos *int64 `protobuf:"varint,7,opt,name=clock_offset_nanos,json=clockOffsetNanos,proto3,oneof" json:"clock_offset_nanos,omitempty"`
 	// Node names.
-	DropFrom      []string `protobuf:"bytes,8,rep,name=drop_from,json=dropFrom,proto3" json:"drop_from,omitempty"`
-	DropTo        []string `protobuf:"bytes,9,rep,name=drop_to,json=dropTo,proto3" json:"drop_to,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DropFrom []string `protobuf:"bytes,8,rep,name=drop_from,json=dropFrom,proto3" json:"drop_from,omitempty"`
+	DropTo   []string `protobuf:"bytes,9,rep,name=drop_to,json=dropTo,proto3" json:"drop_to,omitempty"`
+	// Added to all that the node sends to clients and peers.
+	NetworkDelayNanos *int64 `protobuf:"varint,10,opt,name=network_delay_nanos,json=networkDelayNanos,proto3,oneof" json:"network_delay_nanos,omitempty"`
+	// Limits what the node sends and, separately, what it receives.
+	NetworkBytesPerSecond *uint64 `protobuf:"varint,11,opt,name=network_bytes_per_second,json=networkBytesPerSecond,proto3,oneof" json:"network_bytes_per_second,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Faults) Reset() {
@@ -2954,6 +2958,20 @@ func (x *Faults) GetDropTo() []string {
 		return x.DropTo
 	}
 	return nil
+}
+
+func (x *Faults) GetNetworkDelayNanos() int64 {
+	if x != nil && x.NetworkDelayNanos != nil {
+		return *x.NetworkDelayNanos
+	}
+	return 0
+}
+
+func (x *Faults) GetNetworkBytesPerSecond() uint64 {
+	if x != nil && x.NetworkBytesPerSecond != nil {
+		return *x.NetworkBytesPerSecond
+	}
+	return 0
 }
 
 type SetFaultsRequest struct {
@@ -4141,7 +4159,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x14ComputeHashesRequest\x12*\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x12.weir.v1.HashRangeR\x06ranges\"E\n" +
 	"\x15ComputeHashesResponse\x12,\n" +
-	"\x06hashes\x18\x01 \x03(\v2\x14.weir.v1.ReplicaHashR\x06hashes\"\x93\x04\n" +
+	"\x06hashes\x18\x01 \x03(\v2\x14.weir.v1.ReplicaHashR\x06hashes\"\xbb\x05\n" +
 	"\x06Faults\x12/\n" +
 	"\x11fsync_delay_nanos\x18\x01 \x01(\x03H\x00R\x0ffsyncDelayNanos\x88\x01\x01\x126\n" +
 	"\x15disk_bytes_per_second\x18\x02 \x01(\x04H\x01R\x12diskBytesPerSecond\x88\x01\x01\x12 \n" +
@@ -4151,14 +4169,19 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x03log\x18\x06 \x01(\tR\x03log\x121\n" +
 	"\x12clock_offset_nanos\x18\a \x01(\x03H\x05R\x10clockOffsetNanos\x88\x01\x01\x12\x1b\n" +
 	"\tdrop_from\x18\b \x03(\tR\bdropFrom\x12\x17\n" +
-	"\adrop_to\x18\t \x03(\tR\x06dropToB\x14\n" +
+	"\adrop_to\x18\t \x03(\tR\x06dropTo\x123\n" +
+	"\x13network_delay_nanos\x18\n" +
+	" \x01(\x03H\x06R\x11networkDelayNanos\x88\x01\x01\x12<\n" +
+	"\x18network_bytes_per_second\x18\v \x01(\x04H\aR\x15networkBytesPerSecond\x88\x01\x01B\x14\n" +
 	"\x12_fsync_delay_nanosB\x18\n" +
 	"\x16_disk_bytes_per_secondB\f\n" +
 	"\n" +
 	"_disk_fullB\x19\n" +
 	"\x17_apply_bytes_per_secondB\x1b\n" +
 	"\x19_apply_entries_per_secondB\x15\n" +
-	"\x13_clock_offset_nanos\"O\n" +
+	"\x13_clock_offset_nanosB\x16\n" +
+	"\x14_network_delay_nanosB\x1b\n" +
+	"\x19_network_bytes_per_second\"O\n" +
 	"\x10SetFaultsRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12'\n" +
 	"\x06faults\x18\x02 \x01(\v2\x0f.weir.v1.FaultsR\x06faults\"\x13\n" +

@@ -2493,6 +2493,16 @@ func (m *Faults) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NetworkBytesPerSecond != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.NetworkBytesPerSecond))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.NetworkDelayNanos != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.NetworkDelayNanos))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.DropTo) > 0 {
 		for iNdEx := len(m.DropTo) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DropTo[iNdEx])
@@ -4478,6 +4488,12 @@ func (m *Faults) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NetworkDelayNanos != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.NetworkDelayNanos))
+	}
+	if m.NetworkBytesPerSecond != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.NetworkBytesPerSecond))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11520,6 +11536,46 @@ func (m *Faults) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.DropTo = append(m.DropTo, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NetworkDelayNanos", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NetworkDelayNanos = &v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NetworkBytesPerSecond", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NetworkBytesPerSecond = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20437,6 +20493,46 @@ func (m *Faults) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.DropTo = append(m.DropTo, stringValue)
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NetworkDelayNanos", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NetworkDelayNanos = &v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NetworkBytesPerSecond", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NetworkBytesPerSecond = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

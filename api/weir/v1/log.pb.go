@@ -506,8 +506,10 @@ func (x *AppendResponse) GetDuplicate() bool {
 }
 
 type AppendStreamRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Appends       []*StreamAppend        `protobuf:"bytes,1,rep,name=appends,proto3" json:"appends,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Appends []*StreamAppend        `protobuf:"bytes,1,rep,name=appends,proto3" json:"appends,omitempty"`
+	// If not empty, the node sends a response with answers_probe at once. The content is ignored.
+	Probe         []byte `protobuf:"bytes,2,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +547,13 @@ func (*AppendStreamRequest) Descriptor() ([]byte, []int) {
 func (x *AppendStreamRequest) GetAppends() []*StreamAppend {
 	if x != nil {
 		return x.Appends
+	}
+	return nil
+}
+
+func (x *AppendStreamRequest) GetProbe() []byte {
+	if x != nil {
+		return x.Probe
 	}
 	return nil
 }
@@ -667,7 +676,13 @@ type AppendStreamResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*AppendResult        `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// NodeTime.elapsed_ms when the node sent this response. It is 0 from a node of v0.1.0.
-	NodeTimeMs    uint64 `protobuf:"varint,2,opt,name=node_time_ms,json=nodeTimeMs,proto3" json:"node_time_ms,omitempty"`
+	NodeTimeMs uint64 `protobuf:"varint,2,opt,name=node_time_ms,json=nodeTimeMs,proto3" json:"node_time_ms,omitempty"`
+	// The node has received a probe since its last response.
+	AnswersProbe bool `protobuf:"varint,3,opt,name=answers_probe,json=answersProbe,proto3" json:"answers_probe,omitempty"`
+	// The node is overloaded or has paused this connection, so a delay is not that of the network.
+	IsOverloaded bool `protobuf:"varint,4,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	// The logs of which this node has become the leader since its last response, or shortly before the stream opened.
+	LedLogIds     []uint64 `protobuf:"varint,5,rep,packed,name=led_log_ids,json=ledLogIds,proto3" json:"led_log_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +729,27 @@ func (x *AppendStreamResponse) GetNodeTimeMs() uint64 {
 		return x.NodeTimeMs
 	}
 	return 0
+}
+
+func (x *AppendStreamResponse) GetAnswersProbe() bool {
+	if x != nil {
+		return x.AnswersProbe
+	}
+	return false
+}
+
+func (x *AppendStreamResponse) GetIsOverloaded() bool {
+	if x != nil {
+		return x.IsOverloaded
+	}
+	return false
+}
+
+func (x *AppendStreamResponse) GetLedLogIds() []uint64 {
+	if x != nil {
+		return x.LedLogIds
+	}
+	return nil
 }
 
 type AppendResult struct {
@@ -1921,6 +1957,257 @@ func (x *Route) GetRecoveryGeneration() uint32 {
 	return 0
 }
 
+type TunnelRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the first request only: the gRPC address of a member of the cluster, as GetRoutes returns it.
+	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// At most 32 KiB.
+	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TunnelRequest) Reset() {
+	*x = TunnelRequest{}
+	mi := &file_weir_v1_log_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TunnelRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TunnelRequest) ProtoMessage() {}
+
+func (x *TunnelRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_log_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TunnelRequest.ProtoReflect.Descriptor instead.
+func (*TunnelRequest) Descriptor() ([]byte, []int) {
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *TunnelRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *TunnelRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type TunnelResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TunnelResponse) Reset() {
+	*x = TunnelResponse{}
+	mi := &file_weir_v1_log_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TunnelResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TunnelResponse) ProtoMessage() {}
+
+func (x *TunnelResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_log_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TunnelResponse.ProtoReflect.Descriptor instead.
+func (*TunnelResponse) Descriptor() ([]byte, []int) {
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *TunnelResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// AppendOutcomes counts completed appends.
+type AppendOutcomes struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	AcknowledgedCount uint64                 `protobuf:"varint,1,opt,name=acknowledged_count,json=acknowledgedCount,proto3" json:"acknowledged_count,omitempty"`
+	// The appends that ended as busy or timed out.
+	MissedCount uint64 `protobuf:"varint,2,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	// Element i counts the acknowledged appends whose latency was in bucket i. Bucket i ends at i+1 microseconds if i is
+	// below 8, and otherwise at (9 + i%8) << (i/8 - 1).
+	LatencyCounts []uint64 `protobuf:"varint,3,rep,packed,name=latency_counts,json=latencyCounts,proto3" json:"latency_counts,omitempty"`
+	// The part of missed_count of each log, by name, for at most 1,000 logs.
+	MissedCountsByLog map[string]uint64 `protobuf:"bytes,4,rep,name=missed_counts_by_log,json=missedCountsByLog,proto3" json:"missed_counts_by_log,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *AppendOutcomes) Reset() {
+	*x = AppendOutcomes{}
+	mi := &file_weir_v1_log_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendOutcomes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendOutcomes) ProtoMessage() {}
+
+func (x *AppendOutcomes) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_log_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendOutcomes.ProtoReflect.Descriptor instead.
+func (*AppendOutcomes) Descriptor() ([]byte, []int) {
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *AppendOutcomes) GetAcknowledgedCount() uint64 {
+	if x != nil {
+		return x.AcknowledgedCount
+	}
+	return 0
+}
+
+func (x *AppendOutcomes) GetMissedCount() uint64 {
+	if x != nil {
+		return x.MissedCount
+	}
+	return 0
+}
+
+func (x *AppendOutcomes) GetLatencyCounts() []uint64 {
+	if x != nil {
+		return x.LatencyCounts
+	}
+	return nil
+}
+
+func (x *AppendOutcomes) GetMissedCountsByLog() map[string]uint64 {
+	if x != nil {
+		return x.MissedCountsByLog
+	}
+	return nil
+}
+
+type ReportOutcomesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Outcomes      *AppendOutcomes        `protobuf:"bytes,1,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportOutcomesRequest) Reset() {
+	*x = ReportOutcomesRequest{}
+	mi := &file_weir_v1_log_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportOutcomesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportOutcomesRequest) ProtoMessage() {}
+
+func (x *ReportOutcomesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_log_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportOutcomesRequest.ProtoReflect.Descriptor instead.
+func (*ReportOutcomesRequest) Descriptor() ([]byte, []int) {
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ReportOutcomesRequest) GetOutcomes() *AppendOutcomes {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+type ReportOutcomesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportOutcomesResponse) Reset() {
+	*x = ReportOutcomesResponse{}
+	mi := &file_weir_v1_log_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportOutcomesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportOutcomesResponse) ProtoMessage() {}
+
+func (x *ReportOutcomesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_log_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportOutcomesResponse.ProtoReflect.Descriptor instead.
+func (*ReportOutcomesResponse) Descriptor() ([]byte, []int) {
+	return file_weir_v1_log_proto_rawDescGZIP(), []int{33}
+}
+
 var File_weir_v1_log_proto protoreflect.FileDescriptor
 
 const file_weir_v1_log_proto_rawDesc = "" +
@@ -1961,9 +2248,10 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x10_expected_offset\"F\n" +
 	"\x0eAppendResponse\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1c\n" +
-	"\tduplicate\x18\x02 \x01(\bR\tduplicate\"F\n" +
+	"\tduplicate\x18\x02 \x01(\bR\tduplicate\"\\\n" +
 	"\x13AppendStreamRequest\x12/\n" +
-	"\aappends\x18\x01 \x03(\v2\x15.weir.v1.StreamAppendR\aappends\"\xfb\x02\n" +
+	"\aappends\x18\x01 \x03(\v2\x15.weir.v1.StreamAppendR\aappends\x12\x14\n" +
+	"\x05probe\x18\x02 \x01(\fR\x05probe\"\xfb\x02\n" +
 	"\fStreamAppend\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x15\n" +
@@ -1977,11 +2265,14 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\fsend_time_ms\x18\b \x01(\x04R\n" +
 	"sendTimeMs\x12/\n" +
 	"\x13recovery_generation\x18\t \x01(\rR\x12recoveryGenerationB\x12\n" +
-	"\x10_expected_offset\"i\n" +
+	"\x10_expected_offset\"\xd3\x01\n" +
 	"\x14AppendStreamResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.weir.v1.AppendResultR\aresults\x12 \n" +
 	"\fnode_time_ms\x18\x02 \x01(\x04R\n" +
-	"nodeTimeMs\"\x89\x01\n" +
+	"nodeTimeMs\x12#\n" +
+	"\ranswers_probe\x18\x03 \x01(\bR\fanswersProbe\x12#\n" +
+	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\x12\x1e\n" +
+	"\vled_log_ids\x18\x05 \x03(\x04R\tledLogIds\"\x89\x01\n" +
 	"\fAppendResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
@@ -2076,7 +2367,23 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x11replica_addresses\x18\x03 \x03(\tR\x10replicaAddresses\x12%\n" +
 	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\x12$\n" +
 	"\x05error\x18\x05 \x01(\v2\x0e.weir.v1.ErrorR\x05error\x12/\n" +
-	"\x13recovery_generation\x18\x06 \x01(\rR\x12recoveryGeneration2\xa5\a\n" +
+	"\x13recovery_generation\x18\x06 \x01(\rR\x12recoveryGeneration\"=\n" +
+	"\rTunnelRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"$\n" +
+	"\x0eTunnelResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xb0\x02\n" +
+	"\x0eAppendOutcomes\x12-\n" +
+	"\x12acknowledged_count\x18\x01 \x01(\x04R\x11acknowledgedCount\x12!\n" +
+	"\fmissed_count\x18\x02 \x01(\x04R\vmissedCount\x12%\n" +
+	"\x0elatency_counts\x18\x03 \x03(\x04R\rlatencyCounts\x12_\n" +
+	"\x14missed_counts_by_log\x18\x04 \x03(\v2..weir.v1.AppendOutcomes.MissedCountsByLogEntryR\x11missedCountsByLog\x1aD\n" +
+	"\x16MissedCountsByLogEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"L\n" +
+	"\x15ReportOutcomesRequest\x123\n" +
+	"\boutcomes\x18\x01 \x01(\v2\x17.weir.v1.AppendOutcomesR\boutcomes\"\x18\n" +
+	"\x16ReportOutcomesResponse2\xb7\b\n" +
 	"\n" +
 	"LogService\x12\\\n" +
 	"\x06Append\x12\x16.weir.v1.AppendRequest\x1a\x17.weir.v1.AppendResponse\"!\x82\xd3\xe4\x93\x02\x1b:\x01*\"\x16/v1/logs/{log}/records\x12O\n" +
@@ -2088,7 +2395,9 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\tGetCursor\x12\x19.weir.v1.GetCursorRequest\x1a\x1a.weir.v1.GetCursorResponse\"%\x82\xd3\xe4\x93\x02\x1f\x12\x1d/v1/logs/{log}/cursors/{name}\x12h\n" +
 	"\vListCursors\x12\x1b.weir.v1.ListCursorsRequest\x1a\x1c.weir.v1.ListCursorsResponse\"\x1e\x82\xd3\xe4\x93\x02\x18\x12\x16/v1/logs/{log}/cursors\x12r\n" +
 	"\fDeleteCursor\x12\x1c.weir.v1.DeleteCursorRequest\x1a\x1d.weir.v1.DeleteCursorResponse\"%\x82\xd3\xe4\x93\x02\x1f*\x1d/v1/logs/{log}/cursors/{name}\x12B\n" +
-	"\tGetRoutes\x12\x19.weir.v1.GetRoutesRequest\x1a\x1a.weir.v1.GetRoutesResponseB.Z,github.com/saltmarsh/weir/api/weir/v1;weirv1b\x06proto3"
+	"\tGetRoutes\x12\x19.weir.v1.GetRoutesRequest\x1a\x1a.weir.v1.GetRoutesResponse\x12=\n" +
+	"\x06Tunnel\x12\x16.weir.v1.TunnelRequest\x1a\x17.weir.v1.TunnelResponse(\x010\x01\x12Q\n" +
+	"\x0eReportOutcomes\x12\x1e.weir.v1.ReportOutcomesRequest\x1a\x1f.weir.v1.ReportOutcomesResponseB.Z,github.com/saltmarsh/weir/api/weir/v1;weirv1b\x06proto3"
 
 var (
 	file_weir_v1_log_proto_rawDescOnce sync.Once
@@ -2102,38 +2411,44 @@ func file_weir_v1_log_proto_rawDescGZIP() []byte {
 	return file_weir_v1_log_proto_rawDescData
 }
 
-var file_weir_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_weir_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_weir_v1_log_proto_goTypes = []any{
-	(*Record)(nil),               // 0: weir.v1.Record
-	(*Header)(nil),               // 1: weir.v1.Header
-	(*StoredRecord)(nil),         // 2: weir.v1.StoredRecord
-	(*Producer)(nil),             // 3: weir.v1.Producer
-	(*NodeTime)(nil),             // 4: weir.v1.NodeTime
-	(*AppendRequest)(nil),        // 5: weir.v1.AppendRequest
-	(*AppendResponse)(nil),       // 6: weir.v1.AppendResponse
-	(*AppendStreamRequest)(nil),  // 7: weir.v1.AppendStreamRequest
-	(*StreamAppend)(nil),         // 8: weir.v1.StreamAppend
-	(*AppendStreamResponse)(nil), // 9: weir.v1.AppendStreamResponse
-	(*AppendResult)(nil),         // 10: weir.v1.AppendResult
-	(*ReadRequest)(nil),          // 11: weir.v1.ReadRequest
-	(*ReadResponse)(nil),         // 12: weir.v1.ReadResponse
-	(*TailRequest)(nil),          // 13: weir.v1.TailRequest
-	(*TailResponse)(nil),         // 14: weir.v1.TailResponse
-	(*LookupKeyRequest)(nil),     // 15: weir.v1.LookupKeyRequest
-	(*LookupKeyResponse)(nil),    // 16: weir.v1.LookupKeyResponse
-	(*Cursor)(nil),               // 17: weir.v1.Cursor
-	(*SetCursorRequest)(nil),     // 18: weir.v1.SetCursorRequest
-	(*SetCursorResponse)(nil),    // 19: weir.v1.SetCursorResponse
-	(*GetCursorRequest)(nil),     // 20: weir.v1.GetCursorRequest
-	(*GetCursorResponse)(nil),    // 21: weir.v1.GetCursorResponse
-	(*ListCursorsRequest)(nil),   // 22: weir.v1.ListCursorsRequest
-	(*ListCursorsResponse)(nil),  // 23: weir.v1.ListCursorsResponse
-	(*DeleteCursorRequest)(nil),  // 24: weir.v1.DeleteCursorRequest
-	(*DeleteCursorResponse)(nil), // 25: weir.v1.DeleteCursorResponse
-	(*GetRoutesRequest)(nil),     // 26: weir.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),    // 27: weir.v1.GetRoutesResponse
-	(*Route)(nil),                // 28: weir.v1.Route
-	(*Error)(nil),                // 29: weir.v1.Error
+	(*Record)(nil),                 // 0: weir.v1.Record
+	(*Header)(nil),                 // 1: weir.v1.Header
+	(*StoredRecord)(nil),           // 2: weir.v1.StoredRecord
+	(*Producer)(nil),               // 3: weir.v1.Producer
+	(*NodeTime)(nil),               // 4: weir.v1.NodeTime
+	(*AppendRequest)(nil),          // 5: weir.v1.AppendRequest
+	(*AppendResponse)(nil),         // 6: weir.v1.AppendResponse
+	(*AppendStreamRequest)(nil),    // 7: weir.v1.AppendStreamRequest
+	(*StreamAppend)(nil),           // 8: weir.v1.StreamAppend
+	(*AppendStreamResponse)(nil),   // 9: weir.v1.AppendStreamResponse
+	(*AppendResult)(nil),           // 10: weir.v1.AppendResult
+	(*ReadRequest)(nil),            // 11: weir.v1.ReadRequest
+	(*ReadResponse)(nil),           // 12: weir.v1.ReadResponse
+	(*TailRequest)(nil),            // 13: weir.v1.TailRequest
+	(*TailResponse)(nil),           // 14: weir.v1.TailResponse
+	(*LookupKeyRequest)(nil),       // 15: weir.v1.LookupKeyRequest
+	(*LookupKeyResponse)(nil),      // 16: weir.v1.LookupKeyResponse
+	(*Cursor)(nil),                 // 17: weir.v1.Cursor
+	(*SetCursorRequest)(nil),       // 18: weir.v1.SetCursorRequest
+	(*SetCursorResponse)(nil),      // 19: weir.v1.SetCursorResponse
+	(*GetCursorRequest)(nil),       // 20: weir.v1.GetCursorRequest
+	(*GetCursorResponse)(nil),      // 21: weir.v1.GetCursorResponse
+	(*ListCursorsRequest)(nil),     // 22: weir.v1.ListCursorsRequest
+	(*ListCursorsResponse)(nil),    // 23: weir.v1.ListCursorsResponse
+	(*DeleteCursorRequest)(nil),    // 24: weir.v1.DeleteCursorRequest
+	(*DeleteCursorResponse)(nil),   // 25: weir.v1.DeleteCursorResponse
+	(*GetRoutesRequest)(nil),       // 26: weir.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),      // 27: weir.v1.GetRoutesResponse
+	(*Route)(nil),                  // 28: weir.v1.Route
+	(*TunnelRequest)(nil),          // 29: weir.v1.TunnelRequest
+	(*TunnelResponse)(nil),         // 30: weir.v1.TunnelResponse
+	(*AppendOutcomes)(nil),         // 31: weir.v1.AppendOutcomes
+	(*ReportOutcomesRequest)(nil),  // 32: weir.v1.ReportOutcomesRequest
+	(*ReportOutcomesResponse)(nil), // 33: weir.v1.ReportOutcomesResponse
+	nil,                            // 34: weir.v1.AppendOutcomes.MissedCountsByLogEntry
+	(*Error)(nil),                  // 35: weir.v1.Error
 }
 var file_weir_v1_log_proto_depIdxs = []int32{
 	1,  // 0: weir.v1.Record.headers:type_name -> weir.v1.Header
@@ -2145,7 +2460,7 @@ var file_weir_v1_log_proto_depIdxs = []int32{
 	0,  // 6: weir.v1.StreamAppend.records:type_name -> weir.v1.Record
 	3,  // 7: weir.v1.StreamAppend.producer:type_name -> weir.v1.Producer
 	10, // 8: weir.v1.AppendStreamResponse.results:type_name -> weir.v1.AppendResult
-	29, // 9: weir.v1.AppendResult.error:type_name -> weir.v1.Error
+	35, // 9: weir.v1.AppendResult.error:type_name -> weir.v1.Error
 	2,  // 10: weir.v1.ReadResponse.records:type_name -> weir.v1.StoredRecord
 	2,  // 11: weir.v1.TailResponse.records:type_name -> weir.v1.StoredRecord
 	2,  // 12: weir.v1.LookupKeyResponse.records:type_name -> weir.v1.StoredRecord
@@ -2153,32 +2468,38 @@ var file_weir_v1_log_proto_depIdxs = []int32{
 	17, // 14: weir.v1.ListCursorsResponse.cursors:type_name -> weir.v1.Cursor
 	28, // 15: weir.v1.GetRoutesResponse.routes:type_name -> weir.v1.Route
 	4,  // 16: weir.v1.GetRoutesResponse.node_time:type_name -> weir.v1.NodeTime
-	29, // 17: weir.v1.Route.error:type_name -> weir.v1.Error
-	5,  // 18: weir.v1.LogService.Append:input_type -> weir.v1.AppendRequest
-	7,  // 19: weir.v1.LogService.AppendStream:input_type -> weir.v1.AppendStreamRequest
-	11, // 20: weir.v1.LogService.Read:input_type -> weir.v1.ReadRequest
-	13, // 21: weir.v1.LogService.Tail:input_type -> weir.v1.TailRequest
-	15, // 22: weir.v1.LogService.LookupKey:input_type -> weir.v1.LookupKeyRequest
-	18, // 23: weir.v1.LogService.SetCursor:input_type -> weir.v1.SetCursorRequest
-	20, // 24: weir.v1.LogService.GetCursor:input_type -> weir.v1.GetCursorRequest
-	22, // 25: weir.v1.LogService.ListCursors:input_type -> weir.v1.ListCursorsRequest
-	24, // 26: weir.v1.LogService.DeleteCursor:input_type -> weir.v1.DeleteCursorRequest
-	26, // 27: weir.v1.LogService.GetRoutes:input_type -> weir.v1.GetRoutesRequest
-	6,  // 28: weir.v1.LogService.Append:output_type -> weir.v1.AppendResponse
-	9,  // 29: weir.v1.LogService.AppendStream:output_type -> weir.v1.AppendStreamResponse
-	12, // 30: weir.v1.LogService.Read:output_type -> weir.v1.ReadResponse
-	14, // 31: weir.v1.LogService.Tail:output_type -> weir.v1.TailResponse
-	16, // 32: weir.v1.LogService.LookupKey:output_type -> weir.v1.LookupKeyResponse
-	19, // 33: weir.v1.LogService.SetCursor:output_type -> weir.v1.SetCursorResponse
-	21, // 34: weir.v1.LogService.GetCursor:output_type -> weir.v1.GetCursorResponse
-	23, // 35: weir.v1.LogService.ListCursors:output_type -> weir.v1.ListCursorsResponse
-	25, // 36: weir.v1.LogService.DeleteCursor:output_type -> weir.v1.DeleteCursorResponse
-	27, // 37: weir.v1.LogService.GetRoutes:output_type -> weir.v1.GetRoutesResponse
-	28, // [28:38] is the sub-list for method output_type
-	18, // [18:28] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	35, // 17: weir.v1.Route.error:type_name -> weir.v1.Error
+	34, // 18: weir.v1.AppendOutcomes.missed_counts_by_log:type_name -> weir.v1.AppendOutcomes.MissedCountsByLogEntry
+	31, // 19: weir.v1.ReportOutcomesRequest.outcomes:type_name -> weir.v1.AppendOutcomes
+	5,  // 20: weir.v1.LogService.Append:input_type -> weir.v1.AppendRequest
+	7,  // 21: weir.v1.LogService.AppendStream:input_type -> weir.v1.AppendStreamRequest
+	11, // 22: weir.v1.LogService.Read:input_type -> weir.v1.ReadRequest
+	13, // 23: weir.v1.LogService.Tail:input_type -> weir.v1.TailRequest
+	15, // 24: weir.v1.LogService.LookupKey:input_type -> weir.v1.LookupKeyRequest
+	18, // 25: weir.v1.LogService.SetCursor:input_type -> weir.v1.SetCursorRequest
+	20, // 26: weir.v1.LogService.GetCursor:input_type -> weir.v1.GetCursorRequest
+	22, // 27: weir.v1.LogService.ListCursors:input_type -> weir.v1.ListCursorsRequest
+	24, // 28: weir.v1.LogService.DeleteCursor:input_type -> weir.v1.DeleteCursorRequest
+	26, // 29: weir.v1.LogService.GetRoutes:input_type -> weir.v1.GetRoutesRequest
+	29, // 30: weir.v1.LogService.Tunnel:input_type -> weir.v1.TunnelRequest
+	32, // 31: weir.v1.LogService.ReportOutcomes:input_type -> weir.v1.ReportOutcomesRequest
+	6,  // 32: weir.v1.LogService.Append:output_type -> weir.v1.AppendResponse
+	9,  // 33: weir.v1.LogService.AppendStream:output_type -> weir.v1.AppendStreamResponse
+	12, // 34: weir.v1.LogService.Read:output_type -> weir.v1.ReadResponse
+	14, // 35: weir.v1.LogService.Tail:output_type -> weir.v1.TailResponse
+	16, // 36: weir.v1.LogService.LookupKey:output_type -> weir.v1.LookupKeyResponse
+	19, // 37: weir.v1.LogService.SetCursor:output_type -> weir.v1.SetCursorResponse
+	21, // 38: weir.v1.LogService.GetCursor:output_type -> weir.v1.GetCursorResponse
+	23, // 39: weir.v1.LogService.ListCursors:output_type -> weir.v1.ListCursorsResponse
+	25, // 40: weir.v1.LogService.DeleteCursor:output_type -> weir.v1.DeleteCursorResponse
+	27, // 41: weir.v1.LogService.GetRoutes:output_type -> weir.v1.GetRoutesResponse
+	30, // 42: weir.v1.LogService.Tunnel:output_type -> weir.v1.TunnelResponse
+	33, // 43: weir.v1.LogService.ReportOutcomes:output_type -> weir.v1.ReportOutcomesResponse
+	32, // [32:44] is the sub-list for method output_type
+	20, // [20:32] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_log_proto_init() }
@@ -2200,7 +2521,7 @@ func file_weir_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_v1_log_proto_rawDesc), len(file_weir_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

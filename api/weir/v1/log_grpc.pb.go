@@ -19,16 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	LogService_Append_FullMethodName       = "/weir.v1.LogService/Append"
-	LogService_AppendStream_FullMethodName = "/weir.v1.LogService/AppendStream"
-	LogService_Read_FullMethodName         = "/weir.v1.LogService/Read"
-	LogService_Tail_FullMethodName         = "/weir.v1.LogService/Tail"
-	LogService_LookupKey_FullMethodName    = "/weir.v1.LogService/LookupKey"
-	LogService_SetCursor_FullMethodName    = "/weir.v1.LogService/SetCursor"
-	LogService_GetCursor_FullMethodName    = "/weir.v1.LogService/GetCursor"
-	LogService_ListCursors_FullMethodName  = "/weir.v1.LogService/ListCursors"
-	LogService_DeleteCursor_FullMethodName = "/weir.v1.LogService/DeleteCursor"
-	LogService_GetRoutes_FullMethodName    = "/weir.v1.LogService/GetRoutes"
+	LogService_Append_FullMethodName         = "/weir.v1.LogService/Append"
+	LogService_AppendStream_FullMethodName   = "/weir.v1.LogService/AppendStream"
+	LogService_Read_FullMethodName           = "/weir.v1.LogService/Read"
+	LogService_Tail_FullMethodName           = "/weir.v1.LogService/Tail"
+	LogService_LookupKey_FullMethodName      = "/weir.v1.LogService/LookupKey"
+	LogService_SetCursor_FullMethodName      = "/weir.v1.LogService/SetCursor"
+	LogService_GetCursor_FullMethodName      = "/weir.v1.LogService/GetCursor"
+	LogService_ListCursors_FullMethodName    = "/weir.v1.LogService/ListCursors"
+	LogService_DeleteCursor_FullMethodName   = "/weir.v1.LogService/DeleteCursor"
+	LogService_GetRoutes_FullMethodName      = "/weir.v1.LogService/GetRoutes"
+	LogService_Tunnel_FullMethodName         = "/weir.v1.LogService/Tunnel"
+	LogService_ReportOutcomes_FullMethodName = "/weir.v1.LogService/ReportOutcomes"
 )
 
 // LogServiceClient is the client API for LogService service.
@@ -63,6 +65,11 @@ type LogServiceClient interface {
 	DeleteCursor(ctx context.Context, in *DeleteCursorRequest, opts ...grpc.CallOption) (*DeleteCursorResponse, error)
 	// GetRoutes resolves log names from the node's copy of the catalog. It works without a catalog majority.
 	GetRoutes(ctx context.Context, in *GetRoutesRequest, opts ...grpc.CallOption) (*GetRoutesResponse, error)
+	// Tunnel carries a connection to the gRPC address of another node, for a client whose own link to that node is
+	// broken or slow. TLS and authentication run inside it, from end to end.
+	Tunnel(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TunnelRequest, TunnelResponse], error)
+	// ReportOutcomes tells any node what became of a publisher's appends since its last report, for the cluster's status.
+	ReportOutcomes(ctx context.Context, in *ReportOutcomesRequest, opts ...grpc.CallOption) (*ReportOutcomesResponse, error)
 }
 
 type logServiceClient struct {
@@ -185,6 +192,29 @@ func (c *logServiceClient) GetRoutes(ctx context.Context, in *GetRoutesRequest, 
 	return out, nil
 }
 
+func (c *logServiceClient) Tunnel(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TunnelRequest, TunnelResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &LogService_ServiceDesc.Streams[2], LogService_Tunnel_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[TunnelRequest, TunnelResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type LogService_TunnelClient = grpc.BidiStreamingClient[TunnelRequest, TunnelResponse]
+
+func (c *logServiceClient) ReportOutcomes(ctx context.Context, in *ReportOutcomesRequest, opts ...grpc.CallOption) (*ReportOutcomesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportOutcomesResponse)
+	err := c.cc.Invoke(ctx, LogService_ReportOutcomes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LogServiceServer is the server API for LogService service.
 // All implementations must embed UnimplementedLogServiceServer
 // for forward compatibility.
@@ -217,6 +247,11 @@ type LogServiceServer interface {
 	DeleteCursor(context.Context, *DeleteCursorRequest) (*DeleteCursorResponse, error)
 	// GetRoutes resolves log names from the node's copy of the catalog. It works without a catalog majority.
 	GetRoutes(context.Context, *GetRoutesRequest) (*GetRoutesResponse, error)
+	// Tunnel carries a connection to the gRPC address of another node, for a client whose own link to that node is
+	// broken or slow. TLS and authentication run inside it, from end to end.
+	Tunnel(grpc.BidiStreamingServer[TunnelRequest, TunnelResponse]) error
+	// ReportOutcomes tells any node what became of a publisher's appends since its last report, for the cluster's status.
+	ReportOutcomes(context.Context, *ReportOutcomesRequest) (*ReportOutcomesResponse, error)
 	mustEmbedUnimplementedLogServiceServer()
 }
 
@@ -256,6 +291,12 @@ func (UnimplementedLogServiceServer) DeleteCursor(context.Context, *DeleteCursor
 }
 func (UnimplementedLogServiceServer) GetRoutes(context.Context, *GetRoutesRequest) (*GetRoutesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRoutes not implemented")
+}
+func (UnimplementedLogServiceServer) Tunnel(grpc.BidiStreamingServer[TunnelRequest, TunnelResponse]) error {
+	return status.Error(codes.Unimplemented, "method Tunnel not implemented")
+}
+func (UnimplementedLogServiceServer) ReportOutcomes(context.Context, *ReportOutcomesRequest) (*ReportOutcomesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportOutcomes not implemented")
 }
 func (UnimplementedLogServiceServer) mustEmbedUnimplementedLogServiceServer() {}
 func (UnimplementedLogServiceServer) testEmbeddedByValue()                    {}
@@ -440,6 +481,31 @@ func _LogService_GetRoutes_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _LogService_Tunnel_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(LogServiceServer).Tunnel(&grpc.GenericServerStream[TunnelRequest, TunnelResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type LogService_TunnelServer = grpc.BidiStreamingServer[TunnelRequest, TunnelResponse]
+
+func _LogService_ReportOutcomes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReportOutcomesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServiceServer).ReportOutcomes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: LogService_ReportOutcomes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServiceServer).ReportOutcomes(ctx, req.(*ReportOutcomesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // LogService_ServiceDesc is the grpc.ServiceDesc for LogService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -479,6 +545,10 @@ var LogService_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "GetRoutes",
 			Handler:    _LogService_GetRoutes_Handler,
 		},
+		{
+			MethodName: "ReportOutcomes",
+			Handler:    _LogService_ReportOutcomes_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
@@ -491,6 +561,12 @@ var LogService_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Tail",
 			Handler:       _LogService_Tail_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "Tunnel",
+			Handler:       _LogService_Tunnel_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 	},
 	Metadata: "weir/v1/log.proto",

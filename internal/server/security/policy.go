@@ -47,9 +47,12 @@ var methodRules = map[string]rule{
 	weirv1.LogService_GetCursor_FullMethodName:    requireLogRight(catalog.RightRead, (*weirv1.GetCursorRequest).GetLog),
 	weirv1.LogService_ListCursors_FullMethodName:  requireLogRight(catalog.RightRead, (*weirv1.ListCursorsRequest).GetLog),
 	weirv1.LogService_DeleteCursor_FullMethodName: requireLogRight(catalog.RightCursor, (*weirv1.DeleteCursorRequest).GetLog),
-	// These two batch many logs, so their handlers check and refuse each item by itself.
-	weirv1.LogService_AppendStream_FullMethodName: allowAnyToken,
-	weirv1.LogService_GetRoutes_FullMethodName:    allowAnyToken,
+	// The node at the other end authenticates the calls inside a tunnel.
+	weirv1.LogService_Tunnel_FullMethodName: allowAnyToken,
+	// These batch many logs, so their handlers check and refuse each item by itself.
+	weirv1.LogService_AppendStream_FullMethodName:   allowAnyToken,
+	weirv1.LogService_GetRoutes_FullMethodName:      allowAnyToken,
+	weirv1.LogService_ReportOutcomes_FullMethodName: allowAnyToken,
 
 	weirv1.AdminService_ListLogs_FullMethodName:    requireLogRight(anyRight, (*weirv1.ListLogsRequest).GetPrefix),
 	weirv1.AdminService_DescribeLog_FullMethodName: requireLogRight(anyRight, (*weirv1.DescribeLogRequest).GetName),
