@@ -27,8 +27,9 @@ const (
 	gatherDelayPerLog = 100 * time.Microsecond
 	maxGatherDelay    = 100 * time.Millisecond
 	gatherStepCount   = 16
-	// maxUrgentBatches is the number of batches that run at once while checkpoints are urgent.
-	maxUrgentBatches = 4
+	// maxSharedBatches bounds the running batches that share a sync. With more, a busy log would wait for a whole
+	// round of quiet ones.
+	maxSharedBatches = 8
 )
 
 // syncQueues alternates between two queues, so that a busy log's checkpoint does not wait behind those of
@@ -49,7 +50,7 @@ func (q *syncQueues) pop() *appliedLog {
 	return nil
 }
 
-// checkpointJob is one log's checkpoint on its way through a sync worker and the committer.
+// checkpointJob is one log's checkpoint on its way through a sync batch and the committer.
 type checkpointJob struct {
 	log           *appliedLog
 	durableIndex  uint64
@@ -99,16 +100,17 @@ func (e *Engine) scheduleCheckpoint(log *appliedLog) {
 	e.syncReady.Signal()
 }
 
-// setDirtyBytes requires e.mutex.
-func (e *Engine) setDirtyBytes(log *appliedLog, sizeBytes uint64) {
-	e.dirtyBytes += sizeBytes - log.dirtyBytes
-	log.dirtyBytes = sizeBytes
+func (e *Engine) computeBatchLimit() int {
+	if e.directory.CanShareSync() {
+		return maxSharedBatches
+	}
+	return maxConcurrentFsyncs
 }
 
-// gatherRequests waits until a batch is worth its sync or due. It requires e.mutex.
+// gatherRequests waits until another batch may run, and is worth its sync or due. It requires e.mutex.
 func (e *Engine) gatherRequests() {
 	queues := &e.syncQueues
-	for len(queues.small)+len(queues.large) == 0 && !e.isStopped {
+	for (len(queues.small)+len(queues.large) == 0 || e.syncCount >= e.computeBatchLimit()) && !e.isStopped {
 		e.syncReady.Wait()
 	}
 	for !e.isStopped && e.directory.CanShareSync() && len(queues.small)+len(queues.large) < maxBatchLogs {
@@ -127,19 +129,19 @@ func (e *Engine) gatherRequests() {
 	}
 }
 
-// takeCheckpointJobs waits for work. It returns nil once the engine has stopped. An urgent batch is not paced.
-func (e *Engine) takeCheckpointJobs() (jobs []*checkpointJob, isUrgent bool) {
+// takeCheckpointJobs waits for work. It returns nil once the engine has stopped.
+func (e *Engine) takeCheckpointJobs() (jobs []*checkpointJob) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for len(jobs) == 0 {
-		if e.gatherRequests(); e.isStopped {
-			return nil, false
+		e.gatherRequests()
+		if e.isStopped {
+			return nil
 		}
-		maxLogs, maxBatches := 1, syncWorkers
+		maxLogs := 1
 		if e.directory.CanShareSync() {
-			maxLogs, maxBatches = maxBatchLogs, maxUrgentBatches
+			maxLogs = maxBatchLogs
 		}
-		isUrgent = e.dirtyBytes >= e.options.UrgentDirtyBytes && e.syncCount+1 < maxBatches
 		for len(jobs) < maxLogs {
 			log := e.syncQueues.pop()
 			if log == nil {
@@ -148,33 +150,27 @@ func (e *Engine) takeCheckpointJobs() (jobs []*checkpointJob, isUrgent bool) {
 			if log.isInSyncQueue = false; log.canCheckpoint() {
 				jobs = append(jobs, &checkpointJob{log: log, durableIndex: log.durableIndex, importedBytes: log.importedBytes})
 				log.needsCheckpoint, log.hasPriority, log.isCheckpointing = false, false, true
-				e.setDirtyBytes(log, 0)
+				log.dirtyBytes = 0
 			}
 		}
 	}
 	e.batchTime = time.Now()
 	e.syncCount++
-	return jobs, isUrgent
+	return jobs
 }
 
-func (e *Engine) runSyncWorker() {
-	for {
-		// The jobs are chosen after the wait, so that a busy log does not queue behind the waiting workers.
-		e.syncPacer.acquire()
-		jobs, isUrgent := e.takeCheckpointJobs()
-		if jobs == nil {
-			e.syncPacer.release()
-			return
-		}
-		if err := e.syncPacer.run(isUrgent, func(reportProgress func()) error { return e.syncJobs(jobs, reportProgress) }); err != nil {
-			_ = e.fail(fmt.Errorf("checkpoint %d logs: %w", len(jobs), err))
-			return
-		}
+func (e *Engine) startSyncBatches() {
+	for jobs := e.takeCheckpointJobs(); jobs != nil; jobs = e.takeCheckpointJobs() {
+		e.goroutines.Go(func() {
+			if err := e.syncJobs(jobs); err != nil {
+				_ = e.fail(fmt.Errorf("checkpoint %d logs: %w", len(jobs), err))
+			}
+		})
 	}
 }
 
 // syncJobs writes and syncs the segments of jobs and hands them to the committer.
-func (e *Engine) syncJobs(jobs []*checkpointJob, reportProgress func()) error {
+func (e *Engine) syncJobs(jobs []*checkpointJob) error {
 	batch, synced := e.directory.NewSyncBatch(), jobs[:0]
 	for _, job := range jobs {
 		if !job.captureState() {
@@ -186,7 +182,6 @@ func (e *Engine) syncJobs(jobs []*checkpointJob, reportProgress func()) error {
 		} else {
 			synced = append(synced, job)
 		}
-		reportProgress()
 	}
 	if err := batch.Sync(); err != nil {
 		return err
@@ -194,6 +189,7 @@ func (e *Engine) syncJobs(jobs []*checkpointJob, reportProgress func()) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.syncCount--
+	e.syncReady.Signal()
 	e.synced = append(e.synced, synced...)
 	e.commitReady.Signal()
 	return nil

@@ -7,10 +7,10 @@
 // mutex that is never held across I/O, and complete through callbacks. The work is done by:
 //
 //   - apply workers, which serve logs round robin, a bounded slice at a time, into the store's buffers;
-//   - sync workers, each of which captures the state of a batch of logs, and writes and syncs their segments;
+//   - sync batches, each of which captures the state of some logs, and writes and syncs their segments;
 //   - one committer, which writes the checkpoints of all synced logs as one WAL batch.
 //
-// A slow fsync therefore delays only checkpoints, and the other sync workers pass a hung one. Reads and
+// A slow fsync therefore delays only checkpoints, and the other batches pass a hung one. Reads and
 // snapshot transfers run on the caller's goroutine. Reads see an immutable view and take no lock of the log.
 //
 // # Invariants

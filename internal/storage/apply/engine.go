@@ -21,8 +21,8 @@ import (
 const (
 	minWorkers = 4
 	maxWorkers = 8
-	// syncWorkers is the most concurrent segment fsyncs. See journal/checkpoints.md.
-	syncWorkers = 32
+	// maxConcurrentFsyncs applies where segments cannot share a sync. See journal/checkpoints.md.
+	maxConcurrentFsyncs = 32
 	// maxConcurrentOpens bounds the logs that recover their files at once.
 	maxConcurrentOpens = 16
 )
@@ -50,9 +50,6 @@ type Options struct {
 	ThreadCount int
 	// Workers is the number of apply goroutines. The default is ThreadCount, within 4 to 8.
 	Workers int
-	// UrgentDirtyBytes is the amount of applied data without a checkpoint from which segment fsyncs run
-	// concurrently, at the price of the WAL's latency. The default is 512 MiB.
-	UrgentDirtyBytes uint64
 	// The next four limits are those of store.Options. Zero selects the default.
 	BufferBytes              int64
 	MaxOpenFiles             int
@@ -82,7 +79,6 @@ type Engine struct {
 	directory  *store.Directory
 	goroutines sync.WaitGroup
 	openSlots  chan struct{}
-	syncPacer  syncPacer
 	// orphanMutex keeps RemoveOrphans from deleting the files of a log that is being opened.
 	orphanMutex iolock.Mutex
 
@@ -92,14 +88,12 @@ type Engine struct {
 	isStopped bool
 	scheduler scheduler
 	delay     delayEstimator
-	// syncQueues holds the logs that await a sync worker, and synced those that await the committer.
+	// syncQueues holds the logs that await a sync batch, and synced those that await the committer.
 	syncQueues syncQueues
 	synced     []*checkpointJob
 	// batchTime is when the last batch of checkpoints began, and syncCount the number of batches in progress.
 	batchTime time.Time
 	syncCount int
-	// dirtyBytes is the sum over all logs.
-	dirtyBytes uint64
 	// Each condition variable uses mutex. logChanged wakes callers that wait for one log's state.
 	applyReady, syncReady, commitReady, logChanged sync.Cond
 }
@@ -107,7 +101,6 @@ type Engine struct {
 // New starts an engine. It lists options.Directory and opens no log.
 func New(options Options) (*Engine, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	options.UrgentDirtyBytes = cmp.Or(options.UrgentDirtyBytes, 512<<20)
 	options.Scheduler = cmp.Or(options.Scheduler, iosched.New())
 	options.Workers = cmp.Or(options.Workers, min(max(options.ThreadCount, minWorkers), maxWorkers))
 	directory, err := store.OpenDirectory(store.Options{
@@ -119,7 +112,6 @@ func New(options Options) (*Engine, error) {
 	}
 	e := &Engine{
 		options: options, directory: directory,
-		syncPacer: newSyncPacer(),
 		openSlots: make(chan struct{}, maxConcurrentOpens),
 		logs:      map[ids.LogID]*appliedLog{},
 	}
@@ -127,9 +119,7 @@ func New(options Options) (*Engine, error) {
 	for range options.Workers {
 		e.goroutines.Go(e.runApplyWorker)
 	}
-	for range syncWorkers {
-		e.goroutines.Go(e.runSyncWorker)
-	}
+	e.goroutines.Go(e.startSyncBatches)
 	e.goroutines.Go(e.runCommitter)
 	return e, nil
 }

@@ -231,7 +231,6 @@ func (e *Engine) resume(log *appliedLog) {
 
 // markDeleted requires e.mutex.
 func (e *Engine) markDeleted(log *appliedLog) {
-	e.setDirtyBytes(log, 0)
 	e.delay.removeTasks(len(log.tasks))
 	log.isDeleted, log.tasks = true, nil
 	e.logChanged.Broadcast()

@@ -192,7 +192,7 @@ func (e *Engine) finishSlice(applied slice, needsCheckpoint bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if !e.isClosed(log) {
-		e.setDirtyBytes(log, log.dirtyBytes+applied.byteCount+entryOverheadBytes*uint64(len(applied.Entries)))
+		log.dirtyBytes += applied.byteCount + entryOverheadBytes*uint64(len(applied.Entries))
 		log.needsCheckpoint = log.needsCheckpoint || needsCheckpoint
 		first := &log.tasks[0]
 		if first.Entries = first.Entries[len(applied.Entries):]; len(first.Entries) == 0 {

@@ -93,6 +93,7 @@ func OpenDirectory(options Options) (*Directory, error) {
 		staging:  newStagingPool(options.BufferBytes),
 		spares:   sparePool{fs: options.FS, path: options.Path},
 	}
+	d.writeback.scheduler = options.Scheduler
 	d.writeback.limitBytes.Store(options.BufferBytes)
 	d.writeback.changed.L = &d.writeback.mutex
 	// The previous process may have created files without syncing the directory.

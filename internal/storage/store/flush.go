@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
@@ -63,7 +64,10 @@ func (s *Store) writeRequest(pending *segment) error {
 	}
 	high = buffer.fillBlocks(staging)
 	last := staging[len(staging)-1]
-	if err := pending.appendBlocks(staging, buffer.start, last[len(last)-vfs.BlockBytes:][:high-vfs.AlignDown(high)]); err != nil {
+	err := s.directory.runScheduled(iosched.Apply, int(vfs.AlignUp(high)-low), func() error {
+		return pending.appendBlocks(staging, buffer.start, last[len(last)-vfs.BlockBytes:][:high-vfs.AlignDown(high)])
+	})
+	if err != nil {
 		return err
 	}
 	s.mutex.Lock()

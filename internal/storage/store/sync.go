@@ -7,12 +7,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 const (
 	// minSharedSyncFiles is the number of files from which syncfs and one fsync cost less than an fsync for each.
 	minSharedSyncFiles = 3
+	// The disk scheduler counts a sync as a write of fsyncCostBytes and one block for each file. See the first
+	// table of journal/direct-segments.md.
+	fsyncCostBytes = 128 << 10
 	// A syncfs is slow if it took slowSharedSync longer than twice the fsyncs that it replaced, which happens
 	// while other programs write much to the file system. It is then not used for sharedSyncBackoff. A saturated
 	// disk must stay below this margin, because separate fsyncs would add to its load.
@@ -95,17 +99,29 @@ func (b *SyncBatch) syncFiles() error {
 		}
 	}
 	for _, dirty := range b.dirty {
+		b.directory.waitToSync(1)
+		err := dirty.direct.sync()
 		// A closed file belongs to a segment that was removed, or to a store that vouches for nothing any more.
-		if err := dirty.direct.sync(); err != nil && !errors.Is(err, ErrClosed) {
+		if err != nil && !errors.Is(err, ErrClosed) {
 			return err
 		}
 	}
 	return nil
 }
 
+// waitToSync returns once the disk scheduler allows a sync of fileCount files to start. The sync does not count as
+// in flight, because a slow one mostly waits, and writes can pass it.
+func (d *Directory) waitToSync(fileCount int) {
+	request := d.options.Scheduler.Submit(iosched.Apply, int64(fsyncCostBytes+fileCount*vfs.BlockBytes))
+	<-request.Granted()
+	request.Finish()
+}
+
 // syncFileSystem replaces an inode write and a cache flush for each file by about one of each for all.
 func (b *SyncBatch) syncFileSystem() (isDone bool, err error) {
-	d, startTime := b.directory, time.Now()
+	d := b.directory
+	d.waitToSync(len(b.dirty))
+	startTime := time.Now()
 	if err := d.options.FS.SyncAll(d.options.Path); errors.Is(err, errors.ErrUnsupported) {
 		d.sharedSync.isUnsupported.Store(true)
 		return false, nil

@@ -7,20 +7,22 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 )
 
 // See journal/direct-segments.md for the measurements behind these limits.
 const (
 	// flushBytes is the size from which a store's buffer is written although memory is free.
 	flushBytes = 1 << 20
-	// behindBytes is the size of a store's buffer from which the disk does not keep up with it.
+	// behindBytes in one buffer, or above the low watermark, means that the disk does not keep up.
 	behindBytes = 2 * flushBytes
 	// maxStoreBufferBytes makes the writer of one store wait, so that it cannot take the whole budget.
 	maxStoreBufferBytes = 16 << 20
 	// minRequestBytes is the size of a write while the disk keeps up. A WAL write may queue behind it.
 	minRequestBytes = 256 << 10
-	// maxFlushers is the number of writes in flight when the budget is used up. They must outweigh the WAL's
-	// group commits, which grow with their latency and would otherwise take a saturated disk from apply.
+	// maxFlushers bounds the writes that wait for the disk scheduler or the disk. They must be able to outweigh the
+	// WAL's group commits, which grow with their latency.
 	maxFlushers = 64
 	// victimDivisor is the inverse of the share of the stores that one ranking selects.
 	victimDivisor = 16
@@ -29,8 +31,9 @@ const (
 )
 
 // writeback bounds the buffers of all stores and chooses the ones to write. Flushers are goroutines that exist
-// while there is work: one from three quarters of the budget on, and more as the rest fills.
+// while there is work: one for each store that must be written to return to three quarters of the budget.
 type writeback struct {
+	scheduler             *iosched.Scheduler
 	limitBytes, usedBytes atomic.Int64
 	waitCount             atomic.Uint64
 	// hasError means that err is not nil.
@@ -45,6 +48,10 @@ type writeback struct {
 	buffered, requested, victims []*Store
 	rankTime                     time.Time
 	flusherCount                 int
+	// flushingBytes is the sum of writebackState.flushingBytes.
+	flushingBytes int64
+	// reportedBacklog is the last argument of Scheduler.SetApplyBacklog.
+	reportedBacklog float64
 	// err is the result of the last flush, which was that of failed.
 	err    error
 	failed *Store
@@ -58,19 +65,28 @@ type writebackState struct {
 	bufferedIndex           int
 	flushTime               time.Time
 	isRequested, isFlushing bool
+	// flushingBytes is sizeBytes as of the start of the running flush, or 0.
+	flushingBytes int64
 }
 
 func (w *writeback) getLowWatermark() int64 { return w.limitBytes.Load() / 4 * 3 }
 
-// getFlusherLimit returns how many writes may be in flight.
-func (w *writeback) getFlusherLimit() int {
-	pressure := min(max(4*float64(w.usedBytes.Load())/float64(w.limitBytes.Load())-3, 0), 1)
-	return min(1+int(pressure*pressure*maxFlushers), maxFlushers)
+// computeBacklog returns the part of the budget above the low watermark that is in use, from 0 to 1.
+func (w *writeback) computeBacklog() float64 {
+	return min(max(4*float64(w.usedBytes.Load())/float64(w.limitBytes.Load())-3, 0), 1)
+}
+
+// reportBacklog requires mutex.
+func (w *writeback) reportBacklog() {
+	if backlog := w.computeBacklog(); backlog != w.reportedBacklog {
+		w.reportedBacklog = backlog
+		w.scheduler.SetApplyBacklog(backlog)
+	}
 }
 
 // isBehind reports whether the disk falls behind. Writes then grow, because large ones cost less per byte.
 func (w *writeback) isBehind(s *Store) bool {
-	return s.BufferedBytes() >= behindBytes || w.getFlusherLimit() > 1
+	return max(s.BufferedBytes(), w.usedBytes.Load()-w.getLowWatermark()) >= behindBytes
 }
 
 // addPages accounts for pages that s has allocated or, if pageCount is negative, freed.
@@ -82,6 +98,7 @@ func (w *writeback) addPages(s *Store, pageCount int) {
 	defer w.mutex.Unlock()
 	state, deltaBytes := &s.writebackState, int64(pageCount)*pageBytes
 	w.usedBytes.Add(deltaBytes)
+	w.reportBacklog()
 	switch sizeBytes := state.sizeBytes.Add(deltaBytes); {
 	case sizeBytes == deltaBytes:
 		state.bufferedIndex, state.flushTime = len(w.buffered), time.Now()
@@ -106,16 +123,12 @@ func (w *writeback) schedule(s *Store) {
 	if state := &s.writebackState; state.sizeBytes.Load() >= flushBytes && !state.isRequested {
 		state.isRequested, w.requested = true, append(w.requested, s)
 	}
-	flusherLimit := w.getFlusherLimit()
-	if state := &s.writebackState; state.sizeBytes.Load() >= behindBytes && !state.isFlushing {
-		flusherLimit = min(max(flusherLimit, w.flusherCount+1), maxFlushers)
-	}
-	w.startFlushers(flusherLimit)
+	w.startFlushers()
 }
 
 // startFlushers requires mutex.
-func (w *writeback) startFlushers(flusherLimit int) {
-	for ; w.flusherCount < flusherLimit && w.err == nil; w.flusherCount++ {
+func (w *writeback) startFlushers() {
+	for ; w.flusherCount < maxFlushers && w.err == nil; w.flusherCount++ {
 		next := w.takeStore()
 		if next == nil {
 			return
@@ -130,7 +143,7 @@ func (w *writeback) takeStore() (next *Store) {
 		next = w.requested[index]
 		next.writebackState.isRequested, w.requested = false, slices.Delete(w.requested, index, index+1)
 	}
-	for hasRanked := false; next == nil && w.usedBytes.Load() > w.getLowWatermark(); {
+	for hasRanked := false; next == nil && w.usedBytes.Load()-w.flushingBytes > w.getLowWatermark(); {
 		if lastIndex := len(w.victims) - 1; lastIndex >= 0 {
 			// A checkpoint may have flushed the store since it was ranked.
 			if victim := w.victims[lastIndex]; victim.canFlush() && victim.writebackState.sizeBytes.Load() > 0 && (hasRanked || victim.writebackState.flushTime.Before(w.rankTime)) {
@@ -146,6 +159,8 @@ func (w *writeback) takeStore() (next *Store) {
 	}
 	if next != nil {
 		next.writebackState.isFlushing = true
+		next.writebackState.flushingBytes = next.BufferedBytes()
+		w.flushingBytes += next.writebackState.flushingBytes
 	}
 	return next
 }
@@ -202,9 +217,9 @@ func (w *writeback) replaceStore(finished *Store) (next *Store) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	finished.writebackState.isFlushing = false
-	if w.flusherCount <= w.getFlusherLimit() {
-		next = w.takeStore()
-	}
+	w.flushingBytes -= finished.writebackState.flushingBytes
+	finished.writebackState.flushingBytes = 0
+	next = w.takeStore()
 	if next == nil {
 		w.flusherCount--
 	}
@@ -247,6 +262,7 @@ func (d *Directory) SetBufferLimit(limitBytes int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.limitBytes.Store(limitBytes)
-	w.startFlushers(w.getFlusherLimit())
+	w.reportBacklog()
+	w.startFlushers()
 	w.changed.Broadcast()
 }
