@@ -3,6 +3,7 @@ package fault
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -37,6 +38,8 @@ type LoadOptions struct {
 	Client *client.Client
 	// IsUnordered must be set if Client was created with client.WithoutRetries.
 	IsUnordered bool
+	// HasRecordKeys gives each record a key of its own, for StartLookups.
+	HasRecordKeys bool
 }
 
 // Load is an open-loop generator: operation i is due at i/rate seconds, whatever happened to earlier ones.
@@ -56,6 +59,8 @@ type Load struct {
 	readMutex sync.Mutex
 	// reads holds the timing and outcome of each read, in the form of an append.
 	reads []history.Append
+	// keyedRecords is a sample of the acknowledged records if HasRecordKeys is set.
+	keyedRecords []keyedRecord
 }
 
 // NewLoad returns a load that has no generator, for use with SubmitAppend.
@@ -159,6 +164,9 @@ func (l *Load) SubmitAppend(log *Log, dueTime time.Duration) {
 		request.records[0].Value, request.callback = make([]byte, l.ValueBytes), request.recordOutcome
 	}
 	request.log, request.operation = log, l.writer.AddAppend(log.Index, dueTime, l.run.Now(), request.records[0].Value)
+	if l.HasRecordKeys {
+		request.records[0].Key = binary.LittleEndian.AppendUint64(nil, rand.Uint64())
+	}
 	l.calls.Add(1)
 	l.Client.AppendAsync(request, log.Name, client.Batch{Records: request.records[:]}, request.callback)
 }
@@ -170,6 +178,7 @@ func (a *appendRequest) recordOutcome(result client.AppendResult, err error) {
 	case history.Acknowledged:
 		load.acknowledgedCount.Add(1)
 		a.log.acknowledgedEnd.Store(result.Offset + 1)
+		load.maybeSampleKey(keyedRecord{a.log, a.records[0].Key, result.Offset})
 	case history.Busy:
 		if load.firstBusy.Load() == nil {
 			load.firstBusy.Store(new(err))

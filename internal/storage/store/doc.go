@@ -18,17 +18,19 @@
 //
 //	.seg  the frames, followed by padding or by the old content of a reused file
 //	.blk  while the segment grows: index blocks for all but its last few MiB, whose index is in memory
-//	.idx  once it is sealed: the same index, partitioned by key hash
+//	.idx  once it is sealed: the same index, partitioned by key hash; before that, possibly an import mark
 //
-// Both kinds of index are checksummed, are never synced, and are rebuilt from the frames if they are missing
-// or damaged. An .idx file is written only after its segment is durable, so Open trusts such a segment without
-// reading it. An empty log has no files. The .seg file of a trimmed segment waits a few seconds as a .spare
+// Both kinds of index are checksummed, are synced with the next batch, and are rebuilt once from the frames if they
+// are missing or damaged. An .idx file is written only after the frames that it covers are durable, so Open trusts
+// them unread. An empty log has no files. The .seg file of a trimmed segment waits a few seconds as a .spare
 // file for a new segment to reuse it.
 //
 // # Buffering and durability
 //
 // Write only copies frames to a buffer, where reads find them. Flushers write a buffer with direct I/O when it
-// is large, or when all buffers together near their limit; at the limit Write waits. Small reads of written frames go
+// is large, or when all buffers together near their limit; at the limit Write waits. The disk scheduler paces
+// the writes, the syncs and the large reads of clients; callers of Export, Import and Verify ask it themselves.
+// Small reads of written frames go
 // through the page cache. Large ones, exports and scrubs bypass it. Import writes before it returns, and large chunks
 // straight from the caller's memory.
 //

@@ -14,6 +14,7 @@ const minInPlaceBytes = 64 << 10
 // copy if the address of chunk.Frames is congruent to their file offset modulo vfs.BlockBytes. Otherwise Import
 // moves them by less than a block within cap(chunk.Frames), if that has room.
 func (s *Store) Import(chunk Chunk, end Position) error {
+	s.unmarkedImportBytes.Add(uint64(len(chunk.Frames)))
 	if isWritten, err := s.writeInPlace(chunk); isWritten || err != nil {
 		return err
 	}

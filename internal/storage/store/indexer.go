@@ -1,9 +1,9 @@
 package store
 
 import (
-	"errors"
-	"fmt"
 	"slices"
+
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 )
 
 const (
@@ -79,7 +79,7 @@ func (s *Store) maybeWriteBlock() {
 func (s *Store) writeBlock(active *segment) error {
 	var encoded []byte
 	if s.indexer.blockFileSize == 0 && active.recentStart != active.start {
-		earlier, err := active.loadBlocks(active.recentStart, nil)
+		earlier, err := active.loadBlocks(iosched.WAL, active.recentStart, nil)
 		if err != nil {
 			return err
 		}
@@ -88,6 +88,8 @@ func (s *Store) writeBlock(active *segment) error {
 	encoded = appendBlock(encoded, &active.recent)
 	err := active.blocks.writeAt(encoded, s.indexer.blockFileSize)
 	s.indexer.blockFileSize += uint64(len(encoded))
+	active.hasUnsyncedIndex.Store(true)
+	active.rebuilt.Store(nil)
 	return err
 }
 
@@ -111,35 +113,9 @@ func (s *segment) readBlocks(limit uint64, isNeeded func(section int) bool) *ind
 	return x
 }
 
-// loadBlocks returns the index up to limit, from the block file as far as that is valid and from the frames after
-// it. On an error the index covers the frames before the damage.
-func (s *segment) loadBlocks(limit Position, isNeeded func(section int) bool) (*index, error) {
-	x := s.readBlocks(limit.Byte, isNeeded)
-	blocksEnd := x.end
-	err := s.indexFrames(x, limit)
-	if err != nil && x.end == blocksEnd && blocksEnd != s.start {
-		// The blocks may describe frames of another history that a crash has lost.
-		x = s.readBlocks(s.start.Byte, isNeeded)
-		err = s.indexFrames(x, limit)
-	}
-	return x, err
-}
-
-// indexFrames extends x to limit. The error wraps ErrDiverged if valid frames pass limit.
-func (s *segment) indexFrames(x *index, limit Position) error {
-	_, err := s.scan(x.end, limit.Byte, func(start Position, f frame) bool {
-		x.addFrame(s.start.Byte, s.store.directory.options.BlockBytes, start, f)
-		return true
-	})
-	if err == nil && x.end != limit {
-		err = fmt.Errorf("%s: %w: frames end at %+v, expected %+v", s.data.path, errors.Join(ErrCorrupt, ErrDiverged), x.end, limit)
-	}
-	return err
-}
-
 // buildIndex returns the index of an unsealed segment. On an error it lacks the frames from the damage to recentStart.
-func (v view) buildIndex(isNeeded func(section int) bool) (*index, error) {
-	x, err := v.loadBlocks(v.recentStart, isNeeded)
+func (v view) buildIndex(class iosched.Class, isNeeded func(section int) bool) (*index, error) {
+	x, err := v.loadBlocks(class, v.recentStart, isNeeded)
 	x.starts, x.end = append(x.starts, v.recent.starts...), v.end
 	for _, key := range v.recent.keys {
 		x.addKey(key)

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 )
 
 const (
@@ -124,7 +125,7 @@ func (s *Store) loadKeys(v view, keyHash uint32) ([]keyEntry, error) {
 			return keys, nil
 		}
 	}
-	x, err := s.loadIndex(v, getBucket(keyHash))
+	x, err := s.loadIndex(iosched.ClientRead, v, getBucket(keyHash))
 	return x.keys, err
 }
 

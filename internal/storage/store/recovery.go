@@ -53,26 +53,30 @@ func (s *segment) isSealedAt(end Position) bool {
 	return err == nil
 }
 
-// recoverActive finds the end of the last segment, at or before stream byte limit. It reads only the frames beyond durable, so its cost does not
-// depend on the segment's length. If the file does not reach durable, it closes the segment there and begins another.
+// recoverActive finds the end of the last segment, at or before stream byte limit. It reads only the frames beyond
+// durable and the import mark, so its cost does not depend on the segment's length. If the file does not reach
+// durable, it closes the segment there and begins another.
 func (s *Store) recoverActive(durable Position, limit uint64, lastBlock []byte) error {
 	active := s.getActive()
 	fileSize, err := active.data.getSize()
-	if err == nil {
-		err = active.sealed.shrink(0)
-	}
 	if err != nil {
 		return err
 	}
 	s.indexer, s.marks = indexer{}, nil
 	fileEnd := active.start.Byte + fileSize
+	// While the buffer is empty and at the end of the file, all reads go to the file.
+	active.buffer = writeBuffer{start: fileSize, end: fileSize}
+	marked, hasMark := active.readImportMark(min(fileEnd, limit))
+	if !hasMark {
+		if err := active.sealed.shrink(0); err != nil {
+			return err
+		}
+	}
 	if fileEnd < durable.Byte {
 		active.setEnd(durable)
 		s.beginSegment()
 		return nil
 	}
-	// While the buffer is empty and at the end of the file, all reads go to the file.
-	active.buffer = writeBuffer{start: fileSize, end: fileSize}
 	if durable.Byte > active.start.Byte {
 		if err := active.restoreLastBlock(durable, fileEnd, lastBlock); err != nil {
 			return err
@@ -81,6 +85,10 @@ func (s *Store) recoverActive(durable Position, limit uint64, lastBlock []byte) 
 			return err
 		}
 		active.end, active.recentStart = durable, durable
+	}
+	if marked.Byte > active.end.Byte {
+		active.end = marked
+		active.recentStart = marked
 	}
 	_, err = active.scan(active.end, min(fileEnd, limit), func(_ Position, f frame) bool {
 		tail := s.extendIndex(f)

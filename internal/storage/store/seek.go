@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 )
 
 // isPast says whether a position lies after a target. It is false for a prefix of the stream's positions.
@@ -76,8 +78,8 @@ func (s *Store) explainError(err error, v view) error {
 	return err
 }
 
-// loadIndex returns an index of v in which at least the given section is set.
-func (s *Store) loadIndex(v view, section int) (*index, error) {
+// loadIndex returns an index of v in which at least the given section is set. class is that of a rebuild.
+func (s *Store) loadIndex(class iosched.Class, v view, section int) (*index, error) {
 	if v.isSealed {
 		if x, err := v.readSection(v.end, section); err == nil {
 			return x, nil
@@ -86,7 +88,7 @@ func (s *Store) loadIndex(v view, section int) (*index, error) {
 		v.segment.isSealed = false
 		s.mutex.Unlock()
 	}
-	x, err := v.buildIndex(func(other int) bool { return other == section })
+	x, err := v.buildIndex(class, func(other int) bool { return other == section })
 	return x, s.explainError(err, v)
 }
 
@@ -96,7 +98,7 @@ func (s *Store) loadStarts(v view) []Position {
 	if starts := v.earlierStarts.Load(); starts != nil && v.isActive {
 		return *starts
 	}
-	x, err := s.loadIndex(v, summarySection)
+	x, err := s.loadIndex(iosched.WAL, v, summarySection)
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if err == nil && v.segment == s.getActive() && v.truncationCount == s.truncationCount {
@@ -188,7 +190,7 @@ func (s *Store) visitSegments(firstOffset uint64, limit Position, visit func(vie
 // until it returns false.
 func (s *Store) ScanAnnotations(firstOffset uint64, limit Position, visit func(annotation []byte) bool) error {
 	return s.visitSegments(firstOffset, limit, func(v view) (bool, error) {
-		x, indexErr := s.loadIndex(v, annotationSection)
+		x, indexErr := s.loadIndex(iosched.WAL, v, annotationSection)
 		annotations, err := decodeAnnotations(x.annotations, firstOffset, limit.Offset)
 		if err := errors.Join(indexErr, err); err != nil {
 			return false, err

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
 const (
@@ -56,6 +57,11 @@ type segment struct {
 	// sectionTable caches the beginning of the sealed index, and earlierStarts the block starts before Store.marks.
 	sectionTable  atomic.Pointer[[sectionTableSize]byte]
 	earlierStarts atomic.Pointer[[]Position]
+	// rebuilt is nil once a file covers its frames. rebuildMutex is held by the lookup that builds it.
+	rebuilt      atomic.Pointer[rebuiltIndex]
+	rebuildMutex iolock.Mutex
+	// hasUnsyncedIndex means that blocks or sealed was written since the segment last joined a SyncBatch.
+	hasUnsyncedIndex atomic.Bool
 
 	// writeCount counts the writes to the file, and syncedCount those that are durable.
 	writeCount, syncedCount uint64

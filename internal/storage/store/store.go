@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
@@ -30,6 +31,9 @@ type Store struct {
 	// flushMutex is held across the writes to segment files.
 	flushMutex     iolock.Mutex
 	writebackState writebackState
+
+	// unmarkedImportBytes counts the bytes imported since the last planImportMark that found enough.
+	unmarkedImportBytes atomic.Uint64
 
 	// mutex is never held across I/O.
 	mutex sync.RWMutex

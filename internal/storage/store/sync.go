@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,9 @@ func (d *Directory) CanShareSync() bool {
 type SyncBatch struct {
 	directory       *Directory
 	dirty, unsealed []segmentVersion
+	// indexed holds the segments whose index files have unsynced writes.
+	indexed     []*segment
+	importMarks []importMark
 }
 
 // segmentVersion is a segment as of its given writeCount.
@@ -66,6 +70,14 @@ func (b *SyncBatch) Add(s *Store) error {
 		if s.needsSeal(current) {
 			b.unsealed = append(b.unsealed, version)
 		}
+		hasUnsyncedIndex := current.hasUnsyncedIndex.Swap(false)
+		if hasUnsyncedIndex {
+			b.indexed = append(b.indexed, current)
+		}
+	}
+	mark, isNeeded := s.planImportMark()
+	if isNeeded {
+		b.importMarks = append(b.importMarks, mark)
 	}
 	return nil
 }
@@ -89,6 +101,9 @@ func (b *SyncBatch) Sync() error {
 	for _, closed := range b.unsealed {
 		closed.store.seal(closed)
 	}
+	for _, mark := range b.importMarks {
+		mark.segment.store.writeImportMark(mark)
+	}
 	return nil
 }
 
@@ -96,6 +111,16 @@ func (b *SyncBatch) syncFiles() error {
 	if len(b.dirty) >= minSharedSyncFiles && b.directory.CanShareSync() {
 		if isDone, err := b.syncFileSystem(); isDone || err != nil {
 			return err
+		}
+	}
+	// The indexes are synced concurrently, so that a slow disk's checkpoints take no longer for them.
+	var indexSyncs sync.WaitGroup
+	defer indexSyncs.Wait()
+	for _, indexed := range b.indexed {
+		b.directory.waitToSync(1)
+		for _, indexFile := range []*file{indexed.blocks, indexed.sealed} {
+			// An index that is lost after an error is rebuilt.
+			indexSyncs.Go(func() { _ = indexFile.sync() })
 		}
 	}
 	for _, dirty := range b.dirty {
@@ -166,8 +191,8 @@ func (s *Store) needsSeal(current *segment) bool {
 	return !current.isSealed && !current.isDamaged && !isShort && current != s.getActive() && current.buffer.isEmpty()
 }
 
-// seal writes the sealed index of a closed, durable segment. It does not sync, and ignores a failure, because an
-// index is rebuilt when it is missing.
+// seal writes the sealed index of a closed, durable segment. The next batch syncs it. It ignores a failure,
+// because an index is rebuilt when it is missing.
 func (s *Store) seal(closed segmentVersion) {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
@@ -178,7 +203,7 @@ func (s *Store) seal(closed segmentVersion) {
 	if !isCurrent {
 		return
 	}
-	x, err := v.buildIndex(nil)
+	x, err := v.buildIndex(iosched.WAL, nil)
 	if err == nil {
 		// An earlier index may have unreadable blocks.
 		err = closed.sealed.shrink(0)
@@ -192,6 +217,8 @@ func (s *Store) seal(closed segmentVersion) {
 	}
 	s.mutex.Unlock()
 	if err == nil {
+		closed.hasUnsyncedIndex.Store(true)
+		closed.rebuilt.Store(nil)
 		// A block file that stays behind is removed with its segment.
 		_ = closed.blocks.unlink()
 	}
