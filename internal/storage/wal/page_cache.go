@@ -39,10 +39,12 @@ func (e *extent) isCacheable() bool {
 	return ((e.end-1)/chunkBytes+1)*chunkBytes <= e.durableBytes && e.end-e.start <= maxExtentBytes
 }
 
-// estimateDiskBytes returns what a read of e takes from the disk, if the kernel has kept the loaded chunks.
-func (e *extent) estimateDiskBytes() (diskBytes int64) {
+// estimateDiskBytes returns the size of the chunks that a read of e loads, and of e, whose pages the kernel may have
+// dropped.
+func (e *extent) estimateDiskBytes() int64 {
+	diskBytes := e.end - e.start
 	if !e.isCacheable() {
-		return e.end - e.start
+		return diskBytes
 	}
 	cache := &e.segment.pageCache
 	cache.mutex.Lock()

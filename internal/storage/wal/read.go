@@ -79,14 +79,12 @@ func (w *WAL) ReadEntriesInClass(class iosched.Class, log ids.LogID, lo, hi uint
 
 // maybeReadExtent calls read, unless canWait is false and the scheduler would delay it.
 func (w *WAL) maybeReadExtent(class iosched.Class, e *extent, canWait bool, read func() error) (isRead bool, err error) {
-	if diskBytes := e.estimateDiskBytes(); diskBytes > 0 {
-		request := w.options.Scheduler.Submit(class, diskBytes)
-		defer request.Finish()
-		if !canWait && !request.IsGranted() {
-			return false, nil
-		}
-		<-request.Granted()
+	request := w.options.Scheduler.Submit(class, e.estimateDiskBytes())
+	defer request.Finish()
+	if !canWait && !request.IsGranted() {
+		return false, nil
 	}
+	<-request.Granted()
 	return true, read()
 }
 
