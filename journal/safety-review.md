@@ -10,6 +10,7 @@ revoked token stops working. It did not read the WAL's salvage or the store's re
 | Scenario | Result | Action |
 |---|---|---|
 | Retention is raised from 20 s to 1 h while one replica is cut off. The partition heals, the catalog's nodes lose power, and that replica wins an election. | It removed an acknowledged record from all replicas, in 3 runs of 3. A shortening of keys used the same stale settings. | Fixed, see below. |
+| A simulated power loss while a node that lost its WAL moves its store to its new ID | The store had neither name. | It is now linked and synced before the old name goes. |
 | `weir token revoke` while a node does not confirm | The command succeeded. | It now fails. |
 | The catalog and a log are recovered on two sides of one partition, and a client reads on each. | Both histories have generation 1, so the reader of the replaced one continues in the other without an error. | Not fixed by this review. A generation must identify a history, not count recoveries. |
 
@@ -35,5 +36,7 @@ as entries of their log would close that gap and the 8 s, at the price of a new 
 | `TestFigure8` | As strict. It reports two voters as unreachable, which a restarted candidate now needs. |
 | `TestTornTailIsReplacedByVoteFloor`, `TestExpiredAppendDoesNotFailItsSuccessor` | Exact assertions of the new behaviour |
 | `TestKeyTableBoundsTheWorkOfEachCall` | It exempts tables of up to 129 keys, whose rebuild is bounded by that size. |
+| `TestFullKeyBudgetRefusesUntilKeysExpire` | Only its budget changed, for the share that one log may now fill. |
+| The tests of `cluster/directory_test.go` | Package `datadir` has tests of the same cases. |
 | `test/sim/mutate.sh` | Fewer seeds make a mutation harder to find, so passing is no easier. |
 | The WAL's `TestCrashAtEveryOperation` | It accepted a partial batch after any crash. It now does so only if the WAL reports a torn last write. |

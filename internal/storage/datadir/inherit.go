@@ -16,12 +16,13 @@ func InheritStore(fileSystem vfs.FS, storeDirectory string, formerDirectories []
 		return "", err
 	}
 	for _, directory := range formerDirectories {
-		err := fileSystem.Rename(filepath.Join(directory, filepath.Base(storeDirectory)), storeDirectory)
+		source := filepath.Join(directory, filepath.Base(storeDirectory))
+		_, err := fileSystem.Stat(source)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
 		if err == nil {
-			err = errors.Join(fileSystem.SyncDirectory(filepath.Dir(storeDirectory)), fileSystem.SyncDirectory(directory))
+			err = moveTree(fileSystem, source, storeDirectory)
 		}
 		if err != nil {
 			return "", fmt.Errorf("keep the store of %s: %w", directory, err)
@@ -29,4 +30,51 @@ func InheritStore(fileSystem vfs.FS, storeDirectory string, formerDirectories []
 		return directory, nil
 	}
 	return "", nil
+}
+
+// moveTree removes source only once target is durable. A rename between two directories could lose both names.
+func moveTree(fileSystem vfs.FS, source, target string) error {
+	temporaryPath := target + ".tmp"
+	if err := fileSystem.RemoveAll(temporaryPath); err != nil {
+		return err
+	}
+	if err := linkTree(fileSystem, source, temporaryPath); err != nil {
+		return err
+	}
+	if err := fileSystem.SyncAll(temporaryPath); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(temporaryPath, target); err != nil {
+		return err
+	}
+	if err := fileSystem.SyncDirectory(filepath.Dir(target)); err != nil {
+		return err
+	}
+	if err := fileSystem.RemoveAll(source); err != nil {
+		return err
+	}
+	return fileSystem.SyncDirectory(filepath.Dir(source))
+}
+
+func linkTree(fileSystem vfs.FS, source, target string) error {
+	info, err := fileSystem.Stat(source)
+	if err != nil {
+		return err
+	}
+	if !info.IsDirectory {
+		return fileSystem.Link(source, target)
+	}
+	names, err := fileSystem.List(source)
+	if err != nil {
+		return err
+	}
+	if err := fileSystem.MkdirAll(target); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := linkTree(fileSystem, filepath.Join(source, name), filepath.Join(target, name)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
