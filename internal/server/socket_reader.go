@@ -35,7 +35,7 @@ type socketReader struct {
 func newSocketReader(connection net.Conn, computeReadBytes func() int) *socketReader {
 	reader := &socketReader{connection: connection, computeReadBytes: computeReadBytes}
 	if source, hasDescriptor := connection.(syscall.Conn); hasDescriptor {
-		reader.socket, _ = source.SyscallConn() // It fails only for a nil connection.
+		reader.socket, _ = source.SyscallConn() // After a failure, socket is nil.
 	}
 	reader.onReadable = reader.fillBuffer
 	return reader
@@ -66,6 +66,7 @@ func (r *socketReader) waitForData() error {
 		if err := r.socket.Read(r.onReadable); err != nil {
 			return err
 		}
+		socket.WaitForReceiveRate(r.connection, len(r.unread))
 		return r.err
 	}
 	r.buffer = weirv1.BufferPool.Get(r.computeReadBytes())

@@ -40,7 +40,9 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	flags.IntVar(&settings.Rate, "rate", 10_000, "appends per second over all logs")
 	flags.IntVar(&settings.Publishers, "publishers", 0, "closed loop: this many publishers, each with one append at a time")
 	command.MarkFlagsMutuallyExclusive("rate", "publishers")
-	flags.IntVar(&settings.Connections, "connections", 1, "number of separate clients, each with its own connections")
+	flags.IntVar(&settings.Connections, "connections", 1, "number of separate clients, each of which writes to a part of the logs")
+	publisherClients := flags.Int("publisher-clients", 0, "number of separate clients, each of which writes to every log")
+	command.MarkFlagsMutuallyExclusive("connections", "publisher-clients")
 	protocol := flags.String("protocol", protocolStream, "how to append: stream (the Go client), grpc (unary calls) or http")
 	flags.DurationVar(&settings.Duration, "duration", 30*time.Second, "duration of the load")
 	flags.Var(&recordBytes, "record-bytes", "size of each record's value, at least 16")
@@ -61,6 +63,13 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	flags.BoolVar(&showProgress, "progress", false, "print one line per second on stderr")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if flags.Changed("publisher-clients") {
+			if *publisherClients < 1 {
+				return fmt.Errorf("--publisher-clients=%d must be at least 1", *publisherClients)
+			}
+			settings.Connections = *publisherClients
+			settings.SharesLogs = true
+		}
 		clientOptions := []client.Option{
 			client.WithAppendTimeout(settings.Deadline), client.WithBufferBytes(int64(bufferBytes)), client.WithBatchInterval(*batchInterval),
 		}

@@ -25,7 +25,7 @@ func newFaultSetCommand(options *globalOptions) *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	nodeName := addRequiredFlag(command, "node", "name of the node")
-	var diskRate, applyRate config.ByteSize
+	var diskRate, applyRate, networkRate config.ByteSize
 	flags := command.Flags()
 	fsyncDelay := flags.Duration("fsync-delay", 0, "delay added to every fsync")
 	flags.Var(&diskRate, "disk-rate", "limit of the disk's reads and writes together, in bytes per second")
@@ -36,7 +36,10 @@ func newFaultSetCommand(options *globalOptions) *cobra.Command {
 	clockOffset := flags.Duration("clock-offset", 0, "offset added to the wall clock")
 	dropFrom := flags.StringSlice("drop-from", nil, "drop the peer traffic that arrives from these `nodes`")
 	dropTo := flags.StringSlice("drop-to", nil, "drop the peer traffic that is sent to these `nodes`")
-	command.MarkFlagsOneRequired("fsync-delay", "disk-rate", "disk-full", "apply-rate", "apply-entry-rate", "clock-offset", "drop-from", "drop-to")
+	networkDelay := flags.Duration("network-delay", 0, "delay added to all that the node sends to clients and peers")
+	flags.Var(&networkRate, "network-rate", "limit of the traffic with clients and peers, in bytes per second each way")
+	command.MarkFlagsOneRequired("fsync-delay", "disk-rate", "disk-full", "apply-rate", "apply-entry-rate",
+		"clock-offset", "drop-from", "drop-to", "network-delay", "network-rate")
 	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {
 		faults := &weirv1.Faults{
 			FsyncDelayNanos:       getIfChanged(command, "fsync-delay", fsyncDelay.Nanoseconds()),
@@ -48,6 +51,11 @@ func newFaultSetCommand(options *globalOptions) *cobra.Command {
 			ClockOffsetNanos:      getIfChanged(command, "clock-offset", clockOffset.Nanoseconds()),
 			DropFrom:              *dropFrom,
 			DropTo:                *dropTo,
+			NetworkDelayNanos:     getIfChanged(command, "network-delay", networkDelay.Nanoseconds()),
+			NetworkBytesPerSecond: getIfChanged(command, "network-rate", uint64(networkRate)),
+		}
+		if *networkDelay < 0 {
+			return fmt.Errorf("--network-delay=%v must not be negative", *networkDelay)
 		}
 		if *fsyncDelay < 0 {
 			return fmt.Errorf("--fsync-delay=%v must not be negative", *fsyncDelay)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net"
 	"os"
 	"runtime/pprof"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/node"
@@ -95,6 +97,9 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 		logger.Warn("running with --insecure: anyone who can reach this node can read, write and delete every log")
 	}
 
+	if settings.FaultInjection {
+		host.Network = socket.NewFaultyNetwork(host.Network)
+	}
 	grpcListener, err := host.Network.Listen(settings.Address)
 	if err != nil {
 		return fmt.Errorf("--address: %w", err)
@@ -143,12 +148,18 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 
 func (h Host) applyTo(config *cluster.Config) {
 	config.FS = h.FS
-	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(h.Network.Dial))
+	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(h.dialGRPC))
 	config.Node.Network = h.Network
 	config.Node.MaxStoreFiles = h.Descriptors.StoreFiles
 	config.Node.Seed = h.Seed
 	config.Node.ThreadCount = h.ThreadCount
 	config.Node.HeapUsagePercent = h.HeapUsagePercent
+}
+
+func (h Host) dialGRPC(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := h.Network.Dial(ctx, address)
+	socket.SetUserTimeout(connection, weirv1.KeepaliveTimeout)
+	return connection, err
 }
 
 // writeDirtyPages writes what other programs, such as a build or an installer, have left in the page cache of the file
@@ -203,6 +214,7 @@ func newServer(host Host, settings config.Node, member *cluster.Cluster, certifi
 	metrics.MustRegister(member)
 	adminService := admin.New(member)
 	adminService.Exit = host.Exit
+	adminService.Network, _ = host.Network.(*socket.FaultyNetwork)
 	adminService.Version = ReadVersion()
 	if certificates != nil {
 		adminService.RequireTokens = true

@@ -55,6 +55,8 @@ type Config struct {
 	// Otherwise they go through the client that Run is given.
 	NewAppender func() (Appender, error)
 	Connections int
+	// SharesLogs makes each of those appenders write to every log, and not to a range of them.
+	SharesLogs bool
 
 	// Verify reads back everything that the run appended.
 	Verify bool

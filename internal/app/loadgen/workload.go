@@ -33,6 +33,7 @@ type workload struct {
 	cumulativeShares []float64
 	keyCount         uint64
 	connectionCount  int
+	sharesLogs       bool
 }
 
 func newWorkload(config *Config) *workload {
@@ -45,7 +46,10 @@ func newWorkload(config *Config) *workload {
 	for index := range shares {
 		shares[index] /= total
 	}
-	return &workload{runID: rand.Uint64(), cumulativeShares: shares, keyCount: uint64(config.Keys), connectionCount: config.getConnections()}
+	return &workload{
+		runID: rand.Uint64(), cumulativeShares: shares, keyCount: uint64(config.Keys),
+		connectionCount: config.getConnections(), sharesLogs: config.SharesLogs,
+	}
 }
 
 // mixBits is the output function of the wyrand generator.
@@ -68,9 +72,12 @@ func (w *workload) selectLog(number uint64) int {
 	return index
 }
 
-// selectConnection gives each connection an equal share of the load, on consecutive logs. With many connections, a
-// busy log therefore has many publishers, and each publisher has few logs.
+// selectConnection gives each connection an equal share of the load. Unless sharesLogs is set, that is on consecutive
+// logs: a busy log then has many publishers, and each publisher has few logs.
 func (w *workload) selectConnection(number uint64) int {
+	if w.sharesLogs {
+		return int(mixBits(^w.hashNumber(number)) % uint64(w.connectionCount))
+	}
 	return w.findConnection(w.drawQuantile(number))
 }
 
@@ -80,6 +87,9 @@ func (w *workload) findConnection(quantile float64) int {
 
 // findConnections returns the range of the connections that append to a log.
 func (w *workload) findConnections(logIndex int) (first, last int) {
+	if w.sharesLogs {
+		return 0, w.connectionCount - 1
+	}
 	if logIndex > 0 {
 		first = w.findConnection(w.cumulativeShares[logIndex-1])
 	}

@@ -49,3 +49,13 @@ func TestValuesAreIncompressible(t *testing.T) {
 	require.NoError(t, writer.Close())
 	require.Greater(t, compressed.Len(), 200*(len(value)-identityBytes))
 }
+
+func TestEveryPublisherClientWritesToEveryLog(t *testing.T) {
+	const logCount, clientCount = 5, 7
+	w := newWorkload(&Config{Logs: logCount, Zipf: 0.8, Connections: clientCount, SharesLogs: true})
+	pairs := map[[2]int]bool{}
+	for number := range uint64(10_000) {
+		pairs[[2]int{w.selectLog(number), w.selectConnection(number)}] = true
+	}
+	require.Len(t, pairs, logCount*clientCount)
+}

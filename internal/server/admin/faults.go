@@ -61,13 +61,30 @@ func (s *Service) SetFaults(ctx context.Context, request *weirv1.SetFaultsReques
 		if err != nil {
 			return err
 		}
-		return local.SetFaults(faults)
+		if err := local.SetFaults(faults); err != nil {
+			return err
+		}
+		s.setNetworkFaults(request.Faults)
+		return nil
 	})
 }
 
+func (s *Service) setNetworkFaults(faults *weirv1.Faults) {
+	if s.Network == nil {
+		return
+	}
+	if faults.NetworkDelayNanos != nil {
+		s.Network.SetDelay(time.Duration(*faults.NetworkDelayNanos))
+	}
+	if faults.NetworkBytesPerSecond != nil {
+		s.Network.SetRate(*faults.NetworkBytesPerSecond)
+	}
+}
+
 func (s *Service) parseFaults(ctx context.Context, requested *weirv1.Faults) (faults node.Faults, err error) {
-	if requested == nil || requested.GetFsyncDelayNanos() < 0 {
-		return faults, fmt.Errorf("%w: faults must be set, and fsync_delay_nanos must not be negative", catalog.ErrInvalidArgument)
+	if requested == nil || requested.GetFsyncDelayNanos() < 0 || requested.GetNetworkDelayNanos() < 0 {
+		return faults, fmt.Errorf("%w: faults must be set, and fsync_delay_nanos and network_delay_nanos at least 0",
+			catalog.ErrInvalidArgument)
 	}
 	faults = node.Faults{
 		FsyncDelay: (*time.Duration)(requested.FsyncDelayNanos), ClockOffset: (*time.Duration)(requested.ClockOffsetNanos),
@@ -101,7 +118,10 @@ func findNodeIDs(state *catalog.State, names []string) ([]ids.NodeID, error) {
 
 // ClearFaults ends the injected faults of the named node.
 func (s *Service) ClearFaults(ctx context.Context, request *weirv1.ClearFaultsRequest) (*weirv1.ClearFaultsResponse, error) {
-	return callNamedNode(ctx, s, request.Node, request, weirv1.AdminServiceClient.ClearFaults, (*node.Node).ClearFaults)
+	return callNamedNode(ctx, s, request.Node, request, weirv1.AdminServiceClient.ClearFaults, func(local *node.Node) error {
+		s.setNetworkFaults(&weirv1.Faults{NetworkDelayNanos: new(int64), NetworkBytesPerSecond: new(uint64)})
+		return local.ClearFaults()
+	})
 }
 
 // InjectPowerLoss makes the named node undo its unsynced writes and exit.

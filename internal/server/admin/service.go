@@ -12,6 +12,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server/security"
+	"github.com/saltmarsh/weir/internal/sys/socket"
 )
 
 const (
@@ -35,6 +36,8 @@ type Service struct {
 	RequireTokens bool
 	// Exit is called shortly after an injected power loss. By default it ends the process at once.
 	Exit func()
+	// Network is nil without fault injection.
+	Network *socket.FaultyNetwork
 
 	cluster *cluster.Cluster
 }

@@ -18,6 +18,12 @@ type TCPInfo struct {
 // not the kernel's can provide them through a method TCPInfo.
 func ReadTCPInfo(connection net.Conn) (result TCPInfo, found bool) {
 	switch source := connection.(type) {
+	case *faultyConnection:
+		result, found = ReadTCPInfo(source.Conn)
+		if found {
+			result.RoundTrip += time.Duration(source.network.delayNanos.Load())
+		}
+		return result, found
 	case interface{ TCPInfo() TCPInfo }:
 		return source.TCPInfo(), true
 	case syscall.Conn:

@@ -20,3 +20,10 @@ func readKernelTCPInfo(socket syscall.RawConn) (result TCPInfo, found bool) {
 	})
 	return result, found
 }
+
+func setKernelUserTimeout(rawSocket syscall.RawConn, timeout time.Duration) {
+	// These calls fail only for a closed socket.
+	_ = rawSocket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+}

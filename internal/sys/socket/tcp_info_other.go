@@ -2,6 +2,11 @@
 
 package socket
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 func readKernelTCPInfo(syscall.RawConn) (result TCPInfo, found bool) { return result, false }
+
+func setKernelUserTimeout(syscall.RawConn, time.Duration) {}
