@@ -52,17 +52,21 @@ func (p *nodeProcesses) startNode(system *system, directory, role, configuration
 	if err != nil {
 		return err
 	}
-	logFile, err := os.Create(filepath.Join(directory, fmt.Sprintf("n%d.log", len(p.commands)+1)))
-	if err != nil {
-		return err
-	}
-	defer logFile.Close()
 	command := exec.Command(executable, configuration)
 	// The memory limit keeps three nodes within the machine's memory.
 	command.Env = append(os.Environ(), nodeRoleVariable+"="+role, fmt.Sprintf("GOGC=%d", system.gcPercent), "GOMEMLIMIT=16GiB")
 	if system.threadCount > 0 {
 		command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", min(system.threadCount, runtime.GOMAXPROCS(0))))
 	}
+	return p.startCommand(command, directory)
+}
+
+func (p *nodeProcesses) startCommand(command *exec.Cmd, directory string) error {
+	logFile, err := os.Create(filepath.Join(directory, fmt.Sprintf("n%d.log", len(p.commands)+1)))
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
 	command.Dir = directory
 	command.Stdout, command.Stderr = logFile, logFile
 	if _, err := command.StdinPipe(); err != nil {
@@ -91,20 +95,28 @@ func (p *nodeProcesses) killNodes() {
 	}
 }
 
-// findFreeAddresses returns two distinct loopback addresses for each node. The ports lie below the kernel's
-// ephemeral range, so that no outgoing connection takes one before its node listens.
+// findFreeAddresses returns two distinct loopback addresses for each node.
 func findFreeAddresses() (clientAddresses, peerAddresses []string, err error) {
+	addresses, err := listFreeAddresses(2 * nodeCount)
+	if err != nil {
+		return nil, nil, err
+	}
+	return addresses[:nodeCount], addresses[nodeCount:], nil
+}
+
+// listFreeAddresses returns count distinct loopback addresses. The ports lie below the kernel's ephemeral range, so
+// that no outgoing connection takes one before its node listens.
+func listFreeAddresses(count int) (addresses []string, err error) {
 	const lowestPort, portLimit, attemptCount = 10000, 16384, 100
-	var addresses []string
 	for range attemptCount {
 		var listener net.Listener
 		if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", lowestPort+rand.IntN(portLimit-lowestPort))); err != nil {
 			continue
 		}
 		defer listener.Close()
-		if addresses = append(addresses, listener.Addr().String()); len(addresses) == 2*nodeCount {
-			return addresses[:nodeCount], addresses[nodeCount:], nil
+		if addresses = append(addresses, listener.Addr().String()); len(addresses) == count {
+			return addresses, nil
 		}
 	}
-	return nil, nil, fmt.Errorf("no free port in %d attempts: %w", attemptCount, err)
+	return nil, fmt.Errorf("no free port in %d attempts: %w", attemptCount, err)
 }

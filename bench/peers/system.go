@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/pflag"
 )
 
-var systemNames = []string{"weir", "nats-fsync", "nats", "dragonboat"}
+var systemNames = []string{"weir", "nats-fsync", "nats", "dragonboat", "kafka-fsync", "kafka"}
 
 // system is one of systemNames with its options.
 type system struct {
@@ -22,11 +22,13 @@ type system struct {
 	weirBinary string
 	isSecure   bool
 
-	threadCount, gcPercent int
-	linger, peakLinger     time.Duration
-	natsAccountCount       int
-	dragonboatTick         time.Duration
-	dragonboatQueueLength  int
+	threadCount, gcPercent           int
+	linger, peakLinger               time.Duration
+	natsAccountCount                 int
+	dragonboatTick                   time.Duration
+	dragonboatQueueLength            int
+	kafkaLibraryDirectory, kafkaHeap string
+	kafkaProperties                  []string
 }
 
 func (s *system) newFlagSet() *pflag.FlagSet {
@@ -46,6 +48,9 @@ func (s *system) newFlagSet() *pflag.FlagSet {
 	flags.IntVar(&s.natsAccountCount, "accounts", 0, "NATS: number of accounts, each with its own routes")
 	flags.DurationVar(&s.dragonboatTick, "tick", 0, "Dragonboat: a tenth of the election timeout")
 	flags.IntVar(&s.dragonboatQueueLength, "queue", 0, "Dragonboat: length of its send, receive and proposal queues")
+	flags.StringVar(&s.kafkaLibraryDirectory, "libs", "", "Kafka: directory of its jars, in place of a download by Maven")
+	flags.StringVar(&s.kafkaHeap, "heap", "", "Kafka: Java heap of each broker")
+	flags.StringArrayVar(&s.kafkaProperties, "set", nil, "Kafka: a broker's PROPERTY=VALUE")
 	return flags
 }
 
@@ -68,6 +73,16 @@ var defaultOptions = map[string][3]string{
 		dragonboatOptions + ":queue=2048:start=355000:linger=2ms:peak-start=500000:peak-linger=10ms",
 		dragonboatOptions + ":queue=32768:start=28000:peak-start=280000:peak-linger=100ms",
 	},
+	"kafka-fsync": {
+		kafkaOptions + ":start=100000:linger=2ms:peak-start=200000:peak-linger=5ms",
+		kafkaFlushOptions + ":start=80000:linger=5ms:peak-start=200000:peak-linger=20ms",
+		kafkaFlushOptions + ":start=4000:linger=5ms:peak-start=100000:peak-linger=100ms",
+	},
+	"kafka": {
+		kafkaOptions + ":start=200000:linger=2ms:peak-start=315000:peak-linger=5ms",
+		kafkaOptions + ":start=315000:linger=5ms:peak-start=500000:peak-linger=20ms",
+		kafkaOptions + ":start=80000:linger=5ms:peak-start=315000:peak-linger=100ms",
+	},
 }
 
 const (
@@ -75,6 +90,8 @@ const (
 	weirOptions       = "start=250000:peak-start=315000:hold=60s:hold-budget=4m"
 	natsOptions       = "gc=400:accounts=8"
 	dragonboatOptions = "gc=400:tick=50ms"
+	kafkaOptions      = "heap=6g:set=num.replica.fetchers=4"
+	kafkaFlushOptions = "heap=6g:set=num.replica.fetchers=16"
 )
 
 func getDefaultOptions(name string, logCount int) []string {
@@ -116,6 +133,8 @@ func (s *system) startCluster(ctx context.Context, options clusterOptions) (clus
 		return startWeir(ctx, s, options)
 	case "dragonboat":
 		return startDragonboat(ctx, s, options)
+	case "kafka", "kafka-fsync":
+		return startKafka(ctx, s, options)
 	}
 	return startNATS(ctx, s, options)
 }

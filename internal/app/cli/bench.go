@@ -43,7 +43,9 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	flags.IntVar(&settings.Connections, "connections", 1, "number of separate clients, each of which writes to a part of the logs")
 	publisherClients := flags.Int("publisher-clients", 0, "number of separate clients, each of which writes to every log")
 	command.MarkFlagsMutuallyExclusive("connections", "publisher-clients")
-	protocol := flags.String("protocol", protocolStream, "how to append: stream (the Go client), grpc (unary calls) or http")
+	protocol := flags.String("protocol", protocolStream, "how to append: stream (the Go client), grpc (unary calls), http,\n"+
+		"or kafka (--servers are Kafka addresses; the logs are the partitions of the topics bench-r3 and bench-r5)")
+	kafkaLinger := flags.Duration("kafka-linger", defaultKafkaLinger, "the producer's linger.ms with --protocol kafka")
 	flags.DurationVar(&settings.Duration, "duration", 30*time.Second, "duration of the load")
 	flags.Var(&recordBytes, "record-bytes", "size of each record's value, at least 16")
 	flags.Float64Var(&settings.Zipf, "zipf", 0.8, "exponent of the load's distribution over the logs; 0 is uniform")
@@ -84,7 +86,13 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 		if settings.LogSettings, err = logSettings.buildSettings(); err != nil {
 			return err
 		}
-		if *protocol != protocolStream || settings.Connections > 1 {
+		if *protocol == protocolKafka {
+			target, err := options.selectKafkaTarget(&settings, *kafkaLinger, int(bufferBytes))
+			if err != nil {
+				return err
+			}
+			defer target.Close()
+		} else if *protocol != protocolStream || settings.Connections > 1 {
 			if settings.NewAppender, err = options.newAppenderFactory(command.Context(), cluster, *protocol, clientOptions); err != nil {
 				return err
 			}
@@ -133,7 +141,7 @@ func (o *globalOptions) newAppenderFactory(ctx context.Context, cluster *client.
 		}
 		return func() (loadgen.Appender, error) { return loadgen.NewHTTPAppender(addresses, secrets), nil }, err
 	default:
-		return nil, fmt.Errorf("--protocol=%q is not stream, grpc or http", protocol)
+		return nil, fmt.Errorf("--protocol=%q is not stream, grpc, http or kafka", protocol)
 	}
 }
 

@@ -51,6 +51,8 @@ type Config struct {
 	// StartTime, if set, delays the load, so that runs on several machines start together.
 	StartTime time.Time
 
+	// Target, if set, creates and reads the logs in place of the client that Run is given.
+	Target Target
 	// NewAppender, if set, is called Connections times (by default once), and the appends go through its results.
 	// Otherwise they go through the client that Run is given.
 	NewAppender func() (Appender, error)

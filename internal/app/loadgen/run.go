@@ -11,16 +11,12 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
-	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
 const (
-	logsPerCreateCall = 5000
 	// callTimeout limits one call of the preparation or the verification, retries included.
 	callTimeout        = time.Minute
 	prepareConcurrency = 64
@@ -62,6 +58,9 @@ func Run(ctx context.Context, cluster *client.Client, config Config) (*Result, e
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
+	if config.Target == nil {
+		config.Target = clientTarget{cluster}
+	}
 	r := &run{config: config, client: cluster, workload: newWorkload(&config), schedule: config.getSchedule()}
 	if err := r.prepareLogs(ctx); err != nil {
 		return nil, err
@@ -94,34 +93,19 @@ func (r *run) prepareLogs(ctx context.Context) error {
 		namesByReplicaCount[replicaCount] = append(namesByReplicaCount[replicaCount], names[index])
 	}
 	for _, replicaCount := range slices.Sorted(maps.Keys(namesByReplicaCount)) {
-		for chunk := range slices.Chunk(namesByReplicaCount[replicaCount], logsPerCreateCall) {
-			if err := r.createLogs(ctx, chunk, replicaCount); err != nil {
-				return err
-			}
+		err := r.config.Target.CreateLogs(ctx, namesByReplicaCount[replicaCount], replicaCount, r.config.LogSettings)
+		if err != nil {
+			return err
 		}
 	}
-	// The read also waits for the log's leader, and makes the client learn its route.
-	err := r.forEachLog(ctx, prepareConcurrency, func(ctx context.Context, index int) error {
-		page, err := readPage(ctx, r.client, names[index], client.Position{}, 1)
-		r.logs[index].startOffset = page.EndOffset
+	err := r.forEachLog(ctx, prepareConcurrency, func(ctx context.Context, index int) (err error) {
+		r.logs[index].startOffset, err = r.config.Target.FetchEndOffset(ctx, names[index])
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	return r.assignGroups(ctx)
-}
-
-// createLogs ignores a missing admin right, because the logs may exist already.
-func (r *run) createLogs(ctx context.Context, names []string, replicaCount int) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	request := &weirv1.CreateLogsRequest{Names: names, ReplicaCount: uint32(replicaCount), Settings: r.config.LogSettings, IfAbsent: true}
-	_, err := r.client.Admin().CreateLogs(ctx, request)
-	if err != nil && status.Code(err) != codes.PermissionDenied {
-		return fmt.Errorf("create logs: %s", status.Convert(err).Message())
-	}
-	return nil
 }
 
 // readPage outlasts an outage of up to callTimeout.

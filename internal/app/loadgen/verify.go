@@ -80,9 +80,10 @@ func (v *logVerifier) readLog(ctx context.Context) error {
 	v.expectedValue = make([]byte, v.run.config.RecordBytes)
 	defer func() { v.expectedValue = nil }()
 	for offset, endOffset := log.startOffset, uint64(offsetMask); offset < endOffset; {
-		page, err := readPage(ctx, v.run.client, log.name, client.AtOffset(offset), verifyPageRecords)
-		if refusal, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrOffsetOutOfRange) && refusal.FirstOffset > offset {
-			offset, v.firstOffset = refusal.FirstOffset, refusal.FirstOffset
+		page, err := v.run.config.Target.ReadPage(ctx, log.name, offset)
+		if page.FirstOffset > offset {
+			offset = page.FirstOffset
+			v.firstOffset = offset
 			continue
 		}
 		if err != nil || len(page.Records) == 0 {
