@@ -51,7 +51,7 @@ type Page struct {
 	FirstOffset uint64
 	// EndOffset is the offset that the next appended record will get.
 	EndOffset uint64
-	// RecoveryGeneration is the number of forced recoveries of the log.
+	// RecoveryGeneration is 0 until a forced recovery of the log, and changes with each.
 	RecoveryGeneration uint32
 }
 

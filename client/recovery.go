@@ -1,6 +1,18 @@
 package client
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// selectGeneration returns reported, unless it comes from a node that knows fewer recoveries than known stands for.
+func selectGeneration(known, reported uint32) uint32 {
+	if ids.CountRecoveries(reported) < ids.CountRecoveries(known) {
+		return known
+	}
+	return reported
+}
 
 // readHistory is the recovery generation of one log, to which the offsets that the application passes belong.
 type readHistory struct {
@@ -35,7 +47,7 @@ func (r *route) recordGeneration(logID uint64, generation uint32) {
 		r.readHistory = readHistory{logID: logID, generation: generation}
 	}
 	if r.logID == logID {
-		r.recoveryGeneration = max(r.recoveryGeneration, generation)
+		r.recoveryGeneration = selectGeneration(r.recoveryGeneration, generation)
 	}
 }
 
@@ -47,8 +59,8 @@ func (r *route) recordRecoveryError(err error) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.readHistory.generation = max(r.readHistory.generation, failure.RecoveryGeneration)
+	r.readHistory.generation = selectGeneration(r.readHistory.generation, failure.RecoveryGeneration)
 	if r.logID == r.readHistory.logID {
-		r.recoveryGeneration = max(r.recoveryGeneration, failure.RecoveryGeneration)
+		r.recoveryGeneration = selectGeneration(r.recoveryGeneration, failure.RecoveryGeneration)
 	}
 }

@@ -170,7 +170,7 @@ func (r *route) applyLookup(result *weirv1.Route, lookupTime time.Duration) {
 	if result.Error != nil || len(result.ReplicaAddresses) == 0 || (result.LogId < r.logID && len(r.replicas) > 0) {
 		return
 	}
-	if result.LogId != r.logID || result.RecoveryGeneration > r.recoveryGeneration {
+	if result.LogId != r.logID || selectGeneration(r.recoveryGeneration, result.RecoveryGeneration) != r.recoveryGeneration {
 		r.recoveryGeneration = result.RecoveryGeneration
 		r.leader = nil
 	}

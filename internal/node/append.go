@@ -150,7 +150,7 @@ func convertProducer(producer *weirv1.Producer) sequencer.Producer {
 // the WAL and the peers' frames.
 func (n *Node) encodeAppend(request *Append) ([]byte, error) {
 	if request.RecoveryGeneration > 0 {
-		if err := n.getRecoveryOffsets(request.Log).checkGeneration(request.RecoveryGeneration); err != nil {
+		if err := n.getRecoveryPoints(request.Log).checkGeneration(request.RecoveryGeneration); err != nil {
 			return nil, err
 		}
 	}

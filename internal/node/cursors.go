@@ -59,7 +59,7 @@ func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration
 	if leader := hosted.replica.Leader(); leader != hosted.id {
 		return &NotLeaderError{Leader: leader.Node()}
 	}
-	if err := s.node.getRecoveryOffsets(update.Log).checkOffset(update.Offset, update.RecoveryGeneration); err != nil {
+	if err := s.node.getRecoveryPoints(update.Log).checkOffset(update.Offset, update.RecoveryGeneration); err != nil {
 		return err
 	}
 	key := cursorKey{log: update.Log, name: update.Name}
@@ -83,7 +83,7 @@ func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration
 func (n *Node) ListCursors(ctx context.Context, log ids.LogID) ([]*weirv1.Cursor, error) {
 	var offsets map[string]uint64
 	var nextOffset uint64
-	generation := n.getRecoveryOffsets(log).getGeneration()
+	generation := n.getRecoveryPoints(log).getGeneration()
 	if err := n.inspectReplica(ctx, log, true, func(r *replica.Replica) {
 		offsets, nextOffset = r.Cursors(), r.Position().NextOffset
 	}); err != nil {

@@ -20,8 +20,8 @@ type hostedReplica struct {
 	leader atomic.Uint32
 	// isDamaged means that the replica could not start.
 	isDamaged atomic.Bool
-	// recoveryOffsets is never nil once the node lists the replica.
-	recoveryOffsets atomic.Pointer[[]uint64]
+	// recoveryPoints is never nil once the node lists the replica.
+	recoveryPoints atomic.Pointer[[]ids.RecoveryPoint]
 
 	// replica is nil before the start and after the stop.
 	replica           *replica.Replica

@@ -39,7 +39,7 @@ type ReadRequest struct {
 type ReadResult struct {
 	Records                            []record.Stored
 	NextOffset, EndOffset, FirstOffset uint64
-	// RecoveryGeneration is the number of forced recoveries in the history that was read.
+	// RecoveryGeneration names the history that was read.
 	RecoveryGeneration uint32
 }
 
@@ -80,13 +80,13 @@ func (n *Node) readDisk(ctx context.Context, sizeBytes int, read func() error) e
 // Read returns records in offset order. It merges the store with the committed, unapplied entries, so it does
 // not wait for apply.
 func (n *Node) Read(ctx context.Context, request ReadRequest) (ReadResult, error) {
-	recoveries := n.getRecoveryOffsets(request.Log)
+	recoveries := n.getRecoveryPoints(request.Log)
 	if err := recoveries.checkOffset(request.From, request.RecoveryGeneration); err != nil {
 		return ReadResult{}, err
 	}
 	result, err := n.readRecords(ctx, request)
 	result.RecoveryGeneration = recoveries.getGeneration()
-	if n.getRecoveryOffsets(request.Log).getGeneration() != result.RecoveryGeneration {
+	if n.getRecoveryPoints(request.Log).getGeneration() != result.RecoveryGeneration {
 		return ReadResult{}, &NotLeaderError{} // The records may be those of another replica.
 	}
 	return result, err

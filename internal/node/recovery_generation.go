@@ -1,42 +1,64 @@
 package node
 
 import (
+	"math"
 	"slices"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// recoveryOffsets is ReplicaSpec.RecoveryOffsets. A replica that a recovery has dropped keeps its last value, so its
+// recoveryPoints is ReplicaSpec.RecoveryPoints. A replica that a recovery has dropped keeps its last value, so its
 // answers are never labelled with a later generation.
-type recoveryOffsets []uint64
+type recoveryPoints []ids.RecoveryPoint
 
-func (n *Node) getRecoveryOffsets(log ids.LogID) recoveryOffsets {
+func (n *Node) getRecoveryPoints(log ids.LogID) recoveryPoints {
 	if hosted := n.findReplica(log); hosted != nil {
-		return *hosted.recoveryOffsets.Load()
+		return *hosted.recoveryPoints.Load()
 	}
 	return nil
 }
 
-func (r recoveryOffsets) getGeneration() uint32 { return uint32(len(r)) }
+func (r recoveryPoints) getGeneration() uint32 {
+	if len(r) == 0 {
+		return 0
+	}
+	return r[len(r)-1].Generation
+}
+
+// findSharedOffset returns the offset below which the log still has the records that it had in generation.
+func (r recoveryPoints) findSharedOffset(generation uint32) uint64 {
+	sharedOffset := uint64(math.MaxUint64)
+	for _, point := range slices.Backward(r) {
+		if point.Generation == generation {
+			return sharedOffset
+		}
+		sharedOffset = min(sharedOffset, point.Offset)
+	}
+	if generation != 0 {
+		// The other side of a partition began that history, at an offset that this side does not know.
+		return 0
+	}
+	return sharedOffset
+}
 
 // checkGeneration refuses a client that has seen a recovery which this replica is not part of.
-func (r recoveryOffsets) checkGeneration(generation uint32) error {
-	if generation > r.getGeneration() {
+func (r recoveryPoints) checkGeneration(generation uint32) error {
+	if ids.CountRecoveries(generation) > ids.CountRecoveries(r.getGeneration()) {
 		return &NotLeaderError{}
 	}
 	return nil
 }
 
 // checkOffset fails unless the records below offset are those that the log had in generation. Either may be nil.
-func (r recoveryOffsets) checkOffset(offset *uint64, generation *uint32) error {
+func (r recoveryPoints) checkOffset(offset *uint64, generation *uint32) error {
 	if generation == nil {
 		return nil
 	}
-	if offset == nil || *generation >= r.getGeneration() {
-		return r.checkGeneration(*generation)
+	if err := r.checkGeneration(*generation); err != nil || offset == nil {
+		return err
 	}
-	recoveryOffset := slices.Min(r[*generation:])
+	recoveryOffset := r.findSharedOffset(*generation)
 	if *offset <= recoveryOffset {
 		return nil
 	}

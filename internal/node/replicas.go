@@ -26,8 +26,8 @@ type ReplicaSpec struct {
 	Settings      *weirv1.LogSettings
 	// IsNew means that the replica was placed after the node's start, so it has no state to lose.
 	IsNew bool
-	// RecoveryOffsets has the offset at which each forced recovery of the log began, oldest first.
-	RecoveryOffsets []uint64
+	// RecoveryPoints lists the forced recoveries of the log, oldest first.
+	RecoveryPoints []ids.RecoveryPoint
 }
 
 func convertSettings(settings *weirv1.LogSettings) replica.Settings {
@@ -56,7 +56,7 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 			}
 		}
 		if hosted := n.findReplica(spec.Log); hosted != nil {
-			hosted.recoveryOffsets.Store(&spec.RecoveryOffsets)
+			hosted.recoveryPoints.Store(&spec.RecoveryPoints)
 			settings := convertSettings(spec.Settings)
 			hosted.post(func(r *replica.Replica) {
 				hosted.otherReplicas = spec.OtherReplicas
@@ -84,7 +84,7 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 	s := n.findShard(spec.Log)
 	hosted := &hostedReplica{shard: s, log: spec.Log, id: spec.Replica, otherReplicas: spec.OtherReplicas, timerIndex: notScheduled}
-	hosted.recoveryOffsets.Store(&spec.RecoveryOffsets)
+	hosted.recoveryPoints.Store(&spec.RecoveryPoints)
 	finish := func(err error) {
 		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrDiverged) || errors.Is(err, errArchived) {
 			n.config.Logger.Error("a replica cannot start from its stored records; it is replaced if the log has a majority without it",

@@ -113,7 +113,7 @@ func (s *logService) GetRoutes(ctx context.Context, request *weirv1.GetRoutesReq
 			route.Error = convertError(state, err)
 		} else if log := state.LogByName(name); log != nil {
 			route.LogId = uint64(log.ID)
-			route.RecoveryGeneration = uint32(len(log.Recoveries))
+			route.RecoveryGeneration = log.ComputeRecoveryGeneration()
 			route.LeaderAddress = findAddress(state, localNode.Leader(log.ID))
 			for replica := range log.Replicas() {
 				if address := findAddress(state, replica.Node()); address != "" && !slices.Contains(route.ReplicaAddresses, address) {

@@ -137,7 +137,10 @@ func TestRecordsOfAFormerMajorityAreKept(t *testing.T) {
 	payments, refunds := c.waitForArchive(survivor, "payments"), c.waitForArchive(survivor, "refunds")
 	require.Equal(t, []string{"former"}, c.exportArchive(survivor, payments.Id))
 	require.Equal(t, []string{"shared", "new 1", "new 2"}, c.readValues(c.FindNode(payments.Node), "payments"))
-	output := c.requireCommandAt(survivor, "read", "payments", "--from", "2", "--recovery-generation", "1")
+	page, err := c.dialLogService(survivor).Read(c.newAdminContext(callTimeout), &weirv1.ReadRequest{Log: "payments"})
+	require.NoError(t, err)
+	generation := fmt.Sprint(page.RecoveryGeneration)
+	output := c.requireCommandAt(survivor, "read", "payments", "--from", "2", "--recovery-generation", generation)
 	require.Equal(t, "new 2\n", string(output))
 
 	_, err = c.runCommandAt(survivor, "archive", "delete", payments.Id)

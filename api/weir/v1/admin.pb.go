@@ -1373,7 +1373,7 @@ type DescribeLogResponse struct {
 	Settings     *LogSettings     `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Why the log is unavailable or degraded, if it is.
 	Problem string `protobuf:"bytes,9,opt,name=problem,proto3" json:"problem,omitempty"`
-	// The offset at which each forced recovery began, oldest first. Their number is the recovery generation.
+	// The offset at which each forced recovery began, oldest first.
 	RecoveryOffsets []uint64 `protobuf:"varint,10,rep,packed,name=recovery_offsets,json=recoveryOffsets,proto3" json:"recovery_offsets,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -931,7 +931,7 @@ type ReadResponse struct {
 	EndOffset uint64 `protobuf:"varint,3,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
 	// The lowest offset that retention has kept.
 	FirstOffset uint64 `protobuf:"varint,4,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
-	// The number of forced recoveries of the log. Send it with next_offset.
+	// 0 until a forced recovery of the log, and another value after each. Send it with next_offset.
 	RecoveryGeneration uint32 `protobuf:"varint,5,opt,name=recovery_generation,json=recoveryGeneration,proto3" json:"recovery_generation,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1879,7 +1879,7 @@ type Route struct {
 	LeaderAddress string `protobuf:"bytes,4,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
 	// Set if the name could not be resolved.
 	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
-	// The number of forced recoveries of the log that the answering node knows.
+	// The log's latest recovery generation that the answering node knows.
 	RecoveryGeneration uint32 `protobuf:"varint,6,opt,name=recovery_generation,json=recoveryGeneration,proto3" json:"recovery_generation,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -27,7 +27,6 @@ func addLogDescription(text *textOutput, log *weirv1.DescribeLogResponse) {
 	text.addRow("first offset:", log.FirstOffset)
 	text.addRow("next offset:", log.NextOffset)
 	if len(log.RecoveryOffsets) > 0 {
-		text.addRow("recovery generation:", len(log.RecoveryOffsets))
 		text.addRow("recovery offsets:", log.RecoveryOffsets)
 	}
 	if limitBytes := log.Settings.GetRetentionBytes(); limitBytes != 0 {

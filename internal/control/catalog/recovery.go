@@ -40,6 +40,32 @@ func (l *Log) ListRecoveryOffsets() []uint64 {
 	return convertAll(l.Recoveries, func(recovery Recovery) uint64 { return recovery.Offset })
 }
 
+// ListRecoveryPoints returns the start of each history after the original one, oldest first.
+func (l *Log) ListRecoveryPoints() (points []ids.RecoveryPoint) {
+	var checksum uint32
+	for i, recovery := range l.Recoveries {
+		checksum = recovery.updateChecksum(checksum)
+		generation := ids.NewRecoveryGeneration(i+1, checksum)
+		points = append(points, ids.RecoveryPoint{Generation: generation, Offset: recovery.Offset})
+	}
+	return points
+}
+
+// ComputeRecoveryGeneration returns the generation of the log's current history.
+func (l *Log) ComputeRecoveryGeneration() uint32 {
+	points := l.ListRecoveryPoints()
+	if len(points) == 0 {
+		return 0
+	}
+	return points[len(points)-1].Generation
+}
+
+// updateChecksum adds the fields that tell apart the recoveries on two sides of a partition.
+func (r Recovery) updateChecksum(checksum uint32) uint32 {
+	fields := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(r.Survivor)), r.Offset)
+	return crc32.Update(checksum, crc32.IEEETable, fields)
+}
+
 // FindDropped returns the last dropped replica that satisfies matches, or 0. The log still has that replica's records
 // below sharedOffset.
 func (l *Log) FindDropped(matches func(ids.ReplicaID) bool) (replica ids.ReplicaID, sharedOffset uint64) {
@@ -58,10 +84,8 @@ func (s *State) HistoryID() uint64 {
 	if log == nil || len(log.Recoveries) == 0 {
 		return 0
 	}
-	// The checksum tells apart the recoveries on two sides of a partition.
 	last := log.Recoveries[len(log.Recoveries)-1]
-	fields := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(last.Survivor)), last.Offset)
-	return uint64(len(log.Recoveries))<<32 | uint64(crc32.ChecksumIEEE(fields))
+	return uint64(len(log.Recoveries))<<32 | uint64(last.updateChecksum(0))
 }
 
 // Position identifies one state of a cluster's catalog.

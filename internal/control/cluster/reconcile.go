@@ -168,7 +168,7 @@ func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]i
 			continue
 		}
 		spec := node.ReplicaSpec{Log: log.ID, Replica: replica, Settings: ConvertSettings(log.Settings), IsNew: r.isNewReplica(log.ID, replica)}
-		spec.RecoveryOffsets = log.ListRecoveryOffsets()
+		spec.RecoveryPoints = log.ListRecoveryPoints()
 		if slices.Contains(log.InitialVoters, replica) {
 			spec.InitialVoters = log.InitialVoters
 		}

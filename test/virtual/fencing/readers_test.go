@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -25,7 +26,7 @@ func requireRecoveryError(t *testing.T, err error) {
 	require.ErrorIs(t, err, client.ErrOffsetOutOfRange)
 	var failure *client.Error
 	require.ErrorAs(t, err, &failure)
-	require.EqualValues(t, 1, failure.RecoveryGeneration)
+	require.EqualValues(t, 1, ids.CountRecoveries(failure.RecoveryGeneration))
 	require.EqualValues(t, 1, failure.RecoveryOffset)
 }
 
@@ -96,5 +97,31 @@ func TestFormerMajorityRefusesAClientThatHasSeenTheRecovery(t *testing.T) {
 		require.Error(t, err)
 		_, err = f.NewClient("application").Read(f.newContext(3*callTimeout), testLog, client.Position{}, 0)
 		require.NoError(t, err)
+	})
+}
+
+func TestReaderLearnsThatAnotherRecoveryReplacedItsHistory(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		consumers := map[string]*client.Client{}
+		for _, node := range f.Nodes[:2] {
+			f.isolateAndRecover(node, catalogLog, testLog)
+			f.appendValues(node, testLog, node.Name)
+			f.restrictHost("consumer-"+node.Name, node)
+			consumers[node.Name] = f.NewClient("consumer-" + node.Name)
+			_, err := consumers[node.Name].Read(f.newContext(3*callTimeout), testLog, client.Position{}, 0)
+			require.NoError(t, err)
+		}
+		f.healPartition()
+		f.appendValues(f.Nodes[2], testLog, "after")
+		values, err := f.readValues(f.Nodes[2], testLog)
+		require.NoError(t, err)
+		for name, consumer := range consumers {
+			_, err := consumer.Read(f.newContext(3*callTimeout), testLog, client.AtOffset(2), 0)
+			if name == values[1] {
+				require.NoError(t, err)
+			} else {
+				require.ErrorIs(t, err, client.ErrOffsetOutOfRange)
+			}
+		}
 	})
 }
