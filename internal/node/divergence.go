@@ -1,9 +1,11 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/apply"
@@ -13,6 +15,9 @@ import (
 
 // divergenceKeyFormat is the key of the empty WAL value that marks a diverged replica, by log ID and replica ID.
 const divergenceKeyFormat = "diverged.%d.%d"
+
+// digestDiskTimeout is how long one comparison waits for the disk. The next one repeats the digests that it skipped.
+const digestDiskTimeout = time.Second
 
 // ReplicaDigest identifies everything that a replica has applied.
 type ReplicaDigest struct {
@@ -74,12 +79,14 @@ func (n *Node) CompareDigests(digests []ReplicaDigest) (matchingLogs []ids.LogID
 		logs[i] = digest.Log
 		digestsByLog[digest.Log] = digest
 	}
+	ctx, cancel := context.WithTimeout(n.ctx, digestDiskTimeout)
+	defer cancel()
 	for _, status := range n.ReplicaStatuses(logs...) {
 		other := digestsByLog[status.Log]
 		if !slices.Contains(status.Configuration.Members(), other.Replica) {
 			continue
 		}
-		err := n.engine.CheckDigest(status.Log, other.Digest)
+		err := n.engine.CheckDigest(ctx, status.Log, other.Digest)
 		n.reportDamage(status.Log, err)
 		if other.IsDiverged {
 			err = fmt.Errorf("%w, as the other replica has found", store.ErrDiverged)

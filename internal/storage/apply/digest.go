@@ -1,9 +1,11 @@
 package apply
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -30,7 +32,8 @@ func (e *Engine) GetDigest(id ids.LogID) (digest Digest, err error) {
 
 // CheckDigest returns nil if the log's history contains other, and store.ErrDiverged if it cannot. It returns
 // ErrNotApplied if the log has not reached other, and store.ErrTrimmed if retention has removed that position.
-func (e *Engine) CheckDigest(id ids.LogID, other Digest) error {
+// ctx limits the wait for the disk, which only a digest far behind the log needs.
+func (e *Engine) CheckDigest(ctx context.Context, id ids.LogID, other Digest) error {
 	return e.readView(id, func(v *view) error {
 		local := v.getDigest()
 		switch {
@@ -39,7 +42,7 @@ func (e *Engine) CheckDigest(id ids.LogID, other Digest) error {
 		case local.AppliedIndex < other.AppliedIndex && local.NextOffset <= other.NextOffset:
 			return ErrNotApplied
 		case local.AppliedIndex > other.AppliedIndex && local.NextOffset >= other.NextOffset:
-			position, err := v.store.SeekOffset(other.NextOffset, v.extent.End)
+			position, err := v.store.SeekOffsetInClass(ctx, iosched.Maintenance, other.NextOffset, v.extent.End)
 			if err != nil || (position.Offset == other.NextOffset && position.Hash == other.Hash) {
 				return err
 			}

@@ -75,6 +75,9 @@ func (r *Request) Finish() {
 
 // Run calls operation once a request is granted and returns its error, or that of ctx if it ends first.
 func (s *Scheduler) Run(ctx context.Context, class Class, sizeBytes int64, operation func() error) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
 	request := s.Submit(class, sizeBytes)
 	defer request.Finish()
 	select {

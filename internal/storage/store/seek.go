@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -151,6 +152,28 @@ func (s *Store) SeekOffset(offset uint64, limit Position) (Position, error) {
 		err = fmt.Errorf("%w: offset=%d firstOffset=%d", ErrTrimmed, offset, position.Offset)
 	}
 	return position, err
+}
+
+// SeekOffsetInClass is SeekOffset, but waits for the disk scheduler unless the frames are in memory.
+func (s *Store) SeekOffsetInClass(ctx context.Context, class iosched.Class, offset uint64, limit Position) (Position, error) {
+	if offset >= limit.Offset || s.isBuffered(offset) {
+		return s.SeekOffset(offset, limit)
+	}
+	options := &s.directory.options
+	var position Position
+	// The scan covers half a block on average.
+	err := options.Scheduler.Run(ctx, class, int64(options.BlockBytes/2), func() (err error) {
+		position, err = s.SeekOffset(offset, limit)
+		return err
+	})
+	return position, err
+}
+
+func (s *Store) isBuffered(offset uint64) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	active := s.getActive()
+	return offset >= s.flushedEnd.Offset && s.flushedEnd.Byte >= active.start.Byte+active.buffer.start
 }
 
 // SeekTime returns the start of the first retained frame whose timestamp is at least timestamp, or limit.
