@@ -12,7 +12,7 @@ revoked token stops working. It did not read the WAL's salvage or the store's re
 | Retention is raised from 20 s to 1 h while one replica is cut off. The partition heals, the catalog's nodes lose power, and that replica wins an election. | It removed an acknowledged record from all replicas, in 3 runs of 3. A shortening of keys used the same stale settings. | Fixed, see below. |
 | A simulated power loss while a node that lost its WAL moves its store to its new ID | The store had neither name. | It is now linked and synced before the old name goes. |
 | `weir token revoke` while a node does not confirm | The command succeeded. | It now fails. |
-| The catalog and a log are recovered on two sides of one partition, and a client reads on each. | Both histories have generation 1, so the reader of the replaced one continues in the other without an error. | Not fixed by this review. A generation must identify a history, not count recoveries. |
+| The catalog and a log are recovered on two sides of one partition, and a client reads on each. | Both histories have generation 1, so the reader of the replaced one continues in the other without an error. | A generation now holds a checksum of the recoveries beside their count (`TestReaderLearnsThatAnotherRecoveryReplacedItsHistory`). |
 
 A majority's confirmation of new settings did not suffice, because settings are not entries and so do not restrict
 elections. A leader now proposes a trim or a shortening only if its node has compared catalogs within 8 s, through its

@@ -58,7 +58,7 @@ type NodeState string
 const (
 	// NodeActive nodes receive replicas and leaders.
 	NodeActive NodeState = "active"
-	// NodeDraining nodes keep their replicas, but receive no new ones and give up their leaders.
+	// NodeDraining nodes keep their replicas, give up their leaders, and are the last choice for a new replica.
 	NodeDraining NodeState = "draining"
 	// NodeDecommissioning nodes lose their replicas and are then removed from the catalog.
 	NodeDecommissioning NodeState = "decommissioning"

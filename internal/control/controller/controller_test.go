@@ -157,6 +157,15 @@ func TestDecommissioningSurvivesChangesOfController(t *testing.T) {
 	m.requireSettled(3)
 }
 
+func TestDrainedNodeGetsTheReplicasThatNoOtherCanTake(t *testing.T) {
+	m := newModel(t, 4, 1, 100)
+	m.setNodeState(1, catalog.NodeDraining)
+	m.down[2] = true
+	m.run(10 * time.Minute)
+	require.Zero(t, m.countReplicas(2))
+	require.Equal(t, m.countReplicas(3), m.countReplicas(1))
+}
+
 func TestDrainingMovesOnlyLeaders(t *testing.T) {
 	m := newModel(t, 4, 1, 400)
 	m.setNodeState(2, catalog.NodeDraining)

@@ -22,6 +22,8 @@ type replicaPlanner struct {
 	placer *placement.Placer
 	// unhealthyNodes are available, but the last choice for a repair.
 	unhealthyNodes []ids.NodeID
+	// drainedNodes are healthy, and get a replica only if its log would otherwise have too few.
+	drainedNodes []ids.NodeID
 }
 
 func (r *round) planReplicas() {
@@ -29,6 +31,9 @@ func (r *round) planReplicas() {
 	for _, node := range r.nodes {
 		if node.isAvailable && !node.isHealthy {
 			p.unhealthyNodes = append(p.unhealthyNodes, node.ID)
+		}
+		if node.State == catalog.NodeDraining && node.isHealthy {
+			p.drainedNodes = append(p.drainedNodes, node.ID)
 		}
 	}
 	repairing := false

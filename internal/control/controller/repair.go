@@ -88,10 +88,11 @@ func (p *replicaPlanner) chooseTarget(log *logHistory) []ids.NodeID {
 			return nil
 		}
 	}
-	// Then, in order of preference: healthy nodes, pausing voters, any available node, and lost voters.
+	// Then, in order of preference: healthy nodes, pausing voters, any available node, drained nodes, and lost voters.
 	target = addNodes(p.placer, log, target, replicaCount, slices.Concat(lost, pausing, p.unhealthyNodes))
 	target = appendUpTo(target, pausing, replicaCount)
 	target = addNodes(p.placer, log, target, replicaCount, lost)
+	target = appendUpTo(target, p.listDrainedNodes(target), replicaCount)
 	target = appendUpTo(target, lost, min(replicaCount, len(log.Voters)))
 	if len(target)%2 == 0 && len(target) > len(log.Voters) {
 		target = target[:len(target)-1] // An even count tolerates no more failures than one less.
@@ -103,6 +104,16 @@ func (p *replicaPlanner) chooseTarget(log *logHistory) []ids.NodeID {
 		log.replicaBackoff.extend(p.now + pauseMoveCooldown)
 	}
 	return target
+}
+
+// listDrainedNodes returns the healthy drained nodes that are not in excluded.
+func (p *replicaPlanner) listDrainedNodes(excluded []ids.NodeID) (drained []ids.NodeID) {
+	for _, id := range p.drainedNodes {
+		if !slices.Contains(excluded, id) {
+			drained = append(drained, id)
+		}
+	}
+	return drained
 }
 
 // chooseRemoval prefers a voter that is not caught up, so that a smaller log keeps its best replicas.

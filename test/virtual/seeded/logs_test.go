@@ -122,7 +122,6 @@ func (s *scenario) recreateLog() {
 // forceRecovery recovers a log while its majority is stopped or only cut off. That majority returns with its data.
 func (s *scenario) forceRecovery() {
 	s.restoreHealth()
-	s.WaitUntil("no node is drained", s.cancelDrains)
 	log := s.drawLog()
 	majority, minority := s.drawMajority(s.shuffleNodes(s.FindReplicas(log.name)))
 	require.NoError(s.t, s.endPeriod(log, time.Minute), "read %s", log.name)

@@ -69,7 +69,7 @@ func (s *scenario) drainNode() {
 	tryOperation(s, adminClient.DrainNode, &weirv1.DrainNodeRequest{Node: name, Cancel: true})
 }
 
-// cancelDrains ends the drains whose cancellation a fault has prevented. A drained node takes no new replicas.
+// cancelDrains ends the drains whose cancellation a fault has prevented.
 func (s *scenario) cancelDrains(ctx context.Context) (err error) {
 	for _, node := range s.members {
 		_, cancelErr := node.Admin.DrainNode(ctx, &weirv1.DrainNodeRequest{Node: node.Name, Cancel: true})
