@@ -62,7 +62,10 @@ func (b *benchmark) newAppendFeature(name string, log *testLog, hasKey, hasCondi
 		},
 		func() error {
 			key, offset := createOptions()
-			arguments := []string{"append", log.name, "--idempotency-key=" + key}
+			arguments := []string{"append", log.name}
+			if key != "" {
+				arguments = append(arguments, "--idempotency-key="+key)
+			}
 			if offset != nil {
 				arguments = append(arguments, fmt.Sprint("--expected-offset=", *offset))
 			}

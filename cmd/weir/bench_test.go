@@ -18,5 +18,5 @@ func TestBenchProtocols(t *testing.T) {
 		require.Equal(t, &loadgen.Verification{Checked: 200}, result.Verify, protocol)
 	}
 	require.Contains(t, weir.requireSuccess("log", "describe", "bench-3"), "1.0 GiB")
-	weir.requireFailure("is not stream, grpc or http", "bench", "--protocol=ftp")
+	weir.requireFailure("is not stream, grpc, http or kafka", "bench", "--protocol=ftp")
 }
