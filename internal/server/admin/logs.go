@@ -33,6 +33,9 @@ const (
 
 // CreateLogs creates logs, up to catalog.MaxLogsPerDelta in each catalog change, and waits for their leaders.
 func (s *Service) CreateLogs(ctx context.Context, request *weirv1.CreateLogsRequest) (*weirv1.CreateLogsResponse, error) {
+	if err := validateLogNames(request.Names); err != nil {
+		return nil, cluster.ConvertError(err)
+	}
 	createdCount, err := s.createLogs(ctx, request)
 	return &weirv1.CreateLogsResponse{CreatedCount: uint32(createdCount)}, cluster.ConvertError(err)
 }
@@ -40,7 +43,7 @@ func (s *Service) CreateLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequest) (createdCount int, err error) {
 	replicaCount := int(cmp.Or(request.ReplicaCount, defaultReplicaCount))
 	settings, err := parseSettings(request.Settings)
-	if err = cmp.Or(err, catalog.ValidateReplicaCount(replicaCount), validateLogNames(request.Names)); err != nil {
+	if err = cmp.Or(err, catalog.ValidateReplicaCount(replicaCount)); err != nil {
 		return 0, err
 	}
 	isAbsent := func(state *catalog.State, name string) bool { return state.LogByName(name) == nil }

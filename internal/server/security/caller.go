@@ -1,6 +1,7 @@
 package security
 
 import (
+	"slices"
 	"strings"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -29,6 +30,14 @@ func (c Caller) HasRight(right catalog.Right, logName string) bool {
 		}
 	}
 	return false
+}
+
+// HasRightOnAnyLog reports whether there is a name for which HasRight holds.
+func (c Caller) HasRightOnAnyLog(right catalog.Right) bool {
+	if c.token == nil {
+		return c.isUnrestricted
+	}
+	return slices.ContainsFunc(c.token.Grants, func(grant catalog.Grant) bool { return includesRight(grant.Right, right) })
 }
 
 func includesRight(granted, required catalog.Right) bool {

@@ -1,0 +1,58 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// GroupLogs gives the coordinator of Kafka's consumer groups the cursors of all logs, and its own internal logs. It
+// checks no rights.
+type GroupLogs struct {
+	logs              *logService
+	createInternalLog func(ctx context.Context, name string) error
+}
+
+// NewGroupLogs returns the group.Logs of this server.
+func (s *Server) NewGroupLogs(createInternalLog func(ctx context.Context, name string) error) *GroupLogs {
+	return &GroupLogs{logs: s.logs, createInternalLog: createInternalLog}
+}
+
+// FindInternalLeader implements group.Logs.
+func (g *GroupLogs) FindInternalLeader(ctx context.Context, name string) (ids.NodeID, error) {
+	if g.logs.cluster.Catalog().LogByName(name) == nil {
+		if err := g.createInternalLog(ctx, name); err != nil {
+			return 0, err
+		}
+	}
+	log, err := g.logs.cluster.ResolveLog(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	return g.logs.forwarder.FindLeader(ctx, log)
+}
+
+// FetchCursor implements group.Logs.
+func (g *GroupLogs) FetchCursor(ctx context.Context, log, name string) (*uint64, error) {
+	list, err := g.logs.ListCursors(ctx, &weirv1.ListCursorsRequest{Log: log})
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(list.Cursors, func(cursor *weirv1.Cursor) bool { return cursor.Name == name })
+	if index < 0 {
+		return nil, nil
+	}
+	return new(list.Cursors[index].Offset), nil
+}
+
+// UpdateCursor implements group.Logs.
+func (g *GroupLogs) UpdateCursor(ctx context.Context, log, name string, offset *uint64, token uint64) (err error) {
+	if offset == nil {
+		_, err = g.logs.DeleteCursor(ctx, &weirv1.DeleteCursorRequest{Log: log, Name: name, FencingToken: &token})
+	} else {
+		_, err = g.logs.SetCursor(ctx, &weirv1.SetCursorRequest{Log: log, Name: name, Offset: *offset, FencingToken: &token})
+	}
+	return err
+}

@@ -1,0 +1,152 @@
+package group
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+)
+
+const classicGroupType = "classic"
+
+// ListGroups lists the groups that this node coordinates and the client may see.
+func (s *Service) ListGroups(_ context.Context, client Client, request *kmsg.ListGroupsRequest) *kmsg.ListGroupsResponse {
+	response := &kmsg.ListGroupsResponse{}
+	if !matchesFilter(request.TypesFilter, classicGroupType) {
+		return response
+	}
+	isSelected := map[phase]bool{}
+	for _, candidate := range []phase{phaseEmpty, phaseJoining, phaseSyncing, phaseStable} {
+		isSelected[candidate] = matchesFilter(request.StatesFilter, string(candidate))
+	}
+	for _, c := range s.coordinators {
+		if localNode, _ := c.findLedLog(); localNode == nil {
+			continue
+		}
+		err := c.runLocked(func(context.Context) error {
+			for _, name := range slices.Sorted(maps.Keys(c.groups)) {
+				if g := c.groups[name]; isSelected[g.Phase] && s.hasGroupRight(client, catalog.RightMonitor, g) {
+					response.Groups = append(response.Groups, kmsg.ListGroupsResponseGroup{
+						Group: name, ProtocolType: g.ProtocolType, GroupState: string(g.Phase), GroupType: classicGroupType,
+					})
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return &kmsg.ListGroupsResponse{ErrorCode: kerr.CoordinatorLoadInProgress.Code}
+		}
+	}
+	return response
+}
+
+func matchesFilter(filter []string, value string) bool {
+	return len(filter) == 0 || slices.ContainsFunc(filter, func(entry string) bool { return strings.EqualFold(entry, value) })
+}
+
+// listDistinctNames keeps a request that repeats a name from multiplying its response.
+func listDistinctNames(names []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// DescribeGroups reports the members of groups.
+func (s *Service) DescribeGroups(
+	ctx context.Context, client Client, request *kmsg.DescribeGroupsRequest,
+) *kmsg.DescribeGroupsResponse {
+	const firstNotFoundVersion = 6
+	response := &kmsg.DescribeGroupsResponse{}
+	for _, name := range listDistinctNames(request.Groups) {
+		if ctx.Err() != nil {
+			break
+		}
+		description := kmsg.NewDescribeGroupsResponseGroup()
+		description.Group = name
+		err := s.accessGroup(client, catalog.RightMonitor, name, func(g *group, _ int) error {
+			g.fillDescription(&description)
+			if g.isDead() && request.Version >= firstNotFoundVersion {
+				description.ErrorMessage = new("Group " + name + " not found.")
+				return kerr.GroupIDNotFound
+			}
+			return nil
+		})
+		description.ErrorCode = GetErrorCode(err)
+		response.Groups = append(response.Groups, description)
+	}
+	return response
+}
+
+func (g *group) fillDescription(description *kmsg.DescribeGroupsResponseGroup) {
+	if g.isDead() {
+		description.State = string(phaseDead)
+		return
+	}
+	description.State = string(g.Phase)
+	description.ProtocolType = g.ProtocolType
+	for _, memberID := range g.listMemberIDs() {
+		m := g.Members[memberID]
+		described := kmsg.DescribeGroupsResponseGroupMember{
+			MemberID: memberID, InstanceID: m.getNullableInstanceID(), ClientID: m.ClientID, ClientHost: m.ClientHost,
+		}
+		if g.Phase == phaseStable {
+			description.Protocol = g.Protocol
+			described.ProtocolMetadata, _ = m.findMetadata(g.Protocol)
+			described.MemberAssignment = m.Assignment
+		}
+		description.Members = append(description.Members, described)
+	}
+}
+
+// DeleteGroups deletes groups that have no member, with their cursors.
+func (s *Service) DeleteGroups(
+	ctx context.Context, client Client, request *kmsg.DeleteGroupsRequest,
+) *kmsg.DeleteGroupsResponse {
+	response := &kmsg.DeleteGroupsResponse{}
+	for _, name := range listDistinctNames(request.Groups) {
+		if ctx.Err() != nil {
+			break
+		}
+		err := s.deleteGroup(ctx, client, name)
+		response.Groups = append(response.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: GetErrorCode(err)})
+	}
+	return response
+}
+
+func (s *Service) deleteGroup(ctx context.Context, client Client, name string) error {
+	var topics []string
+	err := s.accessGroup(client, catalog.RightCursor, name, func(g *group, _ int) error {
+		topics = g.OffsetTopics
+		return g.checkDeletion()
+	})
+	if err != nil {
+		return err
+	}
+	cursors := s.findCursors(client, catalog.RightCursor, s.listAllPartitions(topics))
+	err = s.updateCursors(ctx, client, name, cursors, func(g *group, _ int) error { return g.checkDeletion() })
+	if err := cmp.Or(err, findTransientError(cursors)); err != nil {
+		return err
+	}
+	return s.accessGroup(client, catalog.RightCursor, name, func(g *group, _ int) error {
+		if err := g.checkDeletion(); err != nil {
+			return err
+		}
+		g.OffsetTopics = nil
+		g.needsStore = true
+		return nil
+	})
+}
+
+func (g *group) checkDeletion() error {
+	switch {
+	case g.isDead():
+		return kerr.GroupIDNotFound
+	case len(g.Members) > 0:
+		return kerr.NonEmptyGroup
+	}
+	return nil
+}

@@ -1,0 +1,198 @@
+package group
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+)
+
+// noOffset and noLeaderEpoch stand for absent values in an OffsetFetch response.
+const (
+	noOffset      = -1
+	noLeaderEpoch = -1
+)
+
+// OffsetCommit sets the group's cursors. A cursor has no metadata and no leader epoch, so those are dropped.
+func (s *Service) OffsetCommit(
+	ctx context.Context, client Client, request *kmsg.OffsetCommitRequest,
+) *kmsg.OffsetCommitResponse {
+	var cursors []*partitionCursor
+	var topics []string
+	for _, topic := range request.Topics {
+		access := s.accessTopic(client, catalog.RightCursor, topic.Topic)
+		if access.logs != nil {
+			topics = append(topics, strings.Clone(topic.Topic))
+		}
+		for _, partition := range topic.Partitions {
+			cursor := access.findCursor(partition.Partition)
+			cursor.offset = new(uint64(partition.Offset))
+			if partition.Offset < 0 && cursor.err == nil {
+				cursor.err = kerr.OffsetOutOfRange
+			}
+			cursors = append(cursors, cursor)
+		}
+	}
+	id := newIdentity(request.MemberID, request.InstanceID, request.Generation)
+	// The response has only the errors of the cursors.
+	_ = s.updateCursors(ctx, client, request.Group, cursors, func(g *group, freeBytes int) error {
+		if err := g.checkCommit(id, time.Now()); err != nil {
+			return err
+		}
+		return g.addOffsetTopics(topics, freeBytes)
+	})
+	response := &kmsg.OffsetCommitResponse{}
+	for _, topic := range request.Topics {
+		result := kmsg.OffsetCommitResponseTopic{Topic: topic.Topic}
+		for index, partition := range topic.Partitions {
+			result.Partitions = append(result.Partitions, kmsg.OffsetCommitResponseTopicPartition{
+				Partition: partition.Partition, ErrorCode: GetErrorCode(cursors[index].err),
+			})
+		}
+		cursors = cursors[len(topic.Partitions):]
+		response.Topics = append(response.Topics, result)
+	}
+	return response
+}
+
+// OffsetFetch reads the cursors of one group, so it serves the versions up to 7.
+func (s *Service) OffsetFetch(
+	ctx context.Context, client Client, request *kmsg.OffsetFetchRequest,
+) *kmsg.OffsetFetchResponse {
+	topics := request.Topics
+	groupErr := s.accessGroup(client, catalog.RightMonitor, request.Group, func(g *group, _ int) error {
+		if request.Topics == nil {
+			topics = s.listAllPartitions(g.OffsetTopics)
+		}
+		return nil
+	})
+	cursors := s.findCursors(client, catalog.RightRead, topics)
+	if groupErr == nil && slices.ContainsFunc(cursors, isUnknownPartition) {
+		// "No offset" makes a consumer start at the end, so an outdated catalog must not cause that answer.
+		groupErr = s.synchronizeCatalog(ctx)
+		cursors = s.findCursors(client, catalog.RightRead, topics)
+	}
+	if groupErr == nil {
+		s.fetchCursors(ctx, request.Group, cursors)
+		// Clients repeat the request after an error of the group, but give up after one of a partition.
+		groupErr = findTransientError(cursors)
+	}
+	if s.isRevoked(client) {
+		groupErr = kerr.GroupAuthorizationFailed
+	}
+	response := &kmsg.OffsetFetchResponse{ErrorCode: GetErrorCode(groupErr)}
+	for _, topic := range topics {
+		result := kmsg.OffsetFetchResponseTopic{Topic: topic.Topic}
+		for index, partition := range topic.Partitions {
+			fetched := describeCursor(partition, cursors[index], groupErr)
+			if request.Topics != nil || fetched.Offset != noOffset {
+				result.Partitions = append(result.Partitions, fetched)
+			}
+		}
+		cursors = cursors[len(topic.Partitions):]
+		if len(result.Partitions) > 0 {
+			response.Topics = append(response.Topics, result)
+		}
+	}
+	return response
+}
+
+func (s *Service) synchronizeCatalog(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
+	defer cancel()
+	_, err := s.config.Cluster.SyncCatalog(ctx)
+	return err
+}
+
+func isUnknownPartition(cursor *partitionCursor) bool {
+	return errors.Is(cursor.err, kerr.UnknownTopicOrPartition)
+}
+
+// describeCursor reports no offset and no error for a partition that does not exist, as Kafka does.
+func describeCursor(partition int32, cursor *partitionCursor, groupErr error) kmsg.OffsetFetchResponseTopicPartition {
+	err := groupErr
+	if !isUnknownPartition(cursor) {
+		err = cmp.Or(groupErr, cursor.err)
+	}
+	result := kmsg.OffsetFetchResponseTopicPartition{
+		Partition: partition, Offset: noOffset, LeaderEpoch: noLeaderEpoch, Metadata: new(""), ErrorCode: GetErrorCode(err),
+	}
+	if err == nil && cursor.offset != nil {
+		result.Offset = int64(*cursor.offset)
+	}
+	return result
+}
+
+func (s *Service) listAllPartitions(topicNames []string) (topics []kmsg.OffsetFetchRequestTopic) {
+	for _, name := range topicNames {
+		topic := kmsg.OffsetFetchRequestTopic{Topic: name}
+		for partition := range s.config.ListPartitions(name) {
+			topic.Partitions = append(topic.Partitions, int32(partition))
+		}
+		topics = append(topics, topic)
+	}
+	return topics
+}
+
+func (s *Service) findCursors(
+	client Client, right catalog.Right, topics []kmsg.OffsetFetchRequestTopic,
+) (cursors []*partitionCursor) {
+	for _, topic := range topics {
+		access := s.accessTopic(client, right, topic.Topic)
+		for _, partition := range topic.Partitions {
+			cursors = append(cursors, access.findCursor(partition))
+		}
+	}
+	return cursors
+}
+
+// OffsetDelete deletes the group's cursors in topics to which no member subscribes.
+func (s *Service) OffsetDelete(
+	ctx context.Context, client Client, request *kmsg.OffsetDeleteRequest,
+) *kmsg.OffsetDeleteResponse {
+	topicCursors := make([][]*partitionCursor, len(request.Topics))
+	for index, topic := range request.Topics {
+		access := s.accessTopic(client, catalog.RightCursor, topic.Topic)
+		for _, partition := range topic.Partitions {
+			topicCursors[index] = append(topicCursors[index], access.findCursor(partition.Partition))
+		}
+	}
+	cursors := slices.Concat(topicCursors...)
+	err := s.updateCursors(ctx, client, request.Group, cursors, func(g *group, _ int) error {
+		if g.isDead() {
+			return kerr.GroupIDNotFound
+		}
+		if len(g.Members) > 0 && g.ProtocolType != consumerProtocolType {
+			return kerr.NonEmptyGroup
+		}
+		for index, topic := range request.Topics {
+			if g.isSubscribed(topic.Topic) {
+				for _, cursor := range topicCursors[index] {
+					cursor.err = kerr.GroupSubscribedToTopic
+				}
+			}
+		}
+		return nil
+	})
+	response := &kmsg.OffsetDeleteResponse{ErrorCode: GetErrorCode(cmp.Or(err, findTransientError(cursors)))}
+	if response.ErrorCode != 0 {
+		return response
+	}
+	for topicIndex, topic := range request.Topics {
+		result := kmsg.OffsetDeleteResponseTopic{Topic: topic.Topic}
+		for index, partition := range topic.Partitions {
+			result.Partitions = append(result.Partitions, kmsg.OffsetDeleteResponseTopicPartition{
+				Partition: partition.Partition, ErrorCode: GetErrorCode(topicCursors[topicIndex][index].err),
+			})
+		}
+		response.Topics = append(response.Topics, result)
+	}
+	return response
+}

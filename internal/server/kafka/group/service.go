@@ -1,0 +1,166 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	// logCount is the number of group logs. It is part of the format, like the hash that selects one.
+	logCount      = 4
+	logNamePrefix = catalog.InternalLogPrefix + "kafka-groups-"
+)
+
+// Cluster is the part of *cluster.Cluster that locates logs.
+type Cluster interface {
+	Catalog() *catalog.State
+	SyncCatalog(ctx context.Context) (*catalog.State, error)
+	NodeID() ids.NodeID
+}
+
+// Logs reaches the leader of any log, with this node's own rights.
+type Logs interface {
+	// FindInternalLeader creates the log if it is absent.
+	FindInternalLeader(ctx context.Context, log string) (ids.NodeID, error)
+	// FetchCursor returns nil if the cursor does not exist.
+	FetchCursor(ctx context.Context, log, name string) (offset *uint64, err error)
+	// UpdateCursor deletes the cursor if offset is nil. See weirv1.SetCursorRequest for fencingToken.
+	UpdateCursor(ctx context.Context, log, name string, offset *uint64, fencingToken uint64) error
+}
+
+// Config holds a Service's dependencies and limits. All fields are required.
+type Config struct {
+	Cluster Cluster
+	// LocalNode returns nil until the process has joined a cluster.
+	LocalNode func() Node
+	Logs      Logs
+	// ListPartitions returns the log name of each partition of topic, or nil if the topic does not exist.
+	ListPartitions func(topic string) []string
+	MaxAppendBytes int
+	// LimitBytes bounds the memory of the groups that the node coordinates. Each group log has an equal share.
+	LimitBytes int
+	Logger     *slog.Logger
+}
+
+// Rights is the part of security.Caller that authorizes a request.
+type Rights interface {
+	HasRight(right catalog.Right, logName string) bool
+	HasRightOnAnyLog(right catalog.Right) bool
+	CheckRevocation(state *catalog.State) error
+}
+
+// Client is the sender of a request.
+type Client struct {
+	Rights
+	ID   string
+	Host string
+}
+
+// Service answers the requests about groups. It is safe for concurrent use, and retains no part of a request.
+type Service struct {
+	config       Config
+	coordinators [logCount]*coordinator
+	// cursorCalls has a unit acquired for each running call of Config.Logs about a cursor.
+	cursorCalls *semaphore.Weighted
+}
+
+// New returns a Service, which the caller must close.
+func New(config Config) *Service {
+	s := &Service{config: config, cursorCalls: semaphore.NewWeighted(maxCursorCalls)}
+	for index := range s.coordinators {
+		s.coordinators[index] = newCoordinator(&s.config, logNamePrefix+strconv.Itoa(index))
+	}
+	return s
+}
+
+// Close answers the waiting requests with NOT_COORDINATOR, and stops the timers.
+func (s *Service) Close() {
+	for _, c := range s.coordinators {
+		c.close()
+	}
+}
+
+// FindCoordinator returns the node that coordinates the group, or a *kerr.Error.
+func (s *Service) FindCoordinator(ctx context.Context, client Client, name string) (ids.NodeID, error) {
+	if !client.HasRightOnAnyLog(catalog.RightCursor) && !client.HasRightOnAnyLog(catalog.RightMonitor) {
+		return 0, kerr.GroupAuthorizationFailed
+	}
+	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
+	defer cancel()
+	leader, err := s.config.Logs.FindInternalLeader(ctx, s.selectCoordinator(name).logName)
+	if err != nil {
+		return 0, errors.Join(kerr.CoordinatorNotAvailable, err)
+	}
+	return leader, nil
+}
+
+func (s *Service) selectCoordinator(name string) *coordinator {
+	return s.coordinators[crc32.ChecksumIEEE([]byte(name))%logCount]
+}
+
+// accessGroup is coordinator.updateGroup for a client that needs right on every topic of the group.
+func (s *Service) accessGroup(
+	client Client, right catalog.Right, name string, change func(g *group, freeBytes int) error,
+) error {
+	if catalog.ValidateName("group", name) != nil {
+		return kerr.InvalidGroupID
+	}
+	return s.selectCoordinator(name).updateGroup(strings.Clone(name), func(g *group, freeBytes int) error {
+		if !s.hasGroupRight(client, right, g) {
+			return kerr.GroupAuthorizationFailed
+		}
+		return change(g, freeBytes)
+	})
+}
+
+func (s *Service) hasGroupRight(client Client, right catalog.Right, g *group) bool {
+	if s.isRevoked(client) || !client.HasRightOnAnyLog(right) {
+		return false
+	}
+	for _, m := range g.Members {
+		if !s.hasTopicRight(client, right, m.Topics...) {
+			return false
+		}
+	}
+	return s.hasTopicRight(client, right, g.OffsetTopics...)
+}
+
+func (s *Service) hasTopicRight(client Client, right catalog.Right, topics ...string) bool {
+	lacksRight := func(logName string) bool { return !client.HasRight(right, logName) }
+	for _, topic := range topics {
+		// The names of a topic's logs start with its own, so the first test is usually enough.
+		if !lacksRight(topic) {
+			continue
+		}
+		if logs := s.config.ListPartitions(topic); logs == nil || slices.ContainsFunc(logs, lacksRight) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Service) isRevoked(client Client) bool {
+	return client.CheckRevocation(s.config.Cluster.Catalog()) != nil
+}
+
+// GetErrorCode returns the code of the *kerr.Error in err. Any other error makes a client try again.
+func GetErrorCode(err error) int16 {
+	if err == nil {
+		return 0
+	}
+	if kafkaError, isFound := errors.AsType[*kerr.Error](err); isFound {
+		return kafkaError.Code
+	}
+	return kerr.CoordinatorLoadInProgress.Code
+}

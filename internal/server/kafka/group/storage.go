@@ -1,0 +1,169 @@
+package group
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+)
+
+// A group is stored as consecutive records whose key is its name, since it may exceed the size of one append. Each
+// value is formatVersion, a byte of flags and a part of the group's JSON, compressed with S2. The last complete
+// sequence of a name counts.
+const (
+	formatVersion = 1
+
+	flagFirstPart   = 1
+	flagLastPart    = 2
+	partHeaderBytes = 2
+	// recordOverheadBytes exceeds the size of a record without its part.
+	recordOverheadBytes = 256
+	minCompactionBytes  = 256 << 10
+)
+
+// Node is the part of *node.Node that keeps the group logs.
+type Node interface {
+	Leader(log ids.LogID) ids.NodeID
+	Append(ctx context.Context, request node.Append) (node.AppendResult, error)
+	Read(ctx context.Context, request node.ReadRequest) (node.ReadResult, error)
+	Trim(ctx context.Context, log ids.LogID, offset uint64) error
+}
+
+// history identifies a sequence of records. A group log begins another when it is deleted or recovered by force.
+type history struct {
+	node               Node
+	log                ids.LogID
+	recoveryGeneration uint32
+}
+
+// groupLog reads and writes a group log that this node leads.
+type groupLog struct {
+	history
+	// nextOffset is the end of the log, unless another coordinator has written to it.
+	nextOffset uint64
+	// writtenBytes is the size of the records that were loaded, or stored since the last compaction began.
+	writtenBytes   int
+	maxAppendBytes int
+	// uncompactedNames lists the groups that may have no record at or after compactionOffset.
+	uncompactedNames []string
+	compactionOffset uint64
+}
+
+// fetchEnd returns the log's history and its end at some time during the call. It fails unless localNode leads it.
+func fetchEnd(ctx context.Context, localNode Node, log ids.LogID) (history, uint64, error) {
+	result, err := localNode.Read(ctx, node.ReadRequest{Log: log, FromTime: new(int64(math.MaxInt64)), Linearizable: true})
+	return history{node: localNode, log: log, recoveryGeneration: result.RecoveryGeneration}, result.EndOffset, err
+}
+
+func (l *groupLog) loadGroups(ctx context.Context) (map[string]*group, error) {
+	encodedGroups := map[string][]byte{}
+	var parts []byte
+	request := node.ReadRequest{Log: l.log, Linearizable: true}
+	for hasMore := true; hasMore; {
+		page, err := l.node.Read(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, record := range page.Records {
+			if len(record.Value) < partHeaderBytes || record.Value[0] != formatVersion {
+				return nil, fmt.Errorf("the record at offset=%d does not have format version %d", record.Offset, formatVersion)
+			}
+			flags := record.Value[1]
+			if flags&flagFirstPart != 0 {
+				parts = []byte{}
+			}
+			if parts == nil {
+				continue // The first part was trimmed.
+			}
+			parts = append(parts, record.Value[partHeaderBytes:]...)
+			if flags&flagLastPart != 0 {
+				encodedGroups[string(record.Key)] = parts
+			}
+			l.writtenBytes += recordOverheadBytes + len(record.Value)
+		}
+		l.nextOffset = page.NextOffset
+		request.From = &page.NextOffset
+		hasMore = page.NextOffset < page.EndOffset
+	}
+	return decodeGroups(encodedGroups)
+}
+
+func decodeGroups(encodedGroups map[string][]byte) (map[string]*group, error) {
+	groups := map[string]*group{}
+	for name, encoded := range encodedGroups {
+		g := newGroup()
+		text, err := s2.Decode(nil, encoded)
+		if err == nil {
+			err = json.Unmarshal(text, g)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("decode group %q: %w", name, err)
+		}
+		if !g.isDead() {
+			groups[name] = g
+		}
+	}
+	return groups, nil
+}
+
+// storeGroup fails if another coordinator has written to the log. After any error, l must not be used again.
+func (l *groupLog) storeGroup(ctx context.Context, name string, g *group) error {
+	text, err := json.Marshal(g)
+	if err != nil {
+		return err
+	}
+	remainder := s2.Encode(nil, text)
+	for flags := byte(flagFirstPart); len(remainder) > 0; flags = 0 {
+		part := remainder[:min(len(remainder), l.maxAppendBytes-recordOverheadBytes)]
+		remainder = remainder[len(part):]
+		if len(remainder) == 0 {
+			flags |= flagLastPart
+		}
+		result, err := l.node.Append(ctx, node.Append{
+			Log: l.log, ExpectedOffset: new(l.nextOffset), RecoveryGeneration: l.recoveryGeneration,
+			Records: []*weirv1.Record{{Key: []byte(name), Value: append([]byte{formatVersion, flags}, part...)}},
+		})
+		if err == nil {
+			err = result.Err
+		}
+		if err != nil {
+			return err
+		}
+		l.nextOffset++
+		l.writtenBytes += recordOverheadBytes + len(part)
+	}
+	return nil
+}
+
+// advanceCompaction runs after each store. Once the log exceeds twice liveBytes, each call stores one more of groups
+// again, and the last removes the records before the first. A whole compaction at once would delay every request.
+func (l *groupLog) advanceCompaction(ctx context.Context, groups map[string]*group, liveBytes int) error {
+	if len(l.uncompactedNames) == 0 {
+		if l.writtenBytes < 2*liveBytes+minCompactionBytes {
+			return nil
+		}
+		l.uncompactedNames = slices.Collect(maps.Keys(groups))
+		l.compactionOffset = l.nextOffset
+		l.writtenBytes = 0
+	}
+	if len(l.uncompactedNames) > 0 {
+		name := l.uncompactedNames[0]
+		l.uncompactedNames = l.uncompactedNames[1:]
+		if err := l.storeGroup(ctx, name, cmp.Or(groups[name], newGroup())); err != nil {
+			return err
+		}
+	}
+	if len(l.uncompactedNames) > 0 {
+		return nil
+	}
+	return l.node.Trim(ctx, l.log, l.compactionOffset)
+}
