@@ -86,7 +86,7 @@ func (s *Store) recoverActive(durable Position, limit uint64, lastBlock []byte) 
 		}
 		active.end, active.recentStart = durable, durable
 	}
-	if marked.Byte > active.end.Byte {
+	if hasMark && marked.Byte > active.end.Byte {
 		active.end = marked
 		active.recentStart = marked
 	}

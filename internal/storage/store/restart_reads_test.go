@@ -69,7 +69,7 @@ func TestPowerLossLeavesLittleToReadAgain(t *testing.T) {
 	query := Query{Until: math.MaxUint64, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}
 	records, err := s.LookupKey(getTestKey(0), query, m.getEnd())
 	require.NoError(t, err)
-	require.Equal(t, m.findKey(getTestKey(0), 0, math.MaxUint64), records)
+	require.Equal(t, m.findKey(getTestKey(0), 0, m.getEnd().Offset), records)
 }
 
 func TestLookupsRebuildLostIndexOnce(t *testing.T) {
@@ -91,7 +91,7 @@ func TestLookupsRebuildLostIndexOnce(t *testing.T) {
 
 func TestImportMarkOfAnotherHistoryIsIgnored(t *testing.T) {
 	fs := importWithSyncs(t, newModel(1, restartFrameCount))
-	other := newModel(2, restartFrameCount)
+	other := newModel(2, 2*restartFrameCount)
 	for _, name := range listFiles(t, fs) {
 		if strings.HasSuffix(name, dataSuffix) {
 			segmentFile, err := fs.Open(filepath.Join(testPath, name), vfs.ReadWrite)
