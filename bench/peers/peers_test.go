@@ -38,7 +38,7 @@ func TestEverySystemRunsAndVerifies(t *testing.T) {
 
 func TestInvalidSettingsAreRejected(t *testing.T) {
 	for _, argument := range []string{
-		"--systems=kafka", "--rates=0", "--logs=0", "--record-bytes=1", "--rounds=-1", "--zipf=-1", "extra",
+		"--systems=unknown", "--rates=0", "--logs=0", "--record-bytes=1", "--rounds=-1", "--zipf=-1", "extra",
 		"--phases=all", "--systems=weir:speed=1", "--systems=nats:accounts=0", "--systems=weir:start=0",
 	} {
 		_, err := parseSettings([]string{argument})
