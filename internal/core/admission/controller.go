@@ -1,0 +1,301 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	// maxAllowedDelay leaves part of a 2 s deadline for errors in the capacity, and for the way to the node and back.
+	maxAllowedDelay = 1200 * time.Millisecond
+	// steadyQueueDelay is the queue that Startup and Steady allow.
+	steadyQueueDelay = 850 * time.Millisecond
+	// minQueueDelay is the queue of an overloaded node. A longer one only costs cache misses and garbage collection.
+	minQueueDelay = 40 * time.Millisecond
+	// burstQueueDelay is the queue from which the measured capacity alone sets the limit.
+	burstQueueDelay = 250 * time.Millisecond
+	// stateTimeout is the time without a refusal after which every state becomes Steady.
+	stateTimeout = time.Second
+
+	// initialBurstBytes is the limit before the first commit. Three such nodes give a disk of 3 MB/s 3 s of work.
+	initialBurstBytes = 3 << 20
+	// steadyBurstBytes lets a node whose load has always been low, and whose capacity is thus unknown, take a burst.
+	steadyBurstBytes = 8 << 20
+	// minLimitBytes is added to every limit, which makes nodes that share a bottleneck converge to equal shares.
+	minLimitBytes = 64 << 10
+	// appendOverheadBytes is reserved for each append, so that small ones are bounded too.
+	appendOverheadBytes = 256
+	// quietReserveDivisor is the inverse of the part of the limit in Steady that quiet logs may hold beyond any limit.
+	quietReserveDivisor = 4
+
+	logThreshold budget.Threshold = 4
+)
+
+// Request is an append that asks for admission.
+type Request struct {
+	Log ids.LogID
+	// Producer is zero if the append has none.
+	Producer  sequencer.Producer
+	SizeBytes int
+}
+
+// Reservation is what an admitted append holds until Controller.Release. The zero value holds nothing.
+type Reservation struct {
+	sizeBytes int32
+	bucket    uint16
+	kind      reservationKind
+	// HasWaited means that the append waited for its log's credit, so its delay says nothing about the node.
+	HasWaited bool
+}
+
+type reservationKind uint8
+
+const (
+	withinLimit reservationKind = iota
+	probeSample
+	withinQuietReserve
+)
+
+// Pressure holds the inputs that lower the limit although commits are fast. The zero value is no pressure.
+type Pressure struct {
+	// MemoryPercent is how much of its memory budget the controller must give up.
+	MemoryPercent int64
+	// DiskPercent is how near apply is to reading its entries back from the WAL for lack of disk bandwidth. An
+	// overloaded node lowers its limit by that share, because those reads would take the disk from further commits.
+	DiskPercent int64
+}
+
+// Controller holds the admission state of one node.
+type Controller struct {
+	state State
+	// steadyTime is when the state becomes Steady, unless an append is refused before.
+	steadyTime time.Duration
+	estimator  estimator
+	demand     demandTable
+	// refused keeps the successors of a refused append out, which would commit as sequence gaps.
+	refused  sequencer.RefusalTable[struct{}]
+	pressure Pressure
+
+	budgetBytes int64
+	// queueDelay falls from steadyQueueDelay to minQueueDelay during an overload.
+	queueDelay time.Duration
+	// burstBytes is the lowest limit while there is no queue. It is 0 once an overload has shown the capacity.
+	burstBytes int64
+	// limitBytes and quietLimitBytes follow from the fields above; see updateLimits.
+	limitBytes, quietLimitBytes int64
+
+	// heldBytes is the sum of logBytes, and includes quietBytes.
+	heldBytes, quietBytes int64
+	logBytes              [logBucketCount]int32
+	lastCommitTime        time.Duration
+
+	// probeNumber counts the probeIntervals of the wall clock.
+	probeNumber int64
+	probe       probe
+	windowBytes float64
+}
+
+// NewController returns a controller whose appends hold at most about budgetBytes.
+func NewController(budgetBytes int64) *Controller {
+	c := &Controller{budgetBytes: budgetBytes}
+	c.restart(initialBurstBytes)
+	return c
+}
+
+// LimitBytes returns the current limit.
+func (c *Controller) LimitBytes() int64 { return c.limitBytes }
+
+// State returns the state as of the last Update.
+func (c *Controller) State() State { return c.state }
+
+// SetPressure takes effect with the next Update.
+func (c *Controller) SetPressure(pressure Pressure) { c.pressure = pressure }
+
+// Admit decides on request. If it is admitted, the caller later passes reservation to Release.
+func (c *Controller) Admit(now time.Duration, request *Request) (reservation Reservation, isAdmitted bool) {
+	// The catalog must commit under overload too. Only the cluster's controller writes to it.
+	if request.Log == ids.CatalogLog {
+		return Reservation{}, true
+	}
+	reservation.bucket = uint16(request.Log % logBucketCount)
+	reservation.sizeBytes = int32(min(request.SizeBytes, steadyBurstBytes) + appendOverheadBytes)
+	c.demand.recordOffer(now, reservation.bucket, reservation.sizeBytes)
+	if _, followsRefusal := c.refused.Find(now, &request.Producer); followsRefusal {
+		return Reservation{}, false
+	}
+	switch {
+	case int64(c.logBytes[reservation.bucket]) < logThreshold.ComputeLimit(c.limitBytes-c.heldBytes):
+		if c.state == Probing && now >= c.probe.sampleTime {
+			reservation.kind = probeSample
+			c.probe.hasSample = true
+		}
+	case c.demand.isQuiet(reservation.bucket) && c.quietBytes < c.quietLimitBytes:
+		reservation.kind = withinQuietReserve
+		c.quietBytes += int64(reservation.sizeBytes)
+	default:
+		c.steadyTime = now + stateTimeout
+		c.refused.Add(now, &request.Producer, struct{}{})
+		return Reservation{}, false
+	}
+	if c.heldBytes == 0 && c.estimator.sampleBytes == 0 {
+		c.estimator.sampleTime = now // Idle time says nothing about the capacity.
+	}
+	c.refused.Remove(&request.Producer)
+	c.demand.admittedBytes += int64(reservation.sizeBytes)
+	c.heldBytes += int64(reservation.sizeBytes)
+	c.logBytes[reservation.bucket] += reservation.sizeBytes
+	return reservation, true
+}
+
+// Completion is the end of an admitted append.
+type Completion struct {
+	Reservation Reservation
+	// AdmitTime is the argument now of Admit.
+	AdmitTime   time.Duration
+	IsCommitted bool
+}
+
+// Release returns the reservation of an append. The caller follows a batch of these with Update.
+func (c *Controller) Release(now time.Duration, completion Completion) {
+	reservation := completion.Reservation
+	sizeBytes := int64(reservation.sizeBytes)
+	c.heldBytes -= sizeBytes
+	c.logBytes[reservation.bucket] -= reservation.sizeBytes
+	if reservation.kind == withinQuietReserve {
+		c.quietBytes -= sizeBytes
+	}
+	switch {
+	case sizeBytes == 0:
+	case completion.IsCommitted:
+		c.recordCommit(now, now-completion.AdmitTime, reservation)
+	case now-max(completion.AdmitTime, c.lastCommitTime) > maxAllowedDelay:
+		// The entry of an append that timed out is still queued, so replacing it would let the queue grow for good.
+		c.restart(0)
+	}
+}
+
+func (c *Controller) recordCommit(now, delay time.Duration, reservation Reservation) {
+	c.lastCommitTime = now
+	c.estimator.sampleBytes += int64(reservation.sizeBytes)
+	if c.state == Startup {
+		c.burstBytes += 2 * int64(reservation.sizeBytes)
+	}
+	if reservation.HasWaited {
+		return
+	}
+	c.estimator.sampleDelays.addDelay(delay)
+	if reservation.kind == probeSample {
+		c.probe.delays.addDelay(delay)
+		c.estimator.baseDelay = c.probe.delays.computeMean()
+	}
+}
+
+func (c *Controller) restart(burstBytes int64) {
+	c.state = Startup
+	c.estimator = estimator{sampleTime: c.estimator.sampleTime}
+	c.burstBytes = burstBytes
+	c.updateLimits()
+}
+
+// Update adapts the state and the limit to the released appends. wallClock is in Unix nanoseconds.
+func (c *Controller) Update(now time.Duration, wallClock int64) {
+	if c.estimator.hasSample(now) {
+		c.applySample(now, c.estimator.takeSample(now))
+	}
+	probeNumber := wallClock / int64(probeInterval)
+	if next := c.selectState(now, probeNumber); next != c.state {
+		c.enterState(now, next)
+	}
+	c.probeNumber = probeNumber
+	c.updateLimits()
+}
+
+func (c *Controller) enterState(now time.Duration, state State) {
+	switch state {
+	case Steady:
+		c.burstBytes = min(c.burstBytes, steadyBurstBytes)
+	case Overloaded:
+		c.burstBytes = 0
+	case Probing:
+		c.probe = newProbe(now, min(c.estimator.delay, maxAllowedDelay))
+	default:
+	}
+	if !c.state.IsOverloaded() {
+		c.queueDelay = steadyQueueDelay
+	}
+	c.state = state
+}
+
+// selectState holds every transition but that of restart.
+func (c *Controller) selectState(now time.Duration, probeNumber int64) State {
+	isRefusing := now < c.steadyTime
+	switch {
+	case c.state == Startup && !c.hasQueue(burstQueueDelay) && (isRefusing || c.burstBytes < steadyBurstBytes):
+		return Startup
+	case !isRefusing:
+		return Steady
+	case c.state == Overloaded && probeNumber != c.probeNumber && Rule != "fixed":
+		return Probing
+	case c.state == Probing && !c.probe.isFinished(now):
+		return Probing
+	case c.state.IsOverloaded() || c.hasQueue(minQueueDelay):
+		return Overloaded
+	default:
+		return Steady
+	}
+}
+
+// hasQueue reports whether appends certainly queue for more than queueDelay. Twice the base delay is no sign of that,
+// because an append may wait for the group commit in progress, and then for its own.
+func (c *Controller) hasQueue(queueDelay time.Duration) bool {
+	return c.estimator.delay > min(2*c.estimator.baseDelay+queueDelay, maxAllowedDelay-minQueueDelay)
+}
+
+// computeAllowedDelay returns the commit delay with a queue of queueDelay. The margin on the base delay lets the commit
+// rate rise when the capacity does.
+func (c *Controller) computeAllowedDelay(queueDelay time.Duration) time.Duration {
+	return min(c.estimator.baseDelay*5/4+queueDelay, maxAllowedDelay)
+}
+
+// applySample uses the sample that the estimator has just taken, which covers step.
+func (c *Controller) applySample(now, step time.Duration) {
+	if !c.state.IsOverloaded() {
+		c.estimator.raiseBaseDelay(step / driftDivisor)
+	} else if c.estimator.delay > 2*c.computeAllowedDelay(c.queueDelay) {
+		c.estimator.raiseBaseDelay(step / 2)
+	}
+	// The appends of a probe do not use the capacity.
+	isSaturated := c.state == Overloaded && now-c.estimator.delay >= c.probe.endTime
+	if isSaturated || c.estimator.delay > maxAllowedDelay {
+		c.estimator.decayCapacity(step)
+		// While the queue shrinks, half of the capacity remains for new appends.
+		c.queueDelay = max(c.queueDelay-step/2, minQueueDelay)
+	}
+	c.applyAlternativeRule(step)
+}
+
+func (c *Controller) updateLimits() {
+	steadyBytes := c.estimator.computeBytes(c.computeAllowedDelay(steadyQueueDelay))
+	if !c.hasQueue(burstQueueDelay) {
+		steadyBytes = max(steadyBytes, c.burstBytes)
+	}
+	// With the reserve of quiet logs, the controller still refuses before the budget is used up.
+	maxBytes := c.budgetBytes * (100 - c.pressure.MemoryPercent) / 100
+	maxBytes -= maxBytes / quietReserveDivisor
+	limitBytes := steadyBytes
+	if c.state.IsOverloaded() {
+		limitBytes = c.estimator.computeBytes(c.computeAllowedDelay(c.queueDelay))
+		if Rule == "queue" {
+			limitBytes = int64(c.windowBytes)
+		}
+		limitBytes = limitBytes * (100 - c.pressure.DiskPercent) / 100
+	}
+	c.quietLimitBytes = minLimitBytes + min(steadyBytes, maxBytes)/quietReserveDivisor
+	c.limitBytes = minLimitBytes + min(limitBytes, maxBytes)
+	if c.state == Probing {
+		c.limitBytes /= probeDivisor
+	}
+}
