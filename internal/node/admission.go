@@ -1,76 +1,29 @@
 package node
 
 import (
-	"sync"
-	"time"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/saltmarsh/weir/internal/core/flow"
-	"github.com/saltmarsh/weir/internal/core/sequencer"
-	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/core/admission"
 )
 
-// admissionGate shares the node's flow.Gate between the submitters and the shards.
-type admissionGate struct {
-	mutex   sync.Mutex
-	gate    *flow.Gate
-	refused sequencer.RefusalTable[struct{}]
-}
-
-// answeredAppend is the part of an append's result that the gate needs.
-type answeredAppend struct {
-	charge      flow.Charge
-	isCommitted bool
-	startTime   time.Duration
-}
-
-// admit reports whether an append of sizeBytes may be queued. The caller holds mutex, and later passes the charge
-// to release.
-func (g *admissionGate) admit(now time.Duration, log ids.LogID, producer *sequencer.Producer, sizeBytes int) (charge flow.Charge, isAdmitted bool) {
-	// The catalog must commit under overload too. Only the controller writes to it.
-	if log == ids.CatalogLog {
-		return flow.Charge{}, true
-	}
-	if _, found := g.refused.Find(now, producer); found {
-		return flow.Charge{}, false
-	}
-	if charge = flow.NewCharge(uint64(log), sizeBytes); !g.gate.Admit(now, charge) {
-		g.refused.Add(now, producer, struct{}{})
-		return flow.Charge{}, false
-	}
-	g.refused.Remove(producer)
-	return charge, true
-}
-
-// release returns the charges of answered. wallClock is in Unix nanoseconds.
-func (g *admissionGate) release(now time.Duration, wallClock int64, fsyncDelay time.Duration, answered ...answeredAppend) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	for _, answer := range answered {
-		if g.gate.Release(answer.charge); answer.isCommitted {
-			g.gate.RecordCommit(now, answer.startTime, answer.charge)
-		}
-	}
-	g.gate.Update(now, wallClock, fsyncDelay)
-}
-
-func (g *admissionGate) setPressure(budgetPercent, applyLagPercent int64) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.gate.SetBudgetPercent(budgetPercent)
-	g.gate.SetApplyLagPercent(applyLagPercent)
-}
-
 // IsOverloaded reports whether the node has recently refused appends because commits were queueing.
-func (n *Node) IsOverloaded() bool { return n.gate.isOverloaded(n.now()) }
+func (n *Node) IsOverloaded() bool { return n.admission.State().IsOverloaded() }
 
-func (g *admissionGate) getLimitBytes() int64 {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.gate.LimitBytes()
-}
-
-func (g *admissionGate) isOverloaded(now time.Duration) bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.gate.IsOverloaded(now)
+func registerAdmissionMetrics(factory promauto.Factory, controller *admission.Shared) {
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "weir_admission_limit_bytes", Help: "Appends that the node admits before it has answered them.",
+	}, func() float64 { return float64(controller.LimitBytes()) })
+	for state := range admission.StateCount {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name:        "weir_admission_state",
+			Help:        "1 for the state that admission is in: startup, steady, overloaded or probing.",
+			ConstLabels: prometheus.Labels{"state": state.String()},
+		}, func() float64 {
+			if controller.State() == state {
+				return 1
+			}
+			return 0
+		})
+	}
 }

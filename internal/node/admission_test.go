@@ -7,26 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/core/flow"
-	"github.com/saltmarsh/weir/internal/core/sequencer"
-	"github.com/saltmarsh/weir/internal/ids"
 )
-
-func TestGateRefusesTheSuccessorsOfARefusedAppend(t *testing.T) {
-	gate := admissionGate{gate: flow.NewGate(flow.NewLimits(flow.DefaultMemoryBytes))}
-	admit := func(log ids.LogID, epoch uint32, sequence uint64) bool {
-		_, isAdmitted := gate.admit(0, log, &sequencer.Producer{ID: 7, Epoch: epoch, Sequence: sequence}, 1024)
-		return isAdmitted
-	}
-	charge, _ := gate.admit(0, testLog, &sequencer.Producer{}, 1<<30)
-	require.False(t, admit(testLog, 1, 5))
-	require.True(t, admit(ids.CatalogLog, 1, 6))
-	gate.release(0, 0, 0, answeredAppend{charge: charge})
-	require.False(t, admit(testLog, 1, 6), "it would commit as a sequence gap")
-	require.True(t, admit(testLog, 2, 0))
-	require.True(t, admit(testLog, 1, 5))
-	require.True(t, admit(testLog, 1, 6))
-}
 
 type collectingSink chan AppendResult
 

@@ -8,7 +8,7 @@ import (
 	"unicode/utf8"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -81,7 +81,7 @@ func (n *Node) SubmitAppends(appends []Append, sink AppendSink) {
 	n.loop.runForProposals()
 }
 
-// submitAppends runs on the submitter's goroutine, and overwrites requests. It encodes only what the gate admits,
+// submitAppends runs on the submitter's goroutine. It encodes only what is admitted,
 // so that a refusal costs a small part of an append.
 func (s *shard) submitAppends(requests []*Append, owner *submission) {
 	var failures []AppendResult
@@ -91,34 +91,38 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 		}
 		failures = append(failures, AppendResult{RequestID: requestID, Err: err})
 	}
-	admitted, gate := requests[:0], &s.node.gate
-	var charges [submitChunkSize]flow.Charge
-	gate.mutex.Lock()
+	offers := make([]admission.Request, 0, submitChunkSize)
 	for _, request := range requests {
-		producer := convertProducer(request.Producer)
-		if charge, isAdmitted := gate.admit(owner.startTime, request.Log, &producer, request.estimateBytes()); isAdmitted {
-			charges[len(admitted)], admitted = charge, append(admitted, request)
-		} else {
+		offers = append(offers, admission.Request{
+			Log: request.Log, Producer: convertProducer(request.Producer), SizeBytes: request.estimateBytes(),
+		})
+	}
+	decisions := s.node.admission.Admit(owner.startTime, make([]admission.Decision, 0, submitChunkSize), offers...)
+	for i, request := range requests {
+		if !decisions[i].IsAdmitted {
 			addFailure(request.RequestID, errOverloaded)
 		}
 	}
-	gate.mutex.Unlock()
 	if len(failures) > 0 {
 		s.node.metrics.appendsBusy.Add(float64(len(failures)))
 	}
 
 	proposals := make([]proposal, 0, submitChunkSize)
-	for i, request := range admitted {
+	for i, request := range requests {
+		if !decisions[i].IsAdmitted {
+			continue
+		}
 		data, err := s.node.encodeAppend(request)
 		if err != nil {
 			addFailure(request.RequestID, err)
-			gate.release(owner.startTime, time.Now().UnixNano(), s.node.wal.SyncDelay(), answeredAppend{charge: charges[i]})
+			completion := admission.Completion{Reservation: decisions[i].Reservation, AdmitTime: owner.startTime}
+			s.node.admission.Release(owner.startTime, time.Now().UnixNano(), completion)
 			continue
 		}
 		proposals = append(proposals, proposal{
 			log: request.Log, data: data,
 			deadline: owner.startTime + min(cmp.Or(request.Timeout, defaultTimeout), maxTimeout),
-			token:    replica.Token{Owner: owner, ID: request.RequestID, Charge: charges[i]},
+			token:    replica.Token{Owner: owner, ID: request.RequestID, Reservation: decisions[i].Reservation},
 		})
 	}
 	if len(proposals) > 0 && !s.inbox.addProposals(proposals...) {
@@ -206,22 +210,21 @@ func (n *Node) Append(ctx context.Context, request Append) (AppendResult, error)
 	return sink.waitForResult(ctx)
 }
 
-// admitCommand passes an entry without a producer through the gate.
-func (n *Node) admitCommand(now time.Duration, log ids.LogID, sizeBytes int) (flow.Charge, bool) {
-	n.gate.mutex.Lock()
-	defer n.gate.mutex.Unlock()
-	return n.gate.admit(now, log, &sequencer.Producer{}, sizeBytes)
+// admitCommand asks for the admission of an entry without a producer.
+func (n *Node) admitCommand(now time.Duration, log ids.LogID, sizeBytes int) (admission.Reservation, bool) {
+	decision := n.admission.Admit(now, nil, admission.Request{Log: log, SizeBytes: sizeBytes})[0]
+	return decision.Reservation, decision.IsAdmitted
 }
 
 // proposeAndWait proposes an encoded command.
 func (n *Node) proposeAndWait(ctx context.Context, log ids.LogID, data []byte) (AppendResult, error) {
 	s, sink := n.findShard(log), make(resultChannel, 1)
 	owner := &submission{sink: sink, startTime: n.now()}
-	charge, isAdmitted := n.admitCommand(owner.startTime, log, len(data))
+	reservation, isAdmitted := n.admitCommand(owner.startTime, log, len(data))
 	if !isAdmitted {
 		return AppendResult{}, errOverloaded
 	}
-	if !s.inbox.addProposals(proposal{log: log, data: data, deadline: n.computeDeadline(ctx), token: replica.Token{Owner: owner, Charge: charge}}) {
+	if !s.inbox.addProposals(proposal{log: log, data: data, deadline: n.computeDeadline(ctx), token: replica.Token{Owner: owner, Reservation: reservation}}) {
 		return AppendResult{}, errClosed
 	}
 	n.loop.runForProposals()
@@ -261,7 +264,9 @@ func (s *shard) completeAppend(token replica.Token, result *replica.AppendResult
 	default:
 	}
 	s.completions.add(owner.sink, converted)
-	s.answered = append(s.answered, answeredAppend{token.Charge, result.Code == replica.CodeOK, owner.startTime})
+	s.unreleased = append(s.unreleased, admission.Completion{
+		Reservation: token.Reservation, AdmitTime: owner.startTime, IsCommitted: result.Code == replica.CodeOK,
+	})
 }
 
 // completionBuffer groups the results of one iteration by sink. The zero value is empty.

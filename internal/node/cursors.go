@@ -71,11 +71,11 @@ func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration
 	if update.Offset != nil {
 		data = sequencer.EncodeSetCursor(update.Name, *update.Offset)
 	}
-	charge, isAdmitted := s.node.admitCommand(owner.startTime, update.Log, len(data))
+	reservation, isAdmitted := s.node.admitCommand(owner.startTime, update.Log, len(data))
 	if !isAdmitted {
 		return errOverloaded
 	}
-	hosted.touch().Propose(data, deadline, replica.Token{Owner: owner, ID: nextToken, Charge: charge})
+	hosted.touch().Propose(data, deadline, replica.Token{Owner: owner, ID: nextToken, Reservation: reservation})
 	return nil
 }
 

@@ -31,7 +31,7 @@ var busyErrors = [...]error{
 	replica.CauseNone:         errOverloaded,
 	replica.CauseHandover:     newBusyError("the log is changing its leader", 50*time.Millisecond),
 	replica.CauseUncommitted:  newBusyError("the log's uncommitted appends are at their limit", 50*time.Millisecond),
-	replica.CauseLate:         newBusyError("the log commits too slowly for the append's deadline", 100*time.Millisecond),
+	replica.CauseLate:         newBusyError("the append reached the log's leader after its deadline", 100*time.Millisecond),
 	replica.CauseBacklog:      newBusyError("the log's backlog is at its limit", 200*time.Millisecond),
 	replica.CauseQuorumCredit: newBusyError("the log's followers are at their backlog limit, paused or unreachable", 200*time.Millisecond),
 	replica.CauseThrottle:     newBusyError("the log's writers are throttled while a replica recovers", 50*time.Millisecond),

@@ -98,7 +98,7 @@ func (n *Node) refreshHealth() flow.Health {
 		}
 	}
 	local := convertHealth(n.measureHealth())
-	local.Overloaded = n.gate.isOverloaded(n.now())
+	local.Overloaded = n.IsOverloaded()
 	table[n.config.NodeID] = local
 	n.health.Store(&table)
 	return local
@@ -171,7 +171,7 @@ func (n *Node) Health() Health {
 		FsyncCount:        n.fsyncCount.Load(),
 		FsyncNanos:        n.fsyncNanos.Load(),
 		ApplyDelay:        measured.ApplyDelay,
-		Overloaded:        n.gate.isOverloaded(n.now()),
+		Overloaded:        n.IsOverloaded(),
 		PacketLossPercent: int(measured.PacketLossPercent),
 		AppendP99:         n.computeAppendP99(),
 		BacklogBytes:      uint64(n.pool.Backlog().Bytes),

@@ -26,7 +26,7 @@ type proposal struct {
 type inputs struct {
 	messages     [transport.LaneCount][]raft.Message
 	messageBytes [transport.LaneCount]int
-	// proposals are bounded by the node's admissionGate.
+	// proposals are bounded by the node's admission controller.
 	proposals []proposal
 	// tasks are bounded by their callers, each of which waits for its task or has one per replica.
 	tasks []func()

@@ -1,5 +1,11 @@
 package node
 
+import (
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/admission"
+)
+
 // These budgets are inverse shares of the memory limit. flow.NewLimits and write_buffer.go have the others, and
 // journal/memory.md adds them up.
 const (
@@ -37,7 +43,8 @@ func (n *Node) resizeBudgets() {
 	n.budgetPercent.Store(percent)
 	cachePercent := max(percent, minCachePercent)
 	cacheBytes, cacheLimitBytes := n.computeCacheBytes(), n.pool.Limits().EntryCacheBytes*cachePercent/100
-	n.gate.setPressure(percent, n.applyLag.measurePercent(n.now(), n.engine.DiskWaitCount(), cacheBytes, cacheLimitBytes))
+	n.admission.SetPressure(n.now(), time.Now().UnixNano(),
+		admission.Pressure{MemoryPercent: 100 - percent, DiskPercent: n.disk.PressurePercent()})
 	for _, s := range n.shards {
 		s.cache.SetLimit(cacheLimitBytes / int64(len(n.shards)))
 	}

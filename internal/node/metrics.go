@@ -35,7 +35,7 @@ func newMetrics(n *Node) *metrics {
 		func() int64 { return n.pool.PeakReplicaBacklog().Entries })
 	addGauge("weir_backlog_bytes", "Bytes that the node's replicas hold beyond their durably applied indexes.",
 		func() int64 { return n.pool.Backlog().Bytes })
-	addGauge("weir_admission_limit_bytes", "Appends that the node admits before it has answered them.", n.gate.getLimitBytes)
+	registerAdmissionMetrics(factory, n.admission)
 	addGauge("weir_wal_size_bytes", "Disk space of the write-ahead log.", func() int64 { return n.wal.SizeBytes() })
 	addGauge("weir_memory_budget_percent", "Share of the entry cache, the write buffer and admission that is in force. Below 100, memory is short.", n.budgetPercent.Load)
 	addGauge("weir_entry_cache_bytes", "Entry payloads in memory.", n.computeCacheBytes)

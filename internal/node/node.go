@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/liveness"
@@ -42,7 +43,7 @@ type Node struct {
 	fileSystem vfs.FS
 	disk       *iosched.Scheduler
 	pool       *flow.Pool
-	gate       admissionGate
+	admission  *admission.Shared
 	wal        *wal.WAL
 	engine     *apply.Engine
 	archives   *archive.Directory
@@ -66,7 +67,6 @@ type Node struct {
 	fsyncCount, fsyncNanos atomic.Uint64
 	// budgetPercent is below 100 while memory is short; see resizeBudgets.
 	budgetPercent atomic.Int64
-	applyLag      applyLagMeter
 
 	// lifecycleMutex serialises the creation and deletion of replicas, and guards the next four fields.
 	lifecycleMutex iolock.Mutex
@@ -110,7 +110,7 @@ func Open(config Config) (*Node, error) {
 		disk:        iosched.New(),
 		damagedLogs: make(chan ids.LogID, repairQueueLength),
 		pool:        flow.NewPool(config.deriveLimits()),
-		gate:        admissionGate{gate: flow.NewGate(config.deriveLimits())},
+		admission:   admission.NewShared(config.deriveLimits().UncommittedBytes),
 		loadSlots:   semaphore.NewWeighted(min(max(config.MemoryLimit/loadDivisor/loadBytes, 1), maxConcurrentLoads)),
 		readBudget:  semaphore.NewWeighted(max(config.MemoryLimit/readBudgetDivisor, maxReadBytes)),
 	}

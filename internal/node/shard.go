@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/core/entrycache"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/raft"
@@ -48,8 +49,8 @@ type shard struct {
 	// pendingWrites lists the replicas that wait for a batch, in sequence order.
 	pendingWrites []pendingWrite
 	latencies     *latencyWindow
-	// answered lists the appends of this iteration whose charges the gate still holds.
-	answered []answeredAppend
+	// unreleased lists the completed appends of this iteration, which still hold their reservations.
+	unreleased []admission.Completion
 }
 
 type pendingWrite struct {
@@ -91,9 +92,9 @@ func (s *shard) processInputs(out *output) {
 	s.dispatchPeerEvents(batch.peerEvents)
 	s.runDirtyReplicas()
 	s.ledger.Publish(s.node.pool)
-	if len(s.answered) > 0 {
-		s.node.gate.release(s.now, s.wallClock, s.node.wal.SyncDelay(), s.answered...)
-		s.answered = s.answered[:0]
+	if len(s.unreleased) > 0 {
+		s.node.admission.Release(s.now, s.wallClock, s.unreleased...)
+		s.unreleased = s.unreleased[:0]
 	}
 	batch.reset()
 	if s.isStopped {

@@ -1,10 +1,13 @@
 package admission
 
-import "time"
+import (
+	"os"
+	"time"
+)
 
 // Rule selects the limit of an overloaded node, for a comparison. The default is capacity times allowed delay. "queue"
 // adjusts a window by the measured queueing time, without a rate. "fixed" allows a constant delay, without probes.
-var Rule string
+var Rule = os.Getenv("WEIR_ADMISSION_RULE")
 
 func (c *Controller) applyAlternativeRule(step time.Duration) {
 	switch {

@@ -20,8 +20,8 @@ const (
 	// stateTimeout is the time without a refusal after which every state becomes Steady.
 	stateTimeout = time.Second
 
-	// initialBurstBytes is the limit before the first commit. Three such nodes give a disk of 3 MB/s 3 s of work.
-	initialBurstBytes = 3 << 20
+	// initialBurstBytes is the limit before the first commit. Three such nodes give a disk of 3 MB/s 2 s of work.
+	initialBurstBytes = 2 << 20
 	// steadyBurstBytes lets a node whose load has always been low, and whose capacity is thus unknown, take a burst.
 	steadyBurstBytes = 8 << 20
 	// minLimitBytes is added to every limit, which makes nodes that share a bottleneck converge to equal shares.

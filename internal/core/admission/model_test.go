@@ -2,13 +2,10 @@ package admission
 
 import (
 	"math/rand/v2"
-	"os"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
 )
-
-func init() { Rule = os.Getenv("WEIR_ADMISSION_RULE") }
 
 const (
 	testBudgetBytes = 64 << 20

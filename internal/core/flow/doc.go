@@ -5,8 +5,6 @@
 // multiple of what is still free (a dynamic threshold, as in the shared buffer of a network switch), so
 // the largest holders are refused first and there is always room for a replica that holds little.
 //
-// A Gate bounds the time that a node's appends spend in queues.
-//
 // A replica's own backlog limit is exact. The node's limits are checked and charged in two steps, so
 // concurrent shards can each exceed them by one message.
 package flow

@@ -17,8 +17,6 @@ const (
 	// uncommittedWindowDivisor keeps the uncommitted suffix to this fraction of the backlog limit, so that
 	// after a failover the followers can take all of it.
 	uncommittedWindowDivisor = 4
-	// commitDelayMargin is how many times the current commit delay must fit in an append's remaining time.
-	commitDelayMargin = 3
 	// maxHandoverWait replaces flow.Limits.MaxAdmissionWait during a change of leader, which is no sign of too much
 	// load. It outlasts a transfer that times out, and is below the time after which a client suspects the node.
 	maxHandoverWait = 750 * time.Millisecond
@@ -34,7 +32,7 @@ const (
 	CauseHandover
 	// CauseUncommitted means that too much is waiting for its commit.
 	CauseUncommitted
-	// CauseLate means that the append would not commit before its deadline.
+	// CauseLate means that the append reached the leader after its deadline.
 	CauseLate
 	// CauseBacklog and CauseQuorumCredit mean that the leader, or the followers that it needs, have no credit.
 	CauseBacklog
@@ -119,7 +117,7 @@ func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
 		return
 	}
 	r.account.SetUsed(flow.Waiting, r.account.Used(flow.Waiting)+waitingBytes)
-	request.token.Charge.HasWaited = true
+	request.token.Reservation.HasWaited = true
 	r.admission.waiting.push(request)
 	r.admission.waitRefusal = refused
 }
@@ -182,12 +180,7 @@ func (r *Replica) checkAdmission(now time.Duration, size int64, deadline time.Du
 	if !r.hasDiskSpace(now) {
 		return refuseDiskFull
 	}
-	// The oldest uncommitted append has waited this long, so a new one probably will too.
-	var commitDelay time.Duration
-	if r.proposals.pending.length > 0 {
-		commitDelay = now - r.proposals.pending.get(0).time
-	}
-	if now+commitDelayMargin*commitDelay >= deadline {
+	if now >= deadline {
 		return refuseLate
 	}
 	if !r.core.HasCommittedInTerm() || r.core.Transferee() != 0 {

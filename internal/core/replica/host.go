@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -75,9 +76,9 @@ type Host interface {
 
 // Token identifies a request to the host. The replica only hands it back.
 type Token struct {
-	Owner  any
-	ID     uint64
-	Charge flow.Charge
+	Owner       any
+	ID          uint64
+	Reservation admission.Reservation
 }
 
 // Code says how a request ended.
