@@ -47,6 +47,26 @@ func (p *segmentPool) computeSegmentBytes() int64 {
 // createSegment allocates a file with a durable directory entry. A segment that is not pre-written is ready
 // sooner, but each fsync of its first use must also write file system metadata.
 func (p *segmentPool) createSegment(sizeBytes int64, prewrite func(*segment) error) (*segment, error) {
+	created, err := p.allocateSegment(sizeBytes)
+	if err != nil {
+		return nil, err
+	}
+	if prewrite != nil {
+		err = prewrite(created)
+	}
+	if err == nil {
+		err = p.syncDirectory()
+	}
+	if err != nil {
+		return nil, errors.Join(err, p.removeSegment(created))
+	}
+	return created, nil
+}
+
+func (p *segmentPool) syncDirectory() error { return p.options.FS.SyncDirectory(p.options.Directory) }
+
+// allocateSegment allocates a file that may disappear in a power loss until syncDirectory has returned.
+func (p *segmentPool) allocateSegment(sizeBytes int64) (*segment, error) {
 	p.mutex.Lock()
 	p.lastNumber++
 	path := formatSegmentPath(p.options.Directory, p.lastNumber)
@@ -58,12 +78,6 @@ func (p *segmentPool) createSegment(sizeBytes int64, prewrite func(*segment) err
 	created.capacityBytes = sizeBytes
 	p.totalBytes.Add(sizeBytes)
 	err = created.file.Allocate(sizeBytes)
-	if err == nil && prewrite != nil {
-		err = prewrite(created)
-	}
-	if err == nil {
-		err = p.options.FS.SyncDirectory(p.options.Directory)
-	}
 	if err != nil {
 		return nil, errors.Join(err, p.removeSegment(created))
 	}

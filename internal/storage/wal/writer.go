@@ -15,6 +15,10 @@ import (
 // sealDelay is the idle time after which an empty frame is written behind the last frame with records.
 const sealDelay = 100 * time.Millisecond
 
+// framesPerSegment is the least number of group commits of the current size that a new segment holds, within
+// Options.MaxSegmentBytes. A rotation costs an fsync, so small segments would multiply the delay of a slow disk.
+const framesPerSegment = 8
+
 // writer turns queued batches into frames. One goroutine owns it.
 type writer struct {
 	*WAL
@@ -26,6 +30,8 @@ type writer struct {
 	requiredEnd address
 	// isSealed is true if the last frame has no records.
 	isSealed bool
+	// needsDirectorySync is true until the first frame of a segment from allocateSegment is durable.
+	needsDirectorySync bool
 	// pending holds the batches taken from the queue, in the order in which they will be written.
 	pending  []*Batch
 	buffer   []byte
@@ -122,6 +128,9 @@ func (w *writer) writeGroup() error {
 	if size.computeRequiredBytes() > maxFrameBytes {
 		return fmt.Errorf("batch is too large: sizeBytes=%d maxFrameBytes=%d", size.payloadBytes, maxFrameBytes)
 	}
+	if err := w.maybeRotateForGroup(); err != nil {
+		return err
+	}
 	if !w.hasRoom(size) {
 		if err := w.waitForSegment(size); err != nil {
 			return err
@@ -153,6 +162,35 @@ func (w *writer) completeBatches(count int, err error) {
 		batch.complete(err)
 	}
 	w.pending = slices.Delete(w.pending, 0, count)
+}
+
+// maybeRotateForGroup activates a segment for several groups of the size of pending, unless the disk is full or
+// the active one has room for pending or for a quarter of the largest frame.
+func (w *writer) maybeRotateForGroup() error {
+	var size frameSize
+	for _, batch := range w.pending {
+		size = size.add(batch.size)
+	}
+	groupBytes := size.computeRequiredBytes()
+	if w.active.capacityBytes-w.active.usedBytes >= min(groupBytes, w.options.MaxSegmentBytes/4) {
+		return nil
+	}
+	segmentBytes := min(framesPerSegment*groupBytes, w.options.MaxSegmentBytes)
+	next := w.pool.takeSpare(segmentBytes)
+	if next == nil {
+		// The margin lets the segment be reused when groups are larger.
+		segmentBytes = max(min(2*segmentBytes, w.options.MaxSegmentBytes), w.pool.computeSegmentBytes())
+		var err error
+		next, err = w.pool.allocateSegment(segmentBytes)
+		if isNoSpace(err) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		w.needsDirectorySync = true
+	}
+	w.activateSegment(next)
+	return w.writeEmptyFrame()
 }
 
 // waitForSegment activates a segment with room for a frame of size. It waits while the disk is full.
@@ -252,14 +290,18 @@ func (w *writer) persistFrame(batches []*Batch, size frameSize) (frameHeader, er
 	return header, nil
 }
 
-// syncFrame makes a written frame durable and, concurrently, the end marker of the previous frame if that is due.
+// syncFrame makes a written frame durable and, concurrently, whichever is due of its segment's directory entry and the
+// end marker of the previous frame.
 func (w *writer) syncFrame(header *frameHeader) error {
 	isIdle := header.payloadBytes == 0 && (header.offset > 0 || len(w.pending) == 0)
-	if w.marker == nil || !w.marker.isSyncDue(w.buildEndMarker(), isIdle) {
-		return w.active.file.Sync()
-	}
 	var syncs errgroup.Group
-	syncs.Go(func() error { return w.marker.writeDurably(w.buildEndMarker()) })
+	if w.marker != nil && w.marker.isSyncDue(w.buildEndMarker(), isIdle) {
+		syncs.Go(func() error { return w.marker.writeDurably(w.buildEndMarker()) })
+	}
+	if w.needsDirectorySync {
+		w.needsDirectorySync = false
+		syncs.Go(w.pool.syncDirectory)
+	}
 	err := w.active.file.Sync()
 	return errors.Join(err, syncs.Wait())
 }
