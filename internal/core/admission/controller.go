@@ -10,13 +10,13 @@ import (
 
 const (
 	// maxAllowedDelay leaves part of a 2 s deadline for errors in the capacity, and for the way to the node and back.
-	maxAllowedDelay = 1200 * time.Millisecond
+	maxAllowedDelay = 1600 * time.Millisecond
 	// steadyQueueDelay is the queue that Startup and Steady allow.
-	steadyQueueDelay = 850 * time.Millisecond
+	steadyQueueDelay = 750 * time.Millisecond
 	// minQueueDelay is the queue of an overloaded node. A longer one only costs cache misses and garbage collection.
 	minQueueDelay = 40 * time.Millisecond
-	// burstQueueDelay is the queue from which the measured capacity alone sets the limit.
-	burstQueueDelay = 250 * time.Millisecond
+	// longQueueDelay is the queue from which the measured capacity alone sets the limit.
+	longQueueDelay = 200 * time.Millisecond
 	// stateTimeout is the time without a refusal after which every state becomes Steady.
 	stateTimeout = time.Second
 
@@ -233,7 +233,7 @@ func (c *Controller) enterState(now time.Duration, state State) {
 func (c *Controller) selectState(now time.Duration, probeNumber int64) State {
 	isRefusing := now < c.steadyTime
 	switch {
-	case c.state == Startup && !c.hasQueue(burstQueueDelay) && (isRefusing || c.burstBytes < steadyBurstBytes):
+	case c.state == Startup && !c.hasLongQueue() && (isRefusing || c.burstBytes < steadyBurstBytes):
 		return Startup
 	case !isRefusing:
 		return Steady
@@ -241,17 +241,21 @@ func (c *Controller) selectState(now time.Duration, probeNumber int64) State {
 		return Probing
 	case c.state == Probing && !c.probe.isFinished(now):
 		return Probing
-	case c.state.IsOverloaded() || c.hasQueue(minQueueDelay):
+	case c.state.IsOverloaded() || c.hasQueue():
 		return Overloaded
 	default:
 		return Steady
 	}
 }
 
-// hasQueue reports whether appends certainly queue for more than queueDelay. Twice the base delay is no sign of that,
-// because an append may wait for the group commit in progress, and then for its own.
-func (c *Controller) hasQueue(queueDelay time.Duration) bool {
-	return c.estimator.delay > min(2*c.estimator.baseDelay+queueDelay, maxAllowedDelay-minQueueDelay)
+// hasQueue reports whether appends wait for more than the group commit in progress and their own.
+func (c *Controller) hasQueue() bool {
+	return c.estimator.delay > 2*c.estimator.baseDelay+minQueueDelay || c.hasLongQueue()
+}
+
+// hasLongQueue also allows for a third fsync, which a new WAL segment takes.
+func (c *Controller) hasLongQueue() bool {
+	return c.estimator.delay > min(3*c.estimator.baseDelay, maxAllowedDelay-2*longQueueDelay)+longQueueDelay
 }
 
 // computeAllowedDelay returns the commit delay with a queue of queueDelay. The margin on the base delay lets the commit
@@ -279,7 +283,7 @@ func (c *Controller) applySample(now, step time.Duration) {
 
 func (c *Controller) updateLimits() {
 	steadyBytes := c.estimator.computeBytes(c.computeAllowedDelay(steadyQueueDelay))
-	if !c.hasQueue(burstQueueDelay) {
+	if !c.hasLongQueue() {
 		steadyBytes = max(steadyBytes, c.burstBytes)
 	}
 	// With the reserve of quiet logs, the controller still refuses before the budget is used up.

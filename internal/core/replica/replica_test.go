@@ -82,8 +82,8 @@ func TestIsolatedLeaderAnswersEveryRequest(t *testing.T) {
 	c.submit(firstLog, data, c.now+100*time.Millisecond, collect)
 	c.runFor(200 * time.Millisecond)
 	require.Equal(t, []Code{CodeTimeout}, codes)
-	// The oldest append has waited longer than this one may.
-	c.submit(firstLog, data, c.now+100*time.Millisecond, collect)
+	// An append that arrives at its deadline is not proposed.
+	c.submit(firstLog, data, c.now, collect)
 	require.Equal(t, []Code{CodeTimeout, CodeBusy}, codes)
 	c.runFor(1400 * time.Millisecond)
 	require.Equal(t, []Code{CodeTimeout, CodeBusy, CodeTimeout}, codes, "a step-down ends the wait before the deadline")
