@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -18,14 +17,17 @@ const (
 	// From largeWindow on, halving the window is the whole backoff after a busy result, and the window grows by one
 	// for each largeWindowGrowthCount successes. A pause would idle the node, which then admits even less.
 	largeWindow, largeWindowGrowthCount = 256, 8
-	// A queue of up to minRefusedWindows times maxWindow is taken for a burst or a stall, not for overload.
-	minRefusedWindows = 2
+	// After windowRecoveryDelay without a failure the window doubles in each round trip, however long that is.
+	windowRecoveryDelay = 500 * time.Millisecond
+	// stallRoundTrips allows for the spread of commit delays, which take one to three fsyncs.
+	stallRoundTrips = 4
 	// timerResolution bounds how often a producer scans its queue for expired appends.
 	timerResolution = 5 * time.Millisecond
 	never           = time.Duration(math.MaxInt64)
 )
 
-var errQueueTooLong = fmt.Errorf("%w: appends to the log arrive faster than it acknowledges them", ErrBusy)
+var failureQueueTooLong = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_BUSY,
+	"appends to the log arrive faster than it acknowledges them")
 
 // producer sends the appends of one log in order, and retries them.
 //
@@ -126,8 +128,6 @@ func (p *producer) submitAppend(pending *pendingAppend) {
 	case clientBytes >= limitBytes || logBytes > limitBytes/2:
 		err := &bufferFullError{log: p.route.log, limitBytes: limitBytes, clientBytes: clientBytes, logBytes: logBytes}
 		p.completeAppend(pending, stateWithdrawn, AppendResult{}, err)
-	case p.isQueueTooLong(pending):
-		p.completeAppend(pending, stateWithdrawn, AppendResult{}, errQueueTooLong)
 	default:
 		p.enqueueAppend(pending)
 		p.scheduleTimer(pending.deadline, pending.submitTime)
@@ -142,13 +142,6 @@ func (p *producer) enqueueAppend(pending *pendingAppend) {
 	p.latestDeadline = max(p.latestDeadline, pending.deadline)
 	p.deadlineDisorder = max(p.deadlineDisorder, p.latestDeadline-pending.deadline)
 	p.queue = append(p.queue, pending)
-}
-
-// isQueueTooLong reports whether pending would be sent near its deadline, at one full window per round trip. A queue
-// that grows further sends every append too late to be answered.
-func (p *producer) isQueueTooLong(pending *pendingAppend) bool {
-	windowCount := len(p.queue) / maxWindow
-	return windowCount >= minRefusedWindows && pending.isNearDeadline(pending.submitTime+time.Duration(windowCount)*p.roundTripTime)
 }
 
 // completeAppend moves pending to state, and reports the outcome if the application still waits for it.
@@ -220,7 +213,7 @@ func (p *producer) sendQueue(now time.Duration) {
 		case pending.state == stateActive && now >= pending.deadline:
 			p.abandonAppend(pending, context.DeadlineExceeded, now)
 		case p.shouldShed(pending, now):
-			p.abandonAppend(pending, context.DeadlineExceeded, now)
+			p.shedAppend(pending, now)
 		case p.target.session == nil:
 			p.selectTarget(pending, now)
 		case !p.assignSequence(pending, now):
@@ -290,12 +283,12 @@ func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
 }
 
 // getStallTimeout returns how long an attempt may stay unanswered. Without retries, giving up before the
-// deadline would gain nothing.
+// deadline would gain nothing. Nor would it in a log that commits slowly, where a retry only doubles the load.
 func (p *producer) getStallTimeout() time.Duration {
 	if !p.client.config.retriesEnabled {
 		return p.client.config.appendTimeout
 	}
-	return 2 * p.client.config.silenceTimeout
+	return max(2*p.client.config.silenceTimeout, stallRoundTrips*p.roundTripTime)
 }
 
 // scheduleTimer makes handleTimer run no later than wakeTime. The timer is never cancelled, so a

@@ -9,20 +9,28 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
 
-func TestQueueIsTooLongOnlyIfItCannotDrainInTime(t *testing.T) {
-	for _, test := range []struct {
-		windowCount   int
-		roundTripTime time.Duration
-		expected      bool
+func TestAppendIsShedInTheSecondHalfOfItsTimeout(t *testing.T) {
+	busy := &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_BUSY}
+	timeout := &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_TIMEOUT}
+	for name, test := range map[string]struct {
+		lastFailure              *weirv1.Error
+		queueLength              int
+		retriesEnabled, expected bool
 	}{
-		{minRefusedWindows - 1, time.Second, false},
-		{100, 0, false},
-		{24, 40 * time.Millisecond, false},
-		{25, 40 * time.Millisecond, true},
+		"busy log":                 {busy, 1, true, true},
+		"behind a full window":     {nil, maxWindow + 1, true, true},
+		"within the window":        {nil, maxWindow, true, false},
+		"retry after an outage":    {timeout, maxWindow + 1, true, false},
+		"timeouts without retries": {timeout, 1, false, true},
 	} {
-		p := &producer{queue: make([]*pendingAppend, test.windowCount*maxWindow), roundTripTime: test.roundTripTime}
-		actual := p.isQueueTooLong(&pendingAppend{submitTime: time.Minute, deadline: time.Minute + 2*time.Second})
-		require.Equal(t, test.expected, actual, "%+v", test)
+		p := newProducer(&Client{config: config{retriesEnabled: test.retriesEnabled}}, "payments")
+		p.lastFailure = test.lastFailure
+		p.queue = make([]*pendingAppend, test.queueLength)
+		pending := &pendingAppend{submitTime: time.Minute, deadline: time.Minute + 2*time.Second}
+		require.False(t, p.shouldShed(pending, time.Minute+time.Second-1), name)
+		require.Equal(t, test.expected, p.shouldShed(pending, time.Minute+time.Second), name)
+		pending.uncertain = true
+		require.False(t, p.shouldShed(pending, time.Minute+time.Second), name)
 	}
 }
 

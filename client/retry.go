@@ -31,6 +31,9 @@ func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult, now t
 	switch {
 	case failure == nil:
 		p.roundTripTime, p.registeredUntil = now-pending.sendTime, now+weirv1.ProducerRegistrationInterval
+		if now-p.resumeTime >= windowRecoveryDelay {
+			p.window = min(p.window+1, maxWindow)
+		}
 		p.decideAppend(pending, AppendResult{Offset: result.Offset, Duplicate: result.Duplicate}, nil)
 	case weirv1.IsDecision(failure.Code):
 		p.decideAppend(pending, AppendResult{}, convertFailure(failure))
@@ -181,18 +184,36 @@ func (p *producer) interruptRound(failure *weirv1.Error, now time.Duration) {
 	}
 }
 
-// shouldShed reports whether pending, in a busy log, would be sent so late that it races with its
-// deadline. That would turn a certain ErrBusy into an uncertain ErrTimeout.
+// shouldShed is the client's rule on delay: pending is not sent in the second half of its timeout. It would race with
+// its deadline, which turns a certain ErrBusy into an uncertain ErrTimeout, and so would every append behind it. A
+// retry after an outage is exempt, because the log can then commit the whole queue at once.
 func (p *producer) shouldShed(pending *pendingAppend, sendTime time.Duration) bool {
-	return p.lastFailure.GetCode() == weirv1.ErrorCode_ERROR_CODE_BUSY &&
-		pending.state == stateActive && !pending.mayBeStored() && pending.isNearDeadline(sendTime)
+	if pending.state != stateActive || pending.mayBeStored() || !pending.isNearDeadline(sendTime) {
+		return false
+	}
+	switch p.lastFailure.GetCode() {
+	case weirv1.ErrorCode_ERROR_CODE_BUSY:
+		return true
+	case weirv1.ErrorCode_ERROR_CODE_TIMEOUT:
+		return !p.client.config.retriesEnabled
+	default:
+		return p.lastFailure == nil && len(p.queue) > p.window
+	}
+}
+
+// shedAppend fails pending, for which shouldShed is true.
+func (p *producer) shedAppend(pending *pendingAppend, now time.Duration) {
+	if p.lastFailure == nil {
+		p.lastFailure = failureQueueTooLong
+	}
+	p.abandonAppend(pending, context.DeadlineExceeded, now)
 }
 
 // shedAppends fails, without waiting for it, the oldest appends that the next round would shed.
 func (p *producer) shedAppends(now time.Duration) {
 	for _, pending := range p.queue {
 		if p.shouldShed(pending, p.resumeTime) {
-			p.abandonAppend(pending, context.DeadlineExceeded, now)
+			p.shedAppend(pending, now)
 		} else if pending.state == stateActive && !pending.mayBeStored() {
 			return
 		}
