@@ -10,9 +10,9 @@ import (
 
 const (
 	// maxAllowedDelay leaves part of a 2 s deadline for errors in the capacity, and for the way to the node and back.
-	maxAllowedDelay = 1600 * time.Millisecond
+	maxAllowedDelay = 1500 * time.Millisecond
 	// steadyQueueDelay is the queue that Startup and Steady allow.
-	steadyQueueDelay = 750 * time.Millisecond
+	steadyQueueDelay = 700 * time.Millisecond
 	// minQueueDelay is the queue of an overloaded node. A longer one only costs cache misses and garbage collection.
 	minQueueDelay = 40 * time.Millisecond
 	// longQueueDelay is the queue from which the measured capacity alone sets the limit.
@@ -140,9 +140,6 @@ func (c *Controller) Admit(now time.Duration, request *Request) (reservation Res
 		c.refused.Add(now, &request.Producer, struct{}{})
 		return Reservation{}, false
 	}
-	if c.heldBytes == 0 && c.estimator.sampleBytes == 0 {
-		c.estimator.sampleTime = now // Idle time says nothing about the capacity.
-	}
 	c.refused.Remove(&request.Producer)
 	c.demand.admittedBytes += int64(reservation.sizeBytes)
 	c.heldBytes += int64(reservation.sizeBytes)
@@ -255,13 +252,14 @@ func (c *Controller) hasQueue() bool {
 
 // hasLongQueue also allows for a third fsync, which a new WAL segment takes.
 func (c *Controller) hasLongQueue() bool {
-	return c.estimator.delay > min(3*c.estimator.baseDelay, maxAllowedDelay-2*longQueueDelay)+longQueueDelay
+	return c.estimator.delay > min(3*c.estimator.baseDelay, maxAllowedDelay-longQueueDelay)+longQueueDelay
 }
 
 // computeAllowedDelay returns the commit delay with a queue of queueDelay. The margin on the base delay lets the commit
 // rate rise when the capacity does.
 func (c *Controller) computeAllowedDelay(queueDelay time.Duration) time.Duration {
-	return min(c.estimator.baseDelay*5/4+queueDelay, maxAllowedDelay)
+	baseDelay := min(c.estimator.baseDelay, maxAllowedDelay-steadyQueueDelay)
+	return baseDelay + max(queueDelay, baseDelay/4+minQueueDelay)
 }
 
 // applySample uses the sample that the estimator has just taken, which covers step.
@@ -269,16 +267,25 @@ func (c *Controller) applySample(now, step time.Duration) {
 	if !c.state.IsOverloaded() {
 		c.estimator.raiseBaseDelay(step / driftDivisor)
 	} else if c.estimator.delay > 2*c.computeAllowedDelay(c.queueDelay) {
-		c.estimator.raiseBaseDelay(step / 2)
+		c.estimator.raiseBaseDelay(step / 4)
 	}
-	// The appends of a probe do not use the capacity.
-	isSaturated := c.state == Overloaded && now-c.estimator.delay >= c.probe.endTime
-	if isSaturated || c.estimator.delay > maxAllowedDelay {
-		c.estimator.decayCapacity(step)
+	if c.state == Overloaded {
 		// While the queue shrinks, half of the capacity remains for new appends.
 		c.queueDelay = max(c.queueDelay-step/2, minQueueDelay)
 	}
+	if c.isSaturated(now) {
+		c.estimator.decayCapacity(step)
+	}
 	c.applyAlternativeRule(step)
+}
+
+// isSaturated reports whether the appends that commit now have used the whole capacity. Those of a probe have not.
+func (c *Controller) isSaturated(now time.Duration) bool {
+	if !c.state.IsOverloaded() {
+		return c.hasLongQueue()
+	}
+	hasQueued := c.estimator.delay > c.estimator.baseDelay+minQueueDelay/2
+	return (hasQueued || c.pressure.DiskPercent > 0) && now-c.estimator.delay >= c.probe.endTime
 }
 
 func (c *Controller) updateLimits() {

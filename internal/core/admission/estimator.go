@@ -5,6 +5,8 @@ import "time"
 const (
 	// sampleInterval is the shortest period over which commits are averaged.
 	sampleInterval = 20 * time.Millisecond
+	// initialSampleCount samples give the first base delay. The first append alone finds every disk idle.
+	initialSampleCount = 3
 	// capacityDecayTime is the time constant with which an overloaded node forgets its highest commit rate.
 	capacityDecayTime = time.Second
 	// Outside an overload, the base delay rises by 1/driftDivisor of the time that passes: more slowly than the queue at
@@ -31,6 +33,7 @@ type estimator struct {
 	sampleTime   time.Duration
 	sampleBytes  int64
 	sampleDelays delayMean
+	sampleCount int64
 
 	// commitRate is a moving average, and capacity its recent maximum, in bytes per second.
 	commitRate, capacity float64
@@ -50,17 +53,19 @@ func (e *estimator) hasSample(now time.Duration) bool {
 func (e *estimator) takeSample(now time.Duration) (step time.Duration) {
 	elapsed := now - e.sampleTime
 	delay := e.sampleDelays.computeMean()
-	if e.delay == 0 {
+	if e.sampleCount == 0 {
 		e.delay = delay
-		e.baseDelay = delay
 	}
+	e.sampleCount++
 	// Commits come in groups, about one for each delay, so the averages span a few.
 	weight := float64(elapsed) / float64(elapsed+2*sampleInterval+delay)
 	e.commitRate += weight * (float64(e.sampleBytes)/elapsed.Seconds() - e.commitRate)
 	e.capacity = max(e.capacity, e.commitRate)
 	e.delay += time.Duration(weight * float64(delay-e.delay))
 	step = min(elapsed, capacityDecayTime/4)
-	e.baseDelay = min(e.baseDelay, e.delay)
+	if e.sampleCount <= initialSampleCount || e.delay < e.baseDelay {
+		e.baseDelay = e.delay
+	}
 
 	e.sampleTime = now
 	e.sampleBytes = 0
