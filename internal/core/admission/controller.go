@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxAllowedDelay leaves part of a 2 s deadline for errors in the capacity, and for the way to the node and back.
-	maxAllowedDelay = 1500 * time.Millisecond
+	maxAllowedDelay = 1400 * time.Millisecond
 	// steadyQueueDelay is the queue that Startup and Steady allow.
 	steadyQueueDelay = 700 * time.Millisecond
 	// minQueueDelay is the queue of an overloaded node. A longer one only costs cache misses and garbage collection.
@@ -24,7 +24,8 @@ const (
 	initialBurstBytes = 2 << 20
 	// steadyBurstBytes lets a node whose load has always been low, and whose capacity is thus unknown, take a burst.
 	steadyBurstBytes = 8 << 20
-	// minLimitBytes is added to every limit, which makes nodes that share a bottleneck converge to equal shares.
+	// minLimitBytes is the lowest limit. Overloaded nodes add it to theirs, so that those that share a bottleneck
+	// converge to equal shares.
 	minLimitBytes = 64 << 10
 	// appendOverheadBytes is reserved for each append, so that small ones are bounded too.
 	appendOverheadBytes = 256
@@ -47,8 +48,9 @@ type Reservation struct {
 	sizeBytes int32
 	bucket    uint16
 	kind      reservationKind
-	// HasWaited means that the append waited for its log's credit, so its delay says nothing about the node.
-	HasWaited bool
+	// IsDelayIgnored means that the append's delay says nothing about the node: it waited for its log's credit, or got
+	// its result without a commit.
+	IsDelayIgnored bool
 }
 
 type reservationKind uint8
@@ -180,7 +182,7 @@ func (c *Controller) recordCommit(now, delay time.Duration, reservation Reservat
 	if c.state == Startup {
 		c.burstBytes += 2 * int64(reservation.sizeBytes)
 	}
-	if reservation.HasWaited {
+	if reservation.IsDelayIgnored {
 		return
 	}
 	c.estimator.sampleDelays.addDelay(delay)
@@ -302,10 +304,10 @@ func (c *Controller) updateLimits() {
 		if Rule == "queue" {
 			limitBytes = int64(c.windowBytes)
 		}
-		limitBytes = limitBytes * (100 - c.pressure.DiskPercent) / 100
+		limitBytes = minLimitBytes + limitBytes*(100-c.pressure.DiskPercent)/100
 	}
 	c.quietLimitBytes = minLimitBytes + min(steadyBytes, maxBytes)/quietReserveDivisor
-	c.limitBytes = minLimitBytes + min(limitBytes, maxBytes)
+	c.limitBytes = max(min(limitBytes, maxBytes), minLimitBytes)
 	if c.state == Probing {
 		c.limitBytes /= probeDivisor
 	}

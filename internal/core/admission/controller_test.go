@@ -171,7 +171,7 @@ func TestWaitsForCreditAreNoOverload(t *testing.T) {
 		for index, reservation := range fillLimit(controller, now, firstBusyLog) {
 			completion := Completion{Reservation: reservation, AdmitTime: now, IsCommitted: true}
 			if index > 0 && now > time.Second {
-				completion.Reservation.HasWaited = true
+				completion.Reservation.IsDelayIgnored = true
 				completion.AdmitTime -= 400 * time.Millisecond
 			}
 			controller.Release(now+time.Millisecond, completion)

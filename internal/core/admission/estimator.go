@@ -33,7 +33,7 @@ type estimator struct {
 	sampleTime   time.Duration
 	sampleBytes  int64
 	sampleDelays delayMean
-	sampleCount int64
+	sampleCount  int64
 
 	// commitRate is a moving average, and capacity its recent maximum, in bytes per second.
 	commitRate, capacity float64

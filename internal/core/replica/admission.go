@@ -117,7 +117,7 @@ func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
 		return
 	}
 	r.account.SetUsed(flow.Waiting, r.account.Used(flow.Waiting)+waitingBytes)
-	request.token.Reservation.HasWaited = true
+	request.token.Reservation.IsDelayIgnored = true
 	r.admission.waiting.push(request)
 	r.admission.waitRefusal = refused
 }

@@ -89,6 +89,7 @@ func (r *Replica) answerRegistration(producer *sequencer.Producer, token Token) 
 		return false
 	}
 	result := sequencer.Result{Outcome: sequencer.OutcomeProducerExpired}
+	token.Reservation.IsDelayIgnored = true
 	r.host.CompleteAppend(token, AppendResult{Result: result, Index: r.sequencedIndex, Leader: r.id})
 	return true
 }
