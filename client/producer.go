@@ -267,7 +267,8 @@ func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
 	}
 	// After an outage the head of the queue is always about to expire. With only its remaining time, it would time out
 	// at the server and interrupt every round before the younger appends are sent.
-	isExpiringAfterFailure := p.lastFailure != nil && p.client.config.retriesEnabled && pending.isNearDeadline(now)
+	isExpiringAfterFailure := p.lastFailure != nil && p.client.config.retriesEnabled &&
+		pending.isNearDeadline(now+2*p.roundTripTime)
 	if pending.state == stateOrphaned || isExpiringAfterFailure {
 		envelope.timeout = max(envelope.timeout, p.client.config.appendTimeout)
 	}
