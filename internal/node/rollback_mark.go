@@ -12,7 +12,7 @@ func (n *Node) recordRollbackMark(recovered *wal.Recovered) error {
 		hasNewEvidence = true
 	}
 	n.isRollbackPossible.Store(hasNewEvidence || recovered.IsRollbackPossible)
-	if !n.IsRollbackPossible() {
+	if !hasNewEvidence || recovered.IsRollbackPossible {
 		return nil
 	}
 	batch := wal.NewBatch()

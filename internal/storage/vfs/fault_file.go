@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"bytes"
 	"errors"
 	"io"
 )
@@ -57,6 +58,10 @@ func (f *faultFile) WriteAt(buffer []byte, offset int64) (count int, err error) 
 				return err
 			}
 		}
+		if f.flags&Recycled != 0 {
+			f.state.lastWriteOffset = offset
+			f.state.lastWrite = append(f.state.lastWrite[:0], buffer...)
+		}
 		count, err = f.File.WriteAt(buffer, offset)
 		return err
 	})
@@ -88,8 +93,11 @@ func (f *faultFile) recordOverwrite(offset int64, sizeBytes int) error {
 		if _, err := f.File.ReadAt(change.oldData, offset); err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		f.state.savedBytes += sizeBytes
+	} else if start := offset - f.state.lastWriteOffset; start >= 0 && start < int64(len(f.state.lastWrite)) {
+		overlap := f.state.lastWrite[start:]
+		change.oldData = bytes.Clone(overlap[:min(len(overlap), sizeBytes)])
 	}
+	f.state.savedBytes += len(change.oldData)
 	f.state.overwrites = append(f.state.overwrites, change)
 	return nil
 }

@@ -37,9 +37,12 @@ type fileState struct {
 	// syncedCount is the number of overwrites that have been removed from the front of overwrites.
 	syncedCount int
 	savedBytes  int
+	// lastWrite is the data of the last write to a Recycled file, at lastWriteOffset.
+	lastWrite       []byte
+	lastWriteOffset int64
 }
 
-// overwrite is a write to existing bytes. Nil oldData stands for zeros.
+// overwrite is a write to existing bytes. Zeros follow oldData up to sizeBytes.
 type overwrite struct {
 	offset    int64
 	sizeBytes int
@@ -217,9 +220,7 @@ func (s *fileState) undo(inner FS) error {
 	}
 	var errs []error
 	for _, change := range slices.Backward(s.overwrites) {
-		if change.oldData == nil {
-			change.oldData = make([]byte, change.sizeBytes)
-		}
+		change.oldData = append(change.oldData, make([]byte, change.sizeBytes-len(change.oldData))...)
 		_, err := file.WriteAt(change.oldData, change.offset)
 		errs = append(errs, err)
 	}

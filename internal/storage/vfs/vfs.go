@@ -33,7 +33,7 @@ const (
 	// I/O must be aligned to BlockBytes; see NewAlignedBuffer.
 	Direct
 	// Recycled declares that writes replace only bytes that are no longer needed. FaultFS then undoes an
-	// unsynced write with zeros, which saves reading the old bytes before each write.
+	// unsynced write with the data of the write before it, or else zeros, which saves a read before each write.
 	Recycled
 	// NoReadahead makes a buffered read fetch only the pages that it asks for. The kernel's readahead grows to
 	// requests of several MiB, and an fsync waits behind each.

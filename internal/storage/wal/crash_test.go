@@ -27,6 +27,8 @@ type crashTest struct {
 	acknowledgedNumber int
 	durablePosition    uint64
 	crashCount         int
+	// hasRollbackMark means that the run continues from a crash that kept a frame without any of its trailer.
+	hasRollbackMark bool
 }
 
 // openAndCompare recovers fileSystem, which must hold every acknowledged batch and account for the rest.
@@ -36,7 +38,8 @@ func (c *crashTest) openAndCompare(fileSystem vfs.FS) (*WAL, int, error) {
 		return nil, 0, err
 	}
 	number, _ := strconv.Atoi(string(recovered.Values[batchNumberKey]))
-	if number < c.acknowledgedNumber || w.DurablePosition() < c.durablePosition || recovered.IsRollbackPossible {
+	isMarkUnexpected := recovered.IsRollbackPossible && !recovered.HasNoTrailer && !c.hasRollbackMark
+	if number < c.acknowledgedNumber || w.DurablePosition() < c.durablePosition || isMarkUnexpected {
 		err = fmt.Errorf(
 			"batchNumber=%d acknowledgedNumber=%d position=%d expectedPosition=%d IsRollbackPossible=%t",
 			number, c.acknowledgedNumber, w.DurablePosition(), c.durablePosition, recovered.IsRollbackPossible)
@@ -129,6 +132,9 @@ func TestCrashAtEveryOperation(t *testing.T) {
 			c := &crashTest{t: t, random: rand.New(rand.NewPCG(seed, 2)), models: []model{newModel()}}
 			fileSystem := vfs.NewMemFS()
 			for range 10 {
+				copied, initial := openWAL(t, newTestOptions(fileSystem.CrashClone(nil)))
+				require.NoError(t, copied.Close())
+				c.hasRollbackMark = initial.IsRollbackPossible
 				removeHook := c.installHook(fileSystem)
 				w, recovered, err := Open(newTestOptions(fileSystem))
 				require.NoError(t, err)

@@ -29,7 +29,8 @@
 //   - Intact. That includes a frame with a sector that still has its earlier contents: its fsync never returned.
 //   - Uncertain, if a copy of the identity is readable. Valid records, terms, votes, deletions and values are kept,
 //     and a replica that lost entries or a snapshot gets a LogState.VoteFloor (salvage.go).
-//   - Recovered.IsRollbackPossible, if something shows a loss of unknown extent.
+//   - Recovered.IsRollbackPossible, if something shows a loss of unknown extent: a last frame without a trailer, or
+//     modification times that no recorded write explains (overwrite.go).
 //   - ErrCorrupt, if a later frame or the end marker (end_marker.go) proves that frames are missing.
 //
 // The result is durable before Open returns, and the invalid frame stays on disk until then (resume.go).

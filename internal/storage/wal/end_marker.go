@@ -13,13 +13,13 @@ import (
 
 // The end marker's file has two blocks, each of which starts with a copy:
 //
-//	checksum:u64 endSequence:u32 endOffset:u32 requiredSequence:u32 requiredOffset:u32 isCleanStop:u8
+//	checksum:u64 endSequence:u32 endOffset:u32 requiredSequence:u32 requiredOffset:u32 isCleanStop:u8 writeTimeNanos:u64
 //
 // The first copy is written after every frame, to the page cache only. The second is written when the marker must be
 // durable, which includes once per segment, so that a torn first copy cannot hide the loss of a segment.
 const (
 	endMarkerFileName = "end-marker"
-	endMarkerBytes    = 25
+	endMarkerBytes    = 33
 	// endMarkerSyncInterval bounds how far the marker lags after a power loss.
 	endMarkerSyncInterval = time.Second
 )
@@ -31,6 +31,8 @@ type endMarker struct {
 	requiredEnd address
 	// isCleanStop means that the process that wrote the marker wrote nothing after end.
 	isCleanStop bool
+	// writeTimeNanos is the Unix time at which a marker that was read had been encoded.
+	writeTimeNanos int64
 }
 
 func (m endMarker) encode(data []byte, salt uint64) {
@@ -38,6 +40,7 @@ func (m endMarker) encode(data []byte, salt uint64) {
 		littleEndian.PutUint32(data[8+4*i:], field)
 	}
 	data[24] = encodeBool(m.isCleanStop)
+	littleEndian.PutUint64(data[25:], uint64(time.Now().UnixNano()))
 	littleEndian.PutUint64(data, xxh3.HashSeed(data[8:endMarkerBytes], salt))
 }
 
@@ -56,6 +59,7 @@ func readEndMarker(options *Options, salt uint64) (marker endMarker, isDamaged b
 			isDamaged = true
 		} else if end := decodeAddress(data[8:]); marker.end.isBefore(end) {
 			marker = endMarker{end: end, requiredEnd: decodeAddress(data[16:]), isCleanStop: data[24] != 0}
+			marker.writeTimeNanos = int64(littleEndian.Uint64(data[25:]))
 		}
 	}
 	return marker, isDamaged, file.Close()

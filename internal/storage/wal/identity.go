@@ -19,8 +19,6 @@ import (
 const (
 	// kindCopy replaces the kind of a copied record. Its original outlives the frame, so its loss costs nothing.
 	kindCopy recordKind = 0
-	// configurationFlag is set in the kind of entries that include a configuration entry.
-	configurationFlag = 0x80
 
 	identityCountBytes = 4
 	// maxSummaryBytes bounds a record's part of the identity, without the key and data of a value.
@@ -85,13 +83,10 @@ func (r *record) appendSummary(buffer []byte) []byte {
 		term = r.hardState.Term
 		indexOrVote = uint64(r.hardState.Vote)
 	}
-	for i := range r.entries {
-		entry := &r.entries[i]
-		term = entry.Term
-		indexOrVote = entry.Index
-		if entry.Kind == raft.EntryConfig {
-			buffer[kindOffset] |= configurationFlag
-		}
+	if len(r.entries) > 0 {
+		last := identifyLastEntry(r.entries)
+		term = last.Term
+		indexOrVote = last.Index
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(r.log))
 	buffer = binary.AppendUvarint(buffer, uint64(r.replica.Node()))
@@ -146,7 +141,7 @@ func (d *identityReader) readSummary() (s recordSummary) {
 	if kind == nil {
 		return s
 	}
-	s.kind = recordKind(kind[0] &^ configurationFlag)
+	s.kind = recordKind(kind[0])
 	s.sizeBytes = uint32(d.readVarint())
 	if s.kind == kindCopy {
 		return s
@@ -164,7 +159,7 @@ func (d *identityReader) readSummary() (s recordSummary) {
 	if s.kind == kindHardState {
 		s.hardState = raft.HardState{Term: term, Vote: ids.ReplicaID(indexOrVote)}
 	} else {
-		s.last = VoteFloor{Term: term, Index: indexOrVote, HasConfiguration: kind[0]&configurationFlag != 0}
+		s.last = VoteFloor{Term: term, Index: indexOrVote}
 	}
 	return s
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -136,6 +137,10 @@ func TestLostSectorOrBlockInLastWriteLeavesItsIdentity(t *testing.T) {
 			for offset := write.start; offset < write.trailerEnd; offset += sizeBytes {
 				damaged := write.after.CrashClone(nil)
 				damage(t, damaged, write.path, offset, sizeBytes)
+				if offset >= write.end && (sizeBytes == vfs.BlockBytes || kind == "EIO") {
+					require.True(t, reopenWAL(t, damaged).HasNoTrailer, "erased successors look the same")
+					continue
+				}
 				requireLastWriteAccounted(t, damaged, fmt.Sprintf("%s offset=%d sizeBytes=%d", kind, offset, sizeBytes))
 			}
 		}
@@ -155,7 +160,7 @@ func (w lastWrite) tearWrite(t *testing.T, isKept func(sectorIndex int) bool) *v
 }
 
 // The frames have an identity of several blocks, and follow a frame of the same size.
-func TestTornWriteNeverMakesRollbackPossible(t *testing.T) {
+func TestTornWriteMakesRollbackPossibleOnlyIfItEqualsAnErasure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const logCount = 800
 		fileSystem := vfs.NewMemFS()
@@ -174,8 +179,16 @@ func TestTornWriteNeverMakesRollbackPossible(t *testing.T) {
 				func(i int) bool { return i >= count },
 				func(int) bool { return random.IntN(10) <= count%9 },
 			} {
-				reopened, recovered := openWAL(t, newTestOptions(write.tearWrite(t, isKept)))
-				require.False(t, recovered.IsRollbackPossible, "count=%d", count)
+				kept := make([]bool, (write.trailerEnd-write.start)/vfs.SectorBytes)
+				for i := range kept {
+					kept[i] = isKept(i)
+				}
+				// The former trailer is replaced, and the new one is absent where a successor would have been.
+				trailer := kept[(write.end-write.start)/vfs.SectorBytes:]
+				isLikeErasure := !slices.Contains(kept[:len(trailer)], false) &&
+					!slices.Contains(trailer[:emptyWriteBytes/vfs.SectorBytes], true)
+				reopened, recovered := openWAL(t, newTestOptions(write.tearWrite(t, func(i int) bool { return kept[i] })))
+				require.Equal(t, isLikeErasure, recovered.IsRollbackPossible, "count=%d", count)
 				require.Len(t, recovered.Logs, logCount)
 				require.NoError(t, reopened.Close())
 			}
@@ -268,9 +281,9 @@ func TestIdentityCoversEveryKindOfRecord(t *testing.T) {
 		batch.AddEntries(1, testReplica, []raft.Entry{{Index: 2, Term: 4, Kind: raft.EntryConfig}, {Index: 3, Term: 4}})
 		batch.AddHardState(1, testReplica, raft.HardState{Term: 5, Vote: 9, Commit: 3})
 		expected[1].HardState = raft.HardState{Term: 5, Vote: 9, Commit: 1}
-		expected[1].VoteFloor = VoteFloor{Term: 4, Index: 3, HasConfiguration: true}
+		expected[1].VoteFloor = VoteFloor{Term: 4, Index: 3}
 		batch.AddSnapshot(2, testReplica, 50, []byte("snapshot"), false)
-		expected[2].VoteFloor = VoteFloor{Term: 3, Index: 50, HasConfiguration: true}
+		expected[2].VoteFloor = VoteFloor{Term: 3, Index: 50}
 		batch.AddCheckpoint(3, testReplica, 2, []byte("checkpoint"))
 		batch.AddDelete(4, testReplica)
 		delete(expected, 4)

@@ -28,7 +28,9 @@ type recovery struct {
 	files      []*segment
 	bySequence map[uint32]*segment
 	// version is the format version in the metadata file.
-	version         uint32
+	version uint32
+	// formerMarker is the end marker that the last process left.
+	formerMarker    endMarker
 	isMarkerDamaged bool
 	// last is the last valid frame, and tail is what follows it in its segment.
 	last frameHeader
@@ -98,6 +100,7 @@ func (r *recovery) judgeTail() (tailVerdict, error) {
 	if err != nil {
 		return tailVerdict{}, err
 	}
+	r.formerMarker = marker
 	r.isMarkerDamaged = isDamaged
 	// The marker durably names a segment before the segment's third frame is written.
 	isOutdated := marker.end.sequence < r.last.sequence && r.last.offset > vfs.BlockBytes
@@ -105,7 +108,10 @@ func (r *recovery) judgeTail() (tailVerdict, error) {
 	r.result.HasBadEndMarker = !r.last.isVersion1() && (isDamaged || isOutdated)
 	r.result.IsCleanStop = marker.isCleanStop && marker.end == end
 	r.result.HasTornTail = r.tail.next != nil || r.tornSegment != nil
-	return r.tail.judge(r.last, r.bySequence[r.last.sequence].capacityBytes, marker)
+	verdict, err := r.tail.judge(r.last, r.bySequence[r.last.sequence].capacityBytes, marker)
+	r.result.HasNoTrailer = verdict.hasNoTrailer
+	verdict.isExtentUnknown = verdict.isExtentUnknown || r.isOverwritten(marker)
+	return verdict, err
 }
 
 func (r *recovery) openFiles() error {
@@ -229,6 +235,7 @@ func (r *recovery) findLastFrame() error {
 		isContinued := r.tornSegment == nil || r.tail.next.previousEnd == end
 		r.last = frames.last
 		r.tail, err = window.scanTail(end, r.salt)
+		r.tail.isLastIncomplete = frames.isLastIncomplete
 		switch {
 		case err != nil:
 			return err

@@ -34,6 +34,8 @@ type Recovered struct {
 	IsRollbackPossible bool
 	// HasTornTail is true if the last frame was invalid. IsRollbackPossible and the vote floors have the result.
 	HasTornTail bool
+	// HasNoTrailer is true if nothing shows that the last readable frame had no successor. It implies IsRollbackPossible.
+	HasNoTrailer bool
 	// IsCleanStop is true if the WAL ends where Close left it.
 	IsCleanStop bool
 	// HasBadEndMarker is true if the end marker was missing, damaged or an older copy. Open has replaced it.

@@ -106,7 +106,9 @@ func (r *recovery) writeLossBatch(batch *Batch) error {
 	if next == nil {
 		var err error
 		next, err = r.pool.acquireSegment(sizeBytes)
-		if err != nil {
+		if isNoSpace(err) {
+			return r.writeLossBatchInPlace(batch)
+		} else if err != nil {
 			return fmt.Errorf("record the loss of the last write: %w", err)
 		}
 	} else if next.capacityBytes < sizeBytes {
@@ -117,6 +119,32 @@ func (r *recovery) writeLossBatch(batch *Batch) error {
 		next.capacityBytes = sizeBytes
 	}
 	r.activateSegment(next)
+	return r.persistAndReplay(batch)
+}
+
+// writeLossBatchInPlace overwrites the invalid frame, which needs no space. A torn write could destroy that frame's
+// identity, so the new frame has the rollback mark, and only that if the segment has no room for batch.
+func (r *recovery) writeLossBatchInPlace(batch *Batch) error {
+	batch.SetValue(rollbackMarkKey, nil)
+	if !r.hasRoom(batch.size) {
+		batch = new(Batch)
+		batch.SetValue(rollbackMarkKey, nil)
+	}
+	if r.active.usedBytes+emptyWriteBytes > r.active.capacityBytes {
+		return fmt.Errorf("record the loss of the last write: path=%s: %w", r.active.path, vfs.ErrNoSpace)
+	}
+	// The new frame may be shorter than the invalid one.
+	marker, err := openEndMarkerFile(&r.options, r.salt, endMarker{end: r.formerMarker.end, requiredEnd: r.end})
+	if err != nil {
+		return err
+	}
+	if err := marker.file.Close(); err != nil {
+		return err
+	}
+	return r.persistAndReplay(batch)
+}
+
+func (r *recovery) persistAndReplay(batch *Batch) error {
 	header, err := r.persistFrame([]*Batch{batch}, batch.size)
 	if err != nil {
 		return err

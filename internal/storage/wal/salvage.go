@@ -144,7 +144,7 @@ func (s *salvager) addVoteFloors() {
 		if replica.lostSnapshotIndex > 0 {
 			// The replica's term is only an upper bound for the snapshot's, so it does not supersede a higher index.
 			index := max(replica.lostSnapshotIndex, floor.Index)
-			floor = floor.merge(VoteFloor{Term: replica.hardState.Term, Index: index, HasConfiguration: true})
+			floor = floor.merge(VoteFloor{Term: replica.hardState.Term, Index: index})
 		}
 		if replica.hasLoss && !floor.isReached(replica.last, replica.checkpointIndex) {
 			s.batch.addRecord(record{

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -69,7 +70,21 @@ func (w *scanWindow) readHeader(offset int64, salt uint64) (header frameHeader, 
 }
 
 // frameRange has the first and the last valid frame of a segment, unless its usedBytes is 0.
-type frameRange struct{ first, last frameHeader }
+type frameRange struct {
+	first, last frameHeader
+	// isLastIncomplete means that a sector of the padding of last still has its earlier contents.
+	isLastIncomplete bool
+}
+
+// hasHeaderSector reports whether a whole sector of padding, which ends at a sector boundary, starts with a header.
+func hasHeaderSector(padding []byte, salt uint64) bool {
+	for sector := range slices.Chunk(padding[len(padding)%vfs.SectorBytes:], vfs.SectorBytes) {
+		if _, isValid := decodeFrameHeader(sector, salt); isValid {
+			return true
+		}
+	}
+	return false
+}
 
 // scanFrames passes the payload of each frame up to the first invalid one to visit, and sets the segment's usedBytes.
 func (w *scanWindow) scanFrames(salt uint64, visit func(payload []byte, start address) error) (frames frameRange, err error) {
@@ -94,6 +109,7 @@ func (w *scanWindow) scanFrames(salt uint64, visit func(payload []byte, start ad
 		if frames.last = header; s.usedBytes == 0 {
 			frames.first = header
 		}
+		frames.isLastIncomplete = hasHeaderSector(frame[header.computePayloadStart():][header.payloadBytes:], salt)
 		s.usedBytes = header.computeEnd()
 	}
 }

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -14,6 +15,20 @@ type tail struct {
 	firstStaleOffset int64
 	// unreadableBlockCount counts the blocks before firstStaleOffset that the disk cannot read.
 	unreadableBlockCount int
+	// nextTrailerOffset is the first sector of the trailer of next that is readable, or the capacity.
+	nextTrailerOffset int64
+	// isLastIncomplete is frameRange.isLastIncomplete.
+	isLastIncomplete bool
+}
+
+// mayHideSuccessor reports whether a frame after reached may have been durable. Its write would have followed a
+// complete write of reached, and replaced every sector of the next two blocks.
+func (t tail) mayHideSuccessor(reached frameHeader, capacityBytes int64) bool {
+	if reached.isVersion1() || t.isLastIncomplete || (t.next != nil && t.isNextIncomplete(capacityBytes)) {
+		return false
+	}
+	successorEnd := reached.computeEnd() + emptyWriteBytes
+	return min(t.firstStaleOffset, t.nextTrailerOffset) >= successorEnd
 }
 
 // isNextIncomplete reports whether the write of next left a sector unchanged. Its fsync then never returned, so
@@ -25,7 +40,7 @@ func (t tail) isNextIncomplete(capacityBytes int64) bool {
 // scanTail examines every sector from end.offset on. It fails if it finds a frame later than the one at end: that
 // proves that the invalid frame at end was once durable, and has overwritten its trailer.
 func (w *scanWindow) scanTail(end address, salt uint64) (tail, error) {
-	result := tail{firstStaleOffset: w.segment.capacityBytes}
+	result := tail{firstStaleOffset: w.segment.capacityBytes, nextTrailerOffset: w.segment.capacityBytes}
 	for block := int64(end.offset); block < w.segment.capacityBytes; block += vfs.BlockBytes {
 		data, err := w.read(block, block+vfs.BlockBytes)
 		if err != nil {
@@ -40,10 +55,12 @@ func (w *scanWindow) scanTail(end address, salt uint64) (tail, error) {
 			case !isValid || !header.hasCopyAt(offset):
 			case header.isBefore(end):
 				result.firstStaleOffset = min(result.firstStaleOffset, offset)
-			case header.address == end && result.next == nil:
-				next := header
-				result.next = &next
-			case header.address != end && header.offset > 0:
+			case header.address == end:
+				result.next = cmp.Or(result.next, new(header))
+				if header == *result.next && offset > int64(end.offset) {
+					result.nextTrailerOffset = min(result.nextTrailerOffset, offset)
+				}
+			case header.offset > 0:
 				return result, fmt.Errorf(
 					"%w: an invalid frame precedes a valid one: path=%s invalidOffset=%d validOffset=%d",
 					ErrCorrupt, w.segment.path, end.offset, header.offset)
@@ -59,6 +76,8 @@ type tailVerdict struct {
 	uncertain *frameHeader
 	// isExtentUnknown means that frames of unknown contents may have been durable.
 	isExtentUnknown bool
+	// hasNoTrailer is Recovered.HasNoTrailer.
+	hasNoTrailer bool
 }
 
 // judge interprets the tail after the frame last, in a segment of capacityBytes.
@@ -76,7 +95,9 @@ func (t tail) judge(last frameHeader, capacityBytes int64, marker endMarker) (ve
 	if marker.isCleanStop && !marker.end.isBefore(end) {
 		return verdict, nil
 	}
+	verdict.hasNoTrailer = t.mayHideSuccessor(reached, capacityBytes)
 	// A frame and its trailer take two blocks, so that one unreadable block cannot hide them.
-	verdict.isExtentUnknown = reached.computeTrailerEnd() > capacityBytes || t.unreadableBlockCount > 1
+	verdict.isExtentUnknown = reached.computeTrailerEnd() > capacityBytes || t.unreadableBlockCount > 1 ||
+		verdict.hasNoTrailer
 	return verdict, nil
 }

@@ -2,15 +2,13 @@ package wal
 
 import "github.com/saltmarsh/weir/internal/core/raft"
 
-// voteFloorBodyBytes is the size of term:u64 hasConfiguration:u8. The index is in the record's header.
-const voteFloorBodyBytes = 9
+// voteFloorBodyBytes is the size of term:u64. The index is in the record's header.
+const voteFloorBodyBytes = 8
 
 // VoteFloor identifies the most up-to-date entry that a replica may have acknowledged and no longer has. It ends
 // once the replica's durable log is at least as up to date, or the replica is deleted.
 type VoteFloor struct {
 	Term, Index uint64
-	// HasConfiguration is true if a lost record was a snapshot or held a configuration entry.
-	HasConfiguration bool
 }
 
 // identifyLastEntry returns the term and index of the last of entries, or the zero value.
@@ -34,20 +32,18 @@ func (f VoteFloor) isReached(last VoteFloor, checkpointIndex uint64) bool {
 
 // merge returns the floor that covers both losses.
 func (f VoteFloor) merge(other VoteFloor) VoteFloor {
-	merged := f
 	if other.isAfter(f) {
-		merged = other
+		return other
 	}
-	merged.HasConfiguration = f.HasConfiguration || other.HasConfiguration
-	return merged
+	return f
 }
 
 func (f VoteFloor) encodeBody() []byte {
-	return append(littleEndian.AppendUint64(nil, f.Term), encodeBool(f.HasConfiguration))
+	return littleEndian.AppendUint64(nil, f.Term)
 }
 
 func (r *record) decodeVoteFloor() VoteFloor {
-	return VoteFloor{Term: littleEndian.Uint64(r.data), Index: r.index, HasConfiguration: r.data[8] != 0}
+	return VoteFloor{Term: littleEndian.Uint64(r.data), Index: r.index}
 }
 
 // maybeEndVoteFloor ends the floor of log if r, which was just applied, has reached it. Segments retire in order, so

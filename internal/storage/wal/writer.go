@@ -339,6 +339,7 @@ func (w *writer) encodeFrame(header *frameHeader, batches []*Batch, size frameSi
 	header.payloadBytes = uint32(len(payload))
 	header.payloadChecksum = xxh3.Hash(payload)
 	header.identityChecksum = xxh3.Hash(w.identity)
+	header.writeTimeNanos = time.Now().UnixNano()
 	header.encode(frame, w.salt)
 	copy(frame[frameHeaderBytes:], w.identity)
 
