@@ -83,7 +83,20 @@ func (n *Node) repairDamagedLogs() {
 }
 
 func (n *Node) scrubReplica(log ids.LogID, class iosched.Class) {
-	repairedBytes, err := n.engine.Scrub(n.ctx, log, class, func(from store.Position) (store.Chunk, error) {
+	err := n.repairRecords(n.ctx, log, class)
+	if err != nil && n.ctx.Err() == nil {
+		n.metrics.scrubFailures.Inc()
+		n.config.Logger.Error("cannot verify or repair stored records", "log", log, "error", err)
+	}
+}
+
+// RepairRecords verifies the stored records of the running replica of log, if any, and repairs them from its peers.
+func (n *Node) RepairRecords(ctx context.Context, log ids.LogID) error {
+	return n.repairRecords(ctx, log, iosched.Snapshot)
+}
+
+func (n *Node) repairRecords(ctx context.Context, log ids.LogID, class iosched.Class) error {
+	repairedBytes, err := n.engine.Scrub(ctx, log, class, func(from store.Position) (store.Chunk, error) {
 		var sources []ids.NodeID
 		for _, status := range n.ReplicaStatuses(log) {
 			for _, member := range status.Configuration.Members() {
@@ -92,11 +105,11 @@ func (n *Node) scrubReplica(log ids.LogID, class iosched.Class) {
 				}
 			}
 		}
-		return n.snapshots.FetchChunk(n.ctx, log, sources, from)
+		return n.snapshots.FetchChunk(ctx, log, sources, from)
 	})
 	n.metrics.repairedBytes.Add(float64(repairedBytes))
-	if err != nil && n.ctx.Err() == nil && !errors.Is(err, apply.ErrUnknownLog) && !errors.Is(err, store.ErrTrimmed) {
-		n.metrics.scrubFailures.Inc()
-		n.config.Logger.Error("cannot verify or repair stored records", "log", log, "error", err)
+	if errors.Is(err, apply.ErrUnknownLog) || errors.Is(err, store.ErrTrimmed) && !errors.Is(err, store.ErrCorrupt) {
+		return nil
 	}
+	return err
 }

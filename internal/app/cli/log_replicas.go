@@ -98,7 +98,8 @@ func newLogRecoverCommand(options *globalOptions) *cobra.Command {
 	}
 	isConfirmed := command.Flags().Bool("yes", false, "accept the possible loss of acknowledged records")
 	fromNode := command.Flags().String("from", "", "continue from the records of this node, not the longest history")
-	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
+	// The recovery verifies all records of the log, so it has no time limit by default.
+	return options.setAdminAction(command, 0, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
 		name := arguments[0]
 		response, err := admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: name, Confirm: *isConfirmed, FromNode: *fromNode})
 		if err != nil {

@@ -38,13 +38,15 @@ func (d *Delta) IsEmpty() bool {
 // log is created or deleted, once per call.
 func (s *State) Apply(deltas ...*Delta) *State {
 	next := &State{
-		ClusterID: s.ClusterID, Version: s.Version + uint64(len(deltas)), NextNodeID: s.NextNodeID, NextLogID: s.NextLogID,
+		ClusterID: s.ClusterID, Version: s.Version, NextNodeID: s.NextNodeID, NextLogID: s.NextLogID,
 		nodes: cloneMap(s.nodes), logs: s.logs, tokensByHash: cloneMap(s.tokensByHash),
 		clusterVersion: s.clusterVersion,
 		tombstones:     slices.Clip(s.tombstones),
+		revokedTokens:  slices.Clip(s.revokedTokens),
 	}
 	logs := newLogTableEditor(&next.logs)
 	for _, delta := range deltas {
+		next.Version++
 		next.applyDelta(delta, logs)
 	}
 	return next
@@ -70,11 +72,18 @@ func (s *State) applyDelta(delta *Delta, logs *logTableEditor) {
 		logs.setLog(id, nil)
 	}
 	for _, log := range delta.PutLogs {
+		former := s.Log(log.ID)
+		if former != nil && former.Settings != log.Settings && s.clusterVersion >= ids.ClusterVersion2 {
+			log.SettingsVersion = s.Version
+		}
 		logs.setLog(log.ID, &log)
 		s.NextLogID = max(s.NextLogID, log.ID+1)
 	}
 	for _, hash := range delta.DeleteTokens {
 		delete(s.tokensByHash, hash)
+	}
+	if s.clusterVersion >= ids.ClusterVersion2 {
+		s.revokedTokens = append(s.revokedTokens, delta.DeleteTokens...)
 	}
 	for _, token := range delta.PutTokens {
 		s.tokensByHash[token.Hash] = &token

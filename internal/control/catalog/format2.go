@@ -57,6 +57,7 @@ func (s *State) toMessage() *catalogv1.State {
 		Logs:           convertAll(s.AllLogs(), (*Log).toMessage),
 		Tokens:         convertAll(s.Tokens(), (*Token).toMessage),
 		Tombstones:     convertAll(s.tombstones, Tombstone.toMessage),
+		RevokedTokens:  s.revokedTokens,
 	}
 }
 
@@ -73,6 +74,7 @@ func parseState(message *catalogv1.State) *State {
 		PutLogs:       convertAll(message.Logs, parseLog),
 		PutTokens:     convertAll(message.Tokens, parseToken),
 		PutTombstones: convertAll(message.Tombstones, parseTombstone),
+		DeleteTokens:  message.RevokedTokens,
 	})
 	return state
 }
@@ -116,6 +118,7 @@ func (l Log) toMessage() *catalogv1.Log {
 		Retiring:               convertIntegers[uint64](l.Retiring),
 		Moving:                 l.Moving,
 		NextGeneration:         l.NextGeneration,
+		SettingsVersion:        l.SettingsVersion,
 		Deleting:               l.Deleting,
 		Recoveries:             convertAll(l.Recoveries, Recovery.toMessage),
 		RetentionBytes:         l.Settings.RetentionBytes,
@@ -146,6 +149,7 @@ func parseLog(message *catalogv1.Log) Log {
 			IdempotencyWindow: time.Duration(message.IdempotencyWindowNanos),
 		},
 	}
+	log.SettingsVersion = message.SettingsVersion
 	if len(log.Voters) == 0 {
 		log.Voters = log.InitialVoters
 	}

@@ -26,6 +26,8 @@ type State struct {
 	logs           logTable
 	tokensByHash   map[string]*Token
 	tombstones     []Tombstone
+	// revokedTokens has the hashes of the tokens that were deleted at cluster version 2 or later. It only grows.
+	revokedTokens []string
 
 	sortOnce   sync.Once
 	sortedLogs []*Log

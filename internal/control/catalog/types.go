@@ -114,6 +114,8 @@ type Log struct {
 	// NextGeneration is the generation of the next replica to be added.
 	NextGeneration uint32
 	Settings       Settings
+	// SettingsVersion is the version of the catalog that last changed Settings, or 0 below cluster version 2.
+	SettingsVersion uint64
 	// Deleting means that the nodes must delete their replicas. It is never cleared.
 	Deleting bool
 	// Recoveries lists the log's forced recoveries, oldest first. It only grows.

@@ -75,6 +75,9 @@ type Cluster struct {
 	startedSyncs         atomic.Uint64
 	finishedSync         uint64 // guarded by syncSlot
 
+	// isWaitingAfterRestore is true while checkSoleVoters waits. Clearing it ends the wait.
+	isWaitingAfterRestore atomic.Bool
+
 	// stopping is set once the node hands over its logs.
 	stopping atomic.Bool
 	cancel   context.CancelFunc

@@ -45,7 +45,6 @@ func (s *session) followCatalog(ctx context.Context) error {
 	for ctx.Err() == nil {
 		maps.DeleteFunc(failureTimes, func(_ ids.NodeID, failedAt time.Time) bool { return time.Since(failedAt) > relayRetryDelay })
 		relays := slices.DeleteFunc(listRelays(s.Catalog(), s.identity.NodeID), func(id ids.NodeID) bool { return !failureTimes[id].IsZero() })
-		startTime := time.Now()
 		var err error
 		if len(relays) == 0 {
 			err = s.pollLeader(ctx)
@@ -53,7 +52,6 @@ func (s *session) followCatalog(ctx context.Context) error {
 			failureTimes[relays[0]] = time.Now()
 		}
 		if err == nil {
-			s.catalogChecks.pollTime.Store(&startTime)
 			s.polledAt.Store(new(time.Now()))
 		} else {
 			pace.Wait(ctx, retryDelay)

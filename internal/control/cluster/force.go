@@ -47,6 +47,22 @@ func (c *Cluster) FindStoredOffsets(
 	return offsets, nil
 }
 
+// RepairRecords verifies the records of log on the node id, and repairs them from the reachable replicas.
+func (c *Cluster) RepairRecords(ctx context.Context, log ids.LogID, id ids.NodeID) error {
+	client, err := c.dialNode(id)
+	if err != nil {
+		return err
+	}
+	request := &clusterv1.FindStoredOffsetRequest{Recipient: client.recipient, LogId: uint64(log), Repair: true}
+	_, err = client.FindStoredOffset(ctx, request)
+	if err != nil {
+		return fmt.Errorf("%w: the records on %s could not be verified or repaired; bring back another replica, "+
+			"or choose a node with --from, which accepts its damage: %s",
+			catalog.ErrPrecondition, c.Catalog().NodeName(id), status.Convert(err).Message())
+	}
+	return nil
+}
+
 // ForceSoleVoter rebuilds a log from recovery.Survivor, which is an existing replica or the log's next one. Every other
 // replica is archived. The controller then adds new replicas.
 func (c *Cluster) ForceSoleVoter(ctx context.Context, log ids.LogID, recovery catalog.Recovery) error {
@@ -118,6 +134,21 @@ func (s *session) forceSoleVoter(ctx context.Context, log ids.LogID) error {
 		if !pace.Wait(ctx, retryDelay) {
 			return ctx.Err()
 		}
+	}
+	return s.trimDamagedDeltas(ctx)
+}
+
+// trimDamagedDeltas empties the log of the catalog's sole voter if damage would keep new replicas from copying it.
+func (s *session) trimDamagedDeltas(ctx context.Context) error {
+	for s.node.RepairRecords(ctx, ids.CatalogLog) != nil {
+		durable, err := s.waitForPosition(ctx, s.Catalog().Position())
+		if err != nil {
+			return err
+		}
+		if err := s.node.Trim(ctx, ids.CatalogLog, durable.Version); err != nil {
+			return err
+		}
+		pace.Wait(ctx, retryDelay)
 	}
 	return nil
 }

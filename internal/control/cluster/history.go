@@ -55,6 +55,27 @@ func (s *session) recordCatalogRecovery(ctx context.Context, state *catalog.Stat
 	return true, err
 }
 
+// carryOverChanges commits what catalog.State.BuildCarryOver finds in the durable copy, before state replaces that
+// copy. It returns state or a later one of the same history.
+func (r *reconciler) carryOverChanges(ctx context.Context, state *catalog.State) (*catalog.State, error) {
+	for r.isHistoryReplaced(state) && !new(state.BuildCarryOver(r.saved)).IsEmpty() {
+		r.logger.Warn("repeating the revocations and raised limits of the catalog's replaced history")
+		next, err := r.UpdateCatalog(ctx, func(newest *catalog.State) (catalog.Delta, error) {
+			return newest.BuildCarryOver(r.saved), nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		if next.HistoryID() != state.HistoryID() {
+			return nil, errOtherHistory
+		}
+		// next may have forced removals that state lacks.
+		r.archiveReplicas(next)
+		state = next
+	}
+	return state, nil
+}
+
 // exchangeCatalogs makes this node and the one of client, which follows the history otherID, both follow the later one.
 func (s *session) exchangeCatalogs(ctx context.Context, client nodeClient, otherID uint64) error {
 	state := s.Catalog()

@@ -61,7 +61,7 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 			return err
 		}
 		var retry <-chan time.Time
-		if err := r.reconcileState(state); err != nil && ctx.Err() == nil {
+		if err := r.reconcileState(ctx, state); err != nil && ctx.Err() == nil {
 			s.logger.Error("cannot bring the replicas in line with the catalog; retrying", "version", state.Version, "error", err)
 			retry = time.After(reconcileRetryDelay)
 		} else if !r.saveDeadline.IsZero() {
@@ -112,7 +112,11 @@ func (r *reconciler) saveCatalog(state *catalog.State) error {
 	return nil
 }
 
-func (r *reconciler) reconcileState(state *catalog.State) error {
+func (r *reconciler) reconcileState(ctx context.Context, state *catalog.State) error {
+	state, err := r.carryOverChanges(ctx, state)
+	if err != nil {
+		return err
+	}
 	archiveErr := errors.Join(slices.Collect(maps.Values(r.archiveErrors))...)
 	if archiveErr != nil && r.isHistoryReplaced(state) {
 		return archiveErr // Only the durable copy tells which replicas belong to the replaced history.

@@ -137,7 +137,7 @@ func (v *service) FetchCatalog(ctx context.Context, request *clusterv1.FetchCata
 	hasChanges := func() bool { return s.Catalog().Position().IsAfter(base) }
 	switch {
 	case base.HistoryID > s.Catalog().HistoryID():
-		return nil, convertLeaderError(&node.NotLeaderError{})
+		return nil, ConvertError(errOtherHistory)
 	case request.Mode == clusterv1.FetchCatalogRequest_MODE_LINEARIZABLE:
 		if err := s.readCatalogLog(ctx); err != nil {
 			return nil, convertLeaderError(err)
@@ -225,13 +225,18 @@ func (v *service) ForceSoleVoter(ctx context.Context, request *clusterv1.ForceSo
 	return &clusterv1.ForceSoleVoterResponse{}, ConvertError(s.forceSoleVoter(ctx, ids.LogID(request.LogId)))
 }
 
-func (v *service) FindStoredOffset(_ context.Context, request *clusterv1.FindStoredOffsetRequest) (*clusterv1.FindStoredOffsetResponse, error) {
+func (v *service) FindStoredOffset(ctx context.Context, request *clusterv1.FindStoredOffsetRequest) (*clusterv1.FindStoredOffsetResponse, error) {
 	s, err := v.getSession(request.Recipient)
 	if err != nil {
 		return nil, err
 	}
 	if s.reconciled.Load() == nil && ids.LogID(request.LogId) != ids.CatalogLog {
 		return nil, status.Errorf(codes.Unavailable, "node %s has not started its replicas", s.Name())
+	}
+	if request.Repair {
+		if err := s.node.RepairRecords(ctx, ids.LogID(request.LogId)); err != nil {
+			return nil, ConvertError(err)
+		}
 	}
 	offsets, err := s.node.FindStoredOffsets(ids.LogID(request.LogId))
 	response := &clusterv1.FindStoredOffsetResponse{NextOffset: offsets.Store, ReplicaNextOffset: offsets.Replica}

@@ -4,10 +4,8 @@ package cluster
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
@@ -15,45 +13,67 @@ import (
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
-// catalogChecks records when other nodes last had no newer catalog than this one. Each time is the start of a call.
+// catalogChecks records when other nodes last had no newer catalog than this one.
 type catalogChecks struct {
-	// pollTime is that of followCatalog, and nil before its first success.
-	pollTime atomic.Pointer[time.Time]
-	// peerTimes maps ids.NodeID to time.Time.
+	// peerTimes maps an ids.NodeID to the time.Time at which the last successful call began.
 	peerTimes sync.Map
+	// requestedPeers is the set of the ids.NodeID that followPeerCatalogs is to call. requested follows each addition.
+	requestedPeers sync.Map
+	requested      signal
 }
 
-func (c *catalogChecks) hasPolledWithin(duration time.Duration) bool {
-	pollTime := c.pollTime.Load()
-	return pollTime != nil && time.Since(*pollTime) < duration
+// checkPeer reports whether peer was checked within relayExpiry, and requests a new check before that time ends.
+func (c *catalogChecks) checkPeer(peer ids.NodeID) bool {
+	value, _ := c.peerTimes.Load(peer)
+	checkTime, _ := value.(time.Time)
+	age := time.Since(checkTime)
+	if age > relayExpiry-pollTimeout {
+		_, wasRequested := c.requestedPeers.LoadOrStore(peer, true)
+		if !wasRequested {
+			c.requested.broadcast()
+		}
+	}
+	return age < relayExpiry
+}
+
+func (c *catalogChecks) listRequestedPeers() (peers []ids.NodeID) {
+	for peer := range c.requestedPeers.Range {
+		peers = append(peers, peer.(ids.NodeID))
+	}
+	return peers
 }
 
 // areSettingsCurrent reports whether the local replica of id has every change of settings that ConfirmSettings
-// accepted over relayExpiry ago. It does not block.
+// accepted over relayExpiry ago. It does not block. Only a majority of the log's voters proves that: a relay, or a
+// deposed leader of the catalog, may have missed the change too.
 func (s *session) areSettingsCurrent(id ids.LogID) bool {
-	reconciled, log := s.reconciled.Load(), s.Catalog().Log(id)
-	if reconciled == nil || log == nil || reconciled.Log(id) == nil || reconciled.Log(id).Settings != log.Settings {
+	reconciled := s.reconciled.Load()
+	if reconciled == nil || reconciled.Log(id) == nil {
 		return false
 	}
-	if s.catalogChecks.hasPolledWithin(relayExpiry) {
-		return true
-	}
+	log := reconciled.Log(id)
 	checkedCount := 0
 	for _, node := range log.VoterNodes() {
-		checkTime, isFound := s.catalogChecks.peerTimes.Load(node)
-		if node == s.identity.NodeID || isFound && time.Since(checkTime.(time.Time)) < relayExpiry {
+		if node == s.identity.NodeID || s.catalogChecks.checkPeer(node) {
 			checkedCount++
 		}
 	}
-	return checkedCount > len(log.Voters)/2
+	// The catalog is read last, so that it has what those checks have fetched.
+	newest := s.Catalog().Log(id)
+	return checkedCount > len(log.Voters)/2 &&
+		newest != nil && newest.Settings == log.Settings && slices.Equal(newest.Voters, log.Voters)
 }
 
-// followPeerCatalogs adopts the copies of this node's peers while the catalog's leader does not answer.
+// followPeerCatalogs adopts the copies of the peers that areSettingsCurrent needs.
 func (s *session) followPeerCatalogs(ctx context.Context) error {
-	for pace.Wait(ctx, pollTimeout) {
-		if !s.catalogChecks.hasPolledWithin(longPollDuration + pollTimeout) {
-			peers := slices.Collect(maps.Keys(s.Catalog().ListPeers(s.identity.NodeID)))
-			callClusterService(ctx, s.Cluster, peers, attemptTimeout, s.checkPeerCatalog)
+	checks := &s.catalogChecks
+	hasRequests := func() bool { return ctx.Err() == nil && len(checks.listRequestedPeers()) > 0 }
+	for checks.requested.waitUntil(ctx, hasRequests) == nil {
+		peers := checks.listRequestedPeers()
+		callClusterService(ctx, s.Cluster, peers, pollTimeout, s.checkPeerCatalog)
+		pace.Wait(ctx, retryDelay)
+		for _, peer := range peers {
+			checks.requestedPeers.Delete(peer)
 		}
 	}
 	return nil

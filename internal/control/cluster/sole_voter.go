@@ -4,15 +4,27 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
+
+// RestoreWaitReason explains IsWaitingAfterRestore to an operator.
+const RestoreWaitReason = "the data directory may be an old copy, and holds the only voter of a log, " +
+	"which may have moved since; waiting for a majority of the catalog on other nodes. Add current nodes to --join " +
+	"or, if there are none, accept the directory with 'weir log recover _catalog --yes' at this node's address"
+
+// IsWaitingAfterRestore reports whether the node starts no replica for RestoreWaitReason.
+func (c *Cluster) IsWaitingAfterRestore() bool { return c.isWaitingAfterRestore.Load() }
+
+// AcceptRestore ends that wait. The node's sole voters continue from what the directory has.
+func (c *Cluster) AcceptRestore() { c.isWaitingAfterRestore.Store(false) }
 
 // checkSoleVoters returns node.ErrStateLost if a suspect directory is a copy from before a log gained other voters.
 // A sole voter wins a unanimous election by itself, and its old catalog lists no witness, so the node first waits
@@ -24,13 +36,11 @@ func (s *session) checkSoleVoters(ctx context.Context) error {
 	if len(soleLogs) == 0 {
 		return nil
 	}
+	s.isWaitingAfterRestore.Store(true)
+	defer s.isWaitingAfterRestore.Store(false)
 	logWaiting := rate.Sometimes{Interval: joinLogInterval}
-	for !s.fetchCatalogOfOthers(ctx) {
-		logWaiting.Do(func() {
-			s.logger.Warn("the data directory may be an old copy, and holds the only voter of a log; " +
-				"waiting for the catalog's leader or for every node in --join. " +
-				"Remove from --join the nodes that are gone for good")
-		})
+	for !s.fetchCatalogOfOthers(ctx) && s.IsWaitingAfterRestore() {
+		logWaiting.Do(func() { s.logger.Warn(RestoreWaitReason) })
 		if !pace.Wait(ctx, 2*retryDelay) {
 			return ctx.Err()
 		}
@@ -44,14 +54,18 @@ func (s *session) checkSoleVoters(ctx context.Context) error {
 	return nil
 }
 
-// fetchCatalogOfOthers adopts the newest catalog at the join addresses. It reports whether all of them have answered,
-// or else the catalog's leader. A node that answers can be as far behind as the copy.
+// fetchCatalogOfOthers adopts the newest catalog within reach. It reports whether the catalog's leader or a majority
+// of its voters has answered, without this node. Any other node can be as far behind as the copy.
 func (s *session) fetchCatalogOfOthers(ctx context.Context) bool {
-	var group errgroup.Group
+	var calls sync.WaitGroup
 	for _, address := range s.config.Join {
-		group.Go(func() error { return s.fetchCatalogAt(ctx, address) })
+		calls.Go(func() { s.fetchCatalogAt(ctx, address) })
 	}
-	if group.Wait() == nil {
+	calls.Wait()
+	state := s.Catalog()
+	others := slices.DeleteFunc(slices.Clone(state.NodeIDs()), func(id ids.NodeID) bool { return id == s.identity.NodeID })
+	answered, _ := callClusterService(ctx, s.Cluster, others, pollTimeout, s.fetchCopy)
+	if s.Catalog() == state && !state.Log(ids.CatalogLog).MayHaveQuorumWithout(answered) {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*attemptTimeout)
@@ -60,20 +74,24 @@ func (s *session) fetchCatalogOfOthers(ctx context.Context) bool {
 	return err == nil
 }
 
-// fetchCatalogAt adopts the catalog of the node at address, if that is newer. It fails if no node answers.
-func (s *session) fetchCatalogAt(ctx context.Context, address string) error {
+// fetchCopy adopts the catalog of client's node, which may be starting too. It asks for all changes since version 0,
+// because such a node answers with an error if it has none.
+func (s *session) fetchCopy(ctx context.Context, client nodeClient) (hasAnswered bool, err error) {
+	changes, err := client.FetchCatalog(ctx, &clusterv1.FetchCatalogRequest{Recipient: client.recipient})
+	if err == nil {
+		err = s.catalog.applyChanges(catalog.Position{}, changes)
+	}
+	return err == nil, err
+}
+
+// fetchCatalogAt is fetchCopy for the node at address, if there is one.
+func (s *session) fetchCatalogAt(ctx context.Context, address string) {
 	connection, err := s.connections.get(address)
 	if err != nil {
-		return err
+		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	recipient := &clusterv1.Recipient{ClusterId: s.identity.ClusterID}
-	client := nodeClient{clusterv1.NewClusterServiceClient(connection), recipient}
-	if s.identifyNode(ctx, address) == nil {
-		return fmt.Errorf("%w: no node answers at %s", ErrUnavailable, address)
-	}
-	// A node that has nothing newer answers with an error. Only the catalog's leader holds the call.
-	_ = s.fetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
-	return ctx.Err()
+	_, _ = s.fetchCopy(ctx, nodeClient{clusterv1.NewClusterServiceClient(connection), recipient})
 }

@@ -26,6 +26,12 @@ func (s *Service) RecoverLog(ctx context.Context, request *weirv1.RecoverLogRequ
 	if err != nil {
 		return nil, err
 	}
+	if log.ID == ids.CatalogLog && s.cluster.IsWaitingAfterRestore() {
+		if request.Confirm {
+			s.cluster.AcceptRestore()
+		}
+		return &weirv1.RecoverLogResponse{Node: s.cluster.Name(), NextOffset: state.Version, Recovered: request.Confirm}, nil
+	}
 	recovery, err := s.planRecovery(ctx, state, log, request.FromNode)
 	if err != nil {
 		return nil, cluster.ConvertError(err)
@@ -33,6 +39,11 @@ func (s *Service) RecoverLog(ctx context.Context, request *weirv1.RecoverLogRequ
 	response := &weirv1.RecoverLogResponse{Node: state.NodeName(recovery.Survivor.Node()), NextOffset: recovery.Offset}
 	if !request.Confirm {
 		return response, nil
+	}
+	// The recovery archives the other replicas, after which they can repair nothing. The catalog needs no records.
+	err = s.cluster.RepairRecords(ctx, log.ID, recovery.Survivor.Node())
+	if err != nil && request.FromNode == "" && log.ID != ids.CatalogLog {
+		return nil, cluster.ConvertError(err)
 	}
 	if err := s.cluster.ForceSoleVoter(ctx, log.ID, recovery); err != nil {
 		return nil, cluster.ConvertError(err)

@@ -11,6 +11,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/control/controller"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/replica"
@@ -40,7 +41,13 @@ func (s *Service) GetStatus(ctx context.Context, _ *weirv1.GetStatusRequest) (*w
 	}
 	surveyed := s.surveyNodes(ctx, state, allNodes)
 	s.confirmLeaders(ctx, surveyed)
-	return buildStatus(surveyed), nil
+	response := buildStatus(surveyed)
+	if s.cluster.IsWaitingAfterRestore() {
+		response.Problems = slices.Insert(response.Problems, 0, &weirv1.Problem{
+			Severity: severityCritical, Cause: "waiting-for-node", Node: s.cluster.Name(), Message: cluster.RestoreWaitReason,
+		})
+	}
+	return response, nil
 }
 
 // confirmLeaders asks again for the logs without an agreed leader. Nodes answer at different instants, so a

@@ -1,6 +1,7 @@
 package fencing
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -139,4 +140,44 @@ func (f fixture) moveReplicas(targets []*virtual.Node) {
 		require.NoError(f.t, err)
 	}
 	f.waitForReplicas(targets[0], targets...)
+}
+
+func TestPollOfAnOutdatedCatalogDoesNotPermitATrim(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
+		catalogNodes, nodes := f.separateLogFromCatalog()
+		outdated := catalogNodes[len(catalogNodes)-1]
+		f.setRetention(nodes[0], 40*time.Second)
+		f.appendWithoutKey("a")
+		f.Isolate(nodes[2])
+		f.createLog(nodes[0], "orders", 1)
+		if holder := f.FindLeader("orders"); holder != outdated {
+			move := &weirv1.MoveReplicaRequest{Log: "orders", FromNode: holder.Name, ToNode: outdated.Name}
+			_, err := nodes[0].Admin.MoveReplica(f.newContext(time.Minute), move)
+			require.NoError(t, err)
+			time.Sleep(healTime)
+		}
+		outdated.Stop()
+		f.setRetention(nodes[0], time.Hour)
+		time.Sleep(40 * time.Second)
+		f.appendWithoutKey("b")
+		for _, node := range catalogNodes {
+			node.LosePower()
+		}
+		f.Network.Heal()
+		f.Isolate(nodes[2], outdated)
+		outdated.Start()
+		f.WaitUntil("the poll of the outdated node", func(context.Context) error {
+			_, err := nodes[2].Logs.Read(f.newContext(time.Second), &weirv1.ReadRequest{Log: "orders"})
+			return err
+		})
+		f.Network.Heal()
+		nodes[0].Stop()
+		f.appendValues(nodes[1], testLog, "c")
+		nodes[1].Kill()
+		nodes[0].Start()
+		time.Sleep(time.Minute)
+		values, err := f.readValues(nodes[0], testLog)
+		require.NoError(t, err)
+		require.Subset(t, values, []string{"a", "b"})
+	})
 }

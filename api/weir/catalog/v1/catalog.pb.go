@@ -36,8 +36,10 @@ type State struct {
 	Logs           []*Log                 `protobuf:"bytes,7,rep,name=logs,proto3" json:"logs,omitempty"`
 	Tokens         []*Token               `protobuf:"bytes,8,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	Tombstones     []*Tombstone           `protobuf:"bytes,9,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The hashes of the tokens that were deleted at cluster version 2 or later.
+	RevokedTokens []string `protobuf:"bytes,10,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -129,6 +131,13 @@ func (x *State) GetTokens() []*Token {
 func (x *State) GetTombstones() []*Tombstone {
 	if x != nil {
 		return x.Tombstones
+	}
+	return nil
+}
+
+func (x *State) GetRevokedTokens() []string {
+	if x != nil {
+		return x.RevokedTokens
 	}
 	return nil
 }
@@ -373,6 +382,7 @@ type Log struct {
 	IdempotencyWindowNanos int64       `protobuf:"varint,11,opt,name=idempotency_window_nanos,json=idempotencyWindowNanos,proto3" json:"idempotency_window_nanos,omitempty"`
 	Deleting               bool        `protobuf:"varint,12,opt,name=deleting,proto3" json:"deleting,omitempty"`
 	Recoveries             []*Recovery `protobuf:"bytes,13,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	SettingsVersion        uint64      `protobuf:"varint,15,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -496,6 +506,13 @@ func (x *Log) GetRecoveries() []*Recovery {
 		return x.Recoveries
 	}
 	return nil
+}
+
+func (x *Log) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
 }
 
 type Recovery struct {
@@ -734,7 +751,7 @@ var File_weir_catalog_v1_catalog_proto protoreflect.FileDescriptor
 
 const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dweir/catalog/v1/catalog.proto\x12\x0fweir.catalog.v1\"\xee\x02\n" +
+	"\x1dweir/catalog/v1/catalog.proto\x12\x0fweir.catalog.v1\"\x95\x03\n" +
 	"\x05State\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -748,7 +765,9 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x06tokens\x18\b \x03(\v2\x16.weir.catalog.v1.TokenR\x06tokens\x12:\n" +
 	"\n" +
 	"tombstones\x18\t \x03(\v2\x1a.weir.catalog.v1.TombstoneR\n" +
-	"tombstones\"\xd4\x03\n" +
+	"tombstones\x12%\n" +
+	"\x0erevoked_tokens\x18\n" +
+	" \x03(\tR\rrevokedTokens\"\xd4\x03\n" +
 	"\x05Delta\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\tR\x05nonce\x12'\n" +
 	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x122\n" +
@@ -772,7 +791,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\fpeer_address\x18\x06 \x01(\tR\vpeerAddress\x12!\n" +
 	"\fhttp_address\x18\a \x01(\tR\vhttpAddress\x12\x14\n" +
 	"\x05state\x18\b \x01(\tR\x05state\x12,\n" +
-	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\"\xd4\x03\n" +
+	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\"\xff\x03\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -789,7 +808,8 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\bdeleting\x18\f \x01(\bR\bdeleting\x129\n" +
 	"\n" +
 	"recoveries\x18\r \x03(\v2\x19.weir.catalog.v1.RecoveryR\n" +
-	"recoveries\"l\n" +
+	"recoveries\x12)\n" +
+	"\x10settings_version\x18\x0f \x01(\x04R\x0fsettingsVersion\"l\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\x04R\bsurvivor\x12\x18\n" +

@@ -1614,9 +1614,11 @@ func (*ForceSoleVoterResponse) Descriptor() ([]byte, []int) {
 }
 
 type FindStoredOffsetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	LogId         uint64                 `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	LogId     uint64                 `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// Verifies the records of the node's replica first, and fails unless the other replicas can repair all damage.
+	Repair        bool `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1663,6 +1665,13 @@ func (x *FindStoredOffsetRequest) GetLogId() uint64 {
 		return x.LogId
 	}
 	return 0
+}
+
+func (x *FindStoredOffsetRequest) GetRepair() bool {
+	if x != nil {
+		return x.Repair
+	}
+	return false
 }
 
 type FindStoredOffsetResponse struct {
@@ -1841,10 +1850,11 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x15ForceSoleVoterRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"\x18\n" +
-	"\x16ForceSoleVoterResponse\"j\n" +
+	"\x16ForceSoleVoterResponse\"\x82\x01\n" +
 	"\x17FindStoredOffsetRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x15\n" +
-	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"k\n" +
+	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12\x16\n" +
+	"\x06repair\x18\x03 \x01(\bR\x06repair\"k\n" +
 	"\x18FindStoredOffsetResponse\x12\x1f\n" +
 	"\vnext_offset\x18\x01 \x01(\x04R\n" +
 	"nextOffset\x12.\n" +

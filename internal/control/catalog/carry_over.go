@@ -1,0 +1,66 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// BuildCarryOver returns the changes of replaced, a state of another history, that s must not undo: revocations of
+// tokens, and settings that keep records or keys for longer. It has at most MaxLogsPerDelta logs.
+func (s *State) BuildCarryOver(replaced *State) (delta Delta) {
+	for _, hash := range replaced.revokedTokens {
+		if s.tokensByHash[hash] != nil {
+			delta.DeleteTokens = append(delta.DeleteTokens, hash)
+		}
+	}
+	sharedVersion := s.findSharedVersion(replaced)
+	for _, former := range replaced.Logs() {
+		log := s.Log(former.ID)
+		// The survivor of a recovery can have committed another delta for sharedVersion itself.
+		if log == nil || former.SettingsVersion < sharedVersion || len(delta.PutLogs) == MaxLogsPerDelta {
+			continue
+		}
+		changed := *log
+		changed.Settings = log.Settings.raiseTo(former.Settings)
+		if changed.Settings != log.Settings {
+			delta.PutLogs = append(delta.PutLogs, changed)
+		}
+	}
+	return delta
+}
+
+// findSharedVersion returns the version at which the histories of s and other part.
+func (s *State) findSharedVersion(other *State) uint64 {
+	own, others := s.Log(ids.CatalogLog).Recoveries, other.Log(ids.CatalogLog).Recoveries
+	for len(own) > 0 && len(others) > 0 && own[0].Survivor == others[0].Survivor && own[0].Offset == others[0].Offset {
+		own = own[1:]
+		others = others[1:]
+	}
+	version := s.Version
+	for _, recovery := range slices.Concat(own, others) {
+		version = min(version, recovery.Offset)
+	}
+	return version
+}
+
+// raiseTo returns the settings that keep every record and key that s or other keeps.
+func (s Settings) raiseTo(other Settings) Settings {
+	s.RetentionBytes = chooseHigherLimit(s.RetentionBytes, other.RetentionBytes)
+	s.RetentionAge = chooseHigherLimit(s.RetentionAge, other.RetentionAge)
+	if cmp.Or(other.IdempotencyWindow, replica.DefaultKeyWindow) > cmp.Or(s.IdempotencyWindow, replica.DefaultKeyWindow) {
+		s.IdempotencyWindow = other.IdempotencyWindow
+	}
+	return s
+}
+
+// chooseHigherLimit treats 0 as no limit.
+func chooseHigherLimit[T uint64 | time.Duration](a, b T) T {
+	if a == 0 || b == 0 {
+		return 0
+	}
+	return max(a, b)
+}
