@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -72,7 +73,7 @@ type Config struct {
 
 func (c Config) withDefaults() Config {
 	c.FS = SelectFileSystem(c.FS, c.FaultInjection)
-	c.MemoryLimit = cmp.Or(c.MemoryLimit, flow.DefaultMemoryBytes)
+	c.MemoryLimit = cmp.Or(c.MemoryLimit, budget.DefaultMemoryBytes)
 	c.MaxAppendBytes = cmp.Or(c.MaxAppendBytes, defaultMaxAppendBytes)
 	c.ThreadCount = cmp.Or(c.ThreadCount, runtime.GOMAXPROCS(0))
 	c.Network = cmp.Or(c.Network, socket.OS)

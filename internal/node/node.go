@@ -15,8 +15,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/saltmarsh/weir/internal/core/admission"
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node/memory"
 	"github.com/saltmarsh/weir/internal/peer/liveness"
 	"github.com/saltmarsh/weir/internal/peer/snapshot"
 	"github.com/saltmarsh/weir/internal/peer/transport"
@@ -102,6 +104,7 @@ type Node struct {
 // ErrStateLost if the WAL is corrupt or missing.
 func Open(config Config) (*Node, error) {
 	config = config.withDefaults()
+	loadBudgetBytes := budget.WALLoads.ComputeBytes(config.MemoryLimit)
 	n := &Node{
 		config:      config,
 		startTime:   time.Now().Add(-time.Second),
@@ -111,8 +114,8 @@ func Open(config Config) (*Node, error) {
 		damagedLogs: make(chan ids.LogID, repairQueueLength),
 		pool:        flow.NewPool(config.deriveLimits()),
 		admission:   admission.NewShared(config.deriveLimits().UncommittedBytes),
-		loadSlots:   semaphore.NewWeighted(min(max(config.MemoryLimit/loadDivisor/loadBytes, 1), maxConcurrentLoads)),
-		readBudget:  semaphore.NewWeighted(max(config.MemoryLimit/readBudgetDivisor, maxReadBytes)),
+		loadSlots:   semaphore.NewWeighted(min(max(loadBudgetBytes/loadBytes, 1), maxConcurrentLoads)),
+		readBudget:  semaphore.NewWeighted(max(budget.RunningReads.ComputeBytes(config.MemoryLimit), maxReadBytes)),
 	}
 	if config.FaultInjection {
 		n.faultFS = config.FS.(*vfs.FaultFS)
@@ -151,7 +154,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		FS:                 n.fileSystem,
 		Scheduler:          n.disk,
 		Directory:          walDirectory,
-		MaxSegmentBytes:    min(n.config.MemoryLimit/walSegmentDivisor, wal.DefaultMaxSegmentBytes),
+		MaxSegmentBytes:    min(budget.WALFrame.ComputeBytes(n.config.MemoryLimit), wal.DefaultMaxSegmentBytes),
 		OnCheckpointNeeded: n.requestCheckpoints,
 		OnSync:             n.handleGroupCommit,
 		OnFatal:            n.reportFailure,
@@ -177,7 +180,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 		Scheduler:    n.disk,
 		ThreadCount:  n.config.ThreadCount,
 		MaxOpenFiles: n.config.MaxStoreFiles,
-		BufferBytes:  n.computeWriteBufferLimit(0, 100),
+		BufferBytes:  memory.ComputeWriteBufferBytes(n.config.MemoryLimit, 100, n.pool.Limits().EntryCacheBytes),
 		OnFailure:    n.reportFailure,
 		Logger:       n.config.Logger,
 	})
@@ -202,7 +205,7 @@ func (n *Node) openTransport(witnesses []byte) error {
 		ClientTLS:            n.config.PeerTLS,
 		Handler:              peerHandler{n},
 		DurablePosition:      n.wal.DurablePosition,
-		TotalQueueLimitBytes: int(n.config.MemoryLimit / peerQueueDivisor),
+		TotalQueueLimitBytes: int(budget.PeerQueues.ComputeBytes(n.config.MemoryLimit)),
 		Witnesses:            witnesses,
 		Logger:               n.config.Logger,
 	})

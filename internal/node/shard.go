@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/admission"
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/entrycache"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/raft"
@@ -61,7 +62,7 @@ type pendingWrite struct {
 func newShard(node *Node, cacheBytes int64) *shard {
 	return &shard{
 		node:          node,
-		inbox:         newInbox(node.loop, int(min(node.config.MemoryLimit/inboxDivisor, maxInboxBytes))),
+		inbox:         newInbox(node.loop, int(min(budget.Inbox.ComputeBytes(node.config.MemoryLimit), maxInboxBytes))),
 		inputs:        &inputs{},
 		cache:         entrycache.New(cacheBytes),
 		replicas:      make(map[ids.LogID]*hostedReplica),

@@ -10,13 +10,14 @@ import (
 	"google.golang.org/grpc/mem"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/budget"
 )
 
 const (
 	// minReadBytes is the response size that a reader gets when others have used up the budget.
 	minReadBytes = 8 << 10
-	// readShareDivisor is the inverse of the share of the unused budget that one read gets.
-	readShareDivisor = 8
+	// readThreshold is the share of the unused budget that one read gets.
+	readThreshold budget.Threshold = 1.0 / 8
 	// A read returns at least one record, however large, so the use can pass the budget. Past these multiples of
 	// it, responses above 2*minReadBytes are refused, and then all.
 	largeResponseFactor, anyResponseFactor = 2, 6
@@ -35,7 +36,8 @@ type responseBudget struct {
 
 // reserve returns how many of requestedBytes a read may return. The caller passes that to release.
 func (b *responseBudget) reserve(requestedBytes int) int {
-	grantedBytes := min(int64(requestedBytes), max((b.limitBytes-b.usedBytes.Load())/readShareDivisor, minReadBytes))
+	limitBytes := max(readThreshold.ComputeLimit(b.limitBytes-b.usedBytes.Load()), minReadBytes)
+	grantedBytes := min(int64(requestedBytes), limitBytes)
 	b.usedBytes.Add(grantedBytes)
 	return int(grantedBytes)
 }

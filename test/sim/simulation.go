@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -143,7 +144,7 @@ func (s *simulation) chooseParameters() {
 
 	backlog := flow.Amount{Bytes: choose[int64](s, 2<<10, 8<<10, 64<<10), Entries: choose[int64](s, 8, 32, 200)}
 	share := choose[int64](s, 3, 6, 64)
-	s.limits = flow.NewLimits(flow.DefaultMemoryBytes)
+	s.limits = flow.NewLimits(budget.DefaultMemoryBytes)
 	s.limits.ReplicaBacklog = backlog
 	s.limits.NodeBacklog = flow.Amount{Bytes: backlog.Bytes * share, Entries: backlog.Entries * share}
 	s.limits.MaxEntryBytes = maxPayloadBytes + 128

@@ -10,7 +10,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
-	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/budget"
 )
 
 func TestReplicaLimitFollowsTheMemoryLimit(t *testing.T) {
@@ -21,7 +21,7 @@ func TestReplicaLimitFollowsTheMemoryLimit(t *testing.T) {
 	}
 	Run(t, Options{NodeCount: 3, Configure: configure}, func(t *testing.T, c *Cluster) {
 		var names []string
-		for index := range int(memoryLimit)/catalog.MemoryBytesPerReplica - 1 {
+		for index := range int(memoryLimit)/budget.BytesPerReplica - 1 {
 			names = append(names, fmt.Sprint("log-", index))
 		}
 		c.CreateLogs(1, "a", "b", "c")

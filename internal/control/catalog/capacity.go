@@ -6,24 +6,20 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
 const (
-	// MemoryBytesPerReplica is the part of a node's memory limit that each of its replicas requires. An idle replica
-	// takes about a sixth of it, which leaves the rest to the node's budgets.
-	MemoryBytesPerReplica = 48 << 10
 	// MaxReplicasPerNode lets one request name all replicas of a node.
 	MaxReplicasPerNode = 1 << 17
-	// MemoryBytesPerLog is the part of every node's memory limit that each log of the catalog requires.
-	MemoryBytesPerLog = 1 << 10
 	// MaxGrants limits the grants of all tokens together, and so the tokens, which every node holds.
 	MaxGrants = 20_000
 )
 
 // ComputeReplicaLimit returns the number of replicas that the node's memory limit allows.
 func (n *Node) ComputeReplicaLimit() int {
-	return min(n.divideMemoryLimit(MemoryBytesPerReplica), MaxReplicasPerNode)
+	return min(n.divideMemoryLimit(budget.BytesPerReplica), MaxReplicasPerNode)
 }
 
 func (n *Node) divideMemoryLimit(unitBytes int64) int {
@@ -64,7 +60,7 @@ func (s *State) CheckCapacity(addedLogCount int, destinations []ids.NodeID) erro
 			err = node.CheckReplicaCount(presentCounts[node.ID] + addedCounts[node.ID])
 		}
 		if err == nil && addedLogCount > 0 && !node.IsLeaving() {
-			logLimit := node.divideMemoryLimit(MemoryBytesPerLog)
+			logLimit := node.divideMemoryLimit(budget.BytesPerLog)
 			err = node.checkCount("logs in its cluster", len(s.Logs())+addedLogCount, logLimit, "delete logs")
 		}
 	}

@@ -50,12 +50,15 @@ func (c *Cache) NewMember(evictor Evictor) *Member { return &Member{cache: c, ev
 // is for those that are certain to be, and for the store's write buffer, which borrows it.
 func (m *Member) HasSpareRoom() bool { return m.cache.SizeBytes() < m.cache.limitBytes.Load()/8*3 }
 
+// ComputeHighWatermark returns the size at which eviction begins. It is below limitBytes, so that uncommitted payloads
+// are forced out only as a last resort.
+func ComputeHighWatermark(limitBytes int64) int64 { return limitBytes - limitBytes/8 }
+
 // SetSize records the payload that the member holds, and evicts from any member if the cache is too large.
 func (m *Member) SetSize(sizeBytes int64) {
 	m.resize(sizeBytes)
-	// Eviction begins below the limit, so that uncommitted payloads are forced out only as a last resort.
 	cache, limitBytes := m.cache, m.cache.limitBytes.Load()
-	highWatermark, lowWatermark := limitBytes-limitBytes/8, limitBytes-limitBytes/7
+	highWatermark, lowWatermark := ComputeHighWatermark(limitBytes), limitBytes-limitBytes/7
 	if cache.SizeBytes() > highWatermark {
 		// The few payloads of a quiet log lie far apart in the WAL, where each would cost a read of its own.
 		cache.evictUntil(lowWatermark, cache.SizeBytes()/int64(cache.memberCount), false)

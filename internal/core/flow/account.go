@@ -1,12 +1,17 @@
 package flow
 
+import "github.com/saltmarsh/weir/internal/core/budget"
+
 // maxGuarantee is the part of an advertised credit that a follower honours although the pool has filled
 // since. A leader proposes on the strength of the advertisement, so withdrawing all of it would turn what
 // should be busy errors into timeouts.
 var maxGuarantee = Amount{Bytes: 64 << 10, Entries: 64}
 
-// The last 1/headroomDivisor of the pool is for logs whose backlog is below 1/headroomShareDivisor of what is free.
-const headroomDivisor, headroomShareDivisor = 8, 128
+// The last 1/headroomDivisor of the pool is divided by headroomThreshold.
+const (
+	headroomDivisor                    = 8
+	headroomThreshold budget.Threshold = 1.0 / 128
+)
 
 // Reserve says how much of the node's reserve a follower may use.
 type Reserve uint8
@@ -105,7 +110,7 @@ func (a *Account) AvailableBytes(resource Resource) int64 {
 		return a.pool.budgets[resource] - a.used[resource]
 	}
 	free := a.pool.budgets[resource] - a.ledger.getUsedBytes(a.pool, resource)
-	return min(free, thresholdFactor*free-a.used[resource])
+	return min(free, payloadThreshold.ComputeLimit(free)-a.used[resource])
 }
 
 // getThreshold returns the backlog up to which a leader may propose. That is what is free in the pool, except for a
@@ -113,7 +118,9 @@ func (a *Account) AvailableBytes(resource Resource) int64 {
 // without the headroom it is often full to the last entry, and then refuses even logs that have no backlog.
 func (a *Account) getThreshold() Amount {
 	free := a.getFree(a.pool.ordinaryLimit)
-	return free.Subtract(a.pool.ordinaryLimit.Divide(headroomDivisor)).Max(free.Divide(headroomShareDivisor))
+	return free.Subtract(a.pool.ordinaryLimit.Divide(headroomDivisor)).Max(Amount{
+		Bytes: headroomThreshold.ComputeLimit(free.Bytes), Entries: headroomThreshold.ComputeLimit(free.Entries),
+	})
 }
 
 // LeaderCredit returns how much the replica may propose.

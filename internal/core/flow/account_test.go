@@ -7,10 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/saltmarsh/weir/internal/core/budget"
 )
 
 func createTestPool() *Pool {
-	limits := NewLimits(DefaultMemoryBytes)
+	limits := NewLimits(budget.DefaultMemoryBytes)
 	limits.ReplicaBacklog, limits.NodeBacklog = Amount{4 << 20, 4000}, Amount{64 << 20, 64_000}
 	return NewPool(limits)
 }

@@ -1,6 +1,10 @@
 package flow
 
-import "time"
+import (
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/budget"
+)
 
 // Limits holds the flow-control settings of one node.
 type Limits struct {
@@ -28,9 +32,6 @@ type Limits struct {
 	ThrottleWriters bool
 }
 
-// DefaultMemoryBytes is the default memory limit of a node.
-const DefaultMemoryBytes = 1 << 30
-
 // NewLimits derives the limits of a node from its memory limit. Callers then override single fields.
 func NewLimits(memoryBytes int64) Limits {
 	// A backlog entry costs about 128 bytes of metadata in raft, the sequencer's results and the WAL's
@@ -38,13 +39,13 @@ func NewLimits(memoryBytes int64) Limits {
 	const bytesPerBacklogEntry = 192
 	return Limits{
 		ReplicaBacklog:     Amount{Bytes: 64 << 20, Entries: 100_000},
-		NodeBacklog:        Amount{Bytes: 2 << 30, Entries: memoryBytes / 4 / bytesPerBacklogEntry},
-		UndurableBytes:     memoryBytes / 16,
-		UncommittedBytes:   memoryBytes / 16,
-		EntryCacheBytes:    memoryBytes / 4,
-		KeyBytes:           memoryBytes / 16 * 5,
-		ProducerBytes:      memoryBytes / 8,
-		CursorBytes:        memoryBytes / 32,
+		NodeBacklog:        Amount{Bytes: 2 << 30, Entries: budget.Backlog.ComputeBytes(memoryBytes) / bytesPerBacklogEntry},
+		UndurableBytes:     budget.Undurable.ComputeBytes(memoryBytes),
+		UncommittedBytes:   budget.Uncommitted.ComputeBytes(memoryBytes),
+		EntryCacheBytes:    budget.EntryCache.ComputeBytes(memoryBytes),
+		KeyBytes:           budget.Keys.ComputeBytes(memoryBytes),
+		ProducerBytes:      budget.Producers.ComputeBytes(memoryBytes),
+		CursorBytes:        budget.Cursors.ComputeBytes(memoryBytes),
 		MaxEntryBytes:      1<<20 + 4<<10,
 		MaxAdmissionWait:   100 * time.Millisecond,
 		CheckpointInterval: 10 * time.Second,

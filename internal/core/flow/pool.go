@@ -3,6 +3,8 @@ package flow
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/saltmarsh/weir/internal/core/budget"
 )
 
 // Resource names a byte budget of the node other than the backlog.
@@ -27,9 +29,8 @@ const (
 	stateResourceCount = Cursors + 1
 )
 
-// thresholdFactor is the multiple of a payload budget's free part that one replica may hold. A lone replica gets
-// factor/(factor+1) of the budget.
-const thresholdFactor = 2
+// payloadThreshold divides a payload budget among the replicas.
+const payloadThreshold budget.Threshold = 2
 
 // counter fills a cache line, because all shards update it.
 type counter struct {

@@ -1,8 +1,9 @@
 package flow
 
-// stateThresholdFactor is the multiple of a state budget's free part that one replica may hold. A lone log
-// therefore leaves a quarter of the budget to the others.
-const stateThresholdFactor = 3
+import "github.com/saltmarsh/weir/internal/core/budget"
+
+// stateThreshold divides a state budget among the replicas. A lone log leaves a quarter of it to the others.
+const stateThreshold budget.Threshold = 3
 
 // shareDivisors is the inverse of the part of each state budget that is divided equally among a node's replicas.
 var shareDivisors = [stateResourceCount]int64{Keys: 8, Producers: 2, Cursors: 2}
@@ -21,7 +22,7 @@ type Rooms [stateResourceCount]Room
 
 // CanGrow reports whether a replica that holds usedBytes may get more.
 func (r Room) CanGrow(usedBytes int64) bool {
-	return r == Room{} || usedBytes < max(r.ShareBytes, stateThresholdFactor*r.FreeBytes)
+	return r == Room{} || usedBytes < max(r.ShareBytes, stateThreshold.ComputeLimit(r.FreeBytes))
 }
 
 // ComputeRoom returns the node's Room for Keys, Producers or Cursors.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/entrycache"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/raft"
@@ -215,7 +216,7 @@ func readThreadCPUTime() time.Duration {
 func startBenchmarkCluster(t testing.TB, logCount int) *benchmarkCluster {
 	c := &benchmarkCluster{step: 2}
 	for position := range c.nodes {
-		limits := flow.NewLimits(flow.DefaultMemoryBytes)
+		limits := flow.NewLimits(budget.DefaultMemoryBytes)
 		n, cache := &benchmarkNode{cluster: c, pool: flow.NewPool(limits)}, entrycache.New(limits.EntryCacheBytes)
 		c.nodes[position] = n
 		for i := range logCount {

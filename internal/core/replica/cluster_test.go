@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/entrycache"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/raft"
@@ -79,7 +80,7 @@ type testNode struct {
 }
 
 func createTestLimits() flow.Limits {
-	limits := flow.NewLimits(flow.DefaultMemoryBytes)
+	limits := flow.NewLimits(budget.DefaultMemoryBytes)
 	limits.ReplicaBacklog = flow.Amount{Bytes: 2 << 20, Entries: 100_000}
 	return limits
 }

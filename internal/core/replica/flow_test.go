@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -417,7 +418,7 @@ func TestSaturatedDisksCauseNoTransfer(t *testing.T) {
 // No single log falls far enough behind to be paused for its lag.
 func TestFullPoolIsFreedBySnapshots(t *testing.T) {
 	const logCount = 32
-	limits := flow.NewLimits(flow.DefaultMemoryBytes)
+	limits := flow.NewLimits(budget.DefaultMemoryBytes)
 	limits.ReplicaBacklog.Bytes, limits.NodeBacklog.Bytes, limits.CheckpointInterval = 16<<20, 64<<20, time.Second
 	limits.EntryCacheBytes = 4 << 20
 	c := startCluster(t, limits, logCount)

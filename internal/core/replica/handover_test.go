@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -68,7 +69,7 @@ func TestRemovedLeaderRedirectsAtOnce(t *testing.T) {
 }
 
 func TestStallOfTheLeadersDiskCausesNoTransfer(t *testing.T) {
-	c := startCluster(t, flow.NewLimits(flow.DefaultMemoryBytes), 1)
+	c := startCluster(t, flow.NewLimits(budget.DefaultMemoryBytes), 1)
 	writer := c.startLoad(firstLog, 1, 1000)
 	c.runFor(2 * time.Second)
 	c.getNode(1).fsyncDelay = 700 * time.Millisecond
@@ -80,7 +81,7 @@ func TestStallOfTheLeadersDiskCausesNoTransfer(t *testing.T) {
 }
 
 func TestStalledLeaderHandsOverBeforeItsUndurableBytesCauseBusy(t *testing.T) {
-	limits := flow.NewLimits(flow.DefaultMemoryBytes)
+	limits := flow.NewLimits(budget.DefaultMemoryBytes)
 	limits.UndurableBytes, limits.MaxEntryBytes = 600*recordBytes, 2*recordBytes
 	c := startCluster(t, limits, 1)
 	writer := c.startLoad(firstLog, 1, 1000)

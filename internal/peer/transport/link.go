@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/saltmarsh/weir/internal/core/budget"
 )
 
 const (
@@ -90,8 +92,10 @@ func (t *Transport) computeQueueLimit(lane Lane, queuedBytes int) int {
 	if lane != LaneReplication {
 		return t.config.QueueLimitBytes
 	}
+	const queueThreshold budget.Threshold = 0.5
 	otherBytes := max(int(t.laneQueuedBytes[lane].Load())-queuedBytes, 0)
-	return min(t.config.QueueLimitBytes, max(t.config.TotalQueueLimitBytes-otherBytes, 0)/2)
+	freeBytes := int64(t.config.TotalQueueLimitBytes - otherBytes)
+	return min(t.config.QueueLimitBytes, int(queueThreshold.ComputeLimit(freeBytes)))
 }
 
 func (l *link) getConnection() *connection {

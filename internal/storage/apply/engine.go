@@ -146,9 +146,6 @@ func (e *Engine) BufferedBytes() int64 { return e.directory.BufferedBytes() }
 // SetBufferLimit replaces Options.BufferBytes. It does not block.
 func (e *Engine) SetBufferLimit(limitBytes int64) { e.directory.SetBufferLimit(limitBytes) }
 
-// DiskWaitCount returns how often apply has waited for segment writes.
-func (e *Engine) DiskWaitCount() uint64 { return e.directory.WaitCount() }
-
 // Stop makes blocked and later calls fail, without waiting. A node calls it once it has stopped answering
 // OnSnapshotReady, before it waits for the callers of Install. Close must still follow.
 func (e *Engine) Stop() { e.stop() }

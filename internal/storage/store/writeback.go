@@ -35,7 +35,6 @@ const (
 type writeback struct {
 	scheduler             *iosched.Scheduler
 	limitBytes, usedBytes atomic.Int64
-	waitCount             atomic.Uint64
 	// hasError means that err is not nil.
 	hasError atomic.Bool
 
@@ -229,9 +228,7 @@ func (w *writeback) replaceStore(finished *Store) (next *Store) {
 // WaitForSpace returns once s may buffer more frames, or with the error that keeps buffers from being written.
 func (s *Store) WaitForSpace() error {
 	w := &s.directory.writeback
-	if w.isFull(s) {
-		w.waitCount.Add(1)
-	} else if !w.hasError.Load() {
+	if !w.isFull(s) && !w.hasError.Load() {
 		return nil
 	}
 	w.mutex.Lock()
@@ -246,9 +243,6 @@ func (s *Store) WaitForSpace() error {
 func (w *writeback) isFull(s *Store) bool {
 	return w.usedBytes.Load() >= w.limitBytes.Load() || s.BufferedBytes() >= maxStoreBufferBytes
 }
-
-// WaitCount returns the number of calls of WaitForSpace that have found a buffer full.
-func (d *Directory) WaitCount() uint64 { return d.writeback.waitCount.Load() }
 
 // BufferedBytes returns the memory that the unwritten frames of s occupy.
 func (s *Store) BufferedBytes() int64 { return s.writebackState.sizeBytes.Load() }

@@ -22,10 +22,15 @@ const (
 	goalHalfLife = time.Minute
 )
 
+// ComputeRuntimeLimit returns the Go runtime's memory limit in a process that must stay within limitBytes.
+func ComputeRuntimeLimit(limitBytes int64) int64 {
+	return max(limitBytes-reservedBytes, limitBytes/2) / 100 * runtimeLimitPercent
+}
+
 // Configure keeps the process within limitBytes. The runtime's own GOMEMLIMIT, GOGC and GODEBUG=disablethp=1 take
 // precedence. A process calls it once, before its heap has grown.
 func Configure(limitBytes int64) *Usage {
-	runtimeLimitBytes := max(limitBytes-reservedBytes, limitBytes/2) / 100 * runtimeLimitPercent
+	runtimeLimitBytes := ComputeRuntimeLimit(limitBytes)
 	p := pacer{goalLimitBytes: runtimeLimitBytes / 100 * goalLimitPercent}
 	pages := adviseHugePages(p.goalLimitBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
