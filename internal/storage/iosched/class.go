@@ -30,7 +30,7 @@ var policies = [ClassCount]struct {
 }{
 	WAL:         {name: "wal"},
 	Apply:       {name: "apply", weight: 8, minShare: 1.25},
-	CatchUp:     {name: "catch_up", weight: 4, minShare: 0.05},
+	CatchUp:     {name: "catch_up", weight: 1, minShare: 0.05},
 	Snapshot:    {name: "snapshot", weight: 4, minShare: 0.05},
 	ClientRead:  {name: "client_read", weight: 2, minShare: 0.03},
 	Maintenance: {name: "maintenance", weight: 1, minShare: 0.01},

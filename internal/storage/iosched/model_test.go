@@ -51,13 +51,17 @@ func simulateDisks(t *testing.T, test func(*testing.T, *simulation)) {
 	for name, model := range diskModels {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				s := &simulation{Scheduler: New(), diskModel: model, ctx: t.Context()}
-				t.Cleanup(s.goroutines.Wait)
-				test(t, s)
-			})
+			simulateDisk(t, model, test)
 		})
 	}
+}
+
+func simulateDisk(t *testing.T, model diskModel, test func(*testing.T, *simulation)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &simulation{Scheduler: New(), diskModel: model, ctx: t.Context()}
+		t.Cleanup(s.goroutines.Wait)
+		test(t, s)
+	})
 }
 
 func (s *simulation) transferBytes(sizeBytes int64) error {

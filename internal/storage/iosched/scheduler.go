@@ -83,7 +83,7 @@ func New() *Scheduler {
 	now := time.Now()
 	return &Scheduler{
 		now:        now,
-		controller: windowController{windowBytes: maxWindowBytes},
+		controller: windowController{windowBytes: restWindowBytes},
 		interval:   intervalCounters{startTime: now},
 	}
 }
@@ -145,7 +145,10 @@ func (s *Scheduler) PressurePercent() int64 {
 func (s *Scheduler) RequestBytes() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.advanceClock()
+	now := s.advanceClock()
+	if s.commitStartTime.IsZero() && now.Sub(s.commitEndTime) >= idleTimeout {
+		return maxWindowBytes / requestsPerWindow
+	}
 	return max(int(s.controller.windowBytes)/requestsPerWindow/minRequestBytes, 1) * minRequestBytes
 }
 
@@ -188,8 +191,9 @@ func (s *Scheduler) maybeEndInterval() {
 	if s.interval.commitSeconds > 0 {
 		o.latency = time.Duration(s.interval.squaredCommitSeconds / s.interval.commitSeconds * float64(time.Second))
 	}
-	pacedWindowBytes := s.interval.drainedBytes * float64(pacingInterval) / float64(o.duration)
-	o.usedBytes = max(pacedWindowBytes, float64(s.interval.peakInFlightBytes))
+	o.walRate = float64(s.interval.committedBytes) / o.duration.Seconds()
+	o.windowRate = s.interval.drainedBytes / o.duration.Seconds()
+	o.usedBytes = max(o.windowRate*pacingInterval.Seconds(), float64(s.interval.peakInFlightBytes))
 	s.controller.adjustWindow(o)
 
 	pressure := 0.0

@@ -124,6 +124,29 @@ func TestPressureReportsApplyThatFallsBehindWAL(t *testing.T) {
 	})
 }
 
+var verySlowDisk = diskModel{bytesPerSecond: 3 * megabyte, latency: time.Millisecond}
+
+func TestWindowFloorFitsVerySlowDisk(t *testing.T) {
+	simulateDisk(t, verySlowDisk, func(t *testing.T, s *simulation) {
+		s.startAppends(0.85)
+		s.startConsumer(Maintenance, 4, unlimitedShare)
+		time.Sleep(10 * time.Second)
+		m := s.measurePeriod(t, 30*time.Second)
+		require.InDelta(t, 0.425, m.diskShares[Apply], 0.02)
+		// The spare 15% of this disk need 580 ms for a single request.
+		require.Less(t, m.longest, 700*time.Millisecond)
+	})
+}
+
+func TestFirstCommitAfterIdlePeriodFindsShortQueue(t *testing.T) {
+	simulateDisk(t, verySlowDisk, func(t *testing.T, s *simulation) {
+		s.startConsumer(Apply, 64, unlimitedShare)
+		require.Greater(t, s.measurePeriod(t, 5*time.Second).diskShares[Apply], 0.95)
+		s.startWAL(0.1)
+		require.Less(t, s.measurePeriod(t, 10*time.Second).longest, 300*time.Millisecond)
+	})
+}
+
 func TestHolderOfFullWindowCanWaitForApply(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New()

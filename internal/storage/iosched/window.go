@@ -10,8 +10,10 @@ const (
 	controlInterval = 20 * time.Millisecond
 	// pacingInterval is the time over which the grants of one window are spread.
 	pacingInterval = 4 * time.Millisecond
-	// The limits of the window pace at 2 MB/s and at 16 GB/s.
-	minWindowBytes, maxWindowBytes = 8 << 10, 64 << 20
+	// The limits of the window pace at 128 KB/s and at 16 GB/s.
+	minWindowBytes, maxWindowBytes = 512, 64 << 20
+	// floorShare of the WAL's rate is the lowest window on a busier disk, which would need long to grow from less.
+	floorShare = 0.05
 	// restWindowBytes is the most that an unused window keeps, so that a new consumer starts at 33 MB/s.
 	restWindowBytes = 128 << 10
 	maxGrowthFactor = 1.25
@@ -28,8 +30,10 @@ const (
 	probeDivisor  = 16
 	// maxBaselineRatio limits the baseline relative to any observed latency, so that one probe is enough.
 	maxBaselineRatio = 4
-	// idleTimeout is the time without a group commit after which there is no latency to protect.
-	idleTimeout = 100 * time.Millisecond
+	// idleTimeout is the time without a group commit after which there is no latency to measure. The window is then
+	// what the disk completes in idleQueueDuration, which is what the next group commit may have to wait.
+	idleTimeout       = 100 * time.Millisecond
+	idleQueueDuration = 50 * time.Millisecond
 )
 
 // observation describes one control interval.
@@ -41,6 +45,8 @@ type observation struct {
 	idleDuration time.Duration
 	// usedBytes is the smallest window that would have allowed the same grants.
 	usedBytes float64
+	// walRate and windowRate are the bytes per second of group commits, and of grants in the window.
+	walRate, windowRate float64
 }
 
 // windowController computes the window. It is pure.
@@ -49,7 +55,9 @@ type windowController struct {
 	windowBytes float64
 	// baseline estimates the latency that remains when only the minimum shares run. A smaller window cannot cure it.
 	baseline time.Duration
-	// lowDuration rises while the window is near its minimum and falls otherwise, within [0, 2*drainDuration].
+	// walRate and windowRate are moving averages of those of the observations.
+	walRate, windowRate float64
+	// lowDuration rises while the window is near its floor and falls otherwise, within [0, 2*drainDuration].
 	lowDuration time.Duration
 	// probeAge is the time since the last probe.
 	probeAge time.Duration
@@ -59,9 +67,15 @@ func (c *windowController) computeTarget() time.Duration {
 	return max(targetFactor*c.baseline, minTargetLatency)
 }
 
+func (c *windowController) computeFloorBytes() float64 {
+	return max(floorShare*c.walRate*pacingInterval.Seconds(), minWindowBytes)
+}
+
 func (c *windowController) adjustWindow(o observation) {
+	c.walRate += computeGain(o.duration, baselineTimeConstant) * (o.walRate - c.walRate)
+	c.windowRate += computeGain(o.duration, idleTimeout) * (o.windowRate - c.windowRate)
 	if o.idleDuration >= idleTimeout {
-		c.windowBytes = maxWindowBytes
+		c.windowBytes = min(max(c.windowRate*idleQueueDuration.Seconds(), restWindowBytes), maxWindowBytes)
 		return
 	}
 	factor := maxGrowthFactor
@@ -77,12 +91,12 @@ func (c *windowController) adjustWindow(o observation) {
 	}
 	// The latency says nothing about a window far above the one in use.
 	testedBytes := min(c.windowBytes, max(2*o.usedBytes, restWindowBytes))
-	c.windowBytes = min(max(testedBytes*factor, minWindowBytes), maxWindowBytes)
+	c.windowBytes = min(max(testedBytes*factor, c.computeFloorBytes()), maxWindowBytes)
 }
 
 // adjustBaseline raises the baseline only while the window cannot be the cause of the latency.
 func (c *windowController) adjustBaseline(o observation) {
-	if c.windowBytes <= 2*minWindowBytes {
+	if c.windowBytes <= 2*c.computeFloorBytes() {
 		c.lowDuration = min(c.lowDuration+o.duration, 2*drainDuration)
 	} else {
 		c.lowDuration = max(c.lowDuration-o.duration, 0)
