@@ -271,7 +271,8 @@ func TestWaitForSourceDiskIsNotTimeout(t *testing.T) {
 	connectNodes(leader, receiver)
 	writer := newLogWriter(testLog)
 	writer.appendRecords(10, largeValueBytes, leader)
-	// This request fills the window.
+	// One request spends the minimum share, and another fills the window.
+	leader.config.Scheduler.Submit(iosched.Snapshot, 128<<20).Finish()
 	earlier := leader.config.Scheduler.Submit(iosched.Snapshot, 128<<20)
 
 	receiver.StartRecovery(Request{Log: testLog, TargetIndex: writer.index, Sources: []ids.NodeID{leaderID}})

@@ -27,11 +27,13 @@ var policies = [ClassCount]struct {
 	weight float64
 	// minShare is the number of bytes that each byte of the WAL earns the class.
 	minShare float64
+	// minRate is the number of bytes that each second earns it. Small group commits alone can fill a slow disk.
+	minRate float64
 }{
 	WAL:         {name: "wal"},
 	Apply:       {name: "apply", weight: 8, minShare: 1.25},
-	CatchUp:     {name: "catch_up", weight: 1, minShare: 0.05},
-	Snapshot:    {name: "snapshot", weight: 4, minShare: 0.05},
+	CatchUp:     {name: "catch_up", weight: 1, minShare: 0.03, minRate: 256 << 10},
+	Snapshot:    {name: "snapshot", weight: 4, minShare: 0.02, minRate: 2 << 20},
 	ClientRead:  {name: "client_read", weight: 2, minShare: 0.03},
 	Maintenance: {name: "maintenance", weight: 1, minShare: 0.01},
 }

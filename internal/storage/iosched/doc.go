@@ -11,7 +11,8 @@
 //
 //   - On its class's minimum share. Every byte that the WAL writes earns each class a fixed number of bytes,
 //     whatever the latency. Apply earns more than one, and more again as its backlog grows: it must write all that
-//     the WAL does, and a starved apply reads the WAL back, which costs the disk even more.
+//     the WAL does, and a starved apply reads the WAL back, which costs the disk even more. The classes that
+//     restore redundancy also earn bytes with time.
 //   - In the window, a limit on the bytes in flight that the classes divide by weighted fair queueing. The window is
 //     also paced, because a throttled volume completes every request at once until its burst allowance is spent.
 //

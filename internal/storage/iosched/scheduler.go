@@ -177,6 +177,11 @@ func (s *Scheduler) advanceClock() time.Time {
 	drainedBytes := min(s.pacedBytes+burstBytes, s.controller.windowBytes*float64(now.Sub(s.now))/float64(pacingInterval))
 	s.pacedBytes -= drainedBytes
 	s.interval.drainedBytes += drainedBytes
+	for class := range ClassCount {
+		state := &s.classes[class]
+		earnedBytes := policies[class].minRate * now.Sub(s.now).Seconds()
+		state.creditBytes = max(state.creditBytes, min(state.creditBytes+earnedBytes, minRequestBytes))
+	}
 	s.now = now
 	s.maybeEndInterval()
 	return now

@@ -82,7 +82,7 @@ func TestCatchUpReadWaitsOnlyForItsFirstEntry(t *testing.T) {
 			require.NoError(t, w.Write(batch))
 		}
 		// One request spends the minimum share. The read queues between two others that each fill the window.
-		scheduler.Submit(iosched.CatchUp, 1<<20).Finish()
+		scheduler.Submit(iosched.CatchUp, 128<<20).Finish()
 		earlier := scheduler.Submit(iosched.CatchUp, 128<<20)
 		go func() {
 			synctest.Wait()
