@@ -23,7 +23,7 @@ const (
 	// initialBurstBytes is the limit before the first commit. Three such nodes give a disk of 3 MB/s 2 s of work.
 	initialBurstBytes = 2 << 20
 	// steadyBurstBytes lets a node whose load has always been low, and whose capacity is thus unknown, take a burst.
-	steadyBurstBytes = 8 << 20
+	steadyBurstBytes = 4 << 20
 	// minLimitBytes is the lowest limit. Overloaded nodes add it to theirs, so that those that share a bottleneck
 	// converge to equal shares.
 	minLimitBytes = 64 << 10

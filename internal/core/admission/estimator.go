@@ -52,6 +52,7 @@ func (e *estimator) hasSample(now time.Duration) bool {
 // takeSample requires hasSample. It returns the time that the sample covers, apart from a stall.
 func (e *estimator) takeSample(now time.Duration) (step time.Duration) {
 	elapsed := now - e.sampleTime
+	step = min(elapsed, max(e.delay, capacityDecayTime/4), capacityDecayTime)
 	delay := e.sampleDelays.computeMean()
 	if e.sampleCount == 0 {
 		e.delay = delay
@@ -62,7 +63,6 @@ func (e *estimator) takeSample(now time.Duration) (step time.Duration) {
 	e.commitRate += weight * (float64(e.sampleBytes)/elapsed.Seconds() - e.commitRate)
 	e.capacity = max(e.capacity, e.commitRate)
 	e.delay += time.Duration(weight * float64(delay-e.delay))
-	step = min(elapsed, capacityDecayTime/4)
 	if e.sampleCount <= initialSampleCount || e.delay < e.baseDelay {
 		e.baseDelay = e.delay
 	}
