@@ -32,7 +32,9 @@ const (
 	// quietReserveDivisor is the inverse of the part of the limit in Steady that quiet logs may hold beyond any limit.
 	quietReserveDivisor = 4
 
-	logThreshold budget.Threshold = 4
+	// logThreshold divides the limit among the logs, and quietAppendThreshold the reserve among appends.
+	logThreshold         budget.Threshold = 4
+	quietAppendThreshold budget.Threshold = 0.25
 )
 
 // Request is an append that asks for admission.
@@ -86,8 +88,8 @@ type Controller struct {
 	queueDelay time.Duration
 	// burstBytes is the lowest limit while there is no queue. It is 0 once an overload has shown the capacity.
 	burstBytes int64
-	// limitBytes and quietLimitBytes follow from the fields above; see updateLimits.
-	limitBytes, quietLimitBytes int64
+	// limitBytes and quietReserveBytes follow from the fields above; see updateLimits.
+	limitBytes, quietReserveBytes int64
 
 	// heldBytes is the sum of logBytes, and includes quietBytes.
 	heldBytes, quietBytes int64
@@ -134,7 +136,7 @@ func (c *Controller) Admit(now time.Duration, request *Request) (reservation Res
 			reservation.kind = probeSample
 			c.probe.hasSample = true
 		}
-	case c.demand.isQuiet(reservation.bucket) && c.quietBytes < c.quietLimitBytes:
+	case c.fitsQuietReserve(reservation):
 		reservation.kind = withinQuietReserve
 		c.quietBytes += int64(reservation.sizeBytes)
 	default:
@@ -147,6 +149,13 @@ func (c *Controller) Admit(now time.Duration, request *Request) (reservation Res
 	c.heldBytes += int64(reservation.sizeBytes)
 	c.logBytes[reservation.bucket] += reservation.sizeBytes
 	return reservation, true
+}
+
+// fitsQuietReserve lets ever fewer logs count as quiet while the second half of the reserve fills.
+func (c *Controller) fitsQuietReserve(reservation Reservation) bool {
+	freeBytes := c.quietReserveBytes - c.quietBytes
+	return int64(reservation.sizeBytes) <= quietAppendThreshold.ComputeLimit(freeBytes) &&
+		c.demand.isQuiet(reservation.bucket, min(2*float64(freeBytes)/float64(c.quietReserveBytes), 1))
 }
 
 // Completion is the end of an admitted append.
@@ -306,7 +315,7 @@ func (c *Controller) updateLimits() {
 		}
 		limitBytes = minLimitBytes + limitBytes*(100-c.pressure.DiskPercent)/100
 	}
-	c.quietLimitBytes = minLimitBytes + min(steadyBytes, maxBytes)/quietReserveDivisor
+	c.quietReserveBytes = minLimitBytes + min(steadyBytes, maxBytes)/quietReserveDivisor
 	c.limitBytes = max(min(limitBytes, maxBytes), minLimitBytes)
 	if c.state == Probing {
 		c.limitBytes /= probeDivisor

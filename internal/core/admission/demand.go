@@ -34,7 +34,10 @@ func (t *demandTable) recordOffer(now time.Duration, bucket uint16, sizeBytes in
 	t.offeredBytes[bucket] = min(t.offeredBytes[bucket]+sizeBytes, maxDemandBytes)
 }
 
-func (t *demandTable) isQuiet(bucket uint16) bool { return t.offeredBytes[bucket] < t.quietLimitBytes }
+// isQuiet reports whether the demand of a log is below fraction of the limit for quiet logs.
+func (t *demandTable) isQuiet(bucket uint16, fraction float64) bool {
+	return float64(t.offeredBytes[bucket]) < fraction*float64(t.quietLimitBytes)
+}
 
 // updateQuietLimit sets quietLimitBytes to a power of two, and decays the counts.
 func (t *demandTable) updateQuietLimit() {
