@@ -25,6 +25,8 @@ const (
 	ReasonNone Reason = iota
 	ReasonLoad
 	ReasonCount
+	// ReasonLocality brings a log into one group.
+	ReasonLocality
 	ReasonDiversity
 )
 
@@ -41,6 +43,7 @@ type Balancer struct {
 // NewBalancer returns a Balancer for the logs that placer has counted. hasBegun says that the previous pass
 // made a move.
 func NewBalancer(placer *Placer, hasBegun bool) *Balancer {
+	placer.formGroups()
 	b := &Balancer{Placer: placer, tolerance: startTolerance}
 	if hasBegun {
 		b.tolerance = stopTolerance
@@ -82,6 +85,7 @@ func (b *Balancer) ChooseMove(members []ids.NodeID, load float64) (target []ids.
 		return nil, ReasonNone
 	}
 	rater := b.newRater(load, current)
+	isSpread := computeSpread(current) > 0
 	bestGain := minGain
 	considerTarget := func(nodes []*ringNode) {
 		if nodesReason, gain := b.rateMove(current, nodes, &rater); nodesReason != ReasonNone && gain > bestGain {
@@ -98,7 +102,7 @@ func (b *Balancer) ChooseMove(members []ids.NodeID, load float64) (target []ids.
 				return listIDs(slices.Insert(others, index, b.byID[id])), ReasonDiversity
 			}
 		}
-		if b.hasOutlier && len(others) > 0 {
+		if (b.hasOutlier || isSpread) && len(others) > 0 {
 			if node, _ := b.selectNode(b.listNeighbours(others[0]), others, members, &rater); node != nil {
 				considerTarget(slices.Insert(others, index, node))
 			}
@@ -127,14 +131,16 @@ func (b *Balancer) buildCopyset(first *ringNode, count int, rater *rater) []*rin
 	return nodes
 }
 
-// rateMove returns the least decrease in utilisation of any moved replica, or ReasonNone if the move is not allowed.
+// rateMove returns the least decrease in cost for each moved replica, or ReasonNone if the move is not allowed.
 func (b *Balancer) rateMove(current, target []*ringNode, rater *rater) (reason Reason, gain float64) {
 	sameZoneIncrease, minSource, maxDestination := 0, math.Inf(1), math.Inf(-1)
+	copyCount := 0
 	for index, destination := range target {
 		source, destinationScore := current[index], b.scoreNode(destination, target, rater)
 		sameZoneIncrease += destinationScore.sameZoneCount - (countInZone(current, source.zoneIndex) - 1)
 		if !slices.Contains(current, destination) {
-			reason, maxDestination = max(reason, b.classifyNode(destination)), max(maxDestination, destinationScore.utilisation)
+			copyCount++
+			reason, maxDestination = max(reason, b.classifyNode(destination)), max(maxDestination, rater.computeUtilisation(destination))
 		}
 		isRemoved := !slices.Contains(target, source)
 		if isRemoved {
@@ -144,8 +150,12 @@ func (b *Balancer) rateMove(current, target []*ringNode, rater *rater) (reason R
 			return ReasonNone, 0
 		}
 	}
-	if sameZoneIncrease > 0 {
+	if sameZoneIncrease > 0 || copyCount == 0 {
 		return ReasonNone, 0
 	}
-	return reason, minSource - maxDestination
+	spreadDecrease := computeSpread(current) - computeSpread(target)
+	if spreadDecrease > 0 {
+		reason = ReasonLocality
+	}
+	return reason, minSource - maxDestination + rater.borrowingCost*spreadDecrease/float64(copyCount)
 }

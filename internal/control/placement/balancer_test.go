@@ -89,7 +89,8 @@ func TestGrowthEndsEven(t *testing.T) {
 			require.InEpsilon(t, mean, slices.Max(actual.replicaCounts), 0.15)
 			require.Equal(t, (2+test.zoneCount)/test.zoneCount, actual.maxPerZone)
 			require.LessOrEqual(t, actual.maxPeerCount, maxPeerCount)
-			require.LessOrEqual(t, copyCount, mean*(test.after-test.before)*3/2)
+			// A node that completes a group also takes back the logs for which the group has borrowed nodes.
+			require.LessOrEqual(t, copyCount, mean*max(test.after-test.before, 2)*3/2)
 		})
 	}
 }

@@ -26,10 +26,12 @@ type Placer struct {
 	totalNodeCount, totalReplicaCount int
 	totalLoad                         float64
 
+	hasGroups  bool
 	neighbours []*ringNode
 }
 
-// NewPlacer returns a Placer with no replicas. The order of nodes within a zone is their ring order.
+// NewPlacer returns a Placer with no replicas. The order of nodes within a zone decides which nodes without
+// logs share a group. Count all existing logs before the first choice.
 func NewPlacer(nodes []Node) *Placer {
 	p := &Placer{}
 	p.ring, p.eligibleCounts = buildRing(nodes)
@@ -94,6 +96,7 @@ func listIDs(nodes []*ringNode) []ids.NodeID {
 
 // PlaceLog chooses and counts the nodes of a new log. The first is to be its leader.
 func (p *Placer) PlaceLog(replicaCount int) ([]ids.NodeID, error) {
+	p.formGroups()
 	var leader *ringNode
 	eligibleCount := 0
 	for _, node := range p.ring {
@@ -101,8 +104,7 @@ func (p *Placer) PlaceLog(replicaCount int) ([]ids.NodeID, error) {
 			continue
 		}
 		eligibleCount++
-		if leader == nil || node.leaderCount < leader.leaderCount ||
-			node.leaderCount == leader.leaderCount && node.replicaCount < leader.replicaCount {
+		if leader == nil || isBetterLeader(node, leader) {
 			leader = node
 		}
 	}
@@ -117,16 +119,25 @@ func (p *Placer) PlaceLog(replicaCount int) ([]ids.NodeID, error) {
 	return members, nil
 }
 
+// isBetterLeader puts consecutive logs in different groups, because the busiest logs are often created together.
+func isBetterLeader(node, other *ringNode) bool {
+	if node.leaderCount != other.leaderCount {
+		return node.leaderCount < other.leaderCount
+	}
+	return cmp.Or(node.group.countLeaders()-other.group.countLeaders(), node.replicaCount-other.replicaCount) < 0
+}
+
 // score rates a node as a member of a log. Lower is better, field by field.
 type score struct {
 	sameZoneCount, excessPeerCount int
-	utilisation                    float64
-	sharedLogCount                 int
+	// cost is the utilisation, and the cost of being outside the group of the other members.
+	cost           float64
+	sharedLogCount int
 }
 
 func (s score) isBetterThan(other score) bool {
 	return cmp.Or(s.sameZoneCount-other.sameZoneCount, s.excessPeerCount-other.excessPeerCount,
-		cmp.Compare(s.utilisation, other.utilisation), s.sharedLogCount-other.sharedLogCount) < 0
+		cmp.Compare(s.cost, other.cost), s.sharedLogCount-other.sharedLogCount) < 0
 }
 
 func countInZone(nodes []*ringNode, zoneIndex int) (count int) {
@@ -140,7 +151,7 @@ func countInZone(nodes []*ringNode, zoneIndex int) (count int) {
 
 // scoreNode rates node against the members other than itself.
 func (p *Placer) scoreNode(node *ringNode, members []*ringNode, rater *rater) score {
-	result := score{utilisation: rater.computeUtilisation(node)}
+	result := score{cost: rater.computeUtilisation(node) + rater.borrowingCost*computeForeignShare(node, members)}
 	for _, member := range members {
 		if member == node {
 			continue
@@ -160,6 +171,7 @@ func (p *Placer) scoreNode(node *ringNode, members []*ringNode, rater *rater) sc
 // ChooseAddition returns the best eligible node for a log with the given load that is in neither members nor
 // excluded, or zero.
 func (p *Placer) ChooseAddition(members, excluded []ids.NodeID, load float64) ids.NodeID {
+	p.formGroups()
 	rater := p.newRater(load, nil)
 	memberNodes := p.appendNodes(make([]*ringNode, 0, maxReplicaCount), members)
 	var best *ringNode
@@ -210,6 +222,7 @@ func (p *Placer) computeMinSameZoneCount(members []*ringNode) int {
 
 // ChooseRemoval returns the member that the log can best do without: an ineligible one if there is one.
 func (p *Placer) ChooseRemoval(members []ids.NodeID, load float64) ids.NodeID {
+	p.formGroups()
 	memberNodes := p.appendNodes(nil, members)
 	rater := p.newRater(load, memberNodes)
 	var worst ids.NodeID

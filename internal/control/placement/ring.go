@@ -34,6 +34,8 @@ type ringNode struct {
 	replicaCount, leaderCount int
 	load                      float64
 	peers                     []peer
+	// group is nil until Placer.formGroups.
+	group *group
 }
 
 func (n *ringNode) canReceiveReplica() bool {
@@ -101,6 +103,9 @@ func (p *Placer) isWithinSpan(a, b *ringNode) bool {
 // canBecomePeers lets a node with few peers exceed its neighbour's target, because a new node between saturated
 // ones would otherwise receive nothing.
 func (p *Placer) canBecomePeers(a, b *ringNode) bool {
+	if a.group == b.group {
+		return true
+	}
 	fewer, more := min(len(a.peers), len(b.peers)), max(len(a.peers), len(b.peers))
 	return p.isWithinSpan(a, b) && (more < targetPeerCount || more < maxPeerCount && fewer < targetPeerCount/2)
 }

@@ -10,6 +10,10 @@ const (
 	// minMeanLoad is the least mean load per node by which loads are scaled, in appends per second. Differences
 	// far below it are not worth a copy of a log.
 	minMeanLoad = 2000
+	// A log borrows a node outside its group only if that has borrowingMargin replicas fewer, and borrowingTolerance of
+	// the mean, beyond countTolerance. The count weighs little for a busy log, so only quiet logs cross groups.
+	borrowingMargin    = 2
+	borrowingTolerance = 0.01
 )
 
 func (p *Placer) computeMeans() (replicaCount, load float64) {
@@ -24,6 +28,8 @@ func (p *Placer) computeMeans() (replicaCount, load float64) {
 type rater struct {
 	countFactor, loadFactor float64
 	meanCount, load         float64
+	// borrowingCost is the utilisation that one member outside the group of the others is worth.
+	borrowingCost float64
 	// counted are the nodes whose totals include the log. Utilisation excludes it.
 	counted []*ringNode
 }
@@ -33,7 +39,11 @@ func (p *Placer) newRater(load float64, counted []*ringNode) rater {
 	meanLoad = max(meanLoad, minMeanLoad)
 	countShare, loadShare := 1/meanCount, load/meanLoad
 	total := countShare + loadShare
-	return rater{countFactor: countShare / total, loadFactor: loadShare / total / meanLoad, meanCount: meanCount, load: load, counted: counted}
+	return rater{
+		countFactor: countShare / total, loadFactor: loadShare / total / meanLoad,
+		meanCount: meanCount, load: load, counted: counted,
+		borrowingCost: excessCountWeight * (borrowingTolerance + borrowingMargin/meanCount),
+	}
 }
 
 func (r *rater) computeUtilisation(node *ringNode) float64 {
