@@ -291,6 +291,13 @@ func (n *Node) Leader(log ids.LogID) ids.NodeID {
 	return 0
 }
 
+// RecordAbstention is raft.Raft.RecordAbstention for the local replica of log, if there is one.
+func (n *Node) RecordAbstention(log ids.LogID, peer ids.NodeID) {
+	if hosted := n.findReplica(log); hosted != nil {
+		hosted.post(func(r *replica.Replica) { r.RecordAbstention(peer) })
+	}
+}
+
 // ChangeConfiguration makes the local replica, if it leads, move towards voters. It is idempotent and does not
 // wait for the change.
 func (n *Node) ChangeConfiguration(log ids.LogID, voters []ids.ReplicaID) error {

@@ -211,24 +211,30 @@ func (c damageCase) applyTo(damaged, backup *disk.Disk) error {
 	return fs.ErrNotExist
 }
 
-func TestFileDamage(t *testing.T) {
+func (s *scenario) runOutage(o outage, c damageCase) {
+	backup := s.beginOutage(o)
+	err := c.applyTo(s.target.Disk, backup)
+	if errors.Is(err, fs.ErrNotExist) {
+		s.t.Skip("this run or its backup lacks the file")
+	}
+	require.NoError(s.t, err)
+	s.endOutage(o)
+}
+
+func TestFileDamage(t *testing.T) { sweepDamage(t, listDamageCases, (*scenario).runOutage) }
+
+func sweepDamage(
+	t *testing.T, listCases func(*testing.T, outage) []damageCase, test func(*scenario, outage, damageCase),
+) {
 	t.Parallel()
 	for outageIndex, o := range outages {
 		t.Run(o.String(), func(t *testing.T) {
 			t.Parallel()
-			cases := listDamageCases(t, o)
+			cases := listCases(t, o)
 			for index := outageIndex * *stride / len(outages); index < len(cases); index += *stride {
 				t.Run(cases[index].fileName+"/"+cases[index].name, func(t *testing.T) {
 					t.Parallel()
-					runScenario(t, virtual.Options{Seed: uint64(index)}, func(s *scenario) {
-						backup := s.beginOutage(o)
-						err := cases[index].applyTo(s.target.Disk, backup)
-						if errors.Is(err, fs.ErrNotExist) {
-							s.t.Skip("this run or its backup lacks the file")
-						}
-						require.NoError(s.t, err)
-						s.endOutage(o)
-					})
+					runScenario(t, virtual.Options{Seed: uint64(index)}, func(s *scenario) { test(s, o, cases[index]) })
 				})
 			}
 		})

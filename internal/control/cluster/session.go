@@ -81,6 +81,7 @@ func (c *Cluster) runSession(ctx context.Context) error {
 	for _, job := range []func(context.Context) error{
 		s.followCatalog, s.trimCatalogLog, s.reconcileReplicas, s.announceAttributes, s.runController,
 		s.confirmReplicas, s.reinstateNode, s.finishDeletions, s.compareReplicas, s.followPeerCatalogs,
+		s.collectAbstentions,
 	} {
 		group.Go(func() error { return job(ctx) })
 	}

@@ -94,7 +94,14 @@ func (r *Raft) mayBeAhead(voter ids.ReplicaID) bool {
 	if b := r.election.findBallot(voter); b != nil {
 		return b.isAhead
 	}
-	return !slices.Contains(r.election.pendingVoters, voter)
+	return !slices.Contains(r.election.pendingVoters, voter) && !slices.Contains(r.election.abstainers, voter.Node())
+}
+
+// RecordAbstention states that node runs no replica of the log and will not answer. It holds until there is a leader.
+func (r *Raft) RecordAbstention(node ids.NodeID) {
+	if r.Leader() == 0 && !slices.Contains(r.election.abstainers, node) {
+		r.election.abstainers = append(r.election.abstainers, node)
+	}
 }
 
 // isUnanimous reports whether every member that can hold a committed entry has granted its vote.

@@ -24,6 +24,8 @@ type electionState struct {
 	ballots    []ballot
 	// pendingVoters have told the candidate that their vote waits for their disk.
 	pendingVoters []ids.ReplicaID
+	// abstainers has the arguments of RecordAbstention.
+	abstainers []ids.NodeID
 	// nonce tells this process's pre-vote responses from those that an earlier process requested.
 	nonce                       uint64
 	preVoteCount, electionCount int
@@ -89,6 +91,7 @@ func (r *Raft) flushElection() {
 	case r.role == RoleCandidate:
 	case r.Leader() != 0:
 		r.role, e.deadline, e.preVoteCount, e.electionCount = RoleFollower, never, 0, 0
+		e.abstainers = nil
 	case !r.canCampaign():
 		r.role, e.deadline = RoleFollower, never
 	case e.deadline == never:

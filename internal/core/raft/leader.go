@@ -33,6 +33,7 @@ type readState struct {
 func (r *Raft) becomeLeader() {
 	r.role, r.isRollbackPossible, r.recovery = RoleLeader, false, Recovery{}
 	r.isRestarted = false
+	r.election.abstainers = nil
 	r.election.preVoteCount, r.election.electionCount = 0, 0
 	r.leading = leadingState{
 		firstIndex: r.log.last + 1, unanimous: r.isUnanimous(), retryDeadline: never, transferDeadline: never,

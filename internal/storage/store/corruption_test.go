@@ -219,3 +219,23 @@ func FuzzIndexBlock(f *testing.F) {
 		}
 	})
 }
+
+func TestRepairFromADivergedReplicaKeepsTheIntactFrames(t *testing.T) {
+	const sharedCount, frameCount = 3, 9
+	own, other := newModel(1, frameCount), newModel(1, sharedCount)
+	other.extend(2, 2*frameCount)
+	for damagedIndex := range sharedCount + 1 {
+		fs := vfs.NewMemFS()
+		_, s := openStore(t, fs, Extent{})
+		own.writeFrames(t, s, 0, frameCount)
+		syncStore(t, s)
+		require.NoError(t, fs.FlipBit(s.getActive().data.path, int64(own.positions[damagedIndex].Byte+10)))
+		_, err := s.Repair(other.getChunk(damagedIndex, 2*frameCount), own.getEnd())
+		if damagedIndex == sharedCount {
+			require.ErrorIs(t, err, ErrDiverged)
+			_, err = s.Repair(own.getChunk(damagedIndex, damagedIndex+1), own.getEnd())
+		}
+		require.NoError(t, err)
+		own.requireReads(t, s, s.Extent())
+	}
+}

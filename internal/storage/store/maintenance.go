@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 // PlanTrim returns the start of the segment that holds firstOffset, for a checkpoint's Extent. If that is
@@ -61,7 +63,7 @@ func (s *Store) Verify(from, limit Position, buffer []byte) (Position, error) {
 
 // Repair overwrites damaged frames with those of chunk, which another replica exported from the position
 // that Verify returned. It writes within one segment and up to limit, and returns the number of bytes.
-// The next sync makes them durable. Frames that were intact are rewritten with identical bytes.
+// The next sync makes them durable. It stops at the next intact frame, because that replica may have diverged.
 func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
@@ -69,9 +71,7 @@ func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	end, _, err := visitFrames(chunk.Frames, chunk.Start, func(start Position, f frame) bool {
-		return f.end(start).Byte <= current.limit
-	})
+	end, err := current.findRepairEnd(chunk, limit)
 	if err != nil {
 		return 0, err
 	}
@@ -91,4 +91,21 @@ func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
 	current.writeCount++
 	current.isDamaged = false
 	return size, nil
+}
+
+// findRepairEnd returns the end of the frames of chunk that replace damaged ones. It returns ErrDiverged if they reach
+// the end of the view at another position than the stored frames did.
+func (v view) findRepairEnd(chunk Chunk, limit Position) (Position, error) {
+	buffer := make([]byte, vfs.BlockBytes)
+	end, _, err := visitFrames(chunk.Frames, chunk.Start, func(start Position, _ frame) bool {
+		if start == chunk.Start || start.Byte >= v.limit {
+			return start.Byte < v.limit
+		}
+		_, validEnd, _, _ := v.readFramesInBulk(start, v.limit, buffer, nil) // validEnd tells whether it failed at start.
+		return validEnd.Byte <= start.Byte
+	})
+	if err == nil && end.Byte >= v.limit && end != v.end && end != limit {
+		err = fmt.Errorf("%s: %w: the other replica's frames end at %+v", v.data.path, ErrDiverged, end)
+	}
+	return end, err
 }

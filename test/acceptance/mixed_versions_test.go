@@ -1,0 +1,105 @@
+//go:build acceptance
+
+package acceptance
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
+)
+
+// mixedCluster has three nodes and one log. The first nodes run v0.1.0.
+type mixedCluster struct {
+	*devcluster.Cluster
+	t          *testing.T
+	client     *client.Client
+	verify     func()
+	nextOffset uint64
+}
+
+func startMixedCluster(t *testing.T, releasedBinary string, releasedCount int) *mixedCluster {
+	cluster, environment := startClusterOf(t, devcluster.Options{Binary: releasedBinary, NodeCount: 3, Secure: true})
+	runner := newRepositoryRunner(t, ".", environment...)
+	runner.requireSuccess(releasedBinary, "log", "create", "payments")
+	publisher, err := client.New(cluster.Addresses(), cluster.ClientOptions()...)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = publisher.Close() })
+	c := &mixedCluster{Cluster: cluster, t: t, client: publisher}
+	c.verify = func() { runner.requireSuccess(binaryPath, "verify") }
+	for _, node := range cluster.Nodes[releasedCount:] {
+		node.Stop()
+		node.Command[0] = binaryPath
+		c.startNodes(node)
+	}
+	c.appendRecord()
+	return c
+}
+
+func (c *mixedCluster) startNodes(nodes ...*devcluster.Node) {
+	for _, node := range nodes {
+		require.NoError(c.t, node.Start())
+	}
+}
+
+// appendRecord requires the next offset, which shows that no acknowledged append is lost or stored twice.
+func (c *mixedCluster) appendRecord() {
+	c.t.Helper()
+	value := fmt.Sprint("payment-", c.nextOffset)
+	batch := client.Batch{IdempotencyKey: value, Records: []client.Record{{Value: []byte(value)}}}
+	var result client.AppendResult
+	require.EventuallyWithT(c.t, func(collector *assert.CollectT) {
+		var err error
+		result, err = c.client.AppendBatch(c.t.Context(), "payments", batch)
+		assert.NoError(collector, err)
+	}, 30*time.Second, 10*time.Millisecond)
+	require.Equal(c.t, c.nextOffset, result.Offset)
+	c.nextOffset++
+}
+
+func TestMixedVersionsSurviveTheCrashOfEachMajority(t *testing.T) {
+	releasedBinary := buildCommit(t, firstReleaseCommit)
+	for releasedCount := 1; releasedCount <= 2; releasedCount++ {
+		c := startMixedCluster(t, releasedBinary, releasedCount)
+		for index, lagging := range c.Nodes {
+			holder, late := c.Nodes[(index+1)%3], c.Nodes[(index+2)%3]
+			lagging.Kill()
+			c.appendRecord()
+			holder.Kill()
+			late.Kill()
+			c.startNodes(lagging, holder)
+			c.appendRecord()
+			c.startNodes(late)
+			require.NoError(t, late.WaitUntilReady(t.Context()))
+		}
+		c.verify()
+	}
+}
+
+func TestElectionDoesNotWaitForAReleasedNodeWhoseReplicaCannotStart(t *testing.T) {
+	c := startMixedCluster(t, buildCommit(t, firstReleaseCommit), 1)
+	time.Sleep(15 * time.Second) // A checkpoint covers the record, whose key is then read at each start.
+	for _, node := range c.Nodes {
+		node.Kill()
+	}
+	paths, err := filepath.Glob(filepath.Join(c.Nodes[0].DataDirectory, "node-*", "store", "*.seg"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte("payment-0"), []byte("payment-x")), 0o600))
+	}
+	c.startNodes(c.Nodes...)
+	c.appendRecord()
+	messages, err := os.ReadFile(c.Nodes[0].LogPath)
+	require.NoError(t, err)
+	require.Contains(t, string(messages), "a replica cannot start")
+}
