@@ -40,3 +40,42 @@ as entries of their log would close that gap and the 8 s, at the price of a new 
 | The tests of `cluster/directory_test.go` | Package `datadir` has tests of the same cases. |
 | `test/sim/mutate.sh` | Fewer seeds make a mutation harder to find, so passing is no easier. |
 | The WAL's `TestCrashAtEveryOperation` | It accepted a partial batch after any crash. It now does so only if the WAL reports a torn last write. |
+
+## Second review
+
+Another reviewer closed the cases that the first one had left as limits, and read the WAL's salvage, the store's repair and
+last block, and send times. Each scenario below has a test that failed before its fix.
+
+| Scenario | Fix |
+|---|---|
+| After a crash, the newest segment and the end marker are overwritten in place, with new times. | Frames and the marker record their time. The node is suspect if both files were modified over 500 ms after the last such time. |
+| After a power loss, several last frames are erased or garbled. | The node is suspect if no sector proves that the last readable frame had no successor. |
+| An uncertain last write, on a full disk without a spare segment | The floors overwrite that frame, together with the rollback mark, which covers a tear of this write. |
+| A sole voter is restored from before the cluster grew. | It waits for a majority of the catalog on other nodes, or for an operator. Its directory equals that of a cluster of one node, so that waits too. |
+| A token is revoked, or a retention raised, in the catalog history that loses. | A node commits those changes in the winning history before it replaces its durable copy. |
+| A poll of an outdated catalog node permits a trim. | Only a majority of the log's voters does. They are asked when a trim is due. |
+| A node of v0.1.0 never answers for a replica that cannot start. | At cluster version 1, the other nodes ask it for its replicas and record the abstention. |
+| A forced recovery chooses a replica with latent damage, which nobody can copy afterwards. | It is repaired first, or refused. The catalog drops its damaged deltas, since its copy has their result. |
+| New: a replica repairs one frame from a peer that has diverged. It overwrote its later, intact records with the peer's. | A repair stops at the next intact frame, and fails if it reaches the end of the segment at another position. |
+
+Options and wrong guesses:
+
+- "A late time of the segment alone proves a restore if its last frame is not sealed." A stalled write and a power loss
+  leave the same state, so the rule needs both files.
+- "A frame without its trailer has to count as intact" ([wal-last-write.md](wal-last-write.md)). That tear leaves the same
+  bytes as the erasure of acknowledged frames, so it now costs a unanimous election. Three WAL tests expect that now.
+- The injected power loss undid a WAL write with zeros, which erased the former trailer. It now restores the trailer.
+- Taking the higher retention of both histories without `SettingsVersion` would let a node that was down during the
+  recovery undo a later reduction.
+
+No finding: five replicas of which one is uncertain, one restored and two behind; 120 scheduled power losses of a sole
+replica; the crash of each majority with one and two nodes of v0.1.0; a third of the damages to an index file and four WAL
+segments. Salvage and send times were only read.
+
+What remains:
+
+- An in-place restore within 500 ms of the copy's last write, or of only the segment to a copy from the last second before
+  a power loss, looks like that power loss.
+- A repair from a diverged peer is accepted if the damage hits the first frame that differs, and the peer's chunk ends
+  before the segment does.
+- A log with one replica continues after the loss of its last write.
