@@ -110,23 +110,14 @@ func (p *segmentPool) takeSpare(sizeBytes int64) *segment {
 	return nil
 }
 
-// acquireSegment returns a spare or a new segment of at least sizeBytes. Each segment costs an extra fsync, so unless
-// the disk is full, it passes over the spares that twice pendingBytes would fill.
-func (p *segmentPool) acquireSegment(sizeBytes, pendingBytes int64) (*segment, error) {
-	spare := p.takeSpare(max(sizeBytes, min(2*pendingBytes, p.computeSegmentBytes())))
+// acquireSegment returns a spare or a new segment of at least sizeBytes.
+func (p *segmentPool) acquireSegment(sizeBytes int64) (*segment, error) {
+	spare := p.takeSpare(sizeBytes)
 	if spare != nil {
 		return spare, nil
 	}
 	// Waiting for the allocator to pre-write a segment would stall every log.
-	created, err := p.createSegment(max(sizeBytes, p.computeSegmentBytes()), nil)
-	if !isNoSpace(err) {
-		return created, err
-	}
-	spare = p.takeSpare(sizeBytes)
-	if spare == nil {
-		return nil, err
-	}
-	return spare, nil
+	return p.createSegment(max(sizeBytes, p.computeSegmentBytes()), nil)
 }
 
 func (p *segmentPool) countSpareBytes() (sizeBytes int64) {

@@ -105,7 +105,7 @@ func (r *recovery) writeLossBatch(batch *Batch) error {
 	next := r.tornSegment
 	if next == nil {
 		var err error
-		next, err = r.pool.acquireSegment(sizeBytes, 0)
+		next, err = r.pool.acquireSegment(sizeBytes)
 		if isNoSpace(err) {
 			return r.writeLossBatchInPlace(batch)
 		} else if err != nil {

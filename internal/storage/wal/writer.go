@@ -218,7 +218,7 @@ func (w *writer) waitForSegment(size frameSize) error {
 // maybeRotate activates a segment with room for a frame of size, unless the disk is full. The segment starts with an
 // empty frame, because its first frame has no trailer to overwrite that would tell a torn write from damage.
 func (w *writer) maybeRotate(size frameSize) (isRotated bool, err error) {
-	next, err := w.pool.acquireSegment(vfs.BlockBytes+size.computeRequiredBytes(), w.PendingBytes())
+	next, err := w.pool.acquireSegment(vfs.BlockBytes + size.computeRequiredBytes())
 	if isNoSpace(err) {
 		return false, nil
 	} else if err != nil {
