@@ -19,6 +19,8 @@ type system struct {
 	startRate, peakStartRate int
 	holdDuration, holdBudget time.Duration
 
+	warmUpDuration time.Duration
+
 	weirBinary string
 	isSecure   bool
 
@@ -39,6 +41,7 @@ func (s *system) newFlagSet() *pflag.FlagSet {
 	flags.IntVar(&s.peakStartRate, "peak-start", 0, "first rate of the search for the peak goodput")
 	flags.DurationVar(&s.holdDuration, "hold", 0, "time for which the highest rate must hold; 0 accepts one --step")
 	flags.DurationVar(&s.holdBudget, "hold-budget", 0, "time by which the last hold must begin, once a rate has held")
+	flags.DurationVar(&s.warmUpDuration, "warm-up", 0, "duration of an unmeasured load before the phases, for a JIT compiler")
 	flags.StringVar(&s.weirBinary, "binary", "", "weir: executable to run in place of a build of this repository")
 	flags.BoolVar(&s.isSecure, "secure", false, "weir: use TLS and tokens")
 	flags.IntVar(&s.threadCount, "threads", 0, "peers: GOMAXPROCS of each node; 0 is Go's default")
@@ -90,8 +93,8 @@ const (
 	weirOptions       = "start=250000:peak-start=315000:hold=60s:hold-budget=4m"
 	natsOptions       = "gc=400:accounts=8"
 	dragonboatOptions = "gc=400:tick=50ms"
-	kafkaOptions      = "heap=6g:set=num.replica.fetchers=4"
-	kafkaFlushOptions = "heap=6g:set=num.replica.fetchers=16"
+	kafkaOptions      = "warm-up=60s:heap=6g:set=num.replica.fetchers=4"
+	kafkaFlushOptions = kafkaOptions + ":set=num.replica.fetchers=16"
 )
 
 func getDefaultOptions(name string, logCount int) []string {

@@ -13,6 +13,8 @@ import (
 // drainTimeout limits the wait for a system to work off the step before.
 const drainTimeout = 15 * time.Second
 
+const warmUpRate = 10_000
+
 // trial measures one system with one log count.
 type trial struct {
 	load
@@ -61,6 +63,11 @@ func (t *trial) measureSystem(ctx context.Context, directory string) (err error)
 	t.result.SetupDuration = time.Since(setupTime)
 	fmt.Fprintf(t.progress, "%s, %d logs: setup %.0fs\n", t.system.label, t.logCount, t.result.SetupDuration.Seconds())
 	t.sampler = usageSampler{directory: directory, processIDs: t.cluster.listProcessIDs()}
+	if t.system.warmUpDuration > 0 {
+		if _, err := t.offerRate(ctx, "warm-up", warmUpRate, t.system.warmUpDuration, nil); err != nil {
+			return err
+		}
+	}
 	syscall.Sync()
 	time.Sleep(t.options.settleDuration)
 	if err := t.runPhases(ctx); err != nil {
