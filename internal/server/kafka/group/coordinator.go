@@ -10,8 +10,8 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// storageTimeout limits a request's work on a group log, and separately on cursors.
-const storageTimeout = 5 * time.Second
+// StorageTimeout limits a request's work on a group log, and separately on cursors.
+const StorageTimeout = 5 * time.Second
 
 // coordinator serves the groups of one group log while this node leads it.
 type coordinator struct {
@@ -44,9 +44,9 @@ func (c *coordinator) findLedLog() (Node, ids.LogID) {
 }
 
 // runLocked calls action once the groups include all that was stored before the call. A caller that goes away must
-// not interrupt a write, which would unload the other groups, so ctx has only storageTimeout.
+// not interrupt a write, which would unload the other groups, so ctx has only StorageTimeout.
 func (c *coordinator) runLocked(action func(ctx context.Context) error) error {
-	ctx, cancel := context.WithTimeout(context.Background(), storageTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), StorageTimeout)
 	defer cancel()
 	var current history
 	var endOffset uint64

@@ -85,7 +85,7 @@ func convertCursorError(err error) error {
 }
 
 func (s *Service) fetchCursors(ctx context.Context, name string, cursors []*partitionCursor) {
-	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
+	ctx, cancel := context.WithTimeout(ctx, StorageTimeout)
 	defer cancel()
 	s.callForEach(ctx, cursors, func(cursor *partitionCursor) (err error) {
 		cursor.offset, err = s.config.Logs.FetchCursor(ctx, cursor.log, name)
@@ -101,7 +101,7 @@ func (s *Service) fetchCursors(ctx context.Context, name string, cursors []*part
 func (s *Service) updateCursors(
 	ctx context.Context, client Client, name string, cursors []*partitionCursor, check func(g *group, freeBytes int) error,
 ) error {
-	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
+	ctx, cancel := context.WithTimeout(ctx, StorageTimeout)
 	defer cancel()
 	pending := slices.Clone(cursors)
 	for {

@@ -89,13 +89,15 @@ func (s *Service) removeAbandonedMember(name string, abandoned *member) {
 }
 
 func newMember(client Client, request *kmsg.JoinGroupRequest, limitBytes int) (*member, error) {
+	const firstSkipAssignmentVersion = 9
 	m := &member{
-		InstanceID:       strings.Clone(newIdentity("", request.InstanceID, 0).instanceID),
-		ClientID:         strings.Clone(client.ID),
-		ClientHost:       client.Host,
-		SessionTimeout:   time.Duration(request.SessionTimeoutMillis) * time.Millisecond,
-		RebalanceTimeout: time.Duration(request.RebalanceTimeoutMillis) * time.Millisecond,
-		joinWaiter:       make(waiter[*kmsg.JoinGroupResponse], 1),
+		InstanceID:        strings.Clone(newIdentity("", request.InstanceID, 0).instanceID),
+		ClientID:          strings.Clone(client.ID),
+		ClientHost:        client.Host,
+		SessionTimeout:    time.Duration(request.SessionTimeoutMillis) * time.Millisecond,
+		RebalanceTimeout:  time.Duration(request.RebalanceTimeoutMillis) * time.Millisecond,
+		canSkipAssignment: request.Version >= firstSkipAssignmentVersion,
+		joinWaiter:        make(waiter[*kmsg.JoinGroupResponse], 1),
 	}
 	if m.RebalanceTimeout <= 0 {
 		m.RebalanceTimeout = m.SessionTimeout

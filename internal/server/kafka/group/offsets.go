@@ -105,7 +105,7 @@ func (s *Service) OffsetFetch(
 }
 
 func (s *Service) synchronizeCatalog(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
+	ctx, cancel := context.WithTimeout(ctx, StorageTimeout)
 	defer cancel()
 	_, err := s.config.Cluster.SyncCatalog(ctx)
 	return err

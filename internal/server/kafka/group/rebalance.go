@@ -33,7 +33,10 @@ func (g *group) joinMember(memberID, previousID, protocolType string, joining *m
 		g.startRebalance(now)
 		return nil
 	}
-	// A restarted leader is told its former ID as the leader's, so that it computes no assignment.
+	// A restarted leader must compute no assignment. If it cannot be told so, it is told that its former ID leads.
+	if g.LeaderID == previousID && joining.canSkipAssignment {
+		g.LeaderID = memberID
+	}
 	g.answerJoin(memberID, now)
 	if g.LeaderID == previousID {
 		g.LeaderID = memberID
@@ -160,6 +163,7 @@ func (g *group) answerJoin(memberID string, now time.Time) {
 		LeaderID: g.LeaderID, MemberID: memberID,
 	}
 	if memberID == g.LeaderID {
+		response.SkipAssignment = g.Phase == phaseStable
 		for _, otherID := range g.listMemberIDs() {
 			other := g.Members[otherID]
 			metadata, _ := other.findMetadata(g.Protocol)

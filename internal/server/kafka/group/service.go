@@ -96,7 +96,7 @@ func (s *Service) FindCoordinator(ctx context.Context, client Client, name strin
 	if !client.HasRightOnAnyLog(catalog.RightCursor) && !client.HasRightOnAnyLog(catalog.RightMonitor) {
 		return 0, kerr.GroupAuthorizationFailed
 	}
-	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
+	ctx, cancel := context.WithTimeout(ctx, StorageTimeout)
 	defer cancel()
 	leader, err := s.config.Logs.FindInternalLeader(ctx, s.selectCoordinator(name).logName)
 	if err != nil {

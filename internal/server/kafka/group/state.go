@@ -60,6 +60,7 @@ type member struct {
 	Topics     []string
 	Assignment []byte
 
+	canSkipAssignment bool
 	// sessionDeadline does not apply while the member has a waiting request.
 	sessionDeadline time.Time
 	joinWaiter      waiter[*kmsg.JoinGroupResponse]
