@@ -1,0 +1,31 @@
+// Produces its arguments to TOPIC, prints as many records as a member of the group "ledger", and commits.
+import { readFileSync } from "node:fs";
+import kafkajs from "kafkajs";
+
+const topic = process.env.TOPIC;
+const values = process.argv.slice(2);
+const kafka = new kafkajs.Kafka({
+  brokers: process.env.BROKERS.split(","),
+  ssl: { ca: [readFileSync(process.env.WEIR_CA_CERT)] },
+  sasl: { mechanism: "plain", username: "token", password: process.env.WEIR_TOKEN },
+  logLevel: kafkajs.logLevel.ERROR,
+});
+
+const producer = kafka.producer();
+await producer.connect();
+await producer.send({ topic, messages: values.map((value) => ({ key: value, value })) });
+await producer.disconnect();
+
+const consumer = kafka.consumer({ groupId: "ledger", maxWaitTimeInMs: 200 });
+await consumer.connect();
+await consumer.subscribe({ topic, fromBeginning: true });
+let consumedCount = 0;
+await new Promise((resolve, reject) => {
+  const eachMessage = async ({ message }) => {
+    console.log(message.value.toString());
+    consumedCount++;
+    if (consumedCount === values.length) resolve();
+  };
+  consumer.run({ eachMessage }).catch(reject);
+});
+await consumer.disconnect();
