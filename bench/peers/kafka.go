@@ -27,14 +27,15 @@ type kafkaCluster struct {
 	options  clusterOptions
 	target   *loadgen.KafkaTarget
 	logNames []string
-	// producers has one producer for each linger of the trial, since a producer's linger is fixed.
-	producers map[time.Duration]loadgen.Appender
-	// producer changes only between steps.
-	producer loadgen.Appender
+	// producers has the producers for each linger of the trial, since a producer's linger is fixed. They divide the
+	// logs, because a broker writes and flushes the partitions of one connection in series.
+	producers map[time.Duration][]loadgen.Appender
+	// linger changes only between steps.
+	linger time.Duration
 }
 
 func startKafka(ctx context.Context, system *system, options clusterOptions) (cluster, error) {
-	c := &kafkaCluster{options: options, producers: map[time.Duration]loadgen.Appender{}}
+	c := &kafkaCluster{options: options, producers: map[time.Duration][]loadgen.Appender{}}
 	brokers, err := c.startBrokers(ctx, system)
 	if err == nil {
 		err = c.connectProducers(ctx, system, brokers)
@@ -106,27 +107,27 @@ func (c *kafkaCluster) connectProducers(ctx context.Context, system *system, bro
 		return err
 	}
 	for _, linger := range []time.Duration{0, system.linger, system.peakLinger} {
-		if c.producers[linger] != nil {
-			continue
-		}
-		producer, err := c.target.NewAppender(linger)
-		if err != nil {
-			return err
-		}
-		c.producers[linger] = producer
-		if err := producer.Connect(ctx, c.logNames[0]); err != nil {
-			return err
+		for len(c.producers[linger]) < max(system.kafkaProducerCount, 1) {
+			producer, err := c.target.NewAppender(linger)
+			if err != nil {
+				return err
+			}
+			c.producers[linger] = append(c.producers[linger], producer)
+			if err := producer.Connect(ctx, c.logNames[0]); err != nil {
+				return err
+			}
 		}
 	}
-	c.setLinger(0)
 	return nil
 }
 
-func (c *kafkaCluster) setLinger(linger time.Duration) { c.producer = c.producers[linger] }
+func (c *kafkaCluster) setLinger(linger time.Duration) { c.linger = linger }
 
 func (c *kafkaCluster) submitAppend(id appendID, logIndex int, value []byte, _ time.Time) {
 	batch := client.Batch{Records: []client.Record{{Value: slices.Clone(value)}}}
-	c.producer.AppendAsync(context.Background(), c.logNames[logIndex], batch, func(result client.AppendResult, err error) {
+	producers := c.producers[c.linger]
+	producer := producers[logIndex%len(producers)]
+	producer.AppendAsync(context.Background(), c.logNames[logIndex], batch, func(result client.AppendResult, err error) {
 		if err == nil {
 			c.options.onAcknowledged(id, result.Offset)
 		}
@@ -152,8 +153,10 @@ func (c *kafkaCluster) readPage(ctx context.Context, logIndex int, offset uint64
 
 func (c *kafkaCluster) stop() {
 	c.killNodes()
-	for _, producer := range c.producers {
-		_ = producer.Close() // It returns no error.
+	for _, producers := range c.producers {
+		for _, producer := range producers {
+			_ = producer.Close() // It returns no error.
+		}
 	}
 	if c.target != nil {
 		c.target.Close()

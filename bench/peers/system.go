@@ -30,6 +30,7 @@ type system struct {
 	dragonboatTick                   time.Duration
 	dragonboatQueueLength            int
 	kafkaLibraryDirectory, kafkaHeap string
+	kafkaProducerCount               int
 	kafkaProperties                  []string
 }
 
@@ -53,6 +54,7 @@ func (s *system) newFlagSet() *pflag.FlagSet {
 	flags.IntVar(&s.dragonboatQueueLength, "queue", 0, "Dragonboat: length of its send, receive and proposal queues")
 	flags.StringVar(&s.kafkaLibraryDirectory, "libs", "", "Kafka: directory of its jars, in place of a download by Maven")
 	flags.StringVar(&s.kafkaHeap, "heap", "", "Kafka: Java heap of each broker")
+	flags.IntVar(&s.kafkaProducerCount, "producers", 0, "Kafka: number of producers, which divide the logs")
 	flags.StringArrayVar(&s.kafkaProperties, "set", nil, "Kafka: a broker's PROPERTY=VALUE")
 	return flags
 }
@@ -94,7 +96,7 @@ const (
 	natsOptions       = "gc=400:accounts=8"
 	dragonboatOptions = "gc=400:tick=50ms"
 	kafkaOptions      = "warm-up=60s:heap=6g:set=num.replica.fetchers=4"
-	kafkaFlushOptions = kafkaOptions + ":set=num.replica.fetchers=16"
+	kafkaFlushOptions = kafkaOptions + ":set=num.replica.fetchers=16:producers=16"
 )
 
 func getDefaultOptions(name string, logCount int) []string {
