@@ -17,6 +17,8 @@ const (
 	spaceRetryInterval = 100 * time.Millisecond
 	// zeroChunkBytes is small so that a group commit waits little behind the pre-writing of a segment.
 	zeroChunkBytes = 128 << 10
+	// maxPrewriteSyncDelay is the fsync time above which zeros cost more than the metadata write that they save.
+	maxPrewriteSyncDelay = 10 * time.Millisecond
 	// removalCostDivisor is the cost of writing a segment relative to that of discarding its blocks.
 	removalCostDivisor = 32
 )
@@ -24,8 +26,9 @@ const (
 // segmentPool creates, recycles and removes segment files. It keeps two segments' worth of spares, which are
 // also the space reserved for a full disk.
 type segmentPool struct {
-	options *Options
-	wake    chan struct{}
+	options   *Options
+	syncTimer *syncTimer
+	wake      chan struct{}
 	// isFull is set while the spares are below their target for lack of space.
 	isFull     atomic.Bool
 	totalBytes atomic.Int64
@@ -149,12 +152,15 @@ func (p *segmentPool) runAllocator(stop <-chan struct{}) error {
 	}
 }
 
-// prewriteSegment fills created with zeros. It leaves the rest unwritten if, while it waits for the disk, the writer
-// takes the last spare or recycled segments make up the spares.
+// prewriteSegment fills created with zeros. It leaves the rest unwritten if fsyncs are slow or if, while it waits for
+// the disk, the writer takes the last spare or recycled segments make up the spares.
 func (p *segmentPool) prewriteSegment(created *segment, stop <-chan struct{}) error {
 	p.isFull.Store(false)
 	zeros := vfs.NewAlignedBuffer(zeroChunkBytes)
 	for offset := int64(0); offset < created.capacityBytes; offset += zeroChunkBytes {
+		if p.syncTimer.computeDelay() > maxPrewriteSyncDelay {
+			break
+		}
 		request := p.options.Scheduler.Submit(iosched.Maintenance, zeroChunkBytes)
 		if !p.waitToPrewrite(request, stop) {
 			request.Finish()
