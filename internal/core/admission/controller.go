@@ -99,7 +99,6 @@ type Controller struct {
 	// probeNumber counts the probeIntervals of the wall clock.
 	probeNumber int64
 	probe       probe
-	windowBytes float64
 }
 
 // NewController returns a controller whose appends hold at most about budgetBytes.
@@ -245,7 +244,7 @@ func (c *Controller) selectState(now time.Duration, probeNumber int64) State {
 		return Startup
 	case !isRefusing:
 		return Steady
-	case c.state == Overloaded && probeNumber != c.probeNumber && Rule != "fixed":
+	case c.state == Overloaded && probeNumber != c.probeNumber:
 		return Probing
 	case c.state == Probing && !c.probe.isFinished(now):
 		return Probing
@@ -287,7 +286,6 @@ func (c *Controller) applySample(now, step time.Duration) {
 	if c.isSaturated(now) {
 		c.estimator.decayCapacity(step)
 	}
-	c.applyAlternativeRule(step)
 }
 
 // isSaturated reports whether the appends that commit now have used the whole capacity. Those of a probe have not.
@@ -310,9 +308,6 @@ func (c *Controller) updateLimits() {
 	limitBytes := steadyBytes
 	if c.state.IsOverloaded() {
 		limitBytes = c.estimator.computeBytes(c.computeAllowedDelay(c.queueDelay))
-		if Rule == "queue" {
-			limitBytes = int64(c.windowBytes)
-		}
 		limitBytes = minLimitBytes + limitBytes*(100-c.pressure.DiskPercent)/100
 	}
 	c.quietReserveBytes = minLimitBytes + min(steadyBytes, maxBytes)/quietReserveDivisor
