@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
@@ -90,14 +91,14 @@ func (h *hostedReplica) WriteHardState(state raft.HardState) uint64 {
 	return h.shard.trackWrite(h)
 }
 
-func (h *hostedReplica) WriteSnapshot(checkpoint *replica.Checkpoint, keepSuffix bool) uint64 {
-	h.shard.batch.AddSnapshot(h.log, h.id, checkpoint.Index, replica.AppendCheckpoint(nil, checkpoint), keepSuffix)
+func (h *hostedReplica) WriteSnapshot(saved *checkpoint.Checkpoint, keepSuffix bool) uint64 {
+	h.shard.batch.AddSnapshot(h.log, h.id, saved.Index, checkpoint.Append(nil, saved), keepSuffix)
 	return h.shard.trackWrite(h)
 }
 
 func (h *hostedReplica) ReleaseEntries(index uint64) { h.shard.node.wal.Release(h.log, index) }
 
-func (h *hostedReplica) Apply(task replica.ApplyTask) { h.shard.node.engine.Submit(h.log, task) }
+func (h *hostedReplica) Apply(task checkpoint.ApplyTask) { h.shard.node.engine.Submit(h.log, task) }
 
 func (h *hostedReplica) RequestCheckpoint(hasPriority bool) {
 	if engine := h.shard.node.engine; hasPriority {
@@ -149,6 +150,6 @@ func (h *hostedReplica) OnCheckpoint(_ ids.LogID, index uint64) {
 	h.post(func(r *replica.Replica) { r.OnCheckpoint(index) })
 }
 
-func (h *hostedReplica) OnSnapshotReady(_ ids.LogID, checkpoint replica.Checkpoint, keys []sequencer.Key) {
-	h.post(func(r *replica.Replica) { r.OnSnapshotReady(checkpoint, keys) })
+func (h *hostedReplica) OnSnapshotReady(_ ids.LogID, saved checkpoint.Checkpoint, keys []sequencer.Key) {
+	h.post(func(r *replica.Replica) { r.OnSnapshotReady(saved, keys) })
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
@@ -29,7 +30,7 @@ type keyLookup struct {
 // linearizable. Fewer records than limit may also mean that the response has reached 4 MiB.
 func (n *Node) LookupKey(ctx context.Context, log ids.LogID, key []byte, beforeOffset uint64, limit int) ([]record.Stored, error) {
 	lookup := &keyLookup{node: n, key: key, limit: limit, beforeOffset: beforeOffset}
-	selectTail := func(r *replica.Replica) []replica.CommittedEntry {
+	selectTail := func(r *replica.Replica) []checkpoint.CommittedEntry {
 		return r.TailByKey(key, lookup.beforeOffset, lookupPageEntries)
 	}
 	// Only the first page needs a read barrier: committed records never change.

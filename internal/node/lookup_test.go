@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/replica"
 )
 
@@ -49,7 +50,7 @@ func TestLookupKeyPagesThroughTheUnappliedEntries(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, actual, "query=%+v", query)
 	}
-	var candidates []replica.CommittedEntry
+	var candidates []checkpoint.CommittedEntry
 	require.NoError(t, c.nodes[leaderID].inspectReplica(t.Context(), testLog, false, func(r *replica.Replica) {
 		candidates = r.TailByKey([]byte("absent"), math.MaxUint64, recordCount)
 	}))

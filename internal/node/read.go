@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -47,12 +48,12 @@ type ReadResult struct {
 type logView struct {
 	replica.Position
 	log  ids.LogID
-	tail []replica.CommittedEntry
+	tail []checkpoint.CommittedEntry
 }
 
 // readView calls read with a view whose tail is the result of selectTail, which runs on the shard. It repeats
 // the call with a newer view if retention or a checkpoint removed data that read needed.
-func (n *Node) readView(ctx context.Context, log ids.LogID, isLinearizable bool, selectTail func(r *replica.Replica) []replica.CommittedEntry, read func(view *logView) error) error {
+func (n *Node) readView(ctx context.Context, log ids.LogID, isLinearizable bool, selectTail func(r *replica.Replica) []checkpoint.CommittedEntry, read func(view *logView) error) error {
 	for {
 		view := &logView{log: log}
 		err := n.inspectReplica(ctx, log, isLinearizable, func(r *replica.Replica) {
@@ -110,7 +111,7 @@ func (n *Node) readRecords(ctx context.Context, request ReadRequest) (ReadResult
 		from = *request.From
 	}
 	var result ReadResult
-	selectTail := func(r *replica.Replica) []replica.CommittedEntry { return r.Tail(nil, from, request.MaxBytes) }
+	selectTail := func(r *replica.Replica) []checkpoint.CommittedEntry { return r.Tail(nil, from, request.MaxBytes) }
 	err := n.readView(ctx, request.Log, request.Linearizable, selectTail, func(view *logView) error {
 		if from < view.FirstOffset && request.From != nil {
 			return newOutOfRangeError(from, view.Position)
@@ -185,7 +186,7 @@ func (n *Node) scanTail(ctx context.Context, view *logView, visit func(stored re
 }
 
 // loadPayloads fills in the payloads of a non-empty prefix of tail.
-func (n *Node) loadPayloads(log ids.LogID, tail []replica.CommittedEntry) error {
+func (n *Node) loadPayloads(log ids.LogID, tail []checkpoint.CommittedEntry) error {
 	entries, err := n.wal.ReadEntries(log, tail[0].Index, tail[len(tail)-1].Index+1, defaultReadBytes)
 	if err != nil {
 		return err
@@ -203,7 +204,7 @@ func (n *Node) loadPayloads(log ids.LogID, tail []replica.CommittedEntry) error 
 // findOffsetByTime returns the first offset whose timestamp is at least timestamp, or position.NextOffset.
 func (n *Node) findOffsetByTime(ctx context.Context, log ids.LogID, isLinearizable bool, timestamp int64) (offset uint64, position replica.Position, err error) {
 	var unappliedOffset uint64
-	selectTail := func(r *replica.Replica) []replica.CommittedEntry {
+	selectTail := func(r *replica.Replica) []checkpoint.CommittedEntry {
 		unappliedOffset = r.FindUnappliedOffset(timestamp)
 		return nil
 	}

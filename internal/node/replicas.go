@@ -7,6 +7,7 @@ import (
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -125,7 +126,7 @@ func (n *Node) buildReplicaConfig(spec ReplicaSpec) (replica.Config, error) {
 	config := replica.Config{
 		Log: spec.Log, ID: spec.Replica, Settings: convertSettings(spec.Settings),
 		Pool: n.pool, Cache: s.cache, Ledger: &s.ledger, Scratch: &s.scratch, Seed: n.replicaSeeds.Uint64(),
-		Checkpoint: replica.Checkpoint{Configuration: raft.Configuration{Voters: slices.Clone(spec.InitialVoters)}},
+		Checkpoint: checkpoint.Checkpoint{Configuration: raft.Configuration{Voters: slices.Clone(spec.InitialVoters)}},
 	}
 	config.Diverged = n.divergenceMarks[spec.Log] == spec.Replica
 	state := n.recovered[spec.Log]
@@ -138,7 +139,7 @@ func (n *Node) buildReplicaConfig(spec ReplicaSpec) (replica.Config, error) {
 	config.VoteFloor = raft.Position{Term: state.VoteFloor.Term, Index: state.VoteFloor.Index}
 	var err error
 	if state.Checkpoint != nil {
-		config.Checkpoint, err = replica.DecodeCheckpoint(state.Checkpoint)
+		config.Checkpoint, err = checkpoint.Decode(state.Checkpoint)
 	}
 	return config, err
 }

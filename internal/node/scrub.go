@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
@@ -61,7 +61,7 @@ func (s snapshotStore) Export(log ids.LogID, from store.Position, buffer []byte)
 	return chunk, err
 }
 
-func (s snapshotStore) Install(ctx context.Context, log ids.LogID, checkpoint replica.Checkpoint) error {
+func (s snapshotStore) Install(ctx context.Context, log ids.LogID, checkpoint checkpoint.Checkpoint) error {
 	err := s.Engine.Install(ctx, log, checkpoint)
 	s.node.reportDamage(log, err)
 	return err

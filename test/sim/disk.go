@@ -3,15 +3,15 @@ package sim
 import (
 	"slices"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
-	"github.com/saltmarsh/weir/internal/core/replica"
 )
 
 // disk is what one replica finds after a crash. It keeps released entries, so that checks can see them.
 type disk struct {
 	hardState  raft.HardState
 	voteFloor  raft.Position
-	checkpoint replica.Checkpoint
+	checkpoint checkpoint.Checkpoint
 	// entries follow base, and those up to released may no longer be read.
 	base, released uint64
 	entries        []raft.Entry
@@ -61,13 +61,13 @@ func (d *disk) writeEntries(entries []raft.Entry) {
 	d.entries = append(d.entries[:entries[0].Index-d.base-1], entries...)
 }
 
-func (d *disk) writeCheckpoint(checkpoint replica.Checkpoint) {
+func (d *disk) writeCheckpoint(checkpoint checkpoint.Checkpoint) {
 	if checkpoint.Index > d.checkpoint.Index {
 		d.checkpoint = checkpoint
 	}
 }
 
-func (d *disk) writeSnapshot(checkpoint replica.Checkpoint, keepSuffix bool) {
+func (d *disk) writeSnapshot(checkpoint checkpoint.Checkpoint, keepSuffix bool) {
 	var suffix []raft.Entry
 	if keepSuffix {
 		suffix = d.getEntries(checkpoint.Index)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
@@ -191,7 +192,7 @@ func (h *host) WriteHardState(state raft.HardState) uint64 {
 	return h.node.submitWrite(walWrite{host: h, hardState: &state, update: func(d *disk) { d.hardState = state }})
 }
 
-func (h *host) WriteSnapshot(pointer *replica.Checkpoint, keepSuffix bool) uint64 {
+func (h *host) WriteSnapshot(pointer *checkpoint.Checkpoint, keepSuffix bool) uint64 {
 	checkpoint := *pointer
 	if keepSuffix {
 		h.record("snapshot keeps suffix", h.member.id)
@@ -248,7 +249,7 @@ func (h *host) Notify(event replica.Event) {
 	}
 }
 
-func (h *host) restoreStore(checkpoint replica.Checkpoint) {
+func (h *host) restoreStore(checkpoint checkpoint.Checkpoint) {
 	state, err := sequencer.DecodeAppliedState(checkpoint.Sequencer)
 	if err != nil {
 		h.failf("checkpoint: replica=%v index=%d: %v", h.member.id, checkpoint.Index, err)

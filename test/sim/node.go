@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/entrycache"
 	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -19,23 +20,23 @@ const (
 // storeState stands in for the apply engine and the snapshot transfer of one replica.
 type storeState struct {
 	// applied holds the index, term and configuration of state.
-	applied replica.Checkpoint
+	applied checkpoint.Checkpoint
 	state   *sequencer.AppliedState
 
 	isApplying, isCheckpointing bool
 	// offered is the snapshot between OnSnapshotReady and FinishInstall. It suspends apply and checkpoints.
-	offered *replica.Checkpoint
+	offered *checkpoint.Checkpoint
 	// recovery has a TargetIndex while a transfer is requested.
 	recovery  replica.Recovery
 	isPulling bool
 }
 
-func (h *host) captureCheckpoint() replica.Checkpoint {
-	checkpoint := h.store.applied
-	checkpoint.Sequencer = h.store.state.Encode(nil)
-	decoded, err := replica.DecodeCheckpoint(replica.AppendCheckpoint(nil, &checkpoint))
+func (h *host) captureCheckpoint() checkpoint.Checkpoint {
+	saved := h.store.applied
+	saved.Sequencer = h.store.state.Encode(nil)
+	decoded, err := checkpoint.Decode(checkpoint.Append(nil, &saved))
 	if err != nil {
-		h.failf("checkpoint codec: replica=%v index=%d: %v", h.member.id, checkpoint.Index, err)
+		h.failf("saved codec: replica=%v index=%d: %v", h.member.id, saved.Index, err)
 	}
 	return decoded
 }
@@ -51,7 +52,7 @@ func (h *host) scheduleStoreWork(delay time.Duration, work func()) {
 	})
 }
 
-func (h *host) Apply(task replica.ApplyTask) {
+func (h *host) Apply(task checkpoint.ApplyTask) {
 	if h.store.isApplying || len(task.Entries) == 0 {
 		h.failf("host contract: replica=%v applies %d entries with isApplying=%t", h.member.id, len(task.Entries), h.store.isApplying)
 	}
@@ -72,7 +73,7 @@ func (h *host) Apply(task replica.ApplyTask) {
 	})
 }
 
-func (h *host) applyEntry(entry *replica.CommittedEntry) {
+func (h *host) applyEntry(entry *checkpoint.CommittedEntry) {
 	stored := entry.Entry
 	if stored.IsEvicted() {
 		d := &h.member.disk
@@ -148,7 +149,7 @@ func (h *host) pullSnapshot() {
 	h.scheduleStoreWork(duration, func() { h.offerSnapshot(checkpoint) })
 }
 
-func (h *host) offerSnapshot(checkpoint replica.Checkpoint) {
+func (h *host) offerSnapshot(checkpoint checkpoint.Checkpoint) {
 	switch {
 	case h.store.isCheckpointing:
 		h.scheduleStoreWork(suspendPollInterval+h.node.extraFsyncDelay, func() { h.offerSnapshot(checkpoint) })
@@ -160,7 +161,7 @@ func (h *host) offerSnapshot(checkpoint replica.Checkpoint) {
 	}
 }
 
-func (h *host) installSnapshot(checkpoint replica.Checkpoint) {
+func (h *host) installSnapshot(checkpoint checkpoint.Checkpoint) {
 	h.store.offered, h.store.recovery = &checkpoint, replica.Recovery{}
 	h.replica.OnSnapshotReady(checkpoint, h.log.getKeys(checkpoint.Index))
 }

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 )
 
 // checkTail compares the unapplied records that a read or a key lookup would get with the history.
@@ -29,7 +29,7 @@ func (h *host) checkTail() {
 	}
 }
 
-func listIndexes(entries []replica.CommittedEntry) (indexes []uint64) {
+func listIndexes(entries []checkpoint.CommittedEntry) (indexes []uint64) {
 	for i := range entries {
 		indexes = append(indexes, entries[i].Index)
 	}

@@ -67,7 +67,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 	if err != nil {
 		return err
 	}
-	threadCount := startThreadGovernor(ctx)
+	threadCount := goruntime.StartThreadGovernor(ctx)
 	heapUsage := goruntime.Configure(int64(settings.MemoryLimit))
 	return RunOnHost(ctx, Host{
 		FS:               vfs.WithDescriptorRetry(vfs.OS, logger),

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/raft"
 )
@@ -35,7 +36,7 @@ type applyState struct {
 	checkpointIndex             uint64
 	compactedIndex              uint64
 
-	task []CommittedEntry
+	task []checkpoint.CommittedEntry
 	// taskBytes is the payload that task refers to. Evicting it frees no memory, so the part that the core has
 	// dropped still counts against the entry cache.
 	taskBytes, evictedTaskBytes int64
@@ -96,7 +97,7 @@ func (r *Replica) submitApplyTask(now time.Duration) {
 	a.isApplying, a.isWaiting = true, taskEnd < lastIndex
 	a.taskBytes = payloadBytes
 	r.account.SetUsed(flow.Applying, payloadBytes)
-	r.host.Apply(ApplyTask{Entries: a.task, Configuration: r.core.ConfigurationAt(taskEnd)})
+	r.host.Apply(checkpoint.ApplyTask{Entries: a.task, Configuration: r.core.ConfigurationAt(taskEnd)})
 }
 
 // OnApplied answers Host.Apply. index is that of the task's last entry.

@@ -13,9 +13,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/saltmarsh/weir/internal/core/budget"
-	"github.com/saltmarsh/weir/internal/core/entrycache"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
@@ -91,7 +92,7 @@ func (m *benchmarkMember) Send(message *raft.Message) {
 	c.messageCount++
 }
 
-func (m *benchmarkMember) Apply(task ApplyTask) {
+func (m *benchmarkMember) Apply(task checkpoint.ApplyTask) {
 	m.appliedIndex = task.Entries[len(task.Entries)-1].Index
 	m.node.applying = append(m.node.applying, m)
 }
@@ -225,7 +226,7 @@ func startBenchmarkCluster(t testing.TB, logCount int) *benchmarkCluster {
 			var err error
 			m.replica, err = New(Config{
 				Log: firstLog + ids.LogID(i), ID: ids.NewReplicaID(ids.NodeID(position+1), 1), Pool: n.pool, Cache: cache, Ledger: &n.ledger, Scratch: &n.scratch,
-				Checkpoint: Checkpoint{Configuration: raft.Configuration{Voters: voters}},
+				Checkpoint: checkpoint.Checkpoint{Configuration: raft.Configuration{Voters: voters}},
 			}, m)
 			require.NoError(t, err)
 			n.members = append(n.members, m)

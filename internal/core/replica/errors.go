@@ -7,6 +7,4 @@ var (
 	ErrNotLeader = errors.New("replica is not the leader")
 	// ErrNoTarget means that no suitable voter can take over leadership.
 	ErrNoTarget = errors.New("no voter can take over leadership")
-	// ErrMalformedCheckpoint means that bytes are not the encoding of a Checkpoint.
-	ErrMalformedCheckpoint = errors.New("malformed checkpoint")
 )

@@ -17,14 +17,14 @@ func TestSnapshotOfFormerGroupDoesNotUndoForce(t *testing.T) {
 		require.Equal(t, CodeOK, c.appendAndWait(encodeAppend(sequencer.Header{}, []byte("record"))).Code)
 	}
 	c.runFor(time.Second)
-	checkpoint := c.getMember(1, firstLog).createCheckpoint()
+	saved := c.getMember(1, firstLog).createCheckpoint()
 	c.stopNode(1)
 	c.stopNode(2)
 	c.startNode(3)
 
 	survivor := c.getMember(3, firstLog)
 	survivor.drive((*Replica).ForceSoleVoter)
-	survivor.drive(func(r *Replica) { r.OnSnapshotReady(checkpoint, nil) })
+	survivor.drive(func(r *Replica) { r.OnSnapshotReady(saved, nil) })
 	c.runFor(time.Second)
 	require.Equal(t, RoleLeader, survivor.replica.Status().Role)
 }

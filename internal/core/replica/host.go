@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/admission"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -39,7 +40,7 @@ type Host interface {
 	WriteHardState(state raft.HardState) uint64
 	// WriteSnapshot stores checkpoint as the log's new beginning. It drops the entries up to
 	// checkpoint.Index and, unless keepSuffix is true, the later ones too.
-	WriteSnapshot(checkpoint *Checkpoint, keepSuffix bool) uint64
+	WriteSnapshot(checkpoint *checkpoint.Checkpoint, keepSuffix bool) uint64
 	// LoadEntries reads durable entries in [low, high) from the WAL: at least one, and about maxBytes. The
 	// host answers with exactly one OnEntriesLoaded. A replica has at most one load in flight. isDeferrable
 	// means that it serves only a follower that no quorum needs.
@@ -51,7 +52,7 @@ type Host interface {
 
 	// Apply hands over committed, locally durable entries. The host owns task until it answers with
 	// OnApplied, after which the replica reuses task.Entries. A replica has at most one task in flight.
-	Apply(task ApplyTask)
+	Apply(task checkpoint.ApplyTask)
 	// RequestCheckpoint asks for a durable checkpoint of the applied index. OnCheckpoint must follow.
 	// hasPriority means that the replica needs the credit soon.
 	RequestCheckpoint(hasPriority bool)
@@ -127,20 +128,6 @@ type Position struct {
 	// The records in [FirstOffset, NextOffset) are readable: from the store below AppliedOffset, and from
 	// Tail after it.
 	FirstOffset, AppliedOffset, NextOffset uint64
-}
-
-// CommittedEntry is an entry together with the sequencer's decision. Data is nil if the payload was evicted;
-// the WAL then has it.
-type CommittedEntry struct {
-	raft.Entry
-	Result sequencer.Result
-}
-
-// ApplyTask is a run of consecutive committed entries, of about 1 MiB at most.
-type ApplyTask struct {
-	Entries []CommittedEntry
-	// Configuration is the configuration as of the last entry. It is immutable.
-	Configuration raft.Configuration
 }
 
 // Recovery holds the parameters of a snapshot transfer.

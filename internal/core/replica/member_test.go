@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -22,16 +23,16 @@ type testMember struct {
 
 	hardState     raft.HardState
 	entries       []raft.Entry
-	checkpoint    Checkpoint
+	checkpoint    checkpoint.Checkpoint
 	writeSequence uint64
 	durableTime   time.Duration
 	loadCount     int
 
 	// applied holds the index, term and configuration of state.
-	applied   Checkpoint
+	applied   checkpoint.Checkpoint
 	state     *sequencer.AppliedState
 	keys      []sequencer.Key
-	task      *ApplyTask
+	task      *checkpoint.ApplyTask
 	taskBytes int64
 	applyRate int64
 
@@ -65,10 +66,10 @@ func (m *testMember) start() {
 	})
 }
 
-func (m *testMember) restoreStore(checkpoint Checkpoint, keys []sequencer.Key) {
-	state, err := sequencer.DecodeAppliedState(checkpoint.Sequencer)
+func (m *testMember) restoreStore(saved checkpoint.Checkpoint, keys []sequencer.Key) {
+	state, err := sequencer.DecodeAppliedState(saved.Sequencer)
 	require.NoError(m.cluster.t, err)
-	m.applied, m.state = checkpoint, state
+	m.applied, m.state = saved, state
 	m.keys = slices.DeleteFunc(slices.Clone(keys), func(key sequencer.Key) bool { return !state.IsKeyLive(&key) })
 }
 
@@ -155,10 +156,10 @@ func (m *testMember) WriteHardState(state raft.HardState) uint64 {
 	return m.submitWrite()
 }
 
-func (m *testMember) WriteSnapshot(checkpoint *Checkpoint, keepSuffix bool) uint64 {
-	m.checkpoint = *checkpoint
-	m.restoreStore(*checkpoint, m.cluster.getMember(ids.NodeID(checkpoint.Store[0]), m.log).keys)
-	if m.ReleaseEntries(checkpoint.Index); !keepSuffix {
+func (m *testMember) WriteSnapshot(saved *checkpoint.Checkpoint, keepSuffix bool) uint64 {
+	m.checkpoint = *saved
+	m.restoreStore(*saved, m.cluster.getMember(ids.NodeID(saved.Store[0]), m.log).keys)
+	if m.ReleaseEntries(saved.Index); !keepSuffix {
 		m.entries = nil
 	}
 	return m.submitWrite()
@@ -178,7 +179,7 @@ func (m *testMember) LoadEntries(low, high uint64, maxBytes int, _ bool) {
 	m.deliver(time.Millisecond, func(r *Replica) { r.OnEntriesLoaded(entries) })
 }
 
-func (m *testMember) Apply(task ApplyTask) {
+func (m *testMember) Apply(task checkpoint.ApplyTask) {
 	require.Nil(m.cluster.t, m.task, "two tasks in flight")
 	m.task, m.taskBytes = &task, 0
 	for _, entry := range task.Entries {
@@ -201,26 +202,26 @@ func (m *testMember) finishTask() {
 		if effect := m.state.Apply(entry.Index, entry.Term, entry.Data, entry.Result); effect.HasKey {
 			m.keys = append(m.keys, effect.Key)
 		}
-		m.applied = Checkpoint{Index: entry.Index, Term: entry.Term, Configuration: task.Configuration}
+		m.applied = checkpoint.Checkpoint{Index: entry.Index, Term: entry.Term, Configuration: task.Configuration}
 	}
 	m.task = nil
 	m.drive(func(r *Replica) { r.OnApplied(task.Entries[len(task.Entries)-1].Index) })
 }
 
 // createCheckpoint names its node in Store, so that a receiver finds the keys.
-func (m *testMember) createCheckpoint() Checkpoint {
-	checkpoint := m.applied
-	checkpoint.Sequencer, checkpoint.Store = m.state.Encode(nil), []byte{byte(m.node.id)}
-	return checkpoint
+func (m *testMember) createCheckpoint() checkpoint.Checkpoint {
+	saved := m.applied
+	saved.Sequencer, saved.Store = m.state.Encode(nil), []byte{byte(m.node.id)}
+	return saved
 }
 
 func (m *testMember) RequestCheckpoint(bool) {
-	checkpoint := m.createCheckpoint()
+	saved := m.createCheckpoint()
 	m.deliver(2*m.node.fsyncDelay, func(r *Replica) {
-		if checkpoint.Index > m.checkpoint.Index {
-			m.checkpoint = checkpoint
+		if saved.Index > m.checkpoint.Index {
+			m.checkpoint = saved
 		}
-		r.OnCheckpoint(checkpoint.Index)
+		r.OnCheckpoint(saved.Index)
 	})
 }
 

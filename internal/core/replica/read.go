@@ -4,6 +4,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 )
 
@@ -81,7 +82,7 @@ func (r *Replica) Position() Position {
 
 // Tail appends to destination the committed, unapplied entries that stored records, beginning with the one
 // that holds fromOffset (or the first, if fromOffset is below Position.AppliedOffset), up to about maxBytes.
-func (r *Replica) Tail(destination []CommittedEntry, fromOffset uint64, maxBytes int) []CommittedEntry {
+func (r *Replica) Tail(destination []checkpoint.CommittedEntry, fromOffset uint64, maxBytes int) []checkpoint.CommittedEntry {
 	position := sort.Search(r.decisions.length, func(position int) bool { return r.decisions.get(position).nextOffset > fromOffset })
 	for byteCount := 0; position < r.decisions.length && (byteCount == 0 || byteCount < maxBytes); position++ {
 		if r.decisions.get(position).result.Outcome == sequencer.OutcomeStored {
@@ -95,7 +96,7 @@ func (r *Replica) Tail(destination []CommittedEntry, fromOffset uint64, maxBytes
 
 // TailByKey returns at most maxCount committed, unapplied entries that may hold a record with key below
 // beforeOffset, newest first. If it returns fewer, there are no others.
-func (r *Replica) TailByKey(key []byte, beforeOffset uint64, maxCount int) (entries []CommittedEntry) {
+func (r *Replica) TailByKey(key []byte, beforeOffset uint64, maxCount int) (entries []checkpoint.CommittedEntry) {
 	filter := newKeyFilter(key)
 	position := sort.Search(r.decisions.length, func(position int) bool { return r.decisions.get(position).nextOffset >= beforeOffset })
 	for position = min(position, r.decisions.length-1); position >= 0 && len(entries) < maxCount; position-- {
@@ -116,8 +117,8 @@ func (r *Replica) FindUnappliedOffset(timestamp int64) uint64 {
 	return r.state.NextOffset()
 }
 
-func (r *Replica) getUnappliedEntry(position int) CommittedEntry {
-	return CommittedEntry{Entry: r.core.Entry(r.apply.appliedIndex + 1 + uint64(position)), Result: r.decisions.get(position).result}
+func (r *Replica) getUnappliedEntry(position int) checkpoint.CommittedEntry {
+	return checkpoint.CommittedEntry{Entry: r.core.Entry(r.apply.appliedIndex + 1 + uint64(position)), Result: r.decisions.get(position).result}
 }
 
 // Cursors returns a copy of the committed cursors.

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -20,7 +21,7 @@ type recoveryState struct {
 	importedByte uint64
 
 	// installing is the argument of OnSnapshotReady during that call.
-	installing      *Checkpoint
+	installing      *checkpoint.Checkpoint
 	isInstalling    bool
 	installIndex    uint64
 	installSequence uint64
@@ -55,14 +56,14 @@ func (r *Replica) updateRecovery() {
 }
 
 // OnSnapshotReady reports that the store durably covers checkpoint. Host.FinishInstall follows.
-func (r *Replica) OnSnapshotReady(checkpoint Checkpoint, keys []sequencer.Key) {
+func (r *Replica) OnSnapshotReady(checkpoint checkpoint.Checkpoint, keys []sequencer.Key) {
 	// The transfer has ended. Flush starts another if the leader still asks for one.
 	r.recovery.request, r.recovery.rateHint, r.recovery.importedByte = raft.Recovery{}, 0, 0
 	if checkpoint.Index <= r.apply.appliedIndex || r.recovery.isInstalling || r.isLeader() || r.core.IsForeignTerm(checkpoint.Term) {
 		r.host.FinishInstall(false)
 		return
 	}
-	if !r.core.CheckSnapshot(checkpoint.toSnapshot()) {
+	if !r.core.CheckSnapshot(checkpoint.ToSnapshot()) {
 		r.host.FinishInstall(false)
 		return
 	}
@@ -73,13 +74,13 @@ func (r *Replica) OnSnapshotReady(checkpoint Checkpoint, keys []sequencer.Key) {
 		return
 	}
 	r.recovery.installing, r.recovery.isInstalling, r.recovery.installIndex = &checkpoint, true, checkpoint.Index
-	r.core.InstallSnapshot(r.host.Now(), checkpoint.toSnapshot())
+	r.core.InstallSnapshot(r.host.Now(), checkpoint.ToSnapshot())
 	r.recovery.installing = nil
 	r.updateAccount()
 	r.host.Notify(EventCommitted)
 }
 
-func (r *Replica) restoreSequencer(checkpoint *Checkpoint, keys []sequencer.Key) bool {
+func (r *Replica) restoreSequencer(checkpoint *checkpoint.Checkpoint, keys []sequencer.Key) bool {
 	state, err := sequencer.RestoreState(checkpoint.Sequencer, keys)
 	if err != nil {
 		return false

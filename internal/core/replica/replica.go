@@ -6,9 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/entrycache"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -50,7 +51,7 @@ type Config struct {
 
 	// Checkpoint is the newest durable one. Without one it has index 0 and the log's initial
 	// configuration, which is empty for a replica that is added to an existing log.
-	Checkpoint Checkpoint
+	Checkpoint checkpoint.Checkpoint
 	// Keys are the stored idempotency keys, oldest first.
 	Keys      []sequencer.Key
 	HardState raft.HardState
@@ -115,7 +116,7 @@ func New(config Config, host Host) (*Replica, error) {
 	options.MaxPin = cmp.Or(options.MaxPin, raft.Credit(r.limits.ReplicaBacklog.Divide(2)))
 	core, err := raft.New(host.Now(), raft.Config{
 		Log: config.Log, ID: config.ID, Seed: config.Seed, Options: options, Scratch: config.Scratch, IsRollbackPossible: config.IsRollbackPossible,
-		HardState: config.HardState, Snapshot: config.Checkpoint.toSnapshot(), Entries: config.Entries,
+		HardState: config.HardState, Snapshot: config.Checkpoint.ToSnapshot(), Entries: config.Entries,
 		VoteFloor: config.VoteFloor,
 	}, (*coreHost)(r))
 	if err != nil {

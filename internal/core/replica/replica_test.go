@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -203,19 +204,19 @@ func TestChangeConfigurationReplacesTheLeader(t *testing.T) {
 }
 
 func FuzzDecodeCheckpoint(f *testing.F) {
-	seed := Checkpoint{Index: 9, Term: 2, Configuration: raft.Configuration{Voters: createReplicaIDs(1, 2, 3)}, Sequencer: []byte("a"), Store: []byte("bc")}
-	encoded := AppendCheckpoint(nil, &seed)
-	decoded, err := DecodeCheckpoint(encoded)
+	seed := checkpoint.Checkpoint{Index: 9, Term: 2, Configuration: raft.Configuration{Voters: createReplicaIDs(1, 2, 3)}, Sequencer: []byte("a"), Store: []byte("bc")}
+	encoded := checkpoint.Append(nil, &seed)
+	decoded, err := checkpoint.Decode(encoded)
 	require.NoError(f, err)
 	require.Equal(f, seed, decoded)
 	for length := range len(encoded) + 1 {
 		f.Add(encoded[:length])
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if checkpoint, err := DecodeCheckpoint(data); err == nil {
-			require.Equal(t, data, AppendCheckpoint(nil, &checkpoint))
+		if saved, err := checkpoint.Decode(data); err == nil {
+			require.Equal(t, data, checkpoint.Append(nil, &saved))
 		} else {
-			require.ErrorIs(t, err, ErrMalformedCheckpoint)
+			require.ErrorIs(t, err, checkpoint.ErrMalformed)
 		}
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/liveness"
 	"github.com/saltmarsh/weir/internal/peer/transport"
@@ -15,13 +15,13 @@ import (
 
 // Store is the part of *apply.Engine that transfers use. Its methods are documented there.
 type Store interface {
-	Snapshot(log ids.LogID) (checkpoint replica.Checkpoint, end store.Position, err error)
+	Snapshot(log ids.LogID) (checkpoint checkpoint.Checkpoint, end store.Position, err error)
 	Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
 	ImportPosition(log ids.LogID) (store.Position, error)
 	PredictFileOffset(log ids.LogID, streamByte uint64) uint64
 	Import(ctx context.Context, log ids.LogID, chunk store.Chunk) (store.Position, error)
 	DiscardImport(log ids.LogID) error
-	Install(ctx context.Context, log ids.LogID, checkpoint replica.Checkpoint) error
+	Install(ctx context.Context, log ids.LogID, checkpoint checkpoint.Checkpoint) error
 }
 
 // Config configures a Manager.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
-	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/liveness"
@@ -81,7 +81,7 @@ func startNode(t testing.TB, id ids.NodeID, setup nodeSetup) *testNode {
 	opened := make(chan error, logCount)
 	for log := range ids.LogID(logCount) {
 		n.applied[testLog+log] = make(chan struct{}, 1)
-		n.engine.Open(testLog+log, ids.NewReplicaID(id, 1), replica.Checkpoint{}, n, func(_ []sequencer.Key, err error) { opened <- err })
+		n.engine.Open(testLog+log, ids.NewReplicaID(id, 1), checkpoint.Checkpoint{}, n, func(_ []sequencer.Key, err error) { opened <- err })
 	}
 	for range logCount {
 		require.NoError(t, <-opened)
@@ -132,12 +132,12 @@ func (n *testNode) HandleDataLoss(error)                                      {}
 func (n *testNode) OnCheckpoint(ids.LogID, uint64)                            {}
 func (n *testNode) OnApplied(log ids.LogID, _ uint64)                         { n.applied[log] <- struct{}{} }
 
-func (n *testNode) OnSnapshotReady(log ids.LogID, checkpoint replica.Checkpoint, _ []sequencer.Key) {
+func (n *testNode) OnSnapshotReady(log ids.LogID, saved checkpoint.Checkpoint, _ []sequencer.Key) {
 	batch := wal.NewBatch()
-	batch.AddSnapshot(log, ids.NewReplicaID(n.id, 1), checkpoint.Index, replica.AppendCheckpoint(nil, &checkpoint), false)
+	batch.AddSnapshot(log, ids.NewReplicaID(n.id, 1), saved.Index, checkpoint.Append(nil, &saved), false)
 	n.wal.Submit(batch, func(err error) {
 		n.indexMutex.Lock()
-		n.installed[log] = checkpoint.Index
+		n.installed[log] = saved.Index
 		n.indexMutex.Unlock()
 		n.engine.FinishInstall(log, err == nil)
 	})
@@ -217,10 +217,10 @@ func (w *logWriter) appendRecords(recordCount, valueBytes int, nodes ...*testNod
 }
 
 func (w *logWriter) applyPayloads(payloads [][]byte, nodes ...*testNode) {
-	task := replica.ApplyTask{Configuration: raft.Configuration{Voters: []ids.ReplicaID{ids.NewReplicaID(leaderID, 1)}}}
+	task := checkpoint.ApplyTask{Configuration: raft.Configuration{Voters: []ids.ReplicaID{ids.NewReplicaID(leaderID, 1)}}}
 	for _, data := range payloads {
 		w.index++
-		task.Entries = append(task.Entries, replica.CommittedEntry{
+		task.Entries = append(task.Entries, checkpoint.CommittedEntry{
 			Entry:  raft.Entry{Index: w.index, Term: 1, Size: uint32(len(data)), Data: data},
 			Result: w.state.Sequence(w.index, 1, data),
 		})

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
@@ -39,7 +39,7 @@ func TestMalformedRequestClosesItsStream(t *testing.T) {
 func TestMalformedReplyIsNeverInstalled(t *testing.T) {
 	frame, _ := store.AppendFrame(nil, store.Position{}, store.Batch{RecordCount: 1, Records: []byte("records")})
 	frame[len(frame)-1] ^= 1
-	uncovered := replica.Checkpoint{Index: 10, Term: 1, Store: []byte("not a store state")}
+	uncovered := checkpoint.Checkpoint{Index: 10, Term: 1, Store: []byte("not a store state")}
 	for name, reply := range map[string][]byte{
 		"truncated header":    {byte(replyChunk)},
 		"unknown kind":        encodeFixed(replyHeader{Kind: replyKindLimit}),
@@ -47,7 +47,7 @@ func TestMalformedReplyIsNeverInstalled(t *testing.T) {
 		"oversized chunk":     encodeFixed(replyHeader{Kind: replyChunk, ChunkBytes: math.MaxUint32}),
 		"empty checkpoint":    encodeFixed(replyHeader{Kind: replyCheckpoint}),
 		"garbled checkpoint":  append(encodeFixed(replyHeader{Kind: replyCheckpoint}), 1, 2, 3),
-		"invalid store state": replica.AppendCheckpoint(encodeFixed(replyHeader{Kind: replyCheckpoint}), &uncovered),
+		"invalid store state": checkpoint.Append(encodeFixed(replyHeader{Kind: replyCheckpoint}), &uncovered),
 	} {
 		t.Run(name, func(t *testing.T) {
 			var script sync.WaitGroup
@@ -98,7 +98,7 @@ func FuzzDecodeRequest(f *testing.F) {
 func FuzzDecodeReply(f *testing.F) {
 	frame, end := store.AppendFrame(nil, store.Position{}, store.Batch{RecordCount: 1, Records: []byte("records")})
 	f.Add(append(encodeFixed(replyHeader{Kind: replyChunk, SourceEnd: end.Byte}), frame...))
-	f.Add(replica.AppendCheckpoint(encodeFixed(replyHeader{Kind: replyCheckpoint}), &replica.Checkpoint{Index: 3, Term: 1}))
+	f.Add(checkpoint.Append(encodeFixed(replyHeader{Kind: replyCheckpoint}), &checkpoint.Checkpoint{Index: 3, Term: 1}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		header, payload, err := decodeReply(body)
 		if err != nil {
@@ -108,6 +108,6 @@ func FuzzDecodeReply(f *testing.F) {
 		if end, err := (store.Chunk{Start: header.Start, Frames: payload}).Verify(); err == nil {
 			require.Equal(t, header.Start.Byte+uint64(len(payload)), end.Byte)
 		}
-		_, _ = replica.DecodeCheckpoint(payload) // Only a panic is a failure.
+		_, _ = checkpoint.Decode(payload) // Only a panic is a failure.
 	})
 }

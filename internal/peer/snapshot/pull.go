@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/transport"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -31,7 +31,7 @@ type chunkHandler func(chunk store.Chunk, sourceTime time.Duration) error
 // pullChunks sends one request to source and passes each chunk to handleChunk. It returns the checkpoint, or nil if
 // the source has more to send.
 func (m *Manager) pullChunks(ctx context.Context, source ids.NodeID, request pullRequest,
-	handleChunk chunkHandler) (*replica.Checkpoint, error) {
+	handleChunk chunkHandler) (*checkpoint.Checkpoint, error) {
 	stream, err := m.streams.acquireStream(ctx, source)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errStreamFailed, err)
@@ -55,7 +55,7 @@ func (m *Manager) pullChunks(ctx context.Context, source ids.NodeID, request pul
 	m.recordSourceLoad(source, int(header.PullCount))
 	switch header.Kind {
 	case replyCheckpoint:
-		checkpoint, err := replica.DecodeCheckpoint(payload)
+		checkpoint, err := checkpoint.Decode(payload)
 		if err != nil {
 			return nil, err
 		}

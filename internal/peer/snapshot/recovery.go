@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
-	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -124,7 +124,7 @@ func (r *recovery) runTurn(ctx context.Context, request Request) error {
 
 // transferChunks pulls from the claimed source and releases it. It returns a checkpoint that the imported
 // bytes cover, or nil if the turn ended first.
-func (r *recovery) transferChunks(ctx context.Context, source ids.NodeID, request Request) (checkpoint *replica.Checkpoint, err error) {
+func (r *recovery) transferChunks(ctx context.Context, source ids.NodeID, request Request) (checkpoint *checkpoint.Checkpoint, err error) {
 	for start := time.Now(); checkpoint == nil && err == nil && time.Since(start) < turnDuration; {
 		checkpoint, err = r.pullOnce(ctx, source)
 	}
@@ -136,7 +136,7 @@ func (r *recovery) transferChunks(ctx context.Context, source ids.NodeID, reques
 	return checkpoint, err
 }
 
-func (r *recovery) pullOnce(ctx context.Context, source ids.NodeID) (*replica.Checkpoint, error) {
+func (r *recovery) pullOnce(ctx context.Context, source ids.NodeID) (*checkpoint.Checkpoint, error) {
 	m := r.manager
 	m.mutex.Lock()
 	request := pullRequest{
@@ -163,7 +163,7 @@ func (r *recovery) pullOnce(ctx context.Context, source ids.NodeID) (*replica.Ch
 
 // installCheckpoint offers the checkpoint to the store and ends the recovery unless the replica has asked
 // for more in the meantime.
-func (r *recovery) installCheckpoint(log ids.LogID, checkpoint replica.Checkpoint) error {
+func (r *recovery) installCheckpoint(log ids.LogID, checkpoint checkpoint.Checkpoint) error {
 	m := r.manager
 	m.mutex.Lock()
 	requestCount := r.requestCount

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/peer/transport"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
@@ -118,7 +118,7 @@ func (p *servedPull) sendAdmitted() (kind replyKind, payload []byte, err error) 
 func (p *servedPull) sendRounds() (replyKind, []byte, error) {
 	deadline := time.Now().Add(pullDuration)
 	for {
-		checkpoint, end, err := p.manager.config.Store.Snapshot(p.request.Log)
+		saved, end, err := p.manager.config.Store.Snapshot(p.request.Log)
 		if err != nil {
 			return 0, nil, err
 		}
@@ -140,10 +140,10 @@ func (p *servedPull) sendRounds() (replyKind, []byte, error) {
 		// A receiver that is further ahead checks the end against its own bytes, which may be of another history.
 		case p.position.Byte == end.Byte && p.position != end:
 			return 0, nil, store.ErrDiverged
-		case checkpoint.Index < p.request.TargetIndex:
+		case saved.Index < p.request.TargetIndex:
 			return replyBehind, nil, nil
 		}
-		return replyCheckpoint, replica.AppendCheckpoint(nil, &checkpoint), nil
+		return replyCheckpoint, checkpoint.Append(nil, &saved), nil
 	}
 }
 

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
-	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -270,11 +270,11 @@ func TestThrottleOfOneLogSparesTheOthers(t *testing.T) {
 }
 
 func TestSliceNeverEndsBeforeConfiguration(t *testing.T) {
-	entries := make([]replica.CommittedEntry, 6)
+	entries := make([]checkpoint.CommittedEntry, 6)
 	for i := range entries {
 		entries[i].Size = maxSliceBytes
 	}
-	log := &appliedLog{tasks: []task{{ApplyTask: replica.ApplyTask{Entries: entries}}}}
+	log := &appliedLog{tasks: []task{{ApplyTask: checkpoint.ApplyTask{Entries: entries}}}}
 	require.Len(t, cutSlice(log, Throttle{}).Entries, 1)
 	entries[3].Kind = raft.EntryConfig
 	require.Len(t, cutSlice(log, Throttle{}).Entries, 4)
@@ -282,11 +282,11 @@ func TestSliceNeverEndsBeforeConfiguration(t *testing.T) {
 
 func FuzzDecodeAppliedState(f *testing.F) {
 	h := newHistory(f, 1, 20)
-	checkpoint, _, err := startReplica(f, vfs.NewMemFS(), h, 20).Snapshot(testLog)
+	saved, _, err := startReplica(f, vfs.NewMemFS(), h, 20).Snapshot(testLog)
 	require.NoError(f, err)
-	f.Add(checkpoint.Sequencer, checkpoint.Store)
+	f.Add(saved.Sequencer, saved.Store)
 	f.Fuzz(func(t *testing.T, sequencerState, storeState []byte) {
-		state, err := decodeAppliedState(replica.Checkpoint{Sequencer: sequencerState, Store: storeState})
+		state, err := decodeAppliedState(checkpoint.Checkpoint{Sequencer: sequencerState, Store: storeState})
 		if err == nil && len(storeState) > 0 {
 			require.Equal(t, storeState, state.createCheckpoint().Store)
 		}

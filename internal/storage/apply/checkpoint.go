@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/wal"
@@ -61,7 +61,7 @@ type checkpointJob struct {
 	start   store.Position
 	end     store.Position
 	// checkpoint is nil if the WAL has a checkpoint of index already.
-	checkpoint *replica.Checkpoint
+	checkpoint *checkpoint.Checkpoint
 }
 
 // RequestCheckpoint schedules a checkpoint of the applied index without blocking. Listener.OnCheckpoint
@@ -279,7 +279,7 @@ func (e *Engine) commitCheckpoints(jobs []*checkpointJob) error {
 	batch := wal.NewBatch()
 	for _, job := range jobs {
 		if job.checkpoint != nil {
-			batch.AddCheckpoint(job.log.id, job.log.replica, job.index, replica.AppendCheckpoint(nil, job.checkpoint))
+			batch.AddCheckpoint(job.log.id, job.log.replica, job.index, checkpoint.Append(nil, job.checkpoint))
 		}
 	}
 	if batch.IsEmpty() {

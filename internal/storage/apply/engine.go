@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
@@ -70,7 +70,7 @@ type Listener interface {
 	OnCheckpoint(log ids.LogID, index uint64)
 	// OnSnapshotReady reports that the store durably covers checkpoint, and that apply and checkpoints are
 	// suspended. The node writes the WAL snapshot record, and must then call Engine.FinishInstall.
-	OnSnapshotReady(log ids.LogID, checkpoint replica.Checkpoint, keys []sequencer.Key)
+	OnSnapshotReady(log ids.LogID, checkpoint checkpoint.Checkpoint, keys []sequencer.Key)
 }
 
 // Engine applies the committed entries of all replicas on a node. All methods are safe for concurrent use.

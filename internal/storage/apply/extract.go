@@ -4,8 +4,8 @@ import (
 	"errors"
 	"math"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
-	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -21,11 +21,11 @@ const (
 
 // FindReplayedOffset returns the next offset that the open log id has if all its durable entries commit.
 func (e *Engine) FindReplayedOffset(id ids.LogID) (uint64, error) {
-	checkpoint, _, err := e.Snapshot(id)
+	saved, _, err := e.Snapshot(id)
 	if err != nil {
 		return 0, err
 	}
-	state, err := decodeAppliedState(checkpoint)
+	state, err := decodeAppliedState(saved)
 	if err != nil {
 		return 0, err
 	}
@@ -95,15 +95,15 @@ func (e *Engine) closeLog(id ids.LogID) error {
 }
 
 func (e *Engine) loadDurableState(id ids.LogID) (appliedState, error) {
-	var checkpoint replica.Checkpoint
+	var saved checkpoint.Checkpoint
 	encoded, err := e.options.WAL.ReadCheckpoint(id)
 	if err == nil && encoded != nil {
-		checkpoint, err = replica.DecodeCheckpoint(encoded)
+		saved, err = checkpoint.Decode(encoded)
 	}
 	if err != nil {
 		return appliedState{}, err
 	}
-	return decodeAppliedState(checkpoint)
+	return decodeAppliedState(saved)
 }
 
 // syncClosedStores makes the stores of log id durable. It returns their extents by generation, and the keys of state.
@@ -160,7 +160,7 @@ func (e *Engine) replayEntries(id ids.LogID, state *appliedState, keys []sequenc
 		}
 		chunk := store.Chunk{Start: state.extent.End}
 		for _, entry := range entries {
-			replayed := replica.CommittedEntry{Entry: entry}
+			replayed := checkpoint.CommittedEntry{Entry: entry}
 			if entry.Kind == raft.EntryClient || entry.Kind == raft.EntryControl {
 				replayed.Result = sequenced.Sequence(entry.Index, entry.Term, entry.Data)
 			}

@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
-	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
@@ -41,7 +41,7 @@ var (
 type history struct {
 	sequencer *sequencer.State
 	random    *rand.Rand
-	entries   []replica.CommittedEntry
+	entries   []checkpoint.CommittedEntry
 	records   []record.Stored
 	// liveKeyCounts[i] is the number of live idempotency keys after entry i+1.
 	liveKeyCounts []int
@@ -62,7 +62,7 @@ func (h *history) addEntry(t testing.TB, kind raft.EntryKind, data []byte) seque
 	payload.Stamp(data, int64(index)*10, time.Duration(index)*time.Second, testKeyWindow)
 	result := h.sequencer.Sequence(index, 1, data)
 	entry := raft.Entry{Index: index, Term: 1, Kind: kind, Size: uint32(len(data)), Data: data}
-	h.entries = append(h.entries, replica.CommittedEntry{Entry: entry, Result: result})
+	h.entries = append(h.entries, checkpoint.CommittedEntry{Entry: entry, Result: result})
 	h.liveKeyCounts = append(h.liveKeyCounts, h.sequencer.KeyCount())
 	return result
 }
@@ -92,8 +92,8 @@ func (h *history) addTrim(t testing.TB) {
 func (h *history) getLastIndex() uint64 { return uint64(len(h.entries)) }
 
 // getTask returns the entries in (low, high].
-func (h *history) getTask(low, high uint64) replica.ApplyTask {
-	return replica.ApplyTask{Entries: slices.Clone(h.entries[low:high]), Configuration: testConfiguration}
+func (h *history) getTask(low, high uint64) checkpoint.ApplyTask {
+	return checkpoint.ApplyTask{Entries: slices.Clone(h.entries[low:high]), Configuration: testConfiguration}
 }
 
 // testNode is an engine with a real WAL, and the listener of all its logs.
@@ -150,15 +150,15 @@ func (n *testNode) OnCheckpoint(log ids.LogID, index uint64) {
 	n.checkpointed[log] = index
 }
 
-func (n *testNode) OnSnapshotReady(log ids.LogID, checkpoint replica.Checkpoint, keys []sequencer.Key) {
+func (n *testNode) OnSnapshotReady(log ids.LogID, saved checkpoint.Checkpoint, keys []sequencer.Key) {
 	if n.refusesSnapshots {
 		n.FinishInstall(log, false)
 		return
 	}
-	n.OnApplied(log, checkpoint.Index)
+	n.OnApplied(log, saved.Index)
 	n.installedKeys = keys
 	batch := wal.NewBatch()
-	batch.AddSnapshot(log, testReplica, checkpoint.Index, replica.AppendCheckpoint(nil, &checkpoint), false)
+	batch.AddSnapshot(log, testReplica, saved.Index, checkpoint.Append(nil, &saved), false)
 	n.wal.Submit(batch, func(err error) { n.FinishInstall(log, err == nil) })
 }
 
@@ -176,26 +176,26 @@ func (n *testNode) waitForIndex(indexes map[ids.LogID]uint64, log ids.LogID, ind
 }
 
 // tryOpen opens log at the checkpoint in the WAL.
-func (n *testNode) tryOpen(log ids.LogID) (checkpoint replica.Checkpoint, keys []sequencer.Key, err error) {
+func (n *testNode) tryOpen(log ids.LogID) (saved checkpoint.Checkpoint, keys []sequencer.Key, err error) {
 	if state := n.recovered.Logs[log]; state != nil && state.Checkpoint != nil {
-		checkpoint, err = replica.DecodeCheckpoint(state.Checkpoint)
+		saved, err = checkpoint.Decode(state.Checkpoint)
 		require.NoError(n.t, err)
 	}
-	n.OnApplied(log, checkpoint.Index)
+	n.OnApplied(log, saved.Index)
 	done := make(chan error)
-	n.Open(log, testReplica, checkpoint, n, func(loaded []sequencer.Key, err error) {
+	n.Open(log, testReplica, saved, n, func(loaded []sequencer.Key, err error) {
 		keys = loaded
 		done <- err
 	})
 	err = <-done
-	return checkpoint, keys, err
+	return saved, keys, err
 }
 
-func (n *testNode) open(log ids.LogID) (replica.Checkpoint, []sequencer.Key) {
+func (n *testNode) open(log ids.LogID) (checkpoint.Checkpoint, []sequencer.Key) {
 	n.t.Helper()
-	checkpoint, keys, err := n.tryOpen(log)
+	saved, keys, err := n.tryOpen(log)
 	require.NoError(n.t, err)
-	return checkpoint, keys
+	return saved, keys
 }
 
 func (n *testNode) applyUpTo(log ids.LogID, h *history, index uint64) {
@@ -278,9 +278,9 @@ func (n *testNode) pull(source *testNode, chunkCount int) (byteCount int) {
 }
 
 func (n *testNode) install(source *testNode) error {
-	checkpoint, _, err := source.Snapshot(testLog)
+	saved, _, err := source.Snapshot(testLog)
 	require.NoError(n.t, err)
-	return n.Install(context.Background(), testLog, checkpoint)
+	return n.Install(context.Background(), testLog, saved)
 }
 
 func (n *testNode) getEnd() store.Position {

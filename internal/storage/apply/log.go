@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -107,7 +107,7 @@ func (l *appliedLog) closeStores() {
 // Open registers the given replica of log id at checkpoint, which has index 0 and no state for a new replica.
 // It does not block, and tasks may be submitted at once. done receives the live idempotency keys, oldest
 // first, before any call of listener. On an error the log is not open.
-func (e *Engine) Open(id ids.LogID, replicaID ids.ReplicaID, checkpoint replica.Checkpoint, listener Listener, done func(keys []sequencer.Key, err error)) {
+func (e *Engine) Open(id ids.LogID, replicaID ids.ReplicaID, checkpoint checkpoint.Checkpoint, listener Listener, done func(keys []sequencer.Key, err error)) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.isStopped || e.logs[id] != nil {
@@ -137,7 +137,7 @@ func (e *Engine) Open(id ids.LogID, replicaID ids.ReplicaID, checkpoint replica.
 	})
 }
 
-func (e *Engine) openStores(log *appliedLog, checkpoint replica.Checkpoint) (keys []sequencer.Key, err error) {
+func (e *Engine) openStores(log *appliedLog, checkpoint checkpoint.Checkpoint) (keys []sequencer.Key, err error) {
 	e.openSlots <- struct{}{}
 	defer func() { <-e.openSlots }()
 	e.orphanMutex.RLock()

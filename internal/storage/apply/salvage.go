@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -32,7 +32,7 @@ func (e *Engine) FindStoredEnd(id ids.LogID) (end store.Position, err error) {
 
 // CreateSalvageCheckpoint returns a checkpoint, for Install, that covers all stored frames of a log whose own
 // checkpoints are lost. It has no configuration. See sequencer.NewSalvagedState for index and keyWindow.
-func (e *Engine) CreateSalvageCheckpoint(id ids.LogID, index uint64, keyWindow time.Duration) (checkpoint replica.Checkpoint, err error) {
+func (e *Engine) CreateSalvageCheckpoint(id ids.LogID, index uint64, keyWindow time.Duration) (checkpoint checkpoint.Checkpoint, err error) {
 	err = e.receive(id, func(log *appliedLog) error {
 		source := log.getImportStore()
 		extent := source.Extent()

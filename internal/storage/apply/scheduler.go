@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
-	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -42,16 +42,16 @@ func (t Throttle) getCost(byteCount uint64, entryCount int) time.Duration {
 	return time.Duration(math.Min(seconds, maxThrottleDebt.Seconds()) * float64(time.Second))
 }
 
-// task is the part of a replica.ApplyTask that is not applied yet.
+// task is the part of a checkpoint.ApplyTask that is not applied yet.
 type task struct {
-	replica.ApplyTask
+	checkpoint.ApplyTask
 	submitTime time.Time
 }
 
 // slice is the prefix of a task that a worker applies in one step.
 type slice struct {
 	log *appliedLog
-	replica.ApplyTask
+	checkpoint.ApplyTask
 	byteCount uint64
 }
 
@@ -77,7 +77,7 @@ type scheduler struct {
 }
 
 // Submit queues task without blocking; Listener.OnApplied follows. Entries that a snapshot covers are skipped.
-func (e *Engine) Submit(id ids.LogID, submitted replica.ApplyTask) {
+func (e *Engine) Submit(id ids.LogID, submitted checkpoint.ApplyTask) {
 	if len(submitted.Entries) == 0 {
 		return
 	}

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
@@ -25,7 +25,7 @@ const (
 
 // Snapshot returns the log's state as of its applied index, and the stream position that a receiver must
 // reach to install it. It waits at most for one slice.
-func (e *Engine) Snapshot(id ids.LogID) (checkpoint replica.Checkpoint, end store.Position, err error) {
+func (e *Engine) Snapshot(id ids.LogID) (checkpoint checkpoint.Checkpoint, end store.Position, err error) {
 	log, err := e.getLog(id)
 	if err != nil {
 		return checkpoint, end, err
@@ -187,7 +187,7 @@ func (e *Engine) discardUnapplied(log *appliedLog) error {
 
 // Install syncs the imported bytes, hands checkpoint to Listener.OnSnapshotReady and returns after
 // FinishInstall. Once the listener has been called, ctx no longer interrupts it.
-func (e *Engine) Install(ctx context.Context, id ids.LogID, checkpoint replica.Checkpoint) error {
+func (e *Engine) Install(ctx context.Context, id ids.LogID, checkpoint checkpoint.Checkpoint) error {
 	state, err := decodeAppliedState(checkpoint)
 	if err != nil {
 		return err

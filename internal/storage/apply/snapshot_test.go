@@ -290,15 +290,15 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	require.Greater(t, len(crashes), 200)
 	for i, c := range crashes {
 		restarted := startNode(t, c.fs)
-		checkpoint, keys := restarted.open(testLog)
-		require.GreaterOrEqual(t, checkpoint.Index, c.reportedIndex, "crash=%d", i)
-		if checkpoint.Index > 0 {
-			require.Len(t, keys, h.liveKeyCounts[checkpoint.Index-1], "crash=%d", i)
-			require.Equal(t, testConfiguration, checkpoint.Configuration)
+		saved, keys := restarted.open(testLog)
+		require.GreaterOrEqual(t, saved.Index, c.reportedIndex, "crash=%d", i)
+		if saved.Index > 0 {
+			require.Len(t, keys, h.liveKeyCounts[saved.Index-1], "crash=%d", i)
+			require.Equal(t, testConfiguration, saved.Configuration)
 		}
 		_, err := restarted.Scrub(context.Background(), testLog, iosched.Maintenance, nil)
 		require.NoError(t, err, "crash=%d", i)
-		restarted.Submit(testLog, h.getTask(checkpoint.Index, h.getLastIndex()))
+		restarted.Submit(testLog, h.getTask(saved.Index, h.getLastIndex()))
 		restarted.waitForIndex(restarted.applied, testLog, h.getLastIndex())
 		assert.Equal(t, expectedHash, restarted.requireHistory(testLog, h), "crash=%d", i)
 		restarted.close()

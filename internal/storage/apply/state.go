@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
-	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
@@ -17,7 +17,7 @@ const (
 	storeStateSize    = 1 + 8 + 2*store.PositionSize + 8 + sequencer.EncodedKeyBytes
 )
 
-// storeState is the content of replica.Checkpoint.Store. The zero value describes an empty log.
+// storeState is the content of checkpoint.Checkpoint.Store. The zero value describes an empty log.
 type storeState struct {
 	// generation and extent.Start are local to a node. The other fields are equal on all replicas.
 	generation uint64
@@ -37,7 +37,7 @@ func (s *storeState) encode() []byte {
 }
 
 // attachLastBlock completes a checkpoint of source, which ends at end, for the local WAL.
-func attachLastBlock(checkpoint *replica.Checkpoint, source *store.Store, end store.Position) error {
+func attachLastBlock(checkpoint *checkpoint.Checkpoint, source *store.Store, end store.Position) error {
 	lastBlock, err := source.ReadLastBlock(end)
 	checkpoint.Store[0] = storeStateVersion
 	checkpoint.Store = append(checkpoint.Store, lastBlock...)
@@ -75,7 +75,7 @@ type appliedState struct {
 	storeState
 }
 
-func decodeAppliedState(checkpoint replica.Checkpoint) (state appliedState, err error) {
+func decodeAppliedState(checkpoint checkpoint.Checkpoint) (state appliedState, err error) {
 	state = appliedState{index: checkpoint.Index, term: checkpoint.Term, configuration: checkpoint.Configuration}
 	if state.sequencer, err = sequencer.DecodeAppliedState(checkpoint.Sequencer); err != nil {
 		return state, err
@@ -89,15 +89,15 @@ func decodeAppliedState(checkpoint replica.Checkpoint) (state appliedState, err 
 	return state, nil
 }
 
-func (s *appliedState) createCheckpoint() replica.Checkpoint {
-	return replica.Checkpoint{
+func (s *appliedState) createCheckpoint() checkpoint.Checkpoint {
+	return checkpoint.Checkpoint{
 		Index: s.index, Term: s.term, Configuration: s.configuration,
 		Sequencer: s.sequencer.Encode(nil), Store: s.encode(),
 	}
 }
 
 // applyEntry advances s over entry, whose payload is data, and appends its frame, if any, to frames.
-func (s *appliedState) applyEntry(frames []byte, entry *replica.CommittedEntry, data []byte) []byte {
+func (s *appliedState) applyEntry(frames []byte, entry *checkpoint.CommittedEntry, data []byte) []byte {
 	if entry.Index != s.index+1 {
 		panic(fmt.Sprintf("apply out of order: entry.Index=%d appliedIndex=%d", entry.Index, s.index))
 	}

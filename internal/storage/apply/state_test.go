@@ -5,23 +5,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
-	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 func TestUnknownVersionInEachPartOfACheckpointIsRefused(t *testing.T) {
-	state, err := decodeAppliedState(replica.Checkpoint{})
+	state, err := decodeAppliedState(checkpoint.Checkpoint{})
 	require.NoError(t, err)
-	checkpoint := state.createCheckpoint()
-	sizeBytes := len(replica.AppendCheckpoint(nil, &checkpoint))
-	storeOffset := sizeBytes - len(checkpoint.Store)
-	sequencerOffset := storeOffset - len(checkpoint.Sequencer)
-	configurationOffset := sequencerOffset - len(raft.AppendConfiguration(nil, checkpoint.Configuration))
+	saved := state.createCheckpoint()
+	sizeBytes := len(checkpoint.Append(nil, &saved))
+	storeOffset := sizeBytes - len(saved.Store)
+	sequencerOffset := storeOffset - len(saved.Sequencer)
+	configurationOffset := sequencerOffset - len(raft.AppendConfiguration(nil, saved.Configuration))
 	for _, versionOffset := range []int{0, configurationOffset, sequencerOffset, storeOffset} {
-		encoded := replica.AppendCheckpoint(nil, &checkpoint)
+		encoded := checkpoint.Append(nil, &saved)
 		encoded[versionOffset] = 99
-		decoded, err := replica.DecodeCheckpoint(encoded)
+		decoded, err := checkpoint.Decode(encoded)
 		if err == nil {
 			_, err = decodeAppliedState(decoded)
 		}

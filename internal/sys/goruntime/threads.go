@@ -1,4 +1,4 @@
-package daemon
+package goruntime
 
 // This file keeps GOMAXPROCS near the load. While it has an idle thread, the Go scheduler wakes one at nearly every
 // hand-off between goroutines, and a replica's state moves between the caches of all of them. See
@@ -34,8 +34,8 @@ const (
 	goroutinesPerCore = 4000
 )
 
-// startThreadGovernor adapts GOMAXPROCS until ctx ends, unless the variable is set. It returns how many threads can run at once.
-func startThreadGovernor(ctx context.Context) (maxCount int) {
+// StartThreadGovernor adapts GOMAXPROCS until ctx ends, unless the variable is set. It returns how many threads can run at once.
+func StartThreadGovernor(ctx context.Context) (maxCount int) {
 	maxCount = runtime.GOMAXPROCS(0)
 	if os.Getenv("GOMAXPROCS") != "" {
 		return maxCount

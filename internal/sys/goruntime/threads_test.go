@@ -1,4 +1,4 @@
-package daemon
+package goruntime
 
 import (
 	"context"
@@ -42,9 +42,9 @@ func TestGovernorChangesGOMAXPROCSUnlessTheVariableIsSet(t *testing.T) {
 		require.Eventually(t, func() bool { return runtime.GOMAXPROCS(0) == expectedCount }, time.Minute, threadSampleInterval)
 	}
 	t.Setenv("GOMAXPROCS", "16")
-	require.Equal(t, 2*maxDefaultThreads, startThreadGovernor(ctx))
+	require.Equal(t, 2*maxDefaultThreads, StartThreadGovernor(ctx))
 	t.Setenv("GOMAXPROCS", "")
-	require.Equal(t, maxDefaultThreads, startThreadGovernor(ctx))
+	require.Equal(t, maxDefaultThreads, StartThreadGovernor(ctx))
 	waitForCount(minThreads)
 	cancel()
 	waitForCount(maxDefaultThreads)

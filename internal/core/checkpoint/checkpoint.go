@@ -1,8 +1,9 @@
-package replica
+package checkpoint
 
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/saltmarsh/weir/internal/core/raft"
@@ -15,6 +16,9 @@ const (
 	checkpointHeaderBytes = 25
 )
 
+// ErrMalformed is wrapped by every error of Decode.
+var ErrMalformed = errors.New("malformed checkpoint")
+
 // Checkpoint is a replica's state as of one applied index. It is also the metadata of a snapshot.
 type Checkpoint struct {
 	Index, Term   uint64
@@ -25,12 +29,13 @@ type Checkpoint struct {
 	Store []byte
 }
 
-func (c *Checkpoint) toSnapshot() raft.Snapshot {
+// ToSnapshot returns the part of c that Raft needs.
+func (c *Checkpoint) ToSnapshot() raft.Snapshot {
 	return raft.Snapshot{Index: c.Index, Term: c.Term, Configuration: c.Configuration}
 }
 
-// AppendCheckpoint appends the encoding of checkpoint to destination.
-func AppendCheckpoint(destination []byte, checkpoint *Checkpoint) []byte {
+// Append appends the encoding of checkpoint to destination.
+func Append(destination []byte, checkpoint *Checkpoint) []byte {
 	order := binary.LittleEndian
 	destination = append(destination, checkpointVersion)
 	destination = order.AppendUint64(destination, checkpoint.Index)
@@ -41,23 +46,23 @@ func AppendCheckpoint(destination []byte, checkpoint *Checkpoint) []byte {
 	return append(append(destination, checkpoint.Sequencer...), checkpoint.Store...)
 }
 
-// DecodeCheckpoint is the inverse of AppendCheckpoint. The result does not alias data.
-func DecodeCheckpoint(data []byte) (Checkpoint, error) {
+// Decode is the inverse of Append. The result does not alias data.
+func Decode(data []byte) (Checkpoint, error) {
 	if len(data) < checkpointHeaderBytes {
-		return Checkpoint{}, fmt.Errorf("%w: %d bytes, minimum is %d", ErrMalformedCheckpoint, len(data), checkpointHeaderBytes)
+		return Checkpoint{}, fmt.Errorf("%w: %d bytes, minimum is %d", ErrMalformed, len(data), checkpointHeaderBytes)
 	}
 	if data[0] != checkpointVersion {
-		return Checkpoint{}, fmt.Errorf("%w: unknown version=%d, expected %d", ErrMalformedCheckpoint, data[0], checkpointVersion)
+		return Checkpoint{}, fmt.Errorf("%w: unknown version=%d, expected %d", ErrMalformed, data[0], checkpointVersion)
 	}
 	configuration, rest, err := raft.DecodeConfiguration(data[checkpointHeaderBytes:])
 	if err != nil {
-		return Checkpoint{}, fmt.Errorf("%w: %w", ErrMalformedCheckpoint, err)
+		return Checkpoint{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	order := binary.LittleEndian
 	sequencerBytes, storeBytes := uint64(order.Uint32(data[17:])), uint64(order.Uint32(data[21:]))
 	if sequencerBytes+storeBytes != uint64(len(rest)) {
 		return Checkpoint{}, fmt.Errorf("%w: sequencerBytes=%d plus storeBytes=%d is not the remaining %d bytes",
-			ErrMalformedCheckpoint, sequencerBytes, storeBytes, len(rest))
+			ErrMalformed, sequencerBytes, storeBytes, len(rest))
 	}
 	checkpoint := Checkpoint{Index: order.Uint64(data[1:]), Term: order.Uint64(data[9:]), Configuration: configuration}
 	if sequencerBytes > 0 {
