@@ -95,7 +95,8 @@ func TestElectionDoesNotWaitForAReleasedNodeWhoseReplicaCannotStart(t *testing.T
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte("payment-0"), []byte("payment-x")), 0o600))
+		content = bytes.ReplaceAll(content, []byte("payment-0"), []byte("payment-x"))
+		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
 	c.startNodes(c.Nodes...)
 	c.appendRecord()

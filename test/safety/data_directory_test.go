@@ -94,6 +94,14 @@ func runDirectoryScript(t *testing.T, node *devcluster.Node, script string) {
 }
 
 func TestRestoreInPlaceLosesNoAcknowledgedAppend(t *testing.T) {
+	checkRestoreInPlace(t, "-a --delete")
+}
+
+func TestRestoreOfOnlyTheWALWithoutTimesLosesNoAcknowledgedAppend(t *testing.T) {
+	checkRestoreInPlace(t, "-r --include '*/' --include 'segment-*' --include end-marker --exclude '*'")
+}
+
+func checkRestoreInPlace(t *testing.T, rsyncOptions string) {
 	if _, err := exec.LookPath("rsync"); err != nil {
 		t.Skip(err)
 	}
@@ -107,7 +115,7 @@ func TestRestoreInPlaceLosesNoAcknowledgedAppend(t *testing.T) {
 	}
 	leader.Kill()
 	restored.Kill()
-	runDirectoryScript(t, restored, `rsync -a --inplace --delete "$DATA.backup/" "$DATA"`)
+	runDirectoryScript(t, restored, "rsync --inplace "+rsyncOptions+` "$DATA.backup/" "$DATA"`)
 	s.startAndWait(restored, lagging)
 	require.Error(t, s.tryAppend(lagging, 3*time.Second), "no running node has the acknowledged appends")
 	s.startAndWait(leader)

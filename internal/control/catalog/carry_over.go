@@ -51,7 +51,8 @@ func (s *State) findSharedVersion(other *State) uint64 {
 func (s Settings) raiseTo(other Settings) Settings {
 	s.RetentionBytes = chooseHigherLimit(s.RetentionBytes, other.RetentionBytes)
 	s.RetentionAge = chooseHigherLimit(s.RetentionAge, other.RetentionAge)
-	if cmp.Or(other.IdempotencyWindow, replica.DefaultKeyWindow) > cmp.Or(s.IdempotencyWindow, replica.DefaultKeyWindow) {
+	otherWindow := cmp.Or(other.IdempotencyWindow, replica.DefaultKeyWindow)
+	if otherWindow > cmp.Or(s.IdempotencyWindow, replica.DefaultKeyWindow) {
 		s.IdempotencyWindow = other.IdempotencyWindow
 	}
 	return s

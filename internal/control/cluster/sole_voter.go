@@ -63,7 +63,9 @@ func (s *session) fetchCatalogOfOthers(ctx context.Context) bool {
 	}
 	calls.Wait()
 	state := s.Catalog()
-	others := slices.DeleteFunc(slices.Clone(state.NodeIDs()), func(id ids.NodeID) bool { return id == s.identity.NodeID })
+	others := slices.DeleteFunc(slices.Clone(state.NodeIDs()), func(id ids.NodeID) bool {
+		return id == s.identity.NodeID
+	})
 	answered, _ := callClusterService(ctx, s.Cluster, others, pollTimeout, s.fetchCopy)
 	if s.Catalog() == state && !state.Log(ids.CatalogLog).MayHaveQuorumWithout(answered) {
 		return true

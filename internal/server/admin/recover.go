@@ -30,7 +30,9 @@ func (s *Service) RecoverLog(ctx context.Context, request *weirv1.RecoverLogRequ
 		if request.Confirm {
 			s.cluster.AcceptRestore()
 		}
-		return &weirv1.RecoverLogResponse{Node: s.cluster.Name(), NextOffset: state.Version, Recovered: request.Confirm}, nil
+		return &weirv1.RecoverLogResponse{
+			Node: s.cluster.Name(), NextOffset: state.Version, Recovered: request.Confirm,
+		}, nil
 	}
 	recovery, err := s.planRecovery(ctx, state, log, request.FromNode)
 	if err != nil {

@@ -44,7 +44,8 @@ func (s *Service) GetStatus(ctx context.Context, _ *weirv1.GetStatusRequest) (*w
 	response := buildStatus(surveyed)
 	if s.cluster.IsWaitingAfterRestore() {
 		response.Problems = slices.Insert(response.Problems, 0, &weirv1.Problem{
-			Severity: severityCritical, Cause: "waiting-for-node", Node: s.cluster.Name(), Message: cluster.RestoreWaitReason,
+			Severity: severityCritical, Cause: "waiting-for-node", Node: s.cluster.Name(),
+			Message: cluster.RestoreWaitReason,
 		})
 	}
 	return response, nil

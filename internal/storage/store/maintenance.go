@@ -101,7 +101,7 @@ func (v view) findRepairEnd(chunk Chunk, limit Position) (Position, error) {
 		if start == chunk.Start || start.Byte >= v.limit {
 			return start.Byte < v.limit
 		}
-		_, validEnd, _, _ := v.readFramesInBulk(start, v.limit, buffer, nil) // validEnd tells whether it failed at start.
+		_, validEnd, _, _ := v.readFramesInBulk(start, v.limit, buffer, nil) // validEnd shows a failure at start.
 		return validEnd.Byte <= start.Byte
 	})
 	if err == nil && end.Byte >= v.limit && end != v.end && end != limit {

@@ -187,7 +187,8 @@ func TestTornWriteMakesRollbackPossibleOnlyIfItEqualsAnErasure(t *testing.T) {
 				trailer := kept[(write.end-write.start)/vfs.SectorBytes:]
 				isLikeErasure := !slices.Contains(kept[:len(trailer)], false) &&
 					!slices.Contains(trailer[:emptyWriteBytes/vfs.SectorBytes], true)
-				reopened, recovered := openWAL(t, newTestOptions(write.tearWrite(t, func(i int) bool { return kept[i] })))
+				torn := write.tearWrite(t, func(i int) bool { return kept[i] })
+				reopened, recovered := openWAL(t, newTestOptions(torn))
 				require.Equal(t, isLikeErasure, recovered.IsRollbackPossible, "count=%d", count)
 				require.Len(t, recovered.Logs, logCount)
 				require.NoError(t, reopened.Close())

@@ -34,7 +34,7 @@ type Recovered struct {
 	IsRollbackPossible bool
 	// HasTornTail is true if the last frame was invalid. IsRollbackPossible and the vote floors have the result.
 	HasTornTail bool
-	// HasNoTrailer is true if nothing shows that the last readable frame had no successor. It implies IsRollbackPossible.
+	// HasNoTrailer is true if the last readable frame may have had a successor. It implies IsRollbackPossible.
 	HasNoTrailer bool
 	// IsCleanStop is true if the WAL ends where Close left it.
 	IsCleanStop bool

@@ -33,7 +33,8 @@ func TestRevocationOfTheReplacedCatalogStays(t *testing.T) {
 		time.Sleep(healTime)
 		for _, node := range f.Nodes {
 			service := weirv1.NewLogServiceClient(node.Connect(virtual.OperatorHost))
-			_, err := service.Read(virtual.WithToken(f.newContext(callTimeout), token.Secret), &weirv1.ReadRequest{Log: testLog})
+			ctx := virtual.WithToken(f.newContext(callTimeout), token.Secret)
+			_, err := service.Read(ctx, &weirv1.ReadRequest{Log: testLog})
 			requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, err)
 		}
 	})
