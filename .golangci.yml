@@ -5,11 +5,39 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - forbidigo
     - nolintlint
     - unconvert
   settings:
+    depguard:
+      rules:
+        pure:
+          list-mode: lax
+          files:
+            - "**/internal/core/**"
+            - "**/internal/control/{catalog,placement,controller}/**"
+            - "**/internal/{ids,record}/**"
+            - "!$test"
+          allow:
+            - github.com/saltmarsh/weir/api/weir/catalog
+            - github.com/saltmarsh/weir/api/weir/cluster
+            - github.com/saltmarsh/weir/internal/control/catalog$
+            - github.com/saltmarsh/weir/internal/control/placement
+            - github.com/saltmarsh/weir/internal/core
+            - github.com/saltmarsh/weir/internal/ids
+            - github.com/saltmarsh/weir/internal/record
+            - github.com/saltmarsh/weir/internal/sys/prefetch
+          deny:
+            - {pkg: github.com/saltmarsh/weir/, desc: pure packages import only each other}
+            - {pkg: os, desc: pure packages do no I/O}
+            - {pkg: net, desc: pure packages do no I/O}
+            - {pkg: syscall, desc: pure packages do no I/O}
+            - {pkg: io/fs, desc: pure packages do no I/O}
+            - {pkg: log, desc: pure packages do no I/O}
+            - {pkg: golang.org/x/sys, desc: pure packages do no I/O}
+            - {pkg: google.golang.org/grpc, desc: pure packages do no I/O}
     forbidigo:
       analyze-types: true
       forbid:

@@ -34,7 +34,7 @@ var replicaGauges = [...]replicaGauge{
 	newReplicaCount("weir_replicas_recovering", "Replicas on the node that are paused, receive a snapshot or replay the WAL.",
 		func(s *replica.Status) bool { return s.State != replica.StateReplicating }),
 	newReplicaCount("weir_logs_without_spare", "Replicated logs that the node leads and that one more failure would stop.",
-		func(s *replica.Status) bool { return len(s.Followers) > 0 && !s.HasSpare }),
+		func(s *replica.Status) bool { return len(s.Followers) > 0 && !s.ToleratesVoterLoss }),
 	{
 		prometheus.NewDesc("weir_follower_lag_max_bytes", "Highest lag of any follower of the logs that the node leads.", nil, nil),
 		false,

@@ -13,7 +13,7 @@ import (
 // progressInterval is how often recovering replicas learn the rate of their transfers.
 const progressInterval = time.Second
 
-func (h *hostedReplica) StartRecovery(recovery replica.Recovery) {
+func (h *hostedReplica) StartRecovery(recovery replica.SnapshotRequest) {
 	request := snapshot.Request{Log: h.log, TargetIndex: recovery.TargetIndex, Leader: recovery.Leader.Node(), Urgent: recovery.Urgent}
 	for _, source := range recovery.Sources {
 		request.Sources = append(request.Sources, source.Node())

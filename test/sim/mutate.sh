@@ -34,7 +34,7 @@ check_mutation 'earlier term committed by count' raft/leader.go 'if index >= r.l
 check_mutation 'restart forgets the vote' raft/raft.go 'vote: config.HardState.Vote' 'vote: 0'
 check_mutation 'two votes in one term' raft/election.go 'isFree := r.vote == m.From ||' 'r.vote = 0; isFree :='
 check_mutation 'vote request before fsync' raft/election.go 'if !r.writes.isStateDurable() {' 'if false {'
-check_mutation 'vote before fsync' raft/election.go 'e.owesVote && r.writes.isStateDurable()' 'e.owesVote'
+check_mutation 'vote before fsync' raft/election.go 'e.isVotePending && r.writes.isStateDurable()' 'e.isVotePending'
 check_mutation 'vote compares log length only' raft/election.go \
 	'm.position().Reaches(r.log.lastPosition())' 'm.Index >= r.log.last'
 check_mutation 'append ignores the previous term' raft/follower.go 'if !r.log.contains(index, term) {' 'if index > r.log.last {'

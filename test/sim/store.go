@@ -27,7 +27,7 @@ type storeState struct {
 	// offered is the snapshot between OnSnapshotReady and FinishInstall. It suspends apply and checkpoints.
 	offered *checkpoint.Checkpoint
 	// recovery has a TargetIndex while a transfer is requested.
-	recovery  replica.Recovery
+	recovery  replica.SnapshotRequest
 	isPulling bool
 }
 
@@ -112,14 +112,14 @@ func (h *host) RequestCheckpoint(bool) {
 	})
 }
 
-func (h *host) StartRecovery(recovery replica.Recovery) {
+func (h *host) StartRecovery(recovery replica.SnapshotRequest) {
 	if h.store.recovery = recovery; !h.store.isPulling {
 		h.store.isPulling = true
 		h.scheduleInput(h.networkDelay, h.pullSnapshot)
 	}
 }
 
-func (h *host) CancelRecovery() { h.store.recovery = replica.Recovery{} }
+func (h *host) CancelRecovery() { h.store.recovery = replica.SnapshotRequest{} }
 
 // pullSnapshot takes the applied state of a random source. A cancellation or a new target that arrives
 // during the transfer does not always stop it, as with a transfer that is already being installed.
@@ -162,7 +162,7 @@ func (h *host) offerSnapshot(checkpoint checkpoint.Checkpoint) {
 }
 
 func (h *host) installSnapshot(checkpoint checkpoint.Checkpoint) {
-	h.store.offered, h.store.recovery = &checkpoint, replica.Recovery{}
+	h.store.offered, h.store.recovery = &checkpoint, replica.SnapshotRequest{}
 	h.replica.OnSnapshotReady(checkpoint, h.log.getKeys(checkpoint.Index))
 }
 

@@ -39,8 +39,8 @@ func (r *Raft) MarkDiverged() {
 	r.becomeFollower(r.term)
 	r.retireLeader()
 	r.isDiverged = true
-	r.recovery = Recovery{}
-	r.election.owesVote = false
+	r.recovery = SnapshotRequest{}
+	r.election.isVotePending = false
 }
 
 // CheckSnapshot reports whether snapshot agrees with the committed entries. If not, the replica has diverged.

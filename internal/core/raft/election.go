@@ -29,8 +29,8 @@ type electionState struct {
 	// nonce tells this process's pre-vote responses from those that an earlier process requested.
 	nonce                       uint64
 	preVoteCount, electionCount int
-	// owesVote is true while a granted vote waits for the hard state write.
-	owesVote bool
+	// isVotePending is true while a granted vote waits for the hard state write.
+	isVotePending bool
 	// voteFlags restricts the vote that was last granted.
 	voteFlags Flags
 	// grantedTerm is the newest term in which this process granted a vote.
@@ -81,8 +81,8 @@ func (r *Raft) computeCampaignDelay() time.Duration {
 // flushElection sends a vote that has become durable, and runs the campaign timer while there is no leader.
 func (r *Raft) flushElection() {
 	e := &r.election
-	if e.owesVote && r.writes.isStateDurable() {
-		e.owesVote = false
+	if e.isVotePending && r.writes.isStateDurable() {
+		e.isVotePending = false
 		r.sendBallot(MessageVoteResponse, r.vote, e.voteFlags, r.term, 0)
 		e.graceUntil = r.now + r.options.ElectionTimeout
 		e.deadline = r.now + r.randomize(r.options.ElectionTimeout)
@@ -191,7 +191,7 @@ func (r *Raft) handlePreVote(m *Message) {
 	} else if p := r.findFollower(m.From); p != nil {
 		p.probeDue = true
 	}
-	isElectionRunning := r.role == RoleCandidate || r.election.owesVote ||
+	isElectionRunning := r.role == RoleCandidate || r.election.isVotePending ||
 		r.now < r.election.graceUntil && m.From != r.vote && r.following.leader == 0 && !r.following.retired
 	if m.Term > r.term && r.Leader() == 0 && !isElectionRunning && r.isUpToDate(m) {
 		r.sendBallot(MessagePreVoteResponse, m.From, r.computeBallotFlags(m.position()), m.Term, m.Sequence)
@@ -233,10 +233,10 @@ func (r *Raft) handleVote(m *Message) {
 		r.election.grantedTerm = r.term
 	}
 	// A candidate that only needs to know that this log is not ahead must not wait for a slow disk.
-	if r.election.owesVote {
+	if r.election.isVotePending {
 		r.sendBallot(MessagePreVoteResponse, m.From, FlagRepeated, r.term, m.Sequence)
 	}
-	r.role, r.election.owesVote = RoleFollower, true
+	r.role, r.election.isVotePending = RoleFollower, true
 	r.election.voteFlags = r.computeBallotFlags(m.position())
 }
 

@@ -14,15 +14,15 @@ type followingState struct {
 	// unanimous is true if every voter, this process included, voted for the leader.
 	unanimous  bool
 	useReserve bool
-	// isSpare is true if the newest append had FlagDeferrable.
-	isSpare bool
+	// isOutsideCommitQuorum is true if the newest append had FlagDeferrable.
+	isOutsideCommitQuorum bool
 	// verified is the index up to which the log is known to equal the leader's.
 	verified     uint64
 	leaderCommit uint64
 
 	// acknowledged is the index in the newest response, and epoch that of the newest accepted append.
 	acknowledged, epoch uint64
-	owesResponse        bool
+	isResponsePending   bool
 	rejection           rejection
 
 	// queryDeadline is the time of the next leader query, and queryExpiry the time to give up.
@@ -46,11 +46,11 @@ func (r *Raft) retireLeader() {
 }
 
 // Recovery returns the leader's current request for a snapshot pull, or the zero value.
-func (r *Raft) Recovery() Recovery { return r.recovery }
+func (r *Raft) Recovery() SnapshotRequest { return r.recovery }
 
 // ReportStatus makes a follower send its credit and LocalStatus at the next Flush. Call it when credit
 // returns or health changes.
-func (r *Raft) ReportStatus() { r.following.owesResponse = true }
+func (r *Raft) ReportStatus() { r.following.isResponsePending = true }
 
 // VerifyLeader makes a follower check that its leader still leads, at most once per ProbeInterval. A live
 // node is no proof of that, so call it whenever a client is redirected.
@@ -123,10 +123,10 @@ func (r *Raft) handleLeaderMessage(m *Message) {
 
 func (r *Raft) handleAppend(m *Message) {
 	f := &r.following
-	f.useReserve, f.isSpare = m.Flags.Has(FlagUseReserve), m.Flags.Has(FlagDeferrable)
+	f.useReserve, f.isOutsideCommitQuorum = m.Flags.Has(FlagUseReserve), m.Flags.Has(FlagDeferrable)
 	// An earlier leader's target may be higher than anything that the remaining replicas have applied.
 	if m.RecoveryIndex > 0 {
-		r.recovery = Recovery{m.RecoveryIndex, m.Flags.Has(FlagUrgent)}
+		r.recovery = SnapshotRequest{m.RecoveryIndex, m.Flags.Has(FlagUrgent)}
 	}
 	index, term, entries := m.Index, m.LogTerm, m.Entries
 	for len(entries) > 0 && index < r.log.base {
@@ -134,7 +134,7 @@ func (r *Raft) handleAppend(m *Message) {
 	}
 	if index < r.log.base {
 		// The response reports the commit index, from which the leader continues.
-		f.epoch, f.owesResponse = m.Sequence, true
+		f.epoch, f.isResponsePending = m.Sequence, true
 		r.checkLeaderEntry(m, Position{Term: term, Index: index})
 		return
 	}
@@ -161,14 +161,14 @@ func (r *Raft) handleAppend(m *Message) {
 		for i := range entries[:count] {
 			r.log.append(entries[i])
 		}
-		index, r.recovery = r.log.last, Recovery{}
+		index, r.recovery = r.log.last, SnapshotRequest{}
 	}
 	f.verified, f.epoch = max(f.verified, index), m.Sequence
 	if count < len(entries) {
 		r.rejectAppend(m, index)
 	}
 	// A probe is answered without waiting for entry writes, so that a slow disk is not taken for silence.
-	f.owesResponse = f.owesResponse || count == 0
+	f.isResponsePending = f.isResponsePending || count == 0
 }
 
 // computeCredit returns how much the log may hold beyond index, including what it already holds there.
@@ -202,7 +202,7 @@ func (r *Raft) rejectAppend(m *Message, hintIndex uint64) {
 func (r *Raft) flushFollower() {
 	f := &r.following
 	if r.recovery.TargetIndex <= r.commit {
-		r.recovery = Recovery{}
+		r.recovery = SnapshotRequest{}
 	}
 	if f.queryDeadline <= r.now {
 		r.tickLeaderQuery()
@@ -212,7 +212,7 @@ func (r *Raft) flushFollower() {
 		f.queryDeadline, f.queryExpiry = r.now+r.options.ProbeInterval, r.now+r.options.ResponseTimeout
 	}
 	index := min(max(f.verified, r.commit), r.writes.durable)
-	hasNews := index > f.acknowledged || f.owesResponse || f.rejection.pending
+	hasNews := index > f.acknowledged || f.isResponsePending || f.rejection.pending
 	if f.leader == 0 || !hasNews || !r.writes.isStateDurable() {
 		return
 	}
@@ -224,10 +224,10 @@ func (r *Raft) flushFollower() {
 	credit, status := r.computeCredit(index), r.host.LocalStatus()
 	m := r.newMessage(MessageAppendResponse, f.leader)
 	m.Index, m.LogTerm, m.Sequence, m.Credit, m.Status = index, r.log.termAt(index), f.epoch, credit, status
-	m.Flags = flagIf(f.isSpare, FlagDeferrable)
+	m.Flags = flagIf(f.isOutsideCommitQuorum, FlagDeferrable)
 	if f.rejection.pending {
 		m.Flags, m.Sequence, m.HintIndex, m.HintTerm = FlagReject, f.rejection.epoch, f.rejection.hintIndex, f.rejection.hintTerm
 	}
-	f.acknowledged, f.owesResponse, f.rejection = index, false, rejection{}
+	f.acknowledged, f.isResponsePending, f.rejection = index, false, rejection{}
 	r.host.Send(m)
 }

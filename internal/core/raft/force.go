@@ -37,7 +37,7 @@ func (r *Raft) ForceSoleVoter(now time.Duration) {
 		return
 	}
 	r.becomeFollower((r.term>>generationShift + 1) << generationShift)
-	r.isRollbackPossible, r.recovery = false, Recovery{}
+	r.isRollbackPossible, r.recovery = false, SnapshotRequest{}
 	r.isDiverged = false
 	r.divergence = nil
 	r.appendEntry(EntryConfig, AppendConfiguration(nil, forced))

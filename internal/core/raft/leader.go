@@ -31,7 +31,7 @@ type readState struct {
 }
 
 func (r *Raft) becomeLeader() {
-	r.role, r.isRollbackPossible, r.recovery = RoleLeader, false, Recovery{}
+	r.role, r.isRollbackPossible, r.recovery = RoleLeader, false, SnapshotRequest{}
 	r.isRestarted = false
 	r.election.abstainers = nil
 	r.election.preVoteCount, r.election.electionCount = 0, 0
@@ -234,7 +234,7 @@ func (r *Raft) advanceCommit() {
 		r.commit = index
 		for i := range r.leading.followers {
 			p := &r.leading.followers[i]
-			p.isSpare = p.match < index
+			p.isOutsideCommitQuorum = p.match < index
 		}
 	}
 }

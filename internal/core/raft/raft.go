@@ -48,7 +48,7 @@ type Raft struct {
 	following  followingState
 	leading    leadingState
 	reads      readState
-	recovery   Recovery
+	recovery   SnapshotRequest
 	loadActive bool
 	scratch    *Scratch
 }
@@ -228,7 +228,7 @@ func (r *Raft) becomeFollower(term uint64) {
 	r.role = RoleFollower
 	if term > r.term {
 		r.term, r.vote, r.writes.hardStateDirty = term, 0, true
-		r.election.owesVote = false
+		r.election.isVotePending = false
 		r.resetFollowing()
 	}
 }

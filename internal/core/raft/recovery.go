@@ -30,11 +30,10 @@ func (r *Raft) updateRecovery(p *progress) {
 		if !r.shouldPause(p) {
 			return
 		}
-		p.state, p.recovery.TargetIndex = FollowerPaused, r.computeSnapshotIndex()
+		p.becomePaused(r.computeSnapshotIndex())
 		if r.configuration().IsVoter(p.id) {
 			p.pauseCount++
 		}
-		p.restartProbing()
 	}
 	if urgent := r.isRequired(p); urgent != p.recovery.Urgent {
 		p.recovery.Urgent, p.probeDue = urgent, true
@@ -51,11 +50,9 @@ func (r *Raft) advanceRecovery(p *progress) {
 		p.state == FollowerRecovering && p.match >= p.recovery.TargetIndex
 	switch {
 	case p.match >= r.log.base && isNear:
-		p.state, p.recovery, p.next = FollowerReplicating, Recovery{}, p.match+1
-		p.restartProbing()
+		p.becomeReplicating()
 	case p.reportedCommit >= p.recovery.TargetIndex && p.reportedCommit < snapshotIndex:
-		p.state, p.recovery.TargetIndex = FollowerRecovering, snapshotIndex
-		p.restartProbing()
+		p.becomeRecovering(snapshotIndex)
 	}
 }
 

@@ -2,8 +2,6 @@ package raft
 
 import (
 	"time"
-
-	"github.com/saltmarsh/weir/internal/ids"
 )
 
 const (
@@ -18,48 +16,6 @@ const (
 	urgentNoticeDelay = 5 * time.Millisecond
 )
 
-// progress is the leader's state for one follower.
-type progress struct {
-	id          ids.ReplicaID
-	state       FollowerState
-	match, next uint64
-	// While probing, only empty appends are sent, until the follower accepts one of the current epoch.
-	// The epoch rises whenever next is in doubt, so that one loss causes one retransmission.
-	probing, probeDue bool
-	epoch             uint64
-
-	// creditLimit is the running total of the log (see slot) up to which the follower has credit.
-	creditLimit Credit
-	// creditReported is true once creditLimit is known, and creditRequested while admission needs more.
-	creditReported, creditRequested bool
-	status                          LocalStatus
-
-	sentCommit, reportedCommit uint64
-	// noticeDeadline is the time of a commit notice, unless an append carries the commit index first.
-	noticeDeadline time.Duration
-	readRound      uint64
-	recovery       Recovery
-	pauseCount     uint32
-	// isSpare is true if the last commit did not need this follower. It still overtakes one that becomes slow.
-	isSpare bool
-
-	suspected, unresponsive         bool
-	probeDeadline, extendedDeadline time.Duration
-	// timeoutCount counts the probe timeouts since match last advanced.
-	timeoutCount int
-	// silentSince is the time of the oldest unanswered probe.
-	silentSince time.Duration
-}
-
-func (p *progress) isReachable() bool { return !p.suspected && !p.unresponsive }
-
-func (p *progress) isReplicating() bool { return p.isReachable() && p.state == FollowerReplicating }
-
-func (p *progress) restartProbing() {
-	p.epoch++
-	p.probing, p.probeDue, p.probeDeadline, p.timeoutCount = true, true, never, 0
-}
-
 func (r *Raft) handleAppendResponse(p *progress, m *Message) {
 	p.silentSince, p.unresponsive = never, false
 	// A follower that has lost its last write rejects what it once acknowledged. This response sets its match anew.
@@ -69,8 +25,7 @@ func (r *Raft) handleAppendResponse(p *progress, m *Message) {
 	// After a snapshot, a follower reports an entry that it never compared with this leader's.
 	if m.Index >= p.match && r.log.contains(m.Index, m.LogTerm) {
 		if m.Index > p.match {
-			p.match, p.next = m.Index, max(p.next, m.Index+1)
-			p.probeDeadline, p.timeoutCount = never, 0
+			p.advanceMatch(m.Index)
 		}
 		p.creditLimit, p.creditReported, p.creditRequested = r.log.totalAt(m.Index).Add(m.Credit), true, false
 	}
@@ -164,7 +119,7 @@ func (r *Raft) sendAppend(p *progress, previousIndex uint64, entries []Entry) {
 	m.Index, m.LogTerm, m.Entries = previousIndex, r.log.termAt(previousIndex), entries
 	m.Sequence, m.RecoveryIndex = p.epoch, p.recovery.TargetIndex
 	m.Flags = flagIf(r.leading.unanimous, FlagUnanimous) | flagIf(!r.HasCommittedInTerm(), FlagUseReserve) |
-		flagIf(p.recovery.Urgent, FlagUrgent) | flagIf(p.isSpare && len(entries) > 0, FlagDeferrable)
+		flagIf(p.recovery.Urgent, FlagUrgent) | flagIf(p.isOutsideCommitQuorum && len(entries) > 0, FlagDeferrable)
 	p.sentCommit, p.noticeDeadline, p.probeDue = r.commit, never, false
 	r.host.Send(m)
 	m.Entries = nil
@@ -218,7 +173,7 @@ func (r *Raft) sendEntries(p *progress, loaded []Entry) {
 			if !r.loadActive && !r.leading.loadFailed {
 				r.loadActive = true
 				loadBytes := messagesPerLoad * r.options.MaxMessageBytes
-				r.host.LoadEntries(p.next, min(r.findBatchEnd(p, loadBytes), r.writes.durable), int(loadBytes))
+				r.host.LoadEntries(p.next, min(r.findBatchEnd(p, loadBytes), r.writes.durable)+1, int(loadBytes))
 			}
 			return
 		}

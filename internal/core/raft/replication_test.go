@@ -52,7 +52,7 @@ func TestSlowFollowerPausesRecoversAndResumes(t *testing.T) {
 	leader.propose(10)
 	first := leader.checkpoint()
 	require.Equal(t, FollowerPaused, leader.getFollower(3).State)
-	require.Equal(t, Recovery{TargetIndex: first.Index}, slow.Recovery())
+	require.Equal(t, SnapshotRequest{TargetIndex: first.Index}, slow.Recovery())
 
 	leader.propose(10)
 	second := leader.checkpoint()
@@ -65,7 +65,7 @@ func TestSlowFollowerPausesRecoversAndResumes(t *testing.T) {
 	require.Equal(t, second.Index+1, leader.FirstIndex(), "the next round is pinned")
 	c.setSuspected(1, 2, true)
 	c.settle()
-	require.Equal(t, Recovery{TargetIndex: second.Index, Urgent: true}, slow.Recovery())
+	require.Equal(t, SnapshotRequest{TargetIndex: second.Index, Urgent: true}, slow.Recovery())
 
 	slow.installSnapshot(second)
 	require.Equal(t, FollowerReplicating, leader.getFollower(3).State)

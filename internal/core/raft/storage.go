@@ -100,7 +100,7 @@ func (r *Raft) InstallSnapshot(now time.Duration, snapshot Snapshot) {
 	r.snapshotIndex = snapshot.Index
 	r.writes.barrier = r.host.WriteSnapshot(snapshot, keepSuffix)
 	r.writes.addPending(r.writes.barrier, r.log.last)
-	r.following.owesResponse = true
+	r.following.isResponsePending = true
 }
 
 // Compact drops the entries up to index, which the state machine must durably cover, except those that a

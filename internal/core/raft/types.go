@@ -140,8 +140,8 @@ type FollowerStatus struct {
 	LocalStatus
 }
 
-// Recovery is a leader's request that this replica pull a snapshot.
-type Recovery struct {
+// SnapshotRequest is a leader's request that this replica pull a snapshot.
+type SnapshotRequest struct {
 	// TargetIndex is the lowest useful snapshot index, or 0 if no snapshot is needed. The leader's
 	// checkpoint covers it. It may change while a transfer is running.
 	TargetIndex uint64
@@ -167,7 +167,7 @@ type Host interface {
 	// WriteSnapshot is called from InstallSnapshot. It atomically records the snapshot's checkpoint and
 	// drops the entries up to its index, or all entries if keepSuffix is false.
 	WriteSnapshot(snapshot Snapshot, keepSuffix bool) (sequence uint64)
-	// LoadEntries reads the entries from low to high, both inclusive, or a non-empty prefix of about
+	// LoadEntries reads the entries in [low, high), or a non-empty prefix of about
 	// maxBytes. The host calls Raft.OnEntriesLoaded exactly once, with no entries on failure.
 	LoadEntries(low, high uint64, maxBytes int)
 	// AvailableCredit returns how much this replica may append beyond its last index. useReserve is

@@ -125,7 +125,7 @@ func (r *Replica) computeEvictionIndex() uint64 {
 	}
 	for _, follower := range r.getFollowers() {
 		isReceiving := follower.Reachable && follower.State == raft.FollowerReplicating && hasCredit(&follower)
-		if isReceiving || r.cache.HasSpareRoom() && (follower.Reachable || follower.Match+1 >= r.core.FirstIndex()) {
+		if isReceiving || r.cache.IsBelowRetainLimit() && (follower.Reachable || follower.Match+1 >= r.core.FirstIndex()) {
 			index = min(index, follower.Match)
 		}
 	}

@@ -305,7 +305,7 @@ func (c *testCluster) requireConvergence(loads ...*load) {
 		leader := c.findLeader(first.log)
 		require.NotNil(c.t, leader)
 		status := leader.replica.Status()
-		require.True(c.t, status.HasSpare)
+		require.True(c.t, status.ToleratesVoterLoss)
 		for _, id := range status.Configuration.Voters {
 			member := c.getMember(id.Node(), first.log)
 			require.Equal(c.t, status.CommitIndex, member.checkpoint.Index, "log=%d replica=%v", first.log, id)

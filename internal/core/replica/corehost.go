@@ -29,7 +29,7 @@ func (h *coreHost) WriteSnapshot(snapshot raft.Snapshot, keepSuffix bool) uint64
 }
 
 func (h *coreHost) LoadEntries(low, high uint64, maxBytes int) {
-	h.loads.requests.push(loadRequest{low: low, high: high + 1, maxBytes: maxBytes, isForCore: true})
+	h.loads.requests.push(loadRequest{low: low, high: high, maxBytes: maxBytes, isForCore: true})
 }
 
 func (h *coreHost) AvailableCredit(useReserve bool) raft.Credit {

@@ -27,7 +27,7 @@ func TestStalledFollowerPausesAndRecovers(t *testing.T) {
 
 	leader := c.findLeader(firstLog)
 	status := leader.replica.Status()
-	require.False(t, status.HasSpare)
+	require.False(t, status.ToleratesVoterLoss)
 	require.Equal(t, StatePaused, status.Followers[1].State)
 	require.InEpsilon(t, 10*1000*recordBytes, status.Followers[1].LagBytes, 0.1)
 	require.Equal(t, StateRecovering, c.getMember(3, firstLog).replica.Status().State)
@@ -35,7 +35,7 @@ func TestStalledFollowerPausesAndRecovers(t *testing.T) {
 
 	slow.applyRate, slow.transferRate = unlimitedRate, 1500*recordBytes
 	c.runFor(25 * time.Second)
-	require.True(t, leader.replica.Status().HasSpare, "the transfer must converge under load")
+	require.True(t, leader.replica.Status().ToleratesVoterLoss, "the transfer must converge under load")
 	c.requireConvergence(writer)
 	require.Zero(t, writer.countFailures())
 	require.Less(t, writer.maxLatency, 3*time.Millisecond)
@@ -354,11 +354,11 @@ func TestTransferSlowerThanWriters(t *testing.T) {
 			c.runFor(5 * time.Second)
 			require.Equal(t, throttleWriters, leader.Status().WriteLimit > 0)
 			elapsed := 5 * time.Second
-			for ; elapsed < 40*time.Second && !leader.Status().HasSpare; elapsed += time.Second {
+			for ; elapsed < 40*time.Second && !leader.Status().ToleratesVoterLoss; elapsed += time.Second {
 				c.runFor(time.Second)
 			}
 			t.Logf("throttleWriters=%v elapsed=%v counts=%v lagBytes=%d", throttleWriters, elapsed, writer.counts, leader.Status().Followers[1].LagBytes)
-			require.Equal(t, throttleWriters, leader.Status().HasSpare)
+			require.Equal(t, throttleWriters, leader.Status().ToleratesVoterLoss)
 			require.Equal(t, throttleWriters, writer.counts[CodeBusy] > 0)
 			c.runFor(time.Second)
 			require.Zero(t, leader.Status().WriteLimit)

@@ -59,7 +59,7 @@ type Host interface {
 
 	// StartRecovery starts a snapshot transfer, or updates the parameters of the running one. The transfer
 	// ends with OnSnapshotReady; the replica calls StartRecovery again if it needs another one.
-	StartRecovery(recovery Recovery)
+	StartRecovery(recovery SnapshotRequest)
 	// CancelRecovery stops the transfer, if one is running. The bytes received so far stay.
 	CancelRecovery()
 	// FinishInstall answers OnSnapshotReady: true once the write of WriteSnapshot is durable, or false at
@@ -130,8 +130,8 @@ type Position struct {
 	FirstOffset, AppliedOffset, NextOffset uint64
 }
 
-// Recovery holds the parameters of a snapshot transfer.
-type Recovery struct {
+// SnapshotRequest holds the parameters of a snapshot transfer.
+type SnapshotRequest struct {
 	// TargetIndex is the lowest checkpoint index that is of use. The transfer should go on to the source's
 	// newest checkpoint.
 	TargetIndex uint64

@@ -36,7 +36,7 @@ type testMember struct {
 	taskBytes int64
 	applyRate int64
 
-	recovery      *Recovery
+	recovery      *SnapshotRequest
 	importedBytes uint64
 }
 
@@ -105,7 +105,7 @@ func (m *testMember) Notify(event Event) { m.cluster.eventCounts[event]++ }
 func (m *testMember) FinishInstall(bool) {}
 func (m *testMember) CancelRecovery()    { m.recovery = nil }
 
-func (m *testMember) StartRecovery(recovery Recovery) { m.recovery = &recovery }
+func (m *testMember) StartRecovery(recovery SnapshotRequest) { m.recovery = &recovery }
 
 func (m *testMember) IsCongested(ids.NodeID, bool) bool { return false }
 

@@ -11,7 +11,7 @@ import (
 
 type recoveryState struct {
 	// request and leader are the parameters of the transfer that the host runs, if TargetIndex is not zero.
-	request raft.Recovery
+	request raft.SnapshotRequest
 	leader  ids.ReplicaID
 	// isPaused lasts from a request until the next entry arrives, so that several rounds count as one pause.
 	isPaused bool
@@ -52,13 +52,13 @@ func (r *Replica) updateRecovery() {
 	if leader != 0 && !slices.Contains(sources, leader) {
 		sources = append(sources, leader)
 	}
-	r.host.StartRecovery(Recovery{TargetIndex: request.TargetIndex, Leader: leader, Sources: sources, Urgent: request.Urgent})
+	r.host.StartRecovery(SnapshotRequest{TargetIndex: request.TargetIndex, Leader: leader, Sources: sources, Urgent: request.Urgent})
 }
 
 // OnSnapshotReady reports that the store durably covers checkpoint. Host.FinishInstall follows.
 func (r *Replica) OnSnapshotReady(checkpoint checkpoint.Checkpoint, keys []sequencer.Key) {
 	// The transfer has ended. Flush starts another if the leader still asks for one.
-	r.recovery.request, r.recovery.rateHint, r.recovery.importedByte = raft.Recovery{}, 0, 0
+	r.recovery.request, r.recovery.rateHint, r.recovery.importedByte = raft.SnapshotRequest{}, 0, 0
 	if checkpoint.Index <= r.apply.appliedIndex || r.recovery.isInstalling || r.isLeader() || r.core.IsForeignTerm(checkpoint.Term) {
 		r.host.FinishInstall(false)
 		return

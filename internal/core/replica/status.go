@@ -68,8 +68,8 @@ type Status struct {
 
 	// The remaining fields are set only on a leader.
 	Followers []FollowerStatus
-	// HasSpare means that the log would still commit at once after the loss of any one voter.
-	HasSpare bool
+	// ToleratesVoterLoss means that the log would still commit at once after the loss of any one voter.
+	ToleratesVoterLoss bool
 	// WriteLimit is the limit on writers in bytes per second under flow.Limits.ThrottleWriters, or zero.
 	WriteLimit int64
 }
@@ -159,7 +159,7 @@ func (r *Replica) addFollowerStatuses(status *Status) {
 			LagBytes: lagBytes, PauseCount: follower.PauseCount, ImportedByte: follower.ImportedByte,
 		})
 	}
-	status.HasSpare = !slices.ContainsFunc(healthy, func(lost ids.ReplicaID) bool {
+	status.ToleratesVoterLoss = !slices.ContainsFunc(healthy, func(lost ids.ReplicaID) bool {
 		return !status.Configuration.HasQuorum(func(id ids.ReplicaID) bool { return id != lost && slices.Contains(healthy, id) })
 	})
 }

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// turnDuration is how long a recovery keeps its slot and its source before it queues again.
-	turnDuration  = 4 * time.Second
+	// timeSlice is how long a recovery keeps its slot and its source before it queues again.
+	timeSlice     = 4 * time.Second
 	minRetryDelay = 5 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
 	// installOverheadBytes is charged for each waiting installation beside its checkpoint.
@@ -85,7 +85,7 @@ func (r *recovery) recordFailure(log ids.LogID, err error) {
 	}
 }
 
-// runTurn waits for a slot, transfers for at most about turnDuration, and installs the checkpoint if the
+// runTurn waits for a slot, transfers for at most about timeSlice, and installs the checkpoint if the
 // transfer reached one.
 func (r *recovery) runTurn(ctx context.Context, request Request) error {
 	m := r.manager
@@ -125,7 +125,7 @@ func (r *recovery) runTurn(ctx context.Context, request Request) error {
 // transferChunks pulls from the claimed source and releases it. It returns a checkpoint that the imported
 // bytes cover, or nil if the turn ended first.
 func (r *recovery) transferChunks(ctx context.Context, source ids.NodeID, request Request) (checkpoint *checkpoint.Checkpoint, err error) {
-	for start := time.Now(); checkpoint == nil && err == nil && time.Since(start) < turnDuration; {
+	for start := time.Now(); checkpoint == nil && err == nil && time.Since(start) < timeSlice; {
 		checkpoint, err = r.pullOnce(ctx, source)
 	}
 	r.releaseSource(errors.Is(err, errStreamFailed) && ctx.Err() == nil)

@@ -20,8 +20,8 @@ const (
 
 	unhealthyFsyncDelay = 50 * time.Millisecond
 	unhealthyApplyDelay = time.Second
-	// sourceMemory is how long a reported load or a stream failure affects the choice.
-	sourceMemory = 5 * time.Second
+	// sourceStatsTTL is how long a reported load or a stream failure affects the choice.
+	sourceStatsTTL = 5 * time.Second
 )
 
 // sourceNode is what all recoveries know about one node as a source.
@@ -79,11 +79,11 @@ func (r *recovery) releaseSource(streamFailed bool) {
 func (r *recovery) computeSourceCost(node ids.NodeID) (cost int, usable bool) {
 	status, source := r.manager.config.PeerStatus(node), r.manager.findSourceNode(node)
 	cost = source.ownPullCount
-	if time.Since(source.reportedAt) < sourceMemory {
+	if time.Since(source.reportedAt) < sourceStatsTTL {
 		cost = max(cost, source.reportedPullCount-1)
 	}
 	cost += costFailed * r.failureCounts[node]
-	if time.Since(source.failedAt) < sourceMemory {
+	if time.Since(source.failedAt) < sourceStatsTTL {
 		cost += costFailed
 	}
 	if status.Health.FsyncDelay > unhealthyFsyncDelay || status.Health.ApplyDelay > unhealthyApplyDelay {

@@ -18,8 +18,8 @@ const (
 )
 
 // producerPool lends producers to forwarded appends that have none, so that the log recognises a second attempt.
-// Each loan is a new epoch with one sequence number, so no loan depends on the outcome of an earlier one.
-// The loan of a new or idle producer skips FirstSequence. It stores nothing, and registers the producer with the log.
+// Each pooled is a new epoch with one sequence number, so no pooled depends on the outcome of an earlier one.
+// The pooled of a new or idle producer skips FirstSequence. It stores nothing, and registers the producer with the log.
 type producerPool struct {
 	mutex         sync.Mutex
 	logs          map[ids.LogID]*logProducers
@@ -37,13 +37,13 @@ func (p *producerPool) getTime() time.Duration {
 }
 
 type logProducers struct {
-	idle      []*producerLoan
-	loanCount int
+	idle       []*pooledProducer
+	inUseCount int
 	// beginIndex is the highest commit index that the log has reported.
 	beginIndex uint64
 }
 
-type producerLoan struct {
+type pooledProducer struct {
 	owner *logProducers
 	id    uint64
 	epoch uint32
@@ -53,7 +53,7 @@ type producerLoan struct {
 }
 
 // acquire returns nil, nil if all producers of log are in use.
-func (p *producerPool) acquire(log ids.LogID) (*producerLoan, *weirv1.Producer) {
+func (p *producerPool) acquire(log ids.LogID) (*pooledProducer, *weirv1.Producer) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	owner := p.logs[log]
@@ -64,41 +64,41 @@ func (p *producerPool) acquire(log ids.LogID) (*producerLoan, *weirv1.Producer) 
 		owner = &logProducers{}
 		p.logs[log] = owner
 	}
-	if owner.loanCount == maxProducersPerLog {
+	if owner.inUseCount == maxProducersPerLog {
 		return nil, nil
 	}
-	owner.loanCount++
-	loan := &producerLoan{owner: owner}
+	owner.inUseCount++
+	pooled := &pooledProducer{owner: owner}
 	if last := len(owner.idle) - 1; last >= 0 {
-		loan, owner.idle = owner.idle[last], owner.idle[:last]
+		pooled, owner.idle = owner.idle[last], owner.idle[:last]
 	}
-	if loan.id == 0 || loan.epoch == math.MaxUint32 {
-		loan.id, loan.epoch = rand.Uint64()|1, 0
+	if pooled.id == 0 || pooled.epoch == math.MaxUint32 {
+		pooled.id, pooled.epoch = rand.Uint64()|1, 0
 	}
-	loan.epoch++
-	producer := &weirv1.Producer{Id: loan.id, Epoch: loan.epoch, Sequence: weirv1.FirstSequence, BeginIndex: owner.beginIndex}
-	loan.isRegistering = p.registrations.NeedsRegistration(p.getTime(), loan.registeredUntil)
-	if loan.isRegistering {
+	pooled.epoch++
+	producer := &weirv1.Producer{Id: pooled.id, Epoch: pooled.epoch, Sequence: weirv1.FirstSequence, BeginIndex: owner.beginIndex}
+	pooled.isRegistering = p.registrations.NeedsRegistration(p.getTime(), pooled.registeredUntil)
+	if pooled.isRegistering {
 		producer.Sequence++
 		producer.FirstUnacknowledged = producer.Sequence
 	}
-	return loan, producer
+	return pooled, producer
 }
 
-// release ends a loan whose append returned err. It reports whether that append stored nothing and needs another loan.
-func (p *producerPool) release(loan *producerLoan, err error) (needsRetry bool) {
+// release ends a pooled whose append returned err. It reports whether that append stored nothing and needs another pooled.
+func (p *producerPool) release(pooled *pooledProducer, err error) (needsRetry bool) {
 	failure := weirv1.ExtractError(err)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	owner := loan.owner
-	owner.idle, owner.loanCount, owner.beginIndex = append(owner.idle, loan), owner.loanCount-1, max(owner.beginIndex, failure.GetCommitIndex())
+	owner := pooled.owner
+	owner.idle, owner.inUseCount, owner.beginIndex = append(owner.idle, pooled), owner.inUseCount-1, max(owner.beginIndex, failure.GetCommitIndex())
 	// A call reports a gap or an expired producer only if none of its attempts can be stored.
 	needsRetry = weirv1.IsRegistrationResult(failure)
-	if needsRetry && !loan.isRegistering {
+	if needsRetry && !pooled.isRegistering {
 		p.registrations.RecordEviction(p.getTime())
 	}
 	if err == nil || needsRetry {
-		loan.registeredUntil = p.getTime() + weirv1.ProducerRegistrationInterval
+		pooled.registeredUntil = p.getTime() + weirv1.ProducerRegistrationInterval
 	}
-	return needsRetry || (loan.isRegistering && failure.GetCode() == weirv1.ErrorCode_ERROR_CODE_TIMEOUT)
+	return needsRetry || (pooled.isRegistering && failure.GetCode() == weirv1.ErrorCode_ERROR_CODE_TIMEOUT)
 }

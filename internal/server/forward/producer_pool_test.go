@@ -12,14 +12,14 @@ const testLogID ids.LogID = 2
 
 func TestProducerPoolIsBounded(t *testing.T) {
 	var pool producerPool
-	loan, first := pool.acquire(testLogID)
+	pooled, first := pool.acquire(testLogID)
 	for range maxProducersPerLog - 1 {
 		_, other := pool.acquire(testLogID)
 		require.NotEqual(t, first.Id, other.Id)
 	}
 	_, excess := pool.acquire(testLogID)
 	require.Nil(t, excess)
-	pool.release(loan, nil)
+	pool.release(pooled, nil)
 	_, reused := pool.acquire(testLogID)
 	require.Equal(t, first.Id, reused.Id)
 	require.Greater(t, reused.Epoch, first.Epoch)

@@ -13,22 +13,22 @@ import (
 func Append(
 	ctx context.Context, f *Forwarder, call Call[*weirv1.AppendResponse], request *weirv1.AppendRequest,
 ) (*weirv1.AppendResponse, error) {
-	var loan *producerLoan
+	var pooled *pooledProducer
 	call.isWrite = true
 	call.setSendTime = func(sendTime *weirv1.NodeTime) { request.SendTime = sendTime }
 	call.makeIdempotent = func(log ids.LogID) bool {
 		if request.Producer.GetId() == 0 {
-			loan, request.Producer = f.producers.acquire(log)
+			pooled, request.Producer = f.producers.acquire(log)
 		}
 		return request.Producer != nil
 	}
 	for {
 		response, err := call.run(ctx, f)
-		if loan == nil {
+		if pooled == nil {
 			return response, err
 		}
-		needsRetry := f.producers.release(loan, err)
-		loan = nil
+		needsRetry := f.producers.release(pooled, err)
+		pooled = nil
 		request.Producer = nil
 		if needsRetry && ctx.Err() != nil {
 			return nil, newTimeoutError("log %q did not register a producer before the deadline", request.Log)

@@ -69,8 +69,8 @@ type appliedLog struct {
 	// importedBytes counts all imported bytes, syncedImportBytes those that are durable, and
 	// requestedImportBytes those for which a sync was requested.
 	importedBytes, syncedImportBytes, requestedImportBytes uint64
-	// installAnswer is nil until FinishInstall.
-	installAnswer *bool
+	// installResult is nil until FinishInstall.
+	installResult *bool
 }
 
 func (l *appliedLog) publishView(source *store.Store, state *appliedState) {

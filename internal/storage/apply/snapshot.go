@@ -247,7 +247,7 @@ func (e *Engine) installState(log *appliedLog, state appliedState) error {
 	// The replica may read up to the snapshot's end as soon as it has been told of it.
 	log.publishView(target, &state)
 	log.listener.OnSnapshotReady(log.id, checkpoint, keys)
-	if err := e.waitForAnswer(log, state.index); err != nil {
+	if err := e.waitForInstallResult(log, state.index); err != nil {
 		log.view.Store(previous)
 		return err
 	}
@@ -279,14 +279,14 @@ func (l *appliedLog) findCoveringStore(state *appliedState) (*store.Store, error
 		ErrIncompleteSnapshot, state.sequencer.FirstOffset(), state.extent.End, l.getImportStore().Extent())
 }
 
-func (e *Engine) waitForAnswer(log *appliedLog, index uint64) error {
+func (e *Engine) waitForInstallResult(log *appliedLog, index uint64) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if err := e.waitUntil(context.Background(), log, func() bool { return log.installAnswer != nil }); err != nil {
+	if err := e.waitUntil(context.Background(), log, func() bool { return log.installResult != nil }); err != nil {
 		return err
 	}
-	accepted := *log.installAnswer
-	if log.installAnswer = nil; !accepted {
+	accepted := *log.installResult
+	if log.installResult = nil; !accepted {
 		return fmt.Errorf("%w: the replica refused index %d", ErrStaleSnapshot, index)
 	}
 	log.durableIndex = index
@@ -298,7 +298,7 @@ func (e *Engine) waitForAnswer(log *appliedLog, index uint64) error {
 func (e *Engine) FinishInstall(id ids.LogID, accepted bool) {
 	e.updateLog(id, func(log *appliedLog) {
 		if log.isSuspended && log.isOpen {
-			log.installAnswer = &accepted
+			log.installResult = &accepted
 			e.logChanged.Broadcast()
 		}
 	})

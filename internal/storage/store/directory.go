@@ -60,7 +60,7 @@ type Directory struct {
 	files      fileCache
 	writeback  writeback
 	staging    stagingPool
-	spares     sparePool
+	spares     recycledFilePool
 	sharedSync sharedSync
 
 	// isDirty means that a file was created since the last Sync began.
@@ -91,7 +91,7 @@ func OpenDirectory(options Options) (*Directory, error) {
 		files:    fileCache{fs: options.FS, maxCount: options.MaxOpenFiles},
 		unopened: map[ids.LogID]map[uint64][]Position{},
 		staging:  newStagingPool(options.BufferBytes),
-		spares:   sparePool{fs: options.FS, path: options.Path},
+		spares:   recycledFilePool{fs: options.FS, path: options.Path},
 	}
 	d.writeback.scheduler = options.Scheduler
 	d.writeback.limitBytes.Store(options.BufferBytes)

@@ -21,9 +21,9 @@ const (
 	minSpareFreeBytes = 1 << 30
 )
 
-// sparePool keeps the files of trimmed segments for new ones. An overwrite needs no allocation and no discard,
+// recycledFilePool keeps the files of trimmed segments for new ones. An overwrite needs no allocation and no discard,
 // which together cost more than the write itself. The old frames fail the hash chain of the new segment.
-type sparePool struct {
+type recycledFilePool struct {
 	fs   vfs.FS
 	path string
 
@@ -43,7 +43,7 @@ type spareFile struct {
 }
 
 // add takes the closed file at path, and removes it unless it is worth keeping.
-func (p *sparePool) add(path string) error {
+func (p *recycledFilePool) add(path string) error {
 	info, err := p.fs.Stat(path)
 	if err != nil {
 		return ignoreMissing(err)
@@ -63,7 +63,7 @@ func (p *sparePool) add(path string) error {
 }
 
 // adopt schedules the removal of fileName if it is a spare of an earlier process. It runs before any add.
-func (p *sparePool) adopt(fileName string) {
+func (p *recycledFilePool) adopt(fileName string) {
 	if text, isSpare := strings.CutSuffix(fileName, spareSuffix); isSpare {
 		if number, err := strconv.ParseUint(text, 16, 63); err == nil {
 			p.nextNumber = max(p.nextNumber, number+1)
@@ -73,7 +73,7 @@ func (p *sparePool) adopt(fileName string) {
 	}
 }
 
-func (p *sparePool) insert(path string, sizeBytes uint64) {
+func (p *recycledFilePool) insert(path string, sizeBytes uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.files = append(p.files, spareFile{path, sizeBytes, time.Now()}); p.timer == nil && !p.isClosed {
@@ -83,7 +83,7 @@ func (p *sparePool) insert(path string, sizeBytes uint64) {
 
 // reuse moves the spare whose size is nearest to expectedBytes to path, if it is within a factor of two. That
 // bounds the space that a segment wastes.
-func (p *sparePool) reuse(path string, expectedBytes uint64) {
+func (p *recycledFilePool) reuse(path string, expectedBytes uint64) {
 	p.mutex.Lock()
 	bestIndex, bestRatio := -1, 2.0
 	for i, spare := range p.files {
@@ -103,14 +103,14 @@ func (p *sparePool) reuse(path string, expectedBytes uint64) {
 }
 
 // removeExpired ignores errors, because the next OpenDirectory finds the files that stay behind.
-func (p *sparePool) removeExpired() {
+func (p *recycledFilePool) removeExpired() {
 	for path := p.takeExpired(); path != ""; path = p.takeExpired() {
 		_ = p.fs.Remove(path)
 	}
 }
 
 // takeExpired returns an empty path, and sets the timer, if no file has expired.
-func (p *sparePool) takeExpired() (path string) {
+func (p *recycledFilePool) takeExpired() (path string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.files) == 0 || p.isClosed {
@@ -123,7 +123,7 @@ func (p *sparePool) takeExpired() (path string) {
 	return path
 }
 
-func (p *sparePool) close() {
+func (p *recycledFilePool) close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isClosed = true

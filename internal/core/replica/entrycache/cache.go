@@ -46,9 +46,11 @@ type Member struct {
 // NewMember returns an empty member. Setting its size to zero is all that is needed to discard it.
 func (c *Cache) NewMember(evictor Evictor) *Member { return &Member{cache: c, evictor: evictor} }
 
-// HasSpareRoom reports whether the cache may hold payloads that are only likely to be needed. The rest of its budget
+// IsBelowRetainLimit reports whether the cache may hold payloads that are only likely to be needed. The rest of its budget
 // is for those that are certain to be, and for the store's write buffer, which borrows it.
-func (m *Member) HasSpareRoom() bool { return m.cache.SizeBytes() < m.cache.limitBytes.Load()/8*3 }
+func (m *Member) IsBelowRetainLimit() bool {
+	return m.cache.SizeBytes() < m.cache.limitBytes.Load()/8*3
+}
 
 // ComputeHighWatermark returns the size at which eviction begins. It is below limitBytes, so that uncommitted payloads
 // are forced out only as a last resort.
