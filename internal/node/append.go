@@ -30,6 +30,8 @@ type Append struct {
 	IdempotencyKey string
 	ExpectedOffset *uint64
 	Producer       *weirv1.Producer
+	// Batch, if not nil, replaces Records and Producer.
+	Batch Batch
 	// RecoveryGeneration is the highest that the client has seen.
 	RecoveryGeneration uint32
 	// Timeout is the time left until the client's deadline. The default is 2 s.
@@ -44,6 +46,8 @@ type AppendResult struct {
 	// Offset is that of the first record, and Duplicate means that an earlier request stored it.
 	Offset    uint64
 	Duplicate bool
+	// Timestamp is that of the records, in Unix nanoseconds. It is 0 for a duplicate.
+	Timestamp int64
 	// Err is nil, a *NotLeaderError or a *weirv1.Error. It may be shared, and must not be modified.
 	Err error
 }
@@ -94,7 +98,7 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 	offers := make([]admission.Request, 0, submitChunkSize)
 	for _, request := range requests {
 		offers = append(offers, admission.Request{
-			Log: request.Log, Producer: convertProducer(request.Producer), SizeBytes: request.estimateBytes(),
+			Log: request.Log, Producer: request.getProducer(), SizeBytes: request.estimateBytes(),
 		})
 	}
 	decisions := s.node.admission.Admit(owner.startTime, make([]admission.Decision, 0, submitChunkSize), offers...)
@@ -137,6 +141,9 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 
 // estimateBytes returns about the size of the entry payload.
 func (a *Append) estimateBytes() (sizeBytes int) {
+	if a.Batch != nil {
+		return a.Batch.EncodedSize()
+	}
 	for _, source := range a.Records {
 		sizeBytes += source.SizeVT()
 	}
@@ -158,13 +165,19 @@ func (n *Node) encodeAppend(request *Append) ([]byte, error) {
 			return nil, err
 		}
 	}
+	if request.Batch != nil {
+		return n.encodeBatch(request)
+	}
 	if len(request.Records) == 0 {
 		return nil, newInvalidError("an append needs at least one record")
 	}
 	var storage [4]record.Record
 	records := storage[:0]
 	for _, source := range request.Records {
-		converted := record.Record{Key: source.GetKey(), Value: source.GetValue()}
+		converted := record.Record{Key: source.GetKey(), Value: source.GetValue(), HasNullValue: source.GetNullValue()}
+		if converted.HasNullValue && len(converted.Value) > 0 {
+			return nil, newInvalidError("a record with null_value has a value of %d bytes", len(converted.Value))
+		}
 		for _, header := range source.GetHeaders() {
 			if !utf8.ValidString(header.GetKey()) {
 				return nil, newInvalidError("header key %.100q is not valid UTF-8", header.GetKey())
@@ -172,10 +185,6 @@ func (n *Node) encodeAppend(request *Append) ([]byte, error) {
 			converted.Headers.Add(header.GetKey(), header.GetValue())
 		}
 		records = append(records, converted)
-	}
-	sizeBytes := record.BatchSize(records)
-	if sizeBytes > n.config.MaxAppendBytes && request.Log != ids.CatalogLog {
-		return nil, newInvalidError("the append's records take %d bytes, the limit is %d", sizeBytes, n.config.MaxAppendBytes)
 	}
 	header := sequencer.Header{
 		RecordCount: uint32(len(records)),
@@ -185,10 +194,22 @@ func (n *Node) encodeAppend(request *Append) ([]byte, error) {
 	if request.ExpectedOffset != nil {
 		header.HasExpectedOffset, header.ExpectedOffset = true, *request.ExpectedOffset
 	}
-	var headerStorage [sequencer.MaxHeaderBytes]byte
-	encodedHeader := sequencer.AppendHeader(headerStorage[:0], &header)
-	data := append(make([]byte, 0, len(encodedHeader)+sizeBytes), encodedHeader...)
+	data, err := n.allocatePayload(request.Log, &header, record.BatchSize(records))
+	if err != nil {
+		return nil, err
+	}
 	return record.AppendBatch(data, records), nil
+}
+
+// allocatePayload returns the encoded header, with capacity for records of sizeBytes.
+func (n *Node) allocatePayload(log ids.LogID, header *sequencer.Header, sizeBytes int) ([]byte, error) {
+	if sizeBytes > n.config.MaxAppendBytes && log != ids.CatalogLog {
+		return nil, newInvalidError("the append's records take %d bytes, the limit is %d",
+			sizeBytes, n.config.MaxAppendBytes)
+	}
+	var headerStorage [sequencer.MaxHeaderBytes]byte
+	encodedHeader := sequencer.AppendHeader(headerStorage[:0], header)
+	return append(make([]byte, 0, len(encodedHeader)+sizeBytes), encodedHeader...), nil
 }
 
 // resultChannel is the sink of a single request. Its buffer holds the result.
@@ -254,6 +275,7 @@ func (s *shard) completeAppend(token replica.Token, result *replica.AppendResult
 	switch result.Code {
 	case replica.CodeOK:
 		converted.Offset, converted.Err = result.Result.Offset, convertOutcome(result)
+		converted.Timestamp = result.Result.Timestamp
 		converted.Duplicate = result.Result.Outcome == sequencer.OutcomeDuplicate
 		s.latencies.record(s.now, s.now-owner.startTime)
 		s.node.metrics.appendSeconds.Observe((s.now - owner.startTime).Seconds())

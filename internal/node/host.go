@@ -18,7 +18,7 @@ type hostedReplica struct {
 	shard  *shard
 	log    ids.LogID
 	id     ids.ReplicaID
-	leader atomic.Uint32
+	leader leaderCell
 	// isDamaged means that the replica could not start.
 	isDamaged atomic.Bool
 	// recoveryPoints is never nil once the node lists the replica.
@@ -125,7 +125,7 @@ func (h *hostedReplica) Notify(event replica.Event) {
 	switch event {
 	case replica.EventLeaderChanged:
 		if h.replica != nil {
-			h.leader.Store(uint32(h.replica.Leader().Node()))
+			h.leader.store(h.replica.Leader().Node(), h.replica.Term())
 			h.wakeOffsetWaiters()
 		}
 	case replica.EventCommitted:

@@ -70,11 +70,7 @@ func (n *Node) WaitForOffset(ctx context.Context, log ids.LogID, offset uint64) 
 	case err := <-waiter.done:
 		return err
 	case <-ctx.Done():
-		s.inbox.addTask(func() {
-			if hosted := s.replicas[log]; hosted != nil {
-				delete(hosted.offsetWaiters, waiter)
-			}
-		})
+		s.inbox.addTask(func() { s.removeOffsetWaiter(log, waiter) })
 		return ctx.Err()
 	}
 }
@@ -92,6 +88,12 @@ func (s *shard) addOffsetWaiter(log ids.LogID, waiter *offsetWaiter) {
 		hosted.offsetWaiters = make(map[*offsetWaiter]struct{})
 	}
 	hosted.offsetWaiters[waiter] = struct{}{}
+}
+
+func (s *shard) removeOffsetWaiter(log ids.LogID, waiter *offsetWaiter) {
+	if hosted := s.replicas[log]; hosted != nil {
+		delete(hosted.offsetWaiters, waiter)
+	}
 }
 
 func (h *hostedReplica) wakeOffsetWaiters() {

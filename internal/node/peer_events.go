@@ -74,7 +74,7 @@ func (s *shard) dispatchPeerEvents(nodes []ids.NodeID) {
 
 func (h *hostedReplica) handlePeerEvent(peer *peerReplicas) {
 	if peer.node == h.id.Node() {
-		if ids.NodeID(h.leader.Load()) == peer.node {
+		if h.leader.load().Node == peer.node {
 			h.touch().CheckHealth()
 		}
 		return

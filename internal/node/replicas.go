@@ -152,7 +152,7 @@ func (s *shard) runReplica(hosted *hostedReplica, config replica.Config) error {
 	s.replicas[hosted.log] = hosted
 	r := hosted.touch()
 	r.SetOtherReplicas(hosted.otherReplicas)
-	hosted.leader.Store(uint32(r.Leader().Node()))
+	hosted.leader.store(r.Leader().Node(), r.Term())
 	hosted.updatePeers()
 	return nil
 }
@@ -161,7 +161,7 @@ func (s *shard) stopReplica(hosted *hostedReplica) {
 	hosted.replica.Close()
 	hosted.replica = nil
 	hosted.setPeers(nil)
-	hosted.leader.Store(0)
+	hosted.leader.store(0, 0)
 	hosted.wakeOffsetWaiters()
 	hosted.CancelRecovery()
 	s.timers.cancel(hosted)
@@ -287,7 +287,7 @@ func (n *Node) findReplica(log ids.LogID) *hostedReplica {
 // Leader returns the leader that the local replica of log knows, or 0. It does not block.
 func (n *Node) Leader(log ids.LogID) ids.NodeID {
 	if hosted := n.findReplica(log); hosted != nil {
-		return ids.NodeID(hosted.leader.Load())
+		return hosted.leader.load().Node
 	}
 	return 0
 }

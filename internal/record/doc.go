@@ -7,5 +7,8 @@
 //
 // and one header is uvarint(len(name)) name uvarint(len(value)) value. An empty key means no key.
 //
+// Kafka tells null from empty. An empty field is therefore marked, by a length of zero in two bytes, if it is a key
+// that is not null, or a value that is null. A decoder that does not know the mark reads an empty field.
+//
 // Decoding copies nothing: decoded records alias the batch. No input makes a decoder panic.
 package record

@@ -24,13 +24,29 @@ func (h *Headers) Add(name string, value []byte) {
 	h.count++
 }
 
-// All yields the name and the value of each header, in order.
+// AddNull appends a header whose value is null.
+func (h *Headers) AddNull(name string) {
+	h.encoded = append(appendField(h.encoded, name), markedField...)
+	h.count++
+}
+
+// Reset removes all headers and keeps their memory, which must not be that of a batch.
+func (h *Headers) Reset() { *h = Headers{encoded: h.encoded[:0]} }
+
+// Count returns the number of headers.
+func (h Headers) Count() int { return h.count }
+
+// All yields the name and the value of each header, in order. Only a null value is nil.
 func (h Headers) All() iter.Seq2[[]byte, []byte] {
 	return func(yield func(name, value []byte) bool) {
 		for rest := h.encoded; len(rest) > 0; {
 			var name, value []byte
 			name, rest, _ = cutField(rest)
+			isNull := isMarked(rest)
 			value, rest, _ = cutField(rest)
+			if value == nil && !isNull {
+				value = []byte{}
+			}
 			if !yield(name, value) {
 				return
 			}
@@ -43,6 +59,9 @@ type Record struct {
 	Key     []byte
 	Value   []byte
 	Headers Headers
+	// HasEmptyKey means that Key is empty but not null, and HasNullValue that Value is null. Each requires that
+	// its field has no bytes.
+	HasEmptyKey, HasNullValue bool
 }
 
 // Stored is a record together with the position and time that its log assigned.
@@ -55,7 +74,8 @@ type Stored struct {
 
 // EncodedSize returns the number of bytes that Append adds for r.
 func (r Record) EncodedSize() int {
-	return fieldSize(r.Key) + fieldSize(r.Value) + uvarintSize(r.Headers.count) + len(r.Headers.encoded)
+	return fieldSize(r.Key, r.HasEmptyKey) + fieldSize(r.Value, r.HasNullValue) +
+		uvarintSize(r.Headers.count) + len(r.Headers.encoded)
 }
 
 // BatchSize returns the number of bytes that AppendBatch adds for records.
@@ -69,7 +89,8 @@ func BatchSize(records []Record) int {
 
 // Append appends the encoding of r to batch and returns the extended slice.
 func Append(batch []byte, r Record) []byte {
-	batch = appendField(appendField(batch, r.Key), r.Value)
+	batch = appendMarkableField(batch, r.Key, r.HasEmptyKey)
+	batch = appendMarkableField(batch, r.Value, r.HasNullValue)
 	batch = binary.AppendUvarint(batch, uint64(r.Headers.count))
 	return append(batch, r.Headers.encoded...)
 }
@@ -104,6 +125,8 @@ type Iterator struct {
 	key, value []byte
 	headers    Headers
 	err        error
+
+	hasEmptyKey, hasNullValue bool
 }
 
 // NewIterator returns an iterator positioned before the first record of batch.
@@ -115,6 +138,8 @@ func (it *Iterator) Next() bool {
 		return false
 	}
 	key, rest, keyOK := cutField(it.remaining)
+	it.hasEmptyKey = isMarked(it.remaining)
+	it.hasNullValue = isMarked(rest)
 	value, rest, valueOK := cutField(rest)
 	headerCount, countSize := binary.Uvarint(rest)
 	if !keyOK || !valueOK || countSize <= 0 || headerCount > uint64(len(rest)) {
@@ -158,6 +183,8 @@ func (it *Iterator) LoadRecord(target *Record) {
 	target.Key = it.key
 	target.Value = it.value
 	target.Headers = it.headers
+	target.HasEmptyKey = it.hasEmptyKey
+	target.HasNullValue = it.hasNullValue
 }
 
 // RemainingBytes returns the size of the records after the current one.
@@ -168,7 +195,26 @@ func (it *Iterator) Err() error { return it.err }
 
 func uvarintSize(value int) int { return (bits.Len(uint(value)|1) + 6) / 7 }
 
-func fieldSize(field []byte) int { return uvarintSize(len(field)) + len(field) }
+// markedField is the encoding of a marked, empty field.
+const markedField = "\x80\x00"
+
+func isMarked(buffer []byte) bool {
+	return len(buffer) >= len(markedField) && string(buffer[:len(markedField)]) == markedField
+}
+
+func fieldSize(field []byte, hasMark bool) int {
+	if hasMark {
+		return len(markedField)
+	}
+	return uvarintSize(len(field)) + len(field)
+}
+
+func appendMarkableField(buffer, field []byte, hasMark bool) []byte {
+	if hasMark {
+		return append(buffer, markedField...)
+	}
+	return appendField(buffer, field)
+}
 
 func appendField[Field string | []byte](buffer []byte, field Field) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)

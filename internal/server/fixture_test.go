@@ -154,6 +154,10 @@ func (m *fakeMember) Connection(id ids.NodeID) (*grpc.ClientConn, error) {
 	return m.fixture.members[id].connection, nil
 }
 
+func (m *fakeMember) FindLeadership(log ids.LogID) node.Leadership {
+	return node.Leadership{Node: m.Leader(log)}
+}
+
 func (m *fakeMember) Leader(log ids.LogID) ids.NodeID {
 	if log != testLogID || m.fixture.state.Log(log).ReplicaOn(m.id) == 0 {
 		return 0

@@ -63,7 +63,10 @@ func checkPathFields(body io.Reader, message proto.Message) error {
 
 // checkUnusedParts returns an INVALID error if message lacks a part of the HTTP request in ctx.
 func checkUnusedParts(ctx context.Context, message proto.Message) error {
-	routed := ctx.Value(routedRequestKey{}).(*routedRequest)
+	routed, isHTTP := ctx.Value(routedRequestKey{}).(*routedRequest)
+	if !isHTTP {
+		return nil
+	}
 	request := routed.request
 	if err := routed.checkQuery(message.ProtoReflect().Descriptor().Fields()); err != nil {
 		return err

@@ -67,7 +67,7 @@ func (s *logService) resolveLog(ctx context.Context, name string) (Node, *catalo
 	if localNode == nil {
 		return nil, nil, errNotMember
 	}
-	if log := s.cluster.Catalog().LogByName(name); log != nil {
+	if log := s.cluster.Catalog().LogByName(name); log != nil && !catalog.IsInternalLog(name) {
 		return localNode, log, nil
 	}
 	if err := catalog.ValidateName("log", name); err != nil {
@@ -114,7 +114,9 @@ func (s *logService) GetRoutes(ctx context.Context, request *weirv1.GetRoutesReq
 		} else if log := state.LogByName(name); log != nil {
 			route.LogId = uint64(log.ID)
 			route.RecoveryGeneration = log.ComputeRecoveryGeneration()
-			route.LeaderAddress = findAddress(state, localNode.Leader(log.ID))
+			leader := localNode.FindLeadership(log.ID)
+			route.LeaderAddress = findAddress(state, leader.Node)
+			route.LeaderTerm = leader.Term
 			for replica := range log.Replicas() {
 				if address := findAddress(state, replica.Node()); address != "" && !slices.Contains(route.ReplicaAddresses, address) {
 					route.ReplicaAddresses = append(route.ReplicaAddresses, address)

@@ -67,6 +67,7 @@ type Node interface {
 	UpdateCursor(ctx context.Context, update node.CursorUpdate) (nextFencingToken uint64, err error)
 	ListCursors(ctx context.Context, log ids.LogID) ([]*weirv1.Cursor, error)
 	Leader(log ids.LogID) ids.NodeID
+	FindLeadership(log ids.LogID) node.Leadership
 }
 
 // Cluster is the part of *cluster.Cluster that locates logs and nodes.

@@ -997,9 +997,11 @@ type CreateLogsRequest struct {
 	ReplicaCount uint32       `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	Settings     *LogSettings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Skips names that exist instead of failing with ALREADY_EXISTS.
-	IfAbsent      bool `protobuf:"varint,4,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IfAbsent bool `protobuf:"varint,4,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	// If not 0, the logs are partitions of a Kafka topic that has this many, and each name is TOPIC-INDEX.
+	PartitionCount uint32 `protobuf:"varint,5,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CreateLogsRequest) Reset() {
@@ -1058,6 +1060,13 @@ func (x *CreateLogsRequest) GetIfAbsent() bool {
 		return x.IfAbsent
 	}
 	return false
+}
+
+func (x *CreateLogsRequest) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
 }
 
 type CreateLogsResponse struct {
@@ -4029,12 +4038,13 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\tR\amessage\x12\x12\n" +
 	"\x04logs\x18\x05 \x03(\tR\x04logs\x12\x1b\n" +
-	"\tlog_count\x18\x06 \x01(\rR\blogCount\"\x9d\x01\n" +
+	"\tlog_count\x18\x06 \x01(\rR\blogCount\"\xc6\x01\n" +
 	"\x11CreateLogsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x120\n" +
 	"\bsettings\x18\x03 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\x12\x1b\n" +
-	"\tif_absent\x18\x04 \x01(\bR\bifAbsent\"9\n" +
+	"\tif_absent\x18\x04 \x01(\bR\bifAbsent\x12'\n" +
+	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\"9\n" +
 	"\x12CreateLogsResponse\x12#\n" +
 	"\rcreated_count\x18\x01 \x01(\rR\fcreatedCount\"S\n" +
 	"\x10DeleteLogRequest\x12\x12\n" +

@@ -24,10 +24,12 @@ const (
 
 // Record is the unit that a publisher appends. The key and the value are opaque bytes.
 type Record struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Headers       []*Header              `protobuf:"bytes,3,rep,name=headers,proto3" json:"headers,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Headers []*Header              `protobuf:"bytes,3,rep,name=headers,proto3" json:"headers,omitempty"`
+	// Makes Kafka consumers receive a null value instead of an empty one. It requires an empty value.
+	NullValue     bool `protobuf:"varint,4,opt,name=null_value,json=nullValue,proto3" json:"null_value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +83,13 @@ func (x *Record) GetHeaders() []*Header {
 		return x.Headers
 	}
 	return nil
+}
+
+func (x *Record) GetNullValue() bool {
+	if x != nil {
+		return x.NullValue
+	}
+	return false
 }
 
 // Header is one item of a record's metadata.
@@ -146,8 +155,10 @@ type StoredRecord struct {
 	Headers []*Header `protobuf:"bytes,4,rep,name=headers,proto3" json:"headers,omitempty"`
 	// Assigned by the leader. It never decreases within a log.
 	TimestampUnixNanos int64 `protobuf:"varint,5,opt,name=timestamp_unix_nanos,json=timestampUnixNanos,proto3" json:"timestamp_unix_nanos,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Present, and true, if the record was appended with a null value.
+	NullValue     *bool `protobuf:"varint,6,opt,name=null_value,json=nullValue,proto3,oneof" json:"null_value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredRecord) Reset() {
@@ -213,6 +224,13 @@ func (x *StoredRecord) GetTimestampUnixNanos() int64 {
 		return x.TimestampUnixNanos
 	}
 	return 0
+}
+
+func (x *StoredRecord) GetNullValue() bool {
+	if x != nil && x.NullValue != nil {
+		return *x.NullValue
+	}
+	return false
 }
 
 // Producer numbers the appends of one client to one log, so that a retry returns the original offset.
@@ -1881,8 +1899,10 @@ type Route struct {
 	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	// The log's latest recovery generation that the answering node knows.
 	RecoveryGeneration uint32 `protobuf:"varint,6,opt,name=recovery_generation,json=recoveryGeneration,proto3" json:"recovery_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Increases with each change of the leader.
+	LeaderTerm    uint32 `protobuf:"varint,7,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -1953,6 +1973,13 @@ func (x *Route) GetError() *Error {
 func (x *Route) GetRecoveryGeneration() uint32 {
 	if x != nil {
 		return x.RecoveryGeneration
+	}
+	return 0
+}
+
+func (x *Route) GetLeaderTerm() uint32 {
+	if x != nil {
+		return x.LeaderTerm
 	}
 	return 0
 }
@@ -2212,20 +2239,25 @@ var File_weir_v1_log_proto protoreflect.FileDescriptor
 
 const file_weir_v1_log_proto_rawDesc = "" +
 	"\n" +
-	"\x11weir/v1/log.proto\x12\aweir.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x13weir/v1/error.proto\"[\n" +
+	"\x11weir/v1/log.proto\x12\aweir.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x13weir/v1/error.proto\"z\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12)\n" +
-	"\aheaders\x18\x03 \x03(\v2\x0f.weir.v1.HeaderR\aheaders\"0\n" +
+	"\aheaders\x18\x03 \x03(\v2\x0f.weir.v1.HeaderR\aheaders\x12\x1d\n" +
+	"\n" +
+	"null_value\x18\x04 \x01(\bR\tnullValue\"0\n" +
 	"\x06Header\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xab\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xde\x01\n" +
 	"\fStoredRecord\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12)\n" +
 	"\aheaders\x18\x04 \x03(\v2\x0f.weir.v1.HeaderR\aheaders\x120\n" +
-	"\x14timestamp_unix_nanos\x18\x05 \x01(\x03R\x12timestampUnixNanos\"\xa0\x01\n" +
+	"\x14timestamp_unix_nanos\x18\x05 \x01(\x03R\x12timestampUnixNanos\x12\"\n" +
+	"\n" +
+	"null_value\x18\x06 \x01(\bH\x00R\tnullValue\x88\x01\x01B\r\n" +
+	"\v_null_value\"\xa0\x01\n" +
 	"\bProducer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
@@ -2360,14 +2392,16 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x11GetRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.weir.v1.RouteR\x06routes\x12(\n" +
 	"\x10max_append_bytes\x18\x02 \x01(\rR\x0emaxAppendBytes\x12.\n" +
-	"\tnode_time\x18\x03 \x01(\v2\x11.weir.v1.NodeTimeR\bnodeTime\"\xdb\x01\n" +
+	"\tnode_time\x18\x03 \x01(\v2\x11.weir.v1.NodeTimeR\bnodeTime\"\xfc\x01\n" +
 	"\x05Route\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12+\n" +
 	"\x11replica_addresses\x18\x03 \x03(\tR\x10replicaAddresses\x12%\n" +
 	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\x12$\n" +
 	"\x05error\x18\x05 \x01(\v2\x0e.weir.v1.ErrorR\x05error\x12/\n" +
-	"\x13recovery_generation\x18\x06 \x01(\rR\x12recoveryGeneration\"=\n" +
+	"\x13recovery_generation\x18\x06 \x01(\rR\x12recoveryGeneration\x12\x1f\n" +
+	"\vleader_term\x18\a \x01(\rR\n" +
+	"leaderTerm\"=\n" +
 	"\rTunnelRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"$\n" +
@@ -2508,6 +2542,7 @@ func file_weir_v1_log_proto_init() {
 		return
 	}
 	file_weir_v1_error_proto_init()
+	file_weir_v1_log_proto_msgTypes[2].OneofWrappers = []any{}
 	file_weir_v1_log_proto_msgTypes[5].OneofWrappers = []any{}
 	file_weir_v1_log_proto_msgTypes[8].OneofWrappers = []any{}
 	file_weir_v1_log_proto_msgTypes[11].OneofWrappers = []any{}

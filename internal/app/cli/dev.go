@@ -39,6 +39,8 @@ func newDevCommand(options *globalOptions) *cobra.Command {
 	flags.IntVar(&clusterOptions.BasePort, "base-port", config.DefaultBasePort, "first port; each node takes three: gRPC, peer and HTTP (0 selects free ports)")
 	flags.StringSliceVar(&clusterOptions.Zones, "zones", nil, "zones to assign to the nodes in rotation")
 	flags.BoolVar(&clusterOptions.Secure, "secure", false, "use TLS and tokens, with a CA in DIR/certs and the admin token in DIR/admin.token")
+	flags.BoolVar(&clusterOptions.Kafka, "kafka", false,
+		"open a Kafka listener on each node, on the ports after those of the last node")
 	flags.AddFlagSet(settingFlags)
 	return command
 }
@@ -56,6 +58,9 @@ func runDevCluster(command *cobra.Command, options *globalOptions, clusterOption
 		}
 		text.addLine("\nThe cluster is ready; press Ctrl-C to stop it. Its nodes are listed in %s.", cluster.ManifestPath())
 		text.addLine("export WEIR_SERVERS=%s", strings.Join(cluster.Addresses(), ","))
+		if clusterOptions.Kafka {
+			text.addLine("export KAFKA_BOOTSTRAP_SERVERS=%s", strings.Join(cluster.KafkaAddresses(), ","))
+		}
 		if clusterOptions.Secure {
 			text.addLine("export WEIR_CA_CERT=%s", quoteForShell(cluster.AuthorityPath))
 			text.addLine("export WEIR_TOKEN_FILE=%s", quoteForShell(cluster.TokenPath))

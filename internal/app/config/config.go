@@ -45,6 +45,7 @@ type Identity struct {
 	Address              string
 	PeerAddress          string
 	HTTPAddress          string
+	KafkaAddress         string
 	AdvertiseHost        string
 	Join                 []string
 	CertificateDirectory string
@@ -73,6 +74,7 @@ func (n *Node) NewFlagSet() *pflag.FlagSet {
 	flags.StringVar(&n.Address, "address", FormatLoopbackAddress(DefaultBasePort), "listen address for gRPC clients")
 	flags.StringVar(&n.PeerAddress, "peer-address", FormatLoopbackAddress(DefaultBasePort+1), "listen address for other nodes")
 	flags.StringVar(&n.HTTPAddress, "http-address", FormatLoopbackAddress(DefaultBasePort+2), "listen address for HTTP/JSON, health checks and metrics")
+	flags.StringVar(&n.KafkaAddress, "kafka-address", "", "listen address for Kafka clients (default: none)")
 	flags.StringVar(&n.AdvertiseHost, "advertise-host", "", "host by which clients and other nodes reach this node (default: the host of each listen address)")
 	flags.StringSliceVar(&n.Join, "join", nil, "gRPC addresses of nodes of the cluster to join")
 	flags.StringVar(&n.CertificateDirectory, "certs-dir", "", "`directory` with ca.crt, tls.crt and tls.key from 'weir certs create'; enables TLS and authentication on every listener")
@@ -132,6 +134,9 @@ func (n *Node) Validate() error {
 		n.validateListenAddress("address", n.Address),
 		n.validateListenAddress("peer-address", n.PeerAddress),
 		n.validateListenAddress("http-address", n.HTTPAddress),
+	}
+	if n.KafkaAddress != "" {
+		errs = append(errs, n.validateListenAddress("kafka-address", n.KafkaAddress))
 	}
 	if n.DataDirectory == "" {
 		errs = append(errs, errors.New("data-dir must not be empty"))

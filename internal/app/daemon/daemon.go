@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
@@ -22,6 +23,7 @@ import (
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server"
 	"github.com/saltmarsh/weir/internal/server/admin"
+	"github.com/saltmarsh/weir/internal/server/kafka"
 	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/sys/filelimit"
@@ -110,6 +112,15 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 		return fmt.Errorf("--http-address: %w", err)
 	}
 	defer httpListener.Close()
+	var kafkaListener net.Listener
+	if settings.KafkaAddress != "" {
+		kafkaListener, err = host.Network.Listen(settings.KafkaAddress)
+		if err != nil {
+			return fmt.Errorf("--kafka-address: %w", err)
+		}
+		defer kafkaListener.Close()
+		host.Descriptors = host.Descriptors.AddKafkaListener()
+	}
 
 	clusterConfig := newClusterConfig(settings, certificates, logger)
 	host.applyTo(&clusterConfig)
@@ -125,11 +136,17 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 	serveContext, stopServing := context.WithCancel(context.Background())
 	defer stopServing()
 	serveResult := make(chan error, 1)
-	go func() {
-		serveResult <- newServer(host, settings, member, certificates, logger).Serve(serveContext, grpcListener, httpListener)
-	}()
+	servers, serveContext := errgroup.WithContext(serveContext)
+	clientServer := newServer(host, settings, member, certificates, logger)
+	servers.Go(func() error { return clientServer.Serve(serveContext, grpcListener, httpListener) })
+	if kafkaListener != nil {
+		gateway := clientServer.NewGateway(host.Descriptors.KafkaConnections)
+		kafkaServer := newKafkaServer(settings, member, gateway, certificates, logger)
+		servers.Go(func() error { return kafkaServer.Serve(serveContext, kafkaListener) })
+	}
+	go func() { serveResult <- servers.Wait() }()
 	logger.Info("listening", "address", settings.Address, "peer_address", settings.PeerAddress, "http_address", settings.HTTPAddress,
-		"tls", certificates != nil)
+		"kafka_address", settings.KafkaAddress, "tls", certificates != nil)
 
 	select {
 	case err = <-serveResult:
@@ -199,6 +216,9 @@ func newClusterConfig(settings config.Node, certificates *security.Certificates,
 			Logger:                logger,
 		},
 	}
+	if settings.KafkaAddress != "" {
+		clusterConfig.KafkaAddress = settings.AdvertisedAddress(settings.KafkaAddress)
+	}
 	if certificates != nil {
 		clusterConfig.Node.PeerTLS = certificates.NewPeerConfig()
 		clusterConfig.DialOptions = []grpc.DialOption{grpc.WithTransportCredentials(credentials.NewTLS(certificates.NewPeerConfig()))}
@@ -234,13 +254,28 @@ func newServer(host Host, settings config.Node, member *cluster.Cluster, certifi
 		Certificates:       certificates,
 		Metrics:            metrics,
 		MaxAppendBytes:     int(settings.MaxAppendBytes),
-		BufferBytes:        int64(settings.MemoryLimit / 32),
+		BufferBytes:        computeBufferBytes(settings),
 		MaxGRPCConnections: host.Descriptors.GRPCConnections,
 		MaxHTTPConnections: host.Descriptors.HTTPConnections,
 		Logger:             logger,
 	})
 	member.Register(clientServer.GRPCServer())
 	return clientServer
+}
+
+func computeBufferBytes(settings config.Node) int64 { return int64(settings.MemoryLimit / 32) }
+
+func newKafkaServer(settings config.Node, member *cluster.Cluster, gateway *server.Gateway,
+	certificates *security.Certificates, logger *slog.Logger,
+) *kafka.Server {
+	kafkaConfig := kafka.Config{
+		Cluster: member, Gateway: gateway, Logger: logger,
+		MaxAppendBytes: int(settings.MaxAppendBytes), BufferBytes: computeBufferBytes(settings),
+	}
+	if certificates != nil {
+		kafkaConfig.TLS = certificates.NewHTTPConfig()
+	}
+	return kafka.New(kafkaConfig)
 }
 
 func transferLeaderships(member *cluster.Cluster, settings config.Node, logger *slog.Logger) {

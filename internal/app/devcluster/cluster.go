@@ -41,6 +41,8 @@ type Options struct {
 	Zones []string
 	// Secure enables TLS and authentication, with a CA and an admin token that are kept in Directory.
 	Secure bool
+	// Kafka opens a Kafka listener on each node, on NodeCount more ports after the others.
+	Kafka bool
 	// NodeArguments are passed to every `weir serve`.
 	NodeArguments []string
 	// CommandPrefix, if not nil, returns a program with its arguments, such as taskset, that execs a node's command.
@@ -75,13 +77,15 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	cluster := &Cluster{options: options, directoryLock: directoryLock}
 	if options.BasePort == 0 {
-		if cluster.options.BasePort, err = cluster.reserveFreePorts(options.NodeCount * config.PortsPerNode); err != nil {
+		if cluster.options.BasePort, err = cluster.reserveFreePorts(options.countPorts(options.NodeCount)); err != nil {
 			cluster.Stop()
 			return nil, err
 		}
 	}
 	for index := range options.NodeCount {
-		cluster.Nodes = append(cluster.Nodes, cluster.newNode(index, cluster.options.BasePort+index*config.PortsPerNode))
+		firstPort := cluster.options.BasePort + index*config.PortsPerNode
+		kafkaPort := cluster.options.BasePort + options.NodeCount*config.PortsPerNode + index
+		cluster.Nodes = append(cluster.Nodes, cluster.newNode(index, firstPort, kafkaPort))
 	}
 	if err := cluster.start(ctx); err != nil {
 		cluster.Stop()
@@ -90,11 +94,18 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	return cluster, nil
 }
 
+func (o *Options) countPorts(nodeCount int) int {
+	if o.Kafka {
+		return nodeCount * (config.PortsPerNode + 1)
+	}
+	return nodeCount * config.PortsPerNode
+}
+
 func (o *Options) complete() (err error) {
 	if o.NodeCount < 1 || o.NodeCount > maxNodeCount {
 		return fmt.Errorf("node count %d is outside 1 to %d", o.NodeCount, maxNodeCount)
 	}
-	portCount := o.NodeCount * config.PortsPerNode
+	portCount := o.countPorts(o.NodeCount)
 	if o.BasePort < 0 || o.BasePort > 65536-portCount {
 		return fmt.Errorf("base port %d is outside 0 to %d", o.BasePort, 65536-portCount)
 	}
@@ -127,7 +138,7 @@ func lockDirectory(path string) (*os.File, error) {
 	return directory, nil
 }
 
-func (c *Cluster) newNode(index, firstPort int) *Node {
+func (c *Cluster) newNode(index, firstPort, kafkaPort int) *Node {
 	name := fmt.Sprintf("n%d", index+1)
 	node := &Node{
 		Name:          name,
@@ -154,6 +165,10 @@ func (c *Cluster) newNode(index, firstPort int) *Node {
 		"--http-address=" + node.HTTPAddress,
 		"--join=" + strings.Join(seeds, ","),
 	}, c.options.NodeArguments...)
+	if c.options.Kafka {
+		node.KafkaAddress = config.FormatLoopbackAddress(kafkaPort)
+		node.Command = append(node.Command, "--kafka-address="+node.KafkaAddress)
+	}
 	if c.options.CommandPrefix != nil {
 		node.Command = append(c.options.CommandPrefix(index), node.Command...)
 	}
@@ -195,6 +210,14 @@ func (c *Cluster) Addresses() []string {
 	return addresses
 }
 
+// KafkaAddresses returns the Kafka address of each node. It requires Options.Kafka.
+func (c *Cluster) KafkaAddresses() (addresses []string) {
+	for _, node := range c.Nodes {
+		addresses = append(addresses, node.KafkaAddress)
+	}
+	return addresses
+}
+
 // FindNode returns the node with the given name, or nil.
 func (c *Cluster) FindNode(name string) *Node {
 	for _, node := range c.Nodes {
@@ -207,11 +230,11 @@ func (c *Cluster) FindNode(name string) *Node {
 
 // AddNode starts one more node on free ports, and waits until it has joined the cluster.
 func (c *Cluster) AddNode(ctx context.Context) (*Node, error) {
-	firstPort, err := c.reserveFreePorts(config.PortsPerNode)
+	firstPort, err := c.reserveFreePorts(c.options.countPorts(1))
 	if err != nil {
 		return nil, err
 	}
-	node := c.newNode(len(c.Nodes), firstPort)
+	node := c.newNode(len(c.Nodes), firstPort, firstPort+config.PortsPerNode)
 	if err := c.issueCertificates(node); err != nil {
 		return nil, err
 	}

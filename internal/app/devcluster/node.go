@@ -29,6 +29,8 @@ type Node struct {
 	PeerAddress   string `json:"peer_address"`
 	HTTPAddress   string `json:"http_address"`
 	DataDirectory string `json:"data_dir"`
+	// KafkaAddress is empty unless Options.Kafka is set.
+	KafkaAddress string `json:"kafka_address,omitempty"`
 	// HTTPURL is HTTPAddress with its scheme, http or https.
 	HTTPURL string `json:"http_url"`
 	// CertificateDirectory is empty unless the cluster is secure.

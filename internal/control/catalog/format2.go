@@ -91,6 +91,7 @@ func (n Node) toMessage() *catalogv1.Node {
 		State:       string(n.State),
 
 		MemoryLimitBytes: n.MemoryLimitBytes,
+		KafkaAddress:     n.KafkaAddress,
 	}
 }
 
@@ -106,6 +107,7 @@ func parseNode(message *catalogv1.Node) Node {
 		State:       NodeState(message.State),
 
 		MemoryLimitBytes: message.MemoryLimitBytes,
+		KafkaAddress:     message.KafkaAddress,
 	}
 }
 
@@ -120,6 +122,7 @@ func (l Log) toMessage() *catalogv1.Log {
 		NextGeneration:         l.NextGeneration,
 		SettingsVersion:        l.SettingsVersion,
 		Deleting:               l.Deleting,
+		PartitionCount:         int64(l.PartitionCount),
 		Recoveries:             convertAll(l.Recoveries, Recovery.toMessage),
 		RetentionBytes:         l.Settings.RetentionBytes,
 		RetentionAgeNanos:      int64(l.Settings.RetentionAge),
@@ -142,6 +145,7 @@ func parseLog(message *catalogv1.Log) Log {
 		Moving:         message.Moving,
 		NextGeneration: message.NextGeneration,
 		Deleting:       message.Deleting,
+		PartitionCount: int(message.PartitionCount),
 		Recoveries:     convertAll(message.Recoveries, parseRecovery),
 		Settings: Settings{
 			RetentionBytes:    message.RetentionBytes,

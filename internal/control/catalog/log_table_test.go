@@ -80,9 +80,13 @@ func TestOnlyChangesOfOtherNodesLogsLeaveAStateTheSame(t *testing.T) {
 }
 
 func TestEveryFieldSurvivesEncoding(t *testing.T) {
-	expected, ok := quick.Value(reflect.TypeFor[Delta](), legacyrand.New(legacyrand.NewSource(1)))
-	require.True(t, ok)
-	delta := expected.Interface().(Delta)
+	random := legacyrand.New(legacyrand.NewSource(1))
+	var delta Delta
+	for delta.CatalogRecovery == nil || len(delta.PutLogs) == 0 || len(delta.PutNodes) == 0 {
+		expected, ok := quick.Value(reflect.TypeFor[Delta](), random)
+		require.True(t, ok)
+		delta = expected.Interface().(Delta)
+	}
 	delta.ClusterVersion = ids.MaxClusterVersion
 	encoded, err := delta.Encode(ids.MaxClusterVersion)
 	require.NoError(t, err)

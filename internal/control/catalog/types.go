@@ -80,6 +80,8 @@ type Node struct {
 	State       NodeState
 	// MemoryLimitBytes is the node's --memory-limit. It is 0, for unknown, below cluster version 2.
 	MemoryLimitBytes int64
+	// KafkaAddress is empty without a Kafka listener, and below cluster version 2.
+	KafkaAddress string
 }
 
 // CanonicalZone returns the form in which zones are compared. Zone has the letter case of the node's setting.
@@ -120,6 +122,8 @@ type Log struct {
 	Deleting bool
 	// Recoveries lists the log's forced recoveries, oldest first. It only grows.
 	Recoveries []Recovery
+	// PartitionCount is 0 unless the log was created as a partition of a topic, which then got this many partitions.
+	PartitionCount int
 }
 
 // Replicas yields every replica that must exist: the voters, then the retiring replicas.

@@ -124,6 +124,7 @@ func findPredecessor(state *catalog.State, joiner *catalog.Node) *catalog.Node {
 func planJoin(state *catalog.State, joiner catalog.Node) []catalog.Node {
 	if state.ClusterVersion() < ids.ClusterVersion2 {
 		joiner.MemoryLimitBytes = 0
+		joiner.KafkaAddress = ""
 	}
 	predecessor := findPredecessor(state, &joiner)
 	switch {
@@ -154,6 +155,8 @@ func (c *Cluster) checkAbsent(ctx context.Context, recorded *catalog.Node, joine
 
 // isCurrentEntry reports whether recorded has all that the format of state can store about actual.
 func isCurrentEntry(state *catalog.State, recorded, actual *catalog.Node) bool {
+	hasSameVersion2Fields := recorded.MemoryLimitBytes == actual.MemoryLimitBytes &&
+		recorded.KafkaAddress == actual.KafkaAddress
 	return hasSameAttributes(recorded, actual) &&
-		(recorded.MemoryLimitBytes == actual.MemoryLimitBytes || state.ClusterVersion() < ids.ClusterVersion2)
+		(hasSameVersion2Fields || state.ClusterVersion() < ids.ClusterVersion2)
 }

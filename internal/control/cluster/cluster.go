@@ -38,6 +38,8 @@ type Config struct {
 	Address     string
 	PeerAddress string
 	HTTPAddress string
+	// KafkaAddress is empty if the node has no Kafka listener.
+	KafkaAddress string
 	// Join lists the gRPC addresses of nodes that may be members. It may include this node.
 	Join []string
 	// RepairAfter is how long a node may be unreachable before its replicas are replaced.
@@ -232,7 +234,7 @@ func (c *Cluster) describeSelf() catalog.Node {
 	return catalog.Node{
 		ID: self.NodeID, DiskID: self.DiskID, Name: c.config.Name, Zone: c.config.Zone,
 		Address: c.config.Address, PeerAddress: c.config.PeerAddress, HTTPAddress: c.config.HTTPAddress,
-		MemoryLimitBytes: c.config.Node.MemoryLimit,
+		MemoryLimitBytes: c.config.Node.MemoryLimit, KafkaAddress: c.config.KafkaAddress,
 	}
 }
 

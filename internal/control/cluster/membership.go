@@ -131,6 +131,7 @@ func (c *Cluster) requestJoin(ctx context.Context) (*clusterv1.JoinResponse, err
 		ClusterId: c.identity.Load().ClusterID, NodeId: uint32(self.ID), DiskId: self.DiskID, Name: self.Name, Zone: self.Zone,
 		Address: self.Address, PeerAddress: self.PeerAddress, HttpAddress: self.HTTPAddress,
 		MaxClusterVersion: uint32(ids.MaxClusterVersion), MemoryLimitBytes: self.MemoryLimitBytes,
+		KafkaAddress: self.KafkaAddress,
 	}
 	addresses := slices.Clone(c.config.Join)
 	if state := c.Catalog(); state.ClusterID != "" {

@@ -88,7 +88,7 @@ func (v *service) Join(ctx context.Context, request *clusterv1.JoinRequest) (*cl
 	joiner := catalog.Node{
 		ID: ids.NodeID(request.NodeId), DiskID: request.DiskId, Name: request.Name, Zone: request.Zone,
 		Address: request.Address, PeerAddress: request.PeerAddress, HTTPAddress: request.HttpAddress,
-		MemoryLimitBytes: request.MemoryLimitBytes,
+		MemoryLimitBytes: request.MemoryLimitBytes, KafkaAddress: request.KafkaAddress,
 	}
 	if err := validateJoiner(joiner); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())

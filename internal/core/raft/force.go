@@ -17,6 +17,13 @@ const (
 // IsForcedTerm reports whether term follows a call of ForceSoleVoter.
 func IsForcedTerm(term uint64) bool { return term>>generationShift > 0 }
 
+// CompactTerm maps terms to 31 bits. It keeps their order for 127 calls of ForceSoleVoter with 2^24 terms between two.
+func CompactTerm(term uint64) uint32 {
+	const termBits, generationBits = 24, 7
+	generation := min(term>>generationShift, 1<<generationBits-1)
+	return uint32(generation<<termBits | min(term%(1<<generationShift), 1<<termBits-1))
+}
+
 // IsSameTermGeneration reports whether no call of ForceSoleVoter lies between the terms a and b.
 func IsSameTermGeneration(a, b uint64) bool { return a>>generationShift == b>>generationShift }
 

@@ -163,3 +163,6 @@ func (r *Replica) addFollowerStatuses(status *Status) {
 		return !status.Configuration.HasQuorum(func(id ids.ReplicaID) bool { return id != lost && slices.Contains(healthy, id) })
 	})
 }
+
+// Term returns the current Raft term.
+func (r *Replica) Term() uint64 { return r.core.Term() }

@@ -54,7 +54,7 @@ func (s *AppliedState) Apply(index, term uint64, data []byte, result Result) Eff
 }
 
 func (s *AppliedState) applyAppend(index uint64, payload *Payload, result Result) (effect Effect) {
-	owner, expected := s.producers.check(&payload.Producer, index, s.logTime)
+	owner, expected := s.producers.check(&payload.Header, index, s.logTime)
 	if expected.Outcome == OutcomeNone {
 		expected = result
 		if result.Outcome == OutcomeStored {
@@ -64,7 +64,7 @@ func (s *AppliedState) applyAppend(index uint64, payload *Payload, result Result
 				effect.Key, effect.HasKey = s.createKey(payload, result.Offset), true
 			}
 		}
-		s.producers.recordResult(owner, &payload.Producer, result)
+		s.producers.recordResult(owner, &payload.Header, result)
 	}
 	if expected != result {
 		panic(fmt.Sprintf("applied state diverged from commit state: index=%d result=%+v expected=%+v", index, result, expected))

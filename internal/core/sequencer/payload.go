@@ -33,9 +33,9 @@ const (
 	commandLimit
 )
 
-// getPayloadVersion returns the version that introduced the command, with which its payloads are written.
-func (c Command) getPayloadVersion() byte {
-	if c <= CommandAdvanceTime {
+// getPayloadVersion returns the version that introduced the command and flags, with which a payload is written.
+func (c Command) getPayloadVersion(flags uint16) byte {
+	if c <= CommandAdvanceTime && flags&flagCountsRecords == 0 {
 		return 1
 	}
 	return payloadVersion
@@ -58,7 +58,9 @@ const (
 	flagKey      = 1 << 0
 	flagProducer = 1 << 1
 	flagOffset   = 1 << 2
-	knownFlags   = flagKey | flagProducer | flagOffset
+	// flagCountsRecords is Producer.CountsRecords. It has no section.
+	flagCountsRecords = 1 << 3
+	knownFlags        = flagKey | flagProducer | flagOffset | flagCountsRecords
 
 	// MaxHeaderBytes is the most that AppendHeader adds.
 	MaxHeaderBytes = baseBytes + keyBytes + producerBytes + offsetBytes
@@ -79,6 +81,9 @@ type Producer struct {
 	// BeginIndex is any commit index of the log that was known before the epoch's first append was
 	// sent. Zero is valid until the log evicts its first producer.
 	BeginIndex uint64
+	// CountsRecords selects Kafka's numbering: Sequence is that of the append's first record, each record consumes one
+	// number, and 0 follows 2^31-1. FirstUnacknowledged and BeginIndex are then zero.
+	CountsRecords bool
 }
 
 // KeyHash is the hash of an idempotency key. The zero value means no key.
@@ -146,11 +151,14 @@ func appendHeader(data []byte, command Command, header *Header) []byte {
 	if header.Producer.ID != 0 {
 		flags |= flagProducer
 	}
+	if header.Producer.CountsRecords {
+		flags |= flagCountsRecords
+	}
 	if header.HasExpectedOffset {
 		flags |= flagOffset
 	}
 	order := binary.LittleEndian
-	data = append(data, command.getPayloadVersion(), byte(command))
+	data = append(data, command.getPayloadVersion(flags), byte(command))
 	data = order.AppendUint16(data, flags)
 	data = order.AppendUint32(data, header.RecordCount)
 	data = order.AppendUint64(order.AppendUint64(data, 0), 0)
@@ -179,7 +187,7 @@ func (p *Payload) Decode(data []byte) error {
 	order := binary.LittleEndian
 	command, flags := Command(data[1]), order.Uint16(data[2:])
 	isKnownCommand := command >= CommandAppend && command < commandLimit
-	if !isKnownCommand || data[0] != command.getPayloadVersion() || flags&^knownFlags != 0 {
+	if !isKnownCommand || data[0] != command.getPayloadVersion(flags) || flags&^knownFlags != 0 {
 		return fmt.Errorf("%w: unknown payload version=%d command=%d flags=%#x", ErrMalformed, data[0], command, flags)
 	}
 	headerBytes := baseBytes + int(flags&1)*keyBytes + int(flags>>1&1)*producerBytes + int(flags>>2&1)*offsetBytes
@@ -199,6 +207,7 @@ func (p *Payload) Decode(data []byte) error {
 		producer := &p.Producer
 		producer.ID, producer.Epoch, producer.Sequence = order.Uint64(rest), order.Uint32(rest[8:]), order.Uint64(rest[12:])
 		producer.FirstUnacknowledged, producer.BeginIndex = order.Uint64(rest[20:]), order.Uint64(rest[28:])
+		producer.CountsRecords = flags&flagCountsRecords != 0
 		rest = rest[producerBytes:]
 	}
 	if flags&flagOffset != 0 {

@@ -74,7 +74,8 @@ func (t *producerTable) setQuota(quotaBytes uint64, logTime time.Duration) {
 
 // check returns a result with OutcomeNone if the append is the producer's next one. The caller then
 // decides it and calls recordResult with the returned state, which is nil for an append without producer.
-func (t *producerTable) check(producer *Producer, index uint64, logTime time.Duration) (*producerState, Result) {
+func (t *producerTable) check(header *Header, index uint64, logTime time.Duration) (*producerState, Result) {
+	producer := &header.Producer
 	if producer.ID == 0 {
 		return nil, Result{}
 	}
@@ -84,7 +85,7 @@ func (t *producerTable) check(producer *Producer, index uint64, logTime time.Dur
 		return nil, Result{Outcome: OutcomeProducerFenced}
 	case slot != 0:
 		t.markUsed(slot)
-	case producer.BeginIndex < t.evictedIndex:
+	case t.mayHaveEvicted(producer):
 		return nil, Result{Outcome: OutcomeProducerExpired}
 	default:
 		if t.count >= MaxProducers || t.quotaBytes == 0 && t.count >= MaxProducersWithoutQuota {
@@ -103,16 +104,20 @@ func (t *producerTable) check(producer *Producer, index uint64, logTime time.Dur
 	if t.isAboveQuota() {
 		t.dropClosedRuns(state, func(run *closedRun) bool { return hasExpired(run.expirySeconds, logTime) })
 	}
+	sequence := producer.Sequence
+	if producer.CountsRecords {
+		sequence = state.expandRecordSequence(header)
+	}
 	switch {
-	case producer.Sequence > state.nextSequence:
+	case sequence > state.nextSequence:
 		return nil, Result{Outcome: OutcomeSequenceGap}
-	case producer.Sequence == state.nextSequence:
+	case sequence == state.nextSequence:
 		return state, Result{}
 	}
-	if last := state.copyLastRun(); producer.Sequence >= last.firstSequence {
-		return nil, findResult([]closedRun{last}, producer.Sequence)
+	if last := state.copyLastRun(); sequence >= last.firstSequence {
+		return nil, findResult([]closedRun{last}, sequence)
 	}
-	return nil, findResult(t.closedRuns[state.id], producer.Sequence)
+	return nil, findResult(t.closedRuns[state.id], sequence)
 }
 
 func (p *producerState) copyLastRun() closedRun {
@@ -120,7 +125,7 @@ func (p *producerState) copyLastRun() closedRun {
 }
 
 // recordResult consumes the producer's sequence and remembers what a retry of it must return.
-func (t *producerTable) recordResult(state *producerState, producer *Producer, result Result) {
+func (t *producerTable) recordResult(state *producerState, header *Header, result Result) {
 	if state == nil {
 		return
 	}
@@ -128,8 +133,12 @@ func (t *producerTable) recordResult(state *producerState, producer *Producer, r
 	if outcome == OutcomeStored {
 		outcome = OutcomeDuplicate
 	}
+	if header.Producer.CountsRecords {
+		t.addRecordRun(state, resultRun{firstOffset: result.Offset, count: header.RecordCount, stride: 1, outcome: outcome})
+		return
+	}
 	if !state.lastRun.tryExtend(outcome, result.Offset) {
-		t.closeLastRun(state, producer.FirstUnacknowledged)
+		t.closeLastRun(state, header.Producer.FirstUnacknowledged)
 		state.lastRun = resultRun{firstOffset: result.Offset, count: 1, outcome: outcome}
 		t.lastRunCount++
 	}

@@ -182,7 +182,7 @@ func (s *State) MayAddProducerState(producer *Producer) bool {
 		return false
 	}
 	state := s.producers.get(s.producers.findSlot(producer.ID))
-	return state == nil || producer.Epoch == state.epoch &&
+	return state == nil || !producer.CountsRecords && producer.Epoch == state.epoch &&
 		producer.FirstUnacknowledged < state.nextSequence && state.nextSequence <= producer.Sequence
 }
 
@@ -190,8 +190,8 @@ func (s *State) MayAddProducerState(producer *Producer) bool {
 // evicted, or it will not send the epoch's first sequence. A leader may then answer OutcomeProducerExpired without
 // an entry, since that outcome claims nothing about other attempts.
 func (s *State) NeedsBeginIndex(producer *Producer) bool {
-	canStart := producer.BeginIndex >= s.producers.evictedIndex && producer.FirstUnacknowledged <= ids.FirstSequence
-	return producer.ID != 0 && !canStart && s.producers.findSlot(producer.ID) == 0
+	canStart := !s.producers.mayHaveEvicted(producer) && producer.FirstUnacknowledged <= ids.FirstSequence
+	return producer.ID != 0 && !producer.CountsRecords && !canStart && s.producers.findSlot(producer.ID) == 0
 }
 
 // ContainsKey reports whether hash is a live idempotency key.
@@ -211,10 +211,10 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 	s.keys.expire(s.logTime, s.keyCutoff.firstOffset)
 	switch payload.Command {
 	case CommandAppend:
-		owner, result := s.producers.check(&payload.Producer, index, s.logTime)
+		owner, result := s.producers.check(&payload.Header, index, s.logTime)
 		if result.Outcome == OutcomeNone {
 			result = s.decideAppend(&payload)
-			s.producers.recordResult(owner, &payload.Producer, result)
+			s.producers.recordResult(owner, &payload.Header, result)
 		}
 		return result
 	case CommandSetCursor, CommandDeleteCursor:

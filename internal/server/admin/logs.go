@@ -76,6 +76,9 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 			if err == nil {
 				logs, err = placeLogs(state, absent, replicaCount, settings, reachable)
 			}
+			if err == nil {
+				err = state.AssignPartitions(logs, int(request.PartitionCount))
+			}
 			return catalog.Delta{PutLogs: logs}, err
 		}); err != nil {
 			return createdCount, err

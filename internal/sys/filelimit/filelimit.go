@@ -19,7 +19,7 @@ const (
 // Budget is the number of descriptors that each user may keep open. The rest of the limit is reserved for the WAL,
 // for connections between nodes, and for files that are open during one call. Zero means the user's own limit.
 type Budget struct {
-	StoreFiles, GRPCConnections, HTTPConnections int
+	StoreFiles, GRPCConnections, HTTPConnections, KafkaConnections int
 }
 
 // ReadBudget divides the RLIMIT_NOFILE of the process, which the Go runtime has raised to its hard limit.
@@ -39,4 +39,11 @@ func divideLimit(limit int) Budget {
 	reserve := max(limit/4, min(limit/8*5, minReserve))
 	eighth := (limit - reserve) / 8
 	return Budget{StoreFiles: min(3*eighth, maxStoreFiles), GRPCConnections: 4 * eighth, HTTPConnections: eighth}
+}
+
+// AddKafkaListener returns the budget in which Kafka clients have half of the gRPC connections.
+func (b Budget) AddKafkaListener() Budget {
+	b.KafkaConnections = b.GRPCConnections / 2
+	b.GRPCConnections -= b.KafkaConnections
+	return b
 }

@@ -269,6 +269,7 @@ type Node struct {
 	HttpAddress      string                 `protobuf:"bytes,7,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	State            string                 `protobuf:"bytes,8,opt,name=state,proto3" json:"state,omitempty"`
 	MemoryLimitBytes int64                  `protobuf:"varint,9,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
+	KafkaAddress     string                 `protobuf:"bytes,10,opt,name=kafka_address,json=kafkaAddress,proto3" json:"kafka_address,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -366,6 +367,13 @@ func (x *Node) GetMemoryLimitBytes() int64 {
 	return 0
 }
 
+func (x *Node) GetKafkaAddress() string {
+	if x != nil {
+		return x.KafkaAddress
+	}
+	return ""
+}
+
 type Log struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -382,6 +390,7 @@ type Log struct {
 	IdempotencyWindowNanos int64       `protobuf:"varint,11,opt,name=idempotency_window_nanos,json=idempotencyWindowNanos,proto3" json:"idempotency_window_nanos,omitempty"`
 	Deleting               bool        `protobuf:"varint,12,opt,name=deleting,proto3" json:"deleting,omitempty"`
 	Recoveries             []*Recovery `protobuf:"bytes,13,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	PartitionCount         int64       `protobuf:"varint,14,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	SettingsVersion        uint64      `protobuf:"varint,15,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
@@ -506,6 +515,13 @@ func (x *Log) GetRecoveries() []*Recovery {
 		return x.Recoveries
 	}
 	return nil
+}
+
+func (x *Log) GetPartitionCount() int64 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
 }
 
 func (x *Log) GetSettingsVersion() uint64 {
@@ -781,7 +797,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\rdelete_tokens\x18\b \x03(\tR\fdeleteTokens\x12A\n" +
 	"\x0eput_tombstones\x18\t \x03(\v2\x1a.weir.catalog.v1.TombstoneR\rputTombstones\x12D\n" +
 	"\x10catalog_recovery\x18\n" +
-	" \x01(\v2\x19.weir.catalog.v1.RecoveryR\x0fcatalogRecovery\"\xfb\x01\n" +
+	" \x01(\v2\x19.weir.catalog.v1.RecoveryR\x0fcatalogRecovery\"\xa0\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -791,7 +807,9 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\fpeer_address\x18\x06 \x01(\tR\vpeerAddress\x12!\n" +
 	"\fhttp_address\x18\a \x01(\tR\vhttpAddress\x12\x14\n" +
 	"\x05state\x18\b \x01(\tR\x05state\x12,\n" +
-	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\"\xff\x03\n" +
+	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\x12#\n" +
+	"\rkafka_address\x18\n" +
+	" \x01(\tR\fkafkaAddress\"\xa8\x04\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -808,7 +826,8 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\bdeleting\x18\f \x01(\bR\bdeleting\x129\n" +
 	"\n" +
 	"recoveries\x18\r \x03(\v2\x19.weir.catalog.v1.RecoveryR\n" +
-	"recoveries\x12)\n" +
+	"recoveries\x12'\n" +
+	"\x0fpartition_count\x18\x0e \x01(\x03R\x0epartitionCount\x12)\n" +
 	"\x10settings_version\x18\x0f \x01(\x04R\x0fsettingsVersion\"l\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +

@@ -258,6 +258,7 @@ type JoinRequest struct {
 	// The highest cluster version that the node supports. 0 means 1.
 	MaxClusterVersion uint32 `protobuf:"varint,10,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	MemoryLimitBytes  int64  `protobuf:"varint,11,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
+	KafkaAddress      string `protobuf:"bytes,12,opt,name=kafka_address,json=kafkaAddress,proto3" json:"kafka_address,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -367,6 +368,13 @@ func (x *JoinRequest) GetMemoryLimitBytes() int64 {
 		return x.MemoryLimitBytes
 	}
 	return 0
+}
+
+func (x *JoinRequest) GetKafkaAddress() string {
+	if x != nil {
+		return x.KafkaAddress
+	}
+	return ""
 }
 
 type JoinResponse struct {
@@ -1744,7 +1752,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x17\n" +
-	"\adisk_id\x18\x04 \x01(\tR\x06diskId\"\xe2\x02\n" +
+	"\adisk_id\x18\x04 \x01(\tR\x06diskId\"\x87\x03\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -1758,7 +1766,8 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tforwarded\x18\t \x01(\bR\tforwarded\x12.\n" +
 	"\x13max_cluster_version\x18\n" +
 	" \x01(\rR\x11maxClusterVersion\x12,\n" +
-	"\x12memory_limit_bytes\x18\v \x01(\x03R\x10memoryLimitBytes\"=\n" +
+	"\x12memory_limit_bytes\x18\v \x01(\x03R\x10memoryLimitBytes\x12#\n" +
+	"\rkafka_address\x18\f \x01(\tR\fkafkaAddress\"=\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\"\xed\x01\n" +

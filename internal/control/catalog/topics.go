@@ -1,0 +1,68 @@
+package catalog
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// MaxPartitions is the most partitions that a topic can have.
+const MaxPartitions = 10_000
+
+// FormatPartitionName returns the name of a log that is created as a partition of topic.
+func FormatPartitionName(topic string, index int) string { return topic + "-" + strconv.Itoa(index) }
+
+// Partition returns the Kafka topic of the log, and its index there. A log that was not created as a partition is
+// partition 0 of the topic with its own name.
+func (l *Log) Partition() (topic string, index int) {
+	separator := strings.LastIndexByte(l.Name, '-')
+	if l.PartitionCount == 0 || separator < 0 {
+		return l.Name, 0
+	}
+	index, _ = strconv.Atoi(l.Name[separator+1:]) // AssignPartitions checks the name.
+	return l.Name[:separator], index
+}
+
+// FindPartition returns the log of a topic's partition, or nil.
+func (s *State) FindPartition(topic string, index int) *Log {
+	if log := s.LogByName(FormatPartitionName(topic, index)); log != nil && log.PartitionCount > 0 && index >= 0 {
+		return log
+	}
+	if index == 0 && !IsInternalLog(topic) {
+		return s.LogByName(topic)
+	}
+	return nil
+}
+
+// CountPartitions returns 0 if topic does not exist. Partitions count once the lowest of those that were added together
+// exists, so creating that one last makes the addition atomic. The logs of the others may have been deleted.
+func (s *State) CountPartitions(topic string) int {
+	count := 0
+	for log := s.FindPartition(topic, 0); log != nil; log = s.FindPartition(topic, count) {
+		count = log.PartitionCount
+		if log.Name == topic {
+			count = 1
+		}
+	}
+	return count
+}
+
+// AssignPartitions sets the PartitionCount of new logs. It refuses a log that would hide a topic or be hidden by one.
+func (s *State) AssignPartitions(logs []Log, partitionCount int) error {
+	if partitionCount > MaxPartitions {
+		return fmt.Errorf("%w: partition_count=%d, the limit is %d", ErrInvalidArgument, partitionCount, MaxPartitions)
+	}
+	for logIndex := range logs {
+		log := &logs[logIndex]
+		log.PartitionCount = partitionCount
+		topic, index := log.Partition()
+		if partitionCount > 0 && (index >= partitionCount || log.Name != FormatPartitionName(topic, index)) {
+			return fmt.Errorf("%w: log name %q is not TOPIC-INDEX with an index below partition_count=%d",
+				ErrInvalidArgument, log.Name, partitionCount)
+		}
+		if s.FindPartition(topic, index) != nil {
+			return fmt.Errorf("topic %q %w", topic, ErrAlreadyExists)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+package kafka
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// api describes one type of request.
+type api struct {
+	minVersion, maxVersion int16
+	// handle may block until ctx ends with the connection. It is nil for the requests that the reader handles.
+	handle func(s *Server, ctx context.Context, sender *call, request kmsg.Request) kmsg.Response
+}
+
+func newAPI[Request kmsg.Request, Response kmsg.Response](
+	minVersion, maxVersion int16, handle func(*Server, context.Context, *call, Request) Response,
+) api {
+	handleAny := func(s *Server, ctx context.Context, sender *call, request kmsg.Request) kmsg.Response {
+		return handle(s, ctx, sender, request.(Request))
+	}
+	return api{minVersion: minVersion, maxVersion: maxVersion, handle: handleAny}
+}
+
+// apis has every request that the server supports. Clients report any other as unsupported without sending it.
+var apis = map[kmsg.Key]api{
+	kmsg.ApiVersions:      {maxVersion: 4},
+	kmsg.SASLHandshake:    {maxVersion: 1},
+	kmsg.SASLAuthenticate: {maxVersion: 2},
+	// librdkafka compresses only for a broker that lists version 0.
+	kmsg.Produce: {maxVersion: 12},
+
+	kmsg.InitProducerID:       newAPI(0, 5, (*Server).initProducerID),
+	kmsg.Fetch:                newAPI(4, 12, (*Server).fetchRecords),
+	kmsg.ListOffsets:          newAPI(1, 6, (*Server).listOffsets),
+	kmsg.OffsetForLeaderEpoch: newAPI(2, 4, (*Server).findEpochOffsets),
+	kmsg.Metadata:             newAPI(0, 12, (*Server).getMetadata),
+
+	kmsg.CreateTopics:            newAPI(0, 7, (*Server).createTopics),
+	kmsg.CreatePartitions:        newAPI(0, 3, (*Server).createPartitions),
+	kmsg.DeleteTopics:            newAPI(0, 6, (*Server).deleteTopics),
+	kmsg.DescribeConfigs:         newAPI(0, 4, (*Server).describeConfigs),
+	kmsg.IncrementalAlterConfigs: newAPI(0, 1, (*Server).alterConfigs),
+}
+
+// answerAPIVersions answers a request whose header is unsupported with version 0, from which a client selects another.
+func answerAPIVersions(header requestHeader, headerError error) *exchange {
+	response := kmsg.NewPtrApiVersionsResponse()
+	if headerError != nil {
+		header.version = 0
+		response.ErrorCode = kerr.UnsupportedVersion.Code
+	}
+	for _, key := range slices.Sorted(maps.Keys(apis)) {
+		response.ApiKeys = append(response.ApiKeys, kmsg.ApiVersionsResponseApiKey{
+			ApiKey: key.Int16(), MinVersion: apis[key].minVersion, MaxVersion: apis[key].maxVersion,
+		})
+	}
+	return newAnsweredExchange(header, response)
+}

@@ -1,0 +1,162 @@
+package batch
+
+import (
+	"fmt"
+	"hash/crc32"
+	"unicode/utf8"
+
+	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/record"
+)
+
+// Positions in a batch, and the bits of its attributes.
+const (
+	lengthPosition     = 8
+	lengthEndPosition  = 12
+	magicPosition      = 16
+	checksumPosition   = 17
+	attributesPosition = 21
+
+	magic = 2
+
+	codecMask         = 0x07
+	logAppendTimeFlag = 0x08
+	transactionalFlag = 0x10
+	controlFlag       = 0x20
+
+	// producerIDFlag makes every Kafka producer ID, even 0, a valid one for the sequencer.
+	producerIDFlag = 1 << 63
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Batch is a validated record batch. It implements node.Batch.
+type Batch struct {
+	header sequencer.Header
+	// records holds the uncompressed records in Kafka's encoding.
+	records     []byte
+	encodedSize int
+}
+
+// Header returns the record count and the producer.
+func (b *Batch) Header() *sequencer.Header { return &b.header }
+
+// EncodedSize returns the number of bytes that AppendRecords adds.
+func (b *Batch) EncodedSize() int { return b.encodedSize }
+
+// AppendRecords appends the records to destination in the encoding of package record.
+func (b *Batch) AppendRecords(destination []byte) []byte {
+	reader := kbin.Reader{Src: b.records}
+	var current record.Record
+	for range b.header.RecordCount {
+		readRecord(&reader, &current)
+		destination = record.Append(destination, current)
+	}
+	return destination
+}
+
+// IsCompressed reports whether Parse needs a Decompressor for data.
+func IsCompressed(data []byte) bool {
+	return len(data) > attributesPosition+1 && data[attributesPosition+1]&codecMask != 0
+}
+
+// Parse sets b from data, which must be exactly one batch whose uncompressed records take at most maxBytes. b aliases
+// data or, if that is compressed, is valid until the next use of decompressor.
+func (b *Batch) Parse(data []byte, maxBytes int, decompressor *Decompressor) (err error) {
+	var envelope kmsg.RecordBatch
+	if err := readEnvelope(data, &envelope); err != nil {
+		return err
+	}
+	*b = Batch{records: envelope.Records}
+	b.header.RecordCount = uint32(envelope.NumRecords)
+	if envelope.ProducerID >= 0 {
+		b.header.Producer = sequencer.Producer{
+			ID: uint64(envelope.ProducerID) | producerIDFlag, Epoch: uint32(envelope.ProducerEpoch),
+			Sequence: uint64(envelope.FirstSequence), CountsRecords: true,
+		}
+	}
+	if IsCompressed(data) {
+		b.records, err = decompressor.decompress(codec(envelope.Attributes&codecMask), envelope.Records, maxBytes)
+		if err != nil {
+			return err
+		}
+	}
+	if len(b.records) > maxBytes {
+		return newSizeError(maxBytes)
+	}
+	return b.measureRecords()
+}
+
+func newSizeError(maxBytes int) error {
+	return fmt.Errorf("the batch's uncompressed records exceed --max-append-bytes=%d: %w",
+		maxBytes, kerr.MessageTooLarge)
+}
+
+func readEnvelope(data []byte, envelope *kmsg.RecordBatch) error {
+	isComplete := envelope.ReadFrom(data) == nil && int(envelope.Length) == len(data)-lengthEndPosition
+	switch {
+	case !isComplete || data[magicPosition] != magic:
+		return fmt.Errorf("a partition's data must be exactly one record batch of magic 2: %w", kerr.InvalidRecord)
+	case uint32(envelope.CRC) != crc32.Checksum(data[attributesPosition:], checksumTable):
+		return kerr.CorruptMessage
+	case envelope.Attributes&(transactionalFlag|controlFlag) != 0:
+		return fmt.Errorf("weir does not support transactions: %w", kerr.InvalidRecord)
+	case envelope.NumRecords <= 0 || envelope.LastOffsetDelta != envelope.NumRecords-1:
+		return fmt.Errorf("the batch has record count %d and last offset delta %d: %w",
+			envelope.NumRecords, envelope.LastOffsetDelta, kerr.InvalidRecord)
+	case envelope.ProducerID >= 0 && (envelope.ProducerEpoch < 0 || envelope.FirstSequence < 0):
+		return fmt.Errorf("the batch has producer epoch %d and sequence %d: %w",
+			envelope.ProducerEpoch, envelope.FirstSequence, kerr.InvalidRecord)
+	default:
+		return nil
+	}
+}
+
+// measureRecords validates the records and sets encodedSize.
+func (b *Batch) measureRecords() error {
+	reader := kbin.Reader{Src: b.records}
+	var current record.Record
+	for index := range b.header.RecordCount {
+		isValid := readRecord(&reader, &current)
+		if !isValid {
+			return fmt.Errorf("record %d of the batch is malformed, or has a header name that is not UTF-8: %w",
+				index, kerr.InvalidRecord)
+		}
+		b.encodedSize += current.EncodedSize()
+	}
+	if len(reader.Src) > 0 {
+		return fmt.Errorf("%d bytes follow the batch's last record: %w", len(reader.Src), kerr.InvalidRecord)
+	}
+	return nil
+}
+
+// readRecord sets target, whose memory for headers it reuses, to the next record.
+func readRecord(reader *kbin.Reader, target *record.Record) (isValid bool) {
+	fields := kbin.Reader{Src: reader.VarintBytes()}
+	fields.Int8()    // The attributes are unused.
+	fields.Varlong() // The log assigns the timestamp.
+	fields.Varint()  // The log assigns the offset.
+	target.Key = fields.VarintBytes()
+	target.HasEmptyKey = target.Key != nil && len(target.Key) == 0
+	target.Value = fields.VarintBytes()
+	target.HasNullValue = target.Value == nil
+	target.Headers.Reset()
+	headerCount := fields.Varint()
+	for range headerCount {
+		name := fields.VarintBytes()
+		value := fields.VarintBytes()
+		switch {
+		case name == nil || !utf8.Valid(name):
+			return false
+		case value == nil:
+			target.Headers.AddNull(string(name))
+		default:
+			target.Headers.Add(string(name), value)
+		}
+	}
+	return headerCount >= 0 && fields.Ok() && len(fields.Src) == 0
+}

@@ -1,0 +1,165 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"google.golang.org/protobuf/proto"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+)
+
+const (
+	retentionAgeConfig   = "retention.ms"
+	retentionBytesConfig = "retention.bytes"
+	unlimitedRetention   = "-1"
+)
+
+// fixedConfigs are the topic configurations that have one possible value.
+var fixedConfigs = map[string]string{
+	"cleanup.policy":                 "delete",
+	"compression.type":               "uncompressed",
+	"message.timestamp.type":         "LogAppendTime",
+	"unclean.leader.election.enable": "false",
+}
+
+var errResourceType = fmt.Errorf("only topics have a configuration: %w", kerr.InvalidRequest)
+
+// applyConfig adds one topic configuration to update. A nil value selects the default.
+func applyConfig(update *weirv1.UpdateLogRequest, name string, value *string) (err error) {
+	fixedValue, isFixed := fixedConfigs[name]
+	switch {
+	case name == retentionAgeConfig:
+		update.RetentionMs, err = parseRetention(name, value)
+	case name == retentionBytesConfig:
+		update.RetentionBytes, err = parseRetention(name, value)
+	case name == "min.insync.replicas":
+		if value != nil && !slices.Contains([]string{"1", "2"}, strings.TrimSpace(*value)) {
+			err = fmt.Errorf("%s=%q: an append always waits for a majority: %w", name, *value, kerr.InvalidConfig)
+		}
+	case !isFixed:
+		err = fmt.Errorf("weir does not support the topic configuration %q: %w", name, kerr.InvalidConfig)
+	case value != nil && !strings.EqualFold(strings.TrimSpace(*value), fixedValue):
+		err = fmt.Errorf("%s=%q: weir supports only %s: %w", name, *value, fixedValue, kerr.InvalidConfig)
+	}
+	return err
+}
+
+// parseRetention returns 0 for no limit.
+func parseRetention(name string, value *string) (*uint64, error) {
+	if value == nil || strings.TrimSpace(*value) == unlimitedRetention {
+		return new(uint64), nil
+	}
+	limit, err := strconv.ParseUint(strings.TrimSpace(*value), 10, 63)
+	if err != nil || limit == 0 {
+		return nil, fmt.Errorf("%s=%q, expected -1 or a positive integer: %w", name, *value, kerr.InvalidConfig)
+	}
+	return &limit, nil
+}
+
+func (s *Server) describeConfigs(
+	ctx context.Context, sender *call, request *kmsg.DescribeConfigsRequest,
+) *kmsg.DescribeConfigsResponse {
+	state := s.synchronizeCatalog(ctx)
+	response := kmsg.NewPtrDescribeConfigsResponse()
+	for _, resource := range request.Resources {
+		first, err := sender.findTopic(state, resource.ResourceName)
+		if resource.ResourceType != kmsg.ConfigResourceTypeTopic {
+			err = errResourceType
+		}
+		result := kmsg.DescribeConfigsResponseResource{
+			ResourceType: resource.ResourceType, ResourceName: resource.ResourceName,
+			ErrorCode: convertError(err), ErrorMessage: describeError(err),
+		}
+		if err == nil {
+			result.Configs = slices.DeleteFunc(s.listConfigs(first), func(config topicConfig) bool {
+				return len(resource.ConfigNames) > 0 && !slices.Contains(resource.ConfigNames, config.Name)
+			})
+		}
+		response.Resources = append(response.Resources, result)
+	}
+	return response
+}
+
+type topicConfig = kmsg.DescribeConfigsResponseResourceConfig
+
+func (s *Server) listConfigs(log *catalog.Log) (configs []topicConfig) {
+	values := maps.Clone(fixedConfigs)
+	values["max.message.bytes"] = strconv.Itoa(s.config.MaxAppendBytes)
+	values["min.insync.replicas"] = strconv.Itoa(log.ReplicaCount/2 + 1)
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		configs = append(configs, topicConfig{
+			Name: name, Value: new(values[name]), ReadOnly: true,
+			IsDefault: true, Source: kmsg.ConfigSourceDefaultConfig, ConfigType: kmsg.ConfigTypeString,
+		})
+	}
+	return append(configs, describeRetention(retentionBytesConfig, log.Settings.RetentionBytes),
+		describeRetention(retentionAgeConfig, uint64(log.Settings.RetentionAge.Milliseconds())))
+}
+
+func describeRetention(name string, limit uint64) topicConfig {
+	config := topicConfig{
+		Name: name, Value: new(unlimitedRetention),
+		IsDefault: limit == 0, Source: kmsg.ConfigSourceDefaultConfig, ConfigType: kmsg.ConfigTypeLong,
+	}
+	if limit > 0 {
+		config.Value = new(strconv.FormatUint(limit, 10))
+		config.Source = kmsg.ConfigSourceDynamicTopicConfig
+	}
+	return config
+}
+
+func (s *Server) alterConfigs(
+	ctx context.Context, sender *call, request *kmsg.IncrementalAlterConfigsRequest,
+) *kmsg.IncrementalAlterConfigsResponse {
+	ctx, state, cancel := s.beginChange(ctx, sender)
+	defer cancel()
+	response := kmsg.NewPtrIncrementalAlterConfigsResponse()
+	for _, resource := range request.Resources {
+		plan, err := planUpdate(&resource)
+		if err == nil {
+			err = sender.changePartitions(state, resource.ResourceName, func(log *catalog.Log) error {
+				if request.ValidateOnly {
+					return nil
+				}
+				update := proto.CloneOf(plan)
+				update.Name = log.Name
+				_, err := s.admin.UpdateLog(ctx, update)
+				return err
+			})
+		}
+		response.Resources = append(response.Resources, kmsg.IncrementalAlterConfigsResponseResource{
+			ResourceType: resource.ResourceType, ResourceName: resource.ResourceName,
+			ErrorCode: convertError(err), ErrorMessage: describeError(err),
+		})
+	}
+	return response
+}
+
+func planUpdate(resource *kmsg.IncrementalAlterConfigsRequestResource) (*weirv1.UpdateLogRequest, error) {
+	if resource.ResourceType != kmsg.ConfigResourceTypeTopic {
+		return nil, errResourceType
+	}
+	// The protocol has no confirmation, and in Kafka too a lower retention removes records.
+	update := &weirv1.UpdateLogRequest{Confirm: true}
+	var err error
+	for _, config := range resource.Configs {
+		switch config.Op {
+		case kmsg.IncrementalAlterConfigOpSet:
+			err = cmp.Or(err, applyConfig(update, config.Name, config.Value))
+		case kmsg.IncrementalAlterConfigOpDelete:
+			err = cmp.Or(err, applyConfig(update, config.Name, nil))
+		default:
+			return nil, fmt.Errorf("%q can only be set or deleted: %w", config.Name, kerr.InvalidConfig)
+		}
+	}
+	return update, err
+}

@@ -1,0 +1,188 @@
+package kafka
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/server"
+)
+
+const (
+	frameLengthBytes = 4
+	// smallFrameBytes limits a request before authentication. A larger buffer is allocated only as its bytes arrive.
+	smallFrameBytes = 8 << 10
+	// maxPendingRequests is the number of unanswered requests at which a connection stops reading.
+	maxPendingRequests = 128
+	// flushBytes is the size at which responses are written although more are ready.
+	flushBytes = 32 << 10
+
+	handshakeTimeout = 10 * time.Second
+	writeTimeout     = time.Minute
+)
+
+// errProtocol marks a reason for closing a connection that the operator should see.
+var errProtocol = errors.New("request refused")
+
+var outputBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// exchange is a request whose response has not been sent.
+type exchange struct {
+	header requestHeader
+	// ready is closed once buildResponse does not block. It is nil if buildResponse may always block.
+	ready <-chan struct{}
+	// buildResponse is called once, even if the connection has ended. It returns nil if there is no response.
+	buildResponse func(ctx context.Context) (kmsg.Response, error)
+}
+
+type connection struct {
+	server *Server
+	socket server.Socket
+	// stream is socket, or TLS over it.
+	stream    net.Conn
+	exchanges chan *exchange
+
+	// session and lengthBuffer belong to the reader.
+	session      session
+	lengthBuffer [frameLengthBytes]byte
+	// output holds the responses that are not yet written, and is nil without any. It belongs to the writer.
+	output *[]byte
+}
+
+func (s *Server) serveConnection(ctx context.Context, socket server.Socket) {
+	c := &connection{server: s, socket: socket, stream: socket, exchanges: make(chan *exchange, maxPendingRequests)}
+	if s.config.TLS != nil {
+		c.stream = tls.Server(socket, s.config.TLS)
+	} else {
+		c.session = session{isAuthenticated: true, caller: s.config.Gateway.Guard.GetCaller(ctx)}
+	}
+	c.session.clientHost, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	go func() {
+		defer close(c.exchanges)
+		if err := c.readRequests(ctx); err != nil {
+			cancel(err)
+		}
+	}()
+	for pending := range c.exchanges {
+		if err := c.answerRequest(ctx, pending); err != nil {
+			cancel(err)
+		}
+	}
+	_ = c.flush() // The connection ends either way.
+	if err := context.Cause(ctx); errors.Is(err, errProtocol) {
+		s.warnings.Do(func() {
+			s.config.Logger.Warn("closing a Kafka connection", "client", socket.RemoteAddr().String(), "error", err)
+		})
+	}
+}
+
+// readRequests returns nil if the connection is to be closed after the pending responses.
+func (c *connection) readRequests(ctx context.Context) error {
+	if !c.session.isAuthenticated {
+		_ = c.socket.SetDeadline(time.Now().Add(handshakeTimeout)) // It fails only on a closed socket.
+	}
+	for !c.session.hasFailed {
+		frame, err := c.readFrame()
+		if err != nil {
+			return err
+		}
+		pending, err := c.startExchange(ctx, *frame)
+		c.socket.ReleaseMessage(len(*frame))
+		weirv1.BufferPool.Put(frame)
+		if err != nil {
+			return fmt.Errorf("%w: %w", errProtocol, err)
+		}
+		c.exchanges <- pending
+	}
+	return nil
+}
+
+// readFrame returns a request in a buffer from weirv1.BufferPool.
+func (c *connection) readFrame() (*[]byte, error) {
+	if _, err := io.ReadFull(c.stream, c.lengthBuffer[:]); err != nil {
+		return nil, err
+	}
+	sizeBytes := int(binary.BigEndian.Uint32(c.lengthBuffer[:]))
+	limitBytes := smallFrameBytes
+	if c.session.isAuthenticated {
+		limitBytes = c.server.getMaxProduceBytes()
+	}
+	if sizeBytes > limitBytes {
+		return nil, fmt.Errorf("%w: it has %d bytes, the limit is %d", errProtocol, sizeBytes, limitBytes)
+	}
+	frame := weirv1.BufferPool.Get(min(sizeBytes, smallFrameBytes))
+	_, err := io.ReadFull(c.stream, *frame)
+	for err == nil && len(*frame) < sizeBytes {
+		grown := weirv1.BufferPool.Get(min(sizeBytes, 2*len(*frame)))
+		receivedBytes := copy(*grown, *frame)
+		weirv1.BufferPool.Put(frame)
+		frame = grown
+		_, err = io.ReadFull(c.stream, (*frame)[receivedBytes:])
+	}
+	return frame, err
+}
+
+// answerRequest lets the responses that are ready together share one write.
+func (c *connection) answerRequest(ctx context.Context, pending *exchange) error {
+	select {
+	case <-pending.ready:
+	default:
+		if c.flush() != nil {
+			_ = c.socket.Close() // This ends the reader, and so ctx.
+		}
+	}
+	response, err := pending.buildResponse(ctx)
+	if err != nil {
+		return err
+	}
+	if response != nil {
+		c.encodeResponse(pending.header, response)
+	}
+	if c.output != nil && (len(c.exchanges) == 0 || len(*c.output) >= flushBytes) {
+		return c.flush()
+	}
+	return nil
+}
+
+func (c *connection) encodeResponse(header requestHeader, response kmsg.Response) {
+	if c.output == nil {
+		c.output = outputBuffers.Get().(*[]byte)
+	}
+	response.SetVersion(header.version)
+	start := len(*c.output)
+	output := kbin.AppendInt32(kbin.AppendInt32(*c.output, 0), header.correlationID)
+	if response.IsFlexible() && header.key != kmsg.ApiVersions {
+		output = append(output, 0) // The header has no tagged field.
+	}
+	output = response.AppendTo(output)
+	binary.BigEndian.PutUint32(output[start:], uint32(len(output)-start-frameLengthBytes))
+	*c.output = output
+}
+
+func (c *connection) flush() error {
+	output := c.output
+	if output == nil {
+		return nil
+	}
+	c.output = nil
+	c.server.config.Gateway.ChargeResponse(cap(*output))
+	defer c.server.config.Gateway.ChargeResponse(-cap(*output))
+	_ = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)) // It fails only on a closed socket.
+	_, err := c.stream.Write(*output)
+	*output = (*output)[:0]
+	outputBuffers.Put(output)
+	return err
+}

@@ -1,0 +1,146 @@
+package kafka
+
+import (
+	"context"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/server/kafka/batch"
+)
+
+const (
+	maxFetchBytes = 8 << 20
+	maxFetchWait  = time.Minute
+	// readTimeout limits the reads of one request.
+	readTimeout = 5 * time.Second
+)
+
+// fetchCall is a Fetch request in progress.
+type fetchCall struct {
+	server *Server
+	node   *node.Node
+	state  *catalog.State
+	// reads continues each partition after the records in the element of responses with the same index.
+	reads     []node.LogRead
+	responses []*kmsg.FetchResponseTopicPartition
+	// sizeBytes is that of all batches so far, and is charged to the gateway.
+	sizeBytes int
+	// isFinal means that a partition has failed, or has more records than fit.
+	isFinal bool
+}
+
+// fetchRecords returns committed records. It declines fetch sessions, so each request lists all its partitions.
+func (s *Server) fetchRecords(ctx context.Context, sender *call, request *kmsg.FetchRequest) *kmsg.FetchResponse {
+	response := kmsg.NewPtrFetchResponse()
+	if request.SessionEpoch > 0 {
+		response.ErrorCode = kerr.FetchSessionIDNotFound.Code
+		return response
+	}
+	fetch := &fetchCall{server: s, node: sender.node, state: s.config.Cluster.Catalog()}
+	defer func() { s.config.Gateway.ChargeResponse(-fetch.sizeBytes) }()
+	for _, topic := range request.Topics {
+		response.Topics = append(response.Topics, fetch.addTopic(sender, &topic))
+	}
+	waitContext, cancel := context.WithTimeout(ctx, min(convertMilliseconds(request.MaxWaitMillis), maxFetchWait))
+	defer cancel()
+	maxBytes := min(max(int(request.MaxBytes), 1), maxFetchBytes)
+	for {
+		hasBudget := fetch.readPartitions(ctx, maxBytes-fetch.sizeBytes)
+		if !hasBudget {
+			<-waitContext.Done() // An immediate, empty response would be requested again at once.
+		}
+		if fetch.isFinal || fetch.sizeBytes >= min(int(request.MinBytes), maxBytes) || waitContext.Err() != nil {
+			return response
+		}
+		sender.node.WaitForAnyOffset(waitContext, fetch.reads)
+	}
+}
+
+func (f *fetchCall) addTopic(sender *call, topic *kmsg.FetchRequestTopic) kmsg.FetchResponseTopic {
+	responses := make([]kmsg.FetchResponseTopicPartition, len(topic.Partitions))
+	for index, partition := range topic.Partitions {
+		response := &responses[index]
+		response.Default()
+		response.Partition = partition.Partition
+		response.HighWatermark = -1
+		response.RecordBatches = []byte{} // librdkafka cannot parse null.
+		log, err := sender.findPartition(f.state, catalog.RightRead, topic.Topic, partition.Partition)
+		if err != nil {
+			response.ErrorCode = convertError(err)
+			f.isFinal = true
+			continue
+		}
+		// A negative offset becomes one beyond the end.
+		read := node.LogRead{Log: log, From: uint64(partition.FetchOffset), MaxBytes: int(partition.PartitionMaxBytes)}
+		read.MaxBytes = max(read.MaxBytes, 1)
+		f.reads = append(f.reads, read)
+		f.responses = append(f.responses, response)
+	}
+	return kmsg.FetchResponseTopic{Topic: topic.Topic, Partitions: responses}
+}
+
+// readPartitions adds about maxBytes of records, or less if the node has little memory for responses.
+func (f *fetchCall) readPartitions(ctx context.Context, maxBytes int) (hasBudget bool) {
+	gateway := f.server.config.Gateway
+	grantedBytes := gateway.ReserveResponse(maxBytes)
+	formerBytes := f.sizeBytes
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	f.node.ReadLogs(ctx, f.reads, grantedBytes, func(index int, result node.ReadResult, err error) {
+		if read := f.reads[index]; err == nil && read.From > result.EndOffset {
+			// A new leader may not yet know of all that its predecessor committed.
+			result, err = readOffsets(ctx, f.node, read.Log)
+			result.NextOffset = read.From
+			if err == nil && read.From > result.EndOffset {
+				err = kerr.OffsetOutOfRange
+			}
+		}
+		if err != nil {
+			f.failPartition(index, err)
+		} else {
+			f.addRecords(index, &result)
+		}
+	})
+	gateway.ChargeResponse(f.sizeBytes - formerBytes - grantedBytes)
+	return grantedBytes > 0
+}
+
+func (f *fetchCall) addRecords(index int, result *node.ReadResult) {
+	response := f.responses[index]
+	response.HighWatermark = int64(result.EndOffset)
+	response.LastStableOffset = int64(result.EndOffset)
+	response.LogStartOffset = int64(result.FirstOffset)
+	formerBytes := len(response.RecordBatches)
+	response.RecordBatches = batch.AppendBatches(response.RecordBatches, result.Records)
+	addedBytes := len(response.RecordBatches) - formerBytes
+	f.sizeBytes += addedBytes
+	f.reads[index].MaxBytes -= addedBytes
+	f.reads[index].From = result.NextOffset
+	f.isFinal = f.isFinal || result.NextOffset < result.EndOffset
+}
+
+func (f *fetchCall) failPartition(index int, err error) {
+	f.isFinal = true
+	response := f.responses[index]
+	response.ErrorCode = convertReadError(err)
+	response.RecordBatches = response.RecordBatches[:0]
+	if leader, isKnown := findLeaderHint(f.node, f.state, f.reads[index].Log, err); isKnown {
+		response.CurrentLeader.LeaderID = int32(leader.Node)
+		response.CurrentLeader.LeaderEpoch = int32(leader.Term)
+	}
+}
+
+// convertReadError is convertError for a partition of a consumer's request. Java's consumer fails on a retriable code
+// that Kafka never returns there.
+func convertReadError(err error) int16 {
+	switch code := convertError(err); code {
+	case kerr.NotEnoughReplicas.Code, kerr.RequestTimedOut.Code, kerr.LeaderNotAvailable.Code:
+		return kerr.NotLeaderForPartition.Code
+	default:
+		return code
+	}
+}

@@ -1,0 +1,163 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+)
+
+// synchronizeTimeout limits how long unknown topics delay the metadata of known ones.
+const synchronizeTimeout = 300 * time.Millisecond
+
+// getMetadata never creates a topic.
+func (s *Server) getMetadata(ctx context.Context, sender *call, request *kmsg.MetadataRequest) *kmsg.MetadataResponse {
+	state := s.config.Cluster.Catalog()
+	response := kmsg.NewPtrMetadataResponse()
+	response.Topics = sender.selectTopics(state, request)
+	isUnknown := func(topic kmsg.MetadataResponseTopic) bool {
+		return topic.ErrorCode == kerr.UnknownTopicOrPartition.Code
+	}
+	if slices.ContainsFunc(response.Topics, isUnknown) {
+		state = s.synchronizeCatalog(ctx)
+		response.Topics = sender.selectTopics(state, request)
+	}
+	partitions := make([][]*catalog.Log, len(response.Topics))
+	for index, topic := range response.Topics {
+		if topic.ErrorCode == 0 {
+			partitions[index] = listPartitions(state, *topic.Topic)
+		}
+	}
+	leaders := s.findLeaders(ctx, sender.node, state, slices.Concat(partitions...))
+	offline := listOfflineNodes(sender.node, state, leaders)
+	for topicIndex, logs := range partitions {
+		topic := &response.Topics[topicIndex]
+		topic.Partitions = make([]kmsg.MetadataResponseTopicPartition, len(logs))
+		for index, log := range logs {
+			topic.Partitions[index] = describePartition(state, log, leaders, offline)
+			topic.Partitions[index].Partition = int32(index)
+		}
+	}
+	for _, member := range state.Nodes() {
+		if isBroker(member) && !offline[member.ID] {
+			response.Brokers = append(response.Brokers, describeBroker(member))
+		}
+	}
+	response.ClusterID = &state.ClusterID
+	response.ControllerID = int32(s.config.Cluster.NodeID()) // Any node serves administrative requests.
+	return response
+}
+
+// synchronizeCatalog returns the latest catalog or, if that is unavailable, the local copy.
+func (s *Server) synchronizeCatalog(ctx context.Context) *catalog.State {
+	ctx, cancel := context.WithTimeout(ctx, synchronizeTimeout)
+	defer cancel()
+	if state, err := s.config.Cluster.SyncCatalog(ctx); err == nil {
+		return state
+	}
+	return s.config.Cluster.Catalog()
+}
+
+// selectTopics returns the distinct topics of request, without their partitions.
+func (c *call) selectTopics(state *catalog.State, request *kmsg.MetadataRequest) (topics []kmsg.MetadataResponseTopic) {
+	requested := request.Topics
+	isListing := requested == nil || request.Version == 0 && len(requested) == 0
+	if isListing {
+		for _, log := range state.Logs() {
+			if topic, index := log.Partition(); index == 0 {
+				requested = append(requested, kmsg.MetadataRequestTopic{Topic: &topic})
+			}
+		}
+	}
+	isSelected := make(map[string]bool, len(requested))
+	for _, identity := range requested {
+		topic := kmsg.NewMetadataResponseTopic()
+		topic.TopicID = identity.TopicID
+		name, err := c.resolveTopicName(state, identity.Topic, identity.TopicID)
+		var first *catalog.Log
+		if err == nil {
+			topic.Topic = &name
+			first, err = c.findTopic(state, name)
+		}
+		if err == nil {
+			topic.TopicID = encodeTopicID(first)
+		}
+		topic.ErrorCode = convertError(err)
+		if (!isSelected[name] || errors.Is(err, kerr.UnknownTopicID)) && (err == nil || !isListing) {
+			isSelected[name] = true
+			topics = append(topics, topic)
+		}
+	}
+	return topics
+}
+
+// listOfflineNodes returns the suspected nodes that lead none of the logs. Clients that do not learn of a frozen node
+// send it no Metadata request. A node that suspects half of the cluster returns none, so that its clients can leave it.
+func listOfflineNodes(
+	localNode *node.Node, state *catalog.State, leaders map[ids.LogID]node.Leadership,
+) map[ids.NodeID]bool {
+	suspected := localNode.Health().SuspectedNodes
+	if 2*len(suspected) >= state.CountStayingNodes() {
+		return nil
+	}
+	offline := make(map[ids.NodeID]bool, len(suspected))
+	for _, id := range suspected {
+		offline[id] = true
+	}
+	for _, leader := range leaders {
+		delete(offline, leader.Node)
+	}
+	return offline
+}
+
+// describePartition lists the reachable voters of log, which may be nil, as in sync.
+func describePartition(
+	state *catalog.State, log *catalog.Log, leaders map[ids.LogID]node.Leadership, offline map[ids.NodeID]bool,
+) kmsg.MetadataResponseTopicPartition {
+	partition := kmsg.NewMetadataResponseTopicPartition()
+	partition.Leader = -1
+	partition.ErrorCode = kerr.LeaderNotAvailable.Code
+	if log == nil {
+		return partition
+	}
+	if leader := leaders[log.ID]; isBroker(state.Node(leader.Node)) {
+		partition.ErrorCode = 0
+		partition.Leader = int32(leader.Node)
+		partition.LeaderEpoch = int32(leader.Term)
+	}
+	for _, voter := range log.Voters {
+		broker := int32(voter.Node())
+		partition.Replicas = append(partition.Replicas, broker)
+		if offline[voter.Node()] {
+			partition.OfflineReplicas = append(partition.OfflineReplicas, broker)
+		} else {
+			partition.ISR = append(partition.ISR, broker)
+		}
+	}
+	return partition
+}
+
+// isBroker reports whether member, which may be nil, serves Kafka clients.
+func isBroker(member *catalog.Node) bool {
+	return member != nil && member.KafkaAddress != "" && member.State != catalog.NodeReplaced
+}
+
+func describeBroker(member *catalog.Node) kmsg.MetadataResponseBroker {
+	// The node has validated its address.
+	host, portText, _ := net.SplitHostPort(member.KafkaAddress)
+	port, _ := strconv.ParseUint(portText, 10, 16)
+	broker := kmsg.MetadataResponseBroker{NodeID: int32(member.ID), Host: host, Port: int32(port)}
+	if member.Zone != "" {
+		broker.Rack = &member.Zone
+	}
+	return broker
+}

@@ -1,0 +1,130 @@
+package kafka
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/server/kafka/batch"
+)
+
+const (
+	latestTimestamp, earliestTimestamp = -1, -2
+	// maxConcurrentCalls is the number of partitions of one request that wait for other nodes at a time.
+	maxConcurrentCalls = 32
+)
+
+// callGroup runs up to maxConcurrentCalls functions at a time.
+type callGroup struct{ group errgroup.Group }
+
+func newCallGroup() *callGroup {
+	calls := &callGroup{}
+	calls.group.SetLimit(maxConcurrentCalls)
+	return calls
+}
+
+func (g *callGroup) start(function func()) {
+	g.group.Go(func() error {
+		function()
+		return nil
+	})
+}
+
+func (g *callGroup) wait() { _ = g.group.Wait() }
+
+// readOffsets returns the first and the end offset of log. It is linearizable.
+func readOffsets(ctx context.Context, localNode *node.Node, log ids.LogID) (node.ReadResult, error) {
+	return localNode.Read(ctx, node.ReadRequest{Log: log, From: new(uint64(math.MaxUint64)), Linearizable: true})
+}
+
+func (s *Server) listOffsets(
+	ctx context.Context, sender *call, request *kmsg.ListOffsetsRequest,
+) *kmsg.ListOffsetsResponse {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	state := s.config.Cluster.Catalog()
+	response := kmsg.NewPtrListOffsetsResponse()
+	calls := newCallGroup()
+	for _, topic := range request.Topics {
+		results := make([]kmsg.ListOffsetsResponseTopicPartition, len(topic.Partitions))
+		for index, partition := range topic.Partitions {
+			result := &results[index]
+			result.Default()
+			result.Partition = partition.Partition
+			calls.start(func() {
+				log, err := sender.findPartition(state, catalog.RightRead, topic.Topic, partition.Partition)
+				if err == nil {
+					err = findOffset(ctx, sender.node, log, partition.Timestamp, result)
+				}
+				result.ErrorCode = convertReadError(err)
+			})
+		}
+		answer := kmsg.ListOffsetsResponseTopic{Topic: topic.Topic, Partitions: results}
+		response.Topics = append(response.Topics, answer)
+	}
+	calls.wait()
+	return response
+}
+
+// findOffset leaves target unchanged if no record has timestamp or a later one.
+func findOffset(ctx context.Context, localNode *node.Node, log ids.LogID, timestamp int64,
+	target *kmsg.ListOffsetsResponseTopicPartition,
+) error {
+	if timestamp >= 0 {
+		unixNanos := min(timestamp, math.MaxInt64/int64(time.Millisecond)) * int64(time.Millisecond)
+		request := node.ReadRequest{Log: log, FromTime: &unixNanos, Limit: 1, MaxBytes: 1, Linearizable: true}
+		result, err := localNode.Read(ctx, request)
+		if err == nil && len(result.Records) > 0 {
+			target.Offset = int64(result.Records[0].Offset)
+			target.Timestamp = batch.ConvertTimestamp(result.Records[0].Timestamp)
+		}
+		return err
+	}
+	result, err := readOffsets(ctx, localNode, log)
+	switch {
+	case err != nil:
+		return err
+	case timestamp == earliestTimestamp:
+		target.Offset = int64(result.FirstOffset)
+	case timestamp == latestTimestamp:
+		target.Offset = int64(result.EndOffset)
+	default:
+		return kerr.UnsupportedVersion
+	}
+	return nil
+}
+
+// findEpochOffsets answers a consumer's check for truncation. No leader removes a committed record, so every epoch is
+// valid up to the end of the log.
+func (s *Server) findEpochOffsets(
+	ctx context.Context, sender *call, request *kmsg.OffsetForLeaderEpochRequest,
+) *kmsg.OffsetForLeaderEpochResponse {
+	var query kmsg.ListOffsetsRequest
+	for _, topic := range request.Topics {
+		queried := kmsg.ListOffsetsRequestTopic{Topic: topic.Topic}
+		for _, partition := range topic.Partitions {
+			latest := kmsg.ListOffsetsRequestTopicPartition{Partition: partition.Partition, Timestamp: latestTimestamp}
+			queried.Partitions = append(queried.Partitions, latest)
+		}
+		query.Topics = append(query.Topics, queried)
+	}
+	response := kmsg.NewPtrOffsetForLeaderEpochResponse()
+	for topicIndex, topic := range s.listOffsets(ctx, sender, &query).Topics {
+		answer := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
+		for index, partition := range topic.Partitions {
+			answer.Partitions = append(answer.Partitions, kmsg.OffsetForLeaderEpochResponseTopicPartition{
+				ErrorCode: partition.ErrorCode, Partition: partition.Partition, EndOffset: partition.Offset,
+				LeaderEpoch: request.Topics[topicIndex].Partitions[index].LeaderEpoch,
+			})
+		}
+		response.Topics = append(response.Topics, answer)
+	}
+	return response
+}

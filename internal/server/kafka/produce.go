@@ -1,0 +1,239 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/server/kafka/batch"
+)
+
+const (
+	// minProduceVersion is the first with record batches of magic 2.
+	minProduceVersion = 3
+	// producedPartitionBytes is the memory of one partition of a request, until its response is encoded.
+	producedPartitionBytes = 256
+	// maxSubmittedAppends is the number of appends that one call hands to the node.
+	maxSubmittedAppends = 256
+)
+
+var errTransaction = fmt.Errorf("weir does not support transactions: %w", kerr.UnsupportedVersion)
+
+// initProducerID returns a random ID, which needs no coordination. Kafka too answers an idempotent producer that asks
+// for a new epoch with a new ID.
+func (*Server) initProducerID(
+	_ context.Context, _ *call, request *kmsg.InitProducerIDRequest,
+) *kmsg.InitProducerIDResponse {
+	if request.TransactionalID != nil {
+		return &kmsg.InitProducerIDResponse{ErrorCode: convertError(errTransaction), ProducerID: -1, ProducerEpoch: -1}
+	}
+	return &kmsg.InitProducerIDResponse{ProducerID: rand.Int64()}
+}
+
+// produceCall is a Produce request in progress. It is the node.AppendSink of its appends, whose request IDs are indexes
+// of partitions.
+type produceCall struct {
+	response   kmsg.ProduceResponse
+	partitions []producedPartition
+	// pendingCount is the number of partitions without a result. done is closed when it reaches zero.
+	pendingCount atomic.Int64
+	done         chan struct{}
+}
+
+type producedPartition struct {
+	log    ids.LogID
+	result node.AppendResult
+	// response points into produceCall.response.
+	response *kmsg.ProduceResponseTopicPartition
+}
+
+// CompleteAppends implements node.AppendSink.
+func (p *produceCall) CompleteAppends(results []node.AppendResult) {
+	for _, result := range results {
+		p.partitions[result.RequestID].result = result
+	}
+	pendingCount := p.pendingCount.Add(-int64(len(results)))
+	if pendingCount == 0 {
+		close(p.done)
+	}
+}
+
+// startProduce submits the appends of a request. Whatever its acks, a result needs the fsync of a majority.
+func (c *connection) startProduce(
+	ctx context.Context, sender *call, header requestHeader, request *kmsg.ProduceRequest, body []byte,
+) (*exchange, error) {
+	partitionCount, err := countProducedPartitions(body, request)
+	if err != nil {
+		return nil, err
+	}
+	heldBytes := partitionCount * producedPartitionBytes
+	c.socket.HoldBytes(heldBytes)
+	if err := request.ReadFrom(body); err != nil {
+		return nil, err
+	}
+	pending := &produceCall{partitions: make([]producedPartition, partitionCount), done: make(chan struct{})}
+	pending.pendingCount.Store(int64(partitionCount))
+	pending.CompleteAppends(nil) // This completes a request without partitions.
+	c.server.submitPartitions(ctx, sender, request, pending)
+	needsResponse := request.Acks != 0
+	waitForResponse := func(ctx context.Context) (kmsg.Response, error) {
+		defer c.socket.HoldBytes(-heldBytes)
+		select {
+		case <-pending.done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		failure := pending.fillResponse(sender.node, c.server.config.Cluster.Catalog())
+		if !needsResponse {
+			return nil, failure // As in Kafka, a closed connection makes the client refresh its metadata.
+		}
+		return &pending.response, nil
+	}
+	return &exchange{header: header, ready: pending.done, buildResponse: waitForResponse}, nil
+}
+
+// appendQueue collects the appends of one request, so that they reach the node together.
+type appendQueue struct {
+	batches [maxSubmittedAppends]batch.Batch
+	appends [maxSubmittedAppends]node.Append
+	count   int
+}
+
+var appendQueues = sync.Pool{New: func() any { return new(appendQueue) }}
+
+func (q *appendQueue) submit(localNode *node.Node, sink node.AppendSink) {
+	if q.count > 0 {
+		localNode.SubmitAppends(q.appends[:q.count], sink)
+		clear(q.batches[:q.count])
+		q.count = 0
+	}
+}
+
+// submitPartitions gives each partition of request an element of pending.partitions, and eventually a result.
+func (s *Server) submitPartitions(
+	ctx context.Context, sender *call, request *kmsg.ProduceRequest, pending *produceCall,
+) {
+	state := s.config.Cluster.Catalog()
+	refusal := checkProduceRequest(state, request)
+	queue := appendQueues.Get().(*appendQueue)
+	defer appendQueues.Put(queue)
+	next := node.Append{Timeout: convertMilliseconds(request.TimeoutMillis)}
+	pending.response.Topics = make([]kmsg.ProduceResponseTopic, len(request.Topics))
+	for topicIndex, topic := range request.Topics {
+		responses := make([]kmsg.ProduceResponseTopicPartition, len(topic.Partitions))
+		pending.response.Topics[topicIndex] = kmsg.ProduceResponseTopic{Topic: topic.Topic, Partitions: responses}
+		for index, partition := range topic.Partitions {
+			responses[index].Partition = partition.Partition
+			err := refusal
+			if err == nil {
+				next.Log, err = sender.findPartition(state, catalog.RightAppend, topic.Topic, partition.Partition)
+			}
+			pending.partitions[next.RequestID] = producedPartition{log: next.Log, response: &responses[index]}
+			if err == nil {
+				err = s.queueAppend(ctx, queue, next, partition.Records, func() { queue.submit(sender.node, pending) })
+			}
+			if err != nil {
+				pending.CompleteAppends([]node.AppendResult{{RequestID: next.RequestID, Err: err}})
+			}
+			next.RequestID++
+		}
+	}
+	queue.submit(sender.node, pending)
+}
+
+func checkProduceRequest(state *catalog.State, request *kmsg.ProduceRequest) error {
+	switch {
+	case request.Version < minProduceVersion:
+		return kerr.UnsupportedVersion
+	case request.Acks < -1 || request.Acks > 1:
+		return kerr.InvalidRequiredAcks
+	case request.TransactionID != nil:
+		return errTransaction
+	default:
+		return state.RequireClusterVersion("the Kafka protocol", ids.ClusterVersion2)
+	}
+}
+
+// queueAppend adds request with the batch in data. It calls submit if the queue is full, or holds decompressed records.
+func (s *Server) queueAppend(
+	ctx context.Context, queue *appendQueue, request node.Append, data []byte, submit func(),
+) error {
+	var decompressor *batch.Decompressor
+	if batch.IsCompressed(data) {
+		select {
+		case decompressor = <-s.decompressors:
+			defer func() { s.decompressors <- decompressor }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	parsed := &queue.batches[queue.count]
+	if err := parsed.Parse(data, s.config.MaxAppendBytes, decompressor); err != nil {
+		return err
+	}
+	request.Batch = parsed
+	queue.appends[queue.count] = request
+	queue.count++
+	if decompressor != nil || queue.count == maxSubmittedAppends {
+		submit()
+	}
+	return nil
+}
+
+// fillResponse converts the results, and returns one of their errors.
+func (p *produceCall) fillResponse(localNode *node.Node, state *catalog.State) (failure error) {
+	var hinted map[ids.NodeID]bool
+	for _, partition := range p.partitions {
+		response := partition.response
+		response.Default()
+		if partition.result.Err == nil {
+			response.BaseOffset = int64(partition.result.Offset)
+			if !partition.result.Duplicate {
+				response.LogAppendTime = batch.ConvertTimestamp(partition.result.Timestamp)
+			}
+			continue
+		}
+		failure = partition.result.Err
+		response.BaseOffset = -1
+		// With the default of -1, Java's producer retries UNKNOWN_PRODUCER_ID and never starts a new epoch.
+		response.LogStartOffset = 0
+		response.ErrorCode = convertError(failure)
+		response.ErrorMessage = describeError(failure)
+		leader, isKnown := findLeaderHint(localNode, state, partition.log, failure)
+		if !isKnown {
+			continue
+		}
+		response.CurrentLeader.LeaderID = int32(leader.Node)
+		response.CurrentLeader.LeaderEpoch = int32(leader.Term)
+		if hinted == nil {
+			hinted = map[ids.NodeID]bool{}
+		}
+		if !hinted[leader.Node] {
+			hinted[leader.Node] = true
+			broker := kmsg.ProduceResponseBroker(describeBroker(state.Node(leader.Node)))
+			p.response.Brokers = append(p.response.Brokers, broker)
+		}
+	}
+	return failure
+}
+
+// findLeaderHint returns the leader that err names, if a Kafka client can reach it.
+func findLeaderHint(localNode *node.Node, state *catalog.State, log ids.LogID, err error) (node.Leadership, bool) {
+	notLeader, isNotLeader := errors.AsType[*node.NotLeaderError](err)
+	leader := localNode.FindLeadership(log)
+	return leader, isNotLeader && notLeader.Leader == leader.Node && isBroker(state.Node(leader.Node))
+}
+
+func convertMilliseconds(milliseconds int32) time.Duration {
+	return time.Duration(max(milliseconds, 0)) * time.Millisecond
+}

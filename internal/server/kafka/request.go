@@ -1,0 +1,160 @@
+package kafka
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+
+	"github.com/twmb/franz-go/pkg/kbin"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/node"
+)
+
+// errNotMember closes a connection, so that the client tries another node.
+var errNotMember = errors.New("the node is starting or has not joined a cluster yet")
+
+type requestHeader struct {
+	key           kmsg.Key
+	version       int16
+	correlationID int32
+}
+
+// call describes the sender of one request.
+type call struct {
+	session
+	clientID string
+	// node is the local node, and not nil.
+	node *node.Node
+}
+
+// getMaxProduceBytes returns the size limit of a Produce request.
+func (s *Server) getMaxProduceBytes() int {
+	return int(min(s.config.BufferBytes/2, weirv1.MaxMessageBytes))
+}
+
+// getMaxRequestBytes returns the size limit of any other request. Before it finds that a request is truncated, kmsg may
+// allocate over a hundred times its size.
+func (s *Server) getMaxRequestBytes() int {
+	return int(min(s.config.BufferBytes/32, weirv1.MaxMessageBytes))
+}
+
+// parseHeader returns an empty request of the right type and version, and its encoding. clientID aliases frame.
+func parseHeader(frame []byte) (header requestHeader, clientID []byte, request kmsg.Request, body []byte, err error) {
+	reader := kbin.Reader{Src: frame}
+	header.key = kmsg.Key(reader.Int16())
+	header.version = reader.Int16()
+	header.correlationID = reader.Int32()
+	clientID = reader.Span(max(int(reader.Int16()), 0))
+	served, isServed := apis[header.key]
+	if !isServed || header.version < served.minVersion || header.version > served.maxVersion {
+		return header, nil, nil, nil, fmt.Errorf("%w: key=%d (%s) version=%d",
+			errors.ErrUnsupported, header.key, header.key.Name(), header.version)
+	}
+	request = header.key.Request()
+	request.SetVersion(header.version)
+	if request.IsFlexible() {
+		kmsg.SkipTags(&reader)
+	}
+	return header, clientID, request, reader.Src, reader.Complete()
+}
+
+// startExchange keeps no reference to frame. An error closes the connection, as it does in Kafka.
+func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange, error) {
+	header, clientID, request, body, err := parseHeader(frame)
+	switch {
+	case header.key == kmsg.ApiVersions:
+		return answerAPIVersions(header, err), nil
+	case err != nil:
+		return nil, err
+	case header.key == kmsg.SASLHandshake || header.key == kmsg.SASLAuthenticate:
+		response, err := c.authenticate(ctx, request, body)
+		return newAnsweredExchange(header, response), err
+	}
+	sender := call{session: c.session, node: c.server.config.Cluster.Node()}
+	if err := c.admitCall(&sender); err != nil {
+		return nil, err
+	}
+	if produceRequest, isProduce := request.(*kmsg.ProduceRequest); isProduce {
+		return c.startProduce(ctx, &sender, header, produceRequest, body)
+	}
+	sender.clientID = string(clientID)
+	return c.server.prepareHandler(ctx, sender, header, request, body)
+}
+
+func (c *connection) admitCall(sender *call) error {
+	if !sender.isAuthenticated {
+		return errors.New("the cluster requires a token: use SASL_SSL and PLAIN, with the token as the password")
+	}
+	if sender.node == nil {
+		return errNotMember
+	}
+	if err := sender.caller.CheckRevocation(c.server.config.Cluster.Catalog()); err != nil {
+		return err
+	}
+	return c.socket.AdmitClient()
+}
+
+func newAnsweredExchange(header requestHeader, response kmsg.Response) *exchange {
+	getResponse := func(context.Context) (kmsg.Response, error) { return response, nil }
+	return &exchange{header: header, buildResponse: getResponse}
+}
+
+// prepareHandler decodes a request, and returns the exchange that runs its handler.
+func (s *Server) prepareHandler(
+	ctx context.Context, sender call, header requestHeader, request kmsg.Request, body []byte,
+) (*exchange, error) {
+	release, err := s.decodeRequest(ctx, request, body)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", header.key.Name(), err)
+	}
+	runHandler := func(ctx context.Context) (kmsg.Response, error) {
+		defer release()
+		if err := errors.Join(ctx.Err(), sender.caller.CheckRevocation(s.config.Cluster.Catalog())); err != nil {
+			return nil, err
+		}
+		response := apis[header.key].handle(s, ctx, &sender, request)
+		// A handler that has waited may hold records from after a revocation.
+		return response, sender.caller.CheckRevocation(s.config.Cluster.Catalog())
+	}
+	return &exchange{header: header, buildResponse: runHandler}, nil
+}
+
+// decodeRequest fills request from a copy of body, and reserves its memory until the call of release.
+func (s *Server) decodeRequest(ctx context.Context, request kmsg.Request, body []byte) (release func(), err error) {
+	if len(body) > s.getMaxRequestBytes() {
+		return nil, fmt.Errorf("it has %d bytes, the limit is %d", len(body), s.getMaxRequestBytes())
+	}
+	if err := s.decodingBytes.Acquire(ctx, int64(len(body))); err != nil {
+		return nil, err
+	}
+	defer s.decodingBytes.Release(int64(len(body)))
+	if err := request.ReadFrom(bytes.Clone(body)); err != nil {
+		return nil, err
+	}
+	elementCount := countElements(reflect.ValueOf(request).Elem())
+	if elementCount > weirv1.MaxRequestElements {
+		return nil, weirv1.NewElementLimitError("the request", weirv1.MaxRequestElements)
+	}
+	return s.config.Gateway.ReserveRequest(elementCount, len(body))
+}
+
+// countElements returns the number of list elements and unknown tagged fields in a decoded message.
+func countElements(value reflect.Value) (count int) {
+	switch {
+	case value.Type() == reflect.TypeFor[kmsg.Tags]():
+		return value.Addr().Interface().(*kmsg.Tags).Len()
+	case value.Kind() == reflect.Struct:
+		for index := range value.NumField() {
+			count += countElements(value.Field(index))
+		}
+	case value.Kind() == reflect.Slice && value.Type().Elem().Kind() != reflect.Uint8:
+		for index := range value.Len() {
+			count += 1 + countElements(value.Index(index))
+		}
+	}
+	return count
+}

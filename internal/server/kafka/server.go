@@ -1,0 +1,93 @@
+package kafka
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/server"
+	"github.com/saltmarsh/weir/internal/server/kafka/batch"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+const (
+	// bufferBytesPerDecompressor derives the number of concurrent decompressions from Config.BufferBytes.
+	bufferBytesPerDecompressor = 8 << 20
+	maxDecompressors           = 8
+	acceptRetryDelay           = 50 * time.Millisecond
+)
+
+// Config holds a Server's dependencies and limits. All fields but TLS are required.
+type Config struct {
+	Cluster *cluster.Cluster
+	// Gateway provides the rights, limits and services that all protocols share.
+	Gateway *server.Gateway
+	// TLS is not nil exactly if the cluster requires tokens.
+	TLS            *tls.Config
+	MaxAppendBytes int
+	// BufferBytes is that of server.Config. The limits on requests are proportional to it.
+	BufferBytes int64
+	Logger      *slog.Logger
+}
+
+// Server serves Kafka clients.
+type Server struct {
+	config Config
+	// admin needs a context from call.addToken.
+	admin weirv1.AdminServiceClient
+	// decompressors holds those that are not in use.
+	decompressors chan *batch.Decompressor
+	// decodingBytes has a unit acquired for each byte that kmsg is decoding.
+	decodingBytes *semaphore.Weighted
+	warnings      rate.Sometimes
+}
+
+// New returns a server that has not started.
+func New(config Config) *Server {
+	decompressorCount := min(max(config.BufferBytes/bufferBytesPerDecompressor, 1), maxDecompressors)
+	s := &Server{
+		config:        config,
+		admin:         weirv1.NewAdminServiceClient(config.Gateway.Services),
+		decompressors: make(chan *batch.Decompressor, decompressorCount),
+		warnings:      rate.Sometimes{Interval: 10 * time.Second},
+	}
+	s.decodingBytes = semaphore.NewWeighted(int64(s.getMaxRequestBytes()))
+	for range decompressorCount {
+		s.decompressors <- new(batch.Decompressor)
+	}
+	return s
+}
+
+// Serve serves until ctx ends or listener fails, and then closes listener and all connections.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	limited := s.config.Gateway.LimitListener(listener)
+	for {
+		socket, err := limited.AcceptSocket()
+		switch {
+		case err == nil:
+			connections.Go(func() { s.serveConnection(ctx, socket) })
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("serve Kafka: %w", err)
+		default:
+			s.warnings.Do(func() { s.config.Logger.Warn("cannot accept a Kafka connection", "error", err) })
+			pace.Wait(ctx, acceptRetryDelay)
+		}
+	}
+}

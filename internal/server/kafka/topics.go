@@ -1,0 +1,230 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/cluster"
+)
+
+const (
+	// adminTimeout limits a request that changes topics.
+	adminTimeout = 2 * time.Minute
+	// defaultCount stands for the server's choice of a number of partitions or replicas.
+	defaultCount        = -1
+	defaultReplicaCount = 3
+)
+
+// beginChange returns the context and the catalog for a request that changes topics.
+func (s *Server) beginChange(ctx context.Context, sender *call) (context.Context, *catalog.State, context.CancelFunc) {
+	state := s.synchronizeCatalog(ctx)
+	ctx, cancel := context.WithTimeout(sender.addToken(ctx), adminTimeout)
+	return ctx, state, cancel
+}
+
+func (s *Server) createTopics(
+	ctx context.Context, sender *call, request *kmsg.CreateTopicsRequest,
+) *kmsg.CreateTopicsResponse {
+	ctx, state, cancel := s.beginChange(ctx, sender)
+	defer cancel()
+	response := kmsg.NewPtrCreateTopicsResponse()
+	for _, topic := range request.Topics {
+		result := kmsg.NewCreateTopicsResponseTopic()
+		result.Topic = topic.Topic
+		plan, err := sender.planTopic(state, &topic)
+		if err == nil && !request.ValidateOnly {
+			err = s.createLogs(ctx, plan)
+		}
+		if err == nil {
+			result.NumPartitions = max(int32(plan.PartitionCount), 1)
+			result.ReplicationFactor = int16(plan.ReplicaCount)
+			result.Configs = []kmsg.CreateTopicsResponseTopicConfig{}
+		}
+		if first := s.config.Cluster.Catalog().FindPartition(topic.Topic, 0); first != nil && err == nil {
+			result.TopicID = encodeTopicID(first)
+		}
+		result.ErrorCode = convertError(err)
+		result.ErrorMessage = describeError(err)
+		response.Topics = append(response.Topics, result)
+	}
+	return response
+}
+
+// planTopic returns the logs of a new topic. A topic with one partition is the log with its name.
+func (c *call) planTopic(
+	state *catalog.State, topic *kmsg.CreateTopicsRequestTopic,
+) (*weirv1.CreateLogsRequest, error) {
+	replicaCount := int(topic.ReplicationFactor)
+	if replicaCount == defaultCount {
+		replicaCount = defaultReplicaCount
+	}
+	var settings weirv1.UpdateLogRequest
+	err := validateTopicName(topic.Topic)
+	for _, config := range topic.Configs {
+		err = cmp.Or(err, applyConfig(&settings, config.Name, config.Value))
+	}
+	plan := &weirv1.CreateLogsRequest{ReplicaCount: uint32(replicaCount), Settings: &weirv1.LogSettings{
+		RetentionBytes: settings.GetRetentionBytes(), RetentionMs: settings.GetRetentionMs(),
+	}}
+	existing, _ := c.findTopic(state, topic.Topic)
+	switch nodeCount := state.CountStayingNodes(); {
+	case err != nil:
+		return nil, err
+	case existing != nil:
+		return nil, fmt.Errorf("topic %q already exists: %w", topic.Topic, kerr.TopicAlreadyExists)
+	case len(topic.ReplicaAssignment) > 0:
+		return nil, errAssignment
+	case catalog.ValidateReplicaCount(replicaCount) != nil || replicaCount > nodeCount:
+		return nil, fmt.Errorf("the replication factor is %d, expected 1, 3 or 5 and at most the %d nodes: %w",
+			replicaCount, nodeCount, kerr.InvalidReplicationFactor)
+	case topic.NumPartitions != defaultCount && topic.NumPartitions != 1:
+		return plan, c.planPartitions(state, plan, topic.Topic, 0, int(topic.NumPartitions))
+	case !c.caller.HasRight(catalog.RightAdmin, topic.Topic):
+		return nil, kerr.TopicAuthorizationFailed
+	default:
+		plan.Names = []string{topic.Topic}
+		return plan, nil
+	}
+}
+
+var errAssignment = fmt.Errorf("weir places replicas by itself: %w", kerr.InvalidReplicaAssignment)
+
+// planPartitions adds the logs that take topic from formerCount to count partitions, except those that an interrupted
+// attempt has created.
+func (c *call) planPartitions(
+	state *catalog.State, plan *weirv1.CreateLogsRequest, topic string, formerCount, count int,
+) error {
+	if count <= formerCount || count > catalog.MaxPartitions {
+		return fmt.Errorf("the partition count is %d, expected %d to %d: %w",
+			count, formerCount+1, catalog.MaxPartitions, kerr.InvalidPartitions)
+	}
+	plan.PartitionCount = uint32(count)
+	for index := formerCount; index < count; index++ {
+		name := catalog.FormatPartitionName(topic, index)
+		switch log := state.LogByName(name); {
+		case !c.caller.HasRight(catalog.RightAdmin, name):
+			return kerr.TopicAuthorizationFailed
+		case log == nil:
+			plan.Names = append(plan.Names, name)
+		case log.PartitionCount != count || log.Deleting:
+			return fmt.Errorf("partition %d needs the name of the existing log %q: %w",
+				index, name, kerr.InvalidTopicException)
+		}
+	}
+	return validateTopicName(catalog.FormatPartitionName(topic, count-1))
+}
+
+// createLogs creates the first of the logs last, which makes all of them appear at once.
+func (s *Server) createLogs(ctx context.Context, plan *weirv1.CreateLogsRequest) error {
+	for _, names := range slices.Backward(slices.Collect(slices.Chunk(plan.Names, catalog.MaxLogsPerDelta))) {
+		plan.Names = names
+		if _, err := s.admin.CreateLogs(ctx, plan); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Server) createPartitions(
+	ctx context.Context, sender *call, request *kmsg.CreatePartitionsRequest,
+) *kmsg.CreatePartitionsResponse {
+	ctx, state, cancel := s.beginChange(ctx, sender)
+	defer cancel()
+	response := kmsg.NewPtrCreatePartitionsResponse()
+	for _, topic := range request.Topics {
+		plan, err := sender.planExtension(state, &topic)
+		if err == nil && !request.ValidateOnly {
+			err = s.createLogs(ctx, plan)
+		}
+		response.Topics = append(response.Topics, kmsg.CreatePartitionsResponseTopic{
+			Topic: topic.Topic, ErrorCode: convertError(err), ErrorMessage: describeError(err),
+		})
+	}
+	return response
+}
+
+// planExtension returns the added partitions of a topic, with the settings of its first.
+func (c *call) planExtension(
+	state *catalog.State, topic *kmsg.CreatePartitionsRequestTopic,
+) (*weirv1.CreateLogsRequest, error) {
+	first, err := c.findTopic(state, topic.Topic)
+	if err != nil {
+		return nil, err
+	}
+	if len(topic.Assignment) > 0 {
+		return nil, errAssignment
+	}
+	plan := &weirv1.CreateLogsRequest{
+		ReplicaCount: uint32(first.ReplicaCount), Settings: cluster.ConvertSettings(first.Settings),
+	}
+	return plan, c.planPartitions(state, plan, topic.Topic, state.CountPartitions(topic.Topic), int(topic.Count))
+}
+
+func (s *Server) deleteTopics(
+	ctx context.Context, sender *call, request *kmsg.DeleteTopicsRequest,
+) *kmsg.DeleteTopicsResponse {
+	ctx, state, cancel := s.beginChange(ctx, sender)
+	defer cancel()
+	for _, name := range request.TopicNames {
+		request.Topics = append(request.Topics, kmsg.DeleteTopicsRequestTopic{Topic: &name})
+	}
+	deleteLog := func(log *catalog.Log) error {
+		_, err := s.admin.DeleteLog(ctx, &weirv1.DeleteLogRequest{Name: log.Name, LogId: uint64(log.ID)})
+		return err
+	}
+	response := kmsg.NewPtrDeleteTopicsResponse()
+	for _, topic := range request.Topics {
+		name, err := sender.resolveTopicName(state, topic.Topic, topic.TopicID)
+		if err == nil {
+			topic.Topic = &name
+			err = sender.changePartitions(state, name, deleteLog)
+		}
+		response.Topics = append(response.Topics, kmsg.DeleteTopicsResponseTopic{
+			Topic: topic.Topic, TopicID: topic.TopicID, ErrorCode: convertError(err), ErrorMessage: describeError(err),
+		})
+	}
+	return response
+}
+
+// changePartitions calls change for each log of topic, if the sender administers all of them. The logs on which
+// State.CountPartitions depends come last, so that a deletion that fails can be repeated.
+func (c *call) changePartitions(state *catalog.State, topic string, change func(*catalog.Log) error) error {
+	if _, err := c.findTopic(state, topic); err != nil {
+		return err
+	}
+	// Each addition of partitions has a stage for its lowest one, and then one for the others.
+	var stages [][]*catalog.Log
+	nextAddition := 0
+	for index, log := range listPartitions(state, topic) {
+		switch {
+		case log == nil:
+		case !c.caller.HasRight(catalog.RightAdmin, log.Name):
+			return kerr.TopicAuthorizationFailed
+		case index == nextAddition:
+			nextAddition = max(log.PartitionCount, 1)
+			stages = append(stages, []*catalog.Log{log}, nil)
+		default:
+			stages[len(stages)-1] = append(stages[len(stages)-1], log)
+		}
+	}
+	for _, logs := range slices.Backward(stages) {
+		errs := make([]error, len(logs))
+		calls := newCallGroup()
+		for index, log := range logs {
+			calls.start(func() { errs[index] = change(log) })
+		}
+		calls.wait()
+		if err := cmp.Or(errs...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
