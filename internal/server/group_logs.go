@@ -52,7 +52,8 @@ func (g *GroupLogs) UpdateCursor(ctx context.Context, log, name string, offset *
 	if offset == nil {
 		_, err = g.logs.DeleteCursor(ctx, &weirv1.DeleteCursorRequest{Log: log, Name: name, FencingToken: &token})
 	} else {
-		_, err = g.logs.SetCursor(ctx, &weirv1.SetCursorRequest{Log: log, Name: name, Offset: *offset, FencingToken: &token})
+		request := &weirv1.SetCursorRequest{Log: log, Name: name, Offset: *offset, FencingToken: &token}
+		_, err = g.logs.SetCursor(ctx, request)
 	}
 	return err
 }

@@ -16,7 +16,9 @@ import (
 const classicGroupType = "classic"
 
 // ListGroups lists the groups that this node coordinates and the client may see.
-func (s *Service) ListGroups(_ context.Context, client Client, request *kmsg.ListGroupsRequest) *kmsg.ListGroupsResponse {
+func (s *Service) ListGroups(
+	_ context.Context, client Client, request *kmsg.ListGroupsRequest,
+) *kmsg.ListGroupsResponse {
 	response := &kmsg.ListGroupsResponse{}
 	if !matchesFilter(request.TypesFilter, classicGroupType) {
 		return response
@@ -47,7 +49,8 @@ func (s *Service) ListGroups(_ context.Context, client Client, request *kmsg.Lis
 }
 
 func matchesFilter(filter []string, value string) bool {
-	return len(filter) == 0 || slices.ContainsFunc(filter, func(entry string) bool { return strings.EqualFold(entry, value) })
+	return len(filter) == 0 ||
+		slices.ContainsFunc(filter, func(entry string) bool { return strings.EqualFold(entry, value) })
 }
 
 // listDistinctNames keeps a request that repeats a name from multiplying its response.

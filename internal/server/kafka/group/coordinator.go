@@ -30,7 +30,9 @@ type coordinator struct {
 }
 
 func newCoordinator(config *Config, logName string) *coordinator {
-	return &coordinator{config: config, logName: logName, lock: semaphore.NewWeighted(1), timers: map[string]*time.Timer{}}
+	return &coordinator{
+		config: config, logName: logName, lock: semaphore.NewWeighted(1), timers: map[string]*time.Timer{},
+	}
 }
 
 // findLedLog returns nil unless this node believes that it leads the group log.

@@ -99,7 +99,8 @@ func (s *Service) fetchCursors(ctx context.Context, name string, cursors []*part
 // The first round only collects the fencing tokens. So check runs after each token is issued and before it is used,
 // and any update that a later generation makes in between invalidates the token.
 func (s *Service) updateCursors(
-	ctx context.Context, client Client, name string, cursors []*partitionCursor, check func(g *group, freeBytes int) error,
+	ctx context.Context, client Client, name string, cursors []*partitionCursor,
+	check func(g *group, freeBytes int) error,
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, StorageTimeout)
 	defer cancel()

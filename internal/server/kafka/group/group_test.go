@@ -133,7 +133,8 @@ func newLargeConsumer(t *testing.T, service *Service, index int) *consumer {
 	large := newConsumer(t, service)
 	large.userData = make([]byte, 10<<10)
 	_, _ = rand.Read(large.userData)
-	for suffix := 0; large.group == testGroup || service.selectCoordinator(large.group) != service.selectCoordinator(testGroup); suffix++ {
+	shared := service.selectCoordinator(testGroup)
+	for suffix := 0; large.group == testGroup || service.selectCoordinator(large.group) != shared; suffix++ {
 		large.group = fmt.Sprintf("large-%d-%d", index, suffix)
 	}
 	return large
@@ -202,7 +203,8 @@ func TestDeletionNeedsAnUnusedGroup(t *testing.T) {
 			return kerr.ErrorForCode(first.service.DeleteGroups(t.Context(), first.getClient(), request).Groups[0].ErrorCode)
 		}
 		deleteOffset := func() error {
-			topic := kmsg.OffsetDeleteRequestTopic{Topic: testTopic, Partitions: make([]kmsg.OffsetDeleteRequestTopicPartition, 1)}
+			partitions := make([]kmsg.OffsetDeleteRequestTopicPartition, 1)
+			topic := kmsg.OffsetDeleteRequestTopic{Topic: testTopic, Partitions: partitions}
 			request := &kmsg.OffsetDeleteRequest{Group: testGroup, Topics: []kmsg.OffsetDeleteRequestTopic{topic}}
 			response := first.service.OffsetDelete(t.Context(), first.getClient(), request)
 			return kerr.ErrorForCode(response.Topics[0].Partitions[0].ErrorCode)

@@ -25,7 +25,9 @@ const (
 )
 
 // JoinGroup blocks until the group has its next generation, or ctx ends.
-func (s *Service) JoinGroup(ctx context.Context, client Client, request *kmsg.JoinGroupRequest) *kmsg.JoinGroupResponse {
+func (s *Service) JoinGroup(
+	ctx context.Context, client Client, request *kmsg.JoinGroupRequest,
+) *kmsg.JoinGroupResponse {
 	response, err := s.joinGroup(ctx, client, request)
 	if err != nil {
 		return &kmsg.JoinGroupResponse{
@@ -157,7 +159,9 @@ func waitForAnswer[Response any](
 }
 
 // SyncGroup blocks until the group's leader has sent the assignment and that is stored, or ctx ends.
-func (s *Service) SyncGroup(ctx context.Context, client Client, request *kmsg.SyncGroupRequest) *kmsg.SyncGroupResponse {
+func (s *Service) SyncGroup(
+	ctx context.Context, client Client, request *kmsg.SyncGroupRequest,
+) *kmsg.SyncGroupResponse {
 	destination := make(waiter[*kmsg.SyncGroupResponse], 1)
 	err := s.accessGroup(client, catalog.RightCursor, request.Group, func(g *group, freeBytes int) error {
 		for _, assignment := range request.GroupAssignment {
@@ -191,7 +195,9 @@ func (s *Service) Heartbeat(_ context.Context, client Client, request *kmsg.Hear
 }
 
 // LeaveGroup removes members. A static member may be named by its instance ID alone.
-func (s *Service) LeaveGroup(_ context.Context, client Client, request *kmsg.LeaveGroupRequest) *kmsg.LeaveGroupResponse {
+func (s *Service) LeaveGroup(
+	_ context.Context, client Client, request *kmsg.LeaveGroupRequest,
+) *kmsg.LeaveGroupResponse {
 	const firstBatchedVersion = 3
 	members := request.Members
 	if request.Version < firstBatchedVersion {

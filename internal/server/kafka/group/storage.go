@@ -9,7 +9,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -17,7 +17,7 @@ import (
 )
 
 // A group is stored as consecutive records whose key is its name, since it may exceed the size of one append. Each
-// value is formatVersion, a byte of flags and a part of the group's JSON, compressed with S2. The last complete
+// value is formatVersion, a byte of flags and a part of the group's JSON, compressed with Snappy. The last complete
 // sequence of a name counts.
 const (
 	formatVersion = 1
@@ -60,7 +60,8 @@ type groupLog struct {
 
 // fetchEnd returns the log's history and its end at some time during the call. It fails unless localNode leads it.
 func fetchEnd(ctx context.Context, localNode Node, log ids.LogID) (history, uint64, error) {
-	result, err := localNode.Read(ctx, node.ReadRequest{Log: log, FromTime: new(int64(math.MaxInt64)), Linearizable: true})
+	request := node.ReadRequest{Log: log, FromTime: new(int64(math.MaxInt64)), Linearizable: true}
+	result, err := localNode.Read(ctx, request)
 	return history{node: localNode, log: log, recoveryGeneration: result.RecoveryGeneration}, result.EndOffset, err
 }
 
@@ -101,7 +102,7 @@ func decodeGroups(encodedGroups map[string][]byte) (map[string]*group, error) {
 	groups := map[string]*group{}
 	for name, encoded := range encodedGroups {
 		g := newGroup()
-		text, err := s2.Decode(nil, encoded)
+		text, err := snappy.Decode(nil, encoded)
 		if err == nil {
 			err = json.Unmarshal(text, g)
 		}
@@ -121,7 +122,7 @@ func (l *groupLog) storeGroup(ctx context.Context, name string, g *group) error 
 	if err != nil {
 		return err
 	}
-	remainder := s2.Encode(nil, text)
+	remainder := snappy.Encode(nil, text)
 	for flags := byte(flagFirstPart); len(remainder) > 0; flags = 0 {
 		part := remainder[:min(len(remainder), l.maxAppendBytes-recordOverheadBytes)]
 		remainder = remainder[len(part):]
