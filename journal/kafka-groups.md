@@ -54,7 +54,8 @@ I expected to need a batched call between nodes and a cache of tokens. At one co
 worth its code.
 
 Four rules were removed one at a time, and a test of the package failed each time: the expected offset of an append, the reload after
-another coordinator's write, the second check of a refused commit, and the comparison of generations.
+another coordinator's write, the second check of a refused commit, and the comparison of generations. The third at first went
+unnoticed, because the test froze the coordinator only after it had its token.
 
 ## franz-go's own tests
 

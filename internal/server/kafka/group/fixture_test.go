@@ -40,7 +40,7 @@ type fakeCluster struct {
 	firstOffset uint64
 	cursors     map[string]*uint64
 	tokens      map[string]uint64
-	// beforeWrite, if not nil, runs once, before the next append or the next cursor update that has a token.
+	// beforeWrite, if not nil, runs once, before the next append or cursor update.
 	beforeWrite func()
 	cursorErr   error
 }
@@ -123,9 +123,7 @@ func (c *fakeCluster) FetchCursor(_ context.Context, log, name string) (*uint64,
 }
 
 func (c *fakeCluster) UpdateCursor(_ context.Context, log, name string, offset *uint64, token uint64) error {
-	if token != 0 {
-		c.runBeforeWrite()
-	}
+	c.runBeforeWrite()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	key := log + "/" + name

@@ -92,16 +92,25 @@ func TestNewCoordinatorKeepsMembersAndOffsets(t *testing.T) {
 }
 
 func TestCommitOfFrozenCoordinatorCannotOverwriteLaterGeneration(t *testing.T) {
+	t.Run("before it has the token", func(t *testing.T) { testFrozenCommit(t, false) })
+	t.Run("with the token", func(t *testing.T) { testFrozenCommit(t, true) })
+}
+
+func testFrozenCommit(t *testing.T, hasToken bool) {
 	runWithMember(t, func(t *testing.T, cluster *fakeCluster, first *consumer) {
 		require.NoError(t, first.commitOffset(5))
 		successor := newConsumer(t, cluster.startService())
 		// The coordinator stops after it has checked the generation, and another one replaces the member.
-		cluster.beforeWrite = func() {
+		replaceMember := func() {
 			leaving := *first
 			leaving.service = successor.service
 			require.NoError(t, leaving.sendLeave())
 			addMember(t, successor)
 			require.NoError(t, successor.commitOffset(20))
+		}
+		cluster.beforeWrite = replaceMember
+		if hasToken {
+			cluster.beforeWrite = func() { cluster.beforeWrite = replaceMember }
 		}
 		require.ErrorIs(t, first.commitOffset(10), kerr.UnknownMemberID)
 		successor.requireOffset(20)
