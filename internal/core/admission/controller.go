@@ -196,7 +196,7 @@ func (c *Controller) recordCommit(now, delay time.Duration, reservation Reservat
 	c.estimator.sampleDelays.addDelay(delay)
 	if reservation.kind == probeSample {
 		c.probe.delays.addDelay(delay)
-		c.estimator.baseDelay = c.probe.delays.computeMean()
+		c.estimator.baseDelay = c.probe.computeBaseDelay()
 	}
 }
 
@@ -227,7 +227,7 @@ func (c *Controller) enterState(now time.Duration, state State) {
 	case Overloaded:
 		c.burstBytes = 0
 	case Probing:
-		c.probe = newProbe(now, min(c.estimator.delay, maxAllowedDelay))
+		c.probe = newProbe(now, min(c.estimator.delay, maxAllowedDelay), c.estimator.baseDelay)
 	default:
 	}
 	if !c.state.IsOverloaded() {

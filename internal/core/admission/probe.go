@@ -17,11 +17,18 @@ type probe struct {
 	hasSample           bool
 	// delays covers the samples that have committed.
 	delays delayMean
+	// maxBaseDelay limits the result, because a probe can meet a stall or a checkpoint.
+	maxBaseDelay time.Duration
 }
 
-func newProbe(now, commitDelay time.Duration) probe {
-	return probe{sampleTime: now + commitDelay*3/4, endTime: now + commitDelay}
+func newProbe(now, commitDelay, baseDelay time.Duration) probe {
+	return probe{
+		sampleTime: now + commitDelay*3/4, endTime: now + commitDelay, maxBaseDelay: baseDelay*5/4 + minQueueDelay,
+	}
 }
+
+// computeBaseDelay requires a committed sample.
+func (p *probe) computeBaseDelay() time.Duration { return min(p.delays.computeMean(), p.maxBaseDelay) }
 
 // isFinished waits for a sample. Group commits free the limit in bursts, which can all miss the period for samples.
 func (p *probe) isFinished(now time.Duration) bool {
