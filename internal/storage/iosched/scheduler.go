@@ -11,6 +11,8 @@ const (
 	minRequestBytes = 256 << 10
 	// requestsPerWindow keeps the disk busy while a finished request is replaced.
 	requestsPerWindow = 4
+	// maxSavedBytes limits the unused minimum share that a class keeps, which a slow disk must write before a commit.
+	maxSavedBytes = 2 * minRequestBytes
 	// burstBytes is what the pacing saves up while the window is unused, so that an occasional read is not paced.
 	burstBytes = 2 << 20
 	// pressureTimeConstant is that of the pressure's moving average.
@@ -106,7 +108,7 @@ func (s *Scheduler) beginCommit(sizeBytes int64) {
 	for class := range ClassCount {
 		// The limit bounds the burst of a class that was idle.
 		share := policies[class].minShare * s.computeBacklogFactor(class)
-		if s.classes[class].creditBytes < share*requestsPerWindow*minRequestBytes {
+		if s.classes[class].creditBytes < min(share*requestsPerWindow*minRequestBytes, maxSavedBytes) {
 			s.classes[class].creditBytes += share * float64(sizeBytes)
 		}
 	}
