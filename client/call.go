@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -22,7 +23,9 @@ func (c *Client) callLeader(ctx context.Context, log string, call func(target) e
 		if failure == nil {
 			routeChanged = nil
 			selected.session.beginCall()
+			overdueTimer := time.AfterFunc(selected.session.node.getLateness(), selected.session.node.connectAlternatives)
 			err := call(selected)
+			overdueTimer.Stop()
 			selected.session.endCall()
 			if err == nil {
 				return nil
@@ -30,9 +33,12 @@ func (c *Client) callLeader(ctx context.Context, log string, call func(target) e
 			if ctx.Err() != nil {
 				return logRoute.newTimeoutError(ctx.Err(), lastFailure)
 			}
+			if errors.Is(err, errLeaderChanged) {
+				continue
+			}
 			failure = classifyCallError(selected.session.node.address, err)
 			if !isPermanent(failure) && failure.Code != weirv1.ErrorCode_ERROR_CODE_BUSY {
-				logRoute.recordFailure(selected.session.node, failure.LeaderAddress, failureCount)
+				logRoute.recordFailure(selected.session, failure.LeaderAddress, failureCount)
 			}
 		}
 		if isPermanent(failure) {
@@ -61,12 +67,15 @@ func callUnary[Response any](ctx context.Context, c *Client, log string,
 	defer cancel()
 	attemptTimeout := 2 * c.config.silenceTimeout
 	err = c.callLeader(ctx, log, func(selected target) (err error) {
-		attemptContext, cancelAttempt := context.WithDeadline(ctx, time.Now().Add(attemptTimeout))
+		boundContext, release := c.getProducer(log).route.bindCall(ctx, selected.session.node)
+		defer release()
+		attemptContext, cancelAttempt := context.WithTimeout(boundContext, attemptTimeout)
 		defer cancelAttempt()
-		if response, err = call(attemptContext, selected.session.service); attemptContext.Err() != nil {
+		response, err = call(attemptContext, selected.session.service)
+		if errors.Is(attemptContext.Err(), context.DeadlineExceeded) {
 			attemptTimeout *= 2
 		}
-		return err
+		return convertCancellation(boundContext, err)
 	})
 	return response, err
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/resolver/manual"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/outcomes"
 )
 
 // Client is a connection to a weir cluster. It keeps a few hundred bytes for each log name that it has
@@ -30,12 +31,15 @@ type Client struct {
 	adminConnection *grpc.ClientConn
 	resolver        *routeResolver
 	producers       sync.Map // Log name to *producer.
+	logNames        sync.Map // Log ID to name.
+	hasOutcomes     signal
 	registrations   weirv1.RegistrationPolicy
 	closed          atomic.Bool
 
 	// Every append writes bufferedBytes and reads the fields above, so they must not share a cache line.
 	_             cpu.CacheLinePad
 	bufferedBytes atomic.Int64
+	outcomes      outcomes.Counter
 
 	nodesMutex sync.Mutex
 	nodes      map[string]*node
@@ -60,7 +64,9 @@ func New(servers []string, options ...Option) (*Client, error) {
 	for _, address := range servers {
 		c.getNode(address)
 	}
+	c.hasOutcomes = newSignal()
 	c.goroutines.Go(c.resolver.run)
+	c.goroutines.Go(c.reportOutcomes)
 	return c, nil
 }
 
@@ -128,11 +134,12 @@ func (c *Client) getNode(address string) *node {
 	defer c.nodesMutex.Unlock()
 	target := c.nodes[address]
 	if target == nil {
-		target = &node{client: c, address: address, demand: newSignal()}
+		target = &node{client: c, address: address, demand: newSignal(), needsTrial: newSignal()}
 		c.nodes[address] = target
 		c.nodeOrder = append(c.nodeOrder, target)
 		if !c.closed.Load() {
 			c.goroutines.Go(target.run)
+			c.goroutines.Go(target.runTrials)
 		}
 	}
 	return target

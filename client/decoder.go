@@ -47,17 +47,16 @@ func visitFields(response []byte, visit, visitOther func([]byte) error) error {
 
 // resultBatch is a decoded AppendStreamResponse. The next response reuses its memory.
 type resultBatch struct {
-	results    []weirv1.AppendResult
-	nodeTimeMs uint64
+	results []weirv1.AppendResult
+	// otherFields has no results.
+	otherFields weirv1.AppendStreamResponse
 }
 
 func (b *resultBatch) decode(response []byte) error {
 	b.results = b.results[:0]
-	var otherFields weirv1.AppendStreamResponse
-	err := visitFields(response, func(item []byte) error {
+	b.otherFields.Reset()
+	return visitFields(response, func(item []byte) error {
 		b.results = append(b.results, weirv1.AppendResult{})
 		return b.results[len(b.results)-1].UnmarshalVT(item)
-	}, otherFields.UnmarshalVT)
-	b.nodeTimeMs = otherFields.NodeTimeMs
-	return err
+	}, b.otherFields.UnmarshalVT)
 }

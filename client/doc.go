@@ -19,7 +19,7 @@
 // # Structure
 //
 // A producer (one per log) numbers appends and owns their retries. A route (one per log) tracks the
-// presumed leader. A node (one per address) owns at most one session: a connection with an append stream,
-// whose responses decide whether the node is usable for any call. Locks are taken in that order:
+// presumed leader. A node (one per address) uses one session at a time: a connection with an append stream, direct or
+// through another node, whose responses decide whether the node is usable for any call. Locks are taken in that order:
 // producer, route, session, and last an append's batchMutex. Callbacks run with no lock held.
 package client

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,8 +22,15 @@ type node struct {
 	demand  signal
 	// session is set from a session's first heartbeat to its end. Appends are sent only on such a
 	// session, so a node that is dead or frozen cannot make their outcome unknown.
-	session     atomic.Pointer[session]
+	session atomic.Pointer[session]
+	// lastFailure ended the latest direct session that run opened.
 	lastFailure atomic.Pointer[weirv1.Error]
+	// alternatives has a *node key for each node that shares with this one a log that the client uses.
+	alternatives sync.Map
+	needsTrial   signal
+	// toleranceShift doubles the time after which a probe is late. It grows when a relayed session is late too, since the
+	// path was then not the cause. Without it, changes of path could interrupt a long transfer for ever.
+	toleranceShift atomic.Int32
 }
 
 // getSession returns the live session. If there is none, it returns nil and starts to connect.
@@ -53,15 +62,62 @@ func (n *node) getCertificateFailure() *weirv1.Error {
 	return nil
 }
 
+// connectAlternatives starts to connect to the nodes that may take over from this one or relay to it.
+func (n *node) connectAlternatives() {
+	hasAlternative := false
+	for alternative := range n.alternatives.Range {
+		alternative.(*node).getSession()
+		hasAlternative = true
+	}
+	if !hasAlternative {
+		nodes := n.client.listNodes()
+		nodes[rand.N(len(nodes))].getSession()
+	}
+}
+
+// run opens a direct session whenever one is demanded and there is none.
 func (n *node) run() {
 	for n.demand.wait(n.client.lifetime) {
-		current := newSession(n)
-		failure := current.run()
-		n.lastFailure.Store(failure)
-		n.session.Store(nil)
-		current.failAttempts(failure)
+		if n.session.Load() != nil {
+			continue
+		}
+		direct := newSession(n, nil)
+		direct.onConnect = func() {
+			isPublished := n.publishSession(nil, direct)
+			if !isPublished {
+				direct.end(errPathChanged)
+			}
+		}
+		failure := n.runSession(direct)
+		if !isPermanent(failure) && !isCertificateFailure(failure) {
+			n.needsTrial.notify()
+		}
 		if !waitForDelay(n.client.lifetime, reconnectDelay, nil) {
 			return
 		}
 	}
+}
+
+// runSession runs s to its end, and then withdraws it.
+func (n *node) runSession(s *session) *weirv1.Error {
+	failure := s.run()
+	if s.onConnect != nil {
+		n.lastFailure.Store(failure)
+	}
+	n.session.CompareAndSwap(s, nil)
+	s.failAttempts(failure)
+	return failure
+}
+
+// publishSession makes next the node's session if that is still previous.
+func (n *node) publishSession(previous, next *session) bool {
+	isSwapped := n.session.CompareAndSwap(previous, next)
+	if isSwapped && next.lifetime.Err() != nil {
+		// runSession may have tried to withdraw it before the swap.
+		n.session.CompareAndSwap(next, nil)
+	}
+	if isSwapped {
+		n.client.resolver.reportChange()
+	}
+	return isSwapped
 }

@@ -106,6 +106,7 @@ func (p *producer) unlock() {
 		p.firstCompleted, p.lastCompleted, p.completedBytes = nil, nil, 0
 	}
 	p.mutex.Unlock()
+	p.client.countOutcomes(p.route.log, completed)
 	for completed != nil {
 		current, callback := completed, completed.callback
 		completed, current.nextCompleted, current.callback = current.nextCompleted, nil, nil

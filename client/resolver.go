@@ -114,9 +114,12 @@ func (r *routeResolver) selectSession() (*session, *weirv1.Error) {
 	nodes := r.client.listNodes()
 	for range nodes {
 		r.nextNode++
-		if live := nodes[r.nextNode%len(nodes)].session.Load(); live != nil {
+		if live := nodes[r.nextNode%len(nodes)].session.Load(); live != nil && !live.isLate.Load() {
 			return live, nil
 		}
+	}
+	if late := r.client.findBestSession(nil); late != nil {
+		return late, nil
 	}
 	var failure *weirv1.Error
 	for _, candidate := range nodes {

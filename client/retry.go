@@ -141,6 +141,10 @@ func (p *producer) abandonAppend(pending *pendingAppend, reason error, now time.
 // acknowledgement is still accepted.
 func (p *producer) handleStall(now time.Duration) {
 	failure := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "%s: no result for %v", p.target.session.node.address, p.getStallTimeout())
+	p.abandonAttempts(failure, now)
+}
+
+func (p *producer) abandonAttempts(failure *weirv1.Error, now time.Duration) {
 	for _, pending := range p.queue {
 		if pending.inFlight {
 			p.endAttempt(pending)
@@ -175,7 +179,7 @@ func (p *producer) interruptRound(failure *weirv1.Error, now time.Duration) {
 		weirv1.ErrorCode_ERROR_CODE_TIMEOUT, weirv1.ErrorCode_ERROR_CODE_INTERNAL:
 		p.probing = true
 		if p.target.session != nil {
-			isRedirected := p.route.recordFailure(p.target.session.node, failure.LeaderAddress, p.failureCount)
+			isRedirected := p.route.recordFailure(p.target.session, failure.LeaderAddress, p.failureCount)
 			// The redirect that ends a long election needs no backoff. Two nodes that name each other do.
 			if p.followedRedirect = isRedirected && !p.followedRedirect; p.followedRedirect {
 				p.resumeTime = now

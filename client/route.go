@@ -2,6 +2,8 @@ package client
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +29,8 @@ type route struct {
 	logID    uint64
 	replicas []*node
 	leader   *node
+	// calls maps each unary call or tail in progress to its recipient.
+	calls map[*context.CancelCauseFunc]*node
 	// recoveryGeneration is the highest that any node has reported for logID.
 	recoveryGeneration uint32
 	readHistory        readHistory
@@ -72,13 +76,14 @@ func (r *route) selectTarget(startTime time.Duration) (selected target, failure 
 	return target{}, failure, r.client.getTime()
 }
 
-// recordFailure moves the presumed leader away from failed, to leaderAddress if that is not empty. It
-// returns true if leaderAddress names another node, with which the client has a session.
-func (r *route) recordFailure(failed *node, leaderAddress string, failureCount int) (isRedirected bool) {
+// recordFailure moves the presumed leader away from the node of carrier, to leaderAddress if that is not empty.
+// It returns true if leaderAddress names another node, with which the client has a session.
+func (r *route) recordFailure(carrier *session, leaderAddress string, failureCount int) (isRedirected bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	failed := carrier.node
 	switch {
-	case len(r.replicas) == 0:
+	case len(r.replicas) == 0, errors.Is(context.Cause(carrier.lifetime), errPathChanged):
 	case leaderAddress != "" && leaderAddress != failed.address:
 		r.leader = r.client.getNode(leaderAddress)
 		isRedirected = r.leader.getSession() != nil
@@ -134,15 +139,22 @@ func (r *route) discardReplicas() {
 	r.replicas, r.leader = nil, nil
 }
 
+// rotateLeader presumes the next replica that is not late to be the leader, or the last one tried if all are.
 func (r *route) rotateLeader() {
 	previous := r.leader
-	for range 2 {
-		if r.leader == previous {
-			r.nextReplica %= len(r.replicas)
-			r.leader = r.replicas[r.nextReplica]
-			r.nextReplica++
+	for range r.replicas {
+		r.nextReplica %= len(r.replicas)
+		candidate := r.replicas[r.nextReplica]
+		r.nextReplica++
+		if candidate == previous {
+			continue
+		}
+		r.leader = candidate
+		if live := candidate.session.Load(); live == nil || !live.isLate.Load() {
+			return
 		}
 	}
+	r.nextReplica++
 }
 
 func (r *route) maybeRequestRefresh() {
@@ -177,6 +189,17 @@ func (r *route) applyLookup(result *weirv1.Route, lookupTime time.Duration) {
 	r.replicas = r.replicas[:0]
 	for _, address := range result.ReplicaAddresses {
 		r.replicas = append(r.replicas, r.client.getNode(address))
+	}
+	for _, replica := range r.replicas {
+		for _, other := range r.replicas {
+			if other != replica {
+				replica.alternatives.LoadOrStore(other, nil)
+			}
+		}
+	}
+	if result.LogId != r.logID {
+		r.client.logNames.Delete(r.logID)
+		r.client.logNames.Store(result.LogId, r.log)
 	}
 	if r.leader == nil || result.LogId != r.logID {
 		r.logID, r.leader = result.LogId, r.replicas[0]

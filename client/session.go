@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/sys/pace"
@@ -33,11 +34,24 @@ const (
 type session struct {
 	socket atomic.Pointer[net.Conn]
 	node   *node
+	// relay is the session with another node that carries this one, or nil.
+	relay    *session
+	lifetime context.Context
+	end      context.CancelCauseFunc
+	// onConnect, if not nil, runs at the first response.
+	onConnect func()
+	// answered is notified by the first response, and by each answer to a probe.
+	answered signal
 	// service is set before the session is published in node.session.
 	service weirv1.LogServiceClient
 	wakeup  signal
-	heard   atomic.Bool
-	clock   nodeClock
+	// The watchdog clears hasReceived, which any byte sets, and hasResponse, which the append stream sets.
+	hasReceived, hasResponse atomic.Bool
+	// isLate is true from a late probe until one is answered in time.
+	isLate atomic.Bool
+	// recentBytes is the size of the sent appends, and decays within about lateTicks while none is overdue.
+	recentBytes atomic.Int64
+	clock       nodeClock
 	// congestion is the refusal of a full queue, built once because overload returns it for every append.
 	congestion *weirv1.Error
 
@@ -46,8 +60,8 @@ type session struct {
 	// unsent holds the attempts that sendBatches has not taken, and unsentBytes bounds their encoded size.
 	unsent      []unsentAttempt
 	unsentBytes int
-	// needsProbe makes sendBatches ask for a heartbeat.
-	needsProbe bool
+	// unsentProbeBytes, if not 0, makes sendBatches send a probe.
+	unsentProbeBytes int
 	// firstEnqueueTime is when the oldest attempt in unsent was added.
 	firstEnqueueTime time.Duration
 	attempts         attemptTable
@@ -57,24 +71,31 @@ type session struct {
 	// watchdogTicker runs while isWatched is true.
 	watchdogTicker *time.Ticker
 	isWatched      bool
-	// isProbing is true from a request for a heartbeat until the next response.
+	isConnected    bool
+	// isProbing is true from a probe, or from the start of the session, until its answer. probeAge is that time, less
+	// what the node has put down to its own load.
 	isProbing bool
+	probeAge  time.Duration
 	// callCount counts the unary calls and the readers that wait for the node.
 	callCount int
 }
 
-func newSession(target *node) *session {
+func newSession(target *node, relay *session) *session {
 	congestion := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_BUSY, "%s: the node reads appends more slowly than they arrive", target.address)
 	s := &session{node: target, wakeup: newSignal(), congestion: congestion, isWatched: true}
-	s.watchdogTicker = time.NewTicker(s.getWatchdogInterval())
+	s.relay = relay
+	s.answered = newSignal()
+	s.isProbing = true
+	s.lifetime, s.end = context.WithCancelCause(target.client.lifetime)
+	s.watchdogTicker = time.NewTicker(target.getWatchdogInterval())
 	return s
 }
 
 // run returns the failure that ended the session. Closing the connection also ends every other call on it.
 func (s *session) run() *weirv1.Error {
 	address := s.node.address
-	ctx, cancel := context.WithCancelCause(s.node.client.lifetime)
-	defer cancel(nil)
+	ctx := s.lifetime
+	defer s.end(nil)
 	options := append(s.node.client.config.buildDialOptions(), grpc.WithContextDialer(s.newBoundDialer(ctx)))
 	connection, err := grpc.NewClient("passthrough:///"+address, options...)
 	if err != nil {
@@ -82,13 +103,13 @@ func (s *session) run() *weirv1.Error {
 	}
 	s.service = weirv1.NewLogServiceClient(connection)
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { s.runWatchdog(ctx, cancel) })
-	stream, err := s.service.AppendStream(ctx)
+	goroutines.Go(s.runWatchdog)
+	stream, err := s.service.AppendStream(metadata.AppendToOutgoingContext(ctx, weirv1.StreamVersionHeader, "2"))
 	if err == nil {
 		goroutines.Go(func() { s.sendBatches(ctx, stream) })
 		err = s.receiveResults(stream)
 	}
-	cancel(err)
+	s.end(err)
 	goroutines.Wait()
 	_ = connection.Close() // It fails only if the connection is already closed.
 	return classifyCallError(address, context.Cause(ctx))
@@ -98,16 +119,21 @@ func (s *session) run() *weirv1.Error {
 // first wait for seconds to write a GOAWAY frame to a frozen node, with every call still blocked.
 func (s *session) newBoundDialer(lifetime context.Context) func(context.Context, string) (net.Conn, error) {
 	dial := s.node.client.config.dial
-	if dial == nil {
+	if s.relay != nil {
+		dial = func(_ context.Context, address string) (net.Conn, error) {
+			return s.relay.openTunnel(lifetime, address)
+		}
+	} else if dial == nil {
 		dial = socket.OS.Dial
 	}
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		netConn, err := dial(ctx, address)
-		if err == nil {
-			context.AfterFunc(lifetime, func() { _ = netConn.Close() })
-			s.socket.Store(&netConn)
+		if err != nil {
+			return nil, err
 		}
-		return netConn, err
+		context.AfterFunc(lifetime, func() { _ = netConn.Close() })
+		s.socket.Store(&netConn)
+		return observedConnection{Conn: netConn, hasReceived: &s.hasReceived}, nil
 	}
 }
 
@@ -154,19 +180,47 @@ func (s *session) sendBatches(ctx context.Context, stream weirv1.LogService_Appe
 			now = c.getTime()
 			s.mutex.Lock()
 		}
-		takenBytes, needsProbe := s.unsentBytes, s.needsProbe
-		taken, s.unsent, s.unsentBytes, s.needsProbe = s.unsent, taken[:0], 0, false
+		takenBytes, probeBytes := s.unsentBytes, s.unsentProbeBytes
+		taken, s.unsent = s.unsent, taken[:0]
+		s.unsentBytes = 0
+		s.unsentProbeBytes = 0
 		s.mutex.Unlock()
 		if now >= nextMeasurementTime {
 			interval, nextMeasurementTime = computeBatchInterval(c.config.batchInterval, s.measureRoundTrip()), now+roundTripInterval
 		}
 		nextSendTime = min(max(nextSendTime+interval, now), now+interval)
-		// A request without appends is a probe, which the node answers at once.
-		if encoder.sendAttempts(taken, takenBytes) != nil || needsProbe && stream.SendMsg(new(encodedBatch)) != nil {
+		s.recentBytes.Add(int64(takenBytes))
+		if encoder.sendAttempts(taken, takenBytes) != nil || s.sendProbe(stream, probeBytes) != nil {
 			return // receiveResults gets the stream's status.
 		}
 		clear(taken)
 	}
+}
+
+// hasOldNode reports whether the node runs v0.1.0. Its probe is an empty request, and any response answers that.
+func (s *session) hasOldNode() bool { return s.clock.reading.Load() == nil }
+
+func (s *session) sendProbe(stream weirv1.LogService_AppendStreamClient, sizeBytes int) error {
+	if sizeBytes == 0 {
+		return nil
+	}
+	if s.hasOldNode() {
+		sizeBytes = 0
+	}
+	return stream.Send(&weirv1.AppendStreamRequest{Probe: make([]byte, sizeBytes)})
+}
+
+// recordResponse needs the mutex.
+func (s *session) recordResponse(response *weirv1.AppendStreamResponse) {
+	if response.IsOverloaded || !s.isConnected {
+		s.probeAge = 0
+	}
+	if s.isProbing && (response.AnswersProbe || !s.isConnected || s.hasOldNode()) {
+		s.isProbing = false
+		s.isLate.Store(s.probeAge >= s.node.getLateness())
+		s.answered.notify()
+	}
+	s.isConnected = true
 }
 
 func (s *session) forgetAttempt(requestID uint64) {
@@ -178,24 +232,24 @@ func (s *session) forgetAttempt(requestID uint64) {
 func (s *session) receiveResults(stream weirv1.LogService_AppendStreamClient) error {
 	var response resultBatch
 	var answered []attempt
-	for {
+	for isFirst := true; ; isFirst = false {
 		if err := stream.RecvMsg(&response); err != nil {
 			return err
 		}
 		results := response.results
-		s.clock.addReading(response.nodeTimeMs, s.node.client.getTime())
-		s.heard.Store(true)
-		if s.node.session.Load() == nil {
-			s.node.session.Store(s)
-			s.node.client.resolver.reportChange()
-		}
+		s.clock.addReading(response.otherFields.NodeTimeMs, s.node.client.getTime())
+		s.hasResponse.Store(true)
 		s.mutex.Lock()
-		s.isProbing = false
+		s.recordResponse(&response.otherFields)
 		for index := range results {
 			answered = append(answered, s.attempts.remove(results[index].RequestId))
 		}
 		s.mutex.Unlock()
+		if isFirst && s.onConnect != nil {
+			s.onConnect()
+		}
 		deliverResults(answered, results)
+		s.node.client.handleLeaderNotices(s.node, response.otherFields.LedLogIds)
 		clear(answered)
 		answered = answered[:0]
 	}

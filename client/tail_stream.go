@@ -39,13 +39,13 @@ type tailStream struct {
 	err error
 }
 
-// openTailStream returns a stream that ends with lifetime or its cancel function.
+// openTailStream returns a stream that ends with lifetime, its cancel function, or a change of leader.
 func openTailStream(lifetime context.Context, carrier *session, request *weirv1.TailRequest) (*tailStream, error) {
-	ctx, cancel := context.WithCancel(lifetime)
+	ctx, cancel := carrier.node.client.getProducer(request.Log).route.bindCall(lifetime, carrier.node)
 	call, err := carrier.service.Tail(ctx, request)
 	if err != nil {
 		cancel()
-		return nil, err
+		return nil, convertCancellation(ctx, err)
 	}
 	stream := &tailStream{session: carrier, cancel: cancel, hasReceived: newSignal(), hasRoom: newSignal()}
 	go stream.receiveResponses(ctx, call)
@@ -60,7 +60,7 @@ func (s *tailStream) receiveResponses(ctx context.Context, call weirv1.LogServic
 		silenceTimer.Reset(tailSilenceTimeout)
 		err := call.RecvMsg(batch)
 		silenceTimer.Stop()
-		s.addResponse(batch, err)
+		s.addResponse(batch, convertCancellation(ctx, err))
 		if err != nil {
 			return
 		}

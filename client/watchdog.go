@@ -1,10 +1,12 @@
 package client
 
-// This file decides when a node counts as silent. A session is watched only while something waits for the node,
-// so an idle connection costs no timer and almost no messages.
+// This file measures a session. It is watched only while something waits for the node, so an idle connection costs no
+// timer and almost no messages, and it is probed only while results are overdue or absent. A session whose probe is not
+// answered in time is late, and looks for another path. A session that receives nothing is silent, and ends.
 
 import (
-	"context"
+	"net"
+	"sync/atomic"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -13,12 +15,32 @@ import (
 const (
 	// watchdogTicksPerTimeout is the resolution of the silence timeout.
 	watchdogTicksPerTimeout = 10
-	// probeTicks is the silence after which the session asks for a heartbeat.
+	// probeTicks is the time without a response after which a session with waiting calls is probed.
 	probeTicks = 2
+	// lateTicks is the time without an answer after which a probe, or a new connection, is late.
+	lateTicks = 3
 )
 
-func (s *session) getWatchdogInterval() time.Duration {
-	return s.node.client.config.silenceTimeout / watchdogTicksPerTimeout
+func (n *node) getWatchdogInterval() time.Duration {
+	return n.client.config.silenceTimeout / watchdogTicksPerTimeout
+}
+
+// getLateness returns the time after which a probe is late.
+func (n *node) getLateness() time.Duration {
+	return lateTicks * n.getWatchdogInterval() << n.toleranceShift.Load()
+}
+
+// observedConnection sets hasReceived. On a slow link, a heartbeat can wait for long behind the response of a read.
+type observedConnection struct {
+	net.Conn
+	hasReceived *atomic.Bool
+}
+
+// Read implements net.Conn.
+func (c observedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.hasReceived.Store(true)
+	return count, err
 }
 
 // beginCall keeps the session watched until endCall, so that a call fails when its node becomes silent.
@@ -39,46 +61,103 @@ func (s *session) endCall() {
 func (s *session) startWatchdog() {
 	if !s.isWatched {
 		s.isWatched = true
-		s.watchdogTicker.Reset(s.getWatchdogInterval())
+		s.watchdogTicker.Reset(s.node.getWatchdogInterval())
 	}
 }
 
-// runWatchdog counts ticks instead of reading the clock, so that a pause of this process is not mistaken for
-// silence of the node.
-func (s *session) runWatchdog(ctx context.Context, cancel context.CancelCauseFunc) {
-	interval := s.getWatchdogInterval()
-	silence, timeout := time.Duration(0), max(connectTimeout, s.node.client.config.silenceTimeout)
-	for isConnected := false; silence < timeout; {
+// requestProbe sends a probe of sizeBytes behind the queued appends, unless one is unanswered.
+func (s *session) requestProbe(sizeBytes int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isProbing {
+		s.isProbing = true
+		s.probeAge = 0
+		s.unsentProbeBytes = sizeBytes
+		s.wakeup.notify()
+	}
+}
+
+// watchdog is the state of runWatchdog. It counts ticks instead of reading the clock, so that a pause of this process
+// is not mistaken for a delay of the node.
+type watchdog struct {
+	session *session
+	// silence is the time since any byte arrived, and ticksSinceResponse that since a response of the append stream.
+	silence            time.Duration
+	ticksSinceResponse int
+	// tickRequestID is the next request ID as of the previous tick. An unanswered attempt below it is overdue.
+	tickRequestID uint64
+}
+
+func (s *session) runWatchdog() {
+	w := watchdog{session: s}
+	for {
 		select {
-		case <-ctx.Done():
+		case <-s.lifetime.Done():
 			return
 		case <-s.watchdogTicker.C:
-		}
-		silence += interval
-		if s.heard.Swap(false) {
-			silence, timeout, isConnected = 0, s.node.client.config.silenceTimeout, true
-		}
-		if isConnected && s.handleTick(silence == probeTicks*interval) {
-			silence = 0
+			w.handleTick()
 		}
 	}
-	cancel(weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "%s: silent for %v", s.node.address, timeout))
 }
 
-// handleTick stops the ticker if nothing waits for the node and it owes no heartbeat.
-func (s *session) handleTick(needsProbe bool) (isIdle bool) {
+// sessionProgress is what a session waits for at one tick.
+type sessionProgress struct{ isConnected, isIdle, hasOverdueAttempt, isLate bool }
+
+// readProgress stops the ticker if nothing waits for the node.
+func (w *watchdog) readProgress() sessionProgress {
+	s := w.session
 	now := s.node.client.getTime()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.attempts.removeExpired(now)
-	if s.attempts.isEmpty() && s.callCount == 0 && !s.isProbing {
+	s.probeAge += s.node.getWatchdogInterval()
+	progress := sessionProgress{
+		isConnected:       s.isConnected,
+		isIdle:            s.attempts.isEmpty() && s.callCount == 0 && !s.isProbing,
+		hasOverdueAttempt: s.attempts.firstID < w.tickRequestID,
+		isLate:            s.isProbing && s.probeAge >= s.node.getLateness(),
+	}
+	s.isLate.Store(progress.isLate || s.isLate.Load())
+	w.tickRequestID = s.attempts.nextID
+	if progress.isIdle {
 		s.isWatched = false
 		s.watchdogTicker.Stop()
-		return true
 	}
-	if needsProbe {
-		s.isProbing, s.needsProbe = true, true
-		s.wakeup.notify()
+	return progress
+}
+
+func (w *watchdog) handleTick() {
+	s := w.session
+	progress := w.readProgress()
+	if !progress.hasOverdueAttempt {
+		s.recentBytes.Add(-s.recentBytes.Load() / lateTicks)
 	}
-	return false
+	hasReceived := s.hasReceived.Swap(false)
+	hasResponse := s.hasResponse.Swap(false)
+	w.silence += s.node.getWatchdogInterval()
+	if hasReceived || progress.isIdle {
+		w.silence = 0
+	}
+	w.ticksSinceResponse++
+	if hasResponse || progress.isIdle {
+		w.ticksSinceResponse = 0
+	}
+
+	if progress.hasOverdueAttempt || w.ticksSinceResponse >= probeTicks {
+		s.requestProbe(1)
+	}
+	current := s.node.session.Load()
+	if current == s && (progress.hasOverdueAttempt || progress.isLate) {
+		s.node.connectAlternatives()
+	}
+	if current == s && !s.isSound() || current == nil && s.relay == nil && progress.isLate {
+		s.node.needsTrial.notify()
+	}
+	timeout := s.node.client.config.silenceTimeout
+	if !progress.isConnected {
+		timeout = max(timeout, connectTimeout)
+	}
+	if w.silence >= timeout {
+		s.end(weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "%s: silent for %v", s.node.address, timeout))
+	}
 }

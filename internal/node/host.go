@@ -127,6 +127,9 @@ func (h *hostedReplica) Notify(event replica.Event) {
 		if h.replica != nil {
 			h.leader.store(h.replica.Leader().Node(), h.replica.Term())
 			h.wakeOffsetWaiters()
+			if config := &h.shard.node.config; h.replica.Leader().Node() == config.NodeID && config.OnLeadership != nil {
+				config.OnLeadership(h.log)
+			}
 		}
 	case replica.EventCommitted:
 		h.wakeOffsetWaiters()

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -57,6 +58,10 @@ type appendStream struct {
 	connection *limitedConnection
 	// hasResponded is set by each response, and cleared by the heartbeatSweeper.
 	hasResponded atomic.Bool
+	// hasProbe is true from the arrival of a probe until the next response.
+	hasProbe atomic.Bool
+	// isVersioned means that the call has weirv1.StreamVersionHeader.
+	isVersioned bool
 	// pendingAppends has one unit acquired for each append from its submission until its result is sent.
 	pendingAppends *semaphore.Weighted
 
@@ -70,6 +75,8 @@ type appendStream struct {
 
 	// spareResults is the next array of queuedResults. It belongs to the sending goroutine.
 	spareResults []node.AppendResult
+	// noticeIndex is the index of the next leader notice. It belongs to the sending goroutine.
+	noticeIndex uint64
 }
 
 // responseStorage is the memory of one response. It is pooled, so that an idle stream holds none.
@@ -88,6 +95,7 @@ func (s *logService) AppendStream(stream grpc.BidiStreamingServer[weirv1.AppendS
 		pendingAppends: semaphore.NewWeighted(maxPendingAppends),
 		responseDue:    make(chan struct{}, 1),
 		connection:     findConnection(stream.Context()),
+		isVersioned:    len(metadata.ValueFromIncomingContext(stream.Context(), weirv1.StreamVersionHeader)) > 0,
 	}
 	defer call.discardResults()
 	call.connection.followsRedirects.Store(true)
@@ -168,6 +176,10 @@ func (a *appendStream) submitRequest(ctx context.Context, decoder *weirv1.Append
 		if err != nil || group == (weirv1.AppendGroup{}) {
 			a.releaseDecodingSlot()
 			return batch, convertDecodingError(err)
+		}
+		if group.HasProbe {
+			a.hasProbe.Store(true)
+			a.wakeSender()
 		}
 		if err := a.reserveResults(ctx, group); err != nil {
 			return nil, err
@@ -410,6 +422,10 @@ func (a *appendStream) sendResults(results []node.AppendResult) error {
 		storage.response.Results = append(storage.response.Results, message)
 	}
 	storage.response.NodeTimeMs = a.service.clock.readMilliseconds()
+	storage.response.AnswersProbe = a.hasProbe.Swap(false)
+	storage.response.LedLogIds = a.takeLedLogIDs()
+	localNode := a.service.localNode()
+	storage.response.IsOverloaded = a.connection.takePauseFlag() || localNode != nil && localNode.IsOverloaded()
 	a.hasResponded.Store(true)
 	return a.stream.Send(&storage.response)
 }

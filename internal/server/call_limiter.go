@@ -143,15 +143,20 @@ func (l *callLimiter) limitStreamRequests(
 ) error {
 	// An append stream counts and decodes its requests in parts.
 	if info.FullMethod != weirv1.LogService_AppendStream_FullMethodName {
-		stream = limitedStream{ServerStream: stream, requests: l.requests}
+		limitBytes := maxStreamRequestBytes
+		if info.FullMethod == weirv1.LogService_Tunnel_FullMethodName {
+			limitBytes += weirv1.MaxTunnelDataBytes
+		}
+		stream = limitedStream{ServerStream: stream, requests: l.requests, limitBytes: limitBytes}
 	}
 	return next(service, stream)
 }
 
-// limitedStream refuses a request above maxStreamRequestBytes.
+// limitedStream refuses a request above limitBytes.
 type limitedStream struct {
 	grpc.ServerStream
-	requests *requestBudget
+	requests   *requestBudget
+	limitBytes int
 }
 
 // RecvMsg implements grpc.ServerStream.
@@ -161,9 +166,9 @@ func (s limitedStream) RecvMsg(request any) error {
 		return err
 	}
 	defer findConnection(s.Context()).releaseMessage(len(encoded))
-	if len(encoded) > maxStreamRequestBytes {
+	if len(encoded) > s.limitBytes {
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID,
-			"the request has %d bytes, the limit is %d", len(encoded), maxStreamRequestBytes)
+			"the request has %d bytes, the limit is %d", len(encoded), s.limitBytes)
 	}
 	reservedBytes, err := s.requests.decodeRequest(encoded, request.(proto.Message))
 	s.requests.release(reservedBytes)

@@ -116,7 +116,7 @@ func (l *connectionLimiter) waitForRoom(reader *limitedConnection) {
 		if reader.getHeldBytes() <= l.computeShareBytes() || l.tryAcquireLease(reader) {
 			return
 		}
-		time.Sleep(pausePollInterval)
+		reader.pauseReading()
 	}
 }
 
@@ -156,6 +156,8 @@ type limitedConnection struct {
 	// reader is nil if the limiter does not bound the bytes.
 	reader   *socketReader
 	hasLease atomic.Bool
+	// hasPaused is set by pauseReading, and cleared by takePauseFlag.
+	hasPaused atomic.Bool
 	// followsRedirects is set once the client has opened an append stream, for which it must find leaders by itself.
 	followsRedirects atomic.Bool
 	// waitingStreamCount is the number of streams that have a request and wait for the node to decode it.
@@ -192,7 +194,7 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	}
 	// releaseMessage releases more than a message took, so heldBytes does not bound a queue that never empties.
 	for c.waitingStreamCount.Load() > 0 {
-		time.Sleep(pausePollInterval)
+		c.pauseReading()
 	}
 	count, receivedBytes, err := c.reader.read(buffer)
 	if receivedBytes >= minChargedReadBytes {
@@ -201,6 +203,14 @@ func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	}
 	return count, err
 }
+
+func (c *limitedConnection) pauseReading() {
+	c.hasPaused.Store(true)
+	time.Sleep(pausePollInterval)
+}
+
+// takePauseFlag reports whether the connection has paused since the last call. c may be nil.
+func (c *limitedConnection) takePauseFlag() bool { return c != nil && c.hasPaused.Swap(false) }
 
 func (c *limitedConnection) computeReadBytes() int {
 	if c.limiter.isExhausted() && !c.hasLease.Load() {

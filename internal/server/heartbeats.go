@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -11,6 +12,9 @@ import (
 // sweepInterval fits twice in the heartbeat interval, so the sweep that follows a response can be skipped.
 const sweepInterval = weirv1.AppendHeartbeatInterval / 2
 
+// noticeDelay collects the elections of one failover into few responses.
+const noticeDelay = 10 * time.Millisecond
+
 // heartbeatSweeper finds the append streams that are due for a heartbeat. One timer serves all of them: a timer and
 // ten heartbeats a second for each of 5,000 streams would take several cores.
 type heartbeatSweeper struct {
@@ -18,6 +22,8 @@ type heartbeatSweeper struct {
 	// silences holds the time since each stream's last response.
 	silences map[*appendStream]*time.Duration
 	cancel   context.CancelFunc
+	// isWakeScheduled is true while a call of wakeVersionedStreams is due.
+	isWakeScheduled atomic.Bool
 }
 
 func (h *heartbeatSweeper) addStream(stream *appendStream) {
@@ -62,6 +68,25 @@ func (h *heartbeatSweeper) sweepStreams() {
 		if stream.hasResponded.Swap(false) {
 			*silence = 0
 		} else if *silence += sweepInterval; *silence >= weirv1.IdleHeartbeatInterval-sweepInterval || stream.connection.getHeldBytes() > 0 {
+			stream.wakeSender()
+		}
+	}
+}
+
+// scheduleNotices makes the streams send their leader notices soon. It does not block.
+func (h *heartbeatSweeper) scheduleNotices() {
+	wasScheduled := h.isWakeScheduled.Swap(true)
+	if !wasScheduled {
+		time.AfterFunc(noticeDelay, h.wakeVersionedStreams)
+	}
+}
+
+func (h *heartbeatSweeper) wakeVersionedStreams() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isWakeScheduled.Store(false)
+	for stream := range h.silences {
+		if stream.isVersioned {
 			stream.wakeSender()
 		}
 	}

@@ -1,8 +1,10 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server/forward"
 	"github.com/saltmarsh/weir/internal/server/security"
+	"github.com/saltmarsh/weir/internal/sys/socket"
 )
 
 // routeSynchronizeTimeout limits how long unknown names delay the routes of known ones.
@@ -29,6 +32,8 @@ type logService struct {
 	localNode      func() Node
 	maxAppendBytes int
 	stopping       <-chan struct{}
+	dial           func(context.Context, string) (net.Conn, error)
+	maxTunnels     int64
 
 	clock           nodeClock
 	forwarder       *forward.Forwarder
@@ -36,6 +41,8 @@ type logService struct {
 	heartbeats      heartbeatSweeper
 	unaryCallCount  atomic.Int64
 	tailStreamCount atomic.Int64
+	tunnelCount     atomic.Int64
+	notices         *LeaderNotices
 	// decodingSlots has an element for each append stream that is decoding a request.
 	decodingSlots chan struct{}
 	// decodedElements has a unit acquired for each record and header that those streams have decoded.
@@ -51,6 +58,9 @@ func newLogService(config Config, guard *security.Guard, responses *responseBudg
 		localNode:       config.LocalNode,
 		maxAppendBytes:  config.MaxAppendBytes,
 		stopping:        stopping,
+		dial:            cmp.Or(config.Network, socket.OS).Dial,
+		maxTunnels:      computeTunnelLimit(config),
+		notices:         cmp.Or(config.LeaderNotices, new(LeaderNotices)),
 		clock:           newNodeClock(),
 		responses:       responses,
 		decodingSlots:   make(chan struct{}, maxDecodingStreams),
@@ -58,6 +68,7 @@ func newLogService(config Config, guard *security.Guard, responses *responseBudg
 		catchUpSlots:    make(chan struct{}, maxCatchUpReads),
 	}
 	service.forwarder = service.newForwarder()
+	service.notices.setListener(service.heartbeats.scheduleNotices)
 	return service
 }
 

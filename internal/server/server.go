@@ -25,6 +25,7 @@ import (
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/server/security"
+	"github.com/saltmarsh/weir/internal/sys/socket"
 )
 
 const (
@@ -79,7 +80,7 @@ type Cluster interface {
 	Ready() bool
 }
 
-// Config holds a Server's dependencies and limits. All fields but Certificates are required.
+// Config holds a Server's dependencies and limits. The fields before Certificates are required.
 type Config struct {
 	Cluster Cluster
 	// LocalNode returns nil until the process has joined a cluster, and another Node after each rejoin.
@@ -95,6 +96,10 @@ type Config struct {
 	Logger                                 *slog.Logger
 	// Certificates, if not nil, enables TLS and authentication.
 	Certificates *security.Certificates
+	// Network opens the connections of tunnels. The default is socket.OS.
+	Network socket.Network
+	// LeaderNotices is told of the leaderships of the local node.
+	LeaderNotices *LeaderNotices
 }
 
 // Server serves gRPC and HTTP.

@@ -52,6 +52,7 @@ var expectedAccess = map[string][]string{
 	"Append": appenders, "Read": readers, "Tail": readers, "LookupKey": readers,
 	"SetCursor": cursorWriters, "GetCursor": readers, "ListCursors": readers, "DeleteCursor": cursorWriters,
 	"AppendStream": authenticated, "GetRoutes": authenticated, // See TestBatchedCallsCheckEachLog.
+	"Tunnel": authenticated, "ReportOutcomes": slices.Concat(appenders, []string{"admin:other."}),
 
 	"ListLogs": logUsers, "DescribeLog": logUsers,
 	"CreateLogs": logAdmins, "DeleteLog": logAdmins, "UpdateLog": logAdmins, "Verify": logAdmins,

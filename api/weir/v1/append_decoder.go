@@ -12,6 +12,8 @@ import (
 const (
 	// appendsFieldNumber is the number of AppendStreamRequest.appends.
 	appendsFieldNumber = 1
+	// probeFieldNumber is the number of AppendStreamRequest.probe.
+	probeFieldNumber = 2
 	// These are the numbers of StreamAppend.request_id and StreamAppend.records.
 	requestIDFieldNumber, recordsFieldNumber = 1, 3
 	// maxDecodedAppends is the most appends in an AppendGroup.
@@ -75,6 +77,8 @@ type AppendGroup struct {
 	// to decode.
 	Refusal          error
 	RefusedRequestID uint64
+	// HasProbe means that the request's probe lies among these appends.
+	HasProbe bool
 }
 
 var getAppendCounter = sync.OnceValue(func() *ElementCounter {
@@ -116,6 +120,7 @@ func (s *decoderState) scanField() error {
 	}
 	field := s.undecoded[:length]
 	s.undecoded = s.undecoded[length:]
+	s.group.HasProbe = s.group.HasProbe || number == probeFieldNumber
 	if number != appendsFieldNumber || wireType != protowire.BytesType {
 		return nil
 	}

@@ -124,6 +124,8 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 
 	clusterConfig := newClusterConfig(settings, certificates, logger)
 	host.applyTo(&clusterConfig)
+	notices := new(server.LeaderNotices)
+	clusterConfig.Node.OnLeadership = notices.Add
 	member, err := cluster.Open(clusterConfig)
 	if err != nil {
 		return err
@@ -137,7 +139,7 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 	defer stopServing()
 	serveResult := make(chan error, 1)
 	servers, serveContext := errgroup.WithContext(serveContext)
-	clientServer := newServer(host, settings, member, certificates, logger)
+	clientServer := newServer(host, settings, member, certificates, notices, logger)
 	servers.Go(func() error { return clientServer.Serve(serveContext, grpcListener, httpListener) })
 	if kafkaListener != nil {
 		gateway := clientServer.NewGateway(host.Descriptors.KafkaConnections)
@@ -227,7 +229,7 @@ func newClusterConfig(settings config.Node, certificates *security.Certificates,
 }
 
 func newServer(host Host, settings config.Node, member *cluster.Cluster, certificates *security.Certificates,
-	logger *slog.Logger,
+	notices *server.LeaderNotices, logger *slog.Logger,
 ) *server.Server {
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(host.Collectors...)
@@ -250,6 +252,8 @@ func newServer(host Host, settings config.Node, member *cluster.Cluster, certifi
 			}
 			return nil
 		},
+		Network:            host.Network,
+		LeaderNotices:      notices,
 		Admin:              adminService,
 		Certificates:       certificates,
 		Metrics:            metrics,

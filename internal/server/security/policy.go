@@ -52,7 +52,7 @@ var methodRules = map[string]rule{
 	// These batch many logs, so their handlers check and refuse each item by itself.
 	weirv1.LogService_AppendStream_FullMethodName:   allowAnyToken,
 	weirv1.LogService_GetRoutes_FullMethodName:      allowAnyToken,
-	weirv1.LogService_ReportOutcomes_FullMethodName: allowAnyToken,
+	weirv1.LogService_ReportOutcomes_FullMethodName: requirePublisher,
 
 	weirv1.AdminService_ListLogs_FullMethodName:    requireLogRight(anyRight, (*weirv1.ListLogsRequest).GetPrefix),
 	weirv1.AdminService_DescribeLog_FullMethodName: requireLogRight(anyRight, (*weirv1.DescribeLogRequest).GetName),
@@ -121,6 +121,18 @@ func findHTTPRule(pattern string) rule {
 }
 
 func allowAnyToken(Caller, any) error { return nil }
+
+// requirePublisher accepts a caller that may append to some log.
+func requirePublisher(caller Caller, _ any) error {
+	if caller.token != nil {
+		for _, grant := range caller.token.Grants {
+			if includesRight(grant.Right, catalog.RightAppend) {
+				return nil
+			}
+		}
+	}
+	return caller.checkRight(catalog.RightAppend, "")
+}
 
 func requireNode(caller Caller, _ any) error {
 	if caller.isUnrestricted {

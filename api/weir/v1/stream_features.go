@@ -1,0 +1,9 @@
+package weirv1
+
+const (
+	// StreamVersionHeader, with any value, makes an AppendStream carry led_log_ids. It also states that the client
+	// calls ReportOutcomes, so the node does not count the stream's results itself.
+	StreamVersionHeader = "weir-stream-version"
+	// MaxTunnelDataBytes limits the data of one message of a Tunnel call.
+	MaxTunnelDataBytes = 32 << 10
+)

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/outcomes"
+)
+
+// countOutcomes counts the list of completed appends to log that begins with first.
+func (c *Client) countOutcomes(log string, first *pendingAppend) {
+	if first == nil {
+		return
+	}
+	now := c.getTime()
+	var missedCount uint64
+	for pending := first; pending != nil; pending = pending.nextCompleted {
+		if pending.err == nil {
+			c.outcomes.AddAcknowledgement(now - pending.submitTime)
+		} else if errors.Is(pending.err, ErrBusy) || errors.Is(pending.err, context.DeadlineExceeded) ||
+			errors.Is(pending.err, ErrTimeout) && !errors.Is(pending.err, context.Canceled) && !c.closed.Load() {
+			missedCount++
+		}
+	}
+	if missedCount > 0 {
+		c.outcomes.AddMisses(log, missedCount)
+	}
+	c.hasOutcomes.notify()
+}
+
+// reportOutcomes sends the counts to one node for the cluster's status. A report that fails is dropped: it may have
+// been counted, and it would soon be out of date.
+func (c *Client) reportOutcomes() {
+	for c.hasOutcomes.wait(c.lifetime) && waitForDelay(c.lifetime, outcomes.ReportInterval, nil) {
+		counts := c.outcomes.Take()
+		recipient := c.findBestSession(nil)
+		if recipient == nil || counts.AcknowledgedCount+counts.MissedCount == 0 {
+			continue
+		}
+		c.goroutines.Go(func() {
+			ctx, cancel := context.WithTimeout(c.lifetime, weirv1.DefaultAppendTimeout)
+			defer cancel()
+			recipient.beginCall()
+			defer recipient.endCall()
+			_, _ = recipient.service.ReportOutcomes(ctx, &weirv1.ReportOutcomesRequest{Outcomes: counts})
+		})
+	}
+}

@@ -1,0 +1,62 @@
+package paths
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/app/loadgen"
+	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/network"
+)
+
+var clientHosts = []string{virtual.ClientHost}
+
+// The fault lasts from second 1 to second 7. A tunnel adds a hop, so the latency shows when the client has returned.
+func TestClientBypassesItsLinkToTheLeader(t *testing.T) {
+	for name, conditions := range map[string]network.Conditions{
+		"cut":     {IsDropping: true},
+		"refused": {IsRefusing: true},
+		"delay":   {Delay: 550 * time.Millisecond},
+		"rate":    {BytesPerSecond: 20_000},
+		"loss":    {LossPercent: 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			virtual.Run(t, virtual.Options{IsSecure: true}, func(t *testing.T, c *virtual.Cluster) {
+				waitForResult := c.StartLoad(loadgen.Config{
+					Logs: 1, Rate: 200, RecordBytes: 1024, Duration: 15 * time.Second, Verify: true,
+					TailReaders: 1, ReadRate: 10,
+				})
+				time.Sleep(time.Second)
+				leader := c.FindLeader("bench-0")
+				c.Network.SetLinks(clientHosts, virtual.ListNames(leader), conditions)
+				if conditions.IsRefusing {
+					c.Network.ResetConnections(virtual.ClientHost, leader.Name)
+				}
+				time.Sleep(6 * time.Second)
+				c.Network.Heal()
+				result := waitForResult()
+				t.Logf("longest append %v ms, read %v ms, tail %v ms; p50 before %v, during %v, after %v", result.MaxMs,
+					result.Reads.MaxMs, result.Tail.MaxMs, result.Seconds[0].P50Ms, result.Seconds[4].P50Ms, result.Seconds[14].P50Ms)
+				require.Zero(t, result.CountMissed(), result.FirstError)
+				require.Zero(t, result.Reads.CountMissed())
+				require.Zero(t, result.Tail.CountMissed())
+				require.InEpsilon(t, result.Seconds[0].P50Ms, result.Seconds[14].P50Ms, 0.1)
+			})
+		})
+	}
+}
+
+// No other path is better here, and a change of path would send each append again.
+func TestLargeAppendsPassAClientsSlowInterface(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		slow := network.Conditions{BytesPerSecond: 1_000_000}
+		c.Network.SetInterface(virtual.ClientHost, slow, slow)
+		config := loadgen.Config{Logs: 1, Rate: 1, RecordBytes: 600_000, Duration: 15 * time.Second, Verify: true}
+		result := c.StartLoad(config)()
+		t.Logf("longest append %v ms, p50 %v ms", result.MaxMs, result.P50Ms)
+		require.Zero(t, result.CountMissed(), result.FirstError)
+	})
+}
