@@ -52,6 +52,8 @@ type FaultFS struct {
 	settings atomic.Pointer[faultSettings]
 	// freeBytes is the space that was freed since DiskFull was set.
 	freeBytes atomic.Int64
+	// largeWriteFile is the Recycled file that last had a write above maxKeptWriteBytes.
+	largeWriteFile atomic.Pointer[fileState]
 
 	// powerMutex is held for reading by each change and for writing by PowerLoss.
 	powerMutex   sync.RWMutex

@@ -6,6 +6,10 @@ import (
 	"io"
 )
 
+// maxKeptWriteBytes is the size above which only one file keeps its fileState.lastWrite. One large write for each
+// segment of a WAL would fill the node's memory.
+const maxKeptWriteBytes = 256 << 10
+
 // faultFile is an open file of a FaultFS.
 type faultFile struct {
 	File
@@ -51,6 +55,9 @@ func (f *faultFile) WriteAt(buffer []byte, offset int64) (count int, err error) 
 		return 0, nil
 	}
 	f.fileSystem.waitForRate(len(buffer))
+	if f.flags&Recycled != 0 && len(buffer) > maxKeptWriteBytes {
+		f.dropOtherLargeWrite()
+	}
 	end := offset + int64(len(buffer))
 	err = f.runChange(func(currentBytes int64) int64 { return max(currentBytes, end) }, func() error {
 		if offset < f.state.sizeBytes {
@@ -66,6 +73,15 @@ func (f *faultFile) WriteAt(buffer []byte, offset int64) (count int, err error) 
 		return err
 	})
 	return count, err
+}
+
+func (f *faultFile) dropOtherLargeWrite() {
+	previous := f.fileSystem.largeWriteFile.Swap(f.state)
+	if previous != nil && previous != f.state {
+		previous.mutex.Lock()
+		defer previous.mutex.Unlock()
+		previous.lastWrite = nil
+	}
 }
 
 func (f *faultFile) AppendBlocks(buffers [][]byte, offset int64) error {
