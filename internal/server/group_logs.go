@@ -16,8 +16,8 @@ type GroupLogs struct {
 }
 
 // NewGroupLogs returns the group.Logs of this server.
-func (s *Server) NewGroupLogs(createInternalLog func(ctx context.Context, name string) error) *GroupLogs {
-	return &GroupLogs{logs: s.logs, createInternalLog: createInternalLog}
+func (g *Gateway) NewGroupLogs(createInternalLog func(ctx context.Context, name string) error) *GroupLogs {
+	return &GroupLogs{logs: g.server.logs, createInternalLog: createInternalLog}
 }
 
 // FindInternalLeader implements group.Logs.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/saltmarsh/weir/internal/server/kafka/group"
 )
 
 // api describes one type of request.
@@ -44,6 +46,18 @@ var apis = map[kmsg.Key]api{
 	kmsg.DeleteTopics:            newAPI(0, 6, (*Server).deleteTopics),
 	kmsg.DescribeConfigs:         newAPI(0, 4, (*Server).describeConfigs),
 	kmsg.IncrementalAlterConfigs: newAPI(0, 1, (*Server).alterConfigs),
+
+	kmsg.FindCoordinator: newAPI(0, 4, (*Server).findCoordinators),
+	kmsg.JoinGroup:       newGroupAPI(0, 9, (*group.Service).JoinGroup),
+	kmsg.SyncGroup:       newGroupAPI(0, 5, (*group.Service).SyncGroup),
+	kmsg.Heartbeat:       newGroupAPI(0, 4, (*group.Service).Heartbeat),
+	kmsg.LeaveGroup:      newGroupAPI(0, 5, (*group.Service).LeaveGroup),
+	kmsg.OffsetCommit:    newGroupAPI(1, 8, (*group.Service).OffsetCommit),
+	kmsg.OffsetFetch:     newGroupAPI(1, 7, (*group.Service).OffsetFetch),
+	kmsg.OffsetDelete:    newGroupAPI(0, 0, (*group.Service).OffsetDelete),
+	kmsg.ListGroups:      newGroupAPI(0, 5, (*group.Service).ListGroups),
+	kmsg.DescribeGroups:  newGroupAPI(0, 6, (*group.Service).DescribeGroups),
+	kmsg.DeleteGroups:    newGroupAPI(0, 2, (*group.Service).DeleteGroups),
 }
 
 // answerAPIVersions answers a request whose header is unsupported with version 0, from which a client selects another.

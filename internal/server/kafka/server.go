@@ -17,6 +17,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/server"
 	"github.com/saltmarsh/weir/internal/server/kafka/batch"
+	"github.com/saltmarsh/weir/internal/server/kafka/group"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
@@ -43,6 +44,7 @@ type Config struct {
 // Server serves Kafka clients.
 type Server struct {
 	config Config
+	groups *group.Service
 	// admin needs a context from call.addToken.
 	admin weirv1.AdminServiceClient
 	// decompressors holds those that are not in use.
@@ -57,6 +59,7 @@ func New(config Config) *Server {
 	decompressorCount := min(max(config.BufferBytes/bufferBytesPerDecompressor, 1), maxDecompressors)
 	s := &Server{
 		config:        config,
+		groups:        newGroupService(config),
 		admin:         weirv1.NewAdminServiceClient(config.Gateway.Services),
 		decompressors: make(chan *batch.Decompressor, decompressorCount),
 		warnings:      rate.Sometimes{Interval: 10 * time.Second},
@@ -70,6 +73,7 @@ func New(config Config) *Server {
 
 // Serve serves until ctx ends or listener fails, and then closes listener and all connections.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	defer s.groups.Close()
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	ctx, cancel := context.WithCancel(ctx)

@@ -1,0 +1,119 @@
+//go:build acceptance
+
+package acceptance
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/app/devcluster"
+)
+
+// kafkaRunner runs Kafka clients in the directory kafka, with SASL_SSL and a token for the logs that start with
+// "payments".
+type kafkaRunner struct {
+	commandRunner
+	brokers string
+	// classPath has Kafka's client and tools, and propertiesPath their settings.
+	classPath      string
+	propertiesPath string
+}
+
+func startKafkaCluster(t *testing.T) kafkaRunner {
+	options := devcluster.Options{Binary: binaryPath, NodeCount: 3, Secure: true, Kafka: true}
+	cluster, environment := startClusterOf(t, options)
+	brokers := cluster.KafkaAddresses()
+	directory := t.TempDir()
+	r := kafkaRunner{
+		commandRunner: newRepositoryRunner(t, "test/acceptance/kafka", environment...), brokers: strings.Join(brokers, ","),
+		classPath: filepath.Join(directory, "*"), propertiesPath: filepath.Join(directory, "client.properties"),
+	}
+	r.requireSuccess("mvn", "-q", "-f", "../../../bench/peers/kafka", "dependency:copy-dependencies",
+		"-DoutputDirectory="+directory)
+	token := strings.TrimSpace(r.requireSuccess(binaryPath, "token", "create", "kafka", "--grant=admin:payments"))
+	r.environment = append(r.environment, "WEIR_TOKEN="+token, "BROKERS="+r.brokers, "JAVA_PROPERTIES="+r.propertiesPath,
+		"JAVA_TOOL_OPTIONS=-Dorg.slf4j.simpleLogger.defaultLogLevel=warn")
+	require.NoError(t, os.WriteFile(r.propertiesPath, fmt.Appendf(nil, `bootstrap.servers=%s
+security.protocol=SASL_SSL
+ssl.truststore.type=PEM
+ssl.truststore.location=%s
+sasl.mechanism=PLAIN
+sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required username="token" password="%s";
+`, r.brokers, cluster.AuthorityPath, token), 0o600))
+	return r
+}
+
+// runAdminTool runs a class of org.apache.kafka.tools that takes --command-config.
+func (r kafkaRunner) runAdminTool(class string, arguments ...string) string {
+	r.t.Helper()
+	return r.requireSuccess("java", append([]string{
+		"-cp", r.classPath, "org.apache.kafka.tools." + class,
+		"--bootstrap-server", r.brokers, "--command-config", r.propertiesPath,
+	}, arguments...)...)
+}
+
+// requireRoundTrip runs one of the client programs, which must consume exactly what it has just produced.
+func (r kafkaRunner) requireRoundTrip(command []string, topic, valuePrefix string) {
+	r.t.Helper()
+	var values []string
+	for index := range 30 {
+		values = append(values, fmt.Sprint(valuePrefix, index))
+	}
+	output := r.requireSuccess("env", slices.Concat([]string{"TOPIC=" + topic, "timeout", "120"}, command, values)...)
+	require.ElementsMatch(r.t, values, strings.Fields(output))
+}
+
+func TestKafkaClientsProduceAndConsumeInAGroup(t *testing.T) {
+	runner := startKafkaCluster(t)
+	// All clients but Java get only the rights that they need.
+	token := runner.requireSuccess("env", "WEIR_TOKEN=", binaryPath, "token", "create", "service",
+		"--grant=append:payments.,read:payments.,cursor:payments.")
+	runner.environment = append(runner.environment, "WEIR_TOKEN="+strings.TrimSpace(token))
+	pythonDirectory := t.TempDir()
+	runner.requireSuccess("python3", "-m", "pip", "install", "--target", pythonDirectory, "-r", "requirements.txt")
+	runner.requireSuccess("npm", "ci")
+	for name, command := range map[string][]string{
+		"java":    {"java", "-cp", runner.classPath, "Client.java"},
+		"kcat":    {"./client.sh"},
+		"python":  {"env", "PYTHONPATH=" + pythonDirectory, "python3", "client.py"},
+		"kafkajs": {"node", "client.js"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runner.t = t
+			topic := "payments." + name
+			runner.runAdminTool("TopicCommand", "--create", "--topic", topic, "--partitions=3")
+			runner.requireRoundTrip(command, topic, "first-")
+			runner.requireRoundTrip(command, topic, "second-")
+			require.Regexp(t, `ledger +[1-9]\d* +0\n`, runner.requireSuccess(binaryPath, "cursor", "list", topic+"-2"))
+		})
+	}
+}
+
+func TestKafkaConsumerGroupTool(t *testing.T) {
+	runner := startKafkaCluster(t)
+	runTool := func(arguments ...string) string {
+		return runner.runAdminTool("consumer.group.ConsumerGroupCommand", arguments...)
+	}
+	runner.requireSuccess(binaryPath, "log", "create", "payments")
+	runner.requireRoundTrip([]string{"./client.sh"}, "payments", "value-")
+	require.Equal(t, "ledger\n", runTool("--list"))
+	require.Regexp(t, `ledger +payments +0 +30 +30 +0 `, runTool("--describe", "--group=ledger"))
+	require.Regexp(t, `Empty +0`, runTool("--describe", "--group=ledger", "--state"))
+
+	runTool("--delete-offsets", "--group=ledger", "--topic=payments")
+	require.NotContains(t, runner.requireSuccess(binaryPath, "cursor", "list", "payments"), "ledger")
+	runTool("--reset-offsets", "--group=ledger", "--topic=payments", "--to-offset=7", "--execute")
+	require.Equal(t, "7\n", runner.requireSuccess(binaryPath, "cursor", "get", "payments", "ledger"))
+	runner.requireSuccess(binaryPath, "cursor", "set", "payments", "ledger", "9")
+	require.Regexp(t, `ledger +payments +0 +9 +30 +21 `, runTool("--describe", "--all-groups"))
+
+	runTool("--delete", "--group=ledger")
+	require.Empty(t, runTool("--list"))
+	require.NotContains(t, runner.requireSuccess(binaryPath, "cursor", "list", "payments"), "ledger")
+}
