@@ -151,8 +151,14 @@ func rollBackDiskWithoutTrace(s *simulation, victim *node) {
 	})
 }
 
-// hasUntracedLoss reports whether a victim of rollBackDiskWithoutTrace has yet to catch up.
-func (s *simulation) hasUntracedLoss() bool {
+// pruneUntracedMembers removes the victims of rollBackDiskWithoutTrace that have caught up. Failure detection resumes
+// after the last one.
+func (s *simulation) pruneUntracedMembers() {
+	if len(s.untracedMembers) == 0 {
+		return
+	}
 	s.untracedMembers = slices.DeleteFunc(s.untracedMembers, func(m *member) bool { return !m.hasMissingEntries() })
-	return len(s.untracedMembers) > 0
+	if len(s.untracedMembers) == 0 {
+		s.scheduleDetection()
+	}
 }

@@ -136,7 +136,7 @@ func (s *simulation) scheduleDetection() {
 
 func (s *simulation) shouldSuspect(observer, peer *node) bool {
 	l := s.getLink(peer, observer)
-	return (!peer.isRunning() || l.isCut || l.isMisjudged) && !s.hasUntracedLoss()
+	return (!peer.isRunning() || l.isCut || l.isMisjudged) && len(s.untracedMembers) == 0
 }
 
 func (s *simulation) detect(observer, peer *node) {

@@ -169,6 +169,7 @@ func (s *simulation) createCluster() {
 
 func (s *simulation) runUntil(limit time.Duration) {
 	for s.runNext(limit) {
+		s.pruneUntracedMembers()
 		if s.eventCount++; s.eventCount > maxEventCount {
 			s.failf("livelock: more than %d events", maxEventCount)
 		}
