@@ -2,11 +2,14 @@
 // as a percentage of the Go runtime's limit. Its output is the limits of the shrinkable shares of package budget.
 package memory
 
-import "github.com/saltmarsh/weir/internal/core/budget"
+import (
+	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/sys/goruntime"
+)
 
 const (
 	// The shares fall to nothing as the heap usage rises from pressureStartPercent to 100.
-	pressureStartPercent = 75
+	pressureStartPercent = goruntime.PressureStartPercent
 	// recoveryPercent is the largest rise in one step. Without it the shares would oscillate.
 	recoveryPercent = 2
 	// minCachePercent of the entry cache and of the write buffer remain, so that apply and replication go on.

@@ -8,9 +8,12 @@ import (
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
-// refreshInterval is the greatest age of a usage of at least refreshPercent. A node that sheds load because of such
+// PressureStartPercent is the usage above which a node sheds load.
+const PressureStartPercent = 75
+
+// refreshInterval is the greatest age of a usage above PressureStartPercent. A node that sheds load because of such
 // a value allocates little, so the next collection could be minutes away.
-const refreshInterval, refreshPercent = 2 * time.Second, 85
+const refreshInterval = 2 * time.Second
 
 // A new connection's long-lived objects are allocated among garbage, and each then keeps a mostly empty span in use.
 // Only a collection lets later connections fill the same spans. One therefore starts, within pollInterval, whenever
@@ -51,7 +54,7 @@ func (u *Usage) waitForCollection() {
 		case <-collected:
 			return
 		case <-pace.AfterAligned(pollInterval):
-			isStale := u.GetPercent() >= refreshPercent && time.Since(startTime) >= refreshInterval
+			isStale := u.GetPercent() > PressureStartPercent && time.Since(startTime) >= refreshInterval
 			if isStale || int64(runtime.NumGoroutine()) > maxGoroutineCount {
 				runtime.GC()
 			}

@@ -50,3 +50,13 @@ func TestNewGoroutinesStartCollection(t *testing.T) {
 		require.Fail(t, "no collection started within 10s of the new goroutines")
 	}
 }
+
+func TestLowestUsageThatShedsLoadStartsCollection(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	usage := Usage{limitBytes: 1 << 30}
+	usage.percent.Store(PressureStartPercent + 1)
+	require.Eventually(t, func() bool {
+		usage.waitForCollection()
+		return true
+	}, 10*refreshInterval, time.Millisecond)
+}
