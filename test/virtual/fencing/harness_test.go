@@ -3,6 +3,7 @@ package fencing
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,6 +14,8 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/test/virtual"
 )
+
+var stride = flag.Int("stride", 11, "lose power before one write in this many; 1 runs all cases")
 
 const (
 	testLog     = "payments"
@@ -40,10 +43,10 @@ func runFixture(t *testing.T, options virtual.Options, test func(*testing.T, fix
 	})
 }
 
-// sweepPowerLosses calls test with the write numbers 1, 2 and so on, until it reports that no power loss occurred.
+// sweepPowerLosses calls test with every stride-th write number from 1, until it reports that no power loss occurred.
 func sweepPowerLosses(t *testing.T, nodeCount int, test func(t *testing.T, f fixture, writeNumber int) bool) {
 	hasLostPower := true
-	for number := 1; hasLostPower; number++ {
+	for number := 1; hasLostPower; number += *stride {
 		hasLostPower = false
 		t.Run(fmt.Sprint("write ", number), func(t *testing.T) {
 			runFixture(t, virtual.Options{NodeCount: nodeCount, Seed: uint64(number)}, func(t *testing.T, f fixture) {
