@@ -89,8 +89,12 @@ func TestGrowthEndsEven(t *testing.T) {
 			require.InEpsilon(t, mean, slices.Max(actual.replicaCounts), 0.15)
 			require.Equal(t, (2+test.zoneCount)/test.zoneCount, actual.maxPerZone)
 			require.LessOrEqual(t, actual.maxPeerCount, maxPeerCount)
-			// A node that completes a group also takes back the logs for which the group has borrowed nodes.
-			require.LessOrEqual(t, copyCount, mean*max(test.after-test.before, 2)*3/2)
+			maxCopyCount := mean * (test.after - test.before) * 3 / 2
+			if test.after == test.before+1 && test.after%groupSize == 0 {
+				// A node that completes a group also takes back the logs for which the group has borrowed nodes.
+				maxCopyCount *= 2
+			}
+			require.LessOrEqual(t, copyCount, maxCopyCount)
 		})
 	}
 }
