@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/metadata"
@@ -49,6 +50,7 @@ type Config struct {
 type Forwarder struct {
 	config    Config
 	leaders   leaderCache
+	probes    singleflight.Group
 	clocks    clockCache
 	producers producerPool
 }
@@ -138,7 +140,7 @@ func (c Call[Response]) runAttempt(
 		}
 	}
 	if leader == 0 {
-		leader = f.probeLeader(ctx, log)
+		leader = f.probeLeader(ctx, log, 0)
 	}
 	if leader == 0 || leader == self {
 		return response, false, errNoLeader

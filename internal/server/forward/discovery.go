@@ -2,6 +2,7 @@ package forward
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -11,24 +12,17 @@ import (
 )
 
 const (
-	// leaderCheckInterval is how often a forwarded call that has no answer looks for a new leader.
+	// leaderCheckInterval is how long a forwarded call waits for its answer before it looks for a new leader.
 	leaderCheckInterval = 100 * time.Millisecond
-	probeTimeout        = 200 * time.Millisecond
+	// A probe asks each replica every probeInterval, for up to probeTimeout.
+	probeInterval = 25 * time.Millisecond
+	probeTimeout  = 200 * time.Millisecond
 )
 
 // waitForNewLeader returns once a node other than oldLeader leads log, or ctx ends.
 func (f *Forwarder) waitForNewLeader(ctx context.Context, log *catalog.Log, oldLeader ids.NodeID) {
-	for {
-		leader := f.guessLeader(log, f.config.GetLocalLeader(log.ID))
-		if leader != oldLeader && leader != f.config.Cluster.NodeID() {
-			leader = f.probeLeader(ctx, log)
-		}
-		if leader != 0 && leader != oldLeader {
-			return
-		}
-		if !pace.Wait(ctx, leaderCheckInterval) {
-			return
-		}
+	for leader := ids.NodeID(0); leader == 0 && ctx.Err() == nil; {
+		leader = f.probeLeader(ctx, log, oldLeader)
 	}
 }
 
@@ -41,34 +35,54 @@ func (f *Forwarder) guessLeader(log *catalog.Log, localHint ids.NodeID) ids.Node
 	return f.leaders.load(log.ID)
 }
 
-// probeLeader asks every replica of log at once, and returns the first node that names itself as the
-// leader, or 0. Unlike sending the call to each replica in turn, it never loses a write in a frozen node.
-func (f *Forwarder) probeLeader(ctx context.Context, log *catalog.Log) ids.NodeID {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	answers := make(chan ids.NodeID, len(log.Voters)+len(log.Retiring))
-	for replica := range log.Replicas() {
-		go func() {
-			if f.isLeaderOf(ctx, replica.Node(), log) {
-				answers <- replica.Node()
-			} else {
-				answers <- 0
-			}
-		}()
+// probeLeader returns the first node other than excluded that names itself as the leader of log, or 0. Unlike sending
+// the call to each replica in turn, it never loses a write in a frozen node. Concurrent calls share one probe.
+func (f *Forwarder) probeLeader(ctx context.Context, log *catalog.Log, excluded ids.NodeID) ids.NodeID {
+	results := f.probes.DoChan(fmt.Sprint(uint64(log.ID), uint64(excluded)), func() (any, error) {
+		return f.pollReplicas(log, excluded), nil
+	})
+	select {
+	case result := <-results:
+		return result.Val.(ids.NodeID)
+	case <-ctx.Done():
+		return 0
 	}
-	for range cap(answers) {
-		if leader := <-answers; leader != 0 {
-			f.leaders.store(log.ID, leader)
-			return leader
-		}
-	}
-	return 0
 }
 
-// isLeaderOf reports whether another node answers that it leads log.
+// pollReplicas polls each replica by itself, so that a frozen one delays no other's answer.
+func (f *Forwarder) pollReplicas(log *catalog.Log, excluded ids.NodeID) ids.NodeID {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	leaders := make(chan ids.NodeID, len(log.Voters)+len(log.Retiring))
+	for replica := range log.Replicas() {
+		if replica.Node() == excluded {
+			continue
+		}
+		go func() {
+			for !f.isLeaderOf(ctx, replica.Node(), log) {
+				if !pace.Wait(ctx, probeInterval) {
+					return
+				}
+			}
+			leaders <- replica.Node()
+		}()
+	}
+	select {
+	case leader := <-leaders:
+		f.leaders.store(log.ID, leader)
+		return leader
+	case <-ctx.Done():
+		return 0
+	}
+}
+
+// isLeaderOf reports whether a node answers that it leads log.
 func (f *Forwarder) isLeaderOf(ctx context.Context, id ids.NodeID, log *catalog.Log) bool {
+	if id == f.config.Cluster.NodeID() {
+		return f.config.GetLocalLeader(log.ID) == id
+	}
 	candidate := f.config.Cluster.Catalog().Node(id)
-	if candidate == nil || id == f.config.Cluster.NodeID() {
+	if candidate == nil {
 		return false
 	}
 	connection, err := f.config.Cluster.Connection(id)

@@ -18,8 +18,8 @@ const (
 )
 
 // producerPool lends producers to forwarded appends that have none, so that the log recognises a second attempt.
-// Each pooled is a new epoch with one sequence number, so no pooled depends on the outcome of an earlier one.
-// The pooled of a new or idle producer skips FirstSequence. It stores nothing, and registers the producer with the log.
+// Each use is a new epoch with one sequence number, so no use depends on the outcome of an earlier one.
+// The first use of a new or idle producer skips FirstSequence. It stores nothing, and registers the producer with the log.
 type producerPool struct {
 	mutex         sync.Mutex
 	logs          map[ids.LogID]*logProducers
@@ -85,7 +85,7 @@ func (p *producerPool) acquire(log ids.LogID) (*pooledProducer, *weirv1.Producer
 	return pooled, producer
 }
 
-// release ends a pooled whose append returned err. It reports whether that append stored nothing and needs another pooled.
+// release returns pooled, whose append ended with err. It reports whether that append stored nothing and needs a retry.
 func (p *producerPool) release(pooled *pooledProducer, err error) (needsRetry bool) {
 	failure := weirv1.ExtractError(err)
 	p.mutex.Lock()
