@@ -421,6 +421,9 @@ func (a *appendStream) sendResults(results []node.AppendResult) error {
 		}
 		storage.response.Results = append(storage.response.Results, message)
 	}
+	if !a.isVersioned {
+		a.service.countStreamResults(storage.response.Results)
+	}
 	storage.response.NodeTimeMs = a.service.clock.readMilliseconds()
 	storage.response.AnswersProbe = a.hasProbe.Swap(false)
 	storage.response.LedLogIds = a.takeLedLogIDs()

@@ -15,6 +15,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/outcomes"
 	"github.com/saltmarsh/weir/internal/server/forward"
 	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/sys/socket"
@@ -41,6 +42,7 @@ type logService struct {
 	heartbeats      heartbeatSweeper
 	unaryCallCount  atomic.Int64
 	tailStreamCount atomic.Int64
+	outcomes        *outcomes.Window
 	tunnelCount     atomic.Int64
 	notices         *LeaderNotices
 	// decodingSlots has an element for each append stream that is decoding a request.
@@ -61,6 +63,7 @@ func newLogService(config Config, guard *security.Guard, responses *responseBudg
 		dial:            cmp.Or(config.Network, socket.OS).Dial,
 		maxTunnels:      computeTunnelLimit(config),
 		notices:         cmp.Or(config.LeaderNotices, new(LeaderNotices)),
+		outcomes:        cmp.Or(config.Outcomes, outcomes.NewWindow()),
 		clock:           newNodeClock(),
 		responses:       responses,
 		decodingSlots:   make(chan struct{}, maxDecodingStreams),
@@ -145,6 +148,15 @@ func (s *logService) GetRoutes(ctx context.Context, request *weirv1.GetRoutesReq
 }
 
 func (s *logService) Append(ctx context.Context, request *weirv1.AppendRequest) (*weirv1.AppendResponse, error) {
+	startTime := time.Now()
+	response, err := s.runAppend(ctx, request)
+	if !forward.IsForwarded(ctx) {
+		s.countUnaryAppend(request.Log, time.Since(startTime), err)
+	}
+	return response, err
+}
+
+func (s *logService) runAppend(ctx context.Context, request *weirv1.AppendRequest) (*weirv1.AppendResponse, error) {
 	ctx, endCall, err := s.beginUnaryCall(ctx, weirv1.DefaultAppendTimeout)
 	if err != nil {
 		return nil, err

@@ -23,6 +23,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/outcomes"
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/sys/socket"
@@ -100,6 +101,8 @@ type Config struct {
 	Network socket.Network
 	// LeaderNotices is told of the leaderships of the local node.
 	LeaderNotices *LeaderNotices
+	// Outcomes receives the outcomes of appends, for the status.
+	Outcomes *outcomes.Window
 }
 
 // Server serves gRPC and HTTP.

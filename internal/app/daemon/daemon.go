@@ -253,6 +253,7 @@ func newServer(host Host, settings config.Node, member *cluster.Cluster, certifi
 			return nil
 		},
 		Network:            host.Network,
+		Outcomes:           adminService.Outcomes,
 		LeaderNotices:      notices,
 		Admin:              adminService,
 		Certificates:       certificates,

@@ -11,6 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/outcomes"
 	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/sys/socket"
 )
@@ -38,13 +39,15 @@ type Service struct {
 	Exit func()
 	// Network is nil without fault injection.
 	Network *socket.FaultyNetwork
+	// Outcomes is where the server counts appends.
+	Outcomes *outcomes.Window
 
 	cluster *cluster.Cluster
 }
 
 // New returns the service of the node that member runs.
 func New(member *cluster.Cluster) *Service {
-	return &Service{cluster: member, Exit: func() { os.Exit(1) }}
+	return &Service{cluster: member, Outcomes: outcomes.NewWindow(), Exit: func() { os.Exit(1) }}
 }
 
 // readCatalog returns the newest catalog or, if its leader does not answer soon, the local copy.
