@@ -8,10 +8,6 @@ import (
 	"github.com/saltmarsh/weir/client"
 )
 
-// maxSharedConnectCount bounds the logs that each of many clients prepares. Those reach nearly every node, and the
-// routes of the quieter logs are looked up during the run.
-const maxSharedConnectCount = 256
-
 // Appender is one publisher's set of connections to the cluster.
 type Appender interface {
 	// Connect prepares the connections and the route that appends to log need.
@@ -44,11 +40,7 @@ func (r *run) connectAppenders(ctx context.Context) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(prepareConcurrency)
-	logCount := len(r.logs)
-	if r.config.SharesLogs {
-		logCount = min(logCount, maxSharedConnectCount)
-	}
-	for index := range logCount {
+	for index := range r.logs {
 		first, last := r.workload.findConnections(index)
 		for _, appender := range r.appenders[first : last+1] {
 			group.Go(func() error { return appender.Connect(ctx, r.logs[index].name) })
