@@ -8,6 +8,9 @@ import (
 	"github.com/saltmarsh/weir/client"
 )
 
+// connectConcurrency is high because 30 clients that each write to 2,000 logs make 60,000 calls.
+const connectConcurrency = 1024
+
 // Appender is one publisher's set of connections to the cluster.
 type Appender interface {
 	// Connect prepares the connections and the route that appends to log need.
@@ -39,7 +42,7 @@ func (r *run) connectAppenders(ctx context.Context) error {
 		r.appenders = append(r.appenders, appender)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(prepareConcurrency)
+	group.SetLimit(connectConcurrency)
 	for index := range r.logs {
 		first, last := r.workload.findConnections(index)
 		for _, appender := range r.appenders[first : last+1] {
