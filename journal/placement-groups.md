@@ -1,0 +1,47 @@
+# Placement in groups
+
+## Problem
+
+On a ring, a node had 16 peers, so few messages shared a packet, and a machine carried a fifth as much in a cluster of 60 as
+in one of 6. [placement-and-balancing.md](placement-and-balancing.md) had rejected fixed groups because they cannot absorb one
+new node.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Strict groups of five to seven nodes | Not built. With three zones, a seventh node leaves three nodes at two thirds of the mean, and a group of five has one node that must hold every log. |
+| Groups from the sorted node names | Not built. Removing one node would shift every later group. |
+| Groups recorded in the catalog | Not built. Nodes that join one by one would be grouped by their order of arrival, and it needs a new field. |
+| Groups of three | Not built. With a fifth of the logs on five replicas, all five links of a node carry traffic anyway. |
+| Groups of six, derived from the shared logs, with borrowing at a cost | Chosen. |
+
+Borrowing is one more term in the balancer's convex cost, so repair, growth and the conversion of a ring need no code of their
+own. The cost is worth two replicas and 1% of the mean beyond the tolerance for counts. A busy log gives the count little
+weight, so only quiet logs cross groups, and the extra links carry little.
+
+## What it costs
+
+From the balancer's model, with 60 nodes in three zones and 2,000 logs, a fifth of them with five replicas:
+
+| | Ring | Groups |
+|---|---|---|
+| Peers of a node | 16 | 5; up to 14 with 61 nodes, where 103 logs borrow |
+| The busiest node's replica load at Zipf 0.8, as a multiple of the mean: at creation, balanced | 2.25, 1.34 | 1.79, 1.44 |
+| The same at Zipf 1.2 | 6.02, 4.05 | 4.43, 4.07 |
+| Copies to add one node | 171 | 251 |
+| Copies to double the cluster | 3,488 | 3,888 |
+| Logs without a majority after 2, 3 and 6 random failures: mean of 5,000 draws | 2.7, 8.0, 41 | 2.6, 8.0, 40 |
+| Draws with any such log | 20%, 50%, 98% | 7%, 19%, 69% |
+| The worst draw | 17, 45, 131 | 40, 101, 200 |
+
+A ring of 2,000 logs with three replicas becomes ten groups after 2,235 copies. Losing 5 of 100 nodes, with 745 replicas,
+causes 1,346 copies within 90 s, because the groups with a gap also shed whole logs; the ring made 584. The time to restore
+redundancy on machines is not measured, nor is the conversion of a running ring.
+
+Three bounds of existing tests encoded properties of the ring, and changed with the design. Going from 59 to 60 nodes takes up to
+257 copies, not at most 150, because the completed group takes back its borrowed logs. In the controller's model the busiest node has
+1.504 times the mean replica load against a bound of 1.5. The least loaded leader has 0.75 of the mean, not over 0.85: the
+busiest log alone is 3.4 times a node's share, and leaves little for the others in its group.
+
+[load-batching.md](load-batching.md) has the latency on machines. Groups alone gained little there.
