@@ -5,8 +5,12 @@ package acceptance
 import (
 	"fmt"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -32,12 +36,29 @@ cursor audit offset=2 lag=0
 `},
 		{"typescript", []string{"npm", "--silent", "--prefix=examples/typescript", "start"}, ""},
 	}
+	t.Run("typescript beside a frozen node", func(t *testing.T) {
+		cluster, environment := startCluster(t, false)
+		user := newRepositoryRunner(t, "examples/typescript", environment...)
+		user.requireSuccess(binaryPath, "log", "create", "payments")
+		var faults sync.WaitGroup
+		defer faults.Wait()
+		faults.Go(func() {
+			for _, node := range cluster.Nodes {
+				time.Sleep(2 * time.Second)
+				assert.NoError(t, node.Signal(syscall.SIGSTOP))
+				time.Sleep(3 * time.Second)
+				assert.NoError(t, node.Signal(syscall.SIGCONT))
+			}
+		})
+		require.Equal(t, "published 1500 payments\n", user.requireSuccess("npm", "--silent", "start", "payments", "1500"))
+		require.Equal(t, 1500, strings.Count(user.requireSuccess(binaryPath, "read", "payments"), "\n"))
+	})
 	for _, isSecure := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isSecure=%t", isSecure), func(t *testing.T) {
 			_, environment := startCluster(t, isSecure)
 			admin := newRepositoryRunner(t, ".", environment...)
 			if isSecure {
-				token := admin.requireSuccess(binaryPath, "token", "create", "example", "--grant=append:payments.,read:payments.")
+				token := admin.requireSuccess(binaryPath, "token", "create", "example", "--grant=append:payments.,read:payments.,cursor:payments.")
 				environment = append(environment, "WEIR_TOKEN="+strings.TrimSpace(token))
 			}
 			for _, example := range examples {
