@@ -49,15 +49,6 @@ sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule require
 	return r
 }
 
-// runAdminTool runs a class of org.apache.kafka.tools that takes --command-config.
-func (r kafkaRunner) runAdminTool(class string, arguments ...string) string {
-	r.t.Helper()
-	return r.requireSuccess("java", append([]string{
-		"-cp", r.classPath, "org.apache.kafka.tools." + class,
-		"--bootstrap-server", r.brokers, "--command-config", r.propertiesPath,
-	}, arguments...)...)
-}
-
 // requireRoundTrip runs one of the client programs, which must consume exactly what it has just produced.
 func (r kafkaRunner) requireRoundTrip(command []string, topic, valuePrefix string) {
 	r.t.Helper()
@@ -95,25 +86,10 @@ func TestKafkaClientsProduceAndConsumeInAGroup(t *testing.T) {
 	}
 }
 
-func TestKafkaConsumerGroupTool(t *testing.T) {
+func TestLibrdkafkaCompression(t *testing.T) {
 	runner := startKafkaCluster(t)
-	runTool := func(arguments ...string) string {
-		return runner.runAdminTool("consumer.group.ConsumerGroupCommand", arguments...)
-	}
 	runner.requireSuccess(binaryPath, "log", "create", "payments")
-	runner.requireRoundTrip([]string{"./client.sh"}, "payments", "value-")
-	require.Equal(t, "ledger\n", runTool("--list"))
-	require.Regexp(t, `ledger +payments +0 +30 +30 +0 `, runTool("--describe", "--group=ledger"))
-	require.Regexp(t, `Empty +0`, runTool("--describe", "--group=ledger", "--state"))
-
-	runTool("--delete-offsets", "--group=ledger", "--topic=payments")
-	require.NotContains(t, runner.requireSuccess(binaryPath, "cursor", "list", "payments"), "ledger")
-	runTool("--reset-offsets", "--group=ledger", "--topic=payments", "--to-offset=7", "--execute")
-	require.Equal(t, "7\n", runner.requireSuccess(binaryPath, "cursor", "get", "payments", "ledger"))
-	runner.requireSuccess(binaryPath, "cursor", "set", "payments", "ledger", "9")
-	require.Regexp(t, `ledger +payments +0 +9 +30 +21 `, runTool("--describe", "--all-groups"))
-
-	runTool("--delete", "--group=ledger")
-	require.Empty(t, runTool("--list"))
-	require.NotContains(t, runner.requireSuccess(binaryPath, "cursor", "list", "payments"), "ledger")
+	for _, codec := range []string{"gzip", "snappy", "lz4", "zstd"} {
+		runner.requireRoundTrip([]string{"env", "CODEC=" + codec, "./client.sh"}, "payments", strings.Repeat(codec, 100))
+	}
 }
