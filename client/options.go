@@ -21,10 +21,6 @@ const (
 	connectionWindowBytes = 16 << 20
 	socketBufferBytes     = 64 << 10
 	maxBatchInterval      = 100 * time.Millisecond
-	// The batch interval is at least batchRoundTrips, up to maxAdaptedInterval. It is updated every roundTripInterval.
-	batchRoundTrips    = 2
-	maxAdaptedInterval = 4 * time.Millisecond
-	roundTripInterval  = time.Second
 )
 
 // DefaultBatchInterval is the default of WithBatchInterval.
@@ -69,7 +65,7 @@ func WithSilenceTimeout(timeout time.Duration) Option {
 // WithBatchInterval sets the minimum average time between two writes of appends to one node. An append
 // that follows a pause of this length, or the node's last answer, is sent at once. The default is 200µs and
 // the maximum is 100ms; 0 gives the lowest latency and costs more CPU time.
-// On Linux, any other value is raised to two network round trips, up to 4ms.
+// Any other value is raised, up to 16ms, while that node's appends take more than 3ms.
 // journal/client-batching.md has the measurements.
 func WithBatchInterval(interval time.Duration) Option {
 	return func(c *config) { c.batchInterval = interval }
@@ -177,11 +173,3 @@ func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]
 }
 
 func (bearerToken) RequireTransportSecurity() bool { return false }
-
-// computeBatchInterval lengthens the configured interval on a slow network, where packets cost the most.
-func computeBatchInterval(configured, roundTrip time.Duration) time.Duration {
-	if configured == 0 {
-		return 0
-	}
-	return max(configured, min(batchRoundTrips*roundTrip, maxAdaptedInterval))
-}

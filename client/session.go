@@ -32,8 +32,7 @@ const (
 // session is one connection to a node, with its append stream. Each session has a new TCP connection: the
 // old one may be deep in retransmission backoff when a partition heals.
 type session struct {
-	socket atomic.Pointer[net.Conn]
-	node   *node
+	node *node
 	// relay is the session with another node that carries this one, or nil.
 	relay    *session
 	lifetime context.Context
@@ -65,6 +64,7 @@ type session struct {
 	// firstEnqueueTime is when the oldest attempt in unsent was added.
 	firstEnqueueTime time.Duration
 	attempts         attemptTable
+	pacer            batchPacer
 	// followsAnswer means that every earlier attempt was answered when the oldest in unsent was added.
 	followsAnswer bool
 
@@ -132,7 +132,6 @@ func (s *session) newBoundDialer(lifetime context.Context) func(context.Context,
 			return nil, err
 		}
 		context.AfterFunc(lifetime, func() { _ = netConn.Close() })
-		s.socket.Store(&netConn)
 		return observedConnection{Conn: netConn, hasReceived: &s.hasReceived}, nil
 	}
 }
@@ -158,18 +157,12 @@ func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now tim
 	return nil
 }
 
-// measureRoundTrip returns the network's round trip without queueing, or 0 if it is unknown.
-func (s *session) measureRoundTrip() time.Duration {
-	info, _ := socket.ReadTCPInfo(*s.socket.Load())
-	return info.MinRoundTrip
-}
-
 // sendBatches sends once per batch interval on average. It may run one interval ahead, so that the jitter of
 // a caller that submits at that rate costs no timer. An append that follows the last answer never waits.
 func (s *session) sendBatches(ctx context.Context, stream weirv1.LogService_AppendStreamClient) {
 	var taken []unsentAttempt
 	encoder := &batchEncoder{send: stream.SendMsg, skip: s.forgetAttempt}
-	var nextSendTime, interval, nextMeasurementTime time.Duration
+	var nextSendTime time.Duration
 	c := s.node.client
 	for s.wakeup.wait(ctx) {
 		now := c.getTime()
@@ -181,13 +174,14 @@ func (s *session) sendBatches(ctx context.Context, stream weirv1.LogService_Appe
 			s.mutex.Lock()
 		}
 		takenBytes, probeBytes := s.unsentBytes, s.unsentProbeBytes
+		if len(s.unsent) > 0 {
+			s.pacer.recordSend(s.attempts.nextID-1, now)
+		}
+		interval := s.pacer.computeInterval(c.config.batchInterval)
 		taken, s.unsent = s.unsent, taken[:0]
 		s.unsentBytes = 0
 		s.unsentProbeBytes = 0
 		s.mutex.Unlock()
-		if now >= nextMeasurementTime {
-			interval, nextMeasurementTime = computeBatchInterval(c.config.batchInterval, s.measureRoundTrip()), now+roundTripInterval
-		}
 		nextSendTime = min(max(nextSendTime+interval, now), now+interval)
 		s.recentBytes.Add(int64(takenBytes))
 		if encoder.sendAttempts(taken, takenBytes) != nil || s.sendProbe(stream, probeBytes) != nil {
@@ -244,6 +238,7 @@ func (s *session) receiveResults(stream weirv1.LogService_AppendStreamClient) er
 		for index := range results {
 			answered = append(answered, s.attempts.remove(results[index].RequestId))
 		}
+		s.pacer.recordResponse(&s.attempts, s.node.client.getTime())
 		s.mutex.Unlock()
 		if isFirst && s.onConnect != nil {
 			s.onConnect()
