@@ -53,10 +53,11 @@ lagging replica's digest scanned up to 256 KiB of each of 2,000 logs. Cached WAL
 |---|---|---|
 | `s2`, 1.9 GB: time over S/(R - W); p99 | 1.16; 3.6 ms | 1.16; 4.2 ms. With 3.1 GB, 1.13; 5.6 ms |
 | `s1-one-log`, p99 | 12.2 ms (5% steal) | 3.6 and 4.8 ms |
-| `s3`, p99 in the fault; in the recovery | 14.4; 76 ms | 21.6 and 8.5; 42 and 20 ms |
+| `s3`, p99 in the fault; in the recovery | 14.4; 76 ms | 21.6, 8.5 and 27.9; 42 and 20 ms |
 | `slow-readers`, p99 without and with readers | 11.8 and 32 ms | 7.9 and 19.6 ms |
 | `steady-3`, p99 | 26 (4% steal) and 12.1 ms | 8.1 and 26.6 ms (6% steal) |
 | `snapshot-rate` under load | 911 MB/s, p99 12.1 ms | 739 to 773 MB/s, p99 9.9 to 10.9 ms |
+| `snapshot-rate` without load, of the disk's copy rate | 83 and 85% | 89% at 19944b7; **57 to 69% later** |
 | `s3-small-limits`, p99; the target of 10 ms is **missed** | v0.1.0: 13.3 ms | 13.9 and 12.0 ms |
 | `s1-many-logs` for 40 s, p99; the same target is **missed** | 253 and 90 ms; v0.1.0: 25 and 26 | 35, 91, 70 and 53 ms |
 | The same for 12 s, alternating; one second decides it | 44, 35 and 35 ms | 94, 110 and 54 ms |
@@ -64,6 +65,11 @@ lagging replica's digest scanned up to 256 KiB of each of 2,000 logs. Cached WAL
 
 In `s1-many-logs` the slow node paused about 1,500 replicas, with and without the scheduler, and none in v0.1.0. Each WAL segment now
 begins with an fsync of its own, so recycled segments of 2 MiB held that node at 4 MB/s. Passing over small spares left 0 and 1 pauses.
+The fault injector then held 560 MB of copies of WAL writes on that node, and one run missed 134,878 appends. After 5adcf6f, a run of 30 s on
+each machine had no miss, no pause, and a p99 of 9.8 and 38 ms, against 12 and 32 before the fault.
+
+The unloaded transfer slowed down between 19944b7 and b32c6a5, and the cause is not known. Syncing indexes at most every 250 ms gained
+nothing. The idle window and the import mark remain as suspects.
 
 Three two-core machines had disks throttled to 55 MiB/s, with 500 logs, 20,000 appends/s and a freeze of 10 s. No run missed a deadline.
 **The scheduler (before b32c6a5's weight) is a little worse there:**
@@ -83,7 +89,7 @@ unfinished transfer is durable. The three changes were not timed apart.
 |---|---|---|---|
 | `lookups-after-power-loss-one-log`: appends missed from 5 s | 114,299 | 372,558 | 0 |
 | The same with 2,000 logs: misses; slowest lookup | | 0; 0.2 s | 0; 0.1 s, and 1.7 s at 6% steal |
-| `restart-during-catch-up`: all transfers resume after a power loss | 5.8 s | 3.8 s | 0.5 s |
+| `restart-during-catch-up`: all transfers resume after a power loss | 5.8 s | 3.8 s | 0.5 and 1.3 s |
 | The same after a kill | 0.5 s | 0.5 s | 0.5 s |
 
 The first version of the mark used its position although no frame verified there. `TestImportMarkOfAnotherHistoryIsIgnored` found that.
