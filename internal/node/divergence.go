@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/wal"
 )
@@ -21,7 +21,7 @@ const digestDiskTimeout = time.Second
 
 // ReplicaDigest identifies everything that a replica has applied.
 type ReplicaDigest struct {
-	apply.Digest
+	engine.Digest
 	Log     ids.LogID
 	Replica ids.ReplicaID
 	// IsDiverged means that the replica has stopped because its log has two histories.

@@ -10,7 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -131,7 +131,7 @@ func convertReadError(err error) error {
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "read ended early: %v", err)
 	case errors.Is(err, store.ErrCorrupt):
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the records are being repaired from another replica: %v", err)
-	case errors.Is(err, apply.ErrUnknownLog), errors.Is(err, store.ErrClosed):
+	case errors.Is(err, engine.ErrUnknownLog), errors.Is(err, store.ErrClosed):
 		return &NotLeaderError{}
 	default:
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INTERNAL, "read failed: %v", err)

@@ -5,7 +5,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
@@ -68,7 +68,7 @@ func (n *Node) ClearFaults() error {
 	n.faultMutex.Lock()
 	defer n.faultMutex.Unlock()
 	n.faultFS.SetFaults(vfs.Faults{})
-	n.applyThrottle = apply.Throttle{}
+	n.applyThrottle = engine.Throttle{}
 	n.engine.SetThrottle(n.applyThrottle)
 	n.clockOffset.Store(0)
 	n.transport.ClearFaults()

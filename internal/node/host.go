@@ -12,7 +12,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// hostedReplica is the replica.Host of one replica and the apply.Listener of its log. The fields after leader
+// hostedReplica is the replica.Host of one replica and the engine.Listener of its log. The fields after leader
 // belong to the shard's goroutine.
 type hostedReplica struct {
 	shard  *shard

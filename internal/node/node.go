@@ -22,8 +22,8 @@ import (
 	"github.com/saltmarsh/weir/internal/peer/liveness"
 	"github.com/saltmarsh/weir/internal/peer/snapshot"
 	"github.com/saltmarsh/weir/internal/peer/transport"
-	"github.com/saltmarsh/weir/internal/storage/apply"
 	"github.com/saltmarsh/weir/internal/storage/archive"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/storage/wal"
@@ -47,7 +47,7 @@ type Node struct {
 	pool       *flow.Pool
 	admission  *admission.Shared
 	wal        *wal.WAL
-	engine     *apply.Engine
+	engine     *engine.Engine
 	archives   *archive.Directory
 	transport  *transport.Transport
 	monitor    atomic.Pointer[liveness.Monitor]
@@ -93,7 +93,7 @@ type Node struct {
 	// faultFS is nil without Config.FaultInjection. faultMutex guards applyThrottle.
 	faultFS       *vfs.FaultFS
 	faultMutex    sync.Mutex
-	applyThrottle apply.Throttle
+	applyThrottle engine.Throttle
 	clockOffset   atomic.Int64
 
 	closeOnce sync.Once
@@ -173,7 +173,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 	if err := n.recordRollbackMark(recovered); err != nil {
 		return nil, errors.Join(err, n.wal.Close())
 	}
-	n.engine, err = apply.New(apply.Options{
+	n.engine, err = engine.New(engine.Options{
 		FS:           n.fileSystem,
 		Directory:    storeDirectory,
 		WAL:          n.wal,

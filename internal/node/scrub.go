@@ -7,7 +7,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/sys/pace"
@@ -51,7 +51,7 @@ func (n *Node) reportDamage(log ids.LogID, err error) {
 // snapshotStore reports the damage that a transfer finds. If no other source is reachable, the recovery cannot
 // continue until this one has repaired itself.
 type snapshotStore struct {
-	*apply.Engine
+	*engine.Engine
 	node *Node
 }
 
@@ -108,7 +108,7 @@ func (n *Node) repairRecords(ctx context.Context, log ids.LogID, class iosched.C
 		return n.snapshots.FetchChunk(ctx, log, sources, from)
 	})
 	n.metrics.repairedBytes.Add(float64(repairedBytes))
-	if errors.Is(err, apply.ErrUnknownLog) || errors.Is(err, store.ErrTrimmed) && !errors.Is(err, store.ErrCorrupt) {
+	if errors.Is(err, engine.ErrUnknownLog) || errors.Is(err, store.ErrTrimmed) && !errors.Is(err, store.ErrCorrupt) {
 		return nil
 	}
 	return err

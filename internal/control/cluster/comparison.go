@@ -9,7 +9,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
-	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
@@ -104,7 +104,7 @@ func decodeDigests(messages []*clusterv1.ReplicaDigest) []node.ReplicaDigest {
 	for i, message := range messages {
 		digests[i] = node.ReplicaDigest{
 			Log: ids.LogID(message.LogId), Replica: ids.ReplicaID(message.ReplicaId), IsDiverged: message.Diverged,
-			Digest: apply.Digest{AppliedIndex: message.AppliedIndex, NextOffset: message.NextOffset, Hash: message.Hash},
+			Digest: engine.Digest{AppliedIndex: message.AppliedIndex, NextOffset: message.NextOffset, Hash: message.Hash},
 		}
 	}
 	return digests

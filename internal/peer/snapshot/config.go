@@ -13,7 +13,7 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
-// Store is the part of *apply.Engine that transfers use. Its methods are documented there.
+// Store is the part of *engine.Engine that transfers use. Its methods are documented there.
 type Store interface {
 	Snapshot(log ids.LogID) (checkpoint checkpoint.Checkpoint, end store.Position, err error)
 	Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
@@ -27,7 +27,7 @@ type Store interface {
 // Config configures a Manager.
 type Config struct {
 	Transport *transport.Transport
-	// Store is the node's *apply.Engine.
+	// Store is the node's *engine.Engine.
 	Store Store
 	// PeerStatus is liveness.Monitor.Peer.
 	PeerStatus func(node ids.NodeID) liveness.PeerStatus

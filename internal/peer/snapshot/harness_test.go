@@ -20,7 +20,7 @@ import (
 	"github.com/saltmarsh/weir/internal/peer/liveness"
 	"github.com/saltmarsh/weir/internal/peer/transport"
 	"github.com/saltmarsh/weir/internal/record"
-	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -42,7 +42,7 @@ type testNode struct {
 	*Manager
 	id        ids.NodeID
 	address   string
-	engine    *apply.Engine
+	engine    *engine.Engine
 	wal       *wal.WAL
 	transport *transport.Transport
 	suspected atomic.Uint32 // one node ID
@@ -72,7 +72,7 @@ func startNode(t testing.TB, id ids.NodeID, setup nodeSetup) *testNode {
 		FS: setup.fileSystem, Directory: filepath.Join("/", setup.directory, "wal"), MinSegmentBytes: 256 << 10,
 	})
 	require.NoError(t, err)
-	n.engine, err = apply.New(apply.Options{
+	n.engine, err = engine.New(engine.Options{
 		FS: setup.fileSystem, Directory: filepath.Join("/", setup.directory, "logs"), WAL: n.wal, Logger: logger,
 		OnFailure: func(err error) { t.Errorf("node=%d: apply failed: %v", id, err) },
 	})

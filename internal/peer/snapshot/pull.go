@@ -117,7 +117,7 @@ func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, req
 }
 
 // FetchChunk returns the verified chunk of log at position from, out of the first of sources that has it.
-// It is the fetch function of apply.Engine.Scrub, and blocks.
+// It is the fetch function of engine.Engine.Scrub, and blocks.
 func (m *Manager) FetchChunk(ctx context.Context, log ids.LogID, sources []ids.NodeID, from store.Position) (store.Chunk, error) {
 	failures := []error{fmt.Errorf("no source has log=%d at position=%d", log, from.Byte)}
 	for _, source := range sources {

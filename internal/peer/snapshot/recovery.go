@@ -10,7 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/storage/apply"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
@@ -171,11 +171,11 @@ func (r *recovery) installCheckpoint(log ids.LogID, checkpoint checkpoint.Checkp
 	// The replica may cancel the recovery as a result of this very installation, so only Close aborts it.
 	err := m.config.Store.Install(m.ctx, log, checkpoint)
 	// After a forced recovery, inherited bytes of the former history may begin beyond the end of the new one.
-	if errors.Is(err, store.ErrDiverged) || errors.Is(err, apply.ErrIncompleteSnapshot) && raft.IsForcedTerm(checkpoint.Term) {
+	if errors.Is(err, store.ErrDiverged) || errors.Is(err, engine.ErrIncompleteSnapshot) && raft.IsForcedTerm(checkpoint.Term) {
 		// The imported bytes are unusable, and no later chunk would replace them.
 		err = errors.Join(err, m.config.Store.DiscardImport(log))
 	}
-	if err != nil && !errors.Is(err, apply.ErrStaleSnapshot) {
+	if err != nil && !errors.Is(err, engine.ErrStaleSnapshot) {
 		return fmt.Errorf("install checkpoint at index=%d: %w", checkpoint.Index, err)
 	}
 	if err == nil {

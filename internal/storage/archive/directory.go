@@ -27,7 +27,7 @@ const (
 // ErrNotFound means that no archive with records has the given ID.
 var ErrNotFound = errors.New("archive not found")
 
-// Source holds the records of stopped replicas. apply.Engine implements it.
+// Source holds the records of stopped replicas. engine.Engine implements it.
 type Source interface {
 	ExtractRecords(log ids.LogID, destination *store.Directory) (map[uint64]store.Extent, error)
 	MoveStores(log ids.LogID, destination string) error

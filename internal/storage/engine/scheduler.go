@@ -1,7 +1,9 @@
-package apply
+package engine
 
 import (
+	"context"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
@@ -76,53 +78,62 @@ type scheduler struct {
 	timer       *time.Timer
 }
 
+// applier queues committed entries, and writes them to the stores on its workers.
+type applier struct {
+	*logTable
+	checkpointer *checkpointer
+	scheduler    scheduler
+	delay        delayEstimator
+	applyReady   sync.Cond
+}
+
 // Submit queues task without blocking; Listener.OnApplied follows. Entries that a snapshot covers are skipped.
-func (e *Engine) Submit(id ids.LogID, submitted checkpoint.ApplyTask) {
+func (a *applier) Submit(id ids.LogID, submitted checkpoint.ApplyTask) {
 	if len(submitted.Entries) == 0 {
 		return
 	}
 	now := time.Now()
-	e.updateLog(id, func(log *appliedLog) {
+	a.updateLog(id, func(log *appliedLog) {
 		log.tasks = append(log.tasks, task{ApplyTask: submitted, submitTime: now})
-		e.delay.addTask(now)
-		e.scheduleApply(log)
+		a.delay.addTask(now)
+		a.scheduleApply(log)
 	})
 }
 
 // SetThrottle replaces the injected limit.
-func (e *Engine) SetThrottle(throttle Throttle) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	waiting := append(e.scheduler.unthrottled, e.scheduler.throttled...)
-	e.scheduler = scheduler{throttle: throttle, timer: e.scheduler.timer}
+func (a *applier) SetThrottle(throttle Throttle) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	waiting := append(a.scheduler.unthrottled, a.scheduler.throttled...)
+	a.scheduler = scheduler{throttle: throttle, timer: a.scheduler.timer}
 	for _, log := range waiting {
 		log.isInApplyQueue = false
-		e.scheduleApply(log)
+		a.scheduleApply(log)
 	}
 }
 
 func (l *appliedLog) canApply() bool { return len(l.tasks) > 0 && !l.isSuspended && !l.isApplying }
 
-// scheduleApply requires e.mutex.
-func (e *Engine) scheduleApply(log *appliedLog) {
+// scheduleApply requires a.mutex.
+func (a *applier) scheduleApply(log *appliedLog) {
 	if log.isInApplyQueue || !log.canApply() {
 		return
 	}
 	log.isInApplyQueue = true
-	if e.scheduler.throttle.covers(log.id) {
-		e.scheduler.throttled.push(log)
+	if a.scheduler.throttle.covers(log.id) {
+		a.scheduler.throttled.push(log)
 	} else {
-		e.scheduler.unthrottled.push(log)
+		a.scheduler.unthrottled.push(log)
 	}
-	e.applyReady.Signal()
+	a.applyReady.Signal()
 }
 
 // takeSlice waits for work. It returns false once the engine has stopped.
-func (e *Engine) takeSlice() (slice, bool) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	s := &e.scheduler
-	for !e.isStopped {
+func (a *applier) takeSlice() (slice, bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	s := &a.scheduler
+	for !a.isStopped {
 		var log *appliedLog
 		var throttle Throttle
 		switch {
@@ -131,7 +142,7 @@ func (e *Engine) takeSlice() (slice, bool) {
 		case len(s.unthrottled) > 0:
 			log = s.unthrottled.pop()
 		default:
-			e.waitForWork()
+			a.waitForWork()
 			continue
 		}
 		if log.isInApplyQueue = false; !log.canApply() {
@@ -147,26 +158,26 @@ func (e *Engine) takeSlice() (slice, bool) {
 		}
 		if len(s.throttled) > 0 {
 			// Another worker must serve that queue, or set its timer, in case this one blocks.
-			e.applyReady.Signal()
+			a.applyReady.Signal()
 		}
 		return next, true
 	}
 	return slice{}, false
 }
 
-// waitForWork requires e.mutex. It also returns when the throttle allows another slice.
-func (e *Engine) waitForWork() {
-	if s := &e.scheduler; len(s.throttled) > 0 {
+// waitForWork requires a.mutex. It also returns when the throttle allows another slice.
+func (a *applier) waitForWork() {
+	if s := &a.scheduler; len(s.throttled) > 0 {
 		if s.timer != nil {
 			s.timer.Stop()
 		}
 		s.timer = time.AfterFunc(time.Until(s.throttleEnd), func() {
-			e.mutex.Lock()
-			defer e.mutex.Unlock()
-			e.applyReady.Signal()
+			a.mutex.Lock()
+			defer a.mutex.Unlock()
+			a.applyReady.Signal()
 		})
 	}
-	e.applyReady.Wait()
+	a.applyReady.Wait()
 }
 
 // cutSlice returns the next slice of log's first task. A task's configuration is valid only from its last
@@ -186,29 +197,55 @@ func cutSlice(log *appliedLog, throttle Throttle) slice {
 }
 
 // finishSlice records that applied is done, and reports its task if that is complete.
-func (e *Engine) finishSlice(applied slice, needsCheckpoint bool) {
+func (a *applier) finishSlice(applied slice, needsCheckpoint bool) {
 	log, now := applied.log, time.Now()
 	lastIndex := applied.Entries[len(applied.Entries)-1].Index
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if !e.isClosed(log) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.isClosed(log) {
 		log.dirtyBytes += applied.byteCount + entryOverheadBytes*uint64(len(applied.Entries))
 		log.needsCheckpoint = log.needsCheckpoint || needsCheckpoint
 		first := &log.tasks[0]
 		if first.Entries = first.Entries[len(applied.Entries):]; len(first.Entries) == 0 {
-			e.delay.completeTask(first.submitTime, now)
+			a.delay.completeTask(first.submitTime, now)
 			count := copy(log.tasks, log.tasks[1:])
 			log.tasks[count], log.tasks = task{}, log.tasks[:count]
 			// isApplying stays set during the call, which keeps the log's reports in order.
-			e.mutex.Unlock()
+			a.mutex.Unlock()
 			log.reportApplied(lastIndex)
-			e.mutex.Lock()
+			a.mutex.Lock()
 		}
 	}
 	log.isApplying = false
-	e.scheduleApply(log)
-	e.scheduleCheckpoint(log)
+	a.scheduleApply(log)
+	a.checkpointer.scheduleCheckpoint(log)
 	if log.isSuspended || log.isDeleted {
-		e.logChanged.Broadcast()
+		a.logChanged.Broadcast()
 	}
+}
+
+func (a *applier) resume(log *appliedLog) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	log.isSuspended = false
+	a.scheduleApply(log)
+	a.checkpointer.scheduleCheckpoint(log)
+	a.logChanged.Broadcast()
+}
+
+// suspend waits until no slice or checkpoint of log is in flight. Unless it fails, the caller must resume.
+func (a *applier) suspend(ctx context.Context, log *appliedLog) error {
+	a.mutex.Lock()
+	err := a.waitUntil(ctx, log, func() bool { return !log.isSuspended })
+	if err != nil {
+		a.mutex.Unlock()
+		return err
+	}
+	log.isSuspended = true
+	err = a.waitUntil(ctx, log, log.isIdle)
+	a.mutex.Unlock()
+	if err != nil {
+		a.resume(log)
+	}
+	return err
 }

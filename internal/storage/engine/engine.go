@@ -1,12 +1,10 @@
-package apply
+package engine
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"log/slog"
 	"sync"
-	"time"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -73,29 +71,15 @@ type Listener interface {
 	OnSnapshotReady(log ids.LogID, checkpoint checkpoint.Checkpoint, keys []sequencer.Key)
 }
 
-// Engine applies the committed entries of all replicas on a node. All methods are safe for concurrent use.
+// Engine stores the committed entries of all replicas on a node. All methods are safe for concurrent use.
 type Engine struct {
-	options    Options
-	directory  *store.Directory
-	goroutines sync.WaitGroup
-	openSlots  chan struct{}
+	*logTable
+	*applier
+	*checkpointer
+	*importer
+	openSlots chan struct{}
 	// orphanMutex keeps RemoveOrphans from deleting the files of a log that is being opened.
 	orphanMutex iolock.Mutex
-
-	// mutex guards the fields below and each log's scheduling state. It is never held across I/O.
-	mutex     sync.Mutex
-	logs      map[ids.LogID]*appliedLog
-	isStopped bool
-	scheduler scheduler
-	delay     delayEstimator
-	// syncQueues holds the logs that await a sync batch, and synced those that await the committer.
-	syncQueues syncQueues
-	synced     []*checkpointJob
-	// batchTime is when the last batch of checkpoints began, and syncCount the number of batches in progress.
-	batchTime time.Time
-	syncCount int
-	// Each condition variable uses mutex. logChanged wakes callers that wait for one log's state.
-	applyReady, syncReady, commitReady, logChanged sync.Cond
 }
 
 // New starts an engine. It lists options.Directory and opens no log.
@@ -110,12 +94,15 @@ func New(options Options) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Engine{
-		options: options, directory: directory,
-		openSlots: make(chan struct{}, maxConcurrentOpens),
-		logs:      map[ids.LogID]*appliedLog{},
+	table := &logTable{options: options, directory: directory, logs: map[ids.LogID]*appliedLog{}}
+	e := &Engine{logTable: table, openSlots: make(chan struct{}, maxConcurrentOpens)}
+	e.checkpointer = &checkpointer{logTable: table}
+	e.applier = &applier{logTable: table, checkpointer: e.checkpointer}
+	e.importer = &importer{logTable: table, applier: e.applier, checkpointer: e.checkpointer}
+	e.conditions = []*sync.Cond{&e.applyReady, &e.syncReady, &e.commitReady, &e.logChanged}
+	for _, condition := range e.conditions {
+		condition.L = &e.mutex
 	}
-	e.applyReady.L, e.syncReady.L, e.commitReady.L, e.logChanged.L = &e.mutex, &e.mutex, &e.mutex, &e.mutex
 	for range options.Workers {
 		e.goroutines.Go(e.runApplyWorker)
 	}
@@ -149,70 +136,6 @@ func (e *Engine) SetBufferLimit(limitBytes int64) { e.directory.SetBufferLimit(l
 // Stop makes blocked and later calls fail, without waiting. A node calls it once it has stopped answering
 // OnSnapshotReady, before it waits for the callers of Install. Close must still follow.
 func (e *Engine) Stop() { e.stop() }
-
-// stop ends all goroutines and waits, and reports whether the engine was running.
-func (e *Engine) stop() bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	wasRunning := !e.isStopped
-	e.isStopped = true
-	e.applyReady.Broadcast()
-	e.syncReady.Broadcast()
-	e.commitReady.Broadcast()
-	e.logChanged.Broadcast()
-	return wasRunning
-}
-
-// fail stops the engine after an error from which it cannot recover, and returns err.
-func (e *Engine) fail(err error) error {
-	if e.stop() && e.options.OnFailure != nil {
-		e.options.OnFailure(err)
-	}
-	return err
-}
-
-// isClosed requires e.mutex.
-func (e *Engine) isClosed(log *appliedLog) bool { return e.isStopped || log.isDeleted }
-
-// waitUntil requires e.mutex. It returns once condition holds, ctx is done or log is closed.
-func (e *Engine) waitUntil(ctx context.Context, log *appliedLog, condition func() bool) error {
-	if !condition() {
-		defer context.AfterFunc(ctx, func() {
-			e.mutex.Lock()
-			defer e.mutex.Unlock()
-			e.logChanged.Broadcast()
-		})()
-	}
-	for ; !e.isClosed(log); e.logChanged.Wait() {
-		if condition() {
-			return nil
-		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-	}
-	return ErrUnknownLog
-}
-
-// getLog returns the log once its files are open.
-func (e *Engine) getLog(id ids.LogID) (*appliedLog, error) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	log := e.logs[id]
-	if log == nil {
-		return nil, ErrUnknownLog
-	}
-	return log, e.waitUntil(context.Background(), log, func() bool { return log.isOpen })
-}
-
-// updateLog calls update under e.mutex, unless the log is unknown or closed.
-func (e *Engine) updateLog(id ids.LogID, update func(*appliedLog)) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if log := e.logs[id]; log != nil && !e.isClosed(log) {
-		update(log)
-	}
-}
 
 // translateError reports a store that was closed under a call as an unknown log.
 func translateError(err error) error {

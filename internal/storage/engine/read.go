@@ -1,8 +1,9 @@
-package apply
+package engine
 
 import (
 	"fmt"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -83,4 +84,29 @@ func (e *Engine) LookupKey(id ids.LogID, key []byte, limit uint64, maxRecords, m
 		return err
 	})
 	return records, err
+}
+
+// Snapshot returns the log's state as of its applied index, and the stream position that a receiver must
+// reach to install it. It waits at most for one slice.
+func (e *Engine) Snapshot(id ids.LogID) (checkpoint checkpoint.Checkpoint, end store.Position, err error) {
+	log, err := e.getLog(id)
+	if err != nil {
+		return checkpoint, end, err
+	}
+	log.stateMutex.Lock()
+	defer log.stateMutex.Unlock()
+	if log.isAhead {
+		return checkpoint, end, ErrUnknownLog
+	}
+	return log.state.createCheckpoint(), log.state.extent.End, nil
+}
+
+// Export returns verified whole frames from position from, up to cap(buffer) bytes and in buffer, except that
+// a larger first frame is returned by itself. After store.ErrDiverged the receiver must call DiscardImport.
+func (e *Engine) Export(id ids.LogID, from store.Position, buffer []byte) (chunk store.Chunk, err error) {
+	err = e.readView(id, func(v *view) (err error) {
+		chunk, err = v.store.Export(from, v.extent.End, buffer)
+		return err
+	})
+	return chunk, err
 }

@@ -1,4 +1,4 @@
-package apply
+package engine
 
 import "time"
 
@@ -55,8 +55,8 @@ func (d *delayEstimator) getDelay(now time.Time) time.Duration {
 
 // Delay returns the recent mean time from Submit to OnApplied or, if greater, the time for which tasks have
 // been pending while none has completed. It does not block.
-func (e *Engine) Delay() time.Duration {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return e.delay.getDelay(time.Now())
+func (a *applier) Delay() time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.delay.getDelay(time.Now())
 }

@@ -1,4 +1,4 @@
-package apply
+package engine
 
 import (
 	"context"
@@ -23,40 +23,28 @@ const (
 	maxUnsyncedImportBytes = 64 << 20
 )
 
-// Snapshot returns the log's state as of its applied index, and the stream position that a receiver must
-// reach to install it. It waits at most for one slice.
-func (e *Engine) Snapshot(id ids.LogID) (checkpoint checkpoint.Checkpoint, end store.Position, err error) {
-	log, err := e.getLog(id)
-	if err != nil {
-		return checkpoint, end, err
-	}
-	log.stateMutex.Lock()
-	defer log.stateMutex.Unlock()
-	if log.isAhead {
-		return checkpoint, end, ErrUnknownLog
-	}
-	return log.state.createCheckpoint(), log.state.extent.End, nil
-}
-
-// Export returns verified whole frames from position from, up to cap(buffer) bytes and in buffer, except that
-// a larger first frame is returned by itself. After store.ErrDiverged the receiver must call DiscardImport.
-func (e *Engine) Export(id ids.LogID, from store.Position, buffer []byte) (chunk store.Chunk, err error) {
-	err = e.readView(id, func(v *view) (err error) {
-		chunk, err = v.store.Export(from, v.extent.End, buffer)
-		return err
-	})
-	return chunk, err
+// importer receives a snapshot's bytes and installs its state. An install has these steps:
+//
+//  1. The transfer calls Install, which waits until the imported bytes are durable, and suspends the log.
+//  2. Listener.OnSnapshotReady passes the checkpoint to the replica's shard.
+//  3. If Raft accepts it, the replica writes a snapshot record to the WAL.
+//  4. The shard calls FinishInstall with Raft's decision, for which Install has waited.
+//  5. Install adopts an accepted state, and resumes the log.
+type importer struct {
+	*logTable
+	applier      *applier
+	checkpointer *checkpointer
 }
 
 // receive calls operation under the log's importMutex.
-func (e *Engine) receive(id ids.LogID, operation func(*appliedLog) error) error {
-	log, err := e.getLog(id)
+func (im *importer) receive(id ids.LogID, operation func(*appliedLog) error) error {
+	log, err := im.getLog(id)
 	if err != nil {
 		return err
 	}
 	log.importMutex.Lock()
 	defer log.importMutex.Unlock()
-	if err := e.checkOpen(log); err != nil {
+	if err := im.checkOpen(log); err != nil {
 		return err
 	}
 	return translateError(operation(log))
@@ -80,8 +68,8 @@ func (l *appliedLog) replaceStaged(replacement *store.Store) error {
 }
 
 // ImportPosition returns the end of the receiver's verified bytes. It survives restarts.
-func (e *Engine) ImportPosition(id ids.LogID) (position store.Position, err error) {
-	err = e.receive(id, func(log *appliedLog) error {
+func (im *importer) ImportPosition(id ids.LogID) (position store.Position, err error) {
+	err = im.receive(id, func(log *appliedLog) error {
 		log.wasTruncated.Store(false)
 		position = log.getImportStore().Extent().End
 		return nil
@@ -92,13 +80,13 @@ func (e *Engine) ImportPosition(id ids.LogID) (position store.Position, err erro
 // Import verifies and stores chunk, and returns the new ImportPosition. It does not retain chunk.Frames, but
 // may overwrite their whole capacity. It syncs in the background, together with checkpoints, and blocks while too many
 // bytes are unsynced.
-func (e *Engine) Import(ctx context.Context, id ids.LogID, chunk store.Chunk) (position store.Position, err error) {
+func (im *importer) Import(ctx context.Context, id ids.LogID, chunk store.Chunk) (position store.Position, err error) {
 	end, err := chunk.Verify()
 	if err != nil {
 		return position, err
 	}
-	err = e.receive(id, func(log *appliedLog) error {
-		target, err := e.prepareImport(log, chunk.Start)
+	err = im.receive(id, func(log *appliedLog) error {
+		target, err := im.prepareImport(log, chunk.Start)
 		if err != nil {
 			return err
 		}
@@ -107,20 +95,20 @@ func (e *Engine) Import(ctx context.Context, id ids.LogID, chunk store.Chunk) (p
 		}
 		log.importSegmentByte.Store(target.SegmentStartByte())
 		position = target.Extent().End
-		return e.countImport(ctx, log, uint64(len(chunk.Frames)))
+		return im.countImport(ctx, log, uint64(len(chunk.Frames)))
 	})
 	return position, err
 }
 
 // PredictFileOffset returns the likely file offset of the chunk at streamByte, by which the caller can align it for
 // store.Store.Import. The caller names its chunks in order, and may be ahead of their imports. It does not block.
-func (e *Engine) PredictFileOffset(id ids.LogID, streamByte uint64) uint64 {
-	log, err := e.getLog(id)
+func (im *importer) PredictFileOffset(id ids.LogID, streamByte uint64) uint64 {
+	log, err := im.getLog(id)
 	if err != nil {
 		return 0
 	}
 	segmentByte := log.importSegmentByte.Load()
-	if streamByte-segmentByte < e.directory.SegmentBytes() {
+	if streamByte-segmentByte < im.directory.SegmentBytes() {
 		return streamByte - segmentByte
 	}
 	// The first chunk beyond a full segment begins the next one.
@@ -132,7 +120,7 @@ func (e *Engine) PredictFileOffset(id ids.LogID, streamByte uint64) uint64 {
 }
 
 // prepareImport returns the store for frames from position start. A gap means that the source has trimmed.
-func (e *Engine) prepareImport(log *appliedLog, start store.Position) (*store.Store, error) {
+func (im *importer) prepareImport(log *appliedLog, start store.Position) (*store.Store, error) {
 	target := log.getImportStore()
 	if start.Byte <= target.Extent().End.Byte {
 		return target, nil
@@ -145,65 +133,65 @@ func (e *Engine) prepareImport(log *appliedLog, start store.Position) (*store.St
 		name.Generation = max(name.Generation, staged.Name().Generation)
 	}
 	name.Generation++
-	staged, err := e.directory.Open(name, store.Extent{Start: start, End: start})
+	staged, err := im.directory.Open(name, store.Extent{Start: start, End: start})
 	if err != nil {
 		return nil, err
 	}
-	e.logRemovalError(log, log.replaceStaged(staged))
+	im.logRemovalError(log, log.replaceStaged(staged))
 	return staged, nil
 }
 
-func (e *Engine) countImport(ctx context.Context, log *appliedLog, byteCount uint64) error {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
+func (im *importer) countImport(ctx context.Context, log *appliedLog, byteCount uint64) error {
+	im.mutex.Lock()
+	defer im.mutex.Unlock()
 	if log.importedBytes += byteCount; log.importedBytes-log.requestedImportBytes >= importSyncBytes {
 		log.requestedImportBytes, log.needsCheckpoint = log.importedBytes, true
-		e.scheduleCheckpoint(log)
+		im.checkpointer.scheduleCheckpoint(log)
 	}
-	return e.waitUntil(ctx, log, func() bool { return log.importedBytes-log.syncedImportBytes < maxUnsyncedImportBytes })
+	return im.waitUntil(ctx, log, func() bool { return log.importedBytes-log.syncedImportBytes < maxUnsyncedImportBytes })
 }
 
 // DiscardImport drops the bytes beyond the applied position.
-func (e *Engine) DiscardImport(id ids.LogID) error {
-	return e.receive(id, func(log *appliedLog) error {
-		if err := e.suspend(context.Background(), log); err != nil {
+func (im *importer) DiscardImport(id ids.LogID) error {
+	return im.receive(id, func(log *appliedLog) error {
+		if err := im.applier.suspend(context.Background(), log); err != nil {
 			return err
 		}
-		defer e.resume(log)
-		return e.discardUnapplied(log)
+		defer im.applier.resume(log)
+		return im.discardUnapplied(log)
 	})
 }
 
 // discardUnapplied runs while the log is suspended.
-func (e *Engine) discardUnapplied(log *appliedLog) error {
-	e.logRemovalError(log, log.replaceStaged(nil))
+func (im *importer) discardUnapplied(log *appliedLog) error {
+	im.logRemovalError(log, log.replaceStaged(nil))
 	log.wasTruncated.Store(true)
 	err := log.primary.Truncate(log.view.Load().extent.End)
 	if err != nil && !errors.Is(err, store.ErrClosed) {
-		return e.fail(fmt.Errorf("truncate log %d: %w", log.id, err))
+		return im.fail(fmt.Errorf("truncate log %d: %w", log.id, err))
 	}
 	return err
 }
 
 // Install syncs the imported bytes, hands checkpoint to Listener.OnSnapshotReady and returns after
 // FinishInstall. Once the listener has been called, ctx no longer interrupts it.
-func (e *Engine) Install(ctx context.Context, id ids.LogID, checkpoint checkpoint.Checkpoint) error {
+func (im *importer) Install(ctx context.Context, id ids.LogID, checkpoint checkpoint.Checkpoint) error {
 	state, err := decodeAppliedState(checkpoint)
 	if err != nil {
 		return err
 	}
-	return e.receive(id, func(log *appliedLog) error {
-		if err := e.waitForImportSync(ctx, log); err != nil {
+	return im.receive(id, func(log *appliedLog) error {
+		if err := im.waitForImportSync(ctx, log); err != nil {
 			return err
 		}
-		if err := e.suspend(ctx, log); err != nil {
+		if err := im.applier.suspend(ctx, log); err != nil {
 			return err
 		}
-		defer e.resume(log)
-		err := e.installState(log, state)
+		defer im.applier.resume(log)
+		err := im.installState(log, state)
 		if errors.Is(err, store.ErrDiverged) || errors.Is(err, store.ErrCorrupt) {
 			// No further transfer would replace the imported bytes that are wrong.
-			err = errors.Join(err, e.discardUnapplied(log))
+			err = errors.Join(err, im.discardUnapplied(log))
 		}
 		return err
 	})
@@ -211,18 +199,18 @@ func (e *Engine) Install(ctx context.Context, id ids.LogID, checkpoint checkpoin
 
 // waitForImportSync makes the imported bytes durable in a batch of checkpoints. Thousands of small recoveries then
 // share a few syncs, and installState usually finds nothing left to sync.
-func (e *Engine) waitForImportSync(ctx context.Context, log *appliedLog) error {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
+func (im *importer) waitForImportSync(ctx context.Context, log *appliedLog) error {
+	im.mutex.Lock()
+	defer im.mutex.Unlock()
 	if log.syncedImportBytes < log.importedBytes {
 		log.requestedImportBytes, log.needsCheckpoint = log.importedBytes, true
-		e.scheduleCheckpoint(log)
+		im.checkpointer.scheduleCheckpoint(log)
 	}
-	return e.waitUntil(ctx, log, func() bool { return log.syncedImportBytes >= log.importedBytes })
+	return im.waitUntil(ctx, log, func() bool { return log.syncedImportBytes >= log.importedBytes })
 }
 
 // installState runs while the log is suspended.
-func (e *Engine) installState(log *appliedLog, state appliedState) error {
+func (im *importer) installState(log *appliedLog, state appliedState) error {
 	previous := log.view.Load()
 	if state.index <= previous.index {
 		return fmt.Errorf("%w: index=%d appliedIndex=%d", ErrStaleSnapshot, state.index, previous.index)
@@ -232,7 +220,7 @@ func (e *Engine) installState(log *appliedLog, state appliedState) error {
 		return err
 	}
 	state.generation, state.extent.Start = target.Name().Generation, target.PlanTrim(state.sequencer.FirstOffset())
-	if err := e.syncStore(target); err != nil {
+	if err := im.syncStore(target); err != nil {
 		return err
 	}
 	keys, err := state.loadKeys(target)
@@ -247,7 +235,7 @@ func (e *Engine) installState(log *appliedLog, state appliedState) error {
 	// The replica may read up to the snapshot's end as soon as it has been told of it.
 	log.publishView(target, &state)
 	log.listener.OnSnapshotReady(log.id, checkpoint, keys)
-	if err := e.waitForInstallResult(log, state.index); err != nil {
+	if err := im.waitForInstallResult(log, state.index); err != nil {
 		log.view.Store(previous)
 		return err
 	}
@@ -261,7 +249,7 @@ func (e *Engine) installState(log *appliedLog, state appliedState) error {
 		log.staged.Store(nil)
 		err = previous.store.Remove()
 	}
-	e.logRemovalError(log, errors.Join(err, target.RemoveBefore(state.extent.Start)))
+	im.logRemovalError(log, errors.Join(err, target.RemoveBefore(state.extent.Start)))
 	return nil
 }
 
@@ -279,10 +267,10 @@ func (l *appliedLog) findCoveringStore(state *appliedState) (*store.Store, error
 		ErrIncompleteSnapshot, state.sequencer.FirstOffset(), state.extent.End, l.getImportStore().Extent())
 }
 
-func (e *Engine) waitForInstallResult(log *appliedLog, index uint64) error {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if err := e.waitUntil(context.Background(), log, func() bool { return log.installResult != nil }); err != nil {
+func (im *importer) waitForInstallResult(log *appliedLog, index uint64) error {
+	im.mutex.Lock()
+	defer im.mutex.Unlock()
+	if err := im.waitUntil(context.Background(), log, func() bool { return log.installResult != nil }); err != nil {
 		return err
 	}
 	accepted := *log.installResult
@@ -295,11 +283,11 @@ func (e *Engine) waitForInstallResult(log *appliedLog, index uint64) error {
 
 // FinishInstall answers one OnSnapshotReady, exactly once and without blocking: true once the WAL snapshot
 // record is durable, or false if the replica refused the snapshot.
-func (e *Engine) FinishInstall(id ids.LogID, accepted bool) {
-	e.updateLog(id, func(log *appliedLog) {
+func (im *importer) FinishInstall(id ids.LogID, accepted bool) {
+	im.updateLog(id, func(log *appliedLog) {
 		if log.isSuspended && log.isOpen {
 			log.installResult = &accepted
-			e.logChanged.Broadcast()
+			im.logChanged.Broadcast()
 		}
 	})
 }

@@ -1,4 +1,4 @@
-package apply
+package engine
 
 import (
 	"math/rand/v2"

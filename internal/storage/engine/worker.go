@@ -1,4 +1,4 @@
-package apply
+package engine
 
 import (
 	"errors"
@@ -21,18 +21,18 @@ const (
 	maxIdleBufferBytes = 4 * maxSliceBytes
 )
 
-func (e *Engine) runApplyWorker() {
+func (a *applier) runApplyWorker() {
 	var buffer []byte
 	for {
-		next, ok := e.takeSlice()
+		next, ok := a.takeSlice()
 		if !ok {
 			return
 		}
-		hasTrimmed, err := e.applySlice(next, &buffer)
+		hasTrimmed, err := a.applySlice(next, &buffer)
 		if err != nil && !errors.Is(err, ErrUnknownLog) {
-			_ = e.fail(fmt.Errorf("apply log %d: %w", next.log.id, err))
+			_ = a.fail(fmt.Errorf("apply log %d: %w", next.log.id, err))
 		}
-		e.finishSlice(next, hasTrimmed)
+		a.finishSlice(next, hasTrimmed)
 		if cap(buffer) > maxIdleBufferBytes {
 			buffer = nil
 		}
@@ -40,10 +40,10 @@ func (e *Engine) runApplyWorker() {
 }
 
 // applySlice applies the entries of next with one write. hasTrimmed means that a checkpoint would free files.
-func (e *Engine) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err error) {
+func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err error) {
 	log := next.log
 	// The wait comes before the lock, so that it blocks neither checkpoints nor snapshots.
-	if err := e.waitForSpace(log); err != nil {
+	if err := a.waitForSpace(log); err != nil {
 		return false, err
 	}
 	log.stateMutex.Lock()
@@ -70,8 +70,8 @@ func (e *Engine) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err er
 		}
 		if entry.IsEvicted() {
 			if len(loaded) == 0 || entry.Index > loaded[len(loaded)-1].Index {
-				if loaded, err = e.options.WAL.ReadEntries(log.id, entry.Index, lastIndex+1, maxSliceBytes); err != nil {
-					return false, e.explainLoadError(log, err)
+				if loaded, err = a.options.WAL.ReadEntries(log.id, entry.Index, lastIndex+1, maxSliceBytes); err != nil {
+					return false, a.explainLoadError(log, err)
 				}
 			}
 			stored := &loaded[entry.Index-loaded[0].Index]
@@ -84,7 +84,7 @@ func (e *Engine) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err er
 	}
 	*buffer, state.configuration = frames, next.Configuration
 	if len(frames) > 0 {
-		if err := e.writeFrames(log, store.Chunk{Start: before.End, Frames: frames}); err != nil {
+		if err := a.writeFrames(log, store.Chunk{Start: before.End, Frames: frames}); err != nil {
 			return false, err
 		}
 	}
@@ -96,18 +96,8 @@ func (e *Engine) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err er
 	return state.extent.Start != before.Start, nil
 }
 
-// checkOpen returns ErrUnknownLog once log is deleted or the engine has stopped.
-func (e *Engine) checkOpen(log *appliedLog) error {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.isClosed(log) {
-		return ErrUnknownLog
-	}
-	return nil
-}
-
-func (e *Engine) explainLoadError(log *appliedLog, err error) error {
-	return errors.Join(e.checkOpen(log), fmt.Errorf("read evicted entries: %w", err))
+func (a *applier) explainLoadError(log *appliedLog, err error) error {
+	return errors.Join(a.checkOpen(log), fmt.Errorf("read evicted entries: %w", err))
 }
 
 // isOutOfResources reports whether a write that failed with err may succeed later.
@@ -115,31 +105,13 @@ func isOutOfResources(err error) bool {
 	return errors.Is(err, vfs.ErrNoSpace) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EMFILE)
 }
 
-// waitForSpace returns once the store of log may buffer another slice. On a full disk the worker waits in place,
-// because every log would fail alike.
-func (e *Engine) waitForSpace(log *appliedLog) error {
-	for hasWarned := false; ; hasWarned = true {
-		err := log.primary.WaitForSpace()
-		if !isOutOfResources(err) {
-			return err
-		}
-		if !hasWarned {
-			e.options.Logger.Warn("apply is stalled until the write succeeds", "log", log.id, "error", err)
-		}
-		time.Sleep(writeRetryInterval)
-		if err := e.checkOpen(log); err != nil {
-			return err
-		}
-	}
-}
-
 // writeFrames writes chunk, which ends at the log's applied position.
-func (e *Engine) writeFrames(log *appliedLog, chunk store.Chunk) error {
+func (a *applier) writeFrames(log *appliedLog, chunk store.Chunk) error {
 	err := log.primary.WriteVerified(chunk, log.state.extent.End)
 	if !errors.Is(err, store.ErrDiverged) && !errors.Is(err, store.ErrCorrupt) {
 		return err
 	}
-	e.options.Logger.Warn("dropping unapplied bytes that contradict committed entries", "log", log.id, "error", err)
+	a.options.Logger.Warn("dropping unapplied bytes that contradict committed entries", "log", log.id, "error", err)
 	log.wasTruncated.Store(true)
 	if err := log.primary.Truncate(chunk.Start); err != nil {
 		return err

@@ -1,4 +1,4 @@
-package apply
+package engine
 
 import (
 	"context"
@@ -95,22 +95,4 @@ func (e *Engine) repairFrames(v *view, from store.Position, fetch func(store.Pos
 		return 0, err
 	}
 	return size, e.syncStore(v.store)
-}
-
-// syncStore makes target durable on the caller's goroutine.
-func (e *Engine) syncStore(target *store.Store) error {
-	batch := e.directory.NewSyncBatch()
-	err := batch.Add(target)
-	if isOutOfResources(err) {
-		return err
-	} else if err == nil {
-		err = batch.Sync()
-	}
-	if err == nil {
-		err = e.directory.Sync()
-	}
-	if err != nil && !errors.Is(err, store.ErrClosed) {
-		return e.fail(fmt.Errorf("sync log %d: %w", target.Name().Log, err))
-	}
-	return err
 }

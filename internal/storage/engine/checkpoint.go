@@ -1,8 +1,9 @@
-package apply
+package engine
 
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
@@ -64,21 +65,33 @@ type checkpointJob struct {
 	checkpoint *checkpoint.Checkpoint
 }
 
+// checkpointer syncs the stores in batches, and then records their checkpoints in the WAL.
+type checkpointer struct {
+	*logTable
+	// syncQueues holds the logs that await a sync batch, and synced those that await the committer.
+	syncQueues syncQueues
+	synced     []*checkpointJob
+	// batchTime is when the last batch of checkpoints began, and syncCount the number of batches in progress.
+	batchTime              time.Time
+	syncCount              int
+	syncReady, commitReady sync.Cond
+}
+
 // RequestCheckpoint schedules a checkpoint of the applied index without blocking. Listener.OnCheckpoint
 // always follows, once for any number of requests that are made before the checkpoint begins.
-func (e *Engine) RequestCheckpoint(id ids.LogID) {
-	e.updateLog(id, func(log *appliedLog) {
+func (c *checkpointer) RequestCheckpoint(id ids.LogID) {
+	c.updateLog(id, func(log *appliedLog) {
 		log.needsCheckpoint = true
-		e.scheduleCheckpoint(log)
+		c.scheduleCheckpoint(log)
 	})
 }
 
 // RequestPriorityCheckpoint is RequestCheckpoint for a log that needs its credit back soon. The checkpoint is
 // scheduled like a large one, whatever its size.
-func (e *Engine) RequestPriorityCheckpoint(id ids.LogID) {
-	e.updateLog(id, func(log *appliedLog) {
+func (c *checkpointer) RequestPriorityCheckpoint(id ids.LogID) {
+	c.updateLog(id, func(log *appliedLog) {
 		log.needsCheckpoint, log.hasPriority = true, true
-		e.scheduleCheckpoint(log)
+		c.scheduleCheckpoint(log)
 	})
 }
 
@@ -86,64 +99,64 @@ func (l *appliedLog) canCheckpoint() bool {
 	return l.needsCheckpoint && !l.isSuspended && !l.isCheckpointing && !l.isDeleted
 }
 
-// scheduleCheckpoint requires e.mutex.
-func (e *Engine) scheduleCheckpoint(log *appliedLog) {
+// scheduleCheckpoint requires c.mutex.
+func (c *checkpointer) scheduleCheckpoint(log *appliedLog) {
 	if log.isInSyncQueue || !log.canCheckpoint() {
 		return
 	}
 	log.isInSyncQueue = true
 	if log.hasPriority || log.dirtyBytes+log.importedBytes-log.syncedImportBytes >= largeCheckpointBytes {
-		e.syncQueues.large.push(log)
+		c.syncQueues.large.push(log)
 	} else {
-		e.syncQueues.small.push(log)
+		c.syncQueues.small.push(log)
 	}
-	e.syncReady.Signal()
+	c.syncReady.Signal()
 }
 
-func (e *Engine) computeBatchLimit() int {
-	if e.directory.CanShareSync() {
+func (c *checkpointer) computeBatchLimit() int {
+	if c.directory.CanShareSync() {
 		return maxSharedBatches
 	}
 	return maxConcurrentFsyncs
 }
 
-// gatherRequests waits until another batch may run, and is worth its sync or due. It requires e.mutex.
-func (e *Engine) gatherRequests() {
-	queues := &e.syncQueues
-	for (len(queues.small)+len(queues.large) == 0 || e.syncCount >= e.computeBatchLimit()) && !e.isStopped {
-		e.syncReady.Wait()
+// gatherRequests waits until another batch may run, and is worth its sync or due. It requires c.mutex.
+func (c *checkpointer) gatherRequests() {
+	queues := &c.syncQueues
+	for (len(queues.small)+len(queues.large) == 0 || c.syncCount >= c.computeBatchLimit()) && !c.isStopped {
+		c.syncReady.Wait()
 	}
-	for !e.isStopped && e.directory.CanShareSync() && len(queues.small)+len(queues.large) < maxBatchLogs {
-		delay := min(time.Duration(len(e.logs))*gatherDelayPerLog, maxGatherDelay)
+	for !c.isStopped && c.directory.CanShareSync() && len(queues.small)+len(queues.large) < maxBatchLogs {
+		delay := min(time.Duration(len(c.logs))*gatherDelayPerLog, maxGatherDelay)
 		step := delay / gatherStepCount
 		if len(queues.large) > 0 {
 			delay = step
 		}
-		remaining := delay - time.Since(e.batchTime)
+		remaining := delay - time.Since(c.batchTime)
 		if remaining <= 0 {
 			return
 		}
-		e.mutex.Unlock()
+		c.mutex.Unlock()
 		time.Sleep(min(step, remaining))
-		e.mutex.Lock()
+		c.mutex.Lock()
 	}
 }
 
 // takeCheckpointJobs waits for work. It returns nil once the engine has stopped.
-func (e *Engine) takeCheckpointJobs() (jobs []*checkpointJob) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
+func (c *checkpointer) takeCheckpointJobs() (jobs []*checkpointJob) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for len(jobs) == 0 {
-		e.gatherRequests()
-		if e.isStopped {
+		c.gatherRequests()
+		if c.isStopped {
 			return nil
 		}
 		maxLogs := 1
-		if e.directory.CanShareSync() {
+		if c.directory.CanShareSync() {
 			maxLogs = maxBatchLogs
 		}
 		for len(jobs) < maxLogs {
-			log := e.syncQueues.pop()
+			log := c.syncQueues.pop()
 			if log == nil {
 				break
 			}
@@ -154,29 +167,29 @@ func (e *Engine) takeCheckpointJobs() (jobs []*checkpointJob) {
 			}
 		}
 	}
-	e.batchTime = time.Now()
-	e.syncCount++
+	c.batchTime = time.Now()
+	c.syncCount++
 	return jobs
 }
 
-func (e *Engine) startSyncBatches() {
-	for jobs := e.takeCheckpointJobs(); jobs != nil; jobs = e.takeCheckpointJobs() {
-		e.goroutines.Go(func() {
-			if err := e.syncJobs(jobs); err != nil {
-				_ = e.fail(fmt.Errorf("checkpoint %d logs: %w", len(jobs), err))
+func (c *checkpointer) startSyncBatches() {
+	for jobs := c.takeCheckpointJobs(); jobs != nil; jobs = c.takeCheckpointJobs() {
+		c.goroutines.Go(func() {
+			if err := c.syncJobs(jobs); err != nil {
+				_ = c.fail(fmt.Errorf("checkpoint %d logs: %w", len(jobs), err))
 			}
 		})
 	}
 }
 
 // syncJobs writes and syncs the segments of jobs and hands them to the committer.
-func (e *Engine) syncJobs(jobs []*checkpointJob) error {
-	batch, synced := e.directory.NewSyncBatch(), jobs[:0]
+func (c *checkpointer) syncJobs(jobs []*checkpointJob) error {
+	batch, synced := c.directory.NewSyncBatch(), jobs[:0]
 	for _, job := range jobs {
 		if !job.captureState() {
-			e.finishCheckpoint(job)
+			c.finishCheckpoint(job)
 		} else if err := job.addStores(batch); isOutOfResources(err) {
-			e.retryCheckpoint(job)
+			c.retryCheckpoint(job)
 		} else if err != nil {
 			return err
 		} else {
@@ -186,22 +199,22 @@ func (e *Engine) syncJobs(jobs []*checkpointJob) error {
 	if err := batch.Sync(); err != nil {
 		return err
 	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.syncCount--
-	e.syncReady.Signal()
-	e.synced = append(e.synced, synced...)
-	e.commitReady.Signal()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.syncCount--
+	c.syncReady.Signal()
+	c.synced = append(c.synced, synced...)
+	c.commitReady.Signal()
 	return nil
 }
 
 // retryCheckpoint abandons job, so that its log can be deleted meanwhile, and requests it again later.
-func (e *Engine) retryCheckpoint(job *checkpointJob) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
+func (c *checkpointer) retryCheckpoint(job *checkpointJob) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	job.log.isCheckpointing = false
-	e.logChanged.Broadcast()
-	time.AfterFunc(checkpointRetryInterval, func() { e.RequestCheckpoint(job.log.id) })
+	c.logChanged.Broadcast()
+	time.AfterFunc(checkpointRetryInterval, func() { c.RequestCheckpoint(job.log.id) })
 }
 
 // captureState returns false if the log was closed in the middle of a slice.
@@ -236,34 +249,34 @@ func (j *checkpointJob) addStores(batch *store.SyncBatch) error {
 }
 
 // takeSyncedJobs waits for work. It returns nil once the engine has stopped.
-func (e *Engine) takeSyncedJobs() (jobs []*checkpointJob) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for len(e.synced) == 0 && !e.isStopped {
-		e.commitReady.Wait()
+func (c *checkpointer) takeSyncedJobs() (jobs []*checkpointJob) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(c.synced) == 0 && !c.isStopped {
+		c.commitReady.Wait()
 	}
-	if !e.isStopped {
-		jobs, e.synced = e.synced, nil
+	if !c.isStopped {
+		jobs, c.synced = c.synced, nil
 	}
 	return jobs
 }
 
-func (e *Engine) runCommitter() {
-	for jobs := e.takeSyncedJobs(); jobs != nil; jobs = e.takeSyncedJobs() {
-		if err := e.commitCheckpoints(jobs); err != nil {
-			_ = e.fail(fmt.Errorf("commit %d checkpoints: %w", len(jobs), err))
+func (c *checkpointer) runCommitter() {
+	for jobs := c.takeSyncedJobs(); jobs != nil; jobs = c.takeSyncedJobs() {
+		if err := c.commitCheckpoints(jobs); err != nil {
+			_ = c.fail(fmt.Errorf("commit %d checkpoints: %w", len(jobs), err))
 			return
 		}
 		for _, job := range jobs {
 			job.log.reportCheckpoint(job.index)
 			if job.primary.Extent().Start == job.start && job.log.staged.Load() == nil {
-				e.finishCheckpoint(job)
+				c.finishCheckpoint(job)
 				continue
 			}
 			// Unlinking large files is slow, so it must not delay the next batch.
-			e.goroutines.Go(func() {
-				e.removeObsoleteFiles(job)
-				e.finishCheckpoint(job)
+			c.goroutines.Go(func() {
+				c.removeObsoleteFiles(job)
+				c.finishCheckpoint(job)
 			})
 		}
 		// Paced fsyncs end one at a time. Without a pause, each would get its own directory and WAL fsync.
@@ -272,8 +285,8 @@ func (e *Engine) runCommitter() {
 }
 
 // commitCheckpoints costs at most one directory fsync and one WAL fsync, whatever the number of jobs.
-func (e *Engine) commitCheckpoints(jobs []*checkpointJob) error {
-	if err := e.directory.Sync(); err != nil {
+func (c *checkpointer) commitCheckpoints(jobs []*checkpointJob) error {
+	if err := c.directory.Sync(); err != nil {
 		return err
 	}
 	batch := wal.NewBatch()
@@ -285,11 +298,11 @@ func (e *Engine) commitCheckpoints(jobs []*checkpointJob) error {
 	if batch.IsEmpty() {
 		return nil
 	}
-	return e.options.WAL.Write(batch)
+	return c.options.WAL.Write(batch)
 }
 
 // removeObsoleteFiles removes trimmed segments, and a staged store that apply has overtaken.
-func (e *Engine) removeObsoleteFiles(job *checkpointJob) {
+func (c *checkpointer) removeObsoleteFiles(job *checkpointJob) {
 	log := job.log
 	err := job.primary.RemoveBefore(job.start)
 	// An install that holds importMutex is waiting for this checkpoint.
@@ -299,22 +312,15 @@ func (e *Engine) removeObsoleteFiles(job *checkpointJob) {
 		}
 		log.importMutex.Unlock()
 	}
-	e.logRemovalError(log, err)
+	c.logRemovalError(log, err)
 }
 
-// logRemovalError only logs, because the next Open removes the files that stay behind.
-func (e *Engine) logRemovalError(log *appliedLog, err error) {
-	if err != nil {
-		e.options.Logger.Warn("cannot remove obsolete segments", "log", log.id, "error", err)
-	}
-}
-
-func (e *Engine) finishCheckpoint(job *checkpointJob) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
+func (c *checkpointer) finishCheckpoint(job *checkpointJob) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	log := job.log
 	log.isCheckpointing = false
 	log.durableIndex, log.syncedImportBytes = max(log.durableIndex, job.index), job.importedBytes
-	e.scheduleCheckpoint(log)
-	e.logChanged.Broadcast()
+	c.scheduleCheckpoint(log)
+	c.logChanged.Broadcast()
 }

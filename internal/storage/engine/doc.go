@@ -1,4 +1,4 @@
-// Package apply moves the committed entries of all replicas on a node into their stores, makes that
+// Package engine moves the committed entries of all replicas on a node into their stores, makes that
 // durable with checkpoints, and serves reads and snapshots from the result.
 //
 // # Goroutines
@@ -21,4 +21,4 @@
 //   - No checkpoint is in flight while a snapshot is installed or a log is deleted.
 //   - A failed fsync is never retried. It stops the engine through Options.OnFailure.
 //   - A full disk stalls apply and checkpoints, and loses nothing.
-package apply
+package engine

@@ -1,7 +1,6 @@
-package apply
+package engine
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -23,7 +22,7 @@ type view struct {
 	extent      store.Extent
 }
 
-// appliedLog is one replica's state in the engine. The lock order is importMutex, stateMutex, Engine.mutex.
+// appliedLog is one replica's state in the engine. The lock order is importMutex, stateMutex, logTable.mutex.
 type appliedLog struct {
 	id       ids.LogID
 	replica  ids.ReplicaID
@@ -54,7 +53,7 @@ type appliedLog struct {
 	// isAhead means that state covers entries whose write was abandoned, so it must not be captured.
 	isAhead bool
 
-	// Engine.mutex guards the rest.
+	// logTable.mutex guards the rest.
 	isOpen, isDeleted bool
 	// isSuspended keeps new slices and checkpoints from starting.
 	isSuspended bool
@@ -201,32 +200,6 @@ func (e *Engine) openStagedStore(log *appliedLog, starts map[uint64]store.Positi
 		log.staged.Store(staged)
 	}
 	return nil
-}
-
-// suspend waits until no slice or checkpoint of log is in flight. Unless it fails, the caller must resume.
-func (e *Engine) suspend(ctx context.Context, log *appliedLog) error {
-	e.mutex.Lock()
-	err := e.waitUntil(ctx, log, func() bool { return !log.isSuspended })
-	if err != nil {
-		e.mutex.Unlock()
-		return err
-	}
-	log.isSuspended = true
-	err = e.waitUntil(ctx, log, log.isIdle)
-	e.mutex.Unlock()
-	if err != nil {
-		e.resume(log)
-	}
-	return err
-}
-
-func (e *Engine) resume(log *appliedLog) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	log.isSuspended = false
-	e.scheduleApply(log)
-	e.scheduleCheckpoint(log)
-	e.logChanged.Broadcast()
 }
 
 // markDeleted requires e.mutex.

@@ -1,0 +1,145 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+// logTable holds the open logs, and whatever else the parts of an Engine share.
+type logTable struct {
+	options    Options
+	directory  *store.Directory
+	goroutines sync.WaitGroup
+	// conditions lists the condition variables of all parts. Each uses mutex. It is constant after New.
+	conditions []*sync.Cond
+
+	// mutex guards the fields below, the queues of all parts and each log's scheduling state. It is never held
+	// across I/O.
+	mutex     sync.Mutex
+	logs      map[ids.LogID]*appliedLog
+	isStopped bool
+	// logChanged wakes callers that wait for one log's state.
+	logChanged sync.Cond
+}
+
+// stop ends all goroutines and waits, and reports whether the engine was running.
+func (t *logTable) stop() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	wasRunning := !t.isStopped
+	t.isStopped = true
+	for _, condition := range t.conditions {
+		condition.Broadcast()
+	}
+	return wasRunning
+}
+
+// fail stops the engine after an error from which it cannot recover, and returns err.
+func (t *logTable) fail(err error) error {
+	if t.stop() && t.options.OnFailure != nil {
+		t.options.OnFailure(err)
+	}
+	return err
+}
+
+// isClosed requires t.mutex.
+func (t *logTable) isClosed(log *appliedLog) bool { return t.isStopped || log.isDeleted }
+
+// waitUntil requires t.mutex. It returns once condition holds, ctx is done or log is closed.
+func (t *logTable) waitUntil(ctx context.Context, log *appliedLog, condition func() bool) error {
+	if !condition() {
+		defer context.AfterFunc(ctx, func() {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			t.logChanged.Broadcast()
+		})()
+	}
+	for ; !t.isClosed(log); t.logChanged.Wait() {
+		if condition() {
+			return nil
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	return ErrUnknownLog
+}
+
+// getLog returns the log once its files are open.
+func (t *logTable) getLog(id ids.LogID) (*appliedLog, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	log := t.logs[id]
+	if log == nil {
+		return nil, ErrUnknownLog
+	}
+	return log, t.waitUntil(context.Background(), log, func() bool { return log.isOpen })
+}
+
+// updateLog calls update under t.mutex, unless the log is unknown or closed.
+func (t *logTable) updateLog(id ids.LogID, update func(*appliedLog)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if log := t.logs[id]; log != nil && !t.isClosed(log) {
+		update(log)
+	}
+}
+
+// checkOpen returns ErrUnknownLog once log is deleted or the engine has stopped.
+func (t *logTable) checkOpen(log *appliedLog) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isClosed(log) {
+		return ErrUnknownLog
+	}
+	return nil
+}
+
+// waitForSpace returns once the store of log may buffer another slice. On a full disk the worker waits in place,
+// because every log would fail alike.
+func (t *logTable) waitForSpace(log *appliedLog) error {
+	for hasWarned := false; ; hasWarned = true {
+		err := log.primary.WaitForSpace()
+		if !isOutOfResources(err) {
+			return err
+		}
+		if !hasWarned {
+			t.options.Logger.Warn("apply is stalled until the write succeeds", "log", log.id, "error", err)
+		}
+		time.Sleep(writeRetryInterval)
+		if err := t.checkOpen(log); err != nil {
+			return err
+		}
+	}
+}
+
+// logRemovalError only logs, because the next Open removes the files that stay behind.
+func (t *logTable) logRemovalError(log *appliedLog, err error) {
+	if err != nil {
+		t.options.Logger.Warn("cannot remove obsolete segments", "log", log.id, "error", err)
+	}
+}
+
+// syncStore makes target durable on the caller's goroutine.
+func (t *logTable) syncStore(target *store.Store) error {
+	batch := t.directory.NewSyncBatch()
+	err := batch.Add(target)
+	if isOutOfResources(err) {
+		return err
+	} else if err == nil {
+		err = batch.Sync()
+	}
+	if err == nil {
+		err = t.directory.Sync()
+	}
+	if err != nil && !errors.Is(err, store.ErrClosed) {
+		return t.fail(fmt.Errorf("sync log %d: %w", target.Name().Log, err))
+	}
+	return err
+}
