@@ -277,7 +277,8 @@ func (c *Controller) applySample(now, step time.Duration) {
 	if !c.state.IsOverloaded() {
 		c.estimator.raiseBaseDelay(step / driftDivisor)
 	} else if c.estimator.delay > 2*c.computeAllowedDelay(c.queueDelay) {
-		c.estimator.raiseBaseDelay(step / 4)
+		// A fall of the capacity looks the same, but only for a few samples.
+		c.estimator.raiseBaseDelay(min(step/4, sampleInterval))
 	}
 	if c.state == Overloaded {
 		// While the queue shrinks, half of the capacity remains for new appends.
