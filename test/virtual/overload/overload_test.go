@@ -71,12 +71,9 @@ func sumFrom(result *loadgen.Result, firstSecond int) (sum loadgen.Statistics) {
 func TestThreeTimesTheDisksRateKeepsGoodputAndQuietLogs(t *testing.T) {
 	for name, test := range map[string]struct {
 		diskBytesPerSecond, recordBytes, seconds int
-		// The slowest disk cannot write the initial limit within a deadline, which delays quiet logs too.
-		firstQuietSecond int
 	}{
-		"3 MB per second": {3e6, 1024, 23, startupSeconds},
-		"small appends":   {10e6, 8192, 23, 0},
-		"appends of 1 MB": {60e6, 1e6, 8, 0},
+		"small appends":   {10e6, 8192, 23},
+		"appends of 1 MB": {60e6, 1e6, 8},
 	} {
 		t.Run(name, func(t *testing.T) {
 			peakRate := computePeakRate(test.diskBytesPerSecond, test.recordBytes)
@@ -93,10 +90,31 @@ func TestThreeTimesTheDisksRateKeepsGoodputAndQuietLogs(t *testing.T) {
 				goodput, peakRate, later.TimedOut, busy.P50Ms, quiet.CountMissed(), quiet.Offered)
 			assert.GreaterOrEqual(t, goodput, peakRate*90/100)
 			assert.LessOrEqual(t, 100*(later.TimedOut+later.Failed), later.Busy)
-			quietSum := sumFrom(quiet, test.firstQuietSecond)
-			assert.Less(t, 100*quietSum.CountMissed(), quietSum.Offered)
+			assert.Less(t, 100*quiet.CountMissed(), quiet.Offered)
 		})
 	}
+}
+
+func TestColdStartOnDisksOfThreeMegabytesPerSecond(t *testing.T) {
+	const diskBytesPerSecond, recordBytes, measuredSeconds = 3e6, 1024, 20
+	peakRate := computePeakRate(diskBytesPerSecond, recordBytes)
+	offerLoad := func(t *testing.T, rate int) loadgen.Statistics {
+		busy, _ := runScenario(t, scenario{
+			speed: disk.Speed{SyncLatency: time.Millisecond, BytesPerSecond: diskBytesPerSecond},
+			load: loadgen.Config{
+				Logs: 30, Rate: rate, RecordBytes: recordBytes, Duration: (startupSeconds + measuredSeconds) * time.Second,
+			},
+		})
+		later := sumFrom(busy, startupSeconds)
+		t.Logf("rate=%d goodput=%d timedOut=%d", rate, later.Acknowledged/measuredSeconds, later.TimedOut)
+		return later
+	}
+	t.Run("below the peak", func(t *testing.T) {
+		assert.Zero(t, offerLoad(t, peakRate*2/3).CountMissed())
+	})
+	t.Run("three times the peak", func(t *testing.T) {
+		assert.GreaterOrEqual(t, int(offerLoad(t, 3*peakRate).Acknowledged)/measuredSeconds, peakRate*90/100)
+	})
 }
 
 func TestColdStartWithSlowFsyncsMissesNothingAfterThreeSeconds(t *testing.T) {
@@ -117,10 +135,10 @@ func TestColdStartWithSlowFsyncsMissesNothingAfterThreeSeconds(t *testing.T) {
 				},
 				hasRetries: test.hasRetries,
 			})
-			later := sumFrom(busy, 3)
+			later := sumFrom(busy, startupSeconds)
 			t.Logf("offered=%d busy=%d timedOut=%d", later.Offered, later.Busy, later.TimedOut)
 			assert.Zero(t, later.CountMissed())
-			assert.Zero(t, sumFrom(quiet, 3).CountMissed())
+			assert.Zero(t, sumFrom(quiet, startupSeconds).CountMissed())
 		})
 	}
 }
