@@ -284,7 +284,7 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 			refusal = a.authorizeAppend(state, ids.LogID(request.LogId))
 		}
 		switch {
-		case ids.LogID(request.LogId) <= ids.CatalogLog:
+		case state.IsReservedLogID(ids.LogID(request.LogId)):
 			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: errInvalidLogID}})
 		case localNode == nil:
 			a.CompleteAppends([]node.AppendResult{{RequestID: request.RequestId, Err: errNotMember}})

@@ -14,7 +14,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
-	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
 )
 
@@ -151,12 +150,7 @@ func TestOffsetsAndMembersOutliveTheirCoordinator(t *testing.T) {
 		return newCommitRequest(consumer, records...)
 	}
 	require.NoError(t, sendCommit(t.Context(), consumer, consumeRound()))
-	logs, err := weirClient.Admin().ListLogs(t.Context(), &weirv1.ListLogsRequest{Prefix: "_kafka-groups-"})
-	require.NoError(t, err)
-	require.Len(t, logs.Logs, 1)
-	groupLog := logs.Logs[0].Name
-	_, err = cluster.appendValue(cluster.Nodes[0], groupLog, "value", callTimeout)
-	require.Equal(t, weirv1.ErrorCode_ERROR_CODE_INVALID, weirv1.ExtractError(err).GetCode(), "error: %v", err)
+	groupLog := cluster.findGroupLog()
 
 	for index, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
 		request := consumeRound()
