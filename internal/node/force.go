@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 
-	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -57,7 +57,7 @@ func (n *Node) FindForcedTerm(ctx context.Context, log ids.LogID) (uint64, error
 
 // ForceSoleVoter makes the local replica the only voter of log, which may lose acknowledged appends; see
 // raft.Raft.ForceSoleVoter. A replica whose entries end before its store does continues after the store's records.
-func (n *Node) ForceSoleVoter(ctx context.Context, log ids.LogID, settings *weirv1.LogSettings) error {
+func (n *Node) ForceSoleVoter(ctx context.Context, log ids.LogID, settings catalog.Settings) error {
 	if err := n.salvageRecords(ctx, log, settings); err != nil {
 		return fmt.Errorf("adopt the stored records of log=%d: %w", log, err)
 	}
@@ -68,7 +68,7 @@ func (n *Node) ForceSoleVoter(ctx context.Context, log ids.LogID, settings *weir
 	})
 }
 
-func (n *Node) salvageRecords(ctx context.Context, log ids.LogID, settings *weirv1.LogSettings) error {
+func (n *Node) salvageRecords(ctx context.Context, log ids.LogID, settings catalog.Settings) error {
 	statuses := n.ReplicaStatuses(log)
 	offsets, err := n.FindStoredOffsets(log)
 	if err != nil || len(statuses) == 0 {

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
@@ -24,20 +24,20 @@ type ReplicaSpec struct {
 	InitialVoters []ids.ReplicaID
 	// OtherReplicas are the snapshot sources of a replica without a configuration; see also raft.Raft.SetOtherReplicas.
 	OtherReplicas []ids.ReplicaID
-	Settings      *weirv1.LogSettings
+	Settings      catalog.Settings
 	// IsNew means that the replica was placed after the node's start, so it has no state to lose.
 	IsNew bool
 	// RecoveryPoints lists the forced recoveries of the log, oldest first.
 	RecoveryPoints []ids.RecoveryPoint
 }
 
-func convertSettings(settings *weirv1.LogSettings) replica.Settings {
+func convertSettings(settings catalog.Settings) replica.Settings {
 	return replica.Settings{
 		Retention: sequencer.Retention{
-			MaxBytes: settings.GetRetentionBytes(),
-			MaxAge:   time.Duration(settings.GetRetentionMs()) * time.Millisecond,
+			MaxBytes: settings.RetentionBytes,
+			MaxAge:   settings.RetentionAge,
 		},
-		KeyWindow: time.Duration(settings.GetIdempotencyWindowMs()) * time.Millisecond,
+		KeyWindow: settings.IdempotencyWindow,
 	}
 }
 

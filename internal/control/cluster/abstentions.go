@@ -10,6 +10,7 @@ import (
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
@@ -27,7 +28,7 @@ func (s *session) collectAbstentions(ctx context.Context) error {
 				}
 			}
 		}
-		CallNodes(ctx, slices.Collect(maps.Keys(logsByPeer)), attemptTimeout,
+		CallNodes(ctx, slices.Collect(maps.Keys(logsByPeer)), catalogsync.AttemptTimeout,
 			func(ctx context.Context, peer ids.NodeID) (struct{}, error) {
 				return struct{}{}, s.recordAbstentions(ctx, peer, logsByPeer[peer])
 			})
@@ -45,7 +46,7 @@ func (s *session) recordAbstentions(ctx context.Context, peer ids.NodeID, logs [
 		return err
 	}
 	// The call returns once the peer has tried to start each of its replicas.
-	_, err = client.WaitForVersion(ctx, &clusterv1.WaitForVersionRequest{Recipient: client.recipient})
+	_, err = client.WaitForVersion(ctx, &clusterv1.WaitForVersionRequest{Recipient: client.Recipient})
 	if err != nil {
 		return err
 	}

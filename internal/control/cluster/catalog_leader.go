@@ -8,6 +8,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/sys/pace"
@@ -17,7 +18,7 @@ const (
 	catalogReadLimit    = 1000
 	catalogReadMaxBytes = 4 << 20
 	// trimInterval is also the least age of a trimmed delta, so that its author can no longer be retrying it.
-	trimInterval = 2 * catalogTimeout
+	trimInterval = 2 * catalogsync.CatalogTimeout
 	// minTrimDeltas keeps the trim entries few.
 	minTrimDeltas = 64
 )
@@ -55,7 +56,7 @@ func (s *session) readCatalogLog(ctx context.Context) error {
 		for i := range result.Records {
 			deltas[i] = result.Records[i].Value
 		}
-		if err := s.catalog.applyDeltas(state.Position(), deltas); err != nil {
+		if err := s.catalog.ApplyDeltas(state.Position(), deltas); err != nil {
 			s.logger.Error("cannot apply catalog deltas", "version", version, "error", err)
 			return err
 		}
@@ -110,7 +111,7 @@ func (s *session) trimCatalogLog(ctx context.Context) error {
 			continue
 		}
 		nodes := state.Log(ids.CatalogLog).VoterNodes()
-		if len(s.WaitForNodes(ctx, nodes, state.Position(), 0, attemptTimeout)) == len(nodes) && s.node.Trim(ctx, ids.CatalogLog, version) == nil {
+		if len(s.WaitForNodes(ctx, nodes, state.Position(), 0, catalogsync.AttemptTimeout)) == len(nodes) && s.node.Trim(ctx, ids.CatalogLog, version) == nil {
 			trimmedVersion = version
 		}
 	}

@@ -13,17 +13,16 @@ import (
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/control/membership"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/datadir"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
-	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
-// ErrUnavailable means that the node is not a member yet, or that the catalog's leader did not answer.
-var ErrUnavailable = errors.New("unavailable")
-
-var errNotMember = fmt.Errorf("%w: this node has not joined a cluster: run 'weir cluster init' once, or start it with --join", ErrUnavailable)
+// ErrUnavailable means that the node is not a member yet, or that the catalog's leader did not respond.
+var ErrUnavailable = catalogsync.ErrUnavailable
 
 const defaultRepairAfter = 5 * time.Minute
 
@@ -54,28 +53,19 @@ type Config struct {
 
 // Cluster is one node's membership.
 type Cluster struct {
+	*catalogsync.Client
 	config      Config
 	logger      *slog.Logger
 	directory   *datadir.Directory
-	catalog     *catalogCache
+	catalog     *catalogsync.Cache
 	connections *connectionPool
-	joins       joinQueue
+	member      *membership.Member
 	metrics     *metrics
 
-	// identityMutex serialises changes of identity.
-	identityMutex iolock.Mutex
-	identity      atomic.Pointer[datadir.Identity]
-	session       atomic.Pointer[session]
-	// initialized wakes the join loop after Init.
-	initialized chan struct{}
+	session atomic.Pointer[session]
 
 	// announcedNodes maps a node ID to an announcement of addresses that the catalog does not have yet.
 	announcedNodes sync.Map
-	leaderHint     atomic.Uint32
-	// updateSlot serialises this node's catalog updates, and syncSlot its linearizable fetches.
-	updateSlot, syncSlot chan struct{}
-	startedSyncs         atomic.Uint64
-	finishedSync         uint64 // guarded by syncSlot
 
 	// isWaitingAfterRestore is true while checkSoleVoters waits. Clearing it ends the wait.
 	isWaitingAfterRestore atomic.Bool
@@ -107,12 +97,20 @@ func Open(config Config) (*Cluster, error) {
 	}
 	c := &Cluster{
 		config: config, logger: config.Logger, directory: directory,
-		catalog: newCatalogCache(), connections: newConnectionPool(config.DialOptions),
-		initialized: make(chan struct{}, 1), updateSlot: make(chan struct{}, 1), syncSlot: make(chan struct{}, 1),
+		catalog: catalogsync.NewCache(), connections: newConnectionPool(config.DialOptions),
 		stopped: make(chan struct{}), failed: make(chan error, 1),
 	}
+	c.Client = catalogsync.NewClient(catalogsync.Config{
+		Cache: c.catalog, DialNode: c.dialNode, FindLocalLeader: c.findCatalogLeader,
+		NewNotMemberError: func() error { return c.member.NewNotMemberError() },
+	})
 	c.metrics = newMetrics(c)
-	if err := c.loadMembership(); err != nil {
+	c.member, err = membership.Load(membership.Config{
+		Name: config.Name, Join: config.Join, ListJoinAddresses: c.listJoinAddresses,
+		Directory: directory, Cache: c.catalog, Client: c.Client, Logger: c.logger,
+		Connect: c.connections.get, DescribeSelf: c.describeSelf, IsServing: func() bool { return c.Node() != nil },
+	})
+	if err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -140,6 +138,18 @@ func (c *Cluster) Close() error {
 	return errors.Join(c.closeErr, c.connections.close(), c.directory.Close())
 }
 
+// Init founds a cluster; see membership.Member.Init.
+func (c *Cluster) Init(ctx context.Context, tokens ...catalog.Token) (string, error) {
+	return c.member.Init(ctx, tokens...)
+}
+
+func (c *Cluster) findCatalogLeader() ids.NodeID {
+	if local := c.Node(); local != nil {
+		return local.Leader(ids.CatalogLog)
+	}
+	return 0
+}
+
 // Failed delivers the error that stopped the node for good, such as a failed fsync. The process should exit.
 func (c *Cluster) Failed() <-chan error { return c.failed }
 
@@ -152,7 +162,7 @@ func (c *Cluster) Register(server grpc.ServiceRegistrar) {
 func (c *Cluster) Name() string { return c.config.Name }
 
 // NodeID returns the node's ID, or zero if it has not joined.
-func (c *Cluster) NodeID() ids.NodeID { return c.identity.Load().NodeID }
+func (c *Cluster) NodeID() ids.NodeID { return c.member.Identity().NodeID }
 
 // Node returns the open node, or nil. It changes when the node joins again, so callers must not keep it.
 func (c *Cluster) Node() *node.Node {
@@ -163,7 +173,7 @@ func (c *Cluster) Node() *node.Node {
 }
 
 // Catalog returns the newest catalog that this node knows, without locking. It is never nil.
-func (c *Cluster) Catalog() *catalog.State { return c.catalog.state.Load() }
+func (c *Cluster) Catalog() *catalog.State { return c.catalog.State() }
 
 // ClusterVersion returns the cluster version of Catalog.
 func (c *Cluster) ClusterVersion() ids.ClusterVersion { return c.Catalog().ClusterVersion() }
@@ -221,7 +231,7 @@ func (c *Cluster) lookUpNode(state *catalog.State, id ids.NodeID) *catalog.Node 
 	}
 	if value, ok := c.announcedNodes.Load(id); ok {
 		announced := value.(announcement)
-		if !hasSameAttributes(member, &announced.node) && time.Since(announced.receivedAt) < announcementExpiry {
+		if !membership.HasSameAttributes(member, &announced.node) && time.Since(announced.receivedAt) < announcementExpiry {
 			return &announced.node
 		}
 		c.announcedNodes.CompareAndDelete(id, value)
@@ -230,14 +240,10 @@ func (c *Cluster) lookUpNode(state *catalog.State, id ids.NodeID) *catalog.Node 
 }
 
 func (c *Cluster) describeSelf() catalog.Node {
-	self := c.identity.Load()
+	self := c.member.Identity()
 	return catalog.Node{
 		ID: self.NodeID, DiskID: self.DiskID, Name: c.config.Name, Zone: c.config.Zone,
 		Address: c.config.Address, PeerAddress: c.config.PeerAddress, HTTPAddress: c.config.HTTPAddress,
 		MemoryLimitBytes: c.config.Node.MemoryLimit, KafkaAddress: c.config.KafkaAddress,
 	}
-}
-
-func hasSameAttributes(a, b *catalog.Node) bool {
-	return a.Zone == b.Zone && a.Address == b.Address && a.PeerAddress == b.PeerAddress && a.HTTPAddress == b.HTTPAddress
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,13 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/storage/datadir"
 )
 
 func TestAnnouncedAddressThatIsNeverRecordedExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, state := &Cluster{}, catalog.NewState("cluster", catalog.Node{Name: "n1", Address: "recorded:1"})
-		c.identity.Store(&datadir.Identity{NodeID: 2})
+		c, err := Open(Config{Name: "n2", DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, err)
+		defer func() { require.NoError(t, c.Close()) }()
+		state := catalog.NewState("cluster", catalog.Node{Name: "n1", Address: "recorded:1"})
 		announced := *state.Node(1)
 		announced.Address = "announced:1"
 		c.announcedNodes.Store(announced.ID, announcement{announced, time.Now()})

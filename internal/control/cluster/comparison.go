@@ -57,7 +57,7 @@ func (s *session) compareWithPeer(
 		return nil, err
 	}
 	response, err := client.CompareReplicas(ctx, &clusterv1.CompareReplicasRequest{
-		Recipient: client.recipient, Digests: encodeDigests(slices.Collect(maps.Values(changed))),
+		Recipient: client.Recipient, Digests: encodeDigests(slices.Collect(maps.Values(changed))),
 	})
 	if err != nil {
 		return nil, err

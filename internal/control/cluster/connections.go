@@ -13,6 +13,8 @@ import (
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/iolock"
 	"github.com/saltmarsh/weir/internal/sys/pace"
@@ -90,19 +92,15 @@ func (p *connectionPool) close() error {
 	return errors.Join(errs...)
 }
 
-// nodeClient calls the ClusterService of one node.
-type nodeClient struct {
-	clusterv1.ClusterServiceClient
-	recipient *clusterv1.Recipient
-}
-
-func (c *Cluster) dialNode(id ids.NodeID) (nodeClient, error) {
+func (c *Cluster) dialNode(id ids.NodeID) (catalogsync.NodeClient, error) {
 	connection, err := c.Connection(id)
 	if err != nil {
-		return nodeClient{}, err
+		return catalogsync.NodeClient{}, err
 	}
-	recipient := &clusterv1.Recipient{ClusterId: c.identity.Load().ClusterID, NodeId: uint32(id)}
-	return nodeClient{clusterv1.NewClusterServiceClient(connection), recipient}, nil
+	recipient := &clusterv1.Recipient{ClusterId: c.member.Identity().ClusterID, NodeId: uint32(id)}
+	return catalogsync.NodeClient{
+		ClusterServiceClient: clusterv1.NewClusterServiceClient(connection), Recipient: recipient,
+	}, nil
 }
 
 // CallNodes runs call for each node concurrently, each with the given timeout, and returns the results of
@@ -136,7 +134,7 @@ func CallNodes[Result any](ctx context.Context, nodes []ids.NodeID, timeout time
 
 // callClusterService is CallNodes for the ClusterService.
 func callClusterService[Result any](ctx context.Context, c *Cluster, nodes []ids.NodeID, timeout time.Duration,
-	call func(context.Context, nodeClient) (Result, error),
+	call func(context.Context, catalogsync.NodeClient) (Result, error),
 ) (map[ids.NodeID]Result, map[ids.NodeID]error) {
 	return CallNodes(ctx, nodes, timeout, func(ctx context.Context, id ids.NodeID) (result Result, err error) {
 		client, err := c.dialNode(id)
@@ -145,4 +143,28 @@ func callClusterService[Result any](ctx context.Context, c *Cluster, nodes []ids
 		}
 		return call(ctx, client)
 	})
+}
+
+// WaitForNodes waits up to timeout until each of nodes has started and deleted its replicas as of position,
+// and knows a leader for those of logs from firstLog on, if firstLog is not zero. It returns the nodes
+// that did.
+func (c *Cluster) WaitForNodes(
+	ctx context.Context, nodes []ids.NodeID, position catalog.Position, firstLog ids.LogID, timeout time.Duration,
+) map[ids.NodeID]bool {
+	finished, _ := callClusterService(ctx, c, nodes, timeout, func(ctx context.Context, client catalogsync.NodeClient) (bool, error) {
+		_, err := client.WaitForVersion(ctx, &clusterv1.WaitForVersionRequest{
+			Recipient: client.NewRecipient(position.HistoryID), Version: position.Version, FirstLogId: uint64(firstLog),
+		})
+		return true, err
+	})
+	return finished
+}
+
+// ProbeNodes returns those of nodes that answer under their own identity within timeout.
+func (c *Cluster) ProbeNodes(ctx context.Context, nodes []ids.NodeID, timeout time.Duration) map[ids.NodeID]bool {
+	reachable, _ := callClusterService(ctx, c, nodes, timeout, func(ctx context.Context, client catalogsync.NodeClient) (bool, error) {
+		response, err := client.Identify(ctx, &clusterv1.IdentifyRequest{})
+		return response.GetClusterId() == client.Recipient.ClusterId && response.GetNodeId() == client.Recipient.NodeId, err
+	})
+	return reachable
 }

@@ -10,6 +10,7 @@ import (
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/control/controller"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/pace"
@@ -34,7 +35,7 @@ func (s *session) runController(ctx context.Context) error {
 	var active *controller.Controller
 	var baselines map[ids.NodeID]*reportBaseline
 	for {
-		changed, interval, pause := s.catalog.changed.next(), roundInterval, minRoundInterval
+		changed, interval, pause := s.catalog.Changed.Next(), roundInterval, minRoundInterval
 		if state, err := s.confirmLeadership(ctx); err != nil {
 			active, baselines = nil, nil
 			if s.reconciled.Load() == nil || s.Catalog().Log(ids.CatalogLog).Moving {
@@ -77,7 +78,7 @@ func (s *session) runController(ctx context.Context) error {
 
 // confirmLeadership returns the newest catalog if this node leads it with a majority.
 func (s *session) confirmLeadership(ctx context.Context) (*catalog.State, error) {
-	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	ctx, cancel := context.WithTimeout(ctx, catalogsync.CatalogTimeout)
 	defer cancel()
 	err := s.readCatalogLog(ctx)
 	return s.Catalog(), err
@@ -95,8 +96,8 @@ func (s *session) collectBaselines(ctx context.Context, state *catalog.State, ba
 		baseline := &reportBaseline{}
 		baselines[id] = baseline
 		group.Go(func() {
-			callClusterService(ctx, s.Cluster, []ids.NodeID{id}, attemptTimeout,
-				func(ctx context.Context, client nodeClient) (*clusterv1.ReconcileLeadersResponse, error) {
+			callClusterService(ctx, s.Cluster, []ids.NodeID{id}, catalogsync.AttemptTimeout,
+				func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.ReconcileLeadersResponse, error) {
 					// The call also steers configurations, and state may be many seconds old by now.
 					return s.fetchReport(ctx, client, s.Catalog().Position(), baseline)
 				})
@@ -105,13 +106,13 @@ func (s *session) collectBaselines(ctx context.Context, state *catalog.State, ba
 }
 
 func (s *session) fetchReport(
-	ctx context.Context, client nodeClient, position catalog.Position, baseline *reportBaseline,
+	ctx context.Context, client catalogsync.NodeClient, position catalog.Position, baseline *reportBaseline,
 ) (*clusterv1.ReconcileLeadersResponse, error) {
 	response, err := client.ReconcileLeaders(ctx, &clusterv1.ReconcileLeadersRequest{
-		Recipient: client.newRecipient(position.HistoryID), Version: position.Version, BaseReportId: baseline.id,
+		Recipient: client.NewRecipient(position.HistoryID), Version: position.Version, BaseReportId: baseline.id,
 	})
 	if err == nil && response.CatalogHistoryId != position.HistoryID {
-		return nil, cmp.Or(s.exchangeCatalogs(ctx, client, response.CatalogHistoryId), errOtherHistory)
+		return nil, cmp.Or(s.exchangeCatalogs(ctx, client, response.CatalogHistoryId), catalogsync.ErrOtherHistory)
 	}
 	if err == nil {
 		s.metrics.reportBytes.Add(float64(response.SizeVT()))
@@ -129,9 +130,9 @@ func (s *session) collectReports(ctx context.Context, state *catalog.State, base
 			baselines[id] = &reportBaseline{}
 		}
 	}
-	reports, _ := callClusterService(ctx, s.Cluster, nodes, attemptTimeout,
-		func(ctx context.Context, client nodeClient) (*clusterv1.ReconcileLeadersResponse, error) {
-			return s.fetchReport(ctx, client, state.Position(), baselines[ids.NodeID(client.recipient.NodeId)])
+	reports, _ := callClusterService(ctx, s.Cluster, nodes, catalogsync.AttemptTimeout,
+		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.ReconcileLeadersResponse, error) {
+			return s.fetchReport(ctx, client, state.Position(), baselines[ids.NodeID(client.Recipient.NodeId)])
 		})
 	return reports
 }
@@ -141,7 +142,7 @@ func (s *session) executePlan(ctx context.Context, state *catalog.State, plan *c
 	for version, rest := state.Version, plan.Delta; !rest.IsEmpty(); version++ {
 		delta, count := rest, min(len(rest.PutLogs), catalog.MaxLogsPerDelta)
 		delta.PutLogs, rest = rest.PutLogs[:count], catalog.Delta{PutLogs: rest.PutLogs[count:]}
-		committed, err := s.proposeDelta(ctx, catalog.Position{HistoryID: state.HistoryID(), Version: version}, delta)
+		committed, err := s.ProposeDelta(ctx, catalog.Position{HistoryID: state.HistoryID(), Version: version}, delta)
 		if err != nil && ctx.Err() == nil {
 			s.logger.Warn("the controller cannot update the catalog", "error", err)
 		}
@@ -150,11 +151,11 @@ func (s *session) executePlan(ctx context.Context, state *catalog.State, plan *c
 		}
 		s.logPlan(state, &delta)
 	}
-	callClusterService(ctx, s.Cluster, slices.Collect(maps.Keys(plan.Transfers)), attemptTimeout,
-		func(ctx context.Context, client nodeClient) (*clusterv1.TransferLeadersResponse, error) {
-			leader := ids.NodeID(client.recipient.NodeId)
+	callClusterService(ctx, s.Cluster, slices.Collect(maps.Keys(plan.Transfers)), catalogsync.AttemptTimeout,
+		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.TransferLeadersResponse, error) {
+			leader := ids.NodeID(client.Recipient.NodeId)
 			s.logger.Info("moving leaders", "from", state.NodeName(leader), "log_count", len(plan.Transfers[leader]))
-			return client.TransferLeaders(ctx, &clusterv1.TransferLeadersRequest{Recipient: client.recipient, Transfers: plan.Transfers[leader]})
+			return client.TransferLeaders(ctx, &clusterv1.TransferLeadersRequest{Recipient: client.Recipient, Transfers: plan.Transfers[leader]})
 		})
 }
 

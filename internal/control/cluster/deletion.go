@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
@@ -60,7 +61,7 @@ func (c *Cluster) probeReplicas(ctx context.Context, log *catalog.Log) map[ids.N
 	for replica := range log.Replicas() {
 		nodes = append(nodes, replica.Node())
 	}
-	reachable := c.ProbeNodes(ctx, nodes, attemptTimeout)
+	reachable := c.ProbeNodes(ctx, nodes, catalogsync.AttemptTimeout)
 	maps.DeleteFunc(reachable, func(_ ids.NodeID, isReachable bool) bool { return !isReachable })
 	return reachable
 }
@@ -69,7 +70,7 @@ func (c *Cluster) probeReplicas(ctx context.Context, log *catalog.Log) map[ids.N
 func (c *Cluster) finishDeletion(
 	ctx context.Context, marked *catalog.State, log *catalog.Log, reachable map[ids.NodeID]bool, isForced bool,
 ) (*catalog.State, error) {
-	confirmed := c.WaitForNodes(ctx, slices.Collect(maps.Keys(reachable)), marked.Position(), 0, catalogTimeout)
+	confirmed := c.WaitForNodes(ctx, slices.Collect(maps.Keys(reachable)), marked.Position(), 0, catalogsync.CatalogTimeout)
 	mayHaveQuorum := log.MayHaveQuorumWithout(confirmed)
 	if mayHaveQuorum && !isForced {
 		return nil, fmt.Errorf("%w: the deletion of log %q has begun, but is not complete: %s",

@@ -1,8 +1,8 @@
 // Package cluster makes a node a member of a cluster.
 //
-// It owns the data directory's lock and identity, founds or joins a cluster, opens the node, follows
-// the catalog, makes the node's replicas match it, and runs the controller while the node leads the
-// catalog's log. None of this is on the data path: a node restarts and serves from its durable copy of
+// It locks the data directory, opens the node, wires packages membership, catalogsync and reconciler, serves
+// the calls of other nodes, and runs the controller while the node leads the catalog's log.
+// None of this is on the data path: a node restarts and serves from its durable copy of
 // the catalog while the catalog has no majority.
 //
 // The data directory holds:
@@ -22,5 +22,5 @@
 //   - The durable copy on each replica of the catalog includes every delta that its log has trimmed.
 //
 // One goroutine runs sessions, one per node ID. A session's goroutines each own one job; they share only
-// the catalogCache and the node. All exported methods are goroutine-safe.
+// the catalogsync.Cache and the node. All exported methods are goroutine-safe.
 package cluster

@@ -9,6 +9,7 @@ import (
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
@@ -22,7 +23,7 @@ const (
 	relayExpiry = 8 * time.Second
 	// relayTimeout is how long a node that has been told of a version waits for it before it asks the leader.
 	relayTimeout = time.Second
-	pollTimeout  = longPollDuration + attemptTimeout
+	pollTimeout  = catalogsync.LongPollDuration + catalogsync.AttemptTimeout
 )
 
 // listRelays returns the ancestors of self, parent first, in a tree of the nodes in ID order whose root is
@@ -54,17 +55,17 @@ func (s *session) followCatalog(ctx context.Context) error {
 		if err == nil {
 			s.polledAt.Store(new(time.Now()))
 		} else {
-			pace.Wait(ctx, retryDelay)
+			pace.Wait(ctx, catalogsync.RetryDelay)
 		}
 	}
 	return nil
 }
 
 func (s *session) pollLeader(ctx context.Context) (err error) {
-	pollCtx, cancel := context.WithTimeout(ctx, 2*catalogTimeout)
+	pollCtx, cancel := context.WithTimeout(ctx, 2*catalogsync.CatalogTimeout)
 	defer cancel()
 	if !s.leadsCatalog() {
-		err = s.fetchCatalog(pollCtx, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED, pollTimeout)
+		err = s.FetchCatalog(pollCtx, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED, pollTimeout)
 	} else if err = s.readCatalogLog(pollCtx); err == nil {
 		s.polledAt.Store(new(time.Now()))
 		err = s.waitForDelta(pollCtx)
@@ -77,7 +78,7 @@ func (s *session) pollLeader(ctx context.Context) (err error) {
 
 // waitForDelta is the long poll of the catalog's leader on its own log.
 func (s *session) waitForDelta(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, longPollDuration)
+	ctx, cancel := context.WithTimeout(ctx, catalogsync.LongPollDuration)
 	defer cancel()
 	err := s.node.WaitForOffset(ctx, ids.CatalogLog, s.Catalog().Version)
 	if ctx.Err() != nil {
@@ -93,7 +94,7 @@ func (s *session) pollRelay(ctx context.Context, relay ids.NodeID) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	return s.fetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_RELAY)
+	return s.FetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_RELAY)
 }
 
 // canRelay reports whether this node will learn of the next change, as far as it knows.
@@ -104,7 +105,7 @@ func (s *session) canRelay() bool {
 
 // adoptNewestCopy installs the newest catalog that any of nodes has.
 func (c *Cluster) adoptNewestCopy(ctx context.Context, nodes []ids.NodeID) {
-	callClusterService(ctx, c, nodes, attemptTimeout, func(ctx context.Context, client nodeClient) (bool, error) {
-		return true, c.fetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
+	callClusterService(ctx, c, nodes, catalogsync.AttemptTimeout, func(ctx context.Context, client catalogsync.NodeClient) (bool, error) {
+		return true, c.FetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
 	})
 }

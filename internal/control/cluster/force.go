@@ -13,6 +13,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/sys/pace"
@@ -30,12 +31,12 @@ func (c *Cluster) FindStoredOffsets(
 	ctx context.Context, log ids.LogID, nodes []ids.NodeID, timeout time.Duration,
 ) (map[ids.NodeID]*clusterv1.FindStoredOffsetResponse, error) {
 	offsets, errs := callClusterService(ctx, c, nodes, timeout,
-		func(ctx context.Context, client nodeClient) (*clusterv1.FindStoredOffsetResponse, error) {
-			request := &clusterv1.FindStoredOffsetRequest{Recipient: client.recipient, LogId: uint64(log)}
+		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.FindStoredOffsetResponse, error) {
+			request := &clusterv1.FindStoredOffsetRequest{Recipient: client.Recipient, LogId: uint64(log)}
 			for {
 				// A node that is still opening its files may have the longest history.
 				response, err := client.FindStoredOffset(ctx, request)
-				if status.Code(err) != codes.Unavailable || !pace.Wait(ctx, retryDelay) {
+				if status.Code(err) != codes.Unavailable || !pace.Wait(ctx, catalogsync.RetryDelay) {
 					return response, err
 				}
 			}
@@ -53,7 +54,7 @@ func (c *Cluster) RepairRecords(ctx context.Context, log ids.LogID, id ids.NodeI
 	if err != nil {
 		return err
 	}
-	request := &clusterv1.FindStoredOffsetRequest{Recipient: client.recipient, LogId: uint64(log), Repair: true}
+	request := &clusterv1.FindStoredOffsetRequest{Recipient: client.Recipient, LogId: uint64(log), Repair: true}
 	_, err = client.FindStoredOffset(ctx, request)
 	if err != nil {
 		return fmt.Errorf("%w: the records on %s could not be verified or repaired; bring back another replica, "+
@@ -77,11 +78,11 @@ func (c *Cluster) ForceSoleVoter(ctx context.Context, log ids.LogID, recovery ca
 	if err != nil {
 		return err
 	}
-	_, err = client.ForceSoleVoter(ctx, &clusterv1.ForceSoleVoterRequest{Recipient: client.recipient, LogId: uint64(log)})
+	_, err = client.ForceSoleVoter(ctx, &clusterv1.ForceSoleVoterRequest{Recipient: client.Recipient, LogId: uint64(log)})
 	if err != nil || log != ids.CatalogLog {
 		return err
 	}
-	c.leaderHint.Store(uint32(recovery.Survivor.Node()))
+	c.LeaderHint.Store(uint32(recovery.Survivor.Node()))
 	state, err := c.SyncCatalog(ctx)
 	if err != nil || state.ClusterVersion() >= ids.ClusterVersion2 {
 		return err
@@ -106,7 +107,7 @@ func (c *Cluster) dropOtherReplicas(ctx context.Context, log ids.LogID, recovery
 		return err
 	}
 	id := recovery.Survivor.Node()
-	if !c.WaitForNodes(ctx, []ids.NodeID{id}, state.Position(), 0, catalogTimeout)[id] {
+	if !c.WaitForNodes(ctx, []ids.NodeID{id}, state.Position(), 0, catalogsync.CatalogTimeout)[id] {
 		return fmt.Errorf("%w: node %s has not confirmed the recovery; repeat it", ErrUnavailable, state.NodeName(id))
 	}
 	return nil
@@ -125,13 +126,13 @@ func (s *session) forceSoleVoter(ctx context.Context, log ids.LogID) error {
 		return catalog.ErrLogNotFound
 	}
 	s.logger.Warn("forcing this replica to be the only voter of its log; acknowledged records may be lost", "log_id", log)
-	err := s.node.ForceSoleVoter(ctx, log, ConvertSettings(entry.Settings))
+	err := s.node.ForceSoleVoter(ctx, log, entry.Settings)
 	if err != nil || log != ids.CatalogLog {
 		return err
 	}
 	// A caller that asked before the election would spend its whole timeout on the lost voters.
 	for s.readCatalogLog(ctx) != nil {
-		if !pace.Wait(ctx, retryDelay) {
+		if !pace.Wait(ctx, catalogsync.RetryDelay) {
 			return ctx.Err()
 		}
 	}
@@ -148,7 +149,7 @@ func (s *session) trimDamagedDeltas(ctx context.Context) error {
 		if err := s.node.Trim(ctx, ids.CatalogLog, durable.Version); err != nil {
 			return err
 		}
-		pace.Wait(ctx, retryDelay)
+		pace.Wait(ctx, catalogsync.RetryDelay)
 	}
 	return nil
 }
@@ -172,14 +173,17 @@ func (s *session) fetchStartCatalog(ctx context.Context) {
 		if err != nil || address == s.config.Address {
 			continue
 		}
-		client := nodeClient{clusterv1.NewClusterServiceClient(connection), &clusterv1.Recipient{ClusterId: state.ClusterID}}
+		client := catalogsync.NodeClient{
+			ClusterServiceClient: clusterv1.NewClusterServiceClient(connection),
+			Recipient:            &clusterv1.Recipient{ClusterId: state.ClusterID},
+		}
 		calls.Go(func() {
-			if s.fetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_LINEARIZABLE) == nil {
+			if s.FetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_LINEARIZABLE) == nil {
 				cancel()
 				return
 			}
 			// A node that does not lead answers with its copy, if that is newer.
-			_ = s.fetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
+			_ = s.FetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
 		})
 	}
 	calls.Wait()

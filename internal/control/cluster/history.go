@@ -4,21 +4,14 @@ package cluster
 
 import (
 	"context"
-	"fmt"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 )
-
-var errOtherHistory = fmt.Errorf("%w: the node follows another history of the catalog", ErrUnavailable)
-
-// newRecipient returns the client's recipient for a request whose versions refer to the given history.
-func (c nodeClient) newRecipient(historyID uint64) *clusterv1.Recipient {
-	return &clusterv1.Recipient{ClusterId: c.recipient.ClusterId, NodeId: c.recipient.NodeId, CatalogHistoryId: historyID}
-}
 
 // checkCatalogReplica fails if the local replica of the catalog is not that of state, as when a node has adopted
 // another history and has not stopped the replica yet.
@@ -55,34 +48,13 @@ func (s *session) recordCatalogRecovery(ctx context.Context, state *catalog.Stat
 	return true, err
 }
 
-// carryOverChanges commits what catalog.State.BuildCarryOver finds in the durable copy, before state replaces that
-// copy. It returns state or a later one of the same history.
-func (r *reconciler) carryOverChanges(ctx context.Context, state *catalog.State) (*catalog.State, error) {
-	for r.isHistoryReplaced(state) && !new(state.BuildCarryOver(r.saved)).IsEmpty() {
-		r.logger.Warn("repeating the revocations and raised limits of the catalog's replaced history")
-		next, err := r.UpdateCatalog(ctx, func(newest *catalog.State) (catalog.Delta, error) {
-			return newest.BuildCarryOver(r.saved), nil
-		})
-		if err != nil {
-			return nil, err
-		}
-		if next.HistoryID() != state.HistoryID() {
-			return nil, errOtherHistory
-		}
-		// next may have forced removals that state lacks.
-		r.archiveReplicas(next)
-		state = next
-	}
-	return state, nil
-}
-
 // exchangeCatalogs makes this node and the one of client, which follows the history otherID, both follow the later one.
-func (s *session) exchangeCatalogs(ctx context.Context, client nodeClient, otherID uint64) error {
+func (s *session) exchangeCatalogs(ctx context.Context, client catalogsync.NodeClient, otherID uint64) error {
 	state := s.Catalog()
 	if otherID > state.HistoryID() {
-		return s.fetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
+		return s.FetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
 	}
-	request := &clusterv1.InstallCatalogRequest{Recipient: client.recipient, State: state.Encode()}
+	request := &clusterv1.InstallCatalogRequest{Recipient: client.Recipient, State: state.Encode()}
 	_, err := client.InstallCatalog(ctx, request)
 	return err
 }
@@ -94,6 +66,6 @@ func (v *service) InstallCatalog(
 	if err != nil {
 		return nil, err
 	}
-	err = s.catalog.applyChanges(catalog.Position{}, &clusterv1.FetchCatalogResponse{State: request.State})
+	err = s.catalog.ApplyChanges(catalog.Position{}, &clusterv1.FetchCatalogResponse{State: request.State})
 	return &clusterv1.InstallCatalogResponse{}, ConvertError(err)
 }

@@ -150,7 +150,7 @@ func (c *Cluster) TransferLeader(ctx context.Context, log ids.LogID, leader, tar
 		return err
 	}
 	_, err = client.TransferLeaders(ctx, &clusterv1.TransferLeadersRequest{
-		Recipient: client.recipient, Transfers: []*clusterv1.LeaderTransfer{{LogId: uint64(log), NodeId: uint32(target)}},
+		Recipient: client.Recipient, Transfers: []*clusterv1.LeaderTransfer{{LogId: uint64(log), NodeId: uint32(target)}},
 	})
 	return err
 }

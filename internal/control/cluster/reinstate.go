@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
@@ -15,7 +16,7 @@ import (
 // because a log may have no majority without it.
 func (s *session) checkReplacement(state *catalog.State) error {
 	id, successor := s.identity.NodeID, state.NodeByName(s.identity.Name)
-	if successor == nil || state.Node(id) != nil && !s.hasLaterDisk(state) {
+	if successor == nil || state.Node(id) != nil && !s.member.HasLaterDisk(state) {
 		return nil
 	}
 	return fmt.Errorf("%w: node ID %d has been replaced by %d", node.ErrStateLost, id, successor.ID)
@@ -25,7 +26,7 @@ func (s *session) checkReplacement(state *catalog.State) error {
 // data volume has created. The successor becomes the replaced node. A successor that runs keeps the name.
 func (s *session) reinstateNode(ctx context.Context) error {
 	isReplaced := func() bool { return s.findSuccessor(s.Catalog()) != nil }
-	for s.catalog.changed.waitUntil(ctx, isReplaced) == nil {
+	for s.catalog.Changed.WaitUntil(ctx, isReplaced) == nil {
 		_, err := s.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
 			return s.planReinstatement(ctx, state)
 		})
@@ -36,7 +37,7 @@ func (s *session) reinstateNode(ctx context.Context) error {
 		if err == nil {
 			s.logger.Info("this disk has its node name back", "node_id", s.identity.NodeID)
 		}
-		if !pace.Wait(ctx, retryDelay) {
+		if !pace.Wait(ctx, catalogsync.RetryDelay) {
 			break
 		}
 	}
@@ -46,7 +47,7 @@ func (s *session) reinstateNode(ctx context.Context) error {
 // findSuccessor returns the node in another data directory that has this node's name, if this node is replaced.
 func (s *session) findSuccessor(state *catalog.State) *catalog.Node {
 	self := state.Node(s.identity.NodeID)
-	if self == nil || self.State != catalog.NodeReplaced || s.hasLaterDisk(state) {
+	if self == nil || self.State != catalog.NodeReplaced || s.member.HasLaterDisk(state) {
 		return nil
 	}
 	return state.NodeByName(self.Name)
@@ -57,7 +58,7 @@ func (s *session) planReinstatement(ctx context.Context, state *catalog.State) (
 	if successor == nil {
 		return catalog.Delta{}, nil
 	}
-	if err := s.checkAbsent(ctx, successor, s.config.Address); err != nil {
+	if err := s.member.CheckAbsent(ctx, successor, s.config.Address); err != nil {
 		return catalog.Delta{}, err
 	}
 	reinstated, replaced := *state.Node(s.identity.NodeID), *successor

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
@@ -72,13 +73,13 @@ func (s *session) confirmReplicas(ctx context.Context) error {
 		s.logger.Warn("the copy of the catalog is older than the WAL; user logs wait for a newer one",
 			"version", s.Catalog().Version, "expected_version", s.node.RecoveredCatalogPosition().Version)
 	}
-	for (s.node.IsRollbackPossible() || s.isOutdated(s.Catalog())) && pace.Wait(ctx, retryDelay) {
+	for (s.node.IsRollbackPossible() || s.isOutdated(s.Catalog())) && pace.Wait(ctx, catalogsync.RetryDelay) {
 		state, err := s.SyncCatalog(ctx)
 		if err != nil {
 			continue
 		}
 		s.startCatalog.Store(state)
-		s.catalog.changed.broadcast()
+		s.catalog.Changed.Broadcast()
 		if _, err := s.waitForPosition(ctx, state.Position()); err == nil {
 			s.node.ConfirmReplicas()
 		}

@@ -14,6 +14,8 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/control/membership"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/archive"
@@ -79,7 +81,7 @@ func (v *service) getSession(recipient *clusterv1.Recipient) (*session, error) {
 }
 
 func (v *service) Identify(context.Context, *clusterv1.IdentifyRequest) (*clusterv1.IdentifyResponse, error) {
-	self := v.cluster.identity.Load()
+	self := v.cluster.member.Identity()
 	return &clusterv1.IdentifyResponse{ClusterId: self.ClusterID, NodeId: uint32(self.NodeID), Name: self.Name, DiskId: self.DiskID}, nil
 }
 
@@ -100,20 +102,20 @@ func (v *service) Join(ctx context.Context, request *clusterv1.JoinRequest) (*cl
 	if request.ClusterId != "" && request.ClusterId != state.ClusterID {
 		return nil, status.Errorf(codes.FailedPrecondition, "node %s belongs to cluster %s, not %q", c.Name(), state.ClusterID, request.ClusterId)
 	}
-	if recorded := state.Node(joiner.ID); recorded != nil && recorded.DiskID == joiner.DiskID && !hasSameAttributes(recorded, &joiner) {
-		if err := c.checkAbsent(ctx, recorded, joiner.Address); err != nil {
+	if recorded := state.Node(joiner.ID); recorded != nil && recorded.DiskID == joiner.DiskID && !membership.HasSameAttributes(recorded, &joiner) {
+		if err := c.member.CheckAbsent(ctx, recorded, joiner.Address); err != nil {
 			return nil, ConvertError(err)
 		}
 		c.announcedNodes.Store(joiner.ID, announcement{joiner, time.Now()})
-		c.catalog.changed.broadcast()
+		c.catalog.Changed.Broadcast()
 	}
 	// Any node could admit the joiner, but on the leader concurrent joins queue instead of conflicting.
-	if leader, err := c.dialNode(ids.NodeID(c.leaderHint.Load())); err == nil && !request.Forwarded && !c.leadsCatalog() {
+	if leader, err := c.dialNode(ids.NodeID(c.LeaderHint.Load())); err == nil && !request.Forwarded && !c.leadsCatalog() {
 		// A node of another cluster may have the leader's address by now.
 		request.Forwarded, request.ClusterId = true, state.ClusterID
 		return leader.Join(ctx, request)
 	}
-	response, err := c.admitNode(ctx, joiner, ids.DecodeClusterVersion(request.MaxClusterVersion))
+	response, err := c.member.AdmitNode(ctx, joiner, ids.DecodeClusterVersion(request.MaxClusterVersion))
 	return response, ConvertError(err)
 }
 
@@ -129,7 +131,7 @@ func (v *service) FetchCatalog(ctx context.Context, request *clusterv1.FetchCata
 	// A starting node has a copy too, by which another starting node can tell that its own is old.
 	if state := v.cluster.Catalog(); err != nil && request.Mode == clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED &&
 		request.Recipient.GetClusterId() == state.ClusterID && state.Position().IsAfter(base) {
-		return v.cluster.catalog.getChanges(base), nil
+		return v.cluster.catalog.GetChanges(base), nil
 	}
 	if err != nil {
 		return nil, err
@@ -137,20 +139,20 @@ func (v *service) FetchCatalog(ctx context.Context, request *clusterv1.FetchCata
 	hasChanges := func() bool { return s.Catalog().Position().IsAfter(base) }
 	switch {
 	case base.HistoryID > s.Catalog().HistoryID():
-		return nil, ConvertError(errOtherHistory)
+		return nil, ConvertError(catalogsync.ErrOtherHistory)
 	case request.Mode == clusterv1.FetchCatalogRequest_MODE_LINEARIZABLE:
 		if err := s.readCatalogLog(ctx); err != nil {
 			return nil, convertLeaderError(err)
 		}
 	case s.leadsCatalog(), request.Mode == clusterv1.FetchCatalogRequest_MODE_RELAY && s.canRelay():
-		ctx, cancel := context.WithTimeout(ctx, longPollDuration)
+		ctx, cancel := context.WithTimeout(ctx, catalogsync.LongPollDuration)
 		defer cancel()
-		_ = s.catalog.changed.waitUntil(ctx, hasChanges) // After a timeout the response is empty.
+		_ = s.catalog.Changed.WaitUntil(ctx, hasChanges) // After a timeout the response is empty.
 	case !hasChanges():
 		return nil, convertLeaderError(&node.NotLeaderError{Leader: s.node.Leader(ids.CatalogLog)})
 	}
-	changes := s.catalog.getChanges(base)
-	changes.LeaderNodeId = cmp.Or(uint32(s.node.Leader(ids.CatalogLog)), s.leaderHint.Load())
+	changes := s.catalog.GetChanges(base)
+	changes.LeaderNodeId = cmp.Or(uint32(s.node.Leader(ids.CatalogLog)), s.LeaderHint.Load())
 	s.metrics.catalogSentBytes.Add(float64(changes.SizeVT()))
 	return changes, nil
 }
@@ -180,7 +182,7 @@ func (v *service) WaitForVersion(ctx context.Context, request *clusterv1.WaitFor
 	relayCtx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
 	expected := catalog.Position{HistoryID: request.Recipient.GetCatalogHistoryId(), Version: request.Version}
-	if s.catalog.changed.waitUntil(relayCtx, func() bool { return !expected.IsAfter(s.Catalog().Position()) }) != nil {
+	if s.catalog.Changed.WaitUntil(relayCtx, func() bool { return !expected.IsAfter(s.Catalog().Position()) }) != nil {
 		_, _ = s.SyncCatalog(ctx) // If it fails, a relay may still deliver the version.
 	}
 	state, err := s.waitForPosition(ctx, expected)

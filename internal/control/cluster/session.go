@@ -14,9 +14,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/control/membership"
+	"github.com/saltmarsh/weir/internal/control/reconciler"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/datadir"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/wakeup"
 )
+
+const leaderPollInterval = 5 * time.Millisecond
 
 // session is the life of the node under one node ID.
 type session struct {
@@ -26,7 +34,7 @@ type session struct {
 
 	// reconciled is the newest catalog that the node's replicas reflect, and nil before the first.
 	reconciled        atomic.Pointer[catalog.State]
-	reconciledChanged signal
+	reconciledChanged wakeup.Signal
 	// startCatalog has every replica that was placed before the session. See confirmReplicas.
 	startCatalog atomic.Pointer[catalog.State]
 	// polledAt is when the node last found its catalog current.
@@ -39,7 +47,7 @@ type session struct {
 // runSessions runs the node, under a new ID whenever its disk has lost state, until ctx ends or it fails.
 func (c *Cluster) runSessions(ctx context.Context) error {
 	for {
-		if err := c.waitForMembership(ctx); err != nil {
+		if err := c.member.WaitForMembership(ctx); err != nil {
 			return err
 		}
 		err := c.runSession(ctx)
@@ -50,14 +58,14 @@ func (c *Cluster) runSessions(ctx context.Context) error {
 			return fmt.Errorf("the cluster has no other node to recover from: %w", err)
 		}
 		c.logger.Warn("this node's data is outdated or damaged; joining again under a new node ID", "node_id", c.NodeID(), "reason", err)
-		if err := c.abandonIdentity(); err != nil {
+		if err := c.member.AbandonIdentity(); err != nil {
 			return err
 		}
 	}
 }
 
 func (c *Cluster) runSession(ctx context.Context) error {
-	s := &session{Cluster: c, identity: c.identity.Load()}
+	s := &session{Cluster: c, identity: c.member.Identity()}
 	rollback, err := s.directory.CheckRollback(s.identity.DiskID)
 	if err != nil {
 		return err
@@ -106,7 +114,7 @@ func (c *Cluster) runSession(ctx context.Context) error {
 
 func (s *session) openNode(rollback datadir.RollbackCheck) (err error) {
 	state, config := s.Catalog(), s.config.Node
-	if count, err := hex.Decode(config.ClusterID[:], []byte(fmt.Sprintf("%.32s", s.identity.ClusterID))); err != nil || count != clusterIDBytes {
+	if count, err := hex.Decode(config.ClusterID[:], []byte(fmt.Sprintf("%.32s", s.identity.ClusterID))); err != nil || count != membership.ClusterIDBytes {
 		return fmt.Errorf("%s has the invalid cluster ID %q", datadir.IdentityFileName, s.identity.ClusterID)
 	}
 	config.NodeID, config.Directory = s.identity.NodeID, s.directory.GetNodePath(s.identity.DiskID)
@@ -137,4 +145,64 @@ func (s *session) listFormerDirectories(state *catalog.State) (directories []str
 		}
 	}
 	return directories
+}
+
+// listPeers returns the peer addresses of the nodes that share a log with this one.
+func (s *session) listPeers(state *catalog.State) map[ids.NodeID]string {
+	peers := map[ids.NodeID]string{}
+	for id := range state.ListPeers(s.identity.NodeID) {
+		if peer := s.lookUpNode(state, id); peer != nil {
+			peers[id] = peer.PeerAddress
+		}
+	}
+	return peers
+}
+
+// waitForPosition returns the reconciled catalog once it has reached expected, and fails if it is of a later history.
+func (s *session) waitForPosition(ctx context.Context, expected catalog.Position) (*catalog.State, error) {
+	var state *catalog.State
+	err := s.reconciledChanged.WaitUntil(ctx, func() bool {
+		state = s.reconciled.Load()
+		return state != nil && !expected.IsAfter(state.Position())
+	})
+	if err == nil && state.HistoryID() != expected.HistoryID {
+		return nil, catalogsync.ErrOtherHistory
+	}
+	return state, err
+}
+
+// waitForLeaders returns once the local replicas of the logs from firstLog on know a leader or are removed.
+func (s *session) waitForLeaders(ctx context.Context, state *catalog.State, firstLog ids.LogID) error {
+	for _, log := range state.LogsOn(s.identity.NodeID) {
+		replica := log.ReplicaOn(s.identity.NodeID)
+		for log.ID >= firstLog && s.node.Leader(log.ID) == 0 && !s.Catalog().IsReplicaRemoved(log.ID, replica) {
+			if !pace.Wait(ctx, leaderPollInterval) {
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
+
+func (s *session) reconcileReplicas(ctx context.Context) error {
+	return reconciler.Run(ctx, reconciler.Config{
+		Node:                  s.node,
+		Identity:              s.identity,
+		Directory:             s.directory,
+		Cache:                 s.catalog,
+		Client:                s.Client,
+		Logger:                s.logger,
+		PeerCount:             s.metrics.peerCount,
+		LoadCatalog:           s.member.LoadCatalog,
+		FetchStartCatalog:     s.fetchStartCatalog,
+		CheckReplacement:      s.checkReplacement,
+		IsOutdated:            s.isOutdated,
+		IsNewReplica:          s.isNewReplica,
+		ListPeers:             s.listPeers,
+		ListFormerDirectories: s.listFormerDirectories,
+		OnReconciled: func(state *catalog.State) {
+			s.reconciled.Store(state)
+			s.reconciledChanged.Broadcast()
+		},
+	})
 }

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/wakeup"
 )
 
 // catalogChecks records when other nodes last had no newer catalog than this one.
@@ -19,7 +21,7 @@ type catalogChecks struct {
 	peerTimes sync.Map
 	// requestedPeers is the set of the ids.NodeID that followPeerCatalogs is to call. requested follows each addition.
 	requestedPeers sync.Map
-	requested      signal
+	requested      wakeup.Signal
 }
 
 // checkPeer reports whether peer was checked within relayExpiry, and requests a new check before that time ends.
@@ -30,7 +32,7 @@ func (c *catalogChecks) checkPeer(peer ids.NodeID) bool {
 	if age > relayExpiry-pollTimeout {
 		_, wasRequested := c.requestedPeers.LoadOrStore(peer, true)
 		if !wasRequested {
-			c.requested.broadcast()
+			c.requested.Broadcast()
 		}
 	}
 	return age < relayExpiry
@@ -68,10 +70,10 @@ func (s *session) areSettingsCurrent(id ids.LogID) bool {
 func (s *session) followPeerCatalogs(ctx context.Context) error {
 	checks := &s.catalogChecks
 	hasRequests := func() bool { return ctx.Err() == nil && len(checks.listRequestedPeers()) > 0 }
-	for checks.requested.waitUntil(ctx, hasRequests) == nil {
+	for checks.requested.WaitUntil(ctx, hasRequests) == nil {
 		peers := checks.listRequestedPeers()
 		callClusterService(ctx, s.Cluster, peers, pollTimeout, s.checkPeerCatalog)
-		pace.Wait(ctx, retryDelay)
+		pace.Wait(ctx, catalogsync.RetryDelay)
 		for _, peer := range peers {
 			checks.requestedPeers.Delete(peer)
 		}
@@ -79,12 +81,12 @@ func (s *session) followPeerCatalogs(ctx context.Context) error {
 	return nil
 }
 
-func (s *session) checkPeerCatalog(ctx context.Context, client nodeClient) (struct{}, error) {
+func (s *session) checkPeerCatalog(ctx context.Context, client catalogsync.NodeClient) (struct{}, error) {
 	startTime := time.Now()
-	err := s.fetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
+	err := s.FetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
 	// A node that has nothing newer answers that it does not lead the catalog.
-	if err == nil || extractNotLeader(err) != nil {
-		s.catalogChecks.peerTimes.Store(ids.NodeID(client.recipient.NodeId), startTime)
+	if err == nil || catalogsync.ExtractNotLeader(err) != nil {
+		s.catalogChecks.peerTimes.Store(ids.NodeID(client.Recipient.NodeId), startTime)
 	}
 	return struct{}{}, err
 }

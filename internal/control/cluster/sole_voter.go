@@ -10,6 +10,8 @@ import (
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/control/membership"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/sys/pace"
@@ -38,10 +40,10 @@ func (s *session) checkSoleVoters(ctx context.Context) error {
 	}
 	s.isWaitingAfterRestore.Store(true)
 	defer s.isWaitingAfterRestore.Store(false)
-	logWaiting := rate.Sometimes{Interval: joinLogInterval}
+	logWaiting := rate.Sometimes{Interval: membership.JoinLogInterval}
 	for !s.fetchCatalogOfOthers(ctx) && s.IsWaitingAfterRestore() {
 		logWaiting.Do(func() { s.logger.Warn(RestoreWaitReason) })
-		if !pace.Wait(ctx, 2*retryDelay) {
+		if !pace.Wait(ctx, 2*catalogsync.RetryDelay) {
 			return ctx.Err()
 		}
 	}
@@ -70,7 +72,7 @@ func (s *session) fetchCatalogOfOthers(ctx context.Context) bool {
 	if s.Catalog() == state && !state.Log(ids.CatalogLog).MayHaveQuorumWithout(answered) {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*attemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*catalogsync.AttemptTimeout)
 	defer cancel()
 	_, err := s.SyncCatalog(ctx)
 	return err == nil
@@ -78,10 +80,10 @@ func (s *session) fetchCatalogOfOthers(ctx context.Context) bool {
 
 // fetchCopy adopts the catalog of client's node, which may be starting too. It asks for all changes since version 0,
 // because such a node answers with an error if it has none.
-func (s *session) fetchCopy(ctx context.Context, client nodeClient) (hasAnswered bool, err error) {
-	changes, err := client.FetchCatalog(ctx, &clusterv1.FetchCatalogRequest{Recipient: client.recipient})
+func (s *session) fetchCopy(ctx context.Context, client catalogsync.NodeClient) (hasAnswered bool, err error) {
+	changes, err := client.FetchCatalog(ctx, &clusterv1.FetchCatalogRequest{Recipient: client.Recipient})
 	if err == nil {
-		err = s.catalog.applyChanges(catalog.Position{}, changes)
+		err = s.catalog.ApplyChanges(catalog.Position{}, changes)
 	}
 	return err == nil, err
 }
@@ -92,8 +94,11 @@ func (s *session) fetchCatalogAt(ctx context.Context, address string) {
 	if err != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, catalogsync.AttemptTimeout)
 	defer cancel()
 	recipient := &clusterv1.Recipient{ClusterId: s.identity.ClusterID}
-	_, _ = s.fetchCopy(ctx, nodeClient{clusterv1.NewClusterServiceClient(connection), recipient})
+	_, _ = s.fetchCopy(ctx, catalogsync.NodeClient{
+		ClusterServiceClient: clusterv1.NewClusterServiceClient(connection),
+		Recipient:            recipient,
+	})
 }

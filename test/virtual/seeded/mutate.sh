@@ -35,8 +35,8 @@ check_mutation 'restore in place goes unnoticed' storage/datadir/rollback.go \
 	'd.examineFiles(diskID)' 'RollbackCheck{}' damage-holder
 check_mutation 'deletion ignores a cut-off majority' control/catalog/deletion.go \
 	'(stoppedNodes map[ids.NodeID]bool) bool {' '(stoppedNodes map[ids.NodeID]bool) bool { return false' recreate-log
-check_mutation 'recovery deletes the former majority' control/cluster/archive.go \
-	'r.node.ArchiveReplicas(origins)' 'nil' force-recovery
+check_mutation 'recovery deletes the former majority' control/reconciler/archive.go \
+	'r.Node.ArchiveReplicas(origins)' 'nil' force-recovery
 check_mutation 'replaced catalog history goes on' control/cluster/history.go \
 	'if err != nil || term == 0 ||' 'if true ||' force-recovery
 check_mutation 'late cursor update is applied' node/cursor_fence.go 'expectedToken != nil &&' 'false &&' late-requests

@@ -1,13 +1,15 @@
-package cluster
+package reconciler
 
 // This file decides which replicas a node archives instead of deleting them.
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/archive"
@@ -17,7 +19,7 @@ import (
 // state need not be durable, because an archived replica cannot start again.
 func (r *reconciler) archiveReplicas(state *catalog.State) {
 	var origins []archive.Origin
-	for log, replica := range r.node.HostedReplicas() {
+	for log, replica := range r.Node.HostedReplicas() {
 		origin := findForcedRemoval(state, log, replica)
 		if r.saved != nil && r.saved.ClusterVersion() < ids.ClusterVersion2 && origin == nil {
 			origin = inferRecovery(r.saved.Log(log), state, replica)
@@ -35,7 +37,7 @@ func (r *reconciler) archiveReplicas(state *catalog.State) {
 	if r.isHistoryReplaced(state) {
 		origins = append(origins, r.listRevivedReplicas(state)...)
 	}
-	r.archiveErrors = r.node.ArchiveReplicas(origins)
+	r.archiveErrors = r.Node.ArchiveReplicas(origins)
 	for _, origin := range origins {
 		delete(r.started, origin.Log)
 	}
@@ -44,7 +46,7 @@ func (r *reconciler) archiveReplicas(state *catalog.State) {
 // isHistoryReplaced reports whether a forced recovery of the catalog lies between the durable copy and state.
 func (r *reconciler) isHistoryReplaced(state *catalog.State) bool {
 	// The durable copy may be an outdated one, from before the node adopted the history of state.
-	isAdopted := r.node.RecoveredCatalogPosition().HistoryID == state.HistoryID()
+	isAdopted := r.Node.RecoveredCatalogPosition().HistoryID == state.HistoryID()
 	return r.saved != nil && r.saved.HistoryID() != state.HistoryID() && !isAdopted
 }
 
@@ -86,19 +88,19 @@ func findDropped(log *catalog.Log, matches func(ids.ReplicaID) bool) *archive.Or
 
 // listDroppedStores returns the dropped replicas of former node IDs whose stored records this node has inherited.
 func (r *reconciler) listDroppedStores(state *catalog.State) (origins []archive.Origin) {
-	formerIDs := slices.Sorted(maps.Keys(r.identity.FormerDisks))
+	formerIDs := slices.Sorted(maps.Keys(r.Identity.FormerDisks))
 	// The store is that of the newest former ID, which kept the records of the older ones that logs still referred to.
 	isInherited := func(replica ids.ReplicaID) bool {
 		index := slices.Index(formerIDs, replica.Node())
 		return index >= 0 && (index == len(formerIDs)-1 || r.saved != nil && r.saved.Node(replica.Node()) != nil)
 	}
-	for _, id := range r.node.ListUnhostedLogs() {
+	for _, id := range r.Node.ListUnhostedLogs() {
 		log := state.Log(id)
 		if log == nil || slices.ContainsFunc(slices.Collect(log.Replicas()), isInherited) {
 			continue
 		}
 		origin := findDropped(log, isInherited)
-		if origin != nil && log.Recoveries[len(log.Recoveries)-1].Survivor.Node() != r.identity.NodeID {
+		if origin != nil && log.Recoveries[len(log.Recoveries)-1].Survivor.Node() != r.Identity.NodeID {
 			origins = append(origins, *origin)
 		}
 	}
@@ -125,8 +127,8 @@ func (r *reconciler) findHistoryRemoval(state *catalog.State, id ids.LogID, repl
 // listRevivedReplicas returns the replicas that this node deleted in the replaced history and that state still lists.
 // Started again, they would vote without the entries that they have acknowledged.
 func (r *reconciler) listRevivedReplicas(state *catalog.State) (origins []archive.Origin) {
-	for _, log := range state.LogsOn(r.identity.NodeID) {
-		replica := log.ReplicaOn(r.identity.NodeID)
+	for _, log := range state.LogsOn(r.Identity.NodeID) {
+		replica := log.ReplicaOn(r.Identity.NodeID)
 		if r.saved.IsReplicaRemoved(log.ID, replica) {
 			origins = append(origins,
 				archive.Origin{Log: log.ID, LogName: log.Name, Replica: replica, Cause: archive.CauseCatalogRecovery})
@@ -137,9 +139,30 @@ func (r *reconciler) listRevivedReplicas(state *catalog.State) (origins []archiv
 
 // checkUnreportedArchives returns node.ErrStateLost if this node has archives and was removed from state, so that it
 // joins again and the status of the cluster reports them.
-func (s *session) checkUnreportedArchives(state *catalog.State) error {
-	if state.Node(s.identity.NodeID) != nil || len(s.node.Archives().ListManifests()) == 0 {
+func (r *reconciler) checkUnreportedArchives(state *catalog.State) error {
+	if state.Node(r.Identity.NodeID) != nil || len(r.Node.Archives().ListManifests()) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: node ID %d has archives and is not in the catalog", node.ErrStateLost, s.identity.NodeID)
+	return fmt.Errorf("%w: node ID %d has archives and is not in the catalog", node.ErrStateLost, r.Identity.NodeID)
+}
+
+// carryOverChanges commits what catalog.State.BuildCarryOver finds in the durable copy, before state replaces that
+// copy. It returns state or a later one of the same history.
+func (r *reconciler) carryOverChanges(ctx context.Context, state *catalog.State) (*catalog.State, error) {
+	for r.isHistoryReplaced(state) && !new(state.BuildCarryOver(r.saved)).IsEmpty() {
+		r.Logger.Warn("repeating the revocations and raised limits of the catalog's replaced history")
+		next, err := r.Client.UpdateCatalog(ctx, func(newest *catalog.State) (catalog.Delta, error) {
+			return newest.BuildCarryOver(r.saved), nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		if next.HistoryID() != state.HistoryID() {
+			return nil, catalogsync.ErrOtherHistory
+		}
+		// next may have forced removals that state lacks.
+		r.archiveReplicas(next)
+		state = next
+	}
+	return state, nil
 }

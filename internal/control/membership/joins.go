@@ -1,4 +1,4 @@
-package cluster
+package membership
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -47,15 +48,15 @@ func (q *joinQueue) popBatch() (batch []*pendingJoin) {
 	return batch
 }
 
-// admitNode records a joining node in the catalog. It may do so even after ctx has ended.
-func (c *Cluster) admitNode(
+// AdmitNode records a joining node in the catalog. It may do so even after ctx has ended.
+func (m *Member) AdmitNode(
 	ctx context.Context, joiner catalog.Node, maxClusterVersion ids.ClusterVersion,
 ) (*clusterv1.JoinResponse, error) {
 	join := &pendingJoin{joiner: joiner, maxClusterVersion: maxClusterVersion, done: make(chan struct{})}
-	if c.joins.push(join) {
+	if m.joins.push(join) {
 		go func() {
-			for batch := c.joins.popBatch(); len(batch) > 0; batch = c.joins.popBatch() {
-				c.admitBatch(context.WithoutCancel(ctx), batch)
+			for batch := m.joins.popBatch(); len(batch) > 0; batch = m.joins.popBatch() {
+				m.admitBatch(context.WithoutCancel(ctx), batch)
 			}
 		}()
 	}
@@ -67,13 +68,13 @@ func (c *Cluster) admitNode(
 	}
 }
 
-func (c *Cluster) admitBatch(ctx context.Context, batch []*pendingJoin) {
+func (m *Member) admitBatch(ctx context.Context, batch []*pendingJoin) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	state, err := c.UpdateCatalog(ctx, func(state *catalog.State) (delta catalog.Delta, _ error) {
+	state, err := m.config.Client.UpdateCatalog(ctx, func(state *catalog.State) (delta catalog.Delta, _ error) {
 		var checks sync.WaitGroup
 		for _, join := range batch {
-			checks.Go(func() { join.err = c.checkAbsent(ctx, findPredecessor(state, &join.joiner), join.joiner.Address) })
+			checks.Go(func() { join.err = m.CheckAbsent(ctx, findPredecessor(state, &join.joiner), join.joiner.Address) })
 		}
 		checks.Wait()
 		names := map[string]catalog.Node{}
@@ -84,7 +85,7 @@ func (c *Cluster) admitBatch(ctx context.Context, batch []*pendingJoin) {
 					catalog.ErrPrecondition, state.ClusterVersion(), join.joiner.Name, join.maxClusterVersion)
 			}
 			if other, found := names[join.joiner.Name]; found && other != join.joiner && join.err == nil {
-				join.err = fmt.Errorf("%w: another node with the name %q is joining", ErrUnavailable, other.Name)
+				join.err = fmt.Errorf("%w: another node with the name %q is joining", catalogsync.ErrUnavailable, other.Name)
 			}
 			if join.err == nil {
 				nodes := planJoin(state, join.joiner)
@@ -137,26 +138,31 @@ func planJoin(state *catalog.State, joiner catalog.Node) []catalog.Node {
 		replaced := *predecessor
 		replaced.State, joiner.ID, joiner.State = catalog.NodeReplaced, state.NextNodeID, predecessor.State
 		return []catalog.Node{replaced, joiner}
-	case isCurrentEntry(state, predecessor, &joiner):
+	case IsCurrentEntry(state, predecessor, &joiner):
 		return nil
 	}
 	joiner.ID, joiner.State = predecessor.ID, predecessor.State
 	return []catalog.Node{joiner}
 }
 
-// checkAbsent fails if recorded, which may be nil, still runs at an address other than joinerAddress.
-func (c *Cluster) checkAbsent(ctx context.Context, recorded *catalog.Node, joinerAddress string) error {
-	if recorded != nil && recorded.Address != joinerAddress && c.identifyNode(ctx, recorded.Address).GetDiskId() == recorded.DiskID {
+// CheckAbsent fails if recorded, which may be nil, still runs at an address other than joinerAddress.
+func (m *Member) CheckAbsent(ctx context.Context, recorded *catalog.Node, joinerAddress string) error {
+	if recorded != nil && recorded.Address != joinerAddress && m.identifyNode(ctx, recorded.Address).GetDiskId() == recorded.DiskID {
 		return fmt.Errorf("node name %q %w: a running node at %s has it", recorded.Name, catalog.ErrAlreadyExists, recorded.Address)
 	}
 	// A check that was cut short proves nothing.
 	return ctx.Err()
 }
 
-// isCurrentEntry reports whether recorded has all that the format of state can store about actual.
-func isCurrentEntry(state *catalog.State, recorded, actual *catalog.Node) bool {
+// IsCurrentEntry reports whether recorded has all that the format of state can store about actual.
+func IsCurrentEntry(state *catalog.State, recorded, actual *catalog.Node) bool {
 	hasSameVersion2Fields := recorded.MemoryLimitBytes == actual.MemoryLimitBytes &&
 		recorded.KafkaAddress == actual.KafkaAddress
-	return hasSameAttributes(recorded, actual) &&
+	return HasSameAttributes(recorded, actual) &&
 		(hasSameVersion2Fields || state.ClusterVersion() < ids.ClusterVersion2)
+}
+
+// HasSameAttributes compares the zones and addresses of a and b.
+func HasSameAttributes(a, b *catalog.Node) bool {
+	return a.Zone == b.Zone && a.Address == b.Address && a.PeerAddress == b.PeerAddress && a.HTTPAddress == b.HTTPAddress
 }

@@ -1,62 +1,23 @@
-package cluster
+package catalogsync
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/sys/wakeup"
 )
 
 // maxHistoryBytes bounds the recent deltas that a node keeps for others. Beyond them it sends the whole state.
 const maxHistoryBytes = 4 << 20
 
-// signal wakes every goroutine that waits for a change. The zero value is ready for use.
-type signal struct {
-	mutex   sync.Mutex
-	channel chan struct{}
-}
-
-// next returns a channel that the next broadcast closes.
-func (s *signal) next() <-chan struct{} {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.channel == nil {
-		s.channel = make(chan struct{})
-	}
-	return s.channel
-}
-
-func (s *signal) broadcast() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.channel != nil {
-		close(s.channel)
-		s.channel = nil
-	}
-}
-
-// waitUntil returns once condition holds, checking it after each broadcast.
-func (s *signal) waitUntil(ctx context.Context, condition func() bool) error {
-	for {
-		changed := s.next()
-		if condition() {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// catalogCache holds the newest known catalog in memory. Its position never decreases.
-type catalogCache struct {
-	state   atomic.Pointer[catalog.State]
-	changed signal
+// Cache holds the newest known catalog in memory. Its position never decreases.
+type Cache struct {
+	state atomic.Pointer[catalog.State]
+	// Changed is broadcast after each change of State.
+	Changed wakeup.Signal
 
 	mutex sync.Mutex
 	// history has the encoded deltas that lead up to state.
@@ -64,26 +25,30 @@ type catalogCache struct {
 	historyBytes int
 }
 
-func newCatalogCache() *catalogCache {
-	cache := &catalogCache{}
+// NewCache returns an empty Cache.
+func NewCache() *Cache {
+	cache := &Cache{}
 	cache.state.Store(&catalog.State{})
 	return cache
 }
 
-// installState adopts state unless the cache is at least as new.
-func (c *catalogCache) installState(state *catalog.State) {
+// State returns the newest catalog, without locking. It is never nil.
+func (c *Cache) State() *catalog.State { return c.state.Load() }
+
+// InstallState adopts state unless the cache is at least as new.
+func (c *Cache) InstallState(state *catalog.State) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if current := c.state.Load(); current.ClusterID == "" || state.Position().IsAfter(current.Position()) {
 		c.history, c.historyBytes = nil, 0
 		c.state.Store(state)
-		c.changed.broadcast()
+		c.Changed.Broadcast()
 	}
 }
 
-// applyDeltas applies those of the encoded deltas that are new. The first one follows base, which
+// ApplyDeltas applies those of the encoded deltas that are new. The first one follows base, which
 // must be a position that the cache has had.
-func (c *catalogCache) applyDeltas(base catalog.Position, encoded [][]byte) error {
+func (c *Cache) ApplyDeltas(base catalog.Position, encoded [][]byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	current := c.state.Load()
@@ -107,24 +72,24 @@ func (c *catalogCache) applyDeltas(base catalog.Position, encoded [][]byte) erro
 		c.history[0], c.history = nil, c.history[1:]
 	}
 	c.state.Store(current.Apply(deltas...))
-	c.changed.broadcast()
+	c.Changed.Broadcast()
 	return nil
 }
 
-// applyChanges applies the result of getChanges(base) on another node.
-func (c *catalogCache) applyChanges(base catalog.Position, changes *clusterv1.FetchCatalogResponse) error {
+// ApplyChanges applies the result of GetChanges(base) on another node.
+func (c *Cache) ApplyChanges(base catalog.Position, changes *clusterv1.FetchCatalogResponse) error {
 	if len(changes.State) == 0 {
-		return c.applyDeltas(base, changes.Deltas)
+		return c.ApplyDeltas(base, changes.Deltas)
 	}
 	state, err := catalog.DecodeState(changes.State)
 	if err == nil {
-		c.installState(state)
+		c.InstallState(state)
 	}
 	return err
 }
 
-// getChanges returns what a node at base lacks.
-func (c *catalogCache) getChanges(base catalog.Position) *clusterv1.FetchCatalogResponse {
+// GetChanges returns what a node at base lacks.
+func (c *Cache) GetChanges(base catalog.Position) *clusterv1.FetchCatalogResponse {
 	c.mutex.Lock()
 	current := c.state.Load()
 	if !current.Position().IsAfter(base) {

@@ -1,0 +1,188 @@
+package catalogsync
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+const (
+	// CatalogTimeout bounds the search for the catalog's leader. It outlasts a failover.
+	CatalogTimeout = 5 * time.Second
+	// AttemptTimeout bounds one call to one node, so that a frozen node does not use up CatalogTimeout.
+	AttemptTimeout = 1500 * time.Millisecond
+	// LongPollDuration is how long the catalog's leader holds a fetch that finds no change.
+	LongPollDuration = 2 * time.Second
+	RetryDelay       = 50 * time.Millisecond
+)
+
+// SyncCatalog returns a catalog that has every change committed before the call. Concurrent calls share
+// one request.
+func (c *Client) SyncCatalog(ctx context.Context) (*catalog.State, error) {
+	ctx, cancel := context.WithTimeout(ctx, CatalogTimeout)
+	defer cancel()
+	startedBeforeCall := c.startedSyncs.Load()
+	if err := acquireSlot(ctx, c.syncSlot); err != nil {
+		return nil, err
+	}
+	defer func() { <-c.syncSlot }()
+	if c.finishedSync <= startedBeforeCall {
+		sequence := c.startedSyncs.Add(1)
+		if err := c.FetchCatalog(ctx, clusterv1.FetchCatalogRequest_MODE_LINEARIZABLE, AttemptTimeout); err != nil {
+			return nil, err
+		}
+		c.finishedSync = sequence
+	}
+	return c.config.Cache.State(), nil
+}
+
+func acquireSlot(ctx context.Context, slot chan<- struct{}) error {
+	select {
+	case slot <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w: the catalog's leader has not answered an earlier request", ErrUnavailable)
+	}
+}
+
+// FetchCatalog updates the cache from the catalog's leader. timeout bounds each attempt.
+func (c *Client) FetchCatalog(ctx context.Context, mode clusterv1.FetchCatalogRequest_Mode, timeout time.Duration) error {
+	return c.callCatalogLeader(ctx, timeout, func(ctx context.Context, client NodeClient) error {
+		return c.FetchChanges(ctx, client, mode)
+	})
+}
+
+// FetchChanges updates the cache from the node of client.
+func (c *Client) FetchChanges(ctx context.Context, client NodeClient, mode clusterv1.FetchCatalogRequest_Mode) error {
+	base := c.config.Cache.State().Position()
+	changes, err := client.FetchCatalog(ctx,
+		&clusterv1.FetchCatalogRequest{Recipient: client.NewRecipient(base.HistoryID), Version: base.Version, Mode: mode})
+	if err != nil {
+		return err
+	}
+	if mode == clusterv1.FetchCatalogRequest_MODE_RELAY {
+		c.LeaderHint.Store(changes.LeaderNodeId)
+	}
+	return c.config.Cache.ApplyChanges(base, changes)
+}
+
+// UpdateCatalog commits the delta that build returns for the newest catalog, and returns a catalog that
+// includes it. build runs again whenever another change comes first. An empty delta is not committed.
+// After ErrUnavailable the delta may or may not have been committed.
+func (c *Client) UpdateCatalog(ctx context.Context, build func(*catalog.State) (catalog.Delta, error)) (*catalog.State, error) {
+	if err := acquireSlot(ctx, c.updateSlot); err != nil {
+		return nil, err
+	}
+	defer func() { <-c.updateSlot }()
+	for {
+		state, err := c.SyncCatalog(ctx)
+		if err != nil {
+			return nil, err
+		}
+		delta, err := build(state)
+		if err != nil || delta.IsEmpty() {
+			return state, err
+		}
+		if committed, err := c.ProposeDelta(ctx, state.Position(), delta); err != nil || committed {
+			return c.config.Cache.State(), err
+		}
+	}
+}
+
+// ProposeDelta commits delta on base, or reports that another delta was first.
+func (c *Client) ProposeDelta(ctx context.Context, base catalog.Position, delta catalog.Delta) (committed bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, CatalogTimeout)
+	defer cancel()
+	delta.Nonce = ids.GenerateHexID(8)
+	// If the cluster version has risen since expectedVersion, the delta is not committed.
+	encoded, err := delta.Encode(c.config.Cache.State().ClusterVersion())
+	if err != nil {
+		return false, err
+	}
+	err = c.callCatalogLeader(ctx, AttemptTimeout, func(ctx context.Context, client NodeClient) error {
+		response, err := client.ProposeDelta(ctx, &clusterv1.ProposeDeltaRequest{
+			Recipient: client.NewRecipient(base.HistoryID), ExpectedVersion: base.Version, Delta: encoded,
+		})
+		committed = response.GetCommitted()
+		return err
+	})
+	if !committed {
+		return false, err
+	}
+	return true, c.config.Cache.ApplyDeltas(base, [][]byte{encoded})
+}
+
+// callCatalogLeader repeats an idempotent call on likely leaders of the catalog until it succeeds or ctx ends.
+func (c *Client) callCatalogLeader(ctx context.Context, timeout time.Duration, call func(context.Context, NodeClient) error) error {
+	if c.config.Cache.State().ClusterID == "" {
+		return c.config.NewNotMemberError()
+	}
+	lastFailure := "no time for an attempt"
+	for delay := RetryDelay / 4; ; delay = min(2*delay, 10*RetryDelay) {
+		candidates := c.ListLeaderCandidates()
+		for i := 0; i < len(candidates) && ctx.Err() == nil; i++ {
+			client, err := c.config.DialNode(candidates[i])
+			if err == nil {
+				attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+				err = call(attemptCtx, client)
+				cancel()
+			}
+			if err == nil {
+				c.LeaderHint.Store(uint32(candidates[i]))
+				return nil
+			}
+			c.LeaderHint.CompareAndSwap(uint32(candidates[i]), 0)
+			lastFailure = fmt.Sprintf("node %s: %s", c.config.Cache.State().NodeName(candidates[i]), status.Convert(err).Message())
+			if hint := extractLeaderHint(err); hint != 0 && !slices.Contains(candidates[:i+1], hint) {
+				candidates = slices.Insert(candidates, i+1, hint)
+			}
+		}
+		if !pace.Wait(ctx, delay) {
+			return fmt.Errorf("%w: no leader of the catalog answered; is a majority of its voters up? (%s)", ErrUnavailable, lastFailure)
+		}
+	}
+}
+
+// ListLeaderCandidates returns the presumed leader, the catalog's replicas, and one random node, which
+// helps a node that was away while every replica of the catalog moved.
+func (c *Client) ListLeaderCandidates() []ids.NodeID {
+	state := c.config.Cache.State()
+	var candidates []ids.NodeID
+	addCandidate := func(id ids.NodeID) {
+		if state.Node(id) != nil && !slices.Contains(candidates, id) {
+			candidates = append(candidates, id)
+		}
+	}
+	addCandidate(c.config.FindLocalLeader())
+	addCandidate(ids.NodeID(c.LeaderHint.Load()))
+	for replica := range state.Log(ids.CatalogLog).Replicas() {
+		addCandidate(replica.Node())
+	}
+	if nodes := state.NodeIDs(); len(nodes) > 0 {
+		addCandidate(nodes[rand.N(len(nodes))])
+	}
+	return candidates
+}
+
+func extractLeaderHint(err error) ids.NodeID {
+	return ids.NodeID(ExtractNotLeader(err).GetLeaderNodeId())
+}
+
+// ExtractNotLeader returns the NotLeader detail of a gRPC error, or nil.
+func ExtractNotLeader(err error) *clusterv1.NotLeader {
+	for _, detail := range status.Convert(err).Details() {
+		if notLeader, ok := detail.(*clusterv1.NotLeader); ok {
+			return notLeader
+		}
+	}
+	return nil
+}

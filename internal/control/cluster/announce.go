@@ -1,0 +1,60 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/time/rate"
+
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/control/membership"
+	"github.com/saltmarsh/weir/internal/sys/pace"
+)
+
+// repeatJoin records this member's attributes and adopts the catalog of the answer. It reaches the cluster
+// through the join addresses even if every address in the local copy is outdated.
+func (s *session) repeatJoin(ctx context.Context) error {
+	response, err := s.member.RequestJoin(ctx)
+	if err != nil {
+		return err
+	}
+	return s.catalog.ApplyChanges(catalog.Position{}, &clusterv1.FetchCatalogResponse{State: response.State})
+}
+
+// announceAttributes repeats the join until the catalog has this node's present zone and addresses.
+func (s *session) announceAttributes(ctx context.Context) error {
+	self := s.describeSelf()
+	logFailure := rate.Sometimes{Interval: membership.JoinLogInterval}
+	for {
+		if s.catalog.Changed.WaitUntil(ctx, func() bool {
+			state := s.Catalog()
+			recorded := state.Node(self.ID)
+			return recorded != nil && !membership.IsCurrentEntry(state, recorded, &self)
+		}) != nil {
+			return nil
+		}
+		if err := s.repeatJoin(ctx); err != nil && ctx.Err() == nil {
+			logFailure.Do(func() {
+				s.logger.Warn("cannot record this node's new zone, addresses or memory limit yet", "error", err)
+			})
+		}
+		if !pace.Wait(ctx, 10*catalogsync.RetryDelay) {
+			return nil
+		}
+	}
+}
+
+// listJoinAddresses returns Config.Join and the addresses of the catalog's likely leaders.
+func (c *Cluster) listJoinAddresses() []string {
+	addresses := slices.Clone(c.config.Join)
+	if state := c.Catalog(); state.ClusterID != "" {
+		for _, id := range c.ListLeaderCandidates() {
+			if member := c.lookUpNode(state, id); member != nil && !slices.Contains(addresses, member.Address) {
+				addresses = append(addresses, member.Address)
+			}
+		}
+	}
+	return addresses
+}

@@ -1,0 +1,157 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	joinTimeout     = 4 * time.Second
+	JoinLogInterval = 10 * time.Second
+	// The delay between two join attempts is a tenth of the time waited so far, within these limits.
+	minJoinDelay = 100 * time.Millisecond
+	maxJoinDelay = time.Second
+)
+
+// Init founds a cluster with the given tokens on this node and returns its ID. It is refused if this
+// node, or any that answers at a join address, already belongs to a cluster.
+func (m *Member) Init(ctx context.Context, tokens ...catalog.Token) (string, error) {
+	m.identityMutex.Lock()
+	defer m.identityMutex.Unlock()
+	if clusterID := m.identity.Load().ClusterID; clusterID != "" {
+		return "", fmt.Errorf("%w: node %s belongs to cluster %s", catalog.ErrAlreadyExists, m.config.Name, clusterID)
+	}
+	if err := m.checkNoClusterExists(ctx); err != nil {
+		return "", err
+	}
+	state := catalog.NewState(ids.GenerateHexID(ClusterIDBytes), m.config.DescribeSelf(), tokens...)
+	state.NextLogID = catalog.DeriveFirstLogID(state.ClusterID)
+	if err := m.adoptMembership(state, state.NodeByName(m.config.Name).ID); err != nil {
+		return "", err
+	}
+	m.config.Logger.Info("initialized the cluster", "cluster_id", state.ClusterID)
+	m.initialized <- struct{}{}
+	return state.ClusterID, nil
+}
+
+// checkNoClusterExists fails if a node at a join address belongs to a cluster.
+func (m *Member) checkNoClusterExists(ctx context.Context) error {
+	var group errgroup.Group
+	for _, address := range m.config.Join {
+		group.Go(func() error {
+			if other := m.identifyNode(ctx, address); other.GetClusterId() != "" {
+				return fmt.Errorf("%w: node %q at %s belongs to cluster %s, which this node will join",
+					catalog.ErrAlreadyExists, other.Name, address, other.ClusterId)
+			}
+			return nil
+		})
+	}
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+// logJoinFailure mentions 'weir cluster init' only if Init would accept it.
+func (m *Member) logJoinFailure(ctx context.Context, reason error) {
+	if m.identity.Load().ClusterID == "" && m.checkNoClusterExists(ctx) == nil {
+		m.config.Logger.Info("waiting for 'weir cluster init' or for a cluster to join", "reason", reason)
+		return
+	}
+	m.config.Logger.Info("waiting for a majority of the catalog's voters to admit this node", "reason", reason)
+}
+
+// NewNotMemberError explains why a node without an ID or a catalog cannot serve a request.
+func (m *Member) NewNotMemberError() error {
+	if clusterID := m.identity.Load().ClusterID; clusterID != "" {
+		return fmt.Errorf("%w: node %s is waiting to join cluster %s again", catalogsync.ErrUnavailable, m.config.Name, clusterID)
+	}
+	return errNotMember
+}
+
+// identifyNode returns nil if no node answers at address.
+func (m *Member) identifyNode(ctx context.Context, address string) *clusterv1.IdentifyResponse {
+	connection, err := m.config.Connect(address)
+	if err != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogsync.AttemptTimeout)
+	defer cancel()
+	response, _ := clusterv1.NewClusterServiceClient(connection).Identify(ctx, &clusterv1.IdentifyRequest{})
+	return response
+}
+
+// WaitForMembership returns once the node has an ID and a catalog, by Init or by joining.
+func (m *Member) WaitForMembership(ctx context.Context) error {
+	logWaiting := rate.Sometimes{Interval: JoinLogInterval}
+	for startTime := time.Now(); m.Identity().NodeID == 0 || m.config.Cache.State().ClusterID == ""; {
+		response, err := m.RequestJoin(ctx)
+		if err == nil {
+			return m.completeJoin(response)
+		}
+		if status.Code(err) == codes.AlreadyExists {
+			return fmt.Errorf("join refused: %s", status.Convert(err).Message())
+		}
+		logWaiting.Do(func() { m.logJoinFailure(ctx, err) })
+		select {
+		case <-m.initialized:
+		case <-time.After(min(max(time.Since(startTime)/10, minJoinDelay), maxJoinDelay)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (m *Member) completeJoin(response *clusterv1.JoinResponse) error {
+	state, err := catalog.DecodeState(response.State)
+	if err != nil {
+		return fmt.Errorf("join: %w", err)
+	}
+	m.identityMutex.Lock()
+	defer m.identityMutex.Unlock()
+	m.config.Logger.Info("joined the cluster", "cluster_id", state.ClusterID, "node_id", response.NodeId)
+	return m.adoptMembership(state, ids.NodeID(response.NodeId))
+}
+
+// RequestJoin asks the join addresses and the catalog's replicas in turn to record this node.
+func (m *Member) RequestJoin(ctx context.Context) (*clusterv1.JoinResponse, error) {
+	self := m.config.DescribeSelf()
+	request := &clusterv1.JoinRequest{
+		ClusterId: m.identity.Load().ClusterID, NodeId: uint32(self.ID), DiskId: self.DiskID, Name: self.Name, Zone: self.Zone,
+		Address: self.Address, PeerAddress: self.PeerAddress, HttpAddress: self.HTTPAddress,
+		MaxClusterVersion: uint32(ids.MaxClusterVersion), MemoryLimitBytes: self.MemoryLimitBytes,
+		KafkaAddress: self.KafkaAddress,
+	}
+	addresses := m.config.ListJoinAddresses()
+	lastErr := errors.New("--join names no other node")
+	for _, address := range addresses {
+		if request.NodeId == 0 && m.Identity().NodeID != 0 {
+			return nil, errors.New("this node was initialized meanwhile")
+		}
+		if address == self.Address && !m.config.IsServing() {
+			continue
+		}
+		connection, err := m.config.Connect(address)
+		if err != nil {
+			return nil, err
+		}
+		attemptCtx, cancel := context.WithTimeout(ctx, joinTimeout)
+		response, err := clusterv1.NewClusterServiceClient(connection).Join(attemptCtx, request)
+		cancel()
+		if err == nil || status.Code(err) == codes.AlreadyExists {
+			return response, err
+		}
+		lastErr = fmt.Errorf("%s: %s", address, status.Convert(err).Message())
+	}
+	return nil, lastErr
+}

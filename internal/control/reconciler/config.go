@@ -1,0 +1,34 @@
+package reconciler
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/storage/datadir"
+)
+
+// Config is all that Run uses of its node. The functions are documented in packages membership and cluster.
+type Config struct {
+	Node                  *node.Node
+	Identity              *datadir.Identity
+	Directory             *datadir.Directory
+	Cache                 *catalogsync.Cache
+	Client                *catalogsync.Client
+	Logger                *slog.Logger
+	PeerCount             prometheus.Gauge
+	LoadCatalog           func() (*catalog.State, error)
+	FetchStartCatalog     func(context.Context)
+	CheckReplacement      func(*catalog.State) error
+	IsOutdated            func(*catalog.State) bool
+	IsNewReplica          func(ids.LogID, ids.ReplicaID) bool
+	ListPeers             func(*catalog.State) map[ids.NodeID]string
+	ListFormerDirectories func(*catalog.State) []string
+	// OnReconciled takes each catalog that the node's replicas reflect.
+	OnReconciled func(*catalog.State)
+}
