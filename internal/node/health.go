@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/liveness"
 	"github.com/saltmarsh/weir/internal/peer/transport"
@@ -14,45 +14,17 @@ import (
 )
 
 const (
-	healthInterval = 100 * time.Millisecond
-	// fsyncDelayDecay is applied to a peer's highest fsync delay once per healthInterval, which halves it in a second.
-	// When the CPUs or disks are contended, every node is fast at some instants, and must not attract leaders then.
-	fsyncDelayDecay = 0.93
-	// stallReportDuration lets two heartbeats report a slow fsync after it has ended.
-	stallReportDuration = 250 * time.Millisecond
-	linkInterval        = 500 * time.Millisecond
-	diskSpaceInterval   = 200 * time.Millisecond
+	healthInterval    = 100 * time.Millisecond
+	linkInterval      = 100 * time.Millisecond
+	diskSpaceInterval = 200 * time.Millisecond
 	// witnessInterval is how often the WAL positions witnessed from peers become durable.
 	witnessInterval = time.Second
 	witnessKey      = "node.witnesses"
-	// ReservedDiskBytes is the free space below which the node takes no more client entries, so that apply,
-	// votes and deletes can still write.
-	ReservedDiskBytes = 64 << 20
 )
 
-// healthTable is the health of this node and its peers at one instant. It is immutable.
-type healthTable map[ids.NodeID]flow.Health
-
-func (t healthTable) find(node ids.NodeID) flow.Health {
-	if health, found := t[node]; found {
-		return health
-	}
-	return flow.Health{Unavailable: true}
-}
-
-// buildHeartbeatHealth adds a stall that has just ended to measureHealth. It could otherwise fall between two
-// heartbeats, and a peer whose disk stalls for longer would take this one for unaffected.
-func (n *Node) buildHeartbeatHealth() liveness.Health {
-	health := n.measureHealth()
-	if n.now() < time.Duration(n.stallReportEndTime.Load()) {
-		health.FsyncDelay = max(health.FsyncDelay, flow.SlowFsyncDelay)
-	}
-	return health
-}
-
 // measureHealth does not block.
-func (n *Node) measureHealth() liveness.Health {
-	health := liveness.Health{
+func (n *Node) measureHealth() health.Report {
+	report := health.Report{
 		FsyncDelay: n.wal.SyncDelay(),
 		ApplyDelay: n.engine.Delay(),
 		QueueDelay: n.loop.progress.getQueueDelay(n.now()),
@@ -63,62 +35,35 @@ func (n *Node) measureHealth() liveness.Health {
 		PacketLossPercent: uint8(min(n.packetLossPercent.Load(), 100)),
 		Rooms:             n.pool.ComputeRooms(),
 	}
-	health.BacklogBytes = max(n.pool.Backlog().Bytes, health.BacklogLimitBytes/100*int64(n.pool.BacklogPercent()))
+	report.BacklogBytes = max(n.pool.Backlog().Bytes, report.BacklogLimitBytes/100*int64(n.pool.BacklogPercent()))
 	if n.wal.IsFull() {
-		health.DiskFreeBytes = 0
+		report.DiskFreeBytes = 0
 	}
-	return health
+	report.IsDiskFull = report.DiskFreeBytes < health.ReservedDiskBytes
+	return report
 }
 
-func convertHealth(health liveness.Health) flow.Health {
-	return flow.Health{
-		FsyncDelay:        health.FsyncDelay,
-		ApplyDelay:        health.ApplyDelay,
-		QueueDelay:        health.QueueDelay,
-		BacklogPercent:    int(health.BacklogBytes * 100 / max(health.BacklogLimitBytes, 1)),
-		DiskFull:          health.DiskFreeBytes < ReservedDiskBytes,
-		PacketLossPercent: int(health.PacketLossPercent),
-		Rooms:             health.Rooms,
+// publishHealth makes table current, and lets the replicas react whose leader is on a node that is not healthy.
+func (n *Node) publishHealth(table health.Table) {
+	self := n.config.NodeID
+	previous := n.health.Swap(&table)
+	if local := table[self]; local.State != previous.Find(self).State {
+		n.config.Logger.Warn("node health changed", "is_degraded", local.State == health.Degraded, "cause", local.Cause,
+			"round_trip", local.RoundTrip, "fsync_delay", local.FsyncDelay, "apply_delay", local.ApplyDelay)
 	}
-}
-
-// refreshHealth publishes a new healthTable, and returns the node's own health.
-func (n *Node) refreshHealth() flow.Health {
-	n.healthMutex.Lock()
-	defer n.healthMutex.Unlock()
-	table, previous := healthTable{}, n.health.Load()
-	if monitor := n.monitor.Load(); monitor != nil {
-		for peer, status := range monitor.Peers() {
-			health := flow.Health{Unavailable: true}
-			if status.Alive {
-				health = convertHealth(status.Health)
-				health.FsyncDelay = max(health.FsyncDelay, time.Duration(fsyncDelayDecay*float64(previous.find(peer).FsyncDelay)))
-			}
-			table[peer] = health
+	for node, report := range table {
+		if report.State == health.Failed || node == self && report.State == health.Degraded {
+			n.postPeerEvent(self)
+			return
 		}
 	}
-	local := convertHealth(n.measureHealth())
-	local.Overloaded = n.IsOverloaded()
-	table[n.config.NodeID] = local
-	n.health.Store(&table)
-	return local
 }
 
-func (n *Node) handlePeerChange(peer ids.NodeID, _ liveness.PeerStatus) {
-	n.refreshHealth()
-	n.postPeerEvent(peer)
-}
+func (n *Node) getHealth(node ids.NodeID) health.Report { return n.health.Load().Find(node) }
+
+func (n *Node) handlePeerChange(peer ids.NodeID, _ liveness.PeerStatus) { n.postPeerEvent(peer) }
 
 func (n *Node) getPeerStatus(peer ids.NodeID) liveness.PeerStatus { return n.monitor.Load().Peer(peer) }
-
-// monitorHealth lets idle leaders move away while the node is degraded.
-func (n *Node) monitorHealth() {
-	n.repeat(healthInterval, func() {
-		if n.refreshHealth().IsDegraded() {
-			n.postPeerEvent(n.config.NodeID)
-		}
-	})
-}
 
 func (n *Node) monitorLinks() {
 	var meter transport.LossMeter
@@ -156,8 +101,9 @@ type Health struct {
 	FsyncDelay, ApplyDelay, AppendP99                      time.Duration
 	BacklogBytes, DiskFreeBytes, WALBytes, EntryCacheBytes uint64
 	PacketLossPercent                                      int
-	// FsyncCount and FsyncNanos are the totals of all group commits.
-	FsyncCount, FsyncNanos uint64
+	// RoundTrip and Cause are those of the health.Report of the node.
+	RoundTrip time.Duration
+	Cause     health.Cause
 	// Overloaded means that the node refuses appends because its commits are queueing.
 	Overloaded     bool
 	SuspectedNodes []ids.NodeID
@@ -166,10 +112,11 @@ type Health struct {
 // Health returns the node's current health.
 func (n *Node) Health() Health {
 	measured := n.measureHealth()
-	health := Health{
+	verdict := n.getHealth(n.config.NodeID)
+	summary := Health{
 		FsyncDelay:        measured.FsyncDelay,
-		FsyncCount:        n.fsyncCount.Load(),
-		FsyncNanos:        n.fsyncNanos.Load(),
+		RoundTrip:         verdict.RoundTrip,
+		Cause:             verdict.Cause,
 		ApplyDelay:        measured.ApplyDelay,
 		Overloaded:        n.IsOverloaded(),
 		PacketLossPercent: int(measured.PacketLossPercent),
@@ -181,11 +128,11 @@ func (n *Node) Health() Health {
 	}
 	for peer, status := range n.monitor.Load().Peers() {
 		if status.IsSuspected() {
-			health.SuspectedNodes = append(health.SuspectedNodes, peer)
+			summary.SuspectedNodes = append(summary.SuspectedNodes, peer)
 		}
 	}
-	slices.Sort(health.SuspectedNodes)
-	return health
+	slices.Sort(summary.SuspectedNodes)
+	return summary
 }
 
 func (n *Node) computeCacheBytes() (sizeBytes int64) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -73,7 +73,7 @@ func (h *hostedReplica) AreSettingsCurrent() bool {
 	return areCurrent == nil || areCurrent(h.log)
 }
 
-func (h *hostedReplica) GetHealth(node ids.NodeID) flow.Health { return h.shard.health.find(node) }
+func (h *hostedReplica) GetHealth(node ids.NodeID) health.Report { return h.shard.health.Find(node) }
 
 func (h *hostedReplica) Send(message *raft.Message) { h.shard.outbox.Send(message) }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/peer/transport"
 )
@@ -63,7 +64,7 @@ type eventLoop struct {
 	// now, wallClock and health are read once per iteration.
 	now       time.Duration
 	wallClock int64
-	health    *healthTable
+	health    *health.Table
 	// outputs has one element per shard. Shards that run in sequence share the first.
 	outputs []*output
 }

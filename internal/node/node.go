@@ -17,6 +17,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node/memory"
 	"github.com/saltmarsh/weir/internal/peer/liveness"
@@ -65,8 +66,6 @@ type Node struct {
 	deferrableLoadCount atomic.Int32
 	readBudget          *semaphore.Weighted
 	damagedLogs         chan ids.LogID
-	// fsyncCount and fsyncNanos are the totals of all group commits.
-	fsyncCount, fsyncNanos atomic.Uint64
 	// budgetPercent is below 100 while memory is short; see resizeBudgets.
 	budgetPercent atomic.Int64
 
@@ -84,11 +83,9 @@ type Node struct {
 
 	// healthMutex orders the writers of health.
 	healthMutex       sync.Mutex
-	health            atomic.Pointer[healthTable]
+	health            atomic.Pointer[health.Table]
 	diskFreeBytes     atomic.Int64
 	packetLossPercent atomic.Int64
-	// stallReportEndTime is the time.Duration until which heartbeats report the last slow fsync.
-	stallReportEndTime atomic.Int64
 
 	// faultFS is nil without Config.FaultInjection. faultMutex guards applyThrottle.
 	faultFS       *vfs.FaultFS
@@ -226,17 +223,17 @@ func (n *Node) start() {
 		n.findShard(log).unstartedLogs[log] = true
 	}
 	n.measureDiskSpace()
-	n.refreshHealth()
+	n.health.Store(&health.Table{n.config.NodeID: n.measureHealth()})
 	n.monitor.Store(liveness.Start(liveness.Config{
-		Transport: n.transport, LocalHealth: n.buildHeartbeatHealth, OnChange: n.handlePeerChange, Logger: n.config.Logger,
+		Node: n.config.NodeID, Transport: n.transport, LocalHealth: n.measureHealth,
+		OnHealth: n.publishHealth, OnChange: n.handlePeerChange, Logger: n.config.Logger,
 	}))
 	n.snapshots = snapshot.New(snapshot.Config{
-		Transport: n.transport, Store: snapshotStore{n.engine, n}, PeerStatus: n.monitor.Load().Peer,
+		Transport: n.transport, Store: snapshotStore{n.engine, n}, PeerStatus: n.monitor.Load().Peer, GetHealth: n.getHealth,
 		Scheduler: n.disk, Logger: n.config.Logger,
 	})
 	n.background.Go(n.loop.run)
 	n.transport.SetPeers(n.config.Peers)
-	n.background.Go(n.monitorHealth)
 	n.background.Go(n.monitorLinks)
 	n.background.Go(n.persistWitnesses)
 	n.background.Go(func() { n.repeat(diskSpaceInterval, n.measureDiskSpace) })
@@ -290,13 +287,8 @@ func markStateLoss(err error) error {
 // handleGroupCommit runs on the WAL's writer, after the callbacks of the batches have filled the inboxes.
 func (n *Node) handleGroupCommit(duration time.Duration, _ int) {
 	n.metrics.fsyncSeconds.Observe(duration.Seconds())
-	n.fsyncCount.Add(1)
-	n.fsyncNanos.Add(uint64(duration))
 	if n.hasDurableWrites.Swap(false) {
 		n.loop.runInline()
-	}
-	if duration >= flow.SlowFsyncDelay {
-		n.stallReportEndTime.Store(int64(n.now() + stallReportDuration))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -32,7 +33,7 @@ type peerEvents struct {
 
 func (e *peerEvents) isPending() bool { return len(e.queue)+len(e.unvisited) > 0 }
 
-// postPeerEvent reports a link reset or a new status of peer. If peer is this node, its leaders check their health.
+// postPeerEvent reports a link reset or a new status of peer. If peer is this node, replicas check their leaders.
 func (n *Node) postPeerEvent(peer ids.NodeID) {
 	for _, s := range n.shards {
 		s.inbox.addPeerEvent(peer)
@@ -74,8 +75,8 @@ func (s *shard) dispatchPeerEvents(nodes []ids.NodeID) {
 
 func (h *hostedReplica) handlePeerEvent(peer *peerReplicas) {
 	if peer.node == h.id.Node() {
-		if h.leader.load().Node == peer.node {
-			h.touch().CheckHealth()
+		if leader := h.leader.load().Node; leader != 0 && h.GetHealth(leader).State != health.Healthy {
+			h.touch()
 		}
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -37,7 +38,7 @@ type shard struct {
 	// now, wallClock, health and output are those of the running iteration.
 	now       time.Duration
 	wallClock int64
-	health    *healthTable
+	health    *health.Table
 	*output
 
 	// batch collects the writes that have the number batchSequence.

@@ -175,7 +175,7 @@ func stallDisk(s *simulation, victim *node) {
 	victim.extraFsyncDelay = choose(s, 200*time.Millisecond, time.Second)
 	s.scheduleRepair(func() { victim.extraFsyncDelay = 0 })
 	if victim.isRunning() {
-		victim.notifyHosts(victim, func(h *host) { h.replica.CheckHealth() })
+		victim.notifyHosts(victim, func(*host) {})
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -153,10 +153,13 @@ func (h *host) Now() time.Duration { return h.now - h.node.bootTime }
 
 func (h *host) WallClock() int64 { return int64(time.Hour + h.now + h.node.wallClockOffset) }
 
-func (h *host) GetHealth(id ids.NodeID) flow.Health {
-	health := h.nodes[id-1].getHealth()
-	health.Unavailable = h.node.suspects[id-1]
-	return health
+func (h *host) GetHealth(id ids.NodeID) health.Report {
+	peer := h.nodes[id-1]
+	report := peer.getHealth()
+	if h.node.suspects[id-1] || peer != h.node && peer.isLosingPackets {
+		report.State = health.Failed
+	}
+	return report
 }
 
 func (h *host) Send(message *raft.Message) {

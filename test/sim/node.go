@@ -6,6 +6,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -130,17 +131,23 @@ func (n *node) resume() {
 	n.simulation.scheduleDetection()
 }
 
-func (n *node) getHealth() flow.Health {
-	health := flow.Health{FsyncDelay: n.extraFsyncDelay, ApplyDelay: n.extraApplyDelay, DiskFull: n.isDiskFull}
+// getHealth returns the verdict that follows from the node's faults.
+func (n *node) getHealth() health.Report {
+	report := health.Report{State: health.Degraded, IsDiskFull: n.isDiskFull}
 	if n.isOverloaded {
-		health.Overloaded = true
-		health.QueueDelay = overloadQueueDelay
+		report.QueueDelay = overloadQueueDelay
 	}
-	if n.isLosingPackets {
-		health.PacketLossPercent = 20
+	switch {
+	case n.isDiskFull:
+		report.Cause = health.CauseDiskSpace
+	case n.extraFsyncDelay > 0:
+		report.Cause = health.CauseFsync
+	case n.isLosingPackets:
+		report.Cause = health.CauseNetwork
+	case n.extraApplyDelay >= 2*time.Second, n.pool != nil && n.pool.BacklogPercent() >= 50:
+		report.Cause = health.CauseApply
+	default:
+		report.State = health.Healthy
 	}
-	if n.pool != nil {
-		health.BacklogPercent = n.pool.BacklogPercent()
-	}
-	return health
+	return report
 }

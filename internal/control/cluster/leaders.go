@@ -7,6 +7,7 @@ import (
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
@@ -27,12 +28,11 @@ const (
 // Only the controller calls it, with the newest version, so that a node with an outdated catalog cannot
 // turn a log back to an earlier configuration.
 func (s *session) reconcileLeaders(ctx context.Context, position catalog.Position) *clusterv1.ReconcileLeadersResponse {
-	health := s.node.Health()
+	local := s.node.Health()
 	response := &clusterv1.ReconcileLeadersResponse{
 		MaxClusterVersion: uint32(ids.MaxClusterVersion),
-		Healthy: !s.stopping.Load() && !health.Overloaded &&
-			len(DiagnoseNode(health.FsyncDelay, health.ApplyDelay, health.DiskFreeBytes, health.PacketLossPercent)) == 0,
-		FsyncCount: health.FsyncCount, FsyncNanos: health.FsyncNanos,
+		Healthy: !s.stopping.Load() && !local.Overloaded &&
+			local.Cause == health.CauseNone && local.DiskFreeBytes >= LowDiskBytes,
 	}
 	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
 	defer cancel()

@@ -63,7 +63,6 @@ func (c *Controller) PlanRound(now time.Duration, state *catalog.State, reports 
 		r.adoptLogs()
 	}
 	r.recordNodes(reports)
-	r.markSlowNodes(reports)
 	r.recordLogs(reports)
 	r.planReplicas()
 	r.planNodeRemovals()

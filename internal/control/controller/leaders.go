@@ -47,14 +47,15 @@ type leaderCandidate struct {
 	options [maxVoterCount]*nodeHistory
 }
 
-func (l *logHistory) getLeaderLoad() float64 { return max(l.load.recent, idleLoad) }
+func (l *logHistory) getLeaderLoad() float64 { return max(l.load.getSteady(), idleLoad) }
 
 func (r *round) planLeaders() {
+	r.acceptCommonRise()
 	totalRate := 0.0
 	for _, log := range r.logs {
 		if log.report != nil {
 			r.getNode(log.leader).leaderLoad += log.getLeaderLoad()
-			totalRate += log.load.recent
+			totalRate += log.load.getSteady()
 		}
 	}
 	for _, log := range r.logs {
@@ -64,10 +65,6 @@ func (r *round) planLeaders() {
 			r.planUnanimousElection(log)
 		case !log.Moving && !leader.isAvailable:
 			r.transferLeader(log, func(node *nodeHistory) bool { return node.isAvailable && node.isHealthy })
-		case leader.isSlow && log.load.recent >= idleLoad && r.now >= log.cooldownEndTime && !log.Moving && log.ID != ids.CatalogLog:
-			if r.transferLeader(log, (*nodeHistory).isPreferredLeader) {
-				log.cooldownEndTime = r.now + leaderChangeCooldown
-			}
 		}
 	}
 	r.planLeaderBalance(totalRate)
@@ -135,7 +132,7 @@ func (r *round) planLeaderBalance(totalRate float64) {
 	var loads []float64
 	meanLoad := 0.0
 	for _, node := range r.nodes {
-		if node.isPreferredLeader() {
+		if node.isStable {
 			loads, meanLoad = append(loads, node.leaderLoad), meanLoad+node.leaderLoad
 		}
 	}
@@ -174,7 +171,7 @@ func (r *round) canBalanceLeader(log *logHistory) bool {
 
 func (r *round) hasLeaderImbalance(medianLoad, margin float64) bool {
 	isOverloaded := func(node *nodeHistory) bool { return node.leaderLoad > medianLoad+margin }
-	isUnderused := func(node *nodeHistory) bool { return node.isPreferredLeader() && node.leaderLoad < medianLoad-margin }
+	isUnderused := func(node *nodeHistory) bool { return node.isStable && node.leaderLoad < medianLoad-margin }
 	hasUnderusedNode := slices.ContainsFunc(r.nodes, isUnderused)
 	return slices.ContainsFunc(r.logs, func(log *logHistory) bool {
 		if !hasUnderusedNode && !isOverloaded(r.getNode(log.leader)) || !r.canBalanceLeader(log) {
@@ -222,7 +219,7 @@ func (r *round) newLeaderCandidate(log *logHistory) leaderCandidate {
 	leader := r.getNode(log.leader)
 	candidate, count := leaderCandidate{log: log, load: log.getLeaderLoad(), leader: leader, planned: leader}, 0
 	for _, voter := range log.report.CurrentVoters {
-		if node := r.getNode(ids.ReplicaID(voter).Node()); node.isPreferredLeader() && count < maxVoterCount && !r.mayPauseAgain(log, ids.ReplicaID(voter)) {
+		if node := r.getNode(ids.ReplicaID(voter).Node()); node.isStable && count < maxVoterCount && !r.mayPauseAgain(log, ids.ReplicaID(voter)) {
 			candidate.options[count] = node
 			count++
 		}

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -35,9 +34,6 @@ type model struct {
 	down, slow, hung, paused, suspect map[ids.NodeID]bool
 	// pauseCounts is reported for every replica on a node.
 	pauseCounts map[ids.NodeID]uint32
-	// fsyncTimes, if set, makes every node report 1,000 fsyncs per round. They take 1 ms by default.
-	fsyncTimes map[ids.NodeID]time.Duration
-	fsyncNanos map[ids.NodeID]uint64
 	// hidesSlowness makes slow nodes report that they are healthy.
 	hidesSlowness bool
 	// keepsLeaders makes slow nodes keep their leaders, as they do while no follower is clearly healthier.
@@ -53,7 +49,7 @@ func newModel(t testing.TB, nodeCount, zoneCount, logCount int) *model {
 		t: t, controller: New(testRepairAfter), logs: map[ids.LogID]*modelLog{},
 		state: catalog.NewState("cluster", catalog.Node{Name: "n1", Zone: "0"}),
 		down:  map[ids.NodeID]bool{}, slow: map[ids.NodeID]bool{}, hung: map[ids.NodeID]bool{},
-		paused: map[ids.NodeID]bool{}, suspect: map[ids.NodeID]bool{}, fsyncNanos: map[ids.NodeID]uint64{},
+		paused: map[ids.NodeID]bool{}, suspect: map[ids.NodeID]bool{},
 	}
 	m.addNodes(nodeCount-1, zoneCount)
 	placer := BuildPlacer(m.state, func(ids.NodeID) bool { return true })
@@ -96,10 +92,6 @@ func (m *model) run(duration time.Duration) {
 		for _, id := range m.state.NodeIDs() {
 			if !m.down[id] {
 				reports[id] = &clusterv1.ReconcileLeadersResponse{Healthy: !m.slow[id] || m.hidesSlowness}
-				if m.fsyncTimes != nil {
-					m.fsyncNanos[id] += 1000 * uint64(cmp.Or(m.fsyncTimes[id], time.Millisecond))
-					reports[id].FsyncCount, reports[id].FsyncNanos = uint64(m.now.Milliseconds()), m.fsyncNanos[id]
-				}
 			}
 		}
 		for _, log := range m.state.AllLogs() {

@@ -32,10 +32,6 @@ type nodeHistory struct {
 	unreachableSince, unhealthySince, recoveredAt time.Duration
 	holdDown                                      time.Duration
 
-	fsyncs fsyncMeter
-	// isSlow nodes are healthy, but clearly slower than most. They lead no busy log that another node can lead.
-	isSlow bool
-
 	// The remaining fields belong to the planners of one round.
 	incomingCount, outgoingCount, transferCount int
 	leaderLoad                                  float64

@@ -143,15 +143,3 @@ func TestCloseReturnsEverything(t *testing.T) {
 		require.Zero(t, pool.UsedBytes(resource))
 	}
 }
-
-func TestHealthComparison(t *testing.T) {
-	healthy := Health{FsyncDelay: 2 * time.Millisecond, ApplyDelay: time.Millisecond, BacklogPercent: 10}
-	for _, slow := range []Health{{FsyncDelay: 200 * time.Millisecond}, {ApplyDelay: 3 * time.Second}, {BacklogPercent: 60}, {DiskFull: true}} {
-		require.True(t, healthy.IsClearlyHealthierThan(slow), "%+v", slow)
-		require.False(t, slow.IsClearlyHealthierThan(slow), "%+v", slow)
-		require.False(t, slow.IsClearlyHealthierThan(healthy), "%+v", slow)
-		require.False(t, Health{Unavailable: true}.IsClearlyHealthierThan(slow), "%+v", slow)
-	}
-	require.False(t, Health{}.IsClearlyHealthierThan(healthy))
-	require.False(t, Health{ApplyDelay: 3 * time.Second}.IsClearlyHealthierThan(Health{FsyncDelay: time.Second}))
-}

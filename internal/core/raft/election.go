@@ -41,6 +41,17 @@ func (r *Raft) isAvailable(id ids.ReplicaID) bool {
 	return id == r.id || !r.host.IsSuspected(id.Node())
 }
 
+func (r *Raft) isResponsive(id ids.ReplicaID) bool {
+	return id == r.id || r.isAvailable(id) && !r.host.HasFailed(id.Node())
+}
+
+// hasUsableLeader is false without a leader, and if the leader has failed and a quorum of responsive voters can replace
+// it. A replica follows a failed leader until another has won a pre-vote, so one mistaken verdict costs nothing.
+func (r *Raft) hasUsableLeader() bool {
+	leader := r.Leader()
+	return leader != 0 && (r.isResponsive(leader) || !r.configuration().HasQuorum(r.isResponsive))
+}
+
 // canCampaign includes a voter whose removal is not committed: it may hold the only log that can win.
 func (r *Raft) canCampaign() bool {
 	newest := r.log.newest
@@ -89,7 +100,7 @@ func (r *Raft) flushElection() {
 	}
 	switch {
 	case r.role == RoleCandidate:
-	case r.Leader() != 0:
+	case r.hasUsableLeader():
 		r.role, e.deadline, e.preVoteCount, e.electionCount = RoleFollower, never, 0, 0
 		e.abstainers = nil
 	case !r.canCampaign():
@@ -116,7 +127,7 @@ func (r *Raft) tickElection() {
 	if r.role == RoleCandidate {
 		r.role = RoleFollower
 	}
-	if r.Leader() != 0 || !r.canCampaign() || !r.writes.isStateDurable() {
+	if r.hasUsableLeader() || !r.canCampaign() || !r.writes.isStateDurable() {
 		return
 	}
 	if e.preVoteCount++; e.preVoteCount > fastPreVoteCount {
@@ -193,11 +204,25 @@ func (r *Raft) handlePreVote(m *Message) {
 	}
 	isElectionRunning := r.role == RoleCandidate || r.election.isVotePending ||
 		r.now < r.election.graceUntil && m.From != r.vote && r.following.leader == 0 && !r.following.retired
-	if m.Term > r.term && r.Leader() == 0 && !isElectionRunning && r.isUpToDate(m) {
+	isOpen := m.Term > r.term && !r.hasUsableLeader() && !isElectionRunning
+	// While a failed leader's entries still arrive, each follower's request can be outdated when the other receives it.
+	// The new term stops those entries, and the vote then compares logs that no longer grow.
+	isLogGrowing := r.Leader() != 0 && r.election.preVoteCount > 1
+	if isOpen && (r.isUpToDate(m) || isLogGrowing) {
 		r.sendBallot(MessagePreVoteResponse, m.From, r.computeBallotFlags(m.position()), m.Term, m.Sequence)
 		return
 	}
 	r.sendBallot(MessagePreVoteResponse, m.From, FlagReject, r.term, m.Sequence)
+	if isOpen {
+		r.campaignAtOnce()
+	}
+}
+
+// campaignAtOnce skips the campaign delay of a replica that has just refused a candidate with a shorter log.
+func (r *Raft) campaignAtOnce() {
+	if r.canCampaign() && r.election.preVoteCount <= fastPreVoteCount && r.host.LocalStatus().Health == 0 {
+		r.election.deadline = r.now
+	}
 }
 
 func (r *Raft) handlePreVoteResponse(m *Message) {
@@ -214,7 +239,7 @@ func (r *Raft) handlePreVoteResponse(m *Message) {
 		return
 	}
 	r.recordBallot(m)
-	if r.Leader() == 0 && r.hasWon() {
+	if !r.hasUsableLeader() && r.hasWon() {
 		r.becomeCandidate()
 	}
 }

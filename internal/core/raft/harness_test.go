@@ -26,6 +26,7 @@ type testCluster struct {
 }
 
 type testReplica struct {
+	failedNodes map[ids.NodeID]bool
 	*Raft
 	cluster *testCluster
 	// durable is what a restart sees, and pending the writes that it loses.
@@ -245,6 +246,8 @@ func (r *testReplica) AvailableCredit(bool) Credit {
 func (r *testReplica) IsCongested(node ids.NodeID, _ bool) bool { return node == r.congestedNode }
 
 func (r *testReplica) LocalStatus() LocalStatus { return r.status }
+
+func (r *testReplica) HasFailed(node ids.NodeID) bool { return r.failedNodes[node] }
 
 func (r *testReplica) IsSuspected(node ids.NodeID) bool { return r.suspects[node] }
 

@@ -138,6 +138,7 @@ func (h *loopbackHost) AvailableCredit(bool) Credit         { return Credit{1 <<
 func (h *loopbackHost) LocalStatus() LocalStatus            { return LocalStatus{} }
 func (h *loopbackHost) IsCongested(ids.NodeID, bool) bool   { return false }
 func (h *loopbackHost) QueueDelay(ids.NodeID) time.Duration { return 0 }
+func (h *loopbackHost) HasFailed(ids.NodeID) bool           { return false }
 func (h *loopbackHost) IsSuspected(ids.NodeID) bool         { return false }
 
 func newLoopbackGroup(t testing.TB) *loopbackGroup {

@@ -177,6 +177,9 @@ type Host interface {
 	LocalStatus() LocalStatus
 	// IsSuspected reports whether the failure detector suspects node.
 	IsSuspected(node ids.NodeID) bool
+	// HasFailed reports whether node answers too late to lead. It may still be reachable, and needed for a quorum.
+	// The host calls Flush after the result for the leader has become true.
+	HasFailed(node ids.NodeID) bool
 	// QueueDelay returns how long messages may wait on node, which can be the local one. It is 0 without overload.
 	QueueDelay(node ids.NodeID) time.Duration
 }

@@ -215,7 +215,7 @@ func (r *Replica) hasDiskSpace(now time.Duration) bool {
 	if now < r.admission.diskCheckTime || r.account.IsExempt() {
 		return true
 	}
-	hasSpace := func(id ids.ReplicaID) bool { return !r.host.GetHealth(id.Node()).DiskFull }
+	hasSpace := func(id ids.ReplicaID) bool { return !r.host.GetHealth(id.Node()).IsDiskFull }
 	if configuration, _ := r.core.Configuration(); !hasSpace(r.id) || !configuration.HasQuorum(hasSpace) {
 		return false
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -78,7 +79,7 @@ func (m *benchmarkMember) Now() time.Duration {
 }
 
 func (m *benchmarkMember) WallClock() int64                     { return int64(m.Now()) }
-func (m *benchmarkMember) GetHealth(ids.NodeID) flow.Health     { return flow.Health{} }
+func (m *benchmarkMember) GetHealth(ids.NodeID) health.Report   { return health.Report{} }
 func (m *benchmarkMember) IsCongested(ids.NodeID, bool) bool    { return false }
 func (m *benchmarkMember) WriteEntries([]raft.Entry) uint64     { return m.trackWrite() }
 func (m *benchmarkMember) WriteHardState(raft.HardState) uint64 { return m.trackWrite() }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -63,11 +64,13 @@ type testCluster struct {
 }
 
 type testNode struct {
-	id      ids.NodeID
-	pool    *flow.Pool
-	cache   *entrycache.Cache
-	members []*testMember
-	isDown  bool
+	classifier health.Classifier
+	verdict    health.Report
+	id         ids.NodeID
+	pool       *flow.Pool
+	cache      *entrycache.Cache
+	members    []*testMember
+	isDown     bool
 
 	fsyncDelay       time.Duration
 	isDiskFull       bool
@@ -211,18 +214,38 @@ func (c *testCluster) runWorkers(node *testNode) {
 	for _, m := range recovering {
 		m.transfer(node.transferRate / int64(len(recovering)))
 	}
-	if c.now%(10*workInterval) == 0 && c.getHealth(node).IsDegraded() {
+	if c.now%(10*workInterval) == 0 {
+		c.classifyNode(node, 10*workInterval)
+	}
+}
+
+func (c *testCluster) classifyNode(node *testNode, elapsed time.Duration) {
+	var peers []health.Observation
+	for _, peer := range c.nodes {
+		if peer != node && !peer.isDown {
+			peers = append(peers, health.Observation{Node: 1, Report: c.getHealth(peer), HasVerdict: true})
+		}
+	}
+	node.verdict = node.classifier.Classify(elapsed, c.getHealth(node), peers)[node.classifier.Node]
+	if node.verdict.State == health.Degraded {
 		for _, m := range node.members {
-			m.drive((*Replica).CheckHealth)
+			m.drive(func(*Replica) {})
 		}
 	}
 }
 
-func (c *testCluster) getHealth(node *testNode) flow.Health {
-	return flow.Health{
-		FsyncDelay: node.fsyncDelay, BacklogPercent: node.pool.BacklogPercent(), Rooms: node.pool.ComputeRooms(),
-		DiskFull: node.isDiskFull, Unavailable: node.isDown,
+func (c *testCluster) getHealth(node *testNode) health.Report {
+	report := health.Report{
+		FsyncDelay: node.fsyncDelay, BacklogBytes: int64(node.pool.BacklogPercent()), BacklogLimitBytes: 100,
+		Rooms: node.pool.ComputeRooms(), IsDiskFull: node.isDiskFull, State: node.verdict.State, Cause: node.verdict.Cause,
 	}
+	if node.isDiskFull {
+		report.State = health.Degraded
+	}
+	if node.isDown {
+		report.State = health.Failed
+	}
+	return report
 }
 
 func encodeAppend(header sequencer.Header, body []byte) []byte {

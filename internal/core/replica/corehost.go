@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -44,6 +45,10 @@ func (h *coreHost) LocalStatus() raft.LocalStatus {
 }
 
 func (h *coreHost) IsSuspected(node ids.NodeID) bool { return slices.Contains(h.suspectedNodes, node) }
+
+func (h *coreHost) HasFailed(node ids.NodeID) bool {
+	return h.host.GetHealth(node).State == health.Failed
+}
 
 func (h *coreHost) QueueDelay(node ids.NodeID) time.Duration {
 	return h.host.GetHealth(node).QueueDelay

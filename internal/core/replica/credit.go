@@ -57,7 +57,7 @@ func (r *Replica) computeFollowerCredit(useReserve bool) flow.Amount {
 			reserve = flow.SlotReserve
 		}
 	}
-	return r.account.FollowerCredit(r.getLocalHealth().DiskFull, reserve)
+	return r.account.FollowerCredit(r.getLocalHealth().IsDiskFull, reserve)
 }
 
 func (r *Replica) isOfCurrentTerm(index uint64) bool {

@@ -411,7 +411,7 @@ func TestSaturatedDisksCauseNoTransfer(t *testing.T) {
 	c.runFor(6 * time.Second)
 	require.Zero(t, c.eventCounts[EventLeaderTransfer])
 	c.getNode(2).fsyncDelay = time.Millisecond
-	c.runFor(2 * diskHoldDuration)
+	c.runFor(2 * 3 * time.Second)
 	require.Equal(t, ids.NodeID(2), c.findLeader(firstLog).node.id)
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -24,7 +24,8 @@ type Host interface {
 	// AreSettingsCurrent is false while the node may have missed a change of the log's Settings.
 	AreSettingsCurrent() bool
 	// GetHealth returns the latest known health of a peer or of the local node. It is called on the hot path.
-	GetHealth(node ids.NodeID) flow.Health
+	// While the node of a replica's leader is not healthy, the host calls Flush several times a second.
+	GetHealth(node ids.NodeID) health.Report
 
 	// Send delivers message to message.To, or loses it and later causes OnLinkReset on both ends.
 	Send(message *raft.Message)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -17,20 +18,12 @@ const (
 	handoverTimeout = 100 * time.Millisecond
 	// speedCheckInterval spaces a busy leader's checks of its own speed.
 	speedCheckInterval = 50 * time.Millisecond
-	// slowDuration is how long a leader must stay slow before it hands over. It keeps one slow fsync or
-	// checkpoint from moving thousands of logs. It exceeds the 200 ms by which the followers' health may be older than its own.
-	slowDuration = 250 * time.Millisecond
-	// stallDuration replaces slowDuration while slow fsyncs are the only symptom. Followers commit without the leader's
-	// disk, so waiting costs nothing, and disks that stall together seldom resume together.
-	stallDuration = time.Second
+	// slowBacklogPercent is the part of its backlog limit past which a leader looks for a successor.
+	slowBacklogPercent = 50
+	// backlogDuration is how long that must last, so that one slow checkpoint moves no log.
+	backlogDuration = 250 * time.Millisecond
 	// transferInterval is the least time between gaining leadership or trying a transfer, and the next try.
 	transferInterval = time.Second
-	// drainDuration is how long after all followers were behind in apply the leader's own apply is no
-	// reason to hand over. Without it, the node that drains first after a common slowdown gets every log.
-	drainDuration = 10 * time.Second
-	// diskHoldDuration is the same for slow fsyncs. When all disks are saturated, their delays vary by more than any
-	// margin, and a successor needs so long to persist its vote that the transfer ends in an election.
-	diskHoldDuration = 3 * time.Second
 	// healthierRatio is how many times smaller a successor's backlog must be.
 	healthierRatio = 4
 )
@@ -44,12 +37,11 @@ type leadershipState struct {
 	transferTerm uint64
 	transferee   ids.ReplicaID
 
-	speedCheckTime   time.Duration
-	isSlow           bool
-	slowTime         time.Duration
+	speedCheckTime time.Duration
+	// backlogTime is when isBacklogged became true.
+	isBacklogged     bool
+	backlogTime      time.Duration
 	nextTransferTime time.Duration
-	drainEndTime     time.Duration
-	diskHoldEndTime  time.Duration
 
 	// targetVoters is the argument of an unfinished ChangeConfiguration.
 	targetVoters []ids.ReplicaID
@@ -73,7 +65,7 @@ func (r *Replica) observeLeadership(now time.Duration) {
 		if term != 0 {
 			l.transferee, l.nextTransferTime = 0, now+transferInterval
 		}
-		l.leaderTerm, l.isSlow, l.targetVoters = term, false, nil
+		l.leaderTerm, l.isBacklogged, l.targetVoters = term, false, nil
 		r.maintenance = maintenanceState{}
 		r.recovery.throttle = writeThrottle{}
 		r.admission.refused = sequencer.RefusalTable[refusal]{}
@@ -102,98 +94,102 @@ func (r *Replica) isTakingOver() bool {
 	return r.core.Role() == raft.RoleCandidate && r.core.Term() == r.leadership.transferTerm
 }
 
-// CheckHealth lets a leader move away from a degraded node. Busy leaders check by themselves; for the idle
-// ones, the host calls it a few times a second while its own flow.Health.IsDegraded.
-func (r *Replica) CheckHealth() {
-	if r.isLeader() {
-		r.checkLeaderSpeed(r.host.Now())
-	}
+func (r *Replica) isBacklogged() bool {
+	return r.account.Backlog().PercentOf(r.limits.ReplicaBacklog) >= slowBacklogPercent
 }
 
-// checkLeaderSpeed hands leadership to a clearly healthier follower, before clients see busy.
+// checkLeaderSpeed hands over if the node is degraded or this log's apply is behind, before clients see busy.
 func (r *Replica) checkLeaderSpeed(now time.Duration) {
 	l := &r.leadership
-	if now < l.speedCheckTime {
-		if l.isSlow {
-			r.scheduleTick(l.speedCheckTime)
+	if now >= l.speedCheckTime {
+		l.speedCheckTime = now + speedCheckInterval
+		r.updateThrottle(now)
+		if !l.isBacklogged {
+			l.backlogTime = now
 		}
-		return
-	}
-	l.speedCheckTime = now + speedCheckInterval
-	r.updateThrottle(now)
-	health := r.getLocalHealth()
-	isBacklogged := r.account.Backlog().PercentOf(r.limits.ReplicaBacklog) >= flow.SlowBacklogPercent
-	if !isBacklogged && !health.IsDegraded() {
-		l.isSlow = false
-		return
-	}
-	if !l.isSlow {
-		l.isSlow, l.slowTime = true, now
-	}
-	if !slices.ContainsFunc(r.getFollowers(), func(f raft.FollowerStatus) bool { return !r.host.GetHealth(f.ID.Node()).HasDiskFault() }) {
-		l.diskHoldEndTime = now + diskHoldDuration
-	}
-	if now >= l.slowTime+r.computeHandoverDelay(health, isBacklogged) {
-		if !slices.ContainsFunc(r.getFollowers(), func(f raft.FollowerStatus) bool { return !r.host.GetHealth(f.ID.Node()).IsApplyBehind() }) {
-			l.drainEndTime = now + drainDuration
+		l.isBacklogged = r.isBacklogged()
+		if now >= l.nextTransferTime && r.core.Transferee() == 0 {
+			r.maybeHandOver(now)
 		}
-		isHeld := (now < l.diskHoldEndTime || r.isRequired()) && !health.DiskFull && health.FsyncDelay < flow.HungFsyncDelay
-		if !isHeld && now >= l.nextTransferTime && r.core.Transferee() == 0 && (health.HasDiskFault() || now >= l.drainEndTime) {
-			target := r.selectSuccessor(func(follower *raft.FollowerStatus) bool { return r.isHealthier(follower, health, isBacklogged) })
-			if target != 0 && r.TransferLeadership(target) == nil {
-				l.nextTransferTime = now + transferInterval
-			}
-		}
-		// With no successor, thousands of slow leaders would otherwise poll at the full rate.
-		l.speedCheckTime = now + 4*speedCheckInterval
 	}
-	r.scheduleTick(l.speedCheckTime)
+	if l.isBacklogged {
+		r.scheduleTick(l.speedCheckTime)
+	}
 }
 
-// computeHandoverDelay returns how long the leader must have been slow before it hands over.
-func (r *Replica) computeHandoverDelay(health flow.Health, isBacklogged bool) time.Duration {
-	switch {
-	case health.DiskFull:
-		// A full disk is certain, and refuses every append.
-		return 0
-	case isBacklogged || health.IsApplyBehind() || health.IsLosingPackets() || health.FsyncDelay >= stallDuration ||
-		r.pool.UsedBytes(flow.Undurable) >= r.limits.UndurableBytes/2:
-		return slowDuration
+func (r *Replica) maybeHandOver(now time.Duration) {
+	var isEligible func(*raft.FollowerStatus) bool
+	l := &r.leadership
+	switch local := r.getLocalHealth(); {
+	case local.IsDiskFull:
+		isEligible = r.isHealthy
+	case local.State == health.Degraded || r.isWALBacklogged(local.FsyncDelay):
+		// If the quorum needs this disk, it delays the commits just as much under another leader.
+		if local.Cause != health.CauseNetwork && !r.hasFollowerQuorum(isAnyFollower) {
+			return
+		}
+		isEligible = r.canReplaceDegraded
+	case l.isBacklogged && now >= l.backlogTime+backlogDuration && r.hasFollowerQuorum(r.hasSmallerBacklog):
+		isEligible = r.hasSmallerBacklog
+	default:
+		return
 	}
-	return stallDuration
+	target := r.selectSuccessor(isEligible)
+	if target == 0 {
+		return
+	}
+	if err := r.TransferLeadership(target); err == nil {
+		l.nextTransferTime = now + transferInterval
+	}
 }
 
-// isRequired reports whether the followers that replicate from memory form no quorum without the leader. It would
-// then delay the commits just as much as a follower, so handing over gains nothing.
-func (r *Replica) isRequired() bool {
+// isWALBacklogged reports whether a stalled fsync is about to cause busy, although the followers commit without it.
+func (r *Replica) isWALBacklogged(fsyncDelay time.Duration) bool {
+	commit := r.core.CommitIndex()
+	return fsyncDelay >= backlogDuration && r.pool.UsedBytes(flow.Undurable) >= r.limits.UndurableBytes/2 &&
+		commit > r.core.DurableIndex()+healthierRatio*(r.core.LastIndex()-commit)
+}
+
+func isAnyFollower(*raft.FollowerStatus) bool { return true }
+
+// hasFollowerQuorum reports whether the followers that replicate from memory and satisfy predicate form a quorum
+// without the leader.
+func (r *Replica) hasFollowerQuorum(predicate func(*raft.FollowerStatus) bool) bool {
 	configuration, _ := r.core.Configuration()
 	followers := r.getFollowers()
-	return !configuration.HasQuorum(func(id ids.ReplicaID) bool {
+	return configuration.HasQuorum(func(id ids.ReplicaID) bool {
 		return slices.ContainsFunc(followers, func(f raft.FollowerStatus) bool {
-			return f.ID == id && f.Reachable && f.State == raft.FollowerReplicating && !r.needsLoad(&f)
+			return f.ID == id && f.Reachable && f.State == raft.FollowerReplicating && !r.needsLoad(&f) && predicate(&f)
 		})
 	})
 }
 
-func (r *Replica) isHealthier(follower *raft.FollowerStatus, local flow.Health, isBacklogged bool) bool {
-	limit, last := r.limits.ReplicaBacklog, r.core.LastIndex()
-	getPercent := func(after uint64) int { return r.getClientSize(after, last).PercentOf(limit) }
-	// Entries before the log's start cannot be measured, but they only add to a follower's backlog.
-	if follower.Applied+1 < r.core.FirstIndex() && follower.Health != hintHealthy {
+// computeBacklogPercent returns the share of the backlog limit that the entries after index take.
+func (r *Replica) computeBacklogPercent(index uint64) int {
+	return r.getClientSize(index, r.core.LastIndex()).PercentOf(r.limits.ReplicaBacklog)
+}
+
+// isHealthy reports whether follower's node is healthy and its backlog is within the leader's log, or known to be small.
+func (r *Replica) isHealthy(follower *raft.FollowerStatus) bool {
+	return r.host.GetHealth(follower.ID.Node()).State == health.Healthy &&
+		(follower.Applied+1 >= r.core.FirstIndex() || follower.Health == hintHealthy)
+}
+
+func (r *Replica) canReplaceDegraded(follower *raft.FollowerStatus) bool {
+	return r.isHealthy(follower) && r.computeBacklogPercent(follower.Applied) < slowBacklogPercent
+}
+
+// hasSmallerBacklog compares what is unapplied, because a healthy follower holds up to a quarter of its limit between
+// checkpoints. The backlogs themselves tell only when it is the leader's checkpoints that are slow.
+func (r *Replica) hasSmallerBacklog(follower *raft.FollowerStatus) bool {
+	if !r.isHealthy(follower) {
 		return false
 	}
-	peer := r.host.GetHealth(follower.ID.Node())
-	if peer.IsClearlyHealthierThan(local) {
-		return local.DiskFull || getPercent(follower.Applied) < flow.SlowBacklogPercent
+	unappliedPercent := r.computeBacklogPercent(r.apply.appliedIndex)
+	if unappliedPercent >= 100/checkpointDivisor && r.computeBacklogPercent(follower.Applied)*healthierRatio <= unappliedPercent {
+		return true
 	}
-	if !isBacklogged || peer.IsDegraded() {
-		return false
-	}
-	// A healthy follower holds up to a quarter of its limit between checkpoints, so compare what is
-	// unapplied. The backlogs themselves tell only when it is the leader's checkpoints that are slow.
-	unappliedPercent := getPercent(r.apply.appliedIndex)
-	return unappliedPercent >= 100/checkpointDivisor && getPercent(follower.Applied)*healthierRatio <= unappliedPercent ||
-		getPercent(follower.Checkpointed)*healthierRatio <= getPercent(r.apply.checkpointIndex)
+	return r.computeBacklogPercent(follower.Checkpointed)*healthierRatio <= r.computeBacklogPercent(r.apply.checkpointIndex)
 }
 
 // selectSuccessor returns the eligible voter that is healthiest and furthest ahead, or zero.
@@ -205,7 +201,7 @@ func (r *Replica) selectSuccessor(isEligible func(*raft.FollowerStatus) bool) id
 		// Rotating by log position spreads the logs of one node over equally good successors.
 		follower := &followers[(uint64(i)+r.core.LastIndex())%uint64(len(followers))]
 		if !slices.Contains(configuration.Voters, follower.ID) || !r.isCaughtUp(follower) ||
-			r.host.GetHealth(follower.ID.Node()).Unavailable || !isEligible(follower) {
+			r.host.GetHealth(follower.ID.Node()).State == health.Failed || !isEligible(follower) {
 			continue
 		}
 		if best == nil || follower.Health < best.Health ||
@@ -234,7 +230,7 @@ func (r *Replica) TransferLeadership(target ids.ReplicaID) error {
 		return nil
 	}
 	if target == 0 {
-		if target = r.selectSuccessor(func(*raft.FollowerStatus) bool { return true }); target == 0 {
+		if target = r.selectSuccessor(isAnyFollower); target == 0 {
 			return ErrNoTarget
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -109,7 +109,7 @@ func (m *testMember) StartRecovery(recovery SnapshotRequest) { m.recovery = &rec
 
 func (m *testMember) IsCongested(ids.NodeID, bool) bool { return false }
 
-func (m *testMember) GetHealth(node ids.NodeID) flow.Health {
+func (m *testMember) GetHealth(node ids.NodeID) health.Report {
 	return m.cluster.getHealth(m.cluster.getNode(node))
 }
 

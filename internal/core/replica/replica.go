@@ -8,6 +8,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -271,7 +272,7 @@ func (r *Replica) Core() *raft.Raft { return &r.core }
 
 func (r *Replica) isLeader() bool { return r.core.Role() == raft.RoleLeader }
 
-func (r *Replica) getLocalHealth() flow.Health { return r.host.GetHealth(r.id.Node()) }
+func (r *Replica) getLocalHealth() health.Report { return r.host.GetHealth(r.id.Node()) }
 
 // getClientSize returns the client entries in (after, through] that the log still holds.
 func (r *Replica) getClientSize(after, through uint64) flow.Amount {

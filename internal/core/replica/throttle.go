@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 )
 
@@ -29,8 +29,7 @@ func (r *Replica) getHealthHint() uint8 {
 	switch {
 	case r.recovery.rateHint != 0:
 		return r.recovery.rateHint
-	case r.recovery.request.TargetIndex > 0 || r.getLocalHealth().IsDegraded() ||
-		r.account.Backlog().PercentOf(r.limits.ReplicaBacklog) >= flow.SlowBacklogPercent:
+	case r.recovery.request.TargetIndex > 0 || r.getLocalHealth().State != health.Healthy || r.isBacklogged():
 		return hintSlow
 	}
 	return hintHealthy

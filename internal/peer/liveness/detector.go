@@ -3,6 +3,7 @@ package liveness
 import (
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/transport"
 )
@@ -18,7 +19,6 @@ const (
 	CauseOneWay          Cause = "peer receives no heartbeat"
 	CauseReplicationLane Cause = "replication connection stalled"
 	CauseShardStall      Cause = "shard stalled"
-	CauseDiskStall       Cause = "fsync stalled"
 )
 
 // PeerStatus is the current view of one peer. The zero value describes a node about which nothing is known.
@@ -29,8 +29,6 @@ type PeerStatus struct {
 	Cause Cause
 	// BootEpoch identifies the peer's process.
 	BootEpoch uint64
-	// Health is the peer's latest report, which is outdated unless Alive is set.
-	Health Health
 }
 
 // IsSuspected reports whether the peer is believed to be unusable.
@@ -53,6 +51,8 @@ func (c *progressCounter) observe(value uint64, now time.Duration) {
 type peerState struct {
 	status           PeerStatus
 	received, echoed [transport.LaneCount]progressCounter
+	probeEcho        progressCounter
+	observation      health.Observation
 	refused          bool
 	// healthyAt is when the peer last reported no stall, and sampledAt when the transport last listed it.
 	healthyAt, sampledAt time.Duration
@@ -67,14 +67,14 @@ type detector struct {
 
 // advanceTime accounts for elapsed monotonic time, of which a pause of this process counts only a little.
 func (d *detector) advanceTime(elapsed time.Duration) {
-	d.runningTime += min(elapsed, 2*d.timing.Interval)
+	d.runningTime += min(elapsed, d.timing.Interval)
 }
 
 func (d *detector) observeSample(sample transport.PeerSample) {
 	now := d.runningTime
 	p := d.peers[sample.Node]
 	if p == nil {
-		p = &peerState{healthyAt: now}
+		p = &peerState{healthyAt: now, observation: health.Observation{Node: sample.Node}}
 		for lane := range transport.LaneCount {
 			p.received[lane].changedAt, p.echoed[lane].changedAt = now, now
 		}
@@ -83,8 +83,11 @@ func (d *detector) observeSample(sample transport.PeerSample) {
 	p.refused, p.status.BootEpoch, p.sampledAt = sample.Refused, sample.BootEpoch, now
 	beat, valid := decodeHeartbeat(sample.Heartbeat)
 	if valid {
-		p.status.Health = beat.Health
+		p.observation.Report = beat.Health
+		p.observation.HasVerdict = beat.Version >= 2
 	}
+	p.observation.RoundTrip = sample.RoundTrip
+	p.probeEcho.observe(sample.ProbeEcho, now)
 	for lane := range transport.LaneCount {
 		p.received[lane].observe(sample.Activity[lane], now)
 		p.echoed[lane].observe(beat.Echo[lane], now)
@@ -96,7 +99,7 @@ func (d *detector) observeSample(sample transport.PeerSample) {
 
 // updateStatuses judges every peer and returns those that became alive or suspected. A node that is no
 // longer sampled turns silent, so that the followers of its logs campaign, and is then forgotten.
-func (d *detector) updateStatuses(local Health) (changed []ids.NodeID) {
+func (d *detector) updateStatuses(local health.Report) (changed []ids.NodeID) {
 	for node, p := range d.peers {
 		previous := p.status
 		if previous.IsSuspected() && d.runningTime-p.sampledAt >= 2*d.timing.SuspectTimeout {
@@ -112,6 +115,24 @@ func (d *detector) updateStatuses(local Health) (changed []ids.NodeID) {
 		}
 	}
 	return changed
+}
+
+// appendObservations appends what is known about each peer that is not suspected.
+func (d *detector) appendObservations(observations []health.Observation) []health.Observation {
+	for _, p := range d.peers {
+		if p.status.IsSuspected() {
+			continue
+		}
+		answeredAt := max(p.received[transport.LaneControl].changedAt, p.received[transport.LaneReplication].changedAt)
+		if p.probeEcho.value != 0 && p.observation.HasVerdict {
+			// Bytes can arrive from a peer that receives nothing, or whose answers wait in a growing queue.
+			echoedAt := max(p.echoed[transport.LaneControl].changedAt, p.probeEcho.changedAt)
+			answeredAt = min(answeredAt, echoedAt, p.probeEcho.changedAt+d.timing.Interval)
+		}
+		p.observation.Silence = d.runningTime - answeredAt
+		observations = append(observations, p.observation)
+	}
+	return observations
 }
 
 func (d *detector) findNetworkCause(p *peerState) Cause {
@@ -134,13 +155,11 @@ func (d *detector) findNetworkCause(p *peerState) Cause {
 
 // findStallCause judges the health that a reachable peer reports. A stall does not count while this node
 // has one of at least half the limit, because elections between equally slow nodes gain nothing.
-func (d *detector) findStallCause(p *peerState, local Health) Cause {
+func (d *detector) findStallCause(p *peerState, local health.Report) Cause {
 	cause := CauseNone
-	switch remote := p.status.Health; {
+	switch remote := p.observation.Report; {
 	case remote.ShardStall >= d.timing.ShardStallLimit && local.ShardStall < d.timing.ShardStallLimit/2:
 		cause = CauseShardStall
-	case remote.FsyncDelay >= d.timing.FsyncDelayLimit && local.FsyncDelay < d.timing.FsyncDelayLimit/2:
-		cause = CauseDiskStall
 	default:
 		p.healthyAt = d.runningTime
 	}

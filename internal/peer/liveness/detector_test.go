@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/transport"
 )
@@ -22,7 +23,7 @@ type scenario struct {
 	receives, echoes [transport.LaneCount]bool
 	sample           transport.PeerSample
 	beat             heartbeat
-	local            Health
+	local            health.Report
 	changeCount      int
 }
 
@@ -84,7 +85,6 @@ func TestEachFailureIsSuspectedAfterItsTimeoutAndThenCleared(t *testing.T) {
 		{"dead outbound replication", func(s *scenario) { s.echoes[replication] = false }, 12, CauseReplicationLane},
 		{"dead inbound replication", func(s *scenario) { s.receives[replication] = false }, 12, CauseReplicationLane},
 		{"stuck shard", func(s *scenario) { s.beat.Health.ShardStall = time.Second }, 3, CauseShardStall},
-		{"hung disk", func(s *scenario) { s.beat.Health.FsyncDelay = 3 * time.Second }, 3, CauseDiskStall},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			s := newAliveScenario(t)
@@ -98,7 +98,7 @@ func TestEachFailureIsSuspectedAfterItsTimeoutAndThenCleared(t *testing.T) {
 			require.Equal(t, 1, s.changeCount)
 
 			s.setTraffic(true)
-			s.sample.Refused, s.beat.Health = false, Health{}
+			s.sample.Refused, s.beat.Health = false, health.Report{}
 			require.True(t, s.runSteps(1).Alive)
 			require.Equal(t, 2, s.changeCount)
 		})
@@ -121,14 +121,14 @@ func TestResumedProcessStillSuspectsDeadPeer(t *testing.T) {
 	s := newAliveScenario(t)
 	s.setTraffic(false)
 	s.runStep(time.Minute)
-	require.Equal(t, CauseSilent, s.runSteps(4).Cause)
+	require.Equal(t, CauseSilent, s.runSteps(5).Cause)
 }
 
 func TestStallIsIgnoredWhenBriefOrShared(t *testing.T) {
 	s := newAliveScenario(t)
 	s.beat.Health.ShardStall = time.Minute
 	s.runSteps(1)
-	s.beat.Health, s.local = Health{FsyncDelay: 3 * time.Second}, Health{FsyncDelay: 2 * time.Second}
+	s.beat.Health, s.local = health.Report{ShardStall: 3 * time.Second}, health.Report{ShardStall: 2 * time.Second}
 	s.runSteps(50)
 	require.Zero(t, s.changeCount)
 }
@@ -158,7 +158,7 @@ func TestDeadReplicationLaneIsResetBeforeSuspicion(t *testing.T) {
 }
 
 func FuzzDecodeHeartbeat(f *testing.F) {
-	f.Add((&heartbeat{Echo: [2]uint64{1, 2}, Health: Health{FsyncDelay: 3}}).appendTo(nil))
+	f.Add((&heartbeat{Echo: [2]uint64{1, 2}, Health: health.Report{FsyncDelay: 3}}).appendTo(nil))
 	f.Add([]byte{heartbeatVersion})
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if beat, valid := decodeHeartbeat(payload); valid {

@@ -1,19 +1,19 @@
 package liveness
 
 import (
-	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/health"
 )
 
 func TestHeartbeatOfVersion1HasUnknownRooms(t *testing.T) {
-	sent := heartbeat{Health: Health{PacketLossPercent: 7, Rooms: flow.Rooms{{ShareBytes: 1}}}}
+	sent := heartbeat{Health: health.Report{PacketLossPercent: 7, Rooms: flow.Rooms{{ShareBytes: 1}}}}
 	payload := sent.appendTo(nil)
 	payload[0] = 1
-	received, isValid := decodeHeartbeat(payload[:len(payload)-binary.Size(flow.Rooms{})])
+	received, isValid := decodeHeartbeat(payload[:version1Bytes])
 	require.True(t, isValid)
-	require.Equal(t, Health{PacketLossPercent: 7}, received.Health)
+	require.Equal(t, health.Report{PacketLossPercent: 7, IsDiskFull: true}, received.Health)
 }

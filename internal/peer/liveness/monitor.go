@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/transport"
 	"github.com/saltmarsh/weir/internal/sys/pace"
@@ -14,15 +15,12 @@ import (
 
 // Timing holds the detector's durations. A zero field takes its default.
 type Timing struct {
-	// Interval is the time between heartbeats. The default is 100 ms.
+	// Interval is the time between the heartbeats of one lane. The default is 100 ms.
 	Interval time.Duration
 	// SuspectTimeout is the silence after which a peer is suspected. The default is 600 ms.
 	SuspectTimeout time.Duration
-	// ShardStallLimit is the Health.ShardStall at which a peer is suspected. The default is 700 ms.
+	// ShardStallLimit is the health.Report.ShardStall at which a peer is suspected. The default is 700 ms.
 	ShardStallLimit time.Duration
-	// FsyncDelayLimit is the Health.FsyncDelay at which a peer is suspected. The default is 2 s: a leader
-	// with a slow disk transfers its logs much earlier, and a slow follower may be needed for a quorum.
-	FsyncDelayLimit time.Duration
 }
 
 func (t Timing) withDefaults() Timing {
@@ -30,15 +28,17 @@ func (t Timing) withDefaults() Timing {
 		Interval:        cmp.Or(t.Interval, 100*time.Millisecond),
 		SuspectTimeout:  cmp.Or(t.SuspectTimeout, 600*time.Millisecond),
 		ShardStallLimit: cmp.Or(t.ShardStallLimit, 700*time.Millisecond),
-		FsyncDelayLimit: cmp.Or(t.FsyncDelayLimit, 2*time.Second),
 	}
 }
 
 // Config configures a Monitor. The callbacks run on the monitor's goroutine and must not block.
 type Config struct {
+	Node      ids.NodeID
 	Transport *transport.Transport
-	// LocalHealth returns this node's health. It is called once per interval.
-	LocalHealth func() Health
+	// LocalHealth returns this node's measurements, and OnHealth receives the verdicts on it and on its live peers.
+	// Both are called twice per interval.
+	LocalHealth func() health.Report
+	OnHealth    func(health.Table)
 	// OnChange is called when a peer becomes alive or suspected. A restart of a peer is reported by the
 	// transport, as a link reset.
 	OnChange func(peer ids.NodeID, status PeerStatus)
@@ -55,9 +55,13 @@ type Monitor struct {
 	done     chan struct{}
 
 	// Owned by the monitor's goroutine.
-	detector detector
-	samples  []transport.PeerSample
-	payload  []byte
+	detector     detector
+	samples      []transport.PeerSample
+	payload      []byte
+	classifier   health.Classifier
+	observations []health.Observation
+	// lane carries the heartbeats of the next step.
+	lane transport.Lane
 }
 
 // Start returns a running Monitor. It begins to send and to judge once the transport is ready.
@@ -66,7 +70,7 @@ func Start(config Config) *Monitor {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	ctx, cancel := context.WithCancel(context.Background())
 	m := &Monitor{
-		config: config, cancel: cancel, done: make(chan struct{}),
+		config: config, cancel: cancel, done: make(chan struct{}), classifier: health.Classifier{Node: config.Node},
 		detector: detector{timing: config.Timing, peers: make(map[ids.NodeID]*peerState)},
 	}
 	m.statuses.Store(&map[ids.NodeID]PeerStatus{})
@@ -93,17 +97,10 @@ func (m *Monitor) run(ctx context.Context) {
 	}
 	for previous := time.Now(); ; {
 		now := time.Now()
-		m.detector.advanceTime(now.Sub(previous))
+		m.runStep(now.Sub(previous))
 		previous = now
-		local := m.config.LocalHealth()
-		m.samples = m.config.Transport.SamplePeers(m.samples[:0])
-		for _, sample := range m.samples {
-			m.detector.observeSample(sample)
-			m.sendHeartbeats(sample, local)
-		}
-		m.publishStatuses(m.detector.updateStatuses(local))
 		select {
-		case <-pace.AfterAligned(m.config.Timing.Interval):
+		case <-pace.AfterAligned(m.config.Timing.Interval / transport.LaneCount):
 		case <-m.config.Transport.Refusals():
 		case <-ctx.Done():
 			return
@@ -111,16 +108,37 @@ func (m *Monitor) run(ctx context.Context) {
 	}
 }
 
-// sendHeartbeats sends on both lanes to one peer, and replaces the connections that no longer deliver.
-func (m *Monitor) sendHeartbeats(sample transport.PeerSample, local Health) {
-	beat := heartbeat{Echo: sample.Activity, Health: local}
-	m.payload = beat.appendTo(m.payload[:0])
-	m.config.Transport.SendHeartbeat(sample.Node, transport.LaneControl, m.payload)
-	m.config.Transport.SendHeartbeat(sample.Node, transport.LaneReplication, nil)
-	for lane := range transport.Lane(transport.LaneCount) {
-		if minAge, reset := m.detector.findResetAge(sample.Node, lane); reset {
-			m.config.Transport.ResetLane(sample.Node, lane, minAge)
-		}
+// runStep judges the peers, and sends on one lane. The lanes take turns, which halves the silence of an idle peer.
+func (m *Monitor) runStep(elapsed time.Duration) {
+	startTime := m.detector.runningTime
+	m.detector.advanceTime(elapsed)
+	local := m.config.LocalHealth()
+	m.samples = m.config.Transport.SamplePeers(m.samples[:0])
+	for _, sample := range m.samples {
+		m.detector.observeSample(sample)
+	}
+	changed := m.detector.updateStatuses(local)
+	m.observations = m.detector.appendObservations(m.observations[:0])
+	table := m.classifier.Classify(m.detector.runningTime-startTime, local, m.observations)
+	m.config.OnHealth(table)
+	m.publishStatuses(changed)
+	for _, sample := range m.samples {
+		m.sendHeartbeat(sample, table[m.config.Node])
+	}
+	m.lane = (m.lane + 1) % transport.LaneCount
+}
+
+// sendHeartbeat sends to one peer on the current lane, and replaces its connection if that no longer delivers.
+func (m *Monitor) sendHeartbeat(sample transport.PeerSample, local health.Report) {
+	if m.lane == transport.LaneControl {
+		beat := heartbeat{Echo: sample.Activity, Health: local}
+		m.payload = beat.appendTo(m.payload[:0])
+		m.config.Transport.SendHeartbeat(sample.Node, m.payload)
+	} else {
+		m.config.Transport.SendProbe(sample.Node)
+	}
+	if minAge, reset := m.detector.findResetAge(sample.Node, m.lane); reset {
+		m.config.Transport.ResetLane(sample.Node, m.lane, minAge)
 	}
 }
 

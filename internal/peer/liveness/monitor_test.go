@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/transport"
@@ -20,6 +21,7 @@ const helloLaneOffset = 15
 // testNode is a transport and a monitor on a loopback port. As a listener it can discard the traffic of
 // inbound replication connections without closing them.
 type testNode struct {
+	table atomic.Pointer[health.Table]
 	net.Listener
 	transport      *transport.Transport
 	monitor        *Monitor
@@ -75,7 +77,8 @@ func startPair(t *testing.T, timing Timing) (a, b *testNode) {
 		t.Cleanup(n.transport.Close)
 		n.monitor = Start(Config{
 			Transport: n.transport, Timing: timing, Logger: logger,
-			LocalHealth: func() Health { return Health{DiskFreeBytes: int64(id)} },
+			Node: id, OnHealth: func(table health.Table) { n.table.Store(&table) },
+			LocalHealth: func() health.Report { return health.Report{DiskFreeBytes: int64(id)} },
 			OnChange: func(_ ids.NodeID, status PeerStatus) {
 				if status.IsSuspected() {
 					n.suspicionCount.Add(1)
@@ -110,7 +113,7 @@ func waitUntilCauses(t *testing.T, a, b *testNode, expectedByA, expectedByB Caus
 
 func TestHeartbeatCarriesHealth(t *testing.T) {
 	a, _ := startPair(t, Timing{})
-	require.Equal(t, Health{DiskFreeBytes: 2}, a.monitor.Peer(2).Health)
+	require.EqualValues(t, 2, a.table.Load().Find(2).DiskFreeBytes)
 	require.NotZero(t, a.monitor.Peer(2).BootEpoch)
 	require.Equal(t, PeerStatus{}, a.monitor.Peer(9))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/liveness"
 	"github.com/saltmarsh/weir/internal/peer/transport"
@@ -31,6 +32,8 @@ type Config struct {
 	Store Store
 	// PeerStatus is liveness.Monitor.Peer.
 	PeerStatus func(node ids.NodeID) liveness.PeerStatus
+	// GetHealth returns the verdict on a peer.
+	GetHealth func(node ids.NodeID) health.Report
 	// Scheduler is that of Store's disk. It paces both ends of a transfer.
 	Scheduler *iosched.Scheduler
 	// ProgressTimeout is how long a transfer may move no bytes before it changes source. The default is 3 s.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -93,7 +94,8 @@ func startNode(t testing.TB, id ids.NodeID, setup nodeSetup) *testNode {
 		Node: id, Listener: listener, Handler: n, DurablePosition: n.wal.DurablePosition, Logger: logger,
 	})
 	require.NoError(t, err)
-	config := Config{Transport: n.transport, Store: n.engine, PeerStatus: n.getPeerStatus, Scheduler: iosched.New(), Logger: logger}
+	config := Config{Transport: n.transport, Store: n.engine, PeerStatus: n.getPeerStatus,
+		GetHealth: func(ids.NodeID) health.Report { return health.Report{} }, Scheduler: iosched.New(), Logger: logger}
 	for _, option := range setup.options {
 		option(&config)
 	}

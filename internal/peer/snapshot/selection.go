@@ -3,6 +3,7 @@ package snapshot
 import (
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -18,8 +19,6 @@ const (
 	// a recent failure of any stream to the node.
 	costFailed = 200
 
-	unhealthyFsyncDelay = 50 * time.Millisecond
-	unhealthyApplyDelay = time.Second
 	// sourceStatsTTL is how long a reported load or a stream failure affects the choice.
 	sourceStatsTTL = 5 * time.Second
 )
@@ -86,7 +85,7 @@ func (r *recovery) computeSourceCost(node ids.NodeID) (cost int, usable bool) {
 	if time.Since(source.failedAt) < sourceStatsTTL {
 		cost += costFailed
 	}
-	if status.Health.FsyncDelay > unhealthyFsyncDelay || status.Health.ApplyDelay > unhealthyApplyDelay {
+	if r.manager.config.GetHealth(node).State != health.Healthy {
 		cost += costUnhealthy
 	}
 	if node == r.request.Leader {

@@ -122,6 +122,8 @@ func (r *laneReader) handleFrame(kind frameType, body []byte) error {
 		if r.lane == LaneControl {
 			payload := bytes.Clone(body)
 			p.heartbeat.Store(&payload)
+		} else {
+			p.prober.handleProbe(body)
 		}
 	case kind == frameLinkReset:
 		t.reportLinkReset(p.id)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/ids"
@@ -9,8 +10,8 @@ import (
 
 const (
 	// lossDecay is the weight that earlier segments keep at each measurement.
-	lossDecay = 0.75
-	// toleratedRetransmissions per peer are not counted, because one delayed acknowledgement on an idle
+	lossDecay = 0.85
+	// toleratedRetransmissions are not counted, because one delayed acknowledgement on an idle
 	// connection would otherwise be a large share.
 	toleratedRetransmissions = 2
 )
@@ -55,16 +56,22 @@ func (m *LossMeter) MeasureLoss(t *Transport) int {
 	return m.computePercent()
 }
 
-// computePercent returns the lower quartile over the peers, so that a lossy peer or a lost zone is not blamed on
-// this node. With one peer, either end may be the cause.
+// computePercent takes the peers together. It limits each to the lower quartile's share plus one retransmission, so that
+// a lossy peer or a lost zone is not blamed on this node. With one peer, either end may be the cause.
 func (m *LossMeter) computePercent() int {
-	var percents []int
+	var shares []float64
 	for _, loss := range m.peers {
-		percents = append(percents, int(100*max(loss.retransmitted-toleratedRetransmissions, 0)/max(loss.sent, 1)))
+		shares = append(shares, loss.retransmitted/max(loss.sent, 1))
 	}
-	if len(percents) < 2 {
+	if len(shares) < 2 {
 		return 0
 	}
-	slices.Sort(percents)
-	return percents[(len(percents)-1)/4]
+	slices.Sort(shares)
+	maxShare := shares[(len(shares)-1)/4]
+	var sent, retransmitted float64
+	for _, loss := range m.peers {
+		sent += loss.sent
+		retransmitted += min(loss.retransmitted, maxShare*loss.sent+1)
+	}
+	return int(math.Round(100 * max(retransmitted-toleratedRetransmissions, 0) / max(sent, 1)))
 }

@@ -94,9 +94,6 @@ func (o *Outbox) queueFrame(frame *openFrame) {
 		binary.LittleEndian.PutUint64(frame.buffer[frameHeaderBytes:], t.config.DurablePosition())
 		sealFrame(frame.buffer)
 		p.links[frame.lane].enqueue(frame.buffer)
-		if frame.lane == LaneReplication {
-			p.hasReplicated.Store(true)
-		}
 	} else {
 		t.droppedFrames.Add(1) // If the node becomes a peer, its first connection reports a link reset.
 	}

@@ -30,14 +30,13 @@ type peer struct {
 
 	// roundTrip is a time.Duration; see MeasureRoundTrips.
 	roundTrip atomic.Int64
-	// hasReplicated means that messages were sent on LaneReplication since its last heartbeat was due.
-	hasReplicated atomic.Bool
+	prober    prober
 
 	admittedAt time.Time // guarded by Transport.mutex
 }
 
 func (t *Transport) newPeer(id ids.NodeID) *peer {
-	p := &peer{id: id}
+	p := &peer{id: id, prober: prober{origin: time.Now()}}
 	p.ctx, p.cancel = context.WithCancel(t.ctx)
 	for lane := range Lane(LaneCount) {
 		p.links[lane] = &link{
@@ -83,12 +82,16 @@ type PeerSample struct {
 	IsHeartbeatHeld bool
 	// Refused says that the last dial proved that the peer is not running at its address.
 	Refused bool
+	// RoundTrip is that of the latest answered probe, and ProbeEcho changes with each. Both are 0 until the first.
+	RoundTrip time.Duration
+	ProbeEcho uint64
 }
 
 // SamplePeers appends a sample of every peer to samples.
 func (t *Transport) SamplePeers(samples []PeerSample) []PeerSample {
 	for _, p := range *t.peers.Load() {
 		sample := PeerSample{Node: p.id, BootEpoch: p.bootEpoch.Load(), Refused: p.refused.Load()}
+		sample.RoundTrip, sample.ProbeEcho = p.prober.getSample()
 		if heartbeat := p.heartbeat.Load(); heartbeat != nil {
 			sample.Heartbeat = *heartbeat
 		}
@@ -107,15 +110,11 @@ func (t *Transport) SamplePeers(samples []PeerSample) []PeerSample {
 // Refusals is signalled when PeerSample.Refused becomes true for some peer. It has one consumer.
 func (t *Transport) Refusals() <-chan struct{} { return t.refusals }
 
-// SendHeartbeat queues payload on one lane without blocking. On LaneControl the payload becomes the peer's
-// PeerSample.Heartbeat; on LaneReplication it only causes activity, and is skipped if data is queued or
-// was sent since the last call.
-func (t *Transport) SendHeartbeat(to ids.NodeID, lane Lane, payload []byte) {
-	p := t.findPeer(to)
-	if p == nil || lane == LaneReplication && (p.hasReplicated.Swap(false) || p.links[lane].getQueuedBytes() > 0) {
-		return
+// SendHeartbeat queues payload on LaneControl without blocking. It becomes the peer's PeerSample.Heartbeat.
+func (t *Transport) SendHeartbeat(to ids.NodeID, payload []byte) {
+	if p := t.findPeer(to); p != nil {
+		p.links[LaneControl].enqueue(appendFrame(nil, frameHeartbeat, payload))
 	}
-	p.links[lane].enqueue(appendFrame(nil, frameHeartbeat, payload))
 }
 
 // ResetLane closes the outbound connection of a lane, which is then dialed again, unless the connection is

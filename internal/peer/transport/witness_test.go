@@ -86,7 +86,7 @@ func TestHeartbeatsDoNotChangeWitnesses(t *testing.T) {
 	a, b := newTestNode(t, 1, withPosition(5)), newTestNode(t, 2)
 	connectNodes(t, a, b)
 	expected := b.EncodeWitnesses()
-	a.SendHeartbeat(2, LaneControl, []byte("health"))
+	a.SendHeartbeat(2, []byte("health"))
 	waitUntil(t, "the heartbeat arrives", func() bool { return string(b.SamplePeers(nil)[0].Heartbeat) == "health" })
 	require.Equal(t, expected, b.EncodeWitnesses())
 }

@@ -35,6 +35,8 @@ func (s *Service) GetNodeStatus(_ context.Context, request *weirv1.GetNodeStatus
 		FsyncDelayMs: toMilliseconds(health.FsyncDelay), ApplyDelayMs: toMilliseconds(health.ApplyDelay), AppendP99Ms: toMilliseconds(health.AppendP99),
 		BacklogBytes: health.BacklogBytes, DiskFreeBytes: health.DiskFreeBytes, WalBytes: health.WALBytes, EntryCacheBytes: health.EntryCacheBytes,
 	}
+	status.DegradedCause = health.Cause.String()
+	status.RoundTripMs = toMilliseconds(health.RoundTrip)
 	status.RollbackPossible = local.IsRollbackPossible()
 	if self := state.Node(s.cluster.NodeID()); self != nil {
 		status.Node = convertNode(state, self, 0)

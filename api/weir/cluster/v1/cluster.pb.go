@@ -966,9 +966,6 @@ type ReconcileLeadersResponse struct {
 	FormerLogIds []uint64 `protobuf:"varint,6,rep,packed,name=former_log_ids,json=formerLogIds,proto3" json:"former_log_ids,omitempty"`
 	// The logs whose replica on the node cannot start, because its stored records are damaged.
 	DamagedLogIds []uint64 `protobuf:"varint,7,rep,packed,name=damaged_log_ids,json=damagedLogIds,proto3" json:"damaged_log_ids,omitempty"`
-	// The number and total duration of the WAL's group commits since the process started.
-	FsyncCount uint64 `protobuf:"varint,8,opt,name=fsync_count,json=fsyncCount,proto3" json:"fsync_count,omitempty"`
-	FsyncNanos uint64 `protobuf:"varint,9,opt,name=fsync_nanos,json=fsyncNanos,proto3" json:"fsync_nanos,omitempty"`
 	// The highest cluster version that the node supports. 0 means 1.
 	MaxClusterVersion uint32 `protobuf:"varint,10,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// The history ID of the node's catalog. If it is not the caller's, the response has no other field.
@@ -1054,20 +1051,6 @@ func (x *ReconcileLeadersResponse) GetDamagedLogIds() []uint64 {
 		return x.DamagedLogIds
 	}
 	return nil
-}
-
-func (x *ReconcileLeadersResponse) GetFsyncCount() uint64 {
-	if x != nil {
-		return x.FsyncCount
-	}
-	return 0
-}
-
-func (x *ReconcileLeadersResponse) GetFsyncNanos() uint64 {
-	if x != nil {
-		return x.FsyncNanos
-	}
-	return 0
 }
 
 func (x *ReconcileLeadersResponse) GetMaxClusterVersion() uint32 {
@@ -1805,7 +1788,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x17ReconcileLeadersRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
-	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\xbc\x03\n" +
+	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\x86\x03\n" +
 	"\x18ReconcileLeadersResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x121\n" +
 	"\x04logs\x18\x02 \x03(\v2\x1d.weir.cluster.v1.LeaderReportR\x04logs\x12&\n" +
@@ -1813,14 +1796,11 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\treport_id\x18\x04 \x01(\x06R\breportId\x12 \n" +
 	"\vincremental\x18\x05 \x01(\bR\vincremental\x12$\n" +
 	"\x0eformer_log_ids\x18\x06 \x03(\x04R\fformerLogIds\x12&\n" +
-	"\x0fdamaged_log_ids\x18\a \x03(\x04R\rdamagedLogIds\x12\x1f\n" +
-	"\vfsync_count\x18\b \x01(\x04R\n" +
-	"fsyncCount\x12\x1f\n" +
-	"\vfsync_nanos\x18\t \x01(\x04R\n" +
-	"fsyncNanos\x12.\n" +
+	"\x0fdamaged_log_ids\x18\a \x03(\x04R\rdamagedLogIds\x12.\n" +
 	"\x13max_cluster_version\x18\n" +
 	" \x01(\rR\x11maxClusterVersion\x12,\n" +
-	"\x12catalog_history_id\x18\v \x01(\x04R\x10catalogHistoryId\"\xab\x03\n" +
+	"\x12catalog_history_id\x18\v \x01(\x04R\x10catalogHistoryIdJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"\xab\x03\n" +
 	"\fLeaderReport\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +

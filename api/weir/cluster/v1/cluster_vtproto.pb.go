@@ -827,16 +827,6 @@ func (m *ReconcileLeadersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i--
 		dAtA[i] = 0x50
 	}
-	if m.FsyncNanos != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FsyncNanos))
-		i--
-		dAtA[i] = 0x48
-	}
-	if m.FsyncCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FsyncCount))
-		i--
-		dAtA[i] = 0x40
-	}
 	if len(m.DamagedLogIds) > 0 {
 		var pksize2 int
 		for _, num := range m.DamagedLogIds {
@@ -1881,12 +1871,6 @@ func (m *ReconcileLeadersResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.FsyncCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FsyncCount))
-	}
-	if m.FsyncNanos != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FsyncNanos))
 	}
 	if m.MaxClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
@@ -4420,44 +4404,6 @@ func (m *ReconcileLeadersResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) erro
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DamagedLogIds", wireType)
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FsyncCount", wireType)
-			}
-			m.FsyncCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FsyncCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FsyncNanos", wireType)
-			}
-			m.FsyncNanos = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FsyncNanos |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		case 10:
 			if wireType != 0 {
@@ -8430,44 +8376,6 @@ func (m *ReconcileLeadersResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DamagedLogIds", wireType)
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FsyncCount", wireType)
-			}
-			m.FsyncCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FsyncCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FsyncNanos", wireType)
-			}
-			m.FsyncNanos = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FsyncNanos |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
 			}
 		case 10:
 			if wireType != 0 {

@@ -1,0 +1,176 @@
+package health
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	// A peer has failed once its response time reaches failureDelay, and failureRatio times that of the median peer.
+	failureDelay = 200 * time.Millisecond
+	failureRatio = 3
+	// onsetDuration is how long a node must be slow to become degraded. It exceeds the age of the peers' reports, and
+	// the time by which disks that stall together resume apart.
+	onsetDuration = 800 * time.Millisecond
+	// recoveryDuration is how long a degraded node must be fast to become healthy. Fast time cancels slow time in the
+	// ratio of the two durations, so a fault that is present for over a sixth of the time counts as a lasting one.
+	recoveryDuration = 5 * onsetDuration
+)
+
+// criterion is one result in which nodes are compared. A node is slow if its value exceeds both ratio times the
+// reference and the reference plus margin. The reference is the value of the median peer.
+type criterion struct {
+	cause         Cause
+	getValue      func(*Report) float64
+	ratio, margin float64
+	// halfLife, unless 0, limits how fast the reference falls. Saturated disks take turns at being the slowest,
+	// and the first node to drain a common backlog must not get every log.
+	halfLife time.Duration
+}
+
+// criteria lists causes before their effects.
+var criteria = [...]criterion{
+	{CauseFsync, func(r *Report) float64 { return r.FsyncDelay.Seconds() }, 8, 0.040, time.Second},
+	{CauseNetwork, func(r *Report) float64 { return r.RoundTrip.Seconds() }, 2, 0.010, 0},
+	// Loss delays too few probes to move their median, but enough appends to set their p99.
+	{CauseNetwork, func(r *Report) float64 { return float64(r.PacketLossPercent) }, 4, 1, time.Second},
+	{CauseApply, func(r *Report) float64 { return r.ApplyDelay.Seconds() }, 4, 1.5, 10 * time.Second},
+	{CauseApply, computeBacklogShare, 2, 0.35, 10 * time.Second},
+}
+
+func computeBacklogShare(r *Report) float64 {
+	return float64(r.BacklogBytes) / float64(max(r.BacklogLimitBytes, 1))
+}
+
+// Observation is what the local node knows about one reachable peer.
+type Observation struct {
+	Node ids.NodeID
+	// Report is the peer's latest.
+	Report Report
+	// HasVerdict is false for a peer whose release does not classify itself.
+	HasVerdict bool
+	// RoundTrip is the latest on the replication connection, including the wait behind entries. 0 means unknown.
+	RoundTrip time.Duration
+	// Silence is how long the peer has not answered.
+	Silence time.Duration
+}
+
+func (o *Observation) getResponseTime() time.Duration { return max(o.RoundTrip, o.Silence) }
+
+// Classifier judges one node and its peers. The zero value, with Node set, is ready for use. It is not goroutine-safe.
+type Classifier struct {
+	Node ids.NodeID
+
+	references [len(criteria)]float64
+	// responseTime is that of the median peer. It falls gradually, because a common delay ends for one peer after another.
+	responseTime time.Duration
+	// evidence is from 0 to recoveryDuration. cause is set when it reaches the upper bound, and cleared at the lower.
+	evidence time.Duration
+	cause    Cause
+}
+
+// Classify returns the reports of the local node and of peers, with their verdicts. elapsed is the time since the last call.
+func (c *Classifier) Classify(elapsed time.Duration, local Report, peers []Observation) Table {
+	var roundTrips, responseTimes []time.Duration
+	for i := range peers {
+		responseTimes = append(responseTimes, peers[i].getResponseTime())
+		if peers[i].RoundTrip > 0 {
+			roundTrips = append(roundTrips, peers[i].RoundTrip)
+		}
+	}
+	// A leader commits with the faster half of its followers.
+	local.RoundTrip = findMedian(roundTrips)
+	c.responseTime = max(findMedian(responseTimes), decayValue(c.responseTime, elapsed, failureDelay))
+	c.updateReferences(elapsed, peers)
+	c.updateEvidence(elapsed, c.findCause(&local))
+
+	table := make(Table, len(peers)+1)
+	table[c.Node] = addVerdict(local, c.cause)
+	for i := range peers {
+		report := peers[i].Report
+		switch {
+		// Elections would add to the work of a peer whose event loop is busy.
+		case peers[i].getResponseTime() >= max(failureDelay, failureRatio*c.responseTime)+report.QueueDelay:
+			report.State = Failed
+			report.Cause = CauseNetwork
+		case !peers[i].HasVerdict:
+			report = addVerdict(report, c.findCause(&report))
+		}
+		table[peers[i].Node] = report
+	}
+	return table
+}
+
+// addVerdict needs no comparison and no delay for a full disk, which refuses every append.
+func addVerdict(report Report, cause Cause) Report {
+	report.State = Healthy
+	report.Cause = cause
+	if report.IsDiskFull {
+		report.Cause = CauseDiskSpace
+	}
+	if report.Cause != CauseNone {
+		report.State = Degraded
+	}
+	return report
+}
+
+func (c *Classifier) updateReferences(elapsed time.Duration, peers []Observation) {
+	values := make([]float64, 0, len(peers))
+	for index, criterion := range criteria {
+		values = values[:0]
+		for i := range peers {
+			if criterion.cause != CauseNetwork || peers[i].Report.RoundTrip > 0 {
+				values = append(values, criterion.getValue(&peers[i].Report))
+			}
+		}
+		reference := findMedian(values)
+		switch previous := c.references[index]; {
+		case len(values) == 0:
+			reference = math.Inf(1)
+		case criterion.halfLife > 0 && !math.IsInf(previous, 1):
+			reference = max(reference, decayValue(previous, elapsed, criterion.halfLife))
+		}
+		c.references[index] = reference
+	}
+}
+
+// findCause returns the first criterion by which report is slow at this instant, or CauseNone.
+func (c *Classifier) findCause(report *Report) Cause {
+	for index, criterion := range criteria {
+		value, reference := criterion.getValue(report), c.references[index]
+		if value > max(criterion.ratio*reference, reference+criterion.margin) {
+			return criterion.cause
+		}
+	}
+	return CauseNone
+}
+
+func (c *Classifier) updateEvidence(elapsed time.Duration, cause Cause) {
+	if cause == CauseNone {
+		c.evidence = max(c.evidence-elapsed, 0)
+		if c.evidence == 0 {
+			c.cause = CauseNone
+		}
+		return
+	}
+	c.evidence = min(c.evidence+elapsed*(recoveryDuration/onsetDuration), recoveryDuration)
+	if c.evidence == recoveryDuration {
+		c.cause = cause
+	}
+}
+
+func decayValue[T time.Duration | float64](value T, elapsed, halfLife time.Duration) T {
+	return T(float64(value) * math.Exp2(-elapsed.Seconds()/halfLife.Seconds()))
+}
+
+// findMedian sorts values and returns their lower median, or 0 if there is none.
+func findMedian[T time.Duration | float64](values []T) T {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
