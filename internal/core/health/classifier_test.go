@@ -1,0 +1,67 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const stepDuration = 50 * time.Millisecond
+
+func observePeers(report Report, roundTrip time.Duration) []Observation {
+	return []Observation{
+		{Node: 2, Report: report, HasVerdict: true, RoundTrip: roundTrip},
+		{Node: 3, Report: report, HasVerdict: true, RoundTrip: roundTrip},
+	}
+}
+
+func classifyFor(c *Classifier, duration time.Duration, local Report, peers []Observation) (table Table) {
+	for range duration / stepDuration {
+		table = c.Classify(stepDuration, local, peers)
+	}
+	return table
+}
+
+func TestNodeIsDegradedOnlyWhileSlowerThanItsPeers(t *testing.T) {
+	fast := Report{RoundTrip: time.Millisecond, FsyncDelay: time.Millisecond}
+	for _, slow := range []Report{
+		{Cause: CauseNetwork, RoundTrip: 20 * time.Millisecond},
+		{Cause: CauseNetwork, PacketLossPercent: 5},
+		{Cause: CauseFsync, FsyncDelay: 50 * time.Millisecond},
+		{Cause: CauseApply, ApplyDelay: 2 * time.Second},
+		{Cause: CauseApply, BacklogBytes: 50, BacklogLimitBytes: 100},
+	} {
+		table := classifyFor(&Classifier{Node: 1}, time.Minute, slow, observePeers(slow, slow.RoundTrip))
+		require.Equal(t, Healthy, table[1].State, "all nodes report %+v", slow)
+
+		c, peers := &Classifier{Node: 1}, observePeers(fast, slow.RoundTrip)
+		require.Equal(t, Healthy, classifyFor(c, onsetDuration-stepDuration, slow, peers)[1].State)
+		table = classifyFor(c, stepDuration, slow, peers)
+		require.Equal(t, Degraded, table[1].State)
+		require.Equal(t, slow.Cause, table[1].Cause)
+
+		peers = observePeers(fast, fast.RoundTrip)
+		require.Equal(t, Degraded, classifyFor(c, recoveryDuration-stepDuration, fast, peers)[1].State)
+		require.Equal(t, Healthy, classifyFor(c, stepDuration, fast, peers)[1].State)
+	}
+}
+
+func TestVerdictOnAPeer(t *testing.T) {
+	for name, test := range map[string]struct {
+		peer, otherPeer Observation
+		expected        State
+	}{
+		"silent":            {peer: Observation{Silence: failureDelay}, expected: Failed},
+		"late":              {peer: Observation{RoundTrip: failureDelay}, expected: Failed},
+		"all silent":        {Observation{Silence: time.Second}, Observation{Silence: time.Second}, Healthy},
+		"busy":              {peer: Observation{RoundTrip: time.Second, Report: Report{QueueDelay: time.Second}}},
+		"own verdict":       {peer: Observation{HasVerdict: true, Report: Report{State: Degraded}}, expected: Degraded},
+		"v0.1.0, slow disk": {peer: Observation{Report: Report{FsyncDelay: time.Second}}, expected: Degraded},
+	} {
+		test.peer.Node = 2
+		test.otherPeer.Node = 3
+		table := classifyFor(&Classifier{Node: 1}, stepDuration, Report{}, []Observation{test.peer, test.otherPeer})
+		require.Equal(t, test.expected, table.Find(2).State, name)
+	}
+}
