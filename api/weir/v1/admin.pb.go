@@ -2237,7 +2237,9 @@ func (*DeleteArchiveResponse) Descriptor() ([]byte, []int) {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not empty, GetStatusResponse.logs selects the logs whose names contain it, in any letter case.
+	LogSearch     string `protobuf:"bytes,1,opt,name=log_search,json=logSearch,proto3" json:"log_search,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2272,6 +2274,171 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_weir_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
+func (x *GetStatusRequest) GetLogSearch() string {
+	if x != nil {
+		return x.LogSearch
+	}
+	return ""
+}
+
+// AppendSummary is what publishers saw in the last 5 s.
+type AppendSummary struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	AcknowledgedPerSecond float64                `protobuf:"fixed64,1,opt,name=acknowledged_per_second,json=acknowledgedPerSecond,proto3" json:"acknowledged_per_second,omitempty"`
+	// Appends that ended as busy or timed out.
+	MissedPerSecond float64 `protobuf:"fixed64,2,opt,name=missed_per_second,json=missedPerSecond,proto3" json:"missed_per_second,omitempty"`
+	// Of the acknowledged appends. It is absent if no latency is known.
+	P99Ms         *float64 `protobuf:"fixed64,3,opt,name=p99_ms,json=p99Ms,proto3,oneof" json:"p99_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendSummary) Reset() {
+	*x = AppendSummary{}
+	mi := &file_weir_v1_admin_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendSummary) ProtoMessage() {}
+
+func (x *AppendSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_admin_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendSummary.ProtoReflect.Descriptor instead.
+func (*AppendSummary) Descriptor() ([]byte, []int) {
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *AppendSummary) GetAcknowledgedPerSecond() float64 {
+	if x != nil {
+		return x.AcknowledgedPerSecond
+	}
+	return 0
+}
+
+func (x *AppendSummary) GetMissedPerSecond() float64 {
+	if x != nil {
+		return x.MissedPerSecond
+	}
+	return 0
+}
+
+func (x *AppendSummary) GetP99Ms() float64 {
+	if x != nil && x.P99Ms != nil {
+		return *x.P99Ms
+	}
+	return 0
+}
+
+type LogStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// "healthy", "degraded", "failing" (appends were missed) or "unavailable".
+	Health          string  `protobuf:"bytes,2,opt,name=health,proto3" json:"health,omitempty"`
+	MissedPerSecond float64 `protobuf:"fixed64,3,opt,name=missed_per_second,json=missedPerSecond,proto3" json:"missed_per_second,omitempty"`
+	Leader          string  `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	// The nodes of its replicas.
+	Nodes []string `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The highest lag of a replica.
+	LagBytes      uint64 `protobuf:"varint,6,opt,name=lag_bytes,json=lagBytes,proto3" json:"lag_bytes,omitempty"`
+	Problem       string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogStatus) Reset() {
+	*x = LogStatus{}
+	mi := &file_weir_v1_admin_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogStatus) ProtoMessage() {}
+
+func (x *LogStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_v1_admin_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogStatus.ProtoReflect.Descriptor instead.
+func (*LogStatus) Descriptor() ([]byte, []int) {
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *LogStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LogStatus) GetHealth() string {
+	if x != nil {
+		return x.Health
+	}
+	return ""
+}
+
+func (x *LogStatus) GetMissedPerSecond() float64 {
+	if x != nil {
+		return x.MissedPerSecond
+	}
+	return 0
+}
+
+func (x *LogStatus) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
+func (x *LogStatus) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *LogStatus) GetLagBytes() uint64 {
+	if x != nil {
+		return x.LagBytes
+	}
+	return 0
+}
+
+func (x *LogStatus) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 type GetStatusResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -2286,14 +2453,18 @@ type GetStatusResponse struct {
 	CatalogLeader       string        `protobuf:"bytes,9,opt,name=catalog_leader,json=catalogLeader,proto3" json:"catalog_leader,omitempty"`
 	CatalogVersion      uint64        `protobuf:"varint,10,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// Selects the replicated formats in use. It rises once every node has been upgraded.
-	ClusterVersion uint32 `protobuf:"varint,11,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ClusterVersion uint32         `protobuf:"varint,11,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Appends        *AppendSummary `protobuf:"bytes,12,opt,name=appends,proto3" json:"appends,omitempty"`
+	// The 20 worst of the selected logs: those that match log_search, or else those that are not healthy.
+	Logs             []*LogStatus `protobuf:"bytes,13,rep,name=logs,proto3" json:"logs,omitempty"`
+	SelectedLogCount uint32       `protobuf:"varint,14,opt,name=selected_log_count,json=selectedLogCount,proto3" json:"selected_log_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[29]
+	mi := &file_weir_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2476,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[29]
+	mi := &file_weir_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2489,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetStatusResponse) GetClusterId() string {
@@ -2398,6 +2569,27 @@ func (x *GetStatusResponse) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetAppends() *AppendSummary {
+	if x != nil {
+		return x.Appends
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetLogs() []*LogStatus {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetSelectedLogCount() uint32 {
+	if x != nil {
+		return x.SelectedLogCount
+	}
+	return 0
+}
+
 type GetNodeStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Selects the replicas to report. Empty selects all.
@@ -2409,7 +2601,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[30]
+	mi := &file_weir_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2613,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[30]
+	mi := &file_weir_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2626,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetNodeStatusRequest) GetLogIds() []uint64 {
@@ -2452,16 +2644,18 @@ func (x *GetNodeStatusRequest) GetOmitReplicas() bool {
 }
 
 type GetNodeStatusResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        *NodeStatus            `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	Replicas      []*ReplicaStatus       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Status   *NodeStatus            `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	Replicas []*ReplicaStatus       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// What the node has counted or been told in the last 5 s. It is set only if log_ids is empty.
+	Outcomes      *AppendOutcomes `protobuf:"bytes,3,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[31]
+	mi := &file_weir_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2667,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[31]
+	mi := &file_weir_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2680,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetNodeStatusResponse) GetStatus() *NodeStatus {
@@ -2503,6 +2697,13 @@ func (x *GetNodeStatusResponse) GetReplicas() []*ReplicaStatus {
 	return nil
 }
 
+func (x *GetNodeStatusResponse) GetOutcomes() *AppendOutcomes {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
 type VerifyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty selects every log.
@@ -2513,7 +2714,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[32]
+	mi := &file_weir_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2726,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[32]
+	mi := &file_weir_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2739,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VerifyRequest) GetLogs() []string {
@@ -2558,7 +2759,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[33]
+	mi := &file_weir_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2771,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[33]
+	mi := &file_weir_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2784,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *VerifyResponse) GetCheckedCount() uint32 {
@@ -2610,7 +2811,7 @@ type VerifyFailure struct {
 
 func (x *VerifyFailure) Reset() {
 	*x = VerifyFailure{}
-	mi := &file_weir_v1_admin_proto_msgTypes[34]
+	mi := &file_weir_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2823,7 @@ func (x *VerifyFailure) String() string {
 func (*VerifyFailure) ProtoMessage() {}
 
 func (x *VerifyFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[34]
+	mi := &file_weir_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2836,7 @@ func (x *VerifyFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyFailure.ProtoReflect.Descriptor instead.
 func (*VerifyFailure) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *VerifyFailure) GetLog() string {
@@ -2666,7 +2867,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_weir_v1_admin_proto_msgTypes[35]
+	mi := &file_weir_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2879,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[35]
+	mi := &file_weir_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2892,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HashRange) GetLogId() uint64 {
@@ -2734,7 +2935,7 @@ type ReplicaHash struct {
 
 func (x *ReplicaHash) Reset() {
 	*x = ReplicaHash{}
-	mi := &file_weir_v1_admin_proto_msgTypes[36]
+	mi := &file_weir_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2947,7 @@ func (x *ReplicaHash) String() string {
 func (*ReplicaHash) ProtoMessage() {}
 
 func (x *ReplicaHash) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[36]
+	mi := &file_weir_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2960,7 @@ func (x *ReplicaHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaHash.ProtoReflect.Descriptor instead.
 func (*ReplicaHash) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReplicaHash) GetLogId() uint64 {
@@ -2792,7 +2993,7 @@ type ComputeHashesRequest struct {
 
 func (x *ComputeHashesRequest) Reset() {
 	*x = ComputeHashesRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	mi := &file_weir_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +3005,7 @@ func (x *ComputeHashesRequest) String() string {
 func (*ComputeHashesRequest) ProtoMessage() {}
 
 func (x *ComputeHashesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[37]
+	mi := &file_weir_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +3018,7 @@ func (x *ComputeHashesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeHashesRequest.ProtoReflect.Descriptor instead.
 func (*ComputeHashesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ComputeHashesRequest) GetRanges() []*HashRange {
@@ -2837,7 +3038,7 @@ type ComputeHashesResponse struct {
 
 func (x *ComputeHashesResponse) Reset() {
 	*x = ComputeHashesResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[38]
+	mi := &file_weir_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +3050,7 @@ func (x *ComputeHashesResponse) String() string {
 func (*ComputeHashesResponse) ProtoMessage() {}
 
 func (x *ComputeHashesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[38]
+	mi := &file_weir_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +3063,7 @@ func (x *ComputeHashesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeHashesResponse.ProtoReflect.Descriptor instead.
 func (*ComputeHashesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ComputeHashesResponse) GetHashes() []*ReplicaHash {
@@ -2896,7 +3097,7 @@ type Faults struct {
 
 func (x *Faults) Reset() {
 	*x = Faults{}
-	mi := &file_weir_v1_admin_proto_msgTypes[39]
+	mi := &file_weir_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3109,7 @@ func (x *Faults) String() string {
 func (*Faults) ProtoMessage() {}
 
 func (x *Faults) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[39]
+	mi := &file_weir_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3122,7 @@ func (x *Faults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Faults.ProtoReflect.Descriptor instead.
 func (*Faults) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Faults) GetFsyncDelayNanos() int64 {
@@ -3011,7 +3212,7 @@ type SetFaultsRequest struct {
 
 func (x *SetFaultsRequest) Reset() {
 	*x = SetFaultsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[40]
+	mi := &file_weir_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3224,7 @@ func (x *SetFaultsRequest) String() string {
 func (*SetFaultsRequest) ProtoMessage() {}
 
 func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[40]
+	mi := &file_weir_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3237,7 @@ func (x *SetFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsRequest.ProtoReflect.Descriptor instead.
 func (*SetFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetFaultsRequest) GetNode() string {
@@ -3061,7 +3262,7 @@ type SetFaultsResponse struct {
 
 func (x *SetFaultsResponse) Reset() {
 	*x = SetFaultsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[41]
+	mi := &file_weir_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3274,7 @@ func (x *SetFaultsResponse) String() string {
 func (*SetFaultsResponse) ProtoMessage() {}
 
 func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[41]
+	mi := &file_weir_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3287,7 @@ func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 type ClearFaultsRequest struct {
@@ -3098,7 +3299,7 @@ type ClearFaultsRequest struct {
 
 func (x *ClearFaultsRequest) Reset() {
 	*x = ClearFaultsRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[42]
+	mi := &file_weir_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3311,7 @@ func (x *ClearFaultsRequest) String() string {
 func (*ClearFaultsRequest) ProtoMessage() {}
 
 func (x *ClearFaultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[42]
+	mi := &file_weir_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3324,7 @@ func (x *ClearFaultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearFaultsRequest.ProtoReflect.Descriptor instead.
 func (*ClearFaultsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ClearFaultsRequest) GetNode() string {
@@ -3141,7 +3342,7 @@ type ClearFaultsResponse struct {
 
 func (x *ClearFaultsResponse) Reset() {
 	*x = ClearFaultsResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[43]
+	mi := &file_weir_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3354,7 @@ func (x *ClearFaultsResponse) String() string {
 func (*ClearFaultsResponse) ProtoMessage() {}
 
 func (x *ClearFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[43]
+	mi := &file_weir_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3367,7 @@ func (x *ClearFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearFaultsResponse.ProtoReflect.Descriptor instead.
 func (*ClearFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 type InjectPowerLossRequest struct {
@@ -3178,7 +3379,7 @@ type InjectPowerLossRequest struct {
 
 func (x *InjectPowerLossRequest) Reset() {
 	*x = InjectPowerLossRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[44]
+	mi := &file_weir_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3391,7 @@ func (x *InjectPowerLossRequest) String() string {
 func (*InjectPowerLossRequest) ProtoMessage() {}
 
 func (x *InjectPowerLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[44]
+	mi := &file_weir_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3404,7 @@ func (x *InjectPowerLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectPowerLossRequest.ProtoReflect.Descriptor instead.
 func (*InjectPowerLossRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *InjectPowerLossRequest) GetNode() string {
@@ -3221,7 +3422,7 @@ type InjectPowerLossResponse struct {
 
 func (x *InjectPowerLossResponse) Reset() {
 	*x = InjectPowerLossResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[45]
+	mi := &file_weir_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +3434,7 @@ func (x *InjectPowerLossResponse) String() string {
 func (*InjectPowerLossResponse) ProtoMessage() {}
 
 func (x *InjectPowerLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[45]
+	mi := &file_weir_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3447,7 @@ func (x *InjectPowerLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InjectPowerLossResponse.ProtoReflect.Descriptor instead.
 func (*InjectPowerLossResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 type InitClusterRequest struct {
@@ -3257,7 +3458,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[46]
+	mi := &file_weir_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3470,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[46]
+	mi := &file_weir_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3483,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 type InitClusterResponse struct {
@@ -3296,7 +3497,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[47]
+	mi := &file_weir_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3308,7 +3509,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[47]
+	mi := &file_weir_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3321,7 +3522,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -3346,7 +3547,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[48]
+	mi := &file_weir_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3358,7 +3559,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[48]
+	mi := &file_weir_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3371,7 +3572,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 type ListNodesResponse struct {
@@ -3383,7 +3584,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[49]
+	mi := &file_weir_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3596,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[49]
+	mi := &file_weir_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3609,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3429,7 +3630,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[50]
+	mi := &file_weir_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3642,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[50]
+	mi := &file_weir_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3655,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -3479,7 +3680,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[51]
+	mi := &file_weir_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3491,7 +3692,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[51]
+	mi := &file_weir_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3504,7 +3705,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 type DecommissionNodeRequest struct {
@@ -3516,7 +3717,7 @@ type DecommissionNodeRequest struct {
 
 func (x *DecommissionNodeRequest) Reset() {
 	*x = DecommissionNodeRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[52]
+	mi := &file_weir_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3528,7 +3729,7 @@ func (x *DecommissionNodeRequest) String() string {
 func (*DecommissionNodeRequest) ProtoMessage() {}
 
 func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[52]
+	mi := &file_weir_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3541,7 +3742,7 @@ func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *DecommissionNodeRequest) GetNode() string {
@@ -3559,7 +3760,7 @@ type DecommissionNodeResponse struct {
 
 func (x *DecommissionNodeResponse) Reset() {
 	*x = DecommissionNodeResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[53]
+	mi := &file_weir_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3571,7 +3772,7 @@ func (x *DecommissionNodeResponse) String() string {
 func (*DecommissionNodeResponse) ProtoMessage() {}
 
 func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[53]
+	mi := &file_weir_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3584,7 +3785,7 @@ func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 // Grant gives one right on the logs whose names start with log_prefix.
@@ -3598,7 +3799,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_weir_v1_admin_proto_msgTypes[54]
+	mi := &file_weir_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3811,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[54]
+	mi := &file_weir_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3824,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Grant) GetRight() Right {
@@ -3650,7 +3851,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_weir_v1_admin_proto_msgTypes[55]
+	mi := &file_weir_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3662,7 +3863,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[55]
+	mi := &file_weir_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3675,7 +3876,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Token) GetName() string {
@@ -3702,7 +3903,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[56]
+	mi := &file_weir_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3714,7 +3915,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[56]
+	mi := &file_weir_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3727,7 +3928,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CreateTokenRequest) GetName() string {
@@ -3754,7 +3955,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[57]
+	mi := &file_weir_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3766,7 +3967,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[57]
+	mi := &file_weir_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3779,7 +3980,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CreateTokenResponse) GetSecret() string {
@@ -3797,7 +3998,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[58]
+	mi := &file_weir_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +4010,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[58]
+	mi := &file_weir_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +4023,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 type ListTokensResponse struct {
@@ -3834,7 +4035,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[59]
+	mi := &file_weir_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +4047,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[59]
+	mi := &file_weir_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +4060,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -3878,7 +4079,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_weir_v1_admin_proto_msgTypes[60]
+	mi := &file_weir_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3890,7 +4091,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[60]
+	mi := &file_weir_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3903,7 +4104,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -3924,7 +4125,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_weir_v1_admin_proto_msgTypes[61]
+	mi := &file_weir_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3936,7 +4137,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_v1_admin_proto_msgTypes[61]
+	mi := &file_weir_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3949,7 +4150,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_weir_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_weir_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodes() []string {
@@ -4144,8 +4345,23 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x14DeleteArchiveRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"\x17\n" +
-	"\x15DeleteArchiveResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\xce\x03\n" +
+	"\x15DeleteArchiveResponse\"1\n" +
+	"\x10GetStatusRequest\x12\x1d\n" +
+	"\n" +
+	"log_search\x18\x01 \x01(\tR\tlogSearch\"\x9a\x01\n" +
+	"\rAppendSummary\x126\n" +
+	"\x17acknowledged_per_second\x18\x01 \x01(\x01R\x15acknowledgedPerSecond\x12*\n" +
+	"\x11missed_per_second\x18\x02 \x01(\x01R\x0fmissedPerSecond\x12\x1a\n" +
+	"\x06p99_ms\x18\x03 \x01(\x01H\x00R\x05p99Ms\x88\x01\x01B\t\n" +
+	"\a_p99_ms\"\xc8\x01\n" +
+	"\tLogStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06health\x18\x02 \x01(\tR\x06health\x12*\n" +
+	"\x11missed_per_second\x18\x03 \x01(\x01R\x0fmissedPerSecond\x12\x16\n" +
+	"\x06leader\x18\x04 \x01(\tR\x06leader\x12\x14\n" +
+	"\x05nodes\x18\x05 \x03(\tR\x05nodes\x12\x1b\n" +
+	"\tlag_bytes\x18\x06 \x01(\x04R\blagBytes\x12\x18\n" +
+	"\aproblem\x18\a \x01(\tR\aproblem\"\xd6\x04\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
@@ -4161,13 +4377,17 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x0ecatalog_leader\x18\t \x01(\tR\rcatalogLeader\x12'\n" +
 	"\x0fcatalog_version\x18\n" +
 	" \x01(\x04R\x0ecatalogVersion\x12'\n" +
-	"\x0fcluster_version\x18\v \x01(\rR\x0eclusterVersion\"T\n" +
+	"\x0fcluster_version\x18\v \x01(\rR\x0eclusterVersion\x120\n" +
+	"\aappends\x18\f \x01(\v2\x16.weir.v1.AppendSummaryR\aappends\x12&\n" +
+	"\x04logs\x18\r \x03(\v2\x12.weir.v1.LogStatusR\x04logs\x12,\n" +
+	"\x12selected_log_count\x18\x0e \x01(\rR\x10selectedLogCount\"T\n" +
 	"\x14GetNodeStatusRequest\x12\x17\n" +
 	"\alog_ids\x18\x01 \x03(\x04R\x06logIds\x12#\n" +
-	"\romit_replicas\x18\x02 \x01(\bR\fomitReplicas\"x\n" +
+	"\romit_replicas\x18\x02 \x01(\bR\fomitReplicas\"\xad\x01\n" +
 	"\x15GetNodeStatusResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\v2\x13.weir.v1.NodeStatusR\x06status\x122\n" +
-	"\breplicas\x18\x02 \x03(\v2\x16.weir.v1.ReplicaStatusR\breplicas\"#\n" +
+	"\breplicas\x18\x02 \x03(\v2\x16.weir.v1.ReplicaStatusR\breplicas\x123\n" +
+	"\boutcomes\x18\x03 \x01(\v2\x17.weir.v1.AppendOutcomesR\boutcomes\"#\n" +
 	"\rVerifyRequest\x12\x12\n" +
 	"\x04logs\x18\x01 \x03(\tR\x04logs\"i\n" +
 	"\x0eVerifyResponse\x12#\n" +
@@ -4310,7 +4530,7 @@ func file_weir_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_weir_v1_admin_proto_goTypes = []any{
 	(Right)(0),                       // 0: weir.v1.Right
 	(*LogSettings)(nil),              // 1: weir.v1.LogSettings
@@ -4342,40 +4562,43 @@ var file_weir_v1_admin_proto_goTypes = []any{
 	(*DeleteArchiveRequest)(nil),     // 27: weir.v1.DeleteArchiveRequest
 	(*DeleteArchiveResponse)(nil),    // 28: weir.v1.DeleteArchiveResponse
 	(*GetStatusRequest)(nil),         // 29: weir.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 30: weir.v1.GetStatusResponse
-	(*GetNodeStatusRequest)(nil),     // 31: weir.v1.GetNodeStatusRequest
-	(*GetNodeStatusResponse)(nil),    // 32: weir.v1.GetNodeStatusResponse
-	(*VerifyRequest)(nil),            // 33: weir.v1.VerifyRequest
-	(*VerifyResponse)(nil),           // 34: weir.v1.VerifyResponse
-	(*VerifyFailure)(nil),            // 35: weir.v1.VerifyFailure
-	(*HashRange)(nil),                // 36: weir.v1.HashRange
-	(*ReplicaHash)(nil),              // 37: weir.v1.ReplicaHash
-	(*ComputeHashesRequest)(nil),     // 38: weir.v1.ComputeHashesRequest
-	(*ComputeHashesResponse)(nil),    // 39: weir.v1.ComputeHashesResponse
-	(*Faults)(nil),                   // 40: weir.v1.Faults
-	(*SetFaultsRequest)(nil),         // 41: weir.v1.SetFaultsRequest
-	(*SetFaultsResponse)(nil),        // 42: weir.v1.SetFaultsResponse
-	(*ClearFaultsRequest)(nil),       // 43: weir.v1.ClearFaultsRequest
-	(*ClearFaultsResponse)(nil),      // 44: weir.v1.ClearFaultsResponse
-	(*InjectPowerLossRequest)(nil),   // 45: weir.v1.InjectPowerLossRequest
-	(*InjectPowerLossResponse)(nil),  // 46: weir.v1.InjectPowerLossResponse
-	(*InitClusterRequest)(nil),       // 47: weir.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),      // 48: weir.v1.InitClusterResponse
-	(*ListNodesRequest)(nil),         // 49: weir.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 50: weir.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),         // 51: weir.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 52: weir.v1.DrainNodeResponse
-	(*DecommissionNodeRequest)(nil),  // 53: weir.v1.DecommissionNodeRequest
-	(*DecommissionNodeResponse)(nil), // 54: weir.v1.DecommissionNodeResponse
-	(*Grant)(nil),                    // 55: weir.v1.Grant
-	(*Token)(nil),                    // 56: weir.v1.Token
-	(*CreateTokenRequest)(nil),       // 57: weir.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 58: weir.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 59: weir.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 60: weir.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 61: weir.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 62: weir.v1.RevokeTokenResponse
-	(*StoredRecord)(nil),             // 63: weir.v1.StoredRecord
+	(*AppendSummary)(nil),            // 30: weir.v1.AppendSummary
+	(*LogStatus)(nil),                // 31: weir.v1.LogStatus
+	(*GetStatusResponse)(nil),        // 32: weir.v1.GetStatusResponse
+	(*GetNodeStatusRequest)(nil),     // 33: weir.v1.GetNodeStatusRequest
+	(*GetNodeStatusResponse)(nil),    // 34: weir.v1.GetNodeStatusResponse
+	(*VerifyRequest)(nil),            // 35: weir.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 36: weir.v1.VerifyResponse
+	(*VerifyFailure)(nil),            // 37: weir.v1.VerifyFailure
+	(*HashRange)(nil),                // 38: weir.v1.HashRange
+	(*ReplicaHash)(nil),              // 39: weir.v1.ReplicaHash
+	(*ComputeHashesRequest)(nil),     // 40: weir.v1.ComputeHashesRequest
+	(*ComputeHashesResponse)(nil),    // 41: weir.v1.ComputeHashesResponse
+	(*Faults)(nil),                   // 42: weir.v1.Faults
+	(*SetFaultsRequest)(nil),         // 43: weir.v1.SetFaultsRequest
+	(*SetFaultsResponse)(nil),        // 44: weir.v1.SetFaultsResponse
+	(*ClearFaultsRequest)(nil),       // 45: weir.v1.ClearFaultsRequest
+	(*ClearFaultsResponse)(nil),      // 46: weir.v1.ClearFaultsResponse
+	(*InjectPowerLossRequest)(nil),   // 47: weir.v1.InjectPowerLossRequest
+	(*InjectPowerLossResponse)(nil),  // 48: weir.v1.InjectPowerLossResponse
+	(*InitClusterRequest)(nil),       // 49: weir.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),      // 50: weir.v1.InitClusterResponse
+	(*ListNodesRequest)(nil),         // 51: weir.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 52: weir.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),         // 53: weir.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 54: weir.v1.DrainNodeResponse
+	(*DecommissionNodeRequest)(nil),  // 55: weir.v1.DecommissionNodeRequest
+	(*DecommissionNodeResponse)(nil), // 56: weir.v1.DecommissionNodeResponse
+	(*Grant)(nil),                    // 57: weir.v1.Grant
+	(*Token)(nil),                    // 58: weir.v1.Token
+	(*CreateTokenRequest)(nil),       // 59: weir.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 60: weir.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 61: weir.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 62: weir.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 63: weir.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 64: weir.v1.RevokeTokenResponse
+	(*StoredRecord)(nil),             // 65: weir.v1.StoredRecord
+	(*AppendOutcomes)(nil),           // 66: weir.v1.AppendOutcomes
 }
 var file_weir_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: weir.v1.Log.settings:type_name -> weir.v1.LogSettings
@@ -4386,74 +4609,77 @@ var file_weir_v1_admin_proto_depIdxs = []int32{
 	2,  // 5: weir.v1.ListLogsResponse.logs:type_name -> weir.v1.Log
 	3,  // 6: weir.v1.DescribeLogResponse.replicas:type_name -> weir.v1.ReplicaStatus
 	1,  // 7: weir.v1.DescribeLogResponse.settings:type_name -> weir.v1.LogSettings
-	63, // 8: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
+	65, // 8: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
 	6,  // 9: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
 	7,  // 10: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
 	4,  // 11: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
-	6,  // 12: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
-	3,  // 13: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
-	35, // 14: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
-	36, // 15: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
-	37, // 16: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
-	40, // 17: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
-	5,  // 18: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
-	0,  // 19: weir.v1.Grant.right:type_name -> weir.v1.Right
-	55, // 20: weir.v1.Token.grants:type_name -> weir.v1.Grant
-	55, // 21: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
-	56, // 22: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
-	8,  // 23: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
-	10, // 24: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
-	12, // 25: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
-	14, // 26: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
-	16, // 27: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
-	18, // 28: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
-	20, // 29: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
-	22, // 30: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
-	25, // 31: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
-	27, // 32: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
-	29, // 33: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
-	31, // 34: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
-	33, // 35: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
-	38, // 36: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
-	41, // 37: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
-	43, // 38: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
-	45, // 39: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
-	47, // 40: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
-	49, // 41: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
-	51, // 42: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
-	53, // 43: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
-	57, // 44: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
-	59, // 45: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
-	61, // 46: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
-	9,  // 47: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
-	11, // 48: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
-	13, // 49: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
-	15, // 50: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
-	17, // 51: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
-	19, // 52: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
-	21, // 53: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
-	23, // 54: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
-	26, // 55: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
-	28, // 56: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
-	30, // 57: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
-	32, // 58: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
-	34, // 59: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
-	39, // 60: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
-	42, // 61: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
-	44, // 62: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
-	46, // 63: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
-	48, // 64: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
-	50, // 65: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
-	52, // 66: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
-	54, // 67: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
-	58, // 68: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
-	60, // 69: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
-	62, // 70: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
-	47, // [47:71] is the sub-list for method output_type
-	23, // [23:47] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	30, // 12: weir.v1.GetStatusResponse.appends:type_name -> weir.v1.AppendSummary
+	31, // 13: weir.v1.GetStatusResponse.logs:type_name -> weir.v1.LogStatus
+	6,  // 14: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
+	3,  // 15: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
+	66, // 16: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
+	37, // 17: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
+	38, // 18: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
+	39, // 19: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
+	42, // 20: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
+	5,  // 21: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
+	0,  // 22: weir.v1.Grant.right:type_name -> weir.v1.Right
+	57, // 23: weir.v1.Token.grants:type_name -> weir.v1.Grant
+	57, // 24: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
+	58, // 25: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
+	8,  // 26: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
+	10, // 27: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
+	12, // 28: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
+	14, // 29: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
+	16, // 30: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
+	18, // 31: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
+	20, // 32: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
+	22, // 33: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
+	25, // 34: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
+	27, // 35: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
+	29, // 36: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
+	33, // 37: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
+	35, // 38: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
+	40, // 39: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
+	43, // 40: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
+	45, // 41: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
+	47, // 42: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
+	49, // 43: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
+	51, // 44: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
+	53, // 45: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
+	55, // 46: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
+	59, // 47: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
+	61, // 48: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
+	63, // 49: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
+	9,  // 50: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
+	11, // 51: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
+	13, // 52: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
+	15, // 53: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
+	17, // 54: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
+	19, // 55: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
+	21, // 56: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
+	23, // 57: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
+	26, // 58: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
+	28, // 59: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
+	32, // 60: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
+	34, // 61: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
+	36, // 62: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
+	41, // 63: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
+	44, // 64: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
+	46, // 65: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
+	48, // 66: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
+	50, // 67: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
+	52, // 68: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
+	54, // 69: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
+	56, // 70: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
+	60, // 71: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
+	62, // 72: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
+	64, // 73: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
+	50, // [50:74] is the sub-list for method output_type
+	26, // [26:50] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_admin_proto_init() }
@@ -4463,14 +4689,15 @@ func file_weir_v1_admin_proto_init() {
 	}
 	file_weir_v1_log_proto_init()
 	file_weir_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
-	file_weir_v1_admin_proto_msgTypes[39].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[29].OneofWrappers = []any{}
+	file_weir_v1_admin_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_v1_admin_proto_rawDesc), len(file_weir_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   62,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,12 +20,16 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 		Short: "Show the health of the cluster; fails if a log is unavailable",
 		Args:  cobra.NoArgs,
 	}
+	logSearch := command.Flags().String("log", "", "list the logs whose names contain this `text`, and not the affected ones")
 	return options.setAdminAction(command, defaultCallTimeout/3, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {
-		status, err := admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
+		status, err := admin.GetStatus(ctx, &weirv1.GetStatusRequest{LogSearch: *logSearch})
 		if err != nil {
 			return err
 		}
-		if err := options.printResult(command, status, func(text *textOutput) { addClusterStatus(text, status) }); err != nil {
+		if err := options.printResult(command, status, func(text *textOutput) {
+			addClusterStatus(text, status)
+			addLogStatuses(text, status, *logSearch)
+		}); err != nil {
 			return err
 		}
 		if status.UnavailableLogCount > 0 {
@@ -39,9 +43,14 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 }
 
 func addClusterStatus(text *textOutput, status *weirv1.GetStatusResponse) {
-	text.addLine("cluster %s is %s: %d logs, %d degraded, %d unavailable; catalog leader %s; cluster version %d\n",
+	text.addLine("cluster %s is %s: %d logs, %d degraded, %d unavailable; catalog leader %s; cluster version %d",
 		status.ClusterId, status.Health, status.LogCount, status.DegradedLogCount, status.UnavailableLogCount,
 		formatOptional(status.CatalogLeader), ids.DecodeClusterVersion(status.ClusterVersion))
+	if appends := status.Appends; appends != nil {
+		text.addLine("publishers: %.1f appends/s, %.1f misses/s, p99 %s",
+			appends.AcknowledgedPerSecond, appends.MissedPerSecond, formatLatency(appends.GetP99Ms()))
+	}
+	text.addLine("")
 	text.addRow("NODE", "ZONE", "STATE", "REPLICAS", "LEADERS", "PAUSED", "RECOVERING", "BACKLOG", "LAG", "FSYNC", "APPLY DELAY", "APPEND P99", "DISK FREE")
 	for _, nodeStatus := range status.Nodes {
 		node := nodeStatus.Node
@@ -51,7 +60,7 @@ func addClusterStatus(text *textOutput, status *weirv1.GetStatusResponse) {
 		}
 		text.addRow(node.GetName(), formatOptional(node.GetZone()), node.GetState(), node.GetReplicaCount(), nodeStatus.LeaderCount,
 			nodeStatus.PausedCount, nodeStatus.RecoveringCount, formatBytes(nodeStatus.BacklogBytes), formatBytes(nodeStatus.LagBytes),
-			formatMilliseconds(nodeStatus.FsyncDelayMs), formatMilliseconds(nodeStatus.ApplyDelayMs), formatMilliseconds(nodeStatus.AppendP99Ms),
+			formatLatency(nodeStatus.FsyncDelayMs), formatLatency(nodeStatus.ApplyDelayMs), formatLatency(nodeStatus.AppendP99Ms),
 			formatBytes(nodeStatus.DiskFreeBytes))
 	}
 	if len(status.Problems) > 0 {
@@ -69,6 +78,33 @@ func addClusterStatus(text *textOutput, status *weirv1.GetStatusResponse) {
 		for _, recovery := range recoveries {
 			text.addLine("  %s on %s: %s", recovery.Log, recovery.Node, formatRecovery(recovery))
 		}
+	}
+}
+
+func addLogStatuses(text *textOutput, status *weirv1.GetStatusResponse, search string) {
+	if search != "" {
+		text.addLine("\n%d logs match %q", status.SelectedLogCount, search)
+	} else if len(status.Logs) > 0 {
+		text.addLine("\n%d logs are affected; the worst come first:", status.SelectedLogCount)
+	}
+	if len(status.Logs) > 0 {
+		text.addRow("LOG", "HEALTH", "MISSES/S", "LEADER", "NODES", "LAG", "PROBLEM")
+	}
+	for _, log := range status.Logs[:min(len(status.Logs), maxListedItems)] {
+		text.addRow(log.Name, log.Health, log.MissedPerSecond, formatOptional(log.Leader), strings.Join(log.Nodes, ","),
+			formatBytes(log.LagBytes), formatOptional(log.Problem))
+	}
+}
+
+// formatLatency formats a duration that is 0 when there was nothing to measure.
+func formatLatency(milliseconds float64) string {
+	switch {
+	case milliseconds == 0:
+		return "-"
+	case milliseconds < 0.1:
+		return "<0.1 ms"
+	default:
+		return formatMilliseconds(milliseconds)
 	}
 }
 

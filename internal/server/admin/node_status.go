@@ -55,6 +55,9 @@ func (s *Service) GetNodeStatus(_ context.Context, request *weirv1.GetNodeStatus
 		status.Archives = ListArchives(local.Archives(), s.cluster.Name())
 	}
 	response := &weirv1.GetNodeStatusResponse{Status: status}
+	if len(logs) == 0 {
+		response.Outcomes = s.Outcomes.Sum()
+	}
 	for _, hosted := range local.ReplicaStatuses(logs...) {
 		countReplica(status, &hosted)
 		if !request.OmitReplicas {

@@ -30,7 +30,9 @@ const (
 )
 
 // GetStatus asks every node for its state and names what is wrong.
-func (s *Service) GetStatus(ctx context.Context, _ *weirv1.GetStatusRequest) (*weirv1.GetStatusResponse, error) {
+func (s *Service) GetStatus(ctx context.Context,
+	request *weirv1.GetStatusRequest,
+) (*weirv1.GetStatusResponse, error) {
 	state, err := s.readCatalog(ctx)
 	if err != nil {
 		return nil, err
@@ -41,7 +43,7 @@ func (s *Service) GetStatus(ctx context.Context, _ *weirv1.GetStatusRequest) (*w
 	}
 	surveyed := s.surveyNodes(ctx, state, allNodes)
 	s.confirmLeaders(ctx, surveyed)
-	response := buildStatus(surveyed)
+	response := buildStatus(surveyed, request.GetLogSearch())
 	if s.cluster.IsWaitingAfterRestore() {
 		response.Problems = slices.Insert(response.Problems, 0, &weirv1.Problem{
 			Severity: severityCritical, Cause: "waiting-for-node", Node: s.cluster.Name(),
@@ -103,7 +105,7 @@ type statusBuilder struct {
 	deleting                                                     logList
 }
 
-func buildStatus(surveyed *survey) *weirv1.GetStatusResponse {
+func buildStatus(surveyed *survey, logSearch string) *weirv1.GetStatusResponse {
 	state := surveyed.state
 	b := &statusBuilder{survey: surveyed, findings: map[ids.NodeID]*nodeFindings{}, response: &weirv1.GetStatusResponse{
 		ClusterId: state.ClusterID, CatalogVersion: state.Version, LogCount: uint32(len(state.Logs())), Health: "healthy",
@@ -112,14 +114,17 @@ func buildStatus(surveyed *survey) *weirv1.GetStatusResponse {
 	for _, id := range state.NodeIDs() {
 		b.findings[id] = &nodeFindings{}
 	}
-	for _, log := range state.Logs() {
-		b.addLog(surveyed.viewLog(log))
+	ranked := b.rankLogs()
+	for _, entry := range ranked {
+		b.addLog(entry.view)
 	}
+	b.listLogs(ranked, logSearch)
 	b.addLogProblem(severityCritical, "diverged", b.diverged,
 		"are stopped because their replicas hold different histories; 'weir log recover --from NODE' chooses one")
 	b.addWaitingLogs()
 	b.addLogProblem(severityCritical, "unavailable", b.unavailable, "have no leader with a majority; 'weir log describe' tells why")
 	b.addLogProblem(severityCritical, "unwritable", b.unwritable, "cannot commit appends, because too many of their replicas are on full or hung disks")
+	b.addAppends(ranked)
 	for _, member := range slices.SortedFunc(slices.Values(state.Nodes()), catalog.CompareNodeNames) {
 		b.addNode(member)
 	}

@@ -48,9 +48,9 @@ func TestStatusIgnoresATransferBetweenTwoAnswers(t *testing.T) {
 			status.Leader = ""
 		}
 	}
-	require.Equal(t, "degraded", buildStatus(surveyed).Health)
+	require.Equal(t, "degraded", buildStatus(surveyed, "").Health)
 	service.confirmLeaders(t.Context(), surveyed)
-	require.Equal(t, "healthy", buildStatus(surveyed).Health)
+	require.Equal(t, "healthy", buildStatus(surveyed, "").Health)
 }
 
 func TestReportsWorkWithoutAMajority(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/outcomes"
 )
 
 type replicaKey struct {
@@ -26,6 +27,8 @@ type survey struct {
 	nodes    map[ids.NodeID]*weirv1.NodeStatus
 	errs     map[ids.NodeID]error
 	replicas map[replicaKey]*weirv1.ReplicaStatus
+	// outcomes is the sum over the nodes that were asked for all their replicas.
+	outcomes weirv1.AppendOutcomes
 }
 
 // surveyLogs asks the nodes that host logs for their replicas of them.
@@ -57,6 +60,7 @@ func (s *Service) surveyNodes(ctx context.Context, state *catalog.State, logsByN
 	result := &survey{state: state, nodes: map[ids.NodeID]*weirv1.NodeStatus{}, errs: errs, replicas: map[replicaKey]*weirv1.ReplicaStatus{}}
 	for id, response := range responses {
 		result.nodes[id] = response.Status
+		outcomes.Merge(&result.outcomes, response.Outcomes)
 		for _, status := range response.Replicas {
 			result.replicas[replicaKey{ids.LogID(status.LogId), ids.ReplicaID(status.ReplicaId)}] = status
 		}

@@ -90,6 +90,13 @@ test("a secured cluster shows nothing without a monitor token", async (context) 
   await page.reload();
   await waitForText(page, "#nodes td", "n3");
   assert.equal(page.url(), secureCluster.url);
+  await waitForText(page, "#append-p99", "no data");
+  assert.equal(await page.locator("#nodes td", { hasText: /^0 ms$/ }).count(), 0);
+
+  secureCluster.runCommand("log create payments refunds");
+  await page.getByLabel("Find a log").fill("Refund");
+  await waitForText(page, "#logs tr", /^refundshealthy/);
+  assert.equal(await page.locator("#logs tr").count(), 2);
 
   secureCluster.runCommand("token revoke dashboard");
   await waitForText(page, "#health", "token required");
@@ -105,14 +112,30 @@ test("text from the cluster stays text", async (context) => {
     Object.assign(status.nodes[0].node, { name: markup, zone: markup });
     status.problems = [{ severity: "warning", cause: markup, node: markup, message: markup, logs: [markup], logCount: 1 }];
     status.recoveries = [{ log: markup, node: markup, sourceNode: markup, remainingBytes: "1", bytesPerSecond: 1, remainingSeconds: 1 }];
+    status.logs = [{ name: markup, health: "failing", missedPerSecond: 1, leader: markup, nodes: [markup], lagBytes: "1", problem: markup }];
     await route.fulfill({ json: status });
   });
   await page.goto("/");
-  for (const selector of ["#summary", "#problems", "#legend", "#nodes", "#recoveries"]) {
+  for (const selector of ["#summary", "#problems", "#logs", "#legend", "#nodes", "#recoveries"]) {
     await waitForText(page, selector, markup);
   }
   assert.equal(await page.locator("img, b").count(), 0);
   await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("the page is marked stale within 3 s when its node hangs", async (context) => {
+  const page = await createPage(context, plainCluster.url);
+  await page.goto("/");
+  await waitForText(page, "#health", "healthy");
+  const { pid } = plainCluster.nodes[0] ?? assert.fail("the cluster has no node");
+  process.kill(pid, "SIGSTOP");
+  try {
+    await page.waitForFunction(() => document.querySelector("#health")?.textContent === "stale", null, { timeout: 3000 });
+    await saveScreenshot(page, "stale");
+  } finally {
+    process.kill(pid, "SIGCONT");
+  }
+  await waitForText(page, "#health", "healthy");
 });
 
 test("the page follows a slow node, its recovery and the loss of a majority", async (context) => {
@@ -140,6 +163,12 @@ test("the page follows a slow node, its recovery and the loss of a majority", as
   await saveScreenshot(page, "degraded-narrow");
   await page.setViewportSize({ width: 1360, height: 900 });
 
+  plainCluster.runCommand("fault set --node n2 --fsync-delay 3s");
+  await waitForText(page, "#miss-rate.critical", /[1-9]/);
+  await waitForText(page, "#problems tr", /missed-appends.*bench-0/);
+  await saveScreenshot(page, "failing");
+
+  plainCluster.runCommand("fault clear --node n2");
   plainCluster.runCommand("fault clear --node n3");
   await waitForText(page, "#health", "healthy");
   load.kill("SIGKILL");

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
@@ -58,5 +59,17 @@ func TestLargeAppendsPassAClientsSlowInterface(t *testing.T) {
 		result := c.StartLoad(config)()
 		t.Logf("longest append %v ms, p50 %v ms", result.MaxMs, result.P50Ms)
 		require.Zero(t, result.CountMissed(), result.FirstError)
+	})
+}
+
+func TestTunnelLeadsOnlyToTheGRPCPortOfAMember(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		for _, address := range []string{"", c.Nodes[1].Settings.PeerAddress, c.Nodes[1].Settings.HTTPAddress} {
+			stream, err := c.Nodes[0].Logs.Tunnel(t.Context())
+			require.NoError(t, err)
+			require.NoError(t, stream.Send(&weirv1.TunnelRequest{Address: address}))
+			_, err = stream.Recv()
+			require.Equal(t, weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, weirv1.ExtractError(err).GetCode(), address)
+		}
 	})
 }

@@ -20,3 +20,19 @@ export function formatDuration(milliseconds) {
   const seconds = milliseconds / 1000;
   return seconds < 600 ? `${numberFormat.format(seconds)} s` : `${numberFormat.format(seconds / 60)} min`;
 }
+
+/**
+ * Formats a duration that is 0 or absent when there was nothing to measure, and then returns "".
+ * @param {number | undefined} milliseconds
+ */
+export function formatLatency(milliseconds) {
+  if (!milliseconds) {
+    return "";
+  }
+  return milliseconds < 0.01 ? "<0.01 ms" : formatDuration(milliseconds);
+}
+
+/** @param {number} perSecond */
+export function formatRate(perSecond) {
+  return perSecond.toLocaleString("en-US", { maximumFractionDigits: perSecond < 10 ? 1 : 0 });
+}

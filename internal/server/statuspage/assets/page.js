@@ -1,7 +1,7 @@
 import { findElement } from "./elements.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatLatency, formatRate } from "./format.js";
 import { updatePlots } from "./plots.js";
-import { AccessError, fetchStatus } from "./status.js";
+import { AccessError, checkLiveness, fetchStatus } from "./status.js";
 import { renderTables } from "./tables.js";
 
 /** @import { ClusterStatus } from "./status.js" */
@@ -11,9 +11,13 @@ const TOKEN_STORAGE_KEY = "weir.token";
 const IDLE_TIME_PER_REQUEST_TIME = 4;
 const MIN_POLL_DELAY_MS = 1000;
 const MAX_POLL_DELAY_MS = 5000;
+// Their sum bounds the time until the page shows that its own node hangs.
+const LIVENESS_INTERVAL_MS = 1000;
+const LIVENESS_TIMEOUT_MS = 1500;
 
 const report = findElement("#report");
 const tokenForm = findElement("#token-form");
+const searchInput = /** @type {HTMLInputElement} */ (findElement("#log-search"));
 
 /** @param {string} health */
 function showHealth(health) {
@@ -26,8 +30,29 @@ function showError(message) {
   Object.assign(findElement("#error"), { hidden: message === "", textContent: message });
 }
 
-/** @param {ClusterStatus} status */
-function showStatus(status) {
+/**
+ * @param {string} health
+ * @param {string} reason
+ */
+function showOutdated(health, reason) {
+  showHealth(health);
+  showError(`No status from ${location.host}: ${reason}. Retrying; any other node serves this page too.`);
+  report.className = "stale";
+}
+
+/** @param {ClusterStatus["appends"]} appends */
+function showAppends({ acknowledgedPerSecond, missedPerSecond, p99Ms }) {
+  findElement("#append-rate").textContent = formatRate(acknowledgedPerSecond);
+  Object.assign(findElement("#miss-rate"), { className: missedPerSecond > 0 ? "critical" : "", textContent: formatRate(missedPerSecond) });
+  findElement("#append-p99").textContent = formatLatency(p99Ms) || "no data";
+}
+
+/**
+ * @param {ClusterStatus} status
+ * @param {string} logSearch
+ */
+function showStatus(status, logSearch) {
+  showAppends(status.appends);
   showHealth(status.health);
   showError("");
   findElement("#summary").textContent =
@@ -35,7 +60,7 @@ function showStatus(status) {
     `${formatCount(status.unavailableLogCount)} unavailable · catalog leader ${status.catalogLeader || "none"} · ` +
     `cluster ${status.clusterId} · updated ${new Date().toLocaleTimeString()}`;
   Object.assign(report, { hidden: false, className: "" });
-  renderTables(status);
+  renderTables(status, logSearch);
   updatePlots(status.nodes);
 }
 
@@ -62,20 +87,29 @@ async function pollStatus() {
   for (;;) {
     const startMs = performance.now();
     try {
-      showStatus(await fetchStatus(sessionStorage.getItem(TOKEN_STORAGE_KEY)));
+      const logSearch = searchInput.value.trim();
+      showStatus(await fetchStatus(sessionStorage.getItem(TOKEN_STORAGE_KEY), logSearch), logSearch);
     } catch (error) {
       if (error instanceof AccessError) {
         await requestToken(error);
         continue;
       }
-      showHealth("unknown");
-      showError(`No status from ${location.host}: ${error instanceof Error ? error.message : error}. Retrying; any other node serves this page too.`);
-      report.className = "stale";
+      showOutdated("unknown", error instanceof Error ? error.message : String(error));
     }
     const idleMs = (performance.now() - startMs) * IDLE_TIME_PER_REQUEST_TIME;
     await new Promise((resolve) => setTimeout(resolve, Math.min(Math.max(idleMs, MIN_POLL_DELAY_MS), MAX_POLL_DELAY_MS)));
   }
 }
 
+async function watchLiveness() {
+  for (;;) {
+    const isAlive = await checkLiveness(LIVENESS_TIMEOUT_MS);
+    if (!isAlive && !report.hidden && report.className !== "stale") {
+      showOutdated("stale", "the node does not answer");
+    }
+    await new Promise((resolve) => setTimeout(resolve, LIVENESS_INTERVAL_MS));
+  }
+}
+
 tokenForm.addEventListener("submit", (event) => event.preventDefault());
-await pollStatus();
+await Promise.all([pollStatus(), watchLiveness()]);

@@ -6,7 +6,7 @@ import { formatBytes, formatCount, formatDuration } from "./format.js";
 /**
  * @typedef {object} Plot
  * @property {string} title
- * @property {(node: NodeStatus) => number} getValue
+ * @property {(node: NodeStatus) => number | undefined} getValue Returns undefined if there was nothing to measure.
  * @property {(value: number) => string} format
  * @property {(peak: number) => number} computeAxisLimit
  */
@@ -39,8 +39,8 @@ const DURATION_AXIS = { format: formatDuration, computeAxisLimit: roundUpDecimal
 const PLOTS = [
   { title: "Backlog", getValue: (node) => Number(node.backlogBytes), ...BYTES_AXIS },
   { title: "Lag", getValue: (node) => Number(node.lagBytes), ...BYTES_AXIS },
-  { title: "Append latency, p99", getValue: (node) => node.appendP99Ms, ...DURATION_AXIS },
-  { title: "Fsync", getValue: (node) => node.fsyncDelayMs, ...DURATION_AXIS },
+  { title: "Append latency, p99", getValue: (node) => node.appendP99Ms || undefined, ...DURATION_AXIS },
+  { title: "Fsync", getValue: (node) => node.fsyncDelayMs || undefined, ...DURATION_AXIS },
   { title: "Apply delay", getValue: (node) => node.applyDelayMs, ...DURATION_AXIS },
   { title: "Leaders", getValue: (node) => node.leaderCount, format: formatCount, computeAxisLimit: roundUpDecimal },
 ];
@@ -67,7 +67,7 @@ export function updatePlots(nodes) {
  * @param {number} nowMs
  */
 function drawPlot(plot, series, nowMs) {
-  const peak = Math.max(...samples.map((sample) => Math.max(0, ...[...sample.nodes.values()].map(plot.getValue))));
+  const peak = Math.max(...samples.map((sample) => Math.max(0, ...[...sample.nodes.values()].map((node) => plot.getValue(node) ?? 0))));
   const axisLimit = plot.computeAxisLimit(peak);
   const historyMs = nowMs - (samples[0]?.timeMs ?? nowMs);
   const spanSeconds = AXIS_SPANS_SECONDS.find((seconds) => seconds * 1000 >= historyMs) ?? HISTORY_SECONDS;
@@ -87,13 +87,18 @@ function drawPlot(plot, series, nowMs) {
     svg.append(createSvgElement("text", { x: computeX(ageSeconds), y: HEIGHT - 6, "text-anchor": "middle" }, label));
   }
   for (const { name, className } of series) {
+    const findValue = (/** @type {Sample} */ sample) => {
+      const node = sample.nodes.get(name);
+      return node && plot.getValue(node);
+    };
     const commands = samples.map((sample, index) => {
-      const [node, previous] = [sample.nodes.get(name), samples[index - 1]];
-      if (!node) {
+      const value = findValue(sample);
+      const previous = samples[index - 1];
+      if (value === undefined) {
         return "";
       }
-      const point = `${computeX((nowMs - sample.timeMs) / 1000).toFixed(1)} ${computeY(plot.getValue(node)).toFixed(1)}`;
-      const isJoined = previous?.nodes.has(name) && sample.timeMs - previous.timeMs <= MAX_GAP_MS;
+      const point = `${computeX((nowMs - sample.timeMs) / 1000).toFixed(1)} ${computeY(value).toFixed(1)}`;
+      const isJoined = previous && findValue(previous) !== undefined && sample.timeMs - previous.timeMs <= MAX_GAP_MS;
       // "h0" draws a sample without neighbours as a dot.
       return isJoined ? `L${point}` : `M${point}h0`;
     });

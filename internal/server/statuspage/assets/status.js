@@ -11,6 +11,20 @@
  * @property {NodeStatus[]} nodes
  * @property {Problem[]} problems
  * @property {Recovery[]} recoveries
+ * @property {{acknowledgedPerSecond: number, missedPerSecond: number, p99Ms?: number}} appends
+ * @property {LogStatus[]} logs
+ * @property {number} selectedLogCount
+ */
+
+/**
+ * @typedef {object} LogStatus
+ * @property {string} name
+ * @property {"healthy" | "degraded" | "failing" | "unavailable"} health
+ * @property {number} missedPerSecond
+ * @property {string} leader
+ * @property {string[]} nodes
+ * @property {string} lagBytes
+ * @property {string} problem
  */
 
 /**
@@ -55,10 +69,11 @@ export class AccessError extends Error {}
 
 /**
  * @param {string | null} token
+ * @param {string} logSearch
  * @returns {Promise<ClusterStatus>}
  */
-export async function fetchStatus(token) {
-  const response = await fetch("v1/status", {
+export async function fetchStatus(token, logSearch) {
+  const response = await fetch(`v1/status${logSearch && `?${new URLSearchParams({ logSearch })}`}`, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     cache: "no-store",
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
@@ -69,4 +84,12 @@ export async function fetchStatus(token) {
   // A proxy's error page is not JSON.
   const { message } = await response.json().catch(() => ({ message: `HTTP status ${response.status}` }));
   throw response.status === 401 || response.status === 403 ? new AccessError(message) : new Error(message);
+}
+
+/**
+ * Resolves to whether the page's node answers within timeoutMs. Unlike a status call, this asks no other node.
+ * @param {number} timeoutMs
+ */
+export function checkLiveness(timeoutMs) {
+  return fetch("healthz", { cache: "no-store", signal: AbortSignal.timeout(timeoutMs) }).then((response) => response.ok, () => false);
 }

@@ -1,8 +1,8 @@
-import { renderTable } from "./elements.js";
-import { formatBytes, formatCount, formatDuration } from "./format.js";
+import { findElement, renderTable } from "./elements.js";
+import { formatBytes, formatCount, formatDuration, formatLatency, formatRate } from "./format.js";
 
 /** @import { Column } from "./elements.js" */
-/** @import { ClusterStatus, NodeStatus, Problem, Recovery } from "./status.js" */
+/** @import { ClusterStatus, LogStatus, NodeStatus, Problem, Recovery } from "./status.js" */
 
 /** @type {Column<Problem>[]} */
 const PROBLEM_COLUMNS = [
@@ -11,6 +11,17 @@ const PROBLEM_COLUMNS = [
   { title: "Cause", getText: (problem) => problem.cause },
   { title: "Description", layout: "prose", getText: (problem) => problem.message },
   { title: "Affected logs", layout: "prose", getText: formatAffectedLogs },
+];
+
+/** @type {Column<LogStatus>[]} */
+const LOG_COLUMNS = [
+  { title: "Log", getText: (log) => log.name },
+  { title: "Health", getText: (log) => log.health, getSeverity: (log) => (log.health === "failing" ? "critical" : log.health) },
+  { title: "Misses/s", layout: "number", getText: (log) => formatRate(log.missedPerSecond) },
+  { title: "Lag", layout: "number", getText: (log) => formatBytes(Number(log.lagBytes)) },
+  { title: "Leader", getText: (log) => log.leader },
+  { title: "Nodes", getText: (log) => log.nodes.join(", ") },
+  { title: "Problem", layout: "prose", getText: (log) => log.problem },
 ];
 
 /** @type {Column<Recovery>[]} */
@@ -61,15 +72,22 @@ function listNodeColumns(problems) {
     createMeasurementColumn("Recovering", (row) => formatCount(row.recoveringCount)),
     createMeasurementColumn("Backlog", (row) => formatBytes(Number(row.backlogBytes))),
     createMeasurementColumn("Lag", (row) => formatBytes(Number(row.lagBytes)), "lag"),
-    createMeasurementColumn("Fsync", (row) => formatDuration(row.fsyncDelayMs), "fsync"),
-    createMeasurementColumn("Apply delay", (row) => formatDuration(row.applyDelayMs), "apply"),
-    createMeasurementColumn("Append p99", (row) => formatDuration(row.appendP99Ms)),
+    createMeasurementColumn("Fsync", (row) => formatLatency(row.fsyncDelayMs), "fsync"),
+    createMeasurementColumn("Apply delay", (row) => formatLatency(row.applyDelayMs), "apply"),
+    createMeasurementColumn("Append p99", (row) => formatLatency(row.appendP99Ms)),
     createMeasurementColumn("Disk free", (row) => formatBytes(Number(row.diskFreeBytes)), "disk-space"),
   ];
 }
 
-/** @param {ClusterStatus} status */
-export function renderTables(status) {
+/**
+ * @param {ClusterStatus} status
+ * @param {string} logSearch
+ */
+export function renderTables(status, logSearch) {
+  findElement("#log-count").textContent =
+    `${formatCount(status.selectedLogCount)} ${logSearch ? `matching "${logSearch}"` : "affected"}` +
+    (status.selectedLogCount > status.logs.length ? `, of which these ${status.logs.length} are the worst` : "");
+  renderTable("#logs", LOG_COLUMNS, status.logs);
   renderTable("#problems", PROBLEM_COLUMNS, status.problems);
   renderTable("#nodes", listNodeColumns(status.problems), status.nodes);
   renderTable("#recoveries", RECOVERY_COLUMNS, status.recoveries);

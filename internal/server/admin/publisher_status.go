@@ -1,0 +1,113 @@
+package admin
+
+// This file adds to the status what publishers saw, and the logs that are worst for them.
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/outcomes"
+)
+
+const maxListedLogs = 20
+
+// logHealth is ordered from best to worst.
+type logHealth int
+
+const (
+	logHealthy logHealth = iota
+	logDegraded
+	logFailing
+	logUnavailable
+)
+
+func (h logHealth) String() string {
+	return [...]string{"healthy", "degraded", "failing", "unavailable"}[h]
+}
+
+type rankedLog struct {
+	view                  *logView
+	health                logHealth
+	missedCount, lagBytes uint64
+}
+
+func computeRate(count uint64) float64 { return float64(count) / outcomes.WindowDuration.Seconds() }
+
+// rankLogs returns all logs, the worst first.
+func (b *statusBuilder) rankLogs() (ranked []rankedLog) {
+	for _, log := range b.state.Logs() {
+		view := b.viewLog(log)
+		entry := rankedLog{view: view, missedCount: b.outcomes.MissedCountsByLog[log.Name]}
+		switch {
+		case log.Deleting:
+		case !view.isAvailable() || view.countReplicas(b.canWrite) < view.getQuorumSize():
+			entry.health = logUnavailable
+		case entry.missedCount > 0:
+			entry.health = logFailing
+		case view.lacksSpare() || view.isDegraded():
+			entry.health = logDegraded
+		}
+		// The small lag of a healthy log would reorder the lists at every call.
+		if entry.health != logHealthy {
+			for _, status := range view.replicas {
+				entry.lagBytes = max(entry.lagBytes, status.LagBytes)
+			}
+		}
+		ranked = append(ranked, entry)
+	}
+	slices.SortStableFunc(ranked, func(a, b rankedLog) int {
+		return cmp.Or(cmp.Compare(b.health, a.health), cmp.Compare(b.missedCount, a.missedCount),
+			cmp.Compare(b.lagBytes, a.lagBytes))
+	})
+	return ranked
+}
+
+func (b *statusBuilder) addAppends(ranked []rankedLog) {
+	summary := &weirv1.AppendSummary{
+		AcknowledgedPerSecond: computeRate(b.outcomes.AcknowledgedCount),
+		MissedPerSecond:       computeRate(b.outcomes.MissedCount),
+	}
+	if p99, isKnown := outcomes.ComputePercentile(&b.outcomes, 99); isKnown {
+		summary.P99Ms = new(toMilliseconds(p99))
+	}
+	b.response.Appends = summary
+	if b.outcomes.MissedCount == 0 {
+		return
+	}
+	var failing logList
+	for _, entry := range ranked {
+		if entry.missedCount > 0 {
+			failing.add(entry.view.log)
+		}
+	}
+	b.addProblem(severityCritical, "missed-appends", "", failing, "%d of %d appends were busy or timed out in the last %v",
+		b.outcomes.MissedCount, b.outcomes.MissedCount+b.outcomes.AcknowledgedCount, outcomes.WindowDuration)
+}
+
+// listLogs lists the logs whose names contain search, an exact match first, or without a search the unhealthy ones.
+func (b *statusBuilder) listLogs(ranked []rankedLog, search string) {
+	search = strings.ToLower(strings.TrimSpace(search))
+	var selected []rankedLog
+	for _, entry := range ranked {
+		switch name := strings.ToLower(entry.view.log.Name); {
+		case name == search:
+			selected = slices.Insert(selected, 0, entry)
+		case strings.Contains(name, search) && (search != "" || entry.health != logHealthy):
+			selected = append(selected, entry)
+		}
+	}
+	b.response.SelectedLogCount = uint32(len(selected))
+	for _, entry := range selected[:min(len(selected), maxListedLogs)] {
+		status := &weirv1.LogStatus{
+			Name: entry.view.log.Name, Health: entry.health.String(), Leader: entry.view.leader.GetNode(),
+			MissedPerSecond: computeRate(entry.missedCount), Problem: entry.view.describeProblem(),
+		}
+		for _, hosted := range entry.view.replicas {
+			status.Nodes = append(status.Nodes, hosted.Node)
+			status.LagBytes = max(status.LagBytes, hosted.LagBytes)
+		}
+		b.response.Logs = append(b.response.Logs, status)
+	}
+}
