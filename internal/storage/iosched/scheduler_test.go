@@ -23,7 +23,7 @@ func TestSnapshotTakesWhatBusyDiskCanSpare(t *testing.T) {
 			m := s.measurePeriod(t, duration)
 			require.Greater(t, m.diskShares[Snapshot], 0.12)
 			require.InDelta(t, 0.425, m.diskShares[Apply], 0.01)
-			require.Less(t, m.longest, 50*time.Millisecond)
+			require.Less(t, m.longest, 40*time.Millisecond)
 		}
 	})
 }
