@@ -185,6 +185,25 @@ func TestLearnerWithLongerLogDoesNotBlockSoleVoter(t *testing.T) {
 	require.Equal(t, 1, c.runElection(1, 2, 3))
 }
 
+func TestRestartedMajorityDoesNotYieldToLearnerThatMissedItsPromotion(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	learner := c.addReplica(4, Configuration{})
+	require.NoError(t, c.replicas[1].ProposeConfiguration(toIDs(1, 2, 3), toIDs(4)))
+	c.advance(time.Second)
+	c.connect(2, 3, 4)
+	require.NoError(t, c.replicas[1].ProposeConfiguration(toIDs(1, 2, 4), nil))
+	c.settle()
+	// Only the learner keeps the first entry of the next leader.
+	c.filter = func(m *Message) bool {
+		return m.From != toID(1) && m.To != toID(1) && (!isAppend(m) || m.To == toID(4))
+	}
+	c.campaign(3).rollBack(2)
+	require.Equal(t, Position{Term: 2, Index: 3}, learner.log.lastPosition())
+	c.replicas[1].restart()
+	c.replicas[2].restart()
+	require.Equal(t, 1, c.runElection(1, 2, 3, 4))
+}
+
 func TestRestartedMajorityYieldsToReachableVoter(t *testing.T) {
 	c := newClusterWithLaggingVoter(t)
 	c.replicas[1].restart()

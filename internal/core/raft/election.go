@@ -189,7 +189,11 @@ func (r *Raft) requestBallots(messageType MessageType, term uint64, flags Flags)
 func (r *Raft) sendBallot(messageType MessageType, to ids.ReplicaID, flags Flags, term, nonce uint64) {
 	m := r.newMessage(messageType, to)
 	m.Term, m.Sequence, m.Flags = term, nonce, flags
-	m.Index, m.LogTerm = r.log.last, r.log.lastTerm()
+	// A learner cannot campaign, so a candidate whose log promotes it must not wait for its longer log to win.
+	if c := r.configuration(); c.IsVoter(r.id) || !slices.Contains(c.Learners, r.id) {
+		m.Index = r.log.last
+		m.LogTerm = r.log.lastTerm()
+	}
 	r.host.Send(m)
 }
 
