@@ -3,6 +3,7 @@ package store
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,7 +27,11 @@ func TestCrashAtEveryOperation(t *testing.T) {
 		var crashes []crash
 		var checkpoint Extent
 		var synced Position
+		// The index files are synced concurrently.
+		var hookMutex sync.Mutex
 		fs.SetHook(func(operation vfs.Operation, _ string) error {
+			hookMutex.Lock()
+			defer hookMutex.Unlock()
 			if operation != vfs.OpRead {
 				crashes = append(crashes, crash{fs.CrashClone(nil), checkpoint, synced}, crash{fs.CrashClone(random), checkpoint, synced})
 			}

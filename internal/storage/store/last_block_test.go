@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,7 +32,11 @@ func TestGarbledSectorLeavesCheckpointedFrames(t *testing.T) {
 	syncStore(t, s)
 	durable := checkpoint{extent: s.Extent()}
 	s = openCheckpoint(fs, durable)
+	// The index files are synced concurrently.
+	var hookMutex sync.Mutex
 	fs.SetHook(func(operation vfs.Operation, _ string) error {
+		hookMutex.Lock()
+		defer hookMutex.Unlock()
 		for i := 0; i < 3 && operation != vfs.OpRead; i++ {
 			m.requireReads(t, openCheckpoint(fs.CrashCloneGarbled(random), durable), durable.extent)
 		}
