@@ -79,3 +79,21 @@ What remains:
 - A repair from a diverged peer is accepted if the damage hits the first frame that differs, and the peer's chunk ends
   before the segment does.
 - A log with one replica continues after the loss of its last write.
+
+## Tests changed after the second review
+
+These were checked by someone who wrote neither the changes nor the tests.
+
+| Test | Verdict |
+|---|---|
+| `TestTornWriteMakesRollbackPossibleOnlyIfItEqualsAnErasure`, `TestLostSectorOrBlockInLastWriteLeavesItsIdentity` | Exact: each derives from the damage whether the node must be suspect. The rule itself costs availability; see [votes-after-restart.md](votes-after-restart.md). |
+| The WAL's `TestCrashAtEveryOperation` | It accepts suspicion on the WAL's own report of a missing trailer, so only the two tests above bound that. None of its 2,222 recoveries used the exemption. |
+| `TestSixtyNodesBalanceAZipfLoad` | Looser, as groups of six require. The busiest node has 1.50 times the mean (bound 1.55, formerly 1.5), and the idlest leads 0.75 times (bound 0.7, formerly 0.85). The bound on the busiest leader is unchanged. |
+| `TestGrowthEndsEven` | It doubled the bound for any single new node. Now only a node that completes a group gets that: it causes up to 257 copies, with a bound of 300. |
+| The tests of `flow/gate_test.go`, and of refused successors | Package `admission` has each case with the same bounds, and two also forbid timeouts. Waits for credit are judged by the state instead of the limit. |
+| `TestIsolatedLeaderAnswersEveryRequest`, `TestAppendIsShedInTheSecondHalfOfItsTimeout` | Exact assertions of the new rules. A replica no longer refuses an append because an earlier one has waited long. |
+| `TestSnapshotTakesWhatBusyDiskCanSpare` | The bound had risen from about 35 ms to 50 ms for a longest commit of 38 ms. It is now 40 ms. |
+| `TestClassesDivideWindowByWeightWhateverTheirConcurrency` | Each class needs 80% of its share, and the lowest gets 83%. That is stricter than before for the low weights and looser for the highest. |
+| `TestPressureReportsApplyThatFallsBehindWAL` | The same bound, on a workload for the new signal. |
+| `TestWaitForSourceDiskIsNotTimeout`, `TestChunkSize`, `TestCatchUpReadWaitsOnlyForItsFirstEntry` | As strict. The first now also forbids an error during the wait. |
+| The tests of the sync pacer, the transfer budget, the apply lag and the second rule for segment sizes | Removed with their mechanisms. No limit, timing or workload of a scenario in `test/fault` changed with them. |

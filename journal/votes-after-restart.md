@@ -35,6 +35,22 @@ lost 45 of 101.
 | `test/virtual`, which tears writes: 300 logs, 4,000 appends/s of 1,000 bytes, fsyncs of 2 ms, 20 seeds per column | Every log has a leader after 0.65 s of virtual time | One log waits in one seed and none in the other 19 (mean 0.05) |
 | Real machines, whose injected power loss tears no direct write: 2,000 logs, 4,000 appends/s | All resume within 1.9 s of the start command | All resume within 2.0 s |
 
+A last frame without its trailer later came to make the whole node suspect ([safety-review.md](safety-review.md)). The
+virtual measurement with one dead node was then repeated, also on a disk that keeps or loses whole blocks:
+
+| Unit that a power loss keeps or loses at random | Rule for a missing trailer | Seeds | Waiting logs of 300 |
+|---|---|---|---|
+| Sector of 512 bytes, as in `test/virtual` | Suspect | 40 | None. No node lacked its trailer. |
+| Block of 4 KiB | Intact | 20 | One in one seed (mean 0.05) |
+| Block of 4 KiB | Suspect | 20 | 60 to 112 in 8 seeds and none in 12 (mean 27). 9 nodes of 100 lacked their trailer. |
+
+Independent sectors hide the cost: all 8 of one block survive and none of the next with a probability of 2^-16 at most.
+In these runs nearly every node is in a write when the power fails. How often a real disk tears such a write was not
+measured. The logs resume when the dead node returns, or after `weir log recover`.
+
+Not built: a frame's header could hold a checksum of what its trailer replaces, and segments could be pre-written with
+bytes other than zeros. A tear would then differ from an erasure, and cost no wait.
+
 ## The simulator
 
 With torn writes, 5 of the first 1,829 seeds made no progress. Each had also wiped a disk of the same log. That wait is
@@ -42,6 +58,12 @@ the rule's price, since the wiped disk may have held the entry, so the simulator
 
 Rollbacks without a trace lost entries in 2 seeds of 10,000. In both, the simulator had let the holder be suspected
 before the victim had caught up, which is the residual case.
+
+Seed 17,613 of 20,000 ended without a leader, with all nodes up. One voter held an uncommitted promotion of a learner.
+The next leader's first entry had reached only that learner. After a restart the voter waited for the learner's longer
+log, the others waited for the voter's, and a learner cannot campaign. A learner's ballot now carries no position
+(`TestRestartedMajorityDoesNotYieldToLearnerThatMissedItsPromotion`). It still refuses that candidate, so the same state
+needs an operator if vote floors also rule out a majority.
 
 Two new mutations passed every test at first: a floor that compares only the index, and a rolled-back replica that
 follows any leader. Each now has a scripted test. With 6,400 seeds the simulator finds 32 of the 41 mutations, and the
