@@ -13,6 +13,8 @@ const (
 	requestsPerWindow = 4
 	// maxSavedBytes limits the unused minimum share that a class keeps, which a slow disk must write before a commit.
 	maxSavedBytes = 2 * minRequestBytes
+	// slowCommitLatency is far above what any optional I/O can save a group commit.
+	slowCommitLatency = 10 * time.Millisecond
 	// burstBytes is what the pacing saves up while the window is unused, so that an occasional read is not paced.
 	burstBytes = 2 << 20
 	// pressureTimeConstant is that of the pressure's moving average.
@@ -38,6 +40,8 @@ type Scheduler struct {
 	// -burstBytes.
 	pacedBytes float64
 
+	// commitLatency is that of the last control interval that had a group commit.
+	commitLatency time.Duration
 	// commitStartTime is zero unless a group commit is in progress.
 	commitStartTime, commitEndTime time.Time
 	// applyBacklog and pressure are within [0, 1].
@@ -143,6 +147,13 @@ func (s *Scheduler) PressurePercent() int64 {
 	return int64(100*s.pressure + 0.5)
 }
 
+// IsDiskSlow reports whether I/O whose only purpose is to shorten later group commits should be left out.
+func (s *Scheduler) IsDiskSlow() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.commitLatency > slowCommitLatency
+}
+
 // RequestBytes returns the size into which callers should split large I/O, because a group commit may queue behind it.
 func (s *Scheduler) RequestBytes() int {
 	s.mutex.Lock()
@@ -197,6 +208,7 @@ func (s *Scheduler) maybeEndInterval() {
 	}
 	if s.interval.commitSeconds > 0 {
 		o.latency = time.Duration(s.interval.squaredCommitSeconds / s.interval.commitSeconds * float64(time.Second))
+		s.commitLatency = o.latency
 	}
 	o.walRate = float64(s.interval.committedBytes) / o.duration.Seconds()
 	o.windowRate = s.interval.drainedBytes / o.duration.Seconds()

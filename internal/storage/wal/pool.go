@@ -17,8 +17,6 @@ const (
 	spaceRetryInterval = 100 * time.Millisecond
 	// zeroChunkBytes is small so that a group commit waits little behind the pre-writing of a segment.
 	zeroChunkBytes = 128 << 10
-	// maxPrewriteSyncDelay is the fsync time above which zeros cost more than the metadata write that they save.
-	maxPrewriteSyncDelay = 10 * time.Millisecond
 	// removalCostDivisor is the cost of writing a segment relative to that of discarding its blocks.
 	removalCostDivisor = 32
 )
@@ -26,9 +24,8 @@ const (
 // segmentPool creates, recycles and removes segment files. It keeps two segments' worth of spares, which are
 // also the space reserved for a full disk.
 type segmentPool struct {
-	options   *Options
-	syncTimer *syncTimer
-	wake      chan struct{}
+	options *Options
+	wake    chan struct{}
 	// isFull is set while the spares are below their target for lack of space.
 	isFull     atomic.Bool
 	totalBytes atomic.Int64
@@ -158,7 +155,8 @@ func (p *segmentPool) prewriteSegment(created *segment, stop <-chan struct{}) er
 	p.isFull.Store(false)
 	zeros := vfs.NewAlignedBuffer(zeroChunkBytes)
 	for offset := int64(0); offset < created.capacityBytes; offset += zeroChunkBytes {
-		if p.syncTimer.computeDelay() > maxPrewriteSyncDelay {
+		// On a slow disk, zeros cost more than the metadata write that they save.
+		if p.options.Scheduler.IsDiskSlow() {
 			break
 		}
 		request := p.options.Scheduler.Submit(iosched.Maintenance, zeroChunkBytes)

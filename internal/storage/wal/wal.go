@@ -59,7 +59,7 @@ func Open(options Options) (*WAL, *Recovered, error) {
 		wakeReclaimer: make(chan struct{}, 1),
 		syncTimer:     syncTimer{origin: time.Now()},
 	}
-	w.pool = segmentPool{options: &w.options, syncTimer: &w.syncTimer, wake: make(chan struct{}, 1)}
+	w.pool = segmentPool{options: &w.options, wake: make(chan struct{}, 1)}
 	frameWriter := &writer{WAL: w}
 	recovered, err := frameWriter.recoverOrCreate()
 	if err != nil {
