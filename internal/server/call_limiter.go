@@ -10,12 +10,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
 
 const (
-	// bufferBytesPerCall derives the limit on clients' calls from Config.BufferBytes. A waiting call takes 10 KiB.
-	bufferBytesPerCall = 1 << 10
 	// anonymousCallDivisor is the inverse of the part of that limit that callers without a credential get besides.
 	anonymousCallDivisor = 32
 	// maxNodeCalls allows a few calls from each node of the largest cluster.
@@ -35,11 +34,11 @@ type callLimiter struct {
 	counts   [security.ClassCount]atomic.Int64
 }
 
-func newCallLimiter(guard *security.Guard, bufferBytes int64) *callLimiter {
-	clientLimit := bufferBytes / bufferBytesPerCall
+func newCallLimiter(guard *security.Guard, memoryBytes int64) *callLimiter {
+	clientLimit := memoryBytes / budget.BytesPerCall
 	return &callLimiter{
 		guard:    guard,
-		requests: newRequestBudget(receiveBufferFactor * bufferBytes),
+		requests: newRequestBudget(budget.DecodedRequests.ComputeBytes(memoryBytes)),
 		limits: [...]int64{
 			security.ClassAnonymous: clientLimit / anonymousCallDivisor,
 			security.ClassClient:    clientLimit,

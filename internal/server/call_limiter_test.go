@@ -15,7 +15,7 @@ import (
 )
 
 func TestEachClassOfCallersHasItsOwnLimit(t *testing.T) {
-	limiter := newCallLimiter(nil, 4<<20)
+	limiter := newCallLimiter(nil, 128<<20)
 	for class := range security.ClassCount {
 		for range limiter.limits[class] {
 			require.NoError(t, limiter.beginCall(nil, class, 1))

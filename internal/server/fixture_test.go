@@ -83,7 +83,7 @@ func newFixture(t *testing.T) *fixture {
 		member.isJoined.Store(true)
 		member.server = New(Config{
 			Cluster: member, LocalNode: member.getLocalNode, Admin: weirv1.UnimplementedAdminServiceServer{}, Metrics: prometheus.NewRegistry(),
-			MaxAppendBytes: 1 << 20, BufferBytes: 4 << 20, Logger: slog.New(slog.DiscardHandler),
+			MaxAppendBytes: 1 << 20, MemoryBytes: 128 << 20, Logger: slog.New(slog.DiscardHandler),
 		})
 		f.members[id] = member
 		startFunctions = append(startFunctions, func() {

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
 
@@ -23,7 +24,8 @@ type Gateway struct {
 // NewGateway returns a gateway. maxConnections, unless zero, lowers its limit on connections.
 func (s *Server) NewGateway(maxConnections int) *Gateway {
 	return &Gateway{
-		Guard: s.guard, Services: s.localConnection, server: s, requests: newRequestBudget(s.config.BufferBytes),
+		Guard: s.guard, Services: s.localConnection, server: s,
+		requests:       newRequestBudget(budget.GatewayDecodedRequests.ComputeBytes(s.config.MemoryBytes)),
 		maxConnections: s.computeConnectionLimit(maxConnections),
 	}
 }
@@ -52,7 +54,7 @@ type LimitedListener struct{ limiter *connectionLimiter }
 // LimitListener applies the limits of the gRPC listener to listener.
 func (g *Gateway) LimitListener(listener net.Listener) LimitedListener {
 	config := &g.server.config
-	limitBytes := receiveBufferFactor * config.BufferBytes
+	limitBytes := budget.GatewayReceivedRequests.ComputeBytes(config.MemoryBytes)
 	return LimitedListener{newConnectionLimiter(listener, g.maxConnections, limitBytes, config.Logger)}
 }
 

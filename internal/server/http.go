@@ -19,6 +19,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/server/statuspage"
 )
 
@@ -92,7 +93,7 @@ func (s *Server) newGateway() http.Handler {
 	); err != nil {
 		panic(fmt.Sprintf("register HTTP routes: %v", err))
 	}
-	bodies := newBodyLimiter(s.config.MaxAppendBytes, s.config.BufferBytes)
+	bodies := newBodyLimiter(s.config.MaxAppendBytes, budget.HTTPBodies.ComputeBytes(s.config.MemoryBytes))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A call may run for longer than the server's WriteTimeout. budgetWriter starts that again with the response.
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{})

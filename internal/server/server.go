@@ -21,6 +21,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/outcomes"
@@ -37,20 +38,14 @@ const (
 	connectionWindowBytes = 16 << 20
 	// A connection holds a write buffer while it waits for a core, so thousands can do so at once.
 	writeBufferBytes = 32 << 10
-	// writeBufferDivisor shrinks it in proportion to Config.BufferBytes below the default memory limit.
-	writeBufferDivisor = 32 << 20 / writeBufferBytes
+	// writeBufferDivisor shrinks it in proportion to Config.MemoryBytes below the default memory limit.
+	writeBufferDivisor = budget.DefaultMemoryBytes / writeBufferBytes
 	// streamWorkerCount goroutines keep their grown stacks between calls. Any further call gets a new goroutine.
 	streamWorkerCount = 256
 	// maxHeaderBytes limits the metadata of a gRPC call, and the URL and headers of an HTTP request.
 	maxHeaderBytes = 16 << 10
 	// maxConnectionStreams exceeds maxTailStreams, so that readers cannot block the other calls of a client.
 	maxConnectionStreams = maxTailStreams + maxUnaryCalls
-
-	// These derive limits from Config.BufferBytes: the connections of each listener, and the received bytes.
-	// reservedBufferBytes stands for the memory that a node needs without any connection.
-	bufferBytesPerConnection = 4800
-	reservedBufferBytes      = 2 << 20
-	receiveBufferFactor      = 2
 
 	// handshakeTimeout is how long a new connection may occupy a slot without completing its handshake.
 	handshakeTimeout = 10 * time.Second
@@ -89,9 +84,8 @@ type Config struct {
 	Admin          weirv1.AdminServiceServer
 	Metrics        prometheus.Gatherer
 	MaxAppendBytes int
-	// BufferBytes is the budget of read responses and, separately, of large HTTP request bodies. The limits on
-	// connections and on received gRPC messages are proportional to it.
-	BufferBytes int64
+	// MemoryBytes is the node's memory limit, of which package budget gives the server its shares.
+	MemoryBytes int64
 	// MaxGRPCConnections and MaxHTTPConnections, unless zero, lower the limits on connections.
 	MaxGRPCConnections, MaxHTTPConnections int
 	Logger                                 *slog.Logger
@@ -122,13 +116,14 @@ type Server struct {
 
 // New returns a server with the log, admin, health and reflection services.
 func New(config Config) *Server {
-	server := &Server{config: config, stopping: make(chan struct{}), responses: &responseBudget{limitBytes: config.BufferBytes}}
+	server := &Server{config: config, stopping: make(chan struct{})}
+	server.responses = &responseBudget{limitBytes: budget.Responses.ComputeBytes(config.MemoryBytes)}
 	transport := insecure.NewCredentials()
 	if config.Certificates != nil {
 		server.guard, transport = security.NewGuard(config.Cluster), credentials.NewTLS(config.Certificates.NewGRPCConfig())
 	}
-	server.calls = newCallLimiter(server.guard, config.BufferBytes)
-	server.listings = newListingLimiter(config.BufferBytes)
+	server.calls = newCallLimiter(server.guard, config.MemoryBytes)
+	server.listings = newListingLimiter(budget.Listings.ComputeBytes(config.MemoryBytes))
 	server.grpcServer = grpc.NewServer(
 		grpc.Creds(transport),
 		grpc.ForceServerCodecV2(budgetCodec{budget: server.responses, listings: &server.listings.responses}),
@@ -139,7 +134,7 @@ func New(config Config) *Server {
 		grpc.ReadBufferSize(0), // limitedConnection has the buffer.
 		grpc.NumStreamWorkers(streamWorkerCount),
 		experimental.BufferPool(weirv1.BufferPool),
-		grpc.WriteBufferSize(int(min(config.BufferBytes/writeBufferDivisor, writeBufferBytes))),
+		grpc.WriteBufferSize(int(min(config.MemoryBytes/writeBufferDivisor, writeBufferBytes))),
 		grpc.MaxConcurrentStreams(maxConnectionStreams),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 20 * time.Second}),
 		weirv1.AllowKeepalive(),
@@ -168,7 +163,7 @@ func (s *Server) GRPCServer() grpc.ServiceRegistrar {
 // Serve serves until ctx ends or a listener fails, and then closes both listeners. Call it once.
 func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
 	grpcLimiter := newConnectionLimiter(grpcListener, s.computeConnectionLimit(s.config.MaxGRPCConnections),
-		receiveBufferFactor*s.config.BufferBytes, s.config.Logger)
+		budget.ReceivedRequests.ComputeBytes(s.config.MemoryBytes), s.config.Logger)
 	grpcLimiter.loneLimitBytes = weirv1.MaxMessageBytes + streamWindowBytes
 	grpcListener = grpcLimiter
 	httpListener = newConnectionLimiter(httpListener, s.computeConnectionLimit(s.config.MaxHTTPConnections),
@@ -221,7 +216,7 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 
 // computeConnectionLimit returns the connections that a listener has memory for, up to descriptorLimit if that is set.
 func (s *Server) computeConnectionLimit(descriptorLimit int) int {
-	limit := int((s.config.BufferBytes - reservedBufferBytes) / bufferBytesPerConnection)
+	limit := int((s.config.MemoryBytes - budget.BaseBytes) / budget.BytesPerConnection)
 	if descriptorLimit > 0 {
 		return min(limit, descriptorLimit)
 	}

@@ -10,6 +10,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/budget"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 )
 
 func computeTunnelLimit(config Config) int64 {
-	limit := config.BufferBytes / bufferBytesPerTunnel
+	limit := budget.Tunnels.ComputeBytes(config.MemoryBytes) / bufferBytesPerTunnel
 	if config.MaxGRPCConnections > 0 {
 		return min(limit, int64(config.MaxGRPCConnections/connectionsPerTunnel))
 	}

@@ -20,6 +20,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server"
 	"github.com/saltmarsh/weir/internal/server/admin"
@@ -259,7 +260,7 @@ func newServer(host Host, settings config.Node, member *cluster.Cluster, certifi
 		Certificates:       certificates,
 		Metrics:            metrics,
 		MaxAppendBytes:     int(settings.MaxAppendBytes),
-		BufferBytes:        computeBufferBytes(settings),
+		MemoryBytes:        int64(settings.MemoryLimit),
 		MaxGRPCConnections: host.Descriptors.GRPCConnections,
 		MaxHTTPConnections: host.Descriptors.HTTPConnections,
 		Logger:             logger,
@@ -268,14 +269,14 @@ func newServer(host Host, settings config.Node, member *cluster.Cluster, certifi
 	return clientServer
 }
 
-func computeBufferBytes(settings config.Node) int64 { return int64(settings.MemoryLimit / 32) }
-
 func newKafkaServer(settings config.Node, member *cluster.Cluster, gateway *server.Gateway,
 	certificates *security.Certificates, logger *slog.Logger,
 ) *kafka.Server {
 	kafkaConfig := kafka.Config{
 		Cluster: member, Gateway: gateway, Logger: logger,
-		MaxAppendBytes: int(settings.MaxAppendBytes), BufferBytes: computeBufferBytes(settings),
+		MaxAppendBytes: int(settings.MaxAppendBytes),
+		BufferBytes:    budget.GatewayDecodedRequests.ComputeBytes(int64(settings.MemoryLimit)),
+		GroupBytes:     budget.ConsumerGroups.ComputeBytes(int64(settings.MemoryLimit)),
 	}
 	if certificates != nil {
 		kafkaConfig.TLS = certificates.NewHTTPConfig()

@@ -27,6 +27,10 @@ const (
 	HTTPBodies
 	Responses
 	Listings
+	Tunnels
+	GatewayReceivedRequests
+	GatewayDecodedRequests
+	ConsumerGroups
 	// ShareCount is the number of shares.
 	ShareCount
 )
@@ -88,6 +92,11 @@ var definitions = [ShareCount]Definition{
 	HTTPBodies:       {1, 32, Transient, "Large HTTP request bodies", "`BUSY`"},
 	Responses:        {1, 32, Transient, "Read responses and append results", "Pages shrink, and later `BUSY`"},
 	Listings:         {1, 32, Transient, "Statuses, routes and listings", "`BUSY` from twice that"},
+	Tunnels:          {1, 32, Transient, "Clients' tunnels to other nodes", "A new tunnel is refused"},
+
+	GatewayReceivedRequests: {1, 16, Transient, "Received Kafka requests", "Connections pause"},
+	GatewayDecodedRequests:  {1, 32, Transient, "Decoded Kafka requests", "A large request is refused"},
+	ConsumerGroups:          {1, 16, Transient, "Members of Kafka consumer groups", "A new member is refused"},
 }
 
 // Definition returns the share's row of the table.

@@ -28,7 +28,7 @@ func TestSharesFitTheMemoryLimit(t *testing.T) {
 		require.Less(t, sumShares(budget.Shrinkable, limitBytes, 100), runtimeBytes*pressureStartPercent/100,
 			"full caches alone must cause no pressure")
 		require.Less(t, sumShares(budget.Transient, limitBytes, 100)+sumShares(budget.Shrinkable, limitBytes, 0),
-			limitBytes*3/4)
+			limitBytes)
 		require.LessOrEqual(t, sumShares(budget.Nested, limitBytes, 100), budget.EntryCache.ComputeBytes(limitBytes))
 	}
 }

@@ -24,7 +24,7 @@ func newGroupService(config Config) *group.Service {
 		Logs:           config.Gateway.NewGroupLogs(admin.New(config.Cluster).CreateInternalLog),
 		ListPartitions: func(topic string) []string { return listPartitionLogs(config.Cluster.Catalog(), topic) },
 		MaxAppendBytes: config.MaxAppendBytes,
-		LimitBytes:     2 * int(config.BufferBytes),
+		LimitBytes:     int(config.GroupBytes),
 		Logger:         config.Logger,
 	})
 }

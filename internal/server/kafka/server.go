@@ -36,9 +36,11 @@ type Config struct {
 	// TLS is not nil exactly if the cluster requires tokens.
 	TLS            *tls.Config
 	MaxAppendBytes int
-	// BufferBytes is that of server.Config. The limits on requests are proportional to it.
+	// BufferBytes is the share budget.GatewayDecodedRequests. The limits on requests are proportional to it.
 	BufferBytes int64
-	Logger      *slog.Logger
+	// GroupBytes is the share budget.ConsumerGroups.
+	GroupBytes int64
+	Logger     *slog.Logger
 }
 
 // Server serves Kafka clients.

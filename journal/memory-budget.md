@@ -1,0 +1,43 @@
+# One memory budget
+
+## Problem
+
+The shares of the memory limit were literals in nine files, and the server's were multiples of another share. The sum in
+`memory.md` was out of date, and each new limit added a share that nobody added up. "Hold at most a multiple of what is free" was
+written six times. Pressure also ran in a chain: the heap shrank the entry cache, a fuller cache counted as apply lag, and that
+lowered an admission limit which the heap had already lowered. No test closed the loop.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A tree of accounts that every allocation charges | Not built. Each owner already counts its bytes in the way that suits it (per-shard deltas, a semaphore, atomics), and a common parent would be one more contended counter on the path of an append |
+| Shares that add up to the limit | Rejected in `memory.md`: few fill together, so most memory would be idle |
+| One table of shares, one policy type, one pressure input; the owners keep counting | Chosen |
+
+`budget.Share` has 23 rows and `budget.Threshold` is the policy. `node/memory` turns the heap usage into one percentage, which
+sets the entry cache, the write buffer and admission. Disk pressure now comes from the disk scheduler, so the cache's occupancy is no
+input of anything but the write buffer, and the counter that ran from the store through apply to the node is gone. No share changed its
+size, so no gain in speed or memory is claimed. The scenarios `memory-limit` and `s3-small-limits` pass as before.
+
+## What the sum shows
+
+| Kind | Sum, of the limit |
+|---|---|
+| Retained: keys, producers, cursors | 0.47 |
+| Shrinkable | 0.28, and 0.03 under full pressure |
+| Transient | 0.86, of which 0.16 only with the Kafka listener |
+
+The Go runtime's limit is 0.76 of 1 GiB, and 0.50 of 128 MiB. `TestSharesFitTheMemoryLimit` checks each kind by itself, and
+`TestMemoryTableMatchesTheBudget` keeps the manual's table current. The total of 1.6 means that the bound still rests on feedback.
+At 128 MiB, full key, producer and cursor tables would leave 4 MiB of the runtime's limit, and the node would refuse nearly every
+append until they expire.
+
+With caches that are always full and a heap measurement at every fifth step, the loop stays below the runtime's limit. **Wrong guess:
+it settles.** With 90% of the heap in other use it keeps a sawtooth of 14 points, because it rises blindly between measurements. That
+is 40 MiB of cache at the default limit, and was left.
+
+## Not changed
+
+The collector's pacing and forced collections, and the connection limiter's leases and eviction, have their own evidence in `memory.md`.
+The limiter's count still releases 1/16 too much.
