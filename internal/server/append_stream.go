@@ -20,6 +20,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/server/connlimit"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
 
@@ -38,9 +39,6 @@ const (
 	// maxDecodingStreams bounds the streams that hold a decoder's memory: about 100 KiB and a copy of the request.
 	// On a node that is short of CPU, every stream would otherwise wait for the node's locks while it holds one.
 	maxDecodingStreams = 32
-	// coalescingDelay spaces the reads and the responses of a stream while the node sheds its appends. System calls
-	// and wake-ups are most of the cost of a refusal, and admitted appends then wait far longer for their commit.
-	coalescingDelay = 5 * time.Millisecond
 )
 
 var (
@@ -55,7 +53,7 @@ type appendStream struct {
 	service    *logService
 	caller     security.Caller
 	stream     grpc.BidiStreamingServer[weirv1.AppendStreamRequest, weirv1.AppendStreamResponse]
-	connection *limitedConnection
+	connection *connlimit.Connection
 	// hasResponded is set by each response, and cleared by the heartbeatSweeper.
 	hasResponded atomic.Bool
 	// hasProbe is true from the arrival of a probe until the next response.
@@ -94,11 +92,11 @@ func (s *logService) AppendStream(stream grpc.BidiStreamingServer[weirv1.AppendS
 		stream:         stream,
 		pendingAppends: semaphore.NewWeighted(maxPendingAppends),
 		responseDue:    make(chan struct{}, 1),
-		connection:     findConnection(stream.Context()),
+		connection:     connlimit.FindConnection(stream.Context()),
 		isVersioned:    len(metadata.ValueFromIncomingContext(stream.Context(), weirv1.StreamVersionHeader)) > 0,
 	}
 	defer call.discardResults()
-	call.connection.followsRedirects.Store(true)
+	call.connection.FollowsRedirects.Store(true)
 	s.heartbeats.addStream(call)
 	defer s.heartbeats.removeStream(call)
 	receiveResult := make(chan error, 1)
@@ -162,7 +160,7 @@ func (a *appendStream) receiveAppends() error {
 		if batch, err = a.submitRequest(ctx, &decoder, batch); err != nil {
 			return err
 		}
-		a.connection.releaseMessage(requestBytes)
+		a.connection.ReleaseMessage(requestBytes)
 	}
 }
 
@@ -219,10 +217,10 @@ func (a *appendStream) reserveResults(ctx context.Context, group weirv1.AppendGr
 	}
 	// A client that does not read its results must not occupy a slot.
 	a.releaseDecodingSlot()
-	a.connection.holdBytes(stalledStreamBytes)
-	defer a.connection.holdBytes(-stalledStreamBytes)
+	a.connection.HoldBytes(stalledStreamBytes)
+	defer a.connection.HoldBytes(-stalledStreamBytes)
 	for !a.hasResponseBudget() && ctx.Err() == nil {
-		time.Sleep(pausePollInterval)
+		time.Sleep(connlimit.PausePollInterval)
 	}
 	if err := a.pendingAppends.Acquire(ctx, resultCount); err != nil {
 		return err
@@ -260,8 +258,8 @@ func (a *appendStream) acquireDecodingSlot(ctx context.Context) error {
 		return nil
 	default:
 	}
-	a.connection.addWaitingStreams(1)
-	defer a.connection.addWaitingStreams(-1)
+	a.connection.AddWaitingStreams(1)
+	defer a.connection.AddWaitingStreams(-1)
 	select {
 	case a.service.decodingSlots <- struct{}{}:
 		return nil
@@ -390,8 +388,8 @@ func (a *appendStream) sendQueuedResults() error {
 		a.mutex.Unlock()
 	}
 	if a.isShedding(results) {
-		a.connection.coalesceReads()
-		time.Sleep(coalescingDelay)
+		a.connection.CoalesceReads()
+		time.Sleep(connlimit.CoalescingDelay)
 	}
 	return nil
 }
@@ -428,7 +426,7 @@ func (a *appendStream) sendResults(results []node.AppendResult) error {
 	storage.response.AnswersProbe = a.hasProbe.Swap(false)
 	storage.response.LedLogIds = a.takeLedLogIDs()
 	localNode := a.service.localNode()
-	storage.response.IsOverloaded = a.connection.takePauseFlag() || localNode != nil && localNode.IsOverloaded()
+	storage.response.IsOverloaded = a.connection.TakePauseFlag() || localNode != nil && localNode.IsOverloaded()
 	a.hasResponded.Store(true)
 	return a.stream.Send(&storage.response)
 }

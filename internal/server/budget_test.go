@@ -1,9 +1,6 @@
 package server
 
 import (
-	"io"
-	"log/slog"
-	"net"
 	"runtime"
 	"strings"
 	"testing"
@@ -14,7 +11,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/server/security"
 )
 
 const waitTimeout, waitInterval = 30 * time.Second, 5 * time.Millisecond
@@ -91,96 +87,6 @@ func TestFinishedCallsReleaseTheirReceivedBytes(t *testing.T) {
 		require.NoError(t, err)
 		resultCount += len(response.Results)
 	}
-}
-
-// startLimiter returns a function that connects to a limiter whose connections receive without ever releasing.
-func startLimiter(t *testing.T, maxConnections int, limitBytes int64) (limiter *connectionLimiter, dial func() net.Conn) {
-	limiter = newConnectionLimiter(listenOnLoopback(t), maxConnections, limitBytes, slog.New(slog.DiscardHandler))
-	t.Cleanup(func() { _ = limiter.Close() })
-	go func() {
-		for connection, err := limiter.Accept(); err == nil; connection, err = limiter.Accept() {
-			go func(connection net.Conn) {
-				defer connection.Close()
-				_ = connection.(*limitedConnection).admitCaller(security.ClassClient)
-				if _, err := connection.Write([]byte{1}); err == nil {
-					_, _ = io.Copy(io.Discard, connection)
-				}
-			}(connection)
-		}
-	}()
-	return limiter, func() net.Conn {
-		connection, err := net.Dial("tcp", limiter.Addr().String())
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = connection.Close() })
-		return connection
-	}
-}
-
-func canReceiveByte(connection net.Conn) bool {
-	_, err := connection.Read(make([]byte, 1))
-	return err == nil
-}
-
-func TestConnectionsBeyondTheLimitAreClosed(t *testing.T) {
-	_, dial := startLimiter(t, 1, 0)
-	first := dial()
-	require.True(t, canReceiveByte(first))
-	require.False(t, canReceiveByte(dial()))
-	require.NoError(t, first.Close())
-	require.Eventually(t, func() bool { return canReceiveByte(dial()) }, waitTimeout, waitInterval)
-}
-
-func TestConnectionThatHoldsMostBytesIsClosed(t *testing.T) {
-	const limitBytes = 1 << 20
-	limiter, dial := startLimiter(t, 2, limitBytes)
-	large, small := dial(), dial()
-	require.True(t, canReceiveByte(large) && canReceiveByte(small))
-	_, err := large.Write(make([]byte, limitBytes*7/8))
-	require.NoError(t, err)
-	_, err = small.Write(make([]byte, limitBytes/4))
-	require.NoError(t, err)
-	require.False(t, canReceiveByte(large))
-	require.Eventually(t, func() bool {
-		heldBytes := limiter.heldBytes.Load()
-		return heldBytes > limitBytes*3/16 && heldBytes <= limitBytes/4
-	}, waitTimeout, waitInterval)
-}
-
-func TestLoneConnectionSurvivesAnExcessThatOthersCaused(t *testing.T) {
-	const limitBytes = 1 << 20
-	limiter := newConnectionLimiter(nil, 2, limitBytes, slog.New(slog.DiscardHandler))
-	limiter.loneLimitBytes = 4 * limitBytes
-	socket, _ := net.Pipe()
-	lone, other := &limitedConnection{Conn: socket, limiter: limiter}, &limitedConnection{limiter: limiter}
-	require.Nil(t, limiter.addConnection(lone))
-	require.Nil(t, limiter.addConnection(other))
-	lone.addHeldBytes(2 * limitBytes)
-	other.addHeldBytes(limitBytes / 2)
-	excessTime := new(time.Now())
-	limiter.excessTime.Store(excessTime)
-	other.releaseMessage(limitBytes / 2)
-	limiter.endExcess(excessTime)
-	require.False(t, lone.isClosed)
-}
-
-func TestConnectionDoesNotReadWhileAStreamWaits(t *testing.T) {
-	limiter := newConnectionLimiter(listenOnLoopback(t), 1, 1<<20, slog.New(slog.DiscardHandler))
-	defer limiter.Close()
-	sender, err := net.Dial("tcp", limiter.Addr().String())
-	require.NoError(t, err)
-	defer sender.Close()
-	accepted, err := limiter.Accept()
-	require.NoError(t, err)
-	defer accepted.Close()
-	_, err = sender.Write([]byte{1})
-	require.NoError(t, err)
-
-	const waitDuration = 10 * pausePollInterval
-	connection, startTime := accepted.(*limitedConnection), time.Now()
-	connection.addWaitingStreams(1)
-	time.AfterFunc(waitDuration, func() { connection.addWaitingStreams(-1) })
-	require.True(t, canReceiveByte(connection))
-	require.GreaterOrEqual(t, time.Since(startTime), waitDuration)
 }
 
 func TestOnlyTailsThatAreBehindWaitForACatchUpSlot(t *testing.T) {

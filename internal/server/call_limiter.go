@@ -11,6 +11,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/server/connlimit"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
 
@@ -48,8 +49,8 @@ func newCallLimiter(guard *security.Guard, memoryBytes int64) *callLimiter {
 }
 
 // beginCall returns a BUSY error, or else the caller calls endCall.
-func (l *callLimiter) beginCall(connection *limitedConnection, class security.Class, weight int64) error {
-	if err := connection.admitCaller(class); err != nil {
+func (l *callLimiter) beginCall(connection *connlimit.Connection, class security.Class, weight int64) error {
+	if err := connection.AdmitCaller(class); err != nil {
 		return err
 	}
 	count := l.counts[class].Add(weight)
@@ -66,8 +67,8 @@ func (l *callLimiter) endCall(class security.Class, weight int64) { l.counts[cla
 func (l *callLimiter) limitRoute(pattern string, next http.Handler) http.Handler {
 	class := security.ClassifyRoute(pattern)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		address, _ := request.Context().Value(http.LocalAddrContextKey).(connectionAddress)
-		if err := l.beginCall(address.connection, class, 1); err != nil {
+		address, _ := request.Context().Value(http.LocalAddrContextKey).(connlimit.Address)
+		if err := l.beginCall(address.Connection, class, 1); err != nil {
 			writeRefusal(writer, err)
 			return
 		}
@@ -97,7 +98,7 @@ func (l *callLimiter) limitMethod(fullMethodName string, next grpc.MethodHandler
 	return func(
 		service any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor,
 	) (any, error) {
-		connection := findConnection(ctx)
+		connection := connlimit.FindConnection(ctx)
 		class := l.guard.ClassifyCall(ctx, fullMethodName)
 		if err := l.beginCall(connection, class, 1); err != nil {
 			return nil, err
@@ -105,7 +106,7 @@ func (l *callLimiter) limitMethod(fullMethodName string, next grpc.MethodHandler
 		var encoded encodedRequest
 		var reservedBytes int64
 		defer func() {
-			connection.releaseMessage(len(encoded))
+			connection.ReleaseMessage(len(encoded))
 			l.requests.release(reservedBytes)
 			l.endCall(class, 1)
 		}()
@@ -129,7 +130,7 @@ func (l *callLimiter) countStream(
 		weight = appendStreamWeight
 	}
 	class := l.guard.ClassifyCall(stream.Context(), info.FullMethod)
-	if err := l.beginCall(findConnection(stream.Context()), class, weight); err != nil {
+	if err := l.beginCall(connlimit.FindConnection(stream.Context()), class, weight); err != nil {
 		return err
 	}
 	defer l.endCall(class, weight)
@@ -164,7 +165,7 @@ func (s limitedStream) RecvMsg(request any) error {
 	if err := s.ServerStream.RecvMsg(&encoded); err != nil {
 		return err
 	}
-	defer findConnection(s.Context()).releaseMessage(len(encoded))
+	defer connlimit.FindConnection(s.Context()).ReleaseMessage(len(encoded))
 	if len(encoded) > s.limitBytes {
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID,
 			"the request has %d bytes, the limit is %d", len(encoded), s.limitBytes)

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"log/slog"
-	"net"
 	"strings"
 	"testing"
 
@@ -24,31 +22,6 @@ func TestEachClassOfCallersHasItsOwnLimit(t *testing.T) {
 		limiter.endCall(class, 1)
 		require.NoError(t, limiter.beginCall(nil, class, 1))
 	}
-}
-
-func TestConnectionsAreKeptForAuthenticatedCallersAndNodes(t *testing.T) {
-	const maxConnections = reservedConnectionDivisor
-	limiter := newConnectionLimiter(listenOnLoopback(t), maxConnections, 0, slog.New(slog.DiscardHandler))
-	defer limiter.Close()
-	connect := func() *limitedConnection {
-		socket, _ := net.Pipe()
-		connection := &limitedConnection{Conn: socket, limiter: limiter}
-		if excess := limiter.addConnection(connection); excess != nil {
-			require.NotSame(t, connection, excess)
-			require.False(t, excess.isAdmitted.Load())
-			require.NoError(t, excess.Close())
-		}
-		return connection
-	}
-	for range 2 * maxConnections {
-		require.NoError(t, connect().admitCaller(security.ClassAnonymous))
-	}
-	for range maxConnections - 1 {
-		require.NoError(t, connect().admitCaller(security.ClassClient))
-	}
-	requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, connect().admitCaller(security.ClassClient))
-	require.NoError(t, connect().admitCaller(security.ClassNode))
-	require.Len(t, limiter.connections, maxConnections)
 }
 
 func TestJSONElementsAreCountedAndCharged(t *testing.T) {

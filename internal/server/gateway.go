@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/server/connlimit"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
 
@@ -49,13 +50,13 @@ func (g *Gateway) ReserveResponse(requestedBytes int) int {
 func (g *Gateway) ChargeResponse(deltaBytes int) { g.server.responses.release(-deltaBytes) }
 
 // LimitedListener bounds its connections, and the bytes that they have received and not released.
-type LimitedListener struct{ limiter *connectionLimiter }
+type LimitedListener struct{ limiter *connlimit.Listener }
 
 // LimitListener applies the limits of the gRPC listener to listener.
 func (g *Gateway) LimitListener(listener net.Listener) LimitedListener {
 	config := &g.server.config
 	limitBytes := budget.GatewayReceivedRequests.ComputeBytes(config.MemoryBytes)
-	return LimitedListener{newConnectionLimiter(listener, g.maxConnections, limitBytes, config.Logger)}
+	return LimitedListener{connlimit.NewListener(listener, g.maxConnections, limitBytes, config.Logger)}
 }
 
 // AcceptSocket returns the next connection. A newer one may displace it until AdmitClient.
@@ -64,17 +65,14 @@ func (l LimitedListener) AcceptSocket() (Socket, error) {
 	if err != nil {
 		return Socket{}, err
 	}
-	return Socket{connection.(*limitedConnection)}, nil
+	return Socket{connection.(*connlimit.Connection)}, nil
 }
 
 // Socket is a net.Conn from a LimitedListener.
-type Socket struct{ *limitedConnection }
+type Socket struct{ *connlimit.Connection }
 
 // AdmitClient counts the connection as that of an authenticated client, or fails at the limit. It may be repeated.
-func (s Socket) AdmitClient() error { return s.admitCaller(security.ClassClient) }
-
-// ReleaseMessage reports that a received message of sizeBytes is no longer in memory.
-func (s Socket) ReleaseMessage(sizeBytes int) { s.releaseMessage(sizeBytes) }
+func (s Socket) AdmitClient() error { return s.AdmitCaller(security.ClassClient) }
 
 // HoldBytes charges the connection for other memory, or ends such a charge.
-func (s Socket) HoldBytes(deltaBytes int) { s.holdBytes(int64(deltaBytes)) }
+func (s Socket) HoldBytes(deltaBytes int) { s.Connection.HoldBytes(int64(deltaBytes)) }

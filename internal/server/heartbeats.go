@@ -67,7 +67,7 @@ func (h *heartbeatSweeper) sweepStreams() {
 	for stream, silence := range h.silences {
 		if stream.hasResponded.Swap(false) {
 			*silence = 0
-		} else if *silence += sweepInterval; *silence >= weirv1.IdleHeartbeatInterval-sweepInterval || stream.connection.getHeldBytes() > 0 {
+		} else if *silence += sweepInterval; *silence >= weirv1.IdleHeartbeatInterval-sweepInterval || stream.connection.GetHeldBytes() > 0 {
 			stream.wakeSender()
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/server/connlimit"
 	"github.com/saltmarsh/weir/internal/server/forward"
 )
 
@@ -131,7 +132,7 @@ func (s *logService) Tail(request *weirv1.TailRequest, stream grpc.ServerStreami
 	ctx := stream.Context()
 	err := s.tailLog(request, stream)
 	_, isNotLeader := errors.AsType[*node.NotLeaderError](err)
-	if isNotLeader && !forward.IsForwarded(ctx) && !findConnection(ctx).followsRedirects.Load() {
+	if isNotLeader && !forward.IsForwarded(ctx) && !connlimit.FindConnection(ctx).FollowsRedirects.Load() {
 		err = s.relayTail(request, stream)
 	}
 	return convertCallError(s.cluster.Catalog(), err)

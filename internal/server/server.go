@@ -26,6 +26,7 @@ import (
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/outcomes"
 	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/server/connlimit"
 	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/sys/socket"
 )
@@ -131,7 +132,7 @@ func New(config Config) *Server {
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.InitialWindowSize(streamWindowBytes),
 		grpc.InitialConnWindowSize(connectionWindowBytes),
-		grpc.ReadBufferSize(0), // limitedConnection has the buffer.
+		grpc.ReadBufferSize(0), // connlimit.Connection has the buffer.
 		grpc.NumStreamWorkers(streamWorkerCount),
 		experimental.BufferPool(weirv1.BufferPool),
 		grpc.WriteBufferSize(int(min(config.MemoryBytes/writeBufferDivisor, writeBufferBytes))),
@@ -162,11 +163,11 @@ func (s *Server) GRPCServer() grpc.ServiceRegistrar {
 
 // Serve serves until ctx ends or a listener fails, and then closes both listeners. Call it once.
 func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
-	grpcLimiter := newConnectionLimiter(grpcListener, s.computeConnectionLimit(s.config.MaxGRPCConnections),
+	grpcLimiter := connlimit.NewListener(grpcListener, s.computeConnectionLimit(s.config.MaxGRPCConnections),
 		budget.ReceivedRequests.ComputeBytes(s.config.MemoryBytes), s.config.Logger)
-	grpcLimiter.loneLimitBytes = weirv1.MaxMessageBytes + streamWindowBytes
+	grpcLimiter.SingleConnectionLimitBytes = weirv1.MaxMessageBytes + streamWindowBytes
 	grpcListener = grpcLimiter
-	httpListener = newConnectionLimiter(httpListener, s.computeConnectionLimit(s.config.MaxHTTPConnections),
+	httpListener = connlimit.NewListener(httpListener, s.computeConnectionLimit(s.config.MaxHTTPConnections),
 		0, s.config.Logger)
 	httpServer := &http.Server{
 		Handler:           s.newHTTPHandler(httpListener.Addr()),
@@ -200,7 +201,7 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 	forceStop := time.AfterFunc(drainTimeout, func() {
 		_ = httpServer.Close()
 		// Stop waits for unfinished handshakes, and does not close their connections.
-		grpcLimiter.closeConnections()
+		grpcLimiter.CloseConnections()
 		s.grpcServer.Stop()
 	})
 	defer forceStop.Stop()

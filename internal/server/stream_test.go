@@ -12,6 +12,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/server/connlimit"
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
@@ -63,7 +64,7 @@ func TestFewStreamsDecodeAtOnce(t *testing.T) {
 		require.NoError(t, stream.Send(&weirv1.AppendStreamRequest{Appends: []*weirv1.StreamAppend{{LogId: uint64(testLogID)}}}))
 	}
 	require.Eventually(t, func() bool { return submittedCount.Load() >= maxDecodingStreams }, waitTimeout, waitInterval)
-	time.Sleep(10 * pausePollInterval)
+	time.Sleep(10 * connlimit.PausePollInterval)
 	blockedCount := submittedCount.Load()
 	close(resumed)
 	require.EqualValues(t, maxDecodingStreams, blockedCount)
@@ -98,7 +99,7 @@ func TestOverloadedNodeAnswersRefusalsInFewResponses(t *testing.T) {
 		require.NoError(t, err)
 		resultCount, responseCount = resultCount+len(response.Results), responseCount+min(len(response.Results), 1)
 	}
-	require.LessOrEqual(t, responseCount, 1+int(time.Since(startTime)/coalescingDelay))
+	require.LessOrEqual(t, responseCount, 1+int(time.Since(startTime)/connlimit.CoalescingDelay))
 }
 
 func TestAppendStreamSendsHeartbeatsBeforeTheNodeJoins(t *testing.T) {
@@ -134,7 +135,7 @@ func TestAppendStreamSendsHeartbeatsOnlyWithUnprocessedBytes(t *testing.T) {
 	sweeper := &f.members[1].server.logs.heartbeats
 	sweeper.mutex.Lock()
 	for call := range sweeper.silences {
-		call.connection.addHeldBytes(1)
+		call.connection.HoldBytes(1)
 	}
 	sweeper.mutex.Unlock()
 	require.Eventually(t, func() bool { return responseCount.Load() > 3 }, weirv1.IdleHeartbeatInterval, waitInterval)

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -223,24 +224,17 @@ type Options struct {
 	MaxPin Credit
 }
 
-func setDefault[T comparable](field *T, value T) {
-	var zero T
-	if *field == zero {
-		*field = value
-	}
-}
-
 func (o Options) withDefaults() Options {
-	setDefault(&o.CampaignInterval, 50*time.Millisecond)
-	setDefault(&o.ElectionTimeout, 300*time.Millisecond)
-	setDefault(&o.ProbeInterval, 150*time.Millisecond)
-	setDefault(&o.ResponseTimeout, time.Second)
-	setDefault(&o.CommitNoticeDelay, 150*time.Millisecond)
-	setDefault(&o.TransferTimeout, 500*time.Millisecond)
-	setDefault(&o.MaxMessageBytes, 128<<10)
-	setDefault(&o.MaxInflightBytes, 16<<20)
-	setDefault(&o.PauseLag, Credit{8 << 20, 12_500})
-	setDefault(&o.MaxPin, Credit{32 << 20, 50_000})
+	o.CampaignInterval = cmp.Or(o.CampaignInterval, 50*time.Millisecond)
+	o.ElectionTimeout = cmp.Or(o.ElectionTimeout, 300*time.Millisecond)
+	o.ProbeInterval = cmp.Or(o.ProbeInterval, 150*time.Millisecond)
+	o.ResponseTimeout = cmp.Or(o.ResponseTimeout, time.Second)
+	o.CommitNoticeDelay = cmp.Or(o.CommitNoticeDelay, 150*time.Millisecond)
+	o.TransferTimeout = cmp.Or(o.TransferTimeout, 500*time.Millisecond)
+	o.MaxMessageBytes = cmp.Or(o.MaxMessageBytes, 128<<10)
+	o.MaxInflightBytes = cmp.Or(o.MaxInflightBytes, 16<<20)
+	o.PauseLag = cmp.Or(o.PauseLag, Credit{8 << 20, 12_500})
+	o.MaxPin = cmp.Or(o.MaxPin, Credit{32 << 20, 50_000})
 	return o
 }
 

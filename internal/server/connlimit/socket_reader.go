@@ -1,4 +1,4 @@
-package server
+package connlimit
 
 import (
 	"errors"
@@ -12,7 +12,12 @@ import (
 	"github.com/saltmarsh/weir/internal/sys/socket"
 )
 
-const readBufferBytes = 64 << 10
+const (
+	readBufferBytes = 64 << 10
+	// CoalescingDelay spaces the reads and the responses of a stream while the node sheds its appends. System calls
+	// and wake-ups are most of the cost of a refusal, and admitted appends then wait far longer for their commit.
+	CoalescingDelay = 5 * time.Millisecond
+)
 
 // socketReader is a buffered reader that holds a buffer only while that has unread bytes, so an idle connection
 // holds none. gRPC does the same only for a bare *net.TCPConn, without TLS.
@@ -27,7 +32,7 @@ type socketReader struct {
 	buffer     *[]byte
 	unread     []byte
 	err        error
-	// shouldCoalesce requests one wait of coalescingDelay, after the next read that empties the socket.
+	// shouldCoalesce requests one wait of CoalescingDelay, after the next read that empties the socket.
 	shouldCoalesce atomic.Bool
 	isDrained      bool
 }
@@ -45,7 +50,7 @@ func newSocketReader(connection net.Conn, computeReadBytes func() int) *socketRe
 func (r *socketReader) read(destination []byte) (count, receivedBytes int, err error) {
 	if len(r.unread) == 0 {
 		if r.isDrained && r.shouldCoalesce.Swap(false) {
-			time.Sleep(coalescingDelay)
+			time.Sleep(CoalescingDelay)
 		}
 		if err := r.waitForData(); err != nil {
 			return 0, 0, err

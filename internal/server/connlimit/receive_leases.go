@@ -1,4 +1,4 @@
-package server
+package connlimit
 
 import (
 	"sync"
@@ -16,13 +16,13 @@ const (
 type receiveLeases struct {
 	mutex  sync.Mutex
 	leases [leaseCount]struct {
-		holder     *limitedConnection
+		holder     *Connection
 		expiryTime time.Time
 	}
 }
 
 // tryAcquire reports whether connection has a lease, which it keeps until it finishes a message or leaseDuration ends.
-func (r *receiveLeases) tryAcquire(connection *limitedConnection) bool {
+func (r *receiveLeases) tryAcquire(connection *Connection) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now, freeIndex := time.Now(), -1

@@ -1,4 +1,4 @@
-package server
+package connlimit
 
 import (
 	"container/list"
@@ -25,24 +25,25 @@ const (
 	leaseExcessDivisor = 2
 	// One read takes at most 1/socketReadDivisor of the budget, because a paused connection keeps its buffer.
 	socketReadDivisor = 1024
-	pausePollInterval = 5 * time.Millisecond
+	// PausePollInterval is how often a paused connection checks whether it may continue.
+	PausePollInterval = 5 * time.Millisecond
 	// evictionDelay is how long the budget stays exceeded before the connections that hold most are closed.
 	evictionDelay = time.Second
 	// minChargedReadBytes exempts reads that hold only HTTP/2 control frames, which no message accounts for.
 	minChargedReadBytes = 512
 )
 
-// connectionLimiter is a listener that bounds its connections, and the bytes that they have received and whose
+// Listener is a listener that bounds its connections, and the bytes that they have received and whose
 // calls have not finished with them. gRPC itself buffers a window and a whole message for every stream.
-type connectionLimiter struct {
+type Listener struct {
 	net.Listener
 	maxConnections int
 	// limitBytes is 0 for a listener that bounds only the number of connections.
 	limitBytes int64
-	// loneLimitBytes, if higher, applies to a connection that holds nearly everything, so that the largest message fits.
-	loneLimitBytes int64
-	logger         *slog.Logger
-	warnings       rate.Sometimes
+	// SingleConnectionLimitBytes, if higher, applies to a connection that holds nearly everything, so that the largest message fits.
+	SingleConnectionLimitBytes int64
+	logger                     *slog.Logger
+	warnings                   rate.Sometimes
 
 	leases    receiveLeases
 	heldBytes atomic.Int64
@@ -50,26 +51,27 @@ type connectionLimiter struct {
 	excessTime atomic.Pointer[time.Time]
 
 	mutex       sync.Mutex
-	connections map[*limitedConnection]struct{}
+	connections map[*Connection]struct{}
 	// anonymous lists the connections on which no client or node has made a call, oldest first.
 	anonymous list.List
 }
 
-func newConnectionLimiter(listener net.Listener, maxConnections int, limitBytes int64, logger *slog.Logger) *connectionLimiter {
-	return &connectionLimiter{
+// NewListener wraps listener. A limitBytes of 0 bounds only the number of connections.
+func NewListener(listener net.Listener, maxConnections int, limitBytes int64, logger *slog.Logger) *Listener {
+	return &Listener{
 		Listener: listener, maxConnections: maxConnections, limitBytes: limitBytes, logger: logger,
-		warnings: rate.Sometimes{Interval: 10 * time.Second}, connections: make(map[*limitedConnection]struct{}),
+		warnings: rate.Sometimes{Interval: 10 * time.Second}, connections: make(map[*Connection]struct{}),
 	}
 }
 
 // Accept implements net.Listener. It closes a connection for each one beyond the limit; see addConnection.
-func (l *connectionLimiter) Accept() (net.Conn, error) {
+func (l *Listener) Accept() (net.Conn, error) {
 	for {
 		netConn, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		connection := &limitedConnection{Conn: netConn, limiter: l}
+		connection := &Connection{Conn: netConn, limiter: l}
 		if l.limitBytes > 0 {
 			connection.Conn = socket.Wrap(netConn)
 			connection.reader = newSocketReader(netConn, connection.computeReadBytes)
@@ -85,46 +87,46 @@ func (l *connectionLimiter) Accept() (net.Conn, error) {
 	}
 }
 
-// hasRoom reports whether the budget is kept, or reader is alone and within loneLimitBytes.
-func (l *connectionLimiter) hasRoom(reader *limitedConnection) bool {
+// isWithinBudget reports whether the budget is kept, or reader is alone and within SingleConnectionLimitBytes.
+func (l *Listener) isWithinBudget(reader *Connection) bool {
 	heldBytes := l.heldBytes.Load()
-	return heldBytes <= l.limitBytes || heldBytes <= min(l.loneLimitBytes, reader.getHeldBytes()+l.limitBytes/maxExcessDivisor)
+	return heldBytes <= l.limitBytes || heldBytes <= min(l.SingleConnectionLimitBytes, reader.GetHeldBytes()+l.limitBytes/maxExcessDivisor)
 }
 
-func (l *connectionLimiter) isExhausted() bool {
+func (l *Listener) isExhausted() bool {
 	return l.heldBytes.Load() > l.limitBytes+l.limitBytes/maxExcessDivisor
 }
 
 // computeShareBytes returns what a connection may hold without a pause while the budget is exceeded.
-func (l *connectionLimiter) computeShareBytes() int64 {
+func (l *Listener) computeShareBytes() int64 {
 	if l.isExhausted() {
 		return minShareBytes
 	}
 	return l.limitBytes / connectionShareDivisor
 }
 
-func (l *connectionLimiter) tryAcquireLease(reader *limitedConnection) bool {
+func (l *Listener) tryAcquireLease(reader *Connection) bool {
 	return l.heldBytes.Load() <= l.limitBytes+l.limitBytes/leaseExcessDivisor && l.leases.tryAcquire(reader)
 }
 
-// waitForRoom returns once reader may receive more.
-func (l *connectionLimiter) waitForRoom(reader *limitedConnection) {
-	for !l.hasRoom(reader) {
+// waitForBudget returns once reader may receive more.
+func (l *Listener) waitForBudget(reader *Connection) {
+	for !l.isWithinBudget(reader) {
 		if excessTime := new(time.Now()); l.excessTime.CompareAndSwap(nil, excessTime) {
-			time.AfterFunc(evictionDelay, func() { l.endExcess(excessTime) })
+			time.AfterFunc(evictionDelay, func() { l.evictLargestConnections(excessTime) })
 		}
-		if reader.getHeldBytes() <= l.computeShareBytes() || l.tryAcquireLease(reader) {
+		if reader.GetHeldBytes() <= l.computeShareBytes() || l.tryAcquireLease(reader) {
 			return
 		}
 		reader.pauseReading()
 	}
 }
 
-// endExcess closes connections while the excess that began at excessTime lasts.
-func (l *connectionLimiter) endExcess(excessTime *time.Time) {
+// evictLargestConnections closes connections while the excess that began at excessTime lasts.
+func (l *Listener) evictLargestConnections(excessTime *time.Time) {
 	for l.excessTime.Load() == excessTime {
 		largest, largestBytes := l.findLargest()
-		if largest == nil || l.hasRoom(largest) {
+		if largest == nil || l.isWithinBudget(largest) {
 			break
 		}
 		l.warnings.Do(func() {
@@ -136,10 +138,10 @@ func (l *connectionLimiter) endExcess(excessTime *time.Time) {
 	l.excessTime.CompareAndSwap(excessTime, nil)
 }
 
-func (l *connectionLimiter) findLargest() (largest *limitedConnection, largestBytes int64) {
+func (l *Listener) findLargest() (largest *Connection, largestBytes int64) {
 	l.mutex.Lock()
 	for connection := range l.connections {
-		if heldBytes := connection.getHeldBytes(); heldBytes > largestBytes {
+		if heldBytes := connection.GetHeldBytes(); heldBytes > largestBytes {
 			largest, largestBytes = connection, heldBytes
 		}
 	}
@@ -147,19 +149,20 @@ func (l *connectionLimiter) findLargest() (largest *limitedConnection, largestBy
 	return largest, largestBytes
 }
 
-type limitedConnection struct {
+// Connection is a connection that a Listener has accepted.
+type Connection struct {
 	net.Conn
-	limiter *connectionLimiter
+	limiter *Listener
 	// anonymousElement is the connection's element of limiter.anonymous, until isAdmitted.
 	anonymousElement *list.Element
 	isAdmitted       atomic.Bool
 	// reader is nil if the limiter does not bound the bytes.
 	reader   *socketReader
 	hasLease atomic.Bool
-	// hasPaused is set by pauseReading, and cleared by takePauseFlag.
+	// hasPaused is set by pauseReading, and cleared by TakePauseFlag.
 	hasPaused atomic.Bool
-	// followsRedirects is set once the client has opened an append stream, for which it must find leaders by itself.
-	followsRedirects atomic.Bool
+	// FollowsRedirects is set once the client has opened an append stream, for which it must find leaders by itself.
+	FollowsRedirects atomic.Bool
 	// waitingStreamCount is the number of streams that have a request and wait for the node to decode it.
 	waitingStreamCount atomic.Int32
 
@@ -168,60 +171,60 @@ type limitedConnection struct {
 	isClosed  bool
 }
 
-// connectionAddress lets a call find its connection.
-type connectionAddress struct {
+// Address lets a call find its connection.
+type Address struct {
 	net.Addr
-	connection *limitedConnection
+	Connection *Connection
 }
 
-// findConnection returns the gRPC connection of a call, or nil for a call that arrived by HTTP.
-func findConnection(ctx context.Context) *limitedConnection {
+// FindConnection returns the gRPC connection of a call, or nil for a call that arrived by HTTP.
+func FindConnection(ctx context.Context) *Connection {
 	if caller, found := peer.FromContext(ctx); found {
-		if address, isLimited := caller.LocalAddr.(connectionAddress); isLimited {
-			return address.connection
+		if address, isLimited := caller.LocalAddr.(Address); isLimited {
+			return address.Connection
 		}
 	}
 	return nil
 }
 
 // LocalAddr implements net.Conn.
-func (c *limitedConnection) LocalAddr() net.Addr { return connectionAddress{c.Conn.LocalAddr(), c} }
+func (c *Connection) LocalAddr() net.Addr { return Address{c.Conn.LocalAddr(), c} }
 
 // Read implements net.Conn.
-func (c *limitedConnection) Read(buffer []byte) (int, error) {
+func (c *Connection) Read(buffer []byte) (int, error) {
 	if c.reader == nil {
 		return c.Conn.Read(buffer)
 	}
-	// releaseMessage releases more than a message took, so heldBytes does not bound a queue that never empties.
+	// ReleaseMessage releases more than a message took, so heldBytes does not bound a queue that never empties.
 	for c.waitingStreamCount.Load() > 0 {
 		c.pauseReading()
 	}
 	count, receivedBytes, err := c.reader.read(buffer)
 	if receivedBytes >= minChargedReadBytes {
 		c.addHeldBytes(int64(receivedBytes))
-		c.limiter.waitForRoom(c)
+		c.limiter.waitForBudget(c)
 	}
 	return count, err
 }
 
-func (c *limitedConnection) pauseReading() {
+func (c *Connection) pauseReading() {
 	c.hasPaused.Store(true)
-	time.Sleep(pausePollInterval)
+	time.Sleep(PausePollInterval)
 }
 
-// takePauseFlag reports whether the connection has paused since the last call. c may be nil.
-func (c *limitedConnection) takePauseFlag() bool { return c != nil && c.hasPaused.Swap(false) }
+// TakePauseFlag reports whether the connection has paused since the last call. c may be nil.
+func (c *Connection) TakePauseFlag() bool { return c != nil && c.hasPaused.Swap(false) }
 
-func (c *limitedConnection) computeReadBytes() int {
+func (c *Connection) computeReadBytes() int {
 	if c.limiter.isExhausted() && !c.hasLease.Load() {
 		return minShareBytes
 	}
 	return int(min(max(c.limiter.limitBytes/socketReadDivisor, minShareBytes), readBufferBytes))
 }
 
-// releaseMessage reports that a call has finished with a message of sizeBytes. c may be nil. It releases more than
+// ReleaseMessage reports that a call has finished with a message of sizeBytes. c may be nil. It releases more than
 // that, to cover framing, headers, TLS and the messages of cancelled calls.
-func (c *limitedConnection) releaseMessage(sizeBytes int) {
+func (c *Connection) ReleaseMessage(sizeBytes int) {
 	const overheadDivisor = 16
 	if c != nil {
 		c.hasLease.Store(false)
@@ -229,34 +232,35 @@ func (c *limitedConnection) releaseMessage(sizeBytes int) {
 	}
 }
 
-// holdBytes charges the connection for memory other than received bytes, or ends such a charge. c may be nil.
-func (c *limitedConnection) holdBytes(deltaBytes int64) {
+// HoldBytes charges the connection for memory other than received bytes, or ends such a charge. c may be nil.
+func (c *Connection) HoldBytes(deltaBytes int64) {
 	if c != nil {
 		c.addHeldBytes(deltaBytes)
 	}
 }
 
-// addWaitingStreams changes waitingStreamCount. The connection does not read while that is positive. c may be nil.
-func (c *limitedConnection) addWaitingStreams(delta int32) {
+// AddWaitingStreams changes waitingStreamCount. The connection does not read while that is positive. c may be nil.
+func (c *Connection) AddWaitingStreams(delta int32) {
 	if c != nil {
 		c.waitingStreamCount.Add(delta)
 	}
 }
 
-// coalesceReads lets requests accumulate in the socket for coalescingDelay, once. c may be nil.
-func (c *limitedConnection) coalesceReads() {
+// CoalesceReads lets requests accumulate in the socket for CoalescingDelay, once. c may be nil.
+func (c *Connection) CoalesceReads() {
 	if c != nil {
 		c.reader.shouldCoalesce.Store(true)
 	}
 }
 
-func (c *limitedConnection) getHeldBytes() int64 {
+// GetHeldBytes returns the bytes for which the connection is charged.
+func (c *Connection) GetHeldBytes() int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.heldBytes
 }
 
-func (c *limitedConnection) addHeldBytes(deltaBytes int64) {
+func (c *Connection) addHeldBytes(deltaBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if deltaBytes = max(deltaBytes, -c.heldBytes); deltaBytes == 0 || c.isClosed && deltaBytes > 0 {
@@ -269,11 +273,11 @@ func (c *limitedConnection) addHeldBytes(deltaBytes int64) {
 }
 
 // Close implements net.Conn.
-func (c *limitedConnection) Close() error {
+func (c *Connection) Close() error {
 	c.mutex.Lock()
 	c.isClosed = true
 	c.mutex.Unlock()
-	c.addHeldBytes(-c.getHeldBytes())
+	c.addHeldBytes(-c.GetHeldBytes())
 	c.limiter.removeConnection(c)
 	return c.Conn.Close()
 }

@@ -1,4 +1,4 @@
-package server
+package connlimit
 
 import (
 	"maps"
@@ -14,7 +14,7 @@ const reservedConnectionDivisor = 32
 
 // addConnection registers connection. At the limit it returns the oldest anonymous connection, which may be this
 // one, for the caller to close. Connections without a credential therefore never keep others out.
-func (l *connectionLimiter) addConnection(connection *limitedConnection) (excess *limitedConnection) {
+func (l *Listener) addConnection(connection *Connection) (excess *Connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.connections[connection] = struct{}{}
@@ -22,17 +22,18 @@ func (l *connectionLimiter) addConnection(connection *limitedConnection) (excess
 	if len(l.connections) <= l.maxConnections {
 		return nil
 	}
-	return l.anonymous.Front().Value.(*limitedConnection)
+	return l.anonymous.Front().Value.(*Connection)
 }
 
-func (l *connectionLimiter) removeConnection(connection *limitedConnection) {
+func (l *Listener) removeConnection(connection *Connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	delete(l.connections, connection)
 	l.anonymous.Remove(connection.anonymousElement) // A second removal does nothing.
 }
 
-func (l *connectionLimiter) closeConnections() {
+// CloseConnections closes all accepted connections.
+func (l *Listener) CloseConnections() {
 	l.mutex.Lock()
 	connections := slices.Collect(maps.Keys(l.connections))
 	l.mutex.Unlock()
@@ -41,9 +42,9 @@ func (l *connectionLimiter) closeConnections() {
 	}
 }
 
-// admitCaller records a call of class on the connection, or refuses it if it is a client's first call and only the
+// AdmitCaller records a call of class on the connection, or refuses it if it is a client's first call and only the
 // reserved connections are left. c may be nil.
-func (c *limitedConnection) admitCaller(class security.Class) error {
+func (c *Connection) AdmitCaller(class security.Class) error {
 	if c == nil || class == security.ClassAnonymous || c.isAdmitted.Load() {
 		return nil
 	}
@@ -62,7 +63,7 @@ func (c *limitedConnection) admitCaller(class security.Class) error {
 	return nil
 }
 
-func (l *connectionLimiter) warnOfLimit() {
+func (l *Listener) warnOfLimit() {
 	l.warnings.Do(func() {
 		l.logger.Warn("refusing client connections", "address", l.Addr().String(), "max_connections", l.maxConnections)
 	})

@@ -1,0 +1,3 @@
+// Package connlimit bounds the connections of a listener, and the bytes that they have received and whose calls have
+// not finished. Beyond its budget it pauses the connections that hold most, and closes them if the excess lasts.
+package connlimit
