@@ -25,6 +25,8 @@ type Record struct {
 	Key     []byte
 	Value   []byte
 	Headers []Header
+	// NullValue makes Kafka consumers receive a null value instead of an empty one. It requires an empty Value.
+	NullValue bool
 }
 
 // Header is one item of a record's metadata. Key is UTF-8 text, and keys may repeat.

@@ -134,6 +134,7 @@ func (e *batchEncoder) fillMessage(requestID uint64, envelope *appendEnvelope, b
 	for index, source := range batch.Records {
 		record := e.records[index]
 		record.Key, record.Value = source.Key, source.Value
+		record.NullValue = source.NullValue
 		for _, header := range source.Headers {
 			record.Headers = append(record.Headers, &weirv1.Header{Key: header.Key, Value: header.Value})
 		}

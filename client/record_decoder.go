@@ -99,6 +99,7 @@ func cutBytesField(encoded []byte, tag byte) (value, rest []byte) {
 
 func (r *StoredRecord) setFields(message *weirv1.StoredRecord) {
 	r.Key, r.Value = message.Key, message.Value
+	r.NullValue = message.GetNullValue()
 	r.Offset, r.Timestamp = message.Offset, time.Unix(0, message.TimestampUnixNanos)
 	for _, header := range message.Headers {
 		r.Headers = append(r.Headers, Header{Key: header.Key, Value: header.Value})

@@ -143,7 +143,11 @@ func (e *recordEncoder) appendRecord(output []byte, stored *weirv1.StoredRecord)
 	if e.timestampText == nil || stored.TimestampUnixNanos != e.timestamp {
 		e.timestamp, e.timestampText = stored.TimestampUnixNanos, strconv.AppendInt(e.timestampText[:0], stored.TimestampUnixNanos, 10)
 	}
-	return append(append(append(output, `],"timestampUnixNanos":"`...), e.timestampText...), `"}`...)
+	output = append(append(output, `],"timestampUnixNanos":"`...), e.timestampText...)
+	if stored.GetNullValue() {
+		return append(output, `","nullValue":true}`...)
+	}
+	return append(output, `"}`...)
 }
 
 // appendBase64 uses vector instructions, which encoding/base64 does not.

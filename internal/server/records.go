@@ -21,6 +21,9 @@ func convertRecords(records []record.Stored) []*weirv1.StoredRecord {
 	for index := range records {
 		source, target := &records[index], &storage[index]
 		target.Offset, target.TimestampUnixNanos, target.Key, target.Value = source.Offset, source.Timestamp, source.Key, source.Value
+		if source.HasNullValue {
+			target.NullValue = new(true)
+		}
 		if sizeBytes := computeHeaderFieldsSize(source.Headers); sizeBytes > 0 {
 			setHeaderFields(target, appendHeaderFields(make([]byte, 0, sizeBytes), source.Headers))
 		}
@@ -110,6 +113,7 @@ func (r *tailResponse) MarshalToSizedBufferVT(destination []byte) (int, error) {
 			timestampField = appendVarintField(timestampField[:0], wiretag.RecordTimestamp, uint64(timestamp))
 		}
 		output = append(output, timestampField...)
+		output = append(output, getNullValueField(stored)...)
 	}
 	count, err := r.buildTrailer().MarshalToSizedBufferVT(destination)
 	return len(output) + count, err
@@ -117,7 +121,17 @@ func (r *tailResponse) MarshalToSizedBufferVT(destination []byte) (int, error) {
 
 func computeRecordSize(stored *record.Stored) int {
 	return computeVarintFieldSize(stored.Offset) + computeVarintFieldSize(uint64(stored.Timestamp)) +
-		computeBytesFieldSize(stored.Key) + computeBytesFieldSize(stored.Value) + computeHeaderFieldsSize(stored.Headers)
+		computeBytesFieldSize(stored.Key) + computeBytesFieldSize(stored.Value) + computeHeaderFieldsSize(stored.Headers) +
+		len(getNullValueField(stored))
+}
+
+var nullValueField = []byte{wiretag.RecordNullValue, 1}
+
+func getNullValueField(stored *record.Stored) []byte {
+	if stored.HasNullValue {
+		return nullValueField
+	}
+	return nil
 }
 
 func computeHeaderFieldsSize(headers record.Headers) (sizeBytes int) {

@@ -38,6 +38,9 @@ func ConvertRecords(records []record.Stored) []*weirv1.StoredRecord {
 		message := &weirv1.StoredRecord{
 			Offset: stored.Offset, TimestampUnixNanos: stored.Timestamp, Key: stored.Key, Value: stored.Value,
 		}
+		if stored.HasNullValue {
+			message.NullValue = new(true)
+		}
 		for name, value := range stored.Headers.All() {
 			message.Headers = append(message.Headers, &weirv1.Header{Key: string(name), Value: value})
 		}

@@ -12,6 +12,7 @@ const (
 	RecordValue     = 3<<3 | byte(protowire.BytesType)
 	RecordHeaders   = 4<<3 | byte(protowire.BytesType)
 	RecordTimestamp = 5<<3 | byte(protowire.VarintType)
+	RecordNullValue = 6<<3 | byte(protowire.VarintType)
 	HeaderKey       = 1<<3 | byte(protowire.BytesType)
 	HeaderValue     = 2<<3 | byte(protowire.BytesType)
 )
