@@ -79,6 +79,7 @@ func (c *Cluster) AddNode() *Node {
 	n.Settings.Address = fmt.Sprintf("%s:%d", name, config.DefaultBasePort)
 	n.Settings.PeerAddress = fmt.Sprintf("%s:%d", name, config.DefaultBasePort+1)
 	n.Settings.HTTPAddress = fmt.Sprintf("%s:%d", name, config.DefaultBasePort+2)
+	n.Settings.KafkaAddress = fmt.Sprintf("%s:%d", name, config.DefaultBasePort+3)
 	n.Settings.AllowInsecureNetwork = !c.options.IsSecure
 	if c.options.IsSecure {
 		c.issueCertificate(n)

@@ -56,6 +56,7 @@ func (s *scenario) startClients() (stopClients func()) {
 		repeatCall(cursorInterval, func(random *rand.Rand) { drawElement(random, c.readCursor, c.advanceCursor)(ctx) })
 		repeatCall(2*appendInterval, s.newUnaryPublisher(host).appendWithKey)
 	}
+	repeatCall(appendInterval, s.newKafkaPublisher(ctx, clientHosts[0], &calls))
 	return func() {
 		cancel()
 		calls.Wait()

@@ -1,0 +1,45 @@
+package kafka
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+func connectBroker(t *testing.T, c *virtual.Cluster, node *virtual.Node) broker {
+	connection, err := c.NewKafkaDialer(virtual.ClientHost)(t.Context(), "tcp", node.Settings.KafkaAddress)
+	require.NoError(t, err)
+	return broker{Conn: connection, t: t}
+}
+
+// runWithTopic runs test on a cluster that has the empty topic topicName.
+func runWithTopic(t *testing.T, options virtual.Options, test func(*testing.T, *virtual.Cluster, *virtual.Node)) {
+	virtual.Run(t, options, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, topicName)
+		test(t, c, c.FindLeader(topicName))
+	})
+}
+
+func runWithLeader(t *testing.T, test func(*testing.T, broker)) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		test(t, connectBroker(t, c, leader))
+	})
+}
+
+// consumeRecords returns at least the first count records of a topic.
+func consumeRecords(t *testing.T, c *virtual.Cluster, topic string, count int) (records []*kgo.Record) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	consumer := c.NewKafkaClient(virtual.ClientHost, kgo.ConsumeTopics(topic))
+	for len(records) < count {
+		fetches := consumer.PollFetches(ctx)
+		require.NoError(t, fetches.Err())
+		records = append(records, fetches.Records()...)
+	}
+	return records
+}

@@ -1,0 +1,86 @@
+package kafka
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/network"
+)
+
+// The leader commits records whose responses are lost, and then fails. The producer repeats them at its successor.
+func TestFailoverStoresNoDuplicate(t *testing.T) {
+	runWithTopic(t, virtual.Options{NodeCount: 5}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		const recordCount = 100
+		producer := c.NewKafkaClient(virtual.ClientHost, kgo.DefaultProduceTopic(topicName), kgo.ProducerLinger(0))
+		for index := range recordCount {
+			switch index {
+			case 30:
+				c.Network.SetLink(leader.Name, virtual.ClientHost, network.Conditions{IsDropping: true})
+			case 60:
+				leader.LosePower()
+			}
+			producer.Produce(t.Context(), kgo.StringRecord(strconv.Itoa(index)), func(record *kgo.Record, err error) {
+				assert.NoError(t, err)
+				assert.EqualValues(t, index, record.Offset)
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.NoError(t, producer.Flush(t.Context()))
+		for index, record := range consumeRecords(t, c, topicName, recordCount) {
+			require.Equal(t, strconv.Itoa(index), string(record.Value))
+		}
+	})
+}
+
+func TestAcksOneWaitsForAMajority(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		request := newProduceRequest(topicName, 0, encodeBatch(newBatch("a")))
+		request.Acks = 1
+		b := connectBroker(t, c, leader)
+		requireCode(t, nil, b.produce(request).ErrorCode)
+		c.Isolate(leader)
+		requireCode(t, kerr.RequestTimedOut, b.produce(request).ErrorCode)
+	})
+}
+
+func TestEveryNodeNamesTheSuccessorOfAFrozenLeader(t *testing.T) {
+	runWithTopic(t, virtual.Options{NodeCount: 5}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		former := connectBroker(t, c, leader).getMetadata(topicName).Topics[0].Partitions[0]
+		follower := connectBroker(t, c, c.FindReplicas(topicName)[1])
+		refusal := follower.call(newProduceRequest(topicName, 0, encodeBatch(newBatch("a")))).(*kmsg.ProduceResponse)
+		requireCode(t, kerr.NotLeaderForPartition, refusal.Topics[0].Partitions[0].ErrorCode)
+		require.Equal(t, former.LeaderEpoch, refusal.Topics[0].Partitions[0].CurrentLeader.LeaderEpoch)
+		require.Equal(t, leader.Name, refusal.Brokers[0].Host)
+		require.Equal(t, former.Leader, follower.fetch(newFetchRequest(topicName, 0)).CurrentLeader.LeaderID)
+
+		leader.SetFrozen(true)
+		defer leader.SetFrozen(false)
+		time.Sleep(1500 * time.Millisecond)
+		for _, node := range c.ListOthers(leader) {
+			current := connectBroker(t, c, node).getMetadata(topicName).Topics[0].Partitions[0]
+			require.NotEqual(t, former.Leader, current.Leader)
+			require.Greater(t, current.LeaderEpoch, former.LeaderEpoch)
+		}
+	})
+}
+
+func TestEvictedProducerContinuesInANewEpoch(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
+		producer := c.NewKafkaClient(virtual.ClientHost, kgo.DefaultProduceTopic(topicName))
+		require.NoError(t, producer.ProduceSync(t.Context(), kgo.StringRecord("a")).FirstErr())
+		time.Sleep(sequencer.ProducerIdleTimeout + time.Second)
+		record, err := producer.ProduceSync(t.Context(), kgo.StringRecord("b")).First()
+		require.NoError(t, err)
+		require.EqualValues(t, 1, record.Offset)
+		require.EqualValues(t, 1, record.ProducerEpoch)
+	})
+}
