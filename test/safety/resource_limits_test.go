@@ -39,7 +39,7 @@ func startSmallNode(t *testing.T, isSecure bool) *smallNode {
 	if runtime.GOOS != "linux" {
 		t.Skip("the peak memory of a process is read from /proc")
 	}
-	c := startCluster(t, devcluster.Options{NodeCount: 1, Secure: isSecure, NodeArguments: []string{
+	c := startCluster(t, devcluster.Options{NodeCount: 1, Secure: isSecure, Kafka: true, NodeArguments: []string{
 		fmt.Sprintf("--memory-limit=%dMiB", smallestMemoryLimitMiB), "--max-append-bytes=512KiB",
 	}})
 	node := c.Nodes[0]

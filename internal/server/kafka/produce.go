@@ -93,6 +93,10 @@ func (c *connection) startProduce(
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
+		for index := range pending.partitions {
+			result := &pending.partitions[index].result
+			result.Err = c.retries.convertGap(result.Err)
+		}
 		failure := pending.fillResponse(sender.node, c.server.config.Cluster.Catalog())
 		if !needsResponse {
 			return nil, failure // As in Kafka, a closed connection makes the client refresh its metadata.

@@ -84,3 +84,15 @@ func TestEvictedProducerContinuesInANewEpoch(t *testing.T) {
 		require.EqualValues(t, 1, record.ProducerEpoch)
 	})
 }
+
+// Unlike Kafka, a log never accepts a producer's second batch before its first.
+func TestGapBehindARetriableFailureIsRetriable(t *testing.T) {
+	runWithLeader(t, func(t *testing.T, b broker) {
+		corrupt := encodeBatch(newSequencedBatch(0, 0, "a"))
+		corrupt[len(corrupt)-2]++
+		requireCode(t, kerr.CorruptMessage, b.produce(newProduceRequest(topicName, 0, corrupt)).ErrorCode)
+		requireCode(t, kerr.NotEnoughReplicas, b.produceBatch(newSequencedBatch(0, 1, "b")).ErrorCode)
+		time.Sleep(2 * time.Second)
+		requireCode(t, kerr.OutOfOrderSequenceNumber, b.produceBatch(newSequencedBatch(0, 1, "b")).ErrorCode)
+	})
+}
