@@ -73,6 +73,3 @@ type Socket struct{ *connlimit.Connection }
 
 // AdmitClient counts the connection as that of an authenticated client, or fails at the limit. It may be repeated.
 func (s Socket) AdmitClient() error { return s.AdmitCaller(security.ClassClient) }
-
-// HoldBytes charges the connection for other memory, or ends such a charge.
-func (s Socket) HoldBytes(deltaBytes int) { s.Connection.HoldBytes(int64(deltaBytes)) }

@@ -281,3 +281,16 @@ func (c *Connection) Close() error {
 	c.limiter.removeConnection(c)
 	return c.Conn.Close()
 }
+
+// ReserveBytes is HoldBytes that waits until the listener has memory for the charge. It fails if the connection is
+// closed, as it is when the wait lasts.
+func (c *Connection) ReserveBytes(sizeBytes int64) error {
+	c.HoldBytes(sizeBytes)
+	c.limiter.waitForBudget(c)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return net.ErrClosed
+	}
+	return nil
+}

@@ -76,8 +76,10 @@ func (c *connection) startProduce(
 	if err != nil {
 		return nil, err
 	}
-	heldBytes := partitionCount * producedPartitionBytes
-	c.socket.HoldBytes(heldBytes)
+	heldBytes := int64(partitionCount) * producedPartitionBytes
+	if err := c.socket.ReserveBytes(heldBytes); err != nil {
+		return nil, err
+	}
 	if err := request.ReadFrom(body); err != nil {
 		return nil, err
 	}
