@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"context"
 	"strconv"
 	"testing"
 	"time"
@@ -34,7 +35,9 @@ func TestFailoverStoresNoDuplicate(t *testing.T) {
 			})
 			time.Sleep(10 * time.Millisecond)
 		}
-		require.NoError(t, producer.Flush(t.Context()))
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		require.NoError(t, producer.Flush(ctx))
 		for index, record := range consumeRecords(t, c, topicName, recordCount) {
 			require.Equal(t, strconv.Itoa(index), string(record.Value))
 		}

@@ -1,0 +1,58 @@
+# The Kafka listener
+
+## Problem
+
+Only the Go client kept the 2 s deadline when a node froze. Services in other languages already have Kafka clients, which know how to
+batch, follow leaders and deduplicate. Serving their protocol replaces writing a client for each language.
+
+## Decisions
+
+These were made by reasoning. The alternatives were not built, so they have no numbers.
+
+**Topics are logs.** A table of topics would have to stay consistent with the logs through every creation and deletion, and 2,000
+partitions need two catalog deltas. Instead each partition's log records the topic's partition count, and the lowest new partition is
+created last. Counting consecutive names was rejected: deleting one log would silently move keys to other partitions.
+
+**Batches are converted, not stored.** Storing Kafka's bytes would keep the compression and the producer's timestamps, but the key index,
+every reader and the hashes would need a second format. One pass validates and measures a batch, and a second writes it straight into the
+entry once admission has accepted it. The uncompressed partitions of a request reach the shards in one call. A compressed one is
+submitted at once, so that a request never holds more than one decompressed batch.
+
+**Null is a length of zero in two bytes.** Go's `binary.Uvarint` accepts that, so v0.1.0 reads an empty field and the store's format
+is unchanged.
+
+**Sequences count records.** A run of results with stride 1 already maps record sequences to offsets, so only the payload needed a flag.
+Kafka accepts any first sequence from an unknown producer, which can store a second batch before the first. weir accepts only 0, and
+answers `UNKNOWN_PRODUCER_ID` if it may have evicted the producer. Kafka's protocol has no begin index, so a retry of sequence 0 after an
+eviction would be stored again.
+
+**Fetch reads all partitions in one task per shard,** and waits on one channel. A `Read` and a waiting goroutine for each partition
+would cost 667 of both per request at 2,000 partitions on three nodes.
+
+## What failed
+
+**Gaps and timeouts make librdkafka renumber.** The first fault runs, at 40,000 records/s with `message.timeout.ms=2000` on a machine with a load
+average of 105 on 32 cores, stored 4, 1 and 0 records twice or out of order (freeze, kill, slow disk). Java stored none. librdkafka
+answers `OUT_OF_ORDER_SEQUENCE_NUMBER` behind a failed batch, and a message timeout, with a new epoch for every partition. Two changes
+followed: a gap behind a retriable failure is now retriable, and the manual keeps the message timeout long. Freeze and kill then each
+stored 400,000 of 400,000 once and in order. The two changes were not measured apart, and the cause was inferred, not traced.
+
+**kmsg allocates a list at its declared length,** which may be that of the whole request. Produce requests are therefore scanned first,
+and the others are small and decoded under a semaphore. That was not enough: 300 connections that each sent 60,000 empty partitions took a
+node with a limit of 128 MiB to 222 MiB, because the results were charged but the connection paused only at its next read. With the
+wait before decoding, all seven cases of `TestKafkaRequestsKeepTheMemoryLimit` peak at 80 to 94 MiB.
+
+## Measurements
+
+The four tests of `test/virtual/kafka/errors_test.go` pass unchanged against an Apache Kafka 4.1 broker.
+
+The slowest record in one run each, with three nodes on tmpfs, 2,000 partitions, Zipf 0.8, 256 bytes, and 4,000 records/s for 10 s,
+open loop. The machine's load average was 76. No record failed, took over 2 s, or was stored twice.
+
+| Client | SIGSTOP | SIGKILL | 500 ms fsyncs |
+|---|---|---|---|
+| Java 4.1 | 1,111 ms | 281 ms | 251 ms |
+| librdkafka | 1,286 ms | 431 ms | PYSLOW |
+
+At 40,000 records/s and a load average of 105, both clients missed between 3% and 47% of their deadlines. That rate needs machines
+that run nothing else.
