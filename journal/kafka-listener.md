@@ -47,12 +47,14 @@ wait before decoding, all seven cases of `TestKafkaRequestsKeepTheMemoryLimit` p
 The four tests of `test/virtual/kafka/errors_test.go` pass unchanged against an Apache Kafka 4.1 broker.
 
 The slowest record in one run each, with three nodes on tmpfs, 2,000 partitions, Zipf 0.8, 256 bytes, and 4,000 records/s for 10 s,
-open loop. The machine's load average was 76. No record failed, took over 2 s, or was stored twice.
+open loop. The machine's load average was 76 to 90. No record failed, took over 2 s, or was stored twice.
 
 | Client | SIGSTOP | SIGKILL | 500 ms fsyncs |
 |---|---|---|---|
 | Java 4.1 | 1,111 ms | 281 ms | 251 ms |
-| librdkafka | 1,286 ms | 431 ms | PYSLOW |
+| librdkafka | 1,286 ms | 431 ms | 371 ms |
 
+A second librdkafka freeze gave 1,083 ms. Two more librdkafka runs, at load averages of 109 and 132, were late with 3,789 records (slow disk,
+up to 6.0 s) and 1,154 (freeze, up to 4.7 s).
 At 40,000 records/s and a load average of 105, both clients missed between 3% and 47% of their deadlines. That rate needs machines
 that run nothing else.

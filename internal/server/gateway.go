@@ -46,6 +46,16 @@ func (g *Gateway) ReserveResponse(requestedBytes int) int {
 	return g.server.responses.reserve(requestedBytes)
 }
 
+// CheckResponseRoom returns a BUSY error if a response of sizeBytes must not be queued.
+func (g *Gateway) CheckResponseRoom(sizeBytes int) error {
+	return g.server.responses.checkRoom(encodedSize(sizeBytes))
+}
+
+// encodedSize is the sizedMessage of a response that is already encoded.
+type encodedSize int
+
+func (s encodedSize) SizeVT() int { return int(s) }
+
 // ChargeResponse adds deltaBytes, which is negative to end a charge, to the memory of responses.
 func (g *Gateway) ChargeResponse(deltaBytes int) { g.server.responses.release(-deltaBytes) }
 

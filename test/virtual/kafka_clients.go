@@ -4,17 +4,23 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 )
 
+// kafkaDialTimeout is needed because franz-go applies none to a custom dialer.
+const kafkaDialTimeout = time.Second
+
 // NewKafkaDialer returns a function that connects from the given host, with TLS if the cluster is secure.
 func (c *Cluster) NewKafkaDialer(host string) func(ctx context.Context, network, address string) (net.Conn, error) {
 	sockets := c.Network.StartProcess(host)
 	c.t.Cleanup(sockets.Exit)
 	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, kafkaDialTimeout)
+		defer cancel()
 		connection, err := sockets.Dial(ctx, address)
 		if err != nil || !c.options.IsSecure {
 			return connection, err

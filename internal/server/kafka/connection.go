@@ -152,11 +152,23 @@ func (c *connection) answerRequest(ctx context.Context, pending *exchange) error
 	}
 	if response != nil {
 		c.encodeResponse(pending.header, response)
+		if err := c.checkOutputRoom(pending.header.key); err != nil {
+			c.output = nil
+			return err
+		}
 	}
 	if c.output != nil && (len(c.exchanges) == 0 || len(*c.output) >= flushBytes) {
 		return c.flush()
 	}
 	return nil
+}
+
+// checkOutputRoom fails if the node has no memory for the output. Produce and Fetch have reserved theirs.
+func (c *connection) checkOutputRoom(key kmsg.Key) error {
+	if key == kmsg.Produce || key == kmsg.Fetch {
+		return nil
+	}
+	return c.server.config.Gateway.CheckResponseRoom(len(*c.output))
 }
 
 func (c *connection) encodeResponse(header requestHeader, response kmsg.Response) {
