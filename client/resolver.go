@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
@@ -96,6 +97,13 @@ func (r *routeResolver) fetchRoutes(request *weirv1.GetRoutesRequest) ([]*weirv1
 	}
 	ctx, cancel := context.WithTimeout(r.client.lifetime, 2*r.client.config.silenceTimeout)
 	defer cancel()
+	// By then the watchdog has found out whether the node or the lookup is slow.
+	lateTimer := time.AfterFunc(2*live.node.getLateness(), func() {
+		if other := r.client.findBestSession(live.node); live.isLate.Load() && other != nil && other.isSound() {
+			cancel()
+		}
+	})
+	defer lateTimer.Stop()
 	live.beginCall()
 	defer live.endCall()
 	response, err := live.service.GetRoutes(ctx, request)

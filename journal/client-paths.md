@@ -33,6 +33,9 @@ hid the 500 ms timer; with a faster election the old figures grow.
 | Forwarded by a follower | 65 to 71 ms | 29 to 34 ms | Polling |
 | Forwarded by another node | 266 to 272 ms | 30 to 35 ms | Polling |
 
+With elections of about 250 ms, and also for a leader with 550 ms of delay, the longest wait in 12 runs is 265 ms for the client's calls
+and 298 ms for forwarded ones. A route lookup that met a frozen node still took 572 ms, so it now ends when its session is late.
+
 ## Going through another node
 
 Forwarding stream appends one by one would need a second implementation of ordering, send times and memory limits, and a third for

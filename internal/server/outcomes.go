@@ -58,3 +58,8 @@ func (s *logService) countStreamResults(results []*weirv1.AppendResult) {
 	}
 	s.outcomes.Add(&counts)
 }
+
+// CountAppend adds the result of one append to the cluster's status.
+func (g *Gateway) CountAppend(log string, latency time.Duration, err error) {
+	g.server.logs.countUnaryAppend(log, latency, err)
+}

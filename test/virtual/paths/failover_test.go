@@ -3,6 +3,7 @@ package paths
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -13,12 +14,14 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 const (
 	testLog = "payments"
 	// maxDelayAfterElection is the part of a failover that clients and forwarding nodes may take.
 	maxDelayAfterElection = 60 * time.Millisecond
+	maxWait               = 400 * time.Millisecond
 )
 
 func waitForElection(t *testing.T, candidates []*virtual.Node) {
@@ -60,6 +63,9 @@ func TestCallsFollowAnElectionAtOnce(t *testing.T) {
 		"frozen":     func(_ *virtual.Cluster, leader *virtual.Node) { leader.SetFrozen(true) },
 		"power loss": func(_ *virtual.Cluster, leader *virtual.Node) { leader.LosePower() },
 		"isolated":   func(c *virtual.Cluster, leader *virtual.Node) { c.Isolate(leader) },
+		"delayed": func(c *virtual.Cluster, leader *virtual.Node) {
+			c.Network.SetInterface(leader.Name, network.Conditions{Delay: 550 * time.Millisecond}, network.Conditions{})
+		},
 	} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprintf("%s, seed=%d", name, seed), func(t *testing.T) {
@@ -105,6 +111,7 @@ func checkFailover(t *testing.T, c *virtual.Cluster, failLeader func(*virtual.Cl
 		delay := duration.(time.Duration) - electionDuration
 		t.Logf("%s: %v after an election of %v", name, delay, electionDuration)
 		assert.LessOrEqual(t, delay, maxDelayAfterElection, name)
+		assert.LessOrEqual(t, duration, maxWait, name)
 	}
 
 	replicas[0].SetFrozen(false)
@@ -113,4 +120,25 @@ func checkFailover(t *testing.T, c *virtual.Cluster, failLeader func(*virtual.Cl
 	page, err := c.Client.Read(t.Context(), testLog, client.Position{}, 0)
 	require.NoError(t, err)
 	require.Len(t, page.Records, 6)
+}
+
+// Lookups rotate over the nodes, so one of these meets the frozen node.
+func TestRouteLookupLeavesAFrozenNode(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		logs := []string{"a", "b", "c", "d", "e", "f", "g", "h", "i"}
+		c.CreateLogs(1, logs...)
+		frozen := c.FindLeader(logs[0])
+		_, err := c.Client.Append(t.Context(), logs[0], client.Record{})
+		require.NoError(t, err)
+		logs = slices.DeleteFunc(logs, func(log string) bool { return c.FindLeader(log) == frozen })
+		require.GreaterOrEqual(t, len(logs), len(c.Nodes))
+		frozen.SetFrozen(true)
+		defer frozen.SetFrozen(false)
+		for _, log := range logs {
+			startTime := time.Now()
+			_, err := c.Client.Append(t.Context(), log, client.Record{})
+			require.NoError(t, err)
+			require.LessOrEqual(t, time.Since(startTime), maxWait)
+		}
+	})
 }
