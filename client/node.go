@@ -42,6 +42,11 @@ func (n *node) getSession() *session {
 	return live
 }
 
+func (n *node) isLate() bool {
+	live := n.session.Load()
+	return live != nil && live.isLate.Load()
+}
+
 // describeOutage says why getSession returned nil. Only a refusal of the credentials is permanent.
 func (n *node) describeOutage() *weirv1.Error {
 	failure := n.lastFailure.Load()

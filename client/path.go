@@ -96,7 +96,7 @@ func (c *Client) findBestSession(excluded *node) (best *session) {
 // tryPath replaces current, which may be nil, if a session through relay passes a trial. A nil relay means direct.
 func (n *node) tryPath(current, relay *session) (isReplaced bool) {
 	candidate := newSession(n, relay)
-	n.client.goroutines.Go(func() { n.runSession(candidate) })
+	n.client.goroutines.Go(func() { _ = n.runSession(candidate) }) // Its attempts get the failure.
 	timeout := n.client.config.silenceTimeout
 	if current == nil {
 		timeout = connectTimeout

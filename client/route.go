@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -139,22 +140,21 @@ func (r *route) discardReplicas() {
 	r.replicas, r.leader = nil, nil
 }
 
-// rotateLeader presumes the next replica that is not late to be the leader, or the last one tried if all are.
+// rotateLeader presumes the next replica to be the leader. It skips late ones only if another has a timely session.
 func (r *route) rotateLeader() {
 	previous := r.leader
+	hasTimelyReplica := slices.ContainsFunc(r.replicas, func(replica *node) bool {
+		return replica != previous && replica.session.Load() != nil && !replica.isLate()
+	})
 	for range r.replicas {
 		r.nextReplica %= len(r.replicas)
 		candidate := r.replicas[r.nextReplica]
 		r.nextReplica++
-		if candidate == previous {
-			continue
-		}
-		r.leader = candidate
-		if live := candidate.session.Load(); live == nil || !live.isLate.Load() {
+		if candidate != previous && (!hasTimelyReplica || !candidate.isLate()) {
+			r.leader = candidate
 			return
 		}
 	}
-	r.nextReplica++
 }
 
 func (r *route) maybeRequestRefresh() {

@@ -46,7 +46,7 @@ type session struct {
 	wakeup  signal
 	// The watchdog clears hasReceived, which any byte sets, and hasResponse, which the append stream sets.
 	hasReceived, hasResponse atomic.Bool
-	// isLate is true from a late probe until one is answered in time.
+	// isLate is true from a late probe until one is answered in time, or the session is idle.
 	isLate atomic.Bool
 	// recentBytes is the size of the sent appends, and decays within about lateTicks while none is overdue.
 	recentBytes atomic.Int64

@@ -117,7 +117,7 @@ func (w *watchdog) readProgress() sessionProgress {
 		hasOverdueAttempt: s.attempts.firstID < w.tickRequestID,
 		isLate:            s.isProbing && s.probeAge >= s.node.getLateness(),
 	}
-	s.isLate.Store(progress.isLate || s.isLate.Load())
+	s.isLate.Store(progress.isLate || s.isLate.Load() && !progress.isIdle)
 	w.tickRequestID = s.attempts.nextID
 	if progress.isIdle {
 		s.isWatched = false
@@ -143,7 +143,7 @@ func (w *watchdog) handleTick() {
 		w.ticksSinceResponse = 0
 	}
 
-	if progress.hasOverdueAttempt || w.ticksSinceResponse >= probeTicks {
+	if progress.hasOverdueAttempt || w.ticksSinceResponse >= probeTicks || s.isLate.Load() {
 		s.requestProbe(1)
 	}
 	current := s.node.session.Load()

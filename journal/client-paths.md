@@ -65,6 +65,9 @@ The danger is a change of path that cannot help, because an idle connection alwa
   overload, so this is reasoned and not measured.
 - Trials measure only the upstream rate. If a relayed session is late too, the threshold doubles, so a long download finishes.
 
+A session at first stayed late until its next probe, which an unused session never sent, and the search for a leader skipped it even for dead
+nodes. An append then failed for 30 s. Lateness now ends when the session is idle, and counts only beside a timely replica.
+
 Found on the way: at 100 KB/s a large read never finished. The heartbeat waited behind the response, and the client took that for
 silence. Any received byte now counts.
 
