@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/flow"
-	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
 	"github.com/saltmarsh/weir/internal/core/health"
+	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
