@@ -31,7 +31,7 @@ func (s *session) reconcileLeaders(ctx context.Context, position catalog.Positio
 	local := s.node.Health()
 	response := &clusterv1.ReconcileLeadersResponse{
 		MaxClusterVersion: uint32(ids.MaxClusterVersion),
-		Healthy: !s.stopping.Load() && !local.Overloaded &&
+		Healthy: !s.stopping.Load() && !local.Overloaded && replica.CanTakeOverInTime(local.FsyncDelay) &&
 			local.Cause == health.CauseNone && local.DiskFreeBytes >= LowDiskBytes,
 	}
 	ctx, cancel := context.WithTimeout(ctx, versionTimeout)

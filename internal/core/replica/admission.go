@@ -22,6 +22,13 @@ const (
 	maxHandoverWait = 750 * time.Millisecond
 )
 
+// CanTakeOverInTime reports whether a node with fsyncDelay can become a log's leader before the appends that wait for
+// the hand-over are refused.
+func CanTakeOverInTime(fsyncDelay time.Duration) bool {
+	const handoverFsyncCount = 4
+	return handoverFsyncCount*fsyncDelay < maxHandoverWait
+}
+
 // Cause is why a leader refused an append.
 type Cause uint8
 
