@@ -1,6 +1,6 @@
 # Overload
 
-The first three sections describe a gate that `flow.Gate` has replaced. Their figures are single runs with data on tmpfs, on a machine whose load average was 20 to 130. The counts of busy,
+This is the history of `flow.Gate`, which `admission.md` replaces. The first three sections describe an earlier gate. Their figures are single runs with data on tmpfs, on a machine whose load average was 20 to 130. The counts of busy,
 timeouts and elections are meaningful. Goodput varied by a third between equal runs.
 
 ## Out of CPU, with the first gate
