@@ -31,6 +31,11 @@ would cost 667 of both per request at 2,000 partitions on three nodes.
 
 ## What failed
 
+**Batches first had no leader epoch,** on the grounds that committed records never change. A forced recovery changes them, so a consumer
+from the lost history skipped the records that replaced its own, once the log had regrown. The epoch now begins with the log's recovery
+count. A fetch with an older count is fenced, OffsetForLeaderEpoch returns the recovery's offset, and a commit's epoch becomes the cursor
+update's recovery generation.
+
 **Gaps and timeouts make librdkafka renumber.** The first fault runs, at 40,000 records/s with `message.timeout.ms=2000` on a machine with a load
 average of 105 on 32 cores, stored 4, 1 and 0 records twice or out of order (freeze, kill, slow disk). Java stored none. librdkafka
 answers `OUT_OF_ORDER_SEQUENCE_NUMBER` behind a failed batch, and a message timeout, with a new epoch for every partition. Two changes

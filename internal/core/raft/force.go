@@ -17,9 +17,13 @@ const (
 // IsForcedTerm reports whether term follows a call of ForceSoleVoter.
 func IsForcedTerm(term uint64) bool { return term>>generationShift > 0 }
 
-// CompactTerm maps terms to 31 bits. It keeps their order for 127 calls of ForceSoleVoter with 2^24 terms between two.
+// CompactTermBits is the size of the result of CompactTerm.
+const CompactTermBits = 26
+
+// CompactTerm shortens terms. It keeps their order for 63 calls of ForceSoleVoter with 2^20 terms between two.
 func CompactTerm(term uint64) uint32 {
-	const termBits, generationBits = 24, 7
+	const generationBits = 6
+	const termBits = CompactTermBits - generationBits
 	generation := min(term>>generationShift, 1<<generationBits-1)
 	return uint32(generation<<termBits | min(term%(1<<generationShift), 1<<termBits-1))
 }

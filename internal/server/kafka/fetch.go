@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server/kafka/batch"
+	"github.com/saltmarsh/weir/internal/server/kafka/epoch"
 )
 
 const (
@@ -68,15 +70,15 @@ func (f *fetchCall) addTopic(sender *call, topic *kmsg.FetchRequestTopic) kmsg.F
 		response.Partition = partition.Partition
 		response.HighWatermark = -1
 		response.RecordBatches = []byte{} // librdkafka cannot parse null.
-		log, err := sender.findPartition(f.state, catalog.RightRead, topic.Topic, partition.Partition)
+		log, err := sender.findReadableLog(f.state, topic.Topic, partition.Partition, partition.CurrentLeaderEpoch)
 		if err != nil {
 			response.ErrorCode = convertError(err)
 			f.isFinal = true
 			continue
 		}
 		// A negative offset becomes one beyond the end.
-		read := node.LogRead{Log: log, From: uint64(partition.FetchOffset), MaxBytes: int(partition.PartitionMaxBytes)}
-		read.MaxBytes = max(read.MaxBytes, 1)
+		read := node.LogRead{Log: log.ID, From: uint64(partition.FetchOffset)}
+		read.MaxBytes = max(int(partition.PartitionMaxBytes), 1)
 		f.reads = append(f.reads, read)
 		f.responses = append(f.responses, response)
 	}
@@ -99,23 +101,26 @@ func (f *fetchCall) readPartitions(ctx context.Context, maxBytes int) (hasBudget
 				err = kerr.OffsetOutOfRange
 			}
 		}
+		log := f.state.Log(f.reads[index].Log)
+		// A consumer from another history must validate its position, and not reset it as out of range.
+		err = cmp.Or(f.server.confirmHistory(f.node, log), err)
 		if err != nil {
 			f.failPartition(index, err)
 		} else {
-			f.addRecords(index, &result)
+			f.addRecords(index, &result, epoch.Encode(len(log.Recoveries), 0))
 		}
 	})
 	gateway.ChargeResponse(f.sizeBytes - formerBytes - grantedBytes)
 	return grantedBytes > 0
 }
 
-func (f *fetchCall) addRecords(index int, result *node.ReadResult) {
+func (f *fetchCall) addRecords(index int, result *node.ReadResult, leaderEpoch int32) {
 	response := f.responses[index]
 	response.HighWatermark = int64(result.EndOffset)
 	response.LastStableOffset = int64(result.EndOffset)
 	response.LogStartOffset = int64(result.FirstOffset)
 	formerBytes := len(response.RecordBatches)
-	response.RecordBatches = batch.AppendBatches(response.RecordBatches, result.Records)
+	response.RecordBatches = batch.AppendBatches(response.RecordBatches, result.Records, leaderEpoch)
 	addedBytes := len(response.RecordBatches) - formerBytes
 	f.sizeBytes += addedBytes
 	f.reads[index].MaxBytes -= addedBytes
@@ -130,7 +135,7 @@ func (f *fetchCall) failPartition(index int, err error) {
 	response.RecordBatches = response.RecordBatches[:0]
 	if leader, isKnown := findLeaderHint(f.node, f.state, f.reads[index].Log, err); isKnown {
 		response.CurrentLeader.LeaderID = int32(leader.Node)
-		response.CurrentLeader.LeaderEpoch = int32(leader.Term)
+		response.CurrentLeader.LeaderEpoch = computeLeaderEpoch(f.state.Log(f.reads[index].Log), leader)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/server/kafka/epoch"
 )
 
 // synchronizeTimeout limits how long unknown topics delay the metadata of known ones.
@@ -132,7 +133,7 @@ func describePartition(
 	if leader := leaders[log.ID]; isBroker(state.Node(leader.Node)) {
 		partition.ErrorCode = 0
 		partition.Leader = int32(leader.Node)
-		partition.LeaderEpoch = int32(leader.Term)
+		partition.LeaderEpoch = computeLeaderEpoch(log, leader)
 	}
 	for _, voter := range log.Voters {
 		broker := int32(voter.Node())
@@ -144,6 +145,10 @@ func describePartition(
 		}
 	}
 	return partition
+}
+
+func computeLeaderEpoch(log *catalog.Log, leader node.Leadership) int32 {
+	return epoch.Encode(len(log.Recoveries), leader.Term)
 }
 
 // isBroker reports whether member, which may be nil, serves Kafka clients.

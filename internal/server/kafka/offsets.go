@@ -9,10 +9,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server/kafka/batch"
+	"github.com/saltmarsh/weir/internal/server/kafka/epoch"
 )
 
 const (
@@ -59,9 +59,13 @@ func (s *Server) listOffsets(
 			result.Default()
 			result.Partition = partition.Partition
 			calls.start(func() {
-				log, err := sender.findPartition(state, catalog.RightRead, topic.Topic, partition.Partition)
+				log, err := sender.findReadableLog(state, topic.Topic, partition.Partition, partition.CurrentLeaderEpoch)
 				if err == nil {
-					err = findOffset(ctx, sender.node, log, partition.Timestamp, result)
+					err = findOffset(ctx, sender.node, log.ID, partition.Timestamp, result)
+				}
+				if err == nil {
+					result.LeaderEpoch = epoch.Encode(len(log.Recoveries), 0)
+					err = s.confirmHistory(sender.node, log)
 				}
 				result.ErrorCode = convertReadError(err)
 			})
@@ -99,32 +103,4 @@ func findOffset(ctx context.Context, localNode *node.Node, log ids.LogID, timest
 		return kerr.UnsupportedVersion
 	}
 	return nil
-}
-
-// findEpochOffsets answers a consumer's check for truncation. No leader removes a committed record, so every epoch is
-// valid up to the end of the log.
-func (s *Server) findEpochOffsets(
-	ctx context.Context, sender *call, request *kmsg.OffsetForLeaderEpochRequest,
-) *kmsg.OffsetForLeaderEpochResponse {
-	var query kmsg.ListOffsetsRequest
-	for _, topic := range request.Topics {
-		queried := kmsg.ListOffsetsRequestTopic{Topic: topic.Topic}
-		for _, partition := range topic.Partitions {
-			latest := kmsg.ListOffsetsRequestTopicPartition{Partition: partition.Partition, Timestamp: latestTimestamp}
-			queried.Partitions = append(queried.Partitions, latest)
-		}
-		query.Topics = append(query.Topics, queried)
-	}
-	response := kmsg.NewPtrOffsetForLeaderEpochResponse()
-	for topicIndex, topic := range s.listOffsets(ctx, sender, &query).Topics {
-		answer := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic}
-		for index, partition := range topic.Partitions {
-			answer.Partitions = append(answer.Partitions, kmsg.OffsetForLeaderEpochResponseTopicPartition{
-				ErrorCode: partition.ErrorCode, Partition: partition.Partition, EndOffset: partition.Offset,
-				LeaderEpoch: request.Topics[topicIndex].Partitions[index].LeaderEpoch,
-			})
-		}
-		response.Topics = append(response.Topics, answer)
-	}
-	return response
 }

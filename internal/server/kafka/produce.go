@@ -220,7 +220,7 @@ func (p *produceCall) fillResponse(localNode *node.Node, state *catalog.State) (
 			continue
 		}
 		response.CurrentLeader.LeaderID = int32(leader.Node)
-		response.CurrentLeader.LeaderEpoch = int32(leader.Term)
+		response.CurrentLeader.LeaderEpoch = computeLeaderEpoch(state.Log(partition.log), leader)
 		if hinted == nil {
 			hinted = map[ids.NodeID]bool{}
 		}

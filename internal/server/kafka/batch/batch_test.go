@@ -85,7 +85,7 @@ func FuzzParse(f *testing.F) {
 		for index := range stored {
 			stored[index].Record = decoded[index]
 		}
-		require.NoError(t, parsed.Parse(AppendBatches(nil, stored), 2*testLimitBytes, nil))
+		require.NoError(t, parsed.Parse(AppendBatches(nil, stored, 0), 2*testLimitBytes, nil))
 		require.Equal(t, converted, parsed.AppendRecords(nil))
 	})
 }

@@ -19,24 +19,24 @@ func ConvertTimestamp(unixNanos int64) (unixMilliseconds int64) {
 
 // AppendBatches appends records, whose offsets are consecutive, as uncompressed batches. A batch has one log append
 // time, so each millisecond starts another.
-func AppendBatches(output []byte, records []record.Stored) []byte {
+func AppendBatches(output []byte, records []record.Stored, leaderEpoch int32) []byte {
 	for len(records) > 0 {
 		timestamp := ConvertTimestamp(records[0].Timestamp)
 		count := 1
 		for count < len(records) && ConvertTimestamp(records[count].Timestamp) == timestamp {
 			count++
 		}
-		output = appendBatch(output, records[:count], timestamp)
+		output = appendBatch(output, records[:count], timestamp, leaderEpoch)
 		records = records[count:]
 	}
 	return output
 }
 
-// appendBatch names no leader epoch. Consumers use it only to detect truncation, and committed records never change.
-func appendBatch(output []byte, records []record.Stored, timestamp int64) []byte {
+func appendBatch(output []byte, records []record.Stored, timestamp int64, leaderEpoch int32) []byte {
 	start := len(output)
 	envelope := kmsg.RecordBatch{
-		FirstOffset: int64(records[0].Offset), PartitionLeaderEpoch: -1, Magic: magic, Attributes: logAppendTimeFlag,
+		FirstOffset: int64(records[0].Offset), PartitionLeaderEpoch: leaderEpoch,
+		Magic: magic, Attributes: logAppendTimeFlag,
 		LastOffsetDelta: int32(len(records) - 1), FirstTimestamp: timestamp, MaxTimestamp: timestamp,
 		ProducerID: -1, ProducerEpoch: -1, FirstSequence: -1, NumRecords: int32(len(records)),
 	}

@@ -12,15 +12,13 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/server/kafka/epoch"
 )
 
-// noOffset and noLeaderEpoch stand for absent values in an OffsetFetch response.
-const (
-	noOffset      = -1
-	noLeaderEpoch = -1
-)
+// noOffset stands for an absent cursor in an OffsetFetch response.
+const noOffset = -1
 
-// OffsetCommit sets the group's cursors. A cursor has no metadata and no leader epoch, so those are dropped.
+// OffsetCommit sets the group's cursors. A cursor has no metadata, so that is dropped.
 func (s *Service) OffsetCommit(
 	ctx context.Context, client Client, request *kmsg.OffsetCommitRequest,
 ) *kmsg.OffsetCommitResponse {
@@ -34,6 +32,7 @@ func (s *Service) OffsetCommit(
 		for _, partition := range topic.Partitions {
 			cursor := access.findCursor(partition.Partition)
 			cursor.offset = new(uint64(partition.Offset))
+			cursor.recoveryCount = epoch.CountRecoveries(partition.LeaderEpoch)
 			if partition.Offset < 0 && cursor.err == nil {
 				cursor.err = kerr.OffsetOutOfRange
 			}
@@ -122,10 +121,11 @@ func describeCursor(partition int32, cursor *partitionCursor, groupErr error) km
 		err = cmp.Or(groupErr, cursor.err)
 	}
 	result := kmsg.OffsetFetchResponseTopicPartition{
-		Partition: partition, Offset: noOffset, LeaderEpoch: noLeaderEpoch, Metadata: new(""), ErrorCode: GetErrorCode(err),
+		Partition: partition, Offset: noOffset, LeaderEpoch: epoch.Unknown, Metadata: new(""), ErrorCode: GetErrorCode(err),
 	}
 	if err == nil && cursor.offset != nil {
 		result.Offset = int64(*cursor.offset)
+		result.LeaderEpoch = epoch.Encode(cursor.recoveryCount, 0)
 	}
 	return result
 }

@@ -1,0 +1,92 @@
+package kafka
+
+import (
+	"context"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/server/kafka/epoch"
+)
+
+// checkClientEpoch fails if the leader that a client knows is from another history of log. The client then refreshes
+// its metadata, and validates its position with findEpochOffsets.
+func checkClientEpoch(log *catalog.Log, clientEpoch int32) error {
+	switch count := epoch.CountRecoveries(clientEpoch); {
+	case count == epoch.Unknown || count == len(log.Recoveries):
+		return nil
+	case count < len(log.Recoveries):
+		return kerr.FencedLeaderEpoch
+	default:
+		return kerr.UnknownLeaderEpoch
+	}
+}
+
+// confirmHistory fails unless what the local replica has just returned belongs to the last history in log.
+func (s *Server) confirmHistory(localNode *node.Node, log *catalog.Log) error {
+	current := s.config.Cluster.Catalog().Log(log.ID)
+	if current == nil || len(current.Recoveries) != len(log.Recoveries) {
+		return kerr.NotLeaderForPartition
+	}
+	if len(log.Recoveries) > 0 && localNode.FindReplicaID(log.ID) != current.ReplicaOn(s.config.Cluster.NodeID()) {
+		return kerr.NotLeaderForPartition
+	}
+	return nil
+}
+
+// findEpochOffsets answers a consumer's check for truncation. An epoch is valid up to the lowest offset of any later
+// forced recovery, and otherwise up to the end of the log.
+func (s *Server) findEpochOffsets(
+	ctx context.Context, sender *call, request *kmsg.OffsetForLeaderEpochRequest,
+) *kmsg.OffsetForLeaderEpochResponse {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	state := s.config.Cluster.Catalog()
+	response := kmsg.NewPtrOffsetForLeaderEpochResponse()
+	calls := newCallGroup()
+	for _, topic := range request.Topics {
+		results := make([]kmsg.OffsetForLeaderEpochResponseTopicPartition, len(topic.Partitions))
+		for index, partition := range topic.Partitions {
+			result := &results[index]
+			result.Default()
+			result.Partition = partition.Partition
+			calls.start(func() {
+				log, err := sender.findReadableLog(state, topic.Topic, partition.Partition, partition.CurrentLeaderEpoch)
+				if err == nil {
+					result.LeaderEpoch = partition.LeaderEpoch
+					result.EndOffset, err = s.findEpochEnd(ctx, sender.node, log, partition.LeaderEpoch)
+				}
+				result.ErrorCode = convertReadError(err)
+			})
+		}
+		answer := kmsg.OffsetForLeaderEpochResponseTopic{Topic: topic.Topic, Partitions: results}
+		response.Topics = append(response.Topics, answer)
+	}
+	calls.wait()
+	return response
+}
+
+func (s *Server) findEpochEnd(ctx context.Context, localNode *node.Node, log *catalog.Log, queried int32) (int64, error) {
+	result, err := readOffsets(ctx, localNode, log.ID)
+	if err != nil {
+		return -1, err
+	}
+	limits := []uint64{result.EndOffset}
+	if count := epoch.CountRecoveries(queried); count != epoch.Unknown && count < len(log.Recoveries) {
+		limits = append(limits, log.ListRecoveryOffsets()[count:]...)
+	}
+	return int64(slices.Min(limits)), s.confirmHistory(localNode, log)
+}
+
+// findReadableLog returns the log of a partition that the sender may read in the history of clientEpoch.
+func (c *call) findReadableLog(state *catalog.State, topic string, index, clientEpoch int32) (*catalog.Log, error) {
+	id, err := c.findPartition(state, catalog.RightRead, topic, index)
+	if err != nil {
+		return nil, err
+	}
+	log := state.Log(id)
+	return log, checkClientEpoch(log, clientEpoch)
+}
