@@ -49,7 +49,8 @@ func (n *Node) publishHealth(table health.Table) {
 	previous := n.health.Swap(&table)
 	if local := table[self]; local.State != previous.Find(self).State {
 		n.config.Logger.Warn("node health changed", "is_degraded", local.State == health.Degraded, "cause", local.Cause,
-			"round_trip", local.RoundTrip, "fsync_delay", local.FsyncDelay, "apply_delay", local.ApplyDelay)
+			"round_trip", local.RoundTrip, "packet_loss_percent", local.PacketLossPercent,
+			"fsync_delay", local.FsyncDelay, "apply_delay", local.ApplyDelay)
 	}
 	for node, report := range table {
 		if report.State == health.Failed || node == self && report.State == health.Degraded {

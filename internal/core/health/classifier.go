@@ -18,6 +18,8 @@ const (
 	// recoveryDuration is how long a degraded node must be fast to become healthy. Fast time cancels slow time in the
 	// ratio of the two durations, so a fault that is present for over a sixth of the time counts as a lasting one.
 	recoveryDuration = 5 * onsetDuration
+	// jitterDivisor discounts a round trip that has not lasted. A contended virtual machine has many of 20 to 30 ms.
+	jitterDivisor = 4
 )
 
 // criterion is one result in which nodes are compared. A node is slow if its value exceeds both ratio times the
@@ -54,6 +56,8 @@ type Observation struct {
 	HasVerdict bool
 	// RoundTrip is the latest on the replication connection, including the wait behind entries. 0 means unknown.
 	RoundTrip time.Duration
+	// MinRoundTrip is the lowest of the last few.
+	MinRoundTrip time.Duration
 	// Silence is how long the peer has not answered.
 	Silence time.Duration
 }
@@ -74,18 +78,21 @@ type Classifier struct {
 
 // Classify returns the reports of the local node and of peers, with their verdicts. elapsed is the time since the last call.
 func (c *Classifier) Classify(elapsed time.Duration, local Report, peers []Observation) Table {
-	var roundTrips, responseTimes []time.Duration
+	var roundTrips, lastingRoundTrips, responseTimes []time.Duration
 	for i := range peers {
 		responseTimes = append(responseTimes, peers[i].getResponseTime())
 		if peers[i].RoundTrip > 0 {
 			roundTrips = append(roundTrips, peers[i].RoundTrip)
+			lastingRoundTrips = append(lastingRoundTrips, max(peers[i].MinRoundTrip, peers[i].RoundTrip/jitterDivisor))
 		}
 	}
 	// A leader commits with the faster half of its followers.
 	local.RoundTrip = findMedian(roundTrips)
 	c.responseTime = max(findMedian(responseTimes), decayValue(c.responseTime, elapsed, failureDelay))
 	c.updateReferences(elapsed, peers)
-	c.updateEvidence(elapsed, c.findCause(&local))
+	lasting := local
+	lasting.RoundTrip = findMedian(lastingRoundTrips)
+	c.updateEvidence(elapsed, c.findCause(&lasting))
 
 	table := make(Table, len(peers)+1)
 	table[c.Node] = addVerdict(local, c.cause)

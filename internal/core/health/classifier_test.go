@@ -11,8 +11,8 @@ const stepDuration = 50 * time.Millisecond
 
 func observePeers(report Report, roundTrip time.Duration) []Observation {
 	return []Observation{
-		{Node: 2, Report: report, HasVerdict: true, RoundTrip: roundTrip},
-		{Node: 3, Report: report, HasVerdict: true, RoundTrip: roundTrip},
+		{Node: 2, Report: report, HasVerdict: true, RoundTrip: roundTrip, MinRoundTrip: roundTrip},
+		{Node: 3, Report: report, HasVerdict: true, RoundTrip: roundTrip, MinRoundTrip: roundTrip},
 	}
 }
 
@@ -44,6 +44,16 @@ func TestNodeIsDegradedOnlyWhileSlowerThanItsPeers(t *testing.T) {
 		peers = observePeers(fast, fast.RoundTrip)
 		require.Equal(t, Degraded, classifyFor(c, recoveryDuration-stepDuration, fast, peers)[1].State)
 		require.Equal(t, Healthy, classifyFor(c, stepDuration, fast, peers)[1].State)
+	}
+}
+
+func TestJitterDegradesANodeOnlyIfItIsLarge(t *testing.T) {
+	for roundTrip, expected := range map[time.Duration]State{30 * time.Millisecond: Healthy, 90 * time.Millisecond: Degraded} {
+		peers := observePeers(Report{RoundTrip: 3 * time.Millisecond}, 3*time.Millisecond)
+		for i := range peers {
+			peers[i].RoundTrip = roundTrip
+		}
+		require.Equal(t, expected, classifyFor(&Classifier{Node: 1}, time.Minute, Report{}, peers)[1].State)
 	}
 }
 

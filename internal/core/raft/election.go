@@ -10,6 +10,8 @@ import (
 const (
 	// fastPreVoteCount is the number of consecutive pre-votes after which they are sent less often.
 	fastPreVoteCount = 30
+	// yieldedPreVoteCount is the number of pre-votes after which a replica no longer yields to a rival, which may be unable to win.
+	yieldedPreVoteCount = 4
 	// maxElectionBackoff limits the doubling of the election timeout, which lets slow disks elect a leader.
 	maxElectionBackoff = 4
 )
@@ -214,12 +216,25 @@ func (r *Raft) handlePreVote(m *Message) {
 	isLogGrowing := r.Leader() != 0 && r.election.preVoteCount > 1
 	if isOpen && (r.isUpToDate(m) || isLogGrowing) {
 		r.sendBallot(MessagePreVoteResponse, m.From, r.computeBallotFlags(m.position()), m.Term, m.Sequence)
+		r.yieldTo(m.From)
 		return
 	}
 	r.sendBallot(MessagePreVoteResponse, m.From, FlagReject, r.term, m.Sequence)
 	if isOpen {
 		r.campaignAtOnce()
 	}
+}
+
+// yieldTo skips one pre-vote after a grant to rival, because two candidates would split the vote. Of two replicas whose
+// requests have crossed, the one with the lower ID continues.
+func (r *Raft) yieldTo(rival ids.ReplicaID) {
+	e := &r.election
+	if e.preVoteCount >= yieldedPreVoteCount || r.role == RolePreCandidate && r.id < rival {
+		return
+	}
+	r.role = RoleFollower
+	e.preVoteCount++
+	e.deadline = r.now + r.randomize(r.options.CampaignInterval)
 }
 
 // campaignAtOnce skips the campaign delay of a replica that has just refused a candidate with a shorter log.

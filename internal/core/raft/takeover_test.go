@@ -63,3 +63,16 @@ func TestFailedLeaderIsReplacedWhileItsLogGrows(t *testing.T) {
 	}
 	require.Len(t, c.listLeaders(2, 3), 1)
 }
+
+func TestCrossingPreVotesDoNotSplitTheVote(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.connect(2, 3)
+	c.setSuspected(2, 1, true)
+	c.setSuspected(3, 1, true)
+	c.settle()
+	c.now += time.Second
+	c.replicas[2].Tick(c.now)
+	c.replicas[3].Tick(c.now)
+	c.settle()
+	require.Len(t, c.listLeaders(2, 3), 1)
+}

@@ -87,6 +87,7 @@ func (d *detector) observeSample(sample transport.PeerSample) {
 		p.observation.HasVerdict = beat.Version >= 2
 	}
 	p.observation.RoundTrip = sample.RoundTrip
+	p.observation.MinRoundTrip = sample.MinRoundTrip
 	p.probeEcho.observe(sample.ProbeEcho, now)
 	for lane := range transport.LaneCount {
 		p.received[lane].observe(sample.Activity[lane], now)

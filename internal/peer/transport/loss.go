@@ -26,7 +26,8 @@ type peerLoss struct {
 func (p *peerLoss) addSample(lane Lane, c *connection, counts socket.TCPInfo) {
 	if p.connections[lane] == c {
 		p.sent += float64(counts.SentCount - p.counts[lane].SentCount)
-		p.retransmitted += float64(counts.RetransmittedCount - p.counts[lane].RetransmittedCount)
+		change := int32(counts.RetransmittedCount - p.counts[lane].RetransmittedCount)
+		p.retransmitted = max(p.retransmitted+float64(change), 0)
 	}
 	p.connections[lane], p.counts[lane] = c, counts
 }

@@ -85,13 +85,15 @@ type PeerSample struct {
 	// RoundTrip is that of the latest answered probe, and ProbeEcho changes with each. Both are 0 until the first.
 	RoundTrip time.Duration
 	ProbeEcho uint64
+	// MinRoundTrip is the lowest of the last four answered probes, or 0.
+	MinRoundTrip time.Duration
 }
 
 // SamplePeers appends a sample of every peer to samples.
 func (t *Transport) SamplePeers(samples []PeerSample) []PeerSample {
 	for _, p := range *t.peers.Load() {
 		sample := PeerSample{Node: p.id, BootEpoch: p.bootEpoch.Load(), Refused: p.refused.Load()}
-		sample.RoundTrip, sample.ProbeEcho = p.prober.getSample()
+		p.prober.fillSample(&sample)
 		if heartbeat := p.heartbeat.Load(); heartbeat != nil {
 			sample.Heartbeat = *heartbeat
 		}

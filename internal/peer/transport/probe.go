@@ -5,6 +5,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,7 +27,8 @@ type prober struct {
 	mutex       sync.Mutex
 	received    probe
 	receiveTime time.Duration
-	roundTrip   time.Duration
+	// roundTrips has the newest first.
+	roundTrips [4]time.Duration
 }
 
 func (p *prober) readClock() time.Duration { return time.Since(p.origin) + 1 }
@@ -51,14 +53,17 @@ func (p *prober) handleProbe(payload []byte) {
 	p.receiveTime = p.readClock()
 	// An echo for an earlier process of this node has a time beyond this clock.
 	if roundTrip := p.receiveTime - received.EchoedTime - received.EchoDelay; received.EchoedTime > 0 && roundTrip > 0 {
-		p.roundTrip = roundTrip
+		copy(p.roundTrips[1:], p.roundTrips[:])
+		p.roundTrips[0] = roundTrip
 	}
 }
 
-func (p *prober) getSample() (roundTrip time.Duration, echo uint64) {
+func (p *prober) fillSample(sample *PeerSample) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.roundTrip, uint64(p.received.EchoedTime)
+	sample.RoundTrip = p.roundTrips[0]
+	sample.MinRoundTrip = slices.Min(p.roundTrips[:])
+	sample.ProbeEcho = uint64(p.received.EchoedTime)
 }
 
 // SendProbe queues a heartbeat on LaneReplication without blocking. It updates the peer's PeerSample.RoundTrip.

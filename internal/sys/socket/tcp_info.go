@@ -8,7 +8,8 @@ import (
 
 // TCPInfo holds the kernel's statistics of one connection. Only Linux provides them.
 type TCPInfo struct {
-	// SentCount counts data segments, and includes RetransmittedCount.
+	// SentCount counts data segments, and includes RetransmittedCount. That falls again when the receiver reports a
+	// retransmission as a duplicate, because the segment was then only late.
 	SentCount, RetransmittedCount uint32
 	// RoundTrip is a moving average, which includes queueing. MinRoundTrip is the lowest of the last minutes.
 	RoundTrip, MinRoundTrip time.Duration
