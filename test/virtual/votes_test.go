@@ -65,6 +65,7 @@ func TestRollbackWithoutTraceYieldsToAReachableVoter(t *testing.T) {
 			node.Start()
 		}
 		appendAtOffset(t, c, "after the restart", 2)
+		c.Network.SetInterface(leader.Name, network.Conditions{}, network.Conditions{})
 		c.WaitUntilHealthy()
 		c.VerifyReplicas()
 	})
