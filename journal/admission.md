@@ -62,6 +62,7 @@ twice as long.
 | A registration that needs no commit is no sample. It had set the base delay to zero | 200 ms fsyncs with retries: 41%, then 100% |
 | One probe raises the base delay by at most a quarter and 40 ms, and one sample by 20 ms; an idle class of I/O saves less | 3 MB/s at 3x, runs with timeouts: 3 of 8, then 2 of 36 (together) |
 | Balancing sends no leader to a node whose four fsyncs outlast the wait for a hand-over | 400 ms fsyncs at 10 MB/s, runs with a miss: 32 of 36, then 0 of 24 |
+| A leader with a backlogged WAL hands over only to a node whose fsyncs are four times faster | 1 MB appends at 3x, runs in which quiet logs missed over 1%: 5 of 42, then 0 of 48 |
 | The client's stall timeout and the timeout of a retry allow for its round trip | 400 ms fsyncs at 10 MB/s: timeouts until the end, then none after 3 s (the second change alone) |
 
 Wrong guesses:

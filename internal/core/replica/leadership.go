@@ -176,6 +176,11 @@ func (r *Replica) isHealthy(follower *raft.FollowerStatus) bool {
 }
 
 func (r *Replica) canReplaceDegraded(follower *raft.FollowerStatus) bool {
+	// Without a verdict nothing has compared the disks, and under overload every WAL is backlogged.
+	local := r.getLocalHealth()
+	if local.State == health.Healthy && r.host.GetHealth(follower.ID.Node()).FsyncDelay*healthierRatio > local.FsyncDelay {
+		return false
+	}
 	return r.isHealthy(follower) && r.computeBacklogPercent(follower.Applied) < slowBacklogPercent
 }
 

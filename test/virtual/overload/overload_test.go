@@ -73,7 +73,7 @@ func TestThreeTimesTheDisksRateKeepsGoodputAndQuietLogs(t *testing.T) {
 		diskBytesPerSecond, recordBytes, seconds int
 	}{
 		"small appends":   {10e6, 8192, 23},
-		"appends of 1 MB": {60e6, 1e6, 8},
+		"appends of 1 MB": {60e6, 1e6, 13},
 	} {
 		t.Run(name, func(t *testing.T) {
 			peakRate := computePeakRate(test.diskBytesPerSecond, test.recordBytes)
