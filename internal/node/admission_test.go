@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/replica"
 )
 
 type collectingSink chan AppendResult
@@ -21,7 +22,7 @@ func TestStalledShardRefusesAppendsWithoutEncodingThem(t *testing.T) {
 	c := startTestCluster(t)
 	leader := c.nodes[c.appendRecords(0, 1, 10)]
 	stalled, resumed := make(chan struct{}), make(chan struct{})
-	leader.findShard(testLog).inbox.addTask(func() { close(stalled); <-resumed })
+	leader.FindReplica(testLog).Post(func(*replica.Replica) { close(stalled); <-resumed })
 	<-stalled
 	appends := make([]Append, 1000)
 	for i := range appends {

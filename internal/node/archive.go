@@ -29,7 +29,7 @@ func (n *Node) ArchiveReplicas(origins []archive.Origin) map[ids.LogID]error {
 	defer n.lifecycleMutex.Unlock()
 	errs := map[ids.LogID]error{}
 	for _, origin := range origins {
-		if err := n.stopReplica(origin.Log); err != nil {
+		if err := n.StopReplica(origin.Log); err != nil {
 			errs[origin.Log] = err
 		}
 	}

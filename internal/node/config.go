@@ -15,11 +15,7 @@ import (
 	"github.com/saltmarsh/weir/internal/sys/socket"
 )
 
-const (
-	defaultMaxAppendBytes = 1 << 20
-	coresPerShard         = 2
-	maxShards             = 4
-)
+const defaultMaxAppendBytes = 1 << 20
 
 // Config configures a Node. A zero limit takes its default.
 type Config struct {
@@ -109,9 +105,4 @@ func (c Config) deriveLimits() flow.Limits {
 	limits.MaxEntryBytes = int64(c.MaxAppendBytes + sequencer.MaxHeaderBytes)
 	limits.ThrottleWriters = c.ThrottleWriters
 	return limits
-}
-
-// computeShardCount leaves half of the cores to the goroutines that feed the shards and drain them.
-func (c Config) computeShardCount() int {
-	return min(max(c.ThreadCount/coresPerShard, 1), maxShards)
 }

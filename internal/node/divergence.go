@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -110,14 +111,13 @@ func (n *Node) CompareDigests(digests []ReplicaDigest) (matchingLogs []ids.LogID
 
 func (n *Node) stopDivergedReplica(other ReplicaDigest, cause error) {
 	// A replica that no longer runs needs no stop.
-	_ = n.callReplica(other.Log, func(hosted *hostedReplica) error {
+	_ = n.ModifyReplica(other.Log, func(r *replica.Replica) {
 		// A forced recovery may have removed the other replica during the comparison.
-		if slices.Contains(hosted.replica.Status().Configuration.Members(), other.Replica) {
+		if slices.Contains(r.Status().Configuration.Members(), other.Replica) {
 			n.config.Logger.Error("the replicas of a log have diverged; it is stopped until 'weir log recover'",
 				"log", other.Log, "other_replica", other.Replica, "error", cause)
-			hosted.touch().MarkDiverged()
+			r.MarkDiverged()
 		}
-		return nil
 	})
 	n.saveDivergenceMark(other.Log)
 }

@@ -1,26 +1,8 @@
 // Package node runs all replicas of one machine. It connects the pure state machines of package replica to the
 // WAL, the transport, the failure detector, the apply engine and snapshot transfers.
 //
-// # Shards
-//
-// Each replica belongs to one shard, chosen by its log ID. Everything reaches a shard through its inbox, and only
-// the event loop touches its replicas. One iteration of the loop takes the inboxes, steps the replicas, and then
-// emits one frame per peer and lane, the WAL batches, and one call per append sink. The batches therefore grow
-// with the load, and the cost per append falls. An iteration with much work runs the shards concurrently, each
-// with frames of its own.
-//
-// One goroutine at a time owns the loop. A goroutine that delivers a few inputs to an idle loop (a client's
-// stream, a peer's replication lane, the WAL's writer) runs the iteration itself, which saves a wake-up. All other
-// iterations run on the loop's goroutine. "A shard's goroutine" means the one that runs it in this iteration.
-//
-// A shard never blocks on disk, network or apply. Reads of the store and of the WAL run on the goroutine of the
-// caller or on a loader goroutine.
-//
-// # Bounds
-//
-// Queued appends beyond a shard's limit get busy. Queued entries from peers beyond the limit stall that peer's
-// replication lane, but not its control lane. Reads share one memory budget and wait for it. Link resets and
-// suspicions merge per peer, and reach a bounded number of replicas in each iteration.
+// This package has the wiring and the lifecycle of replicas. Package shard drives those that run, and package
+// reader serves reads. Neither imports this one.
 //
 // The methods of Node are safe for concurrent use.
 package node

@@ -49,7 +49,7 @@ func (n *Node) SetFaults(faults Faults) error {
 	}
 	n.engine.SetThrottle(n.applyThrottle)
 	if faults.ClockOffset != nil {
-		n.clockOffset.Store(int64(*faults.ClockOffset))
+		n.SetClockOffset(*faults.ClockOffset)
 	}
 	for _, peer := range faults.DropFrom {
 		n.transport.DropFrom(peer)
@@ -70,7 +70,7 @@ func (n *Node) ClearFaults() error {
 	n.faultFS.SetFaults(vfs.Faults{})
 	n.applyThrottle = engine.Throttle{}
 	n.engine.SetThrottle(n.applyThrottle)
-	n.clockOffset.Store(0)
+	n.SetClockOffset(0)
 	n.transport.ClearFaults()
 	return nil
 }

@@ -45,7 +45,7 @@ func (n *Node) FindStoredOffsets(log ids.LogID) (offsets StoredOffsets, err erro
 // ForceSoleVoter, and otherwise 0.
 func (n *Node) FindForcedTerm(ctx context.Context, log ids.LogID) (uint64, error) {
 	var status replica.Status
-	if err := n.inspectReplica(ctx, log, false, func(r *replica.Replica) { status = r.Status() }); err != nil {
+	if err := n.InspectReplica(ctx, log, false, func(r *replica.Replica) { status = r.Status() }); err != nil {
 		return 0, err
 	}
 	soleVoter := raft.Configuration{Voters: []ids.ReplicaID{status.ID}}
@@ -62,9 +62,8 @@ func (n *Node) ForceSoleVoter(ctx context.Context, log ids.LogID, settings catal
 		return fmt.Errorf("adopt the stored records of log=%d: %w", log, err)
 	}
 	defer n.saveDivergenceMark(log)
-	return n.callReplica(log, func(hosted *hostedReplica) error {
-		hosted.touch().ForceSoleVoter()
-		return nil
+	return n.ModifyReplica(log, func(r *replica.Replica) {
+		r.ForceSoleVoter()
 	})
 }
 

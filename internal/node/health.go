@@ -27,8 +27,8 @@ func (n *Node) measureHealth() health.Report {
 	report := health.Report{
 		FsyncDelay: n.wal.SyncDelay(),
 		ApplyDelay: n.engine.Delay(),
-		QueueDelay: n.loop.progress.getQueueDelay(n.now()),
-		ShardStall: n.loop.progress.getStall(n.now()),
+		QueueDelay: n.MeasureQueueDelay(),
+		ShardStall: n.MeasureStall(),
 		// The entry limit may be the nearer one, so the backlog travels as a share of the byte limit.
 		BacklogLimitBytes: n.pool.Limits().NodeBacklog.Bytes,
 		DiskFreeBytes:     n.diskFreeBytes.Load(),
@@ -54,7 +54,7 @@ func (n *Node) publishHealth(table health.Table) {
 	}
 	for node, report := range table {
 		if report.State == health.Failed || node == self && report.State == health.Degraded {
-			n.postPeerEvent(self)
+			n.PostPeerEvent(self)
 			return
 		}
 	}
@@ -62,7 +62,7 @@ func (n *Node) publishHealth(table health.Table) {
 
 func (n *Node) getHealth(node ids.NodeID) health.Report { return n.health.Load().Find(node) }
 
-func (n *Node) handlePeerChange(peer ids.NodeID, _ liveness.PeerStatus) { n.postPeerEvent(peer) }
+func (n *Node) handlePeerChange(peer ids.NodeID, _ liveness.PeerStatus) { n.PostPeerEvent(peer) }
 
 func (n *Node) getPeerStatus(peer ids.NodeID) liveness.PeerStatus { return n.monitor.Load().Peer(peer) }
 
@@ -121,11 +121,11 @@ func (n *Node) Health() Health {
 		ApplyDelay:        measured.ApplyDelay,
 		Overloaded:        n.IsOverloaded(),
 		PacketLossPercent: int(measured.PacketLossPercent),
-		AppendP99:         n.computeAppendP99(),
+		AppendP99:         n.ComputeAppendP99(),
 		BacklogBytes:      uint64(n.pool.Backlog().Bytes),
 		DiskFreeBytes:     uint64(measured.DiskFreeBytes),
 		WALBytes:          uint64(n.wal.SizeBytes()),
-		EntryCacheBytes:   uint64(n.computeCacheBytes()),
+		EntryCacheBytes:   uint64(n.ComputeCacheBytes()),
 	}
 	for peer, status := range n.monitor.Load().Peers() {
 		if status.IsSuspected() {
@@ -134,11 +134,4 @@ func (n *Node) Health() Health {
 	}
 	slices.Sort(summary.SuspectedNodes)
 	return summary
-}
-
-func (n *Node) computeCacheBytes() (sizeBytes int64) {
-	for _, s := range n.shards {
-		sizeBytes += s.cache.SizeBytes()
-	}
-	return sizeBytes
 }

@@ -10,11 +10,12 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/node/reader"
 )
 
 // Each append holds two records, and the key matches in several pages of the tail and in the store.
 func TestLookupKeyPagesThroughTheUnappliedEntries(t *testing.T) {
-	const appliedCount, recordCount = 20, 20 + 8*lookupPageEntries
+	const appliedCount, recordCount = 20, 20 + 8*reader.LookupPageEntries
 	c := startTestCluster(t)
 	leaderID := c.appendRecords(0, appliedCount, 10)
 	c.checkHashes(leaderID)
@@ -51,7 +52,7 @@ func TestLookupKeyPagesThroughTheUnappliedEntries(t *testing.T) {
 		require.Equal(t, expected, actual, "query=%+v", query)
 	}
 	var candidates []checkpoint.CommittedEntry
-	require.NoError(t, c.nodes[leaderID].inspectReplica(t.Context(), testLog, false, func(r *replica.Replica) {
+	require.NoError(t, c.nodes[leaderID].InspectReplica(t.Context(), testLog, false, func(r *replica.Replica) {
 		candidates = r.TailByKey([]byte("absent"), math.MaxUint64, recordCount)
 	}))
 	require.Empty(t, candidates, "the filter spares a lookup the payloads of other keys")

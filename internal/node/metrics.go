@@ -5,16 +5,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/node/shard"
 )
 
 // metrics holds the node's instruments. None has a label per log, so their number is constant.
 type metrics struct {
 	registry *prometheus.Registry
 
-	pauses, snapshotsInstalled, elections, leaderTransfers prometheus.Counter
-	appendsBusy, appendsTimedOut                           prometheus.Counter
-	repairedBytes, scrubFailures                           prometheus.Counter
-	appendSeconds, fsyncSeconds                            prometheus.Histogram
+	shards                       shard.Metrics
+	repairedBytes, scrubFailures prometheus.Counter
+	fsyncSeconds                 prometheus.Histogram
 }
 
 func newMetrics(n *Node) *metrics {
@@ -38,7 +38,7 @@ func newMetrics(n *Node) *metrics {
 	registerAdmissionMetrics(factory, n.admission)
 	addGauge("weir_wal_size_bytes", "Disk space of the write-ahead log.", func() int64 { return n.wal.SizeBytes() })
 	addGauge("weir_memory_budget_percent", "Share of the entry cache, the write buffer and admission that is in force. Below 100, memory is short.", n.budgetPercent.Load)
-	addGauge("weir_entry_cache_bytes", "Entry payloads in memory.", n.computeCacheBytes)
+	addGauge("weir_entry_cache_bytes", "Entry payloads in memory.", n.ComputeCacheBytes)
 	addGauge("weir_packet_loss_percent", "Share of recent TCP segments to most peers that were retransmissions.", n.packetLossPercent.Load)
 	addGauge("weir_disk_free_bytes", "Free space of the data directory's file system.", n.diskFreeBytes.Load)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "weir_wal_fsync_delay_seconds", Help: "Recent fsync time of the write-ahead log, including an fsync that has not returned."},
@@ -62,19 +62,21 @@ func newMetrics(n *Node) *metrics {
 	addStateGauge("weir_state_budget_bytes", "Budget of `weir_state_bytes`. One log can fill three quarters of it.",
 		func(resource flow.Resource) int64 { return n.pool.BudgetBytes(resource) })
 	registerDiskMetrics(factory, n.disk)
-	registry.MustRegister(replicaCollector{n})
+	registry.MustRegister(shard.NewCollector(n.Set))
 	return &metrics{
-		registry:           registry,
-		pauses:             newCounter("weir_replica_pauses_total", "Times that a replica on the node stopped replicating and needed a snapshot."),
-		snapshotsInstalled: newCounter("weir_snapshots_installed_total", "Snapshots installed on the node."),
-		elections:          newCounter("weir_elections_total", "Campaigns after a suspected failure."),
-		leaderTransfers:    newCounter("weir_leader_transfers_total", "Leadership transfers that the node's leaders began."),
-		appendsBusy:        newCounter("weir_appends_busy_total", "Appends refused by flow control."),
-		appendsTimedOut:    newCounter("weir_appends_timed_out_total", "Appends that ended with an unknown outcome."),
-		repairedBytes:      newCounter("weir_store_repaired_bytes_total", "Damaged stored bytes rewritten from other replicas."),
-		scrubFailures:      newCounter("weir_store_scrub_failures_total", "Replicas whose stored bytes could not be verified or repaired."),
-		appendSeconds:      newHistogram("weir_append_duration_seconds", "Time from the arrival of an append at its leader to its commit."),
-		fsyncSeconds:       newHistogram("weir_wal_fsync_duration_seconds", "Duration of a group commit of the write-ahead log."),
+		registry: registry,
+		shards: shard.Metrics{
+			Pauses:             newCounter("weir_replica_pauses_total", "Times that a replica on the node stopped replicating and needed a snapshot."),
+			SnapshotsInstalled: newCounter("weir_snapshots_installed_total", "Snapshots installed on the node."),
+			Elections:          newCounter("weir_elections_total", "Campaigns after a suspected failure."),
+			LeaderTransfers:    newCounter("weir_leader_transfers_total", "Leadership transfers that the node's leaders began."),
+			AppendsBusy:        newCounter("weir_appends_busy_total", "Appends refused by flow control."),
+			AppendsTimedOut:    newCounter("weir_appends_timed_out_total", "Appends that ended with an unknown outcome."),
+			AppendSeconds:      newHistogram("weir_append_duration_seconds", "Time from the arrival of an append at its leader to its commit."),
+		},
+		repairedBytes: newCounter("weir_store_repaired_bytes_total", "Damaged stored bytes rewritten from other replicas."),
+		scrubFailures: newCounter("weir_store_scrub_failures_total", "Replicas whose stored bytes could not be verified or repaired."),
+		fsyncSeconds:  newHistogram("weir_wal_fsync_duration_seconds", "Duration of a group commit of the write-ahead log."),
 	}
 }
 

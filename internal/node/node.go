@@ -12,14 +12,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node/memory"
+	"github.com/saltmarsh/weir/internal/node/reader"
+	"github.com/saltmarsh/weir/internal/node/shard"
 	"github.com/saltmarsh/weir/internal/peer/liveness"
 	"github.com/saltmarsh/weir/internal/peer/snapshot"
 	"github.com/saltmarsh/weir/internal/peer/transport"
@@ -32,8 +32,16 @@ import (
 	"github.com/saltmarsh/weir/internal/sys/pace"
 )
 
+// ErrStateLost means that the directory lacks state that this node once made durable. The node must not run
+// under its NodeID again.
+var ErrStateLost = errors.New("data directory has lost durable state")
+
 // Node hosts the replicas of one machine.
 type Node struct {
+	// Set serves the requests to running replicas, and Reader the reads of records.
+	*shard.Set
+	*reader.Reader
+
 	config Config
 	// startTime is the zero of the node's monotonic clock. It lies before Open, so the clock never reads 0.
 	startTime time.Time
@@ -58,14 +66,7 @@ type Node struct {
 	// recoveredCatalogPosition is constant after Open.
 	recoveredCatalogPosition CatalogPosition
 
-	shards []*shard
-	loop   *eventLoop
-	// hasDurableWrites means that the current group commit has a batch of a shard.
-	hasDurableWrites    atomic.Bool
-	loadSlots           *semaphore.Weighted
-	deferrableLoadCount atomic.Int32
-	readBudget          *semaphore.Weighted
-	damagedLogs         chan ids.LogID
+	damagedLogs chan ids.LogID
 	// budgetPercent is below 100 while memory is short; see resizeBudgets.
 	budgetPercent atomic.Int64
 
@@ -76,9 +77,7 @@ type Node struct {
 	// recovered has the state of the replicas that the WAL holds and that have not been started.
 	recovered map[ids.LogID]*wal.LogState
 	// divergenceMarks has the replicas that the WAL marks as diverged.
-	divergenceMarks map[ids.LogID]ids.ReplicaID
-	// replicas maps ids.LogID to *hostedReplica.
-	replicas                              sync.Map
+	divergenceMarks                       map[ids.LogID]ids.ReplicaID
 	isRollbackPossible, hasRemovedOrphans atomic.Bool
 
 	// healthMutex orders the writers of health.
@@ -91,7 +90,6 @@ type Node struct {
 	faultFS       *vfs.FaultFS
 	faultMutex    sync.Mutex
 	applyThrottle engine.Throttle
-	clockOffset   atomic.Int64
 
 	closeOnce sync.Once
 	closeErr  error
@@ -101,7 +99,6 @@ type Node struct {
 // ErrStateLost if the WAL is corrupt or missing.
 func Open(config Config) (*Node, error) {
 	config = config.withDefaults()
-	loadBudgetBytes := budget.WALLoads.ComputeBytes(config.MemoryLimit)
 	n := &Node{
 		config:      config,
 		startTime:   time.Now().Add(-time.Second),
@@ -111,14 +108,13 @@ func Open(config Config) (*Node, error) {
 		damagedLogs: make(chan ids.LogID, repairQueueLength),
 		pool:        flow.NewPool(config.deriveLimits()),
 		admission:   admission.NewShared(config.deriveLimits().UncommittedBytes),
-		loadSlots:   semaphore.NewWeighted(min(max(loadBudgetBytes/loadBytes, 1), maxConcurrentLoads)),
-		readBudget:  semaphore.NewWeighted(max(budget.RunningReads.ComputeBytes(config.MemoryLimit), maxReadBytes)),
 	}
 	if config.FaultInjection {
 		n.faultFS = config.FS.(*vfs.FaultFS)
 	}
 	n.replicaSeeds.Seed(config.Seed, uint64(config.NodeID))
 	n.budgetPercent.Store(100)
+	n.Set = n.newShardSet()
 	n.metrics = newMetrics(n)
 	// Archives outlast the node's ID, so they are beside its directory.
 	archivePath := filepath.Join(filepath.Dir(config.Directory), archive.DirectoryName)
@@ -214,14 +210,10 @@ func (n *Node) openTransport(witnesses []byte) error {
 
 func (n *Node) start() {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	shardCount := n.config.computeShardCount()
-	n.loop = newEventLoop(n, shardCount)
-	for range shardCount {
-		n.shards = append(n.shards, newShard(n, n.pool.Limits().EntryCacheBytes/int64(shardCount)))
-	}
 	for log := range n.recovered {
-		n.findShard(log).unstartedLogs[log] = true
+		n.MarkUnstarted(log)
 	}
+	n.Reader = n.newReader()
 	n.measureDiskSpace()
 	n.health.Store(&health.Table{n.config.NodeID: n.measureHealth()})
 	n.monitor.Store(liveness.Start(liveness.Config{
@@ -232,7 +224,8 @@ func (n *Node) start() {
 		Transport: n.transport, Store: snapshotStore{n.engine, n}, PeerStatus: n.monitor.Load().Peer, GetHealth: n.getHealth,
 		Scheduler: n.disk, Logger: n.config.Logger,
 	})
-	n.background.Go(n.loop.run)
+	n.connectShards()
+	n.background.Go(n.RunLoop)
 	n.transport.SetPeers(n.config.Peers)
 	n.background.Go(n.monitorLinks)
 	n.background.Go(n.persistWitnesses)
@@ -254,7 +247,7 @@ func (n *Node) Close() error {
 	n.closeOnce.Do(func() {
 		n.cancel()
 		n.monitor.Load().Close()
-		n.loop.stop()
+		n.StopLoop()
 		n.transport.Close()
 		// An install waits for an answer from a shard, which only the engine's stop can replace.
 		n.engine.Stop()
@@ -287,15 +280,13 @@ func markStateLoss(err error) error {
 // handleGroupCommit runs on the WAL's writer, after the callbacks of the batches have filled the inboxes.
 func (n *Node) handleGroupCommit(duration time.Duration, _ int) {
 	n.metrics.fsyncSeconds.Observe(duration.Seconds())
-	if n.hasDurableWrites.Swap(false) {
-		n.loop.runInline()
-	}
+	n.FinishGroupCommit()
 }
 
 // requestCheckpoints frees the oldest WAL segments.
 func (n *Node) requestCheckpoints(logs []ids.LogID) {
 	for _, log := range logs {
-		if hosted := n.findReplica(log); hosted != nil {
+		if hosted := n.FindReplica(log); hosted != nil {
 			hosted.RequestCheckpoint(false)
 		}
 	}

@@ -6,32 +6,16 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/peer/snapshot"
 	"github.com/saltmarsh/weir/internal/storage/wal"
 )
 
 // progressInterval is how often recovering replicas learn the rate of their transfers.
 const progressInterval = time.Second
 
-func (h *hostedReplica) StartRecovery(recovery replica.SnapshotRequest) {
-	request := snapshot.Request{Log: h.log, TargetIndex: recovery.TargetIndex, Leader: recovery.Leader.Node(), Urgent: recovery.Urgent}
-	for _, source := range recovery.Sources {
-		request.Sources = append(request.Sources, source.Node())
-	}
-	for _, other := range h.otherReplicas {
-		if !slices.Contains(request.Sources, other.Node()) {
-			request.Sources = append(request.Sources, other.Node())
-		}
-	}
-	h.shard.node.snapshots.StartRecovery(request)
-}
-
-func (h *hostedReplica) CancelRecovery() { h.shard.node.snapshots.CancelRecovery(h.log) }
-
 func (n *Node) reportRecoveryProgress() {
 	for _, progress := range n.snapshots.ListProgress() {
-		if hosted := n.findReplica(progress.Log); hosted != nil {
-			hosted.post(func(r *replica.Replica) {
+		if hosted := n.FindReplica(progress.Log); hosted != nil {
+			hosted.Post(func(r *replica.Replica) {
 				r.OnRecoveryProgress(uint64(progress.TransferRate), progress.PositionByte, progress.RemainingBytes)
 			})
 		}

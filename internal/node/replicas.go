@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"slices"
 
-	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node/shard"
 	"github.com/saltmarsh/weir/internal/storage/archive"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
@@ -56,14 +56,8 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 				continue
 			}
 		}
-		if hosted := n.findReplica(spec.Log); hosted != nil {
-			hosted.recoveryPoints.Store(&spec.RecoveryPoints)
-			settings := convertSettings(spec.Settings)
-			hosted.post(func(r *replica.Replica) {
-				hosted.otherReplicas = spec.OtherReplicas
-				r.SetOtherReplicas(spec.OtherReplicas)
-				r.SetSettings(settings)
-			})
+		if hosted := n.FindReplica(spec.Log); hosted != nil {
+			hosted.Update(spec.OtherReplicas, spec.RecoveryPoints, convertSettings(spec.Settings))
 			continue
 		}
 		n.startReplica(spec, started)
@@ -74,7 +68,7 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 		case err := <-started:
 			errs = append(errs, err)
 		case <-n.ctx.Done():
-			return errClosed
+			return shard.ErrClosed
 		}
 	}
 	return errors.Join(errs...)
@@ -83,21 +77,19 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 // startReplica opens the store of spec.Log, starts the replica, and sends one result to started. A replica whose
 // store is too damaged to start stays stopped; see ListDamagedLogs. Any other error is a failure of the node.
 func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
-	s := n.findShard(spec.Log)
-	hosted := &hostedReplica{shard: s, log: spec.Log, id: spec.Replica, otherReplicas: spec.OtherReplicas, timerIndex: notScheduled}
-	hosted.recoveryPoints.Store(&spec.RecoveryPoints)
+	var hosted *shard.HostedReplica
 	finish := func(err error) {
 		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrDiverged) || errors.Is(err, errArchived) {
 			n.config.Logger.Error("a replica cannot start from its stored records; it is replaced if the log has a majority without it",
 				"log", spec.Log, "replica", spec.Replica, "error", err)
-			hosted.isDamaged.Store(true)
+			hosted.MarkDamaged()
 			err = nil
 		}
 		if err != nil {
 			err = fmt.Errorf("start replica=%v of log=%d: %w", spec.Replica, spec.Log, err)
 			n.reportFailure(err)
 		}
-		s.inbox.addTask(func() { delete(s.unstartedLogs, spec.Log) })
+		n.ClearUnstarted(spec.Log)
 		started <- err
 	}
 	config, err := n.buildReplicaConfig(spec)
@@ -106,7 +98,7 @@ func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 		return
 	}
 	delete(n.recovered, spec.Log)
-	n.replicas.Store(spec.Log, hosted)
+	hosted = n.RegisterReplica(spec.Log, spec.Replica, spec.OtherReplicas, spec.RecoveryPoints)
 	if n.archives.Contains(archive.FormatID(spec.Log, spec.Replica)) {
 		finish(errArchived)
 		return
@@ -117,15 +109,14 @@ func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 			return
 		}
 		config.Keys = keys
-		s.inbox.addTask(func() { finish(s.runReplica(hosted, config)) })
+		hosted.Start(config, finish)
 	})
 }
 
 func (n *Node) buildReplicaConfig(spec ReplicaSpec) (replica.Config, error) {
-	s := n.findShard(spec.Log)
 	config := replica.Config{
 		Log: spec.Log, ID: spec.Replica, Settings: convertSettings(spec.Settings),
-		Pool: n.pool, Cache: s.cache, Ledger: &s.ledger, Scratch: &s.scratch, Seed: n.replicaSeeds.Uint64(),
+		Pool: n.pool, Seed: n.replicaSeeds.Uint64(),
 		Checkpoint: checkpoint.Checkpoint{Configuration: raft.Configuration{Voters: slices.Clone(spec.InitialVoters)}},
 	}
 	config.Diverged = n.divergenceMarks[spec.Log] == spec.Replica
@@ -144,45 +135,6 @@ func (n *Node) buildReplicaConfig(spec ReplicaSpec) (replica.Config, error) {
 	return config, err
 }
 
-func (s *shard) runReplica(hosted *hostedReplica, config replica.Config) error {
-	var err error
-	if hosted.replica, err = replica.New(config, hosted); err != nil {
-		return err
-	}
-	s.replicas[hosted.log] = hosted
-	r := hosted.touch()
-	r.SetOtherReplicas(hosted.otherReplicas)
-	hosted.leader.store(r.Leader().Node(), r.Term())
-	hosted.updatePeers()
-	return nil
-}
-
-func (s *shard) stopReplica(hosted *hostedReplica) {
-	hosted.replica.Close()
-	hosted.replica = nil
-	hosted.setPeers(nil)
-	hosted.leader.store(0, 0)
-	hosted.wakeOffsetWaiters()
-	hosted.CancelRecovery()
-	s.timers.cancel(hosted)
-	delete(s.replicas, hosted.log)
-}
-
-// stopReplica stops the local replica of log for good, if there is one. It requires lifecycleMutex.
-func (n *Node) stopReplica(log ids.LogID) error {
-	hosted := n.findReplica(log)
-	if hosted == nil {
-		return nil
-	}
-	return hosted.shard.call(func() {
-		if hosted.replica != nil {
-			hosted.shard.stopReplica(hosted)
-		}
-		// No record of the replica may follow the WAL's delete record.
-		hosted.shard.submitWrites()
-	})
-}
-
 // DeleteReplica stops the local replica of log, if there is one, and removes its data.
 func (n *Node) DeleteReplica(log ids.LogID) error {
 	n.lifecycleMutex.Lock()
@@ -195,7 +147,7 @@ func (n *Node) deleteReplica(log ids.LogID) error {
 	if id == 0 {
 		return nil
 	}
-	if err := n.stopReplica(log); err != nil {
+	if err := n.StopReplica(log); err != nil {
 		return err
 	}
 	// A crash may have left some files of the replica's archive in its store.
@@ -204,10 +156,9 @@ func (n *Node) deleteReplica(log ids.LogID) error {
 			return err
 		}
 	}
-	s := n.findShard(log)
-	s.inbox.addTask(func() { delete(s.unstartedLogs, log) })
+	n.ClearUnstarted(log)
 	delete(n.recovered, log)
-	n.replicas.Delete(log)
+	n.UnregisterReplica(log)
 	deleted := make(chan error, 1)
 	n.engine.Delete(log, id, func(err error) { deleted <- err })
 	select {
@@ -217,7 +168,7 @@ func (n *Node) deleteReplica(log ids.LogID) error {
 		}
 		return err
 	case <-n.ctx.Done():
-		return errClosed
+		return shard.ErrClosed
 	}
 }
 
@@ -236,17 +187,6 @@ func (n *Node) RemoveOrphans() error {
 // hasStoppedReplicas requires lifecycleMutex.
 func (n *Node) hasStoppedReplicas() bool { return len(n.recovered) > 0 || len(n.ListDamagedLogs()) > 0 }
 
-// ListDamagedLogs returns the logs whose replica could not start. A replica that does not run cannot be repaired
-// from its peers, so it must be replaced.
-func (n *Node) ListDamagedLogs() (logs []ids.LogID) {
-	for _, value := range n.replicas.Range {
-		if hosted := value.(*hostedReplica); hosted.isDamaged.Load() {
-			logs = append(logs, hosted.log)
-		}
-	}
-	return logs
-}
-
 // HostedReplicas returns the node's replicas, including the recovered ones that were not started.
 func (n *Node) HostedReplicas() map[ids.LogID]ids.ReplicaID {
 	n.lifecycleMutex.Lock()
@@ -255,9 +195,8 @@ func (n *Node) HostedReplicas() map[ids.LogID]ids.ReplicaID {
 	for log, state := range n.recovered {
 		hostedIDs[log] = state.Replica
 	}
-	for _, value := range n.replicas.Range {
-		hosted := value.(*hostedReplica)
-		hostedIDs[hosted.log] = hosted.id
+	for log := range n.IterateLogs {
+		hostedIDs[log] = n.FindReplicaID(log)
 	}
 	return hostedIDs
 }
@@ -268,68 +207,4 @@ func (n *Node) findHostedID(log ids.LogID) ids.ReplicaID {
 		return state.Replica
 	}
 	return n.FindReplicaID(log)
-}
-
-// FindReplicaID returns the ID of the started replica of log, or 0. It does not block.
-func (n *Node) FindReplicaID(log ids.LogID) ids.ReplicaID {
-	if hosted := n.findReplica(log); hosted != nil {
-		return hosted.id
-	}
-	return 0
-}
-
-func (n *Node) findReplica(log ids.LogID) *hostedReplica {
-	value, _ := n.replicas.Load(log)
-	hosted, _ := value.(*hostedReplica)
-	return hosted
-}
-
-// Leader returns the leader that the local replica of log knows, or 0. It does not block.
-func (n *Node) Leader(log ids.LogID) ids.NodeID {
-	if hosted := n.findReplica(log); hosted != nil {
-		return hosted.leader.load().Node
-	}
-	return 0
-}
-
-// RecordAbstention is raft.Raft.RecordAbstention for the local replica of log, if there is one.
-func (n *Node) RecordAbstention(log ids.LogID, peer ids.NodeID) {
-	if hosted := n.findReplica(log); hosted != nil {
-		hosted.post(func(r *replica.Replica) { r.RecordAbstention(peer) })
-	}
-}
-
-// ChangeConfiguration makes the local replica, if it leads, move towards voters. It is idempotent and does not
-// wait for the change.
-func (n *Node) ChangeConfiguration(log ids.LogID, voters []ids.ReplicaID) error {
-	return n.callReplica(log, func(hosted *hostedReplica) error {
-		return hosted.convertLeaderError(hosted.touch().ChangeConfiguration(voters))
-	})
-}
-
-// TransferLeadership starts a transfer to the replica on target, or to the best follower if target is 0.
-func (n *Node) TransferLeadership(log ids.LogID, target ids.NodeID) error {
-	return n.callReplica(log, func(hosted *hostedReplica) error {
-		var transferee ids.ReplicaID
-		if target != 0 {
-			voters := hosted.replica.Status().Configuration.Voters
-			index := slices.IndexFunc(voters, func(voter ids.ReplicaID) bool { return voter.Node() == target })
-			if index < 0 {
-				return newInvalidError("node=%d hosts no voter of log=%d", target, log)
-			}
-			transferee = voters[index]
-		}
-		return hosted.convertLeaderError(hosted.touch().TransferLeadership(transferee))
-	})
-}
-
-func (h *hostedReplica) convertLeaderError(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, replica.ErrNotLeader):
-		return &NotLeaderError{Leader: h.replica.Leader().Node()}
-	default:
-		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, "log=%d: %v", h.log, err)
-	}
 }

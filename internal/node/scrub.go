@@ -29,9 +29,9 @@ func (n *Node) scrubReplicas() {
 	var verifiedBytes uint64
 	for pace.Wait(n.ctx, max(minScrubPause, time.Duration(verifiedBytes>>30)*scrubPausePerGiB)) {
 		verifiedBytes = 0
-		for log := range n.replicas.Range {
-			n.scrubReplica(log.(ids.LogID), iosched.Maintenance)
-			if status, err := n.engine.Status(log.(ids.LogID)); err == nil {
+		for log := range n.IterateLogs {
+			n.scrubReplica(log, iosched.Maintenance)
+			if status, err := n.engine.Status(log); err == nil {
 				verifiedBytes += status.StoredBytes
 			}
 		}

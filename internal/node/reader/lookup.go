@@ -1,0 +1,91 @@
+package reader
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node/shard"
+	"github.com/saltmarsh/weir/internal/record"
+)
+
+// LookupPageEntries is how many unapplied entries a key lookup takes from the shard at a time.
+const LookupPageEntries = 128
+
+// keyLookup searches a log from its end towards its start.
+type keyLookup struct {
+	reader *Reader
+	key    []byte
+	limit  int
+	// beforeOffset is where the part of the log that is still to be searched ends.
+	beforeOffset uint64
+	matches      []record.Stored
+	sizeBytes    int
+	isDone       bool
+}
+
+// LookupKey returns at most limit records that have key and an offset below beforeOffset, newest first. It is
+// linearizable. Fewer records than limit may also mean that the response has reached 4 MiB.
+func (reader *Reader) LookupKey(ctx context.Context, log ids.LogID, key []byte, beforeOffset uint64, limit int) ([]record.Stored, error) {
+	lookup := &keyLookup{reader: reader, key: key, limit: limit, beforeOffset: beforeOffset}
+	selectTail := func(r *replica.Replica) []checkpoint.CommittedEntry {
+		return r.TailByKey(key, lookup.beforeOffset, LookupPageEntries)
+	}
+	// Only the first page needs a read barrier: committed records never change.
+	for isFirstPage := true; !lookup.isDone; isFirstPage = false {
+		if err := reader.readView(ctx, log, isFirstPage, selectTail, func(view *shard.LogView) error { return lookup.searchView(ctx, view) }); err != nil {
+			return nil, err
+		}
+	}
+	return lookup.matches, nil
+}
+
+// searchView searches the view's tail, which is newest first, and the store if that was the tail's last page.
+func (l *keyLookup) searchView(ctx context.Context, view *shard.LogView) error {
+	var found []record.Stored
+	for i := range view.Tail {
+		found = found[:0]
+		if err := l.reader.scanTail(ctx, &shard.LogView{Log: view.Log, Tail: view.Tail[i : i+1]}, func(stored record.Stored) bool {
+			if stored.Offset < l.beforeOffset && bytes.Equal(stored.Key, l.key) {
+				found = append(found, stored)
+			}
+			return true
+		}); err != nil {
+			return err
+		}
+		slices.Reverse(found)
+		l.beforeOffset = view.Tail[i].Result.Offset
+		if l.addMatches(found, view.FirstOffset); l.isDone {
+			return nil
+		}
+	}
+	if len(view.Tail) == LookupPageEntries {
+		return nil
+	}
+	return l.reader.readDisk(ctx, defaultReadBytes, func() error {
+		applied, err := l.reader.config.Store.LookupKey(view.Log, l.key, min(l.beforeOffset, view.AppliedOffset), l.limit-len(l.matches), maxReadBytes-l.sizeBytes)
+		if err == nil {
+			l.addMatches(applied, view.FirstOffset)
+			l.isDone = true
+		}
+		return err
+	})
+}
+
+// addMatches adds a prefix of records, which are newest first.
+func (l *keyLookup) addMatches(records []record.Stored, firstOffset uint64) {
+	for _, stored := range records {
+		l.sizeBytes += stored.EncodedSize()
+		if stored.Offset < firstOffset || len(l.matches) > 0 && l.sizeBytes > maxReadBytes {
+			l.isDone = true
+			return
+		}
+		if l.matches = append(l.matches, stored); len(l.matches) >= l.limit {
+			l.isDone = true
+			return
+		}
+	}
+}

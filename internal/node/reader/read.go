@@ -1,0 +1,226 @@
+package reader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node/shard"
+	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/storage/wal"
+)
+
+const (
+	defaultReadRecords = 1000
+	defaultReadBytes   = 1 << 20
+	maxReadBytes       = 4 << 20
+)
+
+// ReadRequest selects consecutive records of one log.
+type ReadRequest struct {
+	Log ids.LogID
+	// From is the first offset, and FromTime the lowest timestamp in Unix nanoseconds. With neither, the read
+	// starts at the oldest retained record.
+	From     *uint64
+	FromTime *int64
+	// Limit is the most records (default 1,000), and MaxBytes about the most bytes (default 1 MiB, at most 4 MiB).
+	Limit, MaxBytes int
+	// Linearizable needs the leader. Otherwise the local replica returns what it knows to be committed.
+	Linearizable bool
+	// RecoveryGeneration, if not nil, is the one in which the caller obtained From.
+	RecoveryGeneration *uint32
+}
+
+// ReadResult holds the records of a read. NextOffset continues it, and the log has [FirstOffset, EndOffset).
+type ReadResult struct {
+	Records                            []record.Stored
+	NextOffset, EndOffset, FirstOffset uint64
+	// RecoveryGeneration names the history that was read.
+	RecoveryGeneration uint32
+}
+
+// readView calls read with a view whose tail is the result of selectTail, which runs on the shard. It repeats
+// the call with a newer view if retention or a checkpoint removed data that read needed.
+func (reader *Reader) readView(ctx context.Context, log ids.LogID, isLinearizable bool, selectTail func(r *replica.Replica) []checkpoint.CommittedEntry, read func(view *shard.LogView) error) error {
+	for {
+		view := &shard.LogView{Log: log}
+		err := reader.config.Replicas.InspectReplica(ctx, log, isLinearizable, func(r *replica.Replica) {
+			view.Position, view.Tail = r.Position(), selectTail(r)
+		})
+		if err == nil {
+			err = read(view)
+		}
+		if isOutdated := errors.Is(err, wal.ErrUnavailable) || errors.Is(err, store.ErrTrimmed); !isOutdated {
+			reader.config.ReportDamage(log, err)
+			return shard.ConvertReadError(err)
+		}
+	}
+}
+
+// readDisk runs read once the read budget has room for sizeBytes.
+func (reader *Reader) readDisk(ctx context.Context, sizeBytes int, read func() error) error {
+	if err := reader.readBudget.Acquire(ctx, int64(sizeBytes)); err != nil {
+		return err
+	}
+	defer reader.readBudget.Release(int64(sizeBytes))
+	return read()
+}
+
+// Read returns records in offset order. It merges the store with the committed, unapplied entries, so it does
+// not wait for apply.
+func (reader *Reader) Read(ctx context.Context, request ReadRequest) (ReadResult, error) {
+	recoveries := reader.config.Replicas.GetRecoveryPoints(request.Log)
+	if err := recoveries.CheckOffset(request.From, request.RecoveryGeneration); err != nil {
+		return ReadResult{}, err
+	}
+	result, err := reader.readRecords(ctx, request)
+	result.RecoveryGeneration = recoveries.GetGeneration()
+	if reader.config.Replicas.GetRecoveryPoints(request.Log).GetGeneration() != result.RecoveryGeneration {
+		return ReadResult{}, &shard.NotLeaderError{} // The records may be those of another replica.
+	}
+	return result, err
+}
+
+func (reader *Reader) readRecords(ctx context.Context, request ReadRequest) (ReadResult, error) {
+	request.Limit = cmp.Or(request.Limit, defaultReadRecords)
+	request.MaxBytes = min(cmp.Or(request.MaxBytes, defaultReadBytes), maxReadBytes)
+	var from uint64
+	switch {
+	case request.FromTime != nil:
+		offset, position, err := reader.findOffsetByTime(ctx, request.Log, request.Linearizable, *request.FromTime)
+		if err != nil {
+			return ReadResult{}, err
+		}
+		// No record matches. Those of a later view need not match either.
+		if from = offset; offset >= position.NextOffset {
+			return ReadResult{NextOffset: position.NextOffset, EndOffset: position.NextOffset, FirstOffset: position.FirstOffset}, nil
+		}
+	case request.From != nil:
+		from = *request.From
+	}
+	var result ReadResult
+	selectTail := func(r *replica.Replica) []checkpoint.CommittedEntry { return r.Tail(nil, from, request.MaxBytes) }
+	err := reader.readView(ctx, request.Log, request.Linearizable, selectTail, func(view *shard.LogView) error {
+		if from < view.FirstOffset && request.From != nil {
+			return newOutOfRangeError(from, view.Position)
+		}
+		result = ReadResult{NextOffset: max(from, view.FirstOffset), EndOffset: view.NextOffset, FirstOffset: view.FirstOffset}
+		if from < view.FirstOffset && view.FirstOffset > view.AppliedOffset {
+			from = view.FirstOffset
+			return store.ErrTrimmed // The view's tail starts too early.
+		}
+		return reader.collectRecords(ctx, view, &request, &result)
+	})
+	return result, err
+}
+
+// collectRecords adds the records from result.NextOffset on to result.
+func (reader *Reader) collectRecords(ctx context.Context, view *shard.LogView, request *ReadRequest, result *ReadResult) error {
+	sizeBytes := 0
+	if result.NextOffset < view.AppliedOffset {
+		if err := reader.readDisk(ctx, request.MaxBytes, func() (err error) {
+			result.Records, err = reader.config.Store.Read(view.Log, result.NextOffset, view.AppliedOffset, request.Limit, request.MaxBytes)
+			return err
+		}); err != nil {
+			return err
+		}
+		if result.NextOffset += uint64(len(result.Records)); result.NextOffset < view.AppliedOffset {
+			return nil
+		}
+		for i := range result.Records {
+			sizeBytes += result.Records[i].EncodedSize()
+		}
+	}
+	return reader.scanTail(ctx, view, func(stored record.Stored) bool {
+		if stored.Offset != result.NextOffset {
+			return stored.Offset < result.NextOffset
+		}
+		sizeBytes += stored.EncodedSize()
+		if count := len(result.Records); count >= request.Limit || count > 0 && sizeBytes > request.MaxBytes {
+			return false
+		}
+		result.Records = append(result.Records, stored)
+		result.NextOffset++
+		return true
+	})
+}
+
+// scanTail calls visit for each record of view.Tail, in order, until it returns false. It reads evicted
+// payloads from the WAL, one chunk at a time.
+func (reader *Reader) scanTail(ctx context.Context, view *shard.LogView, visit func(stored record.Stored) bool) error {
+	for i := range view.Tail {
+		if view.Tail[i].IsEvicted() {
+			if err := reader.readDisk(ctx, defaultReadBytes, func() error { return reader.loadPayloads(view.Log, view.Tail[i:]) }); err != nil {
+				return err
+			}
+		}
+		entry := view.Tail[i]
+		view.Tail[i].Data = nil
+		var payload sequencer.Payload
+		if err := payload.Decode(entry.Data); err != nil {
+			return fmt.Errorf("log=%d index=%d: %w", view.Log, entry.Index, err)
+		}
+		iterator := record.NewIterator(payload.Body)
+		for offset := entry.Result.Offset; iterator.Next(); offset++ {
+			if !visit(record.Stored{Record: iterator.Record(), Offset: offset, Timestamp: entry.Result.Timestamp}) {
+				return nil
+			}
+		}
+		if err := iterator.Err(); err != nil {
+			return fmt.Errorf("log=%d index=%d: %w", view.Log, entry.Index, err)
+		}
+	}
+	return nil
+}
+
+// loadPayloads fills in the payloads of a non-empty prefix of tail.
+func (reader *Reader) loadPayloads(log ids.LogID, tail []checkpoint.CommittedEntry) error {
+	entries, err := reader.config.WAL.ReadEntries(log, tail[0].Index, tail[len(tail)-1].Index+1, defaultReadBytes)
+	if err != nil {
+		return err
+	}
+	for i := range tail {
+		if position := tail[i].Index - tail[0].Index; position < uint64(len(entries)) {
+			tail[i].Data = entries[position].Data
+		} else {
+			break
+		}
+	}
+	return nil
+}
+
+// findOffsetByTime returns the first offset whose timestamp is at least timestamp, or position.NextOffset.
+func (reader *Reader) findOffsetByTime(ctx context.Context, log ids.LogID, isLinearizable bool, timestamp int64) (offset uint64, position replica.Position, err error) {
+	var unappliedOffset uint64
+	selectTail := func(r *replica.Replica) []checkpoint.CommittedEntry {
+		unappliedOffset = r.FindUnappliedOffset(timestamp)
+		return nil
+	}
+	err = reader.readView(ctx, log, isLinearizable, selectTail, func(view *shard.LogView) error {
+		position = view.Position
+		return reader.readDisk(ctx, defaultReadBytes, func() (err error) {
+			var found bool
+			if offset, found, err = reader.config.Store.FindOffsetByTime(log, timestamp); found || err != nil {
+				return err
+			}
+			offset = unappliedOffset
+			return nil
+		})
+	})
+	return offset, position, err
+}
+
+func newOutOfRangeError(offset uint64, position replica.Position) error {
+	err := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE,
+		"offset=%d was removed by retention: first_offset=%d", offset, position.FirstOffset)
+	err.FirstOffset, err.NextOffset = position.FirstOffset, position.NextOffset
+	return err
+}

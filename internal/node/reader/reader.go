@@ -1,0 +1,55 @@
+package reader
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node/shard"
+	"github.com/saltmarsh/weir/internal/record"
+)
+
+// Replicas is the part of *shard.Set that reads use.
+type Replicas interface {
+	InspectReplica(ctx context.Context, log ids.LogID, isLinearizable bool, inspect func(*replica.Replica)) error
+	CaptureViews(reads []shard.LogRead, maxBytes int) ([]shard.LogView, []error)
+	GetRecoveryPoints(log ids.LogID) shard.RecoveryPoints
+}
+
+// Store is the part of *engine.Engine that reads use.
+type Store interface {
+	Read(log ids.LogID, from, limit uint64, maxRecords, maxBytes int) ([]record.Stored, error)
+	FindOffsetByTime(log ids.LogID, timestamp int64) (offset uint64, found bool, err error)
+	LookupKey(log ids.LogID, key []byte, limit uint64, maxRecords, maxBytes int) ([]record.Stored, error)
+}
+
+// WAL has the payloads that the entry cache has evicted.
+type WAL interface {
+	ReadEntries(log ids.LogID, low, high uint64, maxBytes int64) ([]raft.Entry, error)
+}
+
+// Config is all that a Reader uses of its node.
+type Config struct {
+	Replicas    Replicas
+	Store       Store
+	WAL         WAL
+	MemoryLimit int64
+	// ReportDamage takes the error of each read, which may be nil, and must not block.
+	ReportDamage func(ids.LogID, error)
+}
+
+// Reader reads the logs of one node. It is safe for concurrent use.
+type Reader struct {
+	config     Config
+	readBudget *semaphore.Weighted
+}
+
+// New returns a Reader.
+func New(config Config) *Reader {
+	budgetBytes := max(budget.RunningReads.ComputeBytes(config.MemoryLimit), maxReadBytes)
+	return &Reader{config: config, readBudget: semaphore.NewWeighted(budgetBytes)}
+}

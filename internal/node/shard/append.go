@@ -1,0 +1,327 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/admission"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/record"
+)
+
+const (
+	defaultTimeout = 2 * time.Second
+	// maxTimeout keeps a deadline on the node's clock from overflowing.
+	maxTimeout = 365 * 24 * time.Hour
+	// submitChunkSize is how many appends share one acquisition of a shard's locks.
+	submitChunkSize = 64
+)
+
+// Append is one atomic batch of records.
+type Append struct {
+	Log            ids.LogID
+	Records        []*weirv1.Record
+	IdempotencyKey string
+	ExpectedOffset *uint64
+	Producer       *weirv1.Producer
+	// Batch, if not nil, replaces Records and Producer.
+	Batch Batch
+	// RecoveryGeneration is the highest that the client has seen.
+	RecoveryGeneration uint32
+	// Timeout is the time left until the client's deadline. The default is 2 s.
+	Timeout time.Duration
+	// RequestID is returned in the result.
+	RequestID uint64
+}
+
+// AppendResult is the answer to one Append.
+type AppendResult struct {
+	RequestID uint64
+	// Offset is that of the first record, and Duplicate means that an earlier request stored it.
+	Offset    uint64
+	Duplicate bool
+	// Timestamp is that of the records, in Unix nanoseconds. It is 0 for a duplicate.
+	Timestamp int64
+	// Err is nil, a *NotLeaderError or a *weirv1.Error. It may be shared, and must not be modified.
+	Err error
+}
+
+// AppendSink receives exactly one result per append. Its value must be comparable.
+type AppendSink interface {
+	// CompleteAppends runs on a shard's goroutine or the submitter's. It must not block or keep results.
+	CompleteAppends(results []AppendResult)
+}
+
+// submission is the token owner of the proposals that one call queued.
+type submission struct {
+	sink      AppendSink
+	startTime time.Duration
+}
+
+// SubmitAppends proposes appends, those of one log in order. It never blocks and keeps no reference to appends.
+func (set *Set) SubmitAppends(appends []Append, sink AppendSink) {
+	owner := &submission{sink: sink, startTime: set.now()}
+	var groups [maxShards][submitChunkSize]*Append
+	var counts [maxShards]int
+	for i := range appends {
+		index := set.findShardIndex(appends[i].Log)
+		groups[index][counts[index]] = &appends[i]
+		if counts[index]++; counts[index] == submitChunkSize {
+			set.shards[index].submitAppends(groups[index][:], owner)
+			counts[index] = 0
+		}
+	}
+	for index, s := range set.shards {
+		if counts[index] > 0 {
+			s.submitAppends(groups[index][:counts[index]], owner)
+		}
+	}
+	set.loop.runForProposals()
+}
+
+// submitAppends runs on the submitter's goroutine. It encodes only what is admitted,
+// so that a refusal costs a small part of an append.
+func (s *shard) submitAppends(requests []*Append, owner *submission) {
+	var failures []AppendResult
+	addFailure := func(requestID uint64, err error) {
+		if failures == nil {
+			failures = make([]AppendResult, 0, len(requests))
+		}
+		failures = append(failures, AppendResult{RequestID: requestID, Err: err})
+	}
+	offers := make([]admission.Request, 0, submitChunkSize)
+	for _, request := range requests {
+		offers = append(offers, admission.Request{
+			Log: request.Log, Producer: request.getProducer(), SizeBytes: request.estimateBytes(),
+		})
+	}
+	decisions := s.set.services.Admission.Admit(owner.startTime, make([]admission.Decision, 0, submitChunkSize), offers...)
+	for i, request := range requests {
+		if !decisions[i].IsAdmitted {
+			addFailure(request.RequestID, errOverloaded)
+		}
+	}
+	if len(failures) > 0 {
+		s.set.services.Metrics.AppendsBusy.Add(float64(len(failures)))
+	}
+
+	proposals := make([]proposal, 0, submitChunkSize)
+	for i, request := range requests {
+		if !decisions[i].IsAdmitted {
+			continue
+		}
+		data, err := s.set.encodeAppend(request)
+		if err != nil {
+			addFailure(request.RequestID, err)
+			completion := admission.Completion{Reservation: decisions[i].Reservation, AdmitTime: owner.startTime}
+			s.set.services.Admission.Release(owner.startTime, time.Now().UnixNano(), completion)
+			continue
+		}
+		proposals = append(proposals, proposal{
+			log: request.Log, data: data,
+			deadline: owner.startTime + min(cmp.Or(request.Timeout, defaultTimeout), maxTimeout),
+			token:    replica.Token{Owner: owner, ID: request.RequestID, Reservation: decisions[i].Reservation},
+		})
+	}
+	if len(proposals) > 0 && !s.inbox.addProposals(proposals...) {
+		for i := range proposals {
+			addFailure(proposals[i].token.ID, ErrClosed)
+		}
+	}
+	if len(failures) > 0 {
+		owner.sink.CompleteAppends(failures)
+	}
+}
+
+// estimateBytes returns about the size of the entry payload.
+func (a *Append) estimateBytes() (sizeBytes int) {
+	if a.Batch != nil {
+		return a.Batch.EncodedSize()
+	}
+	for _, source := range a.Records {
+		sizeBytes += source.SizeVT()
+	}
+	return sizeBytes
+}
+
+func convertProducer(producer *weirv1.Producer) sequencer.Producer {
+	return sequencer.Producer{
+		ID: producer.GetId(), Epoch: producer.GetEpoch(), Sequence: producer.GetSequence(),
+		FirstUnacknowledged: producer.GetFirstUnacknowledged(), BeginIndex: producer.GetBeginIndex(),
+	}
+}
+
+// encodeAppend returns the entry payload of request. This is the only copy of the records on a leader before
+// the WAL and the peers' frames.
+func (set *Set) encodeAppend(request *Append) ([]byte, error) {
+	if request.RecoveryGeneration > 0 {
+		if err := set.GetRecoveryPoints(request.Log).checkGeneration(request.RecoveryGeneration); err != nil {
+			return nil, err
+		}
+	}
+	if request.Batch != nil {
+		return set.encodeBatch(request)
+	}
+	if len(request.Records) == 0 {
+		return nil, newInvalidError("an append needs at least one record")
+	}
+	var storage [4]record.Record
+	records := storage[:0]
+	for _, source := range request.Records {
+		converted := record.Record{Key: source.GetKey(), Value: source.GetValue(), HasNullValue: source.GetNullValue()}
+		if converted.HasNullValue && len(converted.Value) > 0 {
+			return nil, newInvalidError("a record with null_value has a value of %d bytes", len(converted.Value))
+		}
+		for _, header := range source.GetHeaders() {
+			if !utf8.ValidString(header.GetKey()) {
+				return nil, newInvalidError("header key %.100q is not valid UTF-8", header.GetKey())
+			}
+			converted.Headers.Add(header.GetKey(), header.GetValue())
+		}
+		records = append(records, converted)
+	}
+	header := sequencer.Header{
+		RecordCount: uint32(len(records)),
+		Key:         sequencer.HashKey(request.IdempotencyKey),
+		Producer:    convertProducer(request.Producer),
+	}
+	if request.ExpectedOffset != nil {
+		header.HasExpectedOffset, header.ExpectedOffset = true, *request.ExpectedOffset
+	}
+	data, err := set.allocatePayload(request.Log, &header, record.BatchSize(records))
+	if err != nil {
+		return nil, err
+	}
+	return record.AppendBatch(data, records), nil
+}
+
+// allocatePayload returns the encoded header, with capacity for records of sizeBytes.
+func (set *Set) allocatePayload(log ids.LogID, header *sequencer.Header, sizeBytes int) ([]byte, error) {
+	if sizeBytes > set.config.MaxAppendBytes && log != ids.CatalogLog {
+		return nil, newInvalidError("the append's records take %d bytes, the limit is %d",
+			sizeBytes, set.config.MaxAppendBytes)
+	}
+	var headerStorage [sequencer.MaxHeaderBytes]byte
+	encodedHeader := sequencer.AppendHeader(headerStorage[:0], header)
+	return append(make([]byte, 0, len(encodedHeader)+sizeBytes), encodedHeader...), nil
+}
+
+// resultChannel is the sink of a single request. Its buffer holds the result.
+type resultChannel chan AppendResult
+
+func (c resultChannel) CompleteAppends(results []AppendResult) { c <- results[0] }
+
+// Append proposes request and waits for its result. The timeout is that of ctx unless request has one.
+func (set *Set) Append(ctx context.Context, request Append) (AppendResult, error) {
+	if request.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, request.Timeout)
+		defer cancel()
+	}
+	request.Timeout = max(set.computeDeadline(ctx)-set.now(), 1)
+	sink := make(resultChannel, 1)
+	set.findShard(request.Log).submitAppends([]*Append{&request}, &submission{sink: sink, startTime: set.now()})
+	set.loop.runForProposals()
+	return sink.waitForResult(ctx)
+}
+
+// admitCommand asks for the admission of an entry without a producer.
+func (set *Set) admitCommand(now time.Duration, log ids.LogID, sizeBytes int) (admission.Reservation, bool) {
+	decision := set.services.Admission.Admit(now, nil, admission.Request{Log: log, SizeBytes: sizeBytes})[0]
+	return decision.Reservation, decision.IsAdmitted
+}
+
+// proposeAndWait proposes an encoded command.
+func (set *Set) proposeAndWait(ctx context.Context, log ids.LogID, data []byte) (AppendResult, error) {
+	s, sink := set.findShard(log), make(resultChannel, 1)
+	owner := &submission{sink: sink, startTime: set.now()}
+	reservation, isAdmitted := set.admitCommand(owner.startTime, log, len(data))
+	if !isAdmitted {
+		return AppendResult{}, errOverloaded
+	}
+	if !s.inbox.addProposals(proposal{log: log, data: data, deadline: set.computeDeadline(ctx), token: replica.Token{Owner: owner, Reservation: reservation}}) {
+		return AppendResult{}, ErrClosed
+	}
+	set.loop.runForProposals()
+	return sink.waitForResult(ctx)
+}
+
+func (c resultChannel) waitForResult(ctx context.Context) (AppendResult, error) {
+	select {
+	case result := <-c:
+		return result, result.Err
+	case <-ctx.Done():
+		return AppendResult{}, errUnknownOutcome
+	}
+}
+
+// computeDeadline returns the deadline of ctx on the node's clock.
+func (set *Set) computeDeadline(ctx context.Context) time.Duration {
+	if deadline, found := ctx.Deadline(); found {
+		return min(deadline.Sub(set.config.StartTime), set.now()+maxTimeout)
+	}
+	return set.now() + defaultTimeout
+}
+
+func (s *shard) completeAppend(token replica.Token, result *replica.AppendResult) {
+	owner := token.Owner.(*submission)
+	converted := AppendResult{RequestID: token.ID, Err: convertCode(result.Code, result.Leader, result.Cause)}
+	switch result.Code {
+	case replica.CodeOK:
+		converted.Offset, converted.Err = result.Result.Offset, convertOutcome(result)
+		converted.Timestamp = result.Result.Timestamp
+		converted.Duplicate = result.Result.Outcome == sequencer.OutcomeDuplicate
+		s.latencies.record(s.now, s.now-owner.startTime)
+		s.set.services.Metrics.AppendSeconds.Observe((s.now - owner.startTime).Seconds())
+	case replica.CodeBusy, replica.CodeDiskFull:
+		s.set.services.Metrics.AppendsBusy.Inc()
+	case replica.CodeTimeout:
+		s.set.services.Metrics.AppendsTimedOut.Inc()
+	default:
+	}
+	s.completions.add(owner.sink, converted)
+	s.unreleased = append(s.unreleased, admission.Completion{
+		Reservation: token.Reservation, AdmitTime: owner.startTime, IsCommitted: result.Code == replica.CodeOK,
+	})
+}
+
+// completionBuffer groups the results of one iteration by sink. The zero value is empty.
+type completionBuffer struct {
+	groups  []completionGroup
+	indexes map[AppendSink]int
+}
+
+type completionGroup struct {
+	sink    AppendSink
+	results []AppendResult
+}
+
+func (b *completionBuffer) add(sink AppendSink, result AppendResult) {
+	index, found := b.indexes[sink]
+	if !found {
+		if b.indexes == nil {
+			b.indexes = make(map[AppendSink]int)
+		}
+		index = len(b.groups)
+		b.indexes[sink] = index
+		b.groups = slices.Grow(b.groups, 1)[:index+1] // Reuses the results array of an earlier iteration.
+		b.groups[index].sink = sink
+	}
+	b.groups[index].results = append(b.groups[index].results, result)
+}
+
+func (b *completionBuffer) flush() {
+	for i := range b.groups {
+		group := &b.groups[i]
+		group.sink.CompleteAppends(group.results)
+		delete(b.indexes, group.sink)
+		group.sink, group.results = nil, group.results[:0]
+	}
+	b.groups = b.groups[:0]
+}

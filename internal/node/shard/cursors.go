@@ -1,0 +1,99 @@
+package shard
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// CursorUpdate sets or deletes one cursor.
+type CursorUpdate struct {
+	Log  ids.LogID
+	Name string
+	// Offset is nil to delete the cursor, which need not exist.
+	Offset *uint64
+	// FencingToken, if not nil, must be the cursor's current token.
+	FencingToken *uint64
+	// RecoveryGeneration, if not nil, is the one in which the caller obtained Offset.
+	RecoveryGeneration *uint32
+}
+
+// UpdateCursor commits update, and returns the fencing token for the cursor's next update.
+func (set *Set) UpdateCursor(ctx context.Context, update CursorUpdate) (uint64, error) {
+	if len(update.Name) == 0 || len(update.Name) > sequencer.MaxCursorNameBytes {
+		return 0, newInvalidError("the cursor name has %d bytes, expected 1 to %d",
+			len(update.Name), sequencer.MaxCursorNameBytes)
+	}
+	s, sink := set.findShard(update.Log), make(resultChannel, 1)
+	owner := &submission{sink: sink, startTime: set.now()}
+	deadline := set.computeDeadline(ctx)
+	isQueued := s.inbox.addTask(func() {
+		if ctx.Err() != nil {
+			return
+		}
+		err := s.proposeCursorUpdate(&update, deadline, owner)
+		if err != nil {
+			sink <- AppendResult{Err: err}
+		}
+	})
+	if !isQueued {
+		return 0, ErrClosed
+	}
+	result, err := sink.waitForResult(ctx)
+	return result.RequestID, err
+}
+
+// proposeCursorUpdate checks the fencing token and proposes in one step, so that the log has the updates in the order
+// of their checks. The RequestID of the result is the next token. After an error, owner gets no result.
+func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration, owner *submission) error {
+	hosted := s.replicas[update.Log]
+	if hosted == nil {
+		return &NotLeaderError{}
+	}
+	if leader := hosted.replica.Leader(); leader != hosted.id {
+		return &NotLeaderError{Leader: leader.Node()}
+	}
+	if err := s.set.GetRecoveryPoints(update.Log).CheckOffset(update.Offset, update.RecoveryGeneration); err != nil {
+		return err
+	}
+	key := cursorKey{log: update.Log, name: update.Name}
+	nextToken, err := s.cursorFence.admitUpdate(key, hosted.replica.Core().Term(), update.FencingToken)
+	if err != nil {
+		return err
+	}
+	data := sequencer.EncodeDeleteCursor(update.Name)
+	if update.Offset != nil {
+		data = sequencer.EncodeSetCursor(update.Name, *update.Offset)
+	}
+	reservation, isAdmitted := s.set.admitCommand(owner.startTime, update.Log, len(data))
+	if !isAdmitted {
+		return errOverloaded
+	}
+	hosted.touch().Propose(data, deadline, replica.Token{Owner: owner, ID: nextToken, Reservation: reservation})
+	return nil
+}
+
+// ListCursors returns the cursors of log in name order. It is linearizable.
+func (set *Set) ListCursors(ctx context.Context, log ids.LogID) ([]*weirv1.Cursor, error) {
+	var offsets map[string]uint64
+	var nextOffset uint64
+	generation := set.GetRecoveryPoints(log).GetGeneration()
+	if err := set.InspectReplica(ctx, log, true, func(r *replica.Replica) {
+		offsets, nextOffset = r.Cursors(), r.Position().NextOffset
+	}); err != nil {
+		return nil, err
+	}
+	cursors := make([]*weirv1.Cursor, 0, len(offsets))
+	for _, name := range slices.Sorted(maps.Keys(offsets)) {
+		cursors = append(cursors, &weirv1.Cursor{
+			Name: name, Offset: offsets[name], LagRecords: nextOffset - offsets[name], RecoveryGeneration: generation,
+		})
+	}
+	return cursors, nil
+}

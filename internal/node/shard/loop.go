@@ -1,0 +1,260 @@
+package shard
+
+import (
+	"fmt"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/health"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/peer/transport"
+)
+
+// Work is estimated in units of one small input, which takes one to two microseconds.
+const (
+	// maxInlineWork is the most work that a goroutine which delivers inputs does itself.
+	maxInlineWork = 64
+	// maxInlineIterations bounds how long that goroutine leaves its own source unread.
+	maxInlineIterations = 2
+	// minParallelWork is the work from which the shards of one iteration run concurrently.
+	minParallelWork = 512
+	// payloadBytesPerWork converts payload sizes to work.
+	payloadBytesPerWork = 4 << 10
+)
+
+// maxMessageDelay bounds the wait of messages for the end of a group commit, and the SyncDelay at which they wait at
+// all. If a disk stalls and nothing else happens, the wait is rounded up to timerResolution.
+const maxMessageDelay = time.Millisecond
+
+// maxBackgroundDelay bounds the wait of the inputs of wakeEventually.
+const maxBackgroundDelay = 2 * timerResolution
+
+// The bits of eventLoop.state.
+const (
+	// loopOwned means that one goroutine has the exclusive right, and the duty, to run iterations.
+	loopOwned = 1 << iota
+	// loopRequested means that an iteration must begin after this instant.
+	loopRequested
+)
+
+// eventLoop runs the iterations of all shards. A wake-up of a thread costs as much as ten appends, so the loop is
+// a role: the goroutine that delivers inputs to an idle loop takes it, and the loop's own goroutine takes the rest.
+type eventLoop struct {
+	set   *Set
+	state atomic.Uint32
+	// pendingWork estimates the inputs of the next iteration.
+	pendingWork atomic.Int64
+	// isIterationNear means that an iteration will begin within milliseconds, without a request.
+	isIterationNear atomic.Bool
+	progress        progressMeter
+	// handovers passes the ownership to the loop's goroutine.
+	handovers chan struct{}
+	// stopped is closed when every shard has stopped and every request has its answer.
+	stopped chan struct{}
+
+	// The owner has the remaining fields.
+	timer         *time.Timer
+	timerDeadline time.Duration
+	// flushDeadline is when the messages that wait in the first output must leave.
+	flushDeadline time.Duration
+	// pacingDeadline is the same for the frames that its outbox has held back.
+	pacingDeadline time.Duration
+	// now, wallClock and health are read once per iteration.
+	now       time.Duration
+	wallClock int64
+	health    *health.Table
+	// outputs has one element per shard. Shards that run in sequence share the first.
+	outputs []*output
+}
+
+// output collects the messages and results of one iteration.
+type output struct {
+	outbox      *transport.Outbox
+	completions completionBuffer
+}
+
+func newEventLoop(set *Set) *eventLoop {
+	return &eventLoop{
+		set: set, handovers: make(chan struct{}, 1), stopped: make(chan struct{}),
+		timer: time.NewTimer(replica.NoDeadline), timerDeadline: replica.NoDeadline, flushDeadline: replica.NoDeadline,
+		pacingDeadline: replica.NoDeadline,
+	}
+}
+
+// run is the loop's goroutine. It returns after the inboxes are closed.
+func (l *eventLoop) run() {
+	defer l.timer.Stop()
+	for {
+		select {
+		case <-l.handovers:
+		case <-l.timer.C:
+			if !l.request() {
+				continue
+			}
+		case <-l.stopped:
+			return
+		}
+		for l.iterate() {
+		}
+	}
+}
+
+// addWork accounts for inputs that are queued. The caller then requests an iteration.
+func (l *eventLoop) addWork(work int) {
+	if l.pendingWork.Add(int64(work)) > maxInlineWork {
+		l.wake()
+	}
+}
+
+// request asks for an iteration, and reports whether the caller has become the owner.
+func (l *eventLoop) request() bool { return l.state.Or(loopOwned|loopRequested)&loopOwned == 0 }
+
+// wake causes an iteration on another goroutine.
+func (l *eventLoop) wake() {
+	if l.request() {
+		l.handovers <- struct{}{}
+	}
+}
+
+// wakeEventually is wake for an input that no client waits for. Under load it needs no iteration of its own.
+func (l *eventLoop) wakeEventually() {
+	if !l.isIterationNear.Load() {
+		l.wake()
+	}
+}
+
+// runInline causes an iteration, and runs it if the loop is idle and the work is small. The caller must hold no lock.
+func (l *eventLoop) runInline() {
+	if l.request() {
+		l.iterateInline()
+	}
+}
+
+// runForProposals is runInline, except during a short group commit. The proposals' writes and messages would wait for
+// its end anyway, and the iteration that follows it takes them.
+func (l *eventLoop) runForProposals() {
+	if !l.isIterationNear.Load() || l.set.services.WAL.SyncDelay() >= maxMessageDelay {
+		l.runInline()
+	}
+}
+
+// iterateInline runs a few iterations as the owner, and leaves the rest to the loop's goroutine.
+func (l *eventLoop) iterateInline() {
+	defer crashOnPanic()
+	for count := 0; count < maxInlineIterations && l.pendingWork.Load() <= maxInlineWork; count++ {
+		if !l.iterate() {
+			return
+		}
+	}
+	l.handovers <- struct{}{}
+}
+
+// crashOnPanic repeats a panic on a new goroutine, where no caller can recover it. net/http would, and leave the
+// process running with a loop that is owned forever.
+func crashOnPanic() {
+	if cause := recover(); cause != nil {
+		go panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack()))
+		select {}
+	}
+}
+
+// iterate runs one iteration as the owner. It returns true if the caller is still the owner and must run another.
+func (l *eventLoop) iterate() bool {
+	l.state.Store(loopOwned)
+	l.isIterationNear.Store(false)
+	now, shards := time.Now(), l.set.shards
+	l.now, l.wallClock = now.Sub(l.set.config.StartTime), now.UnixNano()+l.set.clockOffset.Load()
+	l.health = l.set.services.LoadHealth()
+	l.progress.beginIteration(l.now)
+	if l.pendingWork.Swap(0) >= minParallelWork && len(shards) > 1 {
+		l.flushMessages() // They must precede what their shards send through other outputs.
+		l.runConcurrently(shards)
+	} else {
+		l.runInSequence(shards)
+	}
+	l.progress.endIteration()
+
+	deadline, isStopped, isWriting := min(roundDeadline(l.flushDeadline), l.pacingDeadline), true, false
+	for _, s := range shards {
+		deadline, isStopped = min(deadline, s.timers.nextDeadline()), isStopped && s.isStopped
+		isWriting = isWriting || s.isWriting()
+		if s.peerEvents.isPending() {
+			deadline = l.now
+			l.pendingWork.Add(maxInlineWork + 1)
+		}
+	}
+	if isStopped {
+		close(l.stopped) // The ownership is never released, so no iteration follows.
+		return false
+	}
+	if deadline <= l.now {
+		l.state.Or(loopRequested) // A shard has left some due timers or peer events to the next iteration.
+	} else if deadline < l.timerDeadline || l.timerDeadline <= l.now {
+		l.timerDeadline = deadline
+		l.timer.Reset(deadline - l.now)
+	}
+	// The end of the write usually comes first, and the timer bounds the wait.
+	l.isIterationNear.Store(isWriting && l.timerDeadline > l.now && l.timerDeadline <= l.now+maxBackgroundDelay)
+	return !l.state.CompareAndSwap(loopOwned, 0)
+}
+
+// runConcurrently lets the owner and its helpers claim one shard at a time, so that a helper whose thread is slow to
+// wake delays nothing.
+func (l *eventLoop) runConcurrently(shards []*shard) {
+	var claimedCount atomic.Int32
+	var unfinished sync.WaitGroup
+	unfinished.Add(len(shards))
+	claimShards := func() {
+		for i := int(claimedCount.Add(1)) - 1; i < len(shards); i = int(claimedCount.Add(1)) - 1 {
+			s, out := shards[i], l.outputs[i]
+			s.processInputs(out)
+			out.outbox.Flush()
+			s.submitWrites()
+			out.completions.flush()
+			unfinished.Done()
+		}
+	}
+	for range len(shards) - 1 {
+		go claimShards()
+	}
+	claimShards()
+	unfinished.Wait()
+}
+
+// runInSequence emits the messages first, because a commit waits for them and then for the followers' writes.
+func (l *eventLoop) runInSequence(shards []*shard) {
+	out, isWriting, hasWritten := l.outputs[0], false, false
+	for _, s := range shards {
+		previousSequence := s.durableSequence
+		s.processInputs(out)
+		isWriting, hasWritten = isWriting || s.isWriting(), hasWritten || s.durableSequence != previousSequence
+	}
+	if isWriting && !hasWritten && out.outbox.CanWait() && l.set.services.WAL.SyncDelay() < maxMessageDelay {
+		// The end of the running group commit sends acknowledgements to the same peers, and these messages join them.
+		l.flushDeadline = min(l.flushDeadline, l.now+maxMessageDelay)
+	} else {
+		l.flushDeadline = l.now
+	}
+	if min(l.flushDeadline, l.pacingDeadline) <= l.now {
+		l.flushDeadline, l.pacingDeadline = replica.NoDeadline, out.outbox.FlushDue(l.now)
+	}
+	for _, s := range shards {
+		s.submitWrites()
+	}
+	out.completions.flush()
+}
+
+func (l *eventLoop) flushMessages() {
+	l.outputs[0].outbox.Flush()
+	l.flushDeadline, l.pacingDeadline = replica.NoDeadline, replica.NoDeadline
+}
+
+// stop closes the inboxes and waits until every request has its answer.
+func (l *eventLoop) stop() {
+	for _, s := range l.set.shards {
+		s.inbox.close()
+	}
+	<-l.stopped
+}

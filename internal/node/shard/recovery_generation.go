@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"math"
+	"slices"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// RecoveryPoints lists forced recoveries. A replica that a recovery has dropped keeps its last value, so its
+// answers are never labelled with a later generation.
+type RecoveryPoints []ids.RecoveryPoint
+
+// GetRecoveryPoints returns those of the registered replica of log, or nil.
+func (set *Set) GetRecoveryPoints(log ids.LogID) RecoveryPoints {
+	if hosted := set.FindReplica(log); hosted != nil {
+		return *hosted.recoveryPoints.Load()
+	}
+	return nil
+}
+
+// GetGeneration returns the generation of the last recovery, or 0.
+func (r RecoveryPoints) GetGeneration() uint32 {
+	if len(r) == 0 {
+		return 0
+	}
+	return r[len(r)-1].Generation
+}
+
+// findSharedOffset returns the offset below which the log still has the records that it had in generation.
+func (r RecoveryPoints) findSharedOffset(generation uint32) uint64 {
+	sharedOffset := uint64(math.MaxUint64)
+	for _, point := range slices.Backward(r) {
+		if point.Generation == generation {
+			return sharedOffset
+		}
+		sharedOffset = min(sharedOffset, point.Offset)
+	}
+	if generation != 0 {
+		// The other side of a partition began that history, at an offset that this side does not know.
+		return 0
+	}
+	return sharedOffset
+}
+
+// checkGeneration refuses a client that has seen a recovery which this replica is not part of.
+func (r RecoveryPoints) checkGeneration(generation uint32) error {
+	if ids.CountRecoveries(generation) > ids.CountRecoveries(r.GetGeneration()) {
+		return &NotLeaderError{}
+	}
+	return nil
+}
+
+// CheckOffset fails unless the records below offset are those that the log had in generation. Either may be nil.
+func (r RecoveryPoints) CheckOffset(offset *uint64, generation *uint32) error {
+	if generation == nil {
+		return nil
+	}
+	if err := r.checkGeneration(*generation); err != nil || offset == nil {
+		return err
+	}
+	recoveryOffset := r.findSharedOffset(*generation)
+	if *offset <= recoveryOffset {
+		return nil
+	}
+	err := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE,
+		"offset=%d is from before a forced recovery, which may have replaced the records from recovery_offset=%d on",
+		*offset, recoveryOffset)
+	err.RecoveryGeneration = r.GetGeneration()
+	err.RecoveryOffset = recoveryOffset
+	return err
+}

@@ -1,0 +1,175 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/saltmarsh/weir/internal/core/admission"
+	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/health"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/wal"
+)
+
+// shard drives a subset of the node's replicas. Only inbox and cache are for use outside the event loop.
+type shard struct {
+	set   *Set
+	inbox *inbox
+	cache *entrycache.Cache
+
+	// inputs is the work of the running iteration, and empty between iterations.
+	inputs    *inputs
+	isStopped bool
+	replicas  map[ids.LogID]*HostedReplica
+	// unstartedLogs have a recovered replica that may yet start. Candidates wait for its answer.
+	unstartedLogs map[ids.LogID]bool
+	// dirty lists the replicas that had an input in this iteration.
+	dirty      []*HostedReplica
+	dispatched []dispatchedInput
+	timers     timerQueue
+	peerEvents peerEvents
+	scratch    raft.Scratch
+	ledger     flow.Ledger
+
+	cursorFence cursorFence
+
+	// now, wallClock, health and output are those of the running iteration.
+	now       time.Duration
+	wallClock int64
+	health    *health.Table
+	*output
+
+	// batch collects the writes that have the number batchSequence.
+	batch         *wal.Batch
+	batchSequence uint64
+	// durableSequence is the number of the last batch that is known to be durable.
+	durableSequence uint64
+	// batchReplicaCount is the number of replicas that wait for batch.
+	batchReplicaCount int
+	// pendingWrites lists the replicas that wait for a batch, in sequence order.
+	pendingWrites []pendingWrite
+	latencies     *latencyWindow
+	// unreleased lists the completed appends of this iteration, which still hold their reservations.
+	unreleased []admission.Completion
+}
+
+type pendingWrite struct {
+	hosted   *HostedReplica
+	sequence uint64
+}
+
+func newShard(set *Set, cacheBytes int64) *shard {
+	return &shard{
+		set:           set,
+		inbox:         newInbox(set.loop, int(min(budget.Inbox.ComputeBytes(set.config.MemoryLimit), maxInboxBytes))),
+		inputs:        &inputs{},
+		cache:         entrycache.New(cacheBytes),
+		replicas:      make(map[ids.LogID]*HostedReplica),
+		unstartedLogs: make(map[ids.LogID]bool),
+		peerEvents:    peerEvents{peers: make(map[ids.NodeID]*peerReplicas)},
+		batch:         wal.NewBatch(),
+		batchSequence: 1,
+		latencies:     newLatencyWindow(),
+	}
+}
+
+// processInputs takes the whole inbox and runs the timers that are due. The caller then flushes out and calls
+// submitWrites. The last inputs of a closed inbox stop the shard.
+func (s *shard) processInputs(out *output) {
+	if s.isStopped {
+		return
+	}
+	loop := s.set.loop
+	s.now, s.wallClock, s.health, s.output = loop.now, loop.wallClock, loop.health, out
+	s.inputs, s.isStopped = s.inbox.swap(s.inputs)
+	batch := s.inputs
+	s.runTasks(batch)
+	if batch.durableSequence != 0 {
+		s.dispatchDurableWrites(batch.durableSequence)
+	}
+	s.dispatchInputs(batch)
+	s.dispatchTimers()
+	s.dispatchPeerEvents(batch.peerEvents)
+	s.runDirtyReplicas()
+	s.ledger.Publish(s.set.services.Pool)
+	if len(s.unreleased) > 0 {
+		s.set.services.Admission.Release(s.now, s.wallClock, s.unreleased...)
+		s.unreleased = s.unreleased[:0]
+	}
+	batch.reset()
+	if s.isStopped {
+		for _, hosted := range s.replicas {
+			s.stopReplica(hosted)
+		}
+	}
+}
+
+// trackWrite notes that hosted has added a record to the open batch, and returns the batch's sequence number.
+func (s *shard) trackWrite(hosted *HostedReplica) uint64 {
+	if hosted.lastWriteSequence != s.batchSequence {
+		hosted.lastWriteSequence = s.batchSequence
+		s.batchReplicaCount++
+		s.pendingWrites = append(s.pendingWrites, pendingWrite{hosted, s.batchSequence})
+	}
+	return s.batchSequence
+}
+
+func (s *shard) submitWrites() {
+	if s.batch.IsEmpty() {
+		return
+	}
+	sequence, replicaCount := s.batchSequence, s.batchReplicaCount
+	s.set.services.WAL.Submit(s.batch, func(err error) {
+		// After an error the WAL fails every batch, and reports the cause through its OnFatal hook.
+		if err == nil {
+			s.inbox.setDurableSequence(sequence, replicaCount)
+			s.set.hasDurableWrites.Store(true)
+		}
+	})
+	s.batch, s.batchSequence, s.batchReplicaCount = wal.NewBatch(), sequence+1, 0
+}
+
+// isWriting reports whether a submitted batch is not yet known to be durable.
+func (s *shard) isWriting() bool { return s.durableSequence+1 < s.batchSequence }
+
+// call runs task on the shard and waits for it. It returns ErrClosed if the shard has stopped.
+func (s *shard) call(task func()) error {
+	done := make(chan struct{})
+	if !s.inbox.addTask(func() { task(); close(done) }) {
+		return ErrClosed
+	}
+	<-done
+	return nil
+}
+
+// callReplica runs task on the shard of log and returns its error, or *NotLeaderError without a running replica.
+func (set *Set) callReplica(log ids.LogID, task func(hosted *HostedReplica) error) error {
+	s := set.findShard(log)
+	var taskErr error = &NotLeaderError{}
+	if err := s.call(func() {
+		if hosted := s.replicas[log]; hosted != nil {
+			taskErr = task(hosted)
+		}
+	}); err != nil {
+		return err
+	}
+	return taskErr
+}
+
+func (set *Set) findShardIndex(log ids.LogID) int {
+	// Multiplicative hashing, because placement assigns leaders in a cycle of consecutive log IDs.
+	return int(uint64(log) * 0x9E3779B97F4A7C15 >> 40 % uint64(len(set.shards)))
+}
+
+func (set *Set) findShard(log ids.LogID) *shard { return set.shards[set.findShardIndex(log)] }
+
+// ModifyReplica runs modify on the shard of log. It returns *NotLeaderError without a running replica.
+func (set *Set) ModifyReplica(log ids.LogID, modify func(r *replica.Replica)) error {
+	return set.callReplica(log, func(hosted *HostedReplica) error {
+		modify(hosted.touch())
+		return nil
+	})
+}
