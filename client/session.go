@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/sys/pace"
 	"github.com/saltmarsh/weir/internal/sys/prefetch"
 	"github.com/saltmarsh/weir/internal/sys/socket"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -169,7 +169,7 @@ func (s *session) sendBatches(ctx context.Context, stream weirv1.LogService_Appe
 		s.mutex.Lock()
 		if now < nextSendTime && !s.followsAnswer {
 			s.mutex.Unlock()
-			pace.Sleep(nextSendTime - now)
+			timer.Sleep(nextSendTime - now)
 			now = c.getTime()
 			s.mutex.Lock()
 		}

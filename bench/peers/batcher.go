@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -93,7 +93,7 @@ func (b *batcher) flushPeriodically(shard *batcherShard) {
 		if interval == 0 {
 			interval = 10 * time.Millisecond
 		}
-		pace.Sleep(interval - time.Since(flushTime))
+		timer.Sleep(interval - time.Since(flushTime))
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -158,7 +158,7 @@ func (l *load) generateAppends(ctx context.Context, s *step, firstNumber, stride
 		if now >= dueTime+appendTimeout {
 			continue
 		}
-		if now < dueTime && !pace.WaitForTick(ctx, s.startTime, dueTime) {
+		if now < dueTime && !timer.WaitForTick(ctx, s.startTime, dueTime) {
 			return
 		}
 		l.submitAppend(s, number, value, s.startTime.Add(dueTime+appendTimeout))

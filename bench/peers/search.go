@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/bench/internal/hardware"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -165,7 +165,7 @@ func (t *trial) findHighestHeldRate(ctx context.Context) error {
 		if isPassed {
 			t.result.Highest = result
 		} else {
-			pace.WaitUntil(ctx, time.Now().Add(t.system.holdDuration/restDivisor))
+			timer.WaitUntil(ctx, time.Now().Add(t.system.holdDuration/restDivisor))
 		}
 		return isPassed, err
 	})

@@ -8,7 +8,7 @@ import (
 	"runtime"
 
 	"github.com/saltmarsh/weir/internal/core/budget"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -63,7 +63,7 @@ type Config struct {
 	GetClusterVersion func() ids.ClusterVersion
 	// AreSettingsCurrent, if not nil, is replica.Host.AreSettingsCurrent. It is goroutine-safe and does not block.
 	AreSettingsCurrent func(ids.LogID) bool
-	// ThrottleWriters sets flow.Limits.ThrottleWriters.
+	// ThrottleWriters sets credit.Limits.ThrottleWriters.
 	ThrottleWriters bool
 	FaultInjection  bool
 	Logger          *slog.Logger
@@ -98,8 +98,8 @@ func SelectFileSystem(base vfs.FS, faultInjection bool) vfs.FS {
 	return base
 }
 
-func (c Config) deriveLimits() flow.Limits {
-	limits := flow.NewLimits(c.MemoryLimit)
+func (c Config) deriveLimits() credit.Limits {
+	limits := credit.NewLimits(c.MemoryLimit)
 	limits.ReplicaBacklog.Bytes = cmp.Or(c.BacklogLimitBytes, limits.ReplicaBacklog.Bytes)
 	limits.ReplicaBacklog.Entries = cmp.Or(int64(c.BacklogLimitEntries), limits.ReplicaBacklog.Entries)
 	limits.MaxEntryBytes = int64(c.MaxAppendBytes + sequencer.MaxHeaderBytes)

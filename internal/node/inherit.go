@@ -4,7 +4,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/datadir"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // inheritStore moves the store of a former node ID to storeDirectory, unless that exists. A store holds only
@@ -21,7 +21,7 @@ func (n *Node) inheritStore(storeDirectory string) error {
 // sealed segments. It ends after RemoveOrphans, when no further replica can inherit files.
 func (n *Node) scrubInheritedReplicas() {
 	isScrubbed := map[ids.LogID]bool{}
-	for isLast := false; !isLast && pace.Wait(n.ctx, progressInterval); {
+	for isLast := false; !isLast && timer.Wait(n.ctx, progressInterval); {
 		isLast = n.hasRemovedOrphans.Load()
 		for _, status := range n.ReplicaStatuses() {
 			if !isScrubbed[status.Log] && status.Configuration.IsVoter(status.ID) {

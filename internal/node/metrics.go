@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/node/shard"
 )
 
@@ -51,16 +51,16 @@ func newMetrics(n *Node) *metrics {
 		func() float64 { return float64(n.transport.Stats().DroppedFrames) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "weir_peer_link_resets_total", Help: "Times that messages between the node and a peer may have been lost."},
 		func() float64 { return float64(n.transport.Stats().LinkResets) })
-	addStateGauge := func(name, help string, read func(flow.Resource) int64) {
-		for resource, state := range flow.StateNames {
+	addStateGauge := func(name, help string, read func(credit.Resource) int64) {
+		for resource, state := range credit.StateNames {
 			options := prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{"state": state}}
-			factory.NewGaugeFunc(options, func() float64 { return float64(read(flow.Resource(resource))) })
+			factory.NewGaugeFunc(options, func() float64 { return float64(read(credit.Resource(resource))) })
 		}
 	}
 	addStateGauge("weir_state_bytes", "Memory of the replicas' idempotency keys, producers or cursors, by `state`.",
-		func(resource flow.Resource) int64 { return n.pool.UsedBytes(resource) })
+		func(resource credit.Resource) int64 { return n.pool.UsedBytes(resource) })
 	addStateGauge("weir_state_budget_bytes", "Budget of `weir_state_bytes`. One log can fill three quarters of it.",
-		func(resource flow.Resource) int64 { return n.pool.BudgetBytes(resource) })
+		func(resource credit.Resource) int64 { return n.pool.BudgetBytes(resource) })
 	registerDiskMetrics(factory, n.disk)
 	registry.MustRegister(shard.NewCollector(n.Set))
 	return &metrics{

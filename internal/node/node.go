@@ -14,7 +14,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/core/budget"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node/memory"
@@ -29,7 +29,7 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/storage/wal"
 	"github.com/saltmarsh/weir/internal/sys/iolock"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // ErrStateLost means that the directory lacks state that this node once made durable. The node must not run
@@ -53,7 +53,7 @@ type Node struct {
 
 	fileSystem vfs.FS
 	disk       *iosched.Scheduler
-	pool       *flow.Pool
+	pool       *credit.Pool
 	admission  *admission.Shared
 	wal        *wal.WAL
 	engine     *engine.Engine
@@ -80,8 +80,6 @@ type Node struct {
 	divergenceMarks                       map[ids.LogID]ids.ReplicaID
 	isRollbackPossible, hasRemovedOrphans atomic.Bool
 
-	// healthMutex orders the writers of health.
-	healthMutex       sync.Mutex
 	health            atomic.Pointer[health.Table]
 	diskFreeBytes     atomic.Int64
 	packetLossPercent atomic.Int64
@@ -106,7 +104,7 @@ func Open(config Config) (*Node, error) {
 		fileSystem:  config.FS,
 		disk:        iosched.New(),
 		damagedLogs: make(chan ids.LogID, repairQueueLength),
-		pool:        flow.NewPool(config.deriveLimits()),
+		pool:        credit.NewPool(config.deriveLimits()),
 		admission:   admission.NewShared(config.deriveLimits().UncommittedBytes),
 	}
 	if config.FaultInjection {
@@ -298,7 +296,7 @@ func (n *Node) now() time.Duration { return time.Since(n.startTime) }
 func (n *Node) repeat(interval time.Duration, action func()) {
 	for {
 		select {
-		case <-pace.AfterAligned(interval):
+		case <-timer.AfterAligned(interval):
 			action()
 		case <-n.ctx.Done():
 			return

@@ -10,7 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 // scrubReplicas verifies the stored bytes of every replica and repairs damage from peers, until the node closes.
 func (n *Node) scrubReplicas() {
 	var verifiedBytes uint64
-	for pace.Wait(n.ctx, max(minScrubPause, time.Duration(verifiedBytes>>30)*scrubPausePerGiB)) {
+	for timer.Wait(n.ctx, max(minScrubPause, time.Duration(verifiedBytes>>30)*scrubPausePerGiB)) {
 		verifiedBytes = 0
 		for log := range n.IterateLogs {
 			n.scrubReplica(log, iosched.Maintenance)

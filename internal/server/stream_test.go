@@ -13,7 +13,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server/connlimit"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // exchangeAppends sends one request, closes the sending side and returns the results by request ID.
@@ -91,7 +91,7 @@ func TestOverloadedNodeAnswersRefusalsInFewResponses(t *testing.T) {
 	startTime := time.Now()
 	for requestID := range uint64(appendCount) {
 		require.NoError(t, stream.Send(&weirv1.AppendStreamRequest{Appends: []*weirv1.StreamAppend{{RequestId: requestID, LogId: uint64(testLogID)}}}))
-		pace.Sleep(100 * time.Microsecond)
+		timer.Sleep(100 * time.Microsecond)
 	}
 	responseCount := 0
 	for resultCount := 0; resultCount < appendCount; {

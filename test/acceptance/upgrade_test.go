@@ -28,8 +28,8 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sys/pace"
 	"github.com/saltmarsh/weir/internal/sys/pemfile"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // firstReleaseCommit is v0.1.0.
@@ -116,7 +116,7 @@ func appendThroughEachNode(t *testing.T, cluster *devcluster.Cluster, log string
 	for offset := 0; time.Now().Before(endTime); offset++ {
 		ctx, cancel := context.WithTimeout(t.Context(), weirv1.DefaultAppendTimeout)
 		err := context.DeadlineExceeded
-		for attempt := 0; err != nil && pace.Wait(ctx, 5*time.Millisecond); attempt++ {
+		for attempt := 0; err != nil && timer.Wait(ctx, 5*time.Millisecond); attempt++ {
 			err = postRecord(ctx, cluster.Nodes[(offset+attempt)%len(cluster.Nodes)], offset)
 		}
 		cancel()

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 	"github.com/saltmarsh/weir/test/fault/history"
 )
 
@@ -130,11 +130,11 @@ func (l *Load) WaitForAcknowledgements(count int) {
 
 func (l *Load) generateOperations(rate int, submit func(log *Log, dueTime time.Duration)) {
 	startTime := l.run.Now()
-	tick := Select(l.run, 2*time.Millisecond, pace.Tick)
+	tick := Select(l.run, 2*time.Millisecond, timer.Tick)
 	for number := int64(0); rate > 0 && !l.isStopped.Load(); number++ {
 		dueTime := startTime + time.Duration(number*int64(time.Second)/int64(rate))
 		if now := l.run.Now(); now < dueTime {
-			pace.Sleep((dueTime + tick - 1).Truncate(tick) - now)
+			timer.Sleep((dueTime + tick - 1).Truncate(tick) - now)
 		}
 		index, _ := slices.BinarySearch(l.cumulativeShares, rand.Float64()*l.cumulativeShares[len(l.Logs)-1])
 		submit(l.Logs[index], dueTime)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/saltmarsh/weir/internal/core/flow"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -166,10 +165,10 @@ func (h *host) observeProposal(entry raft.Entry) {
 }
 
 func (h *host) checkBacklog(d *disk) {
-	var backlog flow.Amount
+	var backlog raft.LogSize
 	for _, entry := range d.getEntries(d.checkpoint.Index) {
 		if entry.Kind == raft.EntryClient {
-			backlog = backlog.Add(flow.Amount{Bytes: int64(entry.Size), Entries: 1})
+			backlog = backlog.Add(raft.LogSize{Bytes: int64(entry.Size), Entries: 1})
 		}
 	}
 	if !backlog.Fits(h.limits.ReplicaBacklog) {
@@ -198,7 +197,7 @@ func (s *simulation) checkConvergence() {
 		}
 	}
 	for _, n := range s.nodes {
-		if n.isUp && (n.pool.Backlog() != flow.Amount{} || n.cache.SizeBytes() != 0) {
+		if n.isUp && (n.pool.Backlog() != raft.LogSize{} || n.cache.SizeBytes() != 0) {
 			s.failf("convergence: idle node=%d has backlog=%+v cachedBytes=%d", n.id, n.pool.Backlog(), n.cache.SizeBytes())
 		}
 	}

@@ -67,7 +67,7 @@ func (m *member) open() {
 	var err error
 	h.replica, err = replica.New(replica.Config{
 		Log: m.log.id, ID: m.id, Settings: m.log.settings, Seed: s.random.Uint64(),
-		Pool: m.node.pool, Ledger: &m.node.ledger, Cache: m.node.cache,
+		Pool: m.node.pool, DeltaBuffer: &m.node.deltaBuffer, Cache: m.node.cache,
 		IsRollbackPossible: m.isRollbackPossible, VoteFloor: m.disk.voteFloor, RaftOptions: s.options,
 		Checkpoint: checkpoint, Keys: m.log.getKeys(checkpoint.Index), HardState: m.disk.hardState, Entries: entries,
 	}, h)
@@ -132,7 +132,7 @@ func (h *host) flush() {
 	for h.updatePeers() {
 		h.replica.Flush()
 	}
-	h.node.ledger.Publish(h.node.pool)
+	h.node.deltaBuffer.Publish(h.node.pool)
 	h.checkStep()
 	h.member.isRollbackPossible = h.core.IsRollbackPossible()
 	deadline := h.replica.NextDeadline()

@@ -171,7 +171,7 @@ func (log *logState) deleteRemovedMembers() {
 		m.node.simulation.record("replica deletion", m.id)
 		if m.host != nil {
 			m.host.replica.Close()
-			m.node.ledger.Publish(m.node.pool)
+			m.node.deltaBuffer.Publish(m.node.pool)
 		}
 		m.isDeleted, m.host = true, nil
 		m.node.members = slices.DeleteFunc(m.node.members, func(other *member) bool { return other == m })

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -26,10 +26,10 @@ type node struct {
 	isPaused bool
 	deferred []func()
 
-	pool     *flow.Pool
-	ledger   flow.Ledger
-	cache    *entrycache.Cache
-	suspects [maxNodeCount]bool
+	pool        *credit.Pool
+	deltaBuffer credit.DeltaBuffer
+	cache       *entrycache.Cache
+	suspects    [maxNodeCount]bool
 	// isDetectorStalled keeps suspects as it is.
 	isDetectorStalled bool
 
@@ -95,8 +95,8 @@ func (n *node) start() {
 	s.logf("start node=%d", n.id)
 	n.isUp, n.bootTime, n.suspects = true, s.now, [maxNodeCount]bool{}
 	n.bootCount++
-	n.ledger = flow.Ledger{}
-	n.pool, n.cache = flow.NewPool(s.limits), entrycache.New(s.limits.EntryCacheBytes)
+	n.deltaBuffer = credit.DeltaBuffer{}
+	n.pool, n.cache = credit.NewPool(s.limits), entrycache.New(s.limits.EntryCacheBytes)
 	for _, m := range n.members {
 		m.open()
 	}

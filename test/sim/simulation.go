@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/budget"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -52,7 +52,7 @@ type parameters struct {
 	triggerProbability float64
 	// reorders lifts the order of each connection, and reportsLoss reports a loss before the faults stop.
 	reorders, reportsLoss, encodes bool
-	limits                         flow.Limits
+	limits                         credit.Limits
 	options                        raft.Options
 }
 
@@ -142,11 +142,11 @@ func (s *simulation) chooseParameters() {
 	s.batchProbability, s.triggerProbability = choose(s, 0, 0.3, 0.9), choose(s, 0, 0.05, 0.3)
 	s.reorders, s.reportsLoss, s.encodes = s.drawBoolean(0.4), s.drawBoolean(0.7), s.drawBoolean(0.1)
 
-	backlog := flow.Amount{Bytes: choose[int64](s, 2<<10, 8<<10, 64<<10), Entries: choose[int64](s, 8, 32, 200)}
+	backlog := raft.LogSize{Bytes: choose[int64](s, 2<<10, 8<<10, 64<<10), Entries: choose[int64](s, 8, 32, 200)}
 	share := choose[int64](s, 3, 6, 64)
-	s.limits = flow.NewLimits(budget.DefaultMemoryBytes)
+	s.limits = credit.NewLimits(budget.DefaultMemoryBytes)
 	s.limits.ReplicaBacklog = backlog
-	s.limits.NodeBacklog = flow.Amount{Bytes: backlog.Bytes * share, Entries: backlog.Entries * share}
+	s.limits.NodeBacklog = raft.LogSize{Bytes: backlog.Bytes * share, Entries: backlog.Entries * share}
 	s.limits.MaxEntryBytes = maxPayloadBytes + 128
 	s.limits.UndurableBytes, s.limits.UncommittedBytes = choose[int64](s, 2<<10, 1<<20), choose[int64](s, 2<<10, 1<<20)
 	s.limits.EntryCacheBytes = choose[int64](s, 256, 2<<10, 1<<20)

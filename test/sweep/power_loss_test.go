@@ -14,7 +14,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -202,7 +202,7 @@ func (s *scenario) runWithPowerLoss(loss powerLoss, writeNumber int, run func())
 	defer restarts.Wait()
 	defer cancel()
 	restarts.Go(func() {
-		for first.IsRunning() && pace.Wait(ctx, powerPollInterval) {
+		for first.IsRunning() && timer.Wait(ctx, powerPollInterval) {
 		}
 		hasLostPower = !first.IsRunning() && first.ExitError() == nil
 		if hasLostPower {

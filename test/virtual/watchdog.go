@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -27,7 +27,7 @@ func startClockWatchdog(testName string) *clockWatchdog {
 	ctx, cancel := context.WithCancel(context.Background())
 	w := &clockWatchdog{stop: cancel}
 	go func() {
-		for pace.Wait(ctx, stoppedClockTimeout) {
+		for timer.Wait(ctx, stoppedClockTimeout) {
 			if !w.hasTicked.Swap(false) {
 				debug.SetTraceback("all")
 				panic(fmt.Sprintf("%s: virtual time has stopped for %v: a goroutine spins, or waits for a sync.Mutex "+
@@ -42,7 +42,7 @@ func startClockWatchdog(testName string) *clockWatchdog {
 func (w *clockWatchdog) startTicking() (stopTicking func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
-		for pace.Wait(ctx, virtualTickInterval) {
+		for timer.Wait(ctx, virtualTickInterval) {
 			w.hasTicked.Store(true)
 		}
 	}()

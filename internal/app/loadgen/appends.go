@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -77,7 +77,7 @@ func (r *run) generateAppends(ctx context.Context, generatorIndex uint64, second
 			continue
 		}
 		dueTime := r.schedule.getDueTime(number)
-		if now < dueTime && !pace.WaitForTick(ctx, r.startTime, dueTime) {
+		if now < dueTime && !timer.WaitForTick(ctx, r.startTime, dueTime) {
 			return
 		}
 		raiseTo(&r.maxSendLag, int64(now-dueTime))

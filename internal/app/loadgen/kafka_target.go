@@ -16,7 +16,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -129,7 +129,7 @@ func (t *kafkaTopic) retryCall(ctx context.Context, call func(ctx context.Contex
 			return err
 		}
 		t.metadata.Store(nil)
-		if !pace.WaitUntil(ctx, time.Now().Add(kafkaRetryDelay)) {
+		if !timer.WaitUntil(ctx, time.Now().Add(kafkaRetryDelay)) {
 			return err
 		}
 	}

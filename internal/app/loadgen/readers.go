@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -27,7 +27,7 @@ func (r *run) generateReads(ctx context.Context) (summary *Statistics, staleCoun
 	readSchedule, deadline := schedule(r.config.ReadRate), r.config.getDeadline()
 	for number := range readSchedule.countDueBefore(r.config.Duration) {
 		dueTime := r.startTime.Add(readSchedule.getDueTime(number))
-		if !pace.WaitUntil(ctx, dueTime) {
+		if !timer.WaitUntil(ctx, dueTime) {
 			break
 		}
 		log := &r.logs[r.workload.selectLog(^number)]
@@ -102,7 +102,7 @@ func (t *tailReaders) finish(ctx context.Context) *Statistics {
 	}
 	deadline := time.Now().Add(t.run.config.getDeadline())
 	for t.countMissing() > 0 && time.Now().Before(deadline) {
-		if !pace.WaitUntil(ctx, time.Now().Add(drainPollInterval)) {
+		if !timer.WaitUntil(ctx, time.Now().Add(drainPollInterval)) {
 			break
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -137,7 +137,7 @@ func (r *run) forEachLog(ctx context.Context, concurrency int, action func(ctx c
 func (r *run) measureLoad(ctx context.Context) (*Result, error) {
 	tails := r.openTailReaders()
 	defer tails.close()
-	if !pace.WaitUntil(ctx, r.config.StartTime) {
+	if !timer.WaitUntil(ctx, r.config.StartTime) {
 		return nil, ctx.Err()
 	}
 	if r.config.OnStart != nil {

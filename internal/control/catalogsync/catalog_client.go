@@ -12,7 +12,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -146,7 +146,7 @@ func (c *Client) callCatalogLeader(ctx context.Context, timeout time.Duration, c
 				candidates = slices.Insert(candidates, i+1, hint)
 			}
 		}
-		if !pace.Wait(ctx, delay) {
+		if !timer.Wait(ctx, delay) {
 			return fmt.Errorf("%w: no leader of the catalog answered; is a majority of its voters up? (%s)", ErrUnavailable, lastFailure)
 		}
 	}

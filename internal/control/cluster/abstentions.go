@@ -12,14 +12,14 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const abstentionInterval = time.Second
 
 // collectAbstentions finds the replicas of leaderless logs that do not run, until every node has been upgraded.
 func (s *session) collectAbstentions(ctx context.Context) error {
-	for s.ClusterVersion() < ids.ClusterVersion2 && pace.Wait(ctx, abstentionInterval) {
+	for s.ClusterVersion() < ids.ClusterVersion2 && timer.Wait(ctx, abstentionInterval) {
 		logsByPeer := map[ids.NodeID][]uint64{}
 		for _, log := range s.Catalog().LogsOn(s.identity.NodeID) {
 			for replica := range log.Replicas() {

@@ -10,7 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/control/membership"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // repeatJoin records this member's attributes and adopts the catalog of the answer. It reaches the cluster
@@ -40,7 +40,7 @@ func (s *session) announceAttributes(ctx context.Context) error {
 				s.logger.Warn("cannot record this node's new zone, addresses or memory limit yet", "error", err)
 			})
 		}
-		if !pace.Wait(ctx, 10*catalogsync.RetryDelay) {
+		if !timer.Wait(ctx, 10*catalogsync.RetryDelay) {
 			return nil
 		}
 	}

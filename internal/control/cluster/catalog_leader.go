@@ -11,7 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -102,7 +102,7 @@ func (s *session) appendDelta(ctx context.Context, base catalog.Position, delta 
 // catalog's replicas includes. No later leader needs them: a new replica starts only from a newer copy.
 func (s *session) trimCatalogLog(ctx context.Context) error {
 	var trimmedVersion uint64
-	for version := s.Catalog().Version; pace.Wait(ctx, trimInterval); version = s.Catalog().Version {
+	for version := s.Catalog().Version; timer.Wait(ctx, trimInterval); version = s.Catalog().Version {
 		if !s.leadsCatalog() || version < trimmedVersion+minTrimDeltas {
 			continue
 		}

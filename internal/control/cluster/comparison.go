@@ -10,7 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/engine"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // comparisonInterval is the pause between two comparisons of a node's replicas with those of its peers, and the
@@ -24,7 +24,7 @@ type matchedDigests map[ids.LogID]node.ReplicaDigest
 // compareReplicas finds the logs whose replicas have diverged. It needs neither a leader nor the catalog.
 func (s *session) compareReplicas(ctx context.Context) error {
 	var matchedByPeer map[ids.NodeID]matchedDigests
-	for pace.Wait(ctx, comparisonInterval) {
+	for timer.Wait(ctx, comparisonInterval) {
 		digestsByPeer := s.node.ListDigests()
 		previous := matchedByPeer
 		// A peer that does not answer gets all digests in the next round.

@@ -17,7 +17,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/iolock"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -113,7 +113,7 @@ func CallNodes[Result any](ctx context.Context, nodes []ids.NodeID, timeout time
 	var group sync.WaitGroup
 	for index, id := range nodes {
 		if index > 0 && index%callsPerBurst == 0 {
-			pace.Wait(ctx, burstInterval)
+			timer.Wait(ctx, burstInterval)
 		}
 		group.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, timeout)

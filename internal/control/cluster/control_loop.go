@@ -13,7 +13,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/control/controller"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -64,7 +64,7 @@ func (s *session) runController(ctx context.Context) error {
 			}
 		}
 		nextRound := time.After(interval)
-		if !pace.Wait(ctx, pause) {
+		if !timer.Wait(ctx, pause) {
 			return nil
 		}
 		select {
@@ -90,7 +90,7 @@ func (s *session) collectBaselines(ctx context.Context, state *catalog.State, ba
 	var group sync.WaitGroup
 	defer group.Wait()
 	for _, id := range state.NodeIDs() {
-		if !pace.Wait(ctx, baselineInterval) {
+		if !timer.Wait(ctx, baselineInterval) {
 			return
 		}
 		baseline := &reportBaseline{}

@@ -11,7 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // deletionInterval is how often the catalog's leader looks for deletions that their callers did not finish.
@@ -108,7 +108,7 @@ func formatUnconfirmedNodes(state *catalog.State, log *catalog.Log, confirmed ma
 
 // finishDeletions completes interrupted deletions while this node leads the catalog.
 func (s *session) finishDeletions(ctx context.Context) error {
-	for pace.Wait(ctx, deletionInterval) {
+	for timer.Wait(ctx, deletionInterval) {
 		if !s.leadsCatalog() {
 			continue
 		}

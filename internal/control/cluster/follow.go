@@ -11,7 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -55,7 +55,7 @@ func (s *session) followCatalog(ctx context.Context) error {
 		if err == nil {
 			s.polledAt.Store(new(time.Now()))
 		} else {
-			pace.Wait(ctx, catalogsync.RetryDelay)
+			timer.Wait(ctx, catalogsync.RetryDelay)
 		}
 	}
 	return nil

@@ -16,7 +16,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -36,7 +36,7 @@ func (c *Cluster) FindStoredOffsets(
 			for {
 				// A node that is still opening its files may have the longest history.
 				response, err := client.FindStoredOffset(ctx, request)
-				if status.Code(err) != codes.Unavailable || !pace.Wait(ctx, catalogsync.RetryDelay) {
+				if status.Code(err) != codes.Unavailable || !timer.Wait(ctx, catalogsync.RetryDelay) {
 					return response, err
 				}
 			}
@@ -132,7 +132,7 @@ func (s *session) forceSoleVoter(ctx context.Context, log ids.LogID) error {
 	}
 	// A caller that asked before the election would spend its whole timeout on the lost voters.
 	for s.readCatalogLog(ctx) != nil {
-		if !pace.Wait(ctx, catalogsync.RetryDelay) {
+		if !timer.Wait(ctx, catalogsync.RetryDelay) {
 			return ctx.Err()
 		}
 	}
@@ -149,7 +149,7 @@ func (s *session) trimDamagedDeltas(ctx context.Context) error {
 		if err := s.node.Trim(ctx, ids.CatalogLog, durable.Version); err != nil {
 			return err
 		}
-		pace.Wait(ctx, catalogsync.RetryDelay)
+		timer.Wait(ctx, catalogsync.RetryDelay)
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -137,7 +137,7 @@ func (c *Cluster) TransferLeaderships(ctx context.Context) error {
 			}
 		}
 		// The last delay lets the transfers' final messages and the clients' redirects leave the node.
-		if !pace.Wait(ctx, handoverInterval) || pendingCount == 0 {
+		if !timer.Wait(ctx, handoverInterval) || pendingCount == 0 {
 			return ctx.Err()
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/node"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // checkReplacement returns node.ErrStateLost if another disk has this node's name, and either no log refers to this
@@ -37,7 +37,7 @@ func (s *session) reinstateNode(ctx context.Context) error {
 		if err == nil {
 			s.logger.Info("this disk has its node name back", "node_id", s.identity.NodeID)
 		}
-		if !pace.Wait(ctx, catalogsync.RetryDelay) {
+		if !timer.Wait(ctx, catalogsync.RetryDelay) {
 			break
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const stampInterval = 10 * time.Second
@@ -27,7 +27,7 @@ func (s *session) renewStamp() bool {
 // isCurrent is the result of the last renewStamp.
 func (s *session) keepStampCurrent(ctx context.Context, isCurrent bool) error {
 	stampedPosition := s.node.WALPosition()
-	for pace.Wait(ctx, stampInterval) {
+	for timer.Wait(ctx, stampInterval) {
 		if position := s.node.WALPosition(); position != stampedPosition || !isCurrent {
 			stampedPosition = position
 			isCurrent = s.renewStamp()
@@ -73,7 +73,7 @@ func (s *session) confirmReplicas(ctx context.Context) error {
 		s.logger.Warn("the copy of the catalog is older than the WAL; user logs wait for a newer one",
 			"version", s.Catalog().Version, "expected_version", s.node.RecoveredCatalogPosition().Version)
 	}
-	for (s.node.IsRollbackPossible() || s.isOutdated(s.Catalog())) && pace.Wait(ctx, catalogsync.RetryDelay) {
+	for (s.node.IsRollbackPossible() || s.isOutdated(s.Catalog())) && timer.Wait(ctx, catalogsync.RetryDelay) {
 		state, err := s.SyncCatalog(ctx)
 		if err != nil {
 			continue

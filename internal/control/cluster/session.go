@@ -20,7 +20,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/datadir"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 	"github.com/saltmarsh/weir/internal/sys/wakeup"
 )
 
@@ -176,7 +176,7 @@ func (s *session) waitForLeaders(ctx context.Context, state *catalog.State, firs
 	for _, log := range state.LogsOn(s.identity.NodeID) {
 		replica := log.ReplicaOn(s.identity.NodeID)
 		for log.ID >= firstLog && s.node.Leader(log.ID) == 0 && !s.Catalog().IsReplicaRemoved(log.ID, replica) {
-			if !pace.Wait(ctx, leaderPollInterval) {
+			if !timer.Wait(ctx, leaderPollInterval) {
 				return ctx.Err()
 			}
 		}

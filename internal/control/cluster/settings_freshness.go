@@ -11,7 +11,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 	"github.com/saltmarsh/weir/internal/sys/wakeup"
 )
 
@@ -73,7 +73,7 @@ func (s *session) followPeerCatalogs(ctx context.Context) error {
 	for checks.requested.WaitUntil(ctx, hasRequests) == nil {
 		peers := checks.listRequestedPeers()
 		callClusterService(ctx, s.Cluster, peers, pollTimeout, s.checkPeerCatalog)
-		pace.Wait(ctx, catalogsync.RetryDelay)
+		timer.Wait(ctx, catalogsync.RetryDelay)
 		for _, peer := range peers {
 			checks.requestedPeers.Delete(peer)
 		}

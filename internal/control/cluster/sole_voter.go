@@ -14,7 +14,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/membership"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // RestoreWaitReason explains IsWaitingAfterRestore to an operator.
@@ -43,7 +43,7 @@ func (s *session) checkSoleVoters(ctx context.Context) error {
 	logWaiting := rate.Sometimes{Interval: membership.JoinLogInterval}
 	for !s.fetchCatalogOfOthers(ctx) && s.IsWaitingAfterRestore() {
 		logWaiting.Do(func() { s.logger.Warn(RestoreWaitReason) })
-		if !pace.Wait(ctx, 2*catalogsync.RetryDelay) {
+		if !timer.Wait(ctx, 2*catalogsync.RetryDelay) {
 			return ctx.Err()
 		}
 	}

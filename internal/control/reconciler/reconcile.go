@@ -12,7 +12,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -68,7 +68,7 @@ func Run(ctx context.Context, config Config) error {
 		} else if !r.saveDeadline.IsZero() {
 			retry = time.After(time.Until(r.saveDeadline))
 		}
-		pace.Wait(ctx, r.saveIdleTime)
+		timer.Wait(ctx, r.saveIdleTime)
 		select {
 		case <-changed:
 		case <-retry:

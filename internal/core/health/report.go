@@ -3,7 +3,7 @@ package health
 import (
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -58,7 +58,7 @@ type Report struct {
 	// PacketLossPercent is the share of retransmissions towards most peers.
 	PacketLossPercent uint8
 	// Rooms is the node's memory for replicated state.
-	Rooms flow.Rooms
+	Rooms credit.Rooms
 	// RoundTrip is the time within which half of the peers answer on the replication connections. 0 means unknown.
 	RoundTrip time.Duration
 	// IsDiskFull means that DiskFreeBytes is below ReservedDiskBytes.

@@ -93,7 +93,7 @@ func DecodeMessage(data []byte, m *Message) (rest []byte, err error) {
 		}
 	case m.Type == MessageAppendResponse:
 		m.HintIndex, m.HintTerm = d.readUvarint(), d.readUvarint()
-		m.Credit = Credit{int64(d.readUvarint()), int64(d.readUvarint())}
+		m.Credit = LogSize{int64(d.readUvarint()), int64(d.readUvarint())}
 		m.Status = LocalStatus{Applied: d.readUvarint(), Checkpointed: d.readUvarint(), ImportedByte: d.readUvarint(), Health: d.readByte()}
 	}
 	if d.truncated {

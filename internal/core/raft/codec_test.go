@@ -16,7 +16,7 @@ func listSampleMessages() []Message {
 				{Index: 4, Term: 4, Kind: EntryConfig, Size: uint32(len(configuration)), Data: configuration},
 			}},
 		{Type: MessageAppendResponse, Flags: FlagReject, Log: 2, From: toID(2), To: toID(1), Term: 1, Index: 7, LogTerm: 1, HintIndex: 8,
-			HintTerm: 1, Credit: Credit{1 << 26, 1000}, Status: LocalStatus{Applied: 6, Checkpointed: 5, ImportedByte: 1 << 35, Health: 2}},
+			HintTerm: 1, Credit: LogSize{1 << 26, 1000}, Status: LocalStatus{Applied: 6, Checkpointed: 5, ImportedByte: 1 << 35, Health: 2}},
 		{Type: MessagePreVote, Log: 2, From: toID(2), To: toID(1), Term: 1 << 40, Sequence: 1<<64 - 1},
 	}
 }

@@ -13,7 +13,7 @@ func TestFollowerDetectsLeaderWithoutItsCommittedEntry(t *testing.T) {
 			former := c.replicas[1]
 			index := former.propose(5)
 			if isCompacted {
-				former.SetMaxPin(Credit{})
+				former.SetMaxPin(LogSize{})
 				former.checkpoint()
 			}
 			c.replicas[2].rollBack(1)

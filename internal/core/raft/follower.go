@@ -172,9 +172,9 @@ func (r *Raft) handleAppend(m *Message) {
 }
 
 // computeCredit returns how much the log may hold beyond index, including what it already holds there.
-func (r *Raft) computeCredit(index uint64) Credit {
+func (r *Raft) computeCredit(index uint64) LogSize {
 	available := r.host.AvailableCredit(r.following.useReserve)
-	return Credit{max(available.Bytes, 0), max(available.Entries, 0)}.Add(r.log.clientSize(index, r.log.last))
+	return LogSize{max(available.Bytes, 0), max(available.Entries, 0)}.Add(r.log.clientSize(index, r.log.last))
 }
 
 // countAcceptable returns how many of entries, which replace the log after index, fit in the credit.
@@ -187,7 +187,7 @@ func (r *Raft) countAcceptable(index uint64, entries []Entry) int {
 		if entries[i].Kind != EntryClient {
 			continue
 		}
-		if credit = credit.Sub(Credit{int64(entries[i].Size), 1}); !credit.Covers(Credit{}) {
+		if credit = credit.Subtract(LogSize{int64(entries[i].Size), 1}); !credit.Covers(LogSize{}) {
 			return i
 		}
 	}

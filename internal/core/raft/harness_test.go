@@ -35,7 +35,7 @@ type testReplica struct {
 	sequence  uint64
 	isStalled bool
 
-	backlogLimit  Credit
+	backlogLimit  LogSize
 	status        LocalStatus
 	suspects      map[ids.NodeID]bool
 	congestedNode ids.NodeID
@@ -67,7 +67,7 @@ func newTestCluster(t *testing.T, voterCount int, options Options) *testCluster 
 
 func (c *testCluster) addReplica(number int, initial Configuration) *testReplica {
 	r := &testReplica{
-		cluster: c, backlogLimit: Credit{1 << 20, 1 << 10}, suspects: map[ids.NodeID]bool{},
+		cluster: c, backlogLimit: LogSize{1 << 20, 1 << 10}, suspects: map[ids.NodeID]bool{},
 		durable: Config{Log: 2, ID: toID(number), Options: c.options, Snapshot: Snapshot{Configuration: initial}},
 	}
 	c.replicas[number] = r
@@ -239,8 +239,8 @@ func (r *testReplica) WriteSnapshot(snapshot Snapshot, keepSuffix bool) uint64 {
 
 func (r *testReplica) LoadEntries(_, _ uint64, _ int) {}
 
-func (r *testReplica) AvailableCredit(bool) Credit {
-	return r.backlogLimit.Sub(r.ClientSize(r.status.Checkpointed, r.LastIndex()))
+func (r *testReplica) AvailableCredit(bool) LogSize {
+	return r.backlogLimit.Subtract(r.ClientSize(r.status.Checkpointed, r.LastIndex()))
 }
 
 func (r *testReplica) IsCongested(node ids.NodeID, _ bool) bool { return node == r.congestedNode }

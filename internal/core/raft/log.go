@@ -10,7 +10,7 @@ const minRingSlots = 8
 // slot holds one entry and the running total of client entries up to and including it.
 type slot struct {
 	Entry
-	total Credit
+	total LogSize
 }
 
 type indexedConfiguration struct {
@@ -23,7 +23,7 @@ type entryLog struct {
 	ring      []slot
 	base      uint64
 	baseTerm  uint64
-	baseTotal Credit
+	baseTotal LogSize
 	last      uint64
 	// configurations[0] is in effect at base; the others belong to entries in the ring. newest is a copy of the last.
 	configurations []indexedConfiguration
@@ -81,15 +81,15 @@ func (l *entryLog) contains(index, term uint64) bool {
 }
 
 // totalAt returns the running total at index, clamped to the log.
-func (l *entryLog) totalAt(index uint64) Credit {
+func (l *entryLog) totalAt(index uint64) LogSize {
 	if index = min(index, l.last); index <= l.base {
 		return l.baseTotal
 	}
 	return l.getSlot(index).total
 }
 
-func (l *entryLog) clientSize(after, through uint64) Credit {
-	return l.totalAt(max(after, through)).Sub(l.totalAt(after))
+func (l *entryLog) clientSize(after, through uint64) LogSize {
+	return l.totalAt(max(after, through)).Subtract(l.totalAt(after))
 }
 
 // findMatchCandidate returns the highest index, at most index, whose term is at most term. A result
@@ -109,7 +109,7 @@ func (l *entryLog) append(entry Entry) {
 	total := l.totalAt(l.last)
 	switch entry.Kind {
 	case EntryClient:
-		total = total.Add(Credit{int64(entry.Size), 1})
+		total = total.Add(LogSize{int64(entry.Size), 1})
 		l.cachedBytes += int64(len(entry.Data))
 	case EntryConfig:
 		configuration, _, err := DecodeConfiguration(entry.Data)

@@ -113,7 +113,7 @@ type Message struct {
 	// the follower's last entry that can match the leader's log. Credit counts from Index.
 	HintIndex uint64
 	HintTerm  uint64
-	Credit    Credit
+	Credit    LogSize
 	Status    LocalStatus
 }
 

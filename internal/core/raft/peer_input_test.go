@@ -62,7 +62,7 @@ func generateMessage(random *rand.Rand, r *testReplica) Message {
 		Type: MessageType(1 + random.IntN(int(messageTypeLimit)-1)), Flags: Flags(random.Uint32()), Term: r.Term() + random.Uint64N(8)/7,
 		Index: generateNear(r.LastIndex()), LogTerm: generateNear(r.Term()), Commit: generateNear(r.CommitIndex()),
 		Sequence: generateNear(3), HintIndex: generateNear(r.LastIndex()), HintTerm: generateNear(r.Term()),
-		Credit: Credit{int64(generateNear(100)), int64(generateNear(5))}, RecoveryIndex: generateNear(0),
+		Credit: LogSize{int64(generateNear(100)), int64(generateNear(5))}, RecoveryIndex: generateNear(0),
 	}
 	if term, ok := r.TermAt(m.Index); ok && random.IntN(4) > 0 {
 		m.LogTerm = term

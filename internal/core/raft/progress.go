@@ -24,7 +24,7 @@ type progress struct {
 	epoch             uint64
 
 	// creditLimit is the running total of the log (see slot) up to which the follower has credit.
-	creditLimit Credit
+	creditLimit LogSize
 	// creditReported is true once creditLimit is known, and creditRequested while admission needs more.
 	creditReported, creditRequested bool
 	status                          LocalStatus

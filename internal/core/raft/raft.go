@@ -301,7 +301,7 @@ func (r *Raft) TermAt(index uint64) (term uint64, ok bool) {
 }
 
 // ClientSize sums, in constant time, the log's client entries with after < Index <= through.
-func (r *Raft) ClientSize(after, through uint64) Credit { return r.log.clientSize(after, through) }
+func (r *Raft) ClientSize(after, through uint64) LogSize { return r.log.clientSize(after, through) }
 
 // Configuration returns the newest configuration and its index. It is committed if index <= CommitIndex.
 func (r *Raft) Configuration() (c Configuration, index uint64) {

@@ -68,7 +68,7 @@ func (r *Raft) limitToPins(index uint64) uint64 {
 		if !p.isReachable() || p.state == FollowerPaused || pin < r.log.base || pin >= limit {
 			continue
 		}
-		if r.options.MaxPin.Covers(Credit{r.log.clientSize(pin, index).Bytes, int64(index - pin)}) {
+		if r.options.MaxPin.Covers(LogSize{r.log.clientSize(pin, index).Bytes, int64(index - pin)}) {
 			limit = pin
 		}
 	}
@@ -77,4 +77,4 @@ func (r *Raft) limitToPins(index uint64) uint64 {
 
 // SetMaxPin replaces Options.MaxPin, so that the node can share one budget among its logs. With a zero
 // limit, Compact drops everything that it is given and pauses the followers that needed it.
-func (r *Raft) SetMaxPin(limit Credit) { r.options.MaxPin = limit }
+func (r *Raft) SetMaxPin(limit LogSize) { r.options.MaxPin = limit }

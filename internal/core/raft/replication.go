@@ -211,7 +211,7 @@ func (r *Raft) CheckQuorumCredit(size int) bool {
 	if r.role != RoleLeader {
 		return false
 	}
-	total := r.log.totalAt(r.log.last).Add(Credit{int64(size), 1})
+	total := r.log.totalAt(r.log.last).Add(LogSize{int64(size), 1})
 	hasCredit := func(p *progress) bool { return p.isReplicating() && p.creditLimit.Covers(total) }
 	if r.hasQuorumWith(hasCredit) {
 		return true
@@ -232,7 +232,7 @@ func (r *Raft) AppendFollowers(buffer []FollowerStatus) []FollowerStatus {
 			PauseCount: p.pauseCount,
 		}
 		if p.creditReported {
-			status.Credit = p.creditLimit.Sub(r.log.totalAt(r.log.last))
+			status.Credit = p.creditLimit.Subtract(r.log.totalAt(r.log.last))
 		}
 		buffer = append(buffer, status)
 	}

@@ -26,7 +26,7 @@ func TestAppendCostsFourMessagesAndIdleLogNone(t *testing.T) {
 }
 
 func TestRequiredFollowersAreNotPaused(t *testing.T) {
-	c := newTestCluster(t, 3, Options{PauseLag: Credit{20, 2}})
+	c := newTestCluster(t, 3, Options{PauseLag: LogSize{20, 2}})
 	leader := c.replicas[1]
 	// The leader still knows the earlier, larger credit, so the followers must enforce the new one.
 	c.replicas[2].backlogLimit.Entries, c.replicas[3].backlogLimit.Bytes = 4, 40
@@ -46,7 +46,7 @@ func TestRequiredFollowersAreNotPaused(t *testing.T) {
 }
 
 func TestSlowFollowerPausesRecoversAndResumes(t *testing.T) {
-	c := newTestCluster(t, 3, Options{PauseLag: Credit{20, 2}})
+	c := newTestCluster(t, 3, Options{PauseLag: LogSize{20, 2}})
 	leader, slow := c.replicas[1], c.replicas[3]
 	slow.backlogLimit.Entries = 4
 	leader.propose(10)
@@ -74,7 +74,7 @@ func TestSlowFollowerPausesRecoversAndResumes(t *testing.T) {
 }
 
 func TestPinIsCapped(t *testing.T) {
-	c := newTestCluster(t, 3, Options{MaxPin: Credit{50, 100}})
+	c := newTestCluster(t, 3, Options{MaxPin: LogSize{50, 100}})
 	leader := c.replicas[1]
 	c.replicas[3].isStalled = true
 	leader.propose(5)
@@ -134,7 +134,7 @@ func (h *loopbackHost) WriteEntries([]Entry) uint64         { h.sequence++; retu
 func (h *loopbackHost) WriteHardState(HardState) uint64     { return h.WriteEntries(nil) }
 func (h *loopbackHost) WriteSnapshot(Snapshot, bool) uint64 { return h.WriteEntries(nil) }
 func (h *loopbackHost) LoadEntries(_, _ uint64, _ int)      {}
-func (h *loopbackHost) AvailableCredit(bool) Credit         { return Credit{1 << 30, 1 << 20} }
+func (h *loopbackHost) AvailableCredit(bool) LogSize        { return LogSize{1 << 30, 1 << 20} }
 func (h *loopbackHost) LocalStatus() LocalStatus            { return LocalStatus{} }
 func (h *loopbackHost) IsCongested(ids.NodeID, bool) bool   { return false }
 func (h *loopbackHost) QueueDelay(ids.NodeID) time.Duration { return 0 }
@@ -192,7 +192,7 @@ func BenchmarkCommit(b *testing.B) {
 }
 
 func TestNewLeaderLowersRecoveryTarget(t *testing.T) {
-	c := newTestCluster(t, 3, Options{MaxPin: Credit{1, 1}})
+	c := newTestCluster(t, 3, Options{MaxPin: LogSize{1, 1}})
 	c.connect(1, 2)
 	c.replicas[1].propose(5)
 	c.advance(10 * time.Millisecond)
@@ -209,7 +209,7 @@ func TestNewLeaderLowersRecoveryTarget(t *testing.T) {
 }
 
 func TestCommitNoticeWaitsForAnAppendWhileCreditIsAmple(t *testing.T) {
-	c := newTestCluster(t, 3, Options{PauseLag: Credit{20, 2}})
+	c := newTestCluster(t, 3, Options{PauseLag: LogSize{20, 2}})
 	noticeCount := 0
 	c.drop(func(m *Message) bool {
 		if m.Type == MessageCommit {

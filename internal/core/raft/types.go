@@ -59,27 +59,6 @@ type Snapshot struct {
 	Configuration Configuration
 }
 
-// Credit is an amount of client entries, in payload bytes and in entries.
-type Credit struct {
-	Bytes   int64
-	Entries int64
-}
-
-// Add returns the sum of c and other.
-func (c Credit) Add(other Credit) Credit {
-	return Credit{c.Bytes + other.Bytes, c.Entries + other.Entries}
-}
-
-// Sub returns c minus other. The result may be negative.
-func (c Credit) Sub(other Credit) Credit {
-	return Credit{c.Bytes - other.Bytes, c.Entries - other.Entries}
-}
-
-// Covers reports whether c is at least other in both bytes and entries.
-func (c Credit) Covers(other Credit) bool {
-	return c.Bytes >= other.Bytes && c.Entries >= other.Entries
-}
-
 // LocalStatus is the state of a replica's state machine, which a follower reports to its leader.
 type LocalStatus struct {
 	Applied      uint64
@@ -131,7 +110,7 @@ type FollowerStatus struct {
 	Match uint64
 	// Credit is the follower's credit beyond the leader's last index. It is negative if the follower
 	// cannot accept all the entries that the leader already has.
-	Credit Credit
+	Credit LogSize
 	// Reachable is false if the follower's node is suspected or the follower does not respond.
 	Reachable bool
 	// Required is true if the other reachable, replicating voters do not form a quorum.
@@ -173,7 +152,7 @@ type Host interface {
 	LoadEntries(low, high uint64, maxBytes int)
 	// AvailableCredit returns how much this replica may append beyond its last index. useReserve is
 	// true while the leader is waiting for the first commit of its term.
-	AvailableCredit(useReserve bool) Credit
+	AvailableCredit(useReserve bool) LogSize
 	// LocalStatus returns the state machine's progress and health.
 	LocalStatus() LocalStatus
 	// IsSuspected reports whether the failure detector suspects node.
@@ -218,10 +197,10 @@ type Options struct {
 	MaxInflightBytes int64
 	// PauseLag is the distance behind the commit index beyond which a follower without credit is
 	// paused. It resumes within half that distance. Default 8 MiB or 12,500 entries.
-	PauseLag Credit
+	PauseLag LogSize
 	// MaxPin limits the checkpointed entries that a leader retains for a follower. Default 32 MiB or
 	// 50,000 entries.
-	MaxPin Credit
+	MaxPin LogSize
 }
 
 func (o Options) withDefaults() Options {
@@ -233,8 +212,8 @@ func (o Options) withDefaults() Options {
 	o.TransferTimeout = cmp.Or(o.TransferTimeout, 500*time.Millisecond)
 	o.MaxMessageBytes = cmp.Or(o.MaxMessageBytes, 128<<10)
 	o.MaxInflightBytes = cmp.Or(o.MaxInflightBytes, 16<<20)
-	o.PauseLag = cmp.Or(o.PauseLag, Credit{8 << 20, 12_500})
-	o.MaxPin = cmp.Or(o.MaxPin, Credit{32 << 20, 50_000})
+	o.PauseLag = cmp.Or(o.PauseLag, LogSize{8 << 20, 12_500})
+	o.MaxPin = cmp.Or(o.MaxPin, LogSize{32 << 20, 50_000})
 	return o
 }
 

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -17,7 +17,7 @@ const (
 	// uncommittedWindowDivisor keeps the uncommitted suffix to this fraction of the backlog limit, so that
 	// after a failover the followers can take all of it.
 	uncommittedWindowDivisor = 4
-	// maxHandoverWait replaces flow.Limits.MaxAdmissionWait during a change of leader, which is no sign of too much
+	// maxHandoverWait replaces credit.Limits.MaxAdmissionWait during a change of leader, which is no sign of too much
 	// load. It outlasts a transfer that times out, and is below the time after which a client suspects the node.
 	maxHandoverWait = 750 * time.Millisecond
 )
@@ -44,9 +44,9 @@ const (
 	// CauseBacklog and CauseQuorumCredit mean that the leader, or the followers that it needs, have no credit.
 	CauseBacklog
 	CauseQuorumCredit
-	// CauseThrottle is the limit of flow.Limits.ThrottleWriters.
+	// CauseThrottle is the limit of credit.Limits.ThrottleWriters.
 	CauseThrottle
-	// CauseKeys, CauseProducers and CauseCursors mean that a member's node has no flow.Room for more of them.
+	// CauseKeys, CauseProducers and CauseCursors mean that a member's node has no credit.Room for more of them.
 	CauseKeys
 	CauseProducers
 	CauseCursors
@@ -119,11 +119,11 @@ func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
 		}
 	}
 	waitingBytes := int64(len(data)) + waitingOverheadBytes
-	if !refused.canWait || r.account.AvailableBytes(flow.Waiting) < waitingBytes {
+	if !refused.canWait || r.account.AvailableBytes(credit.Waiting) < waitingBytes {
 		r.refuse(now, token, &payload.Producer, refused)
 		return
 	}
-	r.account.SetUsed(flow.Waiting, r.account.Used(flow.Waiting)+waitingBytes)
+	r.account.SetUsed(credit.Waiting, r.account.Used(credit.Waiting)+waitingBytes)
 	request.token.Reservation.IsDelayIgnored = true
 	r.admission.waiting.push(request)
 	r.admission.waitRefusal = refused
@@ -131,7 +131,7 @@ func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
 
 func (r *Replica) popWaiting() waitingAppend {
 	request := r.admission.waiting.pop()
-	r.account.SetUsed(flow.Waiting, r.account.Used(flow.Waiting)-int64(len(request.data))-waitingOverheadBytes)
+	r.account.SetUsed(credit.Waiting, r.account.Used(credit.Waiting)-int64(len(request.data))-waitingOverheadBytes)
 	return request
 }
 
@@ -196,12 +196,12 @@ func (r *Replica) checkAdmission(now time.Duration, size int64, deadline time.Du
 	if refused := r.checkStateMemory(now, payload); refused.code != CodeOK {
 		return refused
 	}
-	entry := flow.Amount{Bytes: size, Entries: 1}
+	entry := raft.LogSize{Bytes: size, Entries: 1}
 	uncommitted := r.getClientSize(r.core.CommitIndex(), r.core.LastIndex())
 	if uncommitted.Entries > 0 && !uncommitted.Add(entry).Fits(r.limits.ReplicaBacklog.Divide(uncommittedWindowDivisor)) {
 		return refuseUncommitted
 	}
-	if r.account.AvailableBytes(flow.Uncommitted) < size {
+	if r.account.AvailableBytes(credit.Uncommitted) < size {
 		return refuseUncommitted
 	}
 	if r.credit.isStarved = !entry.Fits(r.account.LeaderCredit()); r.credit.isStarved {

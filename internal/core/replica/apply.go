@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/raft"
 )
 
@@ -27,8 +27,8 @@ const (
 
 var (
 	// applyBatch is the amount that is submitted without waiting for applyDelay.
-	applyBatch   = flow.Amount{Bytes: 256 << 10, Entries: 1024}
-	maxApplyTask = flow.Amount{Bytes: 1 << 20, Entries: 4096}
+	applyBatch   = raft.LogSize{Bytes: 256 << 10, Entries: 1024}
+	maxApplyTask = raft.LogSize{Bytes: 1 << 20, Entries: 4096}
 )
 
 type applyState struct {
@@ -73,13 +73,13 @@ func (r *Replica) submitApplyTask(now time.Duration) {
 	}
 	// A task that waits for a slow worker keeps its payloads out of the cache's reach. Past their budget,
 	// the worker reads them from the WAL.
-	payloadBudget := r.account.AvailableBytes(flow.Applying)
+	payloadBudget := r.account.AvailableBytes(credit.Applying)
 	limit := maxApplyTask.Min(r.limits.ReplicaBacklog.Divide(checkpointDivisor))
-	var size flow.Amount
+	var size raft.LogSize
 	var payloadBytes int64
 	for position := range int(lastIndex - a.appliedIndex) {
 		entry := r.getUnappliedEntry(position)
-		if size = size.Add(flow.Amount{Bytes: int64(entry.Size), Entries: 1}); position > 0 && !size.Fits(limit) {
+		if size = size.Add(raft.LogSize{Bytes: int64(entry.Size), Entries: 1}); position > 0 && !size.Fits(limit) {
 			break
 		}
 		if entry.Kind == raft.EntryClient && payloadBytes+int64(len(entry.Data)) > payloadBudget {
@@ -96,7 +96,7 @@ func (r *Replica) submitApplyTask(now time.Duration) {
 	// Entries that did not fit keep the due time that has been set.
 	a.isApplying, a.isWaiting = true, taskEnd < lastIndex
 	a.taskBytes = payloadBytes
-	r.account.SetUsed(flow.Applying, payloadBytes)
+	r.account.SetUsed(credit.Applying, payloadBytes)
 	r.host.Apply(checkpoint.ApplyTask{Entries: a.task, Configuration: r.core.ConfigurationAt(taskEnd)})
 }
 
@@ -108,7 +108,7 @@ func (r *Replica) OnApplied(index uint64) {
 	if a.task = a.task[:0]; cap(a.task) > keptTaskCapacity {
 		a.task = nil
 	}
-	r.account.SetUsed(flow.Applying, 0)
+	r.account.SetUsed(credit.Applying, 0)
 	r.advanceApplied(index)
 
 	r.core.EvictPayloads(r.computeEvictionIndex(), math.MaxInt64)
@@ -199,7 +199,7 @@ func (r *Replica) compactLog() {
 		return
 	}
 	if r.isLeader() {
-		r.core.SetMaxPin(raft.Credit(r.computePinLimit()))
+		r.core.SetMaxPin(raft.LogSize(r.computePinLimit()))
 	}
 	if index := r.core.Compact(a.checkpointIndex); index > a.compactedIndex {
 		a.compactedIndex = index
@@ -213,7 +213,7 @@ func (r *Replica) compactLog() {
 // computePinLimit returns zero once the only followers behind the checkpoint have been out of credit, or waiting for
 // WAL reads, for pauseDelay. Compaction then pauses them. Their snapshots free their nodes' pools, and read only their
 // own log's bytes. Pinning would leave thousands of replicas behind for good, each by too little to be paused for its lag.
-func (r *Replica) computePinLimit() flow.Amount {
+func (r *Replica) computePinLimit() raft.LogSize {
 	a, isWaiting := &r.apply, false
 	for _, follower := range r.getFollowers() {
 		if follower.Match >= a.checkpointIndex || !follower.Reachable || follower.State == raft.FollowerPaused {
@@ -231,8 +231,8 @@ func (r *Replica) computePinLimit() flow.Amount {
 		}
 	}
 	a.pauseTime = 0
-	return flow.Amount{}
+	return raft.LogSize{}
 }
 
 // hasCredit reports whether follower can accept all the entries that the leader has.
-func hasCredit(follower *raft.FollowerStatus) bool { return follower.Credit.Covers(raft.Credit{}) }
+func hasCredit(follower *raft.FollowerStatus) bool { return follower.Credit.Covers(raft.LogSize{}) }

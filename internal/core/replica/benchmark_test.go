@@ -14,7 +14,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
@@ -48,12 +48,12 @@ type benchmarkNode struct {
 	cluster *benchmarkCluster
 	members []*benchmarkMember
 	// inbound holds the encoded messages of even and odd steps.
-	inbound   [2][]byte
-	messages  []raft.Message
-	scratch   raft.Scratch
-	ledger    flow.Ledger
-	pool      *flow.Pool
-	proposals []benchmarkProposal
+	inbound     [2][]byte
+	messages    []raft.Message
+	scratch     raft.Scratch
+	deltaBuffer credit.DeltaBuffer
+	pool        *credit.Pool
+	proposals   []benchmarkProposal
 	// writers holds the members that wrote in each of the last steps.
 	writers                             [3][]*benchmarkMember
 	applying, checkpointing, due, dirty []*benchmarkMember
@@ -192,7 +192,7 @@ func (n *benchmarkNode) runIteration() {
 		m.replica.Flush()
 		m.scheduleTimer()
 	})
-	n.ledger.Publish(n.pool)
+	n.deltaBuffer.Publish(n.pool)
 }
 
 // runStep returns the CPU time of the calling thread in the codec and in the replicas.
@@ -218,15 +218,15 @@ func readThreadCPUTime() time.Duration {
 func startBenchmarkCluster(t testing.TB, logCount int) *benchmarkCluster {
 	c := &benchmarkCluster{step: 2}
 	for position := range c.nodes {
-		limits := flow.NewLimits(budget.DefaultMemoryBytes)
-		n, cache := &benchmarkNode{cluster: c, pool: flow.NewPool(limits)}, entrycache.New(limits.EntryCacheBytes)
+		limits := credit.NewLimits(budget.DefaultMemoryBytes)
+		n, cache := &benchmarkNode{cluster: c, pool: credit.NewPool(limits)}, entrycache.New(limits.EntryCacheBytes)
 		c.nodes[position] = n
 		for i := range logCount {
 			m := &benchmarkMember{node: n}
 			voters := createReplicaIDs(ids.NodeID(i%3+1), ids.NodeID((i+1)%3+1), ids.NodeID((i+2)%3+1))
 			var err error
 			m.replica, err = New(Config{
-				Log: firstLog + ids.LogID(i), ID: ids.NewReplicaID(ids.NodeID(position+1), 1), Pool: n.pool, Cache: cache, Ledger: &n.ledger, Scratch: &n.scratch,
+				Log: firstLog + ids.LogID(i), ID: ids.NewReplicaID(ids.NodeID(position+1), 1), Pool: n.pool, Cache: cache, DeltaBuffer: &n.deltaBuffer, Scratch: &n.scratch,
 				Checkpoint: checkpoint.Checkpoint{Configuration: raft.Configuration{Voters: voters}},
 			}, m)
 			require.NoError(t, err)

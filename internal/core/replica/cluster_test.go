@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/core/budget"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
@@ -52,7 +52,7 @@ func (h *eventHeap) Pop() any {
 
 type testCluster struct {
 	t           *testing.T
-	limits      flow.Limits
+	limits      credit.Limits
 	settings    Settings
 	now         time.Duration
 	events      eventHeap
@@ -67,7 +67,7 @@ type testNode struct {
 	classifier health.Classifier
 	verdict    health.Report
 	id         ids.NodeID
-	pool       *flow.Pool
+	pool       *credit.Pool
 	cache      *entrycache.Cache
 	members    []*testMember
 	isDown     bool
@@ -78,18 +78,18 @@ type testNode struct {
 	wallOffset       time.Duration
 	applyRate        int64
 	transferRate     int64
-	peakBacklog      flow.Amount
+	peakBacklog      raft.LogSize
 	peakCacheBytes   int64
 }
 
-func createTestLimits() flow.Limits {
-	limits := flow.NewLimits(budget.DefaultMemoryBytes)
-	limits.ReplicaBacklog = flow.Amount{Bytes: 2 << 20, Entries: 100_000}
+func createTestLimits() credit.Limits {
+	limits := credit.NewLimits(budget.DefaultMemoryBytes)
+	limits.ReplicaBacklog = raft.LogSize{Bytes: 2 << 20, Entries: 100_000}
 	return limits
 }
 
 // startCluster starts logCount logs whose voters are nodes 1 to 3, led by node 1. Node 4 is a spare.
-func startCluster(t *testing.T, limits flow.Limits, logCount int) *testCluster {
+func startCluster(t *testing.T, limits credit.Limits, logCount int) *testCluster {
 	t.Parallel()
 	c := &testCluster{t: t, limits: limits, eventCounts: map[Event]int{}}
 	for id := range ids.NodeID(4) {
@@ -164,7 +164,7 @@ func (c *testCluster) runFor(duration time.Duration) {
 
 func (c *testCluster) startNode(id ids.NodeID) {
 	node := c.getNode(id)
-	node.isDown, node.pool, node.cache = false, flow.NewPool(c.limits), entrycache.New(c.limits.EntryCacheBytes)
+	node.isDown, node.pool, node.cache = false, credit.NewPool(c.limits), entrycache.New(c.limits.EntryCacheBytes)
 	for _, member := range node.members {
 		member.start()
 	}
@@ -179,7 +179,7 @@ func (c *testCluster) stopNode(id ids.NodeID) {
 		member.replica.Close()
 		member.replica = nil
 	}
-	require.Equal(c.t, flow.Amount{}, node.pool.Backlog())
+	require.Equal(c.t, raft.LogSize{}, node.pool.Backlog())
 	require.Zero(c.t, node.cache.SizeBytes())
 	c.notifyPeers(node, func(r *Replica) { r.OnPeerSuspected(id) })
 }

@@ -33,8 +33,8 @@ func (h *coreHost) LoadEntries(low, high uint64, maxBytes int) {
 	h.loads.requests.push(loadRequest{low: low, high: high, maxBytes: maxBytes, isForCore: true})
 }
 
-func (h *coreHost) AvailableCredit(useReserve bool) raft.Credit {
-	return raft.Credit((*Replica)(h).advertiseCredit(useReserve))
+func (h *coreHost) AvailableCredit(useReserve bool) raft.LogSize {
+	return raft.LogSize((*Replica)(h).advertiseCredit(useReserve))
 }
 
 func (h *coreHost) LocalStatus() raft.LocalStatus {

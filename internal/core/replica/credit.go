@@ -3,7 +3,8 @@ package replica
 import (
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
+	"github.com/saltmarsh/weir/internal/core/raft"
 )
 
 const (
@@ -18,7 +19,7 @@ type creditState struct {
 	// isStarved means that the last credit computed was too small for normal operation.
 	isStarved bool
 	// advertised and useReserve belong to the last answer to the core.
-	advertised     flow.Amount
+	advertised     raft.LogSize
 	useReserve     bool
 	lastAnswerTime time.Duration
 	checkTime      time.Duration
@@ -28,7 +29,7 @@ type creditState struct {
 func (r *Replica) updateBacklog() {
 	last := r.core.LastIndex()
 	r.account.SetBacklog(r.getClientSize(r.apply.checkpointIndex, last))
-	r.account.SetUsed(flow.Undurable, r.getClientSize(r.core.DurableIndex(), last).Bytes)
+	r.account.SetUsed(credit.Undurable, r.getClientSize(r.core.DurableIndex(), last).Bytes)
 }
 
 func (r *Replica) updateAccount() {
@@ -37,24 +38,24 @@ func (r *Replica) updateAccount() {
 	if r.isLeader() {
 		uncommittedBytes = r.getClientSize(r.core.CommitIndex(), r.core.LastIndex()).Bytes
 	}
-	r.account.SetUsed(flow.Uncommitted, uncommittedBytes)
+	r.account.SetUsed(credit.Uncommitted, uncommittedBytes)
 	r.chargeState()
 }
 
-func (r *Replica) isShortOfCredit(credit flow.Amount) bool {
+func (r *Replica) isShortOfCredit(credit raft.LogSize) bool {
 	normal := r.limits.ReplicaBacklog.Divide(8)
 	return credit.Bytes < min(normal.Bytes, r.limits.MaxEntryBytes) || credit.Entries < max(min(normal.Entries, 1024), 1)
 }
 
-func (r *Replica) computeFollowerCredit(useReserve bool) flow.Amount {
+func (r *Replica) computeFollowerCredit(useReserve bool) raft.LogSize {
 	r.updateBacklog()
-	reserve := flow.NoReserve
+	reserve := credit.NoReserve
 	// The reserve is for the entries before the leader's no-op. If the acknowledgement of the no-op still
 	// advertised it, the leader would admit appends that this replica then refuses.
 	if useReserve && !r.isOfCurrentTerm(r.core.LastIndex()) {
-		reserve = flow.SharedReserve
+		reserve = credit.SharedReserve
 		if r.getClientSize(r.apply.checkpointIndex, r.core.CommitIndex()).Entries == 0 {
-			reserve = flow.SlotReserve
+			reserve = credit.SlotReserve
 		}
 	}
 	return r.account.FollowerCredit(r.getLocalHealth().IsDiskFull, reserve)
@@ -65,7 +66,7 @@ func (r *Replica) isOfCurrentTerm(index uint64) bool {
 	return term == r.core.Term()
 }
 
-func (r *Replica) advertiseCredit(useReserve bool) flow.Amount {
+func (r *Replica) advertiseCredit(useReserve bool) raft.LogSize {
 	credit := r.computeFollowerCredit(useReserve)
 	r.credit.advertised, r.credit.useReserve, r.credit.lastAnswerTime = credit, useReserve, r.host.Now()
 	r.credit.isStarved = r.isShortOfCredit(credit)

@@ -9,7 +9,7 @@
 //
 // An append is acknowledged when it is sequenced, which needs neither apply nor the leader's own disk. Apply
 // gets the entries that are both sequenced and locally durable. The backlog is the client entries in
-// (checkpoint, last], and never exceeds flow.Limits.ReplicaBacklog.
+// (checkpoint, last], and never exceeds credit.Limits.ReplicaBacklog.
 //
 // # Policies
 //

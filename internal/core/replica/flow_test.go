@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/core/budget"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -160,7 +160,7 @@ func TestEqualSlownessCausesNoTransfer(t *testing.T) {
 
 func TestEveryoneSlowShedsTheBusiestLogs(t *testing.T) {
 	const hotCount, quietCount, capacity = 6, 10, 1000
-	for name, nodeBacklog := range map[string]flow.Amount{
+	for name, nodeBacklog := range map[string]raft.LogSize{
 		"replica limit":    {Bytes: 1 << 30, Entries: 1 << 20},
 		"node byte limit":  {Bytes: 10 << 20, Entries: 1 << 20},
 		"node entry limit": {Bytes: 1 << 30, Entries: 10_000},
@@ -418,7 +418,7 @@ func TestSaturatedDisksCauseNoTransfer(t *testing.T) {
 // No single log falls far enough behind to be paused for its lag.
 func TestFullPoolIsFreedBySnapshots(t *testing.T) {
 	const logCount = 32
-	limits := flow.NewLimits(budget.DefaultMemoryBytes)
+	limits := credit.NewLimits(budget.DefaultMemoryBytes)
 	limits.ReplicaBacklog.Bytes, limits.NodeBacklog.Bytes, limits.CheckpointInterval = 16<<20, 64<<20, time.Second
 	limits.EntryCacheBytes = 4 << 20
 	c := startCluster(t, limits, logCount)

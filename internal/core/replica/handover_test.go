@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/core/budget"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -25,7 +25,7 @@ func (c *testCluster) startTransfer(target ids.NodeID) {
 	})
 }
 
-// A transfer takes several fsyncs in sequence, and here each exceeds flow.Limits.MaxAdmissionWait.
+// A transfer takes several fsyncs in sequence, and here each exceeds credit.Limits.MaxAdmissionWait.
 func TestTransferOnSlowDisksCausesNoBusy(t *testing.T) {
 	c := startCluster(t, createTestLimits(), 1)
 	c.setFsyncDelay(120 * time.Millisecond)
@@ -69,7 +69,7 @@ func TestRemovedLeaderRedirectsAtOnce(t *testing.T) {
 }
 
 func TestStallOfTheLeadersDiskCausesNoTransfer(t *testing.T) {
-	c := startCluster(t, flow.NewLimits(budget.DefaultMemoryBytes), 1)
+	c := startCluster(t, credit.NewLimits(budget.DefaultMemoryBytes), 1)
 	writer := c.startLoad(firstLog, 1, 1000)
 	c.runFor(2 * time.Second)
 	c.getNode(1).fsyncDelay = 700 * time.Millisecond
@@ -81,7 +81,7 @@ func TestStallOfTheLeadersDiskCausesNoTransfer(t *testing.T) {
 }
 
 func TestStalledLeaderHandsOverBeforeItsUndurableBytesCauseBusy(t *testing.T) {
-	limits := flow.NewLimits(budget.DefaultMemoryBytes)
+	limits := credit.NewLimits(budget.DefaultMemoryBytes)
 	limits.UndurableBytes, limits.MaxEntryBytes = 600*recordBytes, 2*recordBytes
 	c := startCluster(t, limits, 1)
 	writer := c.startLoad(firstLog, 1, 1000)

@@ -95,7 +95,7 @@ const (
 	CodeNotLeader
 	// CodeTimeout means that the deadline passed or leadership was lost first. An append may still commit.
 	CodeTimeout
-	// CodeInvalid means that the payload is malformed or exceeds flow.Limits.MaxEntryBytes.
+	// CodeInvalid means that the payload is malformed or exceeds credit.Limits.MaxEntryBytes.
 	CodeInvalid
 	// CodeDiskFull means that the append was refused because too many of the log's disks are full.
 	CodeDiskFull

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
@@ -146,7 +146,7 @@ func (r *Replica) maybeHandOver(now time.Duration) {
 // isWALBacklogged reports whether a stalled fsync is about to cause busy, although the followers commit without it.
 func (r *Replica) isWALBacklogged(fsyncDelay time.Duration) bool {
 	commit := r.core.CommitIndex()
-	return fsyncDelay >= backlogDuration && r.pool.UsedBytes(flow.Undurable) >= r.limits.UndurableBytes/2 &&
+	return fsyncDelay >= backlogDuration && r.pool.UsedBytes(credit.Undurable) >= r.limits.UndurableBytes/2 &&
 		commit > r.core.DurableIndex()+healthierRatio*(r.core.LastIndex()-commit)
 }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica/entrycache"
@@ -34,11 +34,11 @@ type Config struct {
 	Log      ids.LogID
 	ID       ids.ReplicaID
 	Settings Settings
-	// Pool is shared by the node, and Cache and the optional Ledger and Scratch by the replicas that one goroutine drives.
-	Pool    *flow.Pool
-	Cache   *entrycache.Cache
-	Ledger  *flow.Ledger
-	Scratch *raft.Scratch
+	// Pool is shared by the node, and Cache and the optional DeltaBuffer and Scratch by the replicas that one goroutine drives.
+	Pool        *credit.Pool
+	Cache       *entrycache.Cache
+	DeltaBuffer *credit.DeltaBuffer
+	Scratch     *raft.Scratch
 	// Seed drives the randomized timeouts.
 	Seed uint64
 	// IsRollbackPossible means that the disk may have lost state; see package raft.
@@ -66,9 +66,9 @@ type Replica struct {
 	id       ids.ReplicaID
 	core     raft.Raft
 	settings Settings
-	pool     *flow.Pool
-	limits   *flow.Limits
-	account  flow.Account
+	pool     *credit.Pool
+	limits   *credit.Limits
+	account  credit.Account
 	cache    *entrycache.Member
 
 	state          sequencer.State
@@ -109,12 +109,12 @@ func New(config Config, host Host) (*Replica, error) {
 		state:   *state, sequencedIndex: index, deadline: NoDeadline,
 		apply: applyState{appliedIndex: index, appliedOffset: state.NextOffset(), checkpointIndex: index, compactedIndex: index, checkpointJitter: uint8(config.Seed)},
 	}
-	r.account.SetLedger(config.Ledger)
+	r.account.SetDeltaBuffer(config.DeltaBuffer)
 	r.cache = config.Cache.NewMember((*coreHost)(r))
 	r.SetSettings(config.Settings)
 	options := config.RaftOptions
-	options.PauseLag = cmp.Or(options.PauseLag, raft.Credit(r.limits.ReplicaBacklog.Divide(8).Max(flow.Amount{Bytes: 1, Entries: 1})))
-	options.MaxPin = cmp.Or(options.MaxPin, raft.Credit(r.limits.ReplicaBacklog.Divide(2)))
+	options.PauseLag = cmp.Or(options.PauseLag, raft.LogSize(r.limits.ReplicaBacklog.Divide(8).Max(raft.LogSize{Bytes: 1, Entries: 1})))
+	options.MaxPin = cmp.Or(options.MaxPin, raft.LogSize(r.limits.ReplicaBacklog.Divide(2)))
 	core, err := raft.New(host.Now(), raft.Config{
 		Log: config.Log, ID: config.ID, Seed: config.Seed, Options: options, Scratch: config.Scratch, IsRollbackPossible: config.IsRollbackPossible,
 		HardState: config.HardState, Snapshot: config.Checkpoint.ToSnapshot(), Entries: config.Entries,
@@ -275,11 +275,11 @@ func (r *Replica) isLeader() bool { return r.core.Role() == raft.RoleLeader }
 func (r *Replica) getLocalHealth() health.Report { return r.host.GetHealth(r.id.Node()) }
 
 // getClientSize returns the client entries in (after, through] that the log still holds.
-func (r *Replica) getClientSize(after, through uint64) flow.Amount {
+func (r *Replica) getClientSize(after, through uint64) raft.LogSize {
 	if after >= through {
-		return flow.Amount{}
+		return raft.LogSize{}
 	}
-	return flow.Amount(r.core.ClientSize(after, through))
+	return raft.LogSize(r.core.ClientSize(after, through))
 }
 
 // getFollowers returns the leader's view of the other members. The next call overwrites it.

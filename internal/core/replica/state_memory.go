@@ -6,7 +6,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -16,14 +16,14 @@ const minProducerQuotaBytes = 2 << 10
 
 // chargeState charges the pool for the sequencer's state.
 func (r *Replica) chargeState() {
-	r.account.SetUsed(flow.Keys, int64(r.state.KeyCount())*sequencer.KeyMemoryBytes)
-	r.account.SetUsed(flow.Producers, r.state.ProducerBytes())
-	r.account.SetUsed(flow.Cursors, r.state.CursorBytes())
+	r.account.SetUsed(credit.Keys, int64(r.state.KeyCount())*sequencer.KeyMemoryBytes)
+	r.account.SetUsed(credit.Producers, r.state.ProducerBytes())
+	r.account.SetUsed(credit.Cursors, r.state.CursorBytes())
 }
 
 // iterateRooms yields the Room for resource of each member's node.
-func (r *Replica) iterateRooms(resource flow.Resource) iter.Seq[flow.Room] {
-	return func(yield func(flow.Room) bool) {
+func (r *Replica) iterateRooms(resource credit.Resource) iter.Seq[credit.Room] {
+	return func(yield func(credit.Room) bool) {
 		configuration, _ := r.core.Configuration()
 		for _, members := range [...][]ids.ReplicaID{configuration.Voters, configuration.Learners} {
 			for _, id := range members {
@@ -37,7 +37,7 @@ func (r *Replica) iterateRooms(resource flow.Resource) iter.Seq[flow.Room] {
 }
 
 // canGrow reports whether every member's node has room for more of resource in this log.
-func (r *Replica) canGrow(resource flow.Resource) bool {
+func (r *Replica) canGrow(resource credit.Resource) bool {
 	usedBytes := r.account.Used(resource)
 	if usedBytes == 0 || r.account.IsExempt() {
 		return true
@@ -52,15 +52,15 @@ func (r *Replica) canGrow(resource flow.Resource) bool {
 
 // checkStateMemory refuses an entry that would add a key, producer, result or cursor for which a node has no room.
 func (r *Replica) checkStateMemory(now time.Duration, payload *sequencer.Payload) refusal {
-	if payload.HasKey() && !r.canGrow(flow.Keys) && !r.state.ContainsKey(payload.Key) {
+	if payload.HasKey() && !r.canGrow(credit.Keys) && !r.state.ContainsKey(payload.Key) {
 		return refusal{code: CodeBusy, cause: CauseKeys}
 	}
 	// Without a quota, nothing would free the room that a producer waits for.
-	if r.state.MayAddProducerState(&payload.Producer) && !r.canGrow(flow.Producers) && r.canEnforceQuotas() {
+	if r.state.MayAddProducerState(&payload.Producer) && !r.canGrow(credit.Producers) && r.canEnforceQuotas() {
 		r.requestMaintenancePlan(now)
 		return refusal{code: CodeBusy, cause: CauseProducers}
 	}
-	if payload.Command == sequencer.CommandSetCursor && !r.canGrow(flow.Cursors) {
+	if payload.Command == sequencer.CommandSetCursor && !r.canGrow(credit.Cursors) {
 		if _, exists := r.state.Cursor(string(payload.Body)); !exists {
 			return refusal{code: CodeBusy, cause: CauseCursors}
 		}
@@ -72,8 +72,8 @@ func (r *Replica) checkStateMemory(now time.Duration, payload *sequencer.Payload
 // the quota seldom changes.
 func (r *Replica) computeProducerQuota() uint64 {
 	shareBytes := int64(math.MaxInt64)
-	for room := range r.iterateRooms(flow.Producers) {
-		if room != (flow.Room{}) {
+	for room := range r.iterateRooms(credit.Producers) {
+		if room != (credit.Room{}) {
 			shareBytes = min(shareBytes, room.ShareBytes)
 		}
 	}
@@ -107,8 +107,8 @@ func (r *Replica) expireRefusals(now time.Duration) {
 func (r *Replica) canEnforceQuotas() bool { return r.host.ClusterVersion() >= ids.ClusterVersion2 }
 
 // listFullResources returns the state of which the log holds over nine tenths of what the local node allows it.
-func (r *Replica) listFullResources() (resources []flow.Resource) {
-	for _, resource := range [...]flow.Resource{flow.Keys, flow.Producers, flow.Cursors} {
+func (r *Replica) listFullResources() (resources []credit.Resource) {
+	for _, resource := range [...]credit.Resource{credit.Keys, credit.Producers, credit.Cursors} {
 		if !r.account.ComputeRoom(resource).CanGrow(r.account.Used(resource) * 10 / 9) {
 			resources = append(resources, resource)
 		}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -38,7 +38,7 @@ func TestFullProducerBudgetRefusesUntilProducersAreEvicted(t *testing.T) {
 	require.Equal(t, sequencer.OutcomeDuplicate, c.appendAs(sequencer.Producer{ID: 1}).Result.Outcome)
 	c.runFor(sequencer.MinProducerRetention + 2*time.Second)
 	for node := ids.NodeID(1); node <= 3; node++ {
-		require.LessOrEqual(t, c.getMember(node, firstLog).replica.pool.UsedBytes(flow.Producers), limits.ProducerBytes/2)
+		require.LessOrEqual(t, c.getMember(node, firstLog).replica.pool.UsedBytes(credit.Producers), limits.ProducerBytes/2)
 	}
 	expired := c.appendAs(sequencer.Producer{ID: 2})
 	require.Equal(t, sequencer.OutcomeProducerExpired, expired.Result.Outcome)
@@ -52,13 +52,13 @@ func TestFollowerWithoutRoomLimitsCursorsToTheirShare(t *testing.T) {
 	c := startCluster(t, limits, 1)
 	leader := c.findLeader(firstLog).replica
 	otherLog := c.getMember(leader.id.Node()%3+1, firstLog).replica.pool.NewAccount(false)
-	otherLog.SetUsed(flow.Cursors, limits.CursorBytes)
+	otherLog.SetUsed(credit.Cursors, limits.CursorBytes)
 	setCursor := func(number int) Cause { return c.appendAndWait(sequencer.EncodeSetCursor(fmt.Sprint(number), 0)).Cause }
 	cursorCount := 0
 	for ; setCursor(cursorCount) != CauseCursors; cursorCount++ {
 		require.Less(t, cursorCount, sequencer.MaxCursors)
 	}
-	require.InDelta(t, otherLog.ComputeRoom(flow.Cursors).ShareBytes, leader.state.CursorBytes(), 128)
+	require.InDelta(t, otherLog.ComputeRoom(credit.Cursors).ShareBytes, leader.state.CursorBytes(), 128)
 	require.Equal(t, CauseNone, setCursor(0))
 	otherLog.Close()
 	require.Equal(t, CauseNone, setCursor(cursorCount))

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -58,19 +58,19 @@ type Status struct {
 	// is the leader's CommittedBytes minus that replica's AppliedBytes.
 	CommittedBytes, AppliedBytes uint64
 	// Backlog is the client entries beyond CheckpointIndex.
-	Backlog flow.Amount
+	Backlog raft.LogSize
 	// ApplyBehind is the time since apply was last up to date with the committed entries.
 	ApplyBehind time.Duration
 	// Cursors maps each named cursor to its offset.
 	Cursors map[string]uint64
 	// FullResources lists the state for which the local node has little or no more room in this log.
-	FullResources []flow.Resource
+	FullResources []credit.Resource
 
 	// The remaining fields are set only on a leader.
 	Followers []FollowerStatus
 	// ToleratesVoterLoss means that the log would still commit at once after the loss of any one voter.
 	ToleratesVoterLoss bool
-	// WriteLimit is the limit on writers in bytes per second under flow.Limits.ThrottleWriters, or zero.
+	// WriteLimit is the limit on writers in bytes per second under credit.Limits.ThrottleWriters, or zero.
 	WriteLimit int64
 }
 

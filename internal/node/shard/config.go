@@ -9,7 +9,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -42,7 +42,7 @@ type Services struct {
 	Engine        Engine
 	Transport     Transport
 	Snapshots     Snapshots
-	Pool          *flow.Pool
+	Pool          *credit.Pool
 	Admission     *admission.Shared
 	Metrics       *Metrics
 	LoadHealth    func() *health.Table

@@ -37,7 +37,7 @@ func (set *Set) UnregisterReplica(log ids.LogID) { set.replicas.Delete(log) }
 func (h *HostedReplica) Start(config replica.Config, onStarted func(error)) {
 	s := h.shard
 	config.Cache = s.cache
-	config.Ledger = &s.ledger
+	config.DeltaBuffer = &s.deltaBuffer
 	config.Scratch = &s.scratch
 	s.inbox.addTask(func() { onStarted(s.runReplica(h, config)) })
 }

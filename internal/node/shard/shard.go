@@ -5,7 +5,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/admission"
 	"github.com/saltmarsh/weir/internal/core/budget"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
@@ -27,12 +27,12 @@ type shard struct {
 	// unstartedLogs have a recovered replica that may yet start. Candidates wait for its answer.
 	unstartedLogs map[ids.LogID]bool
 	// dirty lists the replicas that had an input in this iteration.
-	dirty      []*HostedReplica
-	dispatched []dispatchedInput
-	timers     timerQueue
-	peerEvents peerEvents
-	scratch    raft.Scratch
-	ledger     flow.Ledger
+	dirty       []*HostedReplica
+	dispatched  []dispatchedInput
+	timers      timerQueue
+	peerEvents  peerEvents
+	scratch     raft.Scratch
+	deltaBuffer credit.DeltaBuffer
 
 	cursorFence cursorFence
 
@@ -94,7 +94,7 @@ func (s *shard) processInputs(out *output) {
 	s.dispatchTimers()
 	s.dispatchPeerEvents(batch.peerEvents)
 	s.runDirtyReplicas()
-	s.ledger.Publish(s.set.services.Pool)
+	s.deltaBuffer.Publish(s.set.services.Pool)
 	if len(s.unreleased) > 0 {
 		s.set.services.Admission.Release(s.now, s.wallClock, s.unreleased...)
 		s.unreleased = s.unreleased[:0]

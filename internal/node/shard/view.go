@@ -91,7 +91,7 @@ func (set *Set) WaitForAnyOffset(ctx context.Context, reads []LogRead) {
 		})
 	}
 	select {
-	case <-done:
+	case <-done: //nolint:errcheck // The next read reports the error.
 	case <-ctx.Done():
 	}
 }

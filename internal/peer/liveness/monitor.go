@@ -10,7 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/transport"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // Timing holds the detector's durations. A zero field takes its default.
@@ -100,7 +100,7 @@ func (m *Monitor) run(ctx context.Context) {
 		m.runStep(now.Sub(previous))
 		previous = now
 		select {
-		case <-pace.AfterAligned(m.config.Timing.Interval / transport.LaneCount):
+		case <-timer.AfterAligned(m.config.Timing.Interval / transport.LaneCount):
 		case <-m.config.Transport.Refusals():
 		case <-ctx.Done():
 			return

@@ -26,7 +26,7 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/storage/wal"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -241,7 +241,7 @@ func repeatInBackground(t testing.TB, interval time.Duration, write func()) (sto
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		for next := time.Now(); ctx.Err() == nil; next = next.Add(interval) {
-			if pace.Wait(ctx, time.Until(next)) {
+			if timer.Wait(ctx, time.Until(next)) {
 				write()
 			}
 		}

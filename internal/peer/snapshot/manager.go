@@ -14,7 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -156,7 +156,7 @@ func (m *Manager) Close() {
 func (m *Manager) superviseTransfers() {
 	for {
 		select {
-		case <-pace.AfterAligned(supervisionInterval):
+		case <-timer.AfterAligned(supervisionInterval):
 		case <-m.ctx.Done():
 			return
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/store"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -56,7 +56,7 @@ func (r *recovery) run() {
 		if err := r.runTurn(ctx, request); err != nil && ctx.Err() == nil {
 			r.recordFailure(request.Log, err)
 			r.retryDelay = min(max(2*r.retryDelay, minRetryDelay), maxRetryDelay)
-			pace.Wait(ctx, r.retryDelay) // An interruption only shortens the delay.
+			timer.Wait(ctx, r.retryDelay) // An interruption only shortens the delay.
 		}
 		cancel(nil)
 	}

@@ -2,14 +2,14 @@ package admin
 
 import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 )
 
 // budgetRemedies has what an operator can do about a full budget, besides raising the memory limit.
-var budgetRemedies = [len(flow.StateNames)]string{
-	flow.Keys:      "lower their --idempotency-window",
-	flow.Producers: "use fewer clients",
-	flow.Cursors:   "delete cursors",
+var budgetRemedies = [len(credit.StateNames)]string{
+	credit.Keys:      "lower their --idempotency-window",
+	credit.Producers: "use fewer clients",
+	credit.Cursors:   "delete cursors",
 }
 
 // diagnoseMemory adds the problems of a node whose memory limit is too low for what it holds.
@@ -20,7 +20,7 @@ func (b *statusBuilder) diagnoseMemory(member *catalog.Node, findings *nodeFindi
 			member.Name, findings.hosted.count, limit)
 	}
 	for resource, logs := range findings.fullBudgets {
-		if state := flow.StateNames[resource]; logs.count > 0 {
+		if state := credit.StateNames[resource]; logs.count > 0 {
 			b.addProblem(severityWarning, state, member.Name, logs,
 				"the %s of %d logs fill their share of the memory of %s, so new ones get busy; %s, or raise --memory-limit",
 				state, logs.count, member.Name, budgetRemedies[resource])

@@ -10,7 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const transferTimeout = 5 * time.Second
@@ -64,7 +64,7 @@ func (s *Service) TransferLeader(ctx context.Context, request *weirv1.TransferLe
 		if slices.ContainsFunc(view.replicas, func(status *weirv1.ReplicaStatus) bool { return status.Node == target.Name && view.isFollowing(status) }) {
 			_ = s.cluster.TransferLeader(ctx, log.ID, leader, target.ID) // The next survey shows the outcome.
 		}
-		if time.Since(start) > transferTimeout || !pace.Wait(ctx, pollInterval) {
+		if time.Since(start) > transferTimeout || !timer.Wait(ctx, pollInterval) {
 			return nil, cluster.ConvertError(fmt.Errorf("%w: %s did not become the leader of log %q within %v (leader=%q, problem=%q)",
 				catalog.ErrPrecondition, target.Name, log.Name, transferTimeout, view.leader.GetNode(), view.describeProblem()))
 		}

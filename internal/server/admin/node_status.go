@@ -6,7 +6,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
@@ -111,7 +111,7 @@ func convertReplica(state *catalog.State, hosted *node.ReplicaStatus) *weirv1.Re
 		status.State = stateDiverged
 	}
 	for _, resource := range hosted.FullResources {
-		status.FullBudgets = append(status.FullBudgets, flow.StateNames[resource])
+		status.FullBudgets = append(status.FullBudgets, credit.StateNames[resource])
 	}
 	if recovery, log := hosted.Recovery, state.Log(hosted.Log); recovery != nil && log != nil {
 		status.Recovery = &weirv1.Recovery{

@@ -13,7 +13,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // recoveryTimeout is how long RecoverLog waits for a node to read its records, and for the survivor to lead.
@@ -54,7 +54,7 @@ func (s *Service) RecoverLog(ctx context.Context, request *weirv1.RecoverLogRequ
 	defer cancel()
 	recovered := log.KeepOnly(recovery.Survivor)
 	for s.surveyLogs(ctx, state, []*catalog.Log{&recovered}).viewLog(&recovered).leader == nil {
-		if !pace.Wait(ctx, pollInterval) {
+		if !timer.Wait(ctx, pollInterval) {
 			err := fmt.Errorf("the replica on %s does not lead log %q yet: %w", response.Node, log.Name, ctx.Err())
 			return nil, cluster.ConvertError(err)
 		}

@@ -13,10 +13,10 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/control/controller"
-	"github.com/saltmarsh/weir/internal/core/flow"
+	"github.com/saltmarsh/weir/internal/core/credit"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -67,7 +67,7 @@ func (s *Service) confirmLeaders(ctx context.Context, surveyed *survey) {
 			}
 		}
 	}
-	if len(logsByNode) > 0 && pace.Wait(ctx, pollInterval) {
+	if len(logsByNode) > 0 && timer.Wait(ctx, pollInterval) {
 		maps.Copy(surveyed.replicas, s.surveyNodes(ctx, surveyed.state, logsByNode).replicas)
 	}
 }
@@ -91,8 +91,8 @@ type nodeFindings struct {
 	lagBytes                uint64
 	// slowApply logs have a replica on the node whose apply has long been behind.
 	slowApply logList
-	// fullBudgets has, for each of flow.StateNames, the logs for which the node has little or no more memory.
-	fullBudgets [len(flow.StateNames)]logList
+	// fullBudgets has, for each of credit.StateNames, the logs for which the node has little or no more memory.
+	fullBudgets [len(credit.StateNames)]logList
 }
 
 // statusBuilder turns a survey of all nodes into a report.
@@ -177,7 +177,7 @@ func (b *statusBuilder) addLog(view *logView) {
 		}
 		findings.hosted.add(view.log)
 		findings.lagBytes += status.LagBytes
-		for resource, name := range flow.StateNames {
+		for resource, name := range credit.StateNames {
 			if slices.Contains(status.FullBudgets, name) {
 				findings.fullBudgets[resource].add(view.log)
 			}

@@ -17,7 +17,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -102,7 +102,7 @@ func (s *Service) waitForReplicas(ctx context.Context, pending []*verification) 
 			}
 		}
 		pending = selectVerifications(pending, false)
-		if len(pending) == 0 || time.Since(progressAt) > verifyStallTimeout || hasDeadline && time.Now().After(deadline) || !pace.Wait(ctx, pollInterval) {
+		if len(pending) == 0 || time.Since(progressAt) > verifyStallTimeout || hasDeadline && time.Now().After(deadline) || !timer.Wait(ctx, pollInterval) {
 			return
 		}
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server/security"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -105,7 +105,7 @@ func (c Call[Response]) run(ctx context.Context, f *Forwarder) (Response, error)
 			// A refusal of this attempt says nothing about the earlier one.
 			return response, newTimeoutError("outcome unknown: an attempt got no answer, and the next one failed: %v", err)
 		}
-		if !pace.Wait(ctx, retryDelay) {
+		if !timer.Wait(ctx, retryDelay) {
 			return response, newTimeoutError("no leader of log %q answered before the deadline", c.LogName)
 		}
 	}

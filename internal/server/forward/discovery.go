@@ -8,7 +8,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -60,7 +60,7 @@ func (f *Forwarder) pollReplicas(log *catalog.Log, excluded ids.NodeID) ids.Node
 		}
 		go func() {
 			for !f.isLeaderOf(ctx, replica.Node(), log) {
-				if !pace.Wait(ctx, probeInterval) {
+				if !timer.Wait(ctx, probeInterval) {
 					return
 				}
 			}

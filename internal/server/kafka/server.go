@@ -18,7 +18,7 @@ import (
 	"github.com/saltmarsh/weir/internal/server"
 	"github.com/saltmarsh/weir/internal/server/kafka/batch"
 	"github.com/saltmarsh/weir/internal/server/kafka/group"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -93,7 +93,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			return fmt.Errorf("serve Kafka: %w", err)
 		default:
 			s.warnings.Do(func() { s.config.Logger.Warn("cannot accept a Kafka connection", "error", err) })
-			pace.Wait(ctx, acceptRetryDelay)
+			timer.Wait(ctx, acceptRetryDelay)
 		}
 	}
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -56,7 +56,7 @@ type reclaimer struct {
 func (c *reclaimer) run() error {
 	for {
 		select {
-		case <-pace.AfterAligned(reclaimInterval):
+		case <-timer.AfterAligned(reclaimInterval):
 		case <-c.wakeReclaimer:
 		case <-c.stop:
 			return nil

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -63,7 +63,7 @@ type threadGovernor struct {
 func (g *threadGovernor) run(ctx context.Context) {
 	for sampleTime, cpuTime := time.Now(), readCPUTime(); ; {
 		select {
-		case <-pace.AfterAligned(threadSampleInterval):
+		case <-timer.AfterAligned(threadSampleInterval):
 		case <-ctx.Done():
 			runtime.GOMAXPROCS(g.maxCount)
 			return

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // PressureStartPercent is the usage above which a node sheds load.
@@ -53,7 +53,7 @@ func (u *Usage) waitForCollection() {
 		select {
 		case <-collected:
 			return
-		case <-pace.AfterAligned(pollInterval):
+		case <-timer.AfterAligned(pollInterval):
 			isStale := u.GetPercent() > PressureStartPercent && time.Since(startTime) >= refreshInterval
 			if isStale || int64(runtime.NumGoroutine()) > maxGoroutineCount {
 				runtime.GC()

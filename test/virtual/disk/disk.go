@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // Speed is the timing of a disk. A zero rate means no limit.
@@ -99,5 +99,5 @@ func (d *Disk) waitForRequest(sizeBytes int, isSync bool) {
 	}
 	lifetime := d.queueLifetime
 	d.mutex.Unlock()
-	pace.Wait(lifetime, delay)
+	timer.Wait(lifetime, delay)
 }

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -99,7 +99,7 @@ func (p *Process) Dial(ctx context.Context, address string) (net.Conn, error) {
 	inbound := n.findRoute(n.getHost(hostName), p.host)
 	delay := n.computeRoundTrip(&outbound, &inbound)
 	n.mutex.Unlock()
-	for timeout := firstSYNTimeout; pace.Wait(ctx, delay); timeout = doubleTimeout(timeout) {
+	for timeout := firstSYNTimeout; timer.Wait(ctx, delay); timeout = doubleTimeout(timeout) {
 		c, err := p.tryConnect(socketAddress(address), outbound, inbound)
 		if err != nil {
 			return nil, wrapError("dial", socketAddress(address), err)

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/internal/sys/pace"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 	"github.com/saltmarsh/weir/test/fault/history"
 )
 
@@ -36,7 +36,7 @@ func (s *scenario) startClients() (stopClients func()) {
 	repeatCall := func(meanInterval time.Duration, call func(*rand.Rand)) {
 		random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
 		calls.Go(func() {
-			for pace.Wait(ctx, drawDuration(random, time.Millisecond, 2*meanInterval)) {
+			for timer.Wait(ctx, drawDuration(random, time.Millisecond, 2*meanInterval)) {
 				call(random)
 			}
 		})

@@ -5,7 +5,7 @@
 // held payloads the longest and at first passing over those that hold less than the mean. A replica that keeps
 // up drops its payloads as soon as they are applied and so leaves the queue; those at its head are stalled.
 //
-// Payloads that are not durable cannot be evicted. Package flow bounds those separately.
+// Payloads that are not durable cannot be evicted. Package credit bounds those separately.
 //
 // One goroutine owns a Cache and its members. Only SizeBytes may be called by others.
 package entrycache

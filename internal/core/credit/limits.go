@@ -1,17 +1,18 @@
-package flow
+package credit
 
 import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/core/raft"
 )
 
 // Limits holds the flow-control settings of one node.
 type Limits struct {
 	// ReplicaBacklog bounds the client entries that one replica holds beyond its durably applied index.
-	ReplicaBacklog Amount
+	ReplicaBacklog raft.LogSize
 	// NodeBacklog bounds the sum of all replicas' backlogs, the reserve included.
-	NodeBacklog Amount
+	NodeBacklog raft.LogSize
 	// UndurableBytes bounds the payload that waits for the WAL, which cannot be evicted.
 	UndurableBytes int64
 	// UncommittedBytes bounds the payload that this node's leaders have accepted and not yet committed.
@@ -38,8 +39,8 @@ func NewLimits(memoryBytes int64) Limits {
 	// index, and their arrays are on average two thirds full.
 	const bytesPerBacklogEntry = 192
 	return Limits{
-		ReplicaBacklog:     Amount{Bytes: 64 << 20, Entries: 100_000},
-		NodeBacklog:        Amount{Bytes: 2 << 30, Entries: budget.Backlog.ComputeBytes(memoryBytes) / bytesPerBacklogEntry},
+		ReplicaBacklog:     raft.LogSize{Bytes: 64 << 20, Entries: 100_000},
+		NodeBacklog:        raft.LogSize{Bytes: 2 << 30, Entries: budget.Backlog.ComputeBytes(memoryBytes) / bytesPerBacklogEntry},
 		UndurableBytes:     budget.Undurable.ComputeBytes(memoryBytes),
 		UncommittedBytes:   budget.Uncommitted.ComputeBytes(memoryBytes),
 		EntryCacheBytes:    budget.EntryCache.ComputeBytes(memoryBytes),
@@ -51,35 +52,3 @@ func NewLimits(memoryBytes int64) Limits {
 		CheckpointInterval: 10 * time.Second,
 	}
 }
-
-// Amount is a quantity of entries in the two units that limits use.
-type Amount struct {
-	Bytes   int64
-	Entries int64
-}
-
-// Add returns a + b.
-func (a Amount) Add(b Amount) Amount { return Amount{a.Bytes + b.Bytes, a.Entries + b.Entries} }
-
-// Subtract returns a - b.
-func (a Amount) Subtract(b Amount) Amount { return Amount{a.Bytes - b.Bytes, a.Entries - b.Entries} }
-
-// Divide returns a / divisor, rounded down.
-func (a Amount) Divide(divisor int64) Amount { return Amount{a.Bytes / divisor, a.Entries / divisor} }
-
-// Min returns the smaller value in each unit.
-func (a Amount) Min(b Amount) Amount { return Amount{min(a.Bytes, b.Bytes), min(a.Entries, b.Entries)} }
-
-// Max returns the larger value in each unit.
-func (a Amount) Max(b Amount) Amount { return Amount{max(a.Bytes, b.Bytes), max(a.Entries, b.Entries)} }
-
-// Fits reports whether a is within limit in both units.
-func (a Amount) Fits(limit Amount) bool { return a.Bytes <= limit.Bytes && a.Entries <= limit.Entries }
-
-// PercentOf returns the larger of the two units' percentages of limit.
-func (a Amount) PercentOf(limit Amount) int {
-	return int(max(a.Bytes*100/max(limit.Bytes, 1), a.Entries*100/max(limit.Entries, 1)))
-}
-
-// IsPositive reports whether a is above zero in both units.
-func (a Amount) IsPositive() bool { return a.Bytes > 0 && a.Entries > 0 }

@@ -1,23 +1,25 @@
-package flow
+package credit
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
 )
 
-func TestLedgerGivesTheSameCreditAndHidesLittle(t *testing.T) {
+func TestDeltaBufferGivesTheSameCreditAndHidesLittle(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var ledger Ledger
+		var deltaBuffer DeltaBuffer
 		directPool, bufferedPool := createTestPool(), createTestPool()
 		direct, buffered := createAccounts(directPool, 20), createAccounts(bufferedPool, 20)
 		for i := range buffered {
-			buffered[i].SetLedger(&ledger)
+			buffered[i].SetDeltaBuffer(&deltaBuffer)
 		}
 		for range 100 {
 			i := rapid.IntRange(0, len(direct)-1).Draw(t, "account")
-			backlog := Amount{rapid.Int64Range(0, 4<<20).Draw(t, "bytes"), rapid.Int64Range(0, 4000).Draw(t, "entries")}
+			backlog := raft.LogSize{Bytes: rapid.Int64Range(0, 4<<20).Draw(t, "bytes"), Entries: rapid.Int64Range(0, 4000).Draw(t, "entries")}
 			for _, account := range []*Account{&direct[i], &buffered[i]} {
 				account.SetBacklog(backlog)
 				account.SetUsed(Undurable, backlog.Bytes)
@@ -27,7 +29,7 @@ func TestLedgerGivesTheSameCreditAndHidesLittle(t *testing.T) {
 			require.True(t, directPool.Backlog().Subtract(bufferedPool.Backlog()).Fits(maxUnpublished))
 			require.LessOrEqual(t, directPool.UsedBytes(Undurable)-bufferedPool.UsedBytes(Undurable), maxUnpublished.Bytes)
 		}
-		ledger.Publish(bufferedPool)
+		deltaBuffer.Publish(bufferedPool)
 		require.Equal(t, directPool.Backlog(), bufferedPool.Backlog())
 		require.Equal(t, directPool.UsedBytes(Undurable), bufferedPool.UsedBytes(Undurable))
 	})

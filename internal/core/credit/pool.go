@@ -1,10 +1,11 @@
-package flow
+package credit
 
 import (
 	"sync/atomic"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/core/raft"
 )
 
 // Resource names a byte budget of the node other than the backlog.
@@ -38,15 +39,17 @@ type counter struct {
 	_ [56]byte
 }
 
-// amountCounter is an Amount that is updated atomically in each unit.
+// amountCounter is an raft.LogSize that is updated atomically in each unit.
 type amountCounter struct {
 	bytes, entries atomic.Int64
 	_              [48]byte
 }
 
-func (c *amountCounter) load() Amount { return Amount{c.bytes.Load(), c.entries.Load()} }
+func (c *amountCounter) load() raft.LogSize {
+	return raft.LogSize{Bytes: c.bytes.Load(), Entries: c.entries.Load()}
+}
 
-func (c *amountCounter) add(delta Amount) {
+func (c *amountCounter) add(delta raft.LogSize) {
 	c.bytes.Add(delta.Bytes)
 	c.entries.Add(delta.Entries)
 }
@@ -65,9 +68,9 @@ func raiseTo(peak *atomic.Int64, value int64) {
 type Pool struct {
 	limits             Limits
 	budgets            [resourceCount]int64
-	ordinaryLimit      Amount
-	sharedReserveLimit Amount
-	pinLimit           Amount
+	ordinaryLimit      raft.LogSize
+	sharedReserveLimit raft.LogSize
+	pinLimit           raft.LogSize
 
 	backlog   amountCounter
 	pinned    amountCounter
@@ -108,13 +111,13 @@ func NewPool(limits Limits) *Pool {
 func (p *Pool) Limits() *Limits { return &p.limits }
 
 // Backlog returns the sum of all replicas' backlogs.
-func (p *Pool) Backlog() Amount { return p.backlog.load() }
+func (p *Pool) Backlog() raft.LogSize { return p.backlog.load() }
 
 // BacklogPercent returns Backlog as a percentage of the node's limit.
 func (p *Pool) BacklogPercent() int { return p.Backlog().PercentOf(p.limits.NodeBacklog) }
 
 // PeakReplicaBacklog returns the highest backlog that any replica has reached, in each unit.
-func (p *Pool) PeakReplicaBacklog() Amount { return p.peak.load() }
+func (p *Pool) PeakReplicaBacklog() raft.LogSize { return p.peak.load() }
 
 // UsedBytes returns the sum of all replicas' use of resource.
 func (p *Pool) UsedBytes(resource Resource) int64 { return p.used[resource].Load() }

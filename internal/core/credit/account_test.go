@@ -1,4 +1,4 @@
-package flow
+package credit
 
 import (
 	"sync"
@@ -9,11 +9,12 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/core/raft"
 )
 
 func createTestPool() *Pool {
 	limits := NewLimits(budget.DefaultMemoryBytes)
-	limits.ReplicaBacklog, limits.NodeBacklog = Amount{4 << 20, 4000}, Amount{64 << 20, 64_000}
+	limits.ReplicaBacklog, limits.NodeBacklog = raft.LogSize{Bytes: 4 << 20, Entries: 4000}, raft.LogSize{Bytes: 64 << 20, Entries: 64_000}
 	return NewPool(limits)
 }
 
@@ -26,8 +27,8 @@ func createAccounts(pool *Pool, count int) []Account {
 }
 
 // fillAccounts gives each account in turn one entry, until none has credit.
-func fillAccounts(accounts []Account, getCredit func(*Account) Amount) {
-	entry := Amount{16 << 10, 1}
+func fillAccounts(accounts []Account, getCredit func(*Account) raft.LogSize) {
+	entry := raft.LogSize{Bytes: 16 << 10, Entries: 1}
 	for hasGrown := true; hasGrown; {
 		hasGrown = false
 		for i := range accounts {
@@ -63,17 +64,17 @@ func TestQuietLogKeepsCreditWhenThePoolOvershoots(t *testing.T) {
 	accounts := createAccounts(pool, 1000)
 	fillAccounts(accounts, (*Account).LeaderCredit)
 	for i := range accounts[:100] {
-		accounts[i].SetBacklog(accounts[i].Backlog().Add(Amount{16 << 10, 1}))
+		accounts[i].SetBacklog(accounts[i].Backlog().Add(raft.LogSize{Bytes: 16 << 10, Entries: 1}))
 	}
 	quiet := pool.NewAccount(false)
-	require.True(t, Amount{16 << 10, 1}.Fits(quiet.LeaderCredit()))
-	require.True(t, Amount{16 << 10, 1}.Fits(quiet.FollowerCredit(false, NoReserve)))
+	require.True(t, raft.LogSize{Bytes: 16 << 10, Entries: 1}.Fits(quiet.LeaderCredit()))
+	require.True(t, raft.LogSize{Bytes: 16 << 10, Entries: 1}.Fits(quiet.FollowerCredit(false, NoReserve)))
 }
 
 func TestReserveCompletesSomeSuffixes(t *testing.T) {
 	pool := createTestPool()
 	accounts := createAccounts(pool, 100)
-	fillAccounts(accounts, func(a *Account) Amount { return a.FollowerCredit(false, SlotReserve) })
+	fillAccounts(accounts, func(a *Account) raft.LogSize { return a.FollowerCredit(false, SlotReserve) })
 	var holder *Account
 	for i := range accounts {
 		if accounts[i].HoldsReserve() {
@@ -90,7 +91,7 @@ func TestReserveCompletesSomeSuffixes(t *testing.T) {
 func TestSharedReserveExistsWhenOneReplicaCouldFillTheNode(t *testing.T) {
 	pool := NewPool(NewLimits(128 << 20))
 	accounts := createAccounts(pool, 30)
-	fillAccounts(accounts, func(a *Account) Amount { return a.FollowerCredit(false, NoReserve) })
+	fillAccounts(accounts, func(a *Account) raft.LogSize { return a.FollowerCredit(false, NoReserve) })
 	require.Greater(t, accounts[0].FollowerCredit(false, SharedReserve).Entries, int64(10_000))
 }
 
@@ -129,8 +130,8 @@ func TestCloseReturnsEverything(t *testing.T) {
 		group.Go(func() {
 			account := pool.NewAccount(false)
 			for i := range int64(1000) {
-				account.SetBacklog(Amount{i, i})
-				account.SetPinned(Amount{i, i})
+				account.SetBacklog(raft.LogSize{Bytes: i, Entries: i})
+				account.SetPinned(raft.LogSize{Bytes: i, Entries: i})
 				account.SetUsed(Resource(i)%resourceCount, i)
 			}
 			account.Close()

@@ -1,23 +1,25 @@
-package flow
+package credit
 
-// maxUnpublished is the most that a Ledger hides of each counter. It is far less than one message, by which
+import "github.com/saltmarsh/weir/internal/core/raft"
+
+// maxUnpublished is the most that a DeltaBuffer hides of each counter. It is far less than one message, by which
 // concurrent shards can exceed a budget anyway.
-var maxUnpublished = Amount{Bytes: 64 << 10, Entries: 64}
+var maxUnpublished = raft.LogSize{Bytes: 64 << 10, Entries: 64}
 
-// Ledger collects the changes that the accounts of one goroutine make to a Pool, because every update of a shared
+// DeltaBuffer collects the changes that the accounts of one goroutine make to a Pool, because every update of a shared
 // counter takes its cache line from another core. Those accounts see each other's changes at once. The rest of the
-// node sees them after Publish, or when they exceed maxUnpublished. The zero value is empty, and a nil Ledger
+// node sees them after Publish, or when they exceed maxUnpublished. The zero value is empty, and a nil DeltaBuffer
 // passes every change on at once.
-type Ledger struct {
-	backlog Amount
+type DeltaBuffer struct {
+	backlog raft.LogSize
 	used    [resourceCount]int64
 }
 
 // Publish moves the changes to pool. The owner calls it after each batch of inputs.
-func (l *Ledger) Publish(pool *Pool) {
-	if l.backlog != (Amount{}) {
+func (l *DeltaBuffer) Publish(pool *Pool) {
+	if l.backlog != (raft.LogSize{}) {
 		pool.backlog.add(l.backlog)
-		l.backlog = Amount{}
+		l.backlog = raft.LogSize{}
 	}
 	for resource, bytes := range l.used {
 		if bytes != 0 {
@@ -27,7 +29,7 @@ func (l *Ledger) Publish(pool *Pool) {
 	}
 }
 
-func (l *Ledger) addBacklog(pool *Pool, delta Amount) {
+func (l *DeltaBuffer) addBacklog(pool *Pool, delta raft.LogSize) {
 	if l == nil {
 		pool.backlog.add(delta)
 	} else if l.backlog = l.backlog.Add(delta); !l.backlog.Fits(maxUnpublished) {
@@ -35,7 +37,7 @@ func (l *Ledger) addBacklog(pool *Pool, delta Amount) {
 	}
 }
 
-func (l *Ledger) addUsed(pool *Pool, resource Resource, delta int64) {
+func (l *DeltaBuffer) addUsed(pool *Pool, resource Resource, delta int64) {
 	if l == nil {
 		pool.used[resource].Add(delta)
 	} else if l.used[resource] += delta; l.used[resource] > maxUnpublished.Bytes {
@@ -43,14 +45,14 @@ func (l *Ledger) addUsed(pool *Pool, resource Resource, delta int64) {
 	}
 }
 
-func (l *Ledger) getBacklog(pool *Pool) Amount {
+func (l *DeltaBuffer) getBacklog(pool *Pool) raft.LogSize {
 	if l == nil {
 		return pool.Backlog()
 	}
 	return pool.Backlog().Add(l.backlog)
 }
 
-func (l *Ledger) getUsedBytes(pool *Pool, resource Resource) int64 {
+func (l *DeltaBuffer) getUsedBytes(pool *Pool, resource Resource) int64 {
 	if l == nil {
 		return pool.UsedBytes(resource)
 	}

@@ -1,4 +1,4 @@
-package flow
+package credit
 
 import "github.com/saltmarsh/weir/internal/core/budget"
 
@@ -28,14 +28,16 @@ func (r Room) CanGrow(usedBytes int64) bool {
 // ComputeRoom returns the node's Room for Keys, Producers or Cursors.
 func (p *Pool) ComputeRoom(resource Resource) Room { return p.computeRoom(resource, nil) }
 
-// ComputeRoom is Pool.ComputeRoom, including the changes that the account's Ledger has not published.
-func (a *Account) ComputeRoom(resource Resource) Room { return a.pool.computeRoom(resource, a.ledger) }
+// ComputeRoom is Pool.ComputeRoom, including the changes that the account's DeltaBuffer has not published.
+func (a *Account) ComputeRoom(resource Resource) Room {
+	return a.pool.computeRoom(resource, a.deltaBuffer)
+}
 
-func (p *Pool) computeRoom(resource Resource, ledger *Ledger) Room {
+func (p *Pool) computeRoom(resource Resource, deltaBuffer *DeltaBuffer) Room {
 	budgetBytes := p.budgets[resource]
 	return Room{
 		ShareBytes: max(budgetBytes/shareDivisors[resource]/max(p.accountCount.Load(), 1), 1),
-		FreeBytes:  budgetBytes - ledger.getUsedBytes(p, resource),
+		FreeBytes:  budgetBytes - deltaBuffer.getUsedBytes(p, resource),
 	}
 }
 

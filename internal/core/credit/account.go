@@ -1,11 +1,14 @@
-package flow
+package credit
 
-import "github.com/saltmarsh/weir/internal/core/budget"
+import (
+	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/core/raft"
+)
 
 // maxGuarantee is the part of an advertised credit that a follower honours although the pool has filled
 // since. A leader proposes on the strength of the advertisement, so withdrawing all of it would turn what
 // should be busy errors into timeouts.
-var maxGuarantee = Amount{Bytes: 64 << 10, Entries: 64}
+var maxGuarantee = raft.LogSize{Bytes: 64 << 10, Entries: 64}
 
 // The last 1/headroomDivisor of the pool is divided by headroomThreshold.
 const (
@@ -28,14 +31,14 @@ const (
 
 // Account is one replica's share of a Pool. It is not safe for concurrent use.
 type Account struct {
-	pool   *Pool
-	ledger *Ledger
+	pool        *Pool
+	deltaBuffer *DeltaBuffer
 	// isExempt lifts the node's limits and leaves only the replica's own.
 	isExempt  bool
 	hasSlot   bool
-	backlog   Amount
-	pinned    Amount
-	guarantee Amount
+	backlog   raft.LogSize
+	pinned    raft.LogSize
+	guarantee raft.LogSize
 	used      [resourceCount]int64
 }
 
@@ -46,14 +49,14 @@ func (p *Pool) NewAccount(isExempt bool) Account {
 	return Account{pool: p, isExempt: isExempt}
 }
 
-// SetLedger makes the account's changes reach the pool through ledger, which may be nil.
-func (a *Account) SetLedger(ledger *Ledger) { a.ledger = ledger }
+// SetDeltaBuffer makes the account's changes reach the pool through deltaBuffer, which may be nil.
+func (a *Account) SetDeltaBuffer(deltaBuffer *DeltaBuffer) { a.deltaBuffer = deltaBuffer }
 
 // Close returns everything that the account holds.
 func (a *Account) Close() {
 	a.pool.accountCount.Add(-1)
-	a.SetBacklog(Amount{})
-	a.SetPinned(Amount{})
+	a.SetBacklog(raft.LogSize{})
+	a.SetPinned(raft.LogSize{})
 	for resource := range resourceCount {
 		a.SetUsed(resource, 0)
 	}
@@ -64,23 +67,23 @@ func (a *Account) Close() {
 func (a *Account) IsExempt() bool { return a.isExempt }
 
 // Backlog returns the value of the last SetBacklog.
-func (a *Account) Backlog() Amount { return a.backlog }
+func (a *Account) Backlog() raft.LogSize { return a.backlog }
 
 // SetBacklog records the client entries beyond the replica's durably applied index.
-func (a *Account) SetBacklog(backlog Amount) {
+func (a *Account) SetBacklog(backlog raft.LogSize) {
 	if backlog == a.backlog {
 		return
 	}
 	delta := backlog.Subtract(a.backlog)
 	a.backlog = backlog
-	a.guarantee = a.guarantee.Subtract(delta.Max(Amount{})).Max(Amount{})
-	a.ledger.addBacklog(a.pool, delta)
+	a.guarantee = a.guarantee.Subtract(delta.Max(raft.LogSize{})).Max(raft.LogSize{})
+	a.deltaBuffer.addBacklog(a.pool, delta)
 	raiseTo(&a.pool.peak.bytes, backlog.Bytes)
 	raiseTo(&a.pool.peak.entries, backlog.Entries)
 }
 
 // SetPinned records the checkpointed entries that a leader keeps in the WAL for its followers.
-func (a *Account) SetPinned(pinned Amount) {
+func (a *Account) SetPinned(pinned raft.LogSize) {
 	if pinned != a.pinned {
 		a.pool.pinned.add(pinned.Subtract(a.pinned))
 		a.pinned = pinned
@@ -88,8 +91,8 @@ func (a *Account) SetPinned(pinned Amount) {
 }
 
 // PinLimit returns how much the replica may pin now.
-func (a *Account) PinLimit() Amount {
-	free := a.pool.pinLimit.Subtract(a.pool.pinned.load()).Max(Amount{})
+func (a *Account) PinLimit() raft.LogSize {
+	free := a.pool.pinLimit.Subtract(a.pool.pinned.load()).Max(raft.LogSize{})
 	return free.Min(a.pool.limits.ReplicaBacklog.Divide(2))
 }
 
@@ -99,7 +102,7 @@ func (a *Account) Used(resource Resource) int64 { return a.used[resource] }
 // SetUsed records the replica's use of resource.
 func (a *Account) SetUsed(resource Resource, bytes int64) {
 	if delta := bytes - a.used[resource]; delta != 0 {
-		a.ledger.addUsed(a.pool, resource, delta)
+		a.deltaBuffer.addUsed(a.pool, resource, delta)
 		a.used[resource] = bytes
 	}
 }
@@ -109,22 +112,22 @@ func (a *Account) AvailableBytes(resource Resource) int64 {
 	if a.isExempt {
 		return a.pool.budgets[resource] - a.used[resource]
 	}
-	free := a.pool.budgets[resource] - a.ledger.getUsedBytes(a.pool, resource)
+	free := a.pool.budgets[resource] - a.deltaBuffer.getUsedBytes(a.pool, resource)
 	return min(free, payloadThreshold.ComputeLimit(free)-a.used[resource])
 }
 
 // getThreshold returns the backlog up to which a leader may propose. That is what is free in the pool, except for a
 // headroom, which is given out in small parts. Checkpoints free the pool in bursts and other leaders fill it, so
 // without the headroom it is often full to the last entry, and then refuses even logs that have no backlog.
-func (a *Account) getThreshold() Amount {
+func (a *Account) getThreshold() raft.LogSize {
 	free := a.getFree(a.pool.ordinaryLimit)
-	return free.Subtract(a.pool.ordinaryLimit.Divide(headroomDivisor)).Max(Amount{
+	return free.Subtract(a.pool.ordinaryLimit.Divide(headroomDivisor)).Max(raft.LogSize{
 		Bytes: headroomThreshold.ComputeLimit(free.Bytes), Entries: headroomThreshold.ComputeLimit(free.Entries),
 	})
 }
 
 // LeaderCredit returns how much the replica may propose.
-func (a *Account) LeaderCredit() Amount {
+func (a *Account) LeaderCredit() raft.LogSize {
 	if a.isExempt {
 		return a.limitCredit(a.pool.limits.ReplicaBacklog)
 	}
@@ -134,11 +137,11 @@ func (a *Account) LeaderCredit() Amount {
 // FollowerCredit returns how much the replica may accept from its leader. The threshold is twice a leader's,
 // so that when all nodes are equally slow it is the leader that refuses, before it proposes. After SlotReserve,
 // the caller calls ReleaseReserve once the leader has committed in its term.
-func (a *Account) FollowerCredit(isDiskFull bool, reserve Reserve) Amount {
+func (a *Account) FollowerCredit(isDiskFull bool, reserve Reserve) raft.LogSize {
 	if a.isExempt {
 		return a.LeaderCredit()
 	}
-	var credit Amount
+	var credit raft.LogSize
 	switch {
 	case isDiskFull:
 	case reserve != NoReserve:
@@ -149,7 +152,7 @@ func (a *Account) FollowerCredit(isDiskFull bool, reserve Reserve) Amount {
 		a.guarantee = a.guarantee.Max(credit.Min(maxGuarantee))
 		credit = credit.Max(a.guarantee.Min(a.getFree(a.pool.sharedReserveLimit)))
 	}
-	if reserve == SlotReserve && !a.hasSlot && !(Amount{a.pool.limits.MaxEntryBytes, 1}).Fits(credit) {
+	if reserve == SlotReserve && !a.hasSlot && !(raft.LogSize{Bytes: a.pool.limits.MaxEntryBytes, Entries: 1}).Fits(credit) {
 		a.hasSlot = a.pool.tryAcquireSlot()
 	}
 	if reserve != NoReserve && a.hasSlot {
@@ -169,13 +172,13 @@ func (a *Account) ReleaseReserve() {
 	}
 }
 
-func (a *Account) getFree(limit Amount) Amount {
-	return limit.Subtract(a.ledger.getBacklog(a.pool)).Max(Amount{})
+func (a *Account) getFree(limit raft.LogSize) raft.LogSize {
+	return limit.Subtract(a.deltaBuffer.getBacklog(a.pool)).Max(raft.LogSize{})
 }
 
 // limitCredit applies the limits that nothing overrides.
-func (a *Account) limitCredit(credit Amount) Amount {
+func (a *Account) limitCredit(credit raft.LogSize) raft.LogSize {
 	credit = credit.Min(a.pool.limits.ReplicaBacklog.Subtract(a.backlog))
 	credit.Bytes = min(credit.Bytes, a.AvailableBytes(Undurable))
-	return credit.Max(Amount{})
+	return credit.Max(raft.LogSize{})
 }
