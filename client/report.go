@@ -3,10 +3,15 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/outcomes"
 )
+
+// minReportedTimeout is the shortest timeout that a healthy cluster is expected to meet. A context that has almost
+// expired must not make the cluster's status critical.
+const minReportedTimeout = 100 * time.Millisecond
 
 // countOutcomes counts the list of completed appends to log that begins with first.
 func (c *Client) countOutcomes(log string, first *pendingAppend) {
@@ -18,8 +23,7 @@ func (c *Client) countOutcomes(log string, first *pendingAppend) {
 	for pending := first; pending != nil; pending = pending.nextCompleted {
 		if pending.err == nil {
 			c.outcomes.AddAcknowledgement(now - pending.submitTime)
-		} else if errors.Is(pending.err, ErrBusy) || errors.Is(pending.err, context.DeadlineExceeded) ||
-			errors.Is(pending.err, ErrTimeout) && !errors.Is(pending.err, context.Canceled) && !c.closed.Load() {
+		} else if c.isMissed(pending) {
 			missedCount++
 		}
 	}
@@ -27,6 +31,15 @@ func (c *Client) countOutcomes(log string, first *pendingAppend) {
 		c.outcomes.AddMisses(log, missedCount)
 	}
 	c.hasOutcomes.notify()
+}
+
+// isMissed reports whether the failure of pending counts against the cluster.
+func (c *Client) isMissed(pending *pendingAppend) bool {
+	if pending.deadline-pending.submitTime < minReportedTimeout {
+		return false
+	}
+	return errors.Is(pending.err, ErrBusy) || errors.Is(pending.err, context.DeadlineExceeded) ||
+		errors.Is(pending.err, ErrTimeout) && !errors.Is(pending.err, context.Canceled) && !c.closed.Load()
 }
 
 // reportOutcomes sends the counts to one node for the cluster's status. A report that fails is dropped: it may have
