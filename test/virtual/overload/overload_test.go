@@ -1,6 +1,10 @@
+// The race detector would take many minutes over the gigabytes that these tests copy.
+//go:build !race
+
 package overload
 
 import (
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -11,6 +15,12 @@ import (
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
+
+func TestMain(m *testing.M) {
+	// The simulated disks hold about 2 GB, which the default heap goal would double.
+	debug.SetGCPercent(25)
+	m.Run()
+}
 
 // startupSeconds is the time that a new cluster has to find its capacity.
 const startupSeconds = 3
