@@ -66,7 +66,8 @@ func (c *Client) AppendBatch(ctx context.Context, log string, batch Batch) (Appe
 	var resultErr error
 	done := make(chan struct{})
 	pending := c.submitAppend(ctx, log, batch, func(acknowledged AppendResult, err error) {
-		result, resultErr = acknowledged, err
+		result = acknowledged
+		resultErr = err
 		close(done)
 	})
 	select {
@@ -91,7 +92,9 @@ func (c *Client) AppendAsync(ctx context.Context, log string, batch Batch, callb
 }
 
 // submitAppend returns nil if it rejected the append without a producer.
-func (c *Client) submitAppend(ctx context.Context, log string, batch Batch, callback func(AppendResult, error)) *pendingAppend {
+func (c *Client) submitAppend(
+	ctx context.Context, log string, batch Batch, callback func(AppendResult, error),
+) *pendingAppend {
 	requestBytes, err := batch.validate()
 	if err == nil && ctx.Err() != nil {
 		err = newTimeoutError(ctx.Err(), nil)
@@ -137,7 +140,8 @@ func (b *Batch) validate() (requestBytes int, err error) {
 		}
 	}
 	if requestBytes > maxRequestBytes {
-		return 0, fmt.Errorf("%w: the append's %d bytes exceed the message limit of %d", ErrInvalid, requestBytes, maxRequestBytes)
+		return 0, fmt.Errorf("%w: the append's %d bytes exceed the message limit of %d",
+			ErrInvalid, requestBytes, maxRequestBytes)
 	}
 	return requestBytes, nil
 }
@@ -193,7 +197,8 @@ type pendingAppend struct {
 // readBatch calls read unless the append is settled, when the application may have reused the batch's memory.
 func (a *pendingAppend) readBatch(read func(*Batch)) (isRead bool) {
 	a.batchMutex.Lock()
-	if isRead = a.batch.Records != nil; isRead {
+	isRead = a.batch.Records != nil
+	if isRead {
 		read(&a.batch)
 	}
 	a.batchMutex.Unlock()

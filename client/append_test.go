@@ -139,7 +139,9 @@ func BenchmarkAppendAsync(b *testing.B) {
 		logs[index] = fmt.Sprint("log-", index)
 	}
 	cluster.CreateLogs(logs...)
-	injectFaults(cluster, clienttest.Fault{Skip: true, Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED}})
+	injectFaults(cluster, clienttest.Fault{
+		Skip: true, Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED},
+	})
 	batch := client.Batch{Records: []client.Record{{Value: make([]byte, 1024)}}}
 	var completed sync.WaitGroup
 	callback := func(client.AppendResult, error) { completed.Done() }
@@ -155,7 +157,9 @@ func BenchmarkAppendAsync(b *testing.B) {
 
 func TestQueuedAppendsExpireInAnyOrder(t *testing.T) {
 	cluster, c := startCluster(t)
-	injectFaults(cluster, clienttest.Fault{Skip: true, Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE}})
+	injectFaults(cluster, clienttest.Fault{
+		Skip: true, Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE},
+	})
 	submitNumbers(t, c, 100)
 	expired := make(chan time.Duration, 3)
 	for _, timeout := range []time.Duration{3 * shortTimeout, shortTimeout, 2 * shortTimeout} {

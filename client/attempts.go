@@ -50,7 +50,8 @@ func (t *attemptTable) remove(requestID uint64) (sent attempt) {
 		return attempt{}
 	}
 	slot := t.getSlot(requestID)
-	sent, *slot = *slot, attempt{}
+	sent = *slot
+	*slot = attempt{}
 	for !t.isEmpty() && t.getSlot(t.firstID).pending == nil {
 		t.firstID++
 	}

@@ -23,7 +23,8 @@ func (c *Client) callLeader(ctx context.Context, log string, call func(target) e
 		if failure == nil {
 			routeChanged = nil
 			selected.session.beginCall()
-			overdueTimer := time.AfterFunc(selected.session.node.getLateness(), selected.session.node.connectAlternatives)
+			overdueTimer := time.AfterFunc(selected.session.node.getLateness(),
+				selected.session.node.connectAlternatives)
 			err := call(selected)
 			overdueTimer.Stop()
 			selected.session.endCall()

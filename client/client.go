@@ -58,7 +58,9 @@ func New(servers []string, options ...Option) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{config: settings, startTime: time.Now(), adminConnection: adminConnection, nodes: make(map[string]*node)}
+	c := &Client{
+		config: settings, startTime: time.Now(), adminConnection: adminConnection, nodes: make(map[string]*node),
+	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.resolver = &routeResolver{client: c, wakeup: newSignal(), changed: make(chan struct{})}
 	for _, address := range servers {
@@ -86,7 +88,9 @@ func connectToAny(servers []string, settings *config) (*grpc.ClientConn, error) 
 	addresses := manual.NewBuilderWithScheme("weir")
 	addresses.InitialState(state)
 	reconnect := grpc.ConnectParams{
-		Backoff:           backoff.Config{BaseDelay: reconnectDelay, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second},
+		Backoff: backoff.Config{
+			BaseDelay: reconnectDelay, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second,
+		},
 		MinConnectTimeout: connectTimeout,
 	}
 	options := append(settings.buildDialOptions(), grpc.WithUnaryInterceptor(addSendTime),

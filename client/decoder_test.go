@@ -13,9 +13,16 @@ import (
 func FuzzResponseDecoders(f *testing.F) {
 	for _, message := range []proto.Message{
 		&weirv1.TailResponse{NextOffset: 9, Records: []*weirv1.StoredRecord{
-			{Offset: 7, Key: []byte("k"), Value: []byte("v"), TimestampUnixNanos: 5, Headers: []*weirv1.Header{{Key: "h"}}}, {Offset: 8},
+			{
+				Offset: 7, Key: []byte("k"), Value: []byte("v"), TimestampUnixNanos: 5,
+				Headers: []*weirv1.Header{{Key: "h"}},
+			}, {Offset: 8},
 		}},
-		&weirv1.AppendStreamResponse{Results: []*weirv1.AppendResult{{RequestId: 1, Error: &weirv1.Error{Message: "m"}}, {Offset: 2, Duplicate: true}}},
+		&weirv1.AppendStreamResponse{
+			Results: []*weirv1.AppendResult{
+				{RequestId: 1, Error: &weirv1.Error{Message: "m"}}, {Offset: 2, Duplicate: true},
+			},
+		},
 	} {
 		seed, err := proto.Marshal(message)
 		require.NoError(f, err)
@@ -42,9 +49,18 @@ func FuzzResponseDecoders(f *testing.F) {
 func TestReusedBatchKeepsNothingOfEarlierResponses(t *testing.T) {
 	var batch recordBatch
 	for _, records := range [][]*weirv1.StoredRecord{
-		{{Key: []byte("key"), Value: make([]byte, 300), TimestampUnixNanos: 5, Headers: []*weirv1.Header{{Key: "h"}}}, {Offset: 1, TimestampUnixNanos: 5}},
+		{
+			{
+				Key: []byte("key"), Value: make([]byte, 300), TimestampUnixNanos: 5,
+				Headers: []*weirv1.Header{{Key: "h"}},
+			},
+			{Offset: 1, TimestampUnixNanos: 5},
+		},
 		{{Offset: 2, Value: []byte("v"), TimestampUnixNanos: 6}},
-		{{Offset: 3, TimestampUnixNanos: 6}, {Offset: 4, Key: []byte("k"), TimestampUnixNanos: 6}, {Offset: 5, TimestampUnixNanos: -7}},
+		{
+			{Offset: 3, TimestampUnixNanos: 6}, {Offset: 4, Key: []byte("k"), TimestampUnixNanos: 6},
+			{Offset: 5, TimestampUnixNanos: -7},
+		},
 	} {
 		wire, err := weirv1.Codec{}.Marshal(&weirv1.TailResponse{Records: records})
 		require.NoError(t, err)

@@ -73,7 +73,8 @@ func (e *batchEncoder) sendAttempts(attempts []unsentAttempt, remainingBytes int
 	for chunk := range slices.Chunk(attempts, prefetchCount) {
 		prefetchBatches(chunk)
 		for index := range chunk {
-			unsent, previous := &chunk[index], current
+			unsent := &chunk[index]
+			previous := current
 			if !unsent.pending.readBatch(func(batch *Batch) { current = e.encodeAppend(current, unsent, batch, remainingBytes) }) {
 				e.skip(unsent.requestID)
 			}
@@ -108,7 +109,9 @@ func prefetchBatches(attempts []unsentAttempt) {
 }
 
 // encodeAppend adds an append to target, or to a new batch if target is nil or full, and returns that batch.
-func (e *batchEncoder) encodeAppend(target *encodedBatch, unsent *unsentAttempt, batch *Batch, remainingBytes int) *encodedBatch {
+func (e *batchEncoder) encodeAppend(
+	target *encodedBatch, unsent *unsentAttempt, batch *Batch, remainingBytes int,
+) *encodedBatch {
 	e.fillMessage(unsent.requestID, &unsent.envelope, batch)
 	size := e.message.SizeVT()
 	if target == nil || min(cap(*target), batchBytes)-len(*target) < fieldPrefixBytes+size {
@@ -122,7 +125,9 @@ func (e *batchEncoder) encodeAppend(target *encodedBatch, unsent *unsentAttempt,
 	// The generated code fails only for message types that StreamAppend does not contain.
 	_, _ = e.message.MarshalToSizedBufferVT(*target)
 	for _, record := range e.message.Records {
-		record.Key, record.Value, record.Headers = nil, nil, nil
+		record.Key = nil
+		record.Value = nil
+		record.Headers = nil
 	}
 	return target
 }
@@ -133,23 +138,29 @@ func (e *batchEncoder) fillMessage(requestID uint64, envelope *appendEnvelope, b
 	}
 	for index, source := range batch.Records {
 		record := e.records[index]
-		record.Key, record.Value = source.Key, source.Value
+		record.Key = source.Key
+		record.Value = source.Value
 		record.NullValue = source.NullValue
 		for _, header := range source.Headers {
 			record.Headers = append(record.Headers, &weirv1.Header{Key: header.Key, Value: header.Value})
 		}
 	}
 	message := &e.message
-	message.RequestId, message.LogId = requestID, envelope.logID
+	message.RequestId = requestID
+	message.LogId = envelope.logID
 	message.TimeoutMs = uint32(min(max(envelope.timeout.Milliseconds(), 1), math.MaxUint32))
 	message.RecoveryGeneration = envelope.recoveryGeneration
 	message.SendTimeMs = envelope.sendTimeMs
 	message.Records = e.records[:len(batch.Records)]
-	message.IdempotencyKey, message.ExpectedOffset = batch.IdempotencyKey, batch.ExpectedOffset
+	message.IdempotencyKey = batch.IdempotencyKey
+	message.ExpectedOffset = batch.ExpectedOffset
 	message.Producer = nil
 	if envelope.producerID != 0 {
-		e.producer.Id, e.producer.Epoch, e.producer.BeginIndex = envelope.producerID, envelope.epoch, envelope.beginIndex
-		e.producer.Sequence, e.producer.FirstUnacknowledged = envelope.sequence, envelope.firstUnacknowledged
+		e.producer.Id = envelope.producerID
+		e.producer.Epoch = envelope.epoch
+		e.producer.BeginIndex = envelope.beginIndex
+		e.producer.Sequence = envelope.sequence
+		e.producer.FirstUnacknowledged = envelope.firstUnacknowledged
 		message.Producer = &e.producer
 	}
 }

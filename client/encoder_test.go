@@ -13,7 +13,8 @@ func TestEncoderNeverReadsMemoryThatTheApplicationMayReuse(t *testing.T) {
 	var attempts []unsentAttempt
 	var totalBytes int
 	var expectedSkipped, skipped []uint64
-	expectedValues, values := map[uint64][]byte{}, map[uint64][]byte{}
+	expectedValues := map[uint64][]byte{}
+	values := map[uint64][]byte{}
 	for id := range uint64(200) {
 		value := bytes.Repeat([]byte{byte(id)}, int(1+id*id*id/50))
 		pending := &pendingAppend{batch: Batch{Records: []Record{{Value: value}}}, state: appendState(id % 4)}

@@ -69,7 +69,8 @@ type bufferFullError struct {
 }
 
 func (e *bufferFullError) Error() string {
-	return fmt.Sprintf("%v: the client's buffer of %d bytes holds %d, %d of them for log %q", ErrBusy, e.limitBytes, e.clientBytes, e.logBytes, e.log)
+	return fmt.Sprintf("%v: the client's buffer of %d bytes holds %d, %d of them for log %q",
+		ErrBusy, e.limitBytes, e.clientBytes, e.logBytes, e.log)
 }
 
 func (*bufferFullError) Unwrap() error { return ErrBusy }

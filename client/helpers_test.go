@@ -22,7 +22,9 @@ const (
 )
 
 var (
-	busyFault = clienttest.Fault{Skip: true, Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_BUSY, RetryAfterMs: 2}}
+	busyFault = clienttest.Fault{
+		Skip: true, Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_BUSY, RetryAfterMs: 2},
+	}
 	// unknownFault stores the append and hides that from the client.
 	unknownFault = clienttest.Fault{Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_TIMEOUT}}
 )

@@ -28,8 +28,8 @@ type node struct {
 	// alternatives has a *node key for each node that shares with this one a log that the client uses.
 	alternatives sync.Map
 	needsTrial   signal
-	// toleranceShift doubles the time after which a probe is late. It grows when a relayed session is late too, since the
-	// path was then not the cause. Without it, changes of path could interrupt a long transfer for ever.
+	// toleranceShift doubles the time after which a probe is late. It grows when a relayed session is late too, since
+	// the path was then not the cause. Without it, changes of path could interrupt a long transfer for ever.
 	toleranceShift atomic.Int32
 }
 

@@ -132,7 +132,8 @@ func newConfig(options []Option) (config, error) {
 	case c.silenceTimeout < minSilenceTimeout:
 		return c, fmt.Errorf("%w: silence timeout %v is below %v", ErrInvalid, c.silenceTimeout, minSilenceTimeout)
 	case c.batchInterval < 0 || c.batchInterval > maxBatchInterval:
-		return c, fmt.Errorf("%w: batch interval %v is not between 0 and %v", ErrInvalid, c.batchInterval, maxBatchInterval)
+		return c, fmt.Errorf("%w: batch interval %v is not between 0 and %v",
+			ErrInvalid, c.batchInterval, maxBatchInterval)
 	case c.bufferBytes <= 0:
 		return c, fmt.Errorf("%w: buffer size %d is not positive", ErrInvalid, c.bufferBytes)
 	}

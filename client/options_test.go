@@ -58,7 +58,8 @@ func TestTLSAndToken(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, appendValue(t, c, "value"))
 
-	_, err = connectClient(t, cluster, withTLS, client.WithToken("wrong")).AppendBatch(t.Context(), testLog, newBatch("value"))
+	_, err = connectClient(t, cluster, withTLS, client.WithToken("wrong")).AppendBatch(t.Context(), testLog,
+		newBatch("value"))
 	require.ErrorIs(t, err, client.ErrUnauthenticated)
 	untrusting := connectClient(t, cluster, client.WithTLS(&tls.Config{RootCAs: x509.NewCertPool()}), client.WithToken("secret"))
 	require.Error(t, appendWithTimeout(t, untrusting, newBatch("value")))
@@ -69,6 +70,7 @@ func TestAdminSkipsStoppedServer(t *testing.T) {
 	t.Parallel()
 	cluster := clienttest.Start(t, 2)
 	cluster.StopNode(0)
-	_, err := connectClient(t, cluster).Admin().CreateLogs(t.Context(), &weirv1.CreateLogsRequest{Names: []string{testLog}})
+	_, err := connectClient(t,
+		cluster).Admin().CreateLogs(t.Context(), &weirv1.CreateLogsRequest{Names: []string{testLog}})
 	require.NoError(t, err)
 }

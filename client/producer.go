@@ -38,8 +38,8 @@ type producer struct {
 	client *Client
 	route  route
 
-	// submitMutex is taken before mutex, so that results compete with one submitting goroutine. Against many, they would
-	// get mutex only once it starves, about every millisecond.
+	// submitMutex is taken before mutex, so that results compete with one submitting goroutine. Against many, they
+	// would get mutex only once it starves, about every millisecond.
 	submitMutex sync.Mutex
 	mutex       sync.Mutex
 	// queue is in submission order, and this round has passed its first sentCount elements.
@@ -95,7 +95,9 @@ type producer struct {
 }
 
 func newProducer(c *Client, log string) *producer {
-	return &producer{client: c, route: route{client: c, log: log}, epochEnded: true, window: maxWindow, timerTime: never}
+	return &producer{
+		client: c, route: route{client: c, log: log}, epochEnded: true, window: maxWindow, timerTime: never,
+	}
 }
 
 // unlock releases the mutex and runs the callbacks of the appends that completed while it was held.
@@ -103,13 +105,18 @@ func (p *producer) unlock() {
 	completed := p.firstCompleted
 	if completed != nil {
 		p.client.bufferedBytes.Add(-p.completedBytes)
-		p.firstCompleted, p.lastCompleted, p.completedBytes = nil, nil, 0
+		p.firstCompleted = nil
+		p.lastCompleted = nil
+		p.completedBytes = 0
 	}
 	p.mutex.Unlock()
 	p.client.countOutcomes(p.route.log, completed)
 	for completed != nil {
-		current, callback := completed, completed.callback
-		completed, current.nextCompleted, current.callback = current.nextCompleted, nil, nil
+		current := completed
+		callback := completed.callback
+		completed = current.nextCompleted
+		current.nextCompleted = nil
+		current.callback = nil
 		callback(current.result, current.err)
 	}
 }
@@ -138,7 +145,8 @@ func (p *producer) submitAppend(pending *pendingAppend) {
 
 func (p *producer) enqueueAppend(pending *pendingAppend) {
 	if len(p.queue) == 0 {
-		p.latestDeadline, p.deadlineDisorder = pending.deadline, 0
+		p.latestDeadline = pending.deadline
+		p.deadlineDisorder = 0
 	}
 	p.latestDeadline = max(p.latestDeadline, pending.deadline)
 	p.deadlineDisorder = max(p.deadlineDisorder, p.latestDeadline-pending.deadline)
@@ -158,7 +166,8 @@ func (p *producer) completeAppend(pending *pendingAppend, state appendState, res
 	}
 	p.bufferedBytes -= pending.bufferBytes
 	p.completedBytes += pending.bufferBytes
-	pending.result, pending.err = result, err
+	pending.result = result
+	pending.err = err
 	if p.lastCompleted == nil {
 		p.firstCompleted = pending
 	} else {
@@ -181,7 +190,8 @@ func (p *producer) advance(now time.Duration) {
 			}
 			p.startRound()
 		}
-		if p.sendQueue(now); !p.interrupted {
+		p.sendQueue(now)
+		if !p.interrupted {
 			return
 		}
 	}
@@ -202,7 +212,8 @@ func (p *producer) dropSettledPrefix() {
 }
 
 func (p *producer) sendQueue(now time.Duration) {
-	for p.sentCount < min(len(p.queue), maxWindow) && p.inFlightCount < p.window && (!p.probing || p.inFlightCount == 0) {
+	for p.sentCount < min(len(p.queue), maxWindow) && p.inFlightCount < p.window &&
+		(!p.probing || p.inFlightCount == 0) {
 		pending := p.queue[p.sentCount]
 		if ahead := p.sentCount + prefetchCount; ahead < len(p.queue) {
 			prefetch.Object(p.queue[ahead])
@@ -235,21 +246,29 @@ func (p *producer) assignSequence(pending *pendingAppend, now time.Duration) boo
 		return true
 	}
 	needsRegistration := p.client.registrations.NeedsRegistration(now, p.registeredUntil)
-	if p.epochEnded = p.epochEnded || (needsRegistration && !p.isRegistering); p.epochEnded {
+	p.epochEnded = p.epochEnded || (needsRegistration && !p.isRegistering)
+	if p.epochEnded {
 		if p.sentCount > 0 {
 			return false
 		}
 		if p.id == 0 || p.epoch == math.MaxUint32 {
-			p.id, p.epoch = rand.Uint64()|1, 0
+			p.id = rand.Uint64() | 1
+			p.epoch = 0
 		}
 		p.epoch++
-		p.nextSequence, p.withdrawnSequence = weirv1.FirstSequence, math.MaxUint64
-		p.beginIndex, p.epochEnded = p.nextBeginIndex, false
-		if p.isRegistering = needsRegistration; p.isRegistering {
-			p.nextSequence, p.withdrawnSequence, p.probing = weirv1.FirstSequence+1, weirv1.FirstSequence, true
+		p.nextSequence = weirv1.FirstSequence
+		p.withdrawnSequence = math.MaxUint64
+		p.beginIndex = p.nextBeginIndex
+		p.epochEnded = false
+		p.isRegistering = needsRegistration
+		if p.isRegistering {
+			p.nextSequence = weirv1.FirstSequence + 1
+			p.withdrawnSequence = weirv1.FirstSequence
+			p.probing = true
 		}
 	}
-	pending.numbered, pending.sequence = true, p.nextSequence
+	pending.numbered = true
+	pending.sequence = p.nextSequence
 	p.nextSequence++
 	return true
 }
@@ -273,12 +292,17 @@ func (p *producer) sendAppend(pending *pendingAppend, now time.Duration) {
 	if pending.state == stateOrphaned || isExpiringAfterFailure {
 		envelope.timeout = max(envelope.timeout, p.client.config.appendTimeout)
 	}
-	sent := attempt{pending: pending, number: pending.attemptCount + 1, producerID: p.id, expiry: now + envelope.timeout + attemptRetention}
+	sent := attempt{
+		pending: pending, number: pending.attemptCount + 1, producerID: p.id,
+		expiry: now + envelope.timeout + attemptRetention,
+	}
 	if failure := p.target.session.enqueueAttempt(sent, &envelope, now); failure != nil {
 		p.handleFailure(pending, failure, now)
 		return
 	}
-	pending.attemptCount, pending.sendTime, pending.inFlight = sent.number, now, true
+	pending.attemptCount = sent.number
+	pending.sendTime = now
+	pending.inFlight = true
 	p.sentCount++
 	p.inFlightCount++
 	p.scheduleTimer(now+p.getStallTimeout(), now)
@@ -312,7 +336,8 @@ func (p *producer) handleTimer() {
 	defer p.unlock()
 	now := p.client.getTime()
 	p.timerTime = never
-	wakeTime, stalled := never, false
+	wakeTime := never
+	stalled := false
 	for index, pending := range p.queue {
 		// An overloaded log queues a second of appends, which would take longer to scan than timerResolution.
 		if earliestDeadline := pending.deadline - p.deadlineDisorder; index >= p.sentCount && earliestDeadline > now {

@@ -58,7 +58,9 @@ type Page struct {
 // Read returns up to limit records, or about 1 MiB, from start. A limit of 0 selects 1,000. The result
 // reflects every append that was acknowledged before the call. At the end of the log it has no records.
 func (c *Client) Read(ctx context.Context, log string, start Position, limit int) (Page, error) {
-	request := &weirv1.ReadRequest{Log: log, From: start.offset, FromTimeUnixNanos: start.unixNanos, Limit: clampLimit(limit)}
+	request := &weirv1.ReadRequest{
+		Log: log, From: start.offset, FromTimeUnixNanos: start.unixNanos, Limit: clampLimit(limit),
+	}
 	response, err := c.fetchPage(ctx, request, start.generation)
 	if err != nil {
 		return Page{}, err
@@ -102,8 +104,12 @@ func (c *Client) LookupKey(ctx context.Context, log string, key []byte, limit in
 }
 
 // LookupKeyBefore is LookupKey for the records below beforeOffset. It pages through a key's history.
-func (c *Client) LookupKeyBefore(ctx context.Context, log string, key []byte, beforeOffset uint64, limit int) ([]StoredRecord, error) {
-	return c.lookupKey(ctx, &weirv1.LookupKeyRequest{Log: log, Key: key, Limit: clampLimit(limit), BeforeOffset: &beforeOffset})
+func (c *Client) LookupKeyBefore(
+	ctx context.Context, log string, key []byte, beforeOffset uint64, limit int,
+) ([]StoredRecord, error) {
+	return c.lookupKey(ctx, &weirv1.LookupKeyRequest{
+		Log: log, Key: key, Limit: clampLimit(limit), BeforeOffset: &beforeOffset,
+	})
 }
 
 func (c *Client) lookupKey(ctx context.Context, request *weirv1.LookupKeyRequest) ([]StoredRecord, error) {

@@ -26,7 +26,9 @@ func TestReadPositions(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, records[:2], []client.Record{page.Records[0].Record, page.Records[1].Record})
 	require.Equal(t, []uint64{2, 3}, []uint64{page.NextOffset, page.EndOffset})
-	for start, expectedCount := range map[time.Time]int{{}: 3, page.Records[0].Timestamp: 3, time.Now().AddDate(500, 0, 0): 0} {
+	for start, expectedCount := range map[time.Time]int{
+		{}: 3, page.Records[0].Timestamp: 3, time.Now().AddDate(500, 0, 0): 0,
+	} {
 		page, err := c.Read(t.Context(), testLog, client.AtTime(start), 0)
 		require.NoError(t, err)
 		require.Len(t, page.Records, expectedCount, "start=%v", start)

@@ -86,7 +86,8 @@ func (r *Reader) acceptBatches(batches []*recordBatch) ([]StoredRecord, error) {
 	for _, batch := range batches {
 		if firstOffset := batch.records[0].Offset; nextOffset != nil && firstOffset != *nextOffset {
 			r.closeStream()
-			return nil, fmt.Errorf("log %q: the server sent offset %d, expected %d", r.request.Log, firstOffset, *nextOffset)
+			return nil, fmt.Errorf("log %q: the server sent offset %d, expected %d",
+				r.request.Log, firstOffset, *nextOffset)
 		}
 		nextOffset = new(batch.records[len(batch.records)-1].Offset + 1)
 	}

@@ -42,7 +42,8 @@ func (b *recordBatch) decode(response []byte) error {
 	var decoder recordDecoder
 	return visitItems(response, func(item []byte) error {
 		target := &remaining[0]
-		if remaining = remaining[1:]; decoder.decodePlain(item, target) {
+		remaining = remaining[1:]
+		if decoder.decodePlain(item, target) {
 			return nil
 		}
 		var message weirv1.StoredRecord
@@ -98,7 +99,8 @@ func cutBytesField(encoded []byte, tag byte) (value, rest []byte) {
 }
 
 func (r *StoredRecord) setFields(message *weirv1.StoredRecord) {
-	r.Key, r.Value = message.Key, message.Value
+	r.Key = message.Key
+	r.Value = message.Value
 	r.NullValue = message.GetNullValue()
 	r.Offset, r.Timestamp = message.Offset, time.Unix(0, message.TimestampUnixNanos)
 	for _, header := range message.Headers {

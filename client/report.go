@@ -39,7 +39,7 @@ func (c *Client) isMissed(pending *pendingAppend) bool {
 		return false
 	}
 	return errors.Is(pending.err, ErrBusy) || errors.Is(pending.err, context.DeadlineExceeded) ||
-		errors.Is(pending.err, ErrTimeout) && !errors.Is(pending.err, context.Canceled) && !c.closed.Load()
+		(errors.Is(pending.err, ErrTimeout) && !errors.Is(pending.err, context.Canceled) && !c.closed.Load())
 }
 
 // reportOutcomes sends the counts to one node for the cluster's status. A report that fails is dropped: it may have

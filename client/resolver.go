@@ -43,7 +43,8 @@ func (r *routeResolver) reportChange() {
 	r.mutex.Lock()
 	close(r.changed)
 	waiting := r.waiting
-	r.changed, r.waiting = make(chan struct{}), nil
+	r.changed = make(chan struct{})
+	r.waiting = nil
 	r.mutex.Unlock()
 	for _, waiter := range waiting {
 		waiter.handleRouteChange()

@@ -26,11 +26,13 @@ import (
 
 // handleResult requires p.mutex.
 func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult, now time.Duration) {
-	pending, failure := sent.pending, result.Error
+	pending := sent.pending
+	failure := result.Error
 	isCurrent := pending.inFlight && sent.number == pending.attemptCount
 	switch {
 	case failure == nil:
-		p.roundTripTime, p.registeredUntil = now-pending.sendTime, now+weirv1.ProducerRegistrationInterval
+		p.roundTripTime = now - pending.sendTime
+		p.registeredUntil = now + weirv1.ProducerRegistrationInterval
 		if now-p.resumeTime >= windowRecoveryDelay {
 			p.window = min(p.window+1, maxWindow)
 		}
@@ -39,7 +41,8 @@ func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult, now t
 		p.decideAppend(pending, AppendResult{}, convertFailure(failure))
 	case p.isRegistering && sent.producerID == p.id && weirv1.IsRegistrationResult(failure):
 		// A late result counts too, or a log that commits more slowly than the stall timeout would register nobody.
-		p.nextBeginIndex, p.registeredUntil = max(p.nextBeginIndex, failure.CommitIndex), now+weirv1.ProducerRegistrationInterval
+		p.nextBeginIndex = max(p.nextBeginIndex, failure.CommitIndex)
+		p.registeredUntil = now + weirv1.ProducerRegistrationInterval
 		if isCurrent {
 			p.endAttempt(pending)
 			p.finishRegistration(now)
@@ -53,8 +56,11 @@ func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult, now t
 
 // finishRegistration starts the next round at once. The node that answered is the leader.
 func (p *producer) finishRegistration(now time.Duration) {
-	p.interrupted, p.resumeTime = true, now
-	p.probing, p.failureCount, p.followedRedirect = false, 0, false
+	p.interrupted = true
+	p.resumeTime = now
+	p.probing = false
+	p.failureCount = 0
+	p.followedRedirect = false
 }
 
 func (p *producer) endAttempt(pending *pendingAppend) {
@@ -68,11 +74,15 @@ func (p *producer) endAttempt(pending *pendingAppend) {
 func (p *producer) decideAppend(pending *pendingAppend, result AppendResult, err error) {
 	p.endAttempt(pending)
 	p.completeAppend(pending, stateDecided, result, err)
-	if p.successCount++; p.window < largeWindow || p.successCount >= largeWindowGrowthCount {
-		p.window, p.successCount = min(p.window+1, maxWindow), 0
+	p.successCount++
+	if p.window < largeWindow || p.successCount >= largeWindowGrowthCount {
+		p.window = min(p.window+1, maxWindow)
+		p.successCount = 0
 	}
 	if !p.interrupted {
-		p.probing, p.failureCount, p.followedRedirect = false, 0, false
+		p.probing = false
+		p.failureCount = 0
+		p.followedRedirect = false
 		if len(p.queue) <= p.sentCount {
 			p.lastFailure = nil
 		}
@@ -115,7 +125,8 @@ func (p *producer) failAppend(pending *pendingAppend, err error) {
 	state := stateWithdrawn
 	if pending.mayBeStored() {
 		// stateDecided, unlike stateWithdrawn, proves nothing about the appends that follow.
-		state, err = stateDecided, fmt.Errorf("%w: an attempt may have been stored: %s", ErrTimeout, err.Error())
+		state = stateDecided
+		err = fmt.Errorf("%w: an attempt may have been stored: %s", ErrTimeout, err.Error())
 	}
 	p.endAttempt(pending)
 	p.completeAppend(pending, state, AppendResult{}, err)
@@ -133,14 +144,16 @@ func (p *producer) abandonAppend(pending *pendingAppend, reason error, now time.
 	}
 	// startRound must see an append that has a number but no attempt in flight.
 	if pending.numbered && !pending.inFlight && !p.interrupted {
-		p.interrupted, p.resumeTime = true, now
+		p.interrupted = true
+		p.resumeTime = now
 	}
 }
 
 // handleStall gives up on the attempts that a node with a live heartbeat has not answered. A late
 // acknowledgement is still accepted.
 func (p *producer) handleStall(now time.Duration) {
-	failure := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "%s: no result for %v", p.target.session.node.address, p.getStallTimeout())
+	failure := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "%s: no result for %v",
+		p.target.session.node.address, p.getStallTimeout())
 	p.abandonAttempts(failure, now)
 }
 
@@ -159,7 +172,8 @@ func (p *producer) interruptRound(failure *weirv1.Error, now time.Duration) {
 	if p.interrupted {
 		return
 	}
-	p.interrupted, p.resumeTime = true, now
+	p.interrupted = true
+	p.resumeTime = now
 	p.failureCount++
 	if failure.Code != weirv1.ErrorCode_ERROR_CODE_SEQUENCE_GAP || p.lastFailure == nil {
 		p.lastFailure = failure
@@ -171,7 +185,8 @@ func (p *producer) interruptRound(failure *weirv1.Error, now time.Duration) {
 	switch failure.Code {
 	case weirv1.ErrorCode_ERROR_CODE_BUSY:
 		p.window = max(min(p.window, p.inFlightCount+1)/2, 1)
-		if p.resumeTime = now; p.window < largeWindow {
+		p.resumeTime = now
+		if p.window < largeWindow {
 			p.resumeTime += getRetryDelay(failure) + computeBackoff(p.failureCount)
 		}
 		p.shedAppends(now)
@@ -181,7 +196,8 @@ func (p *producer) interruptRound(failure *weirv1.Error, now time.Duration) {
 		if p.target.session != nil {
 			isRedirected := p.route.recordFailure(p.target.session, failure.LeaderAddress, p.failureCount)
 			// The redirect that ends a long election needs no backoff. Two nodes that name each other do.
-			if p.followedRedirect = isRedirected && !p.followedRedirect; p.followedRedirect {
+			p.followedRedirect = isRedirected && !p.followedRedirect
+			if p.followedRedirect {
 				p.resumeTime = now
 			}
 		}
@@ -231,7 +247,8 @@ func (p *producer) startRound() {
 		if !pending.numbered && pending.isSettled() {
 			continue // It expired before it had a number, so it leaves no gap.
 		}
-		if !pending.numbered || pending.sequence >= p.withdrawnSequence || (pending.state != stateDecided && !pending.uncertain) {
+		if !pending.numbered || pending.sequence >= p.withdrawnSequence ||
+			(pending.state != stateDecided && !pending.uncertain) {
 			break
 		}
 		if pending.state == stateActive {
@@ -239,7 +256,9 @@ func (p *producer) startRound() {
 		}
 	}
 	p.releaseSequences(keptCount)
-	p.interrupted, p.sentCount, p.target.session = false, 0, nil
+	p.interrupted = false
+	p.sentCount = 0
+	p.target.session = nil
 }
 
 // releaseSequences takes the numbers from the appends after the first keptCount, and drops those that
@@ -247,7 +266,8 @@ func (p *producer) startRound() {
 func (p *producer) releaseSequences(keptCount int) {
 	released := p.queue[keptCount:min(len(p.queue), maxWindow)]
 	for _, pending := range released {
-		pending.numbered, pending.uncertain = false, false
+		pending.numbered = false
+		pending.uncertain = false
 		if pending.state == stateOrphaned {
 			p.completeAppend(pending, stateWithdrawn, AppendResult{}, nil)
 		}
@@ -262,7 +282,8 @@ func (p *producer) selectTarget(first *pendingAppend, now time.Duration) {
 	switch {
 	case isPermanent(failure):
 		p.failAppends(convertFailure(failure), func(pending *pendingAppend) bool { return pending.submitTime <= validUntil })
-		p.interrupted, p.resumeTime = true, now
+		p.interrupted = true
+		p.resumeTime = now
 	case failure != nil:
 		p.interruptRound(failure, now)
 		if !p.awaitsRouteChange {
@@ -273,7 +294,10 @@ func (p *producer) selectTarget(first *pendingAppend, now time.Duration) {
 		// The name belongs to a new log, in which old sequence numbers and indexes mean nothing.
 		p.failAppends(fmt.Errorf("log %q was deleted", p.route.log), (*pendingAppend).mayBeStored)
 		p.releaseSequences(0)
-		p.id, p.nextBeginIndex, p.registeredUntil, p.target = 0, 0, 0, selected
+		p.id = 0
+		p.nextBeginIndex = 0
+		p.registeredUntil = 0
+		p.target = selected
 	default:
 		p.target = selected
 	}

@@ -61,7 +61,8 @@ func TestFailover(t *testing.T) {
 			cluster.SetInterceptor(nil)
 			cluster.SetLeader(testLog, 2)
 			requireStoredInOrder(t, cluster, waitForOutcomes())
-			require.EqualValues(t, 500, appendValue(t, connectClient(t, cluster), "a new client starts without the first server"))
+			require.EqualValues(t, 500,
+				appendValue(t, connectClient(t, cluster), "a new client starts without the first server"))
 		})
 	}
 }
@@ -88,7 +89,9 @@ func TestRefusalAfterUnknownResultIsTimeout(t *testing.T) {
 		weirv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED,
 	} {
 		cluster, c := startCluster(t)
-		injectFaults(cluster, unknownFault, clienttest.Fault{Skip: true, Error: &weirv1.Error{Code: code}}, clienttest.Fault{})
+		injectFaults(cluster, unknownFault, clienttest.Fault{
+			Skip: true, Error: &weirv1.Error{Code: code},
+		}, clienttest.Fault{})
 		_, err := c.AppendBatch(t.Context(), testLog, newBatch("first"))
 		require.ErrorIs(t, err, client.ErrTimeout)
 		require.NotErrorIs(t, err, client.ErrPermissionDenied)
@@ -122,7 +125,8 @@ func TestExpiredAppendDoesNotFailItsSuccessor(t *testing.T) {
 	injectFaults(cluster, clienttest.Fault{Skip: true, DropResult: true})
 	ctx, cancel := context.WithTimeout(t.Context(), shortTimeout)
 	defer cancel()
-	expiring, errs := newBatch("expired"), make(chan error, 2)
+	expiring := newBatch("expired")
+	errs := make(chan error, 2)
 	c.AppendAsync(ctx, testLog, expiring, func(_ client.AppendResult, err error) {
 		clear(expiring.Records[0].Value)
 		errs <- err
@@ -196,7 +200,8 @@ func TestClientThatSawAnEvictionRegistersSooner(t *testing.T) {
 
 func TestUnknownProducerSurvivesUncertainAttempts(t *testing.T) {
 	t.Parallel()
-	passed, lost := clienttest.Fault{}, clienttest.Fault{Skip: true}
+	passed := clienttest.Fault{}
+	lost := clienttest.Fault{Skip: true}
 	for name, faults := range map[string][]clienttest.Fault{
 		"lost registration":    {lost, passed},
 		"unknown registration": {unknownFault, passed},
@@ -238,12 +243,14 @@ func TestRandomFaults(t *testing.T) {
 		t.Run("seed="+strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			cluster, outcomes := runRandomFaults(t, seed)
-			offsets, previousNumber := map[int]uint64{}, -1
+			offsets := map[int]uint64{}
+			previousNumber := -1
 			for offset, value := range cluster.ListValues(testLog) {
 				number, err := strconv.Atoi(value)
 				require.NoError(t, err)
 				require.Greater(t, number, previousNumber, "duplicated or reordered at offset=%d", offset)
-				offsets[number], previousNumber = uint64(offset), number
+				offsets[number] = uint64(offset)
+				previousNumber = number
 			}
 			require.NotEmpty(t, offsets)
 			for number, outcome := range outcomes {
@@ -261,7 +268,8 @@ func TestRandomFaults(t *testing.T) {
 
 func runRandomFaults(t *testing.T, seed uint64) (*clienttest.Cluster, []appendOutcome) {
 	cluster, c := startCluster(t, client.WithSilenceTimeout(200*time.Millisecond))
-	random, faultRandom := rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
+	random := rand.New(rand.NewPCG(seed, 1))
+	faultRandom := rand.New(rand.NewPCG(seed, 2))
 	faults := []clienttest.Fault{
 		busyFault, busyFault, busyFault, unknownFault, unknownFault, {Skip: true}, {Delay: true}, {Delay: true},
 		{Skip: true, Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_INVALID}},

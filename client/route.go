@@ -53,7 +53,9 @@ type target struct {
 // selectTarget returns the presumed leader, or else any live replica, without blocking. A caller that
 // gets a temporary failure asks again after a backoff. A permanent failure holds for the requests that
 // began by validUntil, such as a lookup that says that the log did not exist at that time.
-func (r *route) selectTarget(startTime time.Duration) (selected target, failure *weirv1.Error, validUntil time.Duration) {
+func (r *route) selectTarget(
+	startTime time.Duration,
+) (selected target, failure *weirv1.Error, validUntil time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(r.replicas) == 0 {
@@ -137,7 +139,8 @@ func (r *route) getReadLogID() uint64 {
 func (r *route) discardReplicas() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.replicas, r.leader = nil, nil
+	r.replicas = nil
+	r.leader = nil
 }
 
 // rotateLeader presumes the next replica to be the leader. It skips late ones only if another has a timely session.
@@ -174,15 +177,19 @@ func (r *route) requestRefresh() {
 func (r *route) applyLookup(result *weirv1.Route, lookupTime time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.refreshing, r.lookupFailure, r.lookupTime = false, result.Error, lookupTime
+	r.refreshing = false
+	r.lookupFailure = result.Error
+	r.lookupTime = lookupTime
 	if isPermanent(result.Error) {
-		r.replicas, r.leader = nil, nil
+		r.replicas = nil
+		r.leader = nil
 	}
 	// Log IDs increase, so a lower one comes from a node whose catalog is out of date.
 	if result.Error != nil || len(result.ReplicaAddresses) == 0 || (result.LogId < r.logID && len(r.replicas) > 0) {
 		return
 	}
-	if result.LogId != r.logID || selectGeneration(r.recoveryGeneration, result.RecoveryGeneration) != r.recoveryGeneration {
+	if result.LogId != r.logID ||
+		selectGeneration(r.recoveryGeneration, result.RecoveryGeneration) != r.recoveryGeneration {
 		r.recoveryGeneration = result.RecoveryGeneration
 		r.leader = nil
 	}
@@ -202,7 +209,8 @@ func (r *route) applyLookup(result *weirv1.Route, lookupTime time.Duration) {
 		r.client.logNames.Store(result.LogId, r.log)
 	}
 	if r.leader == nil || result.LogId != r.logID {
-		r.logID, r.leader = result.LogId, r.replicas[0]
+		r.logID = result.LogId
+		r.leader = r.replicas[0]
 		if result.LeaderAddress != "" {
 			r.leader = r.client.getNode(result.LeaderAddress)
 		}

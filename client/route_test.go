@@ -7,7 +7,9 @@ import (
 )
 
 func TestLateReplicaIsSelectedOnlyWithoutATimelyOne(t *testing.T) {
-	dead, late, other := new(node), new(node), new(node)
+	dead := new(node)
+	late := new(node)
+	other := new(node)
 	late.session.Store(new(session))
 	late.session.Load().isLate.Store(true)
 	selectSession := func() *session {

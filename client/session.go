@@ -81,7 +81,8 @@ type session struct {
 }
 
 func newSession(target *node, relay *session) *session {
-	congestion := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_BUSY, "%s: the node reads appends more slowly than they arrive", target.address)
+	congestion := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_BUSY,
+		"%s: the node reads appends more slowly than they arrive", target.address)
 	s := &session{node: target, wakeup: newSignal(), congestion: congestion, isWatched: true}
 	s.relay = relay
 	s.answered = newSignal()
@@ -144,7 +145,8 @@ func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now tim
 	if s.ended {
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s: disconnected", s.node.address)
 	}
-	if s.unsentBytes >= maxUnsentBytes || (s.unsentBytes >= congestedBytes && now-s.firstEnqueueTime >= congestedDelay) {
+	if s.unsentBytes >= maxUnsentBytes ||
+		(s.unsentBytes >= congestedBytes && now-s.firstEnqueueTime >= congestedDelay) {
 		return s.congestion
 	}
 	if s.unsentBytes == 0 {
@@ -173,7 +175,8 @@ func (s *session) sendBatches(ctx context.Context, stream weirv1.LogService_Appe
 			now = c.getTime()
 			s.mutex.Lock()
 		}
-		takenBytes, probeBytes := s.unsentBytes, s.unsentProbeBytes
+		takenBytes := s.unsentBytes
+		probeBytes := s.unsentProbeBytes
 		if len(s.unsent) > 0 {
 			s.pacer.recordSend(s.attempts.nextID-1, now)
 		}
@@ -258,7 +261,8 @@ func deliverResults(answered []attempt, results []weirv1.AppendResult) {
 			index++
 			continue
 		}
-		p, end := answered[index].pending.producer, min(index+maxResultsPerLock, len(answered))
+		p := answered[index].pending.producer
+		end := min(index+maxResultsPerLock, len(answered))
 		p.mutex.Lock()
 		now := p.client.getTime()
 		for ; index < end && answered[index].pending != nil && answered[index].pending.producer == p; index++ {
@@ -276,9 +280,12 @@ func (s *session) failAttempts(cause *weirv1.Error) {
 	s.mutex.Lock()
 	s.ended = true
 	unanswered := s.attempts
-	s.attempts, s.unsent = attemptTable{}, nil
+	s.attempts = attemptTable{}
+	s.unsent = nil
 	s.mutex.Unlock()
-	result := &weirv1.AppendResult{Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_TIMEOUT, Message: cause.Message}}
+	result := &weirv1.AppendResult{
+		Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_TIMEOUT, Message: cause.Message},
+	}
 	for !unanswered.isEmpty() {
 		sent := unanswered.remove(unanswered.firstID)
 		p := sent.pending.producer

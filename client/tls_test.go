@@ -31,7 +31,8 @@ func TestRefusedCertificateOfTheLeaderIsNamed(t *testing.T) {
 	subjects := []security.NodeSubject{{Name: "n1", Hosts: []string{"127.0.0.1"}}}
 	require.NoError(t, security.IssueCertificates(directory, subjects, security.DefaultValidity))
 	untrusted, err := tls.LoadX509KeyPair(
-		filepath.Join(directory, "n1", security.CertificateFileName), filepath.Join(directory, "n1", security.KeyFileName))
+		filepath.Join(directory, "n1",
+			security.CertificateFileName), filepath.Join(directory, "n1", security.KeyFileName))
 	require.NoError(t, err)
 	var leaderAddress atomic.Value
 	selectCertificate := func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {

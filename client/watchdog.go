@@ -117,7 +117,7 @@ func (w *watchdog) readProgress() sessionProgress {
 		hasOverdueAttempt: s.attempts.firstID < w.tickRequestID,
 		isLate:            s.isProbing && s.probeAge >= s.node.getLateness(),
 	}
-	s.isLate.Store(progress.isLate || s.isLate.Load() && !progress.isIdle)
+	s.isLate.Store(progress.isLate || (s.isLate.Load() && !progress.isIdle))
 	w.tickRequestID = s.attempts.nextID
 	if progress.isIdle {
 		s.isWatched = false
@@ -150,7 +150,7 @@ func (w *watchdog) handleTick() {
 	if current == s && (progress.hasOverdueAttempt || progress.isLate) {
 		s.node.connectAlternatives()
 	}
-	if current == s && !s.isSound() || current == nil && s.relay == nil && progress.isLate {
+	if (current == s && !s.isSound()) || (current == nil && s.relay == nil && progress.isLate) {
 		s.node.needsTrial.notify()
 	}
 	timeout := s.node.client.config.silenceTimeout

@@ -46,11 +46,15 @@ func (b *benchmark) newAppendFeature(name string, log *testLog, hasKey, hasCondi
 	return feature{name, [...]func() error{
 		func() error {
 			key, offset := createOptions()
-			return getError(b.client.AppendBatch(b.ctx, log.name, client.Batch{Records: []client.Record{{Value: value}}, IdempotencyKey: key, ExpectedOffset: offset}))
+			return getError(b.client.AppendBatch(b.ctx, log.name, client.Batch{
+				Records: []client.Record{{Value: value}}, IdempotencyKey: key, ExpectedOffset: offset,
+			}))
 		},
 		func() error {
 			key, offset := createOptions()
-			return getError(log.service.Append(b.ctx, &weirv1.AppendRequest{Log: log.name, Records: []*weirv1.Record{{Value: value}}, IdempotencyKey: key, ExpectedOffset: offset}))
+			return getError(log.service.Append(b.ctx, &weirv1.AppendRequest{
+				Log: log.name, Records: []*weirv1.Record{{Value: value}}, IdempotencyKey: key, ExpectedOffset: offset,
+			}))
 		},
 		func() error {
 			key, offset := createOptions()
@@ -85,27 +89,35 @@ func (b *benchmark) newLookupFeature(name string, log *testLog) feature {
 			return err
 		},
 		func() error {
-			return getError(log.service.LookupKey(b.ctx, &weirv1.LookupKeyRequest{Log: log.name, Key: []byte(selectKey())}))
+			return getError(log.service.LookupKey(b.ctx, &weirv1.LookupKeyRequest{
+				Log: log.name, Key: []byte(selectKey()),
+			}))
 		},
 		func() error {
-			return getError(b.sendHTTP(http.MethodGet, log.url+"/lookup?key="+base64.URLEncoding.EncodeToString([]byte(selectKey())), ""))
+			return getError(b.sendHTTP(http.MethodGet,
+				log.url+"/lookup?key="+base64.URLEncoding.EncodeToString([]byte(selectKey())), ""))
 		},
 		func() error { return b.runCommand("", "read", log.name, "--key", selectKey()) },
 	}}
 }
 
 func (b *benchmark) listFeatures(log *testLog) []feature {
-	recordsURL, cursorURL, limitFlag := fmt.Sprint(log.url, "/records?limit=", pageRecords), log.url+"/cursors/"+cursorName, fmt.Sprint("--limit=", pageRecords)
+	recordsURL := fmt.Sprint(log.url, "/records?limit=", pageRecords)
+	cursorURL := log.url + "/cursors/" + cursorName
+	limitFlag := fmt.Sprint("--limit=", pageRecords)
 	return []feature{
 		b.newAppendFeature("Append", log, false, false),
 		b.newAppendFeature("Append with an idempotency key", log, true, false),
 		b.newAppendFeature("Conditional append", log, false, true),
 		{"Read 100 from an offset", [...]func() error{
 			func() error {
-				return getError(b.client.Read(b.ctx, log.name, client.AtOffset(uint64(log.selectOffset())), pageRecords))
+				return getError(b.client.Read(b.ctx, log.name, client.AtOffset(uint64(log.selectOffset())),
+					pageRecords))
 			},
 			func() error {
-				return getError(log.service.Read(b.ctx, &weirv1.ReadRequest{Log: log.name, From: new(uint64(log.selectOffset())), Limit: pageRecords}))
+				return getError(log.service.Read(b.ctx, &weirv1.ReadRequest{
+					Log: log.name, From: new(uint64(log.selectOffset())), Limit: pageRecords,
+				}))
 			},
 			func() error {
 				return getError(b.sendHTTP(http.MethodGet, fmt.Sprint(recordsURL, "&from=", log.selectOffset()), ""))
@@ -119,20 +131,26 @@ func (b *benchmark) listFeatures(log *testLog) []feature {
 				return getError(b.client.Read(b.ctx, log.name, client.AtTime(log.selectTime()), pageRecords))
 			},
 			func() error {
-				return getError(log.service.Read(b.ctx, &weirv1.ReadRequest{Log: log.name, FromTimeUnixNanos: new(log.selectTime().UnixNano()), Limit: pageRecords}))
+				return getError(log.service.Read(b.ctx, &weirv1.ReadRequest{
+					Log: log.name, FromTimeUnixNanos: new(log.selectTime().UnixNano()), Limit: pageRecords,
+				}))
 			},
 			func() error {
-				return getError(b.sendHTTP(http.MethodGet, fmt.Sprint(recordsURL, "&fromTimeUnixNanos=", log.selectTime().UnixNano()), ""))
+				return getError(b.sendHTTP(http.MethodGet,
+					fmt.Sprint(recordsURL, "&fromTimeUnixNanos=", log.selectTime().UnixNano()), ""))
 			},
 			func() error {
-				return b.runCommand("", "read", log.name, limitFlag, "--since="+log.selectTime().Format(time.RFC3339Nano))
+				return b.runCommand("", "read", log.name, limitFlag,
+					"--since="+log.selectTime().Format(time.RFC3339Nano))
 			},
 		}},
 		b.newLookupFeature("Key lookup", log),
 		{"Set a cursor", [...]func() error{
 			func() error { return b.client.SetCursor(b.ctx, log.name, cursorName, 1) },
 			func() error {
-				return getError(log.service.SetCursor(b.ctx, &weirv1.SetCursorRequest{Log: log.name, Name: cursorName, Offset: 1}))
+				return getError(log.service.SetCursor(b.ctx, &weirv1.SetCursorRequest{
+					Log: log.name, Name: cursorName, Offset: 1,
+				}))
 			},
 			func() error { return getError(b.sendHTTP(http.MethodPut, cursorURL, `{"offset": 1}`)) },
 			func() error { return b.runCommand("", "cursor", "set", log.name, cursorName, "1") },
@@ -182,7 +200,8 @@ func (b *benchmark) printRow(measured feature) error {
 
 // appendAtRate offers keyed appends to log until isDone accepts their number, and waits for the results.
 func (b *benchmark) appendAtRate(log *testLog, isDone func(count int) bool) error {
-	value, startTime := make([]byte, loadValueBytes), time.Now()
+	value := make([]byte, loadValueBytes)
+	startTime := time.Now()
 	var pendingCount atomic.Int64
 	var firstErr atomic.Pointer[error]
 	for count := 0; !isDone(count) && b.ctx.Err() == nil; count++ {

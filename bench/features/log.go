@@ -61,7 +61,8 @@ func (b *benchmark) createLog(log *testLog) error {
 			records = records[:0]
 		}
 	}
-	log.endTime, log.nextOffset = time.Now(), uint64(log.recordCount)
+	log.endTime = time.Now()
+	log.nextOffset = uint64(log.recordCount)
 	for _, node := range b.cluster.Nodes {
 		connection, err := grpc.NewClient(node.Address, grpc.WithTransportCredentials(insecure.NewCredentials()),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes)))
@@ -101,9 +102,11 @@ func (b *benchmark) sendHTTP(method, url, body string) ([]byte, error) {
 
 // runCommand runs the weir executable and discards its output.
 func (b *benchmark) runCommand(input string, arguments ...string) error {
-	command := exec.CommandContext(b.ctx, b.binary, append(arguments, "--servers="+strings.Join(b.cluster.Addresses(), ","))...)
+	command := exec.CommandContext(b.ctx, b.binary,
+		append(arguments, "--servers="+strings.Join(b.cluster.Addresses(), ","))...)
 	var diagnostics bytes.Buffer
-	command.Stdin, command.Stderr = strings.NewReader(input), &diagnostics
+	command.Stdin = strings.NewReader(input)
+	command.Stderr = &diagnostics
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("weir %v: %w: %s", arguments, err, &diagnostics)
 	}

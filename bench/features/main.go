@@ -43,19 +43,25 @@ type benchmark struct {
 func main() {
 	var settings options
 	flag.StringVar(&settings.binary, "binary", "", "weir executable; by default it is built from this module")
-	flag.StringVar(&settings.parentDirectory, "data-dir", "", "directory in which the cluster's data is created and then deleted")
+	flag.StringVar(&settings.parentDirectory, "data-dir", "",
+		"directory in which the cluster's data is created and then deleted")
 	flag.IntVar(&settings.largeCount, "records", 10_000_000, "number of records in the large log")
 	flag.IntVar(&settings.largeValueBytes, "record-bytes", 100, "size of each value in the small and the large log")
-	flag.IntVar(&settings.catchUpCount, "catch-up-records", 500_000, "number of 1 KiB records in the log of the catch-up read")
+	flag.IntVar(&settings.catchUpCount, "catch-up-records", 500_000,
+		"number of 1 KiB records in the log of the catch-up read")
 	flag.IntVar(&settings.lineCount, "lines", 1_000_000, "number of lines for 'weir append'")
-	flag.IntVar(&settings.unappliedCount, "unapplied", 40_000, "number of 1 KiB appends that wait for apply during lookups")
-	flag.IntVar(&settings.loadRate, "rate", 40_000, "1 KiB appends per second in the workloads, and during the lookups under load")
+	flag.IntVar(&settings.unappliedCount, "unapplied", 40_000,
+		"number of 1 KiB appends that wait for apply during lookups")
+	flag.IntVar(&settings.loadRate, "rate", 40_000,
+		"1 KiB appends per second in the workloads, and during the lookups under load")
 	flag.IntVar(&settings.sampleCount, "samples", 1000, "calls per cell; the command line gets a twentieth")
 	flag.BoolVar(&settings.isCatchUpOnly, "catch-up-only", false, "print only the rates of catch-up reads")
-	flag.StringVar(&settings.workloadNames, "workloads", "", "run these workloads instead of the features: "+allWorkloads+", or a list of "+formatWorkloadNames())
+	flag.StringVar(&settings.workloadNames, "workloads", "",
+		"run these workloads instead of the features: "+allWorkloads+", or a list of "+formatWorkloadNames())
 	flag.IntVar(&settings.logCount, "logs", 2000, "number of logs in each workload")
 	flag.IntVar(&settings.clientCount, "clients", 5000, "number of separate clients in the workload 'connections'")
-	flag.DurationVar(&settings.duration, "duration", 15*time.Second, "duration of each workload; the first third is a warm-up")
+	flag.DurationVar(&settings.duration, "duration", 15*time.Second,
+		"duration of each workload; the first third is a warm-up")
 	flag.Parse()
 	// A collection that scans the stacks of thousands of clients would show as the servers' latency.
 	debug.SetGCPercent(400)
@@ -77,7 +83,8 @@ func runBenchmark(ctx context.Context, settings options) (err error) {
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	if b.binary == "" {
-		if b.binary, err = devcluster.BuildBinary(ctx, directory); err != nil {
+		b.binary, err = devcluster.BuildBinary(ctx, directory)
+		if err != nil {
 			return err
 		}
 	}
@@ -85,13 +92,15 @@ func runBenchmark(ctx context.Context, settings options) (err error) {
 		return b.printWorkloads(directory)
 	}
 	b.cluster, err = devcluster.Start(ctx, devcluster.Options{
-		Binary: b.binary, Directory: filepath.Join(directory, "cluster"), NodeCount: 3, NodeArguments: []string{"--fault-injection"},
+		Binary: b.binary, Directory: filepath.Join(directory,
+			"cluster"), NodeCount: 3, NodeArguments: []string{"--fault-injection"},
 	})
 	if err != nil {
 		return err
 	}
 	defer b.cluster.Stop()
-	if b.client, err = client.New(b.cluster.Addresses(), client.WithAppendTimeout(appendTimeout)); err != nil {
+	b.client, err = client.New(b.cluster.Addresses(), client.WithAppendTimeout(appendTimeout))
+	if err != nil {
 		return err
 	}
 	defer b.client.Close()
@@ -111,7 +120,9 @@ func (b *benchmark) printTables() error {
 		defer log.connection.Close()
 		logs = append(logs, log)
 	}
-	small, large, catchUp := logs[0], logs[1], logs[2]
+	small := logs[0]
+	large := logs[1]
+	catchUp := logs[2]
 	for _, printTable := range []func() error{
 		func() error { return b.printCatchUpRates(catchUp, large) },
 		func() error { return b.printLatencies(small) },
@@ -122,7 +133,8 @@ func (b *benchmark) printTables() error {
 		if err := printTable(); err != nil {
 			return err
 		}
-		if fmt.Println(); b.isCatchUpOnly {
+		fmt.Println()
+		if b.isCatchUpOnly {
 			break
 		}
 	}

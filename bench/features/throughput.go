@@ -63,7 +63,8 @@ func (b *benchmark) readWithGRPC(log *testLog) (count int, err error) {
 // reader's JSON library, which is several times slower than the server.
 func (b *benchmark) readWithHTTP(log *testLog) (count int, err error) {
 	for count < log.recordCount {
-		body, err := b.sendHTTP(http.MethodGet, fmt.Sprint(log.url, "/records?limit=65536&maxBytes=4194304&from=", count), "")
+		body, err := b.sendHTTP(http.MethodGet,
+			fmt.Sprint(log.url, "/records?limit=65536&maxBytes=4194304&from=", count), "")
 		if err != nil {
 			return 0, err
 		}

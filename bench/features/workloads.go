@@ -52,10 +52,14 @@ func listWorkloads(settings options) []workload {
 		derive("plain", func(*workload) {}),
 		derive("100B", func(w *workload) { w.config.RecordBytes = 100 }),
 		derive("256KiB", func(w *workload) {
-			w.config.RecordBytes, w.config.Rate = 256<<10, max(w.config.Rate/largeRecordRateDivisor, 1)
+			w.config.RecordBytes = 256 << 10
+			w.config.Rate = max(w.config.Rate/largeRecordRateDivisor, 1)
 		}),
 		derive("5-replicas", func(w *workload) { w.config.Replicas = 5 }),
-		derive("connections", func(w *workload) { w.config.Connections, w.newAppender = settings.clientCount, newStreamAppender }),
+		derive("connections", func(w *workload) {
+			w.config.Connections = settings.clientCount
+			w.newAppender = newStreamAppender
+		}),
 		derive("uniform", func(w *workload) { w.config.Zipf = 0 }),
 		derive("zipf-1.2", func(w *workload) { w.config.Zipf = 1.2 }),
 		derive("readers", func(w *workload) { w.config.TailReaders = w.config.Logs }),
@@ -139,7 +143,8 @@ func (b *benchmark) printWorkload(w workload, parentDirectory string) (err error
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	clusterOptions := devcluster.Options{Binary: b.binary, Directory: directory, NodeCount: w.config.Replicas}
 	if w.coresPerNode > 0 {
-		if clusterOptions.CommandPrefix, err = newCoreLimiter(w.coresPerNode); err != nil {
+		clusterOptions.CommandPrefix, err = newCoreLimiter(w.coresPerNode)
+		if err != nil {
 			return err
 		}
 	}
@@ -184,7 +189,8 @@ func sampleNodeUsage(cluster *devcluster.Cluster) (usage nodeUsage, err error) {
 		if err := cmp.Or(timesErr, statusErr); err != nil {
 			return usage, err
 		}
-		usage.cpuSeconds, usage.peakRSSBytes = usage.cpuSeconds+times.CPUTime(), max(usage.peakRSSBytes, status.VmHWM)
+		usage.cpuSeconds = usage.cpuSeconds + times.CPUTime()
+		usage.peakRSSBytes = max(usage.peakRSSBytes, status.VmHWM)
 	}
 	return usage, nil
 }
@@ -226,7 +232,8 @@ func (w workload) printResult(ctx context.Context, cluster *devcluster.Cluster) 
 		(last.cpuSeconds-first.cpuSeconds)*1e6/float64(result.Acknowledged), result.ClientCPUSeconds*1e6/float64(total.Acknowledged),
 		last.peakRSSBytes>>20, result.CPUStealPercent)
 	if tail := result.Tail; tail != nil {
-		fmt.Printf("| %s, until read | | %d | %.1f | %.1f | | | | |\n", w.name, tail.CountMissed(), tail.P50Ms, tail.P99Ms)
+		fmt.Printf("| %s, until read | | %d | %.1f | %.1f | | | | |\n",
+			w.name, tail.CountMissed(), tail.P50Ms, tail.P99Ms)
 	}
 	if result.FirstError != "" {
 		fmt.Fprintf(os.Stderr, "%s: first error: %s\n", w.name, result.FirstError)

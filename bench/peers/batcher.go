@@ -72,7 +72,8 @@ func (b *batcher) submitAppend(id appendID, logIndex int, value []byte, deadline
 		batch = pendingBatches.Get().(*pendingBatch)
 		shard.pending[logIndex], batch.values = batch, batch.values[:0]
 	}
-	batch.values, batch.deadline = append(batch.values, value...), deadline
+	batch.values = append(batch.values, value...)
+	batch.deadline = deadline
 }
 
 func (b *batcher) flushPeriodically(shard *batcherShard) {

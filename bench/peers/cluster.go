@@ -49,7 +49,8 @@ type page struct {
 // appendRecords adds the records of recordBytes each in values, the first at offset.
 func (p *page) appendRecords(offset uint64, values []byte, recordBytes int) {
 	for value := range slices.Chunk(values, recordBytes) {
-		p.records, offset = append(p.records, storedRecord{offset, value}), offset+1
+		p.records = append(p.records, storedRecord{offset, value})
+		offset++
 	}
 }
 
@@ -69,7 +70,9 @@ type clusterOptions struct {
 }
 
 // forEachIndex calls action for every index below count, at most concurrency at a time.
-func forEachIndex(ctx context.Context, count, concurrency int, action func(ctx context.Context, index int) error) error {
+func forEachIndex(
+	ctx context.Context, count, concurrency int, action func(ctx context.Context, index int) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
 	for index := range count {

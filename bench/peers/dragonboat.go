@@ -113,12 +113,15 @@ func (c *dragonboatCluster) callNode(nodeIndex int, request frame) (frame, error
 // submitBatch makes one proposal of the batch.
 func (c *dragonboatCluster) submitBatch(id appendID, logIndex int, values []byte, deadline time.Time) {
 	connection := c.connections[c.selectNode(c.leaders[logIndex], logIndex)][logIndex%dragonboatConnectionsPerNode]
-	connection.sendFrame(frame{kind: frameAppend, logIndex: logIndex, id: id, argument: uint64(deadline.UnixNano()), payload: values})
+	connection.sendFrame(frame{
+		kind: frameAppend, logIndex: logIndex, id: id, argument: uint64(deadline.UnixNano()), payload: values,
+	})
 }
 
 func (c *dragonboatCluster) readPage(_ context.Context, logIndex int, offset uint64) (result page, err error) {
 	recordBytes := c.options.recordBytes
-	reply, err := c.callNode(c.selectNode(c.leaders[logIndex], logIndex), frame{kind: frameRead, logIndex: logIndex, argument: offset * uint64(recordBytes)})
+	reply, err := c.callNode(c.selectNode(c.leaders[logIndex],
+		logIndex), frame{kind: frameRead, logIndex: logIndex, argument: offset * uint64(recordBytes)})
 	if err != nil {
 		return result, err
 	}

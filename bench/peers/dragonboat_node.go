@@ -39,7 +39,9 @@ func createMultiplexedTan(config.NodeHostConfig, config.LogDBCallback, []string,
 
 type multiplexedTanFactory struct{ config.LogDBFactory }
 
-func (multiplexedTanFactory) Create(host config.NodeHostConfig, callback config.LogDBCallback, directories, walDirectories []string) (raftio.ILogDB, error) {
+func (multiplexedTanFactory) Create(
+	host config.NodeHostConfig, callback config.LogDBCallback, directories, walDirectories []string,
+) (raftio.ILogDB, error) {
 	return createMultiplexedTan(host, callback, directories, walDirectories)
 }
 
@@ -60,7 +62,9 @@ func runDragonboatNode(configuration string) error {
 		NodeHostDir:    filepath.Join(settings.Directory, "raft"),
 		RTTMillisecond: uint64(settings.Tick.Milliseconds()),
 		RaftAddress:    settings.PeerAddresses[settings.NodeIndex],
-		Expert:         config.ExpertConfig{LogDBFactory: multiplexedTanFactory{tan.Factory}, LogDB: config.GetTinyMemLogDBConfig()},
+		Expert: config.ExpertConfig{
+			LogDBFactory: multiplexedTanFactory{tan.Factory}, LogDB: config.GetTinyMemLogDBConfig(),
+		},
 	})
 	if err != nil {
 		return err
@@ -96,7 +100,8 @@ func startDragonboatReplica(host *dragonboat.NodeHost, settings *dragonboatNodeC
 	return host.StartOnDiskReplica(members, false, createStateMachine, config.Config{
 		ShardID: uint64(logIndex + 1), ReplicaID: uint64(settings.NodeIndex + 1),
 		ElectionRTT: 10, HeartbeatRTT: 2, CheckQuorum: true, PreVote: true,
-		SnapshotEntries: 500_000, CompactionOverhead: 500_000, MaxInMemLogSize: uint64(max(64<<20, 2<<30/settings.LogCount)),
+		SnapshotEntries: 500_000, CompactionOverhead: 500_000, MaxInMemLogSize: uint64(max(64<<20,
+			2<<30/settings.LogCount)),
 	})
 }
 
@@ -116,11 +121,13 @@ func serveDragonboatRequest(host *dragonboat.NodeHost, connection *frameConnecti
 		reply.payload, _ = contents.([]byte)
 	case frameFindLeader:
 		leaderID, _, isKnown, _ := host.GetLeaderID(shardID)
-		if reply.argument = leaderID - 1; !isKnown {
+		reply.argument = leaderID - 1
+		if !isKnown {
 			err = fmt.Errorf("shard %d has no leader", shardID)
 		}
 	}
-	if reply.kind = request.kind; err != nil {
+	reply.kind = request.kind
+	if err != nil {
 		reply = frame{kind: frameError, payload: []byte(err.Error())}
 	}
 	connection.sendFrame(reply)

@@ -30,7 +30,8 @@ func (t *trial) measureFaults(ctx context.Context) (err error) {
 	processIDs := t.cluster.listProcessIDs()
 	// The usage of a step with a fault covers the node that no fault affects.
 	t.sampler.processIDs = processIDs[2:]
-	frozenNode, killedNode := 0, 1
+	frozenNode := 0
+	killedNode := 1
 	t.result.Freeze, err = t.runFaultStep(ctx, "freeze", max(1, rate/2), frozenNode, syscall.SIGSTOP)
 	if err := cmp.Or(syscall.Kill(processIDs[frozenNode], syscall.SIGCONT), err); err != nil {
 		return err
@@ -40,7 +41,9 @@ func (t *trial) measureFaults(ctx context.Context) (err error) {
 }
 
 // runFaultStep sends signal to a node after faultDelay, and continues until the busy logs have recovered.
-func (t *trial) runFaultStep(ctx context.Context, name string, rate, nodeIndex int, signal syscall.Signal) (*stepResult, error) {
+func (t *trial) runFaultStep(
+	ctx context.Context, name string, rate, nodeIndex int, signal syscall.Signal,
+) (*stepResult, error) {
 	time.Sleep(t.options.settleDuration)
 	t.waitUntilDrained(ctx, drainTimeout)
 	var isSignalled bool
@@ -51,9 +54,11 @@ func (t *trial) runFaultStep(ctx context.Context, name string, rate, nodeIndex i
 			if peer, isPeer := t.cluster.(peerCluster); isPeer {
 				peer.avoidNode(nodeIndex)
 			}
-			isSignalled, signalErr = true, syscall.Kill(t.cluster.listProcessIDs()[nodeIndex], signal)
+			isSignalled = true
+			signalErr = syscall.Kill(t.cluster.listProcessIDs()[nodeIndex], signal)
 		}
-		return elapsed >= faultDelay+minFaultDuration && t.areBusyLogsAcknowledged(s, s.countDueBefore(time.Second), s.countDueBefore(time.Second/2))
+		return elapsed >= faultDelay+minFaultDuration &&
+			t.areBusyLogsAcknowledged(s, s.countDueBefore(time.Second), s.countDueBefore(time.Second/2))
 	})
 	steps := t.listSteps()
 	result.LongestWait = t.computeLongestWait(steps[len(steps)-1])
@@ -63,7 +68,8 @@ func (t *trial) runFaultStep(ctx context.Context, name string, rate, nodeIndex i
 
 func (l *load) areBusyLogsAcknowledged(s *step, firstNumber, endNumber int) bool {
 	for number := firstNumber; number < endNumber; number++ {
-		if s.outcomes[number].endOffset.Load() == 0 && l.workload.selectLog(newAppendID(s.index, number)) < busyLogCount {
+		if s.outcomes[number].endOffset.Load() == 0 &&
+			l.workload.selectLog(newAppendID(s.index, number)) < busyLogCount {
 			return false
 		}
 	}
@@ -73,7 +79,9 @@ func (l *load) areBusyLogsAcknowledged(s *step, firstNumber, endNumber int) bool
 // computeLongestWait returns the highest latency of an acknowledged append, even a late one. An append to a
 // busy log without an acknowledgement waits until the log acknowledges a later one, or until the step's end.
 func (l *load) computeLongestWait(s *step) (longestWait time.Duration) {
-	nextAcknowledgementTimes := slices.Repeat([]time.Duration{s.getDueTime(s.countOffered()) + appendTimeout}, busyLogCount)
+	nextAcknowledgementTimes := slices.Repeat([]time.Duration{
+		s.getDueTime(s.countOffered()) + appendTimeout,
+	}, busyLogCount)
 	for number := s.countOffered() - 1; number >= 0; number-- {
 		wait, isAcknowledged := s.outcomes[number].getLatency()
 		if logIndex := l.workload.selectLog(newAppendID(s.index, number)); logIndex < busyLogCount {

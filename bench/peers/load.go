@@ -43,7 +43,8 @@ func (l *load) listSteps() []*step {
 
 // beginStep sets the index and the start time of s, and adds it to the history.
 func (l *load) beginStep(s *step) *step {
-	s.index, s.startTime = len(l.listSteps()), time.Now()
+	s.index = len(l.listSteps())
+	s.startTime = time.Now()
 	l.steps.Store(new(append(slices.Clone(l.listSteps()), s)))
 	return s
 }
@@ -98,9 +99,12 @@ func (l *load) warmUp(ctx context.Context) error {
 // runSerialStep submits each append when the one before is acknowledged or past its deadline.
 func (l *load) runSerialStep(ctx context.Context, duration time.Duration) *stepResult {
 	s := l.beginStep(&step{
-		rate: 1, outcomes: make([]outcome, 1+int(maxSerialRate*duration.Seconds())), acknowledgements: make(chan struct{}, 1),
+		rate: 1, outcomes: make([]outcome,
+			1+int(maxSerialRate*duration.Seconds())), acknowledgements: make(chan struct{}, 1),
 	})
-	value, timer, number := make([]byte, l.recordBytes), time.NewTimer(appendTimeout), 0
+	value := make([]byte, l.recordBytes)
+	timer := time.NewTimer(appendTimeout)
+	number := 0
 	var latencies []time.Duration
 	for ; number < len(s.outcomes) && time.Since(s.startTime) < duration && ctx.Err() == nil; number++ {
 		timer.Reset(appendTimeout)
@@ -109,7 +113,8 @@ func (l *load) runSerialStep(ctx context.Context, duration time.Duration) *stepR
 		for isWaiting := true; isWaiting; {
 			select {
 			case <-s.acknowledgements:
-				if isWaiting = s.outcomes[number].endOffset.Load() == 0; !isWaiting {
+				isWaiting = s.outcomes[number].endOffset.Load() == 0
+				if !isWaiting {
 					latencies = append(latencies, time.Since(sendTime))
 				}
 			case <-timer.C:
@@ -124,7 +129,9 @@ func (l *load) runSerialStep(ctx context.Context, duration time.Duration) *stepR
 
 // runStep offers rate appends per second for duration, or until shouldEnd returns true, and waits for their
 // outcomes. shouldEnd may be nil.
-func (l *load) runStep(ctx context.Context, rate int, duration time.Duration, shouldEnd func(*step) bool) (*stepResult, error) {
+func (l *load) runStep(
+	ctx context.Context, rate int, duration time.Duration, shouldEnd func(*step) bool,
+) (*stepResult, error) {
 	outcomes := make([]outcome, max(1, int(float64(rate)*duration.Seconds())))
 	finishSampling := l.sampler.startSampling(ctx)
 	s := l.beginStep(&step{rate: rate, outcomes: outcomes})
@@ -154,7 +161,8 @@ func (l *load) runStep(ctx context.Context, rate int, duration time.Duration, sh
 func (l *load) generateAppends(ctx context.Context, s *step, firstNumber, stride int) {
 	value := make([]byte, l.recordBytes)
 	for number := firstNumber; number < s.countOffered() && ctx.Err() == nil; number += stride {
-		dueTime, now := s.getDueTime(number), time.Since(s.startTime)
+		dueTime := s.getDueTime(number)
+		now := time.Since(s.startTime)
 		if now >= dueTime+appendTimeout {
 			continue
 		}
@@ -168,7 +176,8 @@ func (l *load) generateAppends(ctx context.Context, s *step, firstNumber, stride
 // waitUntilDrained returns when acknowledgements of earlier steps have stopped arriving and the cluster is
 // healthy, or after timeout.
 func (l *load) waitUntilDrained(ctx context.Context, timeout time.Duration) {
-	deadline, previousCount := time.Now().Add(timeout), int64(-1)
+	deadline := time.Now().Add(timeout)
+	previousCount := int64(-1)
 	waitUntil(deadline, 2*monitorInterval, func() bool {
 		var count int64
 		for _, s := range l.listSteps() {
@@ -177,6 +186,6 @@ func (l *load) waitUntilDrained(ctx context.Context, timeout time.Duration) {
 		isDrained := count == previousCount
 		previousCount = count
 		observable, isObservable := l.cluster.(observableCluster)
-		return ctx.Err() != nil || isDrained && (!isObservable || observable.isHealthy(ctx))
+		return ctx.Err() != nil || (isDrained && (!isObservable || observable.isHealthy(ctx)))
 	})
 }

@@ -53,7 +53,9 @@ func runCommand(ctx context.Context, arguments []string, output, progress io.Wri
 	return err
 }
 
-func runRound(ctx context.Context, options *settings, builder *weirBuilder, results *resultSet, progress io.Writer) (trialErrors error) {
+func runRound(
+	ctx context.Context, options *settings, builder *weirBuilder, results *resultSet, progress io.Writer,
+) (trialErrors error) {
 	if options.hasPhase(phaseLimits) {
 		limits, err := hardware.MeasureLimits(hardware.Options{
 			Directory: options.dataDirectory, ProbeDuration: options.ceilingDuration / 20, CeilingDuration: options.ceilingDuration,
@@ -69,7 +71,8 @@ func runRound(ctx context.Context, options *settings, builder *weirBuilder, resu
 	if !options.hasPhase(phaseSustained) || ctx.Err() != nil {
 		return trialErrors
 	}
-	ceiling, err := hardware.MeasureSustainedCeiling(options.dataDirectory, options.sustainedDuration, options.retentionBytes, options.recordBytes)
+	ceiling, err := hardware.MeasureSustainedCeiling(options.dataDirectory, options.sustainedDuration,
+		options.retentionBytes, options.recordBytes)
 	if err == nil {
 		fmt.Fprintln(progress, "sustained ceiling:", ceiling)
 		err = results.addResult(resultLine{Sustained: ceiling})
@@ -77,7 +80,9 @@ func runRound(ctx context.Context, options *settings, builder *weirBuilder, resu
 	return errors.Join(trialErrors, err)
 }
 
-func runTrials(ctx context.Context, options *settings, builder *weirBuilder, results *resultSet, progress io.Writer) (trialErrors error) {
+func runTrials(
+	ctx context.Context, options *settings, builder *weirBuilder, results *resultSet, progress io.Writer,
+) (trialErrors error) {
 	for _, logCount := range options.logCounts {
 		for _, specification := range options.systems {
 			system, err := parseSystem(specification, logCount)

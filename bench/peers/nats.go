@@ -117,7 +117,8 @@ accounts {
 	}
 	for account := range c.publishers {
 		for nodeIndex, address := range clientAddresses {
-			if c.publishers[account][nodeIndex], err = c.connectPublisher(ctx, address, account); err != nil {
+			c.publishers[account][nodeIndex], err = c.connectPublisher(ctx, address, account)
+			if err != nil {
 				return err
 			}
 		}
@@ -132,7 +133,8 @@ accounts {
 func (c *natsCluster) connectPublisher(ctx context.Context, address string, account int) (*natsPublisher, error) {
 	publisher := &natsPublisher{replyPrefix: nats.NewInbox() + "."}
 	err := retryUntilSuccess(ctx, func() (err error) {
-		publisher.connection, err = nats.Connect(address, nats.UserInfo(fmt.Sprintf("a%d", account), "bench"), nats.MaxReconnects(-1),
+		publisher.connection, err = nats.Connect(address, nats.UserInfo(fmt.Sprintf("a%d", account),
+			"bench"), nats.MaxReconnects(-1),
 			nats.WriteBufferSize(frameBufferBytes))
 		return err
 	})
@@ -168,7 +170,8 @@ func findJSONNumber(text []byte, key string) (number uint64) {
 func (c *natsCluster) createStream(ctx context.Context, logIndex int) error {
 	ctx, cancel := context.WithTimeout(ctx, natsRequestTimeout)
 	defer cancel()
-	publishers, name := &c.publishers[logIndex%len(c.publishers)], fmt.Sprintf("log-%d", logIndex)
+	publishers := &c.publishers[logIndex%len(c.publishers)]
+	name := fmt.Sprintf("log-%d", logIndex)
 	manager, err := jetstream.New(publishers[logIndex%nodeCount].connection)
 	if err != nil {
 		return err
@@ -194,14 +197,16 @@ func (c *natsCluster) selectPublisher(logIndex int) *natsPublisher {
 // submitBatch sends what jetstream's PublishAsync sends, without its table of pending acknowledgements.
 func (c *natsCluster) submitBatch(id appendID, logIndex int, values []byte, _ time.Time) {
 	publisher := c.selectPublisher(logIndex)
-	_ = publisher.connection.PublishRequest(c.streams[logIndex].name, publisher.replyPrefix+strconv.FormatUint(uint64(id), 36), values)
+	_ = publisher.connection.PublishRequest(c.streams[logIndex].name,
+		publisher.replyPrefix+strconv.FormatUint(uint64(id), 36), values)
 }
 
 // readPage uses a batched direct get, which any replica may answer.
 func (c *natsCluster) readPage(ctx context.Context, logIndex int, offset uint64) (result page, err error) {
 	ctx, cancel := context.WithTimeout(ctx, natsRequestTimeout)
 	defer cancel()
-	connection, name := c.selectPublisher(logIndex).connection, c.streams[logIndex].name
+	connection := c.selectPublisher(logIndex).connection
+	name := c.streams[logIndex].name
 	subscription, err := connection.SubscribeSync(nats.NewInbox())
 	if err != nil {
 		return result, err

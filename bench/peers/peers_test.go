@@ -19,7 +19,8 @@ func TestMain(m *testing.M) {
 }
 
 func TestEverySystemRunsAndVerifies(t *testing.T) {
-	directory, resultsPath := t.TempDir(), filepath.Join(t.TempDir(), "results.jsonl")
+	directory := t.TempDir()
+	resultsPath := filepath.Join(t.TempDir(), "results.jsonl")
 	var output, savedOutput strings.Builder
 	err := runCommand(t.Context(), []string{
 		"--systems=weir,weir:secure=true:label=tls,nats-fsync:label=fsync:linger=20ms,nats:label=nats:linger=20ms,dragonboat:label=dragonboat:linger=20ms",
@@ -102,7 +103,9 @@ func TestVerificationDetectsWrongRecords(t *testing.T) {
 
 func TestLateAcknowledgementsAreNotGoodput(t *testing.T) {
 	s := &step{rate: 4, outcomes: make([]outcome, 4)}
-	for number, latency := range []time.Duration{300 * time.Millisecond, time.Second, appendTimeout + time.Microsecond} {
+	for number, latency := range []time.Duration{
+		300 * time.Millisecond, time.Second, appendTimeout + time.Microsecond,
+	} {
 		s.outcomes[number].endOffset.Store(1)
 		s.outcomes[number].latencyMicroseconds.Store(uint32(latency.Microseconds()))
 	}
@@ -155,11 +158,14 @@ func TestHeldRateIsComparedWithTheSustainedCeiling(t *testing.T) {
 		"--settle=0", "--rounds=1", "--data-dir=" + t.TempDir(),
 	}, &output, io.Discard)
 	require.NoError(t, err)
-	require.Regexp(t, `(?s)Sustained disk ceiling [0-9]+ appends/s.*Highest: % of sustained disk ceiling \| [0-9]+ `, output.String())
+	require.Regexp(t, `(?s)Sustained disk ceiling [0-9]+ appends/s.*Highest: % of sustained disk ceiling \| [0-9]+ `,
+		output.String())
 }
 
 func TestGrowingBacklogIsNotFlat(t *testing.T) {
-	result := &stepResult{Rate: 100_000, Usage: resourceUsage{EarlyBacklogBytes: 200 << 20, LateBacklogBytes: 220 << 20}}
+	result := &stepResult{
+		Rate: 100_000, Usage: resourceUsage{EarlyBacklogBytes: 200 << 20, LateBacklogBytes: 220 << 20},
+	}
 	require.True(t, result.hasFlatBacklog(1024))
 	result.Usage.LateBacklogBytes = 300 << 20
 	require.False(t, result.hasFlatBacklog(1024))
@@ -188,7 +194,9 @@ func TestObjectiveMonitorEndsAStepWithSlowAppends(t *testing.T) {
 }
 
 func TestPerfOutputIsSummed(t *testing.T) {
-	require.Equal(t, 5.5, sumLeadingNumbers("  4.00%  [.] runtime.memmove\n  3.00%  [k] schedule\n  1.50%  [k] rep_movs_alternative\n", copyFunctionPattern))
+	require.Equal(t, 5.5,
+		sumLeadingNumbers("  4.00%  [.] runtime.memmove\n  3.00%  [k] schedule\n  1.50%  [k] rep_movs_alternative\n",
+			copyFunctionPattern))
 }
 
 func TestDefaultOptionsAreValid(t *testing.T) {

@@ -24,18 +24,25 @@ type profile struct {
 }
 
 // recordProfile observes the processes for duration, and writes a file of samples to directory.
-func recordProfile(ctx context.Context, processIDs []int, duration time.Duration, directory string) (result profile, err error) {
+func recordProfile(
+	ctx context.Context, processIDs []int, duration time.Duration, directory string,
+) (result profile, err error) {
 	processList := strings.ReplaceAll(strings.Trim(fmt.Sprint(processIDs), "[]"), " ", ",")
 	target := []string{"--pid", processList, "--", "sleep", fmt.Sprint(duration.Seconds())}
 	samplesPath := filepath.Join(directory, "perf.data")
 	var counts, report string
 	var group errgroup.Group
 	group.Go(func() (err error) {
-		counts, err = runPerf(ctx, append([]string{"stat", "-x", ",", "-e", "raw_syscalls:sys_enter,context-switches"}, target...)...)
+		counts, err = runPerf(ctx, append([]string{
+			"stat", "-x", ",", "-e", "raw_syscalls:sys_enter,context-switches",
+		}, target...)...)
 		return err
 	})
 	group.Go(func() (err error) {
-		if _, err = runPerf(ctx, append([]string{"record", "-e", "cpu-clock", "-F", "499", "--no-buildid", "-o", samplesPath}, target...)...); err == nil {
+		_, err = runPerf(ctx, append([]string{
+			"record", "-e", "cpu-clock", "-F", "499", "--no-buildid", "-o", samplesPath,
+		}, target...)...)
+		if err == nil {
 			report, err = runPerf(ctx, "report", "-i", samplesPath, "--stdio", "--quiet", "--sort", "symbol")
 		}
 		return err
@@ -44,9 +51,11 @@ func recordProfile(ctx context.Context, processIDs []int, duration time.Duration
 		return result, err
 	}
 	return profile{
-		SystemCallsPerSecond:     sumLeadingNumbers(counts, regexp.MustCompile(`,raw_syscalls:sys_enter`)) / duration.Seconds(),
-		ContextSwitchesPerSecond: sumLeadingNumbers(counts, regexp.MustCompile(`,context-switches`)) / duration.Seconds(),
-		CopyShare:                sumLeadingNumbers(report, copyFunctionPattern) / 100,
+		SystemCallsPerSecond: sumLeadingNumbers(counts,
+			regexp.MustCompile(`,raw_syscalls:sys_enter`)) / duration.Seconds(),
+		ContextSwitchesPerSecond: sumLeadingNumbers(counts,
+			regexp.MustCompile(`,context-switches`)) / duration.Seconds(),
+		CopyShare: sumLeadingNumbers(report, copyFunctionPattern) / 100,
 	}, nil
 }
 

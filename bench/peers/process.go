@@ -17,7 +17,9 @@ const nodeRoleVariable = "PEERS_NODE_ROLE"
 
 // runNodeIfRequested does not return in a process that nodeProcesses.startNode started.
 func runNodeIfRequested() {
-	runNode := map[string]func(configuration string) error{"nats": runNATSNode, "dragonboat": runDragonboatNode}[os.Getenv(nodeRoleVariable)]
+	runNode := map[string]func(configuration string) error{
+		"nats": runNATSNode, "dragonboat": runDragonboatNode,
+	}[os.Getenv(nodeRoleVariable)]
 	if runNode == nil {
 		return
 	}
@@ -54,7 +56,8 @@ func (p *nodeProcesses) startNode(system *system, directory, role, configuration
 	}
 	command := exec.Command(executable, configuration)
 	// The memory limit keeps three nodes within the machine's memory.
-	command.Env = append(os.Environ(), nodeRoleVariable+"="+role, fmt.Sprintf("GOGC=%d", system.gcPercent), "GOMEMLIMIT=16GiB")
+	command.Env = append(os.Environ(), nodeRoleVariable+"="+role, fmt.Sprintf("GOGC=%d", system.gcPercent),
+		"GOMEMLIMIT=16GiB")
 	if system.threadCount > 0 {
 		command.Env = append(command.Env, fmt.Sprintf("GOMAXPROCS=%d", min(system.threadCount, runtime.GOMAXPROCS(0))))
 	}
@@ -68,7 +71,8 @@ func (p *nodeProcesses) startCommand(command *exec.Cmd, directory string) error 
 	}
 	defer logFile.Close()
 	command.Dir = directory
-	command.Stdout, command.Stderr = logFile, logFile
+	command.Stdout = logFile
+	command.Stderr = logFile
 	if _, err := command.StdinPipe(); err != nil {
 		return err
 	}
@@ -110,11 +114,13 @@ func listFreeAddresses(count int) (addresses []string, err error) {
 	const lowestPort, portLimit, attemptCount = 10000, 16384, 100
 	for range attemptCount {
 		var listener net.Listener
-		if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", lowestPort+rand.IntN(portLimit-lowestPort))); err != nil {
+		listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", lowestPort+rand.IntN(portLimit-lowestPort)))
+		if err != nil {
 			continue
 		}
 		defer listener.Close()
-		if addresses = append(addresses, listener.Addr().String()); len(addresses) == count {
+		addresses = append(addresses, listener.Addr().String())
+		if len(addresses) == count {
 			return addresses, nil
 		}
 	}

@@ -107,7 +107,8 @@ func loadResults(path string) (*resultSet, error) {
 func (r *resultSet) applyLine(line resultLine) {
 	r.limits = cmp.Or(line.Limits, r.limits)
 	for _, trial := range r.trials {
-		trial.limits, trial.sustained = cmp.Or(trial.limits, line.Limits), cmp.Or(trial.sustained, line.Sustained)
+		trial.limits = cmp.Or(trial.limits, line.Limits)
+		trial.sustained = cmp.Or(trial.sustained, line.Sustained)
 	}
 	if line.Trial != nil {
 		line.Trial.limits, r.trials = r.limits, append(r.trials, line.Trial)
@@ -115,7 +116,8 @@ func (r *resultSet) applyLine(line resultLine) {
 }
 
 func (r *resultSet) addResult(line resultLine) error {
-	if r.applyLine(line); r.path == "" {
+	r.applyLine(line)
+	if r.path == "" {
 		return nil
 	}
 	file, err := os.OpenFile(r.path, os.O_WRONLY|os.O_APPEND, 0)

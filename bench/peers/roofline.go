@@ -43,7 +43,8 @@ func (t *trial) measureRoofline(ctx context.Context) error {
 		if err := cmp.Or(profiler.Wait(), err); err != nil {
 			return err
 		}
-		if result.Step, err = t.offerRate(ctx, "roofline", rate, t.options.duration, nil); err != nil {
+		result.Step, err = t.offerRate(ctx, "roofline", rate, t.options.duration, nil)
+		if err != nil {
 			return err
 		}
 		t.result.Roofline = append(t.result.Roofline, result)
@@ -62,7 +63,8 @@ type rooflineRow struct {
 
 func listRooflineRows(limits *hardware.Limits) []rooflineRow {
 	recordBytes := float64(limits.RecordBytes)
-	largeWriteCount, largeMessageCount := recordBytes/hardware.LargeWriteBytes, recordBytes/hardware.LargeMessageBytes
+	largeWriteCount := recordBytes / hardware.LargeWriteBytes
+	largeMessageCount := recordBytes / hardware.LargeMessageBytes
 	// BulkTransfer's CPU time covers a write and a read of each byte.
 	ioSeconds := recordBytes * (socketOperationCount*limits.BulkTransfer.CPUSecondsPerByte/2 + diskCopyCount*limits.WrittenOnce.CPUSecondsPerByte)
 	return []rooflineRow{
@@ -72,7 +74,8 @@ func listRooflineRows(limits *hardware.Limits) []rooflineRow {
 		{"Disk write requests", func(r rooflineResult) float64 { return r.Step.Usage.DiskWrites },
 			diskCopyCount * largeWriteCount, "writes of 4 MiB"},
 		{"Disk flushes (fsyncs)", func(r rooflineResult) float64 { return r.Step.Usage.DiskFlushes },
-			diskCopyCount * largeWriteCount, fmt.Sprintf("one per write; the disk does %.0f a second in series", 1/limits.Sync.P50.Seconds())},
+			diskCopyCount * largeWriteCount, fmt.Sprintf("one per write; the disk does %.0f a second in series",
+				1/limits.Sync.P50.Seconds())},
 		{"Network bytes", func(r rooflineResult) float64 { return r.Step.Usage.LoopbackBytes },
 			transferCount * recordBytes, "client to leader, leader to 2 followers"},
 		{"Packets", func(r rooflineResult) float64 { return r.Step.Usage.LoopbackPackets },

@@ -54,8 +54,10 @@ func searchRates(start, stride rateIndex, failureLimit int, isPassing func(rate 
 		if err != nil {
 			return passed, err
 		}
-		if failureCount++; isPassed {
-			passed, failureCount = index, 0
+		failureCount++
+		if isPassed {
+			passed = index
+			failureCount = 0
 		}
 	}
 	// The descent accelerates, because the system may be far slower than expected.
@@ -93,8 +95,11 @@ func newObjectiveMonitor() func(*step) bool {
 }
 
 // offerUntilViolation reports whether rate met the objective for all of duration.
-func (t *trial) offerUntilViolation(ctx context.Context, name string, rate int, duration time.Duration) (*stepResult, bool, error) {
-	isViolated, monitor := false, newObjectiveMonitor()
+func (t *trial) offerUntilViolation(
+	ctx context.Context, name string, rate int, duration time.Duration,
+) (*stepResult, bool, error) {
+	isViolated := false
+	monitor := newObjectiveMonitor()
 	result, err := t.offerRate(ctx, name, rate, duration, func(s *step) bool {
 		isViolated = monitor(s)
 		return isViolated
@@ -102,11 +107,12 @@ func (t *trial) offerUntilViolation(ctx context.Context, name string, rate int, 
 	return result, !isViolated && result.meetsObjective(), err
 }
 
-// bisectRates moves from start in growing strides until one rate has passed and one has failed, and then bisects. It ends
-// when those are adjacent, or when a rate has passed and hasTimeLeft returns false.
+// bisectRates moves from start in growing strides until one rate has passed and one has failed, and then bisects. It
+// ends when those are adjacent, or when a rate has passed and hasTimeLeft returns false.
 func bisectRates(start rateIndex, hasTimeLeft func() bool, isPassing func(rate int) (bool, error)) error {
 	endIndex := findRateIndex(maxRate) + 1
-	passed, failed := rateIndex(-1), endIndex
+	passed := rateIndex(-1)
+	failed := endIndex
 	for index, stride := start, rateIndex(holdSearchStride); failed-passed > 1 && (passed < 0 || hasTimeLeft()); stride += searchStride {
 		isPassed, err := isPassing(index.getRate())
 		if err != nil {
@@ -175,7 +181,8 @@ func (t *trial) findHighestHeldRate(ctx context.Context) error {
 func (t *trial) findPeakGoodput(ctx context.Context) error {
 	startRate := t.system.peakStartRate
 	if highest := t.result.Highest; highest != nil && highest.Rate > 0 {
-		startRate, t.result.Peak = max(startRate, highest.Rate+1), highest
+		startRate = max(startRate, highest.Rate+1)
+		t.result.Peak = highest
 	}
 	_, err := searchRates(findRateIndex(startRate), searchStride, 1, func(rate int) (bool, error) {
 		if !t.hasDiskSpace(rate) {

@@ -47,7 +47,8 @@ func (s *step) countDueBefore(age time.Duration) int {
 
 func (s *step) summarize() *stepResult {
 	offeredCount := s.countOffered()
-	duration, goodputCount := s.getDueTime(offeredCount), 0
+	duration := s.getDueTime(offeredCount)
+	goodputCount := 0
 	rampDuration := duration / 5
 	latencies := make([]time.Duration, 0, offeredCount)
 	for number := range offeredCount {
@@ -68,7 +69,10 @@ func summarizeLatencies(latencies []time.Duration, offeredCount int) *stepResult
 	result := &stepResult{OfferedCount: offeredCount, MissedCount: offeredCount - len(latencies)}
 	if count := len(latencies); count > 0 {
 		slices.Sort(latencies)
-		result.P50, result.P99, result.P999, result.Max = latencies[count/2], latencies[count*99/100], latencies[count*999/1000], latencies[count-1]
+		result.P50 = latencies[count/2]
+		result.P99 = latencies[count*99/100]
+		result.P999 = latencies[count*999/1000]
+		result.Max = latencies[count-1]
 	}
 	return result
 }

@@ -42,17 +42,20 @@ func (s *system) newFlagSet() *pflag.FlagSet {
 	flags.IntVar(&s.peakStartRate, "peak-start", 0, "first rate of the search for the peak goodput")
 	flags.DurationVar(&s.holdDuration, "hold", 0, "time for which the highest rate must hold; 0 accepts one --step")
 	flags.DurationVar(&s.holdBudget, "hold-budget", 0, "time by which the last hold must begin, once a rate has held")
-	flags.DurationVar(&s.warmUpDuration, "warm-up", 0, "duration of an unmeasured load before the phases, for a JIT compiler")
+	flags.DurationVar(&s.warmUpDuration, "warm-up", 0,
+		"duration of an unmeasured load before the phases, for a JIT compiler")
 	flags.StringVar(&s.weirBinary, "binary", "", "weir: executable to run in place of a build of this repository")
 	flags.BoolVar(&s.isSecure, "secure", false, "weir: use TLS and tokens")
 	flags.IntVar(&s.threadCount, "threads", 0, "peers: GOMAXPROCS of each node; 0 is Go's default")
 	flags.IntVar(&s.gcPercent, "gc", 0, "peers: GOGC of each node")
-	flags.DurationVar(&s.linger, "linger", 0, "peers: time for which the client collects a log's appends in the highest and faults phases")
+	flags.DurationVar(&s.linger, "linger", 0,
+		"peers: time for which the client collects a log's appends in the highest and faults phases")
 	flags.DurationVar(&s.peakLinger, "peak-linger", 0, "peers: the same in the peak phase")
 	flags.IntVar(&s.natsAccountCount, "accounts", 0, "NATS: number of accounts, each with its own routes")
 	flags.DurationVar(&s.dragonboatTick, "tick", 0, "Dragonboat: a tenth of the election timeout")
 	flags.IntVar(&s.dragonboatQueueLength, "queue", 0, "Dragonboat: length of its send, receive and proposal queues")
-	flags.StringVar(&s.kafkaLibraryDirectory, "libs", "", "Kafka: directory of its jars, in place of a download by Maven")
+	flags.StringVar(&s.kafkaLibraryDirectory, "libs", "",
+		"Kafka: directory of its jars, in place of a download by Maven")
 	flags.StringVar(&s.kafkaHeap, "heap", "", "Kafka: Java heap of each broker")
 	flags.IntVar(&s.kafkaProducerCount, "producers", 0, "Kafka: number of producers, which divide the logs")
 	flags.StringArrayVar(&s.kafkaProperties, "set", nil, "Kafka: a broker's PROPERTY=VALUE")
@@ -125,7 +128,8 @@ func parseSystem(specification string, logCount int) (*system, error) {
 	}
 	switch {
 	case min(s.startRate, s.peakStartRate) < 1 || max(s.startRate, s.peakStartRate) > maxRate:
-		return nil, fmt.Errorf("start=%d and peak-start=%d must be between 1 and %d", s.startRate, s.peakStartRate, maxRate)
+		return nil, fmt.Errorf("start=%d and peak-start=%d must be between 1 and %d",
+			s.startRate, s.peakStartRate, maxRate)
 	case strings.HasPrefix(s.name, "nats") && s.natsAccountCount < 1:
 		return nil, fmt.Errorf("accounts=%d must be positive", s.natsAccountCount)
 	}

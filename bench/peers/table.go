@@ -28,15 +28,31 @@ type stepFigure struct {
 
 var (
 	rateFigure    = stepFigure{"appends/s", 0, func(s *stepResult, _ *trialResult) float64 { return float64(s.Rate) }}
-	secondsFigure = stepFigure{"seconds", 0, func(s *stepResult, _ *trialResult) float64 { return s.Duration.Seconds() }}
+	secondsFigure = stepFigure{
+		"seconds", 0, func(s *stepResult, _ *trialResult) float64 { return s.Duration.Seconds() },
+	}
 	goodputFigure = stepFigure{"goodput/s", 0, func(s *stepResult, _ *trialResult) float64 { return s.Goodput }}
-	p50Figure     = stepFigure{"p50 ms", 2, func(s *stepResult, _ *trialResult) float64 { return toMilliseconds(s.P50) }}
-	p99Figure     = stepFigure{"p99 ms", 1, func(s *stepResult, _ *trialResult) float64 { return toMilliseconds(s.P99) }}
-	p999Figure    = stepFigure{"p99.9 ms", 1, func(s *stepResult, _ *trialResult) float64 { return toMilliseconds(s.P999) }}
-	waitFigure    = stepFigure{"longest wait ms", 0, func(s *stepResult, _ *trialResult) float64 { return toMilliseconds(s.LongestWait) }}
-	missedFigure  = stepFigure{"missed", 0, func(s *stepResult, _ *trialResult) float64 { return float64(s.MissedCount) }}
-	cpuFigure     = stepFigure{"CPU µs/append", 0, func(s *stepResult, _ *trialResult) float64 { return s.getCPUMicroseconds() }}
-	rssFigure     = stepFigure{"RSS MiB", 0, func(s *stepResult, _ *trialResult) float64 { return float64(s.Usage.PeakRSSBytes >> 20) }}
+	p50Figure     = stepFigure{
+		"p50 ms", 2, func(s *stepResult, _ *trialResult) float64 { return toMilliseconds(s.P50) },
+	}
+	p99Figure = stepFigure{
+		"p99 ms", 1, func(s *stepResult, _ *trialResult) float64 { return toMilliseconds(s.P99) },
+	}
+	p999Figure = stepFigure{
+		"p99.9 ms", 1, func(s *stepResult, _ *trialResult) float64 { return toMilliseconds(s.P999) },
+	}
+	waitFigure = stepFigure{
+		"longest wait ms", 0, func(s *stepResult, _ *trialResult) float64 { return toMilliseconds(s.LongestWait) },
+	}
+	missedFigure = stepFigure{
+		"missed", 0, func(s *stepResult, _ *trialResult) float64 { return float64(s.MissedCount) },
+	}
+	cpuFigure = stepFigure{
+		"CPU µs/append", 0, func(s *stepResult, _ *trialResult) float64 { return s.getCPUMicroseconds() },
+	}
+	rssFigure = stepFigure{
+		"RSS MiB", 0, func(s *stepResult, _ *trialResult) float64 { return float64(s.Usage.PeakRSSBytes >> 20) },
+	}
 	ceilingFigure = stepFigure{"% of short disk ceiling", 0, func(s *stepResult, r *trialResult) float64 {
 		if r.limits == nil {
 			return math.NaN()
@@ -80,8 +96,14 @@ func listTableRows() []tableRow {
 		[]tableRow{
 			{"Highest CPU steal %", 0, (*trialResult).findHighestSteal},
 			{"Setup seconds", 0, func(r *trialResult) float64 { return r.SetupDuration.Seconds() }},
-			{"Million records read back", 1, func(r *trialResult) float64 { return float64(r.Verification.ReadCount) / 1e6 }},
-			{"Million removed by retention", 1, func(r *trialResult) float64 { return float64(r.Verification.RemovedCount) / 1e6 }},
+			{
+				"Million records read back", 1,
+				func(r *trialResult) float64 { return float64(r.Verification.ReadCount) / 1e6 },
+			},
+			{
+				"Million removed by retention", 1,
+				func(r *trialResult) float64 { return float64(r.Verification.RemovedCount) / 1e6 },
+			},
 		},
 	)
 }
@@ -140,7 +162,8 @@ func printComparisonTables(output io.Writer, trials []*trialResult) {
 			if trial.Error != "" {
 				fmt.Fprintf(output, "\nA trial of %s failed: %s\n", trial.Label, trial.Error)
 			} else if trial.IsLimitedByDiskSpace {
-				fmt.Fprintf(output, "\nFree disk space ended a search of %s, so its rate is a lower bound.\n", trial.Label)
+				fmt.Fprintf(output, "\nFree disk space ended a search of %s, so its rate is a lower bound.\n",
+					trial.Label)
 			}
 		}
 	}

@@ -25,10 +25,16 @@ type trial struct {
 }
 
 // runTrial returns the results of the phases that completed, also with an error.
-func runTrial(ctx context.Context, options *settings, system *system, logCount int, progress io.Writer) (*trialResult, error) {
+func runTrial(
+	ctx context.Context, options *settings, system *system, logCount int, progress io.Writer,
+) (*trialResult, error) {
 	t := &trial{
-		load:    load{workload: newWorkload(logCount, options.zipfExponent), logCount: logCount, recordBytes: options.recordBytes},
-		options: options, system: system, progress: progress, result: &trialResult{Label: system.label, LogCount: logCount},
+		load: load{
+			workload: newWorkload(logCount, options.zipfExponent), logCount: logCount, recordBytes: options.recordBytes,
+		},
+		options: options, system: system, progress: progress, result: &trialResult{
+			Label: system.label, LogCount: logCount,
+		},
 	}
 	directory, err := os.MkdirTemp(options.dataDirectory, "peers-")
 	if err == nil {
@@ -75,7 +81,8 @@ func (t *trial) measureSystem(ctx context.Context, directory string) (err error)
 	}
 	verifyContext, cancelVerify := context.WithTimeout(ctx, t.options.phaseTimeout)
 	defer cancelVerify()
-	if t.result.Verification, err = t.verifyLogs(verifyContext); err != nil {
+	t.result.Verification, err = t.verifyLogs(verifyContext)
+	if err != nil {
 		return fmt.Errorf("verification: %w", err)
 	}
 	verification := t.result.Verification
@@ -116,7 +123,9 @@ func (t *trial) runPhases(ctx context.Context) error {
 }
 
 // offerRate is runStep with a progress line, after the step before has drained.
-func (t *trial) offerRate(ctx context.Context, name string, rate int, duration time.Duration, shouldEnd func(*step) bool) (*stepResult, error) {
+func (t *trial) offerRate(
+	ctx context.Context, name string, rate int, duration time.Duration, shouldEnd func(*step) bool,
+) (*stepResult, error) {
 	t.waitUntilDrained(ctx, drainTimeout)
 	result, err := t.runStep(ctx, rate, duration, shouldEnd)
 	fmt.Fprintf(t.progress, " %s %v\n", name, result)

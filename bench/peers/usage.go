@@ -68,7 +68,8 @@ func (s *usageSampler) sampleProcesses() (cpuSeconds float64, rssBytes int, err 
 		if status.State == "Z" {
 			return 0, 0, fmt.Errorf("node process %d has exited", processID)
 		}
-		cpuSeconds, rssBytes = cpuSeconds+status.CPUTime(), max(rssBytes, status.ResidentMemory())
+		cpuSeconds = cpuSeconds + status.CPUTime()
+		rssBytes = max(rssBytes, status.ResidentMemory())
 	}
 	return cpuSeconds, rssBytes, nil
 }
@@ -89,7 +90,8 @@ func (s *usageSampler) sampleCounters() (sample counters, err error) {
 	if err != nil {
 		return sample, err
 	}
-	sample.LoopbackPackets, sample.LoopbackBytes = float64(interfaces["lo"].TxPackets), float64(interfaces["lo"].TxBytes)
+	sample.LoopbackPackets = float64(interfaces["lo"].TxPackets)
+	sample.LoopbackBytes = float64(interfaces["lo"].TxBytes)
 	s.sampleDisk(&sample)
 	sample.CPUSeconds, _, err = s.sampleProcesses()
 	return sample, err
@@ -107,8 +109,10 @@ func (s *usageSampler) sampleDisk(sample *counters) {
 	for index, reader := 0, strings.NewReader(string(contents)); index < len(fields); index++ {
 		_, _ = fmt.Fscan(reader, &fields[index])
 	}
-	sample.DiskReadBytes, sample.DiskWrittenBytes = fields[2]*sectorBytes, fields[6]*sectorBytes
-	sample.DiskWrites, sample.DiskFlushes = fields[4], fields[15]
+	sample.DiskReadBytes = fields[2] * sectorBytes
+	sample.DiskWrittenBytes = fields[6] * sectorBytes
+	sample.DiskWrites = fields[4]
+	sample.DiskFlushes = fields[15]
 }
 
 // startSampling samples until the returned function is called.
@@ -128,7 +132,8 @@ func (s *usageSampler) startSampling(ctx context.Context) (finishSampling func()
 	return func() (resourceUsage, error) {
 		last, err := s.sampleCounters()
 		cancel()
-		usage, backlogs := resourceUsage{counters: last.subtract(first), PeakRSSBytes: slices.Max(append(<-rssSamples, 0))}, <-backlogSamples
+		usage := resourceUsage{counters: last.subtract(first), PeakRSSBytes: slices.Max(append(<-rssSamples, 0))}
+		backlogs := <-backlogSamples
 		if len(backlogs) > 1 {
 			earlyCount := len(backlogs) * 2 / 3
 			usage.EarlyBacklogBytes, usage.LateBacklogBytes = slices.Max(backlogs[:earlyCount]), slices.Max(backlogs[earlyCount:])

@@ -24,7 +24,8 @@ type acknowledgedOffsets struct {
 
 // addOffset reports whether offset was absent.
 func (a *acknowledgedOffsets) addOffset(offset uint64) bool {
-	index, mask := int(offset/64), uint64(1)<<(offset%64)
+	index := int(offset / 64)
+	mask := uint64(1) << (offset % 64)
 	a.words = append(a.words, make([]uint64, max(0, index+1-len(a.words)))...)
 	isAbsent := a.words[index]&mask == 0
 	a.words[index], a.endOffset = a.words[index]|mask, max(a.endOffset, offset+1)
@@ -110,7 +111,8 @@ func (l *load) verifyRange(ctx context.Context, r *offsetRange, acknowledgedEnd 
 	for offset := r.startOffset; offset < r.endOffset; {
 		var next page
 		err := retryUntilSuccess(ctx, func() (err error) {
-			if next, err = l.cluster.readPage(ctx, r.logIndex, offset); err == nil && len(next.records) == 0 && offset < acknowledgedEnd {
+			next, err = l.cluster.readPage(ctx, r.logIndex, offset)
+			if err == nil && len(next.records) == 0 && offset < acknowledgedEnd {
 				err = fmt.Errorf("the log ends before acknowledged offset %d", acknowledgedEnd-1)
 			}
 			return err
@@ -126,7 +128,8 @@ func (l *load) verifyRange(ctx context.Context, r *offsetRange, acknowledgedEnd 
 			if err := l.verifyRecord(r.logIndex, record.offset, record.value, expectedValue); err != nil {
 				return fmt.Errorf("offset %d: %w", record.offset, err)
 			}
-			r.readCount, offset = r.readCount+1, record.offset+1
+			r.readCount++
+			offset = record.offset + 1
 		}
 	}
 	return nil

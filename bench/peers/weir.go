@@ -55,10 +55,12 @@ func (b *weirBuilder) buildWeir(ctx context.Context) (binary string, err error) 
 	}
 	moduleDirectory, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", "github.com/saltmarsh/weir").Output()
 	if err != nil {
-		return "", fmt.Errorf("find weir's source (run in the repository, or select --systems weir:binary=PATH): %w", err)
+		return "", fmt.Errorf("find weir's source (run in the repository, or select --systems weir:binary=PATH): %w",
+			err)
 	}
 	b.removeBuild()
-	if b.directory, err = os.MkdirTemp("", "peers-build-"); err != nil {
+	b.directory, err = os.MkdirTemp("", "peers-build-")
+	if err != nil {
 		return "", err
 	}
 	binary = filepath.Join(b.directory, "weir")
@@ -80,11 +82,13 @@ func startWeir(ctx context.Context, system *system, options clusterOptions) (clu
 		return nil, err
 	}
 	defer logFile.Close()
-	launcher := exec.Command(system.weirBinary, "dev", fmt.Sprintf("--nodes=%d", nodeCount), "--base-port=0", "--data-dir="+options.directory)
+	launcher := exec.Command(system.weirBinary, "dev", fmt.Sprintf("--nodes=%d", nodeCount), "--base-port=0",
+		"--data-dir="+options.directory)
 	if system.isSecure {
 		launcher.Args = append(launcher.Args, "--secure")
 	}
-	launcher.Stdout, launcher.Stderr = logFile, logFile
+	launcher.Stdout = logFile
+	launcher.Stderr = logFile
 	launcher.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := launcher.Start(); err != nil {
 		return nil, err
@@ -118,13 +122,15 @@ func (c *weirCluster) createLogs(ctx context.Context) error {
 	}
 	var addresses []string
 	for _, node := range manifest.Nodes {
-		addresses, c.processIDs = append(addresses, node.Address), append(c.processIDs, node.PID)
+		addresses = append(addresses, node.Address)
+		c.processIDs = append(c.processIDs, node.PID)
 	}
 	credentials, err := loadWeirCredentials(manifest.AuthorityPath, manifest.TokenPath)
 	if err != nil {
 		return err
 	}
-	if c.client, err = client.New(addresses, append(credentials, client.WithBufferBytes(1<<30))...); err != nil {
+	c.client, err = client.New(addresses, append(credentials, client.WithBufferBytes(1<<30))...)
+	if err != nil {
 		return err
 	}
 	for _, address := range addresses {
@@ -154,7 +160,9 @@ func loadWeirCredentials(authorityPath, tokenPath string) ([]client.Option, erro
 		return nil, err
 	}
 	token, err := os.ReadFile(tokenPath)
-	return []client.Option{client.WithTLS(&tls.Config{RootCAs: authorities}), client.WithToken(strings.TrimSpace(string(token)))}, err
+	return []client.Option{
+		client.WithTLS(&tls.Config{RootCAs: authorities}), client.WithToken(strings.TrimSpace(string(token))),
+	}, err
 }
 
 func (c *weirCluster) submitAppend(id appendID, logIndex int, value []byte, deadline time.Time) {
@@ -168,7 +176,8 @@ func (c *weirCluster) submitAppend(id appendID, logIndex int, value []byte, dead
 			c.requests.Put(request)
 		}
 	}
-	request.id, request.deadline = id, deadline
+	request.id = id
+	request.deadline = deadline
 	request.records[0].Value = append(request.records[0].Value[:0], value...)
 	c.client.AppendAsync(request, c.logNames[logIndex], client.Batch{Records: request.records[:]}, request.callback)
 }

@@ -52,7 +52,8 @@ func (w *workload) selectLog(id appendID) int {
 		return number % logCount
 	}
 	source := w.newSource(id)
-	logIndex, _ := slices.BinarySearch(w.cumulativeWeights, float64(source.Uint64()>>11)/(1<<53)*w.cumulativeWeights[logCount-1])
+	logIndex, _ := slices.BinarySearch(w.cumulativeWeights,
+		float64(source.Uint64()>>11)/(1<<53)*w.cumulativeWeights[logCount-1])
 	return logIndex
 }
 

@@ -67,7 +67,8 @@ func serveFloor(ctx context.Context, listener net.Listener, directory string) er
 	for written := 0; written < floorFileBytes && err == nil; written += floorBlockBytes {
 		_, err = file.Write(make([]byte, floorBlockBytes))
 	}
-	if err = errors.Join(err, file.Sync()); err != nil {
+	err = errors.Join(err, file.Sync())
+	if err != nil {
 		return err
 	}
 	for {
@@ -102,7 +103,8 @@ func answerRequests(connection net.Conn, disk *syncedFile) error {
 		followers = append(followers, follower)
 	}
 	for request := make([]byte, floorRequestBytes); err == nil; {
-		if _, err = io.ReadFull(reader, request); err != nil {
+		_, err = io.ReadFull(reader, request)
+		if err != nil {
 			break
 		}
 		if len(followers) > 0 {
@@ -157,7 +159,8 @@ func exchangeRequest(connection net.Conn, request []byte) error {
 
 // measureFloor sends one request at a time to the servers in rotation, and returns the sorted latencies.
 func measureFloor(addresses []string, duration, interval time.Duration) ([]time.Duration, error) {
-	request, cycle := make([]byte, floorRequestBytes), slices.Concat(addresses, addresses)
+	request := make([]byte, floorRequestBytes)
+	cycle := slices.Concat(addresses, addresses)
 	leaders := make([]net.Conn, len(addresses))
 	for index, address := range addresses {
 		leader, err := dialFloorServer(address, cycle[index+1:][:floorFollowerCount])

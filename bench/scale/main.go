@@ -27,7 +27,9 @@ func main() {
 }
 
 func newFloorServerCommand() *cobra.Command {
-	command := &cobra.Command{Use: "floor-server", Short: "Answer 'scale floor'; it has no authentication", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "floor-server", Short: "Answer 'scale floor'; it has no authentication", Args: cobra.NoArgs,
+	}
 	address := command.Flags().String("address", "127.0.0.1:7403", "listen address")
 	directory := command.Flags().String("data-dir", ".", "existing directory on the disk that a node would use")
 	duration := command.Flags().Duration("duration", 5*time.Minute, "time after which the server exits")
@@ -51,7 +53,8 @@ func newFloorCommand() *cobra.Command {
 	}
 	duration := command.Flags().Duration("duration", 10*time.Second, "duration of the measurement")
 	interval := command.Flags().Duration("interval", time.Millisecond, "pause between two requests")
-	samplesPath := command.Flags().String("samples", "", "`file` that receives every latency, in milliseconds and one per line")
+	samplesPath := command.Flags().String("samples", "",
+		"`file` that receives every latency, in milliseconds and one per line")
 	command.RunE = func(command *cobra.Command, addresses []string) error {
 		latencies, err := measureFloor(addresses, *duration, *interval)
 		if err == nil && *samplesPath != "" {
@@ -78,8 +81,10 @@ func newUsageCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	duration := command.Flags().Duration("duration", 10*time.Second, "time between the two scrapes")
-	authorityPath := command.Flags().String("ca-cert", os.Getenv("WEIR_CA_CERT"), "PEM `file` of the cluster's CA; enables TLS")
-	tokenPath := command.Flags().String("token-file", os.Getenv("WEIR_TOKEN_FILE"), "`file` that holds a token with the monitor right")
+	authorityPath := command.Flags().String("ca-cert", os.Getenv("WEIR_CA_CERT"),
+		"PEM `file` of the cluster's CA; enables TLS")
+	tokenPath := command.Flags().String("token-file", os.Getenv("WEIR_TOKEN_FILE"),
+		"`file` that holds a token with the monitor right")
 	command.RunE = func(command *cobra.Command, addresses []string) error {
 		source, err := newScraper(*authorityPath, *tokenPath)
 		if err != nil {

@@ -37,7 +37,8 @@ func TestUsageSeparatesTheController(t *testing.T) {
 	var addresses []string
 	for index := range 4 {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-			fmt.Fprintf(writer, "# HELP weir_peers Peers.\nweir_catalog_leader %d\nweir_peers %d\nprocess_cpu_seconds_total 9\n", index/3, 10+index)
+			fmt.Fprintf(writer,
+				"# HELP weir_peers Peers.\nweir_catalog_leader %d\nweir_peers %d\nprocess_cpu_seconds_total 9\n", index/3, 10+index)
 		}))
 		t.Cleanup(server.Close)
 		addresses = append(addresses, server.Listener.Addr().String())

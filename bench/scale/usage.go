@@ -59,7 +59,9 @@ func newScraper(authorityPath, tokenPath string) (*scraper, error) {
 	authorities, authorityErr := pemfile.LoadAuthorities(authorityPath)
 	token, tokenErr := os.ReadFile(tokenPath)
 	s.scheme, s.token = "https", strings.TrimSpace(string(token))
-	s.client.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS12}}
+	s.client.Transport = &http.Transport{
+		TLSClientConfig: &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS12},
+	}
 	return s, errors.Join(authorityErr, tokenErr)
 }
 
@@ -77,7 +79,8 @@ func (s *scraper) scrapeMetrics(ctx context.Context, address string) (map[string
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s: %s", request.URL, response.Status)
 	}
-	values, lines := map[string]float64{}, bufio.NewScanner(response.Body)
+	values := map[string]float64{}
+	lines := bufio.NewScanner(response.Body)
 	for lines.Scan() {
 		name, text, _ := strings.Cut(lines.Text(), " ")
 		if value, err := strconv.ParseFloat(text, 64); err == nil {
@@ -104,8 +107,11 @@ func (s *scraper) measureNode(ctx context.Context, address string, duration time
 	return values, err
 }
 
-func printUsage(ctx context.Context, output io.Writer, source *scraper, addresses []string, duration time.Duration) error {
-	nodes, errs := make([]map[string]float64, len(addresses)), make([]error, len(addresses))
+func printUsage(
+	ctx context.Context, output io.Writer, source *scraper, addresses []string, duration time.Duration,
+) error {
+	nodes := make([]map[string]float64, len(addresses))
+	errs := make([]error, len(addresses))
 	var group sync.WaitGroup
 	for index, address := range addresses {
 		group.Go(func() { nodes[index], errs[index] = source.measureNode(ctx, address, duration) })

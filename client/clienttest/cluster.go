@@ -160,7 +160,8 @@ func (c *Cluster) ListValues(log string) []string {
 func (c *Cluster) waitUntil(ctx context.Context, condition func() bool) error {
 	for {
 		c.mutex.Lock()
-		isMet, changed := condition(), c.changed
+		isMet := condition()
+		changed := c.changed
 		c.mutex.Unlock()
 		if isMet {
 			return nil

@@ -41,7 +41,9 @@ func (l *logState) commitPayload(payload []byte) (sequencer.Result, *weirv1.Erro
 	l.lastIndex++
 	result := l.sequencer.Sequence(l.lastIndex, term, payload)
 	if code, failed := outcomeCodes[result.Outcome]; failed {
-		return result, &weirv1.Error{Code: code, Message: result.Outcome.String(), NextOffset: result.Offset, CommitIndex: l.lastIndex}
+		return result, &weirv1.Error{
+			Code: code, Message: result.Outcome.String(), NextOffset: result.Offset, CommitIndex: l.lastIndex,
+		}
 	}
 	return result, nil
 }
@@ -63,7 +65,9 @@ func (l *logState) storeAppend(request *weirv1.StreamAppend) *weirv1.AppendResul
 		l.payload = record.Append(l.payload, record.Record{Key: source.Key, Value: source.Value})
 	}
 	if size := len(l.payload) - headerBytes; size > weirv1.DefaultMaxAppendBytes {
-		return &weirv1.AppendResult{Error: weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "the append's %d bytes exceed the limit", size)}
+		return &weirv1.AppendResult{
+			Error: weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "the append's %d bytes exceed the limit", size),
+		}
 	}
 	result, failure := l.commitPayload(l.payload)
 	if result.Outcome == sequencer.OutcomeStored {
@@ -74,7 +78,9 @@ func (l *logState) storeAppend(request *weirv1.StreamAppend) *weirv1.AppendResul
 			})
 		}
 	}
-	return &weirv1.AppendResult{Offset: result.Offset, Duplicate: result.Outcome == sequencer.OutcomeDuplicate, Error: failure}
+	return &weirv1.AppendResult{
+		Offset: result.Offset, Duplicate: result.Outcome == sequencer.OutcomeDuplicate, Error: failure,
+	}
 }
 
 func (l *logState) getEndOffset() uint64 { return uint64(len(l.records)) }
@@ -96,7 +102,8 @@ func (l *logState) readRecords(request *weirv1.ReadRequest) (*weirv1.ReadRespons
 		}
 	}
 	response := &weirv1.ReadResponse{NextOffset: start, EndOffset: l.getEndOffset(), FirstOffset: l.firstOffset}
-	for size := 0; response.NextOffset < response.EndOffset && size < 1<<20 && len(response.Records) < int(cmp.Or(request.Limit, 1000)); response.NextOffset++ {
+	for size := 0; response.NextOffset < response.EndOffset && size < 1<<20 &&
+		len(response.Records) < int(cmp.Or(request.Limit, 1000)); response.NextOffset++ {
 		stored := l.records[response.NextOffset]
 		response.Records, size = append(response.Records, stored), size+stored.SizeVT()
 	}

@@ -48,7 +48,9 @@ func (n *node) checkLeader(log *logState) *weirv1.Error {
 }
 
 // callLog runs call under the cluster's mutex, as if the node had forwarded it to the leader.
-func callLog[Response any](ctx context.Context, n *node, name string, call func(*logState) (*Response, error)) (*Response, error) {
+func callLog[Response any](
+	ctx context.Context, n *node, name string, call func(*logState) (*Response, error),
+) (*Response, error) {
 	if err := n.waitUntilRunning(ctx); err != nil {
 		return nil, err
 	}
@@ -89,7 +91,8 @@ func (n *node) AppendStream(stream weirv1.LogService_AppendStreamServer) error {
 		if err := stream.Send(&weirv1.AppendStreamResponse{Results: results}); err != nil {
 			return err
 		}
-		request, results = nil, nil
+		request = nil
+		results = nil
 		select {
 		case result := <-lateResults:
 			results = append(results, result)
@@ -100,21 +103,27 @@ func (n *node) AppendStream(stream weirv1.LogService_AppendStreamServer) error {
 	return nil
 }
 
-func (n *node) processAppends(ctx context.Context, requests []*weirv1.StreamAppend, lateResults chan<- *weirv1.AppendResult) (results []*weirv1.AppendResult) {
+func (n *node) processAppends(
+	ctx context.Context, requests []*weirv1.StreamAppend, lateResults chan<- *weirv1.AppendResult,
+) (results []*weirv1.AppendResult) {
 	n.cluster.update(func() {
 		for _, request := range requests {
 			log := n.cluster.logsByID[request.LogId]
 			fault := Fault{Error: n.checkLeader(log)}
-			if fault.Skip = fault.Error != nil; !fault.Skip && n.cluster.interceptor != nil {
+			fault.Skip = fault.Error != nil
+			if !fault.Skip && n.cluster.interceptor != nil {
 				fault = n.cluster.interceptor(log.name, request)
 			}
-			result := &weirv1.AppendResult{Error: weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "the attempt was skipped")}
+			result := &weirv1.AppendResult{
+				Error: weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "the attempt was skipped"),
+			}
 			if fault.Delay {
 				n.cluster.delayed = append(n.cluster.delayed, request)
 			} else if !fault.Skip {
 				result = log.storeAppend(request)
 			}
-			result.RequestId, result.Error = request.RequestId, cmp.Or(fault.Error, result.Error)
+			result.RequestId = request.RequestId
+			result.Error = cmp.Or(fault.Error, result.Error)
 			switch {
 			case fault.DropResult:
 			case fault.ResultDelay > 0:
@@ -160,7 +169,8 @@ func (n *node) Tail(request *weirv1.TailRequest, stream weirv1.LogService_TailSe
 	for {
 		var tailed *logState
 		page, err := callLog(stream.Context(), n, request.Log, func(log *logState) (*weirv1.ReadResponse, error) {
-			if tailed = log; request.LogId != 0 && request.LogId != log.id {
+			tailed = log
+			if request.LogId != 0 && request.LogId != log.id {
 				return nil, newNotFoundError(request.Log)
 			}
 			if redirect := n.checkLeader(log); redirect != nil {
@@ -171,7 +181,9 @@ func (n *node) Tail(request *weirv1.TailRequest, stream weirv1.LogService_TailSe
 		if err != nil {
 			return err
 		}
-		if err := stream.Send(&weirv1.TailResponse{Records: page.Records, NextOffset: page.NextOffset, EndOffset: page.EndOffset}); err != nil {
+		if err := stream.Send(&weirv1.TailResponse{
+			Records: page.Records, NextOffset: page.NextOffset, EndOffset: page.EndOffset,
+		}); err != nil {
 			return err
 		}
 		if len(page.Records) > 0 {
@@ -190,7 +202,8 @@ func (n *node) LookupKey(ctx context.Context, request *weirv1.LookupKeyRequest) 
 	return callLog(ctx, n, request.Log, func(log *logState) (*weirv1.LookupKeyResponse, error) {
 		response := &weirv1.LookupKeyResponse{}
 		for _, stored := range slices.Backward(log.records[log.firstOffset:]) {
-			isSelected := bytes.Equal(stored.Key, request.Key) && (request.BeforeOffset == nil || stored.Offset < *request.BeforeOffset)
+			isSelected := bytes.Equal(stored.Key, request.Key) &&
+				(request.BeforeOffset == nil || stored.Offset < *request.BeforeOffset)
 			if isSelected && len(response.Records) < int(cmp.Or(request.Limit, 100)) {
 				response.Records = append(response.Records, stored)
 			}
@@ -204,8 +217,11 @@ func (n *node) SetCursor(ctx context.Context, request *weirv1.SetCursorRequest) 
 		sequencer.EncodeSetCursor(request.Name, request.Offset))
 }
 
-func (n *node) DeleteCursor(ctx context.Context, request *weirv1.DeleteCursorRequest) (*weirv1.DeleteCursorResponse, error) {
-	return commitCommand[weirv1.DeleteCursorResponse](ctx, n, request.Log, 0, sequencer.EncodeDeleteCursor(request.Name))
+func (n *node) DeleteCursor(
+	ctx context.Context, request *weirv1.DeleteCursorRequest,
+) (*weirv1.DeleteCursorResponse, error) {
+	return commitCommand[weirv1.DeleteCursorResponse](ctx, n, request.Log, 0,
+		sequencer.EncodeDeleteCursor(request.Name))
 }
 
 func commitCommand[Response any](
@@ -231,7 +247,9 @@ func (n *node) GetCursor(ctx context.Context, request *weirv1.GetCursorRequest) 
 	})
 }
 
-func (n *node) ListCursors(ctx context.Context, request *weirv1.ListCursorsRequest) (*weirv1.ListCursorsResponse, error) {
+func (n *node) ListCursors(
+	ctx context.Context, request *weirv1.ListCursorsRequest,
+) (*weirv1.ListCursorsResponse, error) {
 	return callLog(ctx, n, request.Log, func(log *logState) (*weirv1.ListCursorsResponse, error) {
 		response := &weirv1.ListCursorsResponse{}
 		for _, name := range slices.Sorted(maps.Keys(log.sequencer.Cursors())) {
@@ -247,7 +265,9 @@ func (n *node) CreateLogs(_ context.Context, request *weirv1.CreateLogsRequest) 
 }
 
 // DescribeLog names the nodes n1, n2 and so on.
-func (n *node) DescribeLog(ctx context.Context, request *weirv1.DescribeLogRequest) (*weirv1.DescribeLogResponse, error) {
+func (n *node) DescribeLog(
+	ctx context.Context, request *weirv1.DescribeLogRequest,
+) (*weirv1.DescribeLogResponse, error) {
 	return callLog(ctx, n, request.Name, func(log *logState) (*weirv1.DescribeLogResponse, error) {
 		return &weirv1.DescribeLogResponse{
 			Name: log.name, Id: log.id, Leader: fmt.Sprint("n", log.leaderIndex+1),

@@ -70,7 +70,9 @@ func TestHTTPInterface(t *testing.T) {
 			statusCode, body := postRecords(t, node, "orders", conflict)
 			require.Equal(t, http.StatusConflict, statusCode, body)
 		}
-		for path, expectedCount := range map[string]int{"records?from=0&limit=100": 4, "records?from=1&limit=2": 2, "lookup?key=aw==": 4} {
+		for path, expectedCount := range map[string]int{
+			"records?from=0&limit=100": 4, "records?from=1&limit=2": 2, "lookup?key=aw==": 4,
+		} {
 			page, err := node.FetchHTTP(t.Context(), "/v1/logs/orders/"+path)
 			require.NoError(t, err)
 			require.Equal(t, expectedCount, strings.Count(string(page), `"offset"`), "path=%s page=%s", path, page)
@@ -100,7 +102,9 @@ func TestBadInputIsRefusedAndLosesNothing(t *testing.T) {
 	weir.requireFailure("1, 3 or 5", "log", "create", "even", "--replicas", "2")
 	weir.requireFailure("nodes", "log", "create", "wide", "--replicas", "5")
 	weir.requireFailure("unknown command", "log", "remove", "orders")
-	for _, command := range [][]string{{"append"}, {"read"}, {"verify"}, {"log", "describe"}, {"log", "delete", "--yes"}} {
+	for _, command := range [][]string{
+		{"append"}, {"read"}, {"verify"}, {"log", "describe"}, {"log", "delete", "--yes"},
+	} {
 		weir.withStdin("a\n").requireFailure("not found", append(command, "absent")...)
 	}
 	weir.withStdin(strings.Repeat("x", 1<<20+1)+"\n").requireFailure("limit", "append", "orders")
@@ -110,7 +114,9 @@ func TestBadInputIsRefusedAndLosesNothing(t *testing.T) {
 	weir.requireFailure("already", "cluster", "init")
 
 	halfLimitRecord := fmt.Sprintf(`{"value": %q}`, base64.StdEncoding.EncodeToString(make([]byte, 600<<10)))
-	for _, body := range []string{`{"records": []}`, `{"records": [` + halfLimitRecord + `,` + halfLimitRecord + `]}`, `not JSON`} {
+	for _, body := range []string{
+		`{"records": []}`, `{"records": [` + halfLimitRecord + `,` + halfLimitRecord + `]}`, `not JSON`,
+	} {
 		statusCode, response := postRecords(t, node, "orders", body)
 		require.Equal(t, http.StatusBadRequest, statusCode, response)
 	}
@@ -123,10 +129,14 @@ func TestBadInputIsRefusedAndLosesNothing(t *testing.T) {
 		require.NoError(t, connection.Close())
 	}
 
-	serve := []string{"serve", "--name", node.Name, "--address", findFreeAddress(t), "--peer-address", findFreeAddress(t), "--http-address", findFreeAddress(t)}
+	serve := []string{
+		"serve", "--name", node.Name, "--address", findFreeAddress(t), "--peer-address", findFreeAddress(t),
+		"--http-address", findFreeAddress(t),
+	}
 	weir.requireFailure("another process", append(serve, "--data-dir", node.DataDirectory)...)
 	futureDirectory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(futureDirectory, "identity.json"), []byte(`{"format_version": 99}`), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(futureDirectory,
+		"identity.json"), []byte(`{"format_version": 99}`), 0o600))
 	weir.requireFailure("format version 99", append(serve, "--data-dir", futureDirectory)...)
 
 	require.Equal(t, "1\n", weir.withStdin("after\n").requireSuccess("append", "orders"))
@@ -171,11 +181,13 @@ func TestCommandsDivideWorkAtTheNodesLimits(t *testing.T) {
 	for offset := range 12_000 {
 		fmt.Fprintln(&input, offset)
 	}
-	require.Equal(t, input.String(), weir.withStdin(input.String()).requireSuccess("append", "a", "--key", "k", "--expected-offset", "0"))
+	require.Equal(t, input.String(),
+		weir.withStdin(input.String()).requireSuccess("append", "a", "--key", "k", "--expected-offset", "0"))
 	require.Equal(t, input.String(), weir.requireSuccess("read", "a", "--key", "k", "--limit", "20000"))
 
 	weir.withStdin(input.String()).requireFailure("lines 1 to 12000", "append", "a", "--idempotency-key", "atomic")
-	weir.withStdin("stored\n"+strings.Repeat("v", 5000)+"\nnever stored\n").requireFailure("lines 2 to 2", "append", "a")
+	weir.withStdin("stored\n"+strings.Repeat("v", 5000)+"\nnever stored\n").requireFailure("lines 2 to 2", "append",
+		"a")
 	require.Equal(t, "stored\n", weir.requireSuccess("read", "a", "--from", "12000"))
 }
 

@@ -67,7 +67,9 @@ func (r commandRunner) run(arguments ...string) (stdout, stderr string, err erro
 	var stdoutBuffer, stderrBuffer bytes.Buffer
 	command := exec.CommandContext(ctx, binaryPath, arguments...)
 	command.Env = append(os.Environ(), "WEIR_SERVERS="+strings.Join(r.servers, ","))
-	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(r.stdin), &stdoutBuffer, &stderrBuffer
+	command.Stdin = strings.NewReader(r.stdin)
+	command.Stdout = &stdoutBuffer
+	command.Stderr = &stderrBuffer
 	err = command.Run()
 	return stdoutBuffer.String(), stderrBuffer.String(), err
 }
@@ -111,7 +113,8 @@ func (r commandRunner) describeLog(name string) (description logDescription) {
 // postRecords posts body to a log's records and returns the HTTP status and the response's body.
 func postRecords(t *testing.T, node *devcluster.Node, logName, body string) (int, string) {
 	t.Helper()
-	response, err := http.Post("http://"+node.HTTPAddress+"/v1/logs/"+logName+"/records", "application/json", strings.NewReader(body))
+	response, err := http.Post("http://"+node.HTTPAddress+"/v1/logs/"+logName+"/records", "application/json",
+		strings.NewReader(body))
 	require.NoError(t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)

@@ -36,7 +36,8 @@ func startProcess(t *testing.T, arguments ...string) *exec.Cmd {
 func startDev(t *testing.T, directory string) (dev *exec.Cmd, nodes manifest, weir commandRunner) {
 	manifestPath := filepath.Join(directory, "cluster.json")
 	require.NoError(t, os.RemoveAll(manifestPath))
-	dev = startProcess(t, binaryPath, "dev", "--data-dir", directory, "--base-port", "0", "--backlog-limit-bytes", "2MiB")
+	dev = startProcess(t, binaryPath, "dev", "--data-dir", directory, "--base-port", "0", "--backlog-limit-bytes",
+		"2MiB")
 	require.Eventually(t, func() bool {
 		content, err := os.ReadFile(manifestPath)
 		return err == nil && json.Unmarshal(content, &nodes) == nil

@@ -20,7 +20,8 @@ func TestClientWithoutProtoFilesAppendsThroughReflection(t *testing.T) {
 	cluster := startCluster(t, 1)
 	runner := commandRunner{t: t, servers: cluster.Addresses()}
 	runner.requireSuccess("log", "create", "payments", "--replicas=1")
-	connection, err := grpc.NewClient(cluster.Nodes[0].Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	connection, err := grpc.NewClient(cluster.Nodes[0].Address,
+		grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	defer connection.Close()
 	stream, err := reflectionv1.NewServerReflectionClient(connection).ServerReflectionInfo(t.Context())
@@ -53,6 +54,7 @@ func TestClientWithoutProtoFilesAppendsThroughReflection(t *testing.T) {
 	method := descriptor.(protoreflect.MethodDescriptor)
 	request := dynamicpb.NewMessage(method.Input())
 	require.NoError(t, protojson.Unmarshal([]byte(`{"log": "payments", "records": [{"value": "aGVsbG8="}]}`), request))
-	require.NoError(t, connection.Invoke(t.Context(), "/weir.v1.LogService/Append", request, dynamicpb.NewMessage(method.Output())))
+	require.NoError(t,
+		connection.Invoke(t.Context(), "/weir.v1.LogService/Append", request, dynamicpb.NewMessage(method.Output())))
 	require.Equal(t, "hello\n", runner.requireSuccess("read", "payments"))
 }

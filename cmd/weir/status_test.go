@@ -16,7 +16,8 @@ import (
 func startLoad(t *testing.T, servers []string, logName string, interval time.Duration) {
 	cluster, err := client.New(servers)
 	require.NoError(t, err)
-	batch, stopped := client.Batch{Records: []client.Record{{Value: make([]byte, 64<<10)}}}, make(chan struct{})
+	batch := client.Batch{Records: []client.Record{{Value: make([]byte, 64<<10)}}}
+	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
 		for t.Context().Err() == nil {
@@ -52,7 +53,10 @@ func TestStatusExplainsEachFault(t *testing.T) {
 		{"n3", "--fsync-delay=80ms", `\(fsync\): n3 is slow` + allLogs, false},
 		{"n3", "--apply-rate=1KiB --log=busy", `warning \(apply\): n3 is slow on 1 of its 2 logs` + busyLog, false},
 		{"n3", "--disk-full", `warning \(disk-space\): n3 has 0 B` + allLogs, false},
-		{"n3", "--drop-from=n1,n2 --drop-to=n1,n2", `Problems:\n +warning \(network\): n3 has no working link with n\d, n\d` + allLogs, false},
+		{
+			"n3", "--drop-from=n1,n2 --drop-to=n1,n2",
+			`Problems:\n +warning \(network\): n3 has no working link with n\d, n\d` + allLogs, false,
+		},
 		{"n2 n3", "--disk-full", `critical \((unwritable|unavailable)\)`, true},
 		{"n1 n2 n3", "--disk-full", `critical \(unwritable\): 2 of 2 logs` + allLogs, true},
 		{"n2 n3", "--fsync-delay=5s", `2 unavailable(?s:.*)\(fsync\): n2(?s:.*)\(fsync\): n3`, true},

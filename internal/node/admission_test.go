@@ -21,7 +21,8 @@ func (s collectingSink) CompleteAppends(results []AppendResult) {
 func TestStalledShardRefusesAppendsWithoutEncodingThem(t *testing.T) {
 	c := startTestCluster(t)
 	leader := c.nodes[c.appendRecords(0, 1, 10)]
-	stalled, resumed := make(chan struct{}), make(chan struct{})
+	stalled := make(chan struct{})
+	resumed := make(chan struct{})
 	leader.FindReplica(testLog).Post(func(*replica.Replica) { close(stalled); <-resumed })
 	<-stalled
 	appends := make([]Append, 1000)

@@ -21,8 +21,8 @@ func (n *Node) ListUnhostedLogs() []ids.LogID {
 	return slices.DeleteFunc(n.engine.ListClosedLogs(), func(log ids.LogID) bool { return n.findHostedID(log) != 0 })
 }
 
-// ArchiveReplicas stops the replicas of origins, and then moves the records of each to an archive and deletes it. Such a
-// replica never starts again, even if the node did not host it. The result has the errors by log: those replicas
+// ArchiveReplicas stops the replicas of origins, and then moves the records of each to an archive and deletes it. Such
+// a replica never starts again, even if the node did not host it. The result has the errors by log: those replicas
 // stay stopped, and the call must be repeated for them.
 func (n *Node) ArchiveReplicas(origins []archive.Origin) map[ids.LogID]error {
 	n.lifecycleMutex.Lock()

@@ -36,7 +36,8 @@ func startTestCluster(t *testing.T) *testCluster {
 	for id := ids.NodeID(1); id <= 3; id++ {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		listeners, peers[id] = append(listeners, listener), listener.Addr().String()
+		listeners = append(listeners, listener)
+		peers[id] = listener.Addr().String()
 		c.voters = append(c.voters, ids.NewReplicaID(id, uint32(id)))
 		c.configs[id] = Config{
 			NodeID: id, Directory: t.TempDir(), PeerAddress: peers[id], Peers: peers, FaultInjection: true,
@@ -61,7 +62,9 @@ func (c *testCluster) startNode(id ids.NodeID) {
 	n, err := Open(c.configs[id])
 	require.NoError(c.t, err)
 	c.nodes[id] = n
-	require.NoError(c.t, n.CreateReplicas([]ReplicaSpec{{Log: testLog, Replica: c.voters[id-1], InitialVoters: c.voters}}))
+	require.NoError(c.t, n.CreateReplicas([]ReplicaSpec{
+		{Log: testLog, Replica: c.voters[id-1], InitialVoters: c.voters},
+	}))
 }
 
 func (c *testCluster) stopNode(id ids.NodeID) {
@@ -77,7 +80,8 @@ func (c *testCluster) callLeader(call func(ctx context.Context, n *Node) error) 
 		for id, n := range c.nodes {
 			err := call(ctx, n)
 			_, isNotLeader := errors.AsType[*NotLeaderError](err)
-			if code := extractCode(err); !isNotLeader && code != weirv1.ErrorCode_ERROR_CODE_BUSY && code != weirv1.ErrorCode_ERROR_CODE_TIMEOUT {
+			if code := extractCode(err); !isNotLeader && code != weirv1.ErrorCode_ERROR_CODE_BUSY &&
+				code != weirv1.ErrorCode_ERROR_CODE_TIMEOUT {
 				return id, err
 			}
 		}
@@ -88,13 +92,18 @@ func (c *testCluster) callLeader(call func(ctx context.Context, n *Node) error) 
 func extractCode(err error) weirv1.ErrorCode { return weirv1.ExtractError(err).GetCode() }
 
 func createRecord(offset uint64, valueBytes int) *weirv1.Record {
-	return &weirv1.Record{Key: fmt.Appendf(nil, "key-%d", offset%3), Value: fmt.Appendf(nil, "%0*d", valueBytes, offset)}
+	return &weirv1.Record{
+		Key: fmt.Appendf(nil, "key-%d", offset%3), Value: fmt.Appendf(nil, "%0*d", valueBytes, offset),
+	}
 }
 
 // appendRecords stores createRecord(offset) at each offset in [first, end), and returns the last leader.
 func (c *testCluster) appendRecords(first, end uint64, valueBytes int) (leader ids.NodeID) {
 	for offset := first; offset < end; offset++ {
-		request := Append{Log: testLog, Records: []*weirv1.Record{createRecord(offset, valueBytes)}, IdempotencyKey: fmt.Sprint(offset)}
+		request := Append{
+			Log: testLog, Records: []*weirv1.Record{createRecord(offset, valueBytes)},
+			IdempotencyKey: fmt.Sprint(offset),
+		}
 		var result AppendResult
 		var err error
 		leader, err = c.callLeader(func(ctx context.Context, n *Node) (err error) {
@@ -108,7 +117,8 @@ func (c *testCluster) appendRecords(first, end uint64, valueBytes int) (leader i
 }
 
 func (c *testCluster) read(request ReadRequest) (result ReadResult) {
-	request.Log, request.Linearizable = testLog, true
+	request.Log = testLog
+	request.Linearizable = true
 	_, err := c.callLeader(func(ctx context.Context, n *Node) (err error) {
 		result, err = n.Read(ctx, request)
 		return err

@@ -9,7 +9,8 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
-var errFaultsDisabled = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, "the node runs without --fault-injection")
+var errFaultsDisabled = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
+	"the node runs without --fault-injection")
 
 // Faults is a change of the injected faults. A nil field keeps its value, and a rate of 0 removes the limit.
 type Faults struct {
@@ -42,10 +43,12 @@ func (n *Node) SetFaults(faults Faults) error {
 	}
 	n.faultFS.SetFaults(disk)
 	if faults.ApplyBytesPerSecond != nil {
-		n.applyThrottle.BytesPerSecond, n.applyThrottle.Log = float64(*faults.ApplyBytesPerSecond), faults.ApplyLog
+		n.applyThrottle.BytesPerSecond = float64(*faults.ApplyBytesPerSecond)
+		n.applyThrottle.Log = faults.ApplyLog
 	}
 	if faults.ApplyEntriesPerSecond != nil {
-		n.applyThrottle.EntriesPerSecond, n.applyThrottle.Log = float64(*faults.ApplyEntriesPerSecond), faults.ApplyLog
+		n.applyThrottle.EntriesPerSecond = float64(*faults.ApplyEntriesPerSecond)
+		n.applyThrottle.Log = faults.ApplyLog
 	}
 	n.engine.SetThrottle(n.applyThrottle)
 	if faults.ClockOffset != nil {

@@ -53,7 +53,7 @@ func (n *Node) publishHealth(table health.Table) {
 			"fsync_delay", local.FsyncDelay, "apply_delay", local.ApplyDelay)
 	}
 	for node, report := range table {
-		if report.State == health.Failed || node == self && report.State == health.Degraded {
+		if report.State == health.Failed || (node == self && report.State == health.Degraded) {
 			n.PostPeerEvent(self)
 			return
 		}

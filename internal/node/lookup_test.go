@@ -23,7 +23,10 @@ func TestLookupKeyPagesThroughTheUnappliedEntries(t *testing.T) {
 		require.NoError(t, n.SetFaults(Faults{ApplyBytesPerSecond: new(uint64(1))}))
 	}
 	for offset := uint64(appliedCount); offset < recordCount; offset += 2 {
-		request := Append{Log: testLog, Records: []*weirv1.Record{createRecord(offset, 10), createRecord(offset+1, 10)}, IdempotencyKey: string(createRecord(offset, 10).Value)}
+		request := Append{
+			Log: testLog, Records: []*weirv1.Record{createRecord(offset, 10), createRecord(offset+1, 10)},
+			IdempotencyKey: string(createRecord(offset, 10).Value),
+		}
 		_, err := c.callLeader(func(ctx context.Context, n *Node) error {
 			_, err := n.Append(ctx, request)
 			return err

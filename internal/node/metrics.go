@@ -24,7 +24,9 @@ func newMetrics(n *Node) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	newHistogram := func(name, help string) prometheus.Histogram {
-		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(125e-6, 2, 16)})
+		return factory.NewHistogram(prometheus.HistogramOpts{
+			Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(125e-6, 2, 16),
+		})
 	}
 	addGauge := func(name, help string, read func() int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
@@ -37,19 +39,34 @@ func newMetrics(n *Node) *metrics {
 		func() int64 { return n.pool.Backlog().Bytes })
 	registerAdmissionMetrics(factory, n.admission)
 	addGauge("weir_wal_size_bytes", "Disk space of the write-ahead log.", func() int64 { return n.wal.SizeBytes() })
-	addGauge("weir_memory_budget_percent", "Share of the entry cache, the write buffer and admission that is in force. Below 100, memory is short.", n.budgetPercent.Load)
+	addGauge("weir_memory_budget_percent",
+		"Share of the entry cache, the write buffer and admission that is in force. Below 100, memory is short.", n.budgetPercent.Load)
 	addGauge("weir_entry_cache_bytes", "Entry payloads in memory.", n.ComputeCacheBytes)
-	addGauge("weir_packet_loss_percent", "Share of recent TCP segments to most peers that were retransmissions.", n.packetLossPercent.Load)
+	addGauge("weir_packet_loss_percent", "Share of recent TCP segments to most peers that were retransmissions.",
+		n.packetLossPercent.Load)
 	addGauge("weir_disk_free_bytes", "Free space of the data directory's file system.", n.diskFreeBytes.Load)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "weir_wal_fsync_delay_seconds", Help: "Recent fsync time of the write-ahead log, including an fsync that has not returned."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "weir_wal_fsync_delay_seconds",
+		Help: "Recent fsync time of the write-ahead log, including an fsync that has not returned.",
+	},
 		func() float64 { return n.wal.SyncDelay().Seconds() })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "weir_apply_delay_seconds", Help: "Time that committed entries wait for apply."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "weir_apply_delay_seconds", Help: "Time that committed entries wait for apply.",
+	},
 		func() float64 { return n.engine.Delay().Seconds() })
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "weir_snapshot_received_bytes_total", Help: "Bytes received by snapshot transfers."},
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "weir_snapshot_received_bytes_total", Help: "Bytes received by snapshot transfers.",
+	},
 		func() float64 { return float64(n.snapshots.Stats().ReceivedBytes) })
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "weir_peer_dropped_frames_total", Help: "Frames for peers that a full queue or a broken connection discarded."},
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "weir_peer_dropped_frames_total",
+		Help: "Frames for peers that a full queue or a broken connection discarded.",
+	},
 		func() float64 { return float64(n.transport.Stats().DroppedFrames) })
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "weir_peer_link_resets_total", Help: "Times that messages between the node and a peer may have been lost."},
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "weir_peer_link_resets_total",
+		Help: "Times that messages between the node and a peer may have been lost.",
+	},
 		func() float64 { return float64(n.transport.Stats().LinkResets) })
 	addStateGauge := func(name, help string, read func(credit.Resource) int64) {
 		for resource, state := range credit.StateNames {
@@ -66,17 +83,24 @@ func newMetrics(n *Node) *metrics {
 	return &metrics{
 		registry: registry,
 		shards: shard.Metrics{
-			Pauses:             newCounter("weir_replica_pauses_total", "Times that a replica on the node stopped replicating and needed a snapshot."),
+			Pauses: newCounter("weir_replica_pauses_total",
+				"Times that a replica on the node stopped replicating and needed a snapshot."),
 			SnapshotsInstalled: newCounter("weir_snapshots_installed_total", "Snapshots installed on the node."),
 			Elections:          newCounter("weir_elections_total", "Campaigns after a suspected failure."),
-			LeaderTransfers:    newCounter("weir_leader_transfers_total", "Leadership transfers that the node's leaders began."),
-			AppendsBusy:        newCounter("weir_appends_busy_total", "Appends refused by flow control."),
-			AppendsTimedOut:    newCounter("weir_appends_timed_out_total", "Appends that ended with an unknown outcome."),
-			AppendSeconds:      newHistogram("weir_append_duration_seconds", "Time from the arrival of an append at its leader to its commit."),
+			LeaderTransfers: newCounter("weir_leader_transfers_total",
+				"Leadership transfers that the node's leaders began."),
+			AppendsBusy: newCounter("weir_appends_busy_total", "Appends refused by flow control."),
+			AppendsTimedOut: newCounter("weir_appends_timed_out_total",
+				"Appends that ended with an unknown outcome."),
+			AppendSeconds: newHistogram("weir_append_duration_seconds",
+				"Time from the arrival of an append at its leader to its commit."),
 		},
-		repairedBytes: newCounter("weir_store_repaired_bytes_total", "Damaged stored bytes rewritten from other replicas."),
-		scrubFailures: newCounter("weir_store_scrub_failures_total", "Replicas whose stored bytes could not be verified or repaired."),
-		fsyncSeconds:  newHistogram("weir_wal_fsync_duration_seconds", "Duration of a group commit of the write-ahead log."),
+		repairedBytes: newCounter("weir_store_repaired_bytes_total",
+			"Damaged stored bytes rewritten from other replicas."),
+		scrubFailures: newCounter("weir_store_scrub_failures_total",
+			"Replicas whose stored bytes could not be verified or repaired."),
+		fsyncSeconds: newHistogram("weir_wal_fsync_duration_seconds",
+			"Duration of a group commit of the write-ahead log."),
 	}
 }
 

@@ -10,7 +10,9 @@ import (
 func registerDiskMetrics(factory promauto.Factory, disk *iosched.Scheduler) {
 	addClassCounter := func(name, help string, read func(iosched.ClassStats) float64) {
 		for class := range iosched.ClassCount {
-			options := prometheus.CounterOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{"class": class.String()}}
+			options := prometheus.CounterOpts{
+				Name: name, Help: help, ConstLabels: prometheus.Labels{"class": class.String()},
+			}
 			factory.NewCounterFunc(options, func() float64 { return read(disk.Stats().Classes[class]) })
 		}
 	}

@@ -133,10 +133,11 @@ func Open(config Config) (*Node, error) {
 }
 
 func (n *Node) openStorage() (witnesses []byte, err error) {
-	walDirectory, storeDirectory := filepath.Join(n.config.Directory, "wal"), filepath.Join(n.config.Directory, "store")
+	walDirectory := filepath.Join(n.config.Directory, "wal")
+	storeDirectory := filepath.Join(n.config.Directory, "store")
 	// The WAL is durable before the store's directory is created. wal.Open would start an empty one.
 	if _, err := n.fileSystem.Stat(storeDirectory); err == nil {
-		if files, err := n.fileSystem.List(walDirectory); errors.Is(err, fs.ErrNotExist) || err == nil && len(files) == 0 {
+		if files, err := n.fileSystem.List(walDirectory); errors.Is(err, fs.ErrNotExist) || (err == nil && len(files) == 0) {
 			return nil, fmt.Errorf("%w: %s is missing or empty", ErrStateLost, walDirectory)
 		}
 	}

@@ -75,7 +75,8 @@ func TestSlowFollowerRecoversBySnapshot(t *testing.T) {
 func TestOldCopyOfDirectoryReportsStateLoss(t *testing.T) {
 	c := startTestCluster(t)
 	id := c.appendRecords(0, 5, 10)
-	directory, backup := c.configs[id].Directory, t.TempDir()
+	directory := c.configs[id].Directory
+	backup := t.TempDir()
 	c.stopNode(id)
 	require.NoError(t, os.CopyFS(backup, os.DirFS(directory)))
 	c.startNode(id)

@@ -37,8 +37,8 @@ func (n *Node) findRecovery(log ids.LogID) *RecoveryStatus {
 	return status
 }
 
-// IsRollbackPossible reports whether the directory may be an old copy. It becomes false, durably, after ConfirmReplicas,
-// once each replica has taken part in a unanimous election or has been deleted.
+// IsRollbackPossible reports whether the directory may be an old copy. It becomes false, durably, after
+// ConfirmReplicas, once each replica has taken part in a unanimous election or has been deleted.
 func (n *Node) IsRollbackPossible() bool { return n.isRollbackPossible.Load() }
 
 // ConfirmReplicas states that CreateReplicas has been given every replica that was placed on the node before

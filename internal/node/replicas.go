@@ -48,7 +48,8 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 	n.lifecycleMutex.Lock()
 	defer n.lifecycleMutex.Unlock()
 	var errs []error
-	started, startCount := make(chan error, len(specs)), 0
+	started := make(chan error, len(specs))
+	startCount := 0
 	for _, spec := range specs {
 		if id := n.findHostedID(spec.Log); id != 0 && id != spec.Replica {
 			if err := n.deleteReplica(spec.Log); err != nil {
@@ -126,7 +127,8 @@ func (n *Node) buildReplicaConfig(spec ReplicaSpec) (replica.Config, error) {
 	if state == nil {
 		return config, nil
 	}
-	config.HardState, config.Entries = state.HardState, state.Entries
+	config.HardState = state.HardState
+	config.Entries = state.Entries
 	config.VoteFloor = raft.Position{Term: state.VoteFloor.Term, Index: state.VoteFloor.Index}
 	var err error
 	if state.Checkpoint != nil {

@@ -108,7 +108,7 @@ func (n *Node) repairRecords(ctx context.Context, log ids.LogID, class iosched.C
 		return n.snapshots.FetchChunk(ctx, log, sources, from)
 	})
 	n.metrics.repairedBytes.Add(float64(repairedBytes))
-	if errors.Is(err, engine.ErrUnknownLog) || errors.Is(err, store.ErrTrimmed) && !errors.Is(err, store.ErrCorrupt) {
+	if errors.Is(err, engine.ErrUnknownLog) || (errors.Is(err, store.ErrTrimmed) && !errors.Is(err, store.ErrCorrupt)) {
 		return nil
 	}
 	return err

@@ -59,7 +59,9 @@ func TestUnreadableIdempotencyKeysStopOnlyTheirReplica(t *testing.T) {
 	n, err := Open(c.configs[id])
 	require.NoError(t, err)
 	c.nodes[id] = n
-	require.NoError(t, n.CreateReplicas([]ReplicaSpec{{Log: testLog, Replica: c.voters[id-1], InitialVoters: c.voters}}))
+	require.NoError(t, n.CreateReplicas([]ReplicaSpec{
+		{Log: testLog, Replica: c.voters[id-1], InitialVoters: c.voters},
+	}))
 	require.Equal(t, []ids.LogID{testLog}, n.ListDamagedLogs())
 	require.Empty(t, n.ReplicaStatuses())
 	require.NoError(t, n.RemoveOrphans())
@@ -85,7 +87,9 @@ func TestReplicaWithoutStateInOldCopyIsSuspect(t *testing.T) {
 
 	require.NoError(t, n.CreateReplicas([]ReplicaSpec{{Log: testLog + 1, Replica: ids.NewReplicaID(1, 4)}}))
 	require.True(t, n.ReplicaStatuses(testLog + 1)[0].IsRollbackPossible)
-	require.NoError(t, n.CreateReplicas([]ReplicaSpec{{Log: testLog + 1, Replica: ids.NewReplicaID(1, 5), IsNew: true}}))
+	require.NoError(t, n.CreateReplicas([]ReplicaSpec{
+		{Log: testLog + 1, Replica: ids.NewReplicaID(1, 5), IsNew: true},
+	}))
 	n.ConfirmReplicas()
 	n.maybeClearRollbackMark()
 	require.False(t, n.IsRollbackPossible())

@@ -43,7 +43,8 @@ func (n *Node) ReplicaStatuses(logs ...ids.LogID) []ReplicaStatus {
 	for i := range statuses {
 		status := &statuses[i]
 		if applied, err := n.engine.Status(status.Log); err == nil {
-			status.StoredBytes, status.StreamEndByte = applied.StoredBytes, applied.EndByte
+			status.StoredBytes = applied.StoredBytes
+			status.StreamEndByte = applied.EndByte
 		}
 		status.Recovery = n.findRecovery(status.Log)
 	}
@@ -64,7 +65,8 @@ func (n *Node) ComputeHash(ctx context.Context, log ids.LogID, appliedIndex, end
 		select {
 		case <-time.After(applyPollInterval):
 		case <-ctx.Done():
-			return nil, fmt.Errorf("replica has applied index=%d, expected %d: %w", applied.AppliedIndex, appliedIndex, ctx.Err())
+			return nil, fmt.Errorf("replica has applied index=%d, expected %d: %w",
+				applied.AppliedIndex, appliedIndex, ctx.Err())
 		}
 	}
 	hash, err := n.engine.ComputeHash(ctx, log, endOffset)

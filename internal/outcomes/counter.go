@@ -32,7 +32,8 @@ func computeBucketEnd(index int) time.Duration {
 	return time.Duration(index-shift*bucketsPerDoubling+1) << shift * time.Microsecond
 }
 
-// Counter counts outcomes. It is safe for concurrent use, and an acknowledgement takes no lock. The zero value is ready.
+// Counter counts outcomes. It is safe for concurrent use, and an acknowledgement takes no lock. The zero value is
+// ready.
 type Counter struct {
 	latencyCounts [BucketCount]atomic.Uint64
 

@@ -149,7 +149,8 @@ func (it *Iterator) Next() bool {
 	rest = headers
 	for range 2 * headerCount {
 		var ok bool
-		if _, rest, ok = cutField(rest); !ok {
+		_, rest, ok = cutField(rest)
+		if !ok {
 			return it.setMalformed()
 		}
 	}

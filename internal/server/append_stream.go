@@ -42,10 +42,12 @@ const (
 )
 
 var (
-	errInvalidLogID = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "log_id is not the ID of a user log; get it from GetRoutes")
+	errInvalidLogID = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID,
+		"log_id is not the ID of a user log; get it from GetRoutes")
 	errLogDeleted   = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "the log with this log_id was deleted")
 	errForeignLog   = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "this log_id belongs to another cluster")
-	errAppendDenied = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "the token lacks the append right on this log")
+	errAppendDenied = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+		"the token lacks the append right on this log")
 )
 
 // appendStream is the state of one AppendStream call. It is the node.AppendSink of its appends.
@@ -85,7 +87,9 @@ type responseStorage struct {
 
 var responseStorages = sync.Pool{New: func() any { return new(responseStorage) }}
 
-func (s *logService) AppendStream(stream grpc.BidiStreamingServer[weirv1.AppendStreamRequest, weirv1.AppendStreamResponse]) error {
+func (s *logService) AppendStream(
+	stream grpc.BidiStreamingServer[weirv1.AppendStreamRequest, weirv1.AppendStreamResponse],
+) error {
 	call := &appendStream{
 		service:        s,
 		caller:         s.guard.GetCaller(stream.Context()),
@@ -157,7 +161,8 @@ func (a *appendStream) receiveAppends() error {
 		if requestBytes == 0 {
 			a.wakeSender()
 		}
-		if batch, err = a.submitRequest(ctx, &decoder, batch); err != nil {
+		batch, err = a.submitRequest(ctx, &decoder, batch)
+		if err != nil {
 			return err
 		}
 		a.connection.ReleaseMessage(requestBytes)
@@ -165,7 +170,9 @@ func (a *appendStream) receiveAppends() error {
 }
 
 // submitRequest submits the appends that decoder has received. It uses batch as submitAppends does.
-func (a *appendStream) submitRequest(ctx context.Context, decoder *weirv1.AppendDecoder, batch []node.Append) ([]node.Append, error) {
+func (a *appendStream) submitRequest(
+	ctx context.Context, decoder *weirv1.AppendDecoder, batch []node.Append,
+) ([]node.Append, error) {
 	if err := a.acquireDecodingSlot(ctx); err != nil {
 		return nil, err
 	}
@@ -273,7 +280,8 @@ func (a *appendStream) releaseDecodingSlot() { <-a.service.decodingSlots }
 // submitAppends hands appends to the node. It uses batch as scratch space and returns it for reuse.
 func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []node.Append) []node.Append {
 	localNode := a.service.localNode()
-	state, canAppendToAll := a.service.cluster.Catalog(), a.caller.HasRight(catalog.RightAppend, "")
+	state := a.service.cluster.Catalog()
+	canAppendToAll := a.caller.HasRight(catalog.RightAppend, "")
 	nowMs := a.service.clock.readMilliseconds()
 	revocationErr := a.caller.CheckRevocation(state)
 	for _, request := range appends {
@@ -413,7 +421,10 @@ func (a *appendStream) sendResults(results []node.AppendResult) error {
 	storage.response.Results = storage.response.Results[:0]
 	for index, result := range results {
 		message := &storage.results[index]
-		message.RequestId, message.Offset, message.Duplicate, message.Error = result.RequestID, result.Offset, result.Duplicate, nil
+		message.RequestId = result.RequestID
+		message.Offset = result.Offset
+		message.Duplicate = result.Duplicate
+		message.Error = nil
 		if result.Err != nil {
 			message.Error = convertError(a.service.cluster.Catalog(), result.Err)
 		}
@@ -426,7 +437,7 @@ func (a *appendStream) sendResults(results []node.AppendResult) error {
 	storage.response.AnswersProbe = a.hasProbe.Swap(false)
 	storage.response.LedLogIds = a.takeLedLogIDs()
 	localNode := a.service.localNode()
-	storage.response.IsOverloaded = a.connection.TakePauseFlag() || localNode != nil && localNode.IsOverloaded()
+	storage.response.IsOverloaded = a.connection.TakePauseFlag() || (localNode != nil && localNode.IsOverloaded())
 	a.hasResponded.Store(true)
 	return a.stream.Send(&storage.response)
 }

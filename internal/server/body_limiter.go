@@ -30,10 +30,13 @@ func newBodyLimiter(maxAppendBytes int, budgetBytes int64) *bodyLimiter {
 
 // admitBody returns the request's body and a function that the caller runs once it has answered. It fails
 // with INVALID above the size limit, and with BUSY while the budget is exhausted.
-func (l *bodyLimiter) admitBody(writer http.ResponseWriter, request *http.Request) (body io.Reader, release func(), err error) {
+func (l *bodyLimiter) admitBody(
+	writer http.ResponseWriter, request *http.Request,
+) (body io.Reader, release func(), err error) {
 	sizeBytes := request.ContentLength
 	if sizeBytes > l.limitBytes {
-		return nil, nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "request body has %d bytes, the limit is %d", sizeBytes, l.limitBytes)
+		return nil, nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID,
+			"request body has %d bytes, the limit is %d", sizeBytes, l.limitBytes)
 	}
 	body = http.MaxBytesReader(writer, request.Body, l.limitBytes)
 	if sizeBytes < 0 {

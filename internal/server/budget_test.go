@@ -17,7 +17,8 @@ const waitTimeout, waitInterval = 30 * time.Second, 5 * time.Millisecond
 
 // dialWithSmallWindow returns a connection that buffers only 64 KiB for each stream.
 func dialWithSmallWindow(t *testing.T, f *fixture) *grpc.ClientConn {
-	connection, err := grpc.NewClient(f.state.Node(1).Address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+	connection, err := grpc.NewClient(f.state.Node(1).Address, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithStaticStreamWindowSize(64<<10))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	return connection
@@ -34,7 +35,8 @@ func TestStuckTailReadersHoldBoundedMemory(t *testing.T) {
 	const readerCount = 1000
 	f := newFixture(t)
 	appendValues(t, f, 500, 4<<10)
-	connection, budget := dialWithSmallWindow(t, f), f.members[1].server.responses
+	connection := dialWithSmallWindow(t, f)
+	budget := f.members[1].server.responses
 	for range readerCount {
 		stream, err := weirv1.NewLogServiceClient(connection).Tail(t.Context(), &weirv1.TailRequest{Log: testLogName})
 		require.NoError(t, err)
@@ -54,7 +56,8 @@ func TestStuckTailReadersHoldBoundedMemory(t *testing.T) {
 func TestUnreceivedUnaryResponsesOfLargeRecordsAreBounded(t *testing.T) {
 	f := newFixture(t)
 	appendValues(t, f, 1, 512<<10)
-	connection, budget := dialWithSmallWindow(t, f), f.members[1].server.responses
+	connection := dialWithSmallWindow(t, f)
+	budget := f.members[1].server.responses
 	for range 100 {
 		stream, err := connection.NewStream(t.Context(), &grpc.StreamDesc{}, weirv1.LogService_Read_FullMethodName)
 		require.NoError(t, err)
@@ -80,7 +83,9 @@ func TestFinishedCallsReleaseTheirReceivedBytes(t *testing.T) {
 	for range requestCount {
 		_, err := f.members[2].client.Append(t.Context(), request)
 		requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, err)
-		require.NoError(t, stream.Send(&weirv1.AppendStreamRequest{Appends: []*weirv1.StreamAppend{{Records: request.Records}}}))
+		require.NoError(t, stream.Send(&weirv1.AppendStreamRequest{
+			Appends: []*weirv1.StreamAppend{{Records: request.Records}},
+		}))
 	}
 	for resultCount := 0; resultCount < requestCount; {
 		response, err := stream.Recv()
@@ -92,7 +97,8 @@ func TestFinishedCallsReleaseTheirReceivedBytes(t *testing.T) {
 func TestOnlyTailsThatAreBehindWaitForACatchUpSlot(t *testing.T) {
 	f := newFixture(t)
 	appendValues(t, f, 4, firstTailBytes)
-	client, slots := f.members[1].client, f.members[1].server.logs.catchUpSlots
+	client := f.members[1].client
+	slots := f.members[1].server.logs.catchUpSlots
 	for range cap(slots) {
 		slots <- struct{}{}
 	}
@@ -109,7 +115,8 @@ func TestOnlyTailsThatAreBehindWaitForACatchUpSlot(t *testing.T) {
 		}()
 		return offsets
 	}
-	behind, current := openTail(0), openTail(4)
+	behind := openTail(0)
+	current := openTail(4)
 	require.Zero(t, <-behind)
 	appendValues(t, f, 1, 1)
 	require.Equal(t, uint64(4), <-current)

@@ -60,7 +60,9 @@ func runCursorUpdate[Response any](
 	return forward.UpdateCursor(ctx, s.forwarder, call, token)
 }
 
-func (s *logService) ListCursors(ctx context.Context, request *weirv1.ListCursorsRequest) (*weirv1.ListCursorsResponse, error) {
+func (s *logService) ListCursors(
+	ctx context.Context, request *weirv1.ListCursorsRequest,
+) (*weirv1.ListCursorsResponse, error) {
 	callLocal := func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.ListCursorsResponse, error) {
 		cursors, err := localNode.ListCursors(ctx, log)
 		return &weirv1.ListCursorsResponse{Cursors: cursors}, err
@@ -68,7 +70,9 @@ func (s *logService) ListCursors(ctx context.Context, request *weirv1.ListCursor
 	return readFromLeader(ctx, s, newLeaderCall(s, weirv1.LogServiceClient.ListCursors, request, callLocal))
 }
 
-func (s *logService) GetCursor(ctx context.Context, request *weirv1.GetCursorRequest) (*weirv1.GetCursorResponse, error) {
+func (s *logService) GetCursor(
+	ctx context.Context, request *weirv1.GetCursorRequest,
+) (*weirv1.GetCursorResponse, error) {
 	list, err := s.ListCursors(ctx, &weirv1.ListCursorsRequest{Log: request.Log})
 	if err != nil {
 		return nil, err
@@ -77,7 +81,8 @@ func (s *logService) GetCursor(ctx context.Context, request *weirv1.GetCursorReq
 		return strings.Compare(cursor.Name, name)
 	})
 	if !isFound {
-		return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "cursor %q of log %q not found", request.Name, request.Log)
+		return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "cursor %q of log %q not found",
+			request.Name, request.Log)
 	}
 	return &weirv1.GetCursorResponse{Cursor: list.Cursors[index]}, nil
 }

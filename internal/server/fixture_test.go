@@ -72,9 +72,13 @@ func newFixture(t *testing.T) *fixture {
 	delta := &catalog.Delta{PutLogs: []catalog.Log{catalog.NewLog(testLogID, testLogName, []ids.NodeID{1, 2, 3})}}
 	var startFunctions []func()
 	for id := ids.NodeID(1); id <= 4; id++ {
-		grpcListener, httpListener := listenOnLoopback(t), listenOnLoopback(t)
-		delta.PutNodes = append(delta.PutNodes, catalog.Node{ID: id, Name: fmt.Sprintf("n%d", id), Address: grpcListener.Addr().String()})
-		connection, err := grpc.NewClient(grpcListener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+		grpcListener := listenOnLoopback(t)
+		httpListener := listenOnLoopback(t)
+		delta.PutNodes = append(delta.PutNodes, catalog.Node{
+			ID: id, Name: fmt.Sprintf("n%d", id), Address: grpcListener.Addr().String(),
+		})
+		connection, err := grpc.NewClient(grpcListener.Addr().String(),
+			grpc.WithTransportCredentials(insecure.NewCredentials()))
 		require.NoError(t, err)
 		member := &fakeMember{
 			fixture: f, id: id, connection: connection, client: weirv1.NewLogServiceClient(connection),
@@ -182,7 +186,8 @@ func (f *fixture) checkSequence(producer *weirv1.Producer) error {
 		return nil
 	}
 	code := weirv1.ErrorCode_ERROR_CODE_SEQUENCE_GAP
-	if f.registrationCount++; f.registrationCount <= len(f.registrationErrors) {
+	f.registrationCount++
+	if f.registrationCount <= len(f.registrationErrors) {
 		code = f.registrationErrors[f.registrationCount-1]
 	}
 	return weirv1.Errorf(code, "registration")
@@ -195,7 +200,8 @@ func (m *fakeMember) Append(ctx context.Context, request node.Append) (node.Appe
 	}
 	f := m.fixture
 	// A registration is answered even by a frozen member, so that a test's fault meets an attempt that can be stored.
-	if result.Err = f.checkSequence(request.Producer); result.Err != nil {
+	result.Err = f.checkSequence(request.Producer)
+	if result.Err != nil {
 		return result, result.Err
 	}
 	defer m.waitWhileFrozen(ctx)
@@ -204,20 +210,25 @@ func (m *fakeMember) Append(ctx context.Context, request node.Append) (node.Appe
 	f.appendCount++
 	f.authorization = metadata.ValueFromIncomingContext(ctx, "authorization")
 	if f.interceptAppend != nil {
-		if result.Err = f.interceptAppend(request); result.Err != nil {
+		result.Err = f.interceptAppend(request)
+		if result.Err != nil {
 			return result, result.Err
 		}
 	}
 	if producer := request.Producer; producer.GetId() != 0 {
 		key := fmt.Sprint(producer.Id, producer.Epoch, producer.Sequence)
-		if result.Offset, result.Duplicate = f.offsets[key]; result.Duplicate {
+		result.Offset, result.Duplicate = f.offsets[key]
+		if result.Duplicate {
 			return result, nil
 		}
 		f.offsets[key] = uint64(len(f.records))
 	}
 	result.Offset = uint64(len(f.records))
 	for _, appended := range request.Records {
-		f.records = append(f.records, record.Stored{Offset: uint64(len(f.records)), Record: record.Record{Key: bytes.Clone(appended.Key), Value: bytes.Clone(appended.Value)}})
+		f.records = append(f.records, record.Stored{
+			Offset: uint64(len(f.records)),
+			Record: record.Record{Key: bytes.Clone(appended.Key), Value: bytes.Clone(appended.Value)},
+		})
 	}
 	return result, nil
 }
@@ -257,7 +268,8 @@ func (m *fakeMember) Read(ctx context.Context, request node.ReadRequest) (node.R
 	if request.From != nil {
 		result.NextOffset = *request.From
 	}
-	for sizeBytes := 0; result.NextOffset < result.EndOffset && len(result.Records) < request.Limit && sizeBytes < request.MaxBytes; result.NextOffset++ {
+	for sizeBytes := 0; result.NextOffset < result.EndOffset && len(result.Records) < request.Limit &&
+		sizeBytes < request.MaxBytes; result.NextOffset++ {
 		sizeBytes += m.fixture.records[result.NextOffset].EncodedSize()
 		result.Records = append(result.Records, m.fixture.records[result.NextOffset])
 	}

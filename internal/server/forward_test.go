@@ -33,7 +33,8 @@ func TestEveryNodeAcceptsUnaryCalls(t *testing.T) {
 
 func TestForwardedCallKeepsItsToken(t *testing.T) {
 	f := newFixture(t)
-	require.Equal(t, 200, f.members[2].sendHTTP(t, "POST", recordsPath, appendBody, "Authorization", "Bearer secret").statusCode)
+	require.Equal(t, 200,
+		f.members[2].sendHTTP(t, "POST", recordsPath, appendBody, "Authorization", "Bearer secret").statusCode)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	require.Equal(t, []string{"Bearer secret"}, f.authorization)
@@ -41,7 +42,8 @@ func TestForwardedCallKeepsItsToken(t *testing.T) {
 
 func TestForwardedCallIsNotForwardedAgain(t *testing.T) {
 	f := newFixture(t)
-	_, err := f.members[2].client.Append(metadata.AppendToOutgoingContext(t.Context(), forward.Header, "1"), newAppendRequest("a"))
+	_, err := f.members[2].client.Append(metadata.AppendToOutgoingContext(t.Context(), forward.Header, "1"),
+		newAppendRequest("a"))
 	requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, err)
 	require.Equal(t, f.state.Node(1).Address, weirv1.ExtractError(err).LeaderAddress)
 }
@@ -76,7 +78,9 @@ func TestCursorWriteWithUnknownOutcomeIsNotSentAgain(t *testing.T) {
 }
 
 func TestRefusalAfterAnUnknownOutcomeIsATimeout(t *testing.T) {
-	for _, code := range []weirv1.ErrorCode{weirv1.ErrorCode_ERROR_CODE_BUSY, weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED} {
+	for _, code := range []weirv1.ErrorCode{
+		weirv1.ErrorCode_ERROR_CODE_BUSY, weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED,
+	} {
 		f := newFixture(t)
 		f.members[1].isFrozen.Store(true)
 		f.setAppendInterceptor(func(node.Append) error {
@@ -111,7 +115,9 @@ func TestExpiredProducerOfAForwardedAppendIsReplaced(t *testing.T) {
 
 func TestForwardedAppendRegistersItsProducerFirst(t *testing.T) {
 	f := newFixture(t)
-	f.registrationErrors = []weirv1.ErrorCode{weirv1.ErrorCode_ERROR_CODE_TIMEOUT, weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED}
+	f.registrationErrors = []weirv1.ErrorCode{
+		weirv1.ErrorCode_ERROR_CODE_TIMEOUT, weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED,
+	}
 	for expectedOffset := range uint64(2) {
 		appended, err := f.members[2].client.Append(t.Context(), newAppendRequest("a"))
 		require.NoError(t, err)
@@ -134,7 +140,9 @@ func TestAppendThatWasNeverSentFollowsTheNewLeader(t *testing.T) {
 
 func TestGetRoutes(t *testing.T) {
 	f := newFixture(t)
-	response, err := f.members[2].client.GetRoutes(t.Context(), &weirv1.GetRoutesRequest{Logs: []string{"../x", testLogName, "absent", "_catalog"}})
+	response, err := f.members[2].client.GetRoutes(t.Context(), &weirv1.GetRoutesRequest{
+		Logs: []string{"../x", testLogName, "absent", "_catalog"},
+	})
 	require.NoError(t, err)
 	require.Equal(t, weirv1.ErrorCode_ERROR_CODE_INVALID, response.Routes[0].Error.GetCode())
 	require.Equal(t, uint64(testLogID), response.Routes[1].LogId)

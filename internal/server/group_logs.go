@@ -63,8 +63,8 @@ func (g *GroupLogs) UpdateCursor(
 	return err
 }
 
-// findRecoveryGeneration returns the generation of log, which may be nil, after recoveryCount recoveries. It returns nil
-// for a negative count.
+// findRecoveryGeneration returns the generation of log, which may be nil, after recoveryCount recoveries. It returns
+// nil for a negative count.
 func findRecoveryGeneration(log *catalog.Log, recoveryCount int) *uint32 {
 	switch {
 	case recoveryCount < 0:

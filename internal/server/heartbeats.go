@@ -41,7 +41,8 @@ func (h *heartbeatSweeper) addStream(stream *appendStream) {
 func (h *heartbeatSweeper) removeStream(stream *appendStream) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if delete(h.silences, stream); len(h.silences) == 0 {
+	delete(h.silences, stream)
+	if len(h.silences) == 0 {
 		h.cancel()
 	}
 }
@@ -67,7 +68,8 @@ func (h *heartbeatSweeper) sweepStreams() {
 	for stream, silence := range h.silences {
 		if stream.hasResponded.Swap(false) {
 			*silence = 0
-		} else if *silence += sweepInterval; *silence >= weirv1.IdleHeartbeatInterval-sweepInterval || stream.connection.GetHeldBytes() > 0 {
+		} else if *silence += sweepInterval; *silence >= weirv1.IdleHeartbeatInterval-sweepInterval ||
+			stream.connection.GetHeldBytes() > 0 {
 			stream.wakeSender()
 		}
 	}

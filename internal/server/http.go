@@ -55,7 +55,8 @@ func (s *Server) newHTTPRoutes() map[string]http.Handler {
 		}),
 		"GET /readyz": http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			if !s.isReady() {
-				http.Error(writer, "not ready: the node is stopping or has not joined a cluster", http.StatusServiceUnavailable)
+				http.Error(writer, "not ready: the node is stopping or has not joined a cluster",
+					http.StatusServiceUnavailable)
 				return
 			}
 			_, _ = io.WriteString(writer, "ok\n")
@@ -88,8 +89,10 @@ func (s *Server) newGateway() http.Handler {
 		runtime.WithIncomingHeaderMatcher(func(string) (string, bool) { return "", false }),
 	)
 	if err := errors.Join(
-		weirv1.RegisterLogServiceHandlerClient(context.Background(), gateway, weirv1.NewLogServiceClient(s.localConnection)),
-		weirv1.RegisterAdminServiceHandlerClient(context.Background(), gateway, weirv1.NewAdminServiceClient(s.localConnection)),
+		weirv1.RegisterLogServiceHandlerClient(context.Background(), gateway,
+			weirv1.NewLogServiceClient(s.localConnection)),
+		weirv1.RegisterAdminServiceHandlerClient(context.Background(), gateway,
+			weirv1.NewAdminServiceClient(s.localConnection)),
 	); err != nil {
 		panic(fmt.Sprintf("register HTTP routes: %v", err))
 	}
@@ -111,7 +114,10 @@ func (s *Server) newGateway() http.Handler {
 }
 
 // writeHTTPError adds Retry-After to the gateway's response for a busy error.
-func writeHTTPError(ctx context.Context, gateway *runtime.ServeMux, marshaler runtime.Marshaler, writer http.ResponseWriter, request *http.Request, err error) {
+func writeHTTPError(
+	ctx context.Context, gateway *runtime.ServeMux, marshaler runtime.Marshaler, writer http.ResponseWriter,
+	request *http.Request, err error,
+) {
 	setRetryAfter(writer, err)
 	runtime.DefaultHTTPErrorHandler(ctx, gateway, marshaler, writer, request, err)
 }

@@ -47,7 +47,8 @@ func refuseFormContentTypes(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type"))
 		if request.Method == http.MethodPost && (mediaType == "text/plain" || mediaType == "multipart/form-data") {
-			http.Error(writer, fmt.Sprintf("Content-Type is %s, expected application/json", mediaType), http.StatusUnsupportedMediaType)
+			http.Error(writer, fmt.Sprintf("Content-Type is %s, expected application/json", mediaType),
+				http.StatusUnsupportedMediaType)
 			return
 		}
 		next.ServeHTTP(writer, request)
@@ -59,7 +60,8 @@ func refuseFormContentTypes(next http.Handler) http.Handler {
 func requireLoopbackHost(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if host := (&url.URL{Host: request.Host}).Hostname(); !config.IsLoopbackHost(host) {
-			http.Error(writer, fmt.Sprintf("Host %q is not a loopback host, and the node listens on loopback", host), http.StatusForbidden)
+			http.Error(writer, fmt.Sprintf("Host %q is not a loopback host, and the node listens on loopback", host),
+				http.StatusForbidden)
 			return
 		}
 		next.ServeHTTP(writer, request)

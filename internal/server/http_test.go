@@ -46,7 +46,8 @@ func (m *fakeMember) sendHTTP(t *testing.T, method, path, body string, headers .
 func TestHTTPWritesZeroValues(t *testing.T) {
 	member := newFixture(t).members[4]
 	require.JSONEq(t, `{"offset": "0", "duplicate": false}`, member.sendHTTP(t, "POST", recordsPath, appendBody).body)
-	require.JSONEq(t, `{"offset": "1", "duplicate": false}`, member.sendHTTP(t, "POST", recordsPath, "\ufeff"+appendBody+"\r\n").body)
+	require.JSONEq(t, `{"offset": "1", "duplicate": false}`, member.sendHTTP(t, "POST", recordsPath,
+		"\ufeff"+appendBody+"\r\n").body)
 	require.JSONEq(t, `{"records": [{"offset": "0", "key": "", "value": "YQ==", "headers": [], "timestampUnixNanos": "0"}],
 		"nextOffset": "1", "endOffset": "2", "firstOffset": "0", "recoveryGeneration": 0}`,
 		member.sendHTTP(t, "GET", recordsPath+"?from=0&limit=1", "").body)
@@ -87,7 +88,10 @@ func TestHTTPRefusesBadRequests(t *testing.T) {
 		{"POST", recordsPath, appendBody, []string{"Origin", "https://page.example"}, 403, "cross-origin"},
 		{"POST", recordsPath, appendBody, []string{"Host", "page.example"}, 403, "not a loopback host"},
 		{"POST", recordsPath, appendBody, []string{"Sec-Fetch-Site", "cross-site"}, 403, "cross-origin"},
-		{"POST", recordsPath, appendBody, []string{"Content-Type", "text/plain;charset=UTF-8"}, 415, "application/json"},
+		{
+			"POST", recordsPath, appendBody, []string{"Content-Type", "text/plain;charset=UTF-8"}, 415,
+			"application/json",
+		},
 	} {
 		result := f.members[1].sendHTTP(t, testCase.method, testCase.path, testCase.body, testCase.headers...)
 		require.Equal(t, testCase.expectedStatus, result.statusCode, "testCase=%v body=%s", testCase, result.body)
@@ -110,6 +114,7 @@ func TestReadinessFollowsMembership(t *testing.T) {
 
 func TestHTTPRefusesSecondValueInBody(t *testing.T) {
 	f := newFixture(t)
-	require.Equal(t, http.StatusBadRequest, f.members[1].sendHTTP(t, "POST", recordsPath, appendBody+"\n"+appendBody).statusCode)
+	require.Equal(t, http.StatusBadRequest,
+		f.members[1].sendHTTP(t, "POST", recordsPath, appendBody+"\n"+appendBody).statusCode)
 	require.Zero(t, f.getAppendCount())
 }

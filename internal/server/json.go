@@ -64,8 +64,8 @@ func (m *jsonMarshaler) Marshal(message any) ([]byte, error) {
 	return m.JSONPb.Marshal(message)
 }
 
-// writeRecordsJSON writes message if it holds records. It does so in pieces, which stay in the CPU's cache and which the
-// client receives while the next is encoded.
+// writeRecordsJSON writes message if it holds records. It does so in pieces, which stay in the CPU's cache and which
+// the client receives while the next is encoded.
 func (b *responseBudget) writeRecordsJSON(_ context.Context, writer http.ResponseWriter, message proto.Message) error {
 	response, hasRecords := message.(recordsResponse)
 	if !hasRecords {
@@ -93,7 +93,8 @@ func (b *responseBudget) writeRecordsJSON(_ context.Context, writer http.Respons
 	}
 	output = append(output, ']')
 	if page, isPage := response.(*weirv1.ReadResponse); isPage {
-		output = fmt.Appendf(output, `,"nextOffset":"%d","endOffset":"%d","firstOffset":"%d"`, page.NextOffset, page.EndOffset, page.FirstOffset)
+		output = fmt.Appendf(output, `,"nextOffset":"%d","endOffset":"%d","firstOffset":"%d"`, page.NextOffset,
+			page.EndOffset, page.FirstOffset)
 		output = fmt.Appendf(output, `,"recoveryGeneration":%d`, page.RecoveryGeneration)
 	}
 	output = append(output, '}')
@@ -141,7 +142,8 @@ func (e *recordEncoder) appendRecord(output []byte, stored *weirv1.StoredRecord)
 		separator = ","
 	}
 	if e.timestampText == nil || stored.TimestampUnixNanos != e.timestamp {
-		e.timestamp, e.timestampText = stored.TimestampUnixNanos, strconv.AppendInt(e.timestampText[:0], stored.TimestampUnixNanos, 10)
+		e.timestamp, e.timestampText = stored.TimestampUnixNanos, strconv.AppendInt(e.timestampText[:0],
+			stored.TimestampUnixNanos, 10)
 	}
 	output = append(append(output, `],"timestampUnixNanos":"`...), e.timestampText...)
 	if stored.GetNullValue() {
@@ -152,7 +154,8 @@ func (e *recordEncoder) appendRecord(output []byte, stored *weirv1.StoredRecord)
 
 // appendBase64 uses vector instructions, which encoding/base64 does not.
 func appendBase64(output, data []byte) []byte {
-	start, sizeBytes := len(output), base64.StdEncoding.EncodedLen(len(data))
+	start := len(output)
+	sizeBytes := base64.StdEncoding.EncodedLen(len(data))
 	output = slices.Grow(output, sizeBytes)[:start+sizeBytes]
 	base64.StdEncoding.Encode(output[start:], data)
 	return output

@@ -53,7 +53,7 @@ func (n *LeaderNotices) setListener(wakeStreams func()) {
 }
 
 func (n *LeaderNotices) removeExpired() {
-	for len(n.recent) > maxNotices || len(n.recent) > 0 && time.Since(n.recent[0].addTime) > noticeRetention {
+	for len(n.recent) > maxNotices || (len(n.recent) > 0 && time.Since(n.recent[0].addTime) > noticeRetention) {
 		n.recent = n.recent[1:]
 	}
 }

@@ -22,7 +22,9 @@ type listingLimiter struct {
 }
 
 func newListingLimiter(bufferBytes int64) *listingLimiter {
-	limiter := &listingLimiter{slots: map[string]*semaphore.Weighted{}, responses: responseBudget{limitBytes: bufferBytes}}
+	limiter := &listingLimiter{
+		slots: map[string]*semaphore.Weighted{}, responses: responseBudget{limitBytes: bufferBytes},
+	}
 	for _, fullMethodName := range []string{
 		weirv1.AdminService_GetStatus_FullMethodName, weirv1.AdminService_GetNodeStatus_FullMethodName,
 		weirv1.AdminService_ListLogs_FullMethodName, weirv1.AdminService_Verify_FullMethodName,

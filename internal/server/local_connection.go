@@ -35,7 +35,9 @@ func (c *localConnection) RegisterService(description *grpc.ServiceDesc, service
 }
 
 // Invoke implements grpc.ClientConnInterface.
-func (c *localConnection) Invoke(ctx context.Context, fullMethodName string, request, response any, _ ...grpc.CallOption) error {
+func (c *localConnection) Invoke(
+	ctx context.Context, fullMethodName string, request, response any, _ ...grpc.CallOption,
+) error {
 	method, ok := c.methods[fullMethodName]
 	if !ok {
 		return status.Errorf(codes.Unimplemented, "unknown method %s", fullMethodName)
@@ -76,6 +78,8 @@ func copyFields(destination, source any) {
 }
 
 // NewStream implements grpc.ClientConnInterface. No streaming method has an HTTP route.
-func (*localConnection) NewStream(_ context.Context, _ *grpc.StreamDesc, fullMethodName string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+func (*localConnection) NewStream(
+	_ context.Context, _ *grpc.StreamDesc, fullMethodName string, _ ...grpc.CallOption,
+) (grpc.ClientStream, error) {
 	return nil, status.Errorf(codes.Unimplemented, "streaming method %s is not available over HTTP", fullMethodName)
 }

@@ -53,7 +53,9 @@ type logService struct {
 	catchUpSlots chan struct{}
 }
 
-func newLogService(config Config, guard *security.Guard, responses *responseBudget, stopping <-chan struct{}) *logService {
+func newLogService(
+	config Config, guard *security.Guard, responses *responseBudget, stopping <-chan struct{},
+) *logService {
 	service := &logService{
 		cluster:         config.Cluster,
 		guard:           guard,
@@ -92,7 +94,8 @@ func (s *logService) resolveLog(ctx context.Context, name string) (Node, *catalo
 		return nil, nil, newLogNotFoundError(name)
 	}
 	if err != nil {
-		return nil, nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "log %q is unknown to this node, and the catalog is unavailable: %v", name, err)
+		return nil, nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"log %q is unknown to this node, and the catalog is unavailable: %v", name, err)
 	}
 	return localNode, log, nil
 }
@@ -102,15 +105,19 @@ func newLogNotFoundError(name string) *weirv1.Error {
 }
 
 // GetRoutes synchronizes with the catalog at most once, however many of the names are unknown.
-func (s *logService) GetRoutes(ctx context.Context, request *weirv1.GetRoutesRequest) (*weirv1.GetRoutesResponse, error) {
+func (s *logService) GetRoutes(
+	ctx context.Context, request *weirv1.GetRoutesRequest,
+) (*weirv1.GetRoutesResponse, error) {
 	localNode := s.localNode()
 	if localNode == nil {
 		return nil, errNotMember
 	}
-	state, caller := s.cluster.Catalog(), s.guard.GetCaller(ctx)
+	state := s.cluster.Catalog()
+	caller := s.guard.GetCaller(ctx)
 	var synchronizeError error
 	if index := slices.IndexFunc(request.Logs, func(name string) bool {
-		return state.LogByName(name) == nil && catalog.ValidateName("log", name) == nil && caller.CheckAnyRight(name) == nil
+		return state.LogByName(name) == nil && catalog.ValidateName("log", name) == nil &&
+			caller.CheckAnyRight(name) == nil
 	}); index >= 0 {
 		ctx, cancel := context.WithTimeout(ctx, routeSynchronizeTimeout)
 		defer cancel()
@@ -139,7 +146,8 @@ func (s *logService) GetRoutes(ctx context.Context, request *weirv1.GetRoutesReq
 		} else if err := catalog.ValidateName("log", name); err != nil {
 			route.Error = convertError(state, err)
 		} else if synchronizeError != nil {
-			route.Error = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "log %q is unknown to this node, and the catalog is unavailable", name)
+			route.Error = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+				"log %q is unknown to this node, and the catalog is unavailable", name)
 		} else {
 			route.Error = newLogNotFoundError(name)
 		}

@@ -16,7 +16,8 @@ func (s *logService) ReportOutcomes(
 	ctx context.Context, request *weirv1.ReportOutcomesRequest,
 ) (*weirv1.ReportOutcomesResponse, error) {
 	counts := request.GetOutcomes()
-	if counts == nil || len(counts.LatencyCounts) > outcomes.BucketCount || len(counts.MissedCountsByLog) > outcomes.MaxLogs {
+	if counts == nil || len(counts.LatencyCounts) > outcomes.BucketCount ||
+		len(counts.MissedCountsByLog) > outcomes.MaxLogs {
 		return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID,
 			"outcomes must be set, with at most %d latency_counts and %d logs", outcomes.BucketCount, outcomes.MaxLogs)
 	}
@@ -34,7 +35,8 @@ func (s *logService) ReportOutcomes(
 }
 
 func isMiss(failure *weirv1.Error) bool {
-	return failure.GetCode() == weirv1.ErrorCode_ERROR_CODE_BUSY || failure.GetCode() == weirv1.ErrorCode_ERROR_CODE_TIMEOUT
+	return failure.GetCode() == weirv1.ErrorCode_ERROR_CODE_BUSY ||
+		failure.GetCode() == weirv1.ErrorCode_ERROR_CODE_TIMEOUT
 }
 
 // countUnaryAppend counts an append at the node that its publisher called.
@@ -42,7 +44,9 @@ func (s *logService) countUnaryAppend(log string, latency time.Duration, err err
 	if err == nil {
 		s.outcomes.AddAcknowledgement(latency)
 	} else if state := s.cluster.Catalog(); isMiss(convertError(state, err)) && state.LogByName(log) != nil {
-		s.outcomes.Add(&weirv1.AppendOutcomes{MissedCount: 1, MissedCountsByLog: map[string]uint64{strings.Clone(log): 1}})
+		s.outcomes.Add(&weirv1.AppendOutcomes{
+			MissedCount: 1, MissedCountsByLog: map[string]uint64{strings.Clone(log): 1},
+		})
 	}
 }
 

@@ -32,7 +32,8 @@ const (
 	maxTailStreams = 16384
 	// tailWaitTimeout leaves time to send a heartbeat within its interval.
 	tailWaitTimeout = weirv1.TailHeartbeatInterval * 9 / 10
-	// firstTailBytes limits the first response of a stream, which is read before it is known whether the stream is behind.
+	// firstTailBytes limits the first response of a stream, which is read before it is known whether the stream is
+	// behind.
 	firstTailBytes = 64 << 10
 	// maxCatchUpReads is the number of streams that read a backlog at one time. The second overlaps the disk's latency.
 	maxCatchUpReads = 2
@@ -49,7 +50,8 @@ func (s *logService) checkLogID(name string, actualID, expectedID ids.LogID) err
 	case expectedID > actualID:
 		return &node.NotLeaderError{} // The client has seen a later catalog than this node has.
 	default:
-		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "log %q with log_id=%d was deleted", name, expectedID)
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "log %q with log_id=%d was deleted",
+			name, expectedID)
 	}
 }
 
@@ -69,7 +71,8 @@ func readRecords(ctx context.Context, localNode Node, request node.ReadRequest) 
 // newReadRequest validates the fields that Read and Tail have in common.
 func (s *logService) newReadRequest(log ids.LogID, request *weirv1.ReadRequest) (node.ReadRequest, error) {
 	if request.From != nil && request.FromTimeUnixNanos != nil {
-		return node.ReadRequest{}, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "from and from_time_unix_nanos exclude each other")
+		return node.ReadRequest{}, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID,
+			"from and from_time_unix_nanos exclude each other")
 	}
 	if err := s.checkLogID(request.Log, log, ids.LogID(request.LogId)); err != nil {
 		return node.ReadRequest{}, err
@@ -89,7 +92,8 @@ func (s *logService) Read(ctx context.Context, request *weirv1.ReadRequest) (*we
 	// A response that another node reads is queued here too.
 	request.MaxBytes = uint32(s.responses.reserve(int(min(cmp.Or(request.MaxBytes, defaultReadBytes), maxReadBytes))))
 	defer s.responses.release(int(request.MaxBytes))
-	overheadBytes := s.responses.reserve(int(min(cmp.Or(request.Limit, defaultReadLimit), maxReadLimit)) * readRecordBytes)
+	overheadBytes := s.responses.reserve(int(min(cmp.Or(request.Limit, defaultReadLimit),
+		maxReadLimit)) * readRecordBytes)
 	defer s.responses.release(overheadBytes)
 	request.Limit = uint32(overheadBytes / readRecordBytes)
 	callLocal := func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.ReadResponse, error) {
@@ -107,7 +111,9 @@ func (s *logService) Read(ctx context.Context, request *weirv1.ReadRequest) (*we
 	return response, cmp.Or(err, s.responses.checkRoom(response))
 }
 
-func (s *logService) LookupKey(ctx context.Context, request *weirv1.LookupKeyRequest) (*weirv1.LookupKeyResponse, error) {
+func (s *logService) LookupKey(
+	ctx context.Context, request *weirv1.LookupKeyRequest,
+) (*weirv1.LookupKeyResponse, error) {
 	if len(request.Key) == 0 {
 		return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "key must not be empty")
 	}
@@ -157,7 +163,9 @@ func advancePosition(position *weirv1.TailRequest, recordCount int, nextOffset u
 
 // tailLog serves a stream while this node leads the log, and keeps its position in request. It returns only on an
 // error.
-func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStreamingServer[weirv1.TailResponse]) (err error) {
+func (s *logService) tailLog(
+	request *weirv1.TailRequest, stream grpc.ServerStreamingServer[weirv1.TailResponse],
+) (err error) {
 	ctx := stream.Context()
 	localNode, log, err := s.resolveLog(ctx, request.Log)
 	if err != nil {
@@ -170,7 +178,8 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 	request.LogId = uint64(log.ID)
 	sender := &tailSender{service: s, stream: stream}
 	defer func() { err = cmp.Or(sender.waitUntilQueued(), sender.waitUntilWritten(sender.last), err) }()
-	requestedBytes, isBehind := readRequest.MaxBytes, false
+	requestedBytes := readRequest.MaxBytes
+	isBehind := false
 	for limitBytes := min(requestedBytes, firstTailBytes); ; limitBytes = requestedBytes {
 		readRequest.MaxBytes = s.responses.reserve(limitBytes)
 		readRequest.Limit = min(max(readRequest.MaxBytes, minReadBytes)/tailRecordBytes, maxReadLimit)
@@ -182,7 +191,8 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 		if err != nil {
 			return err
 		}
-		nextOffset, endOffset := result.NextOffset, result.EndOffset
+		nextOffset := result.NextOffset
+		endOffset := result.EndOffset
 		isBehind = nextOffset < endOffset
 		advancePosition(request, len(result.Records), nextOffset, result.RecoveryGeneration)
 		readRequest.From = request.From
@@ -190,7 +200,9 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 		readRequest.RecoveryGeneration = request.RecoveryGeneration
 		// Only the start needs a read barrier: committed records never change.
 		readRequest.Linearizable = false
-		heartbeat := tailResponse{nextOffset: nextOffset, endOffset: endOffset, recoveryGeneration: result.RecoveryGeneration}
+		heartbeat := tailResponse{
+			nextOffset: nextOffset, endOffset: endOffset, recoveryGeneration: result.RecoveryGeneration,
+		}
 		response := new(heartbeat)
 		response.records = result.Records
 		// The next read overlaps this response only while the budget is ample, and then its reservation covers it.
@@ -210,7 +222,9 @@ func (s *logService) tailLog(request *weirv1.TailRequest, stream grpc.ServerStre
 
 // readForTail lets the streams that are behind read in turn. They never wait for records, so hundreds of them would
 // otherwise fill the scheduler's queues ahead of the appends. See journal/background-reads.md.
-func (s *logService) readForTail(ctx context.Context, localNode Node, request node.ReadRequest, isBehind bool) (node.ReadResult, error) {
+func (s *logService) readForTail(
+	ctx context.Context, localNode Node, request node.ReadRequest, isBehind bool,
+) (node.ReadResult, error) {
 	if isBehind {
 		select {
 		case s.catchUpSlots <- struct{}{}:

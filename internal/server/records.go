@@ -19,8 +19,12 @@ func convertRecords(records []record.Stored) []*weirv1.StoredRecord {
 	storage := make([]weirv1.StoredRecord, len(records))
 	converted := make([]*weirv1.StoredRecord, len(records))
 	for index := range records {
-		source, target := &records[index], &storage[index]
-		target.Offset, target.TimestampUnixNanos, target.Key, target.Value = source.Offset, source.Timestamp, source.Key, source.Value
+		source := &records[index]
+		target := &storage[index]
+		target.Offset = source.Offset
+		target.TimestampUnixNanos = source.Timestamp
+		target.Key = source.Key
+		target.Value = source.Value
 		if source.HasNullValue {
 			target.NullValue = new(true)
 		}
@@ -84,7 +88,9 @@ type tailResponse struct {
 
 // buildTrailer returns the fields that follow the records.
 func (r *tailResponse) buildTrailer() *weirv1.TailResponse {
-	return &weirv1.TailResponse{NextOffset: r.nextOffset, EndOffset: r.endOffset, RecoveryGeneration: r.recoveryGeneration}
+	return &weirv1.TailResponse{
+		NextOffset: r.nextOffset, EndOffset: r.endOffset, RecoveryGeneration: r.recoveryGeneration,
+	}
 }
 
 // SizeVT is called by weirv1.Codec.
@@ -106,7 +112,8 @@ func (r *tailResponse) MarshalToSizedBufferVT(destination []byte) (int, error) {
 		stored := &r.records[index]
 		output = binary.AppendUvarint(append(output, wiretag.TailRecords), uint64(computeRecordSize(stored)))
 		output = appendVarintField(output, wiretag.RecordOffset, stored.Offset)
-		output = appendBytesField(appendBytesField(output, wiretag.RecordKey, stored.Key), wiretag.RecordValue, stored.Value)
+		output = appendBytesField(appendBytesField(output, wiretag.RecordKey, stored.Key), wiretag.RecordValue,
+			stored.Value)
 		output = appendHeaderFields(output, stored.Headers)
 		if stored.Timestamp != timestamp {
 			timestamp = stored.Timestamp

@@ -24,7 +24,9 @@ func drawRecords(t *rapid.T) []record.Stored {
 	})
 	return rapid.SliceOfN(rapid.Custom(func(t *rapid.T) record.Stored {
 		return record.Stored{
-			Record: record.Record{Key: field.Draw(t, "key"), Value: field.Draw(t, "value"), Headers: headers.Draw(t, "headers")},
+			Record: record.Record{
+				Key: field.Draw(t, "key"), Value: field.Draw(t, "value"), Headers: headers.Draw(t, "headers"),
+			},
 			Offset: rapid.Uint64().Draw(t, "offset"), Timestamp: rapid.Int64().Draw(t, "timestamp"),
 		}
 	}), 0, 5).Draw(t, "records")
@@ -63,13 +65,16 @@ func transmit(t *rapid.T, response proto.Message, codec encoding.CodecV2) proto.
 func TestDirectEncodingsMatchTheLibraries(t *testing.T) {
 	marshaler := newJSONMarshaler()
 	rapid.Check(t, func(t *rapid.T) {
-		records, offset := drawRecords(t), rapid.Uint64().Draw(t, "offset")
+		records := drawRecords(t)
+		offset := rapid.Uint64().Draw(t, "offset")
 		if len(records) > 1 {
 			records[1].Timestamp = records[0].Timestamp
 			records[0].Value = bytes.Repeat(records[0].Value, rapid.SampledFrom([]int{1, 1, 1, 5000}).Draw(t, "repeatCount"))
 		}
 		converted := convertFully(records)
-		expectedWire, err := proto.Marshal(&weirv1.TailResponse{Records: converted, NextOffset: offset, EndOffset: offset / 2})
+		expectedWire, err := proto.Marshal(&weirv1.TailResponse{
+			Records: converted, NextOffset: offset, EndOffset: offset / 2,
+		})
 		require.NoError(t, err)
 		wire, err := weirv1.Codec{}.Marshal(&tailResponse{records: records, nextOffset: offset, endOffset: offset / 2})
 		require.NoError(t, err)
@@ -82,7 +87,8 @@ func TestDirectEncodingsMatchTheLibraries(t *testing.T) {
 			require.True(t, proto.Equal(expectedResponse, transmit(t, response, encoding.GetCodecV2("proto"))))
 			expected, err := marshaler.JSONPb.Marshal(expectedResponse)
 			require.NoError(t, err)
-			actual, budget := httptest.NewRecorder(), &responseBudget{}
+			actual := httptest.NewRecorder()
+			budget := &responseBudget{}
 			require.NoError(t, budget.writeRecordsJSON(t.Context(), actual, response))
 			require.JSONEq(t, string(expected), actual.Body.String())
 			require.Zero(t, budget.usedBytes.Load())

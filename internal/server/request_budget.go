@@ -13,7 +13,8 @@ import (
 const (
 	// elementBytes is about the memory of one decoded list element, with what a handler derives from it.
 	elementBytes = 256
-	// smallElementCount is the number of elements that need no reservation, so that large requests cannot starve others.
+	// smallElementCount is the number of elements that need no reservation, so that large requests cannot starve
+	// others.
 	smallElementCount = 16
 )
 

@@ -62,7 +62,8 @@ func (b *responseBudget) checkRoom(response sizedMessage) error {
 	if sizeBytes <= 2*minReadBytes && usedBytes <= anyResponseFactor*b.limitBytes {
 		return nil
 	}
-	return newBusyError("the node holds %d bytes of responses that readers have not received, and has no room for %d", usedBytes, sizeBytes)
+	return newBusyError("the node holds %d bytes of responses that readers have not received, and has no room for %d",
+		usedBytes, sizeBytes)
 }
 
 // queuedResponse is the charge for one encoded response. It is the mem.BufferPool of the response's buffer,
@@ -99,7 +100,9 @@ func (q *queuedResponse) encode(message any) (mem.BufferSlice, error) {
 	if cap(data) < minTrackedBytes {
 		data = append(make([]byte, 0, minTrackedBytes), data...)
 	}
-	q.message, q.encoded, q.sizeBytes = nil, encoded, cap(data)
+	q.message = nil
+	q.encoded = encoded
+	q.sizeBytes = cap(data)
 	q.budget.usedBytes.Add(int64(q.sizeBytes))
 	if q.written == nil {
 		// gRPC does not free what a closed connection had queued, and a unary handler has returned by then.

@@ -234,7 +234,9 @@ func (s *Server) isReady() bool {
 }
 
 // interceptUnaryCall runs around every unary call, whether it arrived by gRPC or by HTTP.
-func (s *Server) interceptUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+func (s *Server) interceptUnaryCall(
+	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
+) (any, error) {
 	ctx, err := s.guard.AuthorizeCall(ctx, info.FullMethod, request)
 	if err != nil {
 		return nil, err

@@ -17,7 +17,9 @@ import (
 )
 
 // exchangeAppends sends one request, closes the sending side and returns the results by request ID.
-func exchangeAppends(t *testing.T, member *fakeMember, appends ...*weirv1.StreamAppend) map[uint64]*weirv1.AppendResult {
+func exchangeAppends(
+	t *testing.T, member *fakeMember, appends ...*weirv1.StreamAppend,
+) map[uint64]*weirv1.AppendResult {
 	stream, err := member.client.AppendStream(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, stream.Send(&weirv1.AppendStreamRequest{Appends: appends}))
@@ -41,7 +43,9 @@ func TestAppendStreamKeepsOrderBeyondPendingLimit(t *testing.T) {
 	f := newFixture(t)
 	appends := make([]*weirv1.StreamAppend, maxPendingAppends+1024+1)
 	for index := range appends {
-		appends[index] = &weirv1.StreamAppend{RequestId: uint64(index), LogId: uint64(testLogID), Records: []*weirv1.Record{{}}}
+		appends[index] = &weirv1.StreamAppend{
+			RequestId: uint64(index), LogId: uint64(testLogID), Records: []*weirv1.Record{{}},
+		}
 	}
 	for requestID, result := range exchangeAppends(t, f.members[1], appends...) {
 		if result.Error != nil || result.Offset != requestID {
@@ -52,7 +56,8 @@ func TestAppendStreamKeepsOrderBeyondPendingLimit(t *testing.T) {
 
 func TestFewStreamsDecodeAtOnce(t *testing.T) {
 	f := newFixture(t)
-	submittedCount, resumed := &f.members[1].submissionCount, make(chan struct{})
+	submittedCount := &f.members[1].submissionCount
+	resumed := make(chan struct{})
 	f.interceptAppend = func(node.Append) error {
 		<-resumed
 		return nil
@@ -61,7 +66,9 @@ func TestFewStreamsDecodeAtOnce(t *testing.T) {
 	for range streamCount {
 		stream, err := f.members[1].client.AppendStream(t.Context())
 		require.NoError(t, err)
-		require.NoError(t, stream.Send(&weirv1.AppendStreamRequest{Appends: []*weirv1.StreamAppend{{LogId: uint64(testLogID)}}}))
+		require.NoError(t, stream.Send(&weirv1.AppendStreamRequest{
+			Appends: []*weirv1.StreamAppend{{LogId: uint64(testLogID)}},
+		}))
 	}
 	require.Eventually(t, func() bool { return submittedCount.Load() >= maxDecodingStreams }, waitTimeout, waitInterval)
 	time.Sleep(10 * connlimit.PausePollInterval)
@@ -90,14 +97,17 @@ func TestOverloadedNodeAnswersRefusalsInFewResponses(t *testing.T) {
 	require.NoError(t, err)
 	startTime := time.Now()
 	for requestID := range uint64(appendCount) {
-		require.NoError(t, stream.Send(&weirv1.AppendStreamRequest{Appends: []*weirv1.StreamAppend{{RequestId: requestID, LogId: uint64(testLogID)}}}))
+		require.NoError(t, stream.Send(&weirv1.AppendStreamRequest{
+			Appends: []*weirv1.StreamAppend{{RequestId: requestID, LogId: uint64(testLogID)}},
+		}))
 		timer.Sleep(100 * time.Microsecond)
 	}
 	responseCount := 0
 	for resultCount := 0; resultCount < appendCount; {
 		response, err := stream.Recv()
 		require.NoError(t, err)
-		resultCount, responseCount = resultCount+len(response.Results), responseCount+min(len(response.Results), 1)
+		resultCount = resultCount + len(response.Results)
+		responseCount = responseCount + min(len(response.Results), 1)
 	}
 	require.LessOrEqual(t, responseCount, 1+int(time.Since(startTime)/connlimit.CoalescingDelay))
 }

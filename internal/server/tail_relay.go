@@ -60,7 +60,9 @@ func (s *logService) waitAtLeader(ctx context.Context, position *weirv1.TailRequ
 		return nil, localNode.WaitForOffset(ctx, log, offset)
 	}
 	// No record has this time, so the responses carry only the end of the log.
-	request := &weirv1.TailRequest{Log: position.Log, LogId: position.LogId, FromTimeUnixNanos: new(int64(math.MaxInt64))}
+	request := &weirv1.TailRequest{
+		Log: position.Log, LogId: position.LogId, FromTimeUnixNanos: new(int64(math.MaxInt64)),
+	}
 	_, err := forward.Read(ctx, s.forwarder, newLeaderCall(s, waitRemotely, request, waitLocally))
 	if ctx.Err() != nil {
 		return nil

@@ -50,7 +50,8 @@ cursor audit offset=2 lag=0
 				assert.NoError(t, node.Signal(syscall.SIGCONT))
 			}
 		})
-		require.Equal(t, "published 1500 payments\n", user.requireSuccess("npm", "--silent", "start", "payments", "1500"))
+		require.Equal(t, "published 1500 payments\n",
+			user.requireSuccess("npm", "--silent", "start", "payments", "1500"))
 		require.Equal(t, 1500, strings.Count(user.requireSuccess(binaryPath, "read", "payments"), "\n"))
 	})
 	for _, isSecure := range []bool{false, true} {
@@ -58,7 +59,8 @@ cursor audit offset=2 lag=0
 			_, environment := startCluster(t, isSecure)
 			admin := newRepositoryRunner(t, ".", environment...)
 			if isSecure {
-				token := admin.requireSuccess(binaryPath, "token", "create", "example", "--grant=append:payments.,read:payments.,cursor:payments.")
+				token := admin.requireSuccess(binaryPath, "token", "create", "example",
+					"--grant=append:payments.,read:payments.,cursor:payments.")
 				environment = append(environment, "WEIR_TOKEN="+strings.TrimSpace(token))
 			}
 			for _, example := range examples {
@@ -68,10 +70,13 @@ cursor audit offset=2 lag=0
 				arguments := append(example.command[1:], logName)
 				expectedPrefix := fmt.Sprintf("published %[1]s-1 offset=0 duplicate=false\npublished %[1]s-2 offset=1 duplicate=false\n"+
 					"published %[1]s-1 offset=0 duplicate=true\n", example.name)
-				require.Equal(t, expectedPrefix+example.expectedSuffix, user.requireSuccess(example.command[0], arguments...))
+				require.Equal(t, expectedPrefix+example.expectedSuffix,
+					user.requireSuccess(example.command[0], arguments...))
 
-				require.NotContains(t, user.requireSuccess(example.command[0], arguments...), "duplicate=false", "second run")
-				require.Equal(t, strings.Repeat("{\"amount\":1250}\n", 2), admin.requireSuccess(binaryPath, "read", logName))
+				require.NotContains(t, user.requireSuccess(example.command[0], arguments...), "duplicate=false",
+					"second run")
+				require.Equal(t, strings.Repeat("{\"amount\":1250}\n", 2), admin.requireSuccess(binaryPath, "read",
+					logName))
 			}
 		})
 	}

@@ -18,7 +18,8 @@ var binaryPath, repositoryDirectory string
 
 func TestMain(m *testing.M) {
 	var err error
-	if repositoryDirectory, err = filepath.Abs("../.."); err != nil {
+	repositoryDirectory, err = filepath.Abs("../..")
+	if err != nil {
 		panic(err)
 	}
 	os.Exit(devcluster.RunWithBinary(&binaryPath, m.Run))
@@ -42,7 +43,8 @@ func (r commandRunner) requireSuccess(program string, arguments ...string) strin
 	var stdout, stderr strings.Builder
 	command := exec.CommandContext(r.t.Context(), program, arguments...)
 	command.Dir, command.Env = r.directory, append(os.Environ(), r.environment...)
-	command.Stdout, command.Stderr = &stdout, &stderr
+	command.Stdout = &stdout
+	command.Stderr = &stderr
 	require.NoError(r.t, command.Run(), "%s %v\nstdout: %s\nstderr: %s", program, arguments, &stdout, &stderr)
 	return stdout.String()
 }

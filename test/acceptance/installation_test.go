@@ -36,7 +36,8 @@ func findOneFile(t *testing.T, pathElements ...string) string {
 
 // The package is extracted and not installed, so that the test leaves the machine unchanged.
 func TestReleasePackages(t *testing.T) {
-	outputDirectory, rootDirectory := t.TempDir(), t.TempDir()
+	outputDirectory := t.TempDir()
+	rootDirectory := t.TempDir()
 	runner := commandRunner{t: t, directory: outputDirectory}
 	runner.requireSuccess(filepath.Join(repositoryDirectory, "packaging/release.sh"), ".", runtime.GOARCH)
 	runner.requireSuccess("sha256sum", "--check", "SHA256SUMS")
@@ -52,7 +53,8 @@ func TestReleasePackages(t *testing.T) {
 	require.NoError(t, settings.Validate())
 
 	completionPath := filepath.Join(rootDirectory, "usr/share/bash-completion/completions/weir")
-	require.Contains(t, runner.requireSuccess("bash", "-c", `source "$0" && complete -p weir`, completionPath), "__start_weir")
+	require.Contains(t, runner.requireSuccess("bash", "-c", `source "$0" && complete -p weir`, completionPath),
+		"__start_weir")
 	require.Contains(t, runner.requireSuccess(installedPath, "__complete", "log", "desc"), "describe")
 
 	runner.requireSuccess("tar", "--extract", "--file", findOneFile(t, outputDirectory, "*.tar.gz"))

@@ -31,7 +31,8 @@ func startKafkaCluster(t *testing.T) kafkaRunner {
 	brokers := cluster.KafkaAddresses()
 	directory := t.TempDir()
 	r := kafkaRunner{
-		commandRunner: newRepositoryRunner(t, "test/acceptance/kafka", environment...), brokers: strings.Join(brokers, ","),
+		commandRunner: newRepositoryRunner(t, "test/acceptance/kafka",
+			environment...), brokers: strings.Join(brokers, ","),
 		classPath: filepath.Join(directory, "*"), propertiesPath: filepath.Join(directory, "client.properties"),
 	}
 	r.requireSuccess("mvn", "-q", "-f", "../../../bench/peers/kafka", "dependency:copy-dependencies",
@@ -90,6 +91,7 @@ func TestLibrdkafkaCompression(t *testing.T) {
 	runner := startKafkaCluster(t)
 	runner.requireSuccess(binaryPath, "log", "create", "payments")
 	for _, codec := range []string{"gzip", "snappy", "lz4", "zstd"} {
-		runner.requireRoundTrip([]string{"env", "CODEC=" + codec, "./client.sh"}, "payments", strings.Repeat(codec, 100))
+		runner.requireRoundTrip([]string{"env", "CODEC=" + codec, "./client.sh"}, "payments", strings.Repeat(codec,
+			100))
 	}
 }

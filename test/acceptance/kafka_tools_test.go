@@ -20,12 +20,14 @@ func (r kafkaRunner) runTool(input, class string, arguments ...string) string {
 // runAdminTool runs a tool that takes --command-config.
 func (r kafkaRunner) runAdminTool(class string, arguments ...string) string {
 	r.t.Helper()
-	return r.runTool("", class, append(arguments, "--bootstrap-server", r.brokers, "--command-config", r.propertiesPath)...)
+	return r.runTool("", class,
+		append(arguments, "--bootstrap-server", r.brokers, "--command-config", r.propertiesPath)...)
 }
 
 func TestKafkaConsoleTopicAndPerformanceTools(t *testing.T) {
 	runner := startKafkaCluster(t)
-	runner.runAdminTool("TopicCommand", "--create", "--topic=payments", "--partitions=1", "--config=retention.ms=600000")
+	runner.runAdminTool("TopicCommand", "--create", "--topic=payments", "--partitions=1",
+		"--config=retention.ms=600000")
 	require.Equal(t, "payments\n", runner.runAdminTool("TopicCommand", "--list"))
 	require.Regexp(t, `PartitionCount: 1\s+ReplicationFactor: 3\s.*retention.ms=600000`,
 		runner.runAdminTool("TopicCommand", "--describe", "--topic=payments"))

@@ -70,7 +70,8 @@ func TestMixedVersionsSurviveTheCrashOfEachMajority(t *testing.T) {
 	for releasedCount := 1; releasedCount <= 2; releasedCount++ {
 		c := startMixedCluster(t, releasedBinary, releasedCount)
 		for index, lagging := range c.Nodes {
-			holder, late := c.Nodes[(index+1)%3], c.Nodes[(index+2)%3]
+			holder := c.Nodes[(index+1)%3]
+			late := c.Nodes[(index+2)%3]
 			lagging.Kill()
 			c.appendRecord()
 			holder.Kill()

@@ -37,7 +37,8 @@ const firstReleaseCommit = "2779beb"
 
 var (
 	upgradeLogs = flag.String("upgrade-logs", "100", "number of logs during the rolling upgrade")
-	upgradeRate = flag.String("upgrade-rate", "4000", "appends per second from the Go client during the rolling upgrade")
+	upgradeRate = flag.String("upgrade-rate", "4000",
+		"appends per second from the Go client during the rolling upgrade")
 )
 
 // buildCommit returns the weir command of a commit in the repository's history.
@@ -84,8 +85,8 @@ func startBench(t *testing.T, binary string, environment []string, arguments ...
 	}
 }
 
-// appendThroughEachNode appends to log over HTTP, so that nodes of one version forward to those of the other. It repeats
-// a failed call on the next node, with the same idempotency key and within the deadline.
+// appendThroughEachNode appends to log over HTTP, so that nodes of one version forward to those of the other. It
+// repeats a failed call on the next node, with the same idempotency key and within the deadline.
 func appendThroughEachNode(t *testing.T, cluster *devcluster.Cluster, log string, duration time.Duration) {
 	authorities, authorityErr := pemfile.LoadAuthorities(cluster.AuthorityPath)
 	token, tokenErr := os.ReadFile(cluster.TokenPath)

@@ -60,7 +60,8 @@ func startCluster(t *testing.T, directory string) *testCluster {
 			}
 		}
 	})
-	connected, err := client.New(cluster.Addresses(), client.WithAppendTimeout(waitTimeout), client.WithRequestTimeout(waitTimeout))
+	connected, err := client.New(cluster.Addresses(), client.WithAppendTimeout(waitTimeout),
+		client.WithRequestTimeout(waitTimeout))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connected.Close() })
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)

@@ -50,7 +50,9 @@ func checkArchive(t *testing.T, path string) {
 		if len(log.Records) > 0 {
 			nextOffset = log.Records[len(log.Records)-1].Offset + 1
 		}
-		_, err := c.AppendBatch(c.ctx, name, client.Batch{Records: []client.Record{{Value: []byte("new")}}, ExpectedOffset: &nextOffset})
+		_, err := c.AppendBatch(c.ctx, name, client.Batch{
+			Records: []client.Record{{Value: []byte("new")}}, ExpectedOffset: &nextOffset,
+		})
 		require.NoError(t, err, name)
 	}
 	c.requireEqualReplicas()

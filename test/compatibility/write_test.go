@@ -19,7 +19,8 @@ import (
 	"github.com/saltmarsh/weir/internal/app/devcluster"
 )
 
-var releaseName = flag.String("write", "", "release for which TestWriteArchive adds an archive to testdata, such as v0.2.0")
+var releaseName = flag.String("write", "",
+	"release for which TestWriteArchive adds an archive to testdata, such as v0.2.0")
 
 // TestWriteArchive writes an archive with the current build and opens it. It keeps the archive only with -write.
 func TestWriteArchive(t *testing.T) {
@@ -47,12 +48,16 @@ func writeArchive(t *testing.T, path string) {
 		})
 	}
 	// With a higher limit, the build that opens the archive has nothing more to trim.
-	_, err := c.Admin().UpdateLog(c.ctx, &weirv1.UpdateLogRequest{Name: "trimmed", RetentionBytes: proto.Uint64(1 << 30)})
+	_, err := c.Admin().UpdateLog(c.ctx, &weirv1.UpdateLogRequest{
+		Name: "trimmed", RetentionBytes: proto.Uint64(1 << 30),
+	})
 	require.NoError(t, err)
 	c.requireEqualReplicas()
 
 	for _, node := range c.nodes {
-		_, err := c.Admin().SetFaults(c.ctx, &weirv1.SetFaultsRequest{Node: node.Name, Faults: &weirv1.Faults{ApplyBytesPerSecond: proto.Uint64(1)}})
+		_, err := c.Admin().SetFaults(c.ctx, &weirv1.SetFaultsRequest{
+			Node: node.Name, Faults: &weirv1.Faults{ApplyBytesPerSecond: proto.Uint64(1)},
+		})
 		require.NoError(t, err)
 	}
 	recorded.IdempotentAppends = append(recorded.IdempotentAppends, c.appendSamples("unapplied")...)
@@ -107,10 +112,16 @@ func (c *testCluster) appendSamples(label string) (idempotentAppends []idempoten
 		for index := range 10 {
 			headers := []client.Header{{Key: "trace", Value: []byte{0, 0xff}}, {Key: "trace", Value: []byte(label)}}
 			result, err := c.Append(c.ctx, log,
-				client.Record{Key: fmt.Appendf(nil, "key-%d", index%3), Value: fmt.Appendf(nil, "%s-%d", label, index), Headers: headers},
+				client.Record{
+					Key: fmt.Appendf(nil, "key-%d", index%3), Value: fmt.Appendf(nil, "%s-%d", label, index),
+					Headers: headers,
+				},
 				client.Record{Value: []byte{0, '\r', '\n', 0xff}}, client.Record{})
 			require.NoError(c.t, err)
-			sample := idempotentAppend{Log: log, IdempotencyKey: fmt.Sprintf("%s-%d", label, index), Value: []byte(label), Offset: result.Offset + 3}
+			sample := idempotentAppend{
+				Log: log, IdempotencyKey: fmt.Sprintf("%s-%d", label, index), Value: []byte(label),
+				Offset: result.Offset + 3,
+			}
 			batch := sample.createBatch()
 			batch.ExpectedOffset = &sample.Offset
 			_, err = c.AppendBatch(c.ctx, log, batch)
@@ -132,7 +143,9 @@ func (a idempotentAppend) createBatch() client.Batch {
 func (c *testCluster) fillLog(log string, mebibyteCount int) {
 	const valueBytes = 128 << 10
 	for index := range mebibyteCount << 20 / valueBytes {
-		_, err := c.Append(c.ctx, log, client.Record{Key: fmt.Appendf(nil, "large-%d", index%5), Value: bytes.Repeat([]byte{byte(index)}, valueBytes)})
+		_, err := c.Append(c.ctx, log, client.Record{
+			Key: fmt.Appendf(nil, "large-%d", index%5), Value: bytes.Repeat([]byte{byte(index)}, valueBytes),
+		})
 		require.NoError(c.t, err)
 	}
 }

@@ -25,7 +25,8 @@ func TestLimitReferenceMatchesTheConstants(t *testing.T) { requireConstants(t, "
 
 func TestFormatReferenceMatchesTheConstants(t *testing.T) { requireConstants(t, "docs/formats.md") }
 
-// requireConstants checks a page whose rows end with the package directory and name of the constant that gives their value.
+// requireConstants checks a page whose rows end with the package directory and name of the constant that gives their
+// value.
 func requireConstants(t *testing.T, path string) {
 	row := regexp.MustCompile("(?m)^(\\| [^|]+\\| )[^|]*( \\|[^|]+\\| `([\\w/]+)\\.(\\w+)` \\|)$")
 	page := readFile(t, path)
@@ -89,6 +90,8 @@ func (l *constantLoader) loadScope(directory string) *types.Scope {
 		files = append(files, file)
 	}
 	// The unresolved imports cause errors, after which the checker continues.
-	checked, _ := (&types.Config{Importer: l, IgnoreFuncBodies: true, Error: func(error) {}}).Check(directory, fileSet, files, nil)
+	checked, _ := (&types.Config{
+		Importer: l, IgnoreFuncBodies: true, Error: func(error) {},
+	}).Check(directory, fileSet, files, nil)
 	return checked.Scope()
 }

@@ -17,7 +17,9 @@ import (
 func TestMetrics(t *testing.T) {
 	binaryPath, err := devcluster.BuildBinary(t.Context(), t.TempDir())
 	require.NoError(t, err)
-	cluster, err := devcluster.Start(t.Context(), devcluster.Options{Binary: binaryPath, Directory: t.TempDir(), NodeCount: 1, Secure: true})
+	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
+		Binary: binaryPath, Directory: t.TempDir(), NodeCount: 1, Secure: true,
+	})
 	require.NoError(t, err)
 	defer cluster.Stop()
 	fetchMetrics := func() string {
@@ -36,7 +38,8 @@ func TestMetrics(t *testing.T) {
 	})
 
 	t.Run("the alert rules use existing metrics and are documented", func(t *testing.T) {
-		rules, page := readFile(t, "packaging/prometheus/alerts.yml"), readFile(t, "docs/monitoring.md")
+		rules := readFile(t, "packaging/prometheus/alerts.yml")
+		page := readFile(t, "docs/monitoring.md")
 		for _, name := range regexp.MustCompile(`weir_\w+`).FindAllString(rules, -1) {
 			assert.True(t, regexp.MustCompile(`\n`+name+`\b`).MatchString(metrics), "no metric is named %s", name)
 		}

@@ -44,7 +44,8 @@ func requireLastTable(t *testing.T, path string, expectedRows []string) {
 	const headerEnd = "---|\n"
 	content := readFile(t, path)
 	require.Contains(t, content, headerEnd)
-	requireContent(t, path, content[:strings.LastIndex(content, headerEnd)]+headerEnd+strings.Join(expectedRows, "\n")+"\n")
+	requireContent(t, path,
+		content[:strings.LastIndex(content, headerEnd)]+headerEnd+strings.Join(expectedRows, "\n")+"\n")
 }
 
 func TestErrorReferenceMatchesTheProto(t *testing.T) {
@@ -58,7 +59,9 @@ func TestErrorReferenceMatchesTheProto(t *testing.T) {
 		if sentence := statusSentence.FindStringSubmatch(comment); sentence != nil {
 			require.Equal(t, fmt.Sprint(httpStatus), sentence[1], "HTTP status in the comment of %s", name)
 		}
-		rows = append(rows, fmt.Sprintf("| `%s` | %s | %d | %s |", name, grpcCode, httpStatus, statusSentence.ReplaceAllString(comment, "")))
+		rows = append(rows,
+			fmt.Sprintf("| `%s` | %s | %d | %s |",
+				name, grpcCode, httpStatus, statusSentence.ReplaceAllString(comment, "")))
 	}
 	require.Len(t, rows, len(weirv1.ErrorCode_value)-1, "every code but UNSPECIFIED needs a comment")
 	requireLastTable(t, "docs/errors.md", rows)

@@ -69,7 +69,8 @@ func (r *Run) StartCluster(settings Settings) {
 		if parent := r.Directories[index%len(r.Directories)]; parent != r.Directories[0] {
 			target, err := filepath.Abs(r.CreateDirectory(parent))
 			r.CheckError(err, "resolve a data directory")
-			r.CheckError(os.Symlink(target, filepath.Join(directory, fmt.Sprint("n", index+1))), "link a data directory")
+			r.CheckError(os.Symlink(target, filepath.Join(directory, fmt.Sprint("n", index+1))),
+				"link a data directory")
 		}
 	}
 	cluster, err := devcluster.Start(r.ctx, devcluster.Options{
@@ -126,7 +127,10 @@ func (r *Run) NewClient(options ...client.Option) *client.Client {
 func (r *Run) Dial(node *Node) *grpc.ClientConn {
 	const reconnectDelay = 20 * time.Millisecond
 	conn, err := grpc.NewClient(node.Address, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: reconnectDelay, MaxDelay: reconnectDelay}, MinConnectTimeout: CallTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: reconnectDelay, MaxDelay: reconnectDelay},
+			MinConnectTimeout: CallTimeout,
+		}),
 		grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes)))
 	r.CheckError(err, "connect to "+node.Name)
 	r.AddCleanup(func() { _ = conn.Close() })
@@ -150,7 +154,9 @@ func (r *Run) GetAdminService(node *Node) weirv1.AdminServiceClient {
 func (r *Run) GetLogService(node *Node) weirv1.LogServiceClient { return r.getConnection(node).logs }
 
 // Call calls a unary gRPC method with CallTimeout.
-func Call[Request, Response any](r *Run, method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (Response, error) {
+func Call[Request, Response any](
+	r *Run, method func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (Response, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, CallTimeout)
 	defer cancel()
 	return method(ctx, request)

@@ -14,7 +14,8 @@ import (
 // running at servers, without TLS. It injects no fault: the operator does, and ends them all before the load ends.
 func NewExternalScenario(servers []string) Scenario {
 	return Scenario{Name: "external", Description: "load and history check against running nodes", Execute: func(r *Run) {
-		r.Cluster, r.isExternal = &devcluster.Cluster{}, true
+		r.Cluster = &devcluster.Cluster{}
+		r.isExternal = true
 		for _, address := range servers {
 			r.Cluster.Nodes = append(r.Cluster.Nodes, &Node{Name: address, Address: address})
 		}
@@ -59,13 +60,16 @@ func (r *Run) noteMissedPeriods(load *Load) {
 			missedCounts[operation.DueTime/time.Second]++
 		}
 	}
-	firstSecond, total := 0, 0
+	firstSecond := 0
+	total := 0
 	for second, count := range missedCounts {
 		if count == 0 && total > 0 {
 			r.Note("missed deadlines", "%d due in seconds %d to %d", total, firstSecond, second)
 		}
-		if total += count; count == 0 {
-			firstSecond, total = second+1, 0
+		total += count
+		if count == 0 {
+			firstSecond = second + 1
+			total = 0
 		}
 	}
 }

@@ -37,7 +37,9 @@ func ListNames(nodes ...*Node) (names []string) {
 func (r *Run) SetFaults(faults *Faults, nodes ...*Node) {
 	for _, node := range nodes {
 		r.WaitUntil(CallTimeout, node.Name+" accepts the faults", func() error {
-			_, err := Call(r, r.GetAdminService(node).SetFaults, &weirv1.SetFaultsRequest{Node: node.Name, Faults: faults})
+			_, err := Call(r, r.GetAdminService(node).SetFaults, &weirv1.SetFaultsRequest{
+				Node: node.Name, Faults: faults,
+			})
 			return err
 		})
 	}

@@ -38,7 +38,9 @@ func (r *Run) StartKeyedLoad(logs []*Log, rate int) *KeyedLoad {
 		load.generateOperations(rate, func(log *Log, dueTime time.Duration) {
 			value := make([]byte, load.ValueBytes)
 			operation := load.writer.AddAppend(log.Index, dueTime, r.Now(), value)
-			batch := client.Batch{Records: []client.Record{{Value: value}}, IdempotencyKey: fmt.Sprint(keyPrefix, dueTime)}
+			batch := client.Batch{
+				Records: []client.Record{{Value: value}}, IdempotencyKey: fmt.Sprint(keyPrefix, dueTime),
+			}
 			load.calls.Go(func() { load.appendWithRetries(log, batch, operation) })
 		})
 	})
@@ -46,7 +48,8 @@ func (r *Run) StartKeyedLoad(logs []*Log, rate int) *KeyedLoad {
 }
 
 func (l *KeyedLoad) appendWithRetries(log *Log, batch client.Batch, operation *history.Append) {
-	r, clientIndex := l.run, rand.IntN(keyedClientCount)
+	r := l.run
+	clientIndex := rand.IntN(keyedClientCount)
 	sendAttempt := func(timeout time.Duration) (client.AppendResult, error) {
 		ctx, cancel := context.WithTimeout(r.ctx, timeout)
 		defer cancel()
@@ -59,7 +62,8 @@ func (l *KeyedLoad) appendWithRetries(log *Log, batch client.Batch, operation *h
 		result, err := sendAttempt(timeout)
 		operation.EndTime = r.Now()
 		if err == nil {
-			operation.Outcome, operation.Offset = history.Acknowledged, result.Offset
+			operation.Outcome = history.Acknowledged
+			operation.Offset = result.Offset
 			break
 		}
 		if ClassifyError(err) == history.Refused {

@@ -65,7 +65,8 @@ type Load struct {
 
 // NewLoad returns a load that has no generator, for use with SubmitAppend.
 func (r *Run) NewLoad(options LoadOptions) *Load {
-	options.ValueBytes, options.Client = cmp.Or(options.ValueBytes, RecordBytes), cmp.Or(options.Client, r.Client)
+	options.ValueBytes = cmp.Or(options.ValueBytes, RecordBytes)
+	options.Client = cmp.Or(options.Client, r.Client)
 	load := &Load{LoadOptions: options, run: r, writer: r.History.AddWriter(options.ValueBytes, !options.IsUnordered)}
 	total := 0.0
 	for index := range options.Logs {
@@ -161,7 +162,8 @@ func (l *Load) SubmitAppend(log *Log, dueTime time.Duration) {
 	request, isReused := l.requests.Get().(*appendRequest)
 	if !isReused {
 		request = &appendRequest{Context: context.Background(), load: l}
-		request.records[0].Value, request.callback = make([]byte, l.ValueBytes), request.recordOutcome
+		request.records[0].Value = make([]byte, l.ValueBytes)
+		request.callback = request.recordOutcome
 	}
 	request.log, request.operation = log, l.writer.AddAppend(log.Index, dueTime, l.run.Now(), request.records[0].Value)
 	if l.HasRecordKeys {
@@ -172,7 +174,8 @@ func (l *Load) SubmitAppend(log *Log, dueTime time.Duration) {
 }
 
 func (a *appendRequest) recordOutcome(result client.AppendResult, err error) {
-	load, operation := a.load, a.operation
+	load := a.load
+	operation := a.operation
 	operation.EndTime, operation.Offset, operation.Outcome = load.run.Now(), result.Offset, ClassifyError(err)
 	switch operation.Outcome {
 	case history.Acknowledged:
@@ -219,7 +222,9 @@ func (l *Load) submitRead(log *Log, dueTime time.Duration) {
 		if err == nil {
 			read := history.Read{Log: log.Index, StartTime: startTime, EndTime: endTime, EndOffset: page.EndOffset}
 			for _, record := range page.Records {
-				read.Records = append(read.Records, history.Observation{Offset: record.Offset, ID: r.History.IdentifyValue(record.Value)})
+				read.Records = append(read.Records, history.Observation{
+					Offset: record.Offset, ID: r.History.IdentifyValue(record.Value),
+				})
 			}
 			if len(read.Records) == 0 {
 				// An empty page claims that the log ends at or before from.
@@ -229,6 +234,8 @@ func (l *Load) submitRead(log *Log, dueTime time.Duration) {
 		}
 		l.readMutex.Lock()
 		defer l.readMutex.Unlock()
-		l.reads = append(l.reads, history.Append{Log: log.Index, DueTime: dueTime, StartTime: startTime, EndTime: endTime, Outcome: ClassifyError(err)})
+		l.reads = append(l.reads, history.Append{
+			Log: log.Index, DueTime: dueTime, StartTime: startTime, EndTime: endTime, Outcome: ClassifyError(err),
+		})
 	})
 }

@@ -125,7 +125,8 @@ func (r *Run) FindLeader(log *Log, candidates ...*Node) (leader *Node) {
 				continue
 			}
 			if replica := r.FetchReplica(node, log); replica.GetRole() == "leader" && replica.Term > highestTerm {
-				leader, highestTerm = node, replica.Term
+				leader = node
+				highestTerm = replica.Term
 			}
 		}
 		if leader == nil {
@@ -149,7 +150,9 @@ func (r *Run) TransferLeader(log *Log, node *Node) {
 		if r.FetchReplica(node, log).GetRole() == "leader" {
 			return nil
 		}
-		_, err := Call(r, r.GetAdminService(node).TransferLeader, &weirv1.TransferLeaderRequest{Log: log.Name, ToNode: node.Name})
+		_, err := Call(r, r.GetAdminService(node).TransferLeader, &weirv1.TransferLeaderRequest{
+			Log: log.Name, ToNode: node.Name,
+		})
 		return errors.Join(errors.New("it is not the leader"), err)
 	})
 }

@@ -136,7 +136,8 @@ func (m *monitor) foldPeaks(metric string, nodes []*Node) (highest, sum float64)
 			}
 		}
 		for _, peak := range peaks {
-			highest, sum = max(highest, peak), sum+peak
+			highest = max(highest, peak)
+			sum += peak
 		}
 	}
 	return highest, sum
@@ -188,14 +189,19 @@ func (r *Run) checkLimits() {
 	r.Note("totals", "elections %d, transfers %d, pauses %d, snapshots %d (%s)", r.FetchCounter(MetricElections), r.FetchCounter(MetricTransfers),
 		r.FetchCounter(MetricPauses), r.FetchCounter(MetricSnapshotsInstalled), formatMiB(r.FetchCounter(MetricSnapshotBytes)))
 	limits := r.settings
-	backlogBytes, backlogEntries := r.getPeak(metricPeakBacklogBytes), r.getPeak(metricPeakBacklogEntries)
+	backlogBytes := r.getPeak(metricPeakBacklogBytes)
+	backlogEntries := r.getPeak(metricPeakBacklogEntries)
 	r.Require(backlogBytes <= limits.BacklogLimitBytes && backlogEntries <= limits.BacklogLimitEntries,
-		fmt.Sprintf("backlog <= %s, %d entries (P4)", formatMiB(limits.BacklogLimitBytes), limits.BacklogLimitEntries), "%s, %d entries", formatMiB(backlogBytes), backlogEntries)
-	residentBytes, walBytes := r.getPeak(metricPeakResidentBytes), r.getPeak(metricWALBytes)
+		fmt.Sprintf("backlog <= %s, %d entries (P4)",
+			formatMiB(limits.BacklogLimitBytes), limits.BacklogLimitEntries), "%s, %d entries", formatMiB(backlogBytes), backlogEntries)
+	residentBytes := r.getPeak(metricPeakResidentBytes)
+	walBytes := r.getPeak(metricWALBytes)
 	r.Require(residentBytes <= limits.MemoryLimitBytes, "resident memory <= "+formatMiB(limits.MemoryLimitBytes)+" (I3)", "%s; entry cache %s",
 		formatMiB(residentBytes), formatMiB(r.getPeak(metricCacheBytes)))
-	r.Require(walBytes <= walBudgetBytes, "WAL <= "+formatMiB(walBudgetBytes)+" (I3)", "%s; node backlog %s", formatMiB(walBytes), formatMiB(r.getPeak(metricNodeBacklogBytes)))
-	first, last := r.monitor.startTimes, readMachineTimes()
+	r.Require(walBytes <= walBudgetBytes, "WAL <= "+formatMiB(walBudgetBytes)+" (I3)", "%s; node backlog %s",
+		formatMiB(walBytes), formatMiB(r.getPeak(metricNodeBacklogBytes)))
+	first := r.monitor.startTimes
+	last := readMachineTimes()
 	sumTimes := func(t procfs.CPUStat) float64 {
 		return t.User + t.Nice + t.System + t.Idle + t.Iowait + t.IRQ + t.SoftIRQ + t.Steal
 	}

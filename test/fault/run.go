@@ -93,7 +93,10 @@ type abortError string
 func Execute(ctx context.Context, scenario Scenario, options Options) []string {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &Run{Options: options, ctx: ctx, startTime: time.Now(), connections: map[string]*connection{}, expectedExits: map[int]bool{}}
+	r := &Run{
+		Options: options, ctx: ctx, startTime: time.Now(), connections: map[string]*connection{},
+		expectedExits: map[int]bool{},
+	}
 	defer func() {
 		cancel()
 		for _, cleanup := range slices.Backward(r.cleanups) {

@@ -37,13 +37,16 @@ func runThawOnBusyDisks(r *Run, logCount int, isLeaderFrozen bool) {
 		r.Sleep(Select(r, 6*time.Second, 20*time.Second))
 		r.ClearFaults(r.Cluster.Nodes...)
 	}
-	// A healthy follower applies a quiet log's entry up to 350 ms after its commit, and one of 200 logs nearly always has such an entry.
+	// A healthy follower applies a quiet log's entry up to 350 ms after its commit, and one of 200 logs nearly always
+	// has such an entry.
 	elapsed := r.waitUntilAppliedWithin(Select(r, 400*time.Millisecond, time.Second), r.getRecoveryTimeout(), node)
 	r.Require(true, "catches up under load (I7)", "in %.1f s", elapsed.Seconds())
 	r.Sleep(Select(r, 0, 5*time.Second))
 	r.StopLoads()
 	r.ClearFaults(r.Cluster.Nodes...)
 	r.ExpectNoMiss(load, Window{})
-	r.ExpectLongestWait(Summarize(Window{From: failureTime - Deadline, To: returnTime}, load), stallWaitLimit, "in the outage")
+	r.ExpectLongestWait(Summarize(Window{
+		From: failureTime - Deadline, To: returnTime,
+	}, load), stallWaitLimit, "in the outage")
 	r.ExpectLongestWait(Summarize(Window{From: returnTime}, load), stallWaitLimit, "in the catch-up")
 }

@@ -13,7 +13,8 @@ func init() {
 
 // stallDisks blocks the fsyncs of all nodes at once, and releases them one by one, as a shared disk's queue does.
 func stallDisks(r *Run, random *rand.Rand) {
-	nodes, durations := slices.Clone(r.Cluster.Nodes), map[*Node]time.Duration{}
+	nodes := slices.Clone(r.Cluster.Nodes)
+	durations := map[*Node]time.Duration{}
 	for _, node := range nodes {
 		durations[node] = time.Duration(50+random.IntN(650)) * time.Millisecond
 	}
@@ -29,8 +30,10 @@ func stallDisks(r *Run, random *rand.Rand) {
 func runCommonDiskStalls(r *Run) {
 	r.StartCluster(Settings{})
 	load := r.StartMainLoad(r.CreateLogs(r.getMainLogCount(), 3))
-	countElections, countTransfers := r.TrackCounter(MetricElections), r.TrackCounter(MetricTransfers)
-	random, stallCount := rand.New(rand.NewPCG(r.Seed, 0)), 0
+	countElections := r.TrackCounter(MetricElections)
+	countTransfers := r.TrackCounter(MetricTransfers)
+	random := rand.New(rand.NewPCG(r.Seed, 0))
+	stallCount := 0
 	for endTime := r.Now() + r.SelectDuration(4*time.Second, time.Minute); r.Now() < endTime; stallCount++ {
 		stallDisks(r, random)
 		r.Sleep(time.Duration(random.IntN(4000)) * time.Millisecond)
@@ -40,5 +43,6 @@ func runCommonDiskStalls(r *Run) {
 	r.RequireNoElection(countElections)
 	// Balancing may move a few of the busiest logs. A node that gives up its leaders moves a third of all.
 	transferCount := countTransfers()
-	r.Target(transferCount*20 <= int64(len(r.Logs)), "at most 5% of the logs change their leader", "%d transfers in %d stalls", transferCount, stallCount)
+	r.Target(transferCount*20 <= int64(len(r.Logs)), "at most 5% of the logs change their leader",
+		"%d transfers in %d stalls", transferCount, stallCount)
 }

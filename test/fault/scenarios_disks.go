@@ -17,14 +17,16 @@ import (
 
 func init() {
 	Register("power-loss-quorum", "the only follower that has the newest appends loses power", runPowerLossInQuorum)
-	Register("crash-inside-apply", "repeated power losses during apply, checkpoints and snapshot installs", runCrashInsideApply)
+	Register("crash-inside-apply", "repeated power losses during apply, checkpoints and snapshot installs",
+		runCrashInsideApply)
 	Register("bit-flip", "one bit flips in a WAL, a segment and an index, and that node then leads", runBitFlips)
 	Register("damaged-source", "both sources of a new replica have a damaged segment", runDamagedSource)
 	Register("empty-disk-votes", "a follower returns empty while the leader is down", func(r *Run) { runLostDiskVotes(r, true, false) })
 	Register("old-disk-votes-new-files", "the same with an earlier copy, as new files", func(r *Run) { runLostDiskVotes(r, true, true) })
 	Register("old-disk-votes-same-files", "the same with an earlier copy, over the existing files", func(r *Run) { runLostDiskVotes(r, false, true) })
 	Register("full-disk", "a follower's disk fills, then the leader's, then all; a deletion frees space", runFullDisks)
-	Register("delete-and-recreate", "a node misses the deletion of a log and the creation of another with its name", runDeleteAndRecreate)
+	Register("delete-and-recreate", "a node misses the deletion of a log and the creation of another with its name",
+		runDeleteAndRecreate)
 }
 
 // unavailableDuration is how long a log must stay unavailable. It exceeds the time that a starting node waits for
@@ -164,7 +166,8 @@ func runBitFlips(r *Run) {
 	}
 
 	waitUntilCaughtUp()
-	formerID, recentValue := fetchNodeID(r, c), pinRecordInWAL(r, c, log, load)
+	formerID := fetchNodeID(r, c)
+	recentValue := pinRecordInWAL(r, c, log, load)
 	leadAfterDamage(func() { flipBitInValue(r, c, walPattern, recentValue) })
 	nodeID := fetchNodeID(r, c)
 	r.Require(nodeID != formerID, "WAL damage is not taken for a torn tail", "node ID %d became %d", formerID, nodeID)
@@ -173,7 +176,8 @@ func runBitFlips(r *Run) {
 	waitUntilCaughtUp()
 	leadAfterDamage(func() { flipBitInValue(r, c, segmentPattern, earlyValue) })
 	path := findValue(r, c, segmentPattern, earlyValue)
-	r.Require(path != "" && fetchNodeID(r, c) == nodeID, "the segment is repaired from a peer", "offset=%d is intact in %q", earlyOffset, path)
+	r.Require(path != "" && fetchNodeID(r, c) == nodeID, "the segment is repaired from a peer",
+		"offset=%d is intact in %q", earlyOffset, path)
 
 	r.WaitUntil(r.getRecoveryTimeout(), "the log is long enough for an index file", func() error {
 		if len(r.ListFiles(c, indexPattern)) == 0 {
@@ -261,7 +265,8 @@ func runFullDisks(r *Run) {
 	const fillerBytes, fillerValueBytes = 128 * MiB, 512 * KiB
 	r.StartCluster(Settings{})
 	logs := r.CreateLogs(2, 3)
-	log, filler := logs[0], logs[1]
+	log := logs[0]
+	filler := logs[1]
 	filler.IsDeleted = true
 	for storedBytes := 0; storedBytes < fillerBytes; storedBytes += fillerValueBytes {
 		r.WaitUntil(CallTimeout, "the filler is appended", func() error {
@@ -287,8 +292,11 @@ func runFullDisks(r *Run) {
 	// An append that is admitted before the leader notices can only time out. A deadline later, none may be admitted.
 	r.Sleep(Deadline)
 	for _, fullLog := range logs {
-		_, err := Call(r, r.GetLogService(r.FindLeader(fullLog)).Append, &weirv1.AppendRequest{Log: fullLog.Name, Records: []*weirv1.Record{{}}})
-		r.Require(err != nil && strings.Contains(err.Error(), "disks are full"), "full disks refuse an append explicitly", "%v", err)
+		_, err := Call(r, r.GetLogService(r.FindLeader(fullLog)).Append, &weirv1.AppendRequest{
+			Log: fullLog.Name, Records: []*weirv1.Record{{}},
+		})
+		r.Require(err != nil && strings.Contains(err.Error(), "disks are full"),
+			"full disks refuse an append explicitly", "%v", err)
 	}
 	readValue(r, log, 0)
 	readValue(r, log, log.acknowledgedEnd.Load()-1)
@@ -296,7 +304,8 @@ func runFullDisks(r *Run) {
 	r.CheckError(err, "delete a log while every disk is full")
 	deletionTime := r.Now()
 	load.WaitForAcknowledgements(2 * load.Rate)
-	r.Require(true, "appends resume without a restart", "%.1f s from the deletion to %d acknowledgements", (r.Now() - deletionTime).Seconds(), 2*load.Rate)
+	r.Require(true, "appends resume without a restart", "%.1f s from the deletion to %d acknowledgements",
+		(r.Now() - deletionTime).Seconds(), 2*load.Rate)
 	r.StopLoads()
 	r.ExpectNoMiss(load, Window{To: fullTime - Deadline})
 	r.ClearFaults(r.Cluster.Nodes...)
@@ -345,9 +354,11 @@ func runDeleteAndRecreate(r *Run) {
 		var records []client.StoredRecord
 		records, err = reader.Next(ctx)
 		foreignCount += len(slices.DeleteFunc(records, func(record client.StoredRecord) bool {
-			return record.Offset < uint64(len(contents.IDs)) && contents.IDs[record.Offset] == r.History.IdentifyValue(record.Value)
+			return record.Offset < uint64(len(contents.IDs)) &&
+				contents.IDs[record.Offset] == r.History.IdentifyValue(record.Value)
 		}))
 	}
-	r.Require(errors.Is(err, client.ErrNotFound) && foreignCount == 0, "the old reader gets an explicit error", "%v; %d records of the new log", err, foreignCount)
+	r.Require(errors.Is(err, client.ErrNotFound) && foreignCount == 0, "the old reader gets an explicit error",
+		"%v; %d records of the new log", err, foreignCount)
 	r.WaitUntilHealthy(r.getRecoveryTimeout())
 }

@@ -11,7 +11,8 @@ import (
 
 func init() {
 	Register("growth", "the cluster grows from 6 to 12 nodes, balances itself and stops moving", runGrowth)
-	Register("move-all-replicas", "three nodes are decommissioned at once, so every log changes all its replicas in one step", runMoveAllReplicas)
+	Register("move-all-replicas",
+		"three nodes are decommissioned at once, so every log changes all its replicas in one step", runMoveAllReplicas)
 }
 
 // balanceTolerance is the allowed deviation of a node from the mean.
@@ -45,10 +46,12 @@ func (r *Run) measureLeaderDeviation(load *Load) float64 {
 	nodeShare := load.cumulativeShares[len(load.Logs)-1] / float64(len(r.Cluster.Nodes))
 	var nodeLoads []float64
 	for _, node := range r.Cluster.Nodes {
-		total, highest := 0.0, 0.0
+		total := 0.0
+		highest := 0.0
 		for _, log := range r.ListLedLogs(node) {
 			share := math.Pow(float64(log.Index+1), -zipfExponent)
-			total, highest = total+share, max(highest, share)
+			total += share
+			highest = max(highest, share)
 		}
 		if highest <= nodeShare {
 			nodeLoads = append(nodeLoads, total)
@@ -73,10 +76,12 @@ func runGrowth(r *Run) {
 		placement := r.fetchPlacement()
 		transferCount := Select(r, 0, r.FetchCounter(MetricTransfers))
 		if state := fmt.Sprint(placement, transferCount); state != lastState {
-			lastState, lastChangeTime = state, r.Now()
+			lastState = state
+			lastChangeTime = r.Now()
 		}
 		if deviation := r.measureReplicaDeviation(placement, 0); deviation > balanceTolerance || r.Now() < lastChangeTime+quietDuration {
-			return fmt.Errorf("replicaDeviation=%.2f, transferCount=%d, lastChangeTime=%v", deviation, transferCount, lastChangeTime)
+			return fmt.Errorf("replicaDeviation=%.2f, transferCount=%d, lastChangeTime=%v",
+				deviation, transferCount, lastChangeTime)
 		}
 		return nil
 	})
@@ -86,7 +91,8 @@ func runGrowth(r *Run) {
 	r.Target(deviation <= balanceTolerance, "replica load within 15% of even", "%.1f%%", 100*deviation)
 	deviation = r.measureLeaderDeviation(load)
 	r.Target(deviation <= balanceTolerance, "leader load within 15% of even", "%.1f%%", 100*deviation)
-	r.Require(true, fmt.Sprint("nothing moves for ", quietDuration), "the last move was %.0f s after the growth", (lastChangeTime - growthTime).Seconds())
+	r.Require(true, fmt.Sprint("nothing moves for ", quietDuration), "the last move was %.0f s after the growth",
+		(lastChangeTime - growthTime).Seconds())
 	r.StopLoads()
 	r.ExpectNoMiss(load, Window{})
 	r.Note("latency", "%s", Summarize(Window{From: growthTime}, load).FormatLatency())
@@ -95,11 +101,13 @@ func runGrowth(r *Run) {
 // runMoveAllReplicas covers the kind of move that balancing makes only in clusters of more than 17 nodes.
 func runMoveAllReplicas(r *Run) {
 	r.StartCluster(Settings{})
-	load, formerNodes := r.StartMainLoad(r.CreateLogs(r.getMainLogCount(), 3)), slices.Clone(r.Cluster.Nodes)
+	load := r.StartMainLoad(r.CreateLogs(r.getMainLogCount(), 3))
+	formerNodes := slices.Clone(r.Cluster.Nodes)
 	for range formerNodes {
 		r.AddNode()
 	}
-	startTime, countElections := r.Now(), r.TrackCounter(MetricElections)
+	startTime := r.Now()
+	countElections := r.TrackCounter(MetricElections)
 	var group errgroup.Group
 	for _, node := range formerNodes {
 		group.Go(func() error {
@@ -110,7 +118,8 @@ func runMoveAllReplicas(r *Run) {
 		})
 	}
 	r.CheckError(group.Wait(), "decommission")
-	r.Note("decommissioned", "in %.1f s, with %d elections other than transfers", (r.Now() - startTime).Seconds(), countElections())
+	r.Note("decommissioned", "in %.1f s, with %d elections other than transfers",
+		(r.Now() - startTime).Seconds(), countElections())
 	load.WaitForAcknowledgements(2 * load.Rate)
 	r.StopLoads()
 	r.ExpectNoMiss(load, Window{})

@@ -19,9 +19,11 @@ func init() {
 	Register("slow-volume", "200 ms on each fsync of one node, then of all, under a memory limit", runSlowVolume)
 	Register("mass-wake-up", "appends to all idle logs at once during a snapshot", runMassWakeUp)
 	Register("hung-disk", "the leader's fsync never returns", runHungDisk)
-	Register("hung-and-isolated", "reads from a deposed leader whose disk hangs, then from one that was stopped", runHungAndIsolated)
+	Register("hung-and-isolated", "reads from a deposed leader whose disk hangs, then from one that was stopped",
+		runHungAndIsolated)
 	Register("one-way-partition", "inbound traffic is dropped, then a single link", runOneWayPartition)
-	Register("full-window-at-failover", "the leader dies with a large uncommitted suffix and a follower's node budget full", runFullWindowAtFailover)
+	Register("full-window-at-failover",
+		"the leader dies with a large uncommitted suffix and a follower's node budget full", runFullWindowAtFailover)
 }
 
 // hungFsyncDelay outlasts any run.
@@ -40,13 +42,15 @@ func runPauseCancelsCatchUp(r *Run) {
 		r.CheckError(err, "fetch the leader's status")
 		replica := r.FetchReplica(c, log)
 		if slices.Contains(status.Status.SuspectedNodes, c.Name) || replica.GetAppliedOffset() < appliedOffset {
-			r.Fatalf("I4, I7: suspectedNodes=%v, previous appliedOffset=%d, replica=%v", status.Status.SuspectedNodes, appliedOffset, replica)
+			r.Fatalf("I4, I7: suspectedNodes=%v, previous appliedOffset=%d, replica=%v",
+				status.Status.SuspectedNodes, appliedOffset, replica)
 		}
 		appliedOffset = replica.GetAppliedOffset()
 	}
 	r.SetFaults(NewApplyLimit(loadBytes/10), c)
 	r.WaitUntil(2*CallTimeout, c.Name+" pauses", func() error {
-		if checkFollower(); r.FetchCounter(MetricPauses, c) == 0 {
+		checkFollower()
+		if r.FetchCounter(MetricPauses, c) == 0 {
 			return fmt.Errorf("%s is 0", MetricPauses)
 		}
 		return nil
@@ -65,13 +69,17 @@ func runPauseCancelsCatchUp(r *Run) {
 }
 
 func runSlowVolume(r *Run) {
-	r.StartCluster(Settings{BacklogLimitBytes: r.getBacklogLimit(), MemoryLimitBytes: Select[int64](r, 256*MiB, 512*MiB)})
+	r.StartCluster(Settings{
+		BacklogLimitBytes: r.getBacklogLimit(), MemoryLimitBytes: Select[int64](r, 256*MiB, 512*MiB),
+	})
 	logs := r.CreateLogs(r.getMainLogCount(), 3)
 	load := r.StartMainLoad(logs)
-	countElections, duration := r.TrackCounter(MetricElections), r.SelectDuration(4*time.Second, 5*time.Minute)
+	countElections := r.TrackCounter(MetricElections)
+	duration := r.SelectDuration(4*time.Second, 5*time.Minute)
 	r.SetFaults(NewFsyncDelay(fsyncStall), r.FindLeader(logs[0]))
 	r.Sleep(duration)
-	allSlowTime, measureTermGrowth := r.Now(), r.TrackTerms()
+	allSlowTime := r.Now()
+	measureTermGrowth := r.TrackTerms()
 	r.SetFaults(NewFsyncDelay(fsyncStall), r.Cluster.Nodes...)
 	r.Sleep(duration)
 	termGrowth := measureTermGrowth()
@@ -79,7 +87,8 @@ func runSlowVolume(r *Run) {
 	r.ClearFaults(r.Cluster.Nodes...)
 	r.ExpectNoMiss(load, Window{To: allSlowTime - time.Second})
 	allSlow := Summarize(Window{From: allSlowTime}, load)
-	r.Require(allSlow.Acknowledged > 0 && allSlow.Refused == 0, "all slow: appends commit or fail explicitly (P3)", "%s; %s", allSlow.FormatOutcomes(), allSlow.FormatLatency())
+	r.Require(allSlow.Acknowledged > 0 && allSlow.Refused == 0, "all slow: appends commit or fail explicitly (P3)",
+		"%s; %s", allSlow.FormatOutcomes(), allSlow.FormatLatency())
 	r.Require(termGrowth <= 2, "all slow: leaders do not flap", "at most %d leader changes of one log", termGrowth)
 	r.RequireNoElection(countElections)
 }
@@ -101,7 +110,8 @@ func runMassWakeUp(r *Run) {
 		for _, log := range logs {
 			load.SubmitAppend(log, dueTime)
 		}
-		r.Note("burst of appends", "%d logs; the transfer has %s left", len(logs), formatMiB(int64(r.FetchReplica(c, largeLog).GetRecovery().GetRemainingBytes())))
+		r.Note("burst of appends", "%d logs; the transfer has %s left",
+			len(logs), formatMiB(int64(r.FetchReplica(c, largeLog).GetRecovery().GetRemainingBytes())))
 		r.Sleep(time.Second)
 	}
 	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), c)
@@ -144,9 +154,12 @@ func startDirectReads(r *Run, node *Node, log *Log) (stop func()) {
 		defer cancel()
 		startTime := r.Now()
 		response, err := service.Read(ctx, &weirv1.ReadRequest{Log: log.Name, Limit: 1})
-		if callCount.Add(1); err == nil {
+		callCount.Add(1)
+		if err == nil {
 			successCount.Add(1)
-			r.History.AddRead(history.Read{Log: log.Index, StartTime: startTime, EndTime: r.Now(), EndOffset: response.EndOffset})
+			r.History.AddRead(history.Read{
+				Log: log.Index, StartTime: startTime, EndTime: r.Now(), EndOffset: response.EndOffset,
+			})
 		}
 		return nil
 	}
@@ -159,7 +172,8 @@ func startDirectReads(r *Run, node *Node, log *Log) (stop func()) {
 	return func() {
 		isStopped.Store(true)
 		_ = calls.Wait() // No call returns an error.
-		r.Note("reads sent to "+node.Name, "%d, of which %d succeeded and are checked for staleness", callCount.Load(), successCount.Load())
+		r.Note("reads sent to "+node.Name, "%d, of which %d succeeded and are checked for staleness",
+			callCount.Load(), successCount.Load())
 	}
 }
 
@@ -169,7 +183,9 @@ func runHungAndIsolated(r *Run) {
 	load := r.StartMainLoad(r.Logs)
 	a, b, c := r.FindRoles(log)
 	stopReads := startDirectReads(r, a, log)
-	r.SetFaults(&Faults{FsyncDelayNanos: new(int64(hungFsyncDelay)), DropFrom: ListNames(b, c), DropTo: ListNames(b, c)}, a)
+	r.SetFaults(&Faults{
+		FsyncDelayNanos: new(int64(hungFsyncDelay)), DropFrom: ListNames(b, c), DropTo: ListNames(b, c),
+	}, a)
 	isolationTime := r.Now()
 	r.FindLeader(log, b, c)
 	load.WaitForAcknowledgements(2 * load.Rate)
@@ -216,7 +232,8 @@ func runOneWayPartition(r *Run) {
 		onsetTimes = append(onsetTimes, r.Now())
 		r.Sleep(r.SelectDuration(resumeLimit, 30*time.Second))
 		termGrowth := measureTermGrowth()
-		r.Require(termGrowth <= partition.maxTermGrowth, "no repeated elections without traffic "+partition.name, "the term grew by %d", termGrowth)
+		r.Require(termGrowth <= partition.maxTermGrowth, "no repeated elections without traffic "+partition.name,
+			"the term grew by %d", termGrowth)
 		r.ClearFaults(r.Cluster.Nodes...)
 		r.WaitUntilCaughtUp(r.getRecoveryTimeout(), r.Cluster.Nodes...)
 	}
@@ -236,7 +253,8 @@ func runFullWindowAtFailover(r *Run) {
 	r.SetFaults(NewApplyLimit(1), c)
 	filler := r.StartLoad(LoadOptions{Logs: logs, Rate: Select(r, 20_000, 80_000), ValueBytes: 16})
 	r.WaitUntil(4*CallTimeout, "the budget of "+c.Name+" is full", func() error {
-		if r.Sleep(200 * time.Millisecond); r.FetchCounter(MetricPauses, c) == 0 {
+		r.Sleep(200 * time.Millisecond)
+		if r.FetchCounter(MetricPauses, c) == 0 {
 			return fmt.Errorf("%s is 0", MetricPauses)
 		}
 		return nil

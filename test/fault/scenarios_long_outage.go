@@ -3,7 +3,8 @@ package fault
 import "time"
 
 func init() {
-	Register("outage-beyond-deadline", "all nodes stop for longer than the deadline, so the client's queues begin with appends that are about to expire", runOutageBeyondDeadline)
+	Register("outage-beyond-deadline",
+		"all nodes stop for longer than the deadline, so the client's queues begin with appends that are about to expire", runOutageBeyondDeadline)
 }
 
 func runOutageBeyondDeadline(r *Run) {
@@ -27,6 +28,8 @@ func runOutageBeyondDeadline(r *Run) {
 	r.StopLoads()
 	for _, returnTime := range returnTimes {
 		r.RequireResume(load, returnTime)
-		r.ExpectNoMiss(load, Window{From: returnTime + resumeLimit - Deadline, To: returnTime + resumeLimit - Deadline + settledDuration})
+		r.ExpectNoMiss(load, Window{
+			From: returnTime + resumeLimit - Deadline, To: returnTime + resumeLimit - Deadline + settledDuration,
+		})
 	}
 }

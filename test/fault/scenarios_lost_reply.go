@@ -10,7 +10,8 @@ import (
 )
 
 func init() {
-	Register("lost-reply", "a committed append is retried after a failover, a snapshot install and a trim", runLostReply)
+	Register("lost-reply", "a committed append is retried after a failover, a snapshot install and a trim",
+		runLostReply)
 }
 
 // committedAppend is a request whose caller behaves as if the reply had been lost.
@@ -54,7 +55,8 @@ func retryAfterFailover(r *Run, log *Log, successor *Node, situation string, app
 	for _, original := range appends {
 		response := sendUntilAcknowledged(r, log, original.request)
 		growth := r.FetchReplica(r.FindLeader(log), log).GetNextOffset() - endOffset
-		r.Require(response.Offset == original.offset && response.Duplicate && growth == 0, "original offset and one copy "+situation,
+		r.Require(response.Offset == original.offset && response.Duplicate &&
+			growth == 0, "original offset and one copy "+situation,
 			"hasKey=%t offset=%d expectedOffset=%d duplicate=%t newRecords=%d", original.request.IdempotencyKey != "", response.Offset, original.offset, response.Duplicate, growth)
 	}
 	r.Restart(leader)
@@ -85,7 +87,9 @@ func runLostReply(r *Run) {
 	r.CheckHistory(r.Logs, "history before the trim")
 
 	// Retention keeps the record of a live idempotency key, so only the producer's record can be trimmed.
-	log = r.CreateNamedLogs(&weirv1.CreateLogsRequest{Names: []string{"log-1"}, Settings: &weirv1.LogSettings{RetentionBytes: retentionBytes}})[0]
+	log = r.CreateNamedLogs(&weirv1.CreateLogsRequest{
+		Names: []string{"log-1"}, Settings: &weirv1.LogSettings{RetentionBytes: retentionBytes},
+	})[0]
 	r.fillLog(log, 64*KiB)
 	appends = []committedAppend{commitAppend(r, log, false)}
 	r.fillLog(log, 3*retentionBytes)

@@ -63,10 +63,12 @@ func runSteadyLoad(r *Run, nodeCount int) {
 	startTime := r.Now()
 	logs := r.CreateLogs(r.getMainLogCount(), nodeCount)
 	elapsed := r.Now() - startTime
-	r.Target(elapsed <= 5*time.Second, "logs created and readable in <= 5 s", "%d logs in %.2f s", len(logs), elapsed.Seconds())
+	r.Target(elapsed <= 5*time.Second, "logs created and readable in <= 5 s", "%d logs in %.2f s",
+		len(logs), elapsed.Seconds())
 
 	// The first period includes the checkpoint of each new log, so the node is not idle yet.
-	r.Note("CPU after the creation", "%.1f%% on the busiest node", measureCPUPercent(r, Select(r, 250*time.Millisecond, 15*time.Second)))
+	r.Note("CPU after the creation", "%.1f%% on the busiest node",
+		measureCPUPercent(r, Select(r, 250*time.Millisecond, 15*time.Second)))
 	idlePercent := measureCPUPercent(r, Select(r, 250*time.Millisecond, 15*time.Second))
 	r.Target(idlePercent <= 2, "idle CPU <= 2% of a core", "%.1f%% on the busiest node", idlePercent)
 
@@ -79,7 +81,8 @@ func runSteadyLoad(r *Run, nodeCount int) {
 	r.ExpectNoMiss(load, Window{})
 	r.ExpectLatency(Summarize(Window{}, load), latencyLimit, "appends")
 	r.Note("leader reads", "%s", load.SummarizeReads(Window{}).FormatLatency())
-	r.Target(pauseCount == 0 && drainTime < 3*time.Second, "apply keeps up", "%d pauses; applied within %.1f s of the load's end", pauseCount, drainTime.Seconds())
+	r.Target(pauseCount == 0 && drainTime < 3*time.Second, "apply keeps up",
+		"%d pauses; applied within %.1f s of the load's end", pauseCount, drainTime.Seconds())
 	r.RequireNoElection(countElections)
 }
 
@@ -99,9 +102,15 @@ func runNodeOutage(r *Run, waitLimit time.Duration, stop, start func(*Node)) {
 	r.StopLoads()
 	r.ExpectNoMiss(load, Window{})
 	r.RequireResume(load, failureTime)
-	r.Note("outage, logs that the node led", "%s", Summarize(Window{From: failureTime, To: returnTime, Logs: ledLogs}, load).FormatLatency())
-	r.Note("outage, from 3 s after onset", "%s", Summarize(Window{From: failureTime + onsetAllowance, To: returnTime}, load).FormatLatency())
-	r.ExpectLongestWait(Summarize(Window{From: failureTime - Deadline, To: returnTime}, load), waitLimit, "in the outage")
+	r.Note("outage, logs that the node led", "%s", Summarize(Window{
+		From: failureTime, To: returnTime, Logs: ledLogs,
+	}, load).FormatLatency())
+	r.Note("outage, from 3 s after onset", "%s", Summarize(Window{
+		From: failureTime + onsetAllowance, To: returnTime,
+	}, load).FormatLatency())
+	r.ExpectLongestWait(Summarize(Window{
+		From: failureTime - Deadline, To: returnTime,
+	}, load), waitLimit, "in the outage")
 	r.ExpectLongestWait(Summarize(Window{From: returnTime}, load), waitLimit, "in the catch-up")
 }
 

@@ -9,12 +9,17 @@ import (
 )
 
 func init() {
-	Register("rolling-restart", "SIGTERM and restart of each of 4 nodes, then the decommissioning of one", runRollingRestart)
+	Register("rolling-restart", "SIGTERM and restart of each of 4 nodes, then the decommissioning of one",
+		runRollingRestart)
 	Register("zone-loss", "9 nodes in 3 zones lose a zone, and then one node for good", runZoneLoss)
-	Register("catalog-down", "appends, failover, restarts and new clients while the catalog has no majority", runCatalogDown)
-	Register("removal-without-quorum", "a replica is moved off a log that has two of its five voters", runRemovalWithoutQuorum)
-	Register("restart-time", "time from a crash restart to readiness, and again with ten times the history", runRestartTime)
-	Register("idempotent-retries", "retries from other clients under leader kills, snapshots and clock steps", runIdempotentRetries)
+	Register("catalog-down", "appends, failover, restarts and new clients while the catalog has no majority",
+		runCatalogDown)
+	Register("removal-without-quorum", "a replica is moved off a log that has two of its five voters",
+		runRemovalWithoutQuorum)
+	Register("restart-time", "time from a crash restart to readiness, and again with ten times the history",
+		runRestartTime)
+	Register("idempotent-retries", "retries from other clients under leader kills, snapshots and clock steps",
+		runIdempotentRetries)
 }
 
 // fetchPlacement returns the names of the nodes that host each log, by log ID.
@@ -70,7 +75,8 @@ func runRollingRestart(r *Run) {
 		r.Restart(node)
 		r.WaitUntilHealthy(r.getRecoveryTimeout())
 	}
-	decommissionTime, node := r.Now(), r.Cluster.Nodes[0]
+	decommissionTime := r.Now()
+	node := r.Cluster.Nodes[0]
 	r.Note("rolling restart", "%d elections other than transfers", countElections())
 	output, err := r.RunCommand("node", "decommission", node.Name)
 	r.CheckError(err, "decommission: "+output)
@@ -88,7 +94,9 @@ func runRollingRestart(r *Run) {
 func runZoneLoss(r *Run) {
 	zones := []string{"a", "b", "c"}
 	repairAfter := Select(r, 8*time.Second, 15*time.Second)
-	r.StartCluster(Settings{NodeCount: 9, Zones: zones, Arguments: []string{fmt.Sprint("--repair-after=", repairAfter)}})
+	r.StartCluster(Settings{
+		NodeCount: 9, Zones: zones, Arguments: []string{fmt.Sprint("--repair-after=", repairAfter)},
+	})
 	r.waitForCatalogVoters()
 	load := r.StartMainLoad(r.CreateLogs(r.getMainLogCount(), 3))
 	zoneNodes := make([][]*Node, len(zones))
@@ -108,10 +116,12 @@ func runZoneLoss(r *Run) {
 	r.Restart(zoneNodes[0]...)
 	r.WaitUntilHealthy(r.getRecoveryTimeout())
 
-	destructionTime, destroyed := r.Now(), zoneNodes[1][0]
+	destructionTime := r.Now()
+	destroyed := zoneNodes[1][0]
 	r.Kill(destroyed)
 	r.waitUntilReplaced(destroyed)
-	r.Require(true, "every log regains three replicas by itself", "in %.1f s, with --repair-after=%v", (r.Now() - destructionTime).Seconds(), repairAfter)
+	r.Require(true, "every log regains three replicas by itself", "in %.1f s, with --repair-after=%v",
+		(r.Now() - destructionTime).Seconds(), repairAfter)
 	r.StopLoads()
 	narrowCount := 0
 	for _, names := range r.fetchPlacement() {
@@ -135,7 +145,9 @@ func runCatalogDown(r *Run) {
 	setDraining := func(isDraining bool) {
 		for _, node := range victims {
 			r.WaitUntil(CallTimeout, "the drain request is accepted", func() error {
-				_, err := Call(r, r.Client.Admin().DrainNode, &weirv1.DrainNodeRequest{Node: node.Name, Cancel: !isDraining})
+				_, err := Call(r, r.Client.Admin().DrainNode, &weirv1.DrainNodeRequest{
+					Node: node.Name, Cancel: !isDraining,
+				})
 				return err
 			})
 		}
@@ -178,12 +190,16 @@ func runRemovalWithoutQuorum(r *Run) {
 	// The one node without a catalog replica is among the three that fail, so the catalog keeps its majority and
 	// only the log's own quorum stands in the way of the change.
 	outsider := r.Cluster.Nodes[slices.IndexFunc(r.Cluster.Nodes, func(node *Node) bool { return !slices.Contains(voters, node) })]
-	logs, placement := r.CreateLogs(3, 5), r.fetchPlacement()
+	logs := r.CreateLogs(3, 5)
+	placement := r.fetchPlacement()
 	log := logs[slices.IndexFunc(logs, func(log *Log) bool { return slices.Contains(placement[log.ID], outsider.Name) })]
 	isMember := func(node *Node) bool { return slices.Contains(placement[log.ID], node.Name) }
 	spare := voters[slices.IndexFunc(voters, func(node *Node) bool { return !isMember(node) })]
 	members := slices.DeleteFunc(voters, func(node *Node) bool { return node == spare })
-	isolated, killed, removed, leader := members[0], []*Node{outsider, members[1]}, members[2], members[3]
+	isolated := members[0]
+	killed := []*Node{outsider, members[1]}
+	removed := members[2]
+	leader := members[3]
 	r.TransferLeader(log, leader)
 	load := r.StartMainLoad([]*Log{log})
 
@@ -191,17 +207,21 @@ func runRemovalWithoutQuorum(r *Run) {
 	load.WaitForAcknowledgements(load.Rate / 2)
 	r.Kill(killed[0])
 	r.Kill(killed[1])
-	_, err := Call(r, r.GetAdminService(leader).MoveReplica, &weirv1.MoveReplicaRequest{Log: log.Name, FromNode: removed.Name, ToNode: spare.Name})
+	_, err := Call(r, r.GetAdminService(leader).MoveReplica, &weirv1.MoveReplicaRequest{
+		Log: log.Name, FromNode: removed.Name, ToNode: spare.Name,
+	})
 	r.Note("request to remove "+removed.Name, "err=%v", err)
 	requireUnavailable(r, log, load, "two of five voters commit nothing")
 	replica := r.FetchReplica(removed, log)
-	r.Require(replica.GetVoterCount() == 5, "the replica stays while there is no quorum", "%d voters", replica.GetVoterCount())
+	r.Require(replica.GetVoterCount() == 5, "the replica stays while there is no quorum", "%d voters",
+		replica.GetVoterCount())
 
 	r.Restart(killed...)
 	r.ClearFaults(isolated)
 	load.WaitForAcknowledgements(load.Rate)
 	r.WaitUntil(r.getRecoveryTimeout(), "the request has either taken effect or failed", func() error {
-		if names := r.fetchPlacement()[log.ID]; len(names) != 5 || err == nil && slices.Contains(names, removed.Name) {
+		if names := r.fetchPlacement()[log.ID]; len(names) != 5 ||
+			(err == nil && slices.Contains(names, removed.Name)) {
 			return fmt.Errorf("the log is on %v", names)
 		}
 		return nil
@@ -222,9 +242,11 @@ func runRestartTime(r *Run) {
 			r.Kill(node)
 			startTime := r.Now()
 			r.Restart(node)
-			elapsed, replicaCount := r.Now()-startTime, len(r.FetchReplicas(node))
+			elapsed := r.Now() - startTime
+			replicaCount := len(r.FetchReplicas(node))
 			r.Require(replicaCount == len(r.Logs), "a ready node runs every replica", "%d", replicaCount)
-			r.Target(elapsed <= readyLimit, "ready within 5 s of a crash restart", "%.2f s with %d records", elapsed.Seconds(), recordCount)
+			r.Target(elapsed <= readyLimit, "ready within 5 s of a crash restart", "%.2f s with %d records",
+				elapsed.Seconds(), recordCount)
 			times = append(times, elapsed.Round(time.Millisecond))
 		}
 		slices.Sort(times)
@@ -269,5 +291,6 @@ func runIdempotentRetries(r *Run) {
 	r.StopLoads()
 	load.RequireOriginalOffsets()
 	statistics := Summarize(Window{}, load.Load)
-	r.Require(statistics.TimedOut == 0, "every key is acknowledged", "%d of %d", statistics.Offered-statistics.TimedOut, statistics.Offered)
+	r.Require(statistics.TimedOut == 0, "every key is acknowledged", "%d of %d",
+		statistics.Offered-statistics.TimedOut, statistics.Offered)
 }

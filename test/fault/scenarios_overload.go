@@ -13,7 +13,8 @@ func init() {
 	Register("everyone-slow", "every node applies half of the load", runEveryoneSlow)
 	Register("one-log-slow", "every replica of one log applies a tenth of its load", runOneLogSlow)
 	Register("overload", "three times the peak rate reaches the servers", runOverload)
-	Register("memory-limit", "bursts of large records on many connections, with slow disks and a frozen node", runMemoryLimit)
+	Register("memory-limit", "bursts of large records on many connections, with slow disks and a frozen node",
+		runMemoryLimit)
 }
 
 // FetchTerms returns the highest term of each log on the running nodes, by log ID.
@@ -43,22 +44,28 @@ func (r *Run) TrackTerms() func() uint64 {
 // expectBusy reports whether the excess load got busy rather than timeout.
 func (r *Run) expectBusy(statistics *Statistics) {
 	unknownCount := statistics.TimedOut + statistics.Late
-	r.Require(statistics.Busy > 0 && statistics.Acknowledged > 0, "the excess gets busy and the rest commits (P3)", "%s", statistics.FormatOutcomes())
-	r.Target(unknownCount*100 <= statistics.CountMissed(), "timeouts are <= 1% of the misses", "%d of %d", unknownCount, statistics.CountMissed())
+	r.Require(statistics.Busy > 0 && statistics.Acknowledged > 0, "the excess gets busy and the rest commits (P3)",
+		"%s", statistics.FormatOutcomes())
+	r.Target(unknownCount*100 <= statistics.CountMissed(), "timeouts are <= 1% of the misses",
+		"%d of %d", unknownCount, statistics.CountMissed())
 }
 
 func runEveryoneSlow(r *Run) {
 	r.StartCluster(Settings{BacklogLimitEntries: Select[int64](r, 100, 0)})
-	logs, quietLogs := r.CreateLogs(Select(r, 10, 2000), 3), r.CreateLogs(Select(r, 3, 20), 3)
+	logs := r.CreateLogs(Select(r, 10, 2000), 3)
+	quietLogs := r.CreateLogs(Select(r, 3, 20), 3)
 	quietLoad := r.StartLoad(LoadOptions{Logs: quietLogs, Rate: Select(r, 5, 20)})
 	load := r.StartMainLoad(logs)
-	countElections, measureTermGrowth := r.TrackCounter(MetricElections), r.TrackTerms()
-	capRate, duration := load.Rate/2, r.SelectDuration(6*time.Second, 3*time.Minute)
+	countElections := r.TrackCounter(MetricElections)
+	measureTermGrowth := r.TrackTerms()
+	capRate := load.Rate / 2
+	duration := r.SelectDuration(6*time.Second, 3*time.Minute)
 	onsetTime := r.Now()
 	// A limit in bytes would include the entries' headers, and so allow fewer appends than capRate.
 	r.SetFaults(&Faults{ApplyEntriesPerSecond: new(uint64(capRate))}, r.Cluster.Nodes...)
 	r.Sleep(duration)
-	endTime, termGrowth := r.Now(), measureTermGrowth()
+	endTime := r.Now()
+	termGrowth := measureTermGrowth()
 	r.ClearFaults(r.Cluster.Nodes...)
 	r.Note("backlog drained", "in %.1f s", r.WaitUntilCaughtUp(r.getRecoveryTimeout(), r.Cluster.Nodes...).Seconds())
 	r.Sleep(Select(r, time.Second, 5*time.Second))
@@ -68,11 +75,15 @@ func runEveryoneSlow(r *Run) {
 
 	saturated := Window{From: endTime - duration/3, To: endTime}
 	goodput := MeasureGoodput(saturated.From, saturated.To, load, quietLoad)
-	r.Target(goodput >= 0.9*float64(capRate), "goodput >= 90% of the cap, in the last third", "%.0f/s = %.0f%%; %s", goodput, 100*goodput/float64(capRate), Summarize(saturated, load).FormatLatency())
+	r.Target(goodput >= 0.9*float64(capRate), "goodput >= 90% of the cap, in the last third",
+		"%.0f/s = %.0f%%; %s", goodput, 100*goodput/float64(capRate), Summarize(saturated, load).FormatLatency())
 	r.expectBusy(Summarize(Window{From: onsetTime, To: endTime}, load))
 	quiet := Summarize(Window{From: onsetTime, To: endTime}, quietLoad)
-	r.Require(quiet.Busy == 0 && quiet.Acknowledged > 0, "quiet logs keep working (I5)", "%s; %s", quiet.FormatOutcomes(), quiet.FormatLatency())
-	r.Note("the quieter half of the loaded logs", "%s", Summarize(Window{From: saturated.From, To: endTime, Logs: logs[len(logs)/2:]}, load).FormatOutcomes())
+	r.Require(quiet.Busy == 0 && quiet.Acknowledged > 0, "quiet logs keep working (I5)", "%s; %s",
+		quiet.FormatOutcomes(), quiet.FormatLatency())
+	r.Note("the quieter half of the loaded logs", "%s", Summarize(Window{
+		From: saturated.From, To: endTime, Logs: logs[len(logs)/2:],
+	}, load).FormatOutcomes())
 	r.RequireNoElection(countElections)
 	r.Require(termGrowth <= 1, "at most one transfer per log", "%d", termGrowth)
 	r.ExpectNoMiss(load, Window{From: normalTime})
@@ -114,10 +125,13 @@ func offerLoad(r *Run, rate, retryingRate int, duration time.Duration) (goodput 
 		r.ResolveRoutes(clients[index], r.Logs)
 	}
 	for _, sender := range clients {
-		loads = append(loads, r.StartLoad(LoadOptions{Logs: r.Logs, Rate: rate / len(clients), Client: sender, IsUnordered: true}))
+		loads = append(loads, r.StartLoad(LoadOptions{
+			Logs: r.Logs, Rate: rate / len(clients), Client: sender, IsUnordered: true,
+		}))
 	}
 	retryingLoad := r.StartLoad(LoadOptions{Logs: r.Logs, Rate: retryingRate})
-	startTime, startCPUTime := r.Now(), getProcessCPUTime()
+	startTime := r.Now()
+	startCPUTime := getProcessCPUTime()
 	r.Sleep(duration)
 	generatorCores := float64(getProcessCPUTime()-startCPUTime) / float64(duration)
 	r.StopLoads()
@@ -134,14 +148,15 @@ func offerLoad(r *Run, rate, retryingRate int, duration time.Duration) (goodput 
 	}
 	if retryingRate > 0 {
 		retried := Summarize(Window{}, retryingLoad)
-		r.Target(retried.Acknowledged > 0 && retried.Late == 0, "a retrying client's acknowledgements are in time", "%s; %s", retried.FormatOutcomes(), retried.FormatLatency())
+		r.Target(retried.Acknowledged > 0 && retried.Late == 0, "a retrying client's acknowledgements are in time",
+			"%s; %s", retried.FormatOutcomes(), retried.FormatLatency())
 	}
 	return goodput, loads
 }
 
-// measureSustainedPeak returns the highest goodput over duration. shortPeak overstates it, because a short step ends before
-// the write buffer is full and checkpoints begin. That rate may thus be an overload itself, and a collapse under it must
-// not lower the peak, so lower rates follow while one of them could give more.
+// measureSustainedPeak returns the highest goodput over duration. shortPeak overstates it, because a short step ends
+// before the write buffer is full and checkpoints begin. That rate may thus be an overload itself, and a collapse under
+// it must not lower the peak, so lower rates follow while one of them could give more.
 func measureSustainedPeak(r *Run, shortPeak float64, duration time.Duration) (peak float64) {
 	const stepFactor = 0.85
 	for rate := shortPeak; rate >= 1 && rate > peak; rate *= stepFactor {
@@ -165,21 +180,27 @@ func runOverload(r *Run) {
 		r.WaitUntilCaughtUp(r.getRecoveryTimeout(), r.Cluster.Nodes...)
 		// A step may miss its rate by a cold start or a stall, so the search goes on while the goodput rises.
 		isRising := goodput > 1.1*shortPeak
-		if shortPeak = max(shortPeak, goodput); goodput < 0.9*float64(rate) && !isRising {
+		shortPeak = max(shortPeak, goodput)
+		if goodput < 0.9*float64(rate) && !isRising {
 			break
 		}
 	}
 	duration := r.SelectDuration(4*time.Second, 15*time.Second)
 	sustainedPeak := measureSustainedPeak(r, shortPeak, duration)
-	countElections, countTransfers := r.TrackCounter(MetricElections), r.TrackCounter(MetricTransfers)
-	countBusy, countTimeouts := r.TrackCounter("weir_appends_busy_total"), r.TrackCounter("weir_appends_timed_out_total")
+	countElections := r.TrackCounter(MetricElections)
+	countTransfers := r.TrackCounter(MetricTransfers)
+	countBusy := r.TrackCounter("weir_appends_busy_total")
+	countTimeouts := r.TrackCounter("weir_appends_timed_out_total")
 	goodput, loads := offerLoad(r, max(int(3*shortPeak), Select(r, 4500, 0)), int(shortPeak/10), duration)
 	statistics := Summarize(Window{}, loads...)
 	answeredCount := int64(statistics.Acknowledged+statistics.Late) + countBusy() + countTimeouts()
-	r.Target(statistics.Shed == 0 && answeredCount*10 >= int64(statistics.Offered)*9, "the servers answer >= 90% of the offered load", "%d of %d; max send lag %v",
+	r.Target(statistics.Shed == 0 &&
+		answeredCount*10 >= int64(statistics.Offered)*9, "the servers answer >= 90% of the offered load", "%d of %d; max send lag %v",
 		answeredCount, statistics.Offered, statistics.MaxSendLag.Round(time.Millisecond))
-	r.Target(goodput >= 0.9*shortPeak, "goodput >= 90% of the peak", "%.0f/s = %.0f%% of %.0f/s", goodput, 100*goodput/shortPeak, shortPeak)
-	r.Target(goodput >= 0.9*sustainedPeak, "goodput >= 90% of the sustained peak", "%.0f%% of %.0f/s", 100*goodput/sustainedPeak, sustainedPeak)
+	r.Target(goodput >= 0.9*shortPeak, "goodput >= 90% of the peak",
+		"%.0f/s = %.0f%% of %.0f/s", goodput, 100*goodput/shortPeak, shortPeak)
+	r.Target(goodput >= 0.9*sustainedPeak, "goodput >= 90% of the sustained peak",
+		"%.0f%% of %.0f/s", 100*goodput/sustainedPeak, sustainedPeak)
 	r.Target(statistics.Late == 0, "acknowledged appends meet their deadline", "%d late", statistics.Late)
 	r.expectBusy(statistics)
 	r.Note("leader changes", "%d elections, %d transfers", countElections(), countTransfers())
@@ -187,7 +208,8 @@ func runOverload(r *Run) {
 		// A disk may slow down after it has taken many bytes. This step tells that from a collapse under the overload.
 		r.WaitUntilCaughtUp(r.getRecoveryTimeout(), r.Cluster.Nodes...)
 		laterPeak, _ := offerLoad(r, int(sustainedPeak), 0, duration)
-		r.Note("the sustained peak's rate, offered again", "%.0f/s; the overload's goodput is %.0f%% of that", laterPeak, 100*goodput/laterPeak)
+		r.Note("the sustained peak's rate, offered again", "%.0f/s; the overload's goodput is %.0f%% of that",
+			laterPeak, 100*goodput/laterPeak)
 	}
 	r.ClearFaults(r.Cluster.Nodes...)
 }
@@ -217,7 +239,8 @@ func runMemoryLimit(r *Run) {
 	r.Resume(c)
 	r.StopLoads()
 	statistics := Summarize(Window{}, loads...)
-	r.Require(statistics.Acknowledged > 0 && statistics.Refused == 0, "appends commit or fail explicitly (P3)", "%s", statistics.FormatOutcomes())
+	r.Require(statistics.Acknowledged > 0 && statistics.Refused == 0, "appends commit or fail explicitly (P3)", "%s",
+		statistics.FormatOutcomes())
 	r.ClearFaults(r.Cluster.Nodes...)
 	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), r.Cluster.Nodes...)
 }

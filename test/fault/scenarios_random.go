@@ -46,15 +46,22 @@ type randomSchedule struct {
 
 func runRandomFaults(r *Run) {
 	r.Note("seed", "%d", r.Seed)
-	r.StartCluster(Settings{NodeCount: randomNodeCount, BacklogLimitBytes: 2 * MiB, BacklogLimitEntries: Select[int64](r, 300, 1000), Arguments: []string{"--repair-after=15s"}})
+	r.StartCluster(Settings{
+		NodeCount: randomNodeCount, BacklogLimitBytes: 2 * MiB, BacklogLimitEntries: Select[int64](r, 300, 1000),
+		Arguments: []string{"--repair-after=15s"},
+	})
 	logs := slices.Concat(r.CreateLogs(1, 3), r.CreateLogs(Select(r, 2, 10), 5), r.CreateLogs(Select(r, 7, 39), 3))
 	rate := Select(r, 500, 4000)
 	loads := []*Load{
 		r.StartLoad(LoadOptions{Logs: logs, Rate: rate / 2, ReadRate: rate / 20, ValueBytes: randomValueBytes}),
-		r.StartLoad(LoadOptions{Logs: logs, Rate: rate / 2, ReadRate: rate / 20, ValueBytes: randomValueBytes, Client: r.NewClient()}),
+		r.StartLoad(LoadOptions{
+			Logs: logs, Rate: rate / 2, ReadRate: rate / 20, ValueBytes: randomValueBytes, Client: r.NewClient(),
+		}),
 	}
 	keyedLoad := r.StartKeyedLoad(logs, rate/20)
-	s := &randomSchedule{run: r, random: rand.New(rand.NewPCG(r.Seed, 0)), backups: map[*Node]string{}, counts: map[string]int{}}
+	s := &randomSchedule{
+		run: r, random: rand.New(rand.NewPCG(r.Seed, 0)), backups: map[*Node]string{}, counts: map[string]int{},
+	}
 	s.kinds = slices.Concat(s.listProcessFaults(), s.listInjectedFaults(), s.listDiskFaults())
 
 	var singleFaultTimes []time.Duration
@@ -198,7 +205,8 @@ func (s *randomSchedule) listDiskFaults() []faultKind {
 	}
 	newBitFlip := func(name, pattern string) faultKind {
 		return newKind(name, func(node *Node) {
-			fileFraction, offsetFraction := s.random.Float64(), s.random.Float64()
+			fileFraction := s.random.Float64()
+			offsetFraction := s.random.Float64()
 			if paths := r.ListFiles(node, pattern); len(paths) > 0 {
 				r.FlipBit(paths[int(fileFraction*float64(len(paths)))], func(content []byte) int {
 					return int(offsetFraction * float64(len(bytes.TrimRight(content, "\x00"))))
@@ -223,17 +231,22 @@ func (s *randomSchedule) listDiskFaults() []faultKind {
 	})
 	return []faultKind{
 		newKind("empty disk", r.EraseDisk), oldDisk, oldDisk,
-		newBitFlip("bit flip in the WAL", walPattern), newBitFlip("bit flip in a segment", segmentPattern), newBitFlip("bit flip in an index", indexPattern),
+		newBitFlip("bit flip in the WAL",
+			walPattern), newBitFlip("bit flip in a segment",
+			segmentPattern), newBitFlip("bit flip in an index", indexPattern),
 	}
 }
 
 // sendOperatorRequest starts a change that the next faults interrupt. The cluster may refuse it.
 func (s *randomSchedule) sendOperatorRequest() {
-	r, admin := s.run, s.run.Client.Admin()
+	r := s.run
+	admin := s.run.Client.Admin()
 	ctx, cancel := context.WithTimeout(r.ctx, resumeLimit)
 	defer cancel()
 	// Low indexes are the busy logs.
-	log, from, to := r.Logs[s.random.IntN(1+s.random.IntN(len(r.Logs)))].Name, s.drawNode().Name, s.drawNode().Name
+	log := r.Logs[s.random.IntN(1+s.random.IntN(len(r.Logs)))].Name
+	from := s.drawNode().Name
+	to := s.drawNode().Name
 	var request string
 	var err error
 	switch s.random.IntN(4) {
@@ -245,7 +258,9 @@ func (s *randomSchedule) sendOperatorRequest() {
 		_, err = admin.TransferLeader(ctx, &weirv1.TransferLeaderRequest{Log: log, ToNode: to})
 	case 2:
 		request = "change a replica count"
-		_, err = admin.UpdateLog(ctx, &weirv1.UpdateLogRequest{Name: log, ReplicaCount: new(uint32(3 + 2*s.random.IntN(2)))})
+		_, err = admin.UpdateLog(ctx, &weirv1.UpdateLogRequest{
+			Name: log, ReplicaCount: new(uint32(3 + 2*s.random.IntN(2))),
+		})
 	default:
 		request = "delete and create a log"
 		name := fmt.Sprint("temporary-", from)

@@ -17,7 +17,10 @@ func init() {
 }
 
 // followLog reads log from offset 0 until ctx ends or it reaches endOffset, and sleeps for delay after each batch.
-func followLog(ctx context.Context, r *Run, source *client.Client, log *Log, endOffset uint64, delay time.Duration, recordCount *atomic.Int64) error {
+func followLog(
+	ctx context.Context, r *Run, source *client.Client, log *Log, endOffset uint64, delay time.Duration,
+	recordCount *atomic.Int64,
+) error {
 	reader := source.NewReader(log.Name, client.AtOffset(0))
 	defer reader.Close()
 	for nextOffset := uint64(0); nextOffset < endOffset; {
@@ -37,7 +40,9 @@ func followLog(ctx context.Context, r *Run, source *client.Client, log *Log, end
 			nextOffset++
 		}
 		// A reader may trail the log, so its start time is 0.
-		r.History.AddRead(history.Read{Log: log.Index, EndTime: r.Now(), EndOffset: nextOffset, Records: []history.Observation{last}})
+		r.History.AddRead(history.Read{
+			Log: log.Index, EndTime: r.Now(), EndOffset: nextOffset, Records: []history.Observation{last},
+		})
 		recordCount.Add(int64(len(records)))
 		select {
 		case <-time.After(delay):
@@ -55,15 +60,20 @@ func runSlowReaders(r *Run) {
 	load := r.StartMainLoad(logs)
 	duration := r.SelectDuration(4*time.Second, time.Minute)
 	r.Sleep(duration / 3)
-	onsetTime, initialBytes := r.Now(), r.getPeak(metricPeakResidentBytes)
+	onsetTime := r.Now()
+	initialBytes := r.getPeak(metricPeakResidentBytes)
 
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	var readers errgroup.Group
 	var recordCount atomic.Int64
 	const unlimitedOffset = ^uint64(0)
-	stuckCount, slowCount, catchingUpCount := Select(r, 150, 500), Select(r, 10, 100), Select(r, 1, 4)
-	stuckClient, slowClient, catchingUpClient := r.NewClient(), r.NewClient(), r.NewClient()
+	stuckCount := Select(r, 150, 500)
+	slowCount := Select(r, 10, 100)
+	catchingUpCount := Select(r, 1, 4)
+	stuckClient := r.NewClient()
+	slowClient := r.NewClient()
+	catchingUpClient := r.NewClient()
 	for range stuckCount {
 		readers.Go(func() error { return followLog(ctx, r, stuckClient, logs[0], unlimitedOffset, time.Hour, &recordCount) })
 	}
@@ -76,7 +86,8 @@ func runSlowReaders(r *Run) {
 		// Each pass reads the whole log, at up to 1 MiB per delay.
 		readers.Go(func() (err error) {
 			for err == nil && ctx.Err() == nil {
-				err = followLog(ctx, r, catchingUpClient, logs[0], logs[0].acknowledgedEnd.Load(), Select(r, 50*time.Millisecond, 5*time.Millisecond), &recordCount)
+				err = followLog(ctx, r, catchingUpClient, logs[0], logs[0].acknowledgedEnd.Load(),
+					Select(r, 50*time.Millisecond, 5*time.Millisecond), &recordCount)
 			}
 			return err
 		})
@@ -88,7 +99,8 @@ func runSlowReaders(r *Run) {
 	err := readers.Wait()
 	r.Require(err == nil && recordCount.Load() > 0, "readers get each record once, in order (P2)", "%d stuck, %d slow and %d catching up read %d records; err=%v",
 		stuckCount, slowCount, catchingUpCount, recordCount.Load(), err)
-	r.Note("peak resident memory", "%s before the readers, %s on their leader", formatMiB(initialBytes), formatMiB(finalBytes))
+	r.Note("peak resident memory", "%s before the readers, %s on their leader",
+		formatMiB(initialBytes), formatMiB(finalBytes))
 	r.ExpectNoMiss(load, Window{})
 	r.Note("without readers", "%s", Summarize(Window{To: onsetTime}, load).FormatLatency())
 	r.ExpectLatency(Summarize(Window{From: onsetTime}, load), latencyLimit, "with readers")

@@ -17,11 +17,16 @@ func init() {
 	Register("pausing-replica-replaced", "the replicas of a node that applies too slowly, and so keep pausing, move to other nodes", func(r *Run) {
 		runDegradedNodeReplacement(r, NewApplyLimit(1))
 	})
-	Register("lost-wal-keeps-records", "a node loses its WAL, joins again, and copies only what its segments lack", runLostWALKeepsRecords)
-	Register("lost-wal-of-sole-replica", "the only replica of a log loses its WAL, and the log is recovered from its segments", runLostWALOfSoleReplica)
-	Register("empty-disk-refilled", "a node returns with an empty disk and gets its replicas back, although its zone has a spare node", runEmptyDiskRefilled)
-	Register("damaged-keys", "a replica cannot start because its idempotency keys are damaged; the node's other logs go on", runDamagedKeys)
-	Register("old-disk-of-sole-voter", "a node returns with a copy from when it held the only replica of a log", runOldDiskOfSoleVoter)
+	Register("lost-wal-keeps-records", "a node loses its WAL, joins again, and copies only what its segments lack",
+		runLostWALKeepsRecords)
+	Register("lost-wal-of-sole-replica",
+		"the only replica of a log loses its WAL, and the log is recovered from its segments", runLostWALOfSoleReplica)
+	Register("empty-disk-refilled",
+		"a node returns with an empty disk and gets its replicas back, although its zone has a spare node", runEmptyDiskRefilled)
+	Register("damaged-keys",
+		"a replica cannot start because its idempotency keys are damaged; the node's other logs go on", runDamagedKeys)
+	Register("old-disk-of-sole-voter", "a node returns with a copy from when it held the only replica of a log",
+		runOldDiskOfSoleVoter)
 }
 
 func runDegradedNodeReplacement(r *Run, faults *Faults) {
@@ -32,8 +37,10 @@ func runDegradedNodeReplacement(r *Run, faults *Faults) {
 		Arguments: []string{fmt.Sprint("--repair-after=", repairAfter)},
 	})
 	logs := r.CreateLogs(Select(r, 4, 20), 3)
-	load, node := r.StartMainLoad(logs), r.FindLeader(logs[0])
-	replicaCount, onsetTime := len(r.FetchReplicas(node)), r.Now()
+	load := r.StartMainLoad(logs)
+	node := r.FindLeader(logs[0])
+	replicaCount := len(r.FetchReplicas(node))
+	onsetTime := r.Now()
 	r.SetFaults(faults, node)
 	r.waitUntilReplaced(node)
 	elapsed := r.Now() - onsetTime
@@ -54,7 +61,8 @@ func runLostWALKeepsRecords(r *Run) {
 	load := r.StartLoad(LoadOptions{Logs: logs, Rate: r.getMainRate() / 10, ReadRate: 50})
 	_, _, c := r.FindRoles(logs[0])
 	r.WaitUntilCaughtUp(r.getRecoveryTimeout(), c)
-	formerID, storedBytes := fetchNodeID(r, c), uint64(0)
+	formerID := fetchNodeID(r, c)
+	storedBytes := uint64(0)
 	for _, replica := range r.FetchReplicas(c) {
 		storedBytes += replica.StoredBytes
 	}
@@ -76,7 +84,8 @@ func runLostWALKeepsRecords(r *Run) {
 		return nil
 	})
 	receivedBytes := countReceivedBytes()
-	r.Require(receivedBytes < int64(storedBytes/2), "the records that verify are kept", "%s copied, %s were stored", formatMiB(receivedBytes), formatMiB(int64(storedBytes)))
+	r.Require(receivedBytes < int64(storedBytes/2), "the records that verify are kept", "%s copied, %s were stored",
+		formatMiB(receivedBytes), formatMiB(int64(storedBytes)))
 	r.StopLoads()
 	r.ExpectNoMiss(load, Window{})
 }
@@ -127,7 +136,8 @@ func runEmptyDiskRefilled(r *Run) {
 				changedCount++
 			}
 		}
-		r.Require(changedCount == 0, "every log keeps its nodes", "%d changed; %s has %d replicas", changedCount, node.Name, len(r.FetchReplicas(node)))
+		r.Require(changedCount == 0, "every log keeps its nodes", "%d changed; %s has %d replicas",
+			changedCount, node.Name, len(r.FetchReplicas(node)))
 	}
 	r.StopLoads()
 	r.ExpectNoMiss(load, Window{})
@@ -135,12 +145,14 @@ func runEmptyDiskRefilled(r *Run) {
 
 func runDamagedKeys(r *Run) {
 	r.StartCluster(Settings{BacklogLimitBytes: 2 * MiB})
-	log, soleLog := r.CreateLogs(1, 3)[0], r.CreateLogs(1, 1)[0]
+	log := r.CreateLogs(1, 3)[0]
+	soleLog := r.CreateLogs(1, 1)[0]
 	node := r.FindLeader(soleLog)
 	r.TransferLeader(log, node)
 	load := r.StartKeyedLoad(r.Logs, Select(r, 1000, 4000))
 	load.WaitForAcknowledgements(3 * load.Rate)
-	formerID, formerReplica := fetchNodeID(r, node), r.FetchReplica(node, log).GetReplicaId()
+	formerID := fetchNodeID(r, node)
+	formerReplica := r.FetchReplica(node, log).GetReplicaId()
 	r.Kill(node)
 	for _, path := range r.ListFiles(node, fmt.Sprintf("node-*/store/%x-*", log.ID)) {
 		r.CheckError(os.Truncate(path, 0), "damage the store")
@@ -162,7 +174,9 @@ func runOldDiskOfSoleVoter(r *Run) {
 	r.Restart(node)
 	load := r.StartMainLoad(r.Logs)
 	r.WaitUntil(CallTimeout, "the log has three replicas", func() error {
-		_, err := Call(r, r.Client.Admin().UpdateLog, &weirv1.UpdateLogRequest{Name: log.Name, ReplicaCount: new(uint32(3))})
+		_, err := Call(r, r.Client.Admin().UpdateLog, &weirv1.UpdateLogRequest{
+			Name: log.Name, ReplicaCount: new(uint32(3)),
+		})
 		if count := r.FetchReplica(node, log).GetVoterCount(); err == nil && count != 3 {
 			err = fmt.Errorf("voterCount=%d", count)
 		}

@@ -63,7 +63,8 @@ func runRestartDuringCatchUp(r *Run) {
 			"%.2f s", elapsed.Seconds())
 	}
 	r.ClearFaults(node)
-	r.Require(true, "catches up under load (I7)", "in %.1f s", r.WaitUntilCaughtUp(r.getRecoveryTimeout(), node).Seconds())
+	r.Require(true, "catches up under load (I7)", "in %.1f s",
+		r.WaitUntilCaughtUp(r.getRecoveryTimeout(), node).Seconds())
 	r.StopLoads()
 	r.ExpectNoMiss(load, Window{})
 }

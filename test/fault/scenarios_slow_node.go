@@ -11,7 +11,8 @@ func init() {
 	Register("s1-worst", "one node applies nothing and cannot take snapshots; one log", func(r *Run) { runStoppedApply(r, 1) })
 	Register("s1-worst-many-logs", "the same with 2,000 logs", func(r *Run) { runStoppedApply(r, r.getMainLogCount()) })
 	Register("s3", "one node applies a tenth of the load", func(r *Run) { runSlowApply(r, Settings{BacklogLimitBytes: r.getBacklogLimit()}) })
-	Register("s3-small-limits", "the same with small limits and, for a while, a slow disk, so that hundreds of replicas pause together", runSlowApplyWithSmallLimits)
+	Register("s3-small-limits",
+		"the same with small limits and, for a while, a slow disk, so that hundreds of replicas pause together", runSlowApplyWithSmallLimits)
 	Register("paused-follower-needed", "the other follower dies while one is paused", runPausedFollowerNeeded)
 }
 
@@ -40,7 +41,8 @@ func degradeLeader(r *Run, logCount int, duration time.Duration, phases ...*Faul
 		r.Sleep(duration / time.Duration(len(phases)))
 	}
 	d.window, d.lagBytes = Window{From: onsetTime + onsetAllowance, To: r.Now()}, r.MeasureLagBytes(d.node)
-	r.Note("end of the fault", "%s is %.2f GB behind and leads %d logs, %d before", d.node.Name, float64(d.lagBytes)/1e9, len(r.ListLedLogs(d.node)), len(d.ledLogs))
+	r.Note("end of the fault", "%s is %.2f GB behind and leads %d logs, %d before",
+		d.node.Name, float64(d.lagBytes)/1e9, len(r.ListLedLogs(d.node)), len(d.ledLogs))
 	r.ClearFaults(d.node)
 	recoveryTime := r.WaitUntilCaughtUp(r.getRecoveryTimeout(), d.node)
 	r.StopLoads()
@@ -58,26 +60,33 @@ func (d *degradation) summarizeLedLogs() *Statistics {
 
 func (d *degradation) expectLatency(r *Run) {
 	r.ExpectLatency(Summarize(d.window, d.load), latencyLimit, "all logs, from 3 s after onset")
-	r.ExpectLatency(d.summarizeLedLogs(), latencyLimit, fmt.Sprintf("the %d logs that %s led", len(d.ledLogs), d.node.Name))
+	r.ExpectLatency(d.summarizeLedLogs(), latencyLimit,
+		fmt.Sprintf("the %d logs that %s led", len(d.ledLogs), d.node.Name))
 }
 
 func runFsyncStall(r *Run, logCount int) {
 	r.StartCluster(Settings{BacklogLimitBytes: r.getBacklogLimit()})
 	d := degradeLeader(r, logCount, r.SelectDuration(4*time.Second, 5*time.Minute), NewFsyncDelay(fsyncStall))
 	d.expectLatency(r)
-	r.ExpectLongestWait(Summarize(Window{From: d.window.From - onsetAllowance - Deadline}, d.load), stallWaitLimit, "recovery included")
+	r.ExpectLongestWait(Summarize(Window{
+		From: d.window.From - onsetAllowance - Deadline,
+	}, d.load), stallWaitLimit, "recovery included")
 	r.Note("pauses on the slow node", "%d", r.FetchCounter(MetricPauses, d.node))
 }
 
 func runStoppedApply(r *Run, logCount int) {
 	// In a test, the entry limit makes the quieter logs pause too.
-	r.StartCluster(Settings{BacklogLimitBytes: r.getBacklogLimit(), BacklogLimitEntries: Select[int64](r, int64(max(400, 2000/logCount)), 0)})
+	r.StartCluster(Settings{
+		BacklogLimitBytes:   r.getBacklogLimit(),
+		BacklogLimitEntries: Select[int64](r, int64(max(400, 2000/logCount)), 0),
+	})
 	duration := r.SelectDuration(6*time.Second, 5*time.Minute)
 	d := degradeLeader(r, logCount, duration, &Faults{
 		FsyncDelayNanos: new(int64(fsyncStall)), ApplyBytesPerSecond: new(uint64(1)), DiskBytesPerSecond: new(uint64(r.getMainRate() * RecordBytes / 50)),
 	})
 	offeredBytes := duration.Seconds() * float64(r.getMainRate()*RecordBytes)
-	r.Require(float64(d.lagBytes) >= Select(r, 0.5, 0.9)*offeredBytes, "the node really falls behind", "%.3f GB of %.3f GB", float64(d.lagBytes)/1e9, offeredBytes/1e9)
+	r.Require(float64(d.lagBytes) >= Select(r, 0.5, 0.9)*offeredBytes, "the node really falls behind",
+		"%.3f GB of %.3f GB", float64(d.lagBytes)/1e9, offeredBytes/1e9)
 	snapshotCount := r.FetchCounter(MetricSnapshotsInstalled, d.node)
 	r.Require(snapshotCount > 0, "it recovers by snapshot (P4)", "%d installed", snapshotCount)
 	r.Note("all logs, from 3 s after onset", "%s", Summarize(d.window, d.load).FormatLatency())
@@ -87,12 +96,14 @@ func runStoppedApply(r *Run, logCount int) {
 func runSlowApply(r *Run, settings Settings, laterPhases ...*Faults) *degradation {
 	r.StartCluster(settings)
 	phases := append([]*Faults{NewApplyLimit(r.getMainRate() * RecordBytes / 10)}, laterPhases...)
-	d := degradeLeader(r, r.getMainLogCount(), r.SelectDuration(time.Duration(len(phases))*6*time.Second, 2*time.Minute), phases...)
+	d := degradeLeader(r, r.getMainLogCount(),
+		r.SelectDuration(time.Duration(len(phases))*6*time.Second, 2*time.Minute), phases...)
 	d.expectLatency(r)
 	reads := d.load.SummarizeReads(d.window)
 	r.ExpectLatency(reads, 20*time.Millisecond, "leader reads")
 	r.Target(reads.CountMissed() == 0, "no failed read", "%s", reads.FormatOutcomes())
-	r.Note("pauses on the slow node", "%d, at most %d replicas at one time", r.FetchCounter(MetricPauses, d.node), r.getPeak(metricRecovering, d.node))
+	r.Note("pauses on the slow node", "%d, at most %d replicas at one time",
+		r.FetchCounter(MetricPauses, d.node), r.getPeak(metricRecovering, d.node))
 	return d
 }
 
@@ -103,8 +114,10 @@ func runSlowApplyWithSmallLimits(r *Run) {
 	settings := Settings{BacklogLimitBytes: 2 * MiB, BacklogLimitEntries: Select[int64](r, 200, 1000)}
 	loadBytes := r.getMainRate() * RecordBytes
 	d := runSlowApply(r, settings, NewDiskLimit(loadBytes/Select(r, 10, 2)), NewDiskLimit(4*loadBytes))
-	pausedCount, expectedCount := r.getPeak(metricRecovering, d.node), Select[int64](r, 3, 200)
-	r.Require(pausedCount >= expectedCount, fmt.Sprintf(">= %d replicas are paused together (P4)", expectedCount), "%d", pausedCount)
+	pausedCount := r.getPeak(metricRecovering, d.node)
+	expectedCount := Select[int64](r, 3, 200)
+	r.Require(pausedCount >= expectedCount, fmt.Sprintf(">= %d replicas are paused together (P4)", expectedCount), "%d",
+		pausedCount)
 }
 
 func runPausedFollowerNeeded(r *Run) {
@@ -119,12 +132,16 @@ func runPausedFollowerNeeded(r *Run) {
 	r.RequireProblem(func(cause, _ string) bool { return cause == "no-spare-replica" }, "weir status reports no spare replica")
 
 	r.Kill(b)
-	failureTime, lagBytes, diskBytes := r.Now(), r.MeasureLagBytes(c), loadBytes*5/2
+	failureTime := r.Now()
+	lagBytes := r.MeasureLagBytes(c)
+	diskBytes := loadBytes * 5 / 2
 	r.SetFaults(&Faults{DiskBytesPerSecond: new(uint64(diskBytes)), ApplyBytesPerSecond: new(uint64(0))}, c)
 	r.Sleep(100 * time.Millisecond)
 	load.WaitForAcknowledgements(load.Rate / 10)
-	outage, transferTime := r.Now()-failureTime, time.Duration(float64(lagBytes)/float64(diskBytes)*float64(time.Second))
-	r.Target(outage <= transferTime*13/10+time.Second, "resumes within 1.3 x S/R + 1 s", "%.1f s; S/R is %.1f s for %s", outage.Seconds(), transferTime.Seconds(), formatMiB(lagBytes))
+	outage := r.Now() - failureTime
+	transferTime := time.Duration(float64(lagBytes) / float64(diskBytes) * float64(time.Second))
+	r.Target(outage <= transferTime*13/10+time.Second, "resumes within 1.3 x S/R + 1 s", "%.1f s; S/R is %.1f s for %s",
+		outage.Seconds(), transferTime.Seconds(), formatMiB(lagBytes))
 	r.Sleep(Select(r, time.Second, 5*time.Second))
 	r.ClearFaults(c)
 	r.Restart(b)

@@ -13,7 +13,8 @@ func init() {
 	Register("s2-lag", "s2 with R <= W, where the replica lags (the default policy)", func(r *Run) { runDivergingCatchUp(r, false) })
 	Register("s2-throttle", "s2 with R <= W and --throttle-writers", func(r *Run) { runDivergingCatchUp(r, true) })
 	Register("snapshot-outlasts-log", "one transfer spans several WAL truncations", runSnapshotOutlastsLog)
-	Register("snapshot-starves-leader", "the leader has a slow disk and is the only source of a snapshot", runSnapshotStarvesLeader)
+	Register("snapshot-starves-leader", "the leader has a slow disk and is the only source of a snapshot",
+		runSnapshotStarvesLeader)
 }
 
 // catchUp is a log whose follower C has been stopped since the log was empty.
@@ -50,7 +51,8 @@ func prepareCatchUp(r *Run, fillTime time.Duration, nodeArguments ...string) *ca
 func (u *catchUp) startReceiver(r *Run, diskBytes int) time.Duration {
 	u.initialBytes = r.FetchReplica(u.a, u.log).GetCommittedBytes()
 	r.RestartWithFaults(u.c, NewDiskLimit(diskBytes))
-	r.Note("catch-up begins", "S=%.3f GB R=%.1f MB/s W=%.1f MB/s", float64(u.initialBytes)/1e9, float64(diskBytes)/1e6, float64(u.loadBytes)/1e6)
+	r.Note("catch-up begins", "S=%.3f GB R=%.1f MB/s W=%.1f MB/s",
+		float64(u.initialBytes)/1e9, float64(diskBytes)/1e6, float64(u.loadBytes)/1e6)
 	return time.Duration(float64(u.initialBytes) / float64(diskBytes-u.loadBytes) * float64(time.Second))
 }
 
@@ -58,7 +60,8 @@ func (u *catchUp) startReceiver(r *Run, diskBytes int) time.Duration {
 // length of its stream at that moment. Indexes are rebuilt by the receiver, so they add to neither.
 func (u *catchUp) waitUntilReplicating(r *Run) {
 	isReplicating := func(replica *weirv1.ReplicaStatus) bool {
-		return replica.GetState() == "replicating" && replica.GetRecovery() == nil && replica.GetAppliedBytes() >= u.initialBytes
+		return replica.GetState() == "replicating" && replica.GetRecovery() == nil &&
+			replica.GetAppliedBytes() >= u.initialBytes
 	}
 	var receivedBytes, neededBytes int64
 	for deadline := r.Now() + r.getRecoveryTimeout(); ; r.Sleep(20 * time.Millisecond) {
@@ -66,7 +69,8 @@ func (u *catchUp) waitUntilReplicating(r *Run) {
 		if isReplicating(replica) {
 			// Another round may begin at any time. Its chunks count as received before they extend the stream.
 			receivedBytes = r.FetchCounter(MetricSnapshotBytes, u.c)
-			if replica = r.FetchReplica(u.c, u.log); isReplicating(replica) {
+			replica = r.FetchReplica(u.c, u.log)
+			if isReplicating(replica) {
 				neededBytes = int64(replica.GetStreamEndByte())
 				break
 			}
@@ -101,8 +105,10 @@ func runInterruptedCatchUp(r *Run) {
 	sleepUntil := func(percent time.Duration) { r.Sleep(startTime + idealTime*percent/100 - r.Now()) }
 
 	sleepUntil(30)
-	describedLag, metricLag := u.fetchLagBytes(r), r.fetchGauge(metricFollowerLagBytes, r.FindLeader(u.log, u.a, u.b))
-	r.Target(max(describedLag, metricLag) < int64(u.initialBytes), "the reported lag falls during the transfer", "%s in the API and %s in the metric, from %s",
+	describedLag := u.fetchLagBytes(r)
+	metricLag := r.fetchGauge(metricFollowerLagBytes, r.FindLeader(u.log, u.a, u.b))
+	r.Target(max(describedLag,
+		metricLag) < int64(u.initialBytes), "the reported lag falls during the transfer", "%s in the API and %s in the metric, from %s",
 		formatMiB(describedLag), formatMiB(metricLag), formatMiB(int64(u.initialBytes)))
 	r.Kill(u.c)
 	r.RestartWithFaults(u.c, NewDiskLimit(diskBytes))
@@ -129,7 +135,8 @@ func runInterruptedCatchUp(r *Run) {
 	pauseCount := r.TrackCounter(MetricPauses, u.c)
 	r.Sleep(Select(r, 0, 10*time.Second))
 	r.StopLoads()
-	r.Target(elapsed <= idealTime*13/10, "converges within 1.3 x S/(R - W)", "%.1f s = %.2f x %.1f s", elapsed.Seconds(), elapsed.Seconds()/idealTime.Seconds(), idealTime.Seconds())
+	r.Target(elapsed <= idealTime*13/10, "converges within 1.3 x S/(R - W)", "%.1f s = %.2f x %.1f s",
+		elapsed.Seconds(), elapsed.Seconds()/idealTime.Seconds(), idealTime.Seconds())
 	r.Note("pauses after it converged", "%d", pauseCount())
 	r.ExpectNoMiss(u.load, Window{})
 	r.ExpectLatency(Summarize(Window{From: startTime}, u.load), 20*time.Millisecond, "during the catch-up")
@@ -153,24 +160,29 @@ func runDivergingCatchUp(r *Run, isThrottled bool) {
 			return err
 		})
 	}
-	window, initialLag := Window{From: r.Now()}, u.fetchLagBytes(r)
+	window := Window{From: r.Now()}
+	initialLag := u.fetchLagBytes(r)
 	countReceivedBytes := r.TrackCounter(MetricSnapshotBytes, u.c)
 	r.Sleep(r.SelectDuration(4*time.Second, 90*time.Second))
 	window.To = r.Now()
-	finalLag, transferRate := u.fetchLagBytes(r), float64(countReceivedBytes())/(window.To-window.From).Seconds()
+	finalLag := u.fetchLagBytes(r)
+	transferRate := float64(countReceivedBytes()) / (window.To - window.From).Seconds()
 	status, _ := r.RunCommand("status") // The exit code may reflect the degraded state.
 	r.Note("weir status", "\n%s", status)
 	r.ClearFaults(u.c)
-	r.Note("converges once the limit is removed", "in %.1f s", r.WaitUntilCaughtUp(r.getRecoveryTimeout(), u.c).Seconds())
+	r.Note("converges once the limit is removed", "in %.1f s",
+		r.WaitUntilCaughtUp(r.getRecoveryTimeout(), u.c).Seconds())
 	r.StopLoads()
 
 	statistics := Summarize(window, u.load)
 	goodput := MeasureGoodput(window.From, window.To, u.load)
 	share := goodput * RecordBytes / transferRate
 	r.Note("writers", "%.0f of %d appends/s; %s", goodput, u.load.Rate, statistics.FormatLatency())
-	lagChange := fmt.Sprintf("%s to %s in %.0f s", formatMiB(initialLag), formatMiB(finalLag), (window.To - window.From).Seconds())
+	lagChange := fmt.Sprintf("%s to %s in %.0f s",
+		formatMiB(initialLag), formatMiB(finalLag), (window.To - window.From).Seconds())
 	if isThrottled {
-		r.Target(share >= 0.65 && share <= 0.85, "the writers get about 0.75 R", "%.2f x %.1f MB/s", share, transferRate/1e6)
+		r.Target(share >= 0.65 && share <= 0.85, "the writers get about 0.75 R", "%.2f x %.1f MB/s",
+			share, transferRate/1e6)
 		r.Target(finalLag < initialLag, "the lag shrinks", "%s", lagChange)
 		r.Require(Summarize(Window{}, u.load).Busy > 0, "the writers get busy", "%s", statistics.FormatOutcomes())
 	} else {
@@ -185,7 +197,8 @@ func runSnapshotOutlastsLog(r *Run) {
 	u.waitUntilReplicating(r)
 	// Under I2, the leader has truncated its log at least once for each backlog limit that it committed.
 	limitCount := float64(r.FetchReplica(u.a, u.log).GetCommittedBytes()-u.initialBytes) / float64(r.getBacklogLimit())
-	r.Require(limitCount >= 2, "the transfer spans several truncations", "the log grew by %.1f backlog limits", limitCount)
+	r.Require(limitCount >= 2, "the transfer spans several truncations", "the log grew by %.1f backlog limits",
+		limitCount)
 	r.StopLoads()
 	r.ExpectNoMiss(u.load, Window{})
 	r.ClearFaults(u.c)
@@ -193,9 +206,11 @@ func runSnapshotOutlastsLog(r *Run) {
 
 func runSnapshotStarvesLeader(r *Run) {
 	u := prepareCatchUp(r, r.SelectDuration(10*time.Second, time.Minute))
-	leader, follower := u.a, u.b
+	leader := u.a
+	follower := u.b
 	if r.FindLeader(u.log) == u.b {
-		leader, follower = u.b, u.a
+		leader = u.b
+		follower = u.a
 	}
 	initialTerm := r.FetchReplica(leader, u.log).GetTerm()
 	// The leader's own WAL and store take 2 W, which leaves 3 W for the transfer.

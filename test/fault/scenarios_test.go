@@ -15,7 +15,10 @@ var clusterCount = flag.Int("clusters", min(runtime.NumCPU()+1, 8), "number of s
 
 // largeScenarios start 6 to 12 nodes, and run one after another. Three of them at once overload 2 cores, and busy
 // is then the correct answer to an append.
-var largeScenarios = []string{"growth", "move-all-replicas", "zone-loss", "random", "catalog-down", "removal-without-quorum", "empty-disk-refilled"}
+var largeScenarios = []string{
+	"growth", "move-all-replicas", "zone-loss", "random", "catalog-down", "removal-without-quorum",
+	"empty-disk-refilled",
+}
 
 // TestScenarios runs every registered scenario at its small size. The scenarios mostly wait, so more of them
 // run at once than -parallel would allow on a small machine.
@@ -29,7 +32,9 @@ func TestScenarios(t *testing.T) {
 	}
 	runScenario := func(scenario Scenario) {
 		t.Run(scenario.Name, func(t *testing.T) {
-			for _, failure := range Execute(t.Context(), scenario, Options{Binary: binary, Directories: []string{t.TempDir()}, Logf: t.Logf}) {
+			for _, failure := range Execute(t.Context(), scenario, Options{
+				Binary: binary, Directories: []string{t.TempDir()}, Logf: t.Logf,
+			}) {
 				t.Error(failure)
 			}
 		})

@@ -132,7 +132,8 @@ func MeasureGoodput(from, to time.Duration, loads ...*Load) float64 {
 	count := 0
 	for _, load := range loads {
 		for operation := range load.writer.Appends() {
-			if operation.Outcome == history.Acknowledged && operation.EndTime >= from && operation.EndTime < to && operation.EndTime-operation.DueTime <= Deadline {
+			if operation.Outcome == history.Acknowledged && operation.EndTime >= from && operation.EndTime < to &&
+				operation.EndTime-operation.DueTime <= Deadline {
 				count++
 			}
 		}
@@ -144,23 +145,27 @@ func MeasureGoodput(from, to time.Duration, loads ...*Load) float64 {
 // machine, so a test fails only if flow control refused an append or most appends were missed (I5).
 func (r *Run) ExpectNoMiss(load *Load, window Window) {
 	statistics := Summarize(window, load)
-	r.Target(statistics.CountMissed() == 0, "no missed deadline", "%s; max send lag %.0f ms", statistics.FormatOutcomes(), convertToMilliseconds(statistics.MaxSendLag))
+	r.Target(statistics.CountMissed() == 0, "no missed deadline", "%s; max send lag %.0f ms",
+		statistics.FormatOutcomes(), convertToMilliseconds(statistics.MaxSendLag))
 	if statistics.Busy > 0 {
 		r.Note("first busy error", "%v", *load.firstBusy.Load())
 	}
 	if !r.IsFullSize {
-		r.Require(statistics.Busy == 0 && statistics.Acknowledged > statistics.Offered/2, "a healthy majority keeps accepting appends (I5)", "%s", statistics.FormatOutcomes())
+		r.Require(statistics.Busy == 0 && statistics.Acknowledged > statistics.Offered/2,
+			"a healthy majority keeps accepting appends (I5)", "%s", statistics.FormatOutcomes())
 	}
 }
 
 // ExpectLatency reports the p99 of statistics against limit.
 func (r *Run) ExpectLatency(statistics *Statistics, limit time.Duration, subject string) {
-	r.Target(statistics.Acknowledged > 0 && statistics.GetPercentile(99) <= limit, fmt.Sprintf("p99 <= %v, %s", limit, subject), "%s", statistics.FormatLatency())
+	r.Target(statistics.Acknowledged > 0 && statistics.GetPercentile(99) <= limit,
+		fmt.Sprintf("p99 <= %v, %s", limit, subject), "%s", statistics.FormatLatency())
 }
 
 // ExpectLongestWait reports the longest time from due time to acknowledgement in statistics against limit.
 func (r *Run) ExpectLongestWait(statistics *Statistics, limit time.Duration, subject string) {
-	r.Target(statistics.CountMissed() == 0 && statistics.GetPercentile(100) <= limit, fmt.Sprintf("longest wait <= %v, %s", limit, subject), "%s; %s",
+	r.Target(statistics.CountMissed() == 0 &&
+		statistics.GetPercentile(100) <= limit, fmt.Sprintf("longest wait <= %v, %s", limit, subject), "%s; %s",
 		statistics.FormatLatency(), statistics.FormatOutcomes())
 }
 
@@ -170,7 +175,9 @@ func (r *Run) RequireResume(load *Load, failureTime time.Duration) {
 	const minAppendCount = 50
 	appendCounts := make([]int, len(r.Logs))
 	resumeTimes := slices.Repeat([]time.Duration{math.MaxInt64}, len(r.Logs))
-	for operation := range r.filterOperations(Window{From: failureTime, To: failureTime + resumeLimit}, load.writer.Appends()) {
+	for operation := range r.filterOperations(Window{
+		From: failureTime, To: failureTime + resumeLimit,
+	}, load.writer.Appends()) {
 		appendCounts[operation.Log]++
 		if operation.Outcome == history.Acknowledged {
 			resumeTimes[operation.Log] = min(resumeTimes[operation.Log], operation.EndTime-failureTime)
@@ -180,8 +187,10 @@ func (r *Run) RequireResume(load *Load, failureTime time.Duration) {
 	logCount := 0
 	for index, appendCount := range appendCounts {
 		if appendCount >= minAppendCount {
-			slowest, logCount = max(slowest, resumeTimes[index]), logCount+1
+			slowest = max(slowest, resumeTimes[index])
+			logCount++
 		}
 	}
-	r.Require(logCount > 0 && slowest <= resumeLimit, "appends resume within 5 s (P5)", "%v on the slowest of %d logs", slowest.Round(time.Millisecond), logCount)
+	r.Require(logCount > 0 && slowest <= resumeLimit, "appends resume within 5 s (P5)", "%v on the slowest of %d logs",
+		slowest.Round(time.Millisecond), logCount)
 }

@@ -52,7 +52,8 @@ func (r *Run) verifyRun() {
 
 func (r *Run) checkRefusals() {
 	for _, load := range r.loads {
-		if err := load.firstRefusal.Load(); err != nil && !slices.ContainsFunc(load.Logs, func(log *Log) bool { return log.IsDeleted }) {
+		if err := load.firstRefusal.Load(); err != nil &&
+			!slices.ContainsFunc(load.Logs, func(log *Log) bool { return log.IsDeleted }) {
 			r.Require(false, "every append error is busy or timeout (P3)", "%v", *err)
 		}
 	}
@@ -74,7 +75,8 @@ func (r *Run) CheckHistory(logs []*Log, expectation string) {
 		r.Require(false, expectation, "%v\n%s", verdict.Counts, strings.Join(verdict.Examples, "\n"))
 		return
 	}
-	r.Require(true, expectation, "%d acknowledged appends and %d reads checked", verdict.AcknowledgedCount, verdict.ReadCount)
+	r.Require(true, expectation, "%d acknowledged appends and %d reads checked",
+		verdict.AcknowledgedCount, verdict.ReadCount)
 }
 
 func (r *Run) readContents(ctx context.Context, log *Log) (contents history.Contents, err error) {
@@ -90,7 +92,8 @@ func (r *Run) readContents(ctx context.Context, log *Log) (contents history.Cont
 		}
 		for _, record := range page.Records {
 			if record.Offset != nextOffset {
-				return contents, fmt.Errorf("P2: the read returned offset=%d, expectedOffset=%d", record.Offset, nextOffset)
+				return contents, fmt.Errorf("P2: the read returned offset=%d, expectedOffset=%d",
+					record.Offset, nextOffset)
 			}
 			contents.IDs = append(contents.IDs, r.History.IdentifyValue(record.Value))
 			nextOffset++
@@ -99,7 +102,8 @@ func (r *Run) readContents(ctx context.Context, log *Log) (contents history.Cont
 			return contents, nil
 		}
 		if len(page.Records) == 0 {
-			return contents, fmt.Errorf("P2: the read returned no record at offset=%d, endOffset=%d", nextOffset, page.EndOffset)
+			return contents, fmt.Errorf("P2: the read returned no record at offset=%d, endOffset=%d",
+				nextOffset, page.EndOffset)
 		}
 	}
 }

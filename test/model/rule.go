@@ -46,7 +46,8 @@ func (d Defect) recoverUnreadableWrite(previous, written disk) disk {
 	return recovered
 }
 
-// recoverRollback returns the disk of a replica that restarts with saved, and with evidence of a loss of unknown extent.
+// recoverRollback returns the disk of a replica that restarts with saved, and with evidence of a loss of unknown
+// extent.
 func (d Defect) recoverRollback(saved disk) disk {
 	saved.isRollbackPossible = d != IgnoreRollback
 	return saved
@@ -82,8 +83,8 @@ func (d Defect) computeBallot(voter *disk, last position) ballot {
 	return ballotTrusted
 }
 
-// canCampaign reports whether candidate may start its next term. One that may be rolled back needs a unanimous pre-vote,
-// which a voter grants only for a term above its own. The pre-votes of other candidates do not affect safety.
+// canCampaign reports whether candidate may start its next term. One that may be rolled back needs a unanimous
+// pre-vote, which a voter grants only for a term above its own. The pre-votes of other candidates do not affect safety.
 func (d Defect) canCampaign(candidate *disk, voters []replica) bool {
 	hasLaterTerm := func(voter replica) bool { return voter.term > candidate.term }
 	return !candidate.isRollbackPossible || !slices.ContainsFunc(voters, hasLaterTerm) || d == SkipPreVote

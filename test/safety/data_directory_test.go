@@ -106,7 +106,9 @@ func checkRestoreInPlace(t *testing.T, rsyncOptions string) {
 		t.Skip(err)
 	}
 	s := startDirectoryScenario(t, 3, 3)
-	leader, restored, lagging := s.replicas[0], s.replicas[1], s.replicas[2]
+	leader := s.replicas[0]
+	restored := s.replicas[1]
+	lagging := s.replicas[2]
 	lagging.Kill()
 	// Status 24 means that a file of the running node vanished. rsync compares modification times in seconds.
 	runDirectoryScript(t, restored, `rsync -a "$DATA/" "$DATA.backup" || [ $? = 24 ]; sleep 1.1`)
@@ -143,7 +145,8 @@ func (s *directoryScenario) startOnceWithoutVolume(node *devcluster.Node) {
 
 func TestMajorityReturnsAfterStartsWithoutTheDataVolume(t *testing.T) {
 	s := startDirectoryScenario(t, 5, 3)
-	holders, lagging := s.replicas[:2], s.replicas[2]
+	holders := s.replicas[:2]
+	lagging := s.replicas[2]
 	lagging.Kill()
 	for range 100 {
 		s.requireAppend(holders[0])

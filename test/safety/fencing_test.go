@@ -119,7 +119,8 @@ func TestDeletionWithoutAMajorityOfTheLogIsRefused(t *testing.T) {
 func TestRecordsOfAFormerMajorityAreKept(t *testing.T) {
 	c := startCluster(t, devcluster.Options{NodeCount: 3})
 	c.startReplicatedLog()
-	survivor, formerMajority := c.Nodes[0], c.Nodes[1:]
+	survivor := c.Nodes[0]
+	formerMajority := c.Nodes[1:]
 	c.switchSides(formerMajority, nil)
 	c.requireCommandAt(survivor, "log", "recover", "_catalog", "--yes")
 	c.requireCommandAt(survivor, "log", "recover", "payments", "--yes")
@@ -134,7 +135,8 @@ func TestRecordsOfAFormerMajorityAreKept(t *testing.T) {
 	assert.ErrorContains(t, err, "OFFSET_OUT_OF_RANGE", "a reader of the former history continues in the new one")
 	_, err = c.runCommandAt(survivor, "read", "payments", "--from", "2", "--recovery-generation", "0")
 	require.Error(t, err)
-	payments, refunds := c.waitForArchive(survivor, "payments"), c.waitForArchive(survivor, "refunds")
+	payments := c.waitForArchive(survivor, "payments")
+	refunds := c.waitForArchive(survivor, "refunds")
 	require.Equal(t, []string{"former"}, c.exportArchive(survivor, payments.Id))
 	require.Equal(t, []string{"shared", "new 1", "new 2"}, c.readValues(c.FindNode(payments.Node), "payments"))
 	page, err := c.dialLogService(survivor).Read(c.newAdminContext(callTimeout), &weirv1.ReadRequest{Log: "payments"})
@@ -158,7 +160,8 @@ func TestRecordsOfAFormerMajorityAreKept(t *testing.T) {
 func TestRecoveryPrefersALongerStoreToALaggingReplica(t *testing.T) {
 	c := startCluster(t, devcluster.Options{NodeCount: 5})
 	replicas := c.startReplicatedLog()
-	lagging, holders := replicas[0], replicas[1:]
+	lagging := replicas[0]
+	holders := replicas[1:]
 	c.switchSides(replicas[:1], nil)
 	// A store writes its records to disk once it has buffered 1 MiB.
 	values := slices.Repeat([]string{string(make([]byte, 512<<10))}, 8)
@@ -185,7 +188,8 @@ func TestCreationDoesNotWaitForDeletedLogs(t *testing.T) {
 	c := startCluster(t, devcluster.Options{NodeCount: 3})
 	var group errgroup.Group
 	for index := range 16 {
-		service, name := c.dialAdminService(c.Nodes[index%3]), fmt.Sprint("job-", index)
+		service := c.dialAdminService(c.Nodes[index%3])
+		name := fmt.Sprint("job-", index)
 		group.Go(func() error {
 			for range 12 {
 				// The server gives up its wait for a leader after 10 s.

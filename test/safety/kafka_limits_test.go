@@ -39,7 +39,9 @@ func TestKafkaRequestsKeepTheMemoryLimit(t *testing.T) {
 	large := encodeProduceRequest([]kmsg.ProduceRequestTopicPartition{{Records: make([]byte, 1<<20)}})
 	manyTopics := encodeKafkaRequest(&kmsg.CreateTopicsRequest{Topics: make([]kmsg.CreateTopicsRequestTopic, 8000)})
 	binary.BigEndian.PutUint32(manyTopics[14:], 120_000)
-	resource := kmsg.DescribeConfigsRequestResource{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "payments"}
+	resource := kmsg.DescribeConfigsRequestResource{
+		ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: "payments",
+	}
 	resources := slices.Repeat([]kmsg.DescribeConfigsRequestResource{resource}, 8000)
 	for name, data := range map[string][]byte{
 		"incomplete request": large[:len(large)-1],

@@ -77,7 +77,9 @@ func TestDelayedKeyedAppendIsNotStoredAgain(t *testing.T) {
 	for log, timeout := range map[string]time.Duration{"after-deadline": window / 2, "before-deadline": callTimeout} {
 		t.Run(log, func(t *testing.T) {
 			t.Parallel()
-			cluster.createLogs(cluster.Nodes[0], &weirv1.LogSettings{IdempotencyWindowMs: uint64(window.Milliseconds())}, log)
+			cluster.createLogs(cluster.Nodes[0], &weirv1.LogSettings{
+				IdempotencyWindowMs: uint64(window.Milliseconds()),
+			}, log)
 			publisher, delayer := cluster.newDelayedClient(log)
 			_, err := publisher.Append(t.Context(), log, client.Record{Value: []byte("first")})
 			require.NoError(t, err)

@@ -42,7 +42,9 @@ var (
 	logUsers      = slices.Concat(appenders, readers, cursorWriters)
 	monitors      = slices.Concat(clusterAdmins, []string{"read", "monitor"})
 	authenticated = slices.Concat(logUsers, monitors, []string{"admin:other."})
-	everyone      = slices.Concat(authenticated, []string{"none", "wrong", "revoked", "client certificate", "node with revoked token"})
+	everyone      = slices.Concat(authenticated, []string{
+		"none", "wrong", "revoked", "client certificate", "node with revoked token",
+	})
 )
 
 // expectedAccess is keyed by the name of a gRPC method or service, or by the pattern of an HTTP route.
@@ -95,7 +97,9 @@ func (f *fixture) listMethods() (methods []protoreflect.MethodDescriptor) {
 	connection, ctx := f.dialGRPC(f.Nodes[0], credential{token: f.adminToken})
 	stream, err := grpc_reflection_v1.NewServerReflectionClient(connection).ServerReflectionInfo(ctx)
 	require.NoError(f.t, err)
-	require.NoError(f.t, stream.Send(&grpc_reflection_v1.ServerReflectionRequest{MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_ListServices{}}))
+	require.NoError(f.t, stream.Send(&grpc_reflection_v1.ServerReflectionRequest{
+		MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_ListServices{},
+	}))
 	response, err := stream.Recv()
 	require.NoError(f.t, err)
 	for _, service := range response.GetListServicesResponse().Service {
@@ -126,7 +130,8 @@ func findMethodCallers(t *testing.T, method protoreflect.MethodDescriptor) []str
 
 // newRequest returns a request that names absentLog wherever it can name a log.
 func newRequest(method protoreflect.MethodDescriptor) proto.Message {
-	request, fields := dynamicpb.NewMessage(method.Input()), method.Input().Fields()
+	request := dynamicpb.NewMessage(method.Input())
+	fields := method.Input().Fields()
 	for _, name := range []protoreflect.Name{"log", "logs", "name", "names", "prefix"} {
 		switch field := fields.ByName(name); {
 		case field == nil || field.Kind() != protoreflect.StringKind || method.Parent().Name() == "ClusterService":
@@ -146,8 +151,11 @@ func newRequest(method protoreflect.MethodDescriptor) proto.Message {
 func callMethod(ctx context.Context, connection *grpc.ClientConn, method protoreflect.MethodDescriptor) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	description := &grpc.StreamDesc{ClientStreams: method.IsStreamingClient(), ServerStreams: method.IsStreamingServer()}
-	stream, err := connection.NewStream(ctx, description, fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name()))
+	description := &grpc.StreamDesc{
+		ClientStreams: method.IsStreamingClient(), ServerStreams: method.IsStreamingServer(),
+	}
+	stream, err := connection.NewStream(ctx, description,
+		fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name()))
 	if err != nil {
 		return err
 	}
@@ -181,7 +189,8 @@ func TestEveryGRPCMethodWithEveryCredential(t *testing.T) {
 			}
 			assert.Equal(t, computeExpectedRefusal(findMethodCallers(t, method), callerName), actual,
 				"method=%s caller=%q err=%v", method.FullName(), callerName, err)
-			assert.False(t, caller.token != "" && strings.Contains(fmt.Sprint(err), caller.token), "an error contains the token")
+			assert.False(t, caller.token != "" && strings.Contains(fmt.Sprint(err), caller.token),
+				"an error contains the token")
 		}
 	}
 }
@@ -191,7 +200,9 @@ func TestRequestIsNotDecodedBeforeAuthentication(t *testing.T) {
 	f := startFixture(t, 1)
 	// In an AppendRequest, field 2 is a Record, which these bytes are not.
 	malformedRequest := &weirv1.Record{Value: []byte{0xff}}
-	for token, expectedCode := range map[string]codes.Code{"wrong": codes.Unauthenticated, f.adminToken: codes.InvalidArgument} {
+	for token, expectedCode := range map[string]codes.Code{
+		"wrong": codes.Unauthenticated, f.adminToken: codes.InvalidArgument,
+	} {
 		connection, ctx := f.dialGRPC(f.Nodes[0], credential{token: token})
 		err := connection.Invoke(ctx, weirv1.LogService_Append_FullMethodName, malformedRequest, &weirv1.AppendResponse{})
 		require.Equal(t, expectedCode, status.Code(err), "err=%v", err)
@@ -204,7 +215,9 @@ type httpRoute struct {
 }
 
 func (f *fixture) listHTTPRoutes() (routes []httpRoute) {
-	idleServer := server.New(server.Config{Admin: weirv1.UnimplementedAdminServiceServer{}, Metrics: prometheus.NewRegistry(), Logger: slog.Default()})
+	idleServer := server.New(server.Config{
+		Admin: weirv1.UnimplementedAdminServiceServer{}, Metrics: prometheus.NewRegistry(), Logger: slog.Default(),
+	})
 	for _, pattern := range idleServer.ListHTTPPatterns() {
 		path := strings.TrimSuffix(pattern[strings.Index(pattern, "/"):], "{$}") + "?seconds=1"
 		routes = append(routes, httpRoute{http.MethodGet, path, "", findAllowedCallers(f.t, pattern)})
@@ -236,7 +249,9 @@ func TestEveryHTTPRouteWithEveryCredential(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 3)
 	routes := f.listHTTPRoutes()
-	refusals := map[int]codes.Code{http.StatusUnauthorized: codes.Unauthenticated, http.StatusForbidden: codes.PermissionDenied}
+	refusals := map[int]codes.Code{
+		http.StatusUnauthorized: codes.Unauthenticated, http.StatusForbidden: codes.PermissionDenied,
+	}
 	for callerName, caller := range f.newCallers() {
 		if callerName == "node" {
 			callerName = "none" // The HTTP listener takes no certificates.

@@ -106,7 +106,8 @@ func (f *fixture) requireNoStoredSecret() {
 // runCommand runs weir against the cluster with token in the environment, and returns stdout and stderr.
 func (f *fixture) runCommand(token string, arguments ...string) (string, error) {
 	command := exec.CommandContext(f.ctx, binaryPath, arguments...)
-	command.Env = append(os.Environ(), "WEIR_SERVERS="+strings.Join(f.Addresses(), ","), "WEIR_CA_CERT="+f.AuthorityPath, "WEIR_TOKEN="+token)
+	command.Env = append(os.Environ(), "WEIR_SERVERS="+strings.Join(f.Addresses(), ","),
+		"WEIR_CA_CERT="+f.AuthorityPath, "WEIR_TOKEN="+token)
 	output, err := command.CombinedOutput()
 	return strings.TrimSpace(string(output)), err
 }
@@ -125,14 +126,16 @@ func (f *fixture) createToken(name, grants string) credential {
 }
 
 func loadNodeCredential(t *testing.T, directory string) credential {
-	keyPair, err := tls.LoadX509KeyPair(filepath.Join(directory, security.CertificateFileName), filepath.Join(directory, security.KeyFileName))
+	keyPair, err := tls.LoadX509KeyPair(filepath.Join(directory, security.CertificateFileName),
+		filepath.Join(directory, security.KeyFileName))
 	require.NoError(t, err)
 	return credential{certificate: &keyPair}
 }
 
 // issueClientCertificate returns a certificate that the cluster's CA signed, but not for a node.
 func (f *fixture) issueClientCertificate() credential {
-	authority, err := tls.LoadX509KeyPair(f.AuthorityPath, filepath.Join(filepath.Dir(f.AuthorityPath), security.AuthorityKeyFileName))
+	authority, err := tls.LoadX509KeyPair(f.AuthorityPath,
+		filepath.Join(filepath.Dir(f.AuthorityPath), security.AuthorityKeyFileName))
 	require.NoError(f.t, err)
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(f.t, err)
@@ -156,7 +159,8 @@ func (f *fixture) newTLSConfig(caller credential) *tls.Config {
 
 // dialGRPC returns a connection to node and a context whose calls carry the caller's token.
 func (f *fixture) dialGRPC(node *devcluster.Node, caller credential) (*grpc.ClientConn, context.Context) {
-	connection, err := grpc.NewClient(node.Address, grpc.WithTransportCredentials(credentials.NewTLS(f.newTLSConfig(caller))))
+	connection, err := grpc.NewClient(node.Address,
+		grpc.WithTransportCredentials(credentials.NewTLS(f.newTLSConfig(caller))))
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = connection.Close() })
 	if caller.token == "" {
@@ -166,19 +170,24 @@ func (f *fixture) dialGRPC(node *devcluster.Node, caller credential) (*grpc.Clie
 }
 
 func (f *fixture) connectClient(caller credential) *client.Client {
-	connected, err := client.New(f.Addresses(), append(f.ClientOptions(), client.WithToken(caller.token), client.WithAppendTimeout(testTimeout))...)
+	connected, err := client.New(f.Addresses(),
+		append(f.ClientOptions(), client.WithToken(caller.token), client.WithAppendTimeout(testTimeout))...)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = connected.Close() })
 	return connected
 }
 
-func (f *fixture) sendHTTP(node *devcluster.Node, caller credential, method, path, body string) (statusCode int, responseBody string) {
+func (f *fixture) sendHTTP(
+	node *devcluster.Node, caller credential, method, path, body string,
+) (statusCode int, responseBody string) {
 	request, err := http.NewRequestWithContext(f.ctx, method, node.HTTPURL+path, strings.NewReader(body))
 	require.NoError(f.t, err)
 	if caller.token != "" {
 		request.Header.Set("Authorization", "Bearer "+caller.token)
 	}
-	response, err := (&http.Transport{TLSClientConfig: f.newTLSConfig(caller), DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Transport{
+		TLSClientConfig: f.newTLSConfig(caller), DisableKeepAlives: true,
+	}).RoundTrip(request)
 	require.NoError(f.t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)

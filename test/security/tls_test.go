@@ -29,7 +29,8 @@ func TestOnlyNodesReachThePeerPort(t *testing.T) {
 		require.NoError(t, err)
 		// In TLS 1.3, a client learns of its rejection on the first read. An accepted one waits for the hello.
 		_, err = connection.Read(make([]byte, 1))
-		require.Equal(t, name != "node", strings.Contains(err.Error(), "remote error: tls"), "caller=%q err=%v", name, err)
+		require.Equal(t, name != "node", strings.Contains(err.Error(), "remote error: tls"), "caller=%q err=%v",
+			name, err)
 		_ = connection.Close()
 	}
 	connection, ctx := f.dialGRPC(f.Nodes[0], otherClusterNode)
@@ -71,7 +72,8 @@ func TestCertificatesAndCAChangeWithoutRestart(t *testing.T) {
 	_, err := publisher.AppendBatch(f.ctx, "pay.in", newBatch())
 	require.NoError(t, err)
 
-	require.NoError(t, os.WriteFile(filepath.Join(f.Nodes[0].CertificateDirectory, security.KeyFileName), []byte("truncated"), 0o600))
+	require.NoError(t,
+		os.WriteFile(filepath.Join(f.Nodes[0].CertificateDirectory, security.KeyFileName), []byte("truncated"), 0o600))
 	f.waitUntil("n1 reports the invalid key", func() bool {
 		return strings.Contains(readFile(t, f.Nodes[0].LogPath), "keeping the previous certificates")
 	})
@@ -80,7 +82,8 @@ func TestCertificatesAndCAChangeWithoutRestart(t *testing.T) {
 
 	require.NoError(t, os.Remove(f.AuthorityPath))
 	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(f.AuthorityPath), security.AuthorityKeyFileName)))
-	f.runAdminCommand("certs", "create", "--output-dir", filepath.Dir(f.AuthorityPath), "n1=127.0.0.1", "n2=127.0.0.1", "n3=127.0.0.1")
+	f.runAdminCommand("certs", "create", "--output-dir", filepath.Dir(f.AuthorityPath), "n1=127.0.0.1", "n2=127.0.0.1",
+		"n3=127.0.0.1")
 	for _, node := range f.Nodes {
 		f.waitUntil(node.Name+" serves its new certificate", func() bool { return f.isServingCertificate(node) })
 	}

@@ -36,7 +36,8 @@ func TestBatchedCallsCheckEachLog(t *testing.T) {
 	require.NoError(t, err)
 	for index, route := range routes.Routes {
 		isDenied := index >= 2 // A log that the caller may not use looks the same whether or not it exists.
-		require.Equal(t, isDenied, route.Error.GetCode() == weirv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "route=%v", route)
+		require.Equal(t, isDenied, route.Error.GetCode() == weirv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "route=%v",
+			route)
 		require.Equal(t, isDenied, route.LogId == 0, "route=%v", route)
 	}
 
@@ -49,7 +50,9 @@ func TestBatchedCallsCheckEachLog(t *testing.T) {
 	}
 	request := &weirv1.AppendStreamRequest{}
 	for index, logID := range logIDs {
-		request.Appends = append(request.Appends, &weirv1.StreamAppend{RequestId: uint64(index), LogId: logID, Records: []*weirv1.Record{{Value: []byte("a")}}})
+		request.Appends = append(request.Appends, &weirv1.StreamAppend{
+			RequestId: uint64(index), LogId: logID, Records: []*weirv1.Record{{Value: []byte("a")}},
+		})
 	}
 	stream, err := logs.AppendStream(ctx)
 	require.NoError(t, err)
@@ -69,7 +72,9 @@ func TestBatchedCallsCheckEachLog(t *testing.T) {
 
 	ownerConnection, ownerContext := f.dialGRPC(f.Nodes[0], f.createToken("owner", "admin:pay."))
 	owner := weirv1.NewAdminServiceClient(ownerConnection)
-	_, createErr := owner.CreateLogs(ownerContext, &weirv1.CreateLogsRequest{Names: []string{"pay.new", "other"}, ReplicaCount: 1})
+	_, createErr := owner.CreateLogs(ownerContext, &weirv1.CreateLogsRequest{
+		Names: []string{"pay.new", "other"}, ReplicaCount: 1,
+	})
 	_, verifyErr := owner.Verify(ownerContext, &weirv1.VerifyRequest{})
 	_, listErr := owner.ListLogs(ownerContext, &weirv1.ListLogsRequest{Prefix: "pay"})
 	for _, err := range []error{createErr, verifyErr, listErr} {
@@ -81,7 +86,8 @@ func TestEveryNodeAppliesTheCallersRights(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 3)
 	f.runAdminCommand("log", "create", "pay.in", "--replicas=1") // Two of the nodes must forward.
-	publisher, consumer := f.createToken("publisher", "append:pay."), f.createToken("consumer", "read:pay.")
+	publisher := f.createToken("publisher", "append:pay.")
+	consumer := f.createToken("consumer", "read:pay.")
 	for _, node := range f.Nodes {
 		for _, testCase := range []struct {
 			caller         credential
@@ -91,7 +97,8 @@ func TestEveryNodeAppliesTheCallersRights(t *testing.T) {
 			{publisher, "POST", appendBody, http.StatusOK}, {consumer, "POST", appendBody, http.StatusForbidden},
 			{publisher, "GET", "", http.StatusForbidden}, {consumer, "GET", "", http.StatusOK},
 		} {
-			statusCode, body := f.sendHTTP(node, testCase.caller, testCase.method, "/v1/logs/pay.in/records", testCase.body)
+			statusCode, body := f.sendHTTP(node, testCase.caller, testCase.method, "/v1/logs/pay.in/records",
+				testCase.body)
 			require.Equal(t, testCase.expectedStatus, statusCode, "node=%s body=%s", node.Name, body)
 		}
 	}
@@ -143,7 +150,8 @@ func TestTokenCommands(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 1)
 	tenantTokenPath := filepath.Join(t.TempDir(), "tenant.token")
-	require.NoError(t, os.WriteFile(tenantTokenPath, []byte(f.createToken("tenant", "Append:pay.,monitor").token+"\r\n"), 0o600))
+	require.NoError(t,
+		os.WriteFile(tenantTokenPath, []byte(f.createToken("tenant", "Append:pay.,monitor").token+"\r\n"), 0o600))
 	require.Equal(t, "TOKEN   GRANTS\nadmin   admin\ntenant  append:pay.,monitor", f.runAdminCommand("token", "list"))
 	for expectedMessage, arguments := range map[string][]string{
 		`"tenant" lacks the admin`:   {"token", "list", "--token-file", tenantTokenPath},
@@ -174,7 +182,9 @@ func TestTokenCommands(t *testing.T) {
 func TestExistingClusterCanBeSecured(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	plain, err := devcluster.Start(t.Context(), devcluster.Options{Binary: binaryPath, Directory: directory, NodeCount: 3})
+	plain, err := devcluster.Start(t.Context(), devcluster.Options{
+		Binary: binaryPath, Directory: directory, NodeCount: 3,
+	})
 	require.NoError(t, err)
 	output, err := (&fixture{Cluster: plain, ctx: t.Context()}).runCommand("", "log", "create", "pay.in")
 	plain.Stop()

@@ -39,14 +39,16 @@ func (h *host) checkNewLeader() {
 		index--
 	}
 	if expected := h.log.committed[index].Term; !h.written.holds(index, expected) {
-		h.failf("leader completeness: replica=%v leads term=%d without index=%d term=%d", h.member.id, term, index, expected)
+		h.failf("leader completeness: replica=%v leads term=%d without index=%d term=%d",
+			h.member.id, term, index, expected)
 	}
 	h.maybeTriggerFault(h.node, 1)
 }
 
 // checkCommit compares the newly committed entries with the history, and extends it.
 func (h *host) checkCommit() {
-	commit, log := h.core.CommitIndex(), h.log
+	commit := h.core.CommitIndex()
+	log := h.log
 	if commit < h.checkedIndex {
 		h.failf("commit index: replica=%v went from %d to %d", h.member.id, h.checkedIndex, commit)
 	}
@@ -56,10 +58,12 @@ func (h *host) checkCommit() {
 			h.checkDurableOnQuorum(entry)
 			log.commitEntry(entry, h.core.Term())
 			if index == commit && entry.Term != h.core.Term() {
-				h.failf("commit rule: replica=%v in term=%d committed index=%d of term=%d by counting", h.member.id, h.core.Term(), index, entry.Term)
+				h.failf("commit rule: replica=%v in term=%d committed index=%d of term=%d by counting",
+					h.member.id, h.core.Term(), index, entry.Term)
 			}
 		} else if expected := &log.committed[index].Entry; !isSameEntry(&entry, expected) {
-			h.failf("state machine safety: replica=%v commits index=%d term=%d, expected term=%d", h.member.id, index, entry.Term, expected.Term)
+			h.failf("state machine safety: replica=%v commits index=%d term=%d, expected term=%d",
+				h.member.id, index, entry.Term, expected.Term)
 		}
 	}
 	h.checkedIndex = commit
@@ -111,9 +115,11 @@ func (h *host) checkVote(term uint64, candidate ids.ReplicaID) {
 }
 
 func (h *host) checkEntryWrite(entries []raft.Entry) {
-	w, first := &h.written, entries[0].Index
+	w := &h.written
+	first := entries[0].Index
 	if first <= w.checkpoint.Index || first > w.getLastIndex()+1 {
-		h.failf("host contract: replica=%v writes index=%d to a log with (%d, %d]", h.member.id, first, w.checkpoint.Index, w.getLastIndex())
+		h.failf("host contract: replica=%v writes index=%d to a log with (%d, %d]",
+			h.member.id, first, w.checkpoint.Index, w.getLastIndex())
 	}
 	if first <= w.getLastIndex() {
 		h.record("log truncation", h.member.id)
@@ -129,7 +135,8 @@ func (h *host) checkEntryWrite(entries []raft.Entry) {
 			h.log.written[id] = writtenEntry{entry, previousTerm}
 			h.observeProposal(entry)
 		} else if other.previousTerm != previousTerm || !isSameEntry(&other.Entry, &entry) {
-			h.failf("log matching: replica=%v has another entry or predecessor at index=%d term=%d", h.member.id, entry.Index, entry.Term)
+			h.failf("log matching: replica=%v has another entry or predecessor at index=%d term=%d",
+				h.member.id, entry.Index, entry.Term)
 		}
 		previousTerm = entry.Term
 	}
@@ -139,7 +146,7 @@ func (h *host) checkEntryWrite(entries []raft.Entry) {
 // term or an earlier one has committed. A stale leader may overwrite what a later one commits elsewhere.
 func (h *host) checkDropAfter(index uint64, replacements []raft.Entry) {
 	for i, entry := range h.written.getEntries(index) {
-		if entry.Index > h.log.getCommitIndex() || i < len(replacements) && replacements[i].Term == entry.Term {
+		if entry.Index > h.log.getCommitIndex() || (i < len(replacements) && replacements[i].Term == entry.Term) {
 			continue
 		}
 		if committed := &h.log.committed[entry.Index]; committed.Term == entry.Term && committed.commitTerm <= h.core.Term() {
@@ -172,7 +179,8 @@ func (h *host) checkBacklog(d *disk) {
 		}
 	}
 	if !backlog.Fits(h.limits.ReplicaBacklog) {
-		h.failf("I2: replica=%v holds backlog=%+v beyond checkpoint=%d, limit=%+v", h.member.id, backlog, d.checkpoint.Index, h.limits.ReplicaBacklog)
+		h.failf("I2: replica=%v holds backlog=%+v beyond checkpoint=%d, limit=%+v",
+			h.member.id, backlog, d.checkpoint.Index, h.limits.ReplicaBacklog)
 	}
 }
 
@@ -185,7 +193,8 @@ func (s *simulation) checkConvergence() {
 		expected := log.applied.Encode(nil)
 		for _, id := range log.target {
 			h := log.findMember(id).host
-			if h.store.applied.Index != log.getCommitIndex() || h.core.Leader() == 0 || !bytes.Equal(h.store.state.Encode(nil), expected) {
+			if h.store.applied.Index != log.getCommitIndex() || h.core.Leader() == 0 ||
+				!bytes.Equal(h.store.state.Encode(nil), expected) {
 				s.failf("convergence: log=%d replica=%v has applied=%d leader=%v, expected the state at index=%d",
 					log.id, id, h.store.applied.Index, h.core.Leader(), log.getCommitIndex())
 			}
@@ -198,7 +207,8 @@ func (s *simulation) checkConvergence() {
 	}
 	for _, n := range s.nodes {
 		if n.isUp && (n.pool.Backlog() != raft.LogSize{} || n.cache.SizeBytes() != 0) {
-			s.failf("convergence: idle node=%d has backlog=%+v cachedBytes=%d", n.id, n.pool.Backlog(), n.cache.SizeBytes())
+			s.failf("convergence: idle node=%d has backlog=%+v cachedBytes=%d",
+				n.id, n.pool.Backlog(), n.cache.SizeBytes())
 		}
 	}
 }

@@ -140,7 +140,8 @@ func (h *host) completeRequest(token replica.Token, result replica.AppendResult)
 	if r.isComplete {
 		h.failf("host contract: request=%d is answered twice", r.id)
 	}
-	r.isComplete, r.result = true, result
+	r.isComplete = true
+	r.result = result
 	return r
 }
 
@@ -165,7 +166,7 @@ func (h *host) CompleteAppend(token replica.Token, result replica.AppendResult) 
 
 func (s *simulation) checkRefusal(r *request) {
 	code := r.result.Code
-	if r.isWritten && (r.isRegistration || code != replica.CodeOK && code != replica.CodeTimeout) {
+	if r.isWritten && (r.isRegistration || (code != replica.CodeOK && code != replica.CodeTimeout)) {
 		s.failf("I8: request=%d was refused with code=%d and stored", r.id, code)
 	}
 }
@@ -176,7 +177,7 @@ func (h *host) checkAcknowledgement(r *request) {
 		h.failf("P3: request=%d is acknowledged at index=%d, committed=%d", r.id, index, h.log.getCommitIndex())
 	}
 	entry := &h.log.committed[index]
-	isOwnEntry := h.findRequest(entry.Data) == r || r.command != nil && bytes.Equal(entry.Data, r.command)
+	isOwnEntry := h.findRequest(entry.Data) == r || (r.command != nil && bytes.Equal(entry.Data, r.command))
 	if !isOwnEntry || entry.result != r.result.Result {
 		h.failf("P1: request=%d is acknowledged at index=%d with result=%+v; the entry there has term=%d result=%+v",
 			r.id, index, r.result.Result, entry.Term, entry.result)
@@ -195,7 +196,8 @@ func (h *host) CompleteRead(token replica.Token, result replica.ReadResult) {
 	}
 	h.counters["read"]++
 	if result.Index < r.minimumIndex {
-		h.failf("P2: replica=%v serves a stale read at index=%d after index=%d was acknowledged", h.member.id, result.Index, r.minimumIndex)
+		h.failf("P2: replica=%v serves a stale read at index=%d after index=%d was acknowledged",
+			h.member.id, result.Index, r.minimumIndex)
 	}
 	h.log.acknowledgedIndex = max(h.log.acknowledgedIndex, result.Index)
 }
@@ -203,14 +205,17 @@ func (h *host) CompleteRead(token replica.Token, result replica.ReadResult) {
 // checkProgress requires every log to acknowledge an append and a read within progressTimeout.
 func (s *simulation) checkProgress() {
 	const retryInterval = 250 * time.Millisecond
-	appends, reads := make([][]*request, s.logCount), make([][]*request, s.logCount)
+	appends := make([][]*request, s.logCount)
+	reads := make([][]*request, s.logCount)
 	for deadline := s.now + progressTimeout; ; s.runUntil(s.now + retryInterval) {
 		isComplete := true
 		for i, log := range s.logs {
-			if slices.ContainsFunc(appends[i], (*request).hasSucceeded) && slices.ContainsFunc(reads[i], (*request).hasSucceeded) {
+			if slices.ContainsFunc(appends[i], (*request).hasSucceeded) &&
+				slices.ContainsFunc(reads[i], (*request).hasSucceeded) {
 				continue
 			}
-			if isComplete = false; s.now >= deadline {
+			isComplete = false
+			if s.now >= deadline {
 				s.failf("P5: log=%d acknowledged no append and read within %v", log.id, progressTimeout)
 			}
 			// Only a leader is asked, since a request to a follower would make it look for one.

@@ -44,7 +44,7 @@ func (d *disk) getEntries(index uint64) []raft.Entry {
 
 // holds reports whether the entry is stored, or covered by the checkpoint.
 func (d *disk) holds(index, term uint64) bool {
-	return index <= d.checkpoint.Index || index <= d.getLastIndex() && d.entries[index-d.base-1].Term == term
+	return index <= d.checkpoint.Index || (index <= d.getLastIndex() && d.entries[index-d.base-1].Term == term)
 }
 
 func (d *disk) hasSoleVoter() bool {
@@ -72,7 +72,10 @@ func (d *disk) writeSnapshot(checkpoint checkpoint.Checkpoint, keepSuffix bool) 
 	if keepSuffix {
 		suffix = d.getEntries(checkpoint.Index)
 	}
-	d.checkpoint, d.base, d.released, d.entries = checkpoint, checkpoint.Index, checkpoint.Index, suffix
+	d.checkpoint = checkpoint
+	d.base = checkpoint.Index
+	d.released = checkpoint.Index
+	d.entries = suffix
 }
 
 // walWrite is one record of a node's WAL that is not durable yet.
@@ -111,11 +114,13 @@ func (n *node) startSync() {
 	if n.syncingCount > 0 || len(n.pendingWrites) == 0 {
 		return
 	}
-	s, count := n.simulation, len(n.pendingWrites)
+	s := n.simulation
+	count := len(n.pendingWrites)
 	n.syncingCount = count
 	n.schedule(s.fsyncDelay/4+s.drawDuration(s.fsyncDelay)+n.extraFsyncDelay, func() {
 		synced := n.pendingWrites[:count:count]
-		n.pendingWrites, n.syncingCount = n.pendingWrites[count:], 0
+		n.pendingWrites = n.pendingWrites[count:]
+		n.syncingCount = 0
 		damage := n.prepareDamage(synced)
 		for i := range synced {
 			synced[i].applyTo(&synced[i].host.member.disk)
@@ -153,5 +158,6 @@ func (n *node) loseUnsyncedWrites() {
 		write.applyTo(&write.host.member.disk)
 	}
 	s.counters["lost write"] += len(n.pendingWrites) - keptCount
-	n.pendingWrites, n.syncingCount = nil, 0
+	n.pendingWrites = nil
+	n.syncingCount = 0
 }

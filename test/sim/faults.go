@@ -53,7 +53,8 @@ func (s *simulation) maybeTriggerFault(victim *node, weight float64) {
 	}
 	s.schedule(s.drawDuration(choose[time.Duration](s, 0, 1, 4)*(s.networkDelay+s.fsyncDelay)), func() {
 		if s.hasFaults {
-			choose[fault](s, crashNode, crashNode, isolateNode, isolateUnawareNode, cutRandomLinks, pauseNode)(s, victim)
+			choose[fault](s, crashNode, crashNode, isolateNode, isolateUnawareNode, cutRandomLinks, pauseNode)(s,
+				victim)
 		}
 	})
 }
@@ -119,7 +120,7 @@ func pauseNode(s *simulation, victim *node) {
 func isolateNode(s *simulation, victim *node) {
 	direction := s.random.IntN(4)
 	s.disturbLinks("isolation", func(l *link, from, to *node) *bool {
-		return selectIf(from == victim && direction != 0 || to == victim && direction != 1, &l.isCut)
+		return selectIf((from == victim && direction != 0) || (to == victim && direction != 1), &l.isCut)
 	})
 }
 
@@ -165,9 +166,14 @@ func misjudgeNode(s *simulation, victim *node) {
 
 func degradeNetwork(s *simulation, _ *node) {
 	n := &s.network
-	n.lossProbability, n.duplicateProbability, n.delayProbability = choose(s, 0, 0.05, 0.3), choose(s, 0, 0.2), choose(s, 0, 0.02, 0.2)
+	n.lossProbability, n.duplicateProbability, n.delayProbability = choose(s, 0, 0.05,
+		0.3), choose(s, 0, 0.2), choose(s, 0, 0.02, 0.2)
 	s.record("degraded network", n.lossProbability)
-	s.schedule(maxFaultDuration*3/4, func() { n.lossProbability, n.duplicateProbability, n.delayProbability = 0, 0, 0 })
+	s.schedule(maxFaultDuration*3/4, func() {
+		n.lossProbability = 0
+		n.duplicateProbability = 0
+		n.delayProbability = 0
+	})
 }
 
 func stallDisk(s *simulation, victim *node) {
@@ -205,7 +211,8 @@ func stepWallClock(s *simulation, victim *node) {
 
 func transferLeadership(s *simulation, _ *node) {
 	log := choose(s, s.logs...)
-	if leader := log.findLeader(); leader != nil && leader.replica.TransferLeadership(choose(s, log.members...).id) == nil {
+	if leader := log.findLeader(); leader != nil &&
+		leader.replica.TransferLeadership(choose(s, log.members...).id) == nil {
 		leader.requestFlush()
 	}
 }
@@ -228,8 +235,10 @@ func deliverLateSnapshot(s *simulation, _ *node) {
 	if len(hosts) == 0 {
 		return
 	}
-	receiver, checkpoint := choose(s, hosts...), choose(s, hosts...).captureCheckpoint()
-	if store := &receiver.store; store.offered == nil && !store.isCheckpointing && checkpoint.Index > store.applied.Index {
+	receiver := choose(s, hosts...)
+	checkpoint := choose(s, hosts...).captureCheckpoint()
+	if store := &receiver.store; store.offered == nil && !store.isCheckpointing &&
+		checkpoint.Index > store.applied.Index {
 		receiver.installSnapshot(checkpoint)
 		receiver.requestFlush()
 	}

@@ -55,7 +55,9 @@ type host struct {
 
 func (m *member) open() {
 	s := m.node.simulation
-	h := &host{simulation: s, member: m, log: m.log, node: m.node, written: m.disk.clone(), timerTime: replica.NoDeadline}
+	h := &host{
+		simulation: s, member: m, log: m.log, node: m.node, written: m.disk.clone(), timerTime: replica.NoDeadline,
+	}
 	checkpoint := m.disk.checkpoint
 	h.restoreStore(checkpoint)
 	entries := slices.Clone(m.disk.getEntries(checkpoint.Index))
@@ -94,12 +96,13 @@ func (h *host) scheduleInput(delay time.Duration, input func()) {
 // requestFlush ends an input. The Flush may wait for further inputs, as it does on a busy shard.
 func (h *host) requestFlush() {
 	switch {
-	case len(h.completed) > 0 || !h.isFlushScheduled && !h.drawBoolean(h.batchProbability):
+	case len(h.completed) > 0 || (!h.isFlushScheduled && !h.drawBoolean(h.batchProbability)):
 		h.flush()
 	case !h.isFlushScheduled:
 		h.isFlushScheduled = true
 		h.node.schedule(h.drawDuration(h.networkDelay), func() {
-			if h.isFlushScheduled = false; h.isOpen() {
+			h.isFlushScheduled = false
+			if h.isOpen() {
 				h.flush()
 			}
 		})
@@ -156,7 +159,7 @@ func (h *host) WallClock() int64 { return int64(time.Hour + h.now + h.node.wallC
 func (h *host) GetHealth(id ids.NodeID) health.Report {
 	peer := h.nodes[id-1]
 	report := peer.getHealth()
-	if h.node.suspects[id-1] || peer != h.node && peer.isLosingPackets {
+	if h.node.suspects[id-1] || (peer != h.node && peer.isLosingPackets) {
 		report.State = health.Failed
 	}
 	return report
@@ -177,7 +180,8 @@ func (h *host) IsCongested(id ids.NodeID, _ bool) bool {
 func (h *host) WriteEntries(entries []raft.Entry) uint64 {
 	if h.trace != nil {
 		last := entries[len(entries)-1]
-		h.logf("write log=%d replica=%v entries=%d..%d term=%d", h.log.id, h.member.id, entries[0].Index, last.Index, last.Term)
+		h.logf("write log=%d replica=%v entries=%d..%d term=%d",
+			h.log.id, h.member.id, entries[0].Index, last.Index, last.Term)
 	}
 	h.checkEntryWrite(entries)
 	sequence := h.node.submitWrite(walWrite{host: h, entries: slices.Clone(entries), last: getLastPosition(entries)})
@@ -222,7 +226,8 @@ func (h *host) LoadEntries(low, high uint64, maxBytes int, _ bool) {
 	var loaded []raft.Entry
 	if d := &h.member.disk; low > d.released {
 		for _, entry := range d.getEntries(low - 1) {
-			if maxBytes -= int(entry.Size); entry.Index >= high || maxBytes < 0 && len(loaded) > 0 {
+			maxBytes -= int(entry.Size)
+			if entry.Index >= high || (maxBytes < 0 && len(loaded) > 0) {
 				break
 			}
 			loaded = append(loaded, entry)
@@ -237,7 +242,8 @@ func (h *host) LoadEntries(low, high uint64, maxBytes int, _ bool) {
 func (h *host) ReleaseEntries(index uint64) {
 	d := &h.member.disk
 	if index > d.checkpoint.Index {
-		h.failf("I6: replica=%v releases index=%d beyond its durable checkpoint=%d", h.member.id, index, d.checkpoint.Index)
+		h.failf("I6: replica=%v releases index=%d beyond its durable checkpoint=%d",
+			h.member.id, index, d.checkpoint.Index)
 	}
 	d.released = max(d.released, index)
 }
@@ -257,7 +263,8 @@ func (h *host) restoreStore(checkpoint checkpoint.Checkpoint) {
 	if err != nil {
 		h.failf("checkpoint: replica=%v index=%d: %v", h.member.id, checkpoint.Index, err)
 	}
-	h.store.applied, h.store.state = checkpoint, state
+	h.store.applied = checkpoint
+	h.store.state = state
 }
 
 func (h *host) AreSettingsCurrent() bool { return true }

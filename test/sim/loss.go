@@ -67,7 +67,8 @@ func (n *node) prepareDamage(synced []walWrite) (damage func()) {
 	}
 	return func() {
 		s.record("damaged last write", n.id)
-		n.pendingWrites, n.syncingCount = nil, 0
+		n.pendingWrites = nil
+		n.syncingCount = 0
 		crashNode(s, n)
 		for i, write := range synced {
 			m := write.host.member

@@ -31,7 +31,9 @@ func (s *simulation) createLog(id ids.LogID) {
 		log.settings.Retention = sequencer.Retention{MaxBytes: 4 << 10}
 	}
 	for i := range log.producers {
-		log.producers[i] = sequencer.Producer{ID: uint64(i + 1), Sequence: ids.FirstSequence, FirstUnacknowledged: ids.FirstSequence}
+		log.producers[i] = sequencer.Producer{
+			ID: uint64(i + 1), Sequence: ids.FirstSequence, FirstUnacknowledged: ids.FirstSequence,
+		}
 	}
 	for _, position := range s.random.Perm(len(s.nodes))[:s.voterCount] {
 		log.target = append(log.target, log.addMember(s.nodes[position]).id)
@@ -173,7 +175,8 @@ func (log *logState) deleteRemovedMembers() {
 			m.host.replica.Close()
 			m.node.deltaBuffer.Publish(m.node.pool)
 		}
-		m.isDeleted, m.host = true, nil
+		m.isDeleted = true
+		m.host = nil
 		m.node.members = slices.DeleteFunc(m.node.members, func(other *member) bool { return other == m })
 	}
 }

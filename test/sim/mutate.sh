@@ -55,7 +55,7 @@ check_mutation 'vote after a rollback counts' raft/ballots.go ':= r.isRollbackPo
 check_mutation 'rollback mark ends before catch-up' raft/follower.go 'if r.log.termAt(index) == r.term {' 'if true {'
 check_mutation 'candidate wins by a majority after a rollback' raft/ballots.go 'if r.isRollbackPossible {' 'if false {'
 check_mutation 'repeated request is granted after a rollback' raft/election.go '!m.Flags.Has(FlagRepeated))' 'true)'
-check_mutation 'any leader is followed after a rollback' raft/follower.go 'r.isRollbackPossible && !f.unanimous || ' ''
+check_mutation 'any leader is followed after a rollback' raft/follower.go '(r.isRollbackPossible && !f.unanimous) || ' ''
 check_mutation 'sole voter ignores the catalog after a rollback' raft/ballots.go 'len(members) == 1' 'false'
 check_mutation 'floor is ignored' raft/ballots.go ' || !candidate.Reaches(r.voteFloor)' ''
 check_mutation 'floor does not restrict the own vote' raft/ballots.go \

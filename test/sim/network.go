@@ -49,7 +49,8 @@ func (s *simulation) sendMessage(from *node, original *raft.Message) {
 	s.fingerprint = (s.fingerprint ^ uint64(s.now) ^ uint64(original.Type)<<56 ^ original.Index<<40 ^ uint64(original.To)) * 0x100000001b3
 	to := s.nodes[original.To.Node()-1]
 	l := s.getLink(from, to)
-	isLost := !to.isUp || l.isCut || l.isReplicationCut && !original.Type.IsControl() || s.drawBoolean(s.network.lossProbability)
+	isLost := !to.isUp || l.isCut || (l.isReplicationCut && !original.Type.IsControl()) ||
+		s.drawBoolean(s.network.lossProbability)
 	if s.trace != nil {
 		summary := *original
 		summary.Entries = nil
@@ -59,10 +60,11 @@ func (s *simulation) sendMessage(from *node, original *raft.Message) {
 		s.noteLoss(from, to)
 		return
 	}
-	message, bootCount := s.copyMessage(original), to.bootCount
+	message := s.copyMessage(original)
+	bootCount := to.bootCount
 	deliver := func() {
 		// A reordering network also delivers the messages that were sent to an earlier process.
-		if !to.isUp || to.bootCount != bootCount && !s.reorders {
+		if !to.isUp || (to.bootCount != bootCount && !s.reorders) {
 			s.noteLoss(from, to)
 			return
 		}

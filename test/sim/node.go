@@ -93,7 +93,9 @@ func (n *node) start() {
 	}
 	s := n.simulation
 	s.logf("start node=%d", n.id)
-	n.isUp, n.bootTime, n.suspects = true, s.now, [maxNodeCount]bool{}
+	n.isUp = true
+	n.bootTime = s.now
+	n.suspects = [maxNodeCount]bool{}
 	n.bootCount++
 	n.deltaBuffer = credit.DeltaBuffer{}
 	n.pool, n.cache = credit.NewPool(s.limits), entrycache.New(s.limits.EntryCacheBytes)
@@ -115,7 +117,9 @@ func (n *node) crash() {
 	s := n.simulation
 	s.record("crash", n.id)
 	n.loseUnsyncedWrites()
-	n.isUp, n.isPaused, n.deferred = false, false, nil
+	n.isUp = false
+	n.isPaused = false
+	n.deferred = nil
 	for _, m := range n.members {
 		m.host = nil
 	}
@@ -124,7 +128,8 @@ func (n *node) crash() {
 
 func (n *node) resume() {
 	deferred := n.deferred
-	n.isPaused, n.deferred = false, nil
+	n.isPaused = false
+	n.deferred = nil
 	for _, action := range deferred {
 		action()
 	}

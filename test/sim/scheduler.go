@@ -9,7 +9,7 @@ type event struct {
 }
 
 func (e *event) isBefore(other *event) bool {
-	return e.time < other.time || e.time == other.time && e.sequence < other.sequence
+	return e.time < other.time || (e.time == other.time && e.sequence < other.sequence)
 }
 
 // scheduler is the simulated clock: a binary heap of events, which run in order of time, then of creation.
@@ -37,7 +37,8 @@ func (s *scheduler) runNext(limit time.Duration) bool {
 	if len(s.events) == 0 || s.events[0].time > limit {
 		return false
 	}
-	next, last := s.events[0], len(s.events)-1
+	next := s.events[0]
+	last := len(s.events) - 1
 	s.events[0], s.events = s.events[last], s.events[:last]
 	for parent, child := 0, 1; child < last; parent, child = child, 2*child+1 {
 		if child+1 < last && s.events[child+1].isBefore(&s.events[child]) {

@@ -95,7 +95,8 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	s.logf("%+v", s.parameters)
 	s.createCluster()
 
-	s.hasFaults, s.hasClients = true, true
+	s.hasFaults = true
+	s.hasClients = true
 	s.startFaults()
 	s.runClients()
 	s.runUntil(s.faultDuration)
@@ -152,7 +153,9 @@ func (s *simulation) chooseParameters() {
 	s.limits.EntryCacheBytes = choose[int64](s, 256, 2<<10, 1<<20)
 	s.limits.CheckpointInterval = choose(s, 100*ms, 1000*ms, 5000*ms)
 	s.limits.ThrottleWriters = s.drawBoolean(0.1)
-	s.options = raft.Options{MaxMessageBytes: choose[int64](s, 1, 1<<10, 0), MaxInflightBytes: choose[int64](s, 1, 2<<10, 0)}
+	s.options = raft.Options{
+		MaxMessageBytes: choose[int64](s, 1, 1<<10, 0), MaxInflightBytes: choose[int64](s, 1, 2<<10, 0),
+	}
 }
 
 func (s *simulation) createCluster() {
@@ -170,7 +173,8 @@ func (s *simulation) createCluster() {
 func (s *simulation) runUntil(limit time.Duration) {
 	for s.runNext(limit) {
 		s.pruneUntracedMembers()
-		if s.eventCount++; s.eventCount > maxEventCount {
+		s.eventCount++
+		if s.eventCount > maxEventCount {
 			s.failf("livelock: more than %d events", maxEventCount)
 		}
 	}

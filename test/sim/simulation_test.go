@@ -67,9 +67,11 @@ func TestSeeds(t *testing.T) {
 
 func TestSeedReproducesRun(t *testing.T) {
 	for seed := range uint64(20) {
-		first, second := Run(seed, nil), Run(seed, io.Discard)
+		first := Run(seed, nil)
+		second := Run(seed, io.Discard)
 		if first.Fingerprint != second.Fingerprint || !maps.Equal(first.Counters, second.Counters) {
-			t.Errorf("seed=%d: fingerprints %x and %x, counters %v and %v", seed, first.Fingerprint, second.Fingerprint, first.Counters, second.Counters)
+			t.Errorf("seed=%d: fingerprints %x and %x, counters %v and %v",
+				seed, first.Fingerprint, second.Fingerprint, first.Counters, second.Counters)
 		}
 	}
 }

@@ -54,7 +54,8 @@ func (h *host) scheduleStoreWork(delay time.Duration, work func()) {
 
 func (h *host) Apply(task checkpoint.ApplyTask) {
 	if h.store.isApplying || len(task.Entries) == 0 {
-		h.failf("host contract: replica=%v applies %d entries with isApplying=%t", h.member.id, len(task.Entries), h.store.isApplying)
+		h.failf("host contract: replica=%v applies %d entries with isApplying=%t",
+			h.member.id, len(task.Entries), h.store.isApplying)
 	}
 	h.store.isApplying = true
 	h.scheduleStoreWork(h.drawDuration(applyDuration)+h.node.extraApplyDelay, func() {
@@ -78,7 +79,8 @@ func (h *host) applyEntry(entry *checkpoint.CommittedEntry) {
 	if stored.IsEvicted() {
 		d := &h.member.disk
 		if entry.Index <= d.released || entry.Index > d.getLastIndex() {
-			h.failf("I6: replica=%v needs index=%d from a WAL with (%d, %d]", h.member.id, entry.Index, d.released, d.getLastIndex())
+			h.failf("I6: replica=%v needs index=%d from a WAL with (%d, %d]",
+				h.member.id, entry.Index, d.released, d.getLastIndex())
 		}
 		stored = d.getEntries(entry.Index - 1)[0]
 		h.counters["apply from WAL"]++
@@ -87,14 +89,16 @@ func (h *host) applyEntry(entry *checkpoint.CommittedEntry) {
 		h.failf("P2: replica=%v applies index=%d after index=%d, committed=%d",
 			h.member.id, entry.Index, h.store.applied.Index, h.log.getCommitIndex())
 	}
-	if expected := &h.log.committed[entry.Index]; !isSameEntry(&stored, &expected.Entry) || entry.Result != expected.result {
+	if expected := &h.log.committed[entry.Index]; !isSameEntry(&stored, &expected.Entry) ||
+		entry.Result != expected.result {
 		h.failf("P2: replica=%v applies index=%d term=%d result=%+v, expected term=%d result=%+v",
 			h.member.id, entry.Index, stored.Term, entry.Result, expected.Term, expected.result)
 	}
 	if stored.Kind == raft.EntryClient || stored.Kind == raft.EntryControl {
 		h.store.state.Apply(stored.Index, stored.Term, stored.Data, entry.Result)
 	}
-	h.store.applied.Index, h.store.applied.Term = stored.Index, stored.Term
+	h.store.applied.Index = stored.Index
+	h.store.applied.Term = stored.Term
 }
 
 func (h *host) RequestCheckpoint(bool) {
@@ -113,7 +117,8 @@ func (h *host) RequestCheckpoint(bool) {
 }
 
 func (h *host) StartRecovery(recovery replica.SnapshotRequest) {
-	if h.store.recovery = recovery; !h.store.isPulling {
+	h.store.recovery = recovery
+	if !h.store.isPulling {
 		h.store.isPulling = true
 		h.scheduleInput(h.networkDelay, h.pullSnapshot)
 	}
@@ -153,7 +158,7 @@ func (h *host) offerSnapshot(checkpoint checkpoint.Checkpoint) {
 	switch {
 	case h.store.isCheckpointing:
 		h.scheduleStoreWork(suspendPollInterval+h.node.extraFsyncDelay, func() { h.offerSnapshot(checkpoint) })
-	case checkpoint.Index <= h.store.applied.Index || h.store.recovery.TargetIndex == 0 && h.drawBoolean(0.5):
+	case checkpoint.Index <= h.store.applied.Index || (h.store.recovery.TargetIndex == 0 && h.drawBoolean(0.5)):
 		h.scheduleInput(pullRetryInterval, h.pullSnapshot)
 	default:
 		h.store.isPulling = false
@@ -162,7 +167,8 @@ func (h *host) offerSnapshot(checkpoint checkpoint.Checkpoint) {
 }
 
 func (h *host) installSnapshot(checkpoint checkpoint.Checkpoint) {
-	h.store.offered, h.store.recovery = &checkpoint, replica.SnapshotRequest{}
+	h.store.offered = &checkpoint
+	h.store.recovery = replica.SnapshotRequest{}
 	h.replica.OnSnapshotReady(checkpoint, h.log.getKeys(checkpoint.Index))
 }
 

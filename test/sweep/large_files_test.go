@@ -48,7 +48,9 @@ func (s *scenario) fillLargeLog() {
 func (s *scenario) requireLargeLog() {
 	s.leader.Start()
 	s.WaitUntil("the target leads", func(ctx context.Context) error {
-		_, err := s.target.Admin.TransferLeader(ctx, &weirv1.TransferLeaderRequest{Log: largeLog, ToNode: s.target.Name})
+		_, err := s.target.Admin.TransferLeader(ctx, &weirv1.TransferLeaderRequest{
+			Log: largeLog, ToNode: s.target.Name,
+		})
 		return err
 	})
 	for offset := uint64(8); offset < largeRecordCount; offset++ {

@@ -92,7 +92,7 @@ func (c *Cluster) formCluster() {
 		}
 		nodeCount := len(response.Nodes)
 		voters := slices.DeleteFunc(response.Nodes, func(node *weirv1.Node) bool { return !node.CatalogVoter })
-		if nodeCount < len(c.Nodes) || nodeCount >= 3 && len(voters) < 3 {
+		if nodeCount < len(c.Nodes) || (nodeCount >= 3 && len(voters) < 3) {
 			return fmt.Errorf("nodeCount=%d catalogVoterCount=%d", nodeCount, len(voters))
 		}
 		return nil

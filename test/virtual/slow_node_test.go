@@ -24,7 +24,9 @@ const (
 	victimBytesPerSecond = 250_000
 )
 
-var slowNodeOptions = virtual.Options{NodeCount: 5, Configure: func(settings *config.Node) { settings.FaultInjection = true }}
+var slowNodeOptions = virtual.Options{
+	NodeCount: 5, Configure: func(settings *config.Node) { settings.FaultInjection = true },
+}
 
 func newSlowNodeLoad(replicaCount int) loadgen.Config {
 	return loadgen.Config{
@@ -93,11 +95,14 @@ func findLeaders(c *virtual.Cluster, load *loadgen.Config) (leaders []*virtual.N
 }
 
 // runNodeFault injects fault into the node of one replica of the busiest log. replicaIndex 0 is its leader.
-func runNodeFault(t *testing.T, c *virtual.Cluster, load loadgen.Config, replicaIndex int, fault nodeFault) faultOutcome {
+func runNodeFault(
+	t *testing.T, c *virtual.Cluster, load loadgen.Config, replicaIndex int, fault nodeFault,
+) faultOutcome {
 	waitForResult := c.StartLoad(load)
 	onset := time.After(faultOnsetSecond*time.Second + 20*time.Millisecond)
 	time.Sleep(faultOnsetSecond*time.Second - 200*time.Millisecond)
-	leaders, victim := findLeaders(c, &load), c.FindReplicas(load.FormatLogName(0))[replicaIndex]
+	leaders := findLeaders(c, &load)
+	victim := c.FindReplicas(load.FormatLogName(0))[replicaIndex]
 	<-onset
 	fault(t, c, victim)
 	time.Sleep(4 * time.Second)

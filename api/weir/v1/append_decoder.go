@@ -48,7 +48,8 @@ var decoderStates = sync.Pool{New: func() any { return new(decoderState) }}
 
 func (d *AppendDecoder) setRequest(data mem.BufferSlice) {
 	data.Ref()
-	d.received, d.state = data, nil
+	d.received = data
+	d.state = nil
 }
 
 // acquireState moves the received buffers into a pooled state.
@@ -58,7 +59,8 @@ func (d *AppendDecoder) acquireState() {
 	d.state.request = slices.Grow(d.state.request[:0], sizeBytes)[:sizeBytes]
 	d.received.CopyTo(d.state.request)
 	d.received.Free()
-	d.received, d.state.undecoded = nil, d.state.request
+	d.received = nil
+	d.state.undecoded = d.state.request
 }
 
 // UndecodedBytes returns the size of what ScanNext has not passed yet.
@@ -124,7 +126,8 @@ func (s *decoderState) scanField() error {
 	if number != appendsFieldNumber || wireType != protowire.BytesType {
 		return nil
 	}
-	encoded, counter := getFieldValue(field), getAppendCounter()
+	encoded := getFieldValue(field)
+	counter := getAppendCounter()
 	elementCount, err := counter.Count(encoded)
 	if err != nil {
 		return err
@@ -178,7 +181,8 @@ func (d *AppendDecoder) DecodeGroup(consume func([]*StreamAppend)) error {
 // decodeAppend decodes encoded into appends[index]. The generated code allocates every record, so the first one is
 // decoded apart from the fields before and after it. An append of one record then allocates nothing.
 func (s *decoderState) decodeAppend(index int, encoded []byte) error {
-	decoded, record := &s.appends[index], &s.firstRecords[index]
+	decoded := &s.appends[index]
+	record := &s.firstRecords[index]
 	s.producers[index] = Producer{}
 	*decoded = StreamAppend{Producer: &s.producers[index], Records: s.records[index][:0]}
 	for rest := encoded; len(rest) > 0; {

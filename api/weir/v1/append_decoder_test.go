@@ -14,7 +14,9 @@ func FuzzAppendDecoder(f *testing.F) {
 	for index := range uint64(2*maxDecodedAppends + 1) {
 		item := &StreamAppend{RequestId: index, Records: []*Record{{Value: []byte("v")}}}
 		if index%3 == 0 {
-			item.Producer, item.ExpectedOffset, item.IdempotencyKey = &Producer{Id: index, Sequence: 1}, new(index), "key"
+			item.Producer = &Producer{Id: index, Sequence: 1}
+			item.ExpectedOffset = new(index)
+			item.IdempotencyKey = "key"
 			item.Records = append(item.Records, &Record{Key: []byte("k"), Headers: []*Header{{Key: "h"}}})
 		}
 		request.Appends = append(request.Appends, item)
@@ -55,7 +57,9 @@ func FuzzAppendDecoder(f *testing.F) {
 }
 
 func TestAppendOfOneRecordIsDecodedWithoutAllocation(t *testing.T) {
-	encoded, err := (&StreamAppend{RequestId: 1, Records: []*Record{{Value: []byte("v")}}, Producer: &Producer{Id: 1}}).MarshalVT()
+	encoded, err := (&StreamAppend{
+		RequestId: 1, Records: []*Record{{Value: []byte("v")}}, Producer: &Producer{Id: 1},
+	}).MarshalVT()
 	require.NoError(t, err)
 	state := new(decoderState)
 	require.Zero(t, testing.AllocsPerRun(10, func() { err = state.decodeAppend(0, encoded) }))

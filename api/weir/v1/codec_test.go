@@ -17,7 +17,10 @@ import (
 func TestCodecRoundTrip(t *testing.T) {
 	for _, message := range []proto.Message{
 		&AppendRequest{},
-		&AppendRequest{Log: "payments", ExpectedOffset: new(uint64(0)), Records: []*Record{{Value: bytes.Repeat([]byte("v"), 1<<16)}}},
+		&AppendRequest{
+			Log: "payments", ExpectedOffset: new(uint64(0)),
+			Records: []*Record{{Value: bytes.Repeat([]byte("v"), 1<<16)}},
+		},
 		wrapperspb.String("a message without vtprotobuf methods"),
 	} {
 		encoded, err := Codec{}.Marshal(message)
@@ -33,7 +36,9 @@ func TestCodecRoundTrip(t *testing.T) {
 }
 
 func FuzzCodecUnmarshal(f *testing.F) {
-	seed, err := (&AppendStreamRequest{Appends: []*StreamAppend{{LogId: 2, Producer: &Producer{Id: 1}, Records: []*Record{{Key: []byte("k")}}}}}).MarshalVT()
+	seed, err := (&AppendStreamRequest{
+		Appends: []*StreamAppend{{LogId: 2, Producer: &Producer{Id: 1}, Records: []*Record{{Key: []byte("k")}}}},
+	}).MarshalVT()
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, wire []byte) {

@@ -35,7 +35,8 @@ func (p *RegistrationPolicy) NeedsRegistration(now, registeredUntil time.Duratio
 
 // IsRegistrationResult reports whether failure is the log's answer to an append whose epoch skips FirstSequence.
 func IsRegistrationResult(failure *Error) bool {
-	return failure.GetCode() == ErrorCode_ERROR_CODE_SEQUENCE_GAP || failure.GetCode() == ErrorCode_ERROR_CODE_PRODUCER_EXPIRED
+	return failure.GetCode() == ErrorCode_ERROR_CODE_SEQUENCE_GAP ||
+		failure.GetCode() == ErrorCode_ERROR_CODE_PRODUCER_EXPIRED
 }
 
 // IsDecision reports whether code is the log's final result for a sequence number, and so for all of its attempts.

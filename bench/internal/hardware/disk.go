@@ -21,7 +21,8 @@ type writePattern struct {
 }
 
 func (p writePattern) String() string {
-	mode, extent := "buffered", "growing"
+	mode := "buffered"
+	extent := "growing"
 	if p.isDirect {
 		mode = "O_DIRECT"
 	}
@@ -61,7 +62,9 @@ func measureWrites(options Options, test writeTest) (Measurement, error) {
 	for writerIndex := range test.writerCount {
 		files := make([]*os.File, len(test.patterns))
 		for index, pattern := range test.patterns {
-			if files[index], err = createFile(fmt.Sprintf("%s/%d-%d", directory, writerIndex, index), pattern, buffer, fileBytes); err != nil {
+			files[index], err = createFile(fmt.Sprintf("%s/%d-%d", directory, writerIndex, index), pattern, buffer,
+				fileBytes)
+			if err != nil {
 				return Measurement{}, err
 			}
 			defer files[index].Close()

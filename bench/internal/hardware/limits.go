@@ -72,35 +72,48 @@ func MeasureLimits(options Options, progress io.Writer) (*Limits, error) {
 		return nil, err
 	}
 	var err error
-	if limits.RoundTrip, err = measureRoundTrip(options.ProbeDuration, options.RecordBytes); err == nil {
+	limits.RoundTrip, err = measureRoundTrip(options.ProbeDuration, options.RecordBytes)
+	if err == nil {
 		limits.BulkTransfer, err = measureRoundTrip(options.ProbeDuration, LargeMessageBytes)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("loopback: %w", err)
 	}
-	source, destination := make([]byte, copyBufferBytes), make([]byte, copyBufferBytes)
+	source := make([]byte, copyBufferBytes)
+	destination := make([]byte, copyBufferBytes)
 	limits.MemoryCopy, _ = measureOperations(options.ProbeDuration, copyBufferBytes, func() error {
 		copy(destination, source)
 		return nil
 	})
 	fmt.Fprintf(progress, "loopback TCP round trip: %v\n", limits.RoundTrip)
-	fmt.Fprintf(progress, "latency floor (2 round trips + 1 fsync): %.3f ms\n", limits.ComputeLatencyFloor().Seconds()*1e3)
+	fmt.Fprintf(progress, "latency floor (2 round trips + 1 fsync): %.3f ms\n",
+		limits.ComputeLatencyFloor().Seconds()*1e3)
 	fmt.Fprintf(progress, "ceiling, WAL + segments: %.0f appends/s\n", limits.ComputeCeiling(limits.WrittenTwice))
-	fmt.Fprintf(progress, "ceiling, WAL + recycled segments: %.0f appends/s\n", limits.ComputeCeiling(limits.OverwrittenTwice))
-	_, err = fmt.Fprintf(progress, "ceiling, payload written once: %.0f appends/s\n", limits.ComputeCeiling(limits.WrittenOnce))
+	fmt.Fprintf(progress, "ceiling, WAL + recycled segments: %.0f appends/s\n",
+		limits.ComputeCeiling(limits.OverwrittenTwice))
+	_, err = fmt.Fprintf(progress, "ceiling, payload written once: %.0f appends/s\n",
+		limits.ComputeCeiling(limits.WrittenOnce))
 	return limits, err
 }
 
-// measureDisk probes every pattern, and then measures the ceilings with the fastest for overwrites and for growing files.
+// measureDisk probes every pattern, and then measures the ceilings with the fastest for overwrites and for growing
+// files.
 func (l *Limits) measureDisk(options Options, progress io.Writer) error {
 	// Both maps are indexed by isOverwrite.
-	fastestPatterns, fastestRates := map[bool]writePattern{}, map[bool]float64{}
-	for _, pattern := range []writePattern{{}, {isDirect: true}, {isOverwrite: true}, {isDirect: true, isOverwrite: true}} {
-		small, err := measureWrites(options, writeTest{[]writePattern{pattern}, 1, smallWriteBytes, options.ProbeDuration})
+	fastestPatterns := map[bool]writePattern{}
+	fastestRates := map[bool]float64{}
+	for _, pattern := range []writePattern{
+		{}, {isDirect: true}, {isOverwrite: true}, {isDirect: true, isOverwrite: true},
+	} {
+		small, err := measureWrites(options, writeTest{
+			[]writePattern{pattern}, 1, smallWriteBytes, options.ProbeDuration,
+		})
 		if err != nil {
 			return fmt.Errorf("%v: %w", pattern, err)
 		}
-		large, err := measureWrites(options, writeTest{[]writePattern{pattern}, largeWriterCount, LargeWriteBytes, options.ProbeDuration})
+		large, err := measureWrites(options, writeTest{
+			[]writePattern{pattern}, largeWriterCount, LargeWriteBytes, options.ProbeDuration,
+		})
 		if err != nil {
 			return fmt.Errorf("%v: %w", pattern, err)
 		}
@@ -120,7 +133,8 @@ func (l *Limits) measureDisk(options Options, progress io.Writer) error {
 			if err != nil {
 				return Measurement{}, err
 			}
-			duration = min(duration, time.Duration(maxFreeSpaceShare*freeBytes/fastestRates[false]*1e3)*time.Millisecond)
+			duration = min(duration,
+				time.Duration(maxFreeSpaceShare*freeBytes/fastestRates[false]*1e3)*time.Millisecond)
 		}
 		result, err := measureWrites(options, writeTest{patterns, largeWriterCount, LargeWriteBytes, duration})
 		if err == nil {
@@ -129,7 +143,8 @@ func (l *Limits) measureDisk(options Options, progress io.Writer) error {
 		return result, err
 	}
 	var err error
-	if l.WrittenTwice, err = measureCeiling(fastestPatterns[true], fastestPatterns[false]); err == nil {
+	l.WrittenTwice, err = measureCeiling(fastestPatterns[true], fastestPatterns[false])
+	if err == nil {
 		l.OverwrittenTwice, err = measureCeiling(fastestPatterns[true], fastestPatterns[true])
 	}
 	if err == nil {

@@ -25,15 +25,18 @@ type Measurement struct {
 }
 
 func (m Measurement) String() string {
-	return fmt.Sprintf("p50 %.3f ms, p99 %.3f ms, %.0f MB/s", m.P50.Seconds()*1e3, m.P99.Seconds()*1e3, m.BytesPerSecond/1e6)
+	return fmt.Sprintf("p50 %.3f ms, p99 %.3f ms, %.0f MB/s",
+		m.P50.Seconds()*1e3, m.P99.Seconds()*1e3, m.BytesPerSecond/1e6)
 }
 
 // measureOperations repeats each operation on its own goroutine, at least once, until duration has passed.
 // One call of an operation transfers operationBytes.
 func measureOperations(duration time.Duration, operationBytes int, operations ...func() error) (Measurement, error) {
-	latencies, endTimes := make([][]time.Duration, len(operations)), make([][]time.Duration, len(operations))
+	latencies := make([][]time.Duration, len(operations))
+	endTimes := make([][]time.Duration, len(operations))
 	var workers errgroup.Group
-	startTime, startCPUTime := time.Now(), getCPUTime()
+	startTime := time.Now()
+	startCPUTime := getCPUTime()
 	for index, operation := range operations {
 		workers.Go(func() error {
 			for len(latencies[index]) == 0 || time.Since(startTime) < duration {
@@ -42,7 +45,8 @@ func measureOperations(duration time.Duration, operationBytes int, operations ..
 					return err
 				}
 				endTime := time.Now()
-				latencies[index], endTimes[index] = append(latencies[index], endTime.Sub(callTime)), append(endTimes[index], endTime.Sub(startTime))
+				latencies[index], endTimes[index] = append(latencies[index],
+					endTime.Sub(callTime)), append(endTimes[index], endTime.Sub(startTime))
 			}
 			return nil
 		})
@@ -50,7 +54,8 @@ func measureOperations(duration time.Duration, operationBytes int, operations ..
 	if err := workers.Wait(); err != nil {
 		return Measurement{}, err
 	}
-	elapsed, cpuTime := time.Since(startTime), getCPUTime()-startCPUTime
+	elapsed := time.Since(startTime)
+	cpuTime := getCPUTime() - startCPUTime
 	sorted := slices.Concat(latencies...)
 	slices.Sort(sorted)
 	totalBytes := float64(len(sorted) * operationBytes)
@@ -58,13 +63,16 @@ func measureOperations(duration time.Duration, operationBytes int, operations ..
 		P50: sorted[len(sorted)/2], P99: sorted[len(sorted)*99/100],
 		BytesPerSecond: totalBytes / elapsed.Seconds(), CPUSecondsPerByte: cpuTime.Seconds() / totalBytes,
 	}
-	if result.WorstBytesPerSecond = result.BytesPerSecond; duration >= WorstPeriod {
-		result.WorstBytesPerSecond = float64(countFewestOperations(slices.Concat(endTimes...), duration)*operationBytes) / WorstPeriod.Seconds()
+	result.WorstBytesPerSecond = result.BytesPerSecond
+	if duration >= WorstPeriod {
+		result.WorstBytesPerSecond = float64(countFewestOperations(slices.Concat(endTimes...),
+			duration)*operationBytes) / WorstPeriod.Seconds()
 	}
 	return result, nil
 }
 
-// countFewestOperations returns the lowest number of endTimes in any WorstPeriod that ends by duration. It sorts endTimes.
+// countFewestOperations returns the lowest number of endTimes in any WorstPeriod that ends by duration. It sorts
+// endTimes.
 func countFewestOperations(endTimes []time.Duration, duration time.Duration) int {
 	slices.Sort(endTimes)
 	fewest := len(endTimes)

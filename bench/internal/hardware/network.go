@@ -40,7 +40,8 @@ func echoMessages(listener net.Listener, messageBytes int) {
 	}
 	defer connection.Close()
 	for message := make([]byte, messageBytes); err == nil; {
-		if _, err = io.ReadFull(connection, message); err == nil {
+		_, err = io.ReadFull(connection, message)
+		if err == nil {
 			_, err = connection.Write(message)
 		}
 	}

@@ -34,9 +34,11 @@ func computeAppendRate(bytesPerSecond float64, recordBytes int) float64 {
 	return bytesPerSecond / float64(NodeCount*recordBytes)
 }
 
-// MeasureSustainedCeiling writes each byte twice, with O_DIRECT, to files that grow to the sizes of the nodes' WALs and of
-// retentionBytes for each node, and are then overwritten. A retentionBytes of 0 is limited only by the free space.
-func MeasureSustainedCeiling(directory string, duration time.Duration, retentionBytes uint64, recordBytes int) (*SustainedCeiling, error) {
+// MeasureSustainedCeiling writes each byte twice, with O_DIRECT, to files that grow to the sizes of the nodes' WALs and
+// of retentionBytes for each node, and are then overwritten. A retentionBytes of 0 is limited only by the free space.
+func MeasureSustainedCeiling(
+	directory string, duration time.Duration, retentionBytes uint64, recordBytes int,
+) (*SustainedCeiling, error) {
 	freeBytes, err := MeasureFreeBytes(directory)
 	if err != nil {
 		return nil, err
@@ -51,9 +53,12 @@ func MeasureSustainedCeiling(directory string, duration time.Duration, retention
 		writeCount := max(nodeBytes*NodeCount/largeWriterCount/LargeWriteBytes, 1)
 		patterns = append(patterns, writePattern{isDirect: true, wrapBytes: writeCount * LargeWriteBytes})
 	}
-	ceiling.Writes, err = measureWrites(Options{Directory: directory}, writeTest{patterns, largeWriterCount, LargeWriteBytes, duration})
+	ceiling.Writes, err = measureWrites(Options{Directory: directory}, writeTest{
+		patterns, largeWriterCount, LargeWriteBytes, duration,
+	})
 	for _, pattern := range patterns {
-		ceiling.DistinctBytes += min(pattern.wrapBytes*largeWriterCount, int64(ceiling.Writes.BytesPerSecond*duration.Seconds()))
+		ceiling.DistinctBytes += min(pattern.wrapBytes*largeWriterCount,
+			int64(ceiling.Writes.BytesPerSecond*duration.Seconds()))
 	}
 	return ceiling, err
 }

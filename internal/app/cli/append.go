@@ -35,8 +35,10 @@ func newAppendCommand(options *globalOptions) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&settings.key, "key", "", "key of every record")
-	flags.StringVar(&settings.idempotencyKey, "idempotency-key", "", "append all of stdin atomically, and only once for this key")
-	expectedOffset := flags.Uint64("expected-offset", 0, "fail unless the records get consecutive offsets from this one")
+	flags.StringVar(&settings.idempotencyKey, "idempotency-key", "",
+		"append all of stdin atomically, and only once for this key")
+	expectedOffset := flags.Uint64("expected-offset", 0,
+		"fail unless the records get consecutive offsets from this one")
 	timeout := flags.Duration("timeout", 10*time.Second, "time limit of each append, retries included")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if flags.Changed("expected-offset") {
@@ -53,7 +55,9 @@ func newAppendCommand(options *globalOptions) *cobra.Command {
 }
 
 // appendLines keeps one append outstanding, so that no line is stored after one that failed.
-func (o *globalOptions) appendLines(command *cobra.Command, cluster *client.Client, log string, settings appendOptions) error {
+func (o *globalOptions) appendLines(
+	command *cobra.Command, cluster *client.Client, log string, settings appendOptions,
+) error {
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
 	lines := startLineReader(ctx, command.InOrStdin(), settings.idempotencyKey != "", len(settings.key)+1)

@@ -114,7 +114,9 @@ func newArchiveExportCommand(options *globalOptions) *cobra.Command {
 				return err
 			}
 			return exportRecords(command, *firstOffset, func(from uint64) ([]*weirv1.StoredRecord, error) {
-				response, err := service.ReadArchive(ctx, &weirv1.ReadArchiveRequest{Node: found.Node, Id: id, From: from})
+				response, err := service.ReadArchive(ctx, &weirv1.ReadArchiveRequest{
+					Node: found.Node, Id: id, From: from,
+				})
 				return response.GetRecords(), err
 			})
 		})

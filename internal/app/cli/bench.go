@@ -23,7 +23,8 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	var settings loadgen.Config
 	var logSettings logFlags
 	var noRetries, showProgress bool
-	recordBytes, bufferBytes := config.KiB, config.GiB
+	recordBytes := config.KiB
+	bufferBytes := config.GiB
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Offer open-loop load and report latency",
@@ -36,12 +37,16 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	flags.IntVar(&settings.Logs, "logs", 100, "number of logs")
 	flags.StringVar(&settings.LogPrefix, "log-prefix", loadgen.DefaultLogPrefix, "start of the logs' names")
 	logSettings.register(command, 3)
-	flags.Float64Var(&settings.FiveReplicaShare, "five-replica-share", 0, "fraction of the created logs that get 5 replicas instead")
+	flags.Float64Var(&settings.FiveReplicaShare, "five-replica-share", 0,
+		"fraction of the created logs that get 5 replicas instead")
 	flags.IntVar(&settings.Rate, "rate", 10_000, "appends per second over all logs")
-	flags.IntVar(&settings.Publishers, "publishers", 0, "closed loop: this many publishers, each with one append at a time")
+	flags.IntVar(&settings.Publishers, "publishers", 0,
+		"closed loop: this many publishers, each with one append at a time")
 	command.MarkFlagsMutuallyExclusive("rate", "publishers")
-	flags.IntVar(&settings.Connections, "connections", 1, "number of separate clients, each of which writes to a part of the logs")
-	publisherClients := flags.Int("publisher-clients", 0, "number of separate clients, each of which writes to every log")
+	flags.IntVar(&settings.Connections, "connections", 1,
+		"number of separate clients, each of which writes to a part of the logs")
+	publisherClients := flags.Int("publisher-clients", 0,
+		"number of separate clients, each of which writes to every log")
 	command.MarkFlagsMutuallyExclusive("connections", "publisher-clients")
 	protocol := flags.String("protocol", protocolStream, "how to append: stream (the Go client), grpc (unary calls), http,\n"+
 		"or kafka (--servers are Kafka addresses; the logs are the partitions of the topics bench-r3 and bench-r5)")
@@ -53,15 +58,21 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	flags.BoolVar(&settings.Verify, "verify", false, "read back every acknowledged record after the load")
 	flags.IntVar(&settings.Keys, "keys", 0, "give each record one of this many keys")
 	flags.BoolVar(&settings.IdempotencyKeys, "idempotency-keys", false, "give each append an idempotency key")
-	flags.IntVar(&settings.TailReaders, "tail-readers", 0, "number of logs, from the busiest, that get a tailing reader")
+	flags.IntVar(&settings.TailReaders, "tail-readers", 0,
+		"number of logs, from the busiest, that get a tailing reader")
 	flags.IntVar(&settings.ReadRate, "read-rate", 0, "linearizable reads per second")
-	flags.BoolVar(&settings.GroupByLeader, "group-by-leader", false, "also report the logs that each node led when the load began")
-	flags.StringSliceVar(&settings.GroupByNodes, "group-by-nodes", nil, "also report the logs that these `nodes` led or followed when the load began")
-	flags.BoolVar(&settings.Histograms, "histograms", false, "include the histograms that 'weir bench merge' needs in the JSON")
+	flags.BoolVar(&settings.GroupByLeader, "group-by-leader", false,
+		"also report the logs that each node led when the load began")
+	flags.StringSliceVar(&settings.GroupByNodes, "group-by-nodes", nil,
+		"also report the logs that these `nodes` led or followed when the load began")
+	flags.BoolVar(&settings.Histograms, "histograms", false,
+		"include the histograms that 'weir bench merge' needs in the JSON")
 	flags.TimeVar(&settings.StartTime, "start-at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 time at which the load begins")
 	flags.Var(&bufferBytes, "buffer-bytes", "the client's limit on outstanding appends")
-	batchInterval := flags.Duration("batch-interval", client.DefaultBatchInterval, "minimum time between two writes to one node")
-	flags.BoolVar(&noRetries, "no-retries", false, "report busy at once, so that the full rate reaches overloaded servers")
+	batchInterval := flags.Duration("batch-interval", client.DefaultBatchInterval,
+		"minimum time between two writes to one node")
+	flags.BoolVar(&noRetries, "no-retries", false,
+		"report busy at once, so that the full rate reaches overloaded servers")
 	flags.BoolVar(&showProgress, "progress", false, "print one line per second on stderr")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -83,7 +94,8 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 			return err
 		}
 		defer cluster.Close()
-		if settings.LogSettings, err = logSettings.buildSettings(); err != nil {
+		settings.LogSettings, err = logSettings.buildSettings()
+		if err != nil {
 			return err
 		}
 		if *protocol == protocolKafka {
@@ -93,11 +105,13 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 			}
 			defer target.Close()
 		} else if *protocol != protocolStream || settings.Connections > 1 {
-			if settings.NewAppender, err = options.newAppenderFactory(command.Context(), cluster, *protocol, clientOptions); err != nil {
+			settings.NewAppender, err = options.newAppenderFactory(command.Context(), cluster, *protocol, clientOptions)
+			if err != nil {
 				return err
 			}
 		}
-		settings.Replicas, settings.RecordBytes = logSettings.replicaCount, int(recordBytes)
+		settings.Replicas = logSettings.replicaCount
+		settings.RecordBytes = int(recordBytes)
 		settings.AllowReordering = settings.Publishers == 0 && (noRetries || settings.NewAppender != nil)
 		settings.OnStart = func() { command.PrintErrln("load started") }
 		if showProgress {
@@ -117,7 +131,9 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 }
 
 // newAppenderFactory returns the loadgen.Config.NewAppender of a protocol.
-func (o *globalOptions) newAppenderFactory(ctx context.Context, cluster *client.Client, protocol string, clientOptions []client.Option) (func() (loadgen.Appender, error), error) {
+func (o *globalOptions) newAppenderFactory(
+	ctx context.Context, cluster *client.Client, protocol string, clientOptions []client.Option,
+) (func() (loadgen.Appender, error), error) {
 	tlsConfig, token, err := o.credentials.load()
 	if err != nil {
 		return nil, err
@@ -184,10 +200,12 @@ func newBenchMergeCommand(options *globalOptions) *cobra.Command {
 // printBenchResult prints result, and then fails if the run saw a wrong answer.
 func (o *globalOptions) printBenchResult(command *cobra.Command, result *loadgen.Result) error {
 	err := o.printResult(command, result, func(text *textOutput) {
-		text.addRow("", "OFFERED", "ACKNOWLEDGED", "BUSY", "TIMED OUT", "FAILED", "P50 MS", "P99 MS", "P99.9 MS", "MAX MS")
+		text.addRow("", "OFFERED", "ACKNOWLEDGED", "BUSY", "TIMED OUT", "FAILED", "P50 MS", "P99 MS", "P99.9 MS",
+			"MAX MS")
 		addStatistics := func(name string, s *loadgen.Statistics) {
 			if s != nil {
-				text.addRow(name, s.Offered, s.Acknowledged, s.Busy, s.TimedOut, s.Failed, s.P50Ms, s.P99Ms, s.P999Ms, s.MaxMs)
+				text.addRow(name, s.Offered, s.Acknowledged, s.Busy, s.TimedOut, s.Failed, s.P50Ms, s.P99Ms, s.P999Ms,
+					s.MaxMs)
 			}
 		}
 		addStatistics("appends", &result.Statistics)

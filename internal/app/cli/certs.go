@@ -23,10 +23,12 @@ func newCertsCreateCommand(options *globalOptions) *cobra.Command {
 		Example: "  weir certs create n1=10.0.0.1 n2=10.0.0.2 n3=n3.example.com,10.0.0.3",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	outputDirectory := command.Flags().String("output-dir", "weir-certs", "directory for the CA and the nodes' directories")
+	outputDirectory := command.Flags().String("output-dir", "weir-certs",
+		"directory for the CA and the nodes' directories")
 	validity := command.Flags().Duration("validity", security.DefaultValidity, "lifetime of the nodes' certificates")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		subjects, directories := make([]security.NodeSubject, len(arguments)), map[string]string{}
+		subjects := make([]security.NodeSubject, len(arguments))
+		directories := map[string]string{}
 		for index, argument := range arguments {
 			name, hosts, hasHosts := strings.Cut(argument, "=")
 			if !hasHosts {

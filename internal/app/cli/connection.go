@@ -44,7 +44,9 @@ type clientAction func(ctx context.Context, cluster *client.Client, arguments []
 type adminAction func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error
 
 // setClientAction makes command run action with a client, and adds the flag --timeout to it.
-func (o *globalOptions) setClientAction(command *cobra.Command, defaultTimeout time.Duration, action clientAction) *cobra.Command {
+func (o *globalOptions) setClientAction(
+	command *cobra.Command, defaultTimeout time.Duration, action clientAction,
+) *cobra.Command {
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "time limit of the command; 0 means none")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *timeout < 0 {
@@ -88,7 +90,9 @@ func (o *globalOptions) runAtMember(action func(*client.Client) error) error {
 }
 
 // setAdminAction is setClientAction for an adminAction.
-func (o *globalOptions) setAdminAction(command *cobra.Command, defaultTimeout time.Duration, action adminAction) *cobra.Command {
+func (o *globalOptions) setAdminAction(
+	command *cobra.Command, defaultTimeout time.Duration, action adminAction,
+) *cobra.Command {
 	return o.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) error {
 		return action(ctx, cluster.Admin(), arguments)
 	})

@@ -23,9 +23,11 @@ type credentialOptions struct {
 
 func (o *credentialOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.authorityPath, "ca-cert", "", "PEM `file` of the cluster's CA; enables TLS (WEIR_CA_CERT)")
-	flags.StringVar(&o.token, "token", "", "access token; prefer WEIR_TOKEN, which other users cannot see in the process list")
+	flags.StringVar(&o.token, "token", "",
+		"access token; prefer WEIR_TOKEN, which other users cannot see in the process list")
 	flags.StringVar(&o.tokenPath, "token-file", "", "`file` that holds the access token (WEIR_TOKEN_FILE)")
-	flags.StringVar(&o.certificateDirectory, "certs-dir", "", "a node's certificate `directory`, to act with that node's unlimited rights in place of a token")
+	flags.StringVar(&o.certificateDirectory, "certs-dir", "",
+		"a node's certificate `directory`, to act with that node's unlimited rights in place of a token")
 }
 
 // maskEnvironmentTokens keeps a token in the environment from overriding a credential on the command line.
@@ -41,7 +43,8 @@ func (o *credentialOptions) load() (tlsConfig *tls.Config, token string, err err
 	if *o == (credentialOptions{}) {
 		return nil, "", nil
 	}
-	if token, err = o.readToken(); err != nil {
+	token, err = o.readToken()
+	if err != nil {
 		return nil, "", err
 	}
 	tlsConfig = &tls.Config{MinVersion: tls.VersionTLS12}
@@ -52,7 +55,8 @@ func (o *credentialOptions) load() (tlsConfig *tls.Config, token string, err err
 		}
 		tlsConfig = certificates.NewPeerConfig()
 	} else if o.authorityPath != "" {
-		if tlsConfig.RootCAs, err = pemfile.LoadAuthorities(o.authorityPath); err != nil {
+		tlsConfig.RootCAs, err = pemfile.LoadAuthorities(o.authorityPath)
+		if err != nil {
 			return nil, "", fmt.Errorf("--ca-cert: %w", err)
 		}
 	}
@@ -79,12 +83,14 @@ func (o *credentialOptions) readToken() (string, error) {
 // port of a node, or "".
 func findConnectionHint(message string) string {
 	switch {
-	case strings.Contains(message, "looked like an HTTP/1.1 header"), strings.Contains(message, "unexpected HTTP status code"),
+	case strings.Contains(message,
+		"looked like an HTTP/1.1 header"), strings.Contains(message, "unexpected HTTP status code"),
 		strings.Contains(message, "missing selected ALPN property"):
 		return " (--servers takes a node's gRPC address, not its http-address or peer-address)"
 	case strings.Contains(message, "error reading server preface"):
 		return " (if the cluster uses TLS, set --ca-cert and a token; otherwise check that --servers is not a peer-address)"
-	case strings.Contains(message, "x509: certificate is valid for"), strings.Contains(message, "x509: certificate is not valid for"):
+	case strings.Contains(message,
+		"x509: certificate is valid for"), strings.Contains(message, "x509: certificate is not valid for"):
 		return " (--servers must use a host that was listed for the node in 'weir certs create')"
 	case strings.Contains(message, "does not look like a TLS handshake"):
 		return " (the cluster does not use TLS: unset --ca-cert, --token, --token-file, --certs-dir and their WEIR_ variables)"

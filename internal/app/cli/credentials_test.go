@@ -28,14 +28,19 @@ func TestConnectionHintNamesTheLikelyCause(t *testing.T) {
 
 func TestCredentialFilesAsWindowsEditorsSaveThem(t *testing.T) {
 	directory := t.TempDir()
-	require.NoError(t, security.IssueCertificates(directory, []security.NodeSubject{{Name: "n1", Hosts: []string{"127.0.0.1"}}}, time.Hour))
+	require.NoError(t, security.IssueCertificates(directory, []security.NodeSubject{
+		{Name: "n1", Hosts: []string{"127.0.0.1"}},
+	}, time.Hour))
 	directory = filepath.Join(directory, "n1")
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "token"), []byte("weir_secret\n"), 0o600))
-	for _, name := range []string{"token", security.AuthorityFileName, security.CertificateFileName, security.KeyFileName} {
+	for _, name := range []string{
+		"token", security.AuthorityFileName, security.CertificateFileName, security.KeyFileName,
+	} {
 		path := filepath.Join(directory, name)
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(content), "\n", "\r\n")), 0o600))
+		require.NoError(t,
+			os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(content), "\n", "\r\n")), 0o600))
 	}
 	options := credentialOptions{certificateDirectory: directory, tokenPath: filepath.Join(directory, "token")}
 	_, token, err := options.load()

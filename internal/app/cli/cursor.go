@@ -17,7 +17,9 @@ func newCursorCommand(options *globalOptions) *cobra.Command {
 }
 
 func newCursorSetCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "set LOG NAME OFFSET", Short: "Store the next offset that a consumer will read", Args: cobra.ExactArgs(3)}
+	command := &cobra.Command{
+		Use: "set LOG NAME OFFSET", Short: "Store the next offset that a consumer will read", Args: cobra.ExactArgs(3),
+	}
 	return options.setClientAction(command, defaultCallTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) error {
 		offset, err := strconv.ParseUint(arguments[2], 10, 64)
 		if err != nil {

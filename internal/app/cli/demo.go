@@ -51,7 +51,8 @@ func newDemoCommand(options *globalOptions) *cobra.Command {
 			if d.load.Duration < demoMinDuration {
 				return fmt.Errorf("--duration=%v is below the minimum %v", d.load.Duration, demoMinDuration)
 			}
-			if d.progressOutput = command.OutOrStdout(); options.json {
+			d.progressOutput = command.OutOrStdout()
+			if options.json {
 				d.progressOutput = command.ErrOrStderr()
 			}
 			result, err := d.run(command)
@@ -73,7 +74,8 @@ func (d *demo) printProgress(format string, arguments ...any) {
 
 func (d *demo) run(command *cobra.Command) (*demoResult, error) {
 	ctx := command.Context()
-	d.printProgress("Starting %d node processes in a temporary directory, with a backlog limit of %v per replica.\n", demoNodeCount, demoBacklogLimit)
+	d.printProgress("Starting %d node processes in a temporary directory, with a backlog limit of %v per replica.\n",
+		demoNodeCount, demoBacklogLimit)
 	cluster, stopCluster, err := startLocalCluster(command, devcluster.Options{
 		NodeCount:     demoNodeCount,
 		NodeArguments: []string{"--fault-injection", "--backlog-limit-bytes=" + demoBacklogLimit.String()},
@@ -112,7 +114,8 @@ func (d *demo) run(command *cobra.Command) (*demoResult, error) {
 	if err := checkVerification(verification); err != nil {
 		return nil, err
 	}
-	d.printProgress("The replicas of all %d logs agree, by hashes recomputed from disk. Removing the cluster.\n", verification.CheckedCount)
+	d.printProgress("The replicas of all %d logs agree, by hashes recomputed from disk. Removing the cluster.\n",
+		verification.CheckedCount)
 	return &demoResult{Load: load, VerifiedLogs: verification.CheckedCount}, nil
 }
 
@@ -129,7 +132,8 @@ func (d *demo) runLoad(ctx context.Context, clusterClient *client.Client) (resul
 	})
 	group.Go(func() error {
 		d.printProgress("%-34s  | %s\n", "  all logs", "node "+demoDegradedNode)
-		d.printProgress(demoRowFormat, "second", "appended", "missed", "p99", "leaders", "backlog", "lag", "paused", "recovering")
+		d.printProgress(demoRowFormat, "second", "appended", "missed", "p99", "leaders", "backlog", "lag", "paused",
+			"recovering")
 		for interval := range intervals {
 			if err := d.reportSecond(ctx, interval, secondCount); err != nil {
 				return err
@@ -158,7 +162,8 @@ func (d *demo) reportSecond(ctx context.Context, interval loadgen.Interval, seco
 	}
 	switch elapsedSeconds {
 	case max(1, secondCount/5):
-		d.printProgress("-- Degrading %s: every fsync stalls for %v, and apply is limited to %v/s.\n", demoDegradedNode, demoFsyncDelay, demoApplyRate)
+		d.printProgress("-- Degrading %s: every fsync stalls for %v, and apply is limited to %v/s.\n",
+			demoDegradedNode, demoFsyncDelay, demoApplyRate)
 		_, err = d.admin.SetFaults(ctx, &weirv1.SetFaultsRequest{Node: demoDegradedNode, Faults: &weirv1.Faults{
 			FsyncDelayNanos: new(demoFsyncDelay.Nanoseconds()), ApplyBytesPerSecond: new(uint64(demoApplyRate)),
 		}})

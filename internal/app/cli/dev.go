@@ -35,10 +35,13 @@ func newDevCommand(options *globalOptions) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.IntVar(&clusterOptions.NodeCount, "nodes", 3, "number of nodes")
-	flags.StringVar(&clusterOptions.Directory, "data-dir", "", "directory that keeps the cluster's data (default: a temporary directory, deleted on exit)")
-	flags.IntVar(&clusterOptions.BasePort, "base-port", config.DefaultBasePort, "first port; each node takes three: gRPC, peer and HTTP (0 selects free ports)")
+	flags.StringVar(&clusterOptions.Directory, "data-dir", "",
+		"directory that keeps the cluster's data (default: a temporary directory, deleted on exit)")
+	flags.IntVar(&clusterOptions.BasePort, "base-port", config.DefaultBasePort,
+		"first port; each node takes three: gRPC, peer and HTTP (0 selects free ports)")
 	flags.StringSliceVar(&clusterOptions.Zones, "zones", nil, "zones to assign to the nodes in rotation")
-	flags.BoolVar(&clusterOptions.Secure, "secure", false, "use TLS and tokens, with a CA in DIR/certs and the admin token in DIR/admin.token")
+	flags.BoolVar(&clusterOptions.Secure, "secure", false,
+		"use TLS and tokens, with a CA in DIR/certs and the admin token in DIR/admin.token")
 	flags.BoolVar(&clusterOptions.Kafka, "kafka", false,
 		"open a Kafka listener on each node, on the ports after those of the last node")
 	flags.AddFlagSet(settingFlags)
@@ -56,7 +59,8 @@ func runDevCluster(command *cobra.Command, options *globalOptions, clusterOption
 		for _, node := range cluster.Nodes {
 			text.addRow(node.Name, node.PID(), node.Address, node.HTTPURL, node.LogPath)
 		}
-		text.addLine("\nThe cluster is ready; press Ctrl-C to stop it. Its nodes are listed in %s.", cluster.ManifestPath())
+		text.addLine("\nThe cluster is ready; press Ctrl-C to stop it. Its nodes are listed in %s.",
+			cluster.ManifestPath())
 		text.addLine("export WEIR_SERVERS=%s", strings.Join(cluster.Addresses(), ","))
 		if clusterOptions.Kafka {
 			text.addLine("export KAFKA_BOOTSTRAP_SERVERS=%s", strings.Join(cluster.KafkaAddresses(), ","))
@@ -84,10 +88,13 @@ func quoteForShell(text string) string {
 
 // startLocalCluster starts a cluster and reports the nodes that exit. Without a directory in
 // clusterOptions it uses a temporary one, which stopCluster deletes.
-func startLocalCluster(command *cobra.Command, clusterOptions devcluster.Options) (cluster *devcluster.Cluster, stopCluster func(), err error) {
+func startLocalCluster(
+	command *cobra.Command, clusterOptions devcluster.Options,
+) (cluster *devcluster.Cluster, stopCluster func(), err error) {
 	removeDirectory := func() {}
 	if clusterOptions.Directory == "" {
-		if clusterOptions.Directory, err = os.MkdirTemp("", "weir-"); err != nil {
+		clusterOptions.Directory, err = os.MkdirTemp("", "weir-")
+		if err != nil {
 			return nil, nil, err
 		}
 		removeDirectory = func() {
@@ -99,7 +106,8 @@ func startLocalCluster(command *cobra.Command, clusterOptions devcluster.Options
 	clusterOptions.OnExit = func(node *devcluster.Node, state *os.ProcessState) {
 		command.PrintErrf("node %s exited (%v); its diagnostic log is %s\n", node.Name, state, node.LogPath)
 	}
-	if cluster, err = devcluster.Start(command.Context(), clusterOptions); err != nil {
+	cluster, err = devcluster.Start(command.Context(), clusterOptions)
+	if err != nil {
 		removeDirectory()
 		return nil, nil, fmt.Errorf("start the cluster: %w", err)
 	}

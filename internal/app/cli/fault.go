@@ -83,7 +83,9 @@ func newFaultClearCommand(options *globalOptions) *cobra.Command {
 }
 
 func newFaultPowerLossCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "power-loss --node NAME", Short: "Make a node undo its unsynced writes and exit", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use: "power-loss --node NAME", Short: "Make a node undo its unsynced writes and exit", Args: cobra.NoArgs,
+	}
 	nodeName := addRequiredFlag(command, "node", "name of the node")
 	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {
 		request := &weirv1.InjectPowerLossRequest{Node: *nodeName}

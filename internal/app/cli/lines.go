@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// lineBatchBytes and lineBatchRecords limit one append of several lines. They are well below a node's default limit.
+	// lineBatchBytes and lineBatchRecords limit one append of several lines. They are well below a node's default
+	// limit.
 	lineBatchBytes   = 128 << 10
 	lineBatchRecords = 4096
 	maxLineBytes     = weirv1.MaxMessageBytes / 2
@@ -83,7 +84,8 @@ func splitLines(input io.Reader, isAtomic bool, overheadBytes int, yield func([]
 			if !yield(batch) {
 				return context.Canceled
 			}
-			batch, batchBytes = nil, 0
+			batch = nil
+			batchBytes = 0
 		}
 	}
 	if errors.Is(scanner.Err(), bufio.ErrTooLong) {

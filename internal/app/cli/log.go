@@ -40,12 +40,14 @@ func (f *logFlags) register(command *cobra.Command, defaultReplicaCount int) {
 	flags.IntVar(&f.replicaCount, "replicas", defaultReplicaCount, "number of replicas: 1, 3 or 5")
 	flags.Var(&f.retentionBytes, "retention-bytes", "delete the oldest records beyond this size; 0 keeps all")
 	flags.DurationVar(&f.retentionAge, "retention-age", 0, "delete records older than this, such as 90d; 0 keeps all")
-	flags.DurationVar(&f.idempotencyWindow, "idempotency-window", 0, "time for which the log remembers an idempotency key; 0 selects 2m")
+	flags.DurationVar(&f.idempotencyWindow, "idempotency-window", 0,
+		"time for which the log remembers an idempotency key; 0 selects 2m")
 }
 
 func (f *logFlags) buildSettings() (*weirv1.LogSettings, error) {
 	if f.retentionAge < 0 || f.idempotencyWindow < 0 {
-		return nil, fmt.Errorf("--retention-age=%v and --idempotency-window=%v must not be negative", f.retentionAge, f.idempotencyWindow)
+		return nil, fmt.Errorf("--retention-age=%v and --idempotency-window=%v must not be negative",
+			f.retentionAge, f.idempotencyWindow)
 	}
 	roundUpToMilliseconds := func(duration time.Duration) uint64 {
 		return (uint64(duration) + uint64(time.Millisecond) - 1) / uint64(time.Millisecond)
@@ -64,7 +66,8 @@ func newLogCreateCommand(options *globalOptions) *cobra.Command {
 	ifAbsent := command.Flags().Bool("if-absent", false, "skip names that exist instead of failing")
 	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, names []string) error {
 		settings, err := flags.buildSettings()
-		if err = errors.Join(err, catalog.ValidateReplicaCount(flags.replicaCount)); err != nil {
+		err = errors.Join(err, catalog.ValidateReplicaCount(flags.replicaCount))
+		if err != nil {
 			return err
 		}
 		response, err := admin.CreateLogs(ctx, &weirv1.CreateLogsRequest{
@@ -73,7 +76,8 @@ func newLogCreateCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return options.printMessage(command, response, "created %s", formatCreatedLogs(names, int(response.CreatedCount)))
+		return options.printMessage(command, response, "created %s",
+			formatCreatedLogs(names, int(response.CreatedCount)))
 	})
 }
 
@@ -85,7 +89,9 @@ func formatCreatedLogs(names []string, createdCount int) string {
 }
 
 func newLogDeleteCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "delete NAME --yes", Short: "Delete a log and all of its records", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "delete NAME --yes", Short: "Delete a log and all of its records", Args: cobra.ExactArgs(1),
+	}
 	isConfirmed := command.Flags().Bool("yes", false, "confirm the deletion")
 	isForced := command.Flags().Bool("force", false, "delete the log even if unreachable replicas could still serve it")
 	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
@@ -116,7 +122,8 @@ func newLogListCommand(options *globalOptions) *cobra.Command {
 				return err
 			}
 			allPages.Logs = append(allPages.Logs, page.Logs...)
-			if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			request.PageToken = page.NextPageToken
+			if request.PageToken == "" {
 				return options.printResult(command, allPages, func(text *textOutput) { addLogTable(text, allPages.Logs) })
 			}
 		}
@@ -131,7 +138,9 @@ func addLogTable(text *textOutput, logs []*weirv1.Log) {
 }
 
 func newLogUpdateCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "update NAME", Short: "Change a log's replica count or settings", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "update NAME", Short: "Change a log's replica count or settings", Args: cobra.ExactArgs(1),
+	}
 	var flags logFlags
 	flags.register(command, 0)
 	command.MarkFlagsOneRequired("replicas", "retention-bytes", "retention-age", "idempotency-window")

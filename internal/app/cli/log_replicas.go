@@ -13,7 +13,8 @@ import (
 )
 
 func addWaitFlag(command *cobra.Command) *bool {
-	return command.Flags().Bool("wait", true, "wait for the operation and show its progress; it continues if the command is interrupted")
+	return command.Flags().Bool("wait", true,
+		"wait for the operation and show its progress; it continues if the command is interrupted")
 }
 
 // addRequiredFlag adds a string flag that the user must set.
@@ -23,9 +24,12 @@ func addRequiredFlag(command *cobra.Command, name, usage string) *string {
 	return value
 }
 
-// waitForReplicas waits until a log has a leader and exactly replicaCount replicas, all of them voters, and returns their
-// nodes. A replicaCount of 0 selects the log's own setting. During a move, a log lists the old and the new replica.
-func waitForReplicas(ctx context.Context, command *cobra.Command, admin weirv1.AdminServiceClient, name string, replicaCount int) (nodes []string, err error) {
+// waitForReplicas waits until a log has a leader and exactly replicaCount replicas, all of them voters, and returns
+// their nodes. A replicaCount of 0 selects the log's own setting. During a move, a log lists the old and the new
+// replica.
+func waitForReplicas(
+	ctx context.Context, command *cobra.Command, admin weirv1.AdminServiceClient, name string, replicaCount int,
+) (nodes []string, err error) {
 	err = waitWithProgress(ctx, command, func() (string, error) {
 		log, err := admin.DescribeLog(ctx, &weirv1.DescribeLogRequest{Name: name})
 		if err != nil {
@@ -40,7 +44,9 @@ func waitForReplicas(ctx context.Context, command *cobra.Command, admin weirv1.A
 				isComplete = false
 			}
 			nodes = append(nodes, replica.Node)
-			descriptions = append(descriptions, fmt.Sprintf("%s %s, lag %s", replica.Node, cmp.Or(replica.Role, replica.State), formatBytes(replica.LagBytes)))
+			descriptions = append(descriptions,
+				fmt.Sprintf("%s %s, lag %s",
+					replica.Node, cmp.Or(replica.Role, replica.State), formatBytes(replica.LagBytes)))
 		}
 		if isComplete {
 			return "", nil
@@ -51,7 +57,10 @@ func waitForReplicas(ctx context.Context, command *cobra.Command, admin weirv1.A
 }
 
 func newLogMoveCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "move NAME --from NODE --to NODE", Short: "Move one replica of a log to another node", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "move NAME --from NODE --to NODE", Short: "Move one replica of a log to another node",
+		Args: cobra.ExactArgs(1),
+	}
 	fromNode := addRequiredFlag(command, "from", "node that loses the replica")
 	toNode := addRequiredFlag(command, "to", "node that gains the replica")
 	shouldWait := addWaitFlag(command)
@@ -61,7 +70,8 @@ func newLogMoveCommand(options *globalOptions) *cobra.Command {
 			return err
 		}
 		if !*shouldWait {
-			return options.printMessage(command, request, "moving the replica of %s from %s to %s", request.Log, *fromNode, *toNode)
+			return options.printMessage(command, request, "moving the replica of %s from %s to %s",
+				request.Log, *fromNode, *toNode)
 		}
 		nodes, err := waitForReplicas(ctx, command, admin, request.Log, 0)
 		if err != nil {
@@ -71,12 +81,16 @@ func newLogMoveCommand(options *globalOptions) *cobra.Command {
 			return fmt.Errorf("the controller moved the replica of %s back to %s, as it does if a move leaves a log in fewer zones",
 				request.Log, *fromNode)
 		}
-		return options.printMessage(command, request, "moved the replica of %s from %s to %s", request.Log, *fromNode, *toNode)
+		return options.printMessage(command, request, "moved the replica of %s from %s to %s",
+			request.Log, *fromNode, *toNode)
 	})
 }
 
 func newLogTransferLeaderCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "transfer-leader NAME --to NODE", Short: "Make another replica the leader of a log", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "transfer-leader NAME --to NODE", Short: "Make another replica the leader of a log",
+		Args: cobra.ExactArgs(1),
+	}
 	toNode := addRequiredFlag(command, "to", "node of the new leader")
 	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
 		request := &weirv1.TransferLeaderRequest{Log: arguments[0], ToNode: *toNode}
@@ -101,7 +115,9 @@ func newLogRecoverCommand(options *globalOptions) *cobra.Command {
 	// The recovery verifies all records of the log, so it has no time limit by default.
 	return options.setAdminAction(command, 0, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
 		name := arguments[0]
-		response, err := admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: name, Confirm: *isConfirmed, FromNode: *fromNode})
+		response, err := admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{
+			Log: name, Confirm: *isConfirmed, FromNode: *fromNode,
+		})
 		if err != nil {
 			return err
 		}

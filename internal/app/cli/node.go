@@ -25,7 +25,8 @@ func newNodeListCommand(options *globalOptions) *cobra.Command {
 		return options.printResult(command, response, func(text *textOutput) {
 			text.addRow("NODE", "ID", "ZONE", "STATE", "REPLICAS", "CATALOG VOTER", "GRPC", "HTTP")
 			for _, node := range response.Nodes {
-				text.addRow(node.Name, node.Id, formatOptional(node.Zone), node.State, node.ReplicaCount, node.CatalogVoter, node.Address, node.HttpAddress)
+				text.addRow(node.Name, node.Id, formatOptional(node.Zone), node.State, node.ReplicaCount,
+					node.CatalogVoter, node.Address, node.HttpAddress)
 			}
 		})
 	})

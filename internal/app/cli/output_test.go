@@ -16,7 +16,9 @@ func TestJSONHasNumbersAndZeroValues(t *testing.T) {
 	command := &cobra.Command{}
 	command.SetOut(&output)
 	require.NoError(t, printJSON(command, &weirv1.DescribeLogResponse{NextOffset: math.MaxUint64}))
-	for _, expectedField := range []string{`"next_offset":18446744073709551615`, `"first_offset":0`, `"leader":""`, `"replicas":[]`, `"settings":null`} {
+	for _, expectedField := range []string{
+		`"next_offset":18446744073709551615`, `"first_offset":0`, `"leader":""`, `"replicas":[]`, `"settings":null`,
+	} {
 		require.Contains(t, output.String(), expectedField)
 	}
 }

@@ -45,7 +45,8 @@ func newReadCommand(options *globalOptions) *cobra.Command {
 	follow := flags.BoolP("follow", "f", false, "wait for new records until interrupted")
 	key := flags.String("key", "", "print only the newest records with this key, oldest first")
 	flags.IntVar(&settings.limit, "limit", 0, "maximum number of records; 0 means all, or 100 with --key")
-	flags.StringVar(&settings.cursor, "cursor", "", "start at this cursor if it exists, even with --from or --since, and advance it past what is printed")
+	flags.StringVar(&settings.cursor, "cursor", "",
+		"start at this cursor if it exists, even with --from or --since, and advance it past what is printed")
 	command.MarkFlagsMutuallyExclusive("from", "since", "key")
 	command.MarkFlagsMutuallyExclusive("key", "follow")
 	command.MarkFlagsMutuallyExclusive("key", "cursor")

@@ -59,7 +59,8 @@ func NewRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	flags := root.PersistentFlags()
-	flags.StringSliceVar(&options.servers, "servers", listDefaultServers(), "gRPC addresses of some of the cluster's nodes (WEIR_SERVERS)")
+	flags.StringSliceVar(&options.servers, "servers", listDefaultServers(),
+		"gRPC addresses of some of the cluster's nodes (WEIR_SERVERS)")
 	flags.BoolVar(&options.json, "json", false, "print only JSON on stdout")
 	options.credentials.addFlags(flags)
 	root.PersistentPreRunE = func(*cobra.Command, []string) error {
@@ -110,7 +111,8 @@ func listDefaultServers() []string {
 }
 
 func (o *globalOptions) normalize() (err error) {
-	if o.servers, err = config.NormalizeAddresses(o.servers); err != nil {
+	o.servers, err = config.NormalizeAddresses(o.servers)
+	if err != nil {
 		return fmt.Errorf("--servers: %w", err)
 	}
 	if len(o.servers) == 0 {

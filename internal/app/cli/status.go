@@ -20,7 +20,8 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 		Short: "Show the health of the cluster; fails if a log is unavailable",
 		Args:  cobra.NoArgs,
 	}
-	logSearch := command.Flags().String("log", "", "list the logs whose names contain this `text`, and not the affected ones")
+	logSearch := command.Flags().String("log", "",
+		"list the logs whose names contain this `text`, and not the affected ones")
 	return options.setAdminAction(command, defaultCallTimeout/3, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {
 		status, err := admin.GetStatus(ctx, &weirv1.GetStatusRequest{LogSearch: *logSearch})
 		if err != nil {
@@ -51,11 +52,13 @@ func addClusterStatus(text *textOutput, status *weirv1.GetStatusResponse) {
 			appends.AcknowledgedPerSecond, appends.MissedPerSecond, formatLatency(appends.GetP99Ms()))
 	}
 	text.addLine("")
-	text.addRow("NODE", "ZONE", "STATE", "REPLICAS", "LEADERS", "PAUSED", "RECOVERING", "BACKLOG", "LAG", "FSYNC", "APPLY DELAY", "APPEND P99", "DISK FREE")
+	text.addRow("NODE", "ZONE", "STATE", "REPLICAS", "LEADERS", "PAUSED", "RECOVERING", "BACKLOG", "LAG", "FSYNC",
+		"APPLY DELAY", "APPEND P99", "DISK FREE")
 	for _, nodeStatus := range status.Nodes {
 		node := nodeStatus.Node
 		if !nodeStatus.Reachable {
-			text.addRow(node.GetName(), formatOptional(node.GetZone()), "unreachable", node.GetReplicaCount(), "-", "-", "-", "-", "-", "-", "-", "-", "-")
+			text.addRow(node.GetName(), formatOptional(node.GetZone()), "unreachable", node.GetReplicaCount(), "-", "-",
+				"-", "-", "-", "-", "-", "-", "-")
 			continue
 		}
 		text.addRow(node.GetName(), formatOptional(node.GetZone()), node.GetState(), node.GetReplicaCount(), nodeStatus.LeaderCount,
@@ -69,7 +72,8 @@ func addClusterStatus(text *textOutput, status *weirv1.GetStatusResponse) {
 	for _, problem := range status.Problems {
 		text.addLine("  %s (%s): %s", problem.Severity, problem.Cause, problem.Message)
 		if names := problem.Logs[:min(len(problem.Logs), maxListedItems)]; len(names) > 0 {
-			text.addLine("    logs: %s%s", strings.Join(names, ", "), formatOmittedCount(int(problem.LogCount)-len(names)))
+			text.addLine("    logs: %s%s",
+				strings.Join(names, ", "), formatOmittedCount(int(problem.LogCount)-len(names)))
 		}
 	}
 	if len(status.Recoveries) > 0 {

@@ -49,7 +49,7 @@ func newTokenCreateCommand(options *globalOptions) *cobra.Command {
 func parseGrant(text string) (*weirv1.Grant, error) {
 	rightName, prefix, hasPrefix := strings.Cut(strings.TrimSpace(text), ":")
 	right := weirv1.Right(weirv1.Right_value[rightEnumPrefix+strings.ToUpper(rightName)])
-	if right == weirv1.Right_RIGHT_UNSPECIFIED || hasPrefix && prefix == "" {
+	if right == weirv1.Right_RIGHT_UNSPECIFIED || (hasPrefix && prefix == "") {
 		return nil, fmt.Errorf(
 			"--grant %q is not RIGHT or RIGHT:PREFIX, where RIGHT is append, read, cursor, admin or monitor", text)
 	}
@@ -82,7 +82,9 @@ func newTokenListCommand(options *globalOptions) *cobra.Command {
 }
 
 func newTokenRevokeCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "revoke NAME", Short: "Revoke a token and end its open streams", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "revoke NAME", Short: "Revoke a token and end its open streams", Args: cobra.ExactArgs(1),
+	}
 	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
 		request := &weirv1.RevokeTokenRequest{Name: arguments[0]}
 		response, err := admin.RevokeToken(ctx, request)

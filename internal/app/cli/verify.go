@@ -43,5 +43,6 @@ func checkVerification(response *weirv1.VerifyResponse) error {
 		return nil
 	}
 	first := response.Failures[0]
-	return fmt.Errorf("verification of %d logs found %d failures; the first is in %s: %s", response.CheckedCount, len(response.Failures), first.Log, first.Message)
+	return fmt.Errorf("verification of %d logs found %d failures; the first is in %s: %s",
+		response.CheckedCount, len(response.Failures), first.Log, first.Message)
 }

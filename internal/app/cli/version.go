@@ -14,7 +14,8 @@ func newVersionCommand(options *globalOptions) *cobra.Command {
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			version, platform := daemon.ReadVersion(), runtime.GOOS+"/"+runtime.GOARCH
+			version := daemon.ReadVersion()
+			platform := runtime.GOOS + "/" + runtime.GOARCH
 			result := map[string]string{"version": version, "go_version": runtime.Version(), "platform": platform}
 			return options.printMessage(command, result, "weir %s %s %s", version, runtime.Version(), platform)
 		},

@@ -16,14 +16,15 @@ func FormatLoopbackAddress(port int) string {
 // IsLoopbackHost reports whether host is "localhost" or a loopback IP address. It resolves no names.
 func IsLoopbackHost(host string) bool {
 	ip, err := netip.ParseAddr(host)
-	return strings.EqualFold(host, "localhost") || err == nil && ip.IsLoopback()
+	return strings.EqualFold(host, "localhost") || (err == nil && ip.IsLoopback())
 }
 
 // NormalizeAddresses trims white space, drops empty items and checks that the others are HOST:PORT.
 func NormalizeAddresses(addresses []string) ([]string, error) {
 	var normalized []string
 	for _, address := range addresses {
-		if address = strings.TrimSpace(address); address == "" {
+		address = strings.TrimSpace(address)
+		if address == "" {
 			continue
 		}
 		if _, err := parseHost(address); err != nil {

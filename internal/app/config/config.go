@@ -72,29 +72,42 @@ func (n *Node) NewFlagSet() *pflag.FlagSet {
 	flags.StringVar(&n.Name, "name", "", "name of the node, unique in the cluster (default: the host name)")
 	flags.StringVar(&n.DataDirectory, "data-dir", "weir-data", "directory that holds the node's data")
 	flags.StringVar(&n.Address, "address", FormatLoopbackAddress(DefaultBasePort), "listen address for gRPC clients")
-	flags.StringVar(&n.PeerAddress, "peer-address", FormatLoopbackAddress(DefaultBasePort+1), "listen address for other nodes")
-	flags.StringVar(&n.HTTPAddress, "http-address", FormatLoopbackAddress(DefaultBasePort+2), "listen address for HTTP/JSON, health checks and metrics")
+	flags.StringVar(&n.PeerAddress, "peer-address", FormatLoopbackAddress(DefaultBasePort+1),
+		"listen address for other nodes")
+	flags.StringVar(&n.HTTPAddress, "http-address", FormatLoopbackAddress(DefaultBasePort+2),
+		"listen address for HTTP/JSON, health checks and metrics")
 	flags.StringVar(&n.KafkaAddress, "kafka-address", "", "listen address for Kafka clients (default: none)")
-	flags.StringVar(&n.AdvertiseHost, "advertise-host", "", "host by which clients and other nodes reach this node (default: the host of each listen address)")
+	flags.StringVar(&n.AdvertiseHost, "advertise-host", "",
+		"host by which clients and other nodes reach this node (default: the host of each listen address)")
 	flags.StringSliceVar(&n.Join, "join", nil, "gRPC addresses of nodes of the cluster to join")
-	flags.StringVar(&n.CertificateDirectory, "certs-dir", "", "`directory` with ca.crt, tls.crt and tls.key from 'weir certs create'; enables TLS and authentication on every listener")
-	flags.BoolVar(&n.AllowInsecureNetwork, "insecure", false, "allow listening beyond loopback without TLS and authentication")
+	flags.StringVar(&n.CertificateDirectory, "certs-dir", "",
+		"`directory` with ca.crt, tls.crt and tls.key from 'weir certs create'; enables TLS and authentication on every listener")
+	flags.BoolVar(&n.AllowInsecureNetwork, "insecure", false,
+		"allow listening beyond loopback without TLS and authentication")
 	return flags
 }
 
 // NewFlagSet returns the flags that set s, and sets s to the defaults.
 func (s *Settings) NewFlagSet() *pflag.FlagSet {
 	flags := pflag.NewFlagSet("node settings", pflag.ContinueOnError)
-	s.BacklogLimitBytes, s.MemoryLimit, s.MaxAppendBytes = 64*MiB, GiB, MiB
+	s.BacklogLimitBytes = 64 * MiB
+	s.MemoryLimit = GiB
+	s.MaxAppendBytes = MiB
 	flags.String(fileFlagName, "", "YAML file whose keys are the names of node settings")
 	flags.StringVar(&s.Zone, "zone", "", "failure domain of the node; a log's replicas are spread over zones")
-	flags.Var(&s.BacklogLimitBytes, "backlog-limit-bytes", "most bytes that a replica holds beyond its durably applied index (at least 2MiB)")
-	flags.IntVar(&s.BacklogLimitEntries, "backlog-limit-entries", 100_000, "most entries that a replica holds beyond its durably applied index")
+	flags.Var(&s.BacklogLimitBytes, "backlog-limit-bytes",
+		"most bytes that a replica holds beyond its durably applied index (at least 2MiB)")
+	flags.IntVar(&s.BacklogLimitEntries, "backlog-limit-entries", 100_000,
+		"most entries that a replica holds beyond its durably applied index")
 	flags.Var(&s.MemoryLimit, "memory-limit", "memory budget of the node, from which its caches and buffers derive")
-	flags.Var(&s.MaxAppendBytes, "max-append-bytes", "largest append; at most 4MiB, half of --backlog-limit-bytes and 1/256 of --memory-limit")
-	flags.DurationVar(&s.RepairAfter, "repair-after", 5*time.Minute, "time after which the replicas of an unreachable node are replaced")
-	flags.DurationVar(&s.ShutdownTimeout, "shutdown-timeout", 5*time.Second, "longest wait for leadership transfers after SIGTERM")
-	flags.BoolVar(&s.ThrottleWriters, "throttle-writers", false, "slow the writers of a log whose recovering replica is not gaining on them: redundancy before availability")
+	flags.Var(&s.MaxAppendBytes, "max-append-bytes",
+		"largest append; at most 4MiB, half of --backlog-limit-bytes and 1/256 of --memory-limit")
+	flags.DurationVar(&s.RepairAfter, "repair-after", 5*time.Minute,
+		"time after which the replicas of an unreachable node are replaced")
+	flags.DurationVar(&s.ShutdownTimeout, "shutdown-timeout", 5*time.Second,
+		"longest wait for leadership transfers after SIGTERM")
+	flags.BoolVar(&s.ThrottleWriters, "throttle-writers", false,
+		"slow the writers of a log whose recovering replica is not gaining on them: redundancy before availability")
 	flags.BoolVar(&s.FaultInjection, "fault-injection", false, "accept the requests of 'weir fault'; for tests only")
 	flags.TextVar(&s.LogLevel, logLevelFlagName, slog.LevelInfo,
 		"lowest `level` of diagnostic messages: debug, info, warn or error")
@@ -105,17 +118,24 @@ func (s *Settings) NewFlagSet() *pflag.FlagSet {
 func (s *Settings) Validate() error {
 	var errs []error
 	if s.BacklogLimitBytes < minBacklogLimitBytes {
-		errs = append(errs, fmt.Errorf("backlog-limit-bytes=%v is below the minimum %v", s.BacklogLimitBytes, minBacklogLimitBytes))
+		errs = append(errs,
+			fmt.Errorf("backlog-limit-bytes=%v is below the minimum %v", s.BacklogLimitBytes, minBacklogLimitBytes))
 	} else if upperBound := min(s.BacklogLimitBytes/2, maxAppendBytesLimit); s.MaxAppendBytes < KiB || s.MaxAppendBytes > upperBound {
-		errs = append(errs, fmt.Errorf("max-append-bytes=%v must be between %v and %v with backlog-limit-bytes=%v", s.MaxAppendBytes, KiB, upperBound, s.BacklogLimitBytes))
+		errs = append(errs,
+			fmt.Errorf("max-append-bytes=%v must be between %v and %v with backlog-limit-bytes=%v",
+				s.MaxAppendBytes, KiB, upperBound, s.BacklogLimitBytes))
 	}
 	if s.BacklogLimitEntries < minBacklogLimitEntries {
-		errs = append(errs, fmt.Errorf("backlog-limit-entries=%d is below the minimum %d", s.BacklogLimitEntries, minBacklogLimitEntries))
+		errs = append(errs,
+			fmt.Errorf("backlog-limit-entries=%d is below the minimum %d",
+				s.BacklogLimitEntries, minBacklogLimitEntries))
 	}
 	if s.MemoryLimit < minMemoryLimit {
 		errs = append(errs, fmt.Errorf("memory-limit=%v is below the minimum %v", s.MemoryLimit, minMemoryLimit))
 	} else if s.MaxAppendBytes <= maxAppendBytesLimit && s.MemoryLimit < minMemoryAppends*s.MaxAppendBytes {
-		errs = append(errs, fmt.Errorf("memory-limit=%v must be at least %d times max-append-bytes=%v", s.MemoryLimit, minMemoryAppends, s.MaxAppendBytes))
+		errs = append(errs,
+			fmt.Errorf("memory-limit=%v must be at least %d times max-append-bytes=%v",
+				s.MemoryLimit, minMemoryAppends, s.MaxAppendBytes))
 	}
 	if s.RepairAfter <= 0 {
 		errs = append(errs, fmt.Errorf("repair-after=%v must be positive", s.RepairAfter))
@@ -142,7 +162,8 @@ func (n *Node) Validate() error {
 		errs = append(errs, errors.New("data-dir must not be empty"))
 	}
 	if _, err := netip.ParseAddr(n.AdvertiseHost); err != nil && strings.ContainsAny(n.AdvertiseHost, ":/ ") {
-		errs = append(errs, fmt.Errorf("advertise-host=%q must be a host name or an IP address, without a port", n.AdvertiseHost))
+		errs = append(errs,
+			fmt.Errorf("advertise-host=%q must be a host name or an IP address, without a port", n.AdvertiseHost))
 	}
 	if n.CertificateDirectory != "" && n.AllowInsecureNetwork {
 		errs = append(errs, errors.New("certs-dir and insecure exclude each other"))

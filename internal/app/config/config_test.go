@@ -39,7 +39,9 @@ func TestFlagOverridesEnvironmentOverridesFile(t *testing.T) {
 	t.Setenv("WEIR_ZONE", "environment")
 	settings, err := loadNode(t, "name: file\nzone: file\ndata-dir: file\n", "--name=flag")
 	require.NoError(t, err)
-	require.Equal(t, []string{"flag", "environment", "file"}, []string{settings.Name, settings.Zone, settings.DataDirectory})
+	require.Equal(t, []string{"flag", "environment", "file"}, []string{
+		settings.Name, settings.Zone, settings.DataDirectory,
+	})
 }
 
 func TestFileAsEditorsSaveIt(t *testing.T) {

@@ -61,7 +61,8 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 		return err
 	}
 	if settings.Name == "" {
-		if settings.Name, err = os.Hostname(); err != nil {
+		settings.Name, err = os.Hostname()
+		if err != nil {
 			return fmt.Errorf("no --name given, and the host name is unknown: %w", err)
 		}
 	}
@@ -90,7 +91,8 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slog.Logger) (err error) {
 	var certificates *security.Certificates
 	if settings.CertificateDirectory != "" {
-		if certificates, err = security.LoadCertificates(settings.CertificateDirectory); err != nil {
+		certificates, err = security.LoadCertificates(settings.CertificateDirectory)
+		if err != nil {
 			return fmt.Errorf("--certs-dir: %w", err)
 		}
 		watchContext, stopWatching := context.WithCancel(ctx)
@@ -224,7 +226,9 @@ func newClusterConfig(settings config.Node, certificates *security.Certificates,
 	}
 	if certificates != nil {
 		clusterConfig.Node.PeerTLS = certificates.NewPeerConfig()
-		clusterConfig.DialOptions = []grpc.DialOption{grpc.WithTransportCredentials(credentials.NewTLS(certificates.NewPeerConfig()))}
+		clusterConfig.DialOptions = []grpc.DialOption{
+			grpc.WithTransportCredentials(credentials.NewTLS(certificates.NewPeerConfig())),
+		}
 	}
 	return clusterConfig
 }

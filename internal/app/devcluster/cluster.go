@@ -77,7 +77,8 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	cluster := &Cluster{options: options, directoryLock: directoryLock}
 	if options.BasePort == 0 {
-		if cluster.options.BasePort, err = cluster.reserveFreePorts(options.countPorts(options.NodeCount)); err != nil {
+		cluster.options.BasePort, err = cluster.reserveFreePorts(options.countPorts(options.NodeCount))
+		if err != nil {
 			cluster.Stop()
 			return nil, err
 		}
@@ -115,7 +116,8 @@ func (o *Options) complete() (err error) {
 		}
 	}
 	if o.Binary == "" {
-		if o.Binary, err = os.Executable(); err != nil {
+		o.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}

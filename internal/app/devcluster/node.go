@@ -69,7 +69,8 @@ func (n *Node) Start() error {
 	}
 	defer func() { _ = logFile.Close() }()
 	run := &process{command: exec.Command(n.Command[0], n.Command[1:]...), exited: make(chan struct{})}
-	run.command.Stdout, run.command.Stderr = logFile, logFile
+	run.command.Stdout = logFile
+	run.command.Stderr = logFile
 	run.command.SysProcAttr = newProcessAttributes()
 	startResult := make(chan error)
 	go func() {
@@ -141,7 +142,8 @@ func (n *Node) waitForEndpoint(ctx context.Context, path string, checkBody func(
 		}
 		select {
 		case <-n.Exited():
-			return fmt.Errorf("node %s exited (%v):\n%s", n.Name, n.process.Load().command.ProcessState, n.ReadLogTail())
+			return fmt.Errorf("node %s exited (%v):\n%s",
+				n.Name, n.process.Load().command.ProcessState, n.ReadLogTail())
 		case <-ctx.Done():
 			return fmt.Errorf("node %s: GET %s: %w\n%s", n.Name, path, err, n.ReadLogTail())
 		case <-time.After(pollInterval):

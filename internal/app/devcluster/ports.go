@@ -17,7 +17,8 @@ func (c *Cluster) reserveFreePorts(portCount int) (int, error) {
 	for range attemptCount {
 		firstPort := lowestPort + rand.IntN(portLimit-lowestPort-portCount)
 		keptCount := len(c.reservations)
-		if err = c.reservePorts(firstPort, portCount); err == nil {
+		err = c.reservePorts(firstPort, portCount)
+		if err == nil {
 			return firstPort, nil
 		}
 		c.releaseReservations(keptCount)

@@ -80,8 +80,9 @@ func (c *Cluster) checkFormation(status *weirv1.GetStatusResponse) error {
 			voterCount++
 		}
 	}
-	if status.Health != "healthy" || len(status.Nodes) != len(c.Nodes) || len(c.Nodes) >= 3 && voterCount < 3 {
-		return fmt.Errorf("the cluster is %s with %d nodes and %d catalog voters: %v", status.Health, len(status.Nodes), voterCount, status.Problems)
+	if status.Health != "healthy" || len(status.Nodes) != len(c.Nodes) || (len(c.Nodes) >= 3 && voterCount < 3) {
+		return fmt.Errorf("the cluster is %s with %d nodes and %d catalog voters: %v",
+			status.Health, len(status.Nodes), voterCount, status.Problems)
 	}
 	return nil
 }

@@ -56,7 +56,9 @@ type generator struct {
 }
 
 func (r *run) generateAppends(ctx context.Context, generatorIndex uint64, seconds *secondTable) {
-	g := &generator{run: r, seconds: secondCursor{table: seconds}, context: deadlineContext{Context: context.Background()}}
+	g := &generator{
+		run: r, seconds: secondCursor{table: seconds}, context: deadlineContext{Context: context.Background()},
+	}
 	defer func() {
 		if ctx.Err() == nil {
 			g.seconds.close()
@@ -65,7 +67,8 @@ func (r *run) generateAppends(ctx context.Context, generatorIndex uint64, second
 	if r.config.Publishers > 0 {
 		g.completed = make(chan struct{}, 1)
 	}
-	totalCount, step := r.schedule.countDueBefore(r.config.Duration), r.countGenerators()
+	totalCount := r.schedule.countDueBefore(r.config.Duration)
+	step := r.countGenerators()
 	for number := generatorIndex; number < totalCount && ctx.Err() == nil; number += step {
 		now := time.Since(r.startTime)
 		if g.completed != nil {
@@ -88,7 +91,9 @@ func (r *run) generateAppends(ctx context.Context, generatorIndex uint64, second
 func (g *generator) submitAppend(number uint64, dueTime, lag time.Duration) {
 	r := g.run
 	request := r.getRequest()
-	request.number, request.dueTime, request.completed = number, dueTime, g.completed
+	request.number = number
+	request.dueTime = dueTime
+	request.completed = g.completed
 	request.second, request.log = g.seconds.addAppend(dueTime), &r.logs[r.workload.selectLog(number)]
 	if deadline := r.config.getDeadline(); lag >= deadline-deadline/minTimeoutDivisor {
 		request.complete(client.AppendResult{}, errNeverSent)

@@ -134,7 +134,8 @@ func (c *Config) validate() error {
 	case c.Deadline < 0 || c.Deadline > maxLatency:
 		return fmt.Errorf("deadline=%v is not between 0 and %v", c.Deadline, maxLatency)
 	case c.RecordBytes < identityBytes || c.RecordBytes > weirv1.MaxMessageBytes/2:
-		return fmt.Errorf("record bytes=%d is not between %d and %d", c.RecordBytes, identityBytes, weirv1.MaxMessageBytes/2)
+		return fmt.Errorf("record bytes=%d is not between %d and %d",
+			c.RecordBytes, identityBytes, weirv1.MaxMessageBytes/2)
 	case !(c.Zipf >= 0) || math.IsInf(c.Zipf, 0):
 		return fmt.Errorf("zipf=%v is not a finite number of at least 0", c.Zipf)
 	case c.Keys < 0:
@@ -142,9 +143,11 @@ func (c *Config) validate() error {
 	case c.TailReaders < 0 || c.TailReaders > c.Logs:
 		return fmt.Errorf("tail readers=%d is not between 0 and logs=%d", c.TailReaders, c.Logs)
 	case c.Groups != nil && (len(c.Groups) != c.Logs || c.isGroupedByPlacement()):
-		return fmt.Errorf("groups has %d names for logs=%d, or is combined with grouping by leader or nodes", len(c.Groups), c.Logs)
+		return fmt.Errorf("groups has %d names for logs=%d, or is combined with grouping by leader or nodes",
+			len(c.Groups), c.Logs)
 	case c.Verify && c.getSchedule().countDueBefore(c.Duration) > maxVerifiedAppends:
-		return fmt.Errorf("rate=%d for duration=%v exceeds the %d appends that one run can verify", c.getSchedule(), c.Duration, maxVerifiedAppends)
+		return fmt.Errorf("rate=%d for duration=%v exceeds the %d appends that one run can verify",
+			c.getSchedule(), c.Duration, maxVerifiedAppends)
 	}
 	return nil
 }

@@ -22,7 +22,8 @@ func (r *run) assignGroups(ctx context.Context) error {
 		unaffected, err := r.listUnaffectedLogs(ctx)
 		if err == nil {
 			err = r.forEachLog(ctx, prepareConcurrency, func(ctx context.Context, index int) (err error) {
-				if groups[index] = groupUnaffected; !unaffected[r.logs[index].name] {
+				groups[index] = groupUnaffected
+				if !unaffected[r.logs[index].name] {
 					groups[index], err = r.findGroup(ctx, r.logs[index].name)
 				}
 				return err
@@ -43,7 +44,8 @@ func (r *run) assignGroups(ctx context.Context) error {
 func (r *run) listUnaffectedLogs(ctx context.Context) (map[string]bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	unaffected, request := map[string]bool{}, &weirv1.ListLogsRequest{Prefix: cmp.Or(r.config.LogPrefix, DefaultLogPrefix)}
+	unaffected := map[string]bool{}
+	request := &weirv1.ListLogsRequest{Prefix: cmp.Or(r.config.LogPrefix, DefaultLogPrefix)}
 	for hasMore := len(r.config.GroupByNodes) > 0; hasMore; hasMore = request.PageToken != "" {
 		page, err := r.client.Admin().ListLogs(ctx, request)
 		if err != nil {

@@ -24,7 +24,8 @@ func (r *run) generateReads(ctx context.Context) (summary *Statistics, staleCoun
 	var stale atomic.Int64
 	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentReads)
-	readSchedule, deadline := schedule(r.config.ReadRate), r.config.getDeadline()
+	readSchedule := schedule(r.config.ReadRate)
+	deadline := r.config.getDeadline()
 	for number := range readSchedule.countDueBefore(r.config.Duration) {
 		dueTime := r.startTime.Add(readSchedule.getDueTime(number))
 		if !timer.WaitUntil(ctx, dueTime) {
@@ -35,7 +36,8 @@ func (r *run) generateReads(ctx context.Context) (summary *Statistics, staleCoun
 			readContext, cancel := context.WithDeadline(ctx, dueTime.Add(deadline))
 			defer cancel()
 			acknowledgedEnd := log.acknowledgedEnd.Load()
-			page, err := r.client.Read(readContext, log.name, client.AtOffset(max(acknowledgedEnd, log.startOffset+1)-1), 1)
+			page, err := r.client.Read(readContext, log.name,
+				client.AtOffset(max(acknowledgedEnd, log.startOffset+1)-1), 1)
 			latency := time.Since(dueTime)
 			outcomes.record(classifyOutcome(err, latency, deadline), latency)
 			if err == nil && acknowledgedEnd > 0 && (len(page.Records) == 0 || page.EndOffset < acknowledgedEnd) {

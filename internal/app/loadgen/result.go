@@ -115,14 +115,16 @@ func MergeResults(results ...*Result) (*Result, error) {
 }
 
 func (b *Breakdown) merge(other Breakdown) (err error) {
-	if b.Statistics, err = MergeStatistics(b.Statistics, other.Statistics); err != nil {
+	b.Statistics, err = MergeStatistics(b.Statistics, other.Statistics)
+	if err != nil {
 		return err
 	}
 	for name, group := range other.Groups {
 		if b.Groups == nil {
 			b.Groups = make(map[string]Statistics)
 		}
-		if b.Groups[name], err = MergeStatistics(b.Groups[name], group); err != nil {
+		b.Groups[name], err = MergeStatistics(b.Groups[name], group)
+		if err != nil {
 			return err
 		}
 	}

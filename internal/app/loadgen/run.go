@@ -109,7 +109,9 @@ func (r *run) prepareLogs(ctx context.Context) error {
 }
 
 // readPage outlasts an outage of up to callTimeout.
-func readPage(ctx context.Context, cluster *client.Client, log string, start client.Position, limit int) (client.Page, error) {
+func readPage(
+	ctx context.Context, cluster *client.Client, log string, start client.Position, limit int,
+) (client.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for {
@@ -120,7 +122,9 @@ func readPage(ctx context.Context, cluster *client.Client, log string, start cli
 	}
 }
 
-func (r *run) forEachLog(ctx context.Context, concurrency int, action func(ctx context.Context, index int) error) error {
+func (r *run) forEachLog(
+	ctx context.Context, concurrency int, action func(ctx context.Context, index int) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
 	for index := range r.logs {

@@ -24,7 +24,9 @@ func startCluster(t *testing.T, options ...client.Option) (*clienttest.Cluster, 
 }
 
 func newTestConfig() Config {
-	return Config{Logs: 1, Rate: 1000, Duration: 100 * time.Millisecond, RecordBytes: 64, Deadline: testDeadline, Verify: true}
+	return Config{
+		Logs: 1, Rate: 1000, Duration: 100 * time.Millisecond, RecordBytes: 64, Deadline: testDeadline, Verify: true,
+	}
 }
 
 func TestRunWithEveryFeature(t *testing.T) {
@@ -35,8 +37,14 @@ func TestRunWithEveryFeature(t *testing.T) {
 	_, err := c.Append(t.Context(), "bench-0", client.Record{Value: []byte("from before the run")})
 	require.NoError(t, err)
 	config := newTestConfig()
-	config.Logs, config.Zipf, config.Duration = 5, 0.8, 1500*time.Millisecond
-	config.Keys, config.IdempotencyKeys, config.TailReaders, config.ReadRate, config.GroupByLeader = 10, true, 5, 100, true
+	config.Logs = 5
+	config.Zipf = 0.8
+	config.Duration = 1500 * time.Millisecond
+	config.Keys = 10
+	config.IdempotencyKeys = true
+	config.TailReaders = 5
+	config.ReadRate = 100
+	config.GroupByLeader = true
 	var events []int64
 	config.OnStart = func() { events = append(events, 0) }
 	config.OnSecond = func(interval Interval) { events = append(events, interval.Offered) }
@@ -45,7 +53,9 @@ func TestRunWithEveryFeature(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, result.CheckCorrectness())
 	require.Equal(t, []int64{0, 1000, 500}, events)
-	require.Equal(t, []int64{1500, 1500, 150}, []int64{result.Acknowledged, result.Tail.Acknowledged, result.Reads.Acknowledged})
+	require.Equal(t, []int64{1500, 1500, 150}, []int64{
+		result.Acknowledged, result.Tail.Acknowledged, result.Reads.Acknowledged,
+	})
 	require.Equal(t, &Verification{Checked: 1500}, result.Verify)
 	require.EqualValues(t, len(cluster.ListValues("bench-0"))-1, result.Groups["n2"].Offered)
 	require.EqualValues(t, 1500, result.Groups["n1"].Offered+result.Groups["n2"].Offered)
@@ -55,7 +65,11 @@ func TestClosedLoopOverSeparateConnections(t *testing.T) {
 	t.Parallel()
 	cluster, c := startCluster(t)
 	config := newTestConfig()
-	config.Logs, config.Zipf, config.Rate, config.Publishers, config.Connections = 5, 0.8, 0, 3, 7
+	config.Logs = 5
+	config.Zipf = 0.8
+	config.Rate = 0
+	config.Publishers = 3
+	config.Connections = 7
 	config.Duration = 1100 * time.Millisecond
 	appenderCount := 0
 	config.NewAppender = func() (Appender, error) {
@@ -145,7 +159,8 @@ func TestVerificationFindsWrongAnswers(t *testing.T) {
 			cluster, c := startCluster(t, client.WithoutRetries(), client.WithSilenceTimeout(testDeadline))
 			attemptCount := 0
 			cluster.SetInterceptor(func(_ string, request *weirv1.StreamAppend) clienttest.Fault {
-				if attemptCount++; attemptCount == 10 {
+				attemptCount++
+				if attemptCount == 10 {
 					return test.misbehave(request)
 				}
 				return clienttest.Fault{}
@@ -175,7 +190,9 @@ func TestCancellationEndsRun(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	config := newTestConfig()
-	config.Duration, config.TailReaders, config.ReadRate = time.Hour, 1, 10
+	config.Duration = time.Hour
+	config.TailReaders = 1
+	config.ReadRate = 10
 	config.OnSecond = func(Interval) { cancel() }
 	_, err := Run(ctx, c, config)
 	require.ErrorIs(t, err, context.Canceled)
@@ -187,7 +204,10 @@ func TestInvalidConfig(t *testing.T) {
 		"rate=-1":        func(c *Config) { c.Rate = -1 },
 		"record bytes=8": func(c *Config) { c.RecordBytes = 8 },
 		"zipf=NaN":       func(c *Config) { c.Zipf = math.NaN() },
-		"can verify":     func(c *Config) { c.Rate, c.Duration = 1_000_000, time.Hour },
+		"can verify": func(c *Config) {
+			c.Rate = 1_000_000
+			c.Duration = time.Hour
+		},
 	} {
 		config := newTestConfig()
 		change(&config)

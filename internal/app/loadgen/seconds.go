@@ -41,7 +41,8 @@ type secondCursor struct {
 
 // addAppend returns the second that waits for the outcome of an append. dueTime must not decrease.
 func (c *secondCursor) addAppend(dueTime time.Duration) *secondState {
-	if c.advanceTo(int(dueTime / time.Second)); c.current == nil {
+	c.advanceTo(int(dueTime / time.Second))
+	if c.current == nil {
 		c.current = c.table.getSecond(c.index)
 	}
 	c.appendCount++
@@ -51,7 +52,8 @@ func (c *secondCursor) addAppend(dueTime time.Duration) *secondState {
 func (c *secondCursor) advanceTo(index int) {
 	for ; c.index < index; c.index++ {
 		c.table.getSecond(c.index).release(generatorHold - c.appendCount)
-		c.current, c.appendCount = nil, 0
+		c.current = nil
+		c.appendCount = 0
 	}
 }
 

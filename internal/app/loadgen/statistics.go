@@ -45,7 +45,8 @@ func MergeStatistics(parts ...Statistics) (Statistics, error) {
 				return Statistics{}, errors.New("a result has no histogram: run the benchmark with histograms enabled")
 			}
 			var err error
-			if decoded.latencies, err = hdrhistogram.Decode([]byte(part.Histogram)); err != nil {
+			decoded.latencies, err = hdrhistogram.Decode([]byte(part.Histogram))
+			if err != nil {
 				return Statistics{}, fmt.Errorf("decode histogram: %w", err)
 			}
 		}

@@ -26,13 +26,16 @@ func TestMergeResultsUsesHistograms(t *testing.T) {
 		outcomes.record(outcomeBusy, 0)
 		summary := outcomes.summarize(true)
 		breakdown := Breakdown{Statistics: summary, Groups: map[string]Statistics{"n1": summary}}
-		encoded, err := json.Marshal(Result{Breakdown: breakdown, Seconds: []Interval{{Breakdown: breakdown}}, Verify: &Verification{Lost: 1}})
+		encoded, err := json.Marshal(Result{
+			Breakdown: breakdown, Seconds: []Interval{{Breakdown: breakdown}}, Verify: &Verification{Lost: 1},
+		})
 		require.NoError(t, err)
 		decoded := &Result{}
 		require.NoError(t, json.Unmarshal(encoded, decoded))
 		return decoded
 	}
-	fast, slow := createResult(995, time.Millisecond), createResult(5, time.Second)
+	fast := createResult(995, time.Millisecond)
+	slow := createResult(5, time.Second)
 	merged, err := MergeResults(fast, slow)
 	require.NoError(t, err)
 	for _, summary := range []Statistics{merged.Statistics, merged.Groups["n1"], merged.Seconds[0].Statistics} {

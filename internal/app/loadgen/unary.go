@@ -60,7 +60,9 @@ func (a *unaryAppender) Connect(ctx context.Context, log string) error {
 	return nil
 }
 
-func (a *unaryAppender) AppendAsync(ctx context.Context, log string, batch client.Batch, callback func(client.AppendResult, error)) {
+func (a *unaryAppender) AppendAsync(
+	ctx context.Context, log string, batch client.Batch, callback func(client.AppendResult, error),
+) {
 	if a.outstandingCount.Add(1) > maxUnaryCalls {
 		a.outstandingCount.Add(-1)
 		callback(client.AppendResult{}, errTooManyCalls)
@@ -142,7 +144,8 @@ func (e grpcEndpoint) sendAppend(ctx context.Context, request *weirv1.AppendRequ
 	return weirv1.NewLogServiceClient(e).Append(e.addToken(ctx), request)
 }
 
-// NewHTTPAppender returns an appender that posts JSON over HTTP/1.1, which needs a connection for each outstanding call.
+// NewHTTPAppender returns an appender that posts JSON over HTTP/1.1, which needs a connection for each outstanding
+// call.
 func NewHTTPAppender(httpAddresses []string, secrets Credentials) Appender {
 	scheme := "http://"
 	if secrets.TLS != nil {
@@ -151,7 +154,9 @@ func NewHTTPAppender(httpAddresses []string, secrets Credentials) Appender {
 	appender := &unaryAppender{}
 	for _, address := range httpAddresses {
 		const maxConnections = 1000
-		transport := &http.Transport{TLSClientConfig: secrets.TLS, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections}
+		transport := &http.Transport{
+			TLSClientConfig: secrets.TLS, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections,
+		}
 		appender.endpoints = append(appender.endpoints, httpEndpoint{transport, scheme + address, secrets.Token})
 	}
 	return appender
@@ -190,7 +195,8 @@ func (e httpEndpoint) sendRequest(ctx context.Context, method, path string, body
 		return nil, err
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(response.Body); err != nil || response.StatusCode == http.StatusOK {
+	body, err = io.ReadAll(response.Body)
+	if err != nil || response.StatusCode == http.StatusOK {
 		return body, err
 	}
 	failure := &statuspb.Status{}

@@ -92,13 +92,15 @@ func (v *logVerifier) readLog(ctx context.Context) error {
 		for index := range page.Records {
 			v.checkRecord(&page.Records[index])
 		}
-		offset, endOffset = page.Records[len(page.Records)-1].Offset+1, min(endOffset, page.EndOffset)
+		offset = page.Records[len(page.Records)-1].Offset + 1
+		endOffset = min(endOffset, page.EndOffset)
 	}
 	return nil
 }
 
 func (v *logVerifier) checkRecord(record *client.StoredRecord) {
-	workload, history := v.run.workload, v.run.history
+	workload := v.run.workload
+	history := v.run.history
 	number, isOwn := workload.parseNumber(record.Value)
 	if !isOwn {
 		return

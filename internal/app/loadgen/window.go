@@ -14,7 +14,7 @@ func (r *Result) KeepSeconds(from, to time.Time) error {
 	}
 	r.Seconds = slices.DeleteFunc(r.Seconds, func(interval Interval) bool {
 		start := r.StartTime.Add(time.Duration(interval.Second) * time.Second)
-		return !start.Add(time.Second).After(from) || !to.IsZero() && !start.Before(to)
+		return !start.Add(time.Second).After(from) || (!to.IsZero() && !start.Before(to))
 	})
 	if len(r.Seconds) == 0 {
 		return fmt.Errorf("the run began at %v and has no second between from=%v and to=%v", r.StartTime, from, to)

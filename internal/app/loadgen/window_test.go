@@ -15,7 +15,9 @@ func TestKeepSecondsRecomputesTheStatistics(t *testing.T) {
 	for second := range 5 {
 		var outcomes accumulator
 		outcomes.record(outcomeAcknowledged, time.Duration(second+1)*100*time.Microsecond)
-		result.Seconds = append(result.Seconds, Interval{Second: second, Breakdown: Breakdown{Statistics: outcomes.summarize(true)}})
+		result.Seconds = append(result.Seconds, Interval{
+			Second: second, Breakdown: Breakdown{Statistics: outcomes.summarize(true)},
+		})
 	}
 	require.NoError(t, result.KeepSeconds(startTime.Add(1500*time.Millisecond), startTime.Add(3*time.Second)))
 	require.EqualValues(t, 2, result.Acknowledged)
@@ -25,8 +27,12 @@ func TestKeepSecondsRecomputesTheStatistics(t *testing.T) {
 }
 
 func TestLogsAreClassifiedByTheLostNodes(t *testing.T) {
-	log := &weirv1.DescribeLogResponse{Leader: "a", Replicas: []*weirv1.ReplicaStatus{{Node: "a"}, {Node: "b"}, {Node: "c"}}}
-	for expected, nodes := range map[string][]string{"led": {"a"}, "followed": {"b", "d"}, "no-majority": {"b", "c"}, "other": {"d"}} {
+	log := &weirv1.DescribeLogResponse{
+		Leader: "a", Replicas: []*weirv1.ReplicaStatus{{Node: "a"}, {Node: "b"}, {Node: "c"}},
+	}
+	for expected, nodes := range map[string][]string{
+		"led": {"a"}, "followed": {"b", "d"}, "no-majority": {"b", "c"}, "other": {"d"},
+	} {
 		require.Equal(t, expected, classifyLog(log, nodes))
 	}
 }

@@ -31,13 +31,15 @@ func TestZipfShares(t *testing.T) {
 			counts[load.selectLog(number)]++
 		}
 		for index, count := range counts {
-			require.InEpsilon(t, math.Pow(float64(index+1), -exponent), count/counts[0], 0.05, "exponent=%v index=%d", exponent, index)
+			require.InEpsilon(t, math.Pow(float64(index+1), -exponent), count/counts[0], 0.05, "exponent=%v index=%d",
+				exponent, index)
 		}
 	}
 }
 
 func TestValuesAreIncompressible(t *testing.T) {
-	load, value := newWorkload(&Config{Logs: 1}), make([]byte, 1021)
+	load := newWorkload(&Config{Logs: 1})
+	value := make([]byte, 1021)
 	var compressed bytes.Buffer
 	writer, err := flate.NewWriter(&compressed, flate.BestCompression)
 	require.NoError(t, err)

@@ -45,7 +45,8 @@ func (n *Node) checkCount(items string, count, limit int, alternative string) er
 // CheckCapacity returns an ErrPrecondition unless the nodes' memory limits allow addedLogCount more logs, and one
 // more replica on a node for each time that destinations names it.
 func (s *State) CheckCapacity(addedLogCount int, destinations []ids.NodeID) error {
-	presentCounts, addedCounts := map[ids.NodeID]int{}, map[ids.NodeID]int{}
+	presentCounts := map[ids.NodeID]int{}
+	addedCounts := map[ids.NodeID]int{}
 	for _, log := range s.Logs() {
 		for _, voter := range log.Voters {
 			presentCounts[voter.Node()]++
@@ -70,7 +71,8 @@ func (s *State) CheckCapacity(addedLogCount int, destinations []ids.NodeID) erro
 // CheckTotalCapacity returns an ErrPrecondition unless the nodes that stay, except leavingNode, can together hold
 // the requested replicas of all logs and addedCount more. It is for the changes that the controller places.
 func (s *State) CheckTotalCapacity(addedCount int, leavingNode ids.NodeID) error {
-	replicaCount, limit := addedCount, 0
+	replicaCount := addedCount
+	limit := 0
 	for _, log := range s.Logs() {
 		replicaCount += log.ReplicaCount
 	}

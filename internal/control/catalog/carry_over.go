@@ -35,7 +35,8 @@ func (s *State) BuildCarryOver(replaced *State) (delta Delta) {
 
 // findSharedVersion returns the version at which the histories of s and other part.
 func (s *State) findSharedVersion(other *State) uint64 {
-	own, others := s.Log(ids.CatalogLog).Recoveries, other.Log(ids.CatalogLog).Recoveries
+	own := s.Log(ids.CatalogLog).Recoveries
+	others := other.Log(ids.CatalogLog).Recoveries
 	for len(own) > 0 && len(others) > 0 && own[0].Survivor == others[0].Survivor && own[0].Offset == others[0].Offset {
 		own = own[1:]
 		others = others[1:]

@@ -22,7 +22,9 @@ func newTestState() *State {
 func TestApplyLeavesTheOldStateUnchanged(t *testing.T) {
 	before := newTestState()
 	encoded := before.Encode()
-	after := before.Apply(&Delta{DeleteLogs: []ids.LogID{2}}, &Delta{DeleteNodes: []ids.NodeID{3}, DeleteTokens: []string{HashSecret("secret")}})
+	after := before.Apply(&Delta{DeleteLogs: []ids.LogID{2}}, &Delta{
+		DeleteNodes: []ids.NodeID{3}, DeleteTokens: []string{HashSecret("secret")},
+	})
 
 	require.Equal(t, encoded, before.Encode())
 	require.Equal(t, before.Version+2, after.Version)
@@ -77,7 +79,9 @@ func TestValidateName(t *testing.T) {
 	for _, name := range []string{"a", "Merchant-7.eu_west", strings.Repeat("x", MaxNameLength)} {
 		require.NoError(t, ValidateName("log", name))
 	}
-	for _, name := range []string{"", "../x", "a/b", "a b", "a\n", ".hidden", "-flag", CatalogLogName, "é", strings.Repeat("x", MaxNameLength+1)} {
+	for _, name := range []string{
+		"", "../x", "a/b", "a b", "a\n", ".hidden", "-flag", CatalogLogName, "é", strings.Repeat("x", MaxNameLength+1),
+	} {
 		require.ErrorIs(t, ValidateName("log", name), ErrInvalidArgument, "name=%q", name)
 	}
 }
@@ -85,7 +89,8 @@ func TestValidateName(t *testing.T) {
 func TestLargestDeltaFitsInAnAppend(t *testing.T) {
 	var delta Delta
 	for i := range MaxLogsPerDelta {
-		log := NewLog(ids.LogID(1_000_000+i), strings.Repeat("x", MaxNameLength), []ids.NodeID{9001, 9002, 9003, 9004, 9005})
+		log := NewLog(ids.LogID(1_000_000+i), strings.Repeat("x",
+			MaxNameLength), []ids.NodeID{9001, 9002, 9003, 9004, 9005})
 		log.Settings = Settings{RetentionBytes: 1 << 50, RetentionAge: 1 << 60, IdempotencyWindow: 1 << 60}
 		delta.PutLogs = append(delta.PutLogs, log.StartMove([]ids.NodeID{9006, 9007, 9008, 9009, 9010}))
 	}

@@ -23,14 +23,17 @@ func codeInteger[T ~int | ~int64 | ~uint32 | ~uint64](c *coder, field *T) {
 	} else if value, size := binary.Uvarint(c.data); size > 0 && uint64(T(value)) == value {
 		*field, c.data = T(value), c.data[size:]
 	} else {
-		c.data, c.isMalformed = nil, true
+		c.data = nil
+		c.isMalformed = true
 	}
 }
 
 // codeLength returns length, or the decoded length, which is at most the size of the remaining input.
 func codeLength(c *coder, length int) int {
-	if codeInteger(c, &length); c.isDecoding && (length < 0 || length > len(c.data)) {
-		c.data, c.isMalformed = nil, true
+	codeInteger(c, &length)
+	if c.isDecoding && (length < 0 || length > len(c.data)) {
+		c.data = nil
+		c.isMalformed = true
 		return 0
 	}
 	return length
@@ -41,7 +44,8 @@ func codeBoolean(c *coder, field *bool) {
 	if *field {
 		value = 1
 	}
-	if codeInteger(c, &value); c.isDecoding {
+	codeInteger(c, &value)
+	if c.isDecoding {
 		*field = value != 0
 	}
 }
@@ -66,16 +70,20 @@ func codeList[T any](c *coder, field *[]T, codeElement func(*coder, *T)) {
 
 // codeReplica takes about 3 bytes, where one integer would take 6.
 func codeReplica(c *coder, replica *ids.ReplicaID) {
-	node, generation := replica.Node(), replica.Generation()
+	node := replica.Node()
+	generation := replica.Generation()
 	codeInteger(c, &node)
-	if codeInteger(c, &generation); c.isDecoding {
+	codeInteger(c, &generation)
+	if c.isDecoding {
 		*replica = ids.NewReplicaID(node, generation)
 	}
 }
 
 func codeNode(c *coder, node *Node) {
 	codeInteger(c, &node.ID)
-	for _, field := range []*string{&node.Name, &node.Zone, &node.DiskID, &node.Address, &node.PeerAddress, &node.HTTPAddress} {
+	for _, field := range []*string{
+		&node.Name, &node.Zone, &node.DiskID, &node.Address, &node.PeerAddress, &node.HTTPAddress,
+	} {
 		codeString(c, field)
 	}
 	codeString(c, &node.State)
@@ -87,7 +95,8 @@ func codeLog(c *coder, log *Log) {
 	codeInteger(c, &log.ReplicaCount)
 	codeList(c, &log.InitialVoters, codeReplica)
 	hasMoved := !slices.Equal(log.Voters, log.InitialVoters)
-	if codeBoolean(c, &hasMoved); hasMoved {
+	codeBoolean(c, &hasMoved)
+	if hasMoved {
 		codeList(c, &log.Voters, codeReplica)
 	} else if c.isDecoding {
 		log.Voters = log.InitialVoters

@@ -15,5 +15,5 @@ func IsInternalLog(name string) bool { return strings.HasPrefix(name, InternalLo
 // IsReservedLogID reports whether id is 0, the catalog's or that of an internal log.
 func (s *State) IsReservedLogID(id ids.LogID) bool {
 	log := s.Log(id)
-	return id <= ids.CatalogLog || log != nil && IsInternalLog(log.Name)
+	return id <= ids.CatalogLog || (log != nil && IsInternalLog(log.Name))
 }

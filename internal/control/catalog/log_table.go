@@ -55,14 +55,16 @@ func newLogTableEditor(table *logTable) *logTableEditor {
 
 // setLog inserts or replaces the log with the given ID, or deletes it if log is nil.
 func (e *logTableEditor) setLog(id ids.LogID, log *Log) {
-	previous, number := e.getLog(id), id/logsPerPage
+	previous := e.getLog(id)
+	number := id / logsPerPage
 	if shared := e.pages[number]; shared == nil {
 		e.pages[number] = &logPage{}
 	} else if !e.ownedPages[number] {
 		e.pages[number] = new(*shared)
 	}
 	e.ownedPages[number] = true
-	if e.pages[number][id%logsPerPage] = log; log == nil && *e.pages[number] == (logPage{}) {
+	e.pages[number][id%logsPerPage] = log
+	if log == nil && *e.pages[number] == (logPage{}) {
 		delete(e.pages, number)
 	}
 	if id != ids.CatalogLog && (previous == nil || log == nil || previous.Name != log.Name) {
@@ -82,7 +84,8 @@ func (e *logTableEditor) setLog(id ids.LogID, log *Log) {
 
 func (e *logTableEditor) updateName(previous, log *Log) {
 	if !e.ownsNames {
-		e.idsByName, e.ownsNames = cloneMap(e.idsByName), true
+		e.idsByName = cloneMap(e.idsByName)
+		e.ownsNames = true
 	}
 	if previous != nil {
 		delete(e.idsByName, previous.Name)
@@ -99,7 +102,8 @@ func (e *logTableEditor) setHosted(node ids.NodeID, id ids.LogID, isHosted bool)
 		return
 	}
 	if !e.ownedNodes[node] {
-		hosted, e.ownedNodes[node] = slices.Clone(hosted), true
+		hosted = slices.Clone(hosted)
+		e.ownedNodes[node] = true
 	}
 	switch {
 	case isHosted:

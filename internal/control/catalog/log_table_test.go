@@ -22,9 +22,12 @@ func TestEveryVersionKeepsItsIndexes(t *testing.T) {
 		order := random.Perm(nodeCount)
 		return []ids.NodeID{ids.NodeID(order[0] + 2), ids.NodeID(order[1] + 2), ids.NodeID(order[2] + 2)}
 	}
-	states, models := []*State{NewState("cluster", Node{Name: "n1"})}, []map[ids.LogID]Log{{}}
+	states := []*State{NewState("cluster", Node{Name: "n1"})}
+	models := []map[ids.LogID]Log{{}}
 	for range 100 {
-		state, model, delta := states[len(states)-1], maps.Clone(models[len(models)-1]), &Delta{}
+		state := states[len(states)-1]
+		model := maps.Clone(models[len(models)-1])
+		delta := &Delta{}
 		for _, log := range state.Logs() {
 			switch random.IntN(6) {
 			case 0:
@@ -40,7 +43,8 @@ func TestEveryVersionKeepsItsIndexes(t *testing.T) {
 		for _, log := range delta.PutLogs {
 			model[log.ID] = log
 		}
-		states, models = append(states, state.Apply(delta)), append(models, model)
+		states = append(states, state.Apply(delta))
+		models = append(models, model)
 	}
 	for version, applied := range states {
 		decoded, err := DecodeState(applied.Encode())
@@ -102,7 +106,8 @@ func TestEveryFieldSurvivesEncoding(t *testing.T) {
 func BenchmarkLargeCatalog(b *testing.B) {
 	var delta Delta
 	for i := range ids.NodeID(100_000) {
-		delta.PutLogs = append(delta.PutLogs, NewLog(ids.LogID(i+2), fmt.Sprint("bench-", i), []ids.NodeID{i%1000 + 1, (i+1)%1000 + 1, (i+2)%1000 + 1}))
+		delta.PutLogs = append(delta.PutLogs, NewLog(ids.LogID(i+2), fmt.Sprint("bench-",
+			i), []ids.NodeID{i%1000 + 1, (i+1)%1000 + 1, (i+2)%1000 + 1}))
 	}
 	state := NewState("cluster", Node{Name: "n1"}).Apply(&delta)
 	encoded := state.Encode()

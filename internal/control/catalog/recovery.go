@@ -98,7 +98,7 @@ func (s *State) Position() Position { return Position{HistoryID: s.HistoryID(), 
 
 // IsAfter reports whether a node at other must adopt the state at p.
 func (p Position) IsAfter(other Position) bool {
-	return p.HistoryID > other.HistoryID || p.HistoryID == other.HistoryID && p.Version > other.Version
+	return p.HistoryID > other.HistoryID || (p.HistoryID == other.HistoryID && p.Version > other.Version)
 }
 
 func (s *State) applyCatalogRecovery(recovery Recovery, logs *logTableEditor) {

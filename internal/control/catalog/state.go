@@ -35,7 +35,8 @@ type State struct {
 
 // NewState returns version 0 of a new cluster, in which founder is node 1 and the catalog's only voter.
 func NewState(clusterID string, founder Node, tokens ...Token) *State {
-	founder.ID, founder.State = 1, NodeActive
+	founder.ID = 1
+	founder.State = NodeActive
 	state := (&State{ClusterID: clusterID}).Apply(&Delta{
 		ClusterVersion: ids.MaxClusterVersion,
 		PutNodes:       []Node{founder},

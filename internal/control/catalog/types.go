@@ -34,7 +34,8 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 // ValidateName checks a name of the given kind, such as "log" or "node".
 func ValidateName(kind, name string) error {
 	if len(name) > MaxNameLength {
-		return fmt.Errorf("%w: %s name has %d bytes, the limit is %d", ErrInvalidArgument, kind, len(name), MaxNameLength)
+		return fmt.Errorf("%w: %s name has %d bytes, the limit is %d",
+			ErrInvalidArgument, kind, len(name), MaxNameLength)
 	}
 	if !namePattern.MatchString(name) {
 		return fmt.Errorf("%w: %s name %q must start with a letter or digit and contain only letters, digits, '.', '_' and '-'",
@@ -161,7 +162,8 @@ func (l *Log) VoterNodes() []ids.NodeID {
 // NewLog returns a log with one initial voter on each of nodes.
 func NewLog(id ids.LogID, name string, nodes []ids.NodeID) Log {
 	log := Log{ID: id, Name: name, ReplicaCount: len(nodes), NextGeneration: 1}.StartMove(nodes)
-	log.InitialVoters, log.Moving = log.Voters, false
+	log.InitialVoters = log.Voters
+	log.Moving = false
 	return log
 }
 
@@ -169,7 +171,9 @@ func NewLog(id ids.LogID, name string, nodes []ids.NodeID) Log {
 // kept, even retiring ones, and all other replicas retire. It may be applied to a log that is moving.
 func (l Log) StartMove(nodes []ids.NodeID) Log {
 	moved := l
-	moved.Voters, moved.Retiring, moved.Moving = nil, nil, true
+	moved.Voters = nil
+	moved.Retiring = nil
+	moved.Moving = true
 	for _, node := range nodes {
 		replica := l.ReplicaOn(node)
 		if replica == 0 {
@@ -189,7 +193,8 @@ func (l Log) StartMove(nodes []ids.NodeID) Log {
 // RenewReplica returns a copy of the log in which an empty replica on the same node takes the position of
 // voter. The node deletes the old replica at once.
 func (l Log) RenewReplica(voter ids.ReplicaID) Log {
-	l.Voters, l.Moving = slices.Clone(l.Voters), true
+	l.Voters = slices.Clone(l.Voters)
+	l.Moving = true
 	l.Voters[slices.Index(l.Voters, voter)] = ids.NewReplicaID(voter.Node(), l.NextGeneration)
 	l.NextGeneration++
 	return l
@@ -198,7 +203,9 @@ func (l Log) RenewReplica(voter ids.ReplicaID) Log {
 // KeepOnly returns a copy of the log whose only replica is survivor, which may be of NextGeneration. The nodes stop
 // the others at once.
 func (l Log) KeepOnly(survivor ids.ReplicaID) Log {
-	l.Voters, l.Retiring, l.Moving = []ids.ReplicaID{survivor}, nil, true
+	l.Voters = []ids.ReplicaID{survivor}
+	l.Retiring = nil
+	l.Moving = true
 	l.NextGeneration = max(l.NextGeneration, survivor.Generation()+1)
 	return l
 }
@@ -206,7 +213,8 @@ func (l Log) KeepOnly(survivor ids.ReplicaID) Log {
 // FinishMove returns a copy of the log without its retiring replicas, whose nodes then delete their data.
 // The caller must have seen Voters committed as the log's Raft configuration.
 func (l Log) FinishMove() Log {
-	l.Retiring, l.Moving = nil, false
+	l.Retiring = nil
+	l.Moving = false
 	return l
 }
 

@@ -40,7 +40,8 @@ func (c *Cache) InstallState(state *catalog.State) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if current := c.state.Load(); current.ClusterID == "" || state.Position().IsAfter(current.Position()) {
-		c.history, c.historyBytes = nil, 0
+		c.history = nil
+		c.historyBytes = 0
 		c.state.Store(state)
 		c.Changed.Broadcast()
 	}
@@ -59,7 +60,8 @@ func (c *Cache) ApplyDeltas(base catalog.Position, encoded [][]byte) error {
 	deltas := make([]*catalog.Delta, len(encoded))
 	for i, data := range encoded {
 		var err error
-		if deltas[i], err = catalog.DecodeDelta(data); err != nil {
+		deltas[i], err = catalog.DecodeDelta(data)
+		if err != nil {
 			return err
 		}
 	}

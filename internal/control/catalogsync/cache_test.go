@@ -23,13 +23,16 @@ func encodeTokenDelta(name string) []byte {
 }
 
 func TestCacheAppliesOverlappingDeltasOnce(t *testing.T) {
-	cache, deltas := newTestCache(), [][]byte{encodeTokenDelta("a"), encodeTokenDelta("b"), encodeTokenDelta("c")}
+	cache := newTestCache()
+	deltas := [][]byte{encodeTokenDelta("a"), encodeTokenDelta("b"), encodeTokenDelta("c")}
 	initial := cache.state.Load()
 	require.NoError(t, cache.ApplyDeltas(catalog.Position{Version: 0}, deltas[:2]))
 	require.NoError(t, cache.ApplyDeltas(catalog.Position{Version: 1}, deltas[1:]))
 	require.NoError(t, cache.ApplyDeltas(catalog.Position{Version: 0}, deltas[:1]))
 	cache.InstallState(initial)
-	require.Error(t, cache.ApplyDeltas(catalog.Position{Version: 3}, [][]byte{encodeTokenDelta("d"), []byte("malformed")}))
+	require.Error(t, cache.ApplyDeltas(catalog.Position{Version: 3}, [][]byte{
+		encodeTokenDelta("d"), []byte("malformed"),
+	}))
 
 	require.EqualValues(t, 3, cache.state.Load().Version)
 	require.Equal(t, deltas[1:], cache.GetChanges(catalog.Position{Version: 1}).Deltas)
@@ -37,9 +40,12 @@ func TestCacheAppliesOverlappingDeltasOnce(t *testing.T) {
 }
 
 func TestCacheSendsTheWholeStateBeyondItsHistory(t *testing.T) {
-	source, follower := newTestCache(), newTestCache()
+	source := newTestCache()
+	follower := newTestCache()
 	for version := range uint64(5) {
-		require.NoError(t, source.ApplyDeltas(catalog.Position{Version: version}, [][]byte{encodeTokenDelta(strings.Repeat("x", maxHistoryBytes/4))}))
+		require.NoError(t, source.ApplyDeltas(catalog.Position{Version: version}, [][]byte{
+			encodeTokenDelta(strings.Repeat("x", maxHistoryBytes/4)),
+		}))
 	}
 	require.LessOrEqual(t, source.historyBytes, maxHistoryBytes)
 	changes := source.GetChanges(catalog.Position{Version: 0})

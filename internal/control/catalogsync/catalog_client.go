@@ -55,7 +55,9 @@ func acquireSlot(ctx context.Context, slot chan<- struct{}) error {
 }
 
 // FetchCatalog updates the cache from the catalog's leader. timeout bounds each attempt.
-func (c *Client) FetchCatalog(ctx context.Context, mode clusterv1.FetchCatalogRequest_Mode, timeout time.Duration) error {
+func (c *Client) FetchCatalog(
+	ctx context.Context, mode clusterv1.FetchCatalogRequest_Mode, timeout time.Duration,
+) error {
 	return c.callCatalogLeader(ctx, timeout, func(ctx context.Context, client NodeClient) error {
 		return c.FetchChanges(ctx, client, mode)
 	})
@@ -65,7 +67,9 @@ func (c *Client) FetchCatalog(ctx context.Context, mode clusterv1.FetchCatalogRe
 func (c *Client) FetchChanges(ctx context.Context, client NodeClient, mode clusterv1.FetchCatalogRequest_Mode) error {
 	base := c.config.Cache.State().Position()
 	changes, err := client.FetchCatalog(ctx,
-		&clusterv1.FetchCatalogRequest{Recipient: client.NewRecipient(base.HistoryID), Version: base.Version, Mode: mode})
+		&clusterv1.FetchCatalogRequest{
+			Recipient: client.NewRecipient(base.HistoryID), Version: base.Version, Mode: mode,
+		})
 	if err != nil {
 		return err
 	}
@@ -78,7 +82,9 @@ func (c *Client) FetchChanges(ctx context.Context, client NodeClient, mode clust
 // UpdateCatalog commits the delta that build returns for the newest catalog, and returns a catalog that
 // includes it. build runs again whenever another change comes first. An empty delta is not committed.
 // After ErrUnavailable the delta may or may not have been committed.
-func (c *Client) UpdateCatalog(ctx context.Context, build func(*catalog.State) (catalog.Delta, error)) (*catalog.State, error) {
+func (c *Client) UpdateCatalog(
+	ctx context.Context, build func(*catalog.State) (catalog.Delta, error),
+) (*catalog.State, error) {
 	if err := acquireSlot(ctx, c.updateSlot); err != nil {
 		return nil, err
 	}
@@ -99,7 +105,9 @@ func (c *Client) UpdateCatalog(ctx context.Context, build func(*catalog.State) (
 }
 
 // ProposeDelta commits delta on base, or reports that another delta was first.
-func (c *Client) ProposeDelta(ctx context.Context, base catalog.Position, delta catalog.Delta) (committed bool, err error) {
+func (c *Client) ProposeDelta(
+	ctx context.Context, base catalog.Position, delta catalog.Delta,
+) (committed bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, CatalogTimeout)
 	defer cancel()
 	delta.Nonce = ids.GenerateHexID(8)
@@ -122,7 +130,9 @@ func (c *Client) ProposeDelta(ctx context.Context, base catalog.Position, delta 
 }
 
 // callCatalogLeader repeats an idempotent call on likely leaders of the catalog until it succeeds or ctx ends.
-func (c *Client) callCatalogLeader(ctx context.Context, timeout time.Duration, call func(context.Context, NodeClient) error) error {
+func (c *Client) callCatalogLeader(
+	ctx context.Context, timeout time.Duration, call func(context.Context, NodeClient) error,
+) error {
 	if c.config.Cache.State().ClusterID == "" {
 		return c.config.NewNotMemberError()
 	}
@@ -141,13 +151,15 @@ func (c *Client) callCatalogLeader(ctx context.Context, timeout time.Duration, c
 				return nil
 			}
 			c.LeaderHint.CompareAndSwap(uint32(candidates[i]), 0)
-			lastFailure = fmt.Sprintf("node %s: %s", c.config.Cache.State().NodeName(candidates[i]), status.Convert(err).Message())
+			lastFailure = fmt.Sprintf("node %s: %s",
+				c.config.Cache.State().NodeName(candidates[i]), status.Convert(err).Message())
 			if hint := extractLeaderHint(err); hint != 0 && !slices.Contains(candidates[:i+1], hint) {
 				candidates = slices.Insert(candidates, i+1, hint)
 			}
 		}
 		if !timer.Wait(ctx, delay) {
-			return fmt.Errorf("%w: no leader of the catalog answered; is a majority of its voters up? (%s)", ErrUnavailable, lastFailure)
+			return fmt.Errorf("%w: no leader of the catalog answered; is a majority of its voters up? (%s)",
+				ErrUnavailable, lastFailure)
 		}
 	}
 }

@@ -23,7 +23,9 @@ type NodeClient struct {
 
 // NewRecipient returns the client's recipient for a request whose versions refer to the given history.
 func (c NodeClient) NewRecipient(historyID uint64) *clusterv1.Recipient {
-	return &clusterv1.Recipient{ClusterId: c.Recipient.ClusterId, NodeId: c.Recipient.NodeId, CatalogHistoryId: historyID}
+	return &clusterv1.Recipient{
+		ClusterId: c.Recipient.ClusterId, NodeId: c.Recipient.NodeId, CatalogHistoryId: historyID,
+	}
 }
 
 // Config is all that a Client uses of its node.

@@ -73,7 +73,8 @@ func (s *session) readCatalogLog(ctx context.Context) error {
 // appendDelta commits an encoded delta on base. It is idempotent: if the offset is taken,
 // it reports whether it was taken by an earlier attempt with the same delta.
 func (s *session) appendDelta(ctx context.Context, base catalog.Position, delta []byte) (committed bool, err error) {
-	state, expectedVersion := s.Catalog(), base.Version
+	state := s.Catalog()
+	expectedVersion := base.Version
 	if err := s.checkCatalogReplica(state); err != nil || state.HistoryID() != base.HistoryID {
 		return false, err
 	}
@@ -111,7 +112,8 @@ func (s *session) trimCatalogLog(ctx context.Context) error {
 			continue
 		}
 		nodes := state.Log(ids.CatalogLog).VoterNodes()
-		if len(s.WaitForNodes(ctx, nodes, state.Position(), 0, catalogsync.AttemptTimeout)) == len(nodes) && s.node.Trim(ctx, ids.CatalogLog, version) == nil {
+		if len(s.WaitForNodes(ctx, nodes, state.Position(), 0, catalogsync.AttemptTimeout)) == len(nodes) &&
+			s.node.Trim(ctx, ids.CatalogLog, version) == nil {
 			trimmedVersion = version
 		}
 	}

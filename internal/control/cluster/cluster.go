@@ -231,7 +231,8 @@ func (c *Cluster) lookUpNode(state *catalog.State, id ids.NodeID) *catalog.Node 
 	}
 	if value, ok := c.announcedNodes.Load(id); ok {
 		announced := value.(announcement)
-		if !membership.HasSameAttributes(member, &announced.node) && time.Since(announced.receivedAt) < announcementExpiry {
+		if !membership.HasSameAttributes(member, &announced.node) &&
+			time.Since(announced.receivedAt) < announcementExpiry {
 			return &announced.node
 		}
 		c.announcedNodes.CompareAndDelete(id, value)

@@ -26,7 +26,8 @@ const (
 	// A fixed flow-control window turns off gRPC's bandwidth probing, which adds a ping to most forwarded calls.
 	windowBytes = 4 << 20
 	// A call to many nodes starts callsPerBurst calls every burstInterval. Starting all at once would stall the
-	// caller's own logs, and time out calls to healthy nodes. A limit on concurrency would let dead nodes delay the rest.
+	// caller's own logs, and time out calls to healthy nodes. A limit on concurrency would let dead nodes delay the
+	// rest.
 	callsPerBurst = 16
 	burstInterval = 16 * time.Millisecond
 	// idleTimeout closes the connections that a join or a call to every node has left behind.
@@ -51,7 +52,9 @@ func newConnectionPool(options []grpc.DialOption) *connectionPool {
 		grpc.WithIdleTimeout(idleTimeout),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 300 * time.Millisecond},
+			Backoff: backoff.Config{
+				BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 300 * time.Millisecond,
+			},
 			MinConnectTimeout: 3 * time.Second,
 		}),
 	}
@@ -108,7 +111,8 @@ func (c *Cluster) dialNode(id ids.NodeID) (catalogsync.NodeClient, error) {
 func CallNodes[Result any](ctx context.Context, nodes []ids.NodeID, timeout time.Duration,
 	call func(context.Context, ids.NodeID) (Result, error),
 ) (map[ids.NodeID]Result, map[ids.NodeID]error) {
-	results, errs := map[ids.NodeID]Result{}, map[ids.NodeID]error{}
+	results := map[ids.NodeID]Result{}
+	errs := map[ids.NodeID]error{}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for index, id := range nodes {
@@ -164,7 +168,8 @@ func (c *Cluster) WaitForNodes(
 func (c *Cluster) ProbeNodes(ctx context.Context, nodes []ids.NodeID, timeout time.Duration) map[ids.NodeID]bool {
 	reachable, _ := callClusterService(ctx, c, nodes, timeout, func(ctx context.Context, client catalogsync.NodeClient) (bool, error) {
 		response, err := client.Identify(ctx, &clusterv1.IdentifyRequest{})
-		return response.GetClusterId() == client.Recipient.ClusterId && response.GetNodeId() == client.Recipient.NodeId, err
+		return response.GetClusterId() == client.Recipient.ClusterId &&
+			response.GetNodeId() == client.Recipient.NodeId, err
 	})
 	return reachable
 }

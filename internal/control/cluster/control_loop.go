@@ -35,15 +35,19 @@ func (s *session) runController(ctx context.Context) error {
 	var active *controller.Controller
 	var baselines map[ids.NodeID]*reportBaseline
 	for {
-		changed, interval, pause := s.catalog.Changed.Next(), roundInterval, minRoundInterval
+		changed := s.catalog.Changed.Next()
+		interval := roundInterval
+		pause := minRoundInterval
 		if state, err := s.confirmLeadership(ctx); err != nil {
-			active, baselines = nil, nil
+			active = nil
+			baselines = nil
 			if s.reconciled.Load() == nil || s.Catalog().Log(ids.CatalogLog).Moving {
 				interval = movingRoundInterval
 			}
 		} else {
 			if active == nil {
-				active, baselines = controller.New(s.config.RepairAfter), map[ids.NodeID]*reportBaseline{}
+				active = controller.New(s.config.RepairAfter)
+				baselines = map[ids.NodeID]*reportBaseline{}
 				if len(state.NodeIDs()) > callsPerBurst {
 					s.collectBaselines(ctx, state, baselines)
 					continue // This node may no longer lead the catalog.
@@ -86,7 +90,9 @@ func (s *session) confirmLeadership(ctx context.Context) (*catalog.State, error)
 
 // collectBaselines contacts the nodes of a large cluster one by one. A first report costs a handshake and is complete,
 // and a round of those would stall the logs of a new controller for seconds, just when they may have lost a replica.
-func (s *session) collectBaselines(ctx context.Context, state *catalog.State, baselines map[ids.NodeID]*reportBaseline) {
+func (s *session) collectBaselines(
+	ctx context.Context, state *catalog.State, baselines map[ids.NodeID]*reportBaseline,
+) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	for _, id := range state.NodeIDs() {
@@ -122,7 +128,9 @@ func (s *session) fetchReport(
 }
 
 // collectReports returns the complete report of each node that answers, and updates baselines.
-func (s *session) collectReports(ctx context.Context, state *catalog.State, baselines map[ids.NodeID]*reportBaseline) controller.Reports {
+func (s *session) collectReports(
+	ctx context.Context, state *catalog.State, baselines map[ids.NodeID]*reportBaseline,
+) controller.Reports {
 	nodes := state.NodeIDs()
 	maps.DeleteFunc(baselines, func(id ids.NodeID, _ *reportBaseline) bool { return state.Node(id) == nil })
 	for _, id := range nodes {
@@ -140,7 +148,8 @@ func (s *session) collectReports(ctx context.Context, state *catalog.State, base
 // executePlan does not retry: whatever fails is planned again in the next round.
 func (s *session) executePlan(ctx context.Context, state *catalog.State, plan *controller.Plan) {
 	for version, rest := state.Version, plan.Delta; !rest.IsEmpty(); version++ {
-		delta, count := rest, min(len(rest.PutLogs), catalog.MaxLogsPerDelta)
+		delta := rest
+		count := min(len(rest.PutLogs), catalog.MaxLogsPerDelta)
 		delta.PutLogs, rest = rest.PutLogs[:count], catalog.Delta{PutLogs: rest.PutLogs[count:]}
 		committed, err := s.ProposeDelta(ctx, catalog.Position{HistoryID: state.HistoryID(), Version: version}, delta)
 		if err != nil && ctx.Err() == nil {
@@ -155,7 +164,9 @@ func (s *session) executePlan(ctx context.Context, state *catalog.State, plan *c
 		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.TransferLeadersResponse, error) {
 			leader := ids.NodeID(client.Recipient.NodeId)
 			s.logger.Info("moving leaders", "from", state.NodeName(leader), "log_count", len(plan.Transfers[leader]))
-			return client.TransferLeaders(ctx, &clusterv1.TransferLeadersRequest{Recipient: client.Recipient, Transfers: plan.Transfers[leader]})
+			return client.TransferLeaders(ctx, &clusterv1.TransferLeadersRequest{
+				Recipient: client.Recipient, Transfers: plan.Transfers[leader],
+			})
 		})
 }
 
@@ -167,7 +178,8 @@ func (s *session) logPlan(state *catalog.State, delta *catalog.Delta) {
 		}
 	}
 	if len(delta.PutLogs) > 0 {
-		s.logger.Info("moving replicas", "started_count", startedCount, "finished_count", len(delta.PutLogs)-startedCount)
+		s.logger.Info("moving replicas", "started_count", startedCount, "finished_count",
+			len(delta.PutLogs)-startedCount)
 	}
 	if delta.ClusterVersion != 0 {
 		s.logger.Info("raised the cluster version", "cluster_version", delta.ClusterVersion)

@@ -70,7 +70,8 @@ func (c *Cluster) probeReplicas(ctx context.Context, log *catalog.Log) map[ids.N
 func (c *Cluster) finishDeletion(
 	ctx context.Context, marked *catalog.State, log *catalog.Log, reachable map[ids.NodeID]bool, isForced bool,
 ) (*catalog.State, error) {
-	confirmed := c.WaitForNodes(ctx, slices.Collect(maps.Keys(reachable)), marked.Position(), 0, catalogsync.CatalogTimeout)
+	confirmed := c.WaitForNodes(ctx, slices.Collect(maps.Keys(reachable)), marked.Position(), 0,
+		catalogsync.CatalogTimeout)
 	mayHaveQuorum := log.MayHaveQuorumWithout(confirmed)
 	if mayHaveQuorum && !isForced {
 		return nil, fmt.Errorf("%w: the deletion of log %q has begun, but is not complete: %s",

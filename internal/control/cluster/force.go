@@ -78,7 +78,9 @@ func (c *Cluster) ForceSoleVoter(ctx context.Context, log ids.LogID, recovery ca
 	if err != nil {
 		return err
 	}
-	_, err = client.ForceSoleVoter(ctx, &clusterv1.ForceSoleVoterRequest{Recipient: client.Recipient, LogId: uint64(log)})
+	_, err = client.ForceSoleVoter(ctx, &clusterv1.ForceSoleVoterRequest{
+		Recipient: client.Recipient, LogId: uint64(log),
+	})
 	if err != nil || log != ids.CatalogLog {
 		return err
 	}
@@ -125,7 +127,8 @@ func (s *session) forceSoleVoter(ctx context.Context, log ids.LogID) error {
 	if entry == nil {
 		return catalog.ErrLogNotFound
 	}
-	s.logger.Warn("forcing this replica to be the only voter of its log; acknowledged records may be lost", "log_id", log)
+	s.logger.Warn("forcing this replica to be the only voter of its log; acknowledged records may be lost", "log_id",
+		log)
 	err := s.node.ForceSoleVoter(ctx, log, entry.Settings)
 	if err != nil || log != ids.CatalogLog {
 		return err
@@ -160,7 +163,8 @@ func (s *session) trimDamagedDeltas(ctx context.Context) error {
 func (s *session) fetchStartCatalog(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, startCatalogTimeout)
 	defer cancel()
-	state, addresses := s.Catalog(), slices.Clone(s.config.Join)
+	state := s.Catalog()
+	addresses := slices.Clone(s.config.Join)
 	for replica := range state.Log(ids.CatalogLog).Replicas() {
 		if member := state.Node(replica.Node()); member != nil {
 			addresses = append(addresses, member.Address)
@@ -192,7 +196,8 @@ func (s *session) fetchStartCatalog(ctx context.Context) {
 // padCatalogLog appends empty deltas to a forced catalog log that ends before this node's version, so that
 // offsets and versions agree again. No node applies them: every later replica starts from a newer copy.
 func (s *session) padCatalogLog(ctx context.Context, endOffset, version uint64) error {
-	s.logger.Warn("the catalog's log ends before this node's copy; continuing from the copy", "end_offset", endOffset, "version", version)
+	s.logger.Warn("the catalog's log ends before this node's copy; continuing from the copy", "end_offset", endOffset,
+		"version", version)
 	padding, err := (&catalog.Delta{}).Encode(s.ClusterVersion())
 	if err != nil {
 		return err

@@ -93,7 +93,8 @@ func buildLeaderReport(status *node.ReplicaStatus) *clusterv1.LeaderReport {
 		CurrentVoters: []uint64{uint64(status.ID)},
 	}
 	configuration := status.Configuration
-	if !configuration.IsJoint() && len(configuration.Learners) == 0 && configuration.Equal(status.CommittedConfiguration) {
+	if !configuration.IsJoint() && len(configuration.Learners) == 0 &&
+		configuration.Equal(status.CommittedConfiguration) {
 		for _, voter := range configuration.Voters {
 			report.SettledVoters = append(report.SettledVoters, uint64(voter))
 		}
@@ -130,7 +131,8 @@ func (c *Cluster) TransferLeaderships(ctx context.Context) error {
 		pendingCount := 0
 		for _, status := range s.listLeaderStatuses() {
 			if slices.ContainsFunc(status.Followers, func(follower replica.FollowerStatus) bool {
-				return !follower.Suspected && follower.State == replica.StateReplicating && status.Configuration.IsVoter(follower.ID)
+				return !follower.Suspected && follower.State == replica.StateReplicating &&
+					status.Configuration.IsVoter(follower.ID)
 			}) {
 				pendingCount++
 				_ = s.node.TransferLeadership(status.Log, 0) // A refused transfer is repeated.
@@ -150,7 +152,9 @@ func (c *Cluster) TransferLeader(ctx context.Context, log ids.LogID, leader, tar
 		return err
 	}
 	_, err = client.TransferLeaders(ctx, &clusterv1.TransferLeadersRequest{
-		Recipient: client.Recipient, Transfers: []*clusterv1.LeaderTransfer{{LogId: uint64(log), NodeId: uint32(target)}},
+		Recipient: client.Recipient, Transfers: []*clusterv1.LeaderTransfer{
+			{LogId: uint64(log), NodeId: uint32(target)},
+		},
 	})
 	return err
 }

@@ -18,9 +18,13 @@ func newMetrics(c *Cluster) *metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "weir_catalog_version", Help: "Version of the node's copy of the catalog."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "weir_catalog_version", Help: "Version of the node's copy of the catalog.",
+	},
 		func() float64 { return float64(c.Catalog().Version) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "weir_catalog_leader", Help: "1 if the node leads the catalog and runs the controller, and 0 otherwise."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "weir_catalog_leader", Help: "1 if the node leads the catalog and runs the controller, and 0 otherwise.",
+	},
 		func() float64 {
 			if c.leadsCatalog() {
 				return 1
@@ -28,12 +32,17 @@ func newMetrics(c *Cluster) *metrics {
 			return 0
 		})
 	return &metrics{
-		registry:         registry,
-		catalogSentBytes: newCounter("weir_catalog_sent_bytes_total", "Bytes of catalog changes that other nodes fetched from the node."),
-		reportBytes:      newCounter("weir_controller_report_bytes_total", "Bytes of reports that the controller on the node received."),
-		roundCount:       newCounter("weir_controller_rounds_total", "Rounds of the controller on the node."),
-		planningSeconds:  newCounter("weir_controller_planning_seconds_total", "Time that the controller on the node spent on planning."),
-		peerCount:        factory.NewGauge(prometheus.GaugeOpts{Name: "weir_peers", Help: "Nodes that share a log, and so connections and heartbeats, with the node."}),
+		registry: registry,
+		catalogSentBytes: newCounter("weir_catalog_sent_bytes_total",
+			"Bytes of catalog changes that other nodes fetched from the node."),
+		reportBytes: newCounter("weir_controller_report_bytes_total",
+			"Bytes of reports that the controller on the node received."),
+		roundCount: newCounter("weir_controller_rounds_total", "Rounds of the controller on the node."),
+		planningSeconds: newCounter("weir_controller_planning_seconds_total",
+			"Time that the controller on the node spent on planning."),
+		peerCount: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "weir_peers", Help: "Nodes that share a log, and so connections and heartbeats, with the node.",
+		}),
 	}
 }
 

@@ -15,8 +15,9 @@ import (
 // node's ID any more, or that disk is a later one in this data directory. Otherwise a replaced node keeps serving,
 // because a log may have no majority without it.
 func (s *session) checkReplacement(state *catalog.State) error {
-	id, successor := s.identity.NodeID, state.NodeByName(s.identity.Name)
-	if successor == nil || state.Node(id) != nil && !s.member.HasLaterDisk(state) {
+	id := s.identity.NodeID
+	successor := state.NodeByName(s.identity.Name)
+	if successor == nil || (state.Node(id) != nil && !s.member.HasLaterDisk(state)) {
 		return nil
 	}
 	return fmt.Errorf("%w: node ID %d has been replaced by %d", node.ErrStateLost, id, successor.ID)
@@ -61,7 +62,8 @@ func (s *session) planReinstatement(ctx context.Context, state *catalog.State) (
 	if err := s.member.CheckAbsent(ctx, successor, s.config.Address); err != nil {
 		return catalog.Delta{}, err
 	}
-	reinstated, replaced := *state.Node(s.identity.NodeID), *successor
+	reinstated := *state.Node(s.identity.NodeID)
+	replaced := *successor
 	reinstated.State = successor.State
 	replaced.State = catalog.NodeReplaced
 	return catalog.Delta{PutNodes: []catalog.Node{replaced, reinstated}}, nil

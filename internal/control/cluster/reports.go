@@ -24,7 +24,8 @@ func (b *reportBaseline) omitUnchanged(baseID uint64, response *clusterv1.Reconc
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	previous := b.logs
-	if response.Incremental = baseID != 0 && baseID == b.id; !response.Incremental {
+	response.Incremental = baseID != 0 && baseID == b.id
+	if !response.Incremental {
 		previous = nil
 	}
 	b.id, b.logs = rand.Uint64(), make(map[uint64]*clusterv1.LeaderReport, len(response.Logs))
@@ -38,7 +39,8 @@ func (b *reportBaseline) omitUnchanged(baseID uint64, response *clusterv1.Reconc
 
 // restoreUnchanged is the controller's inverse of omitUnchanged, for a request that had b.id as its base.
 func (b *reportBaseline) restoreUnchanged(response *clusterv1.ReconcileLeadersResponse) {
-	if b.id = response.ReportId; !response.Incremental {
+	b.id = response.ReportId
+	if !response.Incremental {
 		b.logs = make(map[uint64]*clusterv1.LeaderReport, len(response.Logs))
 	}
 	for _, id := range response.FormerLogIds {

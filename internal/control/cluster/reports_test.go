@@ -11,12 +11,17 @@ import (
 
 func TestIncrementalReportsSurviveLostResponsesAndRestarts(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	sender, receiver, omittedCount := &reportBaseline{}, &reportBaseline{}, 0
+	sender := &reportBaseline{}
+	receiver := &reportBaseline{}
+	omittedCount := 0
 	for range 1000 {
-		response, expected := &clusterv1.ReconcileLeadersResponse{}, map[uint64]uint64{}
+		response := &clusterv1.ReconcileLeadersResponse{}
+		expected := map[uint64]uint64{}
 		for _, id := range random.Perm(10)[:8] {
 			expected[uint64(id)] = random.Uint64N(2)
-			response.Logs = append(response.Logs, &clusterv1.LeaderReport{LogId: uint64(id), CommitIndex: expected[uint64(id)]})
+			response.Logs = append(response.Logs, &clusterv1.LeaderReport{
+				LogId: uint64(id), CommitIndex: expected[uint64(id)],
+			})
 		}
 		sender.omitUnchanged(receiver.id, response)
 		omittedCount += len(expected) - len(response.Logs)

@@ -70,19 +70,23 @@ func (v *service) getSession(recipient *clusterv1.Recipient) (*session, error) {
 	s := v.cluster.session.Load()
 	switch {
 	case s == nil:
-		return nil, status.Errorf(codes.Unavailable, "node %s is starting or has not joined a cluster", v.cluster.Name())
+		return nil, status.Errorf(codes.Unavailable, "node %s is starting or has not joined a cluster",
+			v.cluster.Name())
 	case recipient.GetClusterId() != s.identity.ClusterID:
 		return nil, status.Errorf(codes.FailedPrecondition, "node %s belongs to cluster %s, not %q",
 			s.Name(), s.identity.ClusterID, recipient.GetClusterId())
 	case recipient.GetNodeId() != 0 && ids.NodeID(recipient.GetNodeId()) != s.identity.NodeID:
-		return nil, status.Errorf(codes.FailedPrecondition, "node %s has ID %d, not %d", s.Name(), s.identity.NodeID, recipient.GetNodeId())
+		return nil, status.Errorf(codes.FailedPrecondition, "node %s has ID %d, not %d",
+			s.Name(), s.identity.NodeID, recipient.GetNodeId())
 	}
 	return s, nil
 }
 
 func (v *service) Identify(context.Context, *clusterv1.IdentifyRequest) (*clusterv1.IdentifyResponse, error) {
 	self := v.cluster.member.Identity()
-	return &clusterv1.IdentifyResponse{ClusterId: self.ClusterID, NodeId: uint32(self.NodeID), Name: self.Name, DiskId: self.DiskID}, nil
+	return &clusterv1.IdentifyResponse{
+		ClusterId: self.ClusterID, NodeId: uint32(self.NodeID), Name: self.Name, DiskId: self.DiskID,
+	}, nil
 }
 
 func (v *service) Join(ctx context.Context, request *clusterv1.JoinRequest) (*clusterv1.JoinResponse, error) {
@@ -100,9 +104,11 @@ func (v *service) Join(ctx context.Context, request *clusterv1.JoinRequest) (*cl
 		return nil, ConvertError(fmt.Errorf("%w: node %s has not joined a cluster", ErrUnavailable, c.Name()))
 	}
 	if request.ClusterId != "" && request.ClusterId != state.ClusterID {
-		return nil, status.Errorf(codes.FailedPrecondition, "node %s belongs to cluster %s, not %q", c.Name(), state.ClusterID, request.ClusterId)
+		return nil, status.Errorf(codes.FailedPrecondition, "node %s belongs to cluster %s, not %q",
+			c.Name(), state.ClusterID, request.ClusterId)
 	}
-	if recorded := state.Node(joiner.ID); recorded != nil && recorded.DiskID == joiner.DiskID && !membership.HasSameAttributes(recorded, &joiner) {
+	if recorded := state.Node(joiner.ID); recorded != nil && recorded.DiskID == joiner.DiskID &&
+		!membership.HasSameAttributes(recorded, &joiner) {
 		if err := c.member.CheckAbsent(ctx, recorded, joiner.Address); err != nil {
 			return nil, ConvertError(err)
 		}
@@ -112,7 +118,8 @@ func (v *service) Join(ctx context.Context, request *clusterv1.JoinRequest) (*cl
 	// Any node could admit the joiner, but on the leader concurrent joins queue instead of conflicting.
 	if leader, err := c.dialNode(ids.NodeID(c.LeaderHint.Load())); err == nil && !request.Forwarded && !c.leadsCatalog() {
 		// A node of another cluster may have the leader's address by now.
-		request.Forwarded, request.ClusterId = true, state.ClusterID
+		request.Forwarded = true
+		request.ClusterId = state.ClusterID
 		return leader.Join(ctx, request)
 	}
 	response, err := c.member.AdmitNode(ctx, joiner, ids.DecodeClusterVersion(request.MaxClusterVersion))
@@ -122,10 +129,13 @@ func (v *service) Join(ctx context.Context, request *clusterv1.JoinRequest) (*cl
 func validateJoiner(joiner catalog.Node) error {
 	_, _, addressErr := net.SplitHostPort(joiner.Address)
 	_, _, peerAddressErr := net.SplitHostPort(joiner.PeerAddress)
-	return errors.Join(validateNames(joiner.Name, joiner.Zone), catalog.ValidateName("disk", joiner.DiskID), addressErr, peerAddressErr)
+	return errors.Join(validateNames(joiner.Name, joiner.Zone), catalog.ValidateName("disk", joiner.DiskID), addressErr,
+		peerAddressErr)
 }
 
-func (v *service) FetchCatalog(ctx context.Context, request *clusterv1.FetchCatalogRequest) (*clusterv1.FetchCatalogResponse, error) {
+func (v *service) FetchCatalog(
+	ctx context.Context, request *clusterv1.FetchCatalogRequest,
+) (*clusterv1.FetchCatalogResponse, error) {
 	s, err := v.getSession(request.Recipient)
 	base := catalog.Position{HistoryID: request.Recipient.GetCatalogHistoryId(), Version: request.Version}
 	// A starting node has a copy too, by which another starting node can tell that its own is old.
@@ -157,7 +167,9 @@ func (v *service) FetchCatalog(ctx context.Context, request *clusterv1.FetchCata
 	return changes, nil
 }
 
-func (v *service) ProposeDelta(ctx context.Context, request *clusterv1.ProposeDeltaRequest) (*clusterv1.ProposeDeltaResponse, error) {
+func (v *service) ProposeDelta(
+	ctx context.Context, request *clusterv1.ProposeDeltaRequest,
+) (*clusterv1.ProposeDeltaResponse, error) {
 	s, err := v.getSession(request.Recipient)
 	if err != nil {
 		return nil, err
@@ -174,7 +186,9 @@ func (v *service) ProposeDelta(ctx context.Context, request *clusterv1.ProposeDe
 	return &clusterv1.ProposeDeltaResponse{Committed: committed}, nil
 }
 
-func (v *service) WaitForVersion(ctx context.Context, request *clusterv1.WaitForVersionRequest) (*clusterv1.WaitForVersionResponse, error) {
+func (v *service) WaitForVersion(
+	ctx context.Context, request *clusterv1.WaitForVersionRequest,
+) (*clusterv1.WaitForVersionResponse, error) {
 	s, err := v.getSession(request.Recipient)
 	if err != nil {
 		return nil, err
@@ -192,7 +206,9 @@ func (v *service) WaitForVersion(ctx context.Context, request *clusterv1.WaitFor
 	return &clusterv1.WaitForVersionResponse{}, ConvertError(err)
 }
 
-func (v *service) ReconcileLeaders(ctx context.Context, request *clusterv1.ReconcileLeadersRequest) (*clusterv1.ReconcileLeadersResponse, error) {
+func (v *service) ReconcileLeaders(
+	ctx context.Context, request *clusterv1.ReconcileLeadersRequest,
+) (*clusterv1.ReconcileLeadersResponse, error) {
 	s, err := v.getSession(request.Recipient)
 	if err != nil {
 		return nil, err
@@ -207,7 +223,9 @@ func (v *service) ReconcileLeaders(ctx context.Context, request *clusterv1.Recon
 	return response, nil
 }
 
-func (v *service) TransferLeaders(_ context.Context, request *clusterv1.TransferLeadersRequest) (*clusterv1.TransferLeadersResponse, error) {
+func (v *service) TransferLeaders(
+	_ context.Context, request *clusterv1.TransferLeadersRequest,
+) (*clusterv1.TransferLeadersResponse, error) {
 	s, err := v.getSession(request.Recipient)
 	if err != nil {
 		return nil, err
@@ -219,7 +237,9 @@ func (v *service) TransferLeaders(_ context.Context, request *clusterv1.Transfer
 	return &clusterv1.TransferLeadersResponse{}, nil
 }
 
-func (v *service) ForceSoleVoter(ctx context.Context, request *clusterv1.ForceSoleVoterRequest) (*clusterv1.ForceSoleVoterResponse, error) {
+func (v *service) ForceSoleVoter(
+	ctx context.Context, request *clusterv1.ForceSoleVoterRequest,
+) (*clusterv1.ForceSoleVoterResponse, error) {
 	s, err := v.getSession(request.Recipient)
 	if err != nil {
 		return nil, err
@@ -227,7 +247,9 @@ func (v *service) ForceSoleVoter(ctx context.Context, request *clusterv1.ForceSo
 	return &clusterv1.ForceSoleVoterResponse{}, ConvertError(s.forceSoleVoter(ctx, ids.LogID(request.LogId)))
 }
 
-func (v *service) FindStoredOffset(ctx context.Context, request *clusterv1.FindStoredOffsetRequest) (*clusterv1.FindStoredOffsetResponse, error) {
+func (v *service) FindStoredOffset(
+	ctx context.Context, request *clusterv1.FindStoredOffsetRequest,
+) (*clusterv1.FindStoredOffsetResponse, error) {
 	s, err := v.getSession(request.Recipient)
 	if err != nil {
 		return nil, err

@@ -57,7 +57,8 @@ func (c *Cluster) runSessions(ctx context.Context) error {
 		if len(c.Catalog().NodeIDs()) == 1 {
 			return fmt.Errorf("the cluster has no other node to recover from: %w", err)
 		}
-		c.logger.Warn("this node's data is outdated or damaged; joining again under a new node ID", "node_id", c.NodeID(), "reason", err)
+		c.logger.Warn("this node's data is outdated or damaged; joining again under a new node ID", "node_id",
+			c.NodeID(), "reason", err)
 		if err := c.member.AbandonIdentity(); err != nil {
 			return err
 		}
@@ -113,7 +114,8 @@ func (c *Cluster) runSession(ctx context.Context) error {
 }
 
 func (s *session) openNode(rollback datadir.RollbackCheck) (err error) {
-	state, config := s.Catalog(), s.config.Node
+	state := s.Catalog()
+	config := s.config.Node
 	if count, err := hex.Decode(config.ClusterID[:], []byte(fmt.Sprintf("%.32s", s.identity.ClusterID))); err != nil || count != membership.ClusterIDBytes {
 		return fmt.Errorf("%s has the invalid cluster ID %q", datadir.IdentityFileName, s.identity.ClusterID)
 	}
@@ -125,7 +127,8 @@ func (s *session) openNode(rollback datadir.RollbackCheck) (err error) {
 		return fmt.Errorf("%s has node ID %d, which belongs to node %s; delete the file to make this node join again as an empty one",
 			datadir.IdentityFileName, config.NodeID, recorded.Name)
 	}
-	config.PeerAddress, config.AdvertisedPeerAddress = cmp.Or(config.PeerAddress, s.config.PeerAddress), s.config.PeerAddress
+	config.PeerAddress, config.AdvertisedPeerAddress = cmp.Or(config.PeerAddress,
+		s.config.PeerAddress), s.config.PeerAddress
 	config.Logger = cmp.Or(config.Logger, s.logger)
 	config.Peers = s.listPeers(state)
 	config.IsRollbackPossible = rollback.Evidence != nil

@@ -49,8 +49,10 @@ func (s *session) checkSoleVoters(ctx context.Context) error {
 	}
 	for _, log := range soleLogs {
 		// This node would have saved the change before it carried it out.
-		if newest := s.Catalog().Log(log.ID); newest != nil && !newest.Moving && !slices.Equal(newest.Voters, log.Voters) {
-			return fmt.Errorf("%w: the directory is from before log %q changed its replicas", node.ErrStateLost, log.Name)
+		if newest := s.Catalog().Log(log.ID); newest != nil && !newest.Moving &&
+			!slices.Equal(newest.Voters, log.Voters) {
+			return fmt.Errorf("%w: the directory is from before log %q changed its replicas",
+				node.ErrStateLost, log.Name)
 		}
 	}
 	return nil

@@ -19,6 +19,7 @@ func (b *backoff) recordChange(now time.Duration) {
 	if now-b.changedAt > 2*maxBackoff {
 		b.delay = 0
 	}
-	b.changedAt, b.delay = now, min(max(2*b.delay, minBackoff), maxBackoff)
+	b.changedAt = now
+	b.delay = min(max(2*b.delay, minBackoff), maxBackoff)
 	b.extend(now + b.delay)
 }

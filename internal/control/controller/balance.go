@@ -48,7 +48,8 @@ func (p *replicaPlanner) planBalance() {
 	indexes := state.unsearched[:min(len(state.unsearched), maxSearchedLogs)]
 	state.unsearched = state.unsearched[len(indexes):]
 	p.buildPlacer(fullLimitPercent, func(node *nodeHistory) bool { return node.isStable })
-	balancer, hasImbalance := placement.NewBalancer(p.placer, state.hasBegun), false
+	balancer := placement.NewBalancer(p.placer, state.hasBegun)
+	hasImbalance := false
 	var members []ids.NodeID
 	for _, index := range indexes {
 		if index >= len(p.logs) || p.isDeltaFull() {
@@ -61,7 +62,8 @@ func (p *replicaPlanner) planBalance() {
 		members = appendVoterNodes(members[:0], log.Log)
 		target, reason := balancer.ChooseMove(members, log.load.getSustained())
 		// Moving the catalog can move the controller, which then starts without its history.
-		if reason == placement.ReasonNone || log.ID == ids.CatalogLog && reason != placement.ReasonDiversity || !p.canMove(log, target) {
+		if reason == placement.ReasonNone || (log.ID == ids.CatalogLog && reason != placement.ReasonDiversity) ||
+			!p.canMove(log, target) {
 			continue
 		}
 		hasImbalance = true
@@ -72,9 +74,11 @@ func (p *replicaPlanner) planBalance() {
 		}
 	}
 	if !p.plan.Moving {
-		state.nextSearchAt, state.hasBegun = p.now+max(replicaBalanceInterval, time.Duration(len(p.logs))*replicaBalanceIntervalPerLog), false
+		state.nextSearchAt = p.now + max(replicaBalanceInterval,
+			time.Duration(len(p.logs))*replicaBalanceIntervalPerLog)
+		state.hasBegun = false
 	}
-	state.hasImbalance = hasImbalance || p.plan.Moving && state.hasImbalance
+	state.hasImbalance = hasImbalance || (p.plan.Moving && state.hasImbalance)
 }
 
 // canMove requires that the voters which stay are caught up, and that those which leave are neither paused nor

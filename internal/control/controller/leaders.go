@@ -16,7 +16,8 @@ const (
 	idleLoad = 1.0
 
 	// Leader balancing starts when, for leaderImbalanceDelay, a transfer could have helped a node that differs from
-	// the median by leaderStartTolerance of the mean load. It goes on until no transfer closes a gap of leaderStopTolerance.
+	// the median by leaderStartTolerance of the mean load. It goes on until no transfer closes a gap of
+	// leaderStopTolerance.
 	leaderStartTolerance = 0.10
 	leaderStopTolerance  = 0.03
 	leaderImbalanceDelay = 2 * time.Second
@@ -74,7 +75,8 @@ func (r *round) planLeaders() {
 // the election proves that the new leader has whatever the replica may have forgotten, and the replica
 // follows again with the data that it has.
 func (r *round) planUnanimousElection(log *logHistory) {
-	if r.now < log.nextElectionAt || slices.ContainsFunc(log.Voters, func(voter ids.ReplicaID) bool { return !r.getNode(voter.Node()).isReachable }) {
+	if r.now < log.nextElectionAt ||
+		slices.ContainsFunc(log.Voters, func(voter ids.ReplicaID) bool { return !r.getNode(voter.Node()).isReachable }) {
 		return
 	}
 	isIntact := func(node *nodeHistory) bool { return node.isReachable && !slices.Contains(log.rollbackNodes, node.ID) }
@@ -107,7 +109,9 @@ func (r *round) moveLeader(log *logHistory, to *nodeHistory) {
 }
 
 func (r *round) addTransfer(log *logHistory, to *nodeHistory) {
-	r.plan.Transfers[log.leader] = append(r.plan.Transfers[log.leader], &clusterv1.LeaderTransfer{LogId: uint64(log.ID), NodeId: uint32(to.ID)})
+	r.plan.Transfers[log.leader] = append(r.plan.Transfers[log.leader], &clusterv1.LeaderTransfer{
+		LogId: uint64(log.ID), NodeId: uint32(to.ID),
+	})
 }
 
 // chooseSteadyFollower is chooseFollower without the voters that may pause again.
@@ -133,11 +137,13 @@ func (r *round) planLeaderBalance(totalRate float64) {
 	meanLoad := 0.0
 	for _, node := range r.nodes {
 		if node.isStable {
-			loads, meanLoad = append(loads, node.leaderLoad), meanLoad+node.leaderLoad
+			loads = append(loads, node.leaderLoad)
+			meanLoad += node.leaderLoad
 		}
 	}
 	if len(loads) == 0 {
-		r.balancingLeaders, r.leadersBalancedAt = false, r.now
+		r.balancingLeaders = false
+		r.leadersBalancedAt = r.now
 		return
 	}
 	meanLoad /= float64(len(loads))
@@ -153,7 +159,8 @@ func (r *round) planLeaderBalance(totalRate float64) {
 			return
 		}
 	}
-	r.balancingLeaders, r.leadersBalancedAt = false, r.now
+	r.balancingLeaders = false
+	r.leadersBalancedAt = r.now
 	for _, candidate := range r.assignLeaders(max(leaderStopTolerance*meanLoad, rateNoise)) {
 		if log := candidate.log; candidate.planned != candidate.leader {
 			log.leaderBackoff.recordChange(r.now)
@@ -174,7 +181,7 @@ func (r *round) hasLeaderImbalance(medianLoad, margin float64) bool {
 	isUnderused := func(node *nodeHistory) bool { return node.isStable && node.leaderLoad < medianLoad-margin }
 	hasUnderusedNode := slices.ContainsFunc(r.nodes, isUnderused)
 	return slices.ContainsFunc(r.logs, func(log *logHistory) bool {
-		if !hasUnderusedNode && !isOverloaded(r.getNode(log.leader)) || !r.canBalanceLeader(log) {
+		if (!hasUnderusedNode && !isOverloaded(r.getNode(log.leader))) || !r.canBalanceLeader(log) {
 			return false
 		}
 		candidate := r.newLeaderCandidate(log)
@@ -197,9 +204,10 @@ func (r *round) assignLeaders(tolerance float64) []leaderCandidate {
 		hasChanged = false
 		for index := range candidates {
 			candidate := &candidates[index]
-			leader, from := candidate.leader, candidate.planned
+			leader := candidate.leader
+			from := candidate.planned
 			to := candidate.findBetterLeader(tolerance)
-			if to == nil || from == leader && leader.transferCount >= maxBalanceTransfersPerNode {
+			if to == nil || (from == leader && leader.transferCount >= maxBalanceTransfersPerNode) {
 				continue
 			}
 			switch leader {
@@ -209,7 +217,8 @@ func (r *round) assignLeaders(tolerance float64) []leaderCandidate {
 				leader.transferCount--
 			}
 			from.leaderLoad, to.leaderLoad = from.leaderLoad-candidate.load, to.leaderLoad+candidate.load
-			candidate.planned, hasChanged = to, true
+			candidate.planned = to
+			hasChanged = true
 		}
 	}
 	return candidates
@@ -217,9 +226,11 @@ func (r *round) assignLeaders(tolerance float64) []leaderCandidate {
 
 func (r *round) newLeaderCandidate(log *logHistory) leaderCandidate {
 	leader := r.getNode(log.leader)
-	candidate, count := leaderCandidate{log: log, load: log.getLeaderLoad(), leader: leader, planned: leader}, 0
+	candidate := leaderCandidate{log: log, load: log.getLeaderLoad(), leader: leader, planned: leader}
+	count := 0
 	for _, voter := range log.report.CurrentVoters {
-		if node := r.getNode(ids.ReplicaID(voter).Node()); node.isStable && count < maxVoterCount && !r.mayPauseAgain(log, ids.ReplicaID(voter)) {
+		if node := r.getNode(ids.ReplicaID(voter).Node()); node.isStable && count < maxVoterCount &&
+			!r.mayPauseAgain(log, ids.ReplicaID(voter)) {
 			candidate.options[count] = node
 			count++
 		}
@@ -233,7 +244,8 @@ func (c *leaderCandidate) findBetterLeader(tolerance float64) (best *nodeHistory
 	maxLoad := c.planned.leaderLoad - (1+loadUncertainty)*c.load - tolerance
 	for _, node := range c.options {
 		if node != nil && node.leaderLoad < maxLoad {
-			best, maxLoad = node, node.leaderLoad
+			best = node
+			maxLoad = node.leaderLoad
 		}
 	}
 	return best

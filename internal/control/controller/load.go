@@ -12,8 +12,9 @@ const (
 	longTermLoadTimeConstant = time.Minute
 	// bytesPerAppend is the size that counts as one more append, so that a log with few, large appends has weight.
 	bytesPerAppend = 4 << 10
-	// A burst begins when a log's load exceeds twice its recent load by minBurstLoad. Balancing uses the load from before
-	// it for burstDuration, because moving the log's neighbours would take effect only after a short burst has ended.
+	// A burst begins when a log's load exceeds twice its recent load by minBurstLoad. Balancing uses the load from
+	// before it for burstDuration, because moving the log's neighbours would take effect only after a short burst has
+	// ended.
 	minBurstLoad  = 20
 	burstDuration = 30 * time.Second
 	// maxBurstPercent is the share of the logs above which their rise is a change of the workload, and no burst.
@@ -43,7 +44,9 @@ func (m *loadMeter) recordSample(now time.Duration, report *clusterv1.LeaderRepo
 		m.recent += (load - m.recent) * elapsed / (elapsed + recentLoadTimeConstant.Seconds())
 		m.longTerm += (load - m.longTerm) * elapsed / (elapsed + longTermLoadTimeConstant.Seconds())
 	}
-	m.hasSample, m.sampledAt, m.total = true, now, total
+	m.hasSample = true
+	m.sampledAt = now
+	m.total = total
 }
 
 func (m *loadMeter) detectBurst(now time.Duration, load float64) {
@@ -80,5 +83,6 @@ func (m *loadMeter) getSteady() float64 {
 	return m.recent
 }
 
-// getSustained returns the load by which replicas are placed. It rises slowly and falls quickly, so a burst copies no data.
+// getSustained returns the load by which replicas are placed. It rises slowly and falls quickly, so a burst copies no
+// data.
 func (m *loadMeter) getSustained() float64 { return min(m.getSteady(), m.longTerm) }

@@ -47,14 +47,16 @@ type pauseHistory struct {
 
 // adoptLogs merges the catalog's logs with their histories. Both are in ID order.
 func (r *round) adoptLogs() {
-	previous, entries := r.logs, r.state.AllLogs()
+	previous := r.logs
+	entries := r.state.AllLogs()
 	r.logs = make([]*logHistory, len(entries))
 	for index, entry := range entries {
 		for ; len(previous) > 0 && previous[0].ID < entry.ID; previous = previous[1:] {
 			delete(r.logsByID, previous[0].ID)
 		}
 		if len(previous) > 0 && previous[0].ID == entry.ID {
-			r.logs[index], previous = previous[0], previous[1:]
+			r.logs[index] = previous[0]
+			previous = previous[1:]
 			r.logs[index].Log = entry
 		} else {
 			r.logs[index] = &logHistory{Log: entry}
@@ -71,7 +73,9 @@ func (r *round) adoptLogs() {
 
 func (r *round) recordLogs(reports Reports) {
 	for _, log := range r.logs {
-		log.report, log.rollbackNodes, log.damagedNode = nil, nil, 0
+		log.report = nil
+		log.rollbackNodes = nil
+		log.damagedNode = 0
 	}
 	for node, report := range reports {
 		for _, id := range report.GetSuspectLogIds() {
@@ -87,7 +91,8 @@ func (r *round) recordLogs(reports Reports) {
 		for _, logReport := range report.GetLogs() {
 			// A deposed leader may not know it yet, so the highest term wins.
 			if log := r.logsByID[ids.LogID(logReport.LogId)]; log != nil && (log.report == nil || logReport.Term > log.report.Term) {
-				log.report, log.reporter = logReport, node
+				log.report = logReport
+				log.reporter = node
 			}
 		}
 	}
@@ -104,7 +109,9 @@ func (r *round) recordLogs(reports Reports) {
 			log.leaderBackoff.extend(log.cooldownEndTime)
 		}
 		r.recordPauses(log)
-		log.leader, log.term, log.pauseCounts = log.reporter, log.report.Term, log.report.PauseCounts
+		log.leader = log.reporter
+		log.term = log.report.Term
+		log.pauseCounts = log.report.PauseCounts
 	}
 }
 
@@ -119,7 +126,8 @@ func (r *round) recordPauses(log *logHistory) {
 		log.pauseCounts = nil
 	}
 	for _, voter := range log.Voters {
-		node, newCount := r.getNode(voter.Node()), int(log.report.PauseCounts[uint64(voter)])-int(log.pauseCounts[uint64(voter)])
+		node := r.getNode(voter.Node())
+		newCount := int(log.report.PauseCounts[uint64(voter)]) - int(log.pauseCounts[uint64(voter)])
 		isStalled := node.isReachable && !node.isHealthy && !log.Moving && !log.isCurrent(voter)
 		if newCount <= 0 && !isStalled && !slices.Contains(log.report.PausedReplicas, uint64(voter)) {
 			continue
@@ -132,7 +140,8 @@ func (r *round) recordPauses(log *logHistory) {
 			pause = &pauseHistory{firstSeenAt: r.now}
 			log.pauses[voter] = pause
 		}
-		pause.lastSeenAt, pause.count = r.now, pause.count+max(newCount, 0)
+		pause.lastSeenAt = r.now
+		pause.count = pause.count + max(newCount, 0)
 	}
 	if len(log.pauses) > 0 {
 		maps.DeleteFunc(log.pauses, func(_ ids.ReplicaID, pause *pauseHistory) bool { return r.now-pause.lastSeenAt > pauseExpiry })
@@ -153,5 +162,5 @@ func (r *round) keepsPausing(log *logHistory, voter ids.ReplicaID) bool {
 		return false
 	}
 	node := r.getNode(voter.Node())
-	return pause.count >= repeatedPauseCount || node.isReachable && !node.isHealthy
+	return pause.count >= repeatedPauseCount || (node.isReachable && !node.isHealthy)
 }

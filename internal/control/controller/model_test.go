@@ -57,7 +57,8 @@ func newModel(t testing.TB, nodeCount, zoneCount, logCount int) *model {
 	for i := range logCount {
 		nodes, err := placer.PlaceLog(3)
 		require.NoError(t, err)
-		delta.PutLogs = append(delta.PutLogs, catalog.NewLog(m.state.NextLogID+ids.LogID(i), fmt.Sprint("log-", i), nodes))
+		delta.PutLogs = append(delta.PutLogs,
+			catalog.NewLog(m.state.NextLogID+ids.LogID(i), fmt.Sprint("log-", i), nodes))
 	}
 	m.state = m.state.Apply(&delta)
 	for _, log := range m.state.AllLogs() {
@@ -70,7 +71,9 @@ func newModel(t testing.TB, nodeCount, zoneCount, logCount int) *model {
 func (m *model) addNodes(count, zoneCount int) {
 	for range count {
 		id := m.state.NextNodeID
-		m.putNode(catalog.Node{ID: id, Name: fmt.Sprint("n", id), Zone: fmt.Sprint(int(id-1) % zoneCount), State: catalog.NodeActive})
+		m.putNode(catalog.Node{
+			ID: id, Name: fmt.Sprint("n", id), Zone: fmt.Sprint(int(id-1) % zoneCount), State: catalog.NodeActive,
+		})
 	}
 }
 
@@ -86,7 +89,10 @@ func (m *model) setNodeState(id ids.NodeID, state catalog.NodeState) {
 
 // run advances the model and resets its counters first.
 func (m *model) run(duration time.Duration) {
-	m.moveCount, m.copyCount, m.transferCount, m.roundDurations = 0, 0, 0, nil
+	m.moveCount = 0
+	m.copyCount = 0
+	m.transferCount = 0
+	m.roundDurations = nil
 	for end := m.now + duration; m.now < end; m.now += time.Second {
 		reports := Reports{}
 		for _, id := range m.state.NodeIDs() {

@@ -42,8 +42,8 @@ func (r *round) planReplicas() {
 			r.plan.Moving = true
 			p.countMove(log.Log, log)
 			// A search for balance would slow down the rounds that finish a repair.
-			repairing = repairing || hasSameMembers(log.report.SettledVoters, log.Voters) &&
-				slices.ContainsFunc(log.Retiring, func(replica ids.ReplicaID) bool { return r.getNode(replica.Node()).isLost })
+			repairing = repairing || (hasSameMembers(log.report.SettledVoters, log.Voters) &&
+				slices.ContainsFunc(log.Retiring, func(replica ids.ReplicaID) bool { return r.getNode(replica.Node()).isLost }))
 		}
 	}
 	for _, log := range r.logs {

@@ -53,8 +53,10 @@ func (r *round) adoptNodes() {
 		if node.Node == nil {
 			node = &nodeHistory{hasFailed: true, unreachableSince: r.now, unhealthySince: r.now, holdDown: minHoldDown}
 		}
-		node.Node, node.hostsReplica = entry, false
-		if node.successor = 0; entry.State == catalog.NodeReplaced {
+		node.Node = entry
+		node.hostsReplica = false
+		node.successor = 0
+		if entry.State == catalog.NodeReplaced {
 			if successor := r.state.NodeByName(entry.Name); successor != nil {
 				node.successor = successor.ID
 			}
@@ -85,7 +87,10 @@ func (r *round) recordNodes(reports Reports) {
 		node.isAvailable = node.State == catalog.NodeActive && node.isReachable
 		node.isStable = node.isAvailable && node.isHealthy && r.now-node.recoveredAt >= node.holdDown
 		node.isLost = node.IsLeaving() || r.now-node.unreachableSince >= r.repairAfter
-		node.incomingCount, node.outgoingCount, node.transferCount, node.leaderLoad = 0, 0, 0, 0
+		node.incomingCount = 0
+		node.outgoingCount = 0
+		node.transferCount = 0
+		node.leaderLoad = 0
 	}
 }
 
@@ -94,12 +99,15 @@ func (n *nodeHistory) recordFailure(now time.Duration, isCommon bool) {
 	healthyFor := now - n.recoveredAt
 	switch {
 	case n.hasFailed:
-		n.hasFailed, n.recoveredAt = !n.isHealthy, now
-	case n.isHealthy || isCommon || n.isReachable && now-n.unhealthySince < minFailureDuration:
+		n.hasFailed = !n.isHealthy
+		n.recoveredAt = now
+	case n.isHealthy || isCommon || (n.isReachable && now-n.unhealthySince < minFailureDuration):
 	case healthyFor >= maxHoldDown:
-		n.hasFailed, n.holdDown = true, minHoldDown
+		n.hasFailed = true
+		n.holdDown = minHoldDown
 	case healthyFor >= n.holdDown:
-		n.hasFailed, n.holdDown = true, min(2*n.holdDown, maxHoldDown)
+		n.hasFailed = true
+		n.holdDown = min(2*n.holdDown, maxHoldDown)
 	default:
 		n.hasFailed = true
 	}

@@ -33,7 +33,8 @@ func (p *replicaPlanner) planRepair(log *logHistory) bool {
 	}
 	// A learner has no vote with which to clear its suspicion, and nothing depends on its data.
 	for _, node := range log.rollbackNodes {
-		if replica := log.ReplicaOn(node); slices.Contains(log.Voters, replica) && slices.Contains(log.report.Learners, uint64(replica)) {
+		if replica := log.ReplicaOn(node); slices.Contains(log.Voters, replica) &&
+			slices.Contains(log.report.Learners, uint64(replica)) {
 			p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, log.RenewReplica(replica))
 			return true
 		}
@@ -53,7 +54,7 @@ func (p *replicaPlanner) chooseTarget(log *logHistory) []ids.NodeID {
 		replicaCount = CatalogReplicaCount(p.state.CountStayingNodes())
 	}
 	needsReplacement := func(voter ids.ReplicaID) bool {
-		return p.getNode(voter.Node()).isLost || !log.Moving && p.keepsPausing(log, voter)
+		return p.getNode(voter.Node()).isLost || (!log.Moving && p.keepsPausing(log, voter))
 	}
 	if len(log.Voters) == replicaCount && !slices.ContainsFunc(log.Voters, needsReplacement) {
 		return nil
@@ -126,7 +127,9 @@ func (p *replicaPlanner) chooseRemoval(log *logHistory, members []ids.NodeID) id
 	return p.placer.ChooseRemoval(members, log.load.getSustained())
 }
 
-func addNodes(placer *placement.Placer, log *logHistory, members []ids.NodeID, count int, excluded []ids.NodeID) []ids.NodeID {
+func addNodes(
+	placer *placement.Placer, log *logHistory, members []ids.NodeID, count int, excluded []ids.NodeID,
+) []ids.NodeID {
 	for len(members) < count {
 		node := placer.ChooseAddition(members, excluded, log.load.getSustained())
 		if node == 0 {

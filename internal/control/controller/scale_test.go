@@ -14,7 +14,8 @@ import (
 
 // setZipfLoads gives the logs totalLoad appends per second, in an order that seed selects.
 func (m *model) setZipfLoads(totalLoad float64, seed uint64) {
-	logs, sum := m.state.Logs(), 0.0
+	logs := m.state.Logs()
+	sum := 0.0
 	for rank := range logs {
 		sum += math.Pow(float64(rank+1), -0.8)
 	}
@@ -25,8 +26,10 @@ func (m *model) setZipfLoads(totalLoad float64, seed uint64) {
 
 // measureLoads returns the sorted loads of the nodes' replicas and leaders, as multiples of their means.
 func (m *model) measureLoads() (replicaLoads, leaderLoads []float64) {
-	nodeCount, total := len(m.state.NodeIDs()), 0.0
-	replicaLoads, leaderLoads = make([]float64, nodeCount), make([]float64, nodeCount)
+	nodeCount := len(m.state.NodeIDs())
+	total := 0.0
+	replicaLoads = make([]float64, nodeCount)
+	leaderLoads = make([]float64, nodeCount)
 	for _, log := range m.logs {
 		total += log.appendsPerSecond
 	}
@@ -63,7 +66,9 @@ func TestSixtyNodesBalanceAZipfLoad(t *testing.T) {
 	m := newModel(t, 60, 3, 2000)
 	m.setZipfLoads(400_000, 1)
 	var replicaLoads, leaderLoads []float64
-	for _, duration := range []time.Duration{0, 5 * time.Second, 10 * time.Second, 15 * time.Second, 30 * time.Second, 3 * time.Minute} {
+	for _, duration := range []time.Duration{
+		0, 5 * time.Second, 10 * time.Second, 15 * time.Second, 30 * time.Second, 3 * time.Minute,
+	} {
 		m.run(duration)
 		replicaLoads, leaderLoads = m.measureLoads()
 		t.Logf("after %v more: %d moves, %d transfers, replica load up to %.2f, leader load %.2f to %.2f",
@@ -131,7 +136,8 @@ func TestLosingATwentiethOfTheNodesMovesLittleElse(t *testing.T) {
 		lostCount += m.countReplicas(ids.NodeID(index + 1))
 	}
 	m.run(testRepairAfter + 90*time.Second)
-	t.Logf("%d replicas lost, %d copies, %d transfers, %d peers", lostCount, m.copyCount, m.transferCount, m.countMaxPeers())
+	t.Logf("%d replicas lost, %d copies, %d transfers, %d peers",
+		lostCount, m.copyCount, m.transferCount, m.countMaxPeers())
 	require.LessOrEqual(t, m.copyCount, 2*lostCount)
 	require.LessOrEqual(t, m.countMaxPeers(), 20)
 	m.run(time.Minute)

@@ -24,7 +24,8 @@ func (m *Member) loadMembership() error {
 	}
 	self := m.identity.Load()
 	if self.Name != m.config.Name {
-		return fmt.Errorf("data directory %q belongs to node %q, not %q", m.config.Directory.Path(), self.Name, m.config.Name)
+		return fmt.Errorf("data directory %q belongs to node %q, not %q",
+			m.config.Directory.Path(), self.Name, m.config.Name)
 	}
 	if self.ClusterID == "" {
 		return nil

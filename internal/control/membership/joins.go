@@ -35,7 +35,9 @@ type joinQueue struct {
 func (q *joinQueue) push(join *pendingJoin) (mustDrain bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.joins, mustDrain, q.isDraining = append(q.joins, join), !q.isDraining, true
+	q.joins = append(q.joins, join)
+	mustDrain = !q.isDraining
+	q.isDraining = true
 	return mustDrain
 }
 
@@ -44,7 +46,9 @@ func (q *joinQueue) popBatch() (batch []*pendingJoin) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	count := min(len(q.joins), maxJoinsPerDelta)
-	batch, q.joins, q.isDraining = q.joins[:count], append([]*pendingJoin(nil), q.joins[count:]...), count > 0
+	batch = q.joins[:count]
+	q.joins = append([]*pendingJoin(nil), q.joins[count:]...)
+	q.isDraining = count > 0
 	return batch
 }
 
@@ -85,7 +89,8 @@ func (m *Member) admitBatch(ctx context.Context, batch []*pendingJoin) {
 					catalog.ErrPrecondition, state.ClusterVersion(), join.joiner.Name, join.maxClusterVersion)
 			}
 			if other, found := names[join.joiner.Name]; found && other != join.joiner && join.err == nil {
-				join.err = fmt.Errorf("%w: another node with the name %q is joining", catalogsync.ErrUnavailable, other.Name)
+				join.err = fmt.Errorf("%w: another node with the name %q is joining",
+					catalogsync.ErrUnavailable, other.Name)
 			}
 			if join.err == nil {
 				nodes := planJoin(state, join.joiner)
@@ -132,7 +137,8 @@ func planJoin(state *catalog.State, joiner catalog.Node) []catalog.Node {
 	case predecessor == nil && joiner.ID != 0:
 		return nil // The node was removed, which it learns from the state.
 	case predecessor == nil:
-		joiner.ID, joiner.State = state.NextNodeID, catalog.NodeActive
+		joiner.ID = state.NextNodeID
+		joiner.State = catalog.NodeActive
 		return []catalog.Node{joiner}
 	case predecessor.DiskID != joiner.DiskID:
 		replaced := *predecessor
@@ -141,14 +147,17 @@ func planJoin(state *catalog.State, joiner catalog.Node) []catalog.Node {
 	case IsCurrentEntry(state, predecessor, &joiner):
 		return nil
 	}
-	joiner.ID, joiner.State = predecessor.ID, predecessor.State
+	joiner.ID = predecessor.ID
+	joiner.State = predecessor.State
 	return []catalog.Node{joiner}
 }
 
 // CheckAbsent fails if recorded, which may be nil, still runs at an address other than joinerAddress.
 func (m *Member) CheckAbsent(ctx context.Context, recorded *catalog.Node, joinerAddress string) error {
-	if recorded != nil && recorded.Address != joinerAddress && m.identifyNode(ctx, recorded.Address).GetDiskId() == recorded.DiskID {
-		return fmt.Errorf("node name %q %w: a running node at %s has it", recorded.Name, catalog.ErrAlreadyExists, recorded.Address)
+	if recorded != nil && recorded.Address != joinerAddress &&
+		m.identifyNode(ctx, recorded.Address).GetDiskId() == recorded.DiskID {
+		return fmt.Errorf("node name %q %w: a running node at %s has it",
+			recorded.Name, catalog.ErrAlreadyExists, recorded.Address)
 	}
 	// A check that was cut short proves nothing.
 	return ctx.Err()
@@ -164,5 +173,6 @@ func IsCurrentEntry(state *catalog.State, recorded, actual *catalog.Node) bool {
 
 // HasSameAttributes compares the zones and addresses of a and b.
 func HasSameAttributes(a, b *catalog.Node) bool {
-	return a.Zone == b.Zone && a.Address == b.Address && a.PeerAddress == b.PeerAddress && a.HTTPAddress == b.HTTPAddress
+	return a.Zone == b.Zone && a.Address == b.Address && a.PeerAddress == b.PeerAddress &&
+		a.HTTPAddress == b.HTTPAddress
 }

@@ -73,7 +73,8 @@ func (m *Member) logJoinFailure(ctx context.Context, reason error) {
 // NewNotMemberError explains why a node without an ID or a catalog cannot serve a request.
 func (m *Member) NewNotMemberError() error {
 	if clusterID := m.identity.Load().ClusterID; clusterID != "" {
-		return fmt.Errorf("%w: node %s is waiting to join cluster %s again", catalogsync.ErrUnavailable, m.config.Name, clusterID)
+		return fmt.Errorf("%w: node %s is waiting to join cluster %s again",
+			catalogsync.ErrUnavailable, m.config.Name, clusterID)
 	}
 	return errNotMember
 }

@@ -89,7 +89,9 @@ func (b *Balancer) ChooseMove(members []ids.NodeID, load float64) (target []ids.
 	bestGain := minGain
 	considerTarget := func(nodes []*ringNode) {
 		if nodesReason, gain := b.rateMove(current, nodes, &rater); nodesReason != ReasonNone && gain > bestGain {
-			target, reason, bestGain = listIDs(nodes), nodesReason, gain
+			target = listIDs(nodes)
+			reason = nodesReason
+			bestGain = gain
 		}
 	}
 	for index, source := range current {
@@ -120,7 +122,8 @@ func (b *Balancer) buildCopyset(first *ringNode, count int, rater *rater) []*rin
 	if !first.canReceiveReplica() {
 		return nil
 	}
-	nodes, neighbours := append(make([]*ringNode, 0, maxReplicaCount), first), b.listNeighbours(first)
+	nodes := append(make([]*ringNode, 0, maxReplicaCount), first)
+	neighbours := b.listNeighbours(first)
 	for len(nodes) < count {
 		node, _ := b.selectNode(neighbours, nodes, nil, rater)
 		if node == nil {
@@ -133,20 +136,25 @@ func (b *Balancer) buildCopyset(first *ringNode, count int, rater *rater) []*rin
 
 // rateMove returns the least decrease in cost for each moved replica, or ReasonNone if the move is not allowed.
 func (b *Balancer) rateMove(current, target []*ringNode, rater *rater) (reason Reason, gain float64) {
-	sameZoneIncrease, minSource, maxDestination := 0, math.Inf(1), math.Inf(-1)
+	sameZoneIncrease := 0
+	minSource := math.Inf(1)
+	maxDestination := math.Inf(-1)
 	copyCount := 0
 	for index, destination := range target {
-		source, destinationScore := current[index], b.scoreNode(destination, target, rater)
+		source := current[index]
+		destinationScore := b.scoreNode(destination, target, rater)
 		sameZoneIncrease += destinationScore.sameZoneCount - (countInZone(current, source.zoneIndex) - 1)
 		if !slices.Contains(current, destination) {
 			copyCount++
-			reason, maxDestination = max(reason, b.classifyNode(destination)), max(maxDestination, rater.computeUtilisation(destination))
+			reason = max(reason, b.classifyNode(destination))
+			maxDestination = max(maxDestination, rater.computeUtilisation(destination))
 		}
 		isRemoved := !slices.Contains(target, source)
 		if isRemoved {
-			reason, minSource = max(reason, b.classifyNode(source)), min(minSource, rater.computeUtilisation(source))
+			reason = max(reason, b.classifyNode(source))
+			minSource = min(minSource, rater.computeUtilisation(source))
 		}
-		if destinationScore.excessPeerCount > 0 || isRemoved && source.Pinned {
+		if destinationScore.excessPeerCount > 0 || (isRemoved && source.Pinned) {
 			return ReasonNone, 0
 		}
 	}

@@ -23,7 +23,8 @@ func newRotatingNodes(nodeCount, zoneCount int) []Node {
 
 // drawZipfLoads returns loads that add up to totalLoad, in random order.
 func drawZipfLoads(logCount int, totalLoad float64) []float64 {
-	loads, sum := make([]float64, logCount), 0.0
+	loads := make([]float64, logCount)
+	sum := 0.0
 	for rank, index := range rand.New(rand.NewPCG(1, 2)).Perm(logCount) {
 		loads[index] = math.Pow(float64(rank+1), -0.8)
 		sum += loads[index]
@@ -45,7 +46,8 @@ func countLogs(nodes []Node, logs [][]ids.NodeID, loads []float64) *Placer {
 // balanceLogs applies moves until none is left, and returns the number of replicas that they copied.
 func balanceLogs(t *testing.T, nodes []Node, logs [][]ids.NodeID, loads []float64) (copyCount int) {
 	t.Helper()
-	placer, random := countLogs(nodes, logs, loads), rand.New(rand.NewPCG(3, 4))
+	placer := countLogs(nodes, logs, loads)
+	random := rand.New(rand.NewPCG(3, 4))
 	for previousCount := -1; copyCount != previousCount; {
 		previousCount = copyCount
 		require.Less(t, copyCount, 3*len(logs), "more moves than replicas")
@@ -64,7 +66,8 @@ func balanceLogs(t *testing.T, nodes []Node, logs [][]ids.NodeID, loads []float6
 
 // computeMaxLoad returns the load of the busiest node as a multiple of the mean.
 func computeMaxLoad(nodeCount int, logs [][]ids.NodeID, loads []float64) float64 {
-	nodeLoads, total := make([]float64, nodeCount), 0.0
+	nodeLoads := make([]float64, nodeCount)
+	total := 0.0
 	for index, members := range logs {
 		for _, id := range members {
 			nodeLoads[id-1] += loads[index]
@@ -83,8 +86,10 @@ func TestGrowthEndsEven(t *testing.T) {
 			nodes := newRotatingNodes(test.after, test.zoneCount)
 			logs := placeLogs(t, NewPlacer(nodes[:test.before]), test.logCount, 3)
 			copyCount := balanceLogs(t, nodes, logs, make([]float64, len(logs)))
-			actual, mean := measureLayout(t, nodes, logs), 3*len(logs)/test.after
-			t.Logf("%d copies, replicas %d to %d, peers %d", copyCount, slices.Min(actual.replicaCounts), slices.Max(actual.replicaCounts), actual.maxPeerCount)
+			actual := measureLayout(t, nodes, logs)
+			mean := 3 * len(logs) / test.after
+			t.Logf("%d copies, replicas %d to %d, peers %d",
+				copyCount, slices.Min(actual.replicaCounts), slices.Max(actual.replicaCounts), actual.maxPeerCount)
 			require.InEpsilon(t, mean, slices.Min(actual.replicaCounts), 0.15)
 			require.InEpsilon(t, mean, slices.Max(actual.replicaCounts), 0.15)
 			require.Equal(t, (2+test.zoneCount)/test.zoneCount, actual.maxPerZone)
@@ -107,7 +112,8 @@ func TestRepeatedGrowthKeepsPeersBounded(t *testing.T) {
 			balanceLogs(t, nodes[:nodeCount], logs, make([]float64, len(logs)))
 		}
 		actual := measureLayout(t, nodes, logs)
-		t.Logf("zones %d: replicas %d to %d, peers %d", zoneCount, slices.Min(actual.replicaCounts), slices.Max(actual.replicaCounts), actual.maxPeerCount)
+		t.Logf("zones %d: replicas %d to %d, peers %d",
+			zoneCount, slices.Min(actual.replicaCounts), slices.Max(actual.replicaCounts), actual.maxPeerCount)
 		require.LessOrEqual(t, actual.maxPeerCount, maxPeerCount)
 		require.InEpsilon(t, 3*len(logs)/len(nodes), slices.Min(actual.replicaCounts), 0.15)
 	}
@@ -121,16 +127,19 @@ func TestBalancingEvensOutLoad(t *testing.T) {
 	}{{5, 1, 1.1}, {12, 3, 1.1}, {30, 3, 1.2}, {60, 1, 1.5}, {60, 3, 1.5}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			nodes := newRotatingNodes(test.nodeCount, test.zoneCount)
-			logs, loads := placeLogs(t, NewPlacer(nodes), 2000, 3), drawZipfLoads(2000, 400_000)
+			logs := placeLogs(t, NewPlacer(nodes), 2000, 3)
+			loads := drawZipfLoads(2000, 400_000)
 			initialLoad := computeMaxLoad(len(nodes), logs, loads)
 			copyCount := balanceLogs(t, nodes, logs, loads)
-			actual, finalLoad := measureLayout(t, nodes, logs), computeMaxLoad(len(nodes), logs, loads)
+			actual := measureLayout(t, nodes, logs)
+			finalLoad := computeMaxLoad(len(nodes), logs, loads)
 			t.Logf("%d copies, busiest node %.2f, then %.2f of the mean, replicas %d to %d, peers %d", copyCount, initialLoad, finalLoad,
 				slices.Min(actual.replicaCounts), slices.Max(actual.replicaCounts), actual.maxPeerCount)
 			require.LessOrEqual(t, finalLoad, test.expectedMaxLoad)
 			require.InEpsilon(t, 6000/len(nodes), slices.Min(actual.replicaCounts), 0.15)
 			require.InEpsilon(t, 6000/len(nodes), slices.Max(actual.replicaCounts), 0.15)
-			require.Zero(t, balanceLogs(t, nodes, logs, make([]float64, len(logs))), "the end of the load moves replicas")
+			require.Zero(t, balanceLogs(t, nodes, logs, make([]float64, len(logs))),
+				"the end of the load moves replicas")
 		})
 	}
 }

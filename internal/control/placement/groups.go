@@ -68,7 +68,8 @@ func (p *Placer) mergePeers() {
 		}
 	}
 	slices.SortFunc(links, func(a, b link) int {
-		return cmp.Or(b.sharedLogCount-a.sharedLogCount, a.from.position-b.from.position, a.node.position-b.node.position)
+		return cmp.Or(b.sharedLogCount-a.sharedLogCount, a.from.position-b.from.position,
+			a.node.position-b.node.position)
 	})
 	for _, merged := range links {
 		target := merged.from.group

@@ -38,7 +38,8 @@ func TestLogsStayWithinGroups(t *testing.T) {
 			logs := placeMixedLogs(t, nodes)
 			copyCount := balanceLogs(t, nodes, logs, drawZipfLoads(len(logs), 400_000))
 			actual := measureLayout(t, nodes, logs)
-			t.Logf("%d copies, %d logs cross groups, %d peers", copyCount, countSpreadLogs(nodes, logs), actual.maxPeerCount)
+			t.Logf("%d copies, %d logs cross groups, %d peers",
+				copyCount, countSpreadLogs(nodes, logs), actual.maxPeerCount)
 			require.LessOrEqual(t, countSpreadLogs(nodes, logs), test.maxSpreadCount)
 			require.InEpsilon(t, 6800/test.nodeCount, slices.Min(actual.replicaCounts), 0.15)
 			require.InEpsilon(t, 6800/test.nodeCount, slices.Max(actual.replicaCounts), 0.15)

@@ -54,9 +54,11 @@ func (p *Placer) RemoveLog(members []ids.NodeID, load float64) { p.countLog(memb
 func (p *Placer) countLog(members []ids.NodeID, increment int, load float64) {
 	nodes := p.appendNodes(make([]*ringNode, 0, maxReplicaCount), members)
 	for _, node := range nodes {
-		node.replicaCount, node.load = node.replicaCount+increment, node.load+load
+		node.replicaCount += increment
+		node.load += load
 		if !node.Pinned {
-			p.totalReplicaCount, p.totalLoad = p.totalReplicaCount+increment, p.totalLoad+load
+			p.totalReplicaCount += increment
+			p.totalLoad += load
 		}
 		if node.ID == members[0] {
 			node.leaderCount += increment
@@ -109,7 +111,8 @@ func (p *Placer) PlaceLog(replicaCount int) ([]ids.NodeID, error) {
 		}
 	}
 	if leader == nil || eligibleCount < replicaCount {
-		return nil, fmt.Errorf("%w: %d replicas requested, %d nodes available", ErrTooFewNodes, replicaCount, eligibleCount)
+		return nil, fmt.Errorf("%w: %d replicas requested, %d nodes available",
+			ErrTooFewNodes, replicaCount, eligibleCount)
 	}
 	members := []ids.NodeID{leader.ID}
 	for len(members) < replicaCount {
@@ -189,14 +192,18 @@ func (p *Placer) ChooseAddition(members, excluded []ids.NodeID, load float64) id
 	return best.ID
 }
 
-func (p *Placer) selectNode(candidates, members []*ringNode, excluded []ids.NodeID, rater *rater) (best *ringNode, bestScore score) {
+func (p *Placer) selectNode(
+	candidates, members []*ringNode, excluded []ids.NodeID, rater *rater,
+) (best *ringNode, bestScore score) {
 	for _, node := range candidates {
 		if !node.canReceiveReplica() || slices.Contains(members, node) ||
-			best != nil && countInZone(members, node.zoneIndex) > bestScore.sameZoneCount {
+			(best != nil && countInZone(members, node.zoneIndex) > bestScore.sameZoneCount) {
 			continue
 		}
-		if nodeScore := p.scoreNode(node, members, rater); (best == nil || nodeScore.isBetterThan(bestScore)) && !slices.Contains(excluded, node.ID) {
-			best, bestScore = node, nodeScore
+		if nodeScore := p.scoreNode(node, members, rater); (best == nil || nodeScore.isBetterThan(bestScore)) &&
+			!slices.Contains(excluded, node.ID) {
+			best = node
+			bestScore = nodeScore
 		}
 	}
 	return best, bestScore
@@ -212,7 +219,8 @@ func (p *Placer) computeMinSameZoneCount(members []*ringNode) int {
 			}
 		}
 		if spareCount > 0 {
-			if minCount = min(minCount, countInZone(members, zoneIndex)); minCount == 0 {
+			minCount = min(minCount, countInZone(members, zoneIndex))
+			if minCount == 0 {
 				break
 			}
 		}
@@ -233,7 +241,8 @@ func (p *Placer) ChooseRemoval(members []ids.NodeID, load float64) ids.NodeID {
 			return id
 		}
 		if nodeScore := p.scoreNode(node, memberNodes, &rater); worst == 0 || worstScore.isBetterThan(nodeScore) {
-			worst, worstScore = id, nodeScore
+			worst = id
+			worstScore = nodeScore
 		}
 	}
 	return worst

@@ -67,7 +67,8 @@ func TestPlacementIsEvenDiverseAndBounded(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			nodes := newNodes(test.nodeCount, test.zoneCount)
 			actual := measureLayout(t, nodes, placeLogs(t, NewPlacer(nodes), test.logCount, test.replicaCount))
-			t.Logf("replicas %d to %d, peers %d", slices.Min(actual.replicaCounts), slices.Max(actual.replicaCounts), actual.maxPeerCount)
+			t.Logf("replicas %d to %d, peers %d",
+				slices.Min(actual.replicaCounts), slices.Max(actual.replicaCounts), actual.maxPeerCount)
 			require.LessOrEqual(t, slices.Max(actual.leaderCounts)-slices.Min(actual.leaderCounts), 1)
 			require.LessOrEqual(t, slices.Max(actual.replicaCounts)-slices.Min(actual.replicaCounts), 6)
 			require.LessOrEqual(t, actual.maxPeerCount, targetPeerCount)

@@ -49,16 +49,20 @@ type peer struct {
 
 // buildRing returns nodes in ring order, and the number of eligible nodes in each zone.
 func buildRing(nodes []Node) (ring []*ringNode, eligibleCounts []int) {
-	zoneIndexes, ranks := map[string]int{}, make(map[*ringNode]int, len(nodes))
+	zoneIndexes := map[string]int{}
+	ranks := make(map[*ringNode]int, len(nodes))
 	var zoneSizes []int
 	for _, node := range nodes {
 		zoneIndex, exists := zoneIndexes[node.Zone]
 		if !exists {
 			zoneIndex = len(zoneSizes)
-			zoneIndexes[node.Zone], zoneSizes, eligibleCounts = zoneIndex, append(zoneSizes, 0), append(eligibleCounts, 0)
+			zoneIndexes[node.Zone] = zoneIndex
+			zoneSizes = append(zoneSizes, 0)
+			eligibleCounts = append(eligibleCounts, 0)
 		}
 		added := &ringNode{Node: node, zoneIndex: zoneIndex, peers: make([]peer, 0, targetPeerCount)}
-		ring, ranks[added] = append(ring, added), zoneSizes[zoneIndex]
+		ring = append(ring, added)
+		ranks[added] = zoneSizes[zoneIndex]
 		zoneSizes[zoneIndex]++
 		if node.Eligible {
 			eligibleCounts[zoneIndex]++
@@ -66,7 +70,8 @@ func buildRing(nodes []Node) (ring []*ringNode, eligibleCounts []int) {
 	}
 	// Sorting by rank/zoneSize spreads each zone evenly around the ring.
 	slices.SortFunc(ring, func(a, b *ringNode) int {
-		return cmp.Or(cmp.Compare(ranks[a]*zoneSizes[b.zoneIndex], ranks[b]*zoneSizes[a.zoneIndex]), cmp.Compare(a.Zone, b.Zone))
+		return cmp.Or(cmp.Compare(ranks[a]*zoneSizes[b.zoneIndex], ranks[b]*zoneSizes[a.zoneIndex]),
+			cmp.Compare(a.Zone, b.Zone))
 	})
 	for position, node := range ring {
 		node.position = position
@@ -86,7 +91,8 @@ func (n *ringNode) countSharedLogs(other *ringNode) int {
 func (n *ringNode) addSharedLogs(other *ringNode, increment int) {
 	for i := range n.peers {
 		if peer := &n.peers[i]; peer.node == other {
-			if peer.sharedLogCount += increment; peer.sharedLogCount == 0 {
+			peer.sharedLogCount += increment
+			if peer.sharedLogCount == 0 {
 				n.peers = slices.Delete(n.peers, i, i+1)
 			}
 			return
@@ -106,8 +112,9 @@ func (p *Placer) canBecomePeers(a, b *ringNode) bool {
 	if a.group == b.group {
 		return true
 	}
-	fewer, more := min(len(a.peers), len(b.peers)), max(len(a.peers), len(b.peers))
-	return p.isWithinSpan(a, b) && (more < targetPeerCount || more < maxPeerCount && fewer < targetPeerCount/2)
+	fewer := min(len(a.peers), len(b.peers))
+	more := max(len(a.peers), len(b.peers))
+	return p.isWithinSpan(a, b) && (more < targetPeerCount || (more < maxPeerCount && fewer < targetPeerCount/2))
 }
 
 // listNeighbours returns the nodes within the span of node and its other peers. The next call overwrites the result.

@@ -37,7 +37,8 @@ type rater struct {
 func (p *Placer) newRater(load float64, counted []*ringNode) rater {
 	meanCount, meanLoad := p.computeMeans()
 	meanLoad = max(meanLoad, minMeanLoad)
-	countShare, loadShare := 1/meanCount, load/meanLoad
+	countShare := 1 / meanCount
+	loadShare := load / meanLoad
 	total := countShare + loadShare
 	return rater{
 		countFactor: countShare / total, loadFactor: loadShare / total / meanLoad,
@@ -47,9 +48,11 @@ func (p *Placer) newRater(load float64, counted []*ringNode) rater {
 }
 
 func (r *rater) computeUtilisation(node *ringNode) float64 {
-	replicaCount, load := node.replicaCount, node.load
+	replicaCount := node.replicaCount
+	load := node.load
 	if slices.Contains(r.counted, node) {
-		replicaCount, load = replicaCount-1, load-r.load
+		replicaCount -= 1
+		load -= r.load
 	}
 	deviation := (float64(replicaCount)+0.5)/r.meanCount - 1
 	excess := deviation - min(max(deviation, -countTolerance), countTolerance)

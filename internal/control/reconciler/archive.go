@@ -92,7 +92,7 @@ func (r *reconciler) listDroppedStores(state *catalog.State) (origins []archive.
 	// The store is that of the newest former ID, which kept the records of the older ones that logs still referred to.
 	isInherited := func(replica ids.ReplicaID) bool {
 		index := slices.Index(formerIDs, replica.Node())
-		return index >= 0 && (index == len(formerIDs)-1 || r.saved != nil && r.saved.Node(replica.Node()) != nil)
+		return index >= 0 && (index == len(formerIDs)-1 || (r.saved != nil && r.saved.Node(replica.Node()) != nil))
 	}
 	for _, id := range r.Node.ListUnhostedLogs() {
 		log := state.Log(id)

@@ -49,7 +49,8 @@ func Run(ctx context.Context, config Config) error {
 	r := &reconciler{Config: config, started: map[ids.LogID]*catalog.Log{}}
 	// A node whose disk is full must still start the replicas that its durable copy has.
 	if saved, err := r.LoadCatalog(); err == nil {
-		if r.saved = r.Cache.State(); r.saved.Position() != saved.Position() {
+		r.saved = r.Cache.State()
+		if r.saved.Position() != saved.Position() {
 			r.saved = saved
 		}
 	}
@@ -63,7 +64,8 @@ func Run(ctx context.Context, config Config) error {
 		}
 		var retry <-chan time.Time
 		if err := r.reconcileState(ctx, state); err != nil && ctx.Err() == nil {
-			r.Logger.Error("cannot bring the replicas in line with the catalog; retrying", "version", state.Version, "error", err)
+			r.Logger.Error("cannot bring the replicas in line with the catalog; retrying", "version", state.Version,
+				"error", err)
 			retry = time.After(reconcileRetryDelay)
 		} else if !r.saveDeadline.IsZero() {
 			retry = time.After(time.Until(r.saveDeadline))
@@ -97,7 +99,8 @@ func (r *reconciler) saveCatalog(state *catalog.State) error {
 	if r.saved != nil && r.saved.Position() == state.Position() && r.saveDeadline.IsZero() {
 		return nil
 	}
-	startTime, self := time.Now(), r.Identity.NodeID
+	startTime := time.Now()
+	self := r.Identity.NodeID
 	if r.saveDeadline.IsZero() {
 		r.saveDeadline = startTime.Add(maxSaveDelay)
 	}
@@ -162,7 +165,8 @@ func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]i
 	var specs []node.ReplicaSpec
 	for _, log := range r.saved.LogsOn(r.Identity.NodeID) {
 		replica := log.ReplicaOn(r.Identity.NodeID)
-		if r.started[log.ID] == log || newest.IsLogDeleted(log.ID) || hosted[log.ID].Generation() > replica.Generation() {
+		if r.started[log.ID] == log || newest.IsLogDeleted(log.ID) ||
+			hosted[log.ID].Generation() > replica.Generation() {
 			continue
 		}
 		if r.archiveErrors[log.ID] != nil {
@@ -172,7 +176,9 @@ func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]i
 		if isOutdated && (log.ID != ids.CatalogLog || hosted[log.ID] != replica) {
 			continue
 		}
-		spec := node.ReplicaSpec{Log: log.ID, Replica: replica, Settings: log.Settings, IsNew: r.IsNewReplica(log.ID, replica)}
+		spec := node.ReplicaSpec{
+			Log: log.ID, Replica: replica, Settings: log.Settings, IsNew: r.IsNewReplica(log.ID, replica),
+		}
 		spec.RecoveryPoints = log.ListRecoveryPoints()
 		if slices.Contains(log.InitialVoters, replica) {
 			spec.InitialVoters = log.InitialVoters

@@ -9,8 +9,8 @@ const (
 	initialSampleCount = 3
 	// capacityDecayTime is the time constant with which an overloaded node forgets its highest commit rate.
 	capacityDecayTime = time.Second
-	// Outside an overload, the base delay rises by 1/driftDivisor of the time that passes: more slowly than the queue at
-	// the onset of any overload above 3%.
+	// Outside an overload, the base delay rises by 1/driftDivisor of the time that passes: more slowly than the queue
+	// at the onset of any overload above 3%.
 	driftDivisor = 32
 )
 

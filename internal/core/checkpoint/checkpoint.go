@@ -59,7 +59,8 @@ func Decode(data []byte) (Checkpoint, error) {
 		return Checkpoint{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	order := binary.LittleEndian
-	sequencerBytes, storeBytes := uint64(order.Uint32(data[17:])), uint64(order.Uint32(data[21:]))
+	sequencerBytes := uint64(order.Uint32(data[17:]))
+	storeBytes := uint64(order.Uint32(data[21:]))
 	if sequencerBytes+storeBytes != uint64(len(rest)) {
 		return Checkpoint{}, fmt.Errorf("%w: sequencerBytes=%d plus storeBytes=%d is not the remaining %d bytes",
 			ErrMalformed, sequencerBytes, storeBytes, len(rest))

@@ -152,7 +152,8 @@ func (a *Account) FollowerCredit(isDiskFull bool, reserve Reserve) raft.LogSize 
 		a.guarantee = a.guarantee.Max(credit.Min(maxGuarantee))
 		credit = credit.Max(a.guarantee.Min(a.getFree(a.pool.sharedReserveLimit)))
 	}
-	if reserve == SlotReserve && !a.hasSlot && !(raft.LogSize{Bytes: a.pool.limits.MaxEntryBytes, Entries: 1}).Fits(credit) {
+	if reserve == SlotReserve && !a.hasSlot &&
+		!(raft.LogSize{Bytes: a.pool.limits.MaxEntryBytes, Entries: 1}).Fits(credit) {
 		a.hasSlot = a.pool.tryAcquireSlot()
 	}
 	if reserve != NoReserve && a.hasSlot {

@@ -14,7 +14,8 @@ import (
 
 func createTestPool() *Pool {
 	limits := NewLimits(budget.DefaultMemoryBytes)
-	limits.ReplicaBacklog, limits.NodeBacklog = raft.LogSize{Bytes: 4 << 20, Entries: 4000}, raft.LogSize{Bytes: 64 << 20, Entries: 64_000}
+	limits.ReplicaBacklog = raft.LogSize{Bytes: 4 << 20, Entries: 4000}
+	limits.NodeBacklog = raft.LogSize{Bytes: 64 << 20, Entries: 64_000}
 	return NewPool(limits)
 }
 
@@ -54,7 +55,8 @@ func TestLargestBacklogsLoseCreditFirst(t *testing.T) {
 	fillAccounts(accounts, (*Account).LeaderCredit)
 	quiet := pool.NewAccount(false)
 	require.Greater(t, quiet.LeaderCredit().Bytes, int64(256<<10))
-	require.Greater(t, accounts[0].FollowerCredit(false, NoReserve).Bytes, int64(256<<10), "a leader must refuse before its followers")
+	require.Greater(t, accounts[0].FollowerCredit(false, NoReserve).Bytes, int64(256<<10),
+		"a leader must refuse before its followers")
 	require.Equal(t, time.Second, pool.CheckpointInterval())
 }
 
@@ -97,7 +99,8 @@ func TestSharedReserveExistsWhenOneReplicaCouldFillTheNode(t *testing.T) {
 
 func TestFullDiskLeavesOnlyExemptAccountsAndTheReserve(t *testing.T) {
 	pool := createTestPool()
-	ordinary, exempt := pool.NewAccount(false), pool.NewAccount(true)
+	ordinary := pool.NewAccount(false)
+	exempt := pool.NewAccount(true)
 	require.False(t, ordinary.FollowerCredit(true, NoReserve).IsPositive())
 	require.True(t, ordinary.FollowerCredit(true, SlotReserve).IsPositive())
 	require.True(t, exempt.FollowerCredit(true, NoReserve).IsPositive())

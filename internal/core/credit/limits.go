@@ -39,8 +39,10 @@ func NewLimits(memoryBytes int64) Limits {
 	// index, and their arrays are on average two thirds full.
 	const bytesPerBacklogEntry = 192
 	return Limits{
-		ReplicaBacklog:     raft.LogSize{Bytes: 64 << 20, Entries: 100_000},
-		NodeBacklog:        raft.LogSize{Bytes: 2 << 30, Entries: budget.Backlog.ComputeBytes(memoryBytes) / bytesPerBacklogEntry},
+		ReplicaBacklog: raft.LogSize{Bytes: 64 << 20, Entries: 100_000},
+		NodeBacklog: raft.LogSize{
+			Bytes: 2 << 30, Entries: budget.Backlog.ComputeBytes(memoryBytes) / bytesPerBacklogEntry,
+		},
 		UndurableBytes:     budget.Undurable.ComputeBytes(memoryBytes),
 		UncommittedBytes:   budget.Uncommitted.ComputeBytes(memoryBytes),
 		EntryCacheBytes:    budget.EntryCache.ComputeBytes(memoryBytes),

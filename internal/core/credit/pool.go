@@ -83,7 +83,8 @@ type Pool struct {
 
 // NewPool returns the pool of a node with the given limits.
 func NewPool(limits Limits) *Pool {
-	node, replica := limits.NodeBacklog, limits.ReplicaBacklog
+	node := limits.NodeBacklog
+	replica := limits.ReplicaBacklog
 	reserve := node.Divide(8).Max(replica.Add(replica)).Min(node.Divide(2))
 	// The slots never take the whole reserve, because a follower with unapplied entries may use only the shared
 	// part. A suffix still fits in a slot: a leader's backlog is at most half of ordinaryLimit.

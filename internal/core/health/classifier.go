@@ -69,14 +69,16 @@ type Classifier struct {
 	Node ids.NodeID
 
 	references [len(criteria)]float64
-	// responseTime is that of the median peer. It falls gradually, because a common delay ends for one peer after another.
+	// responseTime is that of the median peer. It falls gradually, because a common delay ends for one peer after
+	// another.
 	responseTime time.Duration
 	// evidence is from 0 to recoveryDuration. cause is set when it reaches the upper bound, and cleared at the lower.
 	evidence time.Duration
 	cause    Cause
 }
 
-// Classify returns the reports of the local node and of peers, with their verdicts. elapsed is the time since the last call.
+// Classify returns the reports of the local node and of peers, with their verdicts. elapsed is the time since the last
+// call.
 func (c *Classifier) Classify(elapsed time.Duration, local Report, peers []Observation) Table {
 	var roundTrips, lastingRoundTrips, responseTimes []time.Duration
 	for i := range peers {
@@ -147,7 +149,8 @@ func (c *Classifier) updateReferences(elapsed time.Duration, peers []Observation
 // findCause returns the first criterion by which report is slow at this instant, or CauseNone.
 func (c *Classifier) findCause(report *Report) Cause {
 	for index, criterion := range criteria {
-		value, reference := criterion.getValue(report), c.references[index]
+		value := criterion.getValue(report)
+		reference := c.references[index]
 		if value > max(criterion.ratio*reference, reference+criterion.margin) {
 			return criterion.cause
 		}

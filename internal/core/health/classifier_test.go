@@ -35,7 +35,8 @@ func TestNodeIsDegradedOnlyWhileSlowerThanItsPeers(t *testing.T) {
 		table := classifyFor(&Classifier{Node: 1}, time.Minute, slow, observePeers(slow, slow.RoundTrip))
 		require.Equal(t, Healthy, table[1].State, "all nodes report %+v", slow)
 
-		c, peers := &Classifier{Node: 1}, observePeers(fast, slow.RoundTrip)
+		c := &Classifier{Node: 1}
+		peers := observePeers(fast, slow.RoundTrip)
 		require.Equal(t, Healthy, classifyFor(c, onsetDuration-stepDuration, slow, peers)[1].State)
 		table = classifyFor(c, stepDuration, slow, peers)
 		require.Equal(t, Degraded, table[1].State)
@@ -48,7 +49,9 @@ func TestNodeIsDegradedOnlyWhileSlowerThanItsPeers(t *testing.T) {
 }
 
 func TestJitterDegradesANodeOnlyIfItIsLarge(t *testing.T) {
-	for roundTrip, expected := range map[time.Duration]State{30 * time.Millisecond: Healthy, 90 * time.Millisecond: Degraded} {
+	for roundTrip, expected := range map[time.Duration]State{
+		30 * time.Millisecond: Healthy, 90 * time.Millisecond: Degraded,
+	} {
 		peers := observePeers(Report{RoundTrip: 3 * time.Millisecond}, 3*time.Millisecond)
 		for i := range peers {
 			peers[i].RoundTrip = roundTrip

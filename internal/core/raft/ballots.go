@@ -124,7 +124,7 @@ func (r *Raft) hasLost() bool {
 		return false
 	}
 	return r.isRollbackPossible || !r.configuration().HasQuorum(func(id ids.ReplicaID) bool {
-		return e.hasBallotWithout(id, FlagReject|FlagUnanimousOnly) || e.findBallot(id) == nil && r.isResponsive(id)
+		return e.hasBallotWithout(id, FlagReject|FlagUnanimousOnly) || (e.findBallot(id) == nil && r.isResponsive(id))
 	})
 }
 

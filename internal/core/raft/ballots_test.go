@@ -82,7 +82,8 @@ func TestLongerLogOfAnEarlierTermIsNotMoreUpToDate(t *testing.T) {
 
 func TestRolledBackReplicaDoesNotConfirmADeposedLeader(t *testing.T) {
 	c := newTestCluster(t, 3, Options{})
-	deposed, restored := c.replicas[1], c.replicas[2]
+	deposed := c.replicas[1]
+	restored := c.replicas[2]
 	backup := restored.durable
 	c.connect(2, 3)
 	require.True(t, c.campaign(3).HasCommittedInTerm())
@@ -121,7 +122,8 @@ func TestWriteThatIsTornEverywhereNeedsEveryVoterOnce(t *testing.T) {
 
 func TestLeaderResendsWhatAFollowerAcknowledgedAndLost(t *testing.T) {
 	c := newTestCluster(t, 5, Options{})
-	leader, follower := c.replicas[1], c.replicas[2]
+	leader := c.replicas[1]
+	follower := c.replicas[2]
 	c.connect(1, 2)
 	index := leader.propose(3)
 	follower.loseLastWrite(1)

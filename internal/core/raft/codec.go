@@ -64,10 +64,13 @@ func DecodeMessages(data []byte, messages []Message) ([]Message, error) {
 		messages = append(messages, Message{Entries: spare})
 		m := &messages[len(messages)-1]
 		var err error
-		if data, err = DecodeMessage(data, m); err != nil {
+		data, err = DecodeMessage(data, m)
+		if err != nil {
 			return nil, err
 		}
-		if spare, m.Entries = m.Entries[len(m.Entries):], slices.Clip(m.Entries); len(m.Entries) == 0 {
+		spare = m.Entries[len(m.Entries):]
+		m.Entries = slices.Clip(m.Entries)
+		if len(m.Entries) == 0 {
 			m.Entries = nil
 		}
 	}
@@ -94,7 +97,10 @@ func DecodeMessage(data []byte, m *Message) (rest []byte, err error) {
 	case m.Type == MessageAppendResponse:
 		m.HintIndex, m.HintTerm = d.readUvarint(), d.readUvarint()
 		m.Credit = LogSize{int64(d.readUvarint()), int64(d.readUvarint())}
-		m.Status = LocalStatus{Applied: d.readUvarint(), Checkpointed: d.readUvarint(), ImportedByte: d.readUvarint(), Health: d.readByte()}
+		m.Status = LocalStatus{
+			Applied: d.readUvarint(), Checkpointed: d.readUvarint(), ImportedByte: d.readUvarint(),
+			Health: d.readByte(),
+		}
 	}
 	if d.truncated {
 		return nil, fmt.Errorf("%w: %v message is truncated at %d bytes", ErrMalformed, m.Type, len(data))
@@ -141,7 +147,8 @@ func (d *decoder) readEntries(m *Message) error {
 
 func (d *decoder) readBytes(length uint64) []byte {
 	if length > uint64(len(d.data)) {
-		d.data, d.truncated = nil, true
+		d.data = nil
+		d.truncated = true
 		return nil
 	}
 	if length == 0 {
@@ -174,7 +181,8 @@ func (d *decoder) readUvarint() uint64 {
 	}
 	value, length := binary.Uvarint(d.data)
 	if length <= 0 {
-		d.data, d.truncated = nil, true
+		d.data = nil
+		d.truncated = true
 		return 0
 	}
 	d.data = d.data[length:]

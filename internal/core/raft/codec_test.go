@@ -7,7 +7,9 @@ import (
 )
 
 func listSampleMessages() []Message {
-	configuration := AppendConfiguration(nil, Configuration{Voters: toIDs(1, 2), OutgoingVoters: toIDs(1, 3), Learners: toIDs(3)})
+	configuration := AppendConfiguration(nil, Configuration{
+		Voters: toIDs(1, 2), OutgoingVoters: toIDs(1, 3), Learners: toIDs(3),
+	})
 	return []Message{
 		{Type: MessageAppend, Flags: FlagUseReserve, Log: 2, From: toID(1), To: toID(2), Term: 4, Index: 1, LogTerm: 1, Commit: 2, Sequence: 5,
 			RecoveryIndex: 9, Entries: []Entry{
@@ -16,7 +18,9 @@ func listSampleMessages() []Message {
 				{Index: 4, Term: 4, Kind: EntryConfig, Size: uint32(len(configuration)), Data: configuration},
 			}},
 		{Type: MessageAppendResponse, Flags: FlagReject, Log: 2, From: toID(2), To: toID(1), Term: 1, Index: 7, LogTerm: 1, HintIndex: 8,
-			HintTerm: 1, Credit: LogSize{1 << 26, 1000}, Status: LocalStatus{Applied: 6, Checkpointed: 5, ImportedByte: 1 << 35, Health: 2}},
+			HintTerm: 1, Credit: LogSize{1 << 26, 1000}, Status: LocalStatus{
+				Applied: 6, Checkpointed: 5, ImportedByte: 1 << 35, Health: 2,
+			}},
 		{Type: MessagePreVote, Log: 2, From: toID(2), To: toID(1), Term: 1 << 40, Sequence: 1<<64 - 1},
 	}
 }
@@ -62,7 +66,8 @@ func TestDecodedMessagesKeepTheirOwnEntries(t *testing.T) {
 			if len(message.Entries) > 0 {
 				message.Entries[0].Data[0] = byte(round)
 			}
-			data, expected = AppendMessage(data, &message), append(expected, message)
+			data = AppendMessage(data, &message)
+			expected = append(expected, message)
 		}
 	}
 	actual, err := DecodeMessages(data, nil)

@@ -130,7 +130,8 @@ func AppendConfiguration(buffer []byte, c Configuration) []byte {
 func DecodeConfiguration(data []byte) (c Configuration, rest []byte, err error) {
 	d := decoder{data: data}
 	if version := d.readByte(); version != configurationVersion {
-		return c, nil, fmt.Errorf("%w: configuration version=%d, expected %d", ErrMalformed, version, configurationVersion)
+		return c, nil, fmt.Errorf("%w: configuration version=%d, expected %d",
+			ErrMalformed, version, configurationVersion)
 	}
 	for _, list := range [...]*[]ids.ReplicaID{&c.Voters, &c.OutgoingVoters, &c.Learners} {
 		count := d.readByte()

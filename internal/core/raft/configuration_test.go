@@ -83,8 +83,12 @@ func TestTransitionMatchesEtcd(t *testing.T) {
 		// adopt compares c with etcd's result. etcd lists a demoted voter under LearnersNext while joint.
 		adopt := func(reference tracker.Config, progress tracker.ProgressMap, err error) {
 			require.NoError(t, err)
-			changer.Tracker.Config, changer.Tracker.Progress = reference, progress
-			expected := Configuration{toList(reference.Voters[0]), toList(reference.Voters[1]), toList(reference.Learners, reference.LearnersNext)}
+			changer.Tracker.Config = reference
+			changer.Tracker.Progress = progress
+			expected := Configuration{
+				toList(reference.Voters[0]), toList(reference.Voters[1]),
+				toList(reference.Learners, reference.LearnersNext),
+			}
 			require.True(t, c.Equal(expected), "actual=%v expected=%v", c, expected)
 			require.Len(t, c.Members(), len(progress))
 			decoded, _, err := DecodeConfiguration(AppendConfiguration(nil, c))
@@ -107,7 +111,8 @@ func TestTransitionMatchesEtcd(t *testing.T) {
 				require.Error(t, referenceErr)
 				continue
 			}
-			if c = next; !c.IsJoint() {
+			c = next
+			if !c.IsJoint() {
 				adopt(changer.Simple(changes...))
 				continue
 			}
@@ -122,7 +127,9 @@ func TestTransitionMatchesEtcd(t *testing.T) {
 
 func TestTransitionRefusesInvalidMembers(t *testing.T) {
 	c := Configuration{Voters: toIDs(1)}
-	for _, invalid := range []Configuration{{}, {Voters: toIDs(1, 1)}, {Voters: toIDs(1), Learners: toIDs(1)}, {Voters: []ids.ReplicaID{0}}} {
+	for _, invalid := range []Configuration{
+		{}, {Voters: toIDs(1, 1)}, {Voters: toIDs(1), Learners: toIDs(1)}, {Voters: []ids.ReplicaID{0}},
+	} {
 		_, err := c.Transition(invalid.Voters, invalid.Learners)
 		require.ErrorIs(t, err, ErrInvalidConfiguration, "%v", invalid)
 	}

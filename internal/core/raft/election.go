@@ -10,7 +10,8 @@ import (
 const (
 	// fastPreVoteCount is the number of consecutive pre-votes after which they are sent less often.
 	fastPreVoteCount = 30
-	// yieldedPreVoteCount is the number of pre-votes after which a replica no longer yields to a rival, which may be unable to win.
+	// yieldedPreVoteCount is the number of pre-votes after which a replica no longer yields to a rival, which may be
+	// unable to win.
 	yieldedPreVoteCount = 4
 	// maxElectionBackoff limits the doubling of the election timeout, which lets slow disks elect a leader.
 	maxElectionBackoff = 4
@@ -44,7 +45,7 @@ func (r *Raft) isAvailable(id ids.ReplicaID) bool {
 }
 
 func (r *Raft) isResponsive(id ids.ReplicaID) bool {
-	return id == r.id || r.isAvailable(id) && !r.host.HasFailed(id.Node())
+	return id == r.id || (r.isAvailable(id) && !r.host.HasFailed(id.Node()))
 }
 
 // hasUsableLeader is false without a leader, and if the leader has failed and a quorum of responsive voters can replace
@@ -58,7 +59,7 @@ func (r *Raft) hasUsableLeader() bool {
 func (r *Raft) canCampaign() bool {
 	newest := r.log.newest
 	isVoter := newest.configuration.IsVoter(r.id) ||
-		newest.index > r.commit && r.ConfigurationAt(newest.index-1).IsVoter(r.id)
+		(newest.index > r.commit && r.ConfigurationAt(newest.index-1).IsVoter(r.id))
 	return isVoter && !r.isDiverged && newest.configuration.HasQuorum(r.isAvailable)
 }
 
@@ -103,10 +104,14 @@ func (r *Raft) flushElection() {
 	switch {
 	case r.role == RoleCandidate:
 	case r.hasUsableLeader():
-		r.role, e.deadline, e.preVoteCount, e.electionCount = RoleFollower, never, 0, 0
+		r.role = RoleFollower
+		e.deadline = never
+		e.preVoteCount = 0
+		e.electionCount = 0
 		e.abstainers = nil
 	case !r.canCampaign():
-		r.role, e.deadline = RoleFollower, never
+		r.role = RoleFollower
+		e.deadline = never
 	case e.deadline == never:
 		e.deadline = r.now + r.computeCampaignDelay()
 	}
@@ -132,7 +137,8 @@ func (r *Raft) tickElection() {
 	if r.hasUsableLeader() || !r.canCampaign() || !r.writes.isStateDurable() {
 		return
 	}
-	if e.preVoteCount++; e.preVoteCount > fastPreVoteCount {
+	e.preVoteCount++
+	if e.preVoteCount > fastPreVoteCount {
 		e.deadline = r.now + r.randomize(r.options.ElectionTimeout)
 	}
 	// Grants of earlier rounds stay valid, so that a round trip may exceed CampaignInterval.
@@ -149,9 +155,11 @@ func (r *Raft) tickElection() {
 
 func (r *Raft) becomeCandidate() {
 	r.becomeFollower(r.term + 1)
-	r.role, r.vote = RoleCandidate, r.id
+	r.role = RoleCandidate
+	r.vote = r.id
 	e := &r.election
-	e.deadline, e.expiry = never, never
+	e.deadline = never
+	e.expiry = never
 	r.resetBallots()
 }
 
@@ -178,7 +186,7 @@ func (r *Raft) flushCandidate() {
 func (r *Raft) requestBallots(messageType MessageType, term uint64, flags Flags) {
 	c := r.configuration()
 	for _, id := range r.listElectors() {
-		if id == r.id || messageType == MessageVote && r.election.findBallot(id) != nil {
+		if id == r.id || (messageType == MessageVote && r.election.findBallot(id) != nil) {
 			continue
 		}
 		m := r.newMessage(messageType, id)
@@ -190,7 +198,9 @@ func (r *Raft) requestBallots(messageType MessageType, term uint64, flags Flags)
 
 func (r *Raft) sendBallot(messageType MessageType, to ids.ReplicaID, flags Flags, term, nonce uint64) {
 	m := r.newMessage(messageType, to)
-	m.Term, m.Sequence, m.Flags = term, nonce, flags
+	m.Term = term
+	m.Sequence = nonce
+	m.Flags = flags
 	// A learner cannot campaign, so a candidate whose log promotes it must not wait for its longer log to win.
 	if c := r.configuration(); c.IsVoter(r.id) || !slices.Contains(c.Learners, r.id) {
 		m.Index = r.log.last
@@ -209,7 +219,7 @@ func (r *Raft) handlePreVote(m *Message) {
 		p.probeDue = true
 	}
 	isElectionRunning := r.role == RoleCandidate || r.election.isVotePending ||
-		r.now < r.election.graceUntil && m.From != r.vote && r.following.leader == 0 && !r.following.retired
+		(r.now < r.election.graceUntil && m.From != r.vote && r.following.leader == 0 && !r.following.retired)
 	isOpen := m.Term > r.term && !r.hasUsableLeader() && !isElectionRunning
 	// While a failed leader's entries still arrive, each follower's request can be outdated when the other receives it.
 	// The new term stops those entries, and the vote then compares logs that no longer grow.
@@ -229,7 +239,7 @@ func (r *Raft) handlePreVote(m *Message) {
 // requests have crossed, the one with the lower ID continues.
 func (r *Raft) yieldTo(rival ids.ReplicaID) {
 	e := &r.election
-	if e.preVoteCount >= yieldedPreVoteCount || r.role == RolePreCandidate && r.id < rival {
+	if e.preVoteCount >= yieldedPreVoteCount || (r.role == RolePreCandidate && r.id < rival) {
 		return
 	}
 	r.role = RoleFollower
@@ -266,27 +276,31 @@ func (r *Raft) handlePreVoteResponse(m *Message) {
 // handleVote applies no leader stickiness: the candidate has passed a pre-vote or received a transfer.
 func (r *Raft) handleVote(m *Message) {
 	// A unanimous election proves nothing if the other votes are older than the restore of a disk. A first
-	// request goes to all voters at once and reaches no later process, but a frozen candidate can repeat it at any time.
-	isFree := r.vote == m.From || r.vote == 0 && (!r.isRollbackPossible || !m.Flags.Has(FlagRepeated))
+	// request goes to all voters at once and reaches no later process, but a frozen candidate can repeat it at any
+	// time.
+	isFree := r.vote == m.From || (r.vote == 0 && (!r.isRollbackPossible || !m.Flags.Has(FlagRepeated)))
 	if m.Term < r.term || !isFree || !r.isUpToDate(m) {
 		r.sendBallot(MessageVoteResponse, m.From, FlagReject, r.term, 0)
 		return
 	}
 	if r.vote == 0 {
-		r.vote, r.writes.hardStateDirty = m.From, true
+		r.vote = m.From
+		r.writes.hardStateDirty = true
 		r.election.grantedTerm = r.term
 	}
 	// A candidate that only needs to know that this log is not ahead must not wait for a slow disk.
 	if r.election.isVotePending {
 		r.sendBallot(MessagePreVoteResponse, m.From, FlagRepeated, r.term, m.Sequence)
 	}
-	r.role, r.election.isVotePending = RoleFollower, true
+	r.role = RoleFollower
+	r.election.isVotePending = true
 	r.election.voteFlags = r.computeBallotFlags(m.position())
 }
 
 func (r *Raft) handleVoteResponse(m *Message) {
 	e := &r.election
-	if m.Term != r.term || r.role != RoleCandidate && r.role != RoleLeader || !slices.Contains(r.listElectors(), m.From) {
+	if m.Term != r.term || (r.role != RoleCandidate && r.role != RoleLeader) ||
+		!slices.Contains(r.listElectors(), m.From) {
 		return
 	}
 	r.recordBallot(m)

@@ -114,7 +114,8 @@ func TestCandidateGivesUpWhenOnlySuspectVotesRemain(t *testing.T) {
 func TestFrozenCandidateGetsNoVoteFromDiskRestoredMeanwhile(t *testing.T) {
 	c := newTestCluster(t, 5, Options{})
 	backup := c.replicas[2].durable
-	backup.Entries, backup.IsRollbackPossible = slices.Clone(backup.Entries), true
+	backup.Entries = slices.Clone(backup.Entries)
+	backup.IsRollbackPossible = true
 	c.connect(1, 3, 4, 5)
 	c.replicas[3].durable.IsRollbackPossible = true
 	c.replicas[3].restart()
@@ -136,7 +137,8 @@ func TestElectionConvergesBehindLongQueues(t *testing.T) {
 	const queueDelay = 3 * time.Second
 	c := newTestCluster(t, 3, Options{})
 	c.queueDelay = queueDelay
-	arrivals, sentCount := map[time.Duration][]Message{}, 0
+	arrivals := map[time.Duration][]Message{}
+	sentCount := 0
 	c.filter = func(m *Message) bool {
 		if m.To != toID(1) && m.From != toID(1) {
 			arrivals[c.now+queueDelay/2] = append(arrivals[c.now+queueDelay/2], *m)

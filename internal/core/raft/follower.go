@@ -55,7 +55,8 @@ func (r *Raft) ReportStatus() { r.following.isResponsePending = true }
 // VerifyLeader makes a follower check that its leader still leads, at most once per ProbeInterval. A live
 // node is no proof of that, so call it whenever a client is redirected.
 func (r *Raft) VerifyLeader(now time.Duration) {
-	if r.now = now; now >= r.following.nextVerification {
+	r.now = now
+	if now >= r.following.nextVerification {
 		r.startLeaderQuery()
 	}
 }
@@ -69,7 +70,8 @@ func (r *Raft) startLeaderQuery() {
 		f.queryExpiry = r.now + r.options.ResponseTimeout
 	}
 	// A query that waits for the queue delay keeps its deadline, or repeated calls would postpone it forever.
-	f.queryDeadline, f.nextVerification = min(f.queryDeadline, r.now), r.now+r.options.ProbeInterval
+	f.queryDeadline = min(f.queryDeadline, r.now)
+	f.nextVerification = r.now + r.options.ProbeInterval
 }
 
 func (r *Raft) tickLeaderQuery() {
@@ -80,9 +82,11 @@ func (r *Raft) tickLeaderQuery() {
 	switch queueDelay := r.computeQueueDelay(f.leader); {
 	case !r.isExpired(f.queryDeadline, queueDelay, &f.extendedDeadline):
 	case r.now-2*queueDelay >= f.queryExpiry && f.isQuerySent:
-		f.leader, f.queryDeadline = 0, never
+		f.leader = 0
+		f.queryDeadline = never
 	default:
-		f.queryDeadline, f.isQuerySent = r.now+r.options.ProbeInterval, true
+		f.queryDeadline = r.now + r.options.ProbeInterval
+		f.isQuerySent = true
 		r.host.Send(r.newMessage(MessageLeaderQuery, f.leader))
 	}
 }
@@ -94,13 +98,15 @@ func (r *Raft) handleLeaderMessage(m *Message) {
 		f.unanimous = true
 	}
 	// A rollback may have erased a higher term, so a response could confirm a deposed leader.
-	if r.isRollbackPossible && !f.unanimous || f.retired {
+	if (r.isRollbackPossible && !f.unanimous) || f.retired {
 		return
 	}
 	if r.role == RoleCandidate {
 		r.role = RoleFollower
 	}
-	f.leader, f.queryDeadline, f.isQuerySent = m.From, never, false
+	f.leader = m.From
+	f.queryDeadline = never
+	f.isQuerySent = false
 	f.leaderCommit = max(f.leaderCommit, m.Commit)
 	if m.Type == MessageAppend {
 		r.handleAppend(m)
@@ -128,13 +134,18 @@ func (r *Raft) handleAppend(m *Message) {
 	if m.RecoveryIndex > 0 {
 		r.recovery = SnapshotRequest{m.RecoveryIndex, m.Flags.Has(FlagUrgent)}
 	}
-	index, term, entries := m.Index, m.LogTerm, m.Entries
+	index := m.Index
+	term := m.LogTerm
+	entries := m.Entries
 	for len(entries) > 0 && index < r.log.base {
-		index, term, entries = entries[0].Index, entries[0].Term, entries[1:]
+		index = entries[0].Index
+		term = entries[0].Term
+		entries = entries[1:]
 	}
 	if index < r.log.base {
 		// The response reports the commit index, from which the leader continues.
-		f.epoch, f.isResponsePending = m.Sequence, true
+		f.epoch = m.Sequence
+		f.isResponsePending = true
 		r.checkLeaderEntry(m, Position{Term: term, Index: index})
 		return
 	}
@@ -147,7 +158,8 @@ func (r *Raft) handleAppend(m *Message) {
 		return
 	}
 	for len(entries) > 0 && r.log.contains(entries[0].Index, entries[0].Term) {
-		index, entries = entries[0].Index, entries[1:]
+		index = entries[0].Index
+		entries = entries[1:]
 	}
 	// No correct leader contradicts what it has sent before, and verified must stay within the log.
 	if len(entries) > 0 && index < max(r.commit, f.verified) {
@@ -161,9 +173,11 @@ func (r *Raft) handleAppend(m *Message) {
 		for i := range entries[:count] {
 			r.log.append(entries[i])
 		}
-		index, r.recovery = r.log.last, SnapshotRequest{}
+		index = r.log.last
+		r.recovery = SnapshotRequest{}
 	}
-	f.verified, f.epoch = max(f.verified, index), m.Sequence
+	f.verified = max(f.verified, index)
+	f.epoch = m.Sequence
 	if count < len(entries) {
 		r.rejectAppend(m, index)
 	}
@@ -187,7 +201,8 @@ func (r *Raft) countAcceptable(index uint64, entries []Entry) int {
 		if entries[i].Kind != EntryClient {
 			continue
 		}
-		if credit = credit.Subtract(LogSize{int64(entries[i].Size), 1}); !credit.Covers(LogSize{}) {
+		credit = credit.Subtract(LogSize{int64(entries[i].Size), 1})
+		if !credit.Covers(LogSize{}) {
 			return i
 		}
 	}
@@ -209,7 +224,8 @@ func (r *Raft) flushFollower() {
 	}
 	// A removed leader may be deleted before it hands over, which its live node would never reveal.
 	if c := r.configuration(); f.queryDeadline == never && !c.IsVoter(f.leader) && c.IsVoter(r.id) && r.Leader() != 0 {
-		f.queryDeadline, f.queryExpiry = r.now+r.options.ProbeInterval, r.now+r.options.ResponseTimeout
+		f.queryDeadline = r.now + r.options.ProbeInterval
+		f.queryExpiry = r.now + r.options.ResponseTimeout
 	}
 	index := min(max(f.verified, r.commit), r.writes.durable)
 	hasNews := index > f.acknowledged || f.isResponsePending || f.rejection.pending
@@ -221,13 +237,19 @@ func (r *Raft) flushFollower() {
 		r.isRollbackPossible = false
 		r.isRestarted = r.isRestarted && index < f.leaderCommit
 	}
-	credit, status := r.computeCredit(index), r.host.LocalStatus()
+	credit := r.computeCredit(index)
+	status := r.host.LocalStatus()
 	m := r.newMessage(MessageAppendResponse, f.leader)
 	m.Index, m.LogTerm, m.Sequence, m.Credit, m.Status = index, r.log.termAt(index), f.epoch, credit, status
 	m.Flags = flagIf(f.isOutsideCommitQuorum, FlagDeferrable)
 	if f.rejection.pending {
-		m.Flags, m.Sequence, m.HintIndex, m.HintTerm = FlagReject, f.rejection.epoch, f.rejection.hintIndex, f.rejection.hintTerm
+		m.Flags = FlagReject
+		m.Sequence = f.rejection.epoch
+		m.HintIndex = f.rejection.hintIndex
+		m.HintTerm = f.rejection.hintTerm
 	}
-	f.acknowledged, f.isResponsePending, f.rejection = index, false, rejection{}
+	f.acknowledged = index
+	f.isResponsePending = false
+	f.rejection = rejection{}
 	r.host.Send(m)
 }

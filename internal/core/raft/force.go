@@ -34,7 +34,8 @@ func IsSameTermGeneration(a, b uint64) bool { return a>>generationShift == b>>ge
 // IsForeignTerm reports whether a message or snapshot of term must be dropped. Even a response to an earlier
 // generation would reveal the forced term, and the former group would elect a leader above it.
 func (r *Raft) IsForeignTerm(term uint64) bool {
-	local, remote := r.term>>generationShift, term>>generationShift
+	local := r.term >> generationShift
+	remote := term >> generationShift
 	return remote < local || remote > local+maxGenerationGap
 }
 
@@ -48,7 +49,8 @@ func (r *Raft) ForceSoleVoter(now time.Duration) {
 		return
 	}
 	r.becomeFollower((r.term>>generationShift + 1) << generationShift)
-	r.isRollbackPossible, r.recovery = false, SnapshotRequest{}
+	r.isRollbackPossible = false
+	r.recovery = SnapshotRequest{}
 	r.isDiverged = false
 	r.divergence = nil
 	r.appendEntry(EntryConfig, AppendConfiguration(nil, forced))

@@ -161,7 +161,8 @@ func (c *testCluster) requireIdle() {
 
 func (r *testReplica) restart() {
 	var err error
-	r.pending, r.isStalled = nil, false
+	r.pending = nil
+	r.isStalled = false
 	r.durable.Seed++
 	r.Raft, err = New(r.cluster.now, r.durable, r)
 	require.NoError(r.cluster.t, err)

@@ -31,10 +31,13 @@ type readState struct {
 }
 
 func (r *Raft) becomeLeader() {
-	r.role, r.isRollbackPossible, r.recovery = RoleLeader, false, SnapshotRequest{}
+	r.role = RoleLeader
+	r.isRollbackPossible = false
+	r.recovery = SnapshotRequest{}
 	r.isRestarted = false
 	r.election.abstainers = nil
-	r.election.preVoteCount, r.election.electionCount = 0, 0
+	r.election.preVoteCount = 0
+	r.election.electionCount = 0
 	r.leading = leadingState{
 		firstIndex: r.log.last + 1, unanimous: r.isUnanimous(), retryDeadline: never, transferDeadline: never,
 	}
@@ -153,7 +156,8 @@ func (r *Raft) TransferLeadership(now time.Duration, target ids.ReplicaID) error
 	if p == nil || !p.isReplicating() || !r.configuration().LeaveJoint().IsVoter(target) {
 		return fmt.Errorf("%w: target=%v", ErrInvalidTransferee, target)
 	}
-	r.leading.transferee, r.leading.timeoutNowSent = target, false
+	r.leading.transferee = target
+	r.leading.timeoutNowSent = false
 	p.probeDue = p.probeDue || p.match < r.log.last
 	r.leading.transferDeadline = now + r.options.TransferTimeout
 	return nil
@@ -204,7 +208,7 @@ func (r *Raft) flushLeader() {
 		r.appendConfiguration(r.configuration().LeaveJoint())
 	}
 	isRemoved := r.canChangeConfiguration() && !r.configuration().IsVoter(r.id)
-	if !r.hasQuorumWith((*progress).isReachable) || isRemoved && !r.continueHandover() {
+	if !r.hasQuorumWith((*progress).isReachable) || (isRemoved && !r.continueHandover()) {
 		r.stepDown()
 		return
 	}
@@ -213,7 +217,8 @@ func (r *Raft) flushLeader() {
 		r.flushReplication(&r.leading.followers[i])
 	}
 	// Waiting for the commit lets the leader acknowledge all its proposals before it is deposed.
-	if p := r.findFollower(r.leading.transferee); p != nil && !r.leading.timeoutNowSent && min(p.match, r.commit) == r.log.last {
+	if p := r.findFollower(r.leading.transferee); p != nil && !r.leading.timeoutNowSent &&
+		min(p.match, r.commit) == r.log.last {
 		r.leading.timeoutNowSent = true
 		r.host.Send(r.newMessage(MessageTimeoutNow, p.id))
 	}
@@ -281,7 +286,8 @@ func (r *Raft) owesReadResponse(p *progress) bool {
 func (r *Raft) tickLeader() {
 	l := &r.leading
 	if r.now >= l.transferDeadline {
-		l.transferee, l.transferDeadline = 0, never
+		l.transferee = 0
+		l.transferDeadline = never
 	}
 	if r.now >= l.retryDeadline {
 		l.retryDeadline = never
@@ -291,7 +297,8 @@ func (r *Raft) tickLeader() {
 		if r.now >= p.probeDeadline && r.isExpired(p.probeDeadline, r.computeQueueDelay(p.id), &p.extendedDeadline) {
 			r.handleProbeTimeout(p)
 		} else if r.now >= p.noticeDeadline && r.needsCommitNotice(p) {
-			p.sentCommit, p.noticeDeadline = r.commit, never
+			p.sentCommit = r.commit
+			p.noticeDeadline = never
 			m := r.newMessage(MessageCommit, p.id)
 			m.Flags = FlagDeferrable
 			r.host.Send(m)

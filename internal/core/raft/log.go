@@ -43,7 +43,8 @@ func (l *entryLog) reset(snapshot Snapshot) {
 }
 
 func (l *entryLog) setConfigurations(configurations []indexedConfiguration) {
-	l.configurations, l.newest = configurations, configurations[len(configurations)-1]
+	l.configurations = configurations
+	l.newest = configurations[len(configurations)-1]
 	l.hasNewConfiguration = true
 }
 
@@ -82,7 +83,8 @@ func (l *entryLog) contains(index, term uint64) bool {
 
 // totalAt returns the running total at index, clamped to the log.
 func (l *entryLog) totalAt(index uint64) LogSize {
-	if index = min(index, l.last); index <= l.base {
+	index = min(index, l.last)
+	if index <= l.base {
 		return l.baseTotal
 	}
 	return l.getSlot(index).total
@@ -153,9 +155,12 @@ func (l *entryLog) truncateAfter(index uint64) {
 
 // compactThrough drops the entries up to and including index.
 func (l *entryLog) compactThrough(index uint64) {
-	term, total := l.termAt(index), l.totalAt(index)
+	term := l.termAt(index)
+	total := l.totalAt(index)
 	l.clearSlots(l.base, index)
-	l.base, l.baseTerm, l.baseTotal = index, term, total
+	l.base = index
+	l.baseTerm = term
+	l.baseTotal = total
 	l.evictedThrough = max(l.evictedThrough, index)
 	l.configurations = slices.Delete(l.configurations, 0, l.findConfiguration(index))
 	if len(l.ring) > minRingSlots && int(l.last-l.base) < len(l.ring)/4 {

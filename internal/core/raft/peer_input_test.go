@@ -74,7 +74,9 @@ func generateMessage(random *rand.Rand, r *testReplica) Message {
 			entry := Entry{Index: m.Index + 1 + uint64(len(m.Entries)), Term: term, Kind: EntryKind(random.IntN(4))}
 			if entry.Kind == EntryConfig {
 				members := toIDs(random.Perm(5)...)
-				entry.Data = AppendConfiguration(nil, Configuration{members[:random.IntN(4)], members[2 : 2+random.IntN(3)], members[4:]})
+				entry.Data = AppendConfiguration(nil, Configuration{
+					members[:random.IntN(4)], members[2 : 2+random.IntN(3)], members[4:],
+				})
 			}
 			m.Entries = append(m.Entries, entry)
 		}

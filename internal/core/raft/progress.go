@@ -38,7 +38,8 @@ type progress struct {
 	// Invariant: recovery is zero in FollowerReplicating.
 	recovery   SnapshotRequest
 	pauseCount uint32
-	// isOutsideCommitQuorum is true if the last commit did not need this follower. It still overtakes one that becomes slow.
+	// isOutsideCommitQuorum is true if the last commit did not need this follower. It still overtakes one that becomes
+	// slow.
 	isOutsideCommitQuorum bool
 
 	// suspected comes from the failure detector. unresponsive comes from probe timeouts, and any response clears it.
@@ -56,7 +57,10 @@ func (p *progress) isReplicating() bool { return p.isReachable() && p.state == F
 
 func (p *progress) restartProbing() {
 	p.epoch++
-	p.probing, p.probeDue, p.probeDeadline, p.timeoutCount = true, true, never, 0
+	p.probing = true
+	p.probeDue = true
+	p.probeDeadline = never
+	p.timeoutCount = 0
 }
 
 // advanceMatch records that the follower's log matches through index, which is above match.

@@ -62,7 +62,8 @@ type Scratch struct {
 
 func (s *Scratch) releaseEntries() {
 	clear(s.entries)
-	if s.entries = s.entries[:0]; cap(s.entries) > maxMessageEntries {
+	s.entries = s.entries[:0]
+	if cap(s.entries) > maxMessageEntries {
 		s.entries = nil
 	}
 }
@@ -90,12 +91,15 @@ func New(now time.Duration, config Config, host Host) (*Raft, error) {
 		r.log.append(entry)
 	}
 	r.commit = max(r.log.base, min(config.HardState.Commit, r.log.last))
-	r.writes.written, r.writes.durable = r.log.last, r.log.last
+	r.writes.written = r.log.last
+	r.writes.durable = r.log.last
 	r.maybeClearVoteFloor()
 	r.resetFollowing()
 	r.election.nonce = r.random.Uint64()
 	if r.log.lastTerm() > r.term {
-		r.term, r.vote, r.writes.hardStateDirty = r.log.lastTerm(), 0, true
+		r.term = r.log.lastTerm()
+		r.vote = 0
+		r.writes.hardStateDirty = true
 	}
 
 	// An existing leader probes a restarted replica well within the election timeout.
@@ -113,7 +117,7 @@ func (r *Raft) Step(now time.Duration, m *Message) {
 		return
 	}
 	// A pre-vote and its grant carry a term that nobody has entered.
-	isProspective := m.Type == MessagePreVote || m.Type == MessagePreVoteResponse && !m.Flags.Has(FlagReject)
+	isProspective := m.Type == MessagePreVote || (m.Type == MessagePreVoteResponse && !m.Flags.Has(FlagReject))
 	if m.Term > r.term && !isProspective {
 		r.becomeFollower(m.Term)
 	}
@@ -178,7 +182,8 @@ func (r *Raft) NextDeadline() (deadline time.Duration, ok bool) {
 	if r.role == RoleLeader {
 		deadline = r.computeLeaderDeadline()
 	} else {
-		deadline = min(max(r.election.deadline, r.election.extendedDeadline), max(r.following.queryDeadline, r.following.extendedDeadline))
+		deadline = min(max(r.election.deadline, r.election.extendedDeadline),
+			max(r.following.queryDeadline, r.following.extendedDeadline))
 	}
 	return deadline, deadline != never
 }
@@ -198,7 +203,8 @@ func (r *Raft) OnLinkReset(now time.Duration, node ids.NodeID) {
 		}
 		return
 	}
-	r.election.preVoteCount, r.election.extendedDeadline = 0, 0
+	r.election.preVoteCount = 0
+	r.election.extendedDeadline = 0
 	if r.following.leader.Node() == node {
 		r.startLeaderQuery()
 	}
@@ -210,7 +216,8 @@ func (r *Raft) TakeChangedPeers() (nodes []ids.NodeID, isChanged bool) {
 	if !r.log.hasNewConfiguration && r.listedLeader == r.following.leader {
 		return nil, false
 	}
-	r.log.hasNewConfiguration, r.listedLeader = false, r.following.leader
+	r.log.hasNewConfiguration = false
+	r.listedLeader = r.following.leader
 	for _, id := range append(r.configuration().Members(), r.id, r.listedLeader) {
 		if id != 0 && !slices.Contains(nodes, id.Node()) {
 			nodes = append(nodes, id.Node())
@@ -227,7 +234,9 @@ func (r *Raft) becomeFollower(term uint64) {
 	}
 	r.role = RoleFollower
 	if term > r.term {
-		r.term, r.vote, r.writes.hardStateDirty = term, 0, true
+		r.term = term
+		r.vote = 0
+		r.writes.hardStateDirty = true
 		r.election.isVotePending = false
 		r.resetFollowing()
 	}

@@ -36,7 +36,8 @@ func (r *Raft) updateRecovery(p *progress) {
 		}
 	}
 	if urgent := r.isRequired(p); urgent != p.recovery.Urgent {
-		p.recovery.Urgent, p.probeDue = urgent, true
+		p.recovery.Urgent = urgent
+		p.probeDue = true
 	}
 }
 
@@ -47,7 +48,7 @@ func (r *Raft) advanceRecovery(p *progress) {
 	lag := r.log.clientSize(p.match, r.commit)
 	isNear := p.match >= snapshotIndex || r.options.PauseLag.Covers(lag.Add(lag)) ||
 		p.creditLimit.Covers(r.log.totalAt(r.log.last)) ||
-		p.state == FollowerRecovering && p.match >= p.recovery.TargetIndex
+		(p.state == FollowerRecovering && p.match >= p.recovery.TargetIndex)
 	switch {
 	case p.match >= r.log.base && isNear:
 		p.becomeReplicating()

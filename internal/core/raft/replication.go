@@ -17,7 +17,8 @@ const (
 )
 
 func (r *Raft) handleAppendResponse(p *progress, m *Message) {
-	p.silentSince, p.unresponsive = never, false
+	p.silentSince = never
+	p.unresponsive = false
 	// A follower that has lost its last write rejects what it once acknowledged. This response sets its match anew.
 	if m.Flags.Has(FlagReject) && m.Sequence == p.epoch && r.log.findMatchCandidate(m.HintIndex, m.HintTerm) < p.match {
 		p.match = 0
@@ -27,9 +28,12 @@ func (r *Raft) handleAppendResponse(p *progress, m *Message) {
 		if m.Index > p.match {
 			p.advanceMatch(m.Index)
 		}
-		p.creditLimit, p.creditReported, p.creditRequested = r.log.totalAt(m.Index).Add(m.Credit), true, false
+		p.creditLimit = r.log.totalAt(m.Index).Add(m.Credit)
+		p.creditReported = true
+		p.creditRequested = false
 	}
-	p.status, p.reportedCommit = m.Status, m.Commit
+	p.status = m.Status
+	p.reportedCommit = m.Commit
 	switch {
 	case p.state != FollowerReplicating:
 		r.advanceRecovery(p)
@@ -49,7 +53,9 @@ func (r *Raft) handleAppendResponse(p *progress, m *Message) {
 // flushReplication sends p what it can take, and runs its timers while it owes a response.
 func (r *Raft) flushReplication(p *progress) {
 	if p.suspected {
-		p.probeDeadline, p.noticeDeadline, p.silentSince = never, never, never
+		p.probeDeadline = never
+		p.noticeDeadline = never
+		p.silentSince = never
 		return
 	}
 	r.updateRecovery(p)
@@ -100,7 +106,9 @@ func (r *Raft) handleProbeTimeout(p *progress) {
 		p.restartProbing()
 	}
 	p.timeoutCount++
-	p.probeDue, p.probeDeadline, r.leading.loadFailed = true, never, false
+	p.probeDue = true
+	p.probeDeadline = never
+	r.leading.loadFailed = false
 	if r.owesReadResponse(p) {
 		r.sendHeartbeat(p.id, r.reads.sent)
 	}
@@ -117,10 +125,13 @@ func (r *Raft) sendProbe(p *progress) {
 func (r *Raft) sendAppend(p *progress, previousIndex uint64, entries []Entry) {
 	m := r.newMessage(MessageAppend, p.id)
 	m.Index, m.LogTerm, m.Entries = previousIndex, r.log.termAt(previousIndex), entries
-	m.Sequence, m.RecoveryIndex = p.epoch, p.recovery.TargetIndex
+	m.Sequence = p.epoch
+	m.RecoveryIndex = p.recovery.TargetIndex
 	m.Flags = flagIf(r.leading.unanimous, FlagUnanimous) | flagIf(!r.HasCommittedInTerm(), FlagUseReserve) |
 		flagIf(p.recovery.Urgent, FlagUrgent) | flagIf(p.isOutsideCommitQuorum && len(entries) > 0, FlagDeferrable)
-	p.sentCommit, p.noticeDeadline, p.probeDue = r.commit, never, false
+	p.sentCommit = r.commit
+	p.noticeDeadline = never
+	p.probeDue = false
 	r.host.Send(m)
 	m.Entries = nil
 }
@@ -139,7 +150,8 @@ func (r *Raft) findBatchEnd(p *progress, limitBytes int64) uint64 {
 	limit := min(r.log.last, end+maxMessageEntries)
 	for batchBytes := int64(0); end < limit; end++ {
 		s := r.log.at(end + 1)
-		if batchBytes += int64(s.Size); !p.hasCreditFor(s) || end >= p.next && batchBytes > limitBytes {
+		batchBytes += int64(s.Size)
+		if !p.hasCreditFor(s) || (end >= p.next && batchBytes > limitBytes) {
 			break
 		}
 	}
@@ -163,7 +175,8 @@ func (r *Raft) sendEntries(p *progress, loaded []Entry) {
 		for index := p.next; index <= end; index++ {
 			entry := r.log.at(index).Entry
 			if entry.IsEvicted() {
-				if entry.Data = findPayload(loaded, &entry); entry.Data == nil {
+				entry.Data = findPayload(loaded, &entry)
+				if entry.Data == nil {
 					break
 				}
 			}
@@ -202,7 +215,8 @@ func (r *Raft) OnEntriesLoaded(entries []Entry) {
 			r.sendEntries(p, entries)
 		}
 	}
-	r.loadActive, r.leading.loadFailed = false, len(entries) == 0
+	r.loadActive = false
+	r.leading.loadFailed = len(entries) == 0
 }
 
 // CheckQuorumCredit reports whether a quorum can accept one more client entry of size bytes. The leader

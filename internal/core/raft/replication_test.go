@@ -29,10 +29,13 @@ func TestRequiredFollowersAreNotPaused(t *testing.T) {
 	c := newTestCluster(t, 3, Options{PauseLag: LogSize{20, 2}})
 	leader := c.replicas[1]
 	// The leader still knows the earlier, larger credit, so the followers must enforce the new one.
-	c.replicas[2].backlogLimit.Entries, c.replicas[3].backlogLimit.Bytes = 4, 40
+	c.replicas[2].backlogLimit.Entries = 4
+	c.replicas[3].backlogLimit.Bytes = 40
 	index := leader.propose(10)
 	leader.checkpoint()
-	require.Equal(t, []uint64{5, 5, 5}, []uint64{leader.CommitIndex(), c.replicas[2].LastIndex(), c.replicas[3].LastIndex()})
+	require.Equal(t, []uint64{5, 5, 5}, []uint64{
+		leader.CommitIndex(), c.replicas[2].LastIndex(), c.replicas[3].LastIndex(),
+	})
 	require.False(t, leader.CheckQuorumCredit(1))
 	require.Equal(t, FollowerReplicating, leader.getFollower(3).State)
 
@@ -47,7 +50,8 @@ func TestRequiredFollowersAreNotPaused(t *testing.T) {
 
 func TestSlowFollowerPausesRecoversAndResumes(t *testing.T) {
 	c := newTestCluster(t, 3, Options{PauseLag: LogSize{20, 2}})
-	leader, slow := c.replicas[1], c.replicas[3]
+	leader := c.replicas[1]
+	slow := c.replicas[3]
 	slow.backlogLimit.Entries = 4
 	leader.propose(10)
 	first := leader.checkpoint()
@@ -146,7 +150,9 @@ func newLoopbackGroup(t testing.TB) *loopbackGroup {
 	for i := range g.replicas {
 		var err error
 		g.hosts[i].group = g
-		config := Config{Log: 2, ID: toID(i + 1), Snapshot: Snapshot{Configuration: Configuration{Voters: toIDs(1, 2, 3)}}}
+		config := Config{
+			Log: 2, ID: toID(i + 1), Snapshot: Snapshot{Configuration: Configuration{Voters: toIDs(1, 2, 3)}},
+		}
 		g.replicas[i], err = New(0, config, &g.hosts[i])
 		require.NoError(t, err)
 	}
@@ -170,7 +176,8 @@ func (g *loopbackGroup) completeRound() {
 
 func (g *loopbackGroup) commitEntry() {
 	index, err := g.replicas[0].Propose(EntryClient, g.payload)
-	if g.completeRound(); err != nil || g.replicas[0].CommitIndex() != index {
+	g.completeRound()
+	if err != nil || g.replicas[0].CommitIndex() != index {
 		panic("the entry did not commit in one round")
 	}
 }

@@ -12,7 +12,8 @@ func isAppend(m *Message) bool { return m.Type == MessageAppend }
 // Figure 8 of the Raft paper: an entry of an earlier term is on a majority, and is still overwritten.
 func TestFigure8(t *testing.T) {
 	c := newTestCluster(t, 5, Options{MaxMessageBytes: 1})
-	s1, s5 := c.replicas[1], c.replicas[5]
+	s1 := c.replicas[1]
+	s5 := c.replicas[5]
 
 	// (a) S1 replicates entry 2 to S2 only.
 	c.connect(1, 2)
@@ -84,7 +85,8 @@ func TestVoteWaitsForDiskAndSurvivesRestart(t *testing.T) {
 // old membership. Configurations take effect on append, so the commit index does not matter.
 func TestRestartWithOldCommitUsesNewestConfiguration(t *testing.T) {
 	c := newTestCluster(t, 3, Options{})
-	leader, restarted := c.replicas[1], c.replicas[2]
+	leader := c.replicas[1]
+	restarted := c.replicas[2]
 	c.addReplica(4, Configuration{})
 	c.addReplica(5, Configuration{})
 	c.connect(1, 2, 4, 5)
@@ -265,7 +267,8 @@ func TestJointConfigurationNeedsBothMajorities(t *testing.T) {
 	c.advance(time.Second)
 	require.Equal(t, RoleFollower, leader.Role())
 	require.Contains(t, toIDs(4, 5), c.replicas[5].Leader())
-	require.True(t, c.replicas[5].ConfigurationAt(c.replicas[5].CommitIndex()).Equal(Configuration{Voters: toIDs(4, 5)}))
+	require.True(t, c.replicas[5].ConfigurationAt(c.replicas[5].CommitIndex()).Equal(Configuration{Voters: toIDs(4,
+		5)}))
 }
 
 // A write that completes after its entries were replaced says nothing about the replacements.

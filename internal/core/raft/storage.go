@@ -30,7 +30,8 @@ func (w *writeState) isStateDurable() bool {
 
 // invalidateAfter records that the entries above index are being replaced.
 func (w *writeState) invalidateAfter(index uint64) {
-	w.written, w.durable = min(w.written, index), min(w.durable, index)
+	w.written = min(w.written, index)
+	w.durable = min(w.durable, index)
 	for i := range w.pending {
 		w.pending[i].index = min(w.pending[i].index, index)
 	}
@@ -94,7 +95,8 @@ func (r *Raft) InstallSnapshot(now time.Duration, snapshot Snapshot) {
 	} else {
 		r.log.reset(snapshot)
 		r.writes.invalidateAfter(r.commit)
-		r.following.verified, r.following.acknowledged = 0, 0
+		r.following.verified = 0
+		r.following.acknowledged = 0
 	}
 	r.commit = max(r.commit, snapshot.Index)
 	r.snapshotIndex = snapshot.Index

@@ -11,8 +11,9 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// isExpired reports whether a timeout is due in spite of queueDelay. If not, it sets *extendedDeadline to the time of the
-// next check, which is soon, because no input reports that the delay has fallen. That field may outlive its timeout.
+// isExpired reports whether a timeout is due in spite of queueDelay. If not, it sets *extendedDeadline to the time of
+// the next check, which is soon, because no input reports that the delay has fallen. That field may outlive its
+// timeout.
 func (r *Raft) isExpired(deadline, queueDelay time.Duration, extendedDeadline *time.Duration) bool {
 	*extendedDeadline = min(deadline+queueDelay, r.now+r.options.ResponseTimeout/2)
 	return r.now >= *extendedDeadline
@@ -38,8 +39,8 @@ func (r *Raft) computeQuorumQueueDelay() time.Duration {
 	return time.Duration(math.MaxUint64 - inverted)
 }
 
-// spreadQueueDelay returns one to three times queueDelay, by a random factor that is constant within a term. Rivals must
-// start further apart than their messages take, or they split the vote every time.
+// spreadQueueDelay returns one to three times queueDelay, by a random factor that is constant within a term. Rivals
+// must start further apart than their messages take, or they split the vote every time.
 func (r *Raft) spreadQueueDelay(queueDelay time.Duration) time.Duration {
 	return queueDelay + queueDelay/128*time.Duration(rand.NewPCG(r.election.nonce, r.term).Uint64()%256)
 }

@@ -41,7 +41,7 @@ type Position struct {
 
 // Reaches reports whether a log that ends at p is at least as up to date as one that ends at other.
 func (p Position) Reaches(other Position) bool {
-	return p.Term > other.Term || p.Term == other.Term && p.Index >= other.Index
+	return p.Term > other.Term || (p.Term == other.Term && p.Index >= other.Index)
 }
 
 // HardState is the state that a replica persists beside its entries. Commit is a lower bound, written
@@ -239,7 +239,7 @@ type Config struct {
 	// the host must detect that, or call SetOtherReplicas with a catalog that was not rolled back.
 	IsRollbackPossible bool
 	// VoteFloor is the last entry of an unreadable write that the replica may have acknowledged. HardState must include
-	// that write's term and vote. Until the durable log reaches the floor, a vote for a log that does not reach it counts
-	// only in a unanimous election.
+	// that write's term and vote. Until the durable log reaches the floor, a vote for a log that does not reach it
+	// counts only in a unanimous election.
 	VoteFloor Position
 }

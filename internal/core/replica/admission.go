@@ -102,7 +102,7 @@ type admissionState struct {
 func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
 	var payload sequencer.Payload
 	// The catalog's entries are sized by the system, so a lower limit on clients' appends does not bind them.
-	if int64(len(data)) > r.limits.MaxEntryBytes && !r.account.IsExempt() || payload.Decode(data) != nil {
+	if (int64(len(data)) > r.limits.MaxEntryBytes && !r.account.IsExempt()) || payload.Decode(data) != nil {
 		r.host.CompleteAppend(token, AppendResult{Code: CodeInvalid})
 		return
 	}
@@ -114,7 +114,8 @@ func (r *Replica) Propose(data []byte, deadline time.Duration, token Token) {
 	request := waitingAppend{data: data, token: token, arrivalTime: now, deadline: deadline}
 	refused := r.admission.waitRefusal
 	if r.admission.waiting.length == 0 {
-		if refused = r.tryPropose(now, &request, &payload); refused.code == CodeOK {
+		refused = r.tryPropose(now, &request, &payload)
+		if refused.code == CodeOK {
 			return
 		}
 	}
@@ -165,14 +166,18 @@ func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload 
 		return refuseHandover
 	}
 	r.needsCoreFlush = true
-	r.trackProposal(proposal{index: index, term: r.core.Term(), time: now, deadline: request.deadline, token: request.token})
+	r.trackProposal(proposal{
+		index: index, term: r.core.Term(), time: now, deadline: request.deadline, token: request.token,
+	})
 	r.updateAccount()
 	r.recovery.throttle.consume(size)
 	r.admission.refused.Remove(&payload.Producer)
 	return refusal{}
 }
 
-func (r *Replica) checkAdmission(now time.Duration, size int64, deadline time.Duration, payload *sequencer.Payload) refusal {
+func (r *Replica) checkAdmission(
+	now time.Duration, size int64, deadline time.Duration, payload *sequencer.Payload,
+) refusal {
 	if !r.isLeader() {
 		if r.isTakingOver() {
 			return refuseCandidate
@@ -198,13 +203,15 @@ func (r *Replica) checkAdmission(now time.Duration, size int64, deadline time.Du
 	}
 	entry := raft.LogSize{Bytes: size, Entries: 1}
 	uncommitted := r.getClientSize(r.core.CommitIndex(), r.core.LastIndex())
-	if uncommitted.Entries > 0 && !uncommitted.Add(entry).Fits(r.limits.ReplicaBacklog.Divide(uncommittedWindowDivisor)) {
+	if uncommitted.Entries > 0 &&
+		!uncommitted.Add(entry).Fits(r.limits.ReplicaBacklog.Divide(uncommittedWindowDivisor)) {
 		return refuseUncommitted
 	}
 	if r.account.AvailableBytes(credit.Uncommitted) < size {
 		return refuseUncommitted
 	}
-	if r.credit.isStarved = !entry.Fits(r.account.LeaderCredit()); r.credit.isStarved {
+	r.credit.isStarved = !entry.Fits(r.account.LeaderCredit())
+	if r.credit.isStarved {
 		return refuseBacklog
 	}
 	if !r.core.CheckQuorumCredit(int(size)) {

@@ -44,7 +44,8 @@ type applyState struct {
 	// submitTime is when the entries that wait for a task are due, if isWaiting.
 	submitTime time.Duration
 	isWaiting  bool
-	// behindTime is when the current task was submitted or, if it follows tasks that left entries over, the first of those.
+	// behindTime is when the current task was submitted or, if it follows tasks that left entries over, the first of
+	// those.
 	behindTime    time.Duration
 	isTaskPartial bool
 
@@ -79,7 +80,8 @@ func (r *Replica) submitApplyTask(now time.Duration) {
 	var payloadBytes int64
 	for position := range int(lastIndex - a.appliedIndex) {
 		entry := r.getUnappliedEntry(position)
-		if size = size.Add(raft.LogSize{Bytes: int64(entry.Size), Entries: 1}); position > 0 && !size.Fits(limit) {
+		size = size.Add(raft.LogSize{Bytes: int64(entry.Size), Entries: 1})
+		if position > 0 && !size.Fits(limit) {
 			break
 		}
 		if entry.Kind == raft.EntryClient && payloadBytes+int64(len(entry.Data)) > payloadBudget {
@@ -94,7 +96,8 @@ func (r *Replica) submitApplyTask(now time.Duration) {
 	}
 	a.isTaskPartial = taskEnd < lastIndex
 	// Entries that did not fit keep the due time that has been set.
-	a.isApplying, a.isWaiting = true, taskEnd < lastIndex
+	a.isApplying = true
+	a.isWaiting = taskEnd < lastIndex
 	a.taskBytes = payloadBytes
 	r.account.SetUsed(credit.Applying, payloadBytes)
 	r.host.Apply(checkpoint.ApplyTask{Entries: a.task, Configuration: r.core.ConfigurationAt(taskEnd)})
@@ -103,9 +106,12 @@ func (r *Replica) submitApplyTask(now time.Duration) {
 // OnApplied answers Host.Apply. index is that of the task's last entry.
 func (r *Replica) OnApplied(index uint64) {
 	a := &r.apply
-	a.isApplying, a.taskBytes, a.evictedTaskBytes = false, 0, 0
+	a.isApplying = false
+	a.taskBytes = 0
+	a.evictedTaskBytes = 0
 	clear(a.task)
-	if a.task = a.task[:0]; cap(a.task) > keptTaskCapacity {
+	a.task = a.task[:0]
+	if cap(a.task) > keptTaskCapacity {
 		a.task = nil
 	}
 	r.account.SetUsed(credit.Applying, 0)
@@ -125,7 +131,8 @@ func (r *Replica) computeEvictionIndex() uint64 {
 	}
 	for _, follower := range r.getFollowers() {
 		isReceiving := follower.Reachable && follower.State == raft.FollowerReplicating && hasCredit(&follower)
-		if isReceiving || r.cache.IsBelowRetainLimit() && (follower.Reachable || follower.Match+1 >= r.core.FirstIndex()) {
+		if isReceiving ||
+			(r.cache.IsBelowRetainLimit() && (follower.Reachable || follower.Match+1 >= r.core.FirstIndex())) {
 			index = min(index, follower.Match)
 		}
 	}
@@ -212,21 +219,25 @@ func (r *Replica) compactLog() {
 
 // computePinLimit returns zero once the only followers behind the checkpoint have been out of credit, or waiting for
 // WAL reads, for pauseDelay. Compaction then pauses them. Their snapshots free their nodes' pools, and read only their
-// own log's bytes. Pinning would leave thousands of replicas behind for good, each by too little to be paused for its lag.
+// own log's bytes. Pinning would leave thousands of replicas behind for good, each by too little to be paused for its
+// lag.
 func (r *Replica) computePinLimit() raft.LogSize {
-	a, isWaiting := &r.apply, false
+	a := &r.apply
+	isWaiting := false
 	for _, follower := range r.getFollowers() {
 		if follower.Match >= a.checkpointIndex || !follower.Reachable || follower.State == raft.FollowerPaused {
 			continue
 		}
-		if follower.State == raft.FollowerRecovering || follower.Required || hasCredit(&follower) && !r.needsLoad(&follower) {
+		if follower.State == raft.FollowerRecovering || follower.Required ||
+			(hasCredit(&follower) && !r.needsLoad(&follower)) {
 			a.pauseTime = 0
 			return r.account.PinLimit()
 		}
 		isWaiting = true
 	}
 	if now := r.host.Now(); isWaiting {
-		if a.pauseTime = cmp.Or(a.pauseTime, now+pauseDelay); !r.isDue(now, a.pauseTime) {
+		a.pauseTime = cmp.Or(a.pauseTime, now+pauseDelay)
+		if !r.isDue(now, a.pauseTime) {
 			return r.account.PinLimit()
 		}
 	}

@@ -219,14 +219,16 @@ func startBenchmarkCluster(t testing.TB, logCount int) *benchmarkCluster {
 	c := &benchmarkCluster{step: 2}
 	for position := range c.nodes {
 		limits := credit.NewLimits(budget.DefaultMemoryBytes)
-		n, cache := &benchmarkNode{cluster: c, pool: credit.NewPool(limits)}, entrycache.New(limits.EntryCacheBytes)
+		n := &benchmarkNode{cluster: c, pool: credit.NewPool(limits)}
+		cache := entrycache.New(limits.EntryCacheBytes)
 		c.nodes[position] = n
 		for i := range logCount {
 			m := &benchmarkMember{node: n}
 			voters := createReplicaIDs(ids.NodeID(i%3+1), ids.NodeID((i+1)%3+1), ids.NodeID((i+2)%3+1))
 			var err error
 			m.replica, err = New(Config{
-				Log: firstLog + ids.LogID(i), ID: ids.NewReplicaID(ids.NodeID(position+1), 1), Pool: n.pool, Cache: cache, DeltaBuffer: &n.deltaBuffer, Scratch: &n.scratch,
+				Log: firstLog + ids.LogID(i), ID: ids.NewReplicaID(ids.NodeID(position+1),
+					1), Pool: n.pool, Cache: cache, DeltaBuffer: &n.deltaBuffer, Scratch: &n.scratch,
 				Checkpoint: checkpoint.Checkpoint{Configuration: raft.Configuration{Voters: voters}},
 			}, m)
 			require.NoError(t, err)
@@ -254,7 +256,8 @@ func newBenchmarkLoad(c *benchmarkCluster, appendsPerSecond, valueBytes int) *be
 	logCount := len(c.nodes[0].members)
 	l := &benchmarkLoad{
 		cluster: c, random: rand.New(rand.NewPCG(1, 1)), sequences: make([]uint64, logCount),
-		body: record.Append(nil, record.Record{Value: make([]byte, valueBytes)}), appendsPerStep: appendsPerSecond / int(time.Second/stepDuration),
+		body: record.Append(nil, record.Record{Value: make([]byte,
+			valueBytes)}), appendsPerStep: appendsPerSecond / int(time.Second/stepDuration),
 	}
 	totalWeight := 0.0
 	for rank := range logCount {
@@ -270,7 +273,9 @@ func (l *benchmarkLoad) queueProposals() {
 		producer := sequencer.Producer{ID: 1, Sequence: l.sequences[i], FirstUnacknowledged: l.sequences[i]}
 		l.sequences[i]++
 		n := l.cluster.nodes[i%3]
-		n.proposals = append(n.proposals, benchmarkProposal{n.members[i], encodeAppend(sequencer.Header{Producer: producer}, l.body)})
+		n.proposals = append(n.proposals, benchmarkProposal{
+			n.members[i], encodeAppend(sequencer.Header{Producer: producer}, l.body),
+		})
 	}
 }
 
@@ -292,13 +297,16 @@ func BenchmarkAppendPath(b *testing.B) {
 				load.queueProposals()
 				c.runStep()
 			}
-			c.appendCount, c.messageCount, c.flushCount = 0, 0, 0
+			c.appendCount = 0
+			c.messageCount = 0
+			c.flushCount = 0
 			var decodeTime, replicaTime time.Duration
 			copyBytes := copiesPerAppend * load.appendsPerStep * shape.valueBytes
 			for b.Loop() {
 				load.queueProposals()
 				stepDecodeTime, stepReplicaTime := c.runStep()
-				decodeTime, replicaTime = decodeTime+stepDecodeTime, replicaTime+stepReplicaTime
+				decodeTime += stepDecodeTime
+				replicaTime += stepReplicaTime
 				for offset, end := c.step*copyBytes, (c.step+1)*copyBytes; offset < end; offset += 64 {
 					copyBuffer[offset%copyBufferBytes]++
 				}

@@ -41,7 +41,7 @@ func (h eventHeap) Len() int      { return len(h) }
 func (h eventHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
 func (h *eventHeap) Push(x any)   { *h = append(*h, x.(event)) }
 func (h eventHeap) Less(i, j int) bool {
-	return h[i].time < h[j].time || h[i].time == h[j].time && h[i].serial < h[j].serial
+	return h[i].time < h[j].time || (h[i].time == h[j].time && h[i].serial < h[j].serial)
 }
 
 func (h *eventHeap) Pop() any {
@@ -93,7 +93,9 @@ func startCluster(t *testing.T, limits credit.Limits, logCount int) *testCluster
 	t.Parallel()
 	c := &testCluster{t: t, limits: limits, eventCounts: map[Event]int{}}
 	for id := range ids.NodeID(4) {
-		node := &testNode{id: id + 1, fsyncDelay: time.Millisecond, applyRate: unlimitedRate, transferRate: unlimitedRate}
+		node := &testNode{
+			id: id + 1, fsyncDelay: time.Millisecond, applyRate: unlimitedRate, transferRate: unlimitedRate,
+		}
 		c.nodes = append(c.nodes, node)
 		for i := range logCount {
 			member := &testMember{cluster: c, node: node, log: firstLog + ids.LogID(i), applyRate: unlimitedRate}
@@ -132,7 +134,8 @@ func (c *testCluster) getMember(node ids.NodeID, log ids.LogID) *testMember {
 
 func (c *testCluster) findLeader(log ids.LogID) (leader *testMember) {
 	for _, node := range c.nodes {
-		if m := c.getMember(node.id, log); !node.isDown && m.replica.isLeader() && (leader == nil || m.replica.core.Term() > leader.replica.core.Term()) {
+		if m := c.getMember(node.id, log); !node.isDown && m.replica.isLeader() &&
+			(leader == nil || m.replica.core.Term() > leader.replica.core.Term()) {
 			leader = m
 		}
 	}
@@ -206,7 +209,8 @@ func (c *testCluster) runWorkers(node *testNode) {
 	for i, m := range applying {
 		share := min(budget/int64(len(applying)-i), m.applyRate/intervals, m.taskBytes)
 		budget -= share
-		if m.taskBytes -= share; m.taskBytes == 0 {
+		m.taskBytes -= share
+		if m.taskBytes == 0 {
 			m.finishTask()
 		}
 	}
@@ -286,7 +290,10 @@ type load struct {
 	isStopped  bool
 }
 
-func (l *load) resetCounts() { l.counts, l.maxLatency = map[Code]int{}, 0 }
+func (l *load) resetCounts() {
+	l.counts = map[Code]int{}
+	l.maxLatency = 0
+}
 
 func (l *load) countFailures() (failureCount int) {
 	for code, count := range l.counts {
@@ -299,7 +306,9 @@ func (l *load) countFailures() (failureCount int) {
 
 // startLoad appends to the logs [first, first+logCount) in turn.
 func (c *testCluster) startLoad(first ids.LogID, logCount, appendsPerSecond int) *load {
-	l, data, turn := &load{}, encodeAppend(sequencer.Header{}, make([]byte, recordBytes)), 0
+	l := &load{}
+	data := encodeAppend(sequencer.Header{}, make([]byte, recordBytes))
+	turn := 0
 	l.resetCounts()
 	c.repeat(time.Second/time.Duration(appendsPerSecond), func() bool {
 		if l.isStopped {
@@ -332,16 +341,19 @@ func (c *testCluster) requireConvergence(loads ...*load) {
 		for _, id := range status.Configuration.Voters {
 			member := c.getMember(id.Node(), first.log)
 			require.Equal(c.t, status.CommitIndex, member.checkpoint.Index, "log=%d replica=%v", first.log, id)
-			require.Equal(c.t, leader.checkpoint.Sequencer, member.checkpoint.Sequencer, "log=%d replica=%v", first.log, id)
+			require.Equal(c.t, leader.checkpoint.Sequencer, member.checkpoint.Sequencer, "log=%d replica=%v",
+				first.log, id)
 			require.Empty(c.t, member.entries, "log=%d replica=%v retains WAL entries", first.log, id)
 			if member.replica.state.KeyCount() == 0 && c.settings.Retention.MaxAge == 0 {
-				require.Equal(c.t, NoDeadline, member.replica.NextDeadline(), "log=%d replica=%v is not idle", first.log, id)
+				require.Equal(c.t, NoDeadline, member.replica.NextDeadline(), "log=%d replica=%v is not idle",
+					first.log, id)
 			}
 		}
 	}
 	for _, node := range c.nodes {
 		require.True(c.t, node.pool.PeakReplicaBacklog().Fits(c.limits.ReplicaBacklog), "node=%d", node.id)
-		require.True(c.t, node.peakBacklog.Fits(c.limits.NodeBacklog), "node=%d peakBacklog=%v", node.id, node.peakBacklog)
+		require.True(c.t, node.peakBacklog.Fits(c.limits.NodeBacklog), "node=%d peakBacklog=%v",
+			node.id, node.peakBacklog)
 		require.LessOrEqual(c.t, node.peakCacheBytes, c.limits.EntryCacheBytes, "node=%d", node.id)
 	}
 }

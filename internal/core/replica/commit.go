@@ -35,12 +35,14 @@ type proposalState struct {
 
 // sequenceCommitted runs the sequencer up to the commit index, or to the first evicted payload.
 func (r *Replica) sequenceCommitted(now time.Duration) {
-	previousIndex, previousOffset := r.sequencedIndex, r.state.NextOffset()
+	previousIndex := r.sequencedIndex
+	previousOffset := r.state.NextOffset()
 	for commitIndex := r.core.CommitIndex(); r.sequencedIndex < commitIndex; {
 		r.core.PrefetchPayload(r.sequencedIndex + 1 + payloadPrefetchDistance)
 		entry := r.core.Entry(r.sequencedIndex + 1)
 		if entry.IsEvicted() {
-			if entry.Data = r.loads.findPayload(&entry); entry.Data == nil {
+			entry.Data = r.loads.findPayload(&entry)
+			if entry.Data == nil {
 				r.requestSequencerLoad(now, entry.Index, commitIndex+1)
 				break
 			}
@@ -79,15 +81,17 @@ func (r *Replica) sequenceEntry(entry *raft.Entry) {
 	}
 	switch first := pending.get(0); {
 	case first.index == entry.Index && first.term == entry.Term:
-		r.host.CompleteAppend(pending.pop().token, AppendResult{Result: result, Index: entry.Index, Leader: r.core.Leader()})
+		r.host.CompleteAppend(pending.pop().token, AppendResult{
+			Result: result, Index: entry.Index, Leader: r.core.Leader(),
+		})
 	case first.index <= entry.Index || first.term < entry.Term:
 		// Another leader has replaced the proposals.
 		r.expireProposals(NoDeadline)
 	}
 }
 
-// requireKnownPayload panics if entry cannot be decoded. Its leader decoded it before proposing it, so it has the format
-// of a later release, and skipping it would lose an acknowledged append.
+// requireKnownPayload panics if entry cannot be decoded. Its leader decoded it before proposing it, so it has the
+// format of a later release, and skipping it would lose an acknowledged append.
 func (r *Replica) requireKnownPayload(entry *raft.Entry) {
 	var payload sequencer.Payload
 	if err := payload.Decode(entry.Data); err != nil {
@@ -110,7 +114,8 @@ func (r *Replica) checkProposalDeadlines(now time.Duration) {
 		return
 	}
 	// A former leader waits briefly: after a transfer, its proposals commit under its successor.
-	if r.proposals.pending.get(0).term != r.leadership.leaderTerm && r.isDue(now, r.leadership.stepDownTime+handoverTimeout) {
+	if r.proposals.pending.get(0).term != r.leadership.leaderTerm &&
+		r.isDue(now, r.leadership.stepDownTime+handoverTimeout) {
 		r.expireProposals(NoDeadline)
 	} else if r.isDue(now, r.proposals.scanTime) {
 		r.expireProposals(now)

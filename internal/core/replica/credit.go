@@ -44,7 +44,8 @@ func (r *Replica) updateAccount() {
 
 func (r *Replica) isShortOfCredit(credit raft.LogSize) bool {
 	normal := r.limits.ReplicaBacklog.Divide(8)
-	return credit.Bytes < min(normal.Bytes, r.limits.MaxEntryBytes) || credit.Entries < max(min(normal.Entries, 1024), 1)
+	return credit.Bytes < min(normal.Bytes, r.limits.MaxEntryBytes) ||
+		credit.Entries < max(min(normal.Entries, 1024), 1)
 }
 
 func (r *Replica) computeFollowerCredit(useReserve bool) raft.LogSize {
@@ -87,7 +88,8 @@ func (r *Replica) checkCredit(now time.Duration) {
 
 // isAwaitingCredit is true only shortly after the leader asked. Later the leader's own probes suffice.
 func (r *Replica) isAwaitingCredit(now time.Duration) bool {
-	return r.credit.isStarved && !r.isLeader() && now < r.credit.lastAnswerTime+reserveTimeout && r.recovery.request.TargetIndex == 0
+	return r.credit.isStarved && !r.isLeader() && now < r.credit.lastAnswerTime+reserveTimeout &&
+		r.recovery.request.TargetIndex == 0
 }
 
 func (r *Replica) scheduleCreditCheck(now time.Duration) {
@@ -100,7 +102,8 @@ func (r *Replica) scheduleCreditCheck(now time.Duration) {
 	if !r.account.HoldsReserve() {
 		return
 	}
-	if !r.credit.useReserve || r.isOfCurrentTerm(r.core.CommitIndex()) || r.isDue(now, r.credit.lastAnswerTime+reserveTimeout) {
+	if !r.credit.useReserve || r.isOfCurrentTerm(r.core.CommitIndex()) ||
+		r.isDue(now, r.credit.lastAnswerTime+reserveTimeout) {
 		r.account.ReleaseReserve()
 	}
 }

@@ -21,7 +21,8 @@ func TestStalledFollowerPausesAndRecovers(t *testing.T) {
 	limits.EntryCacheBytes = 512 << 10
 	c := startCluster(t, limits, 1)
 	slow := c.getNode(3)
-	slow.applyRate, slow.transferRate = 0, 0
+	slow.applyRate = 0
+	slow.transferRate = 0
 	writer := c.startLoad(firstLog, 1, 1000)
 	c.runFor(10 * time.Second)
 
@@ -33,7 +34,8 @@ func TestStalledFollowerPausesAndRecovers(t *testing.T) {
 	require.Equal(t, StateRecovering, c.getMember(3, firstLog).replica.Status().State)
 	require.Less(t, len(leader.entries), 1000, "a paused follower must pin nothing")
 
-	slow.applyRate, slow.transferRate = unlimitedRate, 1500*recordBytes
+	slow.applyRate = unlimitedRate
+	slow.transferRate = 1500 * recordBytes
 	c.runFor(25 * time.Second)
 	require.True(t, leader.replica.Status().ToleratesVoterLoss, "the transfer must converge under load")
 	c.requireConvergence(writer)
@@ -114,7 +116,9 @@ func TestSlowLeaderTransfersBeforeClientsSeeBusy(t *testing.T) {
 			degrade(node)
 			c.runFor(6 * time.Second)
 			require.NotEqual(t, node, c.findLeader(firstLog).node)
-			node.applyRate, node.fsyncDelay, node.isDiskFull = unlimitedRate, time.Millisecond, false
+			node.applyRate = unlimitedRate
+			node.fsyncDelay = time.Millisecond
+			node.isDiskFull = false
 			c.requireConvergence(writer)
 			require.Zero(t, writer.countFailures(), "counts=%v", writer.counts)
 			require.Equal(t, 1, c.eventCounts[EventLeaderTransfer])
@@ -172,7 +176,8 @@ func TestEveryoneSlowShedsTheBusiestLogs(t *testing.T) {
 			for _, node := range c.nodes {
 				node.applyRate = capacity * recordBytes
 			}
-			hot, quiet := c.startLoad(firstLog, hotCount, 2*capacity), c.startLoad(firstLog+hotCount, quietCount, 50)
+			hot := c.startLoad(firstLog, hotCount, 2*capacity)
+			quiet := c.startLoad(firstLog+hotCount, quietCount, 50)
 			c.runFor(15 * time.Second)
 			require.Zero(t, hot.counts[CodeTimeout])
 			hot.resetCounts()
@@ -219,7 +224,8 @@ func TestSlowLogDoesNotAffectOthers(t *testing.T) {
 	for _, node := range c.nodes {
 		node.members[0].applyRate = 100 * recordBytes
 	}
-	slow, other := c.startLoad(firstLog, 1, 1000), c.startLoad(firstLog+1, 1, 1000)
+	slow := c.startLoad(firstLog, 1, 1000)
+	other := c.startLoad(firstLog+1, 1, 1000)
 	c.runFor(8 * time.Second)
 	require.Positive(t, slow.counts[CodeBusy])
 	require.Zero(t, other.countFailures())
@@ -229,7 +235,8 @@ func TestSlowLogDoesNotAffectOthers(t *testing.T) {
 func TestLeadersPinWithinTheNodeBudget(t *testing.T) {
 	const logCount = 32
 	limits := createTestLimits()
-	limits.NodeBacklog.Bytes, limits.CheckpointInterval = 8<<20, 500*time.Millisecond
+	limits.NodeBacklog.Bytes = 8 << 20
+	limits.CheckpointInterval = 500 * time.Millisecond
 	c := startCluster(t, limits, logCount)
 	c.getNode(3).applyRate, c.getNode(3).transferRate = 0, 0
 	writer := c.startLoad(firstLog, logCount, 1000)
@@ -248,7 +255,8 @@ func TestLeadersPinWithinTheNodeBudget(t *testing.T) {
 
 func TestShortLackOfCreditCausesNoPause(t *testing.T) {
 	limits := createTestLimits()
-	limits.ReplicaBacklog.Bytes, limits.CheckpointInterval = 64<<20, 200*time.Millisecond
+	limits.ReplicaBacklog.Bytes = 64 << 20
+	limits.CheckpointInterval = 200 * time.Millisecond
 	c := startCluster(t, limits, 4)
 	writer := c.startLoad(firstLog, 4, 1000)
 	c.runFor(time.Second)
@@ -263,7 +271,8 @@ func TestShortLackOfCreditCausesNoPause(t *testing.T) {
 func TestPausedFollowerBecomesNecessary(t *testing.T) {
 	c := startCluster(t, createTestLimits(), 1)
 	slow := c.getNode(3)
-	slow.applyRate, slow.transferRate = 0, 0
+	slow.applyRate = 0
+	slow.transferRate = 0
 	writer := c.startLoad(firstLog, 1, 1000)
 	c.runFor(6 * time.Second)
 	c.stopNode(2)
@@ -274,7 +283,8 @@ func TestPausedFollowerBecomesNecessary(t *testing.T) {
 	require.Zero(t, writer.counts[CodeOK])
 	require.Equal(t, writer.countFailures(), writer.counts[CodeBusy])
 
-	slow.applyRate, slow.transferRate = unlimitedRate, 10_000*recordBytes
+	slow.applyRate = unlimitedRate
+	slow.transferRate = 10_000 * recordBytes
 	c.runFor(time.Second)
 	writer.resetCounts()
 	c.runFor(time.Second)
@@ -295,7 +305,8 @@ func TestFullWindowAtFailover(t *testing.T) {
 				suffixBytes := limits.ReplicaBacklog.Bytes / uncommittedWindowDivisor
 				c := startCluster(t, limits, logCount+fillerCount)
 				stalled := c.getNode(3)
-				stalled.applyRate, stalled.transferRate = 0, 0
+				stalled.applyRate = 0
+				stalled.transferRate = 0
 				if hasBacklog {
 					// Unapplied entries of its own keep a log from the reserve's slots.
 					backlogWriter := c.startLoad(firstLog, logCount, 100)
@@ -307,21 +318,24 @@ func TestFullWindowAtFailover(t *testing.T) {
 				filler.isStopped = true
 
 				c.dropMessage = func(m *raft.Message) bool {
-					return m.Type == raft.MessageAppendResponse || m.To.Node() == 3 && len(m.Entries) > 0
+					return m.Type == raft.MessageAppendResponse || (m.To.Node() == 3 && len(m.Entries) > 0)
 				}
 				writer := c.startLoad(firstLog, logCount, 2500*logCount)
 				c.runFor(300 * time.Millisecond)
 				writer.isStopped = true
 				for i := range ids.LogID(logCount) {
 					holder := c.getMember(2, firstLog+i).replica
-					require.Equal(t, suffixBytes, holder.getClientSize(holder.core.CommitIndex(), holder.core.LastIndex()).Bytes)
-					require.Less(t, c.getMember(3, firstLog+i).replica.computeFollowerCredit(false).Bytes, suffixBytes/4)
+					require.Equal(t, suffixBytes,
+						holder.getClientSize(holder.core.CommitIndex(), holder.core.LastIndex()).Bytes)
+					require.Less(t, c.getMember(3, firstLog+i).replica.computeFollowerCredit(false).Bytes,
+						suffixBytes/4)
 				}
 				c.stopNode(1)
 				c.dropMessage = nil
 				c.runFor(time.Second)
 				if hasBacklog && logCount == 4 {
-					// A known limit (docs/guarantees.md): these suffixes exceed the shared reserve, so apply must free room.
+					// A known limit (docs/guarantees.md): these suffixes exceed the shared reserve, so apply must free
+					// room.
 					stalled.applyRate = 1000 * recordBytes
 					c.runFor(4 * time.Second)
 				}
@@ -330,7 +344,8 @@ func TestFullWindowAtFailover(t *testing.T) {
 					require.Equal(t, status.LastIndex, status.CommitIndex)
 					require.Greater(t, status.CommittedBytes, uint64(450<<10))
 				}
-				stalled.applyRate, stalled.transferRate = unlimitedRate, unlimitedRate
+				stalled.applyRate = unlimitedRate
+				stalled.transferRate = unlimitedRate
 				require.Equal(t, CodeOK, c.appendAndWait(encodeAppend(sequencer.Header{}, []byte("record"))).Code)
 				c.startNode(1)
 				c.requireConvergence()
@@ -357,7 +372,8 @@ func TestTransferSlowerThanWriters(t *testing.T) {
 			for ; elapsed < 40*time.Second && !leader.Status().ToleratesVoterLoss; elapsed += time.Second {
 				c.runFor(time.Second)
 			}
-			t.Logf("throttleWriters=%v elapsed=%v counts=%v lagBytes=%d", throttleWriters, elapsed, writer.counts, leader.Status().Followers[1].LagBytes)
+			t.Logf("throttleWriters=%v elapsed=%v counts=%v lagBytes=%d",
+				throttleWriters, elapsed, writer.counts, leader.Status().Followers[1].LagBytes)
 			require.Equal(t, throttleWriters, leader.Status().ToleratesVoterLoss)
 			require.Equal(t, throttleWriters, writer.counts[CodeBusy] > 0)
 			c.runFor(time.Second)
@@ -426,7 +442,8 @@ func TestFullPoolIsFreedBySnapshots(t *testing.T) {
 	writer := c.startLoad(firstLog, logCount, 4000)
 	c.runFor(12 * time.Second)
 	require.GreaterOrEqual(t, c.eventCounts[EventSnapshotInstalled], logCount/4)
-	require.Less(t, c.getNode(1).peakCacheBytes, 1<<20+limits.EntryCacheBytes/8*3, "the leader must use only spare room for a follower without credit")
+	require.Less(t, c.getNode(1).peakCacheBytes, 1<<20+limits.EntryCacheBytes/8*3,
+		"the leader must use only spare room for a follower without credit")
 	c.getNode(3).applyRate = unlimitedRate
 	c.requireConvergence(writer)
 	require.Zero(t, writer.countFailures())

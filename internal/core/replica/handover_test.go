@@ -47,7 +47,9 @@ func TestTransfereeHoldsAppendsUntilItIsElected(t *testing.T) {
 	var results []AppendResult
 	c.getMember(2, firstLog).drive(func(r *Replica) {
 		require.False(t, r.isLeader())
-		r.Propose(encodeAppend(sequencer.Header{}, nil), c.now+clientDeadline, Token{Owner: func(result AppendResult) { results = append(results, result) }})
+		r.Propose(encodeAppend(sequencer.Header{}, nil), c.now+clientDeadline, Token{
+			Owner: func(result AppendResult) { results = append(results, result) },
+		})
 	})
 	c.runFor(50 * time.Millisecond)
 	require.Len(t, results, 1)
@@ -82,7 +84,8 @@ func TestStallOfTheLeadersDiskCausesNoTransfer(t *testing.T) {
 
 func TestStalledLeaderHandsOverBeforeItsUndurableBytesCauseBusy(t *testing.T) {
 	limits := credit.NewLimits(budget.DefaultMemoryBytes)
-	limits.UndurableBytes, limits.MaxEntryBytes = 600*recordBytes, 2*recordBytes
+	limits.UndurableBytes = 600 * recordBytes
+	limits.MaxEntryBytes = 2 * recordBytes
 	c := startCluster(t, limits, 1)
 	writer := c.startLoad(firstLog, 1, 1000)
 	c.runFor(2 * time.Second)

@@ -50,7 +50,8 @@ type leadershipState struct {
 // observeLeadership turns changes of the core's role into events.
 func (r *Replica) observeLeadership(now time.Duration) {
 	l := &r.leadership
-	term, role := r.core.Term(), r.core.Role()
+	term := r.core.Term()
+	role := r.core.Role()
 	if term > l.term && term > 1 && term != l.transferTerm && (role == raft.RoleCandidate || role == raft.RoleLeader) {
 		r.host.Notify(EventElection)
 	}
@@ -63,9 +64,12 @@ func (r *Replica) observeLeadership(now time.Duration) {
 			l.stepDownTime = now
 		}
 		if term != 0 {
-			l.transferee, l.nextTransferTime = 0, now+transferInterval
+			l.transferee = 0
+			l.nextTransferTime = now + transferInterval
 		}
-		l.leaderTerm, l.isBacklogged, l.targetVoters = term, false, nil
+		l.leaderTerm = term
+		l.isBacklogged = false
+		l.targetVoters = nil
 		r.maintenance = maintenanceState{}
 		r.recovery.throttle = writeThrottle{}
 		r.admission.refused = sequencer.RefusalTable[refusal]{}
@@ -83,13 +87,14 @@ func (r *Replica) observeLeadership(now time.Duration) {
 // yet announced itself.
 func (r *Replica) getLeaderHint(now time.Duration) ids.ReplicaID {
 	l := &r.leadership
-	if leader := r.core.Leader(); leader != 0 || l.leaderTerm == 0 && now >= l.stepDownTime+handoverTimeout {
+	if leader := r.core.Leader(); leader != 0 || (l.leaderTerm == 0 && now >= l.stepDownTime+handoverTimeout) {
 		return leader
 	}
 	return l.transferee
 }
 
-// isTakingOver reports whether the replica campaigns at its leader's request. That leader already redirects clients here.
+// isTakingOver reports whether the replica campaigns at its leader's request. That leader already redirects clients
+// here.
 func (r *Replica) isTakingOver() bool {
 	return r.core.Role() == raft.RoleCandidate && r.core.Term() == r.leadership.transferTerm
 }
@@ -169,7 +174,8 @@ func (r *Replica) computeBacklogPercent(index uint64) int {
 	return r.getClientSize(index, r.core.LastIndex()).PercentOf(r.limits.ReplicaBacklog)
 }
 
-// isHealthy reports whether follower's node is healthy and its backlog is within the leader's log, or known to be small.
+// isHealthy reports whether follower's node is healthy and its backlog is within the leader's log, or known to be
+// small.
 func (r *Replica) isHealthy(follower *raft.FollowerStatus) bool {
 	return r.host.GetHealth(follower.ID.Node()).State == health.Healthy &&
 		(follower.Applied+1 >= r.core.FirstIndex() || follower.Health == hintHealthy)
@@ -178,7 +184,8 @@ func (r *Replica) isHealthy(follower *raft.FollowerStatus) bool {
 func (r *Replica) canReplaceDegraded(follower *raft.FollowerStatus) bool {
 	// Without a verdict nothing has compared the disks, and under overload every WAL is backlogged.
 	local := r.getLocalHealth()
-	if local.State == health.Healthy && r.host.GetHealth(follower.ID.Node()).FsyncDelay*healthierRatio > local.FsyncDelay {
+	if local.State == health.Healthy &&
+		r.host.GetHealth(follower.ID.Node()).FsyncDelay*healthierRatio > local.FsyncDelay {
 		return false
 	}
 	return r.isHealthy(follower) && r.computeBacklogPercent(follower.Applied) < slowBacklogPercent
@@ -191,7 +198,8 @@ func (r *Replica) hasSmallerBacklog(follower *raft.FollowerStatus) bool {
 		return false
 	}
 	unappliedPercent := r.computeBacklogPercent(r.apply.appliedIndex)
-	if unappliedPercent >= 100/checkpointDivisor && r.computeBacklogPercent(follower.Applied)*healthierRatio <= unappliedPercent {
+	if unappliedPercent >= 100/checkpointDivisor &&
+		r.computeBacklogPercent(follower.Applied)*healthierRatio <= unappliedPercent {
 		return true
 	}
 	return r.computeBacklogPercent(follower.Checkpointed)*healthierRatio <= r.computeBacklogPercent(r.apply.checkpointIndex)
@@ -210,7 +218,7 @@ func (r *Replica) selectSuccessor(isEligible func(*raft.FollowerStatus) bool) id
 			continue
 		}
 		if best == nil || follower.Health < best.Health ||
-			follower.Health == best.Health && best.Match < r.core.CommitIndex() && follower.Match > best.Match {
+			(follower.Health == best.Health && best.Match < r.core.CommitIndex() && follower.Match > best.Match) {
 			best = follower
 		}
 	}
@@ -231,11 +239,12 @@ func (r *Replica) TransferLeadership(target ids.ReplicaID) error {
 	if !r.isLeader() {
 		return ErrNotLeader
 	}
-	if target == r.id || r.core.Transferee() != 0 && (target == 0 || target == r.core.Transferee()) {
+	if target == r.id || (r.core.Transferee() != 0 && (target == 0 || target == r.core.Transferee())) {
 		return nil
 	}
 	if target == 0 {
-		if target = r.selectSuccessor(isAnyFollower); target == 0 {
+		target = r.selectSuccessor(isAnyFollower)
+		if target == 0 {
 			return ErrNoTarget
 		}
 	}
@@ -276,15 +285,19 @@ func (r *Replica) advanceConfiguration() {
 		r.leadership.targetVoters = nil
 		return
 	}
-	next := raft.Configuration{Voters: current.Voters, Learners: slices.DeleteFunc(slices.Clone(target.Voters), current.IsVoter)}
+	next := raft.Configuration{
+		Voters: current.Voters, Learners: slices.DeleteFunc(slices.Clone(target.Voters), current.IsVoter),
+	}
 	if current.Equal(next) {
 		followers := r.getFollowers()
 		isReady := func(id ids.ReplicaID) bool {
 			position := slices.IndexFunc(followers, func(follower raft.FollowerStatus) bool { return follower.ID == id })
-			return id == r.id || position >= 0 && followers[position].Match >= index && r.isCaughtUp(&followers[position])
+			return id == r.id ||
+				(position >= 0 && followers[position].Match >= index && r.isCaughtUp(&followers[position]))
 		}
 		// A joint configuration whose new voters have no quorum would stop the log.
-		if !target.HasQuorum(isReady) || slices.ContainsFunc(next.Learners, func(id ids.ReplicaID) bool { return !isReady(id) }) {
+		if !target.HasQuorum(isReady) ||
+			slices.ContainsFunc(next.Learners, func(id ids.ReplicaID) bool { return !isReady(id) }) {
 			return
 		}
 		next = target

@@ -39,7 +39,8 @@ func (l *loadState) findPayload(entry *raft.Entry) []byte {
 	if len(l.loaded) == 0 {
 		return nil
 	}
-	if position := entry.Index - l.loaded[0].Index; position < uint64(len(l.loaded)) && l.loaded[position].Term == entry.Term {
+	if position := entry.Index - l.loaded[0].Index; position < uint64(len(l.loaded)) &&
+		l.loaded[position].Term == entry.Term {
 		return l.loaded[position].Data
 	}
 	return nil
@@ -48,7 +49,9 @@ func (l *loadState) findPayload(entry *raft.Entry) []byte {
 func (r *Replica) requestSequencerLoad(now time.Duration, low, high uint64) {
 	if !r.loads.hasSequencerRequest && r.isDue(now, r.loads.retryTime) {
 		r.loads.hasSequencerRequest = true
-		r.loads.requests.push(loadRequest{low: low, high: max(low+1, min(high, r.core.DurableIndex()+1)), maxBytes: sequencerLoadBytes})
+		r.loads.requests.push(loadRequest{
+			low: low, high: max(low+1, min(high, r.core.DurableIndex()+1)), maxBytes: sequencerLoadBytes,
+		})
 	}
 }
 
@@ -68,8 +71,10 @@ func (r *Replica) startLoad() {
 
 // canDeferLoad reports whether the only request is for a follower that neither a commit nor a handover waits for.
 func (r *Replica) canDeferLoad() bool {
-	request, commit := r.loads.requests.get(0), r.core.CommitIndex()
-	if r.loads.requests.length > 1 || !request.isForCore || request.low > commit || !r.isLeader() || r.core.Transferee() != 0 {
+	request := r.loads.requests.get(0)
+	commit := r.core.CommitIndex()
+	if r.loads.requests.length > 1 || !request.isForCore || request.low > commit || !r.isLeader() ||
+		r.core.Transferee() != 0 {
 		return false
 	}
 	configuration, _ := r.core.Configuration()

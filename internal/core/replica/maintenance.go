@@ -35,7 +35,8 @@ func (r *Replica) hasExpiringState() bool {
 // runMaintenance proposes the entries that enforce retention and quotas, and free the state of an idle log.
 func (r *Replica) runMaintenance(now time.Duration) {
 	m := &r.maintenance
-	if r.sequencedIndex < max(m.proposedIndex, r.core.CommitIndex()) || !r.core.HasCommittedInTerm() || !r.isDue(now, m.planTime) {
+	if r.sequencedIndex < max(m.proposedIndex, r.core.CommitIndex()) || !r.core.HasCommittedInTerm() ||
+		!r.isDue(now, m.planTime) {
 		return
 	}
 	plan := r.state.PlanMaintenance(r.buildPolicy(), r.core.Term(), now)
@@ -72,6 +73,7 @@ func (r *Replica) proposeControl(now time.Duration, data []byte) {
 	payload.Stamp(data, r.host.WallClock(), now, 0)
 	// The core refuses during a transfer. The next plan tries again.
 	if index, err := r.core.Propose(raft.EntryControl, data); err == nil {
-		r.maintenance.proposedIndex, r.needsCoreFlush = index, true
+		r.maintenance.proposedIndex = index
+		r.needsCoreFlush = true
 	}
 }

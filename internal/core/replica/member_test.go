@@ -43,7 +43,9 @@ type testMember struct {
 func (m *testMember) start() {
 	c := m.cluster
 	m.restoreStore(m.checkpoint, m.keys)
-	m.task, m.recovery, m.tickTime = nil, nil, NoDeadline
+	m.task = nil
+	m.recovery = nil
+	m.tickTime = NoDeadline
 	m.ReleaseEntries(m.checkpoint.Index)
 	entries := slices.Clone(m.entries)
 	for i := range entries {
@@ -69,7 +71,8 @@ func (m *testMember) start() {
 func (m *testMember) restoreStore(saved checkpoint.Checkpoint, keys []sequencer.Key) {
 	state, err := sequencer.DecodeAppliedState(saved.Sequencer)
 	require.NoError(m.cluster.t, err)
-	m.applied, m.state = saved, state
+	m.applied = saved
+	m.state = state
 	m.keys = slices.DeleteFunc(slices.Clone(keys), func(key sequencer.Key) bool { return !state.IsKeyLive(&key) })
 }
 
@@ -159,7 +162,8 @@ func (m *testMember) WriteHardState(state raft.HardState) uint64 {
 func (m *testMember) WriteSnapshot(saved *checkpoint.Checkpoint, keepSuffix bool) uint64 {
 	m.checkpoint = *saved
 	m.restoreStore(*saved, m.cluster.getMember(ids.NodeID(saved.Store[0]), m.log).keys)
-	if m.ReleaseEntries(saved.Index); !keepSuffix {
+	m.ReleaseEntries(saved.Index)
+	if !keepSuffix {
 		m.entries = nil
 	}
 	return m.submitWrite()
@@ -181,7 +185,8 @@ func (m *testMember) LoadEntries(low, high uint64, maxBytes int, _ bool) {
 
 func (m *testMember) Apply(task checkpoint.ApplyTask) {
 	require.Nil(m.cluster.t, m.task, "two tasks in flight")
-	m.task, m.taskBytes = &task, 0
+	m.task = &task
+	m.taskBytes = 0
 	for _, entry := range task.Entries {
 		m.taskBytes += int64(entry.Size)
 	}
@@ -211,7 +216,8 @@ func (m *testMember) finishTask() {
 // createCheckpoint names its node in Store, so that a receiver finds the keys.
 func (m *testMember) createCheckpoint() checkpoint.Checkpoint {
 	saved := m.applied
-	saved.Sequencer, saved.Store = m.state.Encode(nil), []byte{byte(m.node.id)}
+	saved.Sequencer = m.state.Encode(nil)
+	saved.Store = []byte{byte(m.node.id)}
 	return saved
 }
 
@@ -232,7 +238,8 @@ func (m *testMember) transfer(bytesPerSecond int64) {
 	}
 	source := m.cluster.getMember(m.recovery.Leader.Node(), m.log)
 	endBytes := source.state.TotalBytes()
-	m.importedBytes = min(max(m.importedBytes, m.state.TotalBytes())+uint64(bytesPerSecond/int64(time.Second/workInterval)), endBytes)
+	m.importedBytes = min(max(m.importedBytes,
+		m.state.TotalBytes())+uint64(bytesPerSecond/int64(time.Second/workInterval)), endBytes)
 	if m.importedBytes == endBytes && source.applied.Index >= m.recovery.TargetIndex {
 		m.recovery = nil
 		m.drive(func(r *Replica) { r.OnSnapshotReady(source.createCheckpoint(), source.keys) })

@@ -60,7 +60,8 @@ func (q *queue[T]) resize(capacity int) {
 	for position := range q.length {
 		items[position] = *q.get(position)
 	}
-	q.items, q.head = items, 0
+	q.items = items
+	q.head = 0
 }
 
 // removeFunc removes the items for which shouldRemove returns true, and keeps the order of the others.

@@ -77,12 +77,17 @@ func (r *Replica) completeReads(now time.Duration) {
 
 // Position returns the committed records that this replica knows.
 func (r *Replica) Position() Position {
-	return Position{Index: r.sequencedIndex, FirstOffset: r.state.FirstOffset(), AppliedOffset: r.apply.appliedOffset, NextOffset: r.state.NextOffset()}
+	return Position{
+		Index: r.sequencedIndex, FirstOffset: r.state.FirstOffset(), AppliedOffset: r.apply.appliedOffset,
+		NextOffset: r.state.NextOffset(),
+	}
 }
 
 // Tail appends to destination the committed, unapplied entries that stored records, beginning with the one
 // that holds fromOffset (or the first, if fromOffset is below Position.AppliedOffset), up to about maxBytes.
-func (r *Replica) Tail(destination []checkpoint.CommittedEntry, fromOffset uint64, maxBytes int) []checkpoint.CommittedEntry {
+func (r *Replica) Tail(
+	destination []checkpoint.CommittedEntry, fromOffset uint64, maxBytes int,
+) []checkpoint.CommittedEntry {
 	position := sort.Search(r.decisions.length, func(position int) bool { return r.decisions.get(position).nextOffset > fromOffset })
 	for byteCount := 0; position < r.decisions.length && (byteCount == 0 || byteCount < maxBytes); position++ {
 		if r.decisions.get(position).result.Outcome == sequencer.OutcomeStored {
@@ -110,7 +115,8 @@ func (r *Replica) TailByKey(key []byte, beforeOffset uint64, maxCount int) (entr
 // FindUnappliedOffset returns the first unapplied offset whose timestamp is at least timestamp, or the next offset.
 func (r *Replica) FindUnappliedOffset(timestamp int64) uint64 {
 	for position := range r.decisions.length {
-		if result := &r.decisions.get(position).result; result.Outcome == sequencer.OutcomeStored && result.Timestamp >= timestamp {
+		if result := &r.decisions.get(position).result; result.Outcome == sequencer.OutcomeStored &&
+			result.Timestamp >= timestamp {
 			return result.Offset
 		}
 	}
@@ -118,7 +124,9 @@ func (r *Replica) FindUnappliedOffset(timestamp int64) uint64 {
 }
 
 func (r *Replica) getUnappliedEntry(position int) checkpoint.CommittedEntry {
-	return checkpoint.CommittedEntry{Entry: r.core.Entry(r.apply.appliedIndex + 1 + uint64(position)), Result: r.decisions.get(position).result}
+	return checkpoint.CommittedEntry{
+		Entry: r.core.Entry(r.apply.appliedIndex + 1 + uint64(position)), Result: r.decisions.get(position).result,
+	}
 }
 
 // Cursors returns a copy of the committed cursors.

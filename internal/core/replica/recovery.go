@@ -33,17 +33,20 @@ type recoveryState struct {
 // updateRecovery keeps the host's transfer in step with what the leader has asked for.
 func (r *Replica) updateRecovery() {
 	state := &r.recovery
-	request, leader := r.core.Recovery(), r.core.Leader()
+	request := r.core.Recovery()
+	leader := r.core.Leader()
 	if request.TargetIndex > 0 && !state.isPaused {
 		state.isPaused = true
 		r.host.Notify(EventPaused)
 	}
-	if state.isInstalling || request == state.request && (leader == state.leader || request.TargetIndex == 0) {
+	if state.isInstalling || (request == state.request && (leader == state.leader || request.TargetIndex == 0)) {
 		return
 	}
-	state.request, state.leader = request, leader
+	state.request = request
+	state.leader = leader
 	if request.TargetIndex == 0 {
-		state.rateHint, state.importedByte = 0, 0
+		state.rateHint = 0
+		state.importedByte = 0
 		r.host.CancelRecovery()
 		return
 	}
@@ -52,14 +55,19 @@ func (r *Replica) updateRecovery() {
 	if leader != 0 && !slices.Contains(sources, leader) {
 		sources = append(sources, leader)
 	}
-	r.host.StartRecovery(SnapshotRequest{TargetIndex: request.TargetIndex, Leader: leader, Sources: sources, Urgent: request.Urgent})
+	r.host.StartRecovery(SnapshotRequest{
+		TargetIndex: request.TargetIndex, Leader: leader, Sources: sources, Urgent: request.Urgent,
+	})
 }
 
 // OnSnapshotReady reports that the store durably covers checkpoint. Host.FinishInstall follows.
 func (r *Replica) OnSnapshotReady(checkpoint checkpoint.Checkpoint, keys []sequencer.Key) {
 	// The transfer has ended. Flush starts another if the leader still asks for one.
-	r.recovery.request, r.recovery.rateHint, r.recovery.importedByte = raft.SnapshotRequest{}, 0, 0
-	if checkpoint.Index <= r.apply.appliedIndex || r.recovery.isInstalling || r.isLeader() || r.core.IsForeignTerm(checkpoint.Term) {
+	r.recovery.request = raft.SnapshotRequest{}
+	r.recovery.rateHint = 0
+	r.recovery.importedByte = 0
+	if checkpoint.Index <= r.apply.appliedIndex || r.recovery.isInstalling || r.isLeader() ||
+		r.core.IsForeignTerm(checkpoint.Term) {
 		r.host.FinishInstall(false)
 		return
 	}
@@ -73,7 +81,9 @@ func (r *Replica) OnSnapshotReady(checkpoint checkpoint.Checkpoint, keys []seque
 		r.host.FinishInstall(false)
 		return
 	}
-	r.recovery.installing, r.recovery.isInstalling, r.recovery.installIndex = &checkpoint, true, checkpoint.Index
+	r.recovery.installing = &checkpoint
+	r.recovery.isInstalling = true
+	r.recovery.installIndex = checkpoint.Index
 	r.core.InstallSnapshot(r.host.Now(), checkpoint.ToSnapshot())
 	r.recovery.installing = nil
 	r.updateAccount()
@@ -85,7 +95,9 @@ func (r *Replica) restoreSequencer(checkpoint *checkpoint.Checkpoint, keys []seq
 	if err != nil {
 		return false
 	}
-	r.state, r.sequencedIndex, r.decisions = *state, checkpoint.Index, queue[decision]{}
+	r.state = *state
+	r.sequencedIndex = checkpoint.Index
+	r.decisions = queue[decision]{}
 	r.apply.appliedIndex, r.apply.appliedOffset = checkpoint.Index, state.NextOffset()
 	// The snapshot hides the results of this replica's earlier proposals.
 	r.expireProposals(NoDeadline)

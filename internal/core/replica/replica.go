@@ -34,7 +34,8 @@ type Config struct {
 	Log      ids.LogID
 	ID       ids.ReplicaID
 	Settings Settings
-	// Pool is shared by the node, and Cache and the optional DeltaBuffer and Scratch by the replicas that one goroutine drives.
+	// Pool is shared by the node, and Cache and the optional DeltaBuffer and Scratch by the replicas that one goroutine
+	// drives.
 	Pool        *credit.Pool
 	Cache       *entrycache.Cache
 	DeltaBuffer *credit.DeltaBuffer
@@ -107,7 +108,10 @@ func New(config Config, host Host) (*Replica, error) {
 		host: host, id: config.ID, pool: config.Pool, limits: config.Pool.Limits(),
 		account: config.Pool.NewAccount(config.Log == ids.CatalogLog),
 		state:   *state, sequencedIndex: index, deadline: NoDeadline,
-		apply: applyState{appliedIndex: index, appliedOffset: state.NextOffset(), checkpointIndex: index, compactedIndex: index, checkpointJitter: uint8(config.Seed)},
+		apply: applyState{
+			appliedIndex: index, appliedOffset: state.NextOffset(), checkpointIndex: index, compactedIndex: index,
+			checkpointJitter: uint8(config.Seed),
+		},
 	}
 	r.account.SetDeltaBuffer(config.DeltaBuffer)
 	r.cache = config.Cache.NewMember((*coreHost)(r))
@@ -234,7 +238,8 @@ func (r *Replica) OnPeerAlive(node ids.NodeID) {
 // OnLinkReset reports that messages to or from node were lost, or that node restarted.
 func (r *Replica) OnLinkReset(node ids.NodeID) { r.core.OnLinkReset(r.host.Now(), node) }
 
-// TakeChangedPeers is raft.Raft.TakeChangedPeers. The three methods above are needed only for the nodes that it returns.
+// TakeChangedPeers is raft.Raft.TakeChangedPeers. The three methods above are needed only for the nodes that it
+// returns.
 func (r *Replica) TakeChangedPeers() (nodes []ids.NodeID, isChanged bool) {
 	return r.core.TakeChangedPeers()
 }

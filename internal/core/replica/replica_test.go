@@ -16,7 +16,9 @@ import (
 func (c *testCluster) readAndWait(node ids.NodeID) ReadResult {
 	var results []ReadResult
 	c.getMember(node, firstLog).drive(func(r *Replica) {
-		r.ReadBarrier(c.now+100*time.Millisecond, Token{Owner: func(result ReadResult) { results = append(results, result) }})
+		r.ReadBarrier(c.now+100*time.Millisecond, Token{
+			Owner: func(result ReadResult) { results = append(results, result) },
+		})
 	})
 	c.runFor(200 * time.Millisecond)
 	require.Len(c.t, results, 1)
@@ -95,7 +97,9 @@ func TestRetryReturnsOriginalOffset(t *testing.T) {
 	c.stopNode(3)
 	c.appendAndWait(encodeAppend(sequencer.Header{}, []byte("first")))
 	retries := [][]byte{
-		encodeAppend(sequencer.Header{Producer: sequencer.Producer{ID: 7, Sequence: ids.FirstSequence}}, []byte("numbered")),
+		encodeAppend(sequencer.Header{
+			Producer: sequencer.Producer{ID: 7, Sequence: ids.FirstSequence},
+		}, []byte("numbered")),
 		encodeAppend(sequencer.Header{Key: sequencer.HashKey("payment")}, []byte("keyed")),
 	}
 	requireOutcome := func(outcome sequencer.Outcome) {
@@ -146,7 +150,9 @@ func TestFullKeyBudgetRefusesUntilKeysExpire(t *testing.T) {
 	c := startCluster(t, limits, 1)
 	c.setSettings(Settings{KeyWindow: 10 * time.Second})
 	appendKey := func(number int) AppendResult {
-		return c.appendAndWait(encodeAppend(sequencer.Header{Key: sequencer.HashKey(fmt.Sprint(number))}, []byte("record")))
+		return c.appendAndWait(encodeAppend(sequencer.Header{
+			Key: sequencer.HashKey(fmt.Sprint(number)),
+		}, []byte("record")))
 	}
 	keyCount := 0
 	for appendKey(keyCount).Code == CodeOK {
@@ -193,7 +199,8 @@ func TestChangeConfigurationReplacesTheLeader(t *testing.T) {
 		require.NoError(t, r.ChangeConfiguration(target))
 	})
 	c.runFor(3 * time.Second)
-	require.Equal(t, createReplicaIDs(4), leader.replica.Status().Configuration.Learners, "a learner that is behind is not promoted")
+	require.Equal(t, createReplicaIDs(4), leader.replica.Status().Configuration.Learners,
+		"a learner that is behind is not promoted")
 
 	c.getNode(4).transferRate = unlimitedRate
 	c.runFor(3 * time.Second)
@@ -204,7 +211,10 @@ func TestChangeConfigurationReplacesTheLeader(t *testing.T) {
 }
 
 func FuzzDecodeCheckpoint(f *testing.F) {
-	seed := checkpoint.Checkpoint{Index: 9, Term: 2, Configuration: raft.Configuration{Voters: createReplicaIDs(1, 2, 3)}, Sequencer: []byte("a"), Store: []byte("bc")}
+	seed := checkpoint.Checkpoint{
+		Index: 9, Term: 2, Configuration: raft.Configuration{Voters: createReplicaIDs(1, 2, 3)}, Sequencer: []byte("a"),
+		Store: []byte("bc"),
+	}
 	encoded := checkpoint.Append(nil, &seed)
 	decoded, err := checkpoint.Decode(encoded)
 	require.NoError(f, err)
@@ -227,7 +237,8 @@ func TestReplicaIsRecoveringUntilItHasReplayedItsWAL(t *testing.T) {
 	c.runFor(10 * time.Millisecond)
 	c.stopNode(3)
 	c.startNode(3)
-	restarted, commitIndex := c.getMember(3, firstLog).replica, c.findLeader(firstLog).replica.Status().CommitIndex
+	restarted := c.getMember(3, firstLog).replica
+	commitIndex := c.findLeader(firstLog).replica.Status().CommitIndex
 	for restarted.Status().CommitIndex < commitIndex {
 		c.runFor(10 * time.Microsecond)
 	}

@@ -38,7 +38,8 @@ func TestFullProducerBudgetRefusesUntilProducersAreEvicted(t *testing.T) {
 	require.Equal(t, sequencer.OutcomeDuplicate, c.appendAs(sequencer.Producer{ID: 1}).Result.Outcome)
 	c.runFor(sequencer.MinProducerRetention + 2*time.Second)
 	for node := ids.NodeID(1); node <= 3; node++ {
-		require.LessOrEqual(t, c.getMember(node, firstLog).replica.pool.UsedBytes(credit.Producers), limits.ProducerBytes/2)
+		require.LessOrEqual(t, c.getMember(node, firstLog).replica.pool.UsedBytes(credit.Producers),
+			limits.ProducerBytes/2)
 	}
 	expired := c.appendAs(sequencer.Producer{ID: 2})
 	require.Equal(t, sequencer.OutcomeProducerExpired, expired.Result.Outcome)

@@ -98,7 +98,8 @@ func EstimateImportedBytes(positionByte, appliedBytes, streamBytes uint64) uint6
 // Status returns a copy of the replica's state.
 func (r *Replica) Status() Status {
 	configuration, _ := r.core.Configuration()
-	commitIndex, committedBytes := r.core.CommitIndex(), r.state.TotalBytes()
+	commitIndex := r.core.CommitIndex()
+	committedBytes := r.state.TotalBytes()
 	unappliedBytes := uint64(r.getClientSize(r.apply.appliedIndex, r.sequencedIndex).Bytes)
 	status := Status{
 		ID: r.id, Leader: r.core.Leader(), Role: getMemberRole(configuration, r.id), State: StateReplicating,

@@ -53,7 +53,8 @@ func (r *Replica) OnRecoveryProgress(bytesPerSecond, positionByte, remainingByte
 		hint = uint8(min(hintFirstRate+math.Round(steps), math.MaxUint8))
 	}
 	if hint != r.recovery.rateHint || positionByte != r.recovery.importedByte {
-		r.recovery.rateHint, r.recovery.importedByte = hint, positionByte
+		r.recovery.rateHint = hint
+		r.recovery.importedByte = positionByte
 		r.core.ReportStatus()
 	}
 }

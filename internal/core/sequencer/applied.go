@@ -35,7 +35,8 @@ func (s *AppliedState) Apply(index, term uint64, data []byte, result Result) Eff
 	var payload Payload
 	if result.Outcome == OutcomeNone || payload.Decode(data) != nil {
 		if result.Outcome != OutcomeNone && result.Outcome != OutcomeInvalid {
-			panic(fmt.Sprintf("apply of a malformed payload: index=%d outcome=%q bytes=%d", index, result.Outcome, len(data)))
+			panic(fmt.Sprintf("apply of a malformed payload: index=%d outcome=%q bytes=%d",
+				index, result.Outcome, len(data)))
 		}
 		return Effect{}
 	}
@@ -61,13 +62,15 @@ func (s *AppliedState) applyAppend(index uint64, payload *Payload, result Result
 			expected = s.storeRecords(payload)
 			effect.Records = payload.Body
 			if payload.HasKey() {
-				effect.Key, effect.HasKey = s.createKey(payload, result.Offset), true
+				effect.Key = s.createKey(payload, result.Offset)
+				effect.HasKey = true
 			}
 		}
 		s.producers.recordResult(owner, &payload.Header, result)
 	}
 	if expected != result {
-		panic(fmt.Sprintf("applied state diverged from commit state: index=%d result=%+v expected=%+v", index, result, expected))
+		panic(fmt.Sprintf("applied state diverged from commit state: index=%d result=%+v expected=%+v",
+			index, result, expected))
 	}
 	return effect
 }

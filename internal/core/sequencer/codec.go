@@ -87,7 +87,8 @@ type stateDecoder struct {
 func (d *stateDecoder) readUint() uint64 {
 	value, size := binary.Uvarint(d.data)
 	if size <= 0 {
-		d.data, d.failed = nil, true
+		d.data = nil
+		d.failed = true
 		return 0
 	}
 	d.data = d.data[size:]
@@ -100,7 +101,8 @@ func (d *stateDecoder) readDuration() time.Duration { return time.Duration(d.rea
 func (d *stateDecoder) readCount(limit int) int {
 	count := d.readUint()
 	if count > uint64(min(limit, len(d.data))) {
-		d.data, d.failed = nil, true
+		d.data = nil
+		d.failed = true
 		return 0
 	}
 	return int(count)
@@ -175,10 +177,13 @@ func (s *logState) decode(data []byte) error {
 	}
 	if version >= 2 {
 		s.producers.quotaBytes = d.readUint()
-		s.keyCutoff = keyCutoff{firstOffset: d.readUint(), pendingOffset: d.readUint(), pendingSeconds: uint32(d.readUint())}
+		s.keyCutoff = keyCutoff{
+			firstOffset: d.readUint(), pendingOffset: d.readUint(), pendingSeconds: uint32(d.readUint()),
+		}
 	}
 	if d.failed || len(d.data) > 0 {
-		return fmt.Errorf("%w: state of %d bytes is truncated, exceeds a limit or has trailing data", ErrMalformed, len(data))
+		return fmt.Errorf("%w: state of %d bytes is truncated, exceeds a limit or has trailing data",
+			ErrMalformed, len(data))
 	}
 	return nil
 }

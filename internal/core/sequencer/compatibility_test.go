@@ -34,7 +34,7 @@ func TestVersion1EntriesKeepTheirResults(t *testing.T) {
 			_, _ = fmt.Fprint(hash, result.Outcome, result.Offset)
 			switch {
 			case header.Producer.Sequence != producer.Sequence:
-			case result.Outcome == OutcomeProducerExpired || acknowledges && random.IntN(200) == 0:
+			case result.Outcome == OutcomeProducerExpired || (acknowledges && random.IntN(200) == 0):
 				*producer = Producer{Epoch: producer.Epoch + 1, BeginIndex: l.index}
 			default:
 				producer.Sequence++

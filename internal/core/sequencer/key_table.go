@@ -47,7 +47,8 @@ func (x keyIndex) getHomeSlot(hash []byte) int {
 }
 
 func (x keyIndex) getNextSlot(slot int) int {
-	if slot++; slot == len(x) {
+	slot++
+	if slot == len(x) {
 		return 0
 	}
 	return slot
@@ -133,7 +134,7 @@ func (t *keyTable) expire(logTime time.Duration, firstOffset uint64) {
 		newCount := sort.Search(t.count, isLive)
 		t.expiredCount += newCount
 		t.count -= newCount
-		if t.count == 0 || t.count <= keysPerChunk && t.expiredCount > maxRemovalKeys {
+		if t.count == 0 || (t.count <= keysPerChunk && t.expiredCount > maxRemovalKeys) {
 			t.rebuild()
 			return
 		}
@@ -182,14 +183,17 @@ func (t *keyTable) removeOldest() {
 	for slot := index.getNextSlot(free); index[slot] != 0; slot = index.getNextSlot(slot) {
 		home := index.getHomeSlot(t.getByPosition(t.getPosition(index[slot]))[:])
 		if (slot-home+size)%size >= (slot-free+size)%size {
-			index[free], free = index[slot], slot
+			index[free] = index[slot]
+			free = slot
 		}
 	}
 	index[free] = 0
 	t.firstSerial++
 	t.expiredCount--
-	if t.head++; t.head == keysPerChunk {
+	t.head++
+	if t.head == keysPerChunk {
 		t.chunks[0] = nil
-		t.chunks, t.head = t.chunks[1:], 0
+		t.chunks = t.chunks[1:]
+		t.head = 0
 	}
 }

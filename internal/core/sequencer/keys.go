@@ -43,7 +43,10 @@ func DecodeKey(data []byte) (Key, error) {
 
 func (k *encodedKey) decode() Key {
 	order := binary.LittleEndian
-	return Key{Hash: KeyHash(k[:16]), PayloadHash: order.Uint64(k[16:]), Offset: order.Uint64(k[24:]), ExpirySeconds: order.Uint32(k[32:])}
+	return Key{
+		Hash: KeyHash(k[:16]), PayloadHash: order.Uint64(k[16:]), Offset: order.Uint64(k[24:]),
+		ExpirySeconds: order.Uint32(k[32:]),
+	}
 }
 
 func (k *Key) isLive(logTime time.Duration, firstOffset uint64) bool {

@@ -24,13 +24,16 @@ func TestKeyTableFindsExactlyTheLiveKeys(t *testing.T) {
 		var keys []Key
 		for second := range uint32(100) {
 			for range max(500-10*int(max(second, 40)-40), 1) {
-				key := Key{Hash: createTestHash(uint64(len(keys))), PayloadHash: 7, Offset: uint64(len(keys)), ExpirySeconds: second + windowSeconds}
+				key := Key{
+					Hash: createTestHash(uint64(len(keys))), PayloadHash: 7, Offset: uint64(len(keys)),
+					ExpirySeconds: second + windowSeconds,
+				}
 				table.insert(&key)
 				keys = append(keys, key)
 			}
 			table.expire(time.Duration(second)*time.Second, 0)
 			for _, key := range keys {
-				if actual, found := table.find(key.Hash); found != (key.ExpirySeconds > second) || found && actual != key {
+				if actual, found := table.find(key.Hash); found != (key.ExpirySeconds > second) || (found && actual != key) {
 					t.Fatalf("second=%d key=%+v: found=%v actual=%+v", second, key, found, actual)
 				}
 			}
@@ -46,15 +49,17 @@ func TestKeyTableFindsExactlyTheLiveKeys(t *testing.T) {
 func TestKeyTableBoundsTheWorkOfEachCall(t *testing.T) {
 	const windowSeconds, distinctKeyCount = 3, 60_000
 	var table keyTable
-	expected, random := map[KeyHash]Key{}, rand.New(rand.NewPCG(1, 2))
-	maxUnmigratedCount, maxExpiredCount := 0, 0
+	expected := map[KeyHash]Key{}
+	random := rand.New(rand.NewPCG(1, 2))
+	maxUnmigratedCount := 0
+	maxExpiredCount := 0
 	for second := range uint32(40) {
 		for step := range []int{20_000, 20_000, 3000, 50, 50, 2000, 50}[second%7] {
 			before := table
 			table.expire(time.Duration(second)*time.Second, 0)
 			hash := createTestHash(random.Uint64N(distinctKeyCount))
 			actual, found := table.find(hash)
-			if key := expected[hash]; found != (key.ExpirySeconds > second) || found && actual != key {
+			if key := expected[hash]; found != (key.ExpirySeconds > second) || (found && actual != key) {
 				t.Fatalf("second=%d step=%d key=%+v: found=%v actual=%+v", second, step, key, found, actual)
 			}
 			if !found {
@@ -65,7 +70,8 @@ func TestKeyTableBoundsTheWorkOfEachCall(t *testing.T) {
 			if table.count > keysPerChunk+1 && removedCount > minRemovalKeys+maxRemovalKeys {
 				t.Fatalf("second=%d step=%d: removedCount=%d", second, step, removedCount)
 			}
-			maxUnmigratedCount, maxExpiredCount = max(maxUnmigratedCount, table.unmigratedCount), max(maxExpiredCount, table.expiredCount)
+			maxUnmigratedCount = max(maxUnmigratedCount, table.unmigratedCount)
+			maxExpiredCount = max(maxExpiredCount, table.expiredCount)
 		}
 	}
 	require.Greater(t, maxUnmigratedCount, 10_000)
@@ -79,7 +85,8 @@ func BenchmarkKeyTable(b *testing.B) {
 	for b.Loop() {
 		var table keyTable
 		for number := range uint64(keyRate * (windowSeconds + 30)) {
-			startTime, key := time.Now(), Key{Hash: createTestHash(number), ExpirySeconds: uint32(number/keyRate) + windowSeconds}
+			startTime := time.Now()
+			key := Key{Hash: createTestHash(number), ExpirySeconds: uint32(number/keyRate) + windowSeconds}
 			table.expire(time.Duration(number)*time.Second/keyRate, 0)
 			if _, found := table.find(key.Hash); !found {
 				table.insert(&key)

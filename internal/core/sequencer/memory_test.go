@@ -64,7 +64,8 @@ func TestQuotaBoundsResultsThatAreNeverAcknowledged(t *testing.T) {
 	}
 	require.LessOrEqual(t, l.state.producers.closedRunCount, 6*appendsPerSecond)
 	l.restart()
-	require.Equal(t, OutcomeDuplicate, l.commitAppend(createNumbered(1, 0, appendCount-4*appendsPerSecond), "a").Outcome)
+	require.Equal(t, OutcomeDuplicate,
+		l.commitAppend(createNumbered(1, 0, appendCount-4*appendsPerSecond), "a").Outcome)
 	l.requireAppend(createNumbered(1, 0, 1), "a", OutcomeProducerExpired, 0)
 }
 

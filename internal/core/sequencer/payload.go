@@ -127,7 +127,9 @@ func AppendHeader(destination []byte, header *Header) []byte {
 
 // EncodeSetCursor returns the payload that moves the cursor name to offset.
 func EncodeSetCursor(name string, offset uint64) []byte {
-	return append(appendHeader(nil, CommandSetCursor, &Header{HasExpectedOffset: true, ExpectedOffset: offset}), name...)
+	return append(appendHeader(nil, CommandSetCursor, &Header{
+		HasExpectedOffset: true, ExpectedOffset: offset,
+	}), name...)
 }
 
 // EncodeDeleteCursor returns the payload that removes the cursor name.
@@ -185,7 +187,8 @@ func (p *Payload) Decode(data []byte) error {
 		return fmt.Errorf("%w: payload has %d bytes, minimum is %d", ErrMalformed, len(data), baseBytes)
 	}
 	order := binary.LittleEndian
-	command, flags := Command(data[1]), order.Uint16(data[2:])
+	command := Command(data[1])
+	flags := order.Uint16(data[2:])
 	isKnownCommand := command >= CommandAppend && command < commandLimit
 	if !isKnownCommand || data[0] != command.getPayloadVersion(flags) || flags&^knownFlags != 0 {
 		return fmt.Errorf("%w: unknown payload version=%d command=%d flags=%#x", ErrMalformed, data[0], command, flags)

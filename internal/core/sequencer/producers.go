@@ -88,7 +88,7 @@ func (t *producerTable) check(header *Header, index uint64, logTime time.Duratio
 	case t.mayHaveEvicted(producer):
 		return nil, Result{Outcome: OutcomeProducerExpired}
 	default:
-		if t.count >= MaxProducers || t.quotaBytes == 0 && t.count >= MaxProducersWithoutQuota {
+		if t.count >= MaxProducers || (t.quotaBytes == 0 && t.count >= MaxProducersWithoutQuota) {
 			t.evictOldest()
 		}
 		slot = t.add(producerState{id: producer.ID, epoch: producer.Epoch, nextSequence: ids.FirstSequence})
@@ -134,7 +134,9 @@ func (t *producerTable) recordResult(state *producerState, header *Header, resul
 		outcome = OutcomeDuplicate
 	}
 	if header.Producer.CountsRecords {
-		t.addRecordRun(state, resultRun{firstOffset: result.Offset, count: header.RecordCount, stride: 1, outcome: outcome})
+		t.addRecordRun(state, resultRun{
+			firstOffset: result.Offset, count: header.RecordCount, stride: 1, outcome: outcome,
+		})
 		return
 	}
 	if !state.lastRun.tryExtend(outcome, result.Offset) {
@@ -149,7 +151,7 @@ func (t *producerTable) recordResult(state *producerState, header *Header, resul
 func (t *producerTable) closeLastRun(state *producerState, firstUnacknowledged uint64) {
 	runs := t.closedRuns[state.id]
 	isAtLimit := len(runs)+1 >= MaxUnacknowledged || t.closedRunCount+t.lastRunCount >= maxRunsPerLog
-	if state.lastRun.count == 0 || state.nextSequence <= firstUnacknowledged || isAtLimit && len(runs) == 0 {
+	if state.lastRun.count == 0 || state.nextSequence <= firstUnacknowledged || (isAtLimit && len(runs) == 0) {
 		t.dropAllRuns(state)
 		return
 	}

@@ -45,7 +45,9 @@ func (t *RefusalTable[Cause]) Add(now time.Duration, producer *Producer, cause C
 	if t.producers == nil || len(t.producers) >= maxRefusedProducers {
 		t.producers = make(map[uint64]refusedAppend[Cause])
 	}
-	t.producers[producer.ID] = refusedAppend[Cause]{epoch: producer.Epoch, sequence: producer.Sequence, time: now, cause: cause}
+	t.producers[producer.ID] = refusedAppend[Cause]{
+		epoch: producer.Epoch, sequence: producer.Sequence, time: now, cause: cause,
+	}
 	t.lastAddTime = now
 }
 

@@ -57,13 +57,18 @@ func (s *logState) maybeAddMark() {
 // removeDensestMark removes the mark whose neighbours are closest, relative to the total size and age.
 func (s *logState) removeDensestMark() {
 	const resolution = 1 << 16
-	first, last := s.marks[0], s.marks[len(s.marks)-1]
-	byteUnit, timeUnit := (last.bytes-first.bytes)/resolution+1, (last.logTime-first.logTime)/resolution+1
-	densest, smallestGap := 1, ^uint64(0)
+	first := s.marks[0]
+	last := s.marks[len(s.marks)-1]
+	byteUnit := (last.bytes-first.bytes)/resolution + 1
+	timeUnit := (last.logTime-first.logTime)/resolution + 1
+	densest := 1
+	smallestGap := ^uint64(0)
 	for i := 1; i < len(s.marks)-1; i++ {
-		before, after := s.marks[i-1], s.marks[i+1]
+		before := s.marks[i-1]
+		after := s.marks[i+1]
 		if gap := max((after.bytes-before.bytes)/byteUnit, uint64((after.logTime-before.logTime)/timeUnit)); gap < smallestGap {
-			densest, smallestGap = i, gap
+			densest = i
+			smallestGap = gap
 		}
 	}
 	s.marks = slices.Delete(s.marks, densest, densest+1)
@@ -72,12 +77,15 @@ func (s *logState) removeDensestMark() {
 // trim advances the first offset to the highest mark that is not above offset.
 func (s *logState) trim(offset uint64) {
 	if offset >= s.end.offset {
-		s.firstOffset, s.firstBytes, s.marks = s.end.offset, s.end.bytes, nil
+		s.firstOffset = s.end.offset
+		s.firstBytes = s.end.bytes
+		s.marks = nil
 		return
 	}
 	count := 0
 	for ; count < len(s.marks) && s.marks[count].offset <= offset; count++ {
-		s.firstOffset, s.firstBytes = s.marks[count].offset, s.marks[count].bytes
+		s.firstOffset = s.marks[count].offset
+		s.firstBytes = s.marks[count].bytes
 	}
 	s.marks = slices.Delete(s.marks, 0, count)
 }

@@ -77,7 +77,8 @@ func (s *logState) advanceTime(term uint64, stamp time.Duration) {
 	if term == s.stampTerm {
 		s.logTime += stamp - s.stamp
 	}
-	s.stampTerm, s.stamp = term, stamp
+	s.stampTerm = term
+	s.stamp = stamp
 	s.producers.evictIdle(s.logTime)
 	s.keyCutoff.advance(s.logTime)
 }
@@ -86,7 +87,9 @@ func (s *logState) advanceTime(term uint64, stamp time.Duration) {
 func (s *logState) storeRecords(payload *Payload) Result {
 	s.maybeAddMark()
 	s.timestamp = max(s.timestamp, payload.Timestamp)
-	result := Result{Outcome: OutcomeStored, Offset: s.end.offset, Timestamp: s.timestamp, RecordCount: payload.RecordCount}
+	result := Result{
+		Outcome: OutcomeStored, Offset: s.end.offset, Timestamp: s.timestamp, RecordCount: payload.RecordCount,
+	}
 	s.end = mark{
 		offset:  s.end.offset + uint64(payload.RecordCount),
 		bytes:   s.end.bytes + uint64(len(payload.Body)),
@@ -182,8 +185,8 @@ func (s *State) MayAddProducerState(producer *Producer) bool {
 		return false
 	}
 	state := s.producers.get(s.producers.findSlot(producer.ID))
-	return state == nil || !producer.CountsRecords && producer.Epoch == state.epoch &&
-		producer.FirstUnacknowledged < state.nextSequence && state.nextSequence <= producer.Sequence
+	return state == nil || (!producer.CountsRecords && producer.Epoch == state.epoch &&
+		producer.FirstUnacknowledged < state.nextSequence && state.nextSequence <= producer.Sequence)
 }
 
 // NeedsBeginIndex reports whether producer is unknown, and cannot start in its present epoch: it may have been

@@ -7,8 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/saltmarsh/weir/internal/ids"
 	"pgregory.net/rapid"
+
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 const testKeyWindow = 10 * time.Second
@@ -52,7 +53,8 @@ func (l *testLog) commitAppend(header Header, body string) Result {
 
 // restart replaces both states with those of a checkpoint.
 func (l *testLog) restart() {
-	encoded, keyCount := l.applied.Encode(nil), l.state.KeyCount()
+	encoded := l.applied.Encode(nil)
+	keyCount := l.state.KeyCount()
 	require.Equal(l.t, l.state.encode(nil), encoded)
 	var err error
 	l.state, err = RestoreState(encoded, l.keys)
@@ -75,12 +77,16 @@ func createNumbered(id uint64, epoch uint32, ordinal uint64) Header {
 func TestOffsetsAreDenseAndTimestampsNeverDecrease(t *testing.T) {
 	l := createTestLog(t)
 	l.wallClock = 500
-	require.Equal(t, Result{Outcome: OutcomeStored, Timestamp: 500, RecordCount: 3}, l.commitAppend(Header{RecordCount: 3}, "abc"))
+	require.Equal(t, Result{
+		Outcome: OutcomeStored, Timestamp: 500, RecordCount: 3,
+	}, l.commitAppend(Header{RecordCount: 3}, "abc"))
 	require.Equal(t, OutcomeInvalid, l.commit([]byte("malformed")).Outcome)
 	require.Equal(t, OutcomeInvalid, l.commit(AppendHeader(nil, &Header{})).Outcome)
 	l.restart()
 	l.wallClock = 100
-	require.Equal(t, Result{Outcome: OutcomeStored, Offset: 3, Timestamp: 500, RecordCount: 1}, l.commitAppend(Header{}, "d"))
+	require.Equal(t, Result{
+		Outcome: OutcomeStored, Offset: 3, Timestamp: 500, RecordCount: 1,
+	}, l.commitAppend(Header{}, "d"))
 }
 
 func TestProducerOrderAndFencing(t *testing.T) {
@@ -97,7 +103,8 @@ func TestProducerOrderAndFencing(t *testing.T) {
 func TestFailedConditionIsRepeatedOnRetry(t *testing.T) {
 	l := createTestLog(t)
 	header := createNumbered(1, 0, 1)
-	header.HasExpectedOffset, header.ExpectedOffset = true, 1
+	header.HasExpectedOffset = true
+	header.ExpectedOffset = 1
 	l.requireAppend(header, "a", OutcomeConditionFailed, 0)
 	l.requireAppend(Header{HasExpectedOffset: true}, "b", OutcomeStored, 0)
 	l.requireAppend(header, "a", OutcomeConditionFailed, 0)
@@ -131,7 +138,8 @@ func TestResultsAreBoundedByAcknowledgementAndByLimit(t *testing.T) {
 	l := createTestLog(t)
 	for sequence := uint64(1); sequence <= 3*MaxUnacknowledged; sequence++ {
 		acknowledging := createNumbered(1, 0, sequence)
-		acknowledging.RecordCount, acknowledging.Producer.FirstUnacknowledged = uint32(1+sequence%5), acknowledging.Producer.Sequence
+		acknowledging.RecordCount = uint32(1 + sequence%5)
+		acknowledging.Producer.FirstUnacknowledged = acknowledging.Producer.Sequence
 		l.commitAppend(acknowledging, "a")
 		l.commitAppend(createNumbered(2, 0, sequence), "b")
 	}
@@ -147,7 +155,9 @@ func TestKeyWindowIgnoresClocksOfOtherLeaders(t *testing.T) {
 	header := Header{Key: HashKey("payment"), HasExpectedOffset: true}
 	l.requireAppend(header, "a", OutcomeStored, 0)
 	l.requireAppend(header, "b", OutcomeKeyConflict, 0)
-	l.term, l.now, l.wallClock = 2, 1000*time.Hour, 1<<60
+	l.term = 2
+	l.now = 1000 * time.Hour
+	l.wallClock = 1 << 60
 	l.requireAppend(header, "a", OutcomeDuplicate, 0)
 	l.restart()
 	l.now += testKeyWindow - 1
@@ -205,7 +215,8 @@ func TestRetentionIsNeverEarlyAndNotMuchLate(t *testing.T) {
 			}
 			retainedCount := count - l.state.FirstOffset()
 			if retainedCount < keptCount || retainedCount > keptCount*5/4 || len(l.state.marks) > maxMarks {
-				t.Fatalf("retention=%+v count=%d: retainedCount=%d markCount=%d", retention, count, retainedCount, len(l.state.marks))
+				t.Fatalf("retention=%+v count=%d: retainedCount=%d markCount=%d",
+					retention, count, retainedCount, len(l.state.marks))
 			}
 		}
 		l.restart()
@@ -244,7 +255,10 @@ func TestProducersAgainstModel(t *testing.T) {
 }
 
 func FuzzSequence(f *testing.F) {
-	f.Add(append(AppendHeader(nil, &Header{RecordCount: 1, Key: HashKey("a"), Producer: Producer{ID: 1, Sequence: ids.FirstSequence}, HasExpectedOffset: true}), 'a'))
+	f.Add(append(AppendHeader(nil, &Header{
+		RecordCount: 1, Key: HashKey("a"), Producer: Producer{ID: 1, Sequence: ids.FirstSequence},
+		HasExpectedOffset: true,
+	}), 'a'))
 	f.Add(EncodeSetCursor("a", 0))
 	f.Add(EncodeTrim(1))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -278,11 +292,18 @@ func FuzzDecodeState(f *testing.F) {
 func BenchmarkSequence(b *testing.B) {
 	for _, hasKey := range []bool{false, true} {
 		b.Run(fmt.Sprintf("hasKey=%v", hasKey), func(b *testing.B) {
-			state, buffer, index := &State{}, make([]byte, 1024), uint64(0)
+			state := &State{}
+			buffer := make([]byte, 1024)
+			index := uint64(0)
 			b.ReportAllocs()
 			for b.Loop() {
 				index++
-				header := Header{RecordCount: 1, Producer: Producer{ID: 1, Sequence: ids.FirstSequence + index - 1, FirstUnacknowledged: index - 1}}
+				header := Header{
+					RecordCount: 1,
+					Producer: Producer{
+						ID: 1, Sequence: ids.FirstSequence + index - 1, FirstUnacknowledged: index - 1,
+					},
+				}
 				if hasKey {
 					header.Key = createTestHash(index)
 				}

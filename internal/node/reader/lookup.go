@@ -29,7 +29,9 @@ type keyLookup struct {
 
 // LookupKey returns at most limit records that have key and an offset below beforeOffset, newest first. It is
 // linearizable. Fewer records than limit may also mean that the response has reached 4 MiB.
-func (reader *Reader) LookupKey(ctx context.Context, log ids.LogID, key []byte, beforeOffset uint64, limit int) ([]record.Stored, error) {
+func (reader *Reader) LookupKey(
+	ctx context.Context, log ids.LogID, key []byte, beforeOffset uint64, limit int,
+) ([]record.Stored, error) {
 	lookup := &keyLookup{reader: reader, key: key, limit: limit, beforeOffset: beforeOffset}
 	selectTail := func(r *replica.Replica) []checkpoint.CommittedEntry {
 		return r.TailByKey(key, lookup.beforeOffset, LookupPageEntries)
@@ -48,7 +50,9 @@ func (l *keyLookup) searchView(ctx context.Context, view *shard.LogView) error {
 	var found []record.Stored
 	for i := range view.Tail {
 		found = found[:0]
-		if err := l.reader.scanTail(ctx, &shard.LogView{Log: view.Log, Tail: view.Tail[i : i+1]}, func(stored record.Stored) bool {
+		if err := l.reader.scanTail(ctx, &shard.LogView{
+			Log: view.Log, Tail: view.Tail[i : i+1],
+		}, func(stored record.Stored) bool {
 			if stored.Offset < l.beforeOffset && bytes.Equal(stored.Key, l.key) {
 				found = append(found, stored)
 			}
@@ -58,7 +62,8 @@ func (l *keyLookup) searchView(ctx context.Context, view *shard.LogView) error {
 		}
 		slices.Reverse(found)
 		l.beforeOffset = view.Tail[i].Result.Offset
-		if l.addMatches(found, view.FirstOffset); l.isDone {
+		l.addMatches(found, view.FirstOffset)
+		if l.isDone {
 			return nil
 		}
 	}
@@ -66,7 +71,8 @@ func (l *keyLookup) searchView(ctx context.Context, view *shard.LogView) error {
 		return nil
 	}
 	return l.reader.readDisk(ctx, defaultReadBytes, func() error {
-		applied, err := l.reader.config.Store.LookupKey(view.Log, l.key, min(l.beforeOffset, view.AppliedOffset), l.limit-len(l.matches), maxReadBytes-l.sizeBytes)
+		applied, err := l.reader.config.Store.LookupKey(view.Log, l.key, min(l.beforeOffset, view.AppliedOffset),
+			l.limit-len(l.matches), maxReadBytes-l.sizeBytes)
 		if err == nil {
 			l.addMatches(applied, view.FirstOffset)
 			l.isDone = true
@@ -79,11 +85,12 @@ func (l *keyLookup) searchView(ctx context.Context, view *shard.LogView) error {
 func (l *keyLookup) addMatches(records []record.Stored, firstOffset uint64) {
 	for _, stored := range records {
 		l.sizeBytes += stored.EncodedSize()
-		if stored.Offset < firstOffset || len(l.matches) > 0 && l.sizeBytes > maxReadBytes {
+		if stored.Offset < firstOffset || (len(l.matches) > 0 && l.sizeBytes > maxReadBytes) {
 			l.isDone = true
 			return
 		}
-		if l.matches = append(l.matches, stored); len(l.matches) >= l.limit {
+		l.matches = append(l.matches, stored)
+		if len(l.matches) >= l.limit {
 			l.isDone = true
 			return
 		}

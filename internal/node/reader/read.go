@@ -49,7 +49,10 @@ type ReadResult struct {
 
 // readView calls read with a view whose tail is the result of selectTail, which runs on the shard. It repeats
 // the call with a newer view if retention or a checkpoint removed data that read needed.
-func (reader *Reader) readView(ctx context.Context, log ids.LogID, isLinearizable bool, selectTail func(r *replica.Replica) []checkpoint.CommittedEntry, read func(view *shard.LogView) error) error {
+func (reader *Reader) readView(
+	ctx context.Context, log ids.LogID, isLinearizable bool,
+	selectTail func(r *replica.Replica) []checkpoint.CommittedEntry, read func(view *shard.LogView) error,
+) error {
 	for {
 		view := &shard.LogView{Log: log}
 		err := reader.config.Replicas.InspectReplica(ctx, log, isLinearizable, func(r *replica.Replica) {
@@ -100,8 +103,11 @@ func (reader *Reader) readRecords(ctx context.Context, request ReadRequest) (Rea
 			return ReadResult{}, err
 		}
 		// No record matches. Those of a later view need not match either.
-		if from = offset; offset >= position.NextOffset {
-			return ReadResult{NextOffset: position.NextOffset, EndOffset: position.NextOffset, FirstOffset: position.FirstOffset}, nil
+		from = offset
+		if offset >= position.NextOffset {
+			return ReadResult{
+				NextOffset: position.NextOffset, EndOffset: position.NextOffset, FirstOffset: position.FirstOffset,
+			}, nil
 		}
 	case request.From != nil:
 		from = *request.From
@@ -112,7 +118,9 @@ func (reader *Reader) readRecords(ctx context.Context, request ReadRequest) (Rea
 		if from < view.FirstOffset && request.From != nil {
 			return newOutOfRangeError(from, view.Position)
 		}
-		result = ReadResult{NextOffset: max(from, view.FirstOffset), EndOffset: view.NextOffset, FirstOffset: view.FirstOffset}
+		result = ReadResult{
+			NextOffset: max(from, view.FirstOffset), EndOffset: view.NextOffset, FirstOffset: view.FirstOffset,
+		}
 		if from < view.FirstOffset && view.FirstOffset > view.AppliedOffset {
 			from = view.FirstOffset
 			return store.ErrTrimmed // The view's tail starts too early.
@@ -123,16 +131,20 @@ func (reader *Reader) readRecords(ctx context.Context, request ReadRequest) (Rea
 }
 
 // collectRecords adds the records from result.NextOffset on to result.
-func (reader *Reader) collectRecords(ctx context.Context, view *shard.LogView, request *ReadRequest, result *ReadResult) error {
+func (reader *Reader) collectRecords(
+	ctx context.Context, view *shard.LogView, request *ReadRequest, result *ReadResult,
+) error {
 	sizeBytes := 0
 	if result.NextOffset < view.AppliedOffset {
 		if err := reader.readDisk(ctx, request.MaxBytes, func() (err error) {
-			result.Records, err = reader.config.Store.Read(view.Log, result.NextOffset, view.AppliedOffset, request.Limit, request.MaxBytes)
+			result.Records, err = reader.config.Store.Read(view.Log, result.NextOffset, view.AppliedOffset,
+				request.Limit, request.MaxBytes)
 			return err
 		}); err != nil {
 			return err
 		}
-		if result.NextOffset += uint64(len(result.Records)); result.NextOffset < view.AppliedOffset {
+		result.NextOffset += uint64(len(result.Records))
+		if result.NextOffset < view.AppliedOffset {
 			return nil
 		}
 		for i := range result.Records {
@@ -144,7 +156,7 @@ func (reader *Reader) collectRecords(ctx context.Context, view *shard.LogView, r
 			return stored.Offset < result.NextOffset
 		}
 		sizeBytes += stored.EncodedSize()
-		if count := len(result.Records); count >= request.Limit || count > 0 && sizeBytes > request.MaxBytes {
+		if count := len(result.Records); count >= request.Limit || (count > 0 && sizeBytes > request.MaxBytes) {
 			return false
 		}
 		result.Records = append(result.Records, stored)
@@ -198,7 +210,9 @@ func (reader *Reader) loadPayloads(log ids.LogID, tail []checkpoint.CommittedEnt
 }
 
 // findOffsetByTime returns the first offset whose timestamp is at least timestamp, or position.NextOffset.
-func (reader *Reader) findOffsetByTime(ctx context.Context, log ids.LogID, isLinearizable bool, timestamp int64) (offset uint64, position replica.Position, err error) {
+func (reader *Reader) findOffsetByTime(
+	ctx context.Context, log ids.LogID, isLinearizable bool, timestamp int64,
+) (offset uint64, position replica.Position, err error) {
 	var unappliedOffset uint64
 	selectTail := func(r *replica.Replica) []checkpoint.CommittedEntry {
 		unappliedOffset = r.FindUnappliedOffset(timestamp)
@@ -208,7 +222,8 @@ func (reader *Reader) findOffsetByTime(ctx context.Context, log ids.LogID, isLin
 		position = view.Position
 		return reader.readDisk(ctx, defaultReadBytes, func() (err error) {
 			var found bool
-			if offset, found, err = reader.config.Store.FindOffsetByTime(log, timestamp); found || err != nil {
+			offset, found, err = reader.config.Store.FindOffsetByTime(log, timestamp)
+			if found || err != nil {
 				return err
 			}
 			offset = unappliedOffset
@@ -221,6 +236,7 @@ func (reader *Reader) findOffsetByTime(ctx context.Context, log ids.LogID, isLin
 func newOutOfRangeError(offset uint64, position replica.Position) error {
 	err := weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE,
 		"offset=%d was removed by retention: first_offset=%d", offset, position.FirstOffset)
-	err.FirstOffset, err.NextOffset = position.FirstOffset, position.NextOffset
+	err.FirstOffset = position.FirstOffset
+	err.NextOffset = position.NextOffset
 	return err
 }

@@ -20,7 +20,8 @@ func (reader *Reader) ReadLogs(
 		var result ReadResult
 		err := errs[index]
 		if err == nil {
-			result, err = reader.readFromView(ctx, &views[index], reads[index].From, min(reads[index].MaxBytes, maxBytes))
+			result, err = reader.readFromView(ctx, &views[index], reads[index].From,
+				min(reads[index].MaxBytes, maxBytes))
 		}
 		for recordIndex := range result.Records {
 			maxBytes -= max(result.Records[recordIndex].EncodedSize(), storedRecordBytes)
@@ -29,7 +30,9 @@ func (reader *Reader) ReadLogs(
 	}
 }
 
-func (reader *Reader) readFromView(ctx context.Context, view *shard.LogView, from uint64, maxBytes int) (ReadResult, error) {
+func (reader *Reader) readFromView(
+	ctx context.Context, view *shard.LogView, from uint64, maxBytes int,
+) (ReadResult, error) {
 	if from < view.FirstOffset {
 		return ReadResult{}, newOutOfRangeError(from, view.Position)
 	}

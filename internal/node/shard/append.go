@@ -72,7 +72,8 @@ func (set *Set) SubmitAppends(appends []Append, sink AppendSink) {
 	for i := range appends {
 		index := set.findShardIndex(appends[i].Log)
 		groups[index][counts[index]] = &appends[i]
-		if counts[index]++; counts[index] == submitChunkSize {
+		counts[index]++
+		if counts[index] == submitChunkSize {
 			set.shards[index].submitAppends(groups[index][:], owner)
 			counts[index] = 0
 		}
@@ -101,7 +102,8 @@ func (s *shard) submitAppends(requests []*Append, owner *submission) {
 			Log: request.Log, Producer: request.getProducer(), SizeBytes: request.estimateBytes(),
 		})
 	}
-	decisions := s.set.services.Admission.Admit(owner.startTime, make([]admission.Decision, 0, submitChunkSize), offers...)
+	decisions := s.set.services.Admission.Admit(owner.startTime, make([]admission.Decision, 0, submitChunkSize),
+		offers...)
 	for i, request := range requests {
 		if !decisions[i].IsAdmitted {
 			addFailure(request.RequestID, errOverloaded)
@@ -239,13 +241,17 @@ func (set *Set) admitCommand(now time.Duration, log ids.LogID, sizeBytes int) (a
 
 // proposeAndWait proposes an encoded command.
 func (set *Set) proposeAndWait(ctx context.Context, log ids.LogID, data []byte) (AppendResult, error) {
-	s, sink := set.findShard(log), make(resultChannel, 1)
+	s := set.findShard(log)
+	sink := make(resultChannel, 1)
 	owner := &submission{sink: sink, startTime: set.now()}
 	reservation, isAdmitted := set.admitCommand(owner.startTime, log, len(data))
 	if !isAdmitted {
 		return AppendResult{}, errOverloaded
 	}
-	if !s.inbox.addProposals(proposal{log: log, data: data, deadline: set.computeDeadline(ctx), token: replica.Token{Owner: owner, Reservation: reservation}}) {
+	if !s.inbox.addProposals(proposal{
+		log: log, data: data, deadline: set.computeDeadline(ctx),
+		token: replica.Token{Owner: owner, Reservation: reservation},
+	}) {
 		return AppendResult{}, ErrClosed
 	}
 	set.loop.runForProposals()
@@ -321,7 +327,8 @@ func (b *completionBuffer) flush() {
 		group := &b.groups[i]
 		group.sink.CompleteAppends(group.results)
 		delete(b.indexes, group.sink)
-		group.sink, group.results = nil, group.results[:0]
+		group.sink = nil
+		group.results = group.results[:0]
 	}
 	b.groups = b.groups[:0]
 }

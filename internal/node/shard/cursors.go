@@ -30,7 +30,8 @@ func (set *Set) UpdateCursor(ctx context.Context, update CursorUpdate) (uint64, 
 		return 0, newInvalidError("the cursor name has %d bytes, expected 1 to %d",
 			len(update.Name), sequencer.MaxCursorNameBytes)
 	}
-	s, sink := set.findShard(update.Log), make(resultChannel, 1)
+	s := set.findShard(update.Log)
+	sink := make(resultChannel, 1)
 	owner := &submission{sink: sink, startTime: set.now()}
 	deadline := set.computeDeadline(ctx)
 	isQueued := s.inbox.addTask(func() {
@@ -85,7 +86,8 @@ func (set *Set) ListCursors(ctx context.Context, log ids.LogID) ([]*weirv1.Curso
 	var nextOffset uint64
 	generation := set.GetRecoveryPoints(log).GetGeneration()
 	if err := set.InspectReplica(ctx, log, true, func(r *replica.Replica) {
-		offsets, nextOffset = r.Cursors(), r.Position().NextOffset
+		offsets = r.Cursors()
+		nextOffset = r.Position().NextOffset
 	}); err != nil {
 		return nil, err
 	}

@@ -62,7 +62,8 @@ func (s *shard) visitWithPrefetch(hosted []*HostedReplica, visit func(position i
 		return
 	}
 	for position := -replica.PrefetchDepth * prefetchStride; position < len(hosted); position++ {
-		if prefetchAhead(hosted, position); position >= 0 {
+		prefetchAhead(hosted, position)
+		if position >= 0 {
 			visit(position)
 			if (position+1)%visitsPerProgressReport == 0 {
 				s.set.loop.progress.advance(s.set.now())
@@ -103,7 +104,8 @@ func (s *shard) dispatchInputs(batch *inputs) {
 		input := &s.dispatched[i]
 		input.hosted.touch()
 		if list := &input.hosted.inputs; list.last == nil {
-			list.first, list.last = input, input
+			list.first = input
+			list.last = input
 		} else {
 			list.last.next, list.last = input, input
 		}
@@ -150,7 +152,8 @@ func (s *shard) runDirtyReplicas() {
 	s.visitWithPrefetch(s.dirty, func(position int) { s.dirty[position].run() })
 	clear(s.dirty)
 	clear(s.dispatched)
-	s.dirty, s.dispatched = s.dirty[:0], s.dispatched[:0]
+	s.dirty = s.dirty[:0]
+	s.dispatched = s.dispatched[:0]
 }
 
 // run passes the replica its inputs, flushes it and arms its timer.
@@ -176,5 +179,6 @@ func (h *HostedReplica) run() {
 		}
 		h.shard.timers.schedule(h, r.NextDeadline())
 	}
-	h.isDirty, h.inputs = false, replicaInputs{}
+	h.isDirty = false
+	h.inputs = replicaInputs{}
 }

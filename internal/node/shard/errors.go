@@ -24,16 +24,20 @@ var (
 
 // busyErrors has the error for each cause of a refusal. The retry delay is about the time in which it passes.
 var busyErrors = [...]error{
-	replica.CauseNone:         errOverloaded,
-	replica.CauseHandover:     newBusyError("the log is changing its leader", 50*time.Millisecond),
-	replica.CauseUncommitted:  newBusyError("the log's uncommitted appends are at their limit", 50*time.Millisecond),
-	replica.CauseLate:         newBusyError("the append reached the log's leader after its deadline", 100*time.Millisecond),
-	replica.CauseBacklog:      newBusyError("the log's backlog is at its limit", 200*time.Millisecond),
-	replica.CauseQuorumCredit: newBusyError("the log's followers are at their backlog limit, paused or unreachable", 200*time.Millisecond),
-	replica.CauseThrottle:     newBusyError("the log's writers are throttled while a replica recovers", 50*time.Millisecond),
+	replica.CauseNone:        errOverloaded,
+	replica.CauseHandover:    newBusyError("the log is changing its leader", 50*time.Millisecond),
+	replica.CauseUncommitted: newBusyError("the log's uncommitted appends are at their limit", 50*time.Millisecond),
+	replica.CauseLate: newBusyError("the append reached the log's leader after its deadline",
+		100*time.Millisecond),
+	replica.CauseBacklog: newBusyError("the log's backlog is at its limit", 200*time.Millisecond),
+	replica.CauseQuorumCredit: newBusyError("the log's followers are at their backlog limit, paused or unreachable",
+		200*time.Millisecond),
+	replica.CauseThrottle: newBusyError("the log's writers are throttled while a replica recovers",
+		50*time.Millisecond),
 	replica.CauseKeys: newBusyError("the log's idempotency keys fill their share of a node's memory: "+
 		"lower the log's --idempotency-window, or raise --memory-limit", time.Second),
-	replica.CauseProducers: newBusyError("the log's producers fill their share of a node's memory", 200*time.Millisecond),
+	replica.CauseProducers: newBusyError("the log's producers fill their share of a node's memory",
+		200*time.Millisecond),
 	replica.CauseCursors: newBusyError("the log's cursors fill their share of a node's memory: "+
 		"delete cursors, or raise --memory-limit", time.Second),
 	replica.CauseDiskFull: newBusyError("the log's disks are full", time.Second),
@@ -87,21 +91,26 @@ func convertOutcome(result *replica.AppendResult) error {
 	var err *weirv1.Error
 	switch offset := result.Result.Offset; result.Result.Outcome {
 	case sequencer.OutcomeConditionFailed:
-		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED, "expected_offset differs from next_offset=%d", offset)
+		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED, "expected_offset differs from next_offset=%d",
+			offset)
 		err.NextOffset = offset
 	case sequencer.OutcomeKeyConflict:
-		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_CONFLICT, "the idempotency key stored another payload at offset=%d", offset)
+		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_CONFLICT,
+			"the idempotency key stored another payload at offset=%d", offset)
 	case sequencer.OutcomeSequenceGap:
-		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_SEQUENCE_GAP, "an earlier sequence number of the producer is missing")
+		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_SEQUENCE_GAP,
+			"an earlier sequence number of the producer is missing")
 	case sequencer.OutcomeProducerFenced:
 		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_PRODUCER_FENCED, "the producer has started a later epoch")
 	case sequencer.OutcomeProducerExpired:
 		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED, "the log no longer remembers the producer")
 		err.CommitIndex = result.Index
 	case sequencer.OutcomeCursorLimit:
-		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, "the log has the maximum of %d cursors", sequencer.MaxCursors)
+		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, "the log has the maximum of %d cursors",
+			sequencer.MaxCursors)
 	case sequencer.OutcomeInvalid:
-		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE, "the cursor's offset is beyond next_offset=%d", offset)
+		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_OFFSET_OUT_OF_RANGE,
+			"the cursor's offset is beyond next_offset=%d", offset)
 		err.NextOffset = offset
 	default:
 		return nil
@@ -119,7 +128,8 @@ func ConvertReadError(err error) error {
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "read ended early: %v", err)
 	case errors.Is(err, store.ErrCorrupt):
-		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the records are being repaired from another replica: %v", err)
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the records are being repaired from another replica: %v", err)
 	case errors.Is(err, engine.ErrUnknownLog), errors.Is(err, store.ErrClosed):
 		return &NotLeaderError{}
 	default:

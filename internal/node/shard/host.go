@@ -46,7 +46,8 @@ type HostedReplica struct {
 // touch returns the replica for an input, and makes the shard flush it at the end of the iteration.
 func (h *HostedReplica) touch() *replica.Replica {
 	if !h.isDirty {
-		h.isDirty, h.hasCurrentGauges = true, false
+		h.isDirty = true
+		h.hasCurrentGauges = false
 		h.shard.dirty = append(h.shard.dirty, h)
 	}
 	return h.replica
@@ -162,7 +163,9 @@ func (h *HostedReplica) OnSnapshotReady(_ ids.LogID, saved checkpoint.Checkpoint
 }
 
 func (h *HostedReplica) StartRecovery(recovery replica.SnapshotRequest) {
-	request := snapshot.Request{Log: h.log, TargetIndex: recovery.TargetIndex, Leader: recovery.Leader.Node(), Urgent: recovery.Urgent}
+	request := snapshot.Request{
+		Log: h.log, TargetIndex: recovery.TargetIndex, Leader: recovery.Leader.Node(), Urgent: recovery.Urgent,
+	}
 	for _, source := range recovery.Sources {
 		request.Sources = append(request.Sources, source.Node())
 	}

@@ -46,7 +46,10 @@ func (i *inputs) reset() {
 	clear(i.proposals)
 	clear(i.tasks)
 	clear(i.taskTargets)
-	i.proposals, i.tasks, i.taskTargets, i.durableSequence = i.proposals[:0], i.tasks[:0], i.taskTargets[:0], 0
+	i.proposals = i.proposals[:0]
+	i.tasks = i.tasks[:0]
+	i.taskTargets = i.taskTargets[:0]
+	i.durableSequence = 0
 }
 
 // inbox passes inputs from any goroutine to one shard. Only addTask and close request an iteration. The callers of
@@ -78,7 +81,8 @@ func (b *inbox) addMessages(lane transport.Lane, messages []raft.Message, isOwne
 	if b.isClosed {
 		return
 	}
-	count, sizeBytes := 0, 0
+	count := 0
+	sizeBytes := 0
 	for i := range messages {
 		message := &messages[i]
 		if !isOwned(message.Log) {
@@ -120,7 +124,8 @@ func (b *inbox) addTargetedTask(target *HostedReplica, task func()) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if !b.isClosed {
-		b.pending.tasks, b.pending.taskTargets = append(b.pending.tasks, task), append(b.pending.taskTargets, target)
+		b.pending.tasks = append(b.pending.tasks, task)
+		b.pending.taskTargets = append(b.pending.taskTargets, target)
 		b.loop.addWork(1)
 	}
 	return !b.isClosed
@@ -147,7 +152,8 @@ func (b *inbox) setDurableSequence(sequence uint64, replicaCount int) {
 func (b *inbox) swap(empty *inputs) (taken *inputs, isLast bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	taken, b.pending = b.pending, empty
+	taken = b.pending
+	b.pending = empty
 	b.drained.Broadcast()
 	return taken, b.isClosed
 }

@@ -28,8 +28,11 @@ func (i *inspection) complete(r *replica.Replica, result replica.ReadResult) {
 
 // InspectReplica runs inspect on the shard of log. If isLinearizable is set, the replica then has every append
 // that was acknowledged before the call. After an error, inspect may still run later.
-func (set *Set) InspectReplica(ctx context.Context, log ids.LogID, isLinearizable bool, inspect func(r *replica.Replica)) error {
-	s, deadline := set.findShard(log), set.computeDeadline(ctx)
+func (set *Set) InspectReplica(
+	ctx context.Context, log ids.LogID, isLinearizable bool, inspect func(r *replica.Replica),
+) error {
+	s := set.findShard(log)
+	deadline := set.computeDeadline(ctx)
 	request := &inspection{inspect: inspect, done: make(chan error, 1)}
 	if !s.inbox.addTask(func() { s.startInspection(log, isLinearizable, deadline, request) }) {
 		return ErrClosed
@@ -62,7 +65,8 @@ type offsetWaiter struct {
 // WaitForOffset returns nil once the record at offset is committed on this node, a *NotLeaderError once the
 // local replica does not lead, and the error of ctx if it ends first.
 func (set *Set) WaitForOffset(ctx context.Context, log ids.LogID, offset uint64) error {
-	s, waiter := set.findShard(log), &offsetWaiter{offset: offset, done: make(chan error, 1)}
+	s := set.findShard(log)
+	waiter := &offsetWaiter{offset: offset, done: make(chan error, 1)}
 	if !s.inbox.addTask(func() { s.addOffsetWaiter(log, waiter) }) {
 		return ErrClosed
 	}

@@ -20,7 +20,9 @@ type latencyWindow struct {
 }
 
 func newLatencyWindow() *latencyWindow {
-	return &latencyWindow{histograms: hdrhistogram.NewWindowed(latencyPeriodCount, 1, maxLatency.Microseconds(), latencyDigits)}
+	return &latencyWindow{
+		histograms: hdrhistogram.NewWindowed(latencyPeriodCount, 1, maxLatency.Microseconds(), latencyDigits),
+	}
 }
 
 func (w *latencyWindow) advance(now time.Duration) {

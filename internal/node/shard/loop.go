@@ -164,7 +164,8 @@ func crashOnPanic() {
 func (l *eventLoop) iterate() bool {
 	l.state.Store(loopOwned)
 	l.isIterationNear.Store(false)
-	now, shards := time.Now(), l.set.shards
+	now := time.Now()
+	shards := l.set.shards
 	l.now, l.wallClock = now.Sub(l.set.config.StartTime), now.UnixNano()+l.set.clockOffset.Load()
 	l.health = l.set.services.LoadHealth()
 	l.progress.beginIteration(l.now)
@@ -176,9 +177,12 @@ func (l *eventLoop) iterate() bool {
 	}
 	l.progress.endIteration()
 
-	deadline, isStopped, isWriting := min(roundDeadline(l.flushDeadline), l.pacingDeadline), true, false
+	deadline := min(roundDeadline(l.flushDeadline), l.pacingDeadline)
+	isStopped := true
+	isWriting := false
 	for _, s := range shards {
-		deadline, isStopped = min(deadline, s.timers.nextDeadline()), isStopped && s.isStopped
+		deadline = min(deadline, s.timers.nextDeadline())
+		isStopped = isStopped && s.isStopped
 		isWriting = isWriting || s.isWriting()
 		if s.peerEvents.isPending() {
 			deadline = l.now
@@ -208,7 +212,8 @@ func (l *eventLoop) runConcurrently(shards []*shard) {
 	unfinished.Add(len(shards))
 	claimShards := func() {
 		for i := int(claimedCount.Add(1)) - 1; i < len(shards); i = int(claimedCount.Add(1)) - 1 {
-			s, out := shards[i], l.outputs[i]
+			s := shards[i]
+			out := l.outputs[i]
 			s.processInputs(out)
 			out.outbox.Flush()
 			s.submitWrites()
@@ -225,11 +230,14 @@ func (l *eventLoop) runConcurrently(shards []*shard) {
 
 // runInSequence emits the messages first, because a commit waits for them and then for the followers' writes.
 func (l *eventLoop) runInSequence(shards []*shard) {
-	out, isWriting, hasWritten := l.outputs[0], false, false
+	out := l.outputs[0]
+	isWriting := false
+	hasWritten := false
 	for _, s := range shards {
 		previousSequence := s.durableSequence
 		s.processInputs(out)
-		isWriting, hasWritten = isWriting || s.isWriting(), hasWritten || s.durableSequence != previousSequence
+		isWriting = isWriting || s.isWriting()
+		hasWritten = hasWritten || s.durableSequence != previousSequence
 	}
 	if isWriting && !hasWritten && out.outbox.CanWait() && l.set.services.WAL.SyncDelay() < maxMessageDelay {
 		// The end of the running group commit sends acknowledgements to the same peers, and these messages join them.
@@ -248,7 +256,8 @@ func (l *eventLoop) runInSequence(shards []*shard) {
 
 func (l *eventLoop) flushMessages() {
 	l.outputs[0].outbox.Flush()
-	l.flushDeadline, l.pacingDeadline = replica.NoDeadline, replica.NoDeadline
+	l.flushDeadline = replica.NoDeadline
+	l.pacingDeadline = replica.NoDeadline
 }
 
 // stop closes the inboxes and waits until every request has its answer.

@@ -15,7 +15,8 @@ import (
 func TestEveryRequestCausesAnExclusiveIteration(t *testing.T) {
 	const roundCount = 2000
 	set := startTestLeader(t)
-	s, taskCount := set.findShard(testLog), 0
+	s := set.findShard(testLog)
+	taskCount := 0
 	requests := []func(){
 		set.loop.wake, set.loop.runInline, set.loop.runForProposals, set.loop.wakeEventually, func() { set.loop.addWork(minParallelWork) },
 	}

@@ -36,7 +36,8 @@ var replicaGauges = [...]replicaGauge{
 	newReplicaCount("weir_logs_without_spare", "Replicated logs that the node leads and that one more failure would stop.",
 		func(s *replica.Status) bool { return len(s.Followers) > 0 && !s.ToleratesVoterLoss }),
 	{
-		prometheus.NewDesc("weir_follower_lag_max_bytes", "Highest lag of any follower of the logs that the node leads.", nil, nil),
+		prometheus.NewDesc("weir_follower_lag_max_bytes",
+			"Highest lag of any follower of the logs that the node leads.", nil, nil),
 		false,
 		func(status *replica.Status) (highest uint64) {
 			for _, follower := range status.Followers {
@@ -46,7 +47,8 @@ var replicaGauges = [...]replicaGauge{
 		},
 	},
 	{
-		prometheus.NewDesc("weir_cursor_lag_max_records", "Highest lag of any cursor of the logs that the node hosts.", nil, nil),
+		prometheus.NewDesc("weir_cursor_lag_max_records", "Highest lag of any cursor of the logs that the node hosts.",
+			nil, nil),
 		false,
 		func(status *replica.Status) (highest uint64) {
 			for _, offset := range status.Cursors {

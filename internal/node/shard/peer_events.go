@@ -58,7 +58,8 @@ func (s *shard) dispatchPeerEvents(nodes []ids.NodeID) {
 	}
 	for visitCount := 0; visitCount < maxPeerEventVisits && e.isPending(); {
 		if len(e.unvisited) == 0 {
-			e.current, e.queue = e.queue[0], e.queue[1:]
+			e.current = e.queue[0]
+			e.queue = e.queue[1:]
 			e.current.isQueued, e.unvisited = false, slices.Collect(maps.Keys(e.current.replicas))
 		}
 		count := min(len(e.unvisited), maxPeerEventVisits-visitCount)
@@ -67,8 +68,11 @@ func (s *shard) dispatchPeerEvents(nodes []ids.NodeID) {
 				hosted.handlePeerEvent(e.current)
 			}
 		}
-		if visitCount, e.unvisited = visitCount+count, e.unvisited[count:]; len(e.unvisited) == 0 {
-			e.current, e.unvisited = nil, nil
+		visitCount += count
+		e.unvisited = e.unvisited[count:]
+		if len(e.unvisited) == 0 {
+			e.current = nil
+			e.unvisited = nil
 		}
 	}
 }
@@ -101,7 +105,8 @@ func (h *HostedReplica) setPeers(nodes []ids.NodeID) (hasInput bool) {
 		if slices.Contains(nodes, node) {
 			continue
 		}
-		if delete(peers[node].replicas, h); len(peers[node].replicas) == 0 {
+		delete(peers[node].replicas, h)
+		if len(peers[node].replicas) == 0 {
 			delete(peers, node)
 		}
 		if h.replica != nil {
@@ -114,10 +119,14 @@ func (h *HostedReplica) setPeers(nodes []ids.NodeID) (hasInput bool) {
 		}
 		peer := peers[node]
 		if peer == nil {
-			peer = &peerReplicas{node: node, replicas: map[*HostedReplica]struct{}{}, isSuspected: h.shard.set.services.GetPeerStatus(node).IsSuspected()}
+			peer = &peerReplicas{
+				node: node, replicas: map[*HostedReplica]struct{}{},
+				isSuspected: h.shard.set.services.GetPeerStatus(node).IsSuspected(),
+			}
 			peers[node] = peer
 		}
-		if peer.replicas[h] = struct{}{}; peer.isSuspected {
+		peer.replicas[h] = struct{}{}
+		if peer.isSuspected {
 			h.replica.OnPeerSuspected(node)
 			hasInput = true
 		}

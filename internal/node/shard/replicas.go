@@ -62,7 +62,8 @@ func (set *Set) IterateLogs(yield func(ids.LogID) bool) {
 
 func (s *shard) runReplica(hosted *HostedReplica, config replica.Config) error {
 	var err error
-	if hosted.replica, err = replica.New(config, hosted); err != nil {
+	hosted.replica, err = replica.New(config, hosted)
+	if err != nil {
 		return err
 	}
 	s.replicas[hosted.log] = hosted

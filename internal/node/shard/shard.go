@@ -83,7 +83,10 @@ func (s *shard) processInputs(out *output) {
 		return
 	}
 	loop := s.set.loop
-	s.now, s.wallClock, s.health, s.output = loop.now, loop.wallClock, loop.health, out
+	s.now = loop.now
+	s.wallClock = loop.wallClock
+	s.health = loop.health
+	s.output = out
 	s.inputs, s.isStopped = s.inbox.swap(s.inputs)
 	batch := s.inputs
 	s.runTasks(batch)
@@ -121,7 +124,8 @@ func (s *shard) submitWrites() {
 	if s.batch.IsEmpty() {
 		return
 	}
-	sequence, replicaCount := s.batchSequence, s.batchReplicaCount
+	sequence := s.batchSequence
+	replicaCount := s.batchReplicaCount
 	s.set.services.WAL.Submit(s.batch, func(err error) {
 		// After an error the WAL fails every batch, and reports the cause through its OnFatal hook.
 		if err == nil {
@@ -129,7 +133,9 @@ func (s *shard) submitWrites() {
 			s.set.hasDurableWrites.Store(true)
 		}
 	})
-	s.batch, s.batchSequence, s.batchReplicaCount = wal.NewBatch(), sequence+1, 0
+	s.batch = wal.NewBatch()
+	s.batchSequence = sequence + 1
+	s.batchReplicaCount = 0
 }
 
 // isWriting reports whether a submitted batch is not yet known to be durable.

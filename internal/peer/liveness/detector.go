@@ -43,7 +43,8 @@ type progressCounter struct {
 // observe records value. Zero is the value of a counter that has seen nothing, so it is never progress.
 func (c *progressCounter) observe(value uint64, now time.Duration) {
 	if value != 0 && value != c.value {
-		c.value, c.changedAt = value, now
+		c.value = value
+		c.changedAt = now
 	}
 }
 
@@ -80,7 +81,9 @@ func (d *detector) observeSample(sample transport.PeerSample) {
 		}
 		d.peers[sample.Node] = p
 	}
-	p.refused, p.status.BootEpoch, p.sampledAt = sample.Refused, sample.BootEpoch, now
+	p.refused = sample.Refused
+	p.status.BootEpoch = sample.BootEpoch
+	p.sampledAt = now
 	beat, valid := decodeHeartbeat(sample.Heartbeat)
 	if valid {
 		p.observation.Report = beat.Health
@@ -107,10 +110,12 @@ func (d *detector) updateStatuses(local health.Report) (changed []ids.NodeID) {
 			delete(d.peers, node)
 			continue
 		}
-		if p.status.Cause = d.findNetworkCause(p); p.status.Cause == CauseNone {
+		p.status.Cause = d.findNetworkCause(p)
+		if p.status.Cause == CauseNone {
 			p.status.Cause = d.findStallCause(p, local)
 		}
-		p.status.Alive = !p.status.IsSuspected() && (previous.IsSuspected() || p.echoed[transport.LaneControl].value != 0)
+		p.status.Alive = !p.status.IsSuspected() &&
+			(previous.IsSuspected() || p.echoed[transport.LaneControl].value != 0)
 		if p.status.Alive != previous.Alive || p.status.IsSuspected() != previous.IsSuspected() {
 			changed = append(changed, node)
 		}

@@ -44,7 +44,8 @@ func newAliveScenario(t *testing.T) *scenario {
 }
 
 func (s *scenario) setTraffic(flowing bool) {
-	s.receives, s.echoes = [2]bool{flowing, flowing}, [2]bool{flowing, flowing}
+	s.receives = [2]bool{flowing, flowing}
+	s.echoes = [2]bool{flowing, flowing}
 }
 
 func (s *scenario) runStep(elapsed time.Duration) PeerStatus {
@@ -98,7 +99,8 @@ func TestEachFailureIsSuspectedAfterItsTimeoutAndThenCleared(t *testing.T) {
 			require.Equal(t, 1, s.changeCount)
 
 			s.setTraffic(true)
-			s.sample.Refused, s.beat.Health = false, health.Report{}
+			s.sample.Refused = false
+			s.beat.Health = health.Report{}
 			require.True(t, s.runSteps(1).Alive)
 			require.Equal(t, 2, s.changeCount)
 		})
@@ -128,7 +130,8 @@ func TestStallIsIgnoredWhenBriefOrShared(t *testing.T) {
 	s := newAliveScenario(t)
 	s.beat.Health.ShardStall = time.Minute
 	s.runSteps(1)
-	s.beat.Health, s.local = health.Report{ShardStall: 3 * time.Second}, health.Report{ShardStall: 2 * time.Second}
+	s.beat.Health = health.Report{ShardStall: 3 * time.Second}
+	s.local = health.Report{ShardStall: 2 * time.Second}
 	s.runSteps(50)
 	require.Zero(t, s.changeCount)
 }
@@ -143,7 +146,8 @@ func TestRestartedPeerIsNotAliveBeforeItEchoes(t *testing.T) {
 	s := newAliveScenario(t)
 	s.setTraffic(false)
 	s.runSteps(20)
-	s.beat, s.receives = heartbeat{}, [2]bool{true, true}
+	s.beat = heartbeat{}
+	s.receives = [2]bool{true, true}
 	require.Equal(t, CauseOneWay, s.runSteps(3).Cause)
 }
 
@@ -182,7 +186,8 @@ func TestFormerPeerIsSuspectedAndThenForgotten(t *testing.T) {
 
 func TestUnreadHeartbeatsAreNoEvidence(t *testing.T) {
 	s := newAliveScenario(t)
-	s.echoes, s.sample.IsHeartbeatHeld = [2]bool{}, true
+	s.echoes = [2]bool{}
+	s.sample.IsHeartbeatHeld = true
 	require.True(t, s.runSteps(50).Alive)
 	for lane := range transport.Lane(transport.LaneCount) {
 		_, reset := s.detector.findResetAge(2, lane)

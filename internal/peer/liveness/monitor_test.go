@@ -54,7 +54,8 @@ func (c *lossyConnection) Read(buffer []byte) (int, error) {
 			c.prefix = append(c.prefix, buffer[:count]...)
 			return count, err
 		}
-		if err != nil || transport.Lane(c.prefix[helloLaneOffset]) != replication || c.number > c.node.lastDeadNumber.Load() {
+		if err != nil || transport.Lane(c.prefix[helloLaneOffset]) != replication ||
+			c.number > c.node.lastDeadNumber.Load() {
 			return count, err
 		}
 	}
@@ -64,7 +65,8 @@ func (c *lossyConnection) Read(buffer []byte) (int, error) {
 func startPair(t *testing.T, timing Timing) (a, b *testNode) {
 	t.Parallel()
 	logger := slog.New(slog.DiscardHandler)
-	nodes, addresses := map[ids.NodeID]*testNode{1: {}, 2: {}}, make(map[ids.NodeID]string)
+	nodes := map[ids.NodeID]*testNode{1: {}, 2: {}}
+	addresses := make(map[ids.NodeID]string)
 	for id, n := range nodes {
 		var err error
 		n.Listener, err = net.Listen("tcp", "127.0.0.1:0")
@@ -135,10 +137,13 @@ func TestOneWayPartitionIsSuspectedByBothEnds(t *testing.T) {
 
 func TestDeadReplicationConnectionIsReplaced(t *testing.T) {
 	a, b := startPair(t, Timing{})
-	acceptedCount, resetsOfA, resetsOfB := b.acceptedCount.Load(), a.resetCount.Load(), b.resetCount.Load()
+	acceptedCount := b.acceptedCount.Load()
+	resetsOfA := a.resetCount.Load()
+	resetsOfB := b.resetCount.Load()
 	b.lastDeadNumber.Store(acceptedCount)
 	waitUntil(t, "a new connection reports a link reset to both ends", func() bool {
-		return b.acceptedCount.Load() > acceptedCount && a.resetCount.Load() > resetsOfA && b.resetCount.Load() > resetsOfB
+		return b.acceptedCount.Load() > acceptedCount && a.resetCount.Load() > resetsOfA &&
+			b.resetCount.Load() > resetsOfB
 	})
 	waitUntilAlive(t, a, b)
 }

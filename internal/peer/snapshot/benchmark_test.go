@@ -27,27 +27,35 @@ func BenchmarkRecovery(b *testing.B) {
 			for range b.N {
 				b.StopTimer()
 				disk := vfs.NewFaultFS(vfs.OS)
-				leader := startNode(b, leaderID, nodeSetup{fileSystem: vfs.OS, directory: b.TempDir(), logCount: test.logCount})
-				receiver := startNode(b, receiverID, nodeSetup{fileSystem: disk, directory: b.TempDir(), logCount: test.logCount})
+				leader := startNode(b, leaderID, nodeSetup{
+					fileSystem: vfs.OS, directory: b.TempDir(), logCount: test.logCount,
+				})
+				receiver := startNode(b, receiverID, nodeSetup{
+					fileSystem: disk, directory: b.TempDir(), logCount: test.logCount,
+				})
 				connectNodes(leader, receiver)
 				var writers []*logWriter
 				var initialBytes uint64
 				for log := range ids.LogID(test.logCount) {
 					writer := newLogWriter(testLog + log)
 					writer.appendRecords(*backlogBytes/valueBytes/test.logCount, valueBytes, leader)
-					writers, initialBytes = append(writers, writer), initialBytes+leader.getStoredBytes(b, writer.log)
+					writers = append(writers, writer)
+					initialBytes = initialBytes + leader.getStoredBytes(b, writer.log)
 				}
 				frameBytes := float64(leader.getStoredBytes(b, testLog)) / float64(writers[0].index)
 				disk.SetFaults(vfs.Faults{DiskRate: test.diskRate})
 
 				b.StartTimer()
-				start, writeCount := time.Now(), 0
+				start := time.Now()
+				writeCount := 0
 				stopWriter := repeatInBackground(b, time.Duration(recordsPerWrite*frameBytes/writeRate*1e9), func() {
 					writeCount++
 					writers[writeCount%len(writers)].appendRecords(recordsPerWrite, valueBytes, leader)
 				})
 				for _, writer := range writers {
-					receiver.StartRecovery(Request{Log: writer.log, TargetIndex: 1, Leader: leaderID, Sources: []ids.NodeID{leaderID}})
+					receiver.StartRecovery(Request{
+						Log: writer.log, TargetIndex: 1, Leader: leaderID, Sources: []ids.NodeID{leaderID},
+					})
 				}
 				for receiver.Stats().RecoveryCount > 0 {
 					time.Sleep(5 * time.Millisecond)

@@ -123,7 +123,8 @@ func connectNodes(nodes ...*testNode) {
 // startCluster returns three connected nodes, of which the receiver has the given setup.
 func startCluster(t testing.TB, setup nodeSetup) (leader, follower, receiver *testNode) {
 	sourceSetup := nodeSetup{logCount: setup.logCount}
-	leader, follower, receiver = startNode(t, leaderID, sourceSetup), startNode(t, followerID, sourceSetup), startNode(t, receiverID, setup)
+	leader, follower, receiver = startNode(t, leaderID,
+		sourceSetup), startNode(t, followerID, sourceSetup), startNode(t, receiverID, setup)
 	connectNodes(leader, follower, receiver)
 	return leader, follower, receiver
 }
@@ -159,7 +160,9 @@ func (n *testNode) getInstalledIndex(log ids.LogID) uint64 {
 }
 
 func (n *testNode) requestRecovery(log ids.LogID, targetIndex uint64) {
-	n.StartRecovery(Request{Log: log, TargetIndex: targetIndex, Leader: leaderID, Sources: []ids.NodeID{leaderID, followerID}})
+	n.StartRecovery(Request{
+		Log: log, TargetIndex: targetIndex, Leader: leaderID, Sources: []ids.NodeID{leaderID, followerID},
+	})
 }
 
 func (n *testNode) waitUntilRecovered(t testing.TB) {
@@ -219,7 +222,9 @@ func (w *logWriter) appendRecords(recordCount, valueBytes int, nodes ...*testNod
 }
 
 func (w *logWriter) applyPayloads(payloads [][]byte, nodes ...*testNode) {
-	task := checkpoint.ApplyTask{Configuration: raft.Configuration{Voters: []ids.ReplicaID{ids.NewReplicaID(leaderID, 1)}}}
+	task := checkpoint.ApplyTask{
+		Configuration: raft.Configuration{Voters: []ids.ReplicaID{ids.NewReplicaID(leaderID, 1)}},
+	}
 	for _, data := range payloads {
 		w.index++
 		task.Entries = append(task.Entries, checkpoint.CommittedEntry{

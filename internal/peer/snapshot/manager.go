@@ -92,7 +92,8 @@ func (m *Manager) StartRecovery(request Request) {
 	} else if request.Urgent && !r.request.Urgent {
 		r.interrupt(errInterrupted)
 	}
-	r.request, r.requested = request, true
+	r.request = request
+	r.requested = true
 	r.requestCount++
 }
 

@@ -53,9 +53,11 @@ type pipeline struct {
 }
 
 func (m *Manager) startPipeline() *pipeline {
-	depth, maxChunkBytes := 1, chunkBytes
+	depth := 1
+	maxChunkBytes := chunkBytes
 	if count := m.pipelineCount.Add(1); count <= maxLargePipelines {
-		depth, maxChunkBytes = pipelineDepth, largeChunkBytes
+		depth = pipelineDepth
+		maxChunkBytes = largeChunkBytes
 	} else if count <= maxDeepPipelines {
 		depth = pipelineDepth
 	}

@@ -29,13 +29,15 @@ type rateMeter struct {
 }
 
 func (m *rateMeter) beginWindow(now time.Duration, value uint64) {
-	m.startTime, m.startValue = now, value
+	m.startTime = now
+	m.startValue = value
 }
 
 func (m *rateMeter) recordValue(now time.Duration, value uint64) {
 	if elapsed := now - m.startTime; elapsed >= rateWindow {
 		m.windowCount++
-		m.rate += max(rateSmoothing, 1/float64(m.windowCount)) * (float64(value-m.startValue)/elapsed.Seconds() - m.rate)
+		m.rate += max(rateSmoothing,
+			1/float64(m.windowCount)) * (float64(value-m.startValue)/elapsed.Seconds() - m.rate)
 		m.beginWindow(now, value)
 	}
 }
@@ -52,7 +54,10 @@ type progressMeter struct {
 // recordChunk notes that a chunk of byteCount bytes from source brought the receiver to positionByte.
 func (p *progressMeter) recordChunk(now time.Duration, byteCount int, positionByte uint64, source sourceSample) {
 	previous := p.source
-	p.source, p.receivedBytes, p.positionByte, p.lastError = source, p.receivedBytes+uint64(byteCount), positionByte, ""
+	p.source = source
+	p.receivedBytes = p.receivedBytes + uint64(byteCount)
+	p.positionByte = positionByte
+	p.lastError = ""
 	if source.node != previous.node || source.endByte < previous.endByte || source.time < previous.time {
 		// The samples of two nodes or processes say nothing about W.
 		p.transfer.beginWindow(now, p.receivedBytes)

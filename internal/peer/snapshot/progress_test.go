@@ -12,7 +12,9 @@ func measureTransfer(transferRate, writeRate uint64) *progressMeter {
 	var meter progressMeter
 	for second := range uint64(11) {
 		now := time.Duration(second) * time.Second
-		meter.recordChunk(now, int(transferRate), second*transferRate, sourceSample{leaderID, now, 1000 + second*writeRate})
+		meter.recordChunk(now, int(transferRate), second*transferRate, sourceSample{
+			leaderID, now, 1000 + second*writeRate,
+		})
 	}
 	return &meter
 }

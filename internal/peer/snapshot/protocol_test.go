@@ -75,7 +75,8 @@ func answerAllRequests(t *testing.T, n *testNode, reply, frames []byte) {
 			return
 		}
 		for err == nil {
-			if _, err = stream.ReadFrame(); err == nil {
+			_, err = stream.ReadFrame()
+			if err == nil {
 				err = stream.WriteFrame(reply, frames)
 			}
 		}
@@ -84,7 +85,9 @@ func answerAllRequests(t *testing.T, n *testNode, reply, frames []byte) {
 }
 
 func FuzzDecodeRequest(f *testing.F) {
-	f.Add(encodeFixed(pullRequest{Version: protocolVersion, Urgent: true, Log: ids.CatalogLog, From: store.Position{Byte: 9}}))
+	f.Add(encodeFixed(pullRequest{
+		Version: protocolVersion, Urgent: true, Log: ids.CatalogLog, From: store.Position{Byte: 9},
+	}))
 	f.Add([]byte{protocolVersion})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if request, err := decodeRequest(body); err == nil {

@@ -96,18 +96,21 @@ func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, req
 		if err != nil {
 			return replyHeader{}, nil, fmt.Errorf("%w: %w", errStreamFailed, err)
 		}
-		if header, payload, err = decodeReply(body); err != nil || header.Kind > replyWait {
+		header, payload, err = decodeReply(body)
+		if err != nil || header.Kind > replyWait {
 			return header, payload, err
 		}
 		if header.Kind == replyWait {
 			continue
 		}
 		if err := imports.submit(int(header.ChunkBytes)+alignmentBytes, func(buffer []byte) (func() error, error) {
-			buffer = buffer[m.config.Store.PredictFileOffset(request.Log, header.Start.Byte)%vfs.BlockBytes:][:header.ChunkBytes]
+			buffer = buffer[m.config.Store.PredictFileOffset(request.Log,
+				header.Start.Byte)%vfs.BlockBytes:][:header.ChunkBytes]
 			if err := stream.ReadPayload(buffer); err != nil {
 				return nil, fmt.Errorf("%w: %w", errStreamFailed, err)
 			}
-			chunk, sourceTime := store.Chunk{Start: header.Start, Frames: buffer, SourceEnd: header.SourceEnd}, header.SourceTime
+			chunk := store.Chunk{Start: header.Start, Frames: buffer, SourceEnd: header.SourceEnd}
+			sourceTime := header.SourceTime
 			err := chunk.VerifyAhead()
 			return func() error { return consumeChunk(chunk, sourceTime) }, err
 		}); err != nil {
@@ -118,13 +121,17 @@ func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, req
 
 // FetchChunk returns the verified chunk of log at position from, out of the first of sources that has it.
 // It is the fetch function of engine.Engine.Scrub, and blocks.
-func (m *Manager) FetchChunk(ctx context.Context, log ids.LogID, sources []ids.NodeID, from store.Position) (store.Chunk, error) {
+func (m *Manager) FetchChunk(
+	ctx context.Context, log ids.LogID, sources []ids.NodeID, from store.Position,
+) (store.Chunk, error) {
 	failures := []error{fmt.Errorf("no source has log=%d at position=%d", log, from.Byte)}
 	for _, source := range sources {
 		var fetched store.Chunk
 		request := pullRequest{SingleChunk: true, Log: log, From: from}
 		_, err := m.pullChunks(ctx, source, request, func(chunk store.Chunk, _ time.Duration) error {
-			fetched = store.Chunk{Start: chunk.Start, End: chunk.End, SourceEnd: chunk.SourceEnd, Frames: bytes.Clone(chunk.Frames)}
+			fetched = store.Chunk{
+				Start: chunk.Start, End: chunk.End, SourceEnd: chunk.SourceEnd, Frames: bytes.Clone(chunk.Frames),
+			}
 			return nil
 		})
 		if err == nil && (fetched.Start != from || len(fetched.Frames) == 0) {

@@ -105,7 +105,8 @@ func (r *recovery) runTurn(ctx context.Context, request Request) error {
 	checkpoint, err := r.transferChunks(ctx, source, request)
 	if checkpoint != nil {
 		weight := min(int64(len(checkpoint.Sequencer))+installOverheadBytes, installLimitBytes)
-		if err = m.installBytes.Acquire(ctx, weight); err == nil {
+		err = m.installBytes.Acquire(ctx, weight)
+		if err == nil {
 			releaseSlot()
 			err = r.installCheckpoint(request.Log, *checkpoint)
 			m.installBytes.Release(weight)
@@ -124,7 +125,9 @@ func (r *recovery) runTurn(ctx context.Context, request Request) error {
 
 // transferChunks pulls from the claimed source and releases it. It returns a checkpoint that the imported
 // bytes cover, or nil if the turn ended first.
-func (r *recovery) transferChunks(ctx context.Context, source ids.NodeID, request Request) (checkpoint *checkpoint.Checkpoint, err error) {
+func (r *recovery) transferChunks(
+	ctx context.Context, source ids.NodeID, request Request,
+) (checkpoint *checkpoint.Checkpoint, err error) {
 	for start := time.Now(); checkpoint == nil && err == nil && time.Since(start) < timeSlice; {
 		checkpoint, err = r.pullOnce(ctx, source)
 	}
@@ -145,7 +148,8 @@ func (r *recovery) pullOnce(ctx context.Context, source ids.NodeID) (*checkpoint
 	}
 	m.mutex.Unlock()
 	var err error
-	if request.From, err = m.config.Store.ImportPosition(request.Log); err != nil {
+	request.From, err = m.config.Store.ImportPosition(request.Log)
+	if err != nil {
 		return nil, err
 	}
 	return m.pullChunks(ctx, source, request, func(chunk store.Chunk, sourceTime time.Duration) error {
@@ -171,7 +175,8 @@ func (r *recovery) installCheckpoint(log ids.LogID, checkpoint checkpoint.Checkp
 	// The replica may cancel the recovery as a result of this very installation, so only Close aborts it.
 	err := m.config.Store.Install(m.ctx, log, checkpoint)
 	// After a forced recovery, inherited bytes of the former history may begin beyond the end of the new one.
-	if errors.Is(err, store.ErrDiverged) || errors.Is(err, engine.ErrIncompleteSnapshot) && raft.IsForcedTerm(checkpoint.Term) {
+	if errors.Is(err, store.ErrDiverged) ||
+		(errors.Is(err, engine.ErrIncompleteSnapshot) && raft.IsForcedTerm(checkpoint.Term)) {
 		// The imported bytes are unusable, and no later chunk would replace them.
 		err = errors.Join(err, m.config.Store.DiscardImport(log))
 	}

@@ -28,7 +28,9 @@ func TestReceiverPullsOnlyMissingBytesFromFollower(t *testing.T) {
 	receiver.requestRecovery(testLog, writer.index)
 	receiver.waitUntilRecovered(t)
 	receiver.requireCopyOf(t, leader, testLog, writer.index)
-	require.Equal(t, Stats{ReceivedBytes: leader.getStoredBytes(t, testLog) - presentBytes, InstalledCount: 1}, receiver.Stats())
+	require.Equal(t, Stats{
+		ReceivedBytes: leader.getStoredBytes(t, testLog) - presentBytes, InstalledCount: 1,
+	}, receiver.Stats())
 	require.Zero(t, leader.Stats().SentBytes)
 }
 
@@ -151,7 +153,9 @@ func (s *gatedStore) Export(log ids.LogID, from store.Position, buffer []byte) (
 
 func TestReceiverSkipsWhatRetentionRemovesDuringTransfer(t *testing.T) {
 	gated := &gatedStore{ctx: t.Context(), gate: make(chan struct{})}
-	leader := startNode(t, leaderID, nodeSetup{options: []func(*Config){func(c *Config) { gated.Store, c.Store = c.Store, gated }}})
+	leader := startNode(t, leaderID, nodeSetup{
+		options: []func(*Config){func(c *Config) { gated.Store, c.Store = c.Store, gated }},
+	})
 	receiver := startNode(t, receiverID, nodeSetup{options: withProgressTimeout(time.Hour)})
 	connectNodes(leader, receiver)
 	writer := newLogWriter(testLog)
@@ -191,7 +195,9 @@ func TestImportedBytesOfAnotherHistoryAreDiscarded(t *testing.T) {
 			writer := newLogWriter(testLog)
 			writer.appendRecords(20, 1024, leader)
 
-			receiver.StartRecovery(Request{Log: testLog, TargetIndex: writer.index, Leader: leaderID, Sources: []ids.NodeID{leaderID}})
+			receiver.StartRecovery(Request{
+				Log: testLog, TargetIndex: writer.index, Leader: leaderID, Sources: []ids.NodeID{leaderID},
+			})
 			receiver.waitUntilRecovered(t)
 			receiver.requireCopyOf(t, leader, testLog, writer.index)
 		})
@@ -221,7 +227,9 @@ func withProgressTimeout(timeout time.Duration) []func(*Config) {
 }
 
 func TestHungSourceIsAbandoned(t *testing.T) {
-	for name, progressTimeout := range map[string]time.Duration{"by timeout": 200 * time.Millisecond, "by suspicion": time.Hour} {
+	for name, progressTimeout := range map[string]time.Duration{
+		"by timeout": 200 * time.Millisecond, "by suspicion": time.Hour,
+	} {
 		t.Run(name, func(t *testing.T) {
 			hung := &hungStore{ctx: t.Context()}
 			leader := startNode(t, leaderID, nodeSetup{})

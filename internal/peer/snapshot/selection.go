@@ -41,7 +41,8 @@ func (m *Manager) recordSourceLoad(node ids.NodeID, pullCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	source := m.findSourceNode(node)
-	source.reportedPullCount, source.reportedAt = pullCount, time.Now()
+	source.reportedPullCount = pullCount
+	source.reportedAt = time.Now()
 }
 
 // claimSource selects the cheapest source that is not suspected and counts a pull on it, which
@@ -54,7 +55,8 @@ func (r *recovery) claimSource() (ids.NodeID, Request) {
 	bestCost := 0
 	for _, node := range r.request.Sources {
 		if cost, usable := r.computeSourceCost(node); usable && (r.activeSource == 0 || cost < bestCost) {
-			r.activeSource, bestCost = node, cost
+			r.activeSource = node
+			bestCost = cost
 		}
 	}
 	if r.activeSource != 0 {
@@ -76,7 +78,8 @@ func (r *recovery) releaseSource(streamFailed bool) {
 
 // computeSourceCost rates node. The caller holds the mutex.
 func (r *recovery) computeSourceCost(node ids.NodeID) (cost int, usable bool) {
-	status, source := r.manager.config.PeerStatus(node), r.manager.findSourceNode(node)
+	status := r.manager.config.PeerStatus(node)
+	source := r.manager.findSourceNode(node)
 	cost = source.ownPullCount
 	if time.Since(source.reportedAt) < sourceStatsTTL {
 		cost = max(cost, source.reportedPullCount-1)

@@ -88,7 +88,8 @@ func (p *servedPull) serve() error {
 	if errors.Is(err, store.ErrDiverged) {
 		kind = replyDiverged
 	} else if err != nil {
-		kind, payload = replyFailed, []byte(err.Error())
+		kind = replyFailed
+		payload = []byte(err.Error())
 	}
 	return p.writeReply(replyHeader{Kind: kind}, payload)
 }
@@ -162,7 +163,8 @@ func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err
 		if err != nil {
 			return nil, err
 		}
-		if skipped = chunk.Start.Byte > p.position.Byte; !skipped {
+		skipped = chunk.Start.Byte > p.position.Byte
+		if !skipped {
 			if len(chunk.Frames) == 0 {
 				return nil, fmt.Errorf("source has no bytes at position=%d", p.position.Byte)
 			}
@@ -172,7 +174,9 @@ func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err
 			}
 		}
 		p.position = chunk.End
-		header := replyHeader{Kind: replyChunk, Start: chunk.Start, SourceEnd: chunk.SourceEnd, SourceTime: p.manager.readClock()}
+		header := replyHeader{
+			Kind: replyChunk, Start: chunk.Start, SourceEnd: chunk.SourceEnd, SourceTime: p.manager.readClock(),
+		}
 		p.manager.sentBytes.Add(uint64(len(chunk.Frames)))
 		return func() error { return p.writeReply(header, chunk.Frames) }, err
 	})
@@ -182,7 +186,8 @@ func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err
 // exportChunk reads the next chunk once the disk scheduler allows it.
 func (p *servedPull) exportChunk(buffer []byte, endByte uint64) (store.Chunk, error) {
 	m := p.manager
-	request := m.config.Scheduler.Submit(p.request.selectClass(), int64(min(uint64(len(buffer)), endByte-p.position.Byte)))
+	request := m.config.Scheduler.Submit(p.request.selectClass(),
+		int64(min(uint64(len(buffer)), endByte-p.position.Byte)))
 	defer request.Finish()
 	for {
 		select {
@@ -199,7 +204,8 @@ func (p *servedPull) exportChunk(buffer []byte, endByte uint64) (store.Chunk, er
 
 // writeReply sends one reply. After a failure it closes the stream, which may end inside a frame.
 func (p *servedPull) writeReply(header replyHeader, payload []byte) (err error) {
-	if header.PullCount = uint16(p.pullCount); header.Kind == replyChunk {
+	header.PullCount = uint16(p.pullCount)
+	if header.Kind == replyChunk {
 		header.ChunkBytes = uint32(len(payload))
 		err = p.stream.WriteFrame(encodeFixed(header), payload)
 	} else {

@@ -32,8 +32,10 @@ func TestChunkSize(t *testing.T) {
 				}))
 			}
 			pull := servedPull{
-				request:  pullRequest{ReceivedBytes: test.receivedBytes, MaxChunkBytes: test.receiverBytes},
-				pipeline: &pipeline{manager: &Manager{config: Config{Scheduler: scheduler}}, maxChunkBytes: largeChunkBytes},
+				request: pullRequest{ReceivedBytes: test.receivedBytes, MaxChunkBytes: test.receiverBytes},
+				pipeline: &pipeline{
+					manager: &Manager{config: Config{Scheduler: scheduler}}, maxChunkBytes: largeChunkBytes,
+				},
 			}
 			require.Equal(t, test.expectedBytes, pull.computeChunkBytes(test.remainingBytes), name)
 		})

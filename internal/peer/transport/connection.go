@@ -94,7 +94,8 @@ func (r *recordCollector) Write(record []byte) (int, error) {
 func (r *recordCollector) reset() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isCollecting, r.collected = true, r.collected[:0]
+	r.isCollecting = true
+	r.collected = r.collected[:0]
 }
 
 func (r *recordCollector) getCollected() []byte {

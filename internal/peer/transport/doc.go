@@ -29,7 +29,8 @@
 // # Goroutines
 //
 // One goroutine accepts connections, one reads each inbound connection and calls the Handler, and one dials
-// and writes each outbound lane, except for small frames, which their sender writes to an idle socket. An Outbox belongs to one goroutine, and so does each direction of a
-// Stream. Everything else is safe for concurrent use. Established lanes have no timeouts, because a
-// deadline also expires while this process is paused; package liveness decides when a lane is dead.
+// and writes each outbound lane, except for small frames, which their sender writes to an idle socket. An Outbox
+// belongs to one goroutine, and so does each direction of a Stream. Everything else is safe for concurrent use.
+// Established lanes have no timeouts, because a deadline also expires while this process is paused; package liveness
+// decides when a lane is dead.
 package transport

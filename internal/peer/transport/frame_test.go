@@ -23,20 +23,25 @@ func requireClosedByPeer(t *testing.T, c *connection) {
 }
 
 func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
-	a, b, idle := newTestNode(t, 1), newTestNode(t, 2), newTestNode(t, 3)
+	a := newTestNode(t, 1)
+	b := newTestNode(t, 2)
+	idle := newTestNode(t, 3)
 	connectNodes(t, a, b)
 	b.setPeerNodes(a, idle)
 	body := encodeMessagesBody(newMessage(3, 2, raft.MessageAppend, 1, []byte("payload")))
 	flipped := appendFrame(nil, frameMessages, body)
 	flipped[len(flipped)-1] ^= 1
 	for name, frame := range map[string][]byte{
-		"bit flip":            flipped,
-		"oversized length":    append(binary.LittleEndian.AppendUint32(nil, MaxFrameBytes+1), 0, 0, 0, 0, byte(frameMessages)),
-		"unknown type":        appendFrame(nil, 200, nil),
-		"no position":         appendFrame(nil, frameMessages, []byte{1}),
-		"truncated message":   appendFrame(nil, frameMessages, body[:len(body)-3]),
-		"wrong sender":        appendFrame(nil, frameMessages, encodeMessagesBody(newMessage(1, 2, raft.MessageVote, 1, nil))),
-		"wrong receiver":      appendFrame(nil, frameMessages, encodeMessagesBody(newMessage(3, 9, raft.MessageVote, 1, nil))),
+		"bit flip": flipped,
+		"oversized length": append(binary.LittleEndian.AppendUint32(nil, MaxFrameBytes+1), 0, 0, 0, 0,
+			byte(frameMessages)),
+		"unknown type":      appendFrame(nil, 200, nil),
+		"no position":       appendFrame(nil, frameMessages, []byte{1}),
+		"truncated message": appendFrame(nil, frameMessages, body[:len(body)-3]),
+		"wrong sender": appendFrame(nil, frameMessages,
+			encodeMessagesBody(newMessage(1, 2, raft.MessageVote, 1, nil))),
+		"wrong receiver": appendFrame(nil, frameMessages,
+			encodeMessagesBody(newMessage(3, 9, raft.MessageVote, 1, nil))),
 		"oversized heartbeat": appendFrame(nil, frameHeartbeat, make([]byte, maxHeartbeatBytes+1)),
 		"HTTP request":        []byte("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n"),
 	} {

@@ -129,7 +129,8 @@ func (t *Transport) exchangeHellos(c *connection, to ids.NodeID, lane Lane) erro
 	if reply.From != to || reply.Verdict != verdictAccepted {
 		return fmt.Errorf("%w: node=%d answered with verdict=%d", errRejected, reply.From, reply.Verdict)
 	}
-	c.peerBootEpoch, c.isShared = reply.BootEpoch, c.isShared && reply.IsShared
+	c.peerBootEpoch = reply.BootEpoch
+	c.isShared = c.isShared && reply.IsShared
 	return c.SetDeadline(time.Time{})
 }
 
@@ -144,8 +145,11 @@ func (t *Transport) answerHello(c *connection) (*peer, hello, error) {
 		return nil, hello{}, err
 	}
 	c.peerBootEpoch = request.BootEpoch
-	c.isShared = request.IsShared && isSharingOffered(request.Lane, request.From, t.config.Node) && t.connections.isOpenBothWays(request.From)
-	err = t.connections.register(c, route{peer: request.From, receives: true, sends: request.Lane == laneSnapshot || c.isShared})
+	c.isShared = request.IsShared && isSharingOffered(request.Lane, request.From, t.config.Node) &&
+		t.connections.isOpenBothWays(request.From)
+	err = t.connections.register(c, route{
+		peer: request.From, receives: true, sends: request.Lane == laneSnapshot || c.isShared,
+	})
 	if err != nil {
 		return nil, hello{}, err
 	}
@@ -153,8 +157,10 @@ func (t *Transport) answerHello(c *connection) (*peer, hello, error) {
 	var p *peer
 	reply := t.newHello(request.From, request.Lane)
 	reply.IsShared = c.isShared
-	if reply.Verdict, err = t.checkHello(request); err == nil {
-		if p = t.admitPeer(request); p == nil {
+	reply.Verdict, err = t.checkHello(request)
+	if err == nil {
+		p = t.admitPeer(request)
+		if p == nil {
 			reply.Verdict, err = verdictUnknownPeer, fmt.Errorf("%w: node=%d is not a peer", errRejected, request.From)
 		}
 	}

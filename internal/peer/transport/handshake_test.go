@@ -26,7 +26,8 @@ func dialRaw(t *testing.T, n *testNode) *connection {
 }
 
 func TestHandshakeVerdicts(t *testing.T) {
-	a, b := newTestNode(t, 1), newTestNode(t, 2)
+	a := newTestNode(t, 1)
+	b := newTestNode(t, 2)
 	b.setPeerNodes(a)
 	for expected, change := range map[verdict]func(*hello){
 		verdictAccepted:     func(*hello) {},
@@ -46,7 +47,8 @@ func TestHandshakeVerdicts(t *testing.T) {
 }
 
 func TestAnotherNodeAtPeerAddressCountsAsRefusal(t *testing.T) {
-	a, replacement := newTestNode(t, 1), newTestNode(t, 3)
+	a := newTestNode(t, 1)
+	replacement := newTestNode(t, 3)
 	replacement.setPeerNodes()
 	a.setPeerNodes(&testNode{id: 2, address: replacement.address})
 	waitUntil(t, "node 2 counts as refused", func() bool { return a.SamplePeers(nil)[0].Refused })
@@ -69,12 +71,16 @@ func withNewAuthority(t *testing.T) func(*testNode, *Config) {
 		Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: privateKey}},
 		RootCAs:      pool, ClientCAs: pool, ClientAuth: tls.RequireAndVerifyClientCert, MinVersion: tls.VersionTLS13,
 	}
-	return func(_ *testNode, c *Config) { c.ServerTLS, c.ClientTLS = config, config }
+	return func(_ *testNode, c *Config) {
+		c.ServerTLS = config
+		c.ClientTLS = config
+	}
 }
 
 func TestMutualTLSAdmitsOnlyTheSameAuthority(t *testing.T) {
 	authority := withNewAuthority(t)
-	a, b := newTestNode(t, 1, authority), newTestNode(t, 2, authority)
+	a := newTestNode(t, 1, authority)
+	b := newTestNode(t, 2, authority)
 	connectNodes(t, a, b)
 	a.deliverMessage(t, b, raft.MessageAppend, 1)
 
@@ -96,7 +102,10 @@ func TestMutualTLSAdmitsOnlyTheSameAuthority(t *testing.T) {
 }
 
 func FuzzDecodeHello(f *testing.F) {
-	valid := hello{helloHeader{Magic: [4]byte([]byte(helloMagic)), Version: protocolVersion, From: 1, To: 2}, "cluster", "127.0.0.1:1"}
+	valid := hello{
+		helloHeader{Magic: [4]byte([]byte(helloMagic)), Version: protocolVersion, From: 1, To: 2}, "cluster",
+		"127.0.0.1:1",
+	}
 	f.Add(valid.encode())
 	f.Add(valid.encode()[:52])
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -101,7 +101,9 @@ func (n *testNode) deliverMessage(t testing.TB, to *testNode, kind raft.MessageT
 }
 
 func newMessage(from, to ids.NodeID, kind raft.MessageType, index uint64, payload []byte) raft.Message {
-	message := raft.Message{Type: kind, Log: 7, From: ids.NewReplicaID(from, 1), To: ids.NewReplicaID(to, 2), Term: 3, Index: index}
+	message := raft.Message{
+		Type: kind, Log: 7, From: ids.NewReplicaID(from, 1), To: ids.NewReplicaID(to, 2), Term: 3, Index: index,
+	}
 	if payload != nil {
 		message.Entries = []raft.Entry{{Index: index + 1, Term: 3, Size: uint32(len(payload)), Data: payload}}
 	}

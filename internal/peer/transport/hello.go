@@ -66,7 +66,8 @@ func decodeHello(body []byte) (hello, error) {
 	if len(body) < len(helloMagic)+2 || string(body[:len(helloMagic)]) != helloMagic {
 		return h, fmt.Errorf("%w: hello does not begin with %q and a version", ErrMalformed, helloMagic)
 	}
-	if h.Version = binary.LittleEndian.Uint16(body[len(helloMagic):]); h.Version != protocolVersion {
+	h.Version = binary.LittleEndian.Uint16(body[len(helloMagic):])
+	if h.Version != protocolVersion {
 		return h, nil
 	}
 	headerBytes, err := binary.Decode(body, binary.LittleEndian, &h.helloHeader)
@@ -79,7 +80,8 @@ func decodeHello(body []byte) (hello, error) {
 			return h, fmt.Errorf("%w: hello of %d bytes is truncated", ErrMalformed, len(body))
 		}
 		end := 1 + int(rest[0])
-		*text, rest = string(rest[1:end]), rest[end:]
+		*text = string(rest[1:end])
+		rest = rest[end:]
 	}
 	if len(rest) != 0 || h.Lane > laneSnapshot || h.From == 0 {
 		return h, fmt.Errorf("%w: hello has lane=%d from=%d trailingBytes=%d", ErrMalformed, h.Lane, h.From, len(rest))

@@ -27,7 +27,7 @@ func (t *Transport) acceptConnections() {
 	handshakeSlots := make(chan struct{}, maxConcurrentHandshakes)
 	for {
 		socket, err := t.config.Listener.Accept()
-		if errors.Is(err, net.ErrClosed) || err != nil && t.ctx.Err() != nil {
+		if errors.Is(err, net.ErrClosed) || (err != nil && t.ctx.Err() != nil) {
 			return
 		}
 		if err != nil {
@@ -105,7 +105,8 @@ func (r *laneReader) Read(buffer []byte) (int, error) {
 }
 
 func (r *laneReader) handleFrame(kind frameType, body []byte) error {
-	t, p := r.transport, r.peer
+	t := r.transport
+	p := r.peer
 	switch {
 	case kind == frameMessages:
 		position, messages, err := decodeMessages(body, p.id, t.config.Node, r.messages[:0])
@@ -158,5 +159,5 @@ func isTLSError(err error) bool {
 	var header tls.RecordHeaderError
 	var operation *net.OpError
 	return errors.As(err, &verification) || errors.As(err, &header) ||
-		errors.As(err, &operation) && operation.Op == "remote error"
+		(errors.As(err, &operation) && operation.Op == "remote error")
 }

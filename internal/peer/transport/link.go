@@ -55,7 +55,8 @@ func (l *link) enqueue(frame []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	queuedBytes := l.getQueuedBytes()
-	if queuedBytes > 0 && queuedBytes+len(frame) > l.transport.config.QueueLimitBytes || queuedBytes > l.transport.computeQueueLimit(l.lane, queuedBytes) {
+	if (queuedBytes > 0 && queuedBytes+len(frame) > l.transport.config.QueueLimitBytes) ||
+		queuedBytes > l.transport.computeQueueLimit(l.lane, queuedBytes) {
 		l.lostFrames = true
 	}
 	switch {
@@ -116,8 +117,12 @@ func (l *link) closeIfOlder(minAge time.Duration) {
 func (l *link) setConnection(c *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.connection, l.connectedAt = c, time.Now()
-	l.pending, l.remainder, l.writingBytes, l.lostFrames = nil, nil, 0, true
+	l.connection = c
+	l.connectedAt = time.Now()
+	l.pending = nil
+	l.remainder = nil
+	l.writingBytes = 0
+	l.lostFrames = true
 	l.publishQueuedBytes()
 }
 
@@ -125,11 +130,16 @@ func (l *link) setConnection(c *connection) {
 func (l *link) takeBatch() (remainder, batch []byte, reset bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	remainder, batch, reset = l.remainder, l.pending, l.lostFrames
+	remainder = l.remainder
+	batch = l.pending
+	reset = l.lostFrames
 	if reset {
 		batch = appendFrame(batch, frameLinkReset, nil)
 	}
-	l.pending, l.remainder, l.writingBytes, l.lostFrames = nil, nil, len(remainder)+len(batch), false
+	l.pending = nil
+	l.remainder = nil
+	l.writingBytes = len(remainder) + len(batch)
+	l.lostFrames = false
 	l.publishQueuedBytes()
 	return remainder, batch, reset
 }
@@ -184,7 +194,8 @@ func (l *link) connect() (*connection, error) {
 
 // run keeps the lane connected until the peer is removed.
 func (l *link) run() {
-	t, p := l.transport, l.peer
+	t := l.transport
+	p := l.peer
 	delay := minRedialDelay
 	for p.ctx.Err() == nil {
 		c, err := l.connect()

@@ -17,11 +17,13 @@ func isReplicationShared(from, to *testNode) bool {
 }
 
 func TestSharedConnectionReturnsAfterAReset(t *testing.T) {
-	a, b := newTestNode(t, 1), newTestNode(t, 2)
+	a := newTestNode(t, 1)
+	b := newTestNode(t, 2)
 	connectNodes(t, a, b)
 	for index, pair := range [][2]*testNode{{a, b}, {b, a}} {
 		waitUntil(t, "both ends share", func() bool { return isReplicationShared(a, b) && isReplicationShared(b, a) })
-		resetsOfA, resetsOfB := a.resetCount.Load(), b.resetCount.Load()
+		resetsOfA := a.resetCount.Load()
+		resetsOfB := b.resetCount.Load()
 		pair[0].ResetLane(pair[1].id, LaneReplication, 0)
 		waitUntil(t, "both ends report a reset of both directions", func() bool {
 			return a.resetCount.Load() >= resetsOfA+2 && b.resetCount.Load() >= resetsOfB+2
@@ -39,7 +41,8 @@ func TestOneWayPartitionKeepsTheOtherDirectionOfReplication(t *testing.T) {
 		"acceptor drops from": func(a, b *testNode) (from, to *testNode) { b.DropFrom(1); return b, a },
 	} {
 		t.Run(name, func(t *testing.T) {
-			a, b := newTestNode(t, 1), newTestNode(t, 2)
+			a := newTestNode(t, 1)
+			b := newTestNode(t, 2)
 			connectNodes(t, a, b)
 			from, to := inject(a, b)
 			from.deliverMessage(t, to, raft.MessageAppend, 1)
@@ -71,7 +74,8 @@ func checkPartialWrites(t *testing.T, from, to *testNode) {
 func TestPartialDirectWritesKeepTheOrder(t *testing.T) {
 	for name, options := range map[string][]func(*testNode, *Config){"TCP": nil, "TLS": {withNewAuthority(t)}} {
 		t.Run(name, func(t *testing.T) {
-			a, b := newTestNode(t, 1, options...), newTestNode(t, 2, options...)
+			a := newTestNode(t, 1, options...)
+			b := newTestNode(t, 2, options...)
 			connectNodes(t, a, b)
 			checkPartialWrites(t, a, b)
 			checkPartialWrites(t, b, a)

@@ -57,8 +57,8 @@ func (m *LossMeter) MeasureLoss(t *Transport) int {
 	return m.computePercent()
 }
 
-// computePercent takes the peers together. It limits each to the lower quartile's share plus one retransmission, so that
-// a lossy peer or a lost zone is not blamed on this node. With one peer, either end may be the cause.
+// computePercent takes the peers together. It limits each to the lower quartile's share plus one retransmission, so
+// that a lossy peer or a lost zone is not blamed on this node. With one peer, either end may be the cause.
 func (m *LossMeter) computePercent() int {
 	var shares []float64
 	for _, loss := range m.peers {

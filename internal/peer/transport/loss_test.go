@@ -13,7 +13,8 @@ func TestOnlyLossTowardsMostPeersCounts(t *testing.T) {
 	measure := func(retransmittedCounts ...uint32) int {
 		meter := LossMeter{peers: map[ids.NodeID]*peerLoss{}}
 		for index, retransmitted := range retransmittedCounts {
-			loss, c := &peerLoss{}, &connection{}
+			loss := &peerLoss{}
+			c := &connection{}
 			loss.addSample(LaneControl, &connection{}, socket.TCPInfo{SentCount: 9000, RetransmittedCount: 9000})
 			loss.addSample(LaneControl, c, socket.TCPInfo{SentCount: 5})
 			loss.addSample(LaneControl, c, socket.TCPInfo{SentCount: 105, RetransmittedCount: retransmitted})

@@ -48,7 +48,8 @@ func (t *Transport) NewOutbox() *Outbox {
 func (o *Outbox) Send(message *raft.Message) {
 	to := destination{node: message.To.Node(), lane: LaneReplication}
 	if message.Type.IsControl() {
-		to.lane, o.hasControl = LaneControl, true
+		to.lane = LaneControl
+		o.hasControl = true
 	}
 	frame := o.frames[to]
 	if frame == nil {
@@ -74,11 +75,14 @@ func (o *Outbox) Flush() {
 	for _, frame := range o.dirty {
 		o.closeFrame(frame)
 	}
-	o.dirty, o.hasControl = o.dirty[:0], false
+	o.dirty = o.dirty[:0]
+	o.hasControl = false
 }
 
 func (o *Outbox) closeFrame(frame *openFrame) {
-	frame.dirty, frame.isAwaited, frame.waitingSince = false, false, 0
+	frame.dirty = false
+	frame.isAwaited = false
+	frame.waitingSince = 0
 	if len(frame.buffer) > 0 {
 		o.queueFrame(frame)
 	}
@@ -98,7 +102,8 @@ func (o *Outbox) queueFrame(frame *openFrame) {
 		t.droppedFrames.Add(1) // If the node becomes a peer, its first connection reports a link reset.
 	}
 	// A node has one buffer per shard, peer and lane, so those that a large message enlarged are released.
-	if frame.buffer = frame.buffer[:0]; cap(frame.buffer) > 2*targetFrameBytes {
+	frame.buffer = frame.buffer[:0]
+	if cap(frame.buffer) > 2*targetFrameBytes {
 		frame.buffer = nil
 	}
 }

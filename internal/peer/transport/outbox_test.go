@@ -24,7 +24,8 @@ func BenchmarkAppendDelivery(b *testing.B) {
 			frames := make(chan struct{}, 1)
 			sender := newTestNode(b, 1)
 			connectNodes(b, sender, newTestNode(b, 2, func(n *testNode, c *Config) { c.Handler = batchCounter{n, frames} }))
-			message, outbox := newMessage(1, 2, raft.MessageAppend, 1, make([]byte, 1024)), sender.NewOutbox()
+			message := newMessage(1, 2, raft.MessageAppend, 1, make([]byte, 1024))
+			outbox := sender.NewOutbox()
 			b.ReportAllocs()
 			for count := 1; b.Loop(); count++ {
 				outbox.Send(&message)

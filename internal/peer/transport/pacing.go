@@ -1,7 +1,8 @@
 package transport
 
-// This file lets small frames wait for each other, by a time that follows the link's round trip. A packet costs the most
-// where round trips are long, and its wait matters the least there. On loopback nothing waits. See journal/scale.md.
+// This file lets small frames wait for each other, by a time that follows the link's round trip. A packet costs the
+// most where round trips are long, and its wait matters the least there. On loopback nothing waits. See
+// journal/scale.md.
 
 import (
 	"math"
@@ -44,13 +45,15 @@ func (o *Outbox) FlushDue(now time.Duration) (deadline time.Duration) {
 			frame.waitingSince = now
 		}
 		if dueTime := o.computeDueTime(frame); dueTime > now+minFrameWait {
-			deadline, waiting = min(deadline, dueTime), append(waiting, frame)
+			deadline = min(deadline, dueTime)
+			waiting = append(waiting, frame)
 		} else {
 			frame.flushedAt = now
 			o.closeFrame(frame)
 		}
 	}
-	o.dirty, o.hasControl = waiting, false
+	o.dirty = waiting
+	o.hasControl = false
 	return deadline
 }
 

@@ -13,9 +13,12 @@ import (
 
 func TestFramesWaitInProportionToTheRoundTrip(t *testing.T) {
 	const noDeadline, roundTrip = time.Duration(math.MaxInt64), 2 * time.Millisecond
-	sender, receiver := newTestNode(t, 1), newTestNode(t, 2)
+	sender := newTestNode(t, 1)
+	receiver := newTestNode(t, 2)
 	connectNodes(t, sender, receiver)
-	outbox, now, sentCount := sender.NewOutbox(), time.Second, 0
+	outbox := sender.NewOutbox()
+	now := time.Second
+	sentCount := 0
 	send := func(kind raft.MessageType, flags raft.Flags, payload []byte) time.Duration {
 		message := newMessage(1, 2, kind, uint64(sentCount), payload)
 		message.Flags = flags
@@ -38,7 +41,8 @@ func TestFramesWaitInProportionToTheRoundTrip(t *testing.T) {
 	deadline := send(raft.MessageAppend, raft.FlagDeferrable, nil)
 	require.Equal(t, now+deferralRoundTrips*roundTrip, deadline)
 	now += roundTrip
-	require.Equal(t, deadline, send(raft.MessageCommit, raft.FlagDeferrable, nil), "a later message does not extend the wait")
+	require.Equal(t, deadline, send(raft.MessageCommit, raft.FlagDeferrable, nil),
+		"a later message does not extend the wait")
 	require.Equal(t, noDeadline, send(raft.MessageAppend, 0, nil), "an awaited message takes the others along")
 
 	sender.findPeer(2).roundTrip.Store(int64(time.Second))

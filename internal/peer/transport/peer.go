@@ -54,8 +54,9 @@ func (p *peer) startLinks() {
 }
 
 func (p *peer) selectAddress() string {
-	configured, advertised := p.configuredAddress.Load(), p.advertisedAddress.Load()
-	if configured == nil || advertised != nil && p.useAdvertised.Load() {
+	configured := p.configuredAddress.Load()
+	advertised := p.advertisedAddress.Load()
+	if configured == nil || (advertised != nil && p.useAdvertised.Load()) {
 		return *advertised
 	}
 	return *configured

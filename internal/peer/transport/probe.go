@@ -1,7 +1,7 @@
 package transport
 
-// This file measures the round trip of the replication lane. Its heartbeats wait behind entries, in this process, in the
-// kernel and in the network, so they take as long as replication does.
+// This file measures the round trip of the replication lane. Its heartbeats wait behind entries, in this process, in
+// the kernel and in the network, so they take as long as replication does.
 
 import (
 	"encoding/binary"

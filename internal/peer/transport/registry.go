@@ -37,7 +37,7 @@ func (r *connectionRegistry) checkRoute(path route) error {
 	if r.closed {
 		return ErrClosed
 	}
-	if path.sends && r.dropTo[path.peer] || path.receives && r.dropFrom[path.peer] {
+	if (path.sends && r.dropTo[path.peer]) || (path.receives && r.dropFrom[path.peer]) {
 		return errDropped
 	}
 	return nil

@@ -99,7 +99,8 @@ func (s *Stream) WriteFrame(body, payload []byte) error {
 		if _, err := buffers.WriteTo(s.connection.Conn); err != nil {
 			return err
 		}
-		frame, payload = frame[frameCount:], payload[payloadCount:]
+		frame = frame[frameCount:]
+		payload = payload[payloadCount:]
 	}
 	return nil
 }

@@ -102,7 +102,8 @@ func (t *Transport) SetPeers(addresses map[ids.NodeID]string) {
 		p := peers[id]
 		if p == nil {
 			p = t.newPeer(id)
-			peers[id], added = p, append(added, p)
+			peers[id] = p
+			added = append(added, p)
 		}
 		p.configured.Store(true)
 		if previous := p.configuredAddress.Swap(&address); previous == nil || *previous != address {

@@ -13,7 +13,8 @@ import (
 )
 
 func TestMessagesArriveInOrderAndIntact(t *testing.T) {
-	a, b := newTestNode(t, 1), newTestNode(t, 2)
+	a := newTestNode(t, 1)
+	b := newTestNode(t, 2)
 	connectNodes(t, a, b)
 	var expected []raft.Message
 	outbox := a.NewOutbox()
@@ -40,7 +41,8 @@ func TestBlockedReplicationLaneIsBoundedAndReportsLoss(t *testing.T) {
 	a := newTestNode(t, 1, func(_ *testNode, c *Config) { c.QueueLimitBytes = limitBytes })
 	b := newTestNode(t, 2)
 	connectNodes(t, a, b)
-	resetsOfA, resetsOfB := a.resetCount.Load(), b.resetCount.Load()
+	resetsOfA := a.resetCount.Load()
+	resetsOfB := b.resetCount.Load()
 
 	require.False(t, a.IsCongested(2, true))
 	b.replicationGate.Lock()
@@ -57,7 +59,8 @@ func TestBlockedReplicationLaneIsBoundedAndReportsLoss(t *testing.T) {
 	a.sendMessage(b, raft.MessageVote, 5000, nil)
 	waitUntil(t, "the vote passes the blocked lane", func() bool { return b.hasReceived(5000) })
 	waitUntil(t, "backpressure counts as activity", func() bool {
-		first, second := b.SamplePeers(nil)[0], b.SamplePeers(nil)[0]
+		first := b.SamplePeers(nil)[0]
+		second := b.SamplePeers(nil)[0]
 		return first.Activity[LaneReplication] != second.Activity[LaneReplication]
 	})
 	b.replicationGate.Unlock()
@@ -71,9 +74,11 @@ func TestBlockedReplicationLaneIsBoundedAndReportsLoss(t *testing.T) {
 func TestInjectedPartitionDropsOneDirection(t *testing.T) {
 	for _, side := range []string{"DropTo", "DropFrom"} {
 		t.Run(side, func(t *testing.T) {
-			a, b := newTestNode(t, 1), newTestNode(t, 2)
+			a := newTestNode(t, 1)
+			b := newTestNode(t, 2)
 			connectNodes(t, a, b)
-			resetsOfA, resetsOfB := a.resetCount.Load(), b.resetCount.Load()
+			resetsOfA := a.resetCount.Load()
+			resetsOfB := b.resetCount.Load()
 			if side == "DropTo" {
 				a.DropTo(2)
 			} else {
@@ -100,7 +105,8 @@ func TestInjectedPartitionDropsOneDirection(t *testing.T) {
 }
 
 func TestRestartAtNewAddressIsFollowedWithoutSetPeers(t *testing.T) {
-	a, b := newTestNode(t, 1), newTestNode(t, 2)
+	a := newTestNode(t, 1)
+	b := newTestNode(t, 2)
 	connectNodes(t, a, b)
 	previousEpoch := a.SamplePeers(nil)[0].BootEpoch
 	restarted := newTestNode(t, 2)
@@ -119,7 +125,8 @@ func TestRestartAtNewAddressIsFollowedWithoutSetPeers(t *testing.T) {
 }
 
 func TestPeerListedByOneEndIsConnectedUntilRemoved(t *testing.T) {
-	a, b := newTestNode(t, 1), newTestNode(t, 2)
+	a := newTestNode(t, 1)
+	b := newTestNode(t, 2)
 	a.setPeerNodes(b)
 	b.setPeerNodes()
 	b.deliverMessage(t, a, raft.MessageVote, 1)
@@ -138,7 +145,8 @@ func TestResolveWildcard(t *testing.T) {
 }
 
 func TestStreamCarriesFramesAndTimesOutWithoutProgress(t *testing.T) {
-	a, b := newTestNode(t, 1), newTestNode(t, 2)
+	a := newTestNode(t, 1)
+	b := newTestNode(t, 2)
 	connectNodes(t, a, b)
 	dialed, err := a.DialStream(t.Context(), 2)
 	require.NoError(t, err)

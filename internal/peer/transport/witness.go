@@ -75,7 +75,8 @@ func decodeWitnesses(encoded []byte) (map[ids.NodeID]witness, error) {
 		if err != nil {
 			return nil, fmt.Errorf("witness table of %d bytes is truncated: %w", len(encoded), err)
 		}
-		entries[record.Node], rest = record.Witness, rest[recordBytes:]
+		entries[record.Node] = record.Witness
+		rest = rest[recordBytes:]
 	}
 	return entries, nil
 }

@@ -13,7 +13,8 @@ import (
 
 // startWitness returns node 2, restarted from its persisted table after it saw node 1 at position 100.
 func startWitness(t *testing.T) *testNode {
-	a, b := newTestNode(t, 1, withPosition(10)), newTestNode(t, 2)
+	a := newTestNode(t, 1, withPosition(10))
+	b := newTestNode(t, 2)
 	connectNodes(t, a, b)
 	a.position.Store(100)
 	a.deliverMessage(t, b, raft.MessageAppendResponse, 1)
@@ -83,7 +84,8 @@ func TestWitnessCheckEndsAfterTimeoutWithUnreachablePeer(t *testing.T) {
 }
 
 func TestHeartbeatsDoNotChangeWitnesses(t *testing.T) {
-	a, b := newTestNode(t, 1, withPosition(5)), newTestNode(t, 2)
+	a := newTestNode(t, 1, withPosition(5))
+	b := newTestNode(t, 2)
 	connectNodes(t, a, b)
 	expected := b.EncodeWitnesses()
 	a.SendHeartbeat(2, []byte("health"))

@@ -35,10 +35,13 @@ func TestCatalogIsTrimmedAndNewVotersContinueFromTheirCopies(t *testing.T) {
 func TestCatalogReachesNodesWhoseRelayHasStopped(t *testing.T) {
 	c := startCluster(t, 20, time.Hour)
 	for _, name := range []string{"through-the-relay", "around-the-relay"} {
-		_, err := c.nodes[1].admin.CreateLogs(t.Context(), &weirv1.CreateLogsRequest{Names: []string{name}, IfAbsent: true})
+		_, err := c.nodes[1].admin.CreateLogs(t.Context(), &weirv1.CreateLogsRequest{
+			Names: []string{name}, IfAbsent: true,
+		})
 		require.NoError(t, err)
 		for _, n := range c.nodes {
-			require.True(t, n.member == nil || n.member.Catalog().LogByName(name) != nil, "node=%s log=%s", n.config.Name, name)
+			require.True(t, n.member == nil || n.member.Catalog().LogByName(name) != nil, "node=%s log=%s",
+				n.config.Name, name)
 		}
 		c.nodes[0].stop() // The founder has the lowest ID, so it relays to the last four nodes.
 	}

@@ -24,12 +24,14 @@ const (
 // canWrite reports whether a replica's disk can store an append within the default deadline.
 func (b *statusBuilder) canWrite(replica *weirv1.ReplicaStatus) bool {
 	host := b.nodes[ids.ReplicaID(replica.ReplicaId).Node()]
-	return host.GetDiskFreeBytes() >= health.ReservedDiskBytes && fromMilliseconds(host.GetFsyncDelayMs()) < weirv1.DefaultAppendTimeout
+	return host.GetDiskFreeBytes() >= health.ReservedDiskBytes &&
+		fromMilliseconds(host.GetFsyncDelayMs()) < weirv1.DefaultAppendTimeout
 }
 
 // diagnoseNode adds the problems of a reachable node, causes before their effects.
 func (b *statusBuilder) diagnoseNode(name string, status *weirv1.NodeStatus, findings *nodeFindings) {
-	fsyncDelay, applyDelay := fromMilliseconds(status.FsyncDelayMs), fromMilliseconds(status.ApplyDelayMs)
+	fsyncDelay := fromMilliseconds(status.FsyncDelayMs)
+	applyDelay := fromMilliseconds(status.ApplyDelayMs)
 	if status.DiskFreeBytes < cluster.LowDiskBytes {
 		b.addProblem(severityWarning, health.CauseDiskSpace.String(), name, findings.hosted,
 			"%s has %s of disk space left", name, humanize.IBytes(status.DiskFreeBytes))
@@ -54,7 +56,8 @@ func (b *statusBuilder) diagnoseNode(name string, status *weirv1.NodeStatus, fin
 			"%s is slow on %d of its %d logs: apply has been behind for more than %v", name, findings.slowApply.count, findings.hosted.count, slowLogApplyDelay)
 	}
 	if peers := b.listUnheardPeers(name, status); len(peers) > 0 {
-		b.addProblem(severityWarning, health.CauseNetwork.String(), name, findings.hosted, "%s has no working link with %s", name, strings.Join(peers, ", "))
+		b.addProblem(severityWarning, health.CauseNetwork.String(), name, findings.hosted,
+			"%s has no working link with %s", name, strings.Join(peers, ", "))
 	} else if status.DegradedCause == health.CauseNetwork.String() {
 		b.addProblem(severityWarning, health.CauseNetwork.String(), name, findings.hosted,
 			"%s is slow: a round trip to its peers takes %v, and it retransmits %d%% of its packets; check its network and CPU",
@@ -83,6 +86,6 @@ func (b *statusBuilder) listUnheardPeers(name string, status *weirv1.NodeStatus)
 		}
 		peer := b.nodes[member.ID]
 		return peer == nil ||
-			len(peer.SuspectedNodes) > len(status.SuspectedNodes) && slices.Contains(peer.SuspectedNodes, name)
+			(len(peer.SuspectedNodes) > len(status.SuspectedNodes) && slices.Contains(peer.SuspectedNodes, name))
 	})
 }

@@ -45,7 +45,8 @@ func queryNamedNode[Request, Response any](ctx context.Context, s *Service, name
 	}
 	// Another node at the recorded address would forward the request to itself for ever.
 	if !s.cluster.ProbeNodes(ctx, []ids.NodeID{target.ID}, 2*reportTimeout)[target.ID] {
-		return nil, cluster.ConvertError(fmt.Errorf("%w: node %s does not answer at %s", catalog.ErrPrecondition, name, target.Address))
+		return nil, cluster.ConvertError(fmt.Errorf("%w: node %s does not answer at %s",
+			catalog.ErrPrecondition, name, target.Address))
 	}
 	client, err := s.dialNode(target.ID)
 	if err != nil {
@@ -98,7 +99,8 @@ func (s *Service) parseFaults(ctx context.Context, requested *weirv1.Faults) (fa
 		}
 		faults.ApplyLog = log.ID
 	}
-	if faults.DropFrom, err = findNodeIDs(s.cluster.Catalog(), requested.DropFrom); err == nil {
+	faults.DropFrom, err = findNodeIDs(s.cluster.Catalog(), requested.DropFrom)
+	if err == nil {
 		faults.DropTo, err = findNodeIDs(s.cluster.Catalog(), requested.DropTo)
 	}
 	return faults, err
@@ -117,7 +119,9 @@ func findNodeIDs(state *catalog.State, names []string) ([]ids.NodeID, error) {
 }
 
 // ClearFaults ends the injected faults of the named node.
-func (s *Service) ClearFaults(ctx context.Context, request *weirv1.ClearFaultsRequest) (*weirv1.ClearFaultsResponse, error) {
+func (s *Service) ClearFaults(
+	ctx context.Context, request *weirv1.ClearFaultsRequest,
+) (*weirv1.ClearFaultsResponse, error) {
 	return callNamedNode(ctx, s, request.Node, request, weirv1.AdminServiceClient.ClearFaults, func(local *node.Node) error {
 		s.setNetworkFaults(&weirv1.Faults{NetworkDelayNanos: new(int64), NetworkBytesPerSecond: new(uint64)})
 		return local.ClearFaults()
@@ -125,7 +129,9 @@ func (s *Service) ClearFaults(ctx context.Context, request *weirv1.ClearFaultsRe
 }
 
 // InjectPowerLoss makes the named node undo its unsynced writes and exit.
-func (s *Service) InjectPowerLoss(ctx context.Context, request *weirv1.InjectPowerLossRequest) (*weirv1.InjectPowerLossResponse, error) {
+func (s *Service) InjectPowerLoss(
+	ctx context.Context, request *weirv1.InjectPowerLossRequest,
+) (*weirv1.InjectPowerLossResponse, error) {
 	return callNamedNode(ctx, s, request.Node, request, weirv1.AdminServiceClient.InjectPowerLoss, func(local *node.Node) error {
 		err := local.InjectPowerLoss()
 		if err == nil {

@@ -49,7 +49,8 @@ var (
 	firstPort = rand.N[int32](20_000)
 )
 
-// findFreeAddress chooses a port below the ephemeral range, so that no outgoing connection takes it while its node is stopped.
+// findFreeAddress chooses a port below the ephemeral range, so that no outgoing connection takes it while its node is
+// stopped.
 func findFreeAddress(t *testing.T) string {
 	for range 100 {
 		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10_000+(firstPort+portCount.Add(1))%20_000)); err == nil {
@@ -167,7 +168,9 @@ func (c *testCluster) waitUntilHealthy() {
 
 func (c *testCluster) createLogs(replicaCount uint32, names ...string) {
 	c.t.Helper()
-	_, err := c.getAdmin().CreateLogs(c.t.Context(), &weirv1.CreateLogsRequest{Names: names, ReplicaCount: replicaCount})
+	_, err := c.getAdmin().CreateLogs(c.t.Context(), &weirv1.CreateLogsRequest{
+		Names: names, ReplicaCount: replicaCount,
+	})
 	require.NoError(c.t, err)
 }
 
@@ -179,7 +182,9 @@ func (c *testCluster) describeLog(name string) *weirv1.DescribeLogResponse {
 }
 
 // callLeader repeats call on the log's leader until it succeeds.
-func (c *testCluster) callLeader(name string, call func(ctx context.Context, leader *node.Node, request node.ReadRequest) error) {
+func (c *testCluster) callLeader(
+	name string, call func(ctx context.Context, leader *node.Node, request node.ReadRequest) error,
+) {
 	c.t.Helper()
 	c.waitUntil(func(t *assert.CollectT) {
 		ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Second)
@@ -188,7 +193,8 @@ func (c *testCluster) callLeader(name string, call func(ctx context.Context, lea
 			if n.member == nil {
 				continue
 			}
-			local, log := n.member.Node(), n.member.Catalog().LogByName(name)
+			local := n.member.Node()
+			log := n.member.Catalog().LogByName(name)
 			if local != nil && log != nil && local.Leader(log.ID) == n.member.NodeID() {
 				require.NoError(t, call(ctx, local, node.ReadRequest{Log: log.ID, Linearizable: true}))
 				return
@@ -203,7 +209,9 @@ func (c *testCluster) appendValues(name string, values ...string) {
 	c.t.Helper()
 	for _, value := range values {
 		c.callLeader(name, func(ctx context.Context, leader *node.Node, request node.ReadRequest) error {
-			_, err := leader.Append(ctx, node.Append{Log: request.Log, IdempotencyKey: value, Records: []*weirv1.Record{{Value: []byte(value)}}})
+			_, err := leader.Append(ctx, node.Append{
+				Log: request.Log, IdempotencyKey: value, Records: []*weirv1.Record{{Value: []byte(value)}},
+			})
 			return err
 		})
 	}

@@ -39,8 +39,10 @@ func (v *survey) viewLog(log *catalog.Log) *logView {
 	}
 	for _, status := range view.replicas {
 		if status.State != stateUnreachable {
-			importedBytes := replica.EstimateImportedBytes(status.Recovery.GetPositionByte(), view.newest.AppliedBytes, view.newest.StreamEndByte)
-			status.LagBytes = view.newest.CommittedBytes - min(max(status.AppliedBytes, importedBytes), view.newest.CommittedBytes)
+			importedBytes := replica.EstimateImportedBytes(status.Recovery.GetPositionByte(), view.newest.AppliedBytes,
+				view.newest.StreamEndByte)
+			status.LagBytes = view.newest.CommittedBytes - min(max(status.AppliedBytes, importedBytes),
+				view.newest.CommittedBytes)
 			status.LagEntries = view.newest.CommitIndex - min(status.AppliedIndex, view.newest.CommitIndex)
 		}
 		if status.Recovery != nil {
@@ -59,7 +61,8 @@ func updateRecoveryEstimate(recovery *weirv1.Recovery, lagBytes uint64, newest *
 	}
 	recovery.RemainingBytes = max(recovery.RemainingBytes, min(missingBytes, newest.StoredBytes))
 	if recovery.RemainingSeconds >= 0 && recovery.BytesPerSecond > 0 {
-		recovery.RemainingSeconds = max(recovery.RemainingSeconds, float64(recovery.RemainingBytes)/recovery.BytesPerSecond)
+		recovery.RemainingSeconds = max(recovery.RemainingSeconds,
+			float64(recovery.RemainingBytes)/recovery.BytesPerSecond)
 	}
 }
 

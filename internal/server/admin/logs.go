@@ -32,7 +32,9 @@ const (
 )
 
 // CreateLogs creates logs, up to catalog.MaxLogsPerDelta in each catalog change, and waits for their leaders.
-func (s *Service) CreateLogs(ctx context.Context, request *weirv1.CreateLogsRequest) (*weirv1.CreateLogsResponse, error) {
+func (s *Service) CreateLogs(
+	ctx context.Context, request *weirv1.CreateLogsRequest,
+) (*weirv1.CreateLogsResponse, error) {
 	if err := validateLogNames(request.Names); err != nil {
 		return nil, cluster.ConvertError(err)
 	}
@@ -43,7 +45,8 @@ func (s *Service) CreateLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequest) (createdCount int, err error) {
 	replicaCount := int(cmp.Or(request.ReplicaCount, defaultReplicaCount))
 	settings, err := parseSettings(request.Settings)
-	if err = cmp.Or(err, catalog.ValidateReplicaCount(replicaCount)); err != nil {
+	err = cmp.Or(err, catalog.ValidateReplicaCount(replicaCount))
+	if err != nil {
 		return 0, err
 	}
 	isAbsent := func(state *catalog.State, name string) bool { return state.LogByName(name) == nil }
@@ -51,7 +54,8 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 	if err != nil {
 		// Finding that there is nothing to do needs no majority of the catalog.
 		local := s.cluster.Catalog()
-		if request.IfAbsent && !slices.ContainsFunc(request.Names, func(name string) bool { return isAbsent(local, name) }) {
+		if request.IfAbsent &&
+			!slices.ContainsFunc(request.Names, func(name string) bool { return isAbsent(local, name) }) {
 			err = nil
 		}
 		return 0, err
@@ -71,7 +75,7 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 	}
 	for batch := range slices.Chunk(names, catalog.MaxLogsPerDelta) {
 		var logs []catalog.Log
-		if state, err = s.commitChange(ctx, func(state *catalog.State) (catalog.Delta, error) {
+		state, err = s.commitChange(ctx, func(state *catalog.State) (catalog.Delta, error) {
 			absent, err := selectAbsentNames(state, batch, request.IfAbsent)
 			if err == nil {
 				logs, err = placeLogs(state, absent, replicaCount, settings, reachable)
@@ -80,7 +84,8 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 				err = state.AssignPartitions(logs, int(request.PartitionCount))
 			}
 			return catalog.Delta{PutLogs: logs}, err
-		}); err != nil {
+		})
+		if err != nil {
 			return createdCount, err
 		}
 		createdCount += len(logs)
@@ -92,7 +97,8 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 
 func validateLogNames(names []string) error {
 	if len(names) == 0 || len(names) > maxNamesPerCreate {
-		return fmt.Errorf("%w: %d log names, expected 1 to %d", catalog.ErrInvalidArgument, len(names), maxNamesPerCreate)
+		return fmt.Errorf("%w: %d log names, expected 1 to %d",
+			catalog.ErrInvalidArgument, len(names), maxNamesPerCreate)
 	}
 	for _, name := range names {
 		if err := catalog.ValidateName("log", name); err != nil {
@@ -115,7 +121,8 @@ func selectAbsentNames(state *catalog.State, names []string, skipExisting bool) 
 		}
 		if state.LogByName(name) == nil && !seen[name] {
 			// A decoded name aliases the whole request, which the catalog must not retain.
-			absent, seen[name] = append(absent, strings.Clone(name)), true
+			absent = append(absent, strings.Clone(name))
+			seen[name] = true
 		}
 	}
 	return absent, nil
@@ -123,7 +130,9 @@ func selectAbsentNames(state *catalog.State, names []string, skipExisting bool) 
 
 // placeLogs prefers reachable nodes. If there are too few, a log also gets replicas on unreachable ones,
 // which catch up when they return.
-func placeLogs(state *catalog.State, names []string, replicaCount int, settings catalog.Settings, reachable map[ids.NodeID]bool) ([]catalog.Log, error) {
+func placeLogs(
+	state *catalog.State, names []string, replicaCount int, settings catalog.Settings, reachable map[ids.NodeID]bool,
+) ([]catalog.Log, error) {
 	isStaying := func(id ids.NodeID) bool { return !state.Node(id).IsLeaving() }
 	isPreferred := func(id ids.NodeID) bool { return state.Node(id).State == catalog.NodeActive && reachable[id] }
 	isEligible := isPreferred
@@ -150,7 +159,8 @@ func placeLogs(state *catalog.State, names []string, replicaCount int, settings 
 
 func parseSettings(settings *weirv1.LogSettings) (catalog.Settings, error) {
 	const maxMilliseconds = uint64(math.MaxInt64 / time.Millisecond)
-	if max(settings.GetRetentionMs(), settings.GetIdempotencyWindowMs()) > maxMilliseconds || settings.GetRetentionBytes() > math.MaxInt64 {
+	if max(settings.GetRetentionMs(), settings.GetIdempotencyWindowMs()) > maxMilliseconds ||
+		settings.GetRetentionBytes() > math.MaxInt64 {
 		return catalog.Settings{}, fmt.Errorf("%w: retention_ms and idempotency_window_ms must not exceed %d, nor retention_bytes %d",
 			catalog.ErrInvalidArgument, maxMilliseconds, int64(math.MaxInt64))
 	}
@@ -251,7 +261,10 @@ func (s *Service) ListLogs(ctx context.Context, request *weirv1.ListLogsRequest)
 		response.NextPageToken = logs[pageSize-1].Name
 	}
 	for _, log := range logs {
-		entry := &weirv1.Log{Name: log.Name, Id: uint64(log.ID), ReplicaCount: uint32(log.ReplicaCount), Settings: cluster.ConvertSettings(log.Settings)}
+		entry := &weirv1.Log{
+			Name: log.Name, Id: uint64(log.ID), ReplicaCount: uint32(log.ReplicaCount),
+			Settings: cluster.ConvertSettings(log.Settings),
+		}
 		for _, voter := range log.Voters {
 			entry.Nodes = append(entry.Nodes, state.NodeName(voter.Node()))
 		}
@@ -280,7 +293,9 @@ func findLog(state *catalog.State, name string) (*catalog.Log, error) {
 }
 
 // DescribeLog asks each replica of a log for its state.
-func (s *Service) DescribeLog(ctx context.Context, request *weirv1.DescribeLogRequest) (*weirv1.DescribeLogResponse, error) {
+func (s *Service) DescribeLog(
+	ctx context.Context, request *weirv1.DescribeLogRequest,
+) (*weirv1.DescribeLogResponse, error) {
 	state, log, err := s.readCatalogEntry(ctx, request.Name)
 	if err != nil {
 		return nil, err

@@ -47,7 +47,9 @@ func TestConcurrentBulkCreationCreatesEachLogOnce(t *testing.T) {
 func TestBadRequestsChangeNothing(t *testing.T) {
 	c := startCluster(t, 3, time.Hour)
 	c.createLogs(3, "payments")
-	admin, ctx, version := c.getAdmin(), t.Context(), c.nodes[0].member.Catalog().Version
+	admin := c.getAdmin()
+	ctx := t.Context()
+	version := c.nodes[0].member.Catalog().Version
 	for _, test := range []struct {
 		expected weirv1.ErrorCode
 		request  *weirv1.CreateLogsRequest
@@ -55,8 +57,14 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		{weirv1.ErrorCode_ERROR_CODE_INVALID, &weirv1.CreateLogsRequest{}},
 		{weirv1.ErrorCode_ERROR_CODE_INVALID, &weirv1.CreateLogsRequest{Names: []string{"good", "../x"}}},
 		{weirv1.ErrorCode_ERROR_CODE_INVALID, &weirv1.CreateLogsRequest{Names: []string{"good"}, ReplicaCount: 2}},
-		{weirv1.ErrorCode_ERROR_CODE_INVALID, &weirv1.CreateLogsRequest{Names: []string{"good"}, Settings: &weirv1.LogSettings{RetentionMs: 1 << 62}}},
-		{weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, &weirv1.CreateLogsRequest{Names: []string{"good"}, ReplicaCount: 5}},
+		{
+			weirv1.ErrorCode_ERROR_CODE_INVALID,
+			&weirv1.CreateLogsRequest{Names: []string{"good"}, Settings: &weirv1.LogSettings{RetentionMs: 1 << 62}},
+		},
+		{
+			weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION,
+			&weirv1.CreateLogsRequest{Names: []string{"good"}, ReplicaCount: 5},
+		},
 		{weirv1.ErrorCode_ERROR_CODE_ALREADY_EXISTS, &weirv1.CreateLogsRequest{Names: []string{"good", "payments"}}},
 	} {
 		_, err := admin.CreateLogs(ctx, test.request)
@@ -101,11 +109,14 @@ func TestReplicasAndLeadersMoveOnRequest(t *testing.T) {
 	c := startCluster(t, 5, time.Hour)
 	c.createLogs(1, "payments")
 	c.appendValues("payments", "a")
-	from, to := c.describeLog("payments").Leader, "n1"
+	from := c.describeLog("payments").Leader
+	to := "n1"
 	if from == to {
 		to = "n2"
 	}
-	_, err := c.getAdmin().MoveReplica(t.Context(), &weirv1.MoveReplicaRequest{Log: "payments", FromNode: from, ToNode: to})
+	_, err := c.getAdmin().MoveReplica(t.Context(), &weirv1.MoveReplicaRequest{
+		Log: "payments", FromNode: from, ToNode: to,
+	})
 	require.NoError(t, err)
 	c.requireVerified()
 	require.Equal(t, to, c.describeLog("payments").Leader)
@@ -119,7 +130,9 @@ func TestReplicasAndLeadersMoveOnRequest(t *testing.T) {
 		require.Len(t, c.describeLog("payments").Replicas, int(replicaCount))
 	}
 	for _, status := range c.describeLog("payments").Replicas {
-		_, err = c.getAdmin().TransferLeader(t.Context(), &weirv1.TransferLeaderRequest{Log: "payments", ToNode: status.Node})
+		_, err = c.getAdmin().TransferLeader(t.Context(), &weirv1.TransferLeaderRequest{
+			Log: "payments", ToNode: status.Node,
+		})
 		require.NoError(t, err)
 		require.Equal(t, status.Node, c.describeLog("payments").Leader)
 	}
@@ -128,7 +141,8 @@ func TestReplicasAndLeadersMoveOnRequest(t *testing.T) {
 
 func TestTokensAreStoredHashedAndRevoked(t *testing.T) {
 	c := startCluster(t, 1, time.Hour)
-	admin, member := c.getAdmin(), c.nodes[0].member
+	admin := c.getAdmin()
+	member := c.nodes[0].member
 	admin.RequireTokens = true
 	grants := []*weirv1.Grant{{Right: weirv1.Right_RIGHT_ADMIN}}
 	created, err := admin.CreateToken(t.Context(), &weirv1.CreateTokenRequest{Name: "first", Grants: grants})
@@ -136,7 +150,9 @@ func TestTokensAreStoredHashedAndRevoked(t *testing.T) {
 	require.NotNil(t, member.Catalog().TokenByHash(catalog.HashSecret(created.Secret)))
 	require.NotContains(t, string(member.Catalog().Encode()), created.Secret)
 
-	_, err = admin.CreateToken(t.Context(), &weirv1.CreateTokenRequest{Name: "second", Grants: []*weirv1.Grant{{Right: 9}}})
+	_, err = admin.CreateToken(t.Context(), &weirv1.CreateTokenRequest{
+		Name: "second", Grants: []*weirv1.Grant{{Right: 9}},
+	})
 	requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_INVALID, err)
 	_, err = admin.RevokeToken(t.Context(), &weirv1.RevokeTokenRequest{Name: "first"})
 	requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, err)

@@ -50,7 +50,8 @@ func TestOldCopyOfADiskLosesNothing(t *testing.T) {
 	c := startCluster(t, 3, time.Hour)
 	c.createLogs(3, "payments")
 	c.appendValues("payments", "a")
-	restored, backup := c.nodes[1], filepath.Join(t.TempDir(), "backup")
+	restored := c.nodes[1]
+	backup := filepath.Join(t.TempDir(), "backup")
 	restored.stop()
 	require.NoError(t, os.CopyFS(backup, os.DirFS(restored.config.DataDirectory)))
 	restored.start()
@@ -114,11 +115,13 @@ func TestCorruptIdentityIsRebuilt(t *testing.T) {
 			c.createLogs(uint32(nodeCount), "payments")
 			c.appendValues("payments", "a")
 			damaged := c.nodes[0]
-			oldID, path := damaged.member.NodeID(), filepath.Join(damaged.config.DataDirectory, "identity.json")
+			oldID := damaged.member.NodeID()
+			path := filepath.Join(damaged.config.DataDirectory, "identity.json")
 			damaged.stop()
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(path, bytes.Replace(content, []byte(`"node_id": 1`), []byte(`"node_id": 3`), 1), 0o600))
+			require.NoError(t,
+				os.WriteFile(path, bytes.Replace(content, []byte(`"node_id": 1`), []byte(`"node_id": 3`), 1), 0o600))
 			damaged.start()
 			c.waitUntilHealthy()
 			require.Equal(t, oldID, damaged.member.NodeID())
@@ -267,7 +270,9 @@ func TestRecoverAfterLosingTwoOfThreeDisks(t *testing.T) {
 func TestRecoveredCatalogContinuesFromTheNewestCopy(t *testing.T) {
 	c := startCluster(t, 3, time.Hour)
 	// n3's replica of the catalog hears nothing more, but its copy still follows over gRPC.
-	_, err := c.getAdmin().SetFaults(t.Context(), &weirv1.SetFaultsRequest{Node: "n3", Faults: &weirv1.Faults{DropFrom: []string{"n1", "n2"}}})
+	_, err := c.getAdmin().SetFaults(t.Context(), &weirv1.SetFaultsRequest{
+		Node: "n3", Faults: &weirv1.Faults{DropFrom: []string{"n1", "n2"}},
+	})
 	require.NoError(t, err)
 	c.createLogs(1, "first")
 	c.waitUntil(func(t *assert.CollectT) { require.NotNil(t, c.nodes[2].member.Catalog().LogByName("first")) })
@@ -310,7 +315,9 @@ func TestRecoverKeepsTheRecordsOfASoleReplicaThatLostItsWAL(t *testing.T) {
 		holder.loseWAL()
 
 		for _, isConfirmed := range []bool{false, true} {
-			response, err := c.getAdmin().RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: "payments", Confirm: isConfirmed})
+			response, err := c.getAdmin().RecoverLog(t.Context(), &weirv1.RecoverLogRequest{
+				Log: "payments", Confirm: isConfirmed,
+			})
 			require.NoError(t, err)
 			require.Equal(t, leader, response.Node)
 			require.EqualValues(t, len(values), response.NextOffset)
@@ -353,7 +360,8 @@ func TestFormerMajorityThatRestartsFollowsTheRecovery(t *testing.T) {
 			others = append(others, n)
 		}
 	}
-	survivor, formerMajority := others[0], others[1:]
+	survivor := others[0]
+	formerMajority := others[1:]
 	for _, n := range append(formerMajority, silent) {
 		n.stop()
 	}
@@ -374,7 +382,8 @@ func TestFormerMajorityThatRestartsFollowsTheRecovery(t *testing.T) {
 	for deadline := time.Now().Add(4 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 		for _, n := range formerMajority {
 			if local := n.member.Node(); local != nil && local.Leader(log.ID) != 0 {
-				require.NotContains(t, log.Voters, local.HostedReplicas()[log.ID], "the former majority elected a leader")
+				require.NotContains(t, log.Voters, local.HostedReplicas()[log.ID],
+					"the former majority elected a leader")
 			}
 		}
 	}
@@ -386,7 +395,8 @@ func TestRecoverContinuesATrimmedLogThatLostItsWAL(t *testing.T) {
 	c.createLogs(1, "payments")
 	leader := c.describeLog("payments").Leader
 	holder := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.config.Name == leader })]
-	local, log := holder.member.Node(), holder.member.Catalog().LogByName("payments").ID
+	local := holder.member.Node()
+	log := holder.member.Catalog().LogByName("payments").ID
 	_, err := local.Append(t.Context(), node.Append{Log: log, Records: []*weirv1.Record{{Value: []byte("trimmed")}}})
 	require.NoError(t, err)
 	require.NoError(t, local.Trim(t.Context(), log, 1))
@@ -397,7 +407,8 @@ func TestRecoverContinuesATrimmedLogThatLostItsWAL(t *testing.T) {
 	c.appendValues("payments", "a")
 	c.waitUntil(func(t *assert.CollectT) {
 		require.Zero(t, local.ReplicaStatuses(log)[0].Backlog.Entries)
-		firstSegments, _ := filepath.Glob(filepath.Join(holder.config.DataDirectory, "node-*", "store", fmt.Sprintf("%x-0-0-*.seg", uint64(log))))
+		firstSegments, _ := filepath.Glob(filepath.Join(holder.config.DataDirectory, "node-*", "store",
+			fmt.Sprintf("%x-0-0-*.seg", uint64(log))))
 		require.Empty(t, firstSegments)
 	})
 	holder.loseWAL()

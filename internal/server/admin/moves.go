@@ -16,7 +16,9 @@ import (
 const transferTimeout = 5 * time.Second
 
 // MoveReplica records a move, which the controller carries out.
-func (s *Service) MoveReplica(ctx context.Context, request *weirv1.MoveReplicaRequest) (*weirv1.MoveReplicaResponse, error) {
+func (s *Service) MoveReplica(
+	ctx context.Context, request *weirv1.MoveReplicaRequest,
+) (*weirv1.MoveReplicaResponse, error) {
 	return &weirv1.MoveReplicaResponse{}, s.updateLog(ctx, request.Log, func(state *catalog.State, log *catalog.Log) error {
 		source, err := state.FindNode(request.FromNode)
 		if err != nil {
@@ -31,7 +33,8 @@ func (s *Service) MoveReplica(ctx context.Context, request *weirv1.MoveReplicaRe
 		case !slices.Contains(nodes, source.ID):
 			return fmt.Errorf("%w: log %q has no replica on %s", catalog.ErrPrecondition, log.Name, source.Name)
 		case slices.Contains(nodes, destination.ID):
-			return fmt.Errorf("%w: log %q already has a replica on %s", catalog.ErrPrecondition, log.Name, destination.Name)
+			return fmt.Errorf("%w: log %q already has a replica on %s",
+				catalog.ErrPrecondition, log.Name, destination.Name)
 		case destination.State != catalog.NodeActive:
 			return fmt.Errorf("%w: node %s is %s", catalog.ErrPrecondition, destination.Name, destination.State)
 		}
@@ -42,7 +45,9 @@ func (s *Service) MoveReplica(ctx context.Context, request *weirv1.MoveReplicaRe
 }
 
 // TransferLeader returns once the named node leads the log.
-func (s *Service) TransferLeader(ctx context.Context, request *weirv1.TransferLeaderRequest) (*weirv1.TransferLeaderResponse, error) {
+func (s *Service) TransferLeader(
+	ctx context.Context, request *weirv1.TransferLeaderRequest,
+) (*weirv1.TransferLeaderResponse, error) {
 	state, log, err := s.readCatalogEntry(ctx, request.Log)
 	if err != nil {
 		return nil, err

@@ -22,12 +22,15 @@ const (
 )
 
 // GetNodeStatus reports this node and its replicas.
-func (s *Service) GetNodeStatus(_ context.Context, request *weirv1.GetNodeStatusRequest) (*weirv1.GetNodeStatusResponse, error) {
+func (s *Service) GetNodeStatus(
+	_ context.Context, request *weirv1.GetNodeStatusRequest,
+) (*weirv1.GetNodeStatusResponse, error) {
 	local, err := s.getLocalNode()
 	if err != nil {
 		return nil, err
 	}
-	state, health := s.cluster.Catalog(), local.Health()
+	state := s.cluster.Catalog()
+	health := local.Health()
 	status := &weirv1.NodeStatus{
 		Node:              &weirv1.Node{Name: s.cluster.Name(), Id: uint32(s.cluster.NodeID())},
 		MaxClusterVersion: uint32(ids.MaxClusterVersion),

@@ -87,7 +87,9 @@ func (s *Service) DrainNode(ctx context.Context, request *weirv1.DrainNodeReques
 }
 
 // DecommissionNode makes the controller move a node's replicas away and then remove it.
-func (s *Service) DecommissionNode(ctx context.Context, request *weirv1.DecommissionNodeRequest) (*weirv1.DecommissionNodeResponse, error) {
+func (s *Service) DecommissionNode(
+	ctx context.Context, request *weirv1.DecommissionNodeRequest,
+) (*weirv1.DecommissionNodeResponse, error) {
 	if err := s.requireNoArchives(ctx, request.Node); err != nil {
 		return nil, cluster.ConvertError(err)
 	}

@@ -21,7 +21,9 @@ const recoveryTimeout = 10 * time.Second
 
 // RecoverLog finds the longest history of a log that cannot continue without loss and, if the request confirms it,
 // makes the replica with that history the only voter.
-func (s *Service) RecoverLog(ctx context.Context, request *weirv1.RecoverLogRequest) (*weirv1.RecoverLogResponse, error) {
+func (s *Service) RecoverLog(
+	ctx context.Context, request *weirv1.RecoverLogRequest,
+) (*weirv1.RecoverLogResponse, error) {
 	state, log, err := s.readCatalogEntry(ctx, request.Log)
 	if err != nil {
 		return nil, err
@@ -97,7 +99,7 @@ func hasMajority(view *logView) bool {
 		return slices.Contains(votingStates, replica.FlowState(status.State))
 	})
 	// During a move the voters are uncertain, so only a leader shows that a majority is left.
-	return view.isAvailable() || !view.log.Moving && votingCount > len(view.log.Voters)/2
+	return view.isAvailable() || (!view.log.Moving && votingCount > len(view.log.Voters)/2)
 }
 
 func describeHistories(view *logView) string {

@@ -92,7 +92,8 @@ func (s *Service) getLocalNode() (*node.Node, error) {
 	if local := s.cluster.Node(); local != nil {
 		return local, nil
 	}
-	return nil, cluster.ConvertError(fmt.Errorf("%w: node %s is starting or has not joined a cluster", cluster.ErrUnavailable, s.cluster.Name()))
+	return nil, cluster.ConvertError(fmt.Errorf("%w: node %s is starting or has not joined a cluster",
+		cluster.ErrUnavailable, s.cluster.Name()))
 }
 
 func (s *Service) dialNode(id ids.NodeID) (weirv1.AdminServiceClient, error) {

@@ -79,7 +79,8 @@ type logList struct {
 }
 
 func (l *logList) add(log *catalog.Log) {
-	if l.count++; l.count <= maxLogsPerProblem {
+	l.count++
+	if l.count <= maxLogsPerProblem {
 		l.examples = append(l.examples, log.Name)
 	}
 }
@@ -122,15 +123,18 @@ func buildStatus(surveyed *survey, logSearch string) *weirv1.GetStatusResponse {
 	b.addLogProblem(severityCritical, "diverged", b.diverged,
 		"are stopped because their replicas hold different histories; 'weir log recover --from NODE' chooses one")
 	b.addWaitingLogs()
-	b.addLogProblem(severityCritical, "unavailable", b.unavailable, "have no leader with a majority; 'weir log describe' tells why")
-	b.addLogProblem(severityCritical, "unwritable", b.unwritable, "cannot commit appends, because too many of their replicas are on full or hung disks")
+	b.addLogProblem(severityCritical, "unavailable", b.unavailable,
+		"have no leader with a majority; 'weir log describe' tells why")
+	b.addLogProblem(severityCritical, "unwritable", b.unwritable,
+		"cannot commit appends, because too many of their replicas are on full or hung disks")
 	b.addAppends(ranked)
 	for _, member := range slices.SortedFunc(slices.Values(state.Nodes()), catalog.CompareNodeNames) {
 		b.addNode(member)
 	}
 	b.addClusterVersion()
 	b.addCatalog(surveyed.viewLog(state.Log(ids.CatalogLog)))
-	b.addLogProblem(severityWarning, "no-spare-replica", b.noSpare, "have no spare replica: one more failure stops them until a replica has recovered")
+	b.addLogProblem(severityWarning, "no-spare-replica", b.noSpare,
+		"have no spare replica: one more failure stops them until a replica has recovered")
 	b.addLogProblem(severityWarning, "under-replicated", b.degraded, "have a spare replica, but fewer than they should")
 	b.addLogProblem(severityInfo, "deleting", b.deleting,
 		"are being deleted, and wait for their nodes to confirm it; 'weir log delete --force' does not wait")
@@ -201,7 +205,8 @@ func (b *statusBuilder) addLog(view *logView) {
 
 func (b *statusBuilder) addProblem(severity, cause, nodeName string, logs logList, format string, arguments ...any) {
 	b.response.Problems = append(b.response.Problems, &weirv1.Problem{
-		Severity: severity, Cause: cause, Node: nodeName, Message: fmt.Sprintf(format, arguments...), Logs: logs.examples, LogCount: logs.count,
+		Severity: severity, Cause: cause, Node: nodeName, Message: fmt.Sprintf(format,
+			arguments...), Logs: logs.examples, LogCount: logs.count,
 	})
 }
 
@@ -225,7 +230,8 @@ func (b *statusBuilder) addCatalog(view *logView) {
 }
 
 func (b *statusBuilder) addNode(member *catalog.Node) {
-	findings, status := b.findings[member.ID], b.nodes[member.ID]
+	findings := b.findings[member.ID]
+	status := b.nodes[member.ID]
 	if member.State == catalog.NodeReplaced {
 		b.addProblem(severityWarning, "disk-lost", member.Name, findings.hosted,
 			"%s lost its data and joined again; %d of its former replicas are not replaced yet", member.Name, findings.hosted.count)
@@ -233,15 +239,18 @@ func (b *statusBuilder) addNode(member *catalog.Node) {
 	}
 	if status == nil {
 		status = &weirv1.NodeStatus{Error: grpcstatus.Convert(b.errs[member.ID]).Message()}
-		b.addProblem(severityWarning, "unreachable", member.Name, findings.hosted, "%s does not answer at %s: %s", member.Name, member.Address, status.Error)
+		b.addProblem(severityWarning, "unreachable", member.Name, findings.hosted, "%s does not answer at %s: %s",
+			member.Name, member.Address, status.Error)
 	} else {
 		b.diagnoseNode(member.Name, status, findings)
 		b.diagnoseMemory(member, findings)
 		b.addArchives(member.Name, status.Archives)
 	}
 	if member.State == catalog.NodeDecommissioning {
-		b.addProblem(severityInfo, "decommissioning", member.Name, findings.hosted, "%s has %d replicas left to move", member.Name, findings.hosted.count)
+		b.addProblem(severityInfo, "decommissioning", member.Name, findings.hosted, "%s has %d replicas left to move",
+			member.Name, findings.hosted.count)
 	}
-	status.Node, status.LagBytes = convertNode(b.state, member, int(findings.hosted.count)), findings.lagBytes
+	status.Node = convertNode(b.state, member, int(findings.hosted.count))
+	status.LagBytes = findings.lagBytes
 	b.response.Nodes = append(b.response.Nodes, status)
 }

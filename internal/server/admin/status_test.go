@@ -82,9 +82,19 @@ func TestRecoveryEstimateUsesTheCurrentEndOfTheStream(t *testing.T) {
 		expectedBytes   uint64
 		expectedSeconds float64
 	}{
-		"stale end":                {&weirv1.Recovery{ReceivedBytes: 100, PositionByte: 7000, BytesPerSecond: 100}, 2000, 20},
-		"write rate known":         {&weirv1.Recovery{ReceivedBytes: 100, PositionByte: 7000, RemainingBytes: 2000, BytesPerSecond: 100, RemainingSeconds: 50}, 2000, 50},
-		"diverging":                {&weirv1.Recovery{ReceivedBytes: 100, PositionByte: 7000, BytesPerSecond: 100, RemainingSeconds: -1}, 2000, -1},
+		"stale end": {
+			&weirv1.Recovery{ReceivedBytes: 100, PositionByte: 7000, BytesPerSecond: 100}, 2000, 20,
+		},
+		"write rate known": {
+			&weirv1.Recovery{
+				ReceivedBytes: 100, PositionByte: 7000, RemainingBytes: 2000, BytesPerSecond: 100, RemainingSeconds: 50,
+			},
+			2000, 50,
+		},
+		"diverging": {
+			&weirv1.Recovery{ReceivedBytes: 100, PositionByte: 7000, BytesPerSecond: 100, RemainingSeconds: -1}, 2000,
+			-1,
+		},
 		"not begun, with trimming": {&weirv1.Recovery{RemainingSeconds: -1}, 5000, -1},
 	} {
 		updateRecoveryEstimate(test.recovery, 8000, newest)

@@ -52,12 +52,16 @@ func (s *Service) surveyNodes(ctx context.Context, state *catalog.State, logsByN
 				return nil, err
 			}
 			response, err := client.GetNodeStatus(ctx, &weirv1.GetNodeStatusRequest{LogIds: logsByNode[id]})
-			if actual := response.GetStatus().GetNode(); err == nil && (ids.NodeID(actual.GetId()) != id || actual.GetName() != state.NodeName(id)) {
+			if actual := response.GetStatus().GetNode(); err == nil &&
+				(ids.NodeID(actual.GetId()) != id || actual.GetName() != state.NodeName(id)) {
 				err = fmt.Errorf("node %s with ID %d answers at its address", actual.GetName(), actual.GetId())
 			}
 			return response, err
 		})
-	result := &survey{state: state, nodes: map[ids.NodeID]*weirv1.NodeStatus{}, errs: errs, replicas: map[replicaKey]*weirv1.ReplicaStatus{}}
+	result := &survey{
+		state: state, nodes: map[ids.NodeID]*weirv1.NodeStatus{}, errs: errs,
+		replicas: map[replicaKey]*weirv1.ReplicaStatus{},
+	}
 	for id, response := range responses {
 		result.nodes[id] = response.Status
 		outcomes.Merge(&result.outcomes, response.Outcomes)
@@ -76,7 +80,8 @@ func (v *survey) hasAgreedLeader(log *catalog.Log) (hasLeader bool) {
 		if status == nil {
 			continue
 		}
-		if first = cmp.Or(first, status); status.Leader != first.Leader {
+		first = cmp.Or(first, status)
+		if status.Leader != first.Leader {
 			return false
 		}
 		hasLeader = hasLeader || status.Role == string(replica.RoleLeader)

@@ -32,7 +32,8 @@ func generateToken(name string, grants []catalog.Grant) (token catalog.Token, se
 
 func parseGrants(requested []*weirv1.Grant) ([]catalog.Grant, error) {
 	if len(requested) == 0 || len(requested) > maxGrantsPerToken {
-		return nil, fmt.Errorf("%w: %d grants, expected 1 to %d", catalog.ErrInvalidArgument, len(requested), maxGrantsPerToken)
+		return nil, fmt.Errorf("%w: %d grants, expected 1 to %d",
+			catalog.ErrInvalidArgument, len(requested), maxGrantsPerToken)
 	}
 	grants := make([]catalog.Grant, len(requested))
 	for i, grant := range requested {
@@ -41,7 +42,8 @@ func parseGrants(requested []*weirv1.Grant) ([]catalog.Grant, error) {
 				catalog.ErrInvalidArgument, grant.Right)
 		}
 		if grant.Right == weirv1.Right_RIGHT_MONITOR && grant.LogPrefix != "" {
-			return nil, fmt.Errorf("%w: the monitor right covers the cluster and takes no log prefix", catalog.ErrInvalidArgument)
+			return nil, fmt.Errorf("%w: the monitor right covers the cluster and takes no log prefix",
+				catalog.ErrInvalidArgument)
 		}
 		if err := catalog.ValidateName("log prefix", grant.LogPrefix); err != nil && grant.LogPrefix != "" {
 			return nil, err
@@ -67,7 +69,9 @@ func adaptGrants(state *catalog.State, grants []catalog.Grant) ([]catalog.Grant,
 }
 
 // CreateToken returns a new secret and stores its hash.
-func (s *Service) CreateToken(ctx context.Context, request *weirv1.CreateTokenRequest) (*weirv1.CreateTokenResponse, error) {
+func (s *Service) CreateToken(
+	ctx context.Context, request *weirv1.CreateTokenRequest,
+) (*weirv1.CreateTokenResponse, error) {
 	grants, err := parseGrants(request.Grants)
 	if err == nil {
 		err = catalog.ValidateName("token", request.Name)
@@ -98,7 +102,9 @@ func (s *Service) ListTokens(ctx context.Context, _ *weirv1.ListTokensRequest) (
 	for _, token := range state.Tokens() {
 		entry := &weirv1.Token{Name: token.Name}
 		for _, grant := range token.Grants {
-			entry.Grants = append(entry.Grants, &weirv1.Grant{Right: weirv1.Right(max(0, slices.Index(rights, grant.Right))), LogPrefix: grant.Prefix})
+			entry.Grants = append(entry.Grants, &weirv1.Grant{
+				Right: weirv1.Right(max(0, slices.Index(rights, grant.Right))), LogPrefix: grant.Prefix,
+			})
 		}
 		response.Tokens = append(response.Tokens, entry)
 	}
@@ -106,7 +112,9 @@ func (s *Service) ListTokens(ctx context.Context, _ *weirv1.ListTokensRequest) (
 }
 
 // RevokeToken deletes a token, unless it is the last that can administer the cluster.
-func (s *Service) RevokeToken(ctx context.Context, request *weirv1.RevokeTokenRequest) (*weirv1.RevokeTokenResponse, error) {
+func (s *Service) RevokeToken(
+	ctx context.Context, request *weirv1.RevokeTokenRequest,
+) (*weirv1.RevokeTokenResponse, error) {
 	isClusterAdmin := func(token *catalog.Token) bool {
 		return slices.Contains(token.Grants, catalog.Grant{Right: catalog.RightAdmin})
 	}
@@ -117,7 +125,8 @@ func (s *Service) RevokeToken(ctx context.Context, request *weirv1.RevokeTokenRe
 		}
 		if s.RequireTokens && isClusterAdmin(revoked) &&
 			!slices.ContainsFunc(state.Tokens(), func(token *catalog.Token) bool { return token != revoked && isClusterAdmin(token) }) {
-			return catalog.Delta{}, fmt.Errorf("%w: %q is the last admin token; create another first", catalog.ErrPrecondition, request.Name)
+			return catalog.Delta{}, fmt.Errorf("%w: %q is the last admin token; create another first",
+				catalog.ErrPrecondition, request.Name)
 		}
 		return catalog.Delta{DeleteTokens: []string{revoked.Hash}}, nil
 	})

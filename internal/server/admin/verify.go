@@ -51,7 +51,8 @@ func (s *Service) Verify(ctx context.Context, request *weirv1.VerifyRequest) (*w
 		names := slices.Compact(slices.Sorted(slices.Values(request.Logs)))
 		logs = make([]*catalog.Log, len(names))
 		for i, name := range names {
-			if logs[i], err = findLog(state, name); err != nil {
+			logs[i], err = findLog(state, name)
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -67,7 +68,9 @@ func (s *Service) Verify(ctx context.Context, request *weirv1.VerifyRequest) (*w
 	}
 	response := &weirv1.VerifyResponse{CheckedCount: uint32(len(all))}
 	for _, failed := range selectVerifications(all, false) {
-		response.Failures = append(response.Failures, &weirv1.VerifyFailure{Log: failed.log.Name, Message: failed.failure})
+		response.Failures = append(response.Failures, &weirv1.VerifyFailure{
+			Log: failed.log.Name, Message: failed.failure,
+		})
 	}
 	return response, nil
 }
@@ -81,7 +84,8 @@ func selectVerifications(verifications []*verification, passed bool) []*verifica
 func (s *Service) waitForReplicas(ctx context.Context, pending []*verification) {
 	deadline, hasDeadline := ctx.Deadline()
 	deadline = deadline.Add(-time.Until(deadline) / 2)
-	progress, progressAt := map[replicaKey]uint64{}, time.Now()
+	progress := map[replicaKey]uint64{}
+	progressAt := time.Now()
 	for len(pending) > 0 {
 		state := s.cluster.Catalog()
 		logs := make([]*catalog.Log, len(pending))
@@ -96,13 +100,16 @@ func (s *Service) waitForReplicas(ctx context.Context, pending []*verification) 
 			for _, status := range view.replicas {
 				key := replicaKey{v.log.ID, ids.ReplicaID(status.ReplicaId)}
 				position := status.AppliedIndex + status.Recovery.GetReceivedBytes()
-				if status.State != stateUnreachable && status.AppliedIndex < v.target.GetAppliedIndex() && position != progress[key] {
+				if status.State != stateUnreachable && status.AppliedIndex < v.target.GetAppliedIndex() &&
+					position != progress[key] {
 					progress[key], progressAt = position, time.Now()
 				}
 			}
 		}
 		pending = selectVerifications(pending, false)
-		if len(pending) == 0 || time.Since(progressAt) > verifyStallTimeout || hasDeadline && time.Now().After(deadline) || !timer.Wait(ctx, pollInterval) {
+		if len(pending) == 0 || time.Since(progressAt) > verifyStallTimeout ||
+			(hasDeadline && time.Now().After(deadline)) ||
+			!timer.Wait(ctx, pollInterval) {
 			return
 		}
 	}
@@ -114,7 +121,9 @@ func (v *verification) checkReplicas(view *logView) string {
 		return view.describeProblem()
 	}
 	if v.target == nil {
-		v.target = &weirv1.HashRange{LogId: uint64(v.log.ID), EndOffset: view.newest.NextOffset, AppliedIndex: view.newest.CommitIndex}
+		v.target = &weirv1.HashRange{
+			LogId: uint64(v.log.ID), EndOffset: view.newest.NextOffset, AppliedIndex: view.newest.CommitIndex,
+		}
 	}
 	if v.log.Moving {
 		return "replicas are moving"
@@ -127,7 +136,8 @@ func (v *verification) checkReplicas(view *logView) string {
 		case status.State == stateUnreachable || status.State == stateSuspect:
 			return fmt.Sprintf("the replica on %s is %s", status.Node, status.State)
 		case status.AppliedIndex < v.target.AppliedIndex:
-			return fmt.Sprintf("the replica on %s is %s and has applied index %d of %d", status.Node, status.State, status.AppliedIndex, v.target.AppliedIndex)
+			return fmt.Sprintf("the replica on %s is %s and has applied index %d of %d",
+				status.Node, status.State, status.AppliedIndex, v.target.AppliedIndex)
 		case status.Role == string(replica.RoleLearner):
 			return fmt.Sprintf("the replica on %s is not a voter", status.Node)
 		}
@@ -161,9 +171,11 @@ func (s *Service) compareHashes(ctx context.Context, verifications []*verificati
 	for _, v := range verifications {
 		nodes := v.log.VoterNodes()
 		for _, id := range nodes {
-			actual, expected := hashes[id][v.log.ID], hashes[nodes[0]][v.log.ID]
+			actual := hashes[id][v.log.ID]
+			expected := hashes[nodes[0]][v.log.ID]
 			if actual == nil || actual.Error != "" {
-				v.failure = fmt.Sprintf("the replica on %s has no hash: %s", state.NodeName(id), cmp.Or(actual.GetError(), grpcstatus.Convert(errs[id]).Message()))
+				v.failure = fmt.Sprintf("the replica on %s has no hash: %s",
+					state.NodeName(id), cmp.Or(actual.GetError(), grpcstatus.Convert(errs[id]).Message()))
 				incomplete = append(incomplete, v)
 				break
 			}
@@ -178,7 +190,9 @@ func (s *Service) compareHashes(ctx context.Context, verifications []*verificati
 }
 
 // ComputeHashes hashes ranges of this node's replicas from disk.
-func (s *Service) ComputeHashes(ctx context.Context, request *weirv1.ComputeHashesRequest) (*weirv1.ComputeHashesResponse, error) {
+func (s *Service) ComputeHashes(
+	ctx context.Context, request *weirv1.ComputeHashesRequest,
+) (*weirv1.ComputeHashesResponse, error) {
 	local, err := s.getLocalNode()
 	if err != nil {
 		return nil, err

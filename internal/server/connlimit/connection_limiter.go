@@ -40,7 +40,8 @@ type Listener struct {
 	maxConnections int
 	// limitBytes is 0 for a listener that bounds only the number of connections.
 	limitBytes int64
-	// SingleConnectionLimitBytes, if higher, applies to a connection that holds nearly everything, so that the largest message fits.
+	// SingleConnectionLimitBytes, if higher, applies to a connection that holds nearly everything, so that the largest
+	// message fits.
 	SingleConnectionLimitBytes int64
 	logger                     *slog.Logger
 	warnings                   rate.Sometimes
@@ -90,7 +91,8 @@ func (l *Listener) Accept() (net.Conn, error) {
 // isWithinBudget reports whether the budget is kept, or reader is alone and within SingleConnectionLimitBytes.
 func (l *Listener) isWithinBudget(reader *Connection) bool {
 	heldBytes := l.heldBytes.Load()
-	return heldBytes <= l.limitBytes || heldBytes <= min(l.SingleConnectionLimitBytes, reader.GetHeldBytes()+l.limitBytes/maxExcessDivisor)
+	return heldBytes <= l.limitBytes ||
+		heldBytes <= min(l.SingleConnectionLimitBytes, reader.GetHeldBytes()+l.limitBytes/maxExcessDivisor)
 }
 
 func (l *Listener) isExhausted() bool {
@@ -142,7 +144,8 @@ func (l *Listener) findLargest() (largest *Connection, largestBytes int64) {
 	l.mutex.Lock()
 	for connection := range l.connections {
 		if heldBytes := connection.GetHeldBytes(); heldBytes > largestBytes {
-			largest, largestBytes = connection, heldBytes
+			largest = connection
+			largestBytes = heldBytes
 		}
 	}
 	l.mutex.Unlock()
@@ -263,7 +266,8 @@ func (c *Connection) GetHeldBytes() int64 {
 func (c *Connection) addHeldBytes(deltaBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if deltaBytes = max(deltaBytes, -c.heldBytes); deltaBytes == 0 || c.isClosed && deltaBytes > 0 {
+	deltaBytes = max(deltaBytes, -c.heldBytes)
+	if deltaBytes == 0 || (c.isClosed && deltaBytes > 0) {
 		return
 	}
 	c.heldBytes += deltaBytes

@@ -61,7 +61,8 @@ func TestConnectionsBeyondTheLimitAreClosed(t *testing.T) {
 func TestConnectionThatHoldsMostBytesIsClosed(t *testing.T) {
 	const limitBytes = 1 << 20
 	limiter, dial := startLimiter(t, 2, limitBytes)
-	large, small := dial(), dial()
+	large := dial()
+	small := dial()
 	require.True(t, canReceiveByte(large) && canReceiveByte(small))
 	_, err := large.Write(make([]byte, limitBytes*7/8))
 	require.NoError(t, err)
@@ -79,7 +80,8 @@ func TestLoneConnectionSurvivesAnExcessThatOthersCaused(t *testing.T) {
 	limiter := NewListener(nil, 2, limitBytes, slog.New(slog.DiscardHandler))
 	limiter.SingleConnectionLimitBytes = 4 * limitBytes
 	socket, _ := net.Pipe()
-	lone, other := &Connection{Conn: socket, limiter: limiter}, &Connection{limiter: limiter}
+	lone := &Connection{Conn: socket, limiter: limiter}
+	other := &Connection{limiter: limiter}
 	require.Nil(t, limiter.addConnection(lone))
 	require.Nil(t, limiter.addConnection(other))
 	lone.addHeldBytes(2 * limitBytes)
@@ -104,7 +106,8 @@ func TestConnectionDoesNotReadWhileAStreamWaits(t *testing.T) {
 	require.NoError(t, err)
 
 	const waitDuration = 10 * PausePollInterval
-	connection, startTime := accepted.(*Connection), time.Now()
+	connection := accepted.(*Connection)
+	startTime := time.Now()
 	connection.AddWaitingStreams(1)
 	time.AfterFunc(waitDuration, func() { connection.AddWaitingStreams(-1) })
 	require.True(t, canReceiveByte(connection))
@@ -131,7 +134,8 @@ func TestConnectionsAreKeptForAuthenticatedCallersAndNodes(t *testing.T) {
 	for range maxConnections - 1 {
 		require.NoError(t, connect().AdmitCaller(security.ClassClient))
 	}
-	require.Equal(t, weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, weirv1.ExtractError(connect().AdmitCaller(security.ClassClient)).GetCode())
+	require.Equal(t, weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		weirv1.ExtractError(connect().AdmitCaller(security.ClassClient)).GetCode())
 	require.NoError(t, connect().AdmitCaller(security.ClassNode))
 	require.Len(t, limiter.connections, maxConnections)
 }

@@ -25,14 +25,16 @@ type receiveLeases struct {
 func (r *receiveLeases) tryAcquire(connection *Connection) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now, freeIndex := time.Now(), -1
+	now := time.Now()
+	freeIndex := -1
 	for index, lease := range r.leases {
 		switch isActive := lease.holder != nil && lease.holder.hasLease.Load(); {
 		case !isActive || now.After(lease.expiryTime):
 			if isActive {
 				lease.holder.hasLease.Store(false)
 			}
-			r.leases[index].holder, freeIndex = nil, index
+			r.leases[index].holder = nil
+			freeIndex = index
 		case lease.holder == connection:
 			return true
 		}

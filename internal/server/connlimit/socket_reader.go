@@ -59,7 +59,8 @@ func (r *socketReader) read(destination []byte) (count, receivedBytes int, err e
 		r.isDrained = receivedBytes < len(*r.buffer)
 	}
 	count = copy(destination, r.unread)
-	if r.unread = r.unread[count:]; len(r.unread) == 0 {
+	r.unread = r.unread[count:]
+	if len(r.unread) == 0 {
 		r.releaseBuffer()
 	}
 	return count, receivedBytes, nil
@@ -85,7 +86,8 @@ func (r *socketReader) waitForData() error {
 
 func (r *socketReader) releaseBuffer() {
 	weirv1.BufferPool.Put(r.buffer)
-	r.buffer, r.unread = nil, nil
+	r.buffer = nil
+	r.unread = nil
 }
 
 // fillBuffer returns false if the socket has no data yet.
@@ -96,7 +98,8 @@ func (r *socketReader) fillBuffer(descriptor uintptr) (isDone bool) {
 		r.unread = (*r.buffer)[:count]
 		return true
 	}
-	if r.releaseBuffer(); errors.Is(err, socket.ErrNotReady) {
+	r.releaseBuffer()
+	if errors.Is(err, socket.ErrNotReady) {
 		return false
 	}
 	r.err = err

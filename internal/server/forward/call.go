@@ -103,7 +103,8 @@ func (c Call[Response]) run(ctx context.Context, f *Forwarder) (Response, error)
 			return response, err
 		case code != weirv1.ErrorCode_ERROR_CODE_BUSY:
 			// A refusal of this attempt says nothing about the earlier one.
-			return response, newTimeoutError("outcome unknown: an attempt got no answer, and the next one failed: %v", err)
+			return response, newTimeoutError("outcome unknown: an attempt got no answer, and the next one failed: %v",
+				err)
 		}
 		if !timer.Wait(ctx, retryDelay) {
 			return response, newTimeoutError("no leader of log %q answered before the deadline", c.LogName)
@@ -145,7 +146,7 @@ func (c Call[Response]) runAttempt(
 	if leader == 0 || leader == self {
 		return response, false, errNoLeader
 	}
-	isIdempotent = !c.isWrite || c.makeIdempotent != nil && c.makeIdempotent(log.ID)
+	isIdempotent = !c.isWrite || (c.makeIdempotent != nil && c.makeIdempotent(log.ID))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(leaderCheckInterval, func() {

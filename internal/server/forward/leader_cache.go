@@ -23,7 +23,8 @@ type cachedLeader struct {
 
 // load returns the log's leader, or 0 if none has answered within leaderCacheLifetime.
 func (c *leaderCache) load(log ids.LogID) ids.NodeID {
-	if entry := c[int(log)%len(c)].Load(); entry != nil && entry.log == log && time.Since(entry.answerTime) < leaderCacheLifetime {
+	if entry := c[int(log)%len(c)].Load(); entry != nil && entry.log == log &&
+		time.Since(entry.answerTime) < leaderCacheLifetime {
 		return entry.leader
 	}
 	return 0

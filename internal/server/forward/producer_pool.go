@@ -19,7 +19,8 @@ const (
 
 // producerPool lends producers to forwarded appends that have none, so that the log recognises a second attempt.
 // Each use is a new epoch with one sequence number, so no use depends on the outcome of an earlier one.
-// The first use of a new or idle producer skips FirstSequence. It stores nothing, and registers the producer with the log.
+// The first use of a new or idle producer skips FirstSequence. It stores nothing, and registers the producer with the
+// log.
 type producerPool struct {
 	mutex         sync.Mutex
 	logs          map[ids.LogID]*logProducers
@@ -70,13 +71,17 @@ func (p *producerPool) acquire(log ids.LogID) (*pooledProducer, *weirv1.Producer
 	owner.inUseCount++
 	pooled := &pooledProducer{owner: owner}
 	if last := len(owner.idle) - 1; last >= 0 {
-		pooled, owner.idle = owner.idle[last], owner.idle[:last]
+		pooled = owner.idle[last]
+		owner.idle = owner.idle[:last]
 	}
 	if pooled.id == 0 || pooled.epoch == math.MaxUint32 {
-		pooled.id, pooled.epoch = rand.Uint64()|1, 0
+		pooled.id = rand.Uint64() | 1
+		pooled.epoch = 0
 	}
 	pooled.epoch++
-	producer := &weirv1.Producer{Id: pooled.id, Epoch: pooled.epoch, Sequence: weirv1.FirstSequence, BeginIndex: owner.beginIndex}
+	producer := &weirv1.Producer{
+		Id: pooled.id, Epoch: pooled.epoch, Sequence: weirv1.FirstSequence, BeginIndex: owner.beginIndex,
+	}
 	pooled.isRegistering = p.registrations.NeedsRegistration(p.getTime(), pooled.registeredUntil)
 	if pooled.isRegistering {
 		producer.Sequence++
@@ -91,7 +96,8 @@ func (p *producerPool) release(pooled *pooledProducer, err error) (needsRetry bo
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	owner := pooled.owner
-	owner.idle, owner.inUseCount, owner.beginIndex = append(owner.idle, pooled), owner.inUseCount-1, max(owner.beginIndex, failure.GetCommitIndex())
+	owner.idle, owner.inUseCount, owner.beginIndex = append(owner.idle,
+		pooled), owner.inUseCount-1, max(owner.beginIndex, failure.GetCommitIndex())
 	// A call reports a gap or an expired producer only if none of its attempts can be stored.
 	needsRetry = weirv1.IsRegistrationResult(failure)
 	if needsRetry && !pooled.isRegistering {

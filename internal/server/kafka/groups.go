@@ -68,7 +68,8 @@ func (s *Server) findCoordinators(
 	defer cancel()
 	response := &kmsg.FindCoordinatorResponse{}
 	for _, key := range request.CoordinatorKeys {
-		response.Coordinators = append(response.Coordinators, s.findCoordinator(ctx, sender, request.CoordinatorType, key))
+		response.Coordinators = append(response.Coordinators,
+			s.findCoordinator(ctx, sender, request.CoordinatorType, key))
 	}
 	return response
 }
@@ -83,7 +84,9 @@ func (s *Server) findCoordinator(
 		}
 	}
 	broker := describeBroker(coordinator)
-	return kmsg.FindCoordinatorResponseCoordinator{Key: key, NodeID: broker.NodeID, Host: broker.Host, Port: broker.Port}
+	return kmsg.FindCoordinatorResponseCoordinator{
+		Key: key, NodeID: broker.NodeID, Host: broker.Host, Port: broker.Port,
+	}
 }
 
 func (s *Server) findCoordinatorNode(

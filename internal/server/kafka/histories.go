@@ -54,7 +54,8 @@ func (s *Server) findEpochOffsets(
 			result.Default()
 			result.Partition = partition.Partition
 			calls.start(func() {
-				log, err := sender.findReadableLog(state, topic.Topic, partition.Partition, partition.CurrentLeaderEpoch)
+				log, err := sender.findReadableLog(state, topic.Topic, partition.Partition,
+					partition.CurrentLeaderEpoch)
 				if err == nil {
 					result.LeaderEpoch = partition.LeaderEpoch
 					result.EndOffset, err = s.findEpochEnd(ctx, sender.node, log, partition.LeaderEpoch)
@@ -69,7 +70,9 @@ func (s *Server) findEpochOffsets(
 	return response
 }
 
-func (s *Server) findEpochEnd(ctx context.Context, localNode *node.Node, log *catalog.Log, queried int32) (int64, error) {
+func (s *Server) findEpochEnd(
+	ctx context.Context, localNode *node.Node, log *catalog.Log, queried int32,
+) (int64, error) {
 	result, err := readOffsets(ctx, localNode, log.ID)
 	if err != nil {
 		return -1, err

@@ -71,7 +71,7 @@ func (s *Server) synchronizeCatalog(ctx context.Context) *catalog.State {
 // selectTopics returns the distinct topics of request, without their partitions.
 func (c *call) selectTopics(state *catalog.State, request *kmsg.MetadataRequest) (topics []kmsg.MetadataResponseTopic) {
 	requested := request.Topics
-	isListing := requested == nil || request.Version == 0 && len(requested) == 0
+	isListing := requested == nil || (request.Version == 0 && len(requested) == 0)
 	if isListing {
 		for _, log := range state.Logs() {
 			if topic, index := log.Partition(); index == 0 {

@@ -59,7 +59,8 @@ func (s *Server) listOffsets(
 			result.Default()
 			result.Partition = partition.Partition
 			calls.start(func() {
-				log, err := sender.findReadableLog(state, topic.Topic, partition.Partition, partition.CurrentLeaderEpoch)
+				log, err := sender.findReadableLog(state, topic.Topic, partition.Partition,
+					partition.CurrentLeaderEpoch)
 				if err == nil {
 					err = findOffset(ctx, sender.node, log.ID, partition.Timestamp, result)
 				}

@@ -86,7 +86,8 @@ func IssueCertificates(outputDirectory string, nodes []NodeSubject, validity tim
 	}
 	for _, node := range nodes {
 		directory := filepath.Join(outputDirectory, node.Name)
-		err := writeKeyPair(filepath.Join(directory, CertificateFileName), filepath.Join(directory, KeyFileName), newNodeTemplate(node), validity, &authority)
+		err := writeKeyPair(filepath.Join(directory, CertificateFileName), filepath.Join(directory, KeyFileName),
+			newNodeTemplate(node), validity, &authority)
 		if err == nil {
 			err = WriteFile(filepath.Join(directory, AuthorityFileName), trustedAuthorities, 0o644)
 		}
@@ -116,7 +117,8 @@ func newNodeTemplate(node NodeSubject) *x509.Certificate {
 
 // loadOrCreateAuthority never replaces a CA of which either file exists.
 func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
-	certificatePath, keyPath := filepath.Join(directory, AuthorityFileName), filepath.Join(directory, AuthorityKeyFileName)
+	certificatePath := filepath.Join(directory, AuthorityFileName)
+	keyPath := filepath.Join(directory, AuthorityKeyFileName)
 	_, certificateErr := os.Stat(certificatePath)
 	_, keyErr := os.Stat(keyPath)
 	if errors.Is(certificateErr, fs.ErrNotExist) && errors.Is(keyErr, fs.ErrNotExist) {
@@ -138,7 +140,9 @@ func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
 }
 
 // writeKeyPair writes a new key and its certificate. With a nil issuer the certificate is self-signed.
-func writeKeyPair(certificatePath, keyPath string, template *x509.Certificate, validity time.Duration, issuer *tls.Certificate) error {
+func writeKeyPair(
+	certificatePath, keyPath string, template *x509.Certificate, validity time.Duration, issuer *tls.Certificate,
+) error {
 	// P-256 and not Ed25519, which browsers and BoringSSL clients refuse in certificates.
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {

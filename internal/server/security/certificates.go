@@ -68,10 +68,12 @@ func (c *Certificates) Reload() (hasChanged bool, err error) {
 
 func readCertificateSet(directory string) (set *certificateSet, err error) {
 	set = &certificateSet{}
-	if set.authorities, err = pemfile.LoadAuthorities(filepath.Join(directory, AuthorityFileName)); err != nil {
+	set.authorities, err = pemfile.LoadAuthorities(filepath.Join(directory, AuthorityFileName))
+	if err != nil {
 		return nil, err
 	}
-	if set.keyPair, err = loadKeyPair(filepath.Join(directory, CertificateFileName), filepath.Join(directory, KeyFileName)); err != nil {
+	set.keyPair, err = loadKeyPair(filepath.Join(directory, CertificateFileName), filepath.Join(directory, KeyFileName))
+	if err != nil {
 		return nil, err
 	}
 	chain, err := x509.ParseCertificates(bytes.Join(set.keyPair.Certificate, nil))
@@ -91,7 +93,9 @@ func (s *certificateSet) verifyNode(chain []*x509.Certificate, usage x509.ExtKey
 	if len(chain) == 0 {
 		return errors.New("no certificate was presented")
 	}
-	options := x509.VerifyOptions{Roots: s.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	options := x509.VerifyOptions{
+		Roots: s.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage},
+	}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
@@ -170,7 +174,8 @@ func (c *Certificates) NewPeerConfig() *tls.Config {
 		}
 	}
 	listening := c.NewHTTPConfig()
-	listening.MinVersion, listening.SessionTicketsDisabled = tls.VersionTLS13, true
+	listening.MinVersion = tls.VersionTLS13
+	listening.SessionTicketsDisabled = true
 	listening.ClientAuth, listening.VerifyConnection = tls.RequireAnyClientCert, requireNode(x509.ExtKeyUsageClientAuth)
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,

@@ -44,7 +44,8 @@ func runHandshake(t *testing.T, dialing, listening *tls.Config) error {
 
 func TestIssuingAgainKeepsTheCA(t *testing.T) {
 	directory := t.TempDir()
-	first, second := issueTestCertificates(t, directory), issueTestCertificates(t, directory)
+	first := issueTestCertificates(t, directory)
+	second := issueTestCertificates(t, directory)
 	require.NoError(t, runHandshake(t, first.NewPeerConfig(), second.NewPeerConfig()))
 	for _, expectedChange := range []bool{true, false} {
 		hasChanged, err := first.Reload()
@@ -65,7 +66,9 @@ func TestIssuingAgainKeepsTheCA(t *testing.T) {
 
 func TestInvalidSubjectsWriteNothing(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "certs")
-	for _, subject := range []NodeSubject{{"../n1", []string{"a"}}, {"n1", nil}, {"n1", []string{""}}, {"n1", []string{"a:7400"}}} {
+	for _, subject := range []NodeSubject{
+		{"../n1", []string{"a"}}, {"n1", nil}, {"n1", []string{""}}, {"n1", []string{"a:7400"}},
+	} {
 		require.Error(t, IssueCertificates(directory, []NodeSubject{subject}, time.Hour), "subject=%v", subject)
 	}
 	require.Error(t, IssueCertificates(directory, testSubjects, 0))
@@ -83,7 +86,8 @@ func TestExpiredCertificateIsNotLoaded(t *testing.T) {
 }
 
 func TestDialingNodeVerifiesTheListener(t *testing.T) {
-	node, other := issueTestCertificates(t, t.TempDir()), issueTestCertificates(t, t.TempDir())
+	node := issueTestCertificates(t, t.TempDir())
+	other := issueTestCertificates(t, t.TempDir())
 	// The HTTP configuration accepts any caller, so only the dialing end can refuse.
 	require.ErrorContains(t, runHandshake(t, node.NewPeerConfig(), other.NewHTTPConfig()), "unknown authority")
 }

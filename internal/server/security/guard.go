@@ -124,7 +124,9 @@ func (g *Guard) AuthorizeRoute(ctx context.Context, pattern string, authorizatio
 // InterceptStream is a grpc.StreamServerInterceptor. The stream checks each request against the method's
 // rule, and fails on the first message, in either direction, after its token is revoked. Only the results of
 // earlier appends still pass.
-func (g *Guard) InterceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+func (g *Guard) InterceptStream(
+	service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler,
+) error {
 	if g == nil {
 		return handler(service, stream)
 	}
@@ -213,7 +215,8 @@ func (g *Guard) authenticateToken(ctx context.Context, authorization []string) (
 		return Caller{}, errNoToken
 	}
 	scheme, secret, _ := strings.Cut(authorization[0], " ")
-	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
+	secret = strings.TrimSpace(secret)
+	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
 		return Caller{}, errNoToken
 	}
 	if g.source.Catalog().ClusterID == "" {
@@ -228,7 +231,8 @@ func (g *Guard) authenticateToken(ctx context.Context, authorization []string) (
 		ctx, cancel := context.WithTimeout(ctx, synchronizationTimeout)
 		defer cancel()
 		var err error
-		if state, err = g.source.SyncCatalog(ctx); err != nil {
+		state, err = g.source.SyncCatalog(ctx)
+		if err != nil {
 			return Caller{}, errNoCatalog
 		}
 	}

@@ -28,8 +28,11 @@ func (s *staleSource) Catalog() *catalog.State { return s.state }
 func (*staleSource) RefreshCatalog(context.Context) {}
 
 func (s *staleSource) SyncCatalog(context.Context) (*catalog.State, error) {
-	if s.synchronizationCount++; s.synchronizationErr == nil {
-		s.state = s.state.Apply(&catalog.Delta{PutTokens: []catalog.Token{{Name: "new", Hash: catalog.HashSecret("secret")}}})
+	s.synchronizationCount++
+	if s.synchronizationErr == nil {
+		s.state = s.state.Apply(&catalog.Delta{
+			PutTokens: []catalog.Token{{Name: "new", Hash: catalog.HashSecret("secret")}},
+		})
 	}
 	return s.state, s.synchronizationErr
 }
@@ -58,7 +61,9 @@ func TestUnknownTokensCauseFewSynchronizations(t *testing.T) {
 
 func TestMalformedAuthorizationIsRefused(t *testing.T) {
 	guard := NewGuard(newStaleSource())
-	for _, headers := range [][]string{nil, {""}, {"Bearer"}, {"Bearer "}, {"secret"}, {"Basic secret"}, {"Bearer secret", "Bearer secret"}} {
+	for _, headers := range [][]string{
+		nil, {""}, {"Bearer"}, {"Bearer "}, {"secret"}, {"Basic secret"}, {"Bearer secret", "Bearer secret"},
+	} {
 		require.Equal(t, errNoToken, guard.AuthorizeRoute(t.Context(), "/v1/", headers), "headers=%q", headers)
 	}
 }
@@ -66,14 +71,20 @@ func TestMalformedAuthorizationIsRefused(t *testing.T) {
 func TestUnlistedEndpointsAreClosed(t *testing.T) {
 	reader := Caller{token: &catalog.Token{Grants: []catalog.Grant{{Right: catalog.RightRead}}}}
 	admin := Caller{token: &catalog.Token{Grants: []catalog.Grant{{Right: catalog.RightAdmin}}}}
-	for _, err := range []error{findHTTPRule("GET /new")(reader, nil), findMethodRule("/new.Service/Method")(admin, nil)} {
+	for _, err := range []error{
+		findHTTPRule("GET /new")(reader, nil), findMethodRule("/new.Service/Method")(admin, nil),
+	} {
 		require.Equal(t, weirv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, weirv1.ExtractError(err).GetCode())
 	}
 	require.False(t, NewGuard(newStaleSource()).GetCaller(t.Context()).HasRight(catalog.RightRead, "pay.in"))
 }
 
 func BenchmarkHasRight(b *testing.B) {
-	caller := Caller{token: &catalog.Token{Grants: []catalog.Grant{{Right: catalog.RightRead, Prefix: "pay."}, {Right: catalog.RightAppend, Prefix: "pay."}}}}
+	caller := Caller{
+		token: &catalog.Token{
+			Grants: []catalog.Grant{{Right: catalog.RightRead, Prefix: "pay."}, {Right: catalog.RightAppend, Prefix: "pay."}},
+		},
+	}
 	b.ReportAllocs()
 	for b.Loop() {
 		caller.HasRight(catalog.RightAppend, "pay.merchant-12345")

@@ -1,10 +1,11 @@
 package security
 
 import (
+	"strings"
+
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
-	"strings"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
@@ -39,14 +40,19 @@ var httpRules = map[string]rule{
 // methodRules is keyed by full method name. Any other method, such as InitCluster and those of the
 // node-to-node service, needs requireNode.
 var methodRules = map[string]rule{
-	weirv1.LogService_Append_FullMethodName:       requireLogRight(catalog.RightAppend, (*weirv1.AppendRequest).GetLog),
-	weirv1.LogService_Read_FullMethodName:         requireLogRight(catalog.RightRead, (*weirv1.ReadRequest).GetLog),
-	weirv1.LogService_Tail_FullMethodName:         requireLogRight(catalog.RightRead, (*weirv1.TailRequest).GetLog),
-	weirv1.LogService_LookupKey_FullMethodName:    requireLogRight(catalog.RightRead, (*weirv1.LookupKeyRequest).GetLog),
-	weirv1.LogService_SetCursor_FullMethodName:    requireLogRight(catalog.RightCursor, (*weirv1.SetCursorRequest).GetLog),
-	weirv1.LogService_GetCursor_FullMethodName:    requireLogRight(catalog.RightRead, (*weirv1.GetCursorRequest).GetLog),
-	weirv1.LogService_ListCursors_FullMethodName:  requireLogRight(catalog.RightRead, (*weirv1.ListCursorsRequest).GetLog),
-	weirv1.LogService_DeleteCursor_FullMethodName: requireLogRight(catalog.RightCursor, (*weirv1.DeleteCursorRequest).GetLog),
+	weirv1.LogService_Append_FullMethodName: requireLogRight(catalog.RightAppend, (*weirv1.AppendRequest).GetLog),
+	weirv1.LogService_Read_FullMethodName:   requireLogRight(catalog.RightRead, (*weirv1.ReadRequest).GetLog),
+	weirv1.LogService_Tail_FullMethodName:   requireLogRight(catalog.RightRead, (*weirv1.TailRequest).GetLog),
+	weirv1.LogService_LookupKey_FullMethodName: requireLogRight(catalog.RightRead,
+		(*weirv1.LookupKeyRequest).GetLog),
+	weirv1.LogService_SetCursor_FullMethodName: requireLogRight(catalog.RightCursor,
+		(*weirv1.SetCursorRequest).GetLog),
+	weirv1.LogService_GetCursor_FullMethodName: requireLogRight(catalog.RightRead,
+		(*weirv1.GetCursorRequest).GetLog),
+	weirv1.LogService_ListCursors_FullMethodName: requireLogRight(catalog.RightRead,
+		(*weirv1.ListCursorsRequest).GetLog),
+	weirv1.LogService_DeleteCursor_FullMethodName: requireLogRight(catalog.RightCursor,
+		(*weirv1.DeleteCursorRequest).GetLog),
 	// The node at the other end authenticates the calls inside a tunnel.
 	weirv1.LogService_Tunnel_FullMethodName: allowAnyToken,
 	// These batch many logs, so their handlers check and refuse each item by itself.
@@ -58,8 +64,10 @@ var methodRules = map[string]rule{
 	weirv1.AdminService_DescribeLog_FullMethodName: requireLogRight(anyRight, (*weirv1.DescribeLogRequest).GetName),
 	weirv1.AdminService_CreateLogs_FullMethodName:  requireAdminOfLogs((*weirv1.CreateLogsRequest).GetNames),
 	weirv1.AdminService_Verify_FullMethodName:      requireAdminOfLogs((*weirv1.VerifyRequest).GetLogs),
-	weirv1.AdminService_UpdateLog_FullMethodName:   requireLogRight(catalog.RightAdmin, (*weirv1.UpdateLogRequest).GetName),
-	weirv1.AdminService_DeleteLog_FullMethodName:   requireLogRight(catalog.RightAdmin, (*weirv1.DeleteLogRequest).GetName),
+	weirv1.AdminService_UpdateLog_FullMethodName: requireLogRight(catalog.RightAdmin,
+		(*weirv1.UpdateLogRequest).GetName),
+	weirv1.AdminService_DeleteLog_FullMethodName: requireLogRight(catalog.RightAdmin,
+		(*weirv1.DeleteLogRequest).GetName),
 
 	weirv1.AdminService_GetStatus_FullMethodName:     requireMonitor,
 	weirv1.AdminService_GetNodeStatus_FullMethodName: requireMonitor,

@@ -21,7 +21,8 @@ func TestDamagedManifestIsReportedAndStillStopsItsReplica(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, manifest, decoded)
 	for bit := range 8 * len(encoded) {
-		damaged, fileSystem := bytes.Clone(encoded), vfs.NewMemFS()
+		damaged := bytes.Clone(encoded)
+		fileSystem := vfs.NewMemFS()
 		damaged[bit/8] ^= 1 << (bit % 8)
 		require.NoError(t, vfs.WriteFileAtomic(fileSystem, "/2-1.1.json", damaged))
 		directory, err := OpenDirectory(fileSystem, "/")

@@ -64,7 +64,7 @@ func (n *testNode) start() (isRollbackPossible bool) {
 	require.NoError(n.t, err)
 	require.NoError(n.t, n.SaveStamp(testDiskID))
 	require.NoError(n.t, n.RemoveCleanStop())
-	return check.Evidence != nil || check.CleanStopPosition != 0 && check.CleanStopPosition != n.position
+	return check.Evidence != nil || (check.CleanStopPosition != 0 && check.CleanStopPosition != n.position)
 }
 
 func (n *testNode) stop() {

@@ -22,7 +22,8 @@ import (
 )
 
 func TestReadsAfterApplyAndTrim(t *testing.T) {
-	fs, h := vfs.NewMemFS(), newHistory(t, 1, 400)
+	fs := vfs.NewMemFS()
+	h := newHistory(t, 1, 400)
 	n := startReplica(t, fs, h, 400)
 	hash := n.requireHistory(testLog, h)
 	n.checkpoint(testLog)
@@ -33,7 +34,8 @@ func TestReadsAfterApplyAndTrim(t *testing.T) {
 	require.Equal(t, hash, n.requireHistory(testLog, h))
 	require.Eventually(t, func() bool { return len(listFiles(t, fs)) < fileCount/2 }, waitTimeout, time.Millisecond)
 
-	first, next := h.sequencer.FirstOffset(), h.sequencer.NextOffset()
+	first := h.sequencer.FirstOffset()
+	next := h.sequencer.NextOffset()
 	_, err := n.Read(testLog, first-1, next, 1, 1)
 	require.ErrorIs(t, err, store.ErrTrimmed)
 	for timestamp, expected := range map[int64]uint64{0: first, h.records[next-2].Timestamp: next - 2, 1 << 60: next} {
@@ -48,7 +50,10 @@ func TestReadsAfterApplyAndTrim(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnknownLog)
 	status, err := n.Status(testLog)
 	require.NoError(t, err)
-	require.Equal(t, Status{AppliedIndex: 401, FirstOffset: first, NextOffset: next, StoredBytes: status.StoredBytes, EndByte: status.EndByte}, status)
+	require.Equal(t, Status{
+		AppliedIndex: 401, FirstOffset: first, NextOffset: next, StoredBytes: status.StoredBytes,
+		EndByte: status.EndByte,
+	}, status)
 	require.Greater(t, status.EndByte, status.StoredBytes, "a trim must not lower EndByte")
 }
 
@@ -71,7 +76,8 @@ func TestEvictedEntriesAreReadFromWAL(t *testing.T) {
 }
 
 func TestFullDiskStallsApplyAndLosesNothing(t *testing.T) {
-	fs, h := vfs.NewMemFS(), newHistory(t, 1, 50)
+	fs := vfs.NewMemFS()
+	h := newHistory(t, 1, 50)
 	n := startReplica(t, fs, h, 10)
 	n.open(testLog + 1)
 	var failureCount atomic.Int64
@@ -103,9 +109,11 @@ func TestFullDiskStallsApplyAndLosesNothing(t *testing.T) {
 }
 
 func TestHungFsyncBlocksOnlyThatCheckpoint(t *testing.T) {
-	fs, h := vfs.NewMemFS(), newHistory(t, 1, 200)
+	fs := vfs.NewMemFS()
+	h := newHistory(t, 1, 200)
 	n := startReplica(t, fs, h, 10)
-	entered, released := make(chan struct{}), make(chan struct{})
+	entered := make(chan struct{})
+	released := make(chan struct{})
 	block := sync.OnceFunc(func() {
 		close(entered)
 		<-released
@@ -136,7 +144,8 @@ func TestHungFsyncBlocksOnlyThatCheckpoint(t *testing.T) {
 func TestSlowFsyncsOverlap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const logCount = 500
-		fs, h := vfs.NewMemFS(), newHistory(t, 1, 2)
+		fs := vfs.NewMemFS()
+		h := newHistory(t, 1, 2)
 		n := startNode(t, fs)
 		for i := range ids.LogID(logCount) {
 			n.open(testLog + i)
@@ -159,7 +168,8 @@ func TestSlowFsyncsOverlap(t *testing.T) {
 }
 
 func TestFailedFsyncStopsTheEngine(t *testing.T) {
-	fs, h := vfs.NewMemFS(), newHistory(t, 1, 10)
+	fs := vfs.NewMemFS()
+	h := newHistory(t, 1, 10)
 	n := startReplica(t, fs, h, 10)
 	injected := errors.New("injected fsync failure")
 	fs.SetHook(func(operation vfs.Operation, path string) error {
@@ -178,7 +188,8 @@ func TestFailedFsyncStopsTheEngine(t *testing.T) {
 }
 
 func TestDeleteAndOrphans(t *testing.T) {
-	fs, h := vfs.NewMemFS(), newHistory(t, 1, 100)
+	fs := vfs.NewMemFS()
+	h := newHistory(t, 1, 100)
 	n := startReplica(t, fs, h, 100)
 	end := n.getEnd()
 	n.checkpoint(testLog)

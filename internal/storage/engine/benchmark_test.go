@@ -17,7 +17,8 @@ import (
 )
 
 func startDiskNode(b *testing.B, directory string, logCount int) *testNode {
-	n := startNodeWithOptions(b, filepath.Join(directory, "wal"), Options{FS: vfs.OS, Directory: filepath.Join(directory, "store")})
+	n := startNodeWithOptions(b, filepath.Join(directory,
+		"wal"), Options{FS: vfs.OS, Directory: filepath.Join(directory, "store")})
 	for i := range logCount {
 		n.open(testLog + ids.LogID(i))
 	}
@@ -73,7 +74,8 @@ func BenchmarkCheckpointBesideWAL(b *testing.B) {
 				for i := range logCount {
 					n.Submit(testLog+ids.LogID(i), h.getTask(step*stepEntries, (step+1)*stepEntries))
 				}
-				if time.Sleep(roundDuration / stepCount); (step+1)%stepCount == 0 {
+				time.Sleep(roundDuration / stepCount)
+				if (step+1)%stepCount == 0 {
 					start := time.Now()
 					for i := range logCount {
 						n.RequestCheckpoint(testLog + ids.LogID(i))

@@ -21,8 +21,10 @@ func makeStoreUnreadable(t *testing.T, fs *vfs.MemFS) {
 }
 
 func TestScrubRepairsUnreadableBlocks(t *testing.T) {
-	h, fs := newHistory(t, 1, 300), vfs.NewMemFS()
-	peer, n := startReplica(t, vfs.NewMemFS(), h, 300), startReplica(t, fs, h, 300)
+	h := newHistory(t, 1, 300)
+	fs := vfs.NewMemFS()
+	peer := startReplica(t, vfs.NewMemFS(), h, 300)
+	n := startReplica(t, fs, h, 300)
 	n.waitForTrim()
 	makeStoreUnreadable(t, fs)
 	_, err := n.Read(testLog, 0, math.MaxUint64, 1, 1<<20)
@@ -50,7 +52,8 @@ func TestUnreadableKeysAtOpenAreDamage(t *testing.T) {
 func TestGarbledSectorLosesNoRecordOfASoleReplica(t *testing.T) {
 	h := newHistory(t, 1, 24)
 	for _, isInstalled := range []bool{false, true} {
-		fs, random := vfs.NewMemFS(), rand.New(rand.NewPCG(1, 1))
+		fs := vfs.NewMemFS()
+		random := rand.New(rand.NewPCG(1, 1))
 		n := startReplica(t, fs, h, 0)
 		if isInstalled {
 			source := startReplica(t, vfs.NewMemFS(), h, 20)

@@ -146,7 +146,9 @@ func (e *Engine) loadReadableKeys(state *appliedState, source *store.Store) []se
 
 // replayEntries advances state over every later entry of log id in the WAL. Their records go to destination, unless it
 // is nil.
-func (e *Engine) replayEntries(id ids.LogID, state *appliedState, keys []sequencer.Key, destination *store.Store) error {
+func (e *Engine) replayEntries(
+	id ids.LogID, state *appliedState, keys []sequencer.Key, destination *store.Store,
+) error {
 	sequenced, err := sequencer.RestoreState(state.createCheckpoint().Sequencer, keys)
 	if err != nil {
 		return err

@@ -70,7 +70,10 @@ func (h *history) addEntry(t testing.TB, kind raft.EntryKind, data []byte) seque
 // addAppends adds appends of which half have an idempotency key, and some of those a conflicting one.
 func (h *history) addAppends(t testing.TB, count, valueBytes int) {
 	for range count {
-		r := record.Record{Key: fmt.Appendf(nil, "key-%d", h.random.IntN(5)), Value: fmt.Appendf(nil, "%0*d", valueBytes, h.random.Uint64())}
+		r := record.Record{
+			Key:   fmt.Appendf(nil, "key-%d", h.random.IntN(5)),
+			Value: fmt.Appendf(nil, "%0*d", valueBytes, h.random.Uint64()),
+		}
 		header := sequencer.Header{RecordCount: 1}
 		if h.random.IntN(2) == 0 {
 			header.Key = sequencer.HashKey(fmt.Sprint(h.random.IntN(100)))
@@ -111,14 +114,19 @@ type testNode struct {
 }
 
 func startNode(t testing.TB, fs vfs.FS) *testNode {
-	return startNodeWithOptions(t, "/wal", Options{FS: fs, Directory: storePath, SegmentBytes: 8192, BlockBytes: 256, MaxOpenFiles: 4, BufferBytes: 16 << 10})
+	return startNodeWithOptions(t, "/wal", Options{
+		FS: fs, Directory: storePath, SegmentBytes: 8192, BlockBytes: 256, MaxOpenFiles: 4, BufferBytes: 16 << 10,
+	})
 }
 
 func startNodeWithOptions(t testing.TB, walPath string, options Options) *testNode {
-	n := &testNode{t: t, failures: make(chan error, 1), applied: map[ids.LogID]uint64{}, checkpointed: map[ids.LogID]uint64{}}
+	n := &testNode{
+		t: t, failures: make(chan error, 1), applied: map[ids.LogID]uint64{}, checkpointed: map[ids.LogID]uint64{},
+	}
 	walOptions := wal.Options{FS: options.FS, Directory: walPath}
 	if options.FS != vfs.OS {
-		walOptions.MinSegmentBytes, walOptions.MaxSegmentBytes = 256<<10, 256<<10
+		walOptions.MinSegmentBytes = 256 << 10
+		walOptions.MaxSegmentBytes = 256 << 10
 	}
 	var err error
 	n.wal, n.recovered, err = wal.Open(walOptions)
@@ -244,7 +252,8 @@ func startReplica(t testing.TB, fs vfs.FS, h *history, index uint64) *testNode {
 // requireHistory checks that log holds exactly the retained records of h, and returns its hash.
 func (n *testNode) requireHistory(log ids.LogID, h *history) uint64 {
 	n.t.Helper()
-	first, next := h.sequencer.FirstOffset(), h.sequencer.NextOffset()
+	first := h.sequencer.FirstOffset()
+	next := h.sequencer.NextOffset()
 	records, err := n.Read(log, first, math.MaxUint64, math.MaxInt, math.MaxInt)
 	require.NoError(n.t, err)
 	require.Equal(n.t, h.records[first:], records)
@@ -270,7 +279,8 @@ func (n *testNode) pull(source *testNode, chunkCount int) (byteCount int) {
 		require.NoError(n.t, err)
 		from, err = n.Import(context.Background(), testLog, chunk)
 		require.NoError(n.t, err)
-		if byteCount += len(chunk.Frames); from.Byte >= chunk.SourceEnd {
+		byteCount += len(chunk.Frames)
+		if from.Byte >= chunk.SourceEnd {
 			break
 		}
 	}

@@ -73,7 +73,9 @@ type appliedLog struct {
 }
 
 func (l *appliedLog) publishView(source *store.Store, state *appliedState) {
-	l.view.Store(&view{store: source, index: state.index, firstOffset: state.sequencer.FirstOffset(), extent: state.extent})
+	l.view.Store(&view{
+		store: source, index: state.index, firstOffset: state.sequencer.FirstOffset(), extent: state.extent,
+	})
 }
 
 func (l *appliedLog) reportApplied(index uint64) {
@@ -106,7 +108,10 @@ func (l *appliedLog) closeStores() {
 // Open registers the given replica of log id at checkpoint, which has index 0 and no state for a new replica.
 // It does not block, and tasks may be submitted at once. done receives the live idempotency keys, oldest
 // first, before any call of listener. On an error the log is not open.
-func (e *Engine) Open(id ids.LogID, replicaID ids.ReplicaID, checkpoint checkpoint.Checkpoint, listener Listener, done func(keys []sequencer.Key, err error)) {
+func (e *Engine) Open(
+	id ids.LogID, replicaID ids.ReplicaID, checkpoint checkpoint.Checkpoint, listener Listener,
+	done func(keys []sequencer.Key, err error),
+) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.isStopped || e.logs[id] != nil {
@@ -124,7 +129,8 @@ func (e *Engine) Open(id ids.LogID, replicaID ids.ReplicaID, checkpoint checkpoi
 			log.closeStores()
 		}
 		e.mutex.Lock()
-		log.isOpening, log.isOpen = false, err == nil
+		log.isOpening = false
+		log.isOpen = err == nil
 		if err != nil && !log.isDeleted {
 			e.markDeleted(log)
 			delete(e.logs, id)
@@ -146,7 +152,8 @@ func (e *Engine) openStores(log *appliedLog, checkpoint checkpoint.Checkpoint) (
 	defer log.importMutex.Unlock()
 
 	state := &log.state
-	if *state, err = decodeAppliedState(checkpoint); err != nil {
+	*state, err = decodeAppliedState(checkpoint)
+	if err != nil {
 		return nil, err
 	}
 	starts := e.directory.ListStores(log.id)
@@ -205,7 +212,8 @@ func (e *Engine) openStagedStore(log *appliedLog, starts map[uint64]store.Positi
 // markDeleted requires e.mutex.
 func (e *Engine) markDeleted(log *appliedLog) {
 	e.delay.removeTasks(len(log.tasks))
-	log.isDeleted, log.tasks = true, nil
+	log.isDeleted = true
+	log.tasks = nil
 	e.logChanged.Broadcast()
 }
 

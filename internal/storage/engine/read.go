@@ -57,7 +57,9 @@ func (e *Engine) Read(id ids.LogID, from, limit uint64, maxRecords, maxBytes int
 		if from < v.firstOffset {
 			return fmt.Errorf("%w: offset=%d firstOffset=%d", store.ErrTrimmed, from, v.firstOffset)
 		}
-		records, err = v.store.Read(store.Query{From: from, Until: limit, MaxRecords: maxRecords, MaxBytes: maxBytes}, v.extent.End)
+		records, err = v.store.Read(store.Query{
+			From: from, Until: limit, MaxRecords: maxRecords, MaxBytes: maxBytes,
+		}, v.extent.End)
 		return err
 	})
 	return records, err
@@ -77,7 +79,9 @@ func (e *Engine) FindOffsetByTime(id ids.LogID, timestamp int64) (offset uint64,
 
 // LookupKey returns the retained, applied records that have key and an offset below limit, newest first: at
 // most maxRecords and maxBytes, but at least one if any exists.
-func (e *Engine) LookupKey(id ids.LogID, key []byte, limit uint64, maxRecords, maxBytes int) (records []record.Stored, err error) {
+func (e *Engine) LookupKey(
+	id ids.LogID, key []byte, limit uint64, maxRecords, maxBytes int,
+) (records []record.Stored, err error) {
 	err = e.readView(id, func(v *view) (err error) {
 		query := store.Query{From: v.firstOffset, Until: limit, MaxRecords: maxRecords, MaxBytes: maxBytes}
 		records, err = v.store.LookupKey(key, query, v.extent.End)

@@ -12,7 +12,8 @@ import (
 
 // FindStoredEnd returns the end of the frames that this node has of log id, which need not be open. It blocks on disk.
 func (e *Engine) FindStoredEnd(id ids.LogID) (end store.Position, err error) {
-	if end, err = e.ImportPosition(id); !errors.Is(err, ErrUnknownLog) {
+	end, err = e.ImportPosition(id)
+	if !errors.Is(err, ErrUnknownLog) {
 		return end, err
 	}
 	e.orphanMutex.Lock()
@@ -32,7 +33,9 @@ func (e *Engine) FindStoredEnd(id ids.LogID) (end store.Position, err error) {
 
 // CreateSalvageCheckpoint returns a checkpoint, for Install, that covers all stored frames of a log whose own
 // checkpoints are lost. It has no configuration. See sequencer.NewSalvagedState for index and keyWindow.
-func (e *Engine) CreateSalvageCheckpoint(id ids.LogID, index uint64, keyWindow time.Duration) (checkpoint checkpoint.Checkpoint, err error) {
+func (e *Engine) CreateSalvageCheckpoint(
+	id ids.LogID, index uint64, keyWindow time.Duration,
+) (checkpoint checkpoint.Checkpoint, err error) {
 	err = e.receive(id, func(log *appliedLog) error {
 		source := log.getImportStore()
 		extent := source.Extent()
@@ -54,7 +57,8 @@ func (e *Engine) CreateSalvageCheckpoint(id ids.LogID, index uint64, keyWindow t
 		// Install would discard the frames if their keys are unreadable.
 		if errors.Is(err, store.ErrCorrupt) {
 			e.options.Logger.Warn("recovering a log without its idempotency keys", "log", id, "error", err)
-			state.lastKey, err = sequencer.Key{}, nil
+			state.lastKey = sequencer.Key{}
+			err = nil
 		}
 		checkpoint = state.createCheckpoint()
 		return err

@@ -138,14 +138,16 @@ func (a *applier) takeSlice() (slice, bool) {
 		var throttle Throttle
 		switch {
 		case len(s.throttled) > 0 && !time.Now().Before(s.throttleEnd):
-			log, throttle = s.throttled.pop(), s.throttle
+			log = s.throttled.pop()
+			throttle = s.throttle
 		case len(s.unthrottled) > 0:
 			log = s.unthrottled.pop()
 		default:
 			a.waitForWork()
 			continue
 		}
-		if log.isInApplyQueue = false; !log.canApply() {
+		log.isInApplyQueue = false
+		if !log.canApply() {
 			continue
 		}
 		log.isApplying = true
@@ -184,12 +186,14 @@ func (a *applier) waitForWork() {
 // configuration entry on, so a slice never ends before that entry.
 func cutSlice(log *appliedLog, throttle Throttle) slice {
 	next := slice{log: log, ApplyTask: log.tasks[0].ApplyTask}
-	count, byteCount := 0, uint64(0)
+	count := 0
+	byteCount := uint64(0)
 	for i := range next.Entries {
 		fits := byteCount < maxSliceBytes && throttle.getCost(byteCount, i) < throttleInterval
 		byteCount += uint64(next.Entries[i].Size)
 		if fits || next.Entries[i].Kind == raft.EntryConfig {
-			count, next.byteCount = i+1, byteCount
+			count = i + 1
+			next.byteCount = byteCount
 		}
 	}
 	next.Entries = next.Entries[:count]
@@ -198,7 +202,8 @@ func cutSlice(log *appliedLog, throttle Throttle) slice {
 
 // finishSlice records that applied is done, and reports its task if that is complete.
 func (a *applier) finishSlice(applied slice, needsCheckpoint bool) {
-	log, now := applied.log, time.Now()
+	log := applied.log
+	now := time.Now()
 	lastIndex := applied.Entries[len(applied.Entries)-1].Index
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -206,7 +211,8 @@ func (a *applier) finishSlice(applied slice, needsCheckpoint bool) {
 		log.dirtyBytes += applied.byteCount + entryOverheadBytes*uint64(len(applied.Entries))
 		log.needsCheckpoint = log.needsCheckpoint || needsCheckpoint
 		first := &log.tasks[0]
-		if first.Entries = first.Entries[len(applied.Entries):]; len(first.Entries) == 0 {
+		first.Entries = first.Entries[len(applied.Entries):]
+		if len(first.Entries) == 0 {
 			a.delay.completeTask(first.submitTime, now)
 			count := copy(log.tasks, log.tasks[1:])
 			log.tasks[count], log.tasks = task{}, log.tasks[:count]

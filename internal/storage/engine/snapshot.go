@@ -126,7 +126,8 @@ func (im *importer) prepareImport(log *appliedLog, start store.Position) (*store
 		return target, nil
 	}
 	if log.wasTruncated.Load() {
-		return nil, fmt.Errorf("%w: the bytes before position %+v were dropped during the transfer", store.ErrDiverged, start)
+		return nil, fmt.Errorf("%w: the bytes before position %+v were dropped during the transfer",
+			store.ErrDiverged, start)
 	}
 	name := log.primary.Name()
 	if staged := log.staged.Load(); staged != nil {
@@ -144,8 +145,10 @@ func (im *importer) prepareImport(log *appliedLog, start store.Position) (*store
 func (im *importer) countImport(ctx context.Context, log *appliedLog, byteCount uint64) error {
 	im.mutex.Lock()
 	defer im.mutex.Unlock()
-	if log.importedBytes += byteCount; log.importedBytes-log.requestedImportBytes >= importSyncBytes {
-		log.requestedImportBytes, log.needsCheckpoint = log.importedBytes, true
+	log.importedBytes += byteCount
+	if log.importedBytes-log.requestedImportBytes >= importSyncBytes {
+		log.requestedImportBytes = log.importedBytes
+		log.needsCheckpoint = true
 		im.checkpointer.scheduleCheckpoint(log)
 	}
 	return im.waitUntil(ctx, log, func() bool { return log.importedBytes-log.syncedImportBytes < maxUnsyncedImportBytes })
@@ -203,7 +206,8 @@ func (im *importer) waitForImportSync(ctx context.Context, log *appliedLog) erro
 	im.mutex.Lock()
 	defer im.mutex.Unlock()
 	if log.syncedImportBytes < log.importedBytes {
-		log.requestedImportBytes, log.needsCheckpoint = log.importedBytes, true
+		log.requestedImportBytes = log.importedBytes
+		log.needsCheckpoint = true
 		im.checkpointer.scheduleCheckpoint(log)
 	}
 	return im.waitUntil(ctx, log, func() bool { return log.syncedImportBytes >= log.importedBytes })
@@ -240,7 +244,8 @@ func (im *importer) installState(log *appliedLog, state appliedState) error {
 		return err
 	}
 	log.stateMutex.Lock()
-	log.state, log.primary = state, target
+	log.state = state
+	log.primary = target
 	log.stateMutex.Unlock()
 	log.reportMutex.Lock()
 	log.reportedIndex = state.index
@@ -259,7 +264,8 @@ func (l *appliedLog) findCoveringStore(state *appliedState) (*store.Store, error
 		if candidate == nil {
 			continue
 		}
-		if extent := candidate.Extent(); extent.Start.Offset <= state.sequencer.FirstOffset() && extent.End.Byte >= state.extent.End.Byte {
+		if extent := candidate.Extent(); extent.Start.Offset <= state.sequencer.FirstOffset() &&
+			extent.End.Byte >= state.extent.End.Byte {
 			return candidate, candidate.CheckPosition(state.extent.End)
 		}
 	}
@@ -274,7 +280,8 @@ func (im *importer) waitForInstallResult(log *appliedLog, index uint64) error {
 		return err
 	}
 	accepted := *log.installResult
-	if log.installResult = nil; !accepted {
+	log.installResult = nil
+	if !accepted {
 		return fmt.Errorf("%w: the replica refused index %d", ErrStaleSnapshot, index)
 	}
 	log.durableIndex = index

@@ -73,9 +73,11 @@ func TestTransferResumesAfterRestart(t *testing.T) {
 }
 
 func TestStagedImportSurvivesPowerLossUntilApplyOvertakesIt(t *testing.T) {
-	h, fs := newHistory(t, 1, 400), vfs.NewMemFS()
+	h := newHistory(t, 1, 400)
+	fs := vfs.NewMemFS()
 	h.addTrim(t)
-	source, receiver := startReplica(t, vfs.NewMemFS(), h, 401), startReplica(t, fs, h, 20)
+	source := startReplica(t, vfs.NewMemFS(), h, 401)
+	receiver := startReplica(t, fs, h, 20)
 	source.waitForTrim()
 	receiver.pull(source, 2)
 	expected, err := receiver.ImportPosition(testLog)
@@ -98,7 +100,8 @@ func TestStagedImportSurvivesPowerLossUntilApplyOvertakesIt(t *testing.T) {
 
 func TestRefusedSnapshotChangesNothing(t *testing.T) {
 	h := newHistory(t, 1, 200)
-	source, receiver := startReplica(t, vfs.NewMemFS(), h, 150), startReplica(t, vfs.NewMemFS(), h, 20)
+	source := startReplica(t, vfs.NewMemFS(), h, 150)
+	receiver := startReplica(t, vfs.NewMemFS(), h, 20)
 	receiver.refusesSnapshots = true
 	receiver.pull(source, math.MaxInt)
 	require.ErrorIs(t, receiver.install(source), ErrStaleSnapshot)
@@ -111,8 +114,10 @@ func TestRefusedSnapshotChangesNothing(t *testing.T) {
 
 func TestStopEndsUnansweredInstall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h, fs := newHistory(t, 1, 20), vfs.NewMemFS()
-		source, receiver := startReplica(t, vfs.NewMemFS(), h, 20), startReplica(t, fs, h, 0)
+		h := newHistory(t, 1, 20)
+		fs := vfs.NewMemFS()
+		source := startReplica(t, vfs.NewMemFS(), h, 20)
+		receiver := startReplica(t, fs, h, 0)
 		receiver.pull(source, math.MaxInt)
 		released := make(chan struct{})
 		defer close(released)
@@ -133,7 +138,8 @@ func TestStopEndsUnansweredInstall(t *testing.T) {
 func TestInstallOvertakesThrottledTask(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHistory(t, 1, 200)
-		source, receiver := startReplica(t, vfs.NewMemFS(), h, 150), startReplica(t, vfs.NewMemFS(), h, 0)
+		source := startReplica(t, vfs.NewMemFS(), h, 150)
+		receiver := startReplica(t, vfs.NewMemFS(), h, 0)
 		receiver.SetThrottle(Throttle{BytesPerSecond: 1})
 		receiver.Submit(testLog, h.getTask(0, 200))
 		synctest.Wait()
@@ -146,8 +152,10 @@ func TestInstallOvertakesThrottledTask(t *testing.T) {
 }
 
 func TestApplyAndImportRunConcurrently(t *testing.T) {
-	h, fs := newHistory(t, 1, 1000), vfs.NewMemFS()
-	source, receiver := startReplica(t, vfs.NewMemFS(), h, 1000), startReplica(t, fs, h, 0)
+	h := newHistory(t, 1, 1000)
+	fs := vfs.NewMemFS()
+	source := startReplica(t, vfs.NewMemFS(), h, 1000)
+	receiver := startReplica(t, fs, h, 0)
 	for low := uint64(0); low < 900; low += 10 {
 		receiver.Submit(testLog, h.getTask(low, low+10))
 		receiver.RequestCheckpoint(testLog)
@@ -159,10 +167,12 @@ func TestApplyAndImportRunConcurrently(t *testing.T) {
 }
 
 func TestDivergedImportIsReplaced(t *testing.T) {
-	stale, h := newHistory(t, 1, 50), newHistory(t, 1, 50)
+	stale := newHistory(t, 1, 50)
+	h := newHistory(t, 1, 50)
 	stale.addAppends(t, 200, 90)
 	h.addAppends(t, 100, 100)
-	staleSource, source := startReplica(t, vfs.NewMemFS(), stale, 250), startReplica(t, vfs.NewMemFS(), h, 150)
+	staleSource := startReplica(t, vfs.NewMemFS(), stale, 250)
+	source := startReplica(t, vfs.NewMemFS(), h, 150)
 	startReceiver := func(chunkCount int) *testNode {
 		receiver := startReplica(t, vfs.NewMemFS(), h, 30)
 		receiver.pull(staleSource, chunkCount)
@@ -220,8 +230,10 @@ func TestImportWaitsForSyncAtItsLimit(t *testing.T) {
 }
 
 func TestScrubRepairsFromPeer(t *testing.T) {
-	h, fs := newHistory(t, 1, 300), vfs.NewMemFS()
-	peer, n := startReplica(t, vfs.NewMemFS(), h, 300), startReplica(t, fs, h, 300)
+	h := newHistory(t, 1, 300)
+	fs := vfs.NewMemFS()
+	peer := startReplica(t, vfs.NewMemFS(), h, 300)
+	n := startReplica(t, fs, h, 300)
 	n.checkpoint(testLog)
 	for _, name := range listFiles(t, fs) {
 		file, err := fs.Open(filepath.Join(storePath, name), vfs.ReadWrite)
@@ -253,7 +265,8 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	h.addAppends(t, 350, 100)
 	h.addTrim(t)
 	h.addAppends(t, 40, 100)
-	nearSource, farSource := startReplica(t, vfs.NewMemFS(), h, 300), startReplica(t, vfs.NewMemFS(), h, 570)
+	nearSource := startReplica(t, vfs.NewMemFS(), h, 300)
+	farSource := startReplica(t, vfs.NewMemFS(), h, 570)
 	farSource.waitForTrim()
 
 	type crash struct {
@@ -262,7 +275,8 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	}
 	var crashes []crash
 	var mutex sync.Mutex
-	fs, random := vfs.NewMemFS(), rand.New(rand.NewPCG(1, 1))
+	fs := vfs.NewMemFS()
+	random := rand.New(rand.NewPCG(1, 1))
 	n := startReplica(t, fs, h, 0)
 	fs.SetHook(func(operation vfs.Operation, _ string) error {
 		mutex.Lock()

@@ -49,13 +49,16 @@ func decodeStoreState(data []byte) (state storeState, err error) {
 	case len(data) == 0:
 		return state, nil
 	case data[0] < 1 || data[0] > storeStateVersion:
-		return state, fmt.Errorf("%w: checkpoint has version %d, expected %d", store.ErrVersion, data[0], storeStateVersion)
+		return state, fmt.Errorf("%w: checkpoint has version %d, expected %d",
+			store.ErrVersion, data[0], storeStateVersion)
 	case len(data) < storeStateSize || (data[0] == 1 && len(data) > storeStateSize):
-		return state, fmt.Errorf("%w: checkpoint has %d bytes, expected %d", store.ErrCorrupt, len(data), storeStateSize)
+		return state, fmt.Errorf("%w: checkpoint has %d bytes, expected %d",
+			store.ErrCorrupt, len(data), storeStateSize)
 	}
 	state.lastBlock = data[storeStateSize:]
 	// The length check above makes the decoders infallible.
-	state.generation, data = binary.LittleEndian.Uint64(data[1:]), data[9:]
+	state.generation = binary.LittleEndian.Uint64(data[1:])
+	data = data[9:]
 	state.extent.Start, _ = store.DecodePosition(data)
 	state.extent.End, _ = store.DecodePosition(data[store.PositionSize:])
 	data = data[2*store.PositionSize:]
@@ -77,14 +80,17 @@ type appliedState struct {
 
 func decodeAppliedState(checkpoint checkpoint.Checkpoint) (state appliedState, err error) {
 	state = appliedState{index: checkpoint.Index, term: checkpoint.Term, configuration: checkpoint.Configuration}
-	if state.sequencer, err = sequencer.DecodeAppliedState(checkpoint.Sequencer); err != nil {
+	state.sequencer, err = sequencer.DecodeAppliedState(checkpoint.Sequencer)
+	if err != nil {
 		return state, err
 	}
-	if state.storeState, err = decodeStoreState(checkpoint.Store); err != nil {
+	state.storeState, err = decodeStoreState(checkpoint.Store)
+	if err != nil {
 		return state, err
 	}
 	if next := state.sequencer.NextOffset(); next != state.extent.End.Offset {
-		return state, fmt.Errorf("%w: checkpoint has nextOffset=%d and ends at %+v", store.ErrCorrupt, next, state.extent.End)
+		return state, fmt.Errorf("%w: checkpoint has nextOffset=%d and ends at %+v",
+			store.ErrCorrupt, next, state.extent.End)
 	}
 	return state, nil
 }
@@ -101,12 +107,15 @@ func (s *appliedState) applyEntry(frames []byte, entry *checkpoint.CommittedEntr
 	if entry.Index != s.index+1 {
 		panic(fmt.Sprintf("apply out of order: entry.Index=%d appliedIndex=%d", entry.Index, s.index))
 	}
-	s.index, s.term = entry.Index, entry.Term
+	s.index = entry.Index
+	s.term = entry.Term
 	effect := s.sequencer.Apply(entry.Index, entry.Term, data, entry.Result)
 	if entry.Result.Outcome != sequencer.OutcomeStored {
 		return frames
 	}
-	batch := store.Batch{Timestamp: entry.Result.Timestamp, RecordCount: entry.Result.RecordCount, Records: effect.Records}
+	batch := store.Batch{
+		Timestamp: entry.Result.Timestamp, RecordCount: entry.Result.RecordCount, Records: effect.Records,
+	}
 	var annotation [sequencer.EncodedKeyBytes]byte
 	if effect.HasKey {
 		if !s.sequencer.IsKeyLive(&s.lastKey) {
@@ -128,7 +137,8 @@ func (s *appliedState) loadKeys(source *store.Store) ([]sequencer.Key, error) {
 	var decodeErr error
 	err := source.ScanAnnotations(max(s.firstKeyOffset, s.sequencer.FirstOffset()), s.extent.End, func(annotation []byte) bool {
 		var key sequencer.Key
-		if key, decodeErr = sequencer.DecodeKey(annotation); decodeErr != nil || !s.sequencer.IsKeyLive(&key) {
+		key, decodeErr = sequencer.DecodeKey(annotation)
+		if decodeErr != nil || !s.sequencer.IsKeyLive(&key) {
 			return false
 		}
 		keys = append(keys, key)

@@ -74,7 +74,8 @@ func (e *Engine) Scrub(ctx context.Context, id ids.LogID, class iosched.Class,
 		e.options.Logger.Warn("repairing damaged frames from another replica", "log", id, "error", err)
 		lastRepair = &end
 		size, repairErr := e.repairFrames(v, end, fetch)
-		if repairedBytes += size; repairErr != nil {
+		repairedBytes += size
+		if repairErr != nil {
 			return errors.Join(err, repairErr)
 		}
 		return nil
@@ -82,7 +83,9 @@ func (e *Engine) Scrub(ctx context.Context, id ids.LogID, class iosched.Class,
 	return repairedBytes, translateError(err)
 }
 
-func (e *Engine) repairFrames(v *view, from store.Position, fetch func(store.Position) (store.Chunk, error)) (uint64, error) {
+func (e *Engine) repairFrames(
+	v *view, from store.Position, fetch func(store.Position) (store.Chunk, error),
+) (uint64, error) {
 	chunk, err := fetch(from)
 	if err != nil {
 		return 0, err

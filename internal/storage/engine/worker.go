@@ -54,7 +54,8 @@ func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err e
 		return false, nil
 	}
 	log.isAhead = true
-	before, firstOffset := state.extent, state.sequencer.FirstOffset()
+	before := state.extent
+	firstOffset := state.sequencer.FirstOffset()
 	frames := (*buffer)[:0]
 	var loaded []raft.Entry
 	for i := range next.Entries {
@@ -70,7 +71,8 @@ func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err e
 		}
 		if entry.IsEvicted() {
 			if len(loaded) == 0 || entry.Index > loaded[len(loaded)-1].Index {
-				if loaded, err = a.options.WAL.ReadEntries(log.id, entry.Index, lastIndex+1, maxSliceBytes); err != nil {
+				loaded, err = a.options.WAL.ReadEntries(log.id, entry.Index, lastIndex+1, maxSliceBytes)
+				if err != nil {
 					return false, a.explainLoadError(log, err)
 				}
 			}

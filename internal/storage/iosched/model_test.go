@@ -25,11 +25,16 @@ type diskModel struct {
 }
 
 var diskModels = map[string]diskModel{
-	"local SSD":        {bytesPerSecond: 1000 * megabyte, latency: 200 * time.Microsecond},
-	"in order":         {bytesPerSecond: 100 * megabyte, latency: 500 * time.Microsecond},
-	"in turns":         {bytesPerSecond: 100 * megabyte, latency: 200 * time.Microsecond, sliceBytes: 200_000, burst: 20 * time.Millisecond},
-	"throttled volume": {bytesPerSecond: 100 * megabyte, latency: 500 * time.Microsecond, burst: 100 * time.Millisecond},
-	"distant volume":   {bytesPerSecond: 250 * megabyte, latency: 10 * time.Millisecond},
+	"local SSD": {bytesPerSecond: 1000 * megabyte, latency: 200 * time.Microsecond},
+	"in order":  {bytesPerSecond: 100 * megabyte, latency: 500 * time.Microsecond},
+	"in turns": {
+		bytesPerSecond: 100 * megabyte, latency: 200 * time.Microsecond, sliceBytes: 200_000,
+		burst: 20 * time.Millisecond,
+	},
+	"throttled volume": {
+		bytesPerSecond: 100 * megabyte, latency: 500 * time.Microsecond, burst: 100 * time.Millisecond,
+	},
+	"distant volume": {bytesPerSecond: 250 * megabyte, latency: 10 * time.Millisecond},
 }
 
 // simulation runs a WAL and other consumers on a Scheduler and a diskModel.

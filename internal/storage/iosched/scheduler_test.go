@@ -43,7 +43,8 @@ func TestClassesDivideWindowByWeightWhateverTheirConcurrency(t *testing.T) {
 		}
 		for class := range workerCounts {
 			// A window of few requests favours the low weights, because each class may have one in flight.
-			require.Greater(t, m.diskShares[class]/totalShare, 0.8*policies[class].weight/totalWeight, "class=%v", class)
+			require.Greater(t, m.diskShares[class]/totalShare, 0.8*policies[class].weight/totalWeight, "class=%v",
+				class)
 		}
 		require.Greater(t, totalShare, 0.55)
 		require.Less(t, m.p99, 30*time.Millisecond)

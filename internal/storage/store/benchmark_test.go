@@ -26,7 +26,9 @@ func BenchmarkReads(b *testing.B) {
 		start := end
 		for frames = frames[:0]; len(frames) < 1<<20; {
 			encoded = record.Append(encoded[:0], record.Record{Key: getTestKey(int(end.Offset)), Value: value})
-			frames, end = AppendFrame(frames, end, Batch{Timestamp: int64(end.Offset), RecordCount: 1, Records: encoded})
+			frames, end = AppendFrame(frames, end, Batch{
+				Timestamp: int64(end.Offset), RecordCount: 1, Records: encoded,
+			})
 		}
 		require.NoError(b, s.WaitForSpace())
 		require.NoError(b, s.WriteVerified(Chunk{Start: start, Frames: frames}, end))
@@ -56,7 +58,9 @@ func BenchmarkReads(b *testing.B) {
 	})
 	b.Run("key", func(b *testing.B) {
 		for b.Loop() {
-			records, err := s.LookupKey(getTestKey(rand.IntN(recordCount)), Query{Until: math.MaxUint64, MaxRecords: 100, MaxBytes: 1 << 20}, end)
+			records, err := s.LookupKey(getTestKey(rand.IntN(recordCount)), Query{
+				Until: math.MaxUint64, MaxRecords: 100, MaxBytes: 1 << 20,
+			}, end)
 			require.NoError(b, err)
 			require.Len(b, records, 1)
 		}
@@ -67,7 +71,8 @@ func BenchmarkReads(b *testing.B) {
 		for buffer := make([]byte, 1<<20); b.Loop(); {
 			chunk, err := s.Export(from, end, buffer)
 			require.NoError(b, err)
-			if from, _ = chunk.Verify(); from == end {
+			from, _ = chunk.Verify()
+			if from == end {
 				from = Position{}
 			}
 		}

@@ -41,7 +41,8 @@ func (b *writeBuffer) add(data []byte) (pageCount int) {
 			pageCount++
 		}
 		count := copy(b.getRange(b.end, b.end+uint64(len(data))), data)
-		b.end, data = b.end+uint64(count), data[count:]
+		b.end = b.end + uint64(count)
+		data = data[count:]
 	}
 	return pageCount
 }
@@ -50,7 +51,8 @@ func (b *writeBuffer) add(data []byte) (pageCount int) {
 func (b *writeBuffer) copyTo(destination []byte, offset uint64) {
 	for end := offset + uint64(len(destination)); offset < end; {
 		count := copy(destination, b.getRange(offset, end))
-		offset, destination = offset+uint64(count), destination[count:]
+		offset = offset + uint64(count)
+		destination = destination[count:]
 	}
 }
 
@@ -70,7 +72,9 @@ func (b *writeBuffer) fillBlocks(staging [][]byte) uint64 {
 
 // releaseBefore drops the bytes before offset and returns the number of pages that it freed.
 func (b *writeBuffer) releaseBefore(offset uint64) (pageCount int) {
-	if b.start, pageCount = offset, len(b.pages); !b.isEmpty() {
+	b.start = offset
+	pageCount = len(b.pages)
+	if !b.isEmpty() {
 		pageCount = int((offset - b.base) / pageBytes)
 	}
 	for _, freed := range b.pages[:pageCount] {
@@ -82,7 +86,8 @@ func (b *writeBuffer) releaseBefore(offset uint64) (pageCount int) {
 
 // truncate drops the bytes from offset on and returns the number of pages that it freed.
 func (b *writeBuffer) truncate(offset uint64) (pageCount int) {
-	if b.end = offset; offset <= b.start {
+	b.end = offset
+	if offset <= b.start {
 		return b.releaseBefore(offset)
 	}
 	return 0

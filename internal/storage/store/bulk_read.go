@@ -20,12 +20,16 @@ const (
 // readFramesInBulk is readFrames for a caller that passes over much of a segment once. It reads with direct I/O,
 // because filling the page cache costs more than the read and displaces the indexes. The frames need not begin
 // at the start of buffer.
-func (s *segment) readFramesInBulk(from Position, limit uint64, buffer []byte, visit frameVisitor) (frames []byte, end Position, stopped bool, err error) {
+func (s *segment) readFramesInBulk(
+	from Position, limit uint64, buffer []byte, visit frameVisitor,
+) (frames []byte, end Position, stopped bool, err error) {
 	return s.readFramesDirectly(s.direct.readAt, from, limit, buffer, visit)
 }
 
 // queryFramesInBulk is readFramesInBulk for clients, whose number and pace nothing else limits.
-func (s *segment) queryFramesInBulk(from Position, limit uint64, buffer []byte, visit frameVisitor) (frames []byte, end Position, stopped bool, err error) {
+func (s *segment) queryFramesInBulk(
+	from Position, limit uint64, buffer []byte, visit frameVisitor,
+) (frames []byte, end Position, stopped bool, err error) {
 	return s.readFramesDirectly(s.readForClient, from, limit, buffer, visit)
 }
 
@@ -47,7 +51,9 @@ func (s *segment) readForClient(buffer []byte, offset uint64) ([]byte, error) {
 	return buffer, nil
 }
 
-func (s *segment) readFramesDirectly(readAt func([]byte, uint64) ([]byte, error), from Position, limit uint64, buffer []byte, visit frameVisitor) (frames []byte, end Position, stopped bool, err error) {
+func (s *segment) readFramesDirectly(
+	readAt func([]byte, uint64) ([]byte, error), from Position, limit uint64, buffer []byte, visit frameVisitor,
+) (frames []byte, end Position, stopped bool, err error) {
 	fileOffset := from.Byte - s.start.Byte
 	s.store.mutex.RLock()
 	high := min(s.buffer.start, limit-s.start.Byte)
@@ -55,14 +61,16 @@ func (s *segment) readFramesDirectly(readAt func([]byte, uint64) ([]byte, error)
 	if high <= fileOffset || len(buffer) <= alignmentBytes {
 		return s.readFrames(from, limit, buffer, visit)
 	}
-	low, blocks := vfs.AlignDown(fileOffset), vfs.AlignBuffer(buffer)
+	low := vfs.AlignDown(fileOffset)
+	blocks := vfs.AlignBuffer(buffer)
 	data, err := readAt(blocks[:min(uint64(len(blocks)), vfs.AlignUp(high)-low)], low)
 	data = data[min(fileOffset-low, uint64(len(data))):min(high-low, uint64(len(data)))]
 	if err != nil || getFrameSize(data) > uint64(len(data)) {
 		// The first frame is large, partly buffered or damaged.
 		return s.readFrames(from, limit, buffer, visit)
 	}
-	if end, stopped, err = visitFrames(data, from, visit); err != nil {
+	end, stopped, err = visitFrames(data, from, visit)
+	if err != nil {
 		err = fmt.Errorf("%s: %w", s.data.path, err)
 	}
 	return data[:end.Byte-from.Byte], end, stopped, err

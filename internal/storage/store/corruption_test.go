@@ -16,7 +16,8 @@ import (
 const damageFrameCount = 55
 
 func createSyncedStore(t testing.TB) (*vfs.MemFS, *model) {
-	fs, m := vfs.NewMemFS(), newModel(1, damageFrameCount)
+	fs := vfs.NewMemFS()
+	m := newModel(1, damageFrameCount)
 	_, s := openStore(t, fs, Extent{})
 	m.writeFrames(t, s, 0, damageFrameCount)
 	syncStore(t, s)
@@ -39,7 +40,8 @@ func checkDamage(t *testing.T, fs *vfs.MemFS, m *model, fileName string) (repair
 	// The larger buffer selects direct reads.
 	for from, size := extent.Start, 700; from != extent.End; size ^= 4 * vfs.BlockBytes {
 		var err error
-		if from, err = s.Verify(from, extent.End, make([]byte, size)); err != nil {
+		from, err = s.Verify(from, extent.End, make([]byte, size))
+		if err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)
 			_, err = s.Repair(m.getChunk(slices.Index(m.positions, from), damageFrameCount), extent.End)
 			require.NoError(t, err)
@@ -68,7 +70,8 @@ func TestBitFlipIsNeverServed(t *testing.T) {
 		data, err := vfs.ReadFile(original, path)
 		require.NoError(t, err)
 		for i := 0; i < len(data); i += 1 + random.IntN(160) {
-			fs, damaged := original.CrashClone(nil), slices.Clone(data)
+			fs := original.CrashClone(nil)
+			damaged := slices.Clone(data)
 			damaged[i] ^= 1 << random.IntN(8)
 			require.NoError(t, vfs.WriteFileAtomic(fs, path, damaged))
 			repairCount := checkDamage(t, fs, m, fileName)
@@ -115,7 +118,8 @@ func TestMissingOrShortFileIsRepaired(t *testing.T) {
 }
 
 func TestWriteDoesNotUndoRepairOfLastBlock(t *testing.T) {
-	fs, m := vfs.NewMemFS(), newModel(1, 9)
+	fs := vfs.NewMemFS()
+	m := newModel(1, 9)
 	_, s := openStore(t, fs, Extent{})
 	m.writeFrames(t, s, 0, 3)
 	syncStore(t, s)
@@ -151,7 +155,9 @@ func TestFrameOfAnotherHistoryBreaksTheChain(t *testing.T) {
 // TestFrameEncodingIsStable guards the running hash, which replicas of different releases must agree on.
 func TestFrameEncodingIsStable(t *testing.T) {
 	start := Position{Byte: 1, Offset: 2, Timestamp: 3, Hash: 4}
-	_, end := AppendFrame(nil, start, Batch{Timestamp: 5, RecordCount: 1, Records: []byte{1, 'k', 1, 'v', 0}, Annotation: []byte{6}})
+	_, end := AppendFrame(nil, start, Batch{
+		Timestamp: 5, RecordCount: 1, Records: []byte{1, 'k', 1, 'v', 0}, Annotation: []byte{6},
+	})
 	require.Equal(t, Position{Byte: 49, Offset: 3, Timestamp: 5, Hash: 0xef2720c209feadb1}, end)
 }
 
@@ -173,7 +179,8 @@ func FuzzStoreFile(f *testing.F) {
 		f.Add(uint8(i), data)
 	}
 	f.Fuzz(func(t *testing.T, fileNumber uint8, data []byte) {
-		fs, fileName := original.CrashClone(nil), fileNames[int(fileNumber)%len(fileNames)]
+		fs := original.CrashClone(nil)
+		fileName := fileNames[int(fileNumber)%len(fileNames)]
 		require.NoError(t, vfs.WriteFileAtomic(fs, filepath.Join(testPath, fileName), data))
 		checkDamage(t, fs, m, fileName)
 	})
@@ -183,7 +190,8 @@ func FuzzStoreFile(f *testing.F) {
 func FuzzFrame(f *testing.F) {
 	f.Add(newModel(1, 1).stream)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if data = slices.Clone(data); len(data) >= 8 {
+		data = slices.Clone(data)
+		if len(data) >= 8 {
 			binary.LittleEndian.PutUint64(data, xxh3.Hash(data[8:]))
 		}
 		_, s := openStore(t, vfs.NewMemFS(), Extent{})
@@ -222,7 +230,8 @@ func FuzzIndexBlock(f *testing.F) {
 
 func TestRepairFromADivergedReplicaKeepsTheIntactFrames(t *testing.T) {
 	const sharedCount, frameCount = 3, 9
-	own, other := newModel(1, frameCount), newModel(1, sharedCount)
+	own := newModel(1, frameCount)
+	other := newModel(1, sharedCount)
 	other.extend(2, 2*frameCount)
 	for damagedIndex := range sharedCount + 1 {
 		fs := vfs.NewMemFS()

@@ -22,7 +22,9 @@ func TestCrashAtEveryOperation(t *testing.T) {
 		synced     Position
 	}
 	for seed := range uint64(2) {
-		fs, m, random := vfs.NewMemFS(), newModel(seed, frameCount), rand.New(rand.NewPCG(seed, 1))
+		fs := vfs.NewMemFS()
+		m := newModel(seed, frameCount)
+		random := rand.New(rand.NewPCG(seed, 1))
 		_, s := openStore(t, fs, Extent{})
 		var crashes []crash
 		var checkpoint Extent
@@ -45,7 +47,8 @@ func TestCrashAtEveryOperation(t *testing.T) {
 			next := Extent{Start: s.PlanTrim(m.positions[max(low-45, 0)].Offset), End: m.positions[low+10]}
 			syncStore(t, s)
 			// Rounds without a checkpoint are those of a snapshot transfer.
-			if synced = next.End; low < 20 || low > 50 {
+			synced = next.End
+			if low < 20 || low > 50 {
 				checkpoint = next
 				require.NoError(t, s.RemoveBefore(checkpoint.Start))
 			}
@@ -72,7 +75,8 @@ func TestCrashAtEveryOperation(t *testing.T) {
 // TestSyncCoversFramesOfKilledProcess restarts without a power loss, so that Open finds frames which are not
 // durable, and cuts the power after the next checkpoint.
 func TestSyncCoversFramesOfKilledProcess(t *testing.T) {
-	fs, m := vfs.NewMemFS(), newModel(1, 70)
+	fs := vfs.NewMemFS()
+	m := newModel(1, 70)
 	_, s := openStore(t, fs, Extent{})
 	m.writeFrames(t, s, 0, 70)
 	require.NoError(t, s.Flush())
@@ -87,7 +91,9 @@ func TestSyncCoversFramesOfKilledProcess(t *testing.T) {
 
 // TestBlocksOfLostHistoryAreIgnored loses frames whose index blocks survive, and then writes other frames there.
 func TestBlocksOfLostHistoryAreIgnored(t *testing.T) {
-	fs, lost, current := vfs.NewMemFS(), newModel(1, 2), newModel(1, 2)
+	fs := vfs.NewMemFS()
+	lost := newModel(1, 2)
+	current := newModel(1, 2)
 	lost.extend(2, 18)
 	current.extend(3, 100)
 	options := Options{FS: fs, BlockBytes: 100, BufferBytes: 1 << 20}
@@ -109,7 +115,8 @@ func TestBlocksOfLostHistoryAreIgnored(t *testing.T) {
 }
 
 func TestOpenReadsOnlyTheEndOfTheActiveSegment(t *testing.T) {
-	fs, m := vfs.NewMemFS(), newModel(1, 20_000)
+	fs := vfs.NewMemFS()
+	m := newModel(1, 20_000)
 	options := Options{FS: fs, BufferBytes: 64 << 20}
 	_, stores := openStores(t, options, 1)
 	m.writeFrames(t, stores[0], 0, 20_000)

@@ -138,11 +138,14 @@ func parseFileName(fileName string) (name Name, start Position, suffix string, o
 	}
 	for i, text := range texts {
 		var err error
-		if fields[i], err = strconv.ParseUint(text, 16, 64); err != nil {
+		fields[i], err = strconv.ParseUint(text, 16, 64)
+		if err != nil {
 			return Name{}, Position{}, "", false
 		}
 	}
-	return Name{ids.LogID(fields[0]), fields[1]}, Position{fields[2], fields[3], int64(fields[4]), fields[5]}, suffix, true
+	return Name{ids.LogID(fields[0]), fields[1]}, Position{
+		fields[2], fields[3], int64(fields[4]), fields[5],
+	}, suffix, true
 }
 
 func (d *Directory) addUnopened(name Name, start Position) {
@@ -159,7 +162,8 @@ func (d *Directory) takeUnopened(name Name) []Position {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	starts := d.unopened[name.Log][name.Generation]
-	if delete(d.unopened[name.Log], name.Generation); len(d.unopened[name.Log]) == 0 {
+	delete(d.unopened[name.Log], name.Generation)
+	if len(d.unopened[name.Log]) == 0 {
 		delete(d.unopened, name.Log)
 	}
 	slices.SortFunc(starts, compareBytes)

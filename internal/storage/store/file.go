@@ -99,7 +99,8 @@ func (f *file) detachHandle() *sharedHandle {
 	handle := f.handle
 	if handle != nil {
 		f.cache.open.Remove(f.element)
-		f.handle, f.element = nil, nil
+		f.handle = nil
+		f.element = nil
 	}
 	return handle
 }
@@ -157,7 +158,8 @@ func (f *file) readAt(buffer []byte, offset uint64) ([]byte, error) {
 		// Another segment may have reused the file during the read.
 		err = ErrClosed
 	}
-	if err = ignoreMissing(err); err != nil {
+	err = ignoreMissing(err)
+	if err != nil {
 		return nil, fmt.Errorf("read %s at %d: %w", f.path, offset, err)
 	}
 	return buffer[:count], nil

@@ -21,7 +21,8 @@ func (s *Store) Flush() error {
 func (s *Store) flushUpTo(limit Position) error {
 	for {
 		s.mutex.RLock()
-		isClosed, pending := s.isClosed, s.findBufferedSegment()
+		isClosed := s.isClosed
+		pending := s.findBufferedSegment()
 		isDone := pending == nil || pending.start.Byte+pending.buffer.start >= limit.Byte
 		s.mutex.RUnlock()
 		if isClosed {
@@ -51,9 +52,11 @@ func (s *Store) findBufferedSegment() (oldest *segment) {
 func (s *Store) writeRequest(pending *segment) error {
 	// Write only adds to the buffer, so a copy of it stays valid.
 	s.mutex.RLock()
-	buffer, end := pending.buffer, pending.end
+	buffer := pending.buffer
+	end := pending.end
 	s.mutex.RUnlock()
-	low, high := vfs.AlignDown(buffer.start), buffer.end
+	low := vfs.AlignDown(buffer.start)
+	high := buffer.end
 	if !s.directory.writeback.isBehind(s) {
 		high = min(high, low+minRequestBytes)
 	}
@@ -75,7 +78,8 @@ func (s *Store) writeRequest(pending *segment) error {
 	if pending != s.getActive() && high == pending.buffer.end {
 		pending.lastBlock = nil
 	}
-	if pending.writeCount++; high == buffer.end {
+	pending.writeCount++
+	if high == buffer.end {
 		s.flushedEnd = end
 	}
 	s.directory.writeback.addPages(s, -pending.buffer.releaseBefore(high))

@@ -132,7 +132,8 @@ func visitFrames(buffer []byte, start Position, visit frameVisitor) (end Positio
 		if visit != nil && !visit(start, f) {
 			return start, true, nil
 		}
-		start, buffer = f.end(start), buffer[size:]
+		start = f.end(start)
+		buffer = buffer[size:]
 	}
 }
 

@@ -77,12 +77,15 @@ func (s *segment) appendInPlace(frames []byte) error {
 	start := s.buffer.start
 	prefixBytes := start - vfs.AlignDown(start)
 	edges := vfs.NewAlignedBuffer(2 * vfs.BlockBytes)
-	first, last := edges[:vfs.BlockBytes], edges[vfs.BlockBytes:]
+	first := edges[:vfs.BlockBytes]
+	last := edges[vfs.BlockBytes:]
 	if err := s.loadLastBlock(first[:prefixBytes], vfs.AlignDown(start)); err != nil {
 		return err
 	}
 	frames = frames[copy(first[prefixBytes:], frames):]
 	wholeBytes := vfs.AlignDown(uint64(len(frames)))
 	suffixBytes := uint64(copy(last, frames[wholeBytes:]))
-	return s.appendBlocks([][]byte{first, frames[:wholeBytes], last[:vfs.AlignUp(suffixBytes)]}, start, last[:suffixBytes])
+	return s.appendBlocks([][]byte{
+		first, frames[:wholeBytes], last[:vfs.AlignUp(suffixBytes)],
+	}, start, last[:suffixBytes])
 }

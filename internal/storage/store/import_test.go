@@ -14,9 +14,13 @@ import (
 // MemFS rejects direct I/O that is not aligned.
 func TestImportAtAnyAlignment(t *testing.T) {
 	const frameCount = 6000
-	fs, m, random := vfs.NewMemFS(), newModel(1, frameCount), rand.New(rand.NewPCG(1, 2))
+	fs := vfs.NewMemFS()
+	m := newModel(1, frameCount)
+	random := rand.New(rand.NewPCG(1, 2))
 	openLargeStore := func(fs vfs.FS, extent Extent) *Store {
-		directory, err := OpenDirectory(Options{FS: fs, Path: testPath, SegmentBytes: 3 * minInPlaceBytes, BlockBytes: 4096, BufferBytes: 1 << 20})
+		directory, err := OpenDirectory(Options{
+			FS: fs, Path: testPath, SegmentBytes: 3 * minInPlaceBytes, BlockBytes: 4096, BufferBytes: 1 << 20,
+		})
 		require.NoError(t, err)
 		t.Cleanup(directory.Close)
 		s, err := directory.Open(testName, extent)
@@ -46,7 +50,8 @@ func TestImportAtAnyAlignment(t *testing.T) {
 		}
 		remainingWrites.Store(random.Int64N(12) - 8)
 		err := s.Import(chunk, m.positions[high])
-		if remainingWrites.Store(0); err != nil {
+		remainingWrites.Store(0)
+		if err != nil {
 			require.ErrorIs(t, err, vfs.ErrNoSpace)
 			continue
 		}
@@ -62,7 +67,8 @@ func TestImportAtAnyAlignment(t *testing.T) {
 }
 
 func TestLargeImportWritesWithoutBuffering(t *testing.T) {
-	fs, m := vfs.NewMemFS(), newModel(1, 1000)
+	fs := vfs.NewMemFS()
+	m := newModel(1, 1000)
 	_, s := openStore(t, fs, Extent{})
 	fs.SetHook(func(vfs.Operation, string) error {
 		require.Zero(t, s.BufferedBytes())

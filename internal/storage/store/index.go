@@ -42,7 +42,8 @@ type index struct {
 // addFrame indexes the frame at start in the segment that begins at stream byte segmentByte, and reports whether
 // the frame begins a block.
 func (x *index) addFrame(segmentByte, blockBytes uint64, start Position, f frame) (isBlockStart bool) {
-	if isBlockStart = len(x.starts) == 0 || start.Byte-x.starts[len(x.starts)-1].Byte >= blockBytes; isBlockStart {
+	isBlockStart = len(x.starts) == 0 || start.Byte-x.starts[len(x.starts)-1].Byte >= blockBytes
+	if isBlockStart {
 		x.starts = append(x.starts, start)
 	}
 	x.end = f.end(start)
@@ -81,10 +82,12 @@ func (x *index) addBlock(buffer []byte, limit uint64) int {
 		return 0
 	}
 	getField := func(i int) uint64 { return uint64(binary.LittleEndian.Uint32(buffer[4*i:])) }
-	size, startCount := getField(0), getField(2)
+	size := getField(0)
+	startCount := getField(2)
 	keysAt := blockHeaderSize + (startCount+1)*PositionSize
 	annotationsAt := keysAt + 8*getField(3)
-	if getField(1) != formatVersion || startCount == 0 || size > uint64(len(buffer)) || annotationsAt+checksumSize > size {
+	if getField(1) != formatVersion || startCount == 0 || size > uint64(len(buffer)) ||
+		annotationsAt+checksumSize > size {
 		return 0
 	}
 	body := buffer[:size-checksumSize]
@@ -130,7 +133,8 @@ func decodeAnnotations(encoded []byte, from, limit uint64) ([][]byte, error) {
 		if len(encoded) < annotationHeaderSize || len(encoded) < annotationHeaderSize+int(encoded[8]) {
 			return nil, fmt.Errorf("%w: annotation list has %d trailing bytes", ErrCorrupt, len(encoded))
 		}
-		offset, size := binary.LittleEndian.Uint64(encoded), annotationHeaderSize+int(encoded[8])
+		offset := binary.LittleEndian.Uint64(encoded)
+		size := annotationHeaderSize + int(encoded[8])
 		if offset >= from && offset < limit {
 			annotations = append(annotations, encoded[annotationHeaderSize:size])
 		}

@@ -38,13 +38,15 @@ type indexTail struct {
 // extendIndex returns the active segment's index with frames at its end, and leaves the store unchanged. It requires
 // writeMutex.
 func (s *Store) extendIndex(frames []byte) indexTail {
-	active, blockBytes := s.getActive(), s.directory.options.BlockBytes
+	active := s.getActive()
+	blockBytes := s.directory.options.BlockBytes
 	t := indexTail{active.recent, s.marks, s.indexer.fineMarkCount}
 	for start := active.end; len(frames) > 0; start = t.recent.end {
 		f := frame(frames[:getFrameSize(frames)])
 		if t.recent.addFrame(active.start.Byte, blockBytes, start, f) {
 			// Clip makes append copy, so that the marks which readers hold are never overwritten.
-			t.marks, t.fineMarkCount = append(slices.Clip(t.marks[:len(t.marks)-t.fineMarkCount]), start), 0
+			t.marks = append(slices.Clip(t.marks[:len(t.marks)-t.fineMarkCount]), start)
+			t.fineMarkCount = 0
 		} else if start.Byte-t.marks[len(t.marks)-1].Byte >= blockBytes/marksPerBlock {
 			t.marks = append(t.marks, start)
 			t.fineMarkCount++
@@ -64,14 +66,16 @@ func (s *Store) publishIndex(tail *indexTail) {
 // readers scan the frames that the block file does not cover. It requires writeMutex.
 func (s *Store) maybeWriteBlock() {
 	active := s.getActive()
-	if len(active.recent.starts) <= maxRecentBlocks && 8*len(active.recent.keys)+len(active.recent.annotations) < maxRecentIndexBytes {
+	if len(active.recent.starts) <= maxRecentBlocks &&
+		8*len(active.recent.keys)+len(active.recent.annotations) < maxRecentIndexBytes {
 		return
 	}
 	s.indexer.hasFailed = s.indexer.hasFailed || s.writeBlock(active) != nil
 	s.indexer.keyCount += len(active.recent.keys)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	active.recent, active.recentStart = index{}, active.end
+	active.recent = index{}
+	active.recentStart = active.end
 }
 
 // writeBlock appends the recent index to the block file. The first call after Open replaces the file's content
@@ -83,7 +87,8 @@ func (s *Store) writeBlock(active *segment) error {
 		if err != nil {
 			return err
 		}
-		encoded, s.indexer.keyCount = appendBlock(nil, earlier), len(earlier.keys)
+		encoded = appendBlock(nil, earlier)
+		s.indexer.keyCount = len(earlier.keys)
 	}
 	encoded = appendBlock(encoded, &active.recent)
 	err := active.blocks.writeAt(encoded, s.indexer.blockFileSize)
@@ -116,7 +121,8 @@ func (s *segment) readBlocks(limit uint64, isNeeded func(section int) bool) *ind
 // buildIndex returns the index of an unsealed segment. On an error it lacks the frames from the damage to recentStart.
 func (v view) buildIndex(class iosched.Class, isNeeded func(section int) bool) (*index, error) {
 	x, err := v.loadBlocks(class, v.recentStart, isNeeded)
-	x.starts, x.end = append(x.starts, v.recent.starts...), v.end
+	x.starts = append(x.starts, v.recent.starts...)
+	x.end = v.end
 	for _, key := range v.recent.keys {
 		x.addKey(key)
 	}

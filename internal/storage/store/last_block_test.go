@@ -26,7 +26,9 @@ func TestGarbledSectorLeavesCheckpointedFrames(t *testing.T) {
 		require.NoError(t, err)
 		return s
 	}
-	fs, m, random := vfs.NewMemFS(), newModel(1, 160), rand.New(rand.NewPCG(1, 3))
+	fs := vfs.NewMemFS()
+	m := newModel(1, 160)
+	random := rand.New(rand.NewPCG(1, 3))
 	s := openCheckpoint(fs, checkpoint{})
 	m.writeFrames(t, s, 0, 20)
 	syncStore(t, s)

@@ -70,7 +70,8 @@ func (k *keySearch) searchSegment(v view) (needsMore bool, err error) {
 func (k *keySearch) readPending() error {
 	pending := k.pending
 	k.pending = nil
-	matches, errs := make([][]record.Stored, len(pending)), make([]error, len(pending))
+	matches := make([][]record.Stored, len(pending))
+	errs := make([]error, len(pending))
 	for low := 0; low < len(pending) && !k.isFull; low += maxConcurrentFrames {
 		high := min(low+maxConcurrentFrames, len(pending))
 		read := func(i int) { matches[i], errs[i] = pending[i].readMatches(k.key) }
@@ -103,7 +104,8 @@ func (s *Store) LookupKey(key []byte, query Query, limit Position) ([]record.Sto
 		if err != nil {
 			return nil, err
 		}
-		if limit, err = s.findFrameEnd(start, limit); err != nil {
+		limit, err = s.findFrameEnd(start, limit)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -26,7 +26,9 @@ func BenchmarkLookupKey(b *testing.B) {
 	defer s.Close()
 	var end Position
 	for end.Offset < keyCount*recordsPerKey {
-		encoded := record.Append(nil, record.Record{Key: getTestKey(int(end.Offset % keyCount)), Value: make([]byte, 1024)})
+		encoded := record.Append(nil, record.Record{
+			Key: getTestKey(int(end.Offset % keyCount)), Value: make([]byte, 1024),
+		})
 		frames, _ := AppendFrame(nil, end, Batch{RecordCount: 1, Records: encoded})
 		end, err = s.Write(Chunk{Start: end, Frames: frames})
 		require.NoError(b, err)

@@ -14,7 +14,8 @@ func (s *Store) PlanTrim(firstOffset uint64) Position {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	active := s.getActive()
-	isWorthwhile := active.end.Byte-active.start.Byte >= s.directory.options.BlockBytes || firstOffset >= active.end.Offset
+	isWorthwhile := active.end.Byte-active.start.Byte >= s.directory.options.BlockBytes ||
+		firstOffset >= active.end.Offset
 	if firstOffset > active.start.Offset && isWorthwhile && !s.isClosed {
 		s.beginSegment()
 	}

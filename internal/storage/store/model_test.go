@@ -52,7 +52,9 @@ func (m *model) extend(seed uint64, frameCount int) {
 				r.Key = getTestKey(random.IntN(testKeyCount))
 			}
 			batch.Records = record.Append(batch.Records, r)
-			m.records = append(m.records, record.Stored{Record: r, Offset: start.Offset + i, Timestamp: batch.Timestamp})
+			m.records = append(m.records, record.Stored{
+				Record: r, Offset: start.Offset + i, Timestamp: batch.Timestamp,
+			})
 		}
 		if random.IntN(2) == 0 {
 			batch.Annotation = binary.LittleEndian.AppendUint64(nil, start.Offset)
@@ -94,7 +96,8 @@ func (m *model) findKey(key []byte, from, until uint64) (matches []record.Stored
 // compares only the results of calls that succeed.
 func (m *model) checkReads(t testing.TB, s *Store, extent Extent, onError func(error)) {
 	t.Helper()
-	first, limit := extent.Start.Offset, extent.End
+	first := extent.Start.Offset
+	limit := extent.End
 	check := func(expected, actual any, err error) {
 		t.Helper()
 		if err != nil {
@@ -121,7 +124,9 @@ func (m *model) checkReads(t testing.TB, s *Store, extent Extent, onError func(e
 	}
 	for number := range testKeyCount + 1 {
 		until := limit.Offset - (limit.Offset-first)*uint64(number%3)/3
-		records, err := s.LookupKey(getTestKey(number), Query{From: first, Until: until, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}, limit)
+		records, err := s.LookupKey(getTestKey(number), Query{
+			From: first, Until: until, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt,
+		}, limit)
 		check(m.findKey(getTestKey(number), first, until), records, err)
 	}
 
@@ -142,7 +147,8 @@ func (m *model) checkReads(t testing.TB, s *Store, extent Extent, onError func(e
 		if err == nil && chunk.Start != from {
 			err = ErrTrimmed
 		}
-		if check(m.stream[from.Byte:from.Byte+uint64(len(chunk.Frames))], chunk.Frames, err); err != nil {
+		check(m.stream[from.Byte:from.Byte+uint64(len(chunk.Frames))], chunk.Frames, err)
+		if err != nil {
 			break
 		}
 		from, err = chunk.Verify()
@@ -158,7 +164,9 @@ func (m *model) requireReads(t testing.TB, s *Store, extent Extent) {
 // openStore uses tiny segments and blocks, and so few handles that they are evicted all the time.
 func openStore(t testing.TB, fs vfs.FS, extent Extent) (*Directory, *Store) {
 	t.Helper()
-	directory, err := OpenDirectory(Options{FS: fs, Path: testPath, SegmentBytes: 4096, BlockBytes: 100, MaxOpenFiles: 2, BufferBytes: 1 << 20})
+	directory, err := OpenDirectory(Options{
+		FS: fs, Path: testPath, SegmentBytes: 4096, BlockBytes: 100, MaxOpenFiles: 2, BufferBytes: 1 << 20,
+	})
 	require.NoError(t, err)
 	t.Cleanup(directory.Close)
 	s, err := directory.Open(testName, extent)

@@ -52,17 +52,22 @@ func (c *collector) add(r record.Stored) {
 
 // addFrame adds the records of f that are selected and fit. Only those that have key are selected, unless it is nil.
 func (c *collector) addFrame(f frame, key []byte) error {
-	records, offset, timestamp := record.NewIterator(f.records()), f.offset(), f.timestamp()
+	records := record.NewIterator(f.records())
+	offset := f.offset()
+	timestamp := f.timestamp()
 	for remainingBytes := records.RemainingBytes(); records.Next(); offset, remainingBytes = offset+1, records.RemainingBytes() {
-		if (key == nil || bytes.Equal(records.Key(), key)) && c.admitRecord(offset, remainingBytes-records.RemainingBytes()) {
+		if (key == nil || bytes.Equal(records.Key(), key)) &&
+			c.admitRecord(offset, remainingBytes-records.RemainingBytes()) {
 			c.records = append(c.records, record.Stored{})
 			added := &c.records[len(c.records)-1]
-			added.Offset, added.Timestamp = offset, timestamp
+			added.Offset = offset
+			added.Timestamp = timestamp
 			records.LoadRecord(&added.Record)
 		}
 	}
 	if count := offset - f.offset(); records.Err() != nil || count != uint64(f.recordCount()) {
-		return fmt.Errorf("%w: frame at offset %d has %d valid records, expected %d", ErrCorrupt, f.offset(), count, f.recordCount())
+		return fmt.Errorf("%w: frame at offset %d has %d valid records, expected %d",
+			ErrCorrupt, f.offset(), count, f.recordCount())
 	}
 	return nil
 }
@@ -98,9 +103,11 @@ func (s *Store) collectRecords(result *collector, from, limit Position) (Positio
 	size = min(size, v.limit-from.Byte)
 	result.records = slices.Grow(result.records, int(min(2*size/meanBytes+1, recordCount)))
 	readFrames := v.readFrames
-	if result.isBulk = result.isBulk || size >= bulkReadBytes; result.isBulk {
+	result.isBulk = result.isBulk || size >= bulkReadBytes
+	if result.isBulk {
 		// The eighth covers the frame headers of all but small records, and so saves a second read.
-		readFrames, size = v.queryFramesInBulk, size+size/8+alignmentBytes
+		readFrames = v.queryFramesInBulk
+		size = size + size/8 + alignmentBytes
 	}
 	var recordErr error
 	last := from
@@ -108,7 +115,8 @@ func (s *Store) collectRecords(result *collector, from, limit Position) (Positio
 		if result.isFull || start.Offset >= result.Until {
 			return false
 		}
-		last, recordErr = start, result.addFrame(f, nil)
+		last = start
+		recordErr = result.addFrame(f, nil)
 		return recordErr == nil
 	})
 	if result.isBulk && result.isFull {
@@ -135,7 +143,9 @@ func (s *Store) Export(from, limit Position, buffer []byte) (Chunk, error) {
 		return Chunk{}, err
 	}
 	if from.Byte < v.start.Byte {
-		if chunk.Start, chunk.End = v.start, v.start; v.start.Byte == v.limit {
+		chunk.Start = v.start
+		chunk.End = v.start
+		if v.start.Byte == v.limit {
 			return chunk, nil
 		}
 	}
@@ -143,7 +153,8 @@ func (s *Store) Export(from, limit Position, buffer []byte) (Chunk, error) {
 	if len(chunk.Frames) > 0 {
 		return chunk, nil
 	}
-	if err = s.explainError(err, v); errors.Is(err, ErrTrimmed) {
+	err = s.explainError(err, v)
+	if errors.Is(err, ErrTrimmed) {
 		return s.Export(from, limit, buffer)
 	}
 	// The failure is either damage here or a position of another history.

@@ -62,7 +62,8 @@ func (s *Store) recoverActive(durable Position, limit uint64, lastBlock []byte) 
 	if err != nil {
 		return err
 	}
-	s.indexer, s.marks = indexer{}, nil
+	s.indexer = indexer{}
+	s.marks = nil
 	fileEnd := active.start.Byte + fileSize
 	// While the buffer is empty and at the end of the file, all reads go to the file.
 	active.buffer = writeBuffer{start: fileSize, end: fileSize}
@@ -84,7 +85,8 @@ func (s *Store) recoverActive(durable Position, limit uint64, lastBlock []byte) 
 		if err := active.checkHistory(durable, fileEnd); err != nil {
 			return err
 		}
-		active.end, active.recentStart = durable, durable
+		active.end = durable
+		active.recentStart = durable
 	}
 	if hasMark && marked.Byte > active.end.Byte {
 		active.end = marked
@@ -107,7 +109,8 @@ func (s *Store) recoverActive(durable Position, limit uint64, lastBlock []byte) 
 
 // checkHistory returns ErrDiverged if the file has valid frames that pass durable without containing it.
 func (s *segment) checkHistory(durable Position, fileEnd uint64) error {
-	buffer, sizeBytes := acquireScratchBuffer(), min(durable.Byte-s.start.Byte, hashSearchBytes)
+	buffer := acquireScratchBuffer()
+	sizeBytes := min(durable.Byte-s.start.Byte, hashSearchBytes)
 	defer buffer.release()
 	data, err := s.data.readAt(buffer.resize(sizeBytes), durable.Byte-s.start.Byte-sizeBytes)
 	if err != nil || bytes.Contains(data, binary.LittleEndian.AppendUint64(nil, durable.Hash)) {

@@ -63,7 +63,8 @@ func (s *segment) readSectionBody(end Position, section int, buffer *scratchBuff
 		s.sectionTable.Store(table)
 	}
 	bounds := table[4*section:]
-	low, high := uint64(binary.LittleEndian.Uint32(bounds)), uint64(binary.LittleEndian.Uint32(bounds[4:]))
+	low := uint64(binary.LittleEndian.Uint32(bounds))
+	high := uint64(binary.LittleEndian.Uint32(bounds[4:]))
 	// No section exceeds eight bytes per stream byte, which bounds the allocation if the table is damaged.
 	if high < low+checksumSize || high-low > 8*(end.Byte-s.start.Byte)+sectionTableSize {
 		return nil, invalid()

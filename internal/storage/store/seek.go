@@ -57,7 +57,8 @@ func (s *Store) createView(current *segment, limit Position) view {
 		readHints: s.readHints, truncationCount: s.truncationCount,
 	}
 	if v.isActive {
-		v.marks, v.flushedEnd = s.marks, s.flushedEnd
+		v.marks = s.marks
+		v.flushedEnd = s.flushedEnd
 	}
 	return v
 }
@@ -155,7 +156,9 @@ func (s *Store) SeekOffset(offset uint64, limit Position) (Position, error) {
 }
 
 // SeekOffsetInClass is SeekOffset, but waits for the disk scheduler unless the frames are in memory.
-func (s *Store) SeekOffsetInClass(ctx context.Context, class iosched.Class, offset uint64, limit Position) (Position, error) {
+func (s *Store) SeekOffsetInClass(
+	ctx context.Context, class iosched.Class, offset uint64, limit Position,
+) (Position, error) {
 	if offset >= limit.Offset || s.isBuffered(offset) {
 		return s.SeekOffset(offset, limit)
 	}

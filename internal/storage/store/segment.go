@@ -47,7 +47,8 @@ type segment struct {
 	blocks, sealed *file
 
 	buffer writeBuffer
-	// lastBlock is empty, or a copy of the frames' bytes in the file's last, incomplete block. Store.flushMutex guards it.
+	// lastBlock is empty, or a copy of the frames' bytes in the file's last, incomplete block. Store.flushMutex guards
+	// it.
 	lastBlock []byte
 	// expectedBytes selects a spare file. It is zero for a segment that must not get one. Store.flushMutex guards it.
 	expectedBytes uint64
@@ -85,7 +86,9 @@ func (s *Store) newSegment(start Position) *segment {
 
 // setEnd declares that the file holds the frames up to end, and that none is buffered or indexed in memory.
 func (s *segment) setEnd(end Position) {
-	s.end, s.recent, s.recentStart = end, index{}, end
+	s.end = end
+	s.recent = index{}
+	s.recentStart = end
 	s.buffer = writeBuffer{start: end.Byte - s.start.Byte, end: end.Byte - s.start.Byte}
 }
 
@@ -119,7 +122,9 @@ func (s *segment) close() {
 // readFrames reads once from position from into buffer, or into a larger one if the first frame needs
 // it, and visits the frames that end at or before stream byte limit. It returns the accepted frames and
 // their end. Unless it is stopped, it accepts at least one frame or returns an error.
-func (s *segment) readFrames(from Position, limit uint64, buffer []byte, visit frameVisitor) (frames []byte, end Position, stopped bool, err error) {
+func (s *segment) readFrames(
+	from Position, limit uint64, buffer []byte, visit frameVisitor,
+) (frames []byte, end Position, stopped bool, err error) {
 	available := limit - from.Byte
 	for buffer = buffer[:min(uint64(len(buffer)), available)]; ; {
 		data, err := s.readAt(buffer, from.Byte-s.start.Byte)
@@ -128,14 +133,17 @@ func (s *segment) readFrames(from Position, limit uint64, buffer []byte, visit f
 		}
 		size := getFrameSize(data)
 		if size <= uint64(len(data)) {
-			if end, stopped, err = visitFrames(data, from, visit); err != nil {
+			end, stopped, err = visitFrames(data, from, visit)
+			if err != nil {
 				err = fmt.Errorf("%s: %w", s.data.path, err)
 			}
 			return data[:end.Byte-from.Byte], end, stopped, err
 		}
 		// The last condition avoids a large read for the size field of garbage.
-		if size > available || len(data) < len(buffer) || (len(data) >= frameHeaderSize && frame(data).previousHash() != from.Hash) {
-			return nil, from, false, fmt.Errorf("%s: %w: incomplete frame at stream byte %d", s.data.path, ErrCorrupt, from.Byte)
+		if size > available || len(data) < len(buffer) ||
+			(len(data) >= frameHeaderSize && frame(data).previousHash() != from.Hash) {
+			return nil, from, false, fmt.Errorf("%s: %w: incomplete frame at stream byte %d",
+				s.data.path, ErrCorrupt, from.Byte)
 		}
 		buffer = make([]byte, size)
 	}

@@ -76,7 +76,8 @@ func (p *recycledFilePool) adopt(fileName string) {
 func (p *recycledFilePool) insert(path string, sizeBytes uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.files = append(p.files, spareFile{path, sizeBytes, time.Now()}); p.timer == nil && !p.isClosed {
+	p.files = append(p.files, spareFile{path, sizeBytes, time.Now()})
+	if p.timer == nil && !p.isClosed {
 		p.timer = time.AfterFunc(spareLifetime, p.removeExpired)
 	}
 }
@@ -85,10 +86,12 @@ func (p *recycledFilePool) insert(path string, sizeBytes uint64) {
 // bounds the space that a segment wastes.
 func (p *recycledFilePool) reuse(path string, expectedBytes uint64) {
 	p.mutex.Lock()
-	bestIndex, bestRatio := -1, 2.0
+	bestIndex := -1
+	bestRatio := 2.0
 	for i, spare := range p.files {
 		if ratio := float64(max(spare.sizeBytes, expectedBytes)) / float64(min(spare.sizeBytes, expectedBytes)); ratio <= bestRatio {
-			bestIndex, bestRatio = i, ratio
+			bestIndex = i
+			bestRatio = ratio
 		}
 	}
 	var best spareFile
@@ -118,7 +121,8 @@ func (p *recycledFilePool) takeExpired() (path string) {
 	} else if remaining := spareLifetime - time.Since(p.files[0].addTime); remaining > 0 {
 		p.timer.Reset(remaining)
 	} else {
-		path, p.files = p.files[0].path, p.files[1:]
+		path = p.files[0].path
+		p.files = p.files[1:]
 	}
 	return path
 }

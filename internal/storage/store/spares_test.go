@@ -72,7 +72,9 @@ func TestLookupNeverReturnsFrameOfReusedFile(t *testing.T) {
 	_, stores := openStores(t, Options{FS: fs, BufferBytes: 1 << 20}, 2)
 	write := func(s *Store, value string) {
 		start := s.Extent().End
-		encoded := record.Append(nil, record.Record{Key: []byte("key"), Value: append([]byte(value), make([]byte, 3000)...)})
+		encoded := record.Append(nil, record.Record{
+			Key: []byte("key"), Value: append([]byte(value), make([]byte, 3000)...),
+		})
 		frames, _ := AppendFrame(nil, start, Batch{RecordCount: 1, Records: encoded})
 		_, err := s.Write(Chunk{Start: start, Frames: frames})
 		require.NoError(t, err)
@@ -95,12 +97,15 @@ func TestLookupNeverReturnsFrameOfReusedFile(t *testing.T) {
 		}
 		return nil
 	})
-	_, err := stores[0].LookupKey([]byte("key"), Query{From: 1, Until: math.MaxUint64, MaxRecords: 1, MaxBytes: 1 << 20}, limit)
+	_, err := stores[0].LookupKey([]byte("key"), Query{
+		From: 1, Until: math.MaxUint64, MaxRecords: 1, MaxBytes: 1 << 20,
+	}, limit)
 	require.ErrorIs(t, err, ErrTrimmed)
 }
 
 func TestRepeatedFirstWriteKeepsItsFile(t *testing.T) {
-	fs, m := vfs.NewMemFS(), newModel(1, 40)
+	fs := vfs.NewMemFS()
+	m := newModel(1, 40)
 	_, stores := openStores(t, Options{FS: fs, BufferBytes: 1 << 20}, 2)
 	for _, s := range stores {
 		m.writeFrames(t, s, 0, 20)
@@ -152,7 +157,9 @@ func TestLookupDetectsLostWriteToReusedFile(t *testing.T) {
 			writeSecondSegment(stores[1], "key", "own log", ownTimestamp)
 			require.NoError(t, stores[1].getActive().data.writeAt(staleData, 0))
 
-			records, err := stores[1].LookupKey([]byte("key"), Query{From: 1, Until: math.MaxUint64, MaxRecords: 1, MaxBytes: 1 << 20}, stores[1].Extent().End)
+			records, err := stores[1].LookupKey([]byte("key"), Query{
+				From: 1, Until: math.MaxUint64, MaxRecords: 1, MaxBytes: 1 << 20,
+			}, stores[1].Extent().End)
 			require.ErrorIs(t, err, ErrCorrupt, "records=%v", records)
 		})
 	}

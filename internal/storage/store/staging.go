@@ -24,7 +24,8 @@ type stagingPool struct {
 }
 
 func newStagingPool(bufferBytes int64) stagingPool {
-	stagingBytes := int(min(max(bufferBytes/stagingDivisor/maxFlushers&^(vfs.BlockBytes-1), 2*vfs.BlockBytes), maxStagingBytes))
+	stagingBytes := int(min(max(bufferBytes/stagingDivisor/maxFlushers&^(vfs.BlockBytes-1), 2*vfs.BlockBytes),
+		maxStagingBytes))
 	free := make(chan []byte, maxFlushers)
 	return stagingPool{free: free, allocate: sync.OnceFunc(func() {
 		for buffer := range slices.Chunk(vfs.NewAlignedBuffer(maxFlushers*stagingBytes), stagingBytes) {
@@ -38,7 +39,8 @@ func (p stagingPool) acquire(sizeBytes uint64) (buffers [][]byte) {
 	p.allocate()
 	for buffer := <-p.free; ; {
 		buffer = buffer[:min(uint64(len(buffer)), sizeBytes)]
-		buffers, sizeBytes = append(buffers, buffer), sizeBytes-uint64(len(buffer))
+		buffers = append(buffers, buffer)
+		sizeBytes = sizeBytes - uint64(len(buffer))
 		if sizeBytes == 0 || len(buffers) == maxRequestBuffers {
 			return buffers
 		}

@@ -18,14 +18,16 @@ import (
 
 func TestReadsMatchModel(t *testing.T) {
 	for seed := range uint64(10) {
-		fs, m := vfs.NewMemFS(), newModel(seed, 150)
+		fs := vfs.NewMemFS()
+		m := newModel(seed, 150)
 		_, s := openStore(t, fs, Extent{})
 		m.writeFrames(t, s, 0, 150)
 		// Before sealing, after it, and after reopening; up to the end and up to an earlier limit.
 		for step := range 3 {
 			m.requireReads(t, s, Extent{End: m.getEnd()})
 			m.requireReads(t, s, Extent{End: m.positions[77]})
-			if syncStore(t, s); step == 1 {
+			syncStore(t, s)
+			if step == 1 {
 				s.Close()
 				_, s = openStore(t, fs, Extent{End: m.getEnd()})
 			}
@@ -44,7 +46,9 @@ func TestEmptyLogHasNoFiles(t *testing.T) {
 func TestReadLimitsAndLargeFrame(t *testing.T) {
 	_, s := openStore(t, vfs.NewMemFS(), Extent{})
 	large := record.Record{Key: []byte("k"), Value: bytes.Repeat([]byte{7}, 3*scanBufferSize)}
-	frames, end := AppendFrame(nil, Position{}, Batch{RecordCount: 3, Records: record.AppendBatch(nil, []record.Record{large, large, large})})
+	frames, end := AppendFrame(nil, Position{}, Batch{
+		RecordCount: 3, Records: record.AppendBatch(nil, []record.Record{large, large, large}),
+	})
 	_, err := s.Write(Chunk{Frames: frames})
 	require.NoError(t, err)
 
@@ -92,7 +96,9 @@ func TestWriteRefusesInvalidChunks(t *testing.T) {
 
 func TestTruncateReplacesDivergedHistory(t *testing.T) {
 	for _, commonCount := range []int{0, 5, 21, 24, 50} {
-		fs, old, current := vfs.NewMemFS(), newModel(1, commonCount), newModel(1, commonCount)
+		fs := vfs.NewMemFS()
+		old := newModel(1, commonCount)
+		current := newModel(1, commonCount)
 		old.extend(2, 80)
 		current.extend(3, 80)
 		_, s := openStore(t, fs, Extent{})
@@ -114,7 +120,8 @@ func TestTruncateReplacesDivergedHistory(t *testing.T) {
 }
 
 func TestTrimRemovesFiles(t *testing.T) {
-	fs, m := vfs.NewMemFS(), newModel(1, 120)
+	fs := vfs.NewMemFS()
+	m := newModel(1, 120)
 	_, s := openStore(t, fs, Extent{})
 	m.writeFrames(t, s, 0, 100)
 	syncStore(t, s)
@@ -143,12 +150,14 @@ func TestTrimRemovesFiles(t *testing.T) {
 }
 
 func TestFailedFlushCanBeRepeated(t *testing.T) {
-	fs, m := vfs.NewMemFS(), newModel(1, 100)
+	fs := vfs.NewMemFS()
+	m := newModel(1, 100)
 	_, s := openStore(t, fs, Extent{})
 	var operationCount int
 	fs.SetHook(func(operation vfs.Operation, _ string) error {
 		if operation == vfs.OpWrite || operation == vfs.OpCreate {
-			if operationCount++; operationCount%5 == 0 {
+			operationCount++
+			if operationCount%5 == 0 {
 				return vfs.ErrNoSpace
 			}
 		}
@@ -169,7 +178,8 @@ func TestFailedFlushCanBeRepeated(t *testing.T) {
 }
 
 func TestOpenDoesNotReadHistory(t *testing.T) {
-	fs, m := vfs.NewMemFS(), newModel(1, 600)
+	fs := vfs.NewMemFS()
+	m := newModel(1, 600)
 	_, s := openStore(t, fs, Extent{})
 	m.writeFrames(t, s, 0, 600)
 	syncStore(t, s)
@@ -185,10 +195,12 @@ func TestOpenDoesNotReadHistory(t *testing.T) {
 }
 
 func TestHungSyncBlocksNeitherWritesNorReads(t *testing.T) {
-	fs, m := vfs.NewMemFS(), newModel(1, 100)
+	fs := vfs.NewMemFS()
+	m := newModel(1, 100)
 	_, s := openStore(t, fs, Extent{})
 	m.writeFrames(t, s, 0, 10)
-	entered, released := make(chan struct{}), make(chan struct{})
+	entered := make(chan struct{})
+	released := make(chan struct{})
 	block := sync.OnceFunc(func() {
 		close(entered)
 		<-released
@@ -211,7 +223,9 @@ func TestHungSyncBlocksNeitherWritesNorReads(t *testing.T) {
 
 func TestConcurrentWriteSyncTrimAndRead(t *testing.T) {
 	m := newModel(1, 600)
-	directory, err := OpenDirectory(Options{FS: vfs.OS, Path: t.TempDir(), SegmentBytes: 4096, BlockBytes: 400, MaxOpenFiles: 3})
+	directory, err := OpenDirectory(Options{
+		FS: vfs.OS, Path: t.TempDir(), SegmentBytes: 4096, BlockBytes: 400, MaxOpenFiles: 3,
+	})
 	require.NoError(t, err)
 	s, err := directory.Open(testName, Extent{})
 	require.NoError(t, err)

@@ -15,7 +15,8 @@ func (s *Store) beginSegment() {
 	s.indexer = indexer{}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.segments, s.marks = append(s.segments, next), nil
+	s.segments = append(s.segments, next)
+	s.marks = nil
 }
 
 // Write adds the frames of chunk that the store lacks, and returns the chunk's end. It returns ErrCorrupt
@@ -41,16 +42,20 @@ func (s *Store) WriteVerified(chunk Chunk, end Position) error {
 	if s.isClosed {
 		return ErrClosed
 	}
-	start, frames, storeEnd := chunk.Start, chunk.Frames, s.getActive().end
+	start := chunk.Start
+	frames := chunk.Frames
+	storeEnd := s.getActive().end
 	if end.Byte < storeEnd.Byte {
 		return s.CheckPosition(end)
 	}
 	for start.Byte < storeEnd.Byte {
 		size := getFrameSize(frames)
-		start, frames = frame(frames[:size]).end(start), frames[size:]
+		start = frame(frames[:size]).end(start)
+		frames = frames[size:]
 	}
 	if start != storeEnd {
-		return fmt.Errorf("%w: log=%d chunk reaches position %+v, store ends at %+v", ErrDiverged, s.name.Log, start, storeEnd)
+		return fmt.Errorf("%w: log=%d chunk reaches position %+v, store ends at %+v",
+			ErrDiverged, s.name.Log, start, storeEnd)
 	}
 	if len(frames) > 0 {
 		s.appendFrames(frames)
@@ -93,13 +98,22 @@ func (s *Store) Truncate(end Position) error {
 	count := s.findSegment(func(p Position) bool { return p.Byte > end.Byte }) + 1
 	dropped := s.segments[count:]
 	s.segments = slices.Clip(s.segments[:count])
-	s.indexer, s.marks, s.flushedEnd = indexer{}, nil, Position{}
-	active, sizeBytes := s.getActive(), end.Byte-s.getActive().start.Byte
-	active.end, active.recent, active.recentStart = end, index{}, end
-	active.isSealed, active.isDamaged, active.lastBlock, active.expectedBytes = false, false, nil, 0
+	s.indexer = indexer{}
+	s.marks = nil
+	s.flushedEnd = Position{}
+	active := s.getActive()
+	sizeBytes := end.Byte - s.getActive().start.Byte
+	active.end = end
+	active.recent = index{}
+	active.recentStart = end
+	active.isSealed = false
+	active.isDamaged = false
+	active.lastBlock = nil
+	active.expectedBytes = 0
 	active.earlierStarts.Store(nil)
 	active.writeCount++
-	s.readHints, s.truncationCount = nil, s.truncationCount+1
+	s.readHints = nil
+	s.truncationCount++
 	s.directory.writeback.addPages(s, -active.buffer.truncate(sizeBytes))
 	writtenBytes := active.buffer.start
 	s.mutex.Unlock()

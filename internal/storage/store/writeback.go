@@ -95,12 +95,14 @@ func (w *writeback) addPages(s *Store, pageCount int) {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	state, deltaBytes := &s.writebackState, int64(pageCount)*pageBytes
+	state := &s.writebackState
+	deltaBytes := int64(pageCount) * pageBytes
 	w.usedBytes.Add(deltaBytes)
 	w.reportBacklog()
 	switch sizeBytes := state.sizeBytes.Add(deltaBytes); {
 	case sizeBytes == deltaBytes:
-		state.bufferedIndex, state.flushTime = len(w.buffered), time.Now()
+		state.bufferedIndex = len(w.buffered)
+		state.flushTime = time.Now()
 		w.buffered = append(w.buffered, s)
 	case sizeBytes == 0:
 		lastIndex := len(w.buffered) - 1
@@ -120,7 +122,8 @@ func (w *writeback) addPages(s *Store, pageCount int) {
 // schedule requests a flush of s if it has flushBytes, and starts a flusher if there is work. It requires mutex.
 func (w *writeback) schedule(s *Store) {
 	if state := &s.writebackState; state.sizeBytes.Load() >= flushBytes && !state.isRequested {
-		state.isRequested, w.requested = true, append(w.requested, s)
+		state.isRequested = true
+		w.requested = append(w.requested, s)
 	}
 	w.startFlushers()
 }
@@ -145,7 +148,8 @@ func (w *writeback) takeStore() (next *Store) {
 	for hasRanked := false; next == nil && w.usedBytes.Load()-w.flushingBytes > w.getLowWatermark(); {
 		if lastIndex := len(w.victims) - 1; lastIndex >= 0 {
 			// A checkpoint may have flushed the store since it was ranked.
-			if victim := w.victims[lastIndex]; victim.canFlush() && victim.writebackState.sizeBytes.Load() > 0 && (hasRanked || victim.writebackState.flushTime.Before(w.rankTime)) {
+			if victim := w.victims[lastIndex]; victim.canFlush() && victim.writebackState.sizeBytes.Load() > 0 &&
+				(hasRanked || victim.writebackState.flushTime.Before(w.rankTime)) {
 				next = victim
 			}
 			w.victims = slices.Delete(w.victims, lastIndex, lastIndex+1)
@@ -177,7 +181,9 @@ func (w *writeback) rankVictims() {
 	candidates := make([]candidate, 0, len(w.buffered))
 	for _, s := range w.buffered {
 		if state := &s.writebackState; s.canFlush() {
-			candidates = append(candidates, candidate{s, float64(state.sizeBytes.Load()) * float64(w.rankTime.Sub(state.flushTime)+1)})
+			candidates = append(candidates, candidate{
+				s, float64(state.sizeBytes.Load()) * float64(w.rankTime.Sub(state.flushTime)+1),
+			})
 		}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
@@ -192,7 +198,8 @@ func (w *writeback) runFlusher(s *Store) {
 		if errors.Is(err, ErrClosed) {
 			err = nil
 		}
-		if w.setResult(s, err); err != nil {
+		w.setResult(s, err)
+		if err != nil {
 			time.Sleep(flushRetryInterval)
 			continue
 		}
@@ -205,7 +212,8 @@ func (w *writeback) setResult(s *Store, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if err != nil || w.failed == s {
-		w.err, w.failed = err, s
+		w.err = err
+		w.failed = s
 		w.hasError.Store(err != nil)
 		w.changed.Broadcast()
 	}

@@ -58,7 +58,8 @@ func countOperations(fs *vfs.MemFS, counted vfs.Operation, delay time.Duration) 
 func TestBuffersStayWithinTheirLimitOnSlowDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limitBytes, storeCount, frameCount = 512 << 10, 8, 3000
-		fs, m := vfs.NewMemFS(), newModel(1, frameCount)
+		fs := vfs.NewMemFS()
+		m := newModel(1, frameCount)
 		directory, stores := openStores(t, Options{FS: fs, BufferBytes: limitBytes}, storeCount)
 		writeCount := countOperations(fs, vfs.OpWrite, 100*time.Millisecond)
 		var group sync.WaitGroup
@@ -98,12 +99,14 @@ func TestCloseAndTruncateFreeBuffers(t *testing.T) {
 }
 
 func TestTailReadsAndWritesDoNotReadTheDisk(t *testing.T) {
-	fs, m := vfs.NewMemFS(), newModel(1, 300)
+	fs := vfs.NewMemFS()
+	m := newModel(1, 300)
 	_, stores := openStores(t, Options{FS: fs, BufferBytes: 1 << 20}, 1)
 	readCount := countOperations(fs, vfs.OpRead, 0)
 	for i := range 300 {
 		m.writeFrames(t, stores[0], i, i+1)
-		from, end := m.positions[i].Offset, m.positions[i+1]
+		from := m.positions[i].Offset
+		end := m.positions[i+1]
 		records, err := stores[0].Read(Query{From: from, Until: end.Offset, MaxRecords: 10, MaxBytes: 1 << 20}, end)
 		require.NoError(t, err)
 		require.Equal(t, m.records[from:end.Offset], records)
@@ -121,7 +124,8 @@ func TestSharedSyncSurvivesCrashAtEveryOperation(t *testing.T) {
 		fs          *vfs.MemFS
 		checkpoints [storeCount]Extent
 	}
-	fs, random := vfs.NewMemFS(), rand.New(rand.NewPCG(1, 1))
+	fs := vfs.NewMemFS()
+	random := rand.New(rand.NewPCG(1, 1))
 	options := Options{FS: fs, SegmentBytes: 4096, BlockBytes: 100, BufferBytes: 1 << 20}
 	_, stores := openStores(t, options, storeCount)
 	var models [storeCount]*model
@@ -146,7 +150,9 @@ func TestSharedSyncSurvivesCrashAtEveryOperation(t *testing.T) {
 		next := checkpoints
 		for i, s := range stores {
 			models[i].writeFrames(t, s, low, low+step)
-			next[i] = Extent{Start: s.PlanTrim(models[i].positions[max(low-step, 0)].Offset), End: models[i].positions[low+step]}
+			next[i] = Extent{
+				Start: s.PlanTrim(models[i].positions[max(low-step, 0)].Offset), End: models[i].positions[low+step],
+			}
 		}
 		syncStores(t, stores...)
 		checkpoints = next
@@ -175,7 +181,8 @@ func TestSharedSyncSurvivesCrashAtEveryOperation(t *testing.T) {
 func TestUnsupportedOrSlowSyncfsIsAvoided(t *testing.T) {
 	for _, syncfsErr := range []error{errors.ErrUnsupported, nil} {
 		synctest.Test(t, func(t *testing.T) {
-			fs, m := vfs.NewMemFS(), newModel(1, 10)
+			fs := vfs.NewMemFS()
+			m := newModel(1, 10)
 			options := Options{FS: fs, BufferBytes: 1 << 20}
 			directory, stores := openStores(t, options, 3)
 			for _, s := range stores {
@@ -220,7 +227,8 @@ func TestLowerLimitFlushesIdleBuffers(t *testing.T) {
 
 // TestBulkReadsCrossFileAndBuffer reads sequentially, so that each read starts from the hint of the previous one.
 func TestBulkReadsCrossFileAndBuffer(t *testing.T) {
-	fs, m := vfs.NewMemFS(), newModel(1, 20_000)
+	fs := vfs.NewMemFS()
+	m := newModel(1, 20_000)
 	_, stores := openStores(t, Options{FS: fs, SegmentBytes: 1 << 20, BufferBytes: 64 << 20}, 1)
 	s := stores[0]
 	m.writeFrames(t, s, 0, 19_000)

@@ -24,7 +24,8 @@ func ReadAroundDamage(file File, buffer []byte, offset int64, onUnreadable func(
 	} else if !IsUnreadable(err) {
 		return count, err
 	}
-	start, end := AlignDown(offset), AlignUp(offset+int64(len(buffer)))
+	start := AlignDown(offset)
+	end := AlignUp(offset + int64(len(buffer)))
 	if end-start <= BlockBytes {
 		onUnreadable(start)
 		clear(buffer)

@@ -182,7 +182,8 @@ func (f *FaultFS) Open(path string, flags Flags) (File, error) {
 	file := &faultFile{fileSystem: f, path: filepath.Clean(path), flags: flags}
 	err := f.runPowered(func() (err error) {
 		info, statErr := f.inner.Stat(path)
-		if file.File, err = f.inner.Open(path, flags&^Truncate|writeFlag(flags)); err != nil {
+		file.File, err = f.inner.Open(path, flags&^Truncate|writeFlag(flags))
+		if err != nil {
 			return err
 		}
 		if statErr != nil {

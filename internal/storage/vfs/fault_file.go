@@ -92,7 +92,9 @@ func (f *faultFile) AppendBlocks(buffers [][]byte, offset int64) error {
 	f.fileSystem.waitForRate(int(end - offset))
 	return f.runChange(func(currentBytes int64) int64 { return max(currentBytes, end) }, func() error {
 		if offset < f.state.sizeBytes {
-			f.state.overwrites = append(f.state.overwrites, overwrite{offset: offset, sizeBytes: int(min(end, f.state.sizeBytes) - offset)})
+			f.state.overwrites = append(f.state.overwrites, overwrite{
+				offset: offset, sizeBytes: int(min(end, f.state.sizeBytes) - offset),
+			})
 		}
 		return f.File.AppendBlocks(buffers, offset)
 	})

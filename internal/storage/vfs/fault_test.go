@@ -51,7 +51,9 @@ func TestPowerLossUndoesOnlyUnsyncedChanges(t *testing.T) {
 
 func TestPowerLossKeepsTheSyncedPartOfAnAppendedBlock(t *testing.T) {
 	directory := t.TempDir()
-	fileSystem, path, blocks := NewFaultFS(OS), filepath.Join(directory, "file"), NewAlignedBuffer(2*BlockBytes)
+	fileSystem := NewFaultFS(OS)
+	path := filepath.Join(directory, "file")
+	blocks := NewAlignedBuffer(2 * BlockBytes)
 	file := openFile(t, fileSystem, path, Create|Direct)
 	copy(blocks, "synced")
 	require.NoError(t, file.AppendBlocks([][]byte{blocks[:BlockBytes]}, 0))
@@ -72,7 +74,8 @@ func TestSyncCoversOnlyEarlierWrites(t *testing.T) {
 		file := openFile(t, fileSystem, "/directory/file", Create)
 		writeString(t, file, 0, "before")
 		fileSystem.SetFaults(Faults{FsyncDelay: time.Second})
-		start, result := time.Now(), make(chan error)
+		start := time.Now()
+		result := make(chan error)
 		go func() { result <- fileSystem.SyncAll("/") }()
 		synctest.Wait()
 		writeString(t, file, 3, "during")
@@ -90,7 +93,8 @@ func TestSyncCoversOnlyEarlierWrites(t *testing.T) {
 func TestDiskRateLimitsReadsAndWritesUntilCleared(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem := NewFaultFS(NewMemFS())
-		file, data := openFile(t, fileSystem, "file", Create), string(make([]byte, 4<<20))
+		file := openFile(t, fileSystem, "file", Create)
+		data := string(make([]byte, 4<<20))
 		fileSystem.SetFaults(Faults{DiskRate: 1 << 20})
 		start := time.Now()
 		writeString(t, file, 0, data)

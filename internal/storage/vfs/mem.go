@@ -122,9 +122,11 @@ func (n *memNode) cloneAfterCrash(survives func() bool, garble func(*memNode, *m
 func (n *memNode) markDirty(start, end int) {
 	n.times.recordWrite()
 	if n.dirtyStart < n.dirtyEnd {
-		start, end = min(start, n.dirtyStart), max(end, n.dirtyEnd)
+		start = min(start, n.dirtyStart)
+		end = max(end, n.dirtyEnd)
 	}
-	n.dirtyStart, n.dirtyEnd = start, end
+	n.dirtyStart = start
+	n.dirtyEnd = end
 }
 
 func (n *memNode) resize(sizeBytes int) {
@@ -139,7 +141,8 @@ func (n *memNode) sync(isRecursive bool) {
 		first := n.dirtyStart / SectorBytes
 		copy(n.durableData.sectors[first:], n.data.sectors[first:countSectors(end)])
 	}
-	n.dirtyStart, n.dirtyEnd = 0, 0
+	n.dirtyStart = 0
+	n.dirtyEnd = 0
 	n.unsyncedWrites = n.unsyncedWrites[:0]
 	n.durableChildren = maps.Clone(n.children)
 	if isRecursive {
@@ -184,7 +187,8 @@ func splitPath(path string) []string {
 func (m *MemFS) findNode(path string) *memNode {
 	node := m.root
 	for _, name := range splitPath(path) {
-		if node = node.children[name]; node == nil {
+		node = node.children[name]
+		if node == nil {
 			return nil
 		}
 	}
@@ -217,7 +221,8 @@ func (m *MemFS) Open(path string, flags Flags) (File, error) {
 	}
 	file := &memFile{fileSystem: m, path: path, flags: flags}
 	err := m.run(operation, path, func() error {
-		if file.node = m.findNode(path); file.node == nil {
+		file.node = m.findNode(path)
+		if file.node == nil {
 			siblings := m.findSiblings(path)
 			if siblings == nil || flags&Create == 0 {
 				return fs.ErrNotExist
@@ -247,7 +252,8 @@ func (m *MemFS) MkdirAll(directory string) error {
 			if node.children[name] == nil {
 				node.children[name] = m.newNode(true)
 			}
-			if node = node.children[name]; node.children == nil {
+			node = node.children[name]
+			if node.children == nil {
 				return syscall.ENOTDIR
 			}
 		}
@@ -360,7 +366,8 @@ func (m *MemFS) Lock(path string) (io.Closer, error) {
 	if file.node.isLocked {
 		return nil, fmt.Errorf("%w: path=%s", ErrLocked, path)
 	}
-	file.node.isLocked, file.holdsLock = true, true
+	file.node.isLocked = true
+	file.holdsLock = true
 	return file, nil
 }
 

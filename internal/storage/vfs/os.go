@@ -136,7 +136,8 @@ func (f osFile) AppendBlocks(buffers [][]byte, offset int64) error {
 			}
 			offset += int64(count)
 			for len(buffers) > 0 && count >= len(buffers[0]) {
-				count, buffers = count-len(buffers[0]), buffers[1:]
+				count = count - len(buffers[0])
+				buffers = buffers[1:]
 			}
 			if count > 0 {
 				buffers = append([][]byte{buffers[0][count:]}, buffers[1:]...)
@@ -168,7 +169,8 @@ func (f osFile) callSystem(name string, call func(fd int) error) error {
 			callErr = call(int(fd))
 		}
 	})
-	if err = errors.Join(err, callErr); err != nil {
+	err = errors.Join(err, callErr)
+	if err != nil {
 		return &fs.PathError{Op: name, Path: f.Name(), Err: err}
 	}
 	return nil

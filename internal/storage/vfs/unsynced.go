@@ -58,7 +58,8 @@ func (s *fileState) setSize(sizeBytes int64) {
 	if sizeBytes < s.sizeBytes {
 		s.shrinkCount++
 	}
-	s.sizeBytes, s.syncedBytes = sizeBytes, min(s.syncedBytes, sizeBytes)
+	s.sizeBytes = sizeBytes
+	s.syncedBytes = min(s.syncedBytes, sizeBytes)
 }
 
 func (s *fileState) isDirty() bool {
@@ -70,7 +71,9 @@ func (s *fileState) isDirty() bool {
 func (s *fileState) beginSync() (markSynced func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	sizeBytes, shrinkCount, overwriteCount := s.sizeBytes, s.shrinkCount, s.syncedCount+len(s.overwrites)
+	sizeBytes := s.sizeBytes
+	shrinkCount := s.shrinkCount
+	overwriteCount := s.syncedCount + len(s.overwrites)
 	return func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -171,7 +174,8 @@ func (u *unsyncedChanges) beginDirectorySync(directory string) (markSynced func(
 
 func (u *unsyncedChanges) beginFullSync() (markSynced func()) {
 	u.mutex.Lock()
-	states, directories := slices.Collect(maps.Values(u.files)), slices.Collect(maps.Keys(u.creations))
+	states := slices.Collect(maps.Values(u.files))
+	directories := slices.Collect(maps.Keys(u.creations))
 	u.mutex.Unlock()
 	states = slices.DeleteFunc(states, func(state *fileState) bool { return !state.isDirty() })
 	var marks []func()

@@ -52,7 +52,8 @@ type FileInfo struct {
 	BirthTimeNanos int64
 	// ModifyTimeNanos is the Unix time of the last write (mtime). A program can set it to any value.
 	ModifyTimeNanos int64
-	// ChangeTimeNanos is the Unix time of the last write, rename or change of attributes (ctime). No program can set it.
+	// ChangeTimeNanos is the Unix time of the last write, rename or change of attributes (ctime). No program can set
+	// it.
 	ChangeTimeNanos int64
 }
 
@@ -155,7 +156,8 @@ func WriteFileAtomic(fileSystem FS, path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if err = fileSystem.Rename(temporaryPath, path); err != nil {
+	err = fileSystem.Rename(temporaryPath, path)
+	if err != nil {
 		return err
 	}
 	return fileSystem.SyncDirectory(filepath.Dir(path))

@@ -68,7 +68,8 @@ func TestFileOperations(t *testing.T) {
 
 func TestDirectoryOperations(t *testing.T) {
 	runOnEveryFS(t, func(t *testing.T, fileSystem FS, directory string) {
-		first, second := filepath.Join(directory, "1"), filepath.Join(directory, "2")
+		first := filepath.Join(directory, "1")
+		second := filepath.Join(directory, "2")
 		require.NoError(t, WriteFileAtomic(fileSystem, second, []byte("old")))
 		require.NoError(t, WriteFileAtomic(fileSystem, first, []byte("new")))
 		names, err := fileSystem.List(directory)
@@ -108,7 +109,8 @@ func TestLockIsExclusive(t *testing.T) {
 func TestDirectIO(t *testing.T) {
 	runOnEveryFS(t, func(t *testing.T, fileSystem FS, directory string) {
 		file := openFile(t, fileSystem, filepath.Join(directory, "file"), Create|Direct)
-		expected, actual := NewAlignedBuffer(BlockBytes), NewAlignedBuffer(BlockBytes)
+		expected := NewAlignedBuffer(BlockBytes)
+		actual := NewAlignedBuffer(BlockBytes)
 		for _, data := range []string{"first", "second"} {
 			copy(expected, data)
 			_, err := file.WriteAt(expected, BlockBytes)
@@ -140,7 +142,8 @@ func TestCrashCloneTearsWritesBySector(t *testing.T) {
 	fileSystem := NewMemFS()
 	require.NoError(t, WriteFileAtomic(fileSystem, "file", []byte(strings.Repeat("o", 2*SectorBytes))))
 	writeString(t, openFile(t, fileSystem, "file", ReadWrite), 0, strings.Repeat("n", 2*SectorBytes))
-	random, outcomes := rand.New(rand.NewPCG(1, 1)), map[string]bool{}
+	random := rand.New(rand.NewPCG(1, 1))
+	outcomes := map[string]bool{}
 	for range 200 {
 		outcomes[readString(t, fileSystem.CrashClone(random), "file")] = true
 	}

@@ -61,7 +61,8 @@ func (b *Batch) AddEntries(log ids.LogID, replica ids.ReplicaID, entries []raft.
 
 // addEntryRecords splits entries into copies of template of about targetRecordBytes each.
 func (b *Batch) addEntryRecords(template record, entries []raft.Entry) {
-	start, sizeBytes := len(b.entries), 0
+	start := len(b.entries)
+	sizeBytes := 0
 	for i, entry := range entries {
 		if entry.Index != entries[0].Index+uint64(i) || entry.IsEvicted() {
 			panic(fmt.Sprintf("wal: entry is out of order or evicted: log=%d firstIndex=%d i=%d Index=%d Size=%d len(Data)=%d",
@@ -70,9 +71,11 @@ func (b *Batch) addEntryRecords(template record, entries []raft.Entry) {
 		b.entries = append(b.entries, entry)
 		sizeBytes += entryHeaderBytes + len(entry.Data)
 		if i+1 == len(entries) || sizeBytes+len(entries[i+1].Data) > targetRecordBytes {
-			template.index, template.entries = b.entries[start].Index, b.entries[start:]
+			template.index = b.entries[start].Index
+			template.entries = b.entries[start:]
 			b.addRecord(template)
-			start, sizeBytes = len(b.entries), 0
+			start = len(b.entries)
+			sizeBytes = 0
 		}
 	}
 }

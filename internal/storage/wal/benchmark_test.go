@@ -19,7 +19,8 @@ const benchmarkLogCount = 2000
 type entryGenerator struct{ count uint64 }
 
 func (g *entryGenerator) generateBatch(entryCount int) *Batch {
-	batch, entries := NewBatch(), makeEntries(1, 1, 1024)
+	batch := NewBatch()
+	entries := makeEntries(1, 1, 1024)
 	for range entryCount {
 		entries[0].Index = g.count/benchmarkLogCount + 1
 		batch.AddEntries(ids.LogID(g.count%benchmarkLogCount+1), testReplica, entries)

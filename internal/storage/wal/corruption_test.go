@@ -71,11 +71,14 @@ func TestDamageIsNeverMistakenForTornTail(t *testing.T) {
 
 func damageEveryBlock(t *testing.T, killed *vfs.MemFS, expected model) {
 	random := rand.New(rand.NewPCG(4, 4))
-	files, reportedCount := readFiles(t, killed), 0
+	files := readFiles(t, killed)
+	reportedCount := 0
 	for _, path := range slices.Sorted(maps.Keys(files)) {
 		data := files[path]
 		for block := 0; block < len(data); block += vfs.BlockBytes {
-			for _, distance := range []int{random.IntN(frameHeaderBytes), frameHeaderBytes + random.IntN(60), random.IntN(vfs.BlockBytes), 0} {
+			for _, distance := range []int{
+				random.IntN(frameHeaderBytes), frameHeaderBytes + random.IntN(60), random.IntN(vfs.BlockBytes), 0,
+			} {
 				offset := (block + distance) % len(data)
 				damage := []byte{data[offset] ^ 1<<random.IntN(8)}
 				if distance == 0 {
@@ -99,7 +102,9 @@ func TestMissingFileIsCorruption(t *testing.T) {
 		require.NoError(t, w.Write(makeEntryBatch(1, index, 1, 16_000)))
 	}
 	require.NoError(t, w.Close())
-	for _, path := range []string{w.index.segments[0].path, w.index.segments[1].path, filepath.Join(testDirectory, metadataFileName)} {
+	for _, path := range []string{
+		w.index.segments[0].path, w.index.segments[1].path, filepath.Join(testDirectory, metadataFileName),
+	} {
 		damaged := fileSystem.CrashClone(nil)
 		require.NoError(t, damaged.Remove(path))
 		_, _, err := Open(newTestOptions(damaged))
@@ -145,7 +150,8 @@ func TestTornTailIsReplacedByVoteFloor(t *testing.T) {
 
 func TestReadOfDamagedRecordIsFatal(t *testing.T) {
 	fileSystem := vfs.NewMemFS()
-	options, fatal := newTestOptions(fileSystem), make(chan error, 1)
+	options := newTestOptions(fileSystem)
+	fatal := make(chan error, 1)
 	options.OnFatal = func(err error) { fatal <- err }
 	w, _ := openWAL(t, options)
 	require.NoError(t, w.Write(makeEntryBatch(1, 1, 1, 1000)))
@@ -168,7 +174,8 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 // FuzzRecovery stores arbitrary records under valid checksums, which a fuzzer could not guess, and then
 // overwrites arbitrary bytes. Open must succeed or report corruption, and what it returns must be readable.
 func FuzzRecovery(f *testing.F) {
-	random, current := rand.New(rand.NewPCG(5, 5)), newModel()
+	random := rand.New(rand.NewPCG(5, 5))
+	current := newModel()
 	var payload []byte
 	for range 6 {
 		var batch *Batch

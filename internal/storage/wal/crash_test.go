@@ -74,7 +74,9 @@ func (c *crashTest) installHook(fileSystem *vfs.MemFS) func() *vfs.MemFS {
 		c.crashCount++
 		clone := fileSystem.CrashClone(c.random)
 		if latest == nil || c.random.IntN(4) == 0 {
-			latest, acknowledgedNumber, durablePosition = clone.CrashClone(nil), c.acknowledgedNumber, c.durablePosition
+			latest = clone.CrashClone(nil)
+			acknowledgedNumber = c.acknowledgedNumber
+			durablePosition = c.durablePosition
 		}
 		w, _, err := c.openAndCompare(clone)
 		if err == nil {
@@ -88,7 +90,9 @@ func (c *crashTest) installHook(fileSystem *vfs.MemFS) func() *vfs.MemFS {
 	return func() *vfs.MemFS {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		isActive, c.acknowledgedNumber, c.durablePosition = false, acknowledgedNumber, durablePosition
+		isActive = false
+		c.acknowledgedNumber = acknowledgedNumber
+		c.durablePosition = durablePosition
 		return latest
 	}
 }
@@ -143,7 +147,8 @@ func TestCrashAtEveryOperation(t *testing.T) {
 				require.NoError(t, err)
 				c.mutex.Lock()
 				c.models[number] = current
-				c.models, c.acknowledgedNumber = c.models[:number+1], number
+				c.models = c.models[:number+1]
+				c.acknowledgedNumber = number
 				c.mutex.Unlock()
 				c.writeBatches(w, random, random.IntN(40))
 				fileSystem = removeHook()

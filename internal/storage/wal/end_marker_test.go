@@ -36,7 +36,8 @@ func TestLossOfAnyOneFileIsDetected(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				fileSystem := vfs.NewMemFS()
 				w, _ := openWAL(t, newTestOptions(fileSystem))
-				expected, random := newModel(), rand.New(rand.NewPCG(8, 8))
+				expected := newModel()
+				random := rand.New(rand.NewPCG(8, 8))
 				var copies []map[string][]byte
 				for range 24 {
 					synctest.Wait()
@@ -100,7 +101,8 @@ func TestRemovalOfNewestSegmentIsDetectedRightAfterPowerLoss(t *testing.T) {
 }
 
 func TestBadEndMarkerIsReportedAndReplaced(t *testing.T) {
-	fileSystem, path := vfs.NewMemFS(), filepath.Join(testDirectory, endMarkerFileName)
+	fileSystem := vfs.NewMemFS()
+	path := filepath.Join(testDirectory, endMarkerFileName)
 	w, _ := openWAL(t, newTestOptions(fileSystem))
 	older, err := vfs.ReadFile(fileSystem, path)
 	require.NoError(t, err)

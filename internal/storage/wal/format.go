@@ -42,7 +42,8 @@ func encodeMetadata(salt uint64) []byte {
 // decodeMetadata checks the trailing checksum first, so that a damaged version field counts as corruption.
 func decodeMetadata(data []byte) (version uint32, salt uint64, err error) {
 	end := len(data) - 8
-	if len(data) < metadataBytes || string(data[:8]) != metadataMagic || xxh3.Hash(data[:end]) != littleEndian.Uint64(data[end:]) {
+	if len(data) < metadataBytes || string(data[:8]) != metadataMagic ||
+		xxh3.Hash(data[:end]) != littleEndian.Uint64(data[end:]) {
 		return 0, 0, fmt.Errorf("%w: invalid metadata file: sizeBytes=%d", ErrCorrupt, len(data))
 	}
 	version = littleEndian.Uint32(data[8:])
@@ -193,7 +194,8 @@ func (r *record) parse(data []byte, start address) bool {
 		if r.index > uint64(len(body)) {
 			return false
 		}
-		r.key, r.data = string(body[:r.index]), body[r.index:]
+		r.key = string(body[:r.index])
+		r.data = body[r.index:]
 	default:
 		return false
 	}
@@ -208,13 +210,15 @@ func (r *record) parseEntries(body []byte) bool {
 			Kind:  raft.EntryKind(body[8]),
 			Size:  littleEndian.Uint32(body[9:]),
 		}
-		if body = body[entryHeaderBytes:]; int64(entry.Size) > int64(len(body)) {
+		body = body[entryHeaderBytes:]
+		if int64(entry.Size) > int64(len(body)) {
 			return false
 		}
 		if entry.Size > 0 {
 			entry.Data = body[:entry.Size:entry.Size]
 		}
-		r.entries, body = append(r.entries, entry), body[entry.Size:]
+		r.entries = append(r.entries, entry)
+		body = body[entry.Size:]
 	}
 	return len(body) == 0 && len(r.entries) > 0
 }

@@ -182,7 +182,8 @@ func (x *index) truncateSuffix(log *logIndex, entryIndex uint64) {
 // insertSpan adds inserted and trims the spans that it overlaps.
 func (x *index) insertSpan(log *logIndex, inserted span) {
 	replacements := append(make([]span, 0, 3), inserted)
-	lo, hi := len(log.spans), len(log.spans)
+	lo := len(log.spans)
+	hi := len(log.spans)
 	if inserted.first < log.endIndex() {
 		lo = log.findSpan(inserted.first)
 		for hi = lo; hi < len(log.spans) && log.spans[hi].first < inserted.end(); {

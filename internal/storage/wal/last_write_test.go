@@ -48,7 +48,8 @@ func createLastWrite(t *testing.T) (write lastWrite) {
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem := vfs.NewMemFS()
 		w, _ := openWAL(t, newTestOptions(fileSystem))
-		first, last := NewBatch(), NewBatch()
+		first := NewBatch()
+		last := NewBatch()
 		for log := ids.LogID(1); log <= 3; log++ {
 			first.AddEntries(log, testReplica, makeEntries(1, 1, 100))
 			last.AddHardState(log, testReplica, lastHardState)
@@ -165,7 +166,8 @@ func TestTornWriteMakesRollbackPossibleOnlyIfItEqualsAnErasure(t *testing.T) {
 		const logCount = 800
 		fileSystem := vfs.NewMemFS()
 		w, _ := openWAL(t, Options{FS: fileSystem, Directory: testDirectory, MaxSegmentBytes: 256 << 10})
-		first, last := NewBatch(), NewBatch()
+		first := NewBatch()
+		last := NewBatch()
 		for log := range ids.LogID(logCount) {
 			first.AddEntries(log+1, testReplica, makeEntries(1, 1, 1))
 			last.AddEntries(log+1, testReplica, makeEntries(2, 1, 1))

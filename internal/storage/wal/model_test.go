@@ -84,14 +84,16 @@ func (m model) addRandomRecord(random *rand.Rand, batch *Batch) {
 		batch.AddHardState(log, state.Replica, state.HardState)
 	case choice < 97:
 		count := random.IntN(len(state.Entries) + 1)
-		state.CheckpointIndex, state.Entries = state.CheckpointIndex+uint64(count), state.Entries[count:]
+		state.CheckpointIndex = state.CheckpointIndex + uint64(count)
+		state.Entries = state.Entries[count:]
 		state.Checkpoint = generateBytes(random, 1+random.IntN(300))
 		if choice < 90 {
 			batch.AddCheckpoint(log, state.Replica, state.CheckpointIndex, state.Checkpoint)
 			break
 		}
 		if choice >= 93 {
-			state.CheckpointIndex, state.Entries = state.CheckpointIndex+uint64(random.IntN(10)), nil
+			state.CheckpointIndex = state.CheckpointIndex + uint64(random.IntN(10))
+			state.Entries = nil
 		}
 		batch.AddSnapshot(log, state.Replica, state.CheckpointIndex, state.Checkpoint, choice < 93)
 	default:
@@ -114,7 +116,8 @@ func (m model) compareRecovered(recovered *Recovered) error {
 	for log, expected := range m.logs {
 		actual := recovered.Logs[log]
 		if actual == nil || actual.Replica != expected.Replica || actual.HardState != expected.HardState ||
-			actual.CheckpointIndex != expected.CheckpointIndex || !bytes.Equal(actual.Checkpoint, expected.Checkpoint) ||
+			actual.CheckpointIndex != expected.CheckpointIndex || !bytes.Equal(actual.Checkpoint,
+			expected.Checkpoint) ||
 			!slices.EqualFunc(expected.Entries, actual.Entries, func(expected, actual raft.Entry) bool {
 				if expected.Kind == raft.EntryClient {
 					expected.Data = nil

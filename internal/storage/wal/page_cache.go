@@ -27,7 +27,8 @@ func (c *pageCache) markLoaded(sequence uint32, chunk int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.loadedChunks == nil || c.sequence != sequence {
-		c.sequence, c.loadedChunks = sequence, map[int64]bool{}
+		c.sequence = sequence
+		c.loadedChunks = map[int64]bool{}
 	}
 	wasLoaded := c.loadedChunks[chunk]
 	c.loadedChunks[chunk] = true
@@ -60,7 +61,8 @@ func (e *extent) estimateDiskBytes() int64 {
 // readCached returns the bytes of e in buffer, which has maxExtentBytes. It returns false if the caller must use
 // direct I/O: after an error, or if e is not cacheable.
 func (e *extent) readCached(buffer []byte) ([]byte, bool) {
-	cache, lastChunk := &e.segment.pageCache, (e.end-1)/chunkBytes
+	cache := &e.segment.pageCache
+	lastChunk := (e.end - 1) / chunkBytes
 	if !e.isCacheable() {
 		return nil, false
 	}

@@ -42,7 +42,9 @@ func (w *WAL) ReadEntries(log ids.LogID, lo, hi uint64, maxBytes int64) ([]raft.
 
 // ReadEntriesInClass is ReadEntries with disk reads of class. Only the first may wait for the scheduler: the prefix
 // ends where another would.
-func (w *WAL) ReadEntriesInClass(class iosched.Class, log ids.LogID, lo, hi uint64, maxBytes int64) ([]raft.Entry, error) {
+func (w *WAL) ReadEntriesInClass(
+	class iosched.Class, log ids.LogID, lo, hi uint64, maxBytes int64,
+) ([]raft.Entry, error) {
 	if isClosed(w.stop) {
 		return nil, ErrClosed
 	}
@@ -70,7 +72,8 @@ func (w *WAL) ReadEntriesInClass(class iosched.Class, log ids.LogID, lo, hi uint
 		return nil, err
 	}
 	for i := range entries {
-		if maxBytes -= int64(entries[i].Size); maxBytes < 0 && i > 0 {
+		maxBytes -= int64(entries[i].Size)
+		if maxBytes < 0 && i > 0 {
 			return slices.Delete(entries, i, len(entries)), nil
 		}
 	}
@@ -78,7 +81,9 @@ func (w *WAL) ReadEntriesInClass(class iosched.Class, log ids.LogID, lo, hi uint
 }
 
 // maybeReadExtent calls read, unless canWait is false and the scheduler would delay it.
-func (w *WAL) maybeReadExtent(class iosched.Class, e *extent, canWait bool, read func() error) (isRead bool, err error) {
+func (w *WAL) maybeReadExtent(
+	class iosched.Class, e *extent, canWait bool, read func() error,
+) (isRead bool, err error) {
 	request := w.options.Scheduler.Submit(class, e.estimateDiskBytes())
 	defer request.Finish()
 	if !canWait && !request.IsGranted() {
@@ -107,20 +112,23 @@ func (w *WAL) planRead(id ids.LogID, lo, hi uint64, maxBytes int64) (extents []e
 		}
 		s.first, s.count = next, uint32(min(s.end(), hi)-next)
 		next = s.end()
-		start, end := vfs.AlignDown(int64(s.offset)), vfs.AlignUp(int64(s.offset)+int64(s.sizeBytes))
+		start := vfs.AlignDown(int64(s.offset))
+		end := vfs.AlignUp(int64(s.offset) + int64(s.sizeBytes))
 		if len(extents) == 0 || !extents[len(extents)-1].canInclude(s.sequence, start, end) {
 			segment := w.index.findSegment(s.sequence)
 			segment.readerCount.Add(1)
 			extents = append(extents, extent{segment: segment, start: start, durableBytes: segment.usedBytes})
 		}
 		last := &extents[len(extents)-1]
-		last.end, last.spans = max(last.end, end), append(last.spans, s)
+		last.end = max(last.end, end)
+		last.spans = append(last.spans, s)
 	}
 	return extents, next - lo
 }
 
 func (e *extent) canInclude(sequence uint32, start, end int64) bool {
-	return sequence == e.spans[0].sequence && start >= e.start && start <= e.end+maxGapBytes && end-e.start <= maxExtentBytes
+	return sequence == e.spans[0].sequence && start >= e.start && start <= e.end+maxGapBytes &&
+		end-e.start <= maxExtentBytes
 }
 
 // readEntries fills the start of output with copies of the entries of the extent's spans.

@@ -138,7 +138,8 @@ func (c *reclaimer) selectSegmentToCopy() *segment {
 	c.index.mutex.Lock()
 	defer c.index.mutex.Unlock()
 	segments, retainedBytes := c.index.measureRetained()
-	oldest, liveBytes := segments[0], c.index.liveBytes
+	oldest := segments[0]
+	liveBytes := c.index.liveBytes
 	garbageBytes := retainedBytes - liveBytes
 	var shouldCopy bool
 	switch {
@@ -208,12 +209,14 @@ func (c *reclaimer) copySpans(origin *copySource, spans []span) error {
 		if err != nil {
 			return err
 		}
-		run, runBytes = append(run, entries...), runBytes+s.sizeBytes
+		run = append(run, entries...)
+		runBytes += s.sizeBytes
 		if i+1 < len(spans) && spans[i+1].first == s.end() && runBytes+spans[i+1].sizeBytes <= targetRecordBytes {
 			continue
 		}
 		c.batch.addEntryRecords(template, run)
-		run, runBytes = run[:0], 0
+		run = run[:0]
+		runBytes = 0
 		if err := c.maybeWriteBatch(); err != nil {
 			return err
 		}

@@ -98,7 +98,8 @@ func TestCopiesNeverReplaceNewerRecords(t *testing.T) {
 		options.CheckpointBytes = 1
 		w, _ := openWAL(t, options)
 		fileSystem.SetFaults(vfs.Faults{FsyncDelay: 10 * time.Millisecond})
-		random, expected := rand.New(rand.NewPCG(6, 6)), newModel()
+		random := rand.New(rand.NewPCG(6, 6))
+		expected := newModel()
 		for range 60 {
 			for range 50 {
 				var batch *Batch

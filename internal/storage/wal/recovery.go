@@ -55,7 +55,8 @@ func (w *writer) recoverOrCreate() (*Recovered, error) {
 }
 
 func (r *recovery) run() error {
-	fileSystem, directory := r.options.FS, r.options.Directory
+	fileSystem := r.options.FS
+	directory := r.options.Directory
 	if err := vfs.CreateDirectory(fileSystem, directory); err != nil {
 		return err
 	}
@@ -148,17 +149,20 @@ func (r *recovery) createWAL() (err error) {
 			return err
 		}
 		if r.pool.lastNumber > 1 || hasSecondFrame(data) {
-			return fmt.Errorf("%w: segments exist without a metadata file: directory=%s", ErrCorrupt, r.options.Directory)
+			return fmt.Errorf("%w: segments exist without a metadata file: directory=%s",
+				ErrCorrupt, r.options.Directory)
 		}
 		if err := r.pool.removeSegment(leftover); err != nil {
 			return err
 		}
 	}
-	r.files, r.pool.lastNumber = nil, 0
+	r.files = nil
+	r.pool.lastNumber = 0
 	var salt [8]byte
 	_, _ = rand.Read(salt[:]) // It never fails.
 	r.salt = littleEndian.Uint64(salt[:])
-	if r.active, err = r.pool.createSegment(max(r.options.MinSegmentBytes, emptyWriteBytes), nil); err != nil {
+	r.active, err = r.pool.createSegment(max(r.options.MinSegmentBytes, emptyWriteBytes), nil)
+	if err != nil {
 		return err
 	}
 	r.active.sequence = 1
@@ -199,7 +203,8 @@ func (r *recovery) identifyFiles() (newest uint32, err error) {
 			continue
 		}
 		if other := r.bySequence[header.sequence]; other != nil {
-			return 0, fmt.Errorf("%w: sequence=%d is in both %s and %s", ErrCorrupt, header.sequence, other.path, s.path)
+			return 0, fmt.Errorf("%w: sequence=%d is in both %s and %s",
+				ErrCorrupt, header.sequence, other.path, s.path)
 		}
 		s.sequence, r.bySequence[header.sequence] = header.sequence, s
 		newest = max(newest, header.sequence)
@@ -262,7 +267,8 @@ func (r *recovery) replaySegments(oldestSequence uint32) (err error) {
 		if len(segments) > 0 && err == nil {
 			s := segments[0]
 			scan := &segmentScan{
-				window: scanWindow{segment: s, buffer: buffer}, batches: make(chan []record, s.capacityBytes/segmentBytesPerBatch+1),
+				window: scanWindow{segment: s, buffer: buffer}, batches: make(chan []record,
+					s.capacityBytes/segmentBytesPerBatch+1),
 			}
 			segments = segments[1:]
 			scans <- scan

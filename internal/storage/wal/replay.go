@@ -75,10 +75,12 @@ func (l *logIndex) replayRecord(r *record) {
 	case kindHardState:
 		state.HardState = r.hardState
 	case kindEntries, kindCopiedEntries:
-		lo, hi := findEntry(state.Entries, r.index), findEntry(state.Entries, r.index+uint64(len(r.entries)))
+		lo := findEntry(state.Entries, r.index)
+		hi := findEntry(state.Entries, r.index+uint64(len(r.entries)))
 		state.Entries = slices.Replace(state.Entries, lo, hi, r.entries...)
 	default:
-		state.Checkpoint, state.CheckpointIndex = r.data, r.index
+		state.Checkpoint = r.data
+		state.CheckpointIndex = r.index
 	}
 	state.Entries = state.Entries[:findEntry(state.Entries, l.endIndex())]
 	state.Entries = state.Entries[findEntry(state.Entries, l.checkpointIndex+1):]
@@ -101,7 +103,8 @@ func (x *index) finishReplay(result *Recovered) error {
 		state := log.recovered
 		for i, entry := range state.Entries {
 			if expected := state.CheckpointIndex + 1 + uint64(i); entry.Index != expected {
-				return fmt.Errorf("%w: entries are missing: log=%d index=%d expectedIndex=%d", ErrCorrupt, id, entry.Index, expected)
+				return fmt.Errorf("%w: entries are missing: log=%d index=%d expectedIndex=%d",
+					ErrCorrupt, id, entry.Index, expected)
 			}
 		}
 		state.VoteFloor = log.voteFloor

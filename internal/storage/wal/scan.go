@@ -44,7 +44,8 @@ func (w *scanWindow) read(start, end int64) ([]byte, error) {
 			return nil, err
 		}
 		clear(missing[count:])
-		w.start, w.data = start, w.buffer[:readEnd-start]
+		w.start = start
+		w.data = w.buffer[:readEnd-start]
 	}
 	return w.data[start-w.start : end-w.start], nil
 }
@@ -87,7 +88,9 @@ func hasHeaderSector(padding []byte, salt uint64) bool {
 }
 
 // scanFrames passes the payload of each frame up to the first invalid one to visit, and sets the segment's usedBytes.
-func (w *scanWindow) scanFrames(salt uint64, visit func(payload []byte, start address) error) (frames frameRange, err error) {
+func (w *scanWindow) scanFrames(
+	salt uint64, visit func(payload []byte, start address) error,
+) (frames frameRange, err error) {
 	s := w.segment
 	for s.usedBytes = 0; ; {
 		header, isValid, err := w.readHeader(s.usedBytes, salt)
@@ -106,7 +109,8 @@ func (w *scanWindow) scanFrames(salt uint64, visit func(payload []byte, start ad
 		if err := visit(payload, start); err != nil {
 			return frames, err
 		}
-		if frames.last = header; s.usedBytes == 0 {
+		frames.last = header
+		if s.usedBytes == 0 {
 			frames.first = header
 		}
 		frames.isLastIncomplete = hasHeaderSector(frame[header.computePayloadStart():][header.payloadBytes:], salt)
@@ -135,16 +139,19 @@ func (s *segmentScan) run(salt uint64) {
 func (s *segmentScan) decodeRecords(payload []byte, start address) error {
 	for len(payload) > 0 {
 		if s.records == nil {
-			s.records, s.entries = make([]record, 0, scanBatchItems/2), make([]raft.Entry, 0, scanBatchItems/2)
+			s.records = make([]record, 0, scanBatchItems/2)
+			s.entries = make([]raft.Entry, 0, scanBatchItems/2)
 		}
 		r := record{entries: s.entries[len(s.entries):]}
 		if err := r.decode(payload, start); err != nil {
 			return err
 		}
-		payload, start.offset = payload[r.location.sizeBytes:], start.offset+r.location.sizeBytes
+		payload = payload[r.location.sizeBytes:]
+		start.offset += r.location.sizeBytes
 		r.detachData()
 		// If the entries did not fit, decode has moved them, and the batch is full.
-		s.records, s.entries = append(s.records, r), s.entries[:min(len(s.entries)+len(r.entries), cap(s.entries))]
+		s.records = append(s.records, r)
+		s.entries = s.entries[:min(len(s.entries)+len(r.entries), cap(s.entries))]
 		if len(s.records) == cap(s.records) || len(s.entries) == cap(s.entries) {
 			s.batches <- s.records
 			s.records = nil

@@ -58,7 +58,9 @@ func openSegment(fileSystem vfs.FS, path string, flags vfs.Flags) (*segment, err
 		return nil, errors.Join(err, file.Close())
 	}
 	capacityBytes := vfs.AlignDown(min(info.Size, 2*maxFrameBytes))
-	return &segment{file: file, pageCache: pageCache{file: buffered}, path: path, inode: info.Inode, capacityBytes: capacityBytes}, nil
+	return &segment{
+		file: file, pageCache: pageCache{file: buffered}, path: path, inode: info.Inode, capacityBytes: capacityBytes,
+	}, nil
 }
 
 func (s *segment) close() error { return errors.Join(s.file.Close(), s.pageCache.file.Close()) }

@@ -18,12 +18,14 @@ func (i *segmentImage) reset(source *segment) {
 	if int64(len(i.buffer)) < source.usedBytes {
 		i.buffer = vfs.NewAlignedBuffer(int(source.usedBytes))
 	}
-	i.segment, i.isLoaded = source, make([]bool, source.usedBytes/imageChunkBytes+1)
+	i.segment = source
+	i.isLoaded = make([]bool, source.usedBytes/imageChunkBytes+1)
 }
 
 // readRecord returns the bytes of the record at l.
 func (i *segmentImage) readRecord(l location) ([]byte, error) {
-	start, end := int64(l.offset), int64(l.offset)+int64(l.sizeBytes)
+	start := int64(l.offset)
+	end := int64(l.offset) + int64(l.sizeBytes)
 	for chunk := start / imageChunkBytes; chunk*imageChunkBytes < end; chunk++ {
 		if i.isLoaded[chunk] {
 			continue

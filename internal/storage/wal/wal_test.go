@@ -26,7 +26,10 @@ const (
 var testReplica = ids.NewReplicaID(1, 5)
 
 func newTestOptions(fileSystem vfs.FS) Options {
-	return Options{FS: fileSystem, Directory: testDirectory, MaxSegmentBytes: testSegmentBytes, CheckpointBytes: 2 * testSegmentBytes}
+	return Options{
+		FS: fileSystem, Directory: testDirectory, MaxSegmentBytes: testSegmentBytes,
+		CheckpointBytes: 2 * testSegmentBytes,
+	}
 }
 
 func openWAL(t testing.TB, options Options) (*WAL, *Recovered) {
@@ -42,7 +45,9 @@ func makeEntries(first uint64, count, sizeBytes int) []raft.Entry {
 	entries := make([]raft.Entry, count)
 	for i := range entries {
 		index := first + uint64(i)
-		entries[i] = raft.Entry{Index: index, Term: 1, Size: uint32(sizeBytes), Data: bytes.Repeat([]byte{byte(index)}, sizeBytes)}
+		entries[i] = raft.Entry{
+			Index: index, Term: 1, Size: uint32(sizeBytes), Data: bytes.Repeat([]byte{byte(index)}, sizeBytes),
+		}
 	}
 	return entries
 }
@@ -74,7 +79,8 @@ func writeRandomBatches(t testing.TB, w *WAL, current model, random *rand.Rand, 
 func TestRecoversOnRealFiles(t *testing.T) {
 	options := newTestOptions(vfs.OS)
 	options.Directory = filepath.Join(t.TempDir(), "wal")
-	random, expected := rand.New(rand.NewPCG(1, 1)), newModel()
+	random := rand.New(rand.NewPCG(1, 1))
+	expected := newModel()
 	for round := range 4 {
 		fileSystem := vfs.NewFaultFS(vfs.OS)
 		options.FS = fileSystem
@@ -104,7 +110,10 @@ func TestReadEntriesHonoursRangeAndLimit(t *testing.T) {
 		lo, hi        uint64
 		maxBytes      int64
 		expectedCount int
-	}{{1, 400, math.MaxInt64, 301}, {100, 200, math.MaxInt64, 100}, {100, 400, 202_000, 202}, {5, 400, 2999, 2}, {5, 400, 0, 1}} {
+	}{
+		{1, 400, math.MaxInt64, 301}, {100, 200, math.MaxInt64, 100}, {100, 400, 202_000, 202}, {5, 400, 2999, 2},
+		{5, 400, 0, 1},
+	} {
 		entries, err := w.ReadEntries(1, c.lo, c.hi, c.maxBytes)
 		require.NoError(t, err)
 		require.Equal(t, makeEntries(c.lo, c.expectedCount, 1000), entries)
@@ -142,7 +151,9 @@ func TestLateCheckpointIsIgnored(t *testing.T) {
 	require.NoError(t, w.Write(batch))
 	require.NoError(t, w.Close())
 	_, recovered := openWAL(t, options)
-	require.Equal(t, &LogState{Replica: testReplica, Checkpoint: []byte("snapshot"), CheckpointIndex: 10}, recovered.Logs[1])
+	require.Equal(t, &LogState{
+		Replica: testReplica, Checkpoint: []byte("snapshot"), CheckpointIndex: 10,
+	}, recovered.Logs[1])
 }
 
 func TestBatchLargerThanSegment(t *testing.T) {

@@ -29,7 +29,8 @@ type hugePages struct {
 // untouched object covers the later heap.
 func adviseHugePages(sizeBytes int64) (pages hugePages) {
 	// With harddecommit, the runtime forbids access to free pages.
-	if settings := os.Getenv("GODEBUG"); strings.Contains(settings, "disablethp=1") || strings.Contains(settings, "harddecommit=1") {
+	if settings := os.Getenv("GODEBUG"); strings.Contains(settings, "disablethp=1") ||
+		strings.Contains(settings, "harddecommit=1") {
 		return pages
 	}
 	object := make([]byte, min(sizeBytes, maxAdvisedBytes))

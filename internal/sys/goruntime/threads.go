@@ -34,7 +34,8 @@ const (
 	goroutinesPerCore = 4000
 )
 
-// StartThreadGovernor adapts GOMAXPROCS until ctx ends, unless the variable is set. It returns how many threads can run at once.
+// StartThreadGovernor adapts GOMAXPROCS until ctx ends, unless the variable is set. It returns how many threads can run
+// at once.
 func StartThreadGovernor(ctx context.Context) (maxCount int) {
 	maxCount = runtime.GOMAXPROCS(0)
 	if os.Getenv("GOMAXPROCS") != "" {
@@ -68,10 +69,13 @@ func (g *threadGovernor) run(ctx context.Context) {
 			runtime.GOMAXPROCS(g.maxCount)
 			return
 		}
-		previousTime, previousCPUTime, previousCount := sampleTime, cpuTime, g.count
+		previousTime := sampleTime
+		previousCPUTime := cpuTime
+		previousCount := g.count
 		sampleTime, cpuTime = time.Now(), readCPUTime()
 		usedCores := float64(cpuTime-previousCPUTime) / float64(sampleTime.Sub(previousTime))
-		if g.addSample(max(usedCores, float64(runtime.NumGoroutine())/goroutinesPerCore)); g.count != previousCount {
+		g.addSample(max(usedCores, float64(runtime.NumGoroutine())/goroutinesPerCore))
+		if g.count != previousCount {
 			runtime.GOMAXPROCS(g.count)
 		}
 	}
@@ -79,7 +83,8 @@ func (g *threadGovernor) run(ctx context.Context) {
 
 // addSample updates count after an interval in which the process kept usedCores busy.
 func (g *threadGovernor) addSample(usedCores float64) {
-	g.sampleCount, g.coreSum = g.sampleCount+1, g.coreSum+usedCores
+	g.sampleCount++
+	g.coreSum += usedCores
 	switch {
 	case usedCores > saturatedUtilization*float64(g.count):
 		g.count = g.maxCount
@@ -88,7 +93,8 @@ func (g *threadGovernor) addSample(usedCores float64) {
 	default:
 		return
 	}
-	g.sampleCount, g.coreSum = 0, 0
+	g.sampleCount = 0
+	g.coreSum = 0
 }
 
 func readCPUTime() time.Duration {

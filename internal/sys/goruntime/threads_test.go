@@ -21,8 +21,14 @@ func TestThreadCountFollowsTheLoad(t *testing.T) {
 		{"an idle process has the minimum", 8, minThreads, repeatSample(0, samplesPerDecrease)},
 		{"a moderate load keeps idle threads", 8, 5, repeatSample(2.5, 10*samplesPerDecrease)},
 		{"one saturated sample restores all threads", minThreads, 8, []float64{2.2}},
-		{"a load between the thresholds changes nothing", minThreads, minThreads, repeatSample(1.9, 10*samplesPerDecrease)},
-		{"saturation restarts the wait for a decrease", 8, 8, slices.Repeat(append(repeatSample(0, samplesPerDecrease-1), 7), 3)},
+		{
+			"a load between the thresholds changes nothing", minThreads, minThreads,
+			repeatSample(1.9, 10*samplesPerDecrease),
+		},
+		{
+			"saturation restarts the wait for a decrease", 8, 8,
+			slices.Repeat(append(repeatSample(0, samplesPerDecrease-1), 7), 3),
+		},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			governor := threadGovernor{count: test.initialCount, maxCount: 8}

@@ -48,7 +48,8 @@ func (u *Usage) update(liveBytes int64) {
 func (u *Usage) waitForCollection() {
 	collected := make(chan struct{})
 	runtime.AddCleanup(new(*byte), func(collected chan struct{}) { close(collected) }, collected)
-	startTime, maxGoroutineCount := time.Now(), int64(runtime.NumGoroutine())+u.limitBytes/limitBytesPerGoroutine
+	startTime := time.Now()
+	maxGoroutineCount := int64(runtime.NumGoroutine()) + u.limitBytes/limitBytesPerGoroutine
 	for {
 		select {
 		case <-collected:

@@ -25,7 +25,8 @@ func writeOnce(descriptor uintptr, data []byte) (int, error) {
 }
 
 func callRaw(trap, descriptor uintptr, buffer []byte) (int, error) {
-	count, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+	count, _, errno := syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))),
+		uintptr(len(buffer)))
 	if errno != 0 {
 		return 0, errno
 	}

@@ -26,7 +26,10 @@ func connectPair(t *testing.T) (dialed, accepted net.Conn) {
 	require.NoError(t, err)
 	accepted, err = listener.Accept()
 	require.NoError(t, err)
-	t.Cleanup(func() { _, _ = dialed.Close(), accepted.Close() })
+	t.Cleanup(func() {
+		_ = dialed.Close()
+		_ = accepted.Close()
+	})
 	return Wrap(dialed), Wrap(accepted)
 }
 

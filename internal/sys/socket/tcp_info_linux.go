@@ -12,10 +12,12 @@ func readKernelTCPInfo(socket syscall.RawConn) (result TCPInfo, found bool) {
 	_ = socket.Control(func(descriptor uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			// Min_rtt has its highest value until the first sample.
-			result, found = TCPInfo{
+			result = TCPInfo{
 				SentCount: info.Data_segs_out, RetransmittedCount: info.Total_retrans - info.Dsack_dups,
-				RoundTrip: time.Duration(info.Rtt) * time.Microsecond, MinRoundTrip: time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
-			}, true
+				RoundTrip: time.Duration(info.Rtt) * time.Microsecond, MinRoundTrip: time.Duration(min(info.Min_rtt,
+					info.Rtt)) * time.Microsecond,
+			}
+			found = true
 		}
 	})
 	return result, found

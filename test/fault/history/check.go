@@ -79,7 +79,8 @@ type Verdict struct {
 }
 
 func (v *Verdict) addViolation(kind Kind, format string, arguments ...any) {
-	if v.Counts[kind]++; v.Counts[kind] <= maxExamplesPerKind {
+	v.Counts[kind]++
+	if v.Counts[kind] <= maxExamplesPerKind {
 		v.Examples = append(v.Examples, string(kind)+": "+fmt.Sprintf(format, arguments...))
 	}
 }
@@ -112,7 +113,8 @@ func (h *History) Check(logs map[uint32]Contents) Verdict {
 			case operation.Outcome == Pending:
 				c.addViolation(NoOutcome, "%+v", *operation)
 			case contents.Period.containsAcknowledgement(operation) && operation.Offset >= contents.FirstOffset:
-				if c.AcknowledgedCount++; !isStored {
+				c.AcknowledgedCount++
+				if !isStored {
 					c.addViolation(Lost, "%+v, endOffset=%d", *operation, contents.getEndOffset())
 				}
 			case !isStored && contents.isUnarchived(writer.getID(uint64(number)), operation):
@@ -134,33 +136,37 @@ func (c *checker) findAppend(id ID) *Append {
 
 // checkRecords checks that each record has exactly one append that allows it at its offset.
 func (c *checker) checkRecords(log uint32, contents Contents) {
-	if r := contents.Recovery; r != nil && !slices.Equal(r.KeptIDs, contents.IDs[:min(len(contents.IDs), len(r.KeptIDs))]) {
+	if r := contents.Recovery; r != nil &&
+		!slices.Equal(r.KeptIDs, contents.IDs[:min(len(contents.IDs), len(r.KeptIDs))]) {
 		c.addViolation(Lost, "log=%d lacks records below offset=%d of its recovery", log, len(r.KeptIDs))
 	}
 	var latestStartTime time.Duration
 	nextNumbers := make([]uint64, len(c.writers))
 	for index, id := range contents.IDs {
-		offset, operation := contents.FirstOffset+uint64(index), c.findAppend(id)
+		offset := contents.FirstOffset + uint64(index)
+		operation := c.findAppend(id)
 		if operation == nil {
 			c.addViolation(Corrupted, "log=%d offset=%d holds a value that no client sent", log, offset)
 			continue
 		}
 		writerIndex, number := id.split()
 		isAcknowledged := contents.Period.containsAcknowledgement(operation)
-		isOrdered := c.writers[writerIndex].isOrdered && contents.Period.containsCall(operation.StartTime, operation.EndTime)
+		isOrdered := c.writers[writerIndex].isOrdered &&
+			contents.Period.containsCall(operation.StartTime, operation.EndTime)
 		var kind Kind
 		switch {
 		case c.isStored[writerIndex][number]:
 			kind = Duplicated
 		case operation.Outcome == Busy || operation.Outcome == Shed || operation.Outcome == Refused:
 			kind = RefusedWrite
-		case operation.Log != log || isAcknowledged && operation.Offset != offset:
+		case operation.Log != log || (isAcknowledged && operation.Offset != offset):
 			kind = Misplaced
 		case isAcknowledged && operation.EndTime < latestStartTime, isOrdered && number < nextNumbers[writerIndex]:
 			kind = Reordered
 		}
 		if kind != "" {
-			c.addViolation(kind, "log=%d offset=%d holds writer=%d number=%d %+v", log, offset, writerIndex, number, *operation)
+			c.addViolation(kind, "log=%d offset=%d holds writer=%d number=%d %+v",
+				log, offset, writerIndex, number, *operation)
 		}
 		c.isStored[writerIndex][number] = true
 		nextNumbers[writerIndex] = max(nextNumbers[writerIndex], number+1)
@@ -180,7 +186,8 @@ func (c *checker) checkReads(log uint32, contents Contents, reads []Read) {
 	// knownTimes[i] is the earliest time at which a client knew that the log had more than i retained records.
 	// sentTimes[i] is the earliest time at which clients had sent all of the first i retained records.
 	length := len(contents.IDs)
-	knownTimes, sentTimes := make([]time.Duration, length+1), make([]time.Duration, length+1)
+	knownTimes := make([]time.Duration, length+1)
+	sentTimes := make([]time.Duration, length+1)
 	knownTimes[length] = math.MaxInt64
 	for index, id := range contents.IDs {
 		knownTimes[index], sentTimes[index+1] = math.MaxInt64, sentTimes[index]
@@ -205,14 +212,18 @@ func (c *checker) checkReads(log uint32, contents Contents, reads []Read) {
 		index := max(read.EndOffset, contents.FirstOffset) - contents.FirstOffset
 		switch {
 		case index > uint64(length) || sentTimes[index] > read.EndTime:
-			c.addViolation(DirtyRead, "log=%d: the read at %v returned endOffset=%d, which was not committed", log, read.StartTime, read.EndOffset)
+			c.addViolation(DirtyRead, "log=%d: the read at %v returned endOffset=%d, which was not committed",
+				log, read.StartTime, read.EndOffset)
 		case !read.IsTail && knownTimes[index] < read.StartTime:
 			c.addViolation(StaleRead, "log=%d: the read at %v returned endOffset=%d, but a client knew of more at %v",
 				log, read.StartTime, read.EndOffset, knownTimes[index])
 		}
 		for _, record := range read.Records {
-			if record.Offset >= contents.FirstOffset && (record.Offset >= contents.getEndOffset() || contents.IDs[record.Offset-contents.FirstOffset] != record.ID) {
-				c.addViolation(DirtyRead, "log=%d: the read at %v returned %+v, which the log does not hold", log, read.StartTime, record)
+			if record.Offset >= contents.FirstOffset &&
+				(record.Offset >= contents.getEndOffset() ||
+					contents.IDs[record.Offset-contents.FirstOffset] != record.ID) {
+				c.addViolation(DirtyRead, "log=%d: the read at %v returned %+v, which the log does not hold",
+					log, read.StartTime, record)
 			}
 		}
 	}

@@ -21,10 +21,14 @@ func newFixture(isOrdered bool) *fixture {
 	f := &fixture{}
 	writer := f.history.AddWriter(100, isOrdered)
 	for index, outcome := range []Outcome{Acknowledged, Acknowledged, Acknowledged, TimedOut, Busy} {
-		value, startTime := make([]byte, 100), time.Duration(10*index)
+		value := make([]byte, 100)
+		startTime := time.Duration(10 * index)
 		operation := writer.AddAppend(0, startTime, startTime, value)
-		operation.Outcome, operation.Offset, operation.EndTime = outcome, uint64(index), startTime+5
-		f.appends, f.values, f.ids = append(f.appends, operation), append(f.values, value), append(f.ids, f.history.IdentifyValue(value))
+		operation.Outcome = outcome
+		operation.Offset = uint64(index)
+		operation.EndTime = startTime + 5
+		f.appends, f.values, f.ids = append(f.appends,
+			operation), append(f.values, value), append(f.ids, f.history.IdentifyValue(value))
 	}
 	f.contents.IDs = slices.Clone(f.ids[:3])
 	return f
@@ -64,29 +68,74 @@ func TestCheck(t *testing.T) {
 		{name: "correct history", modify: func(f *fixture) { f.addRead(16, 2, Observation{1, f.ids[1]}) }},
 		{name: "append that timed out is stored", modify: func(f *fixture) { f.storeAppend(3) }},
 		{name: "reads that overlap an append", modify: func(f *fixture) { f.addRead(21, 2); f.addRead(23, 3) }},
-		{name: "retention removed a prefix", modify: func(f *fixture) { f.contents = Contents{FirstOffset: 2, IDs: f.ids[2:3]}; f.addRead(16, 2) }},
-		{name: "concurrent appends of an unordered client", isUnordered: true, modify: func(f *fixture) { f.swapFirstAppends(); f.appends[0].EndTime = 12 }},
+		{
+			name:   "retention removed a prefix",
+			modify: func(f *fixture) { f.contents = Contents{FirstOffset: 2, IDs: f.ids[2:3]}; f.addRead(16, 2) },
+		},
+		{
+			name: "concurrent appends of an unordered client", isUnordered: true,
+			modify: func(f *fixture) { f.swapFirstAppends(); f.appends[0].EndTime = 12 },
+		},
 
 		{name: "lost last record", expected: []Kind{Lost}, modify: func(f *fixture) { f.contents.IDs = f.ids[:2] }},
-		{name: "lost middle record", expected: []Kind{Lost, Misplaced}, modify: func(f *fixture) { f.contents.IDs = []ID{f.ids[0], f.ids[2]} }},
+		{
+			name: "lost middle record", expected: []Kind{Lost, Misplaced},
+			modify: func(f *fixture) { f.contents.IDs = []ID{f.ids[0], f.ids[2]} },
+		},
 		{name: "overwritten record", expected: []Kind{Lost}, modify: func(f *fixture) { f.contents.IDs[2] = f.ids[3] }},
-		{name: "duplicated acknowledged append", expected: []Kind{Duplicated}, modify: func(f *fixture) { f.storeAppend(2) }},
-		{name: "duplicated append that timed out", expected: []Kind{Duplicated}, modify: func(f *fixture) { f.storeAppend(3); f.storeAppend(3) }},
-		{name: "wrong offset acknowledged", expected: []Kind{Misplaced}, modify: func(f *fixture) { f.appends[1].Offset = 2 }},
-		{name: "record in the wrong log", expected: []Kind{Misplaced}, modify: func(f *fixture) { f.appends[1].Log = 1 }},
+		{
+			name: "duplicated acknowledged append", expected: []Kind{Duplicated},
+			modify: func(f *fixture) { f.storeAppend(2) },
+		},
+		{
+			name: "duplicated append that timed out", expected: []Kind{Duplicated},
+			modify: func(f *fixture) { f.storeAppend(3); f.storeAppend(3) },
+		},
+		{
+			name: "wrong offset acknowledged", expected: []Kind{Misplaced},
+			modify: func(f *fixture) { f.appends[1].Offset = 2 },
+		},
+		{
+			name: "record in the wrong log", expected: []Kind{Misplaced},
+			modify: func(f *fixture) { f.appends[1].Log = 1 },
+		},
 		{name: "busy append is stored", expected: []Kind{RefusedWrite}, modify: func(f *fixture) { f.storeAppend(4) }},
-		{name: "call never returned", expected: []Kind{NoOutcome}, modify: func(f *fixture) { f.appends[3].Outcome = Pending }},
-		{name: "real-time order broken", isUnordered: true, expected: []Kind{Reordered}, modify: (*fixture).swapFirstAppends},
-		{name: "submission order broken", expected: []Kind{Reordered}, modify: func(f *fixture) { f.swapFirstAppends(); f.appends[0].EndTime = 12 }},
+		{
+			name: "call never returned", expected: []Kind{NoOutcome},
+			modify: func(f *fixture) { f.appends[3].Outcome = Pending },
+		},
+		{
+			name: "real-time order broken", isUnordered: true, expected: []Kind{Reordered},
+			modify: (*fixture).swapFirstAppends,
+		},
+		{
+			name: "submission order broken", expected: []Kind{Reordered},
+			modify: func(f *fixture) { f.swapFirstAppends(); f.appends[0].EndTime = 12 },
+		},
 		{name: "flipped bit", expected: []Kind{Corrupted, Lost}, modify: func(f *fixture) {
 			f.values[1][50] ^= 1
 			f.contents.IDs[1] = f.history.IdentifyValue(f.values[1])
 		}},
-		{name: "read misses an acknowledged append", expected: []Kind{StaleRead}, modify: func(f *fixture) { f.addRead(26, 2) }},
-		{name: "read goes back behind an earlier read", expected: []Kind{StaleRead}, modify: func(f *fixture) { f.storeAppend(3); f.addRead(50, 4); f.addRead(60, 3) }},
-		{name: "read of a record that was never committed", expected: []Kind{DirtyRead}, modify: func(f *fixture) { f.addRead(50, 4) }},
-		{name: "read before the append was sent", expected: []Kind{DirtyRead}, modify: func(f *fixture) { f.addRead(16, 3) }},
-		{name: "read of a different record", expected: []Kind{DirtyRead}, modify: func(f *fixture) { f.addRead(50, 3, Observation{2, f.ids[3]}) }},
+		{
+			name: "read misses an acknowledged append", expected: []Kind{StaleRead},
+			modify: func(f *fixture) { f.addRead(26, 2) },
+		},
+		{
+			name: "read goes back behind an earlier read", expected: []Kind{StaleRead},
+			modify: func(f *fixture) { f.storeAppend(3); f.addRead(50, 4); f.addRead(60, 3) },
+		},
+		{
+			name: "read of a record that was never committed", expected: []Kind{DirtyRead},
+			modify: func(f *fixture) { f.addRead(50, 4) },
+		},
+		{
+			name: "read before the append was sent", expected: []Kind{DirtyRead},
+			modify: func(f *fixture) { f.addRead(16, 3) },
+		},
+		{
+			name: "read of a different record", expected: []Kind{DirtyRead},
+			modify: func(f *fixture) { f.addRead(50, 3, Observation{2, f.ids[3]}) },
+		},
 
 		{name: "tail behind the end", modify: func(f *fixture) {
 			f.history.AddRead(Read{StartTime: 26, EndTime: 27, EndOffset: 2, IsTail: true})
@@ -107,9 +156,14 @@ func TestCheck(t *testing.T) {
 		}},
 		{name: "recovery archives a record", modify: func(f *fixture) { f.recoverLog(2, 2) }},
 		{name: "recovery discards a record", expected: []Kind{Lost}, modify: func(f *fixture) { f.recoverLog(2, 1) }},
-		{name: "recovery keeps less than it reports", expected: []Kind{Lost}, modify: func(f *fixture) { f.recoverLog(3, 2) }},
+		{
+			name: "recovery keeps less than it reports", expected: []Kind{Lost},
+			modify: func(f *fixture) { f.recoverLog(3, 2) },
+		},
 		{name: "cursor updates that timed out apply in any order", modify: func(f *fixture) {
-			f.addCursorCalls([]CursorCallKind{CursorSet, CursorMaybeSet, CursorMaybeSet, CursorRead, CursorRead}, 1, 2, 3, 1, 2)
+			f.addCursorCalls([]CursorCallKind{
+				CursorSet, CursorMaybeSet, CursorMaybeSet, CursorRead, CursorRead,
+			}, 1, 2, 3, 1, 2)
 		}},
 		{name: "late cursor update overwrites an acknowledged one", expected: []Kind{WrongCursor}, modify: func(f *fixture) {
 			f.addCursorCalls([]CursorCallKind{CursorMaybeSet, CursorSet, CursorRead}, 1, 2, 1)

@@ -188,12 +188,14 @@ func (h *History) IdentifyValue(value []byte) ID {
 	id := ID(binary.LittleEndian.Uint64(value))
 	writerIndex, number := id.split()
 	writers := h.getWriters()
-	if writerIndex >= uint64(len(writers)) || number >= writers[writerIndex].count.Load() || len(value) != writers[writerIndex].valueBytes {
+	if writerIndex >= uint64(len(writers)) || number >= writers[writerIndex].count.Load() ||
+		len(value) != writers[writerIndex].valueBytes {
 		return InvalidID
 	}
 	var stackBuffer [1024]byte
 	expected := append(stackBuffer[:0], value...)
-	if fillValue(expected, id); !bytes.Equal(value, expected) {
+	fillValue(expected, id)
+	if !bytes.Equal(value, expected) {
 		return InvalidID
 	}
 	return id

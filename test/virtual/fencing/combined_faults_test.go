@@ -15,7 +15,9 @@ import (
 )
 
 func (f fixture) setRetention(node *virtual.Node, retention time.Duration) {
-	request := &weirv1.UpdateLogRequest{Name: testLog, RetentionMs: new(uint64(retention.Milliseconds())), Confirm: true}
+	request := &weirv1.UpdateLogRequest{
+		Name: testLog, RetentionMs: new(uint64(retention.Milliseconds())), Confirm: true,
+	}
 	_, err := node.Admin.UpdateLog(f.newContext(time.Minute), request)
 	require.NoError(f.t, err)
 }

@@ -27,7 +27,8 @@ func TestRecoveryRepairsItsSurvivorFirst(t *testing.T) {
 		f.createLog(f.Nodes[0], "orders", 5)
 		f.appendValues(f.Nodes[0], "orders", "a")
 		time.Sleep(checkpointTime)
-		survivor, lagging := f.Nodes[0], f.Nodes[1]
+		survivor := f.Nodes[0]
+		lagging := f.Nodes[1]
 		lagging.Stop()
 		f.appendValues(survivor, "orders", "b")
 		time.Sleep(checkpointTime)

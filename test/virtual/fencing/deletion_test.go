@@ -12,7 +12,9 @@ import (
 )
 
 func (f fixture) tryDeletion(node *virtual.Node, isForced bool) error {
-	_, err := node.Admin.DeleteLog(f.newContext(30*time.Second), &weirv1.DeleteLogRequest{Name: testLog, Force: isForced})
+	_, err := node.Admin.DeleteLog(f.newContext(30*time.Second), &weirv1.DeleteLogRequest{
+		Name: testLog, Force: isForced,
+	})
 	return err
 }
 

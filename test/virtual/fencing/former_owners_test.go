@@ -53,7 +53,9 @@ func TestSettingsChangeFailsWhileAMajorityOfTheLogCannotLearnOfIt(t *testing.T) 
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		replicas := f.FindReplicas(testLog)
 		setRetention := func(age time.Duration) error {
-			request := &weirv1.UpdateLogRequest{Name: testLog, RetentionMs: new(uint64(age.Milliseconds())), Confirm: true}
+			request := &weirv1.UpdateLogRequest{
+				Name: testLog, RetentionMs: new(uint64(age.Milliseconds())), Confirm: true,
+			}
 			_, err := replicas[2].Admin.UpdateLog(f.newContext(time.Minute), request)
 			return err
 		}

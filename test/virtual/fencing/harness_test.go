@@ -154,7 +154,9 @@ func (f fixture) exportArchives(log string) (exports [][]string) {
 			continue
 		}
 		var values []string
-		for request := (&weirv1.ReadArchiveRequest{Node: archive.Node, Id: archive.Id}); request.From < archive.NextOffset; {
+		for request := (&weirv1.ReadArchiveRequest{
+			Node: archive.Node, Id: archive.Id,
+		}); request.From < archive.NextOffset; {
 			response, err := f.Admin().ReadArchive(f.newContext(callTimeout), request)
 			require.NoError(f.t, err)
 			require.NotEmpty(f.t, response.Records)

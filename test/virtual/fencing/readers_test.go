@@ -47,7 +47,9 @@ func TestConsumersOfTheFormerHistoryLearnOfTheRecoveryAfterTheLogHasGrown(t *tes
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		f.isolateAndRecover(f.Nodes[0], catalogLog, testLog)
 		f.restrictHost("consumer", f.Nodes[1:]...)
-		tailing, paging, committing := f.NewClient("consumer"), f.NewClient("consumer"), f.NewClient("consumer")
+		tailing := f.NewClient("consumer")
+		paging := f.NewClient("consumer")
+		committing := f.NewClient("consumer")
 		_, err := tailing.Append(f.newContext(3*callTimeout), testLog, client.Record{Value: []byte("former")})
 		require.NoError(t, err)
 		reader := tailing.NewReader(testLog, client.Position{})

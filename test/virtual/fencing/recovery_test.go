@@ -108,7 +108,8 @@ func TestRecoveryFromAChosenNodeArchivesTheLongerHistory(t *testing.T) {
 		preview, err := f.Admin().RecoverLog(t.Context(), request)
 		require.NoError(t, err)
 		require.Equal(t, "n2", preview.Node)
-		request.FromNode, request.Confirm = "n9", true
+		request.FromNode = "n9"
+		request.Confirm = true
 		_, err = f.Admin().RecoverLog(t.Context(), request)
 		requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_INVALID, err)
 		request.FromNode = "n1"

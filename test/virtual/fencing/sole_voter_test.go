@@ -12,7 +12,8 @@ import (
 // runWithRestoredFounder restores a cluster's only node, without other join addresses, to before the call of change.
 func runWithRestoredFounder(t *testing.T, change, test func(fixture)) {
 	virtual.Run(t, virtual.Options{NodeCount: 1}, func(t *testing.T, c *virtual.Cluster) {
-		f, founder := fixture{Cluster: c, t: t}, c.Nodes[0]
+		f := fixture{Cluster: c, t: t}
+		founder := c.Nodes[0]
 		c.CreateLogs(1, testLog)
 		f.appendValues(founder, testLog, "shared")
 		backup := founder.Disk.Clone()

@@ -20,7 +20,9 @@ func appendValues(c *virtual.Cluster, node *virtual.Node, values ...string) {
 	for _, value := range values {
 		c.WaitUntil("the value is appended", func(ctx context.Context) error {
 			records := []*weirv1.Record{{Value: []byte(value)}}
-			_, err := node.Logs.Append(ctx, &weirv1.AppendRequest{Log: topicName, Records: records, IdempotencyKey: value})
+			_, err := node.Logs.Append(ctx, &weirv1.AppendRequest{
+				Log: topicName, Records: records, IdempotencyKey: value,
+			})
 			return err
 		})
 	}

@@ -22,7 +22,9 @@ func (b broker) authenticate(token string) int16 {
 
 // connectWithRight uses a new token, named after right, that has it on the logs with the prefix "pay".
 func connectWithRight(t *testing.T, c *virtual.Cluster, node *virtual.Node, right weirv1.Right) broker {
-	request := &weirv1.CreateTokenRequest{Name: right.String(), Grants: []*weirv1.Grant{{Right: right, LogPrefix: "pay"}}}
+	request := &weirv1.CreateTokenRequest{
+		Name: right.String(), Grants: []*weirv1.Grant{{Right: right, LogPrefix: "pay"}},
+	}
 	token, err := c.Admin().CreateToken(t.Context(), request)
 	require.NoError(t, err)
 	b := connectBroker(t, c, node)

@@ -38,7 +38,7 @@ type waiter struct {
 
 // wakeAt sets the timer to wakeTime or the deadline, whichever is earlier. A zero time means never.
 func (w *waiter) wakeAt(wakeTime time.Time) {
-	if wakeTime.IsZero() || !w.deadline.IsZero() && w.deadline.Before(wakeTime) {
+	if wakeTime.IsZero() || (!w.deadline.IsZero() && w.deadline.Before(wakeTime)) {
 		wakeTime = w.deadline
 	}
 	if hasPassed(wakeTime) {

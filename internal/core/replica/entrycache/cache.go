@@ -46,8 +46,8 @@ type Member struct {
 // NewMember returns an empty member. Setting its size to zero is all that is needed to discard it.
 func (c *Cache) NewMember(evictor Evictor) *Member { return &Member{cache: c, evictor: evictor} }
 
-// IsBelowRetainLimit reports whether the cache may hold payloads that are only likely to be needed. The rest of its budget
-// is for those that are certain to be, and for the store's write buffer, which borrows it.
+// IsBelowRetainLimit reports whether the cache may hold payloads that are only likely to be needed. The rest of its
+// budget is for those that are certain to be, and for the store's write buffer, which borrows it.
 func (m *Member) IsBelowRetainLimit() bool {
 	return m.cache.SizeBytes() < m.cache.limitBytes.Load()/8*3
 }
@@ -60,7 +60,8 @@ func ComputeHighWatermark(limitBytes int64) int64 { return limitBytes - limitByt
 func (m *Member) SetSize(sizeBytes int64) {
 	m.resize(sizeBytes)
 	cache, limitBytes := m.cache, m.cache.limitBytes.Load()
-	highWatermark, lowWatermark := ComputeHighWatermark(limitBytes), limitBytes-limitBytes/7
+	highWatermark := ComputeHighWatermark(limitBytes)
+	lowWatermark := limitBytes - limitBytes/7
 	if cache.SizeBytes() > highWatermark {
 		// The few payloads of a quiet log lie far apart in the WAL, where each would cost a read of its own.
 		cache.evictUntil(lowWatermark, cache.SizeBytes()/int64(cache.memberCount), false)
@@ -104,13 +105,15 @@ func (m *Member) resize(sizeBytes int64) {
 
 func (m *Member) link() {
 	sentinel := &m.cache.queue
-	m.previous, m.next = sentinel.previous, sentinel
+	m.previous = sentinel.previous
+	m.next = sentinel
 	m.previous.next, sentinel.previous = m, m
 	m.cache.memberCount++
 }
 
 func (m *Member) unlink() {
 	m.previous.next, m.next.previous = m.next, m.previous
-	m.previous, m.next = nil, nil
+	m.previous = nil
+	m.next = nil
 	m.cache.memberCount--
 }

@@ -18,7 +18,8 @@ func addHolder(cache *Cache, holder testHolder) *testHolder {
 }
 
 func (h *testHolder) EvictPayloads(byteCount int64, force bool) int64 {
-	committed, uncommitted := min(byteCount, h.committedBytes), int64(0)
+	committed := min(byteCount, h.committedBytes)
+	uncommitted := int64(0)
 	if force {
 		uncommitted = min(byteCount-committed, h.uncommittedBytes)
 	}
@@ -31,7 +32,9 @@ func TestOldestHolderIsEvictedFirst(t *testing.T) {
 	cache := New(7000)
 	stalled := addHolder(cache, testHolder{committedBytes: 5000})
 	active := addHolder(cache, testHolder{committedBytes: 2000})
-	require.Equal(t, []int64{4000, 2000, 6000}, []int64{stalled.committedBytes, active.committedBytes, cache.SizeBytes()})
+	require.Equal(t, []int64{4000, 2000, 6000}, []int64{
+		stalled.committedBytes, active.committedBytes, cache.SizeBytes(),
+	})
 	stalled.member.SetSize(0)
 	active.member.SetSize(0)
 	require.Zero(t, cache.SizeBytes())

@@ -115,7 +115,9 @@ func (s *Service) DeleteGroups(
 			break
 		}
 		err := s.deleteGroup(ctx, client, name)
-		response.Groups = append(response.Groups, kmsg.DeleteGroupsResponseGroup{Group: name, ErrorCode: GetErrorCode(err)})
+		response.Groups = append(response.Groups, kmsg.DeleteGroupsResponseGroup{
+			Group: name, ErrorCode: GetErrorCode(err),
+		})
 	}
 	return response
 }

@@ -194,7 +194,9 @@ func (c *consumer) sendSync(assignees ...*consumer) (assignment string, err erro
 	request := &kmsg.SyncGroupRequest{Group: c.group, MemberID: c.memberID, Generation: c.generation}
 	for _, assignee := range assignees {
 		request.GroupAssignment = append(request.GroupAssignment,
-			kmsg.SyncGroupRequestGroupAssignment{MemberID: assignee.memberID, MemberAssignment: []byte(assignee.memberID)})
+			kmsg.SyncGroupRequestGroupAssignment{
+				MemberID: assignee.memberID, MemberAssignment: []byte(assignee.memberID),
+			})
 	}
 	response := c.service.SyncGroup(c.t.Context(), c.getClient(), request)
 	return string(response.MemberAssignment), kerr.ErrorForCode(response.ErrorCode)

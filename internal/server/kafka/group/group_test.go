@@ -64,7 +64,8 @@ func TestAbandonedJoinLeavesNoMember(t *testing.T) {
 
 func TestStaticMemberRestartsWithoutRebalance(t *testing.T) {
 	runWithMember(t, func(t *testing.T, cluster *fakeCluster, first *consumer) {
-		original, restarted := newConsumer(t, first.service), newConsumer(t, first.service)
+		original := newConsumer(t, first.service)
+		restarted := newConsumer(t, first.service)
 		original.instanceID = new("pod-1")
 		restarted.instanceID = original.instanceID
 		addMember(t, original, first)
@@ -209,7 +210,8 @@ func TestDeletionNeedsAnUnusedGroup(t *testing.T) {
 	runWithMember(t, func(t *testing.T, _ *fakeCluster, first *consumer) {
 		deleteGroup := func() error {
 			request := &kmsg.DeleteGroupsRequest{Groups: []string{testGroup}}
-			return kerr.ErrorForCode(first.service.DeleteGroups(t.Context(), first.getClient(), request).Groups[0].ErrorCode)
+			return kerr.ErrorForCode(first.service.DeleteGroups(t.Context(), first.getClient(),
+				request).Groups[0].ErrorCode)
 		}
 		deleteOffset := func() error {
 			partitions := make([]kmsg.OffsetDeleteRequestTopicPartition, 1)

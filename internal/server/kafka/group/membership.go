@@ -111,7 +111,8 @@ func newMember(client Client, request *kmsg.JoinGroupRequest, limitBytes int) (*
 		return nil, kerr.InconsistentGroupProtocol
 	}
 	for _, p := range request.Protocols {
-		topics, err := parseSubscription(request.ProtocolType, p.Metadata, limitBytes/elementOverheadBytes-len(m.Topics))
+		topics, err := parseSubscription(request.ProtocolType, p.Metadata,
+			limitBytes/elementOverheadBytes-len(m.Topics))
 		if err != nil {
 			return nil, err
 		}

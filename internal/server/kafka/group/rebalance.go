@@ -13,8 +13,8 @@ import (
 // that exists. The two IDs differ when a static member has restarted.
 func (g *group) joinMember(memberID, previousID, protocolType string, joining *member, now time.Time) error {
 	previous := g.Members[previousID]
-	hasOthers := len(g.Members) > 1 || len(g.Members) == 1 && previous == nil
-	if hasOthers && protocolType != g.ProtocolType || g.selectCommonProtocol(joining, previousID) == "" {
+	hasOthers := len(g.Members) > 1 || (len(g.Members) == 1 && previous == nil)
+	if (hasOthers && protocolType != g.ProtocolType) || g.selectCommonProtocol(joining, previousID) == "" {
 		return kerr.InconsistentGroupProtocol
 	}
 	g.ProtocolType = protocolType
@@ -55,7 +55,7 @@ func (g *group) canKeepGeneration(memberID, previousID string, previous *member)
 		return a.Name == b.Name && bytes.Equal(a.Metadata, b.Metadata)
 	})
 	// The leader of a stable group joins again when the partitions have changed.
-	return isRepeated && (g.Phase == phaseSyncing || g.Phase == phaseStable && memberID != g.LeaderID)
+	return isRepeated && (g.Phase == phaseSyncing || (g.Phase == phaseStable && memberID != g.LeaderID))
 }
 
 // selectCommonProtocol returns the first protocol of m that every member except excludedID supports, or "".

@@ -76,7 +76,8 @@ func (l *groupLog) loadGroups(ctx context.Context) (map[string]*group, error) {
 		}
 		for _, record := range page.Records {
 			if len(record.Value) < partHeaderBytes || record.Value[0] != formatVersion {
-				return nil, fmt.Errorf("the record at offset=%d does not have format version %d", record.Offset, formatVersion)
+				return nil, fmt.Errorf("the record at offset=%d does not have format version %d",
+					record.Offset, formatVersion)
 			}
 			flags := record.Value[1]
 			if flags&flagFirstPart != 0 {

@@ -34,19 +34,24 @@ func printUsage() {
 
 func runScenarios() error {
 	options := fault.Options{Logf: func(format string, arguments ...any) { fmt.Printf(format+"\n", arguments...) }}
-	directories := flag.String("data-dir", os.TempDir(), "comma-separated parent directories of the nodes' data, assigned in rotation")
+	directories := flag.String("data-dir", os.TempDir(),
+		"comma-separated parent directories of the nodes' data, assigned in rotation")
 	nodeArguments := flag.String("node-flags", "", "space-separated further flags of every node")
 	isSmall := flag.Bool("small", false, "run the size that the tests use")
 	flag.StringVar(&options.Binary, "binary", "", "weir executable (default: build it from the current module)")
-	flag.DurationVar(&options.Duration, "duration", 0, "duration of the main phase; for s2, the time in which the load would fill the log")
+	flag.DurationVar(&options.Duration, "duration", 0,
+		"duration of the main phase; for s2, the time in which the load would fill the log")
 	timelinePath := flag.String("timeline", "", "CSV file for the metrics and latency of each second; {} stands for the scenario's name")
 	flag.BoolVar(&options.KeepData, "keep", false, "keep the data and the nodes' diagnostic logs")
-	flag.IntVar(&options.Rate, "rate", 0, "appends per second of the main job (default 40000); for overload, the first step")
+	flag.IntVar(&options.Rate, "rate", 0,
+		"appends per second of the main job (default 40000); for overload, the first step")
 	flag.Uint64Var(&options.Seed, "seed", 0, "seed of the scenario \"random\"")
-	servers := flag.String("servers", "", "comma-separated addresses of running nodes: record and check a history there, in place of a scenario")
+	servers := flag.String("servers", "",
+		"comma-separated addresses of running nodes: record and check a history there, in place of a scenario")
 	flag.Usage = printUsage
 	flag.Parse()
-	options.Directories, options.NodeArguments, options.IsFullSize = strings.Split(*directories, ","), strings.Fields(*nodeArguments), !*isSmall
+	options.Directories, options.NodeArguments, options.IsFullSize = strings.Split(*directories,
+		","), strings.Fields(*nodeArguments), !*isSmall
 
 	var selected []fault.Scenario
 	available := fault.ListScenarios()
@@ -75,7 +80,8 @@ func runScenarios() error {
 			return err
 		}
 		defer os.RemoveAll(directory)
-		if options.Binary, err = devcluster.BuildBinary(ctx, directory); err != nil {
+		options.Binary, err = devcluster.BuildBinary(ctx, directory)
+		if err != nil {
 			return err
 		}
 	}
