@@ -75,7 +75,7 @@ check_mutation 'stale leader counts as divergence' raft/divergence.go '!mayBeSta
 check_mutation 'divergence is not detected' raft/divergence.go '!mayBeStale &&' 'false && mayBeStale &&'
 check_mutation 'follower ignores its credit' raft/follower.go '!credit.Covers(LogSize{})' 'false'
 check_mutation 'credit exceeds the backlog limit' credit/account.go \
-	'credit.Min(a.pool.limits.ReplicaBacklog.Subtract(a.backlog))' 'credit.Add(Amount{})'
+	'credit.Min(a.pool.limits.ReplicaBacklog.Subtract(a.backlog))' 'credit.Add(raft.LogSize{})'
 check_mutation 'WAL released before the checkpoint' replica/apply.go 'r.core.Compact(a.checkpointIndex)' 'r.core.Compact(a.appliedIndex)'
 check_mutation 'busy for a proposed append' replica/commit.go 'Code: CodeTimeout' 'Code: CodeBusy'
 

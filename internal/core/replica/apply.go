@@ -206,7 +206,7 @@ func (r *Replica) compactLog() {
 		return
 	}
 	if r.isLeader() {
-		r.core.SetMaxPin(raft.LogSize(r.computePinLimit()))
+		r.core.SetMaxPin(r.computePinLimit())
 	}
 	if index := r.core.Compact(a.checkpointIndex); index > a.compactedIndex {
 		a.compactedIndex = index

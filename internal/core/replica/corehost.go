@@ -34,7 +34,7 @@ func (h *coreHost) LoadEntries(low, high uint64, maxBytes int) {
 }
 
 func (h *coreHost) AvailableCredit(useReserve bool) raft.LogSize {
-	return raft.LogSize((*Replica)(h).advertiseCredit(useReserve))
+	return (*Replica)(h).advertiseCredit(useReserve)
 }
 
 func (h *coreHost) LocalStatus() raft.LocalStatus {

@@ -117,8 +117,8 @@ func New(config Config, host Host) (*Replica, error) {
 	r.cache = config.Cache.NewMember((*coreHost)(r))
 	r.SetSettings(config.Settings)
 	options := config.RaftOptions
-	options.PauseLag = cmp.Or(options.PauseLag, raft.LogSize(r.limits.ReplicaBacklog.Divide(8).Max(raft.LogSize{Bytes: 1, Entries: 1})))
-	options.MaxPin = cmp.Or(options.MaxPin, raft.LogSize(r.limits.ReplicaBacklog.Divide(2)))
+	options.PauseLag = cmp.Or(options.PauseLag, r.limits.ReplicaBacklog.Divide(8).Max(raft.LogSize{Bytes: 1, Entries: 1}))
+	options.MaxPin = cmp.Or(options.MaxPin, r.limits.ReplicaBacklog.Divide(2))
 	core, err := raft.New(host.Now(), raft.Config{
 		Log: config.Log, ID: config.ID, Seed: config.Seed, Options: options, Scratch: config.Scratch, IsRollbackPossible: config.IsRollbackPossible,
 		HardState: config.HardState, Snapshot: config.Checkpoint.ToSnapshot(), Entries: config.Entries,
@@ -284,7 +284,7 @@ func (r *Replica) getClientSize(after, through uint64) raft.LogSize {
 	if after >= through {
 		return raft.LogSize{}
 	}
-	return raft.LogSize(r.core.ClientSize(after, through))
+	return r.core.ClientSize(after, through)
 }
 
 // getFollowers returns the leader's view of the other members. The next call overwrites it.
