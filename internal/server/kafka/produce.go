@@ -76,6 +76,7 @@ func (c *connection) startProduce(
 	if err != nil {
 		return nil, err
 	}
+	startTime := time.Now()
 	heldBytes := int64(partitionCount) * producedPartitionBytes
 	if err := c.socket.ReserveBytes(heldBytes); err != nil {
 		return nil, err
@@ -95,6 +96,7 @@ func (c *connection) startProduce(
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
+		c.server.countResults(pending, time.Since(startTime))
 		for index := range pending.partitions {
 			result := &pending.partitions[index].result
 			result.Err = c.retries.convertGap(result.Err)
@@ -106,6 +108,16 @@ func (c *connection) startProduce(
 		return &pending.response, nil
 	}
 	return &exchange{header: header, ready: pending.done, buildResponse: waitForResponse}, nil
+}
+
+// countResults adds the results of a request to the cluster's status.
+func (s *Server) countResults(completed *produceCall, latency time.Duration) {
+	state := s.config.Cluster.Catalog()
+	for _, partition := range completed.partitions {
+		if log := state.Log(partition.log); log != nil {
+			s.config.Gateway.CountAppend(log.Name, latency, partition.result.Err)
+		}
+	}
 }
 
 // appendQueue collects the appends of one request, so that they reach the node together.

@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
@@ -52,6 +53,11 @@ func TestAcksOneWaitsForAMajority(t *testing.T) {
 		requireCode(t, nil, b.produce(request).ErrorCode)
 		c.Isolate(leader)
 		requireCode(t, kerr.RequestTimedOut, b.produce(request).ErrorCode)
+
+		status, err := leader.Admin.GetNodeStatus(t.Context(), &weirv1.GetNodeStatusRequest{})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, status.Outcomes.AcknowledgedCount)
+		require.EqualValues(t, 1, status.Outcomes.MissedCountsByLog[topicName])
 	})
 }
 
