@@ -109,8 +109,11 @@ func answerRequests(connection net.Conn, disk *syncedFile) error {
 		}
 		if len(followers) > 0 {
 			err = relayRequest(connection, followers, request)
-		} else if err = disk.writeAndSync(request); err == nil {
-			_, err = connection.Write(request[:1])
+		} else {
+			err = disk.writeAndSync(request)
+			if err == nil {
+				_, err = connection.Write(request[:1])
+			}
 		}
 	}
 	return err

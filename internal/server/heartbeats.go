@@ -68,9 +68,12 @@ func (h *heartbeatSweeper) sweepStreams() {
 	for stream, silence := range h.silences {
 		if stream.hasResponded.Swap(false) {
 			*silence = 0
-		} else if *silence += sweepInterval; *silence >= weirv1.IdleHeartbeatInterval-sweepInterval ||
-			stream.connection.GetHeldBytes() > 0 {
-			stream.wakeSender()
+		} else {
+			*silence += sweepInterval
+			if *silence >= weirv1.IdleHeartbeatInterval-sweepInterval ||
+				stream.connection.GetHeldBytes() > 0 {
+				stream.wakeSender()
+			}
 		}
 	}
 }

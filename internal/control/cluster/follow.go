@@ -49,8 +49,11 @@ func (s *session) followCatalog(ctx context.Context) error {
 		var err error
 		if len(relays) == 0 {
 			err = s.pollLeader(ctx)
-		} else if err = s.pollRelay(ctx, relays[0]); err != nil {
-			failureTimes[relays[0]] = time.Now()
+		} else {
+			err = s.pollRelay(ctx, relays[0])
+			if err != nil {
+				failureTimes[relays[0]] = time.Now()
+			}
 		}
 		if err == nil {
 			s.polledAt.Store(new(time.Now()))
@@ -66,9 +69,12 @@ func (s *session) pollLeader(ctx context.Context) (err error) {
 	defer cancel()
 	if !s.leadsCatalog() {
 		err = s.FetchCatalog(pollCtx, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED, pollTimeout)
-	} else if err = s.readCatalogLog(pollCtx); err == nil {
-		s.polledAt.Store(new(time.Now()))
-		err = s.waitForDelta(pollCtx)
+	} else {
+		err = s.readCatalogLog(pollCtx)
+		if err == nil {
+			s.polledAt.Store(new(time.Now()))
+			err = s.waitForDelta(pollCtx)
+		}
 	}
 	if errors.Is(err, ErrUnavailable) {
 		return s.repeatJoin(ctx)

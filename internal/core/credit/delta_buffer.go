@@ -32,16 +32,22 @@ func (l *DeltaBuffer) Publish(pool *Pool) {
 func (l *DeltaBuffer) addBacklog(pool *Pool, delta raft.LogSize) {
 	if l == nil {
 		pool.backlog.add(delta)
-	} else if l.backlog = l.backlog.Add(delta); !l.backlog.Fits(maxUnpublished) {
-		l.Publish(pool)
+	} else {
+		l.backlog = l.backlog.Add(delta)
+		if !l.backlog.Fits(maxUnpublished) {
+			l.Publish(pool)
+		}
 	}
 }
 
 func (l *DeltaBuffer) addUsed(pool *Pool, resource Resource, delta int64) {
 	if l == nil {
 		pool.used[resource].Add(delta)
-	} else if l.used[resource] += delta; l.used[resource] > maxUnpublished.Bytes {
-		l.Publish(pool)
+	} else {
+		l.used[resource] += delta
+		if l.used[resource] > maxUnpublished.Bytes {
+			l.Publish(pool)
+		}
 	}
 }
 

@@ -60,7 +60,7 @@ func (h *HostedReplica) Post(input func(r *replica.Replica)) {
 			input(h.touch())
 		}
 	})
-	h.shard.set.loop.wakeEventually()
+	h.shard.set.loop.requestDeferredIteration()
 }
 
 func (h *HostedReplica) Now() time.Duration { return h.shard.now }

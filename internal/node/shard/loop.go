@@ -28,7 +28,7 @@ const (
 // all. If a disk stalls and nothing else happens, the wait is rounded up to timerResolution.
 const maxMessageDelay = time.Millisecond
 
-// maxBackgroundDelay bounds the wait of the inputs of wakeEventually.
+// maxBackgroundDelay bounds the wait of the inputs of requestDeferredIteration.
 const maxBackgroundDelay = 2 * timerResolution
 
 // The bits of eventLoop.state.
@@ -39,16 +39,17 @@ const (
 	loopRequested
 )
 
-// eventLoop runs the iterations of all shards. A wake-up of a thread costs as much as ten appends, so the loop is
-// a role: the goroutine that delivers inputs to an idle loop takes it, and the loop's own goroutine takes the rest.
+// eventLoop runs the iterations of all shards. A wake-up of a thread costs as much as ten appends, so a goroutine
+// that delivers inputs to an idle loop runs the iteration itself. The goroutine that sets loopOwned in state runs
+// iterations until it clears the bit or sends on handovers.
 type eventLoop struct {
 	set   *Set
 	state atomic.Uint32
 	// pendingWork estimates the inputs of the next iteration.
 	pendingWork atomic.Int64
-	// isIterationNear means that an iteration will begin within milliseconds, without a request.
-	isIterationNear atomic.Bool
-	progress        progressMeter
+	// isIterationScheduled means that an iteration will begin within milliseconds, without a request.
+	isIterationScheduled atomic.Bool
+	progress             progressMeter
 	// handovers passes the ownership to the loop's goroutine.
 	handovers chan struct{}
 	// stopped is closed when every shard has stopped and every request has its answer.
@@ -118,9 +119,9 @@ func (l *eventLoop) wake() {
 	}
 }
 
-// wakeEventually is wake for an input that no client waits for. Under load it needs no iteration of its own.
-func (l *eventLoop) wakeEventually() {
-	if !l.isIterationNear.Load() {
+// requestDeferredIteration is wake for an input that no client waits for. Under load it needs no iteration of its own.
+func (l *eventLoop) requestDeferredIteration() {
+	if !l.isIterationScheduled.Load() {
 		l.wake()
 	}
 }
@@ -135,7 +136,7 @@ func (l *eventLoop) runInline() {
 // runForProposals is runInline, except during a short group commit. The proposals' writes and messages would wait for
 // its end anyway, and the iteration that follows it takes them.
 func (l *eventLoop) runForProposals() {
-	if !l.isIterationNear.Load() || l.set.services.WAL.SyncDelay() >= maxMessageDelay {
+	if !l.isIterationScheduled.Load() || l.set.services.WAL.SyncDelay() >= maxMessageDelay {
 		l.runInline()
 	}
 }
@@ -163,7 +164,7 @@ func crashOnPanic() {
 // iterate runs one iteration as the owner. It returns true if the caller is still the owner and must run another.
 func (l *eventLoop) iterate() bool {
 	l.state.Store(loopOwned)
-	l.isIterationNear.Store(false)
+	l.isIterationScheduled.Store(false)
 	now := time.Now()
 	shards := l.set.shards
 	l.now, l.wallClock = now.Sub(l.set.config.StartTime), now.UnixNano()+l.set.clockOffset.Load()
@@ -200,7 +201,7 @@ func (l *eventLoop) iterate() bool {
 		l.timer.Reset(deadline - l.now)
 	}
 	// The end of the write usually comes first, and the timer bounds the wait.
-	l.isIterationNear.Store(isWriting && l.timerDeadline > l.now && l.timerDeadline <= l.now+maxBackgroundDelay)
+	l.isIterationScheduled.Store(isWriting && l.timerDeadline > l.now && l.timerDeadline <= l.now+maxBackgroundDelay)
 	return !l.state.CompareAndSwap(loopOwned, 0)
 }
 

@@ -18,7 +18,7 @@ func TestEveryRequestCausesAnExclusiveIteration(t *testing.T) {
 	s := set.findShard(testLog)
 	taskCount := 0
 	requests := []func(){
-		set.loop.wake, set.loop.runInline, set.loop.runForProposals, set.loop.wakeEventually, func() { set.loop.addWork(minParallelWork) },
+		set.loop.wake, set.loop.runInline, set.loop.runForProposals, set.loop.requestDeferredIteration, func() { set.loop.addWork(minParallelWork) },
 	}
 	var callers sync.WaitGroup
 	for _, request := range requests {

@@ -126,8 +126,11 @@ func (c *Certificates) Watch(ctx context.Context, logger *slog.Logger) {
 		hasChanged, err := c.Reload()
 		if err == nil {
 			failureCount = 0
-		} else if failureCount++; failureCount%60 == 2 { // One failure is normal: the files are replaced one by one.
-			logger.Warn("keeping the previous certificates", "error", err)
+		} else {
+			failureCount++
+			if failureCount%60 == 2 { // One failure is normal: the files are replaced one by one.
+				logger.Warn("keeping the previous certificates", "error", err)
+			}
 		}
 		if hasChanged {
 			logger.Info("reloaded the certificates", "expiry", c.Expiry())

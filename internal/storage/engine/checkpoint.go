@@ -90,7 +90,8 @@ func (c *checkpointer) RequestCheckpoint(id ids.LogID) {
 // scheduled like a large one, whatever its size.
 func (c *checkpointer) RequestPriorityCheckpoint(id ids.LogID) {
 	c.updateLog(id, func(log *appliedLog) {
-		log.needsCheckpoint, log.hasPriority = true, true
+		log.needsCheckpoint = true
+		log.hasPriority = true
 		c.scheduleCheckpoint(log)
 	})
 }
@@ -160,9 +161,14 @@ func (c *checkpointer) takeCheckpointJobs() (jobs []*checkpointJob) {
 			if log == nil {
 				break
 			}
-			if log.isInSyncQueue = false; log.canCheckpoint() {
-				jobs = append(jobs, &checkpointJob{log: log, durableIndex: log.durableIndex, importedBytes: log.importedBytes})
-				log.needsCheckpoint, log.hasPriority, log.isCheckpointing = false, false, true
+			log.isInSyncQueue = false
+			if log.canCheckpoint() {
+				jobs = append(jobs, &checkpointJob{
+					log: log, durableIndex: log.durableIndex, importedBytes: log.importedBytes,
+				})
+				log.needsCheckpoint = false
+				log.hasPriority = false
+				log.isCheckpointing = true
 				log.dirtyBytes = 0
 			}
 		}
@@ -184,7 +190,8 @@ func (c *checkpointer) startSyncBatches() {
 
 // syncJobs writes and syncs the segments of jobs and hands them to the committer.
 func (c *checkpointer) syncJobs(jobs []*checkpointJob) error {
-	batch, synced := c.directory.NewSyncBatch(), jobs[:0]
+	batch := c.directory.NewSyncBatch()
+	synced := jobs[:0]
 	for _, job := range jobs {
 		if !job.captureState() {
 			c.finishCheckpoint(job)
@@ -225,7 +232,9 @@ func (j *checkpointJob) captureState() bool {
 	if log.isAhead {
 		return false
 	}
-	j.primary, j.index, j.start = log.primary, log.state.index, log.state.extent.Start
+	j.primary = log.primary
+	j.index = log.state.index
+	j.start = log.state.extent.Start
 	if j.index > j.durableIndex {
 		j.checkpoint = new(log.state.createCheckpoint())
 		j.end = log.state.extent.End
@@ -256,7 +265,8 @@ func (c *checkpointer) takeSyncedJobs() (jobs []*checkpointJob) {
 		c.commitReady.Wait()
 	}
 	if !c.isStopped {
-		jobs, c.synced = c.synced, nil
+		jobs = c.synced
+		c.synced = nil
 	}
 	return jobs
 }
@@ -320,7 +330,8 @@ func (c *checkpointer) finishCheckpoint(job *checkpointJob) {
 	defer c.mutex.Unlock()
 	log := job.log
 	log.isCheckpointing = false
-	log.durableIndex, log.syncedImportBytes = max(log.durableIndex, job.index), job.importedBytes
+	log.durableIndex = max(log.durableIndex, job.index)
+	log.syncedImportBytes = job.importedBytes
 	c.scheduleCheckpoint(log)
 	c.logChanged.Broadcast()
 }

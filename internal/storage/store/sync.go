@@ -212,8 +212,10 @@ func (s *Store) seal(closed segmentVersion) {
 		err = closed.sealed.writeAt(encodeSealedIndex(closed.start, x), 0)
 	}
 	s.mutex.Lock()
-	if closed.isSealed, closed.isDamaged = err == nil, errors.Is(err, ErrCorrupt); err == nil {
-		closed.recent, closed.recentStart = index{}, closed.end
+	closed.isSealed, closed.isDamaged = err == nil, errors.Is(err, ErrCorrupt)
+	if err == nil {
+		closed.recent = index{}
+		closed.recentStart = closed.end
 	}
 	s.mutex.Unlock()
 	if err == nil {
