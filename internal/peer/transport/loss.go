@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -13,7 +15,9 @@ const (
 	lossDecay = 0.85
 	// toleratedRetransmissions are not counted, because one delayed acknowledgement on an idle
 	// connection would otherwise be a large share.
-	toleratedRetransmissions = 2
+	toleratedRetransmissions = 1
+	// unreachableShare is the share of retransmissions from which a peer is taken to receive nothing.
+	unreachableShare = 0.5
 )
 
 // peerLoss holds decaying sums of the segments sent to one peer.
@@ -57,22 +61,23 @@ func (m *LossMeter) MeasureLoss(t *Transport) int {
 	return m.computePercent()
 }
 
-// computePercent takes the peers together. It limits each to the lower quartile's share plus one retransmission, so
-// that a lossy peer or a lost zone is not blamed on this node. With one peer, either end may be the cause.
+func (p *peerLoss) computeShare() float64 { return p.retransmitted / max(p.sent, 1) }
+
+// computePercent takes the peers together, because each has too few segments. It omits the unreachable peers, and
+// counts the worst as the second worst, so that a lost zone or a lossy peer is not blamed on this node.
 func (m *LossMeter) computePercent() int {
-	var shares []float64
-	for _, loss := range m.peers {
-		shares = append(shares, loss.retransmitted/max(loss.sent, 1))
-	}
-	if len(shares) < 2 {
+	peers := slices.SortedFunc(maps.Values(m.peers), func(a, b *peerLoss) int {
+		return cmp.Compare(a.computeShare(), b.computeShare())
+	})
+	peers = slices.DeleteFunc(peers, func(p *peerLoss) bool { return p.computeShare() >= unreachableShare })
+	if len(peers) < 2 {
 		return 0
 	}
-	slices.Sort(shares)
-	maxShare := shares[(len(shares)-1)/4]
+	maxShare := peers[len(peers)-2].computeShare()
 	var sent, retransmitted float64
-	for _, loss := range m.peers {
+	for _, loss := range peers {
 		sent += loss.sent
-		retransmitted += min(loss.retransmitted, maxShare*loss.sent+1)
+		retransmitted += min(loss.retransmitted, maxShare*loss.sent)
 	}
 	return int(math.Round(100 * max(retransmitted-toleratedRetransmissions, 0) / max(sent, 1)))
 }
