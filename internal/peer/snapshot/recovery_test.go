@@ -306,3 +306,17 @@ func TestFetchChunkFallsBackToNextSource(t *testing.T) {
 	_, err = receiver.FetchChunk(t.Context(), testLog+1, sources, store.Position{})
 	require.ErrorContains(t, err, "not open")
 }
+
+func TestPullEndsAtChunkLimit(t *testing.T) {
+	leader, _, receiver := startCluster(t, nodeSetup{})
+	newLogWriter(testLog).appendRecords(2*maxPullChunks*minChunkBytes/largeValueBytes, largeValueBytes, leader)
+	chunkCount := 0
+	saved, err := receiver.pullChunks(t.Context(), leaderID, pullRequest{Log: testLog},
+		func(store.Chunk, time.Duration) error {
+			chunkCount++
+			return nil
+		})
+	require.NoError(t, err)
+	require.Nil(t, saved)
+	require.LessOrEqual(t, chunkCount, maxPullChunks)
+}

@@ -19,6 +19,9 @@ const (
 	finalGapBytes = 4 << 20
 	// pullDuration is how long a source serves one request before it lets the receiver decide again.
 	pullDuration = time.Second
+	// maxPullChunks ends a fast pull sooner, because its chunks keep the size that the receiver's disk scheduler
+	// allowed at its start.
+	maxPullChunks = 128
 	// maxServedPulls limits the chunk buffers of a source. Urgent pulls may use twice as many.
 	maxServedPulls   = 48
 	maxServedStreams = 1024
@@ -115,9 +118,10 @@ func (p *servedPull) sendAdmitted() (kind replyKind, payload []byte, err error) 
 	return p.sendRounds()
 }
 
-// sendRounds sends the stream up to successive checkpoints until one is close or the time is used up.
+// sendRounds sends the stream up to successive checkpoints until one is close or the pull reaches its limits.
 func (p *servedPull) sendRounds() (replyKind, []byte, error) {
 	deadline := time.Now().Add(pullDuration)
+	chunkCount := 0
 	for {
 		saved, end, err := p.manager.config.Store.Snapshot(p.request.Log)
 		if err != nil {
@@ -125,9 +129,10 @@ func (p *servedPull) sendRounds() (replyKind, []byte, error) {
 		}
 		final := end.Byte <= p.position.Byte+finalGapBytes
 		for p.position.Byte < end.Byte {
-			if !final && time.Now().After(deadline) {
+			if !final && (chunkCount >= maxPullChunks || time.Now().After(deadline)) {
 				return replyContinue, nil, nil
 			}
+			chunkCount++
 			skipped, err := p.sendChunk(end.Byte, p.computeChunkBytes(end.Byte))
 			if err != nil {
 				return 0, nil, err
