@@ -57,11 +57,10 @@ func (k *keySearch) searchSegment(v view) (needsMore bool, err error) {
 		first := sort.Search(len(keys), func(i int) bool { return v.start.Byte+keys[i].fileOffset() >= from.Byte })
 		k.pending = append(k.pending, frameRun{matched, from, keys[first:]})
 		keys = keys[:first]
+		v.data.prefetch(from.Byte-v.start.Byte, lastByte-from.Byte+minReadBytes)
 		if len(k.pending) >= min(k.MaxRecords-len(k.records), maxPrefetchedFrames) {
 			err = k.readPending()
-			continue
 		}
-		v.data.prefetch(from.Byte-v.start.Byte, lastByte-from.Byte+minReadBytes)
 	}
 	return !k.isFull, err
 }
@@ -140,11 +139,27 @@ func (s *Store) findFrameEnd(start, limit Position) (Position, error) {
 	return end, s.explainError(err, v)
 }
 
+// scanFrames visits frames from the start of the run. Unlike segment.scan, it does not read ahead of the last entry.
+func (r frameRun) scanFrames(visit frameVisitor) error {
+	buffer := scanBuffers.Get().(*[scanBufferSize]byte)
+	defer scanBuffers.Put(buffer)
+	lastByte := r.view.start.Byte + r.entries[len(r.entries)-1].fileOffset()
+	for from := r.from; from.Byte < r.view.limit; {
+		readBytes := min(max(lastByte, from.Byte)-from.Byte+minReadBytes, scanBufferSize)
+		_, end, isStopped, err := r.view.readFrames(from, r.view.limit, buffer[:readBytes], visit)
+		if isStopped || err != nil {
+			return err
+		}
+		from = end
+	}
+	return nil
+}
+
 // readMatches returns the run's records with key, oldest first.
 func (r frameRun) readMatches(key []byte) (found []record.Stored, err error) {
 	entries := r.entries
 	var recordErr error
-	_, err = r.view.scan(r.from, r.view.limit, func(start Position, f frame) bool {
+	err = r.scanFrames(func(start Position, f frame) bool {
 		// A frame with several records of one key has several equal entries.
 		count := 0
 		for count < len(entries) && r.view.start.Byte+entries[count].fileOffset() <= start.Byte {
