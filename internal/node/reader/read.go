@@ -70,6 +70,8 @@ func (reader *Reader) readView(
 
 // readDisk runs read once the read budget has room for sizeBytes.
 func (reader *Reader) readDisk(ctx context.Context, sizeBytes int, read func() error) error {
+	// However little a read asks for, it allocates the whole append that holds its first record.
+	sizeBytes = max(sizeBytes, defaultReadBytes)
 	if err := reader.readBudget.Acquire(ctx, int64(sizeBytes)); err != nil {
 		return err
 	}

@@ -89,7 +89,8 @@ func (f *fetchCall) addTopic(sender *call, topic *kmsg.FetchRequestTopic) kmsg.F
 func (f *fetchCall) readPartitions(ctx context.Context, maxBytes int) (hasBudget bool) {
 	gateway := f.server.config.Gateway
 	grantedBytes := gateway.ReserveResponse(maxBytes)
-	formerBytes := f.sizeBytes
+	defer gateway.ChargeResponse(-grantedBytes)
+	hasBudget = grantedBytes > 0
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	f.node.ReadLogs(ctx, f.reads, grantedBytes, func(index int, result node.ReadResult, err error) {
@@ -106,12 +107,17 @@ func (f *fetchCall) readPartitions(ctx context.Context, maxBytes int) (hasBudget
 		err = cmp.Or(f.server.confirmHistory(f.node, log), err)
 		if err != nil {
 			f.failPartition(index, err)
-		} else {
-			f.addRecords(index, &result, epoch.Encode(len(log.Recoveries), 0))
+			return
 		}
+		// A read returns its first record however large, so concurrent reads can exceed their grants by far.
+		if len(result.Records) > 0 && gateway.CheckResponseRoom(result.Records[0].EncodedSize()) != nil {
+			result.Records = nil
+			result.NextOffset = f.reads[index].From
+			hasBudget = false
+		}
+		f.addRecords(index, &result, epoch.Encode(len(log.Recoveries), 0))
 	})
-	gateway.ChargeResponse(f.sizeBytes - formerBytes - grantedBytes)
-	return grantedBytes > 0
+	return hasBudget
 }
 
 func (f *fetchCall) addRecords(index int, result *node.ReadResult, leaderEpoch int32) {
@@ -123,6 +129,7 @@ func (f *fetchCall) addRecords(index int, result *node.ReadResult, leaderEpoch i
 	response.RecordBatches = batch.AppendBatches(response.RecordBatches, result.Records, leaderEpoch)
 	addedBytes := len(response.RecordBatches) - formerBytes
 	f.sizeBytes += addedBytes
+	f.server.config.Gateway.ChargeResponse(addedBytes)
 	f.reads[index].MaxBytes -= addedBytes
 	f.reads[index].From = result.NextOffset
 	f.isFinal = f.isFinal || result.NextOffset < result.EndOffset
