@@ -19,7 +19,15 @@ func (s *scenario) newKafkaPublisher(ctx context.Context, host string, calls *sy
 		kgo.RetryBackoffFn(func(int) time.Duration { return 50 * time.Millisecond }))
 	context.AfterFunc(ctx, producer.Close)
 	writer := s.history.AddWriter(valueBytes, true)
+	hasProducerID := false
 	return func(random *rand.Rand) {
+		// franz-go holds a sync.Mutex while it requests its ID. Virtual time would stop if a second sender waited for it.
+		if !hasProducerID {
+			if _, _, err := producer.ProducerID(ctx); err != nil {
+				return
+			}
+			hasProducerID = true
+		}
 		log := drawElement(random, s.logs...)
 		for range 1 + random.IntN(maxBurstLength) {
 			record := &kgo.Record{Topic: log.name, Value: make([]byte, valueBytes)}
