@@ -151,7 +151,8 @@ func (r *Replica) maybeHandOver(now time.Duration) {
 // isWALBacklogged reports whether a stalled fsync is about to cause busy, although the followers commit without it.
 func (r *Replica) isWALBacklogged(fsyncDelay time.Duration) bool {
 	commit := r.core.CommitIndex()
-	return fsyncDelay >= backlogDuration && r.pool.UsedBytes(credit.Undurable) >= r.limits.UndurableBytes/2 &&
+	isNearLimit := r.leadership.isBacklogged || r.pool.UsedBytes(credit.Undurable) >= r.limits.UndurableBytes/2
+	return fsyncDelay >= backlogDuration && isNearLimit &&
 		commit > r.core.DurableIndex()+healthierRatio*(r.core.LastIndex()-commit)
 }
 
