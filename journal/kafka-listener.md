@@ -63,3 +63,24 @@ A second librdkafka freeze gave 1,083 ms. Two more librdkafka runs, at load aver
 up to 6.0 s) and 1,154 (freeze, up to 4.7 s).
 At 40,000 records/s and a load average of 105, both clients missed between 3% and 47% of their deadlines. That rate needs machines
 that run nothing else.
+
+### Separate machines
+
+Three VMs with 4 cores, and one with 8 for all clients, over TLS and a tunnelled network with a round trip of 3 to 4 ms under load. One
+server showed 16% steal. 40,000 records/s of 1 KiB for 15 s, with the fault in the ninth second. The runs of a row followed each other
+every 36 s, before leaders had balanced again, so only the first began with a third of them on each node. Each figure is one run: the
+records of 600,000 that failed or took over 2 s, and the slowest if there were none.
+
+| Producers | SIGSTOP | SIGKILL | 500 ms fsyncs |
+|---|---|---|---|
+| 1 Java, cold JVM, batches of 16 KiB | 72,681 | 64,968 | 91,494 |
+| 1 Java, warm, 128 KiB | 5,922 | 0 (1.0 s) | 34,719 |
+| 4 Java, warm, 128 KiB (the manual's settings) | 6,132 | 0 (1.0 s) | 0 (1.3 s) |
+| The same with 64 KiB, `linger.ms=5`, and request and connection timeouts of 500 ms | 1,020; 4,749; 0 (1.6 s) | | |
+| 5 librdkafka, each on all partitions, `linger.ms=5` | 315,719 | 274,971 | 231,001 |
+| 30 librdkafka, five on each partition | 104,267 | Not finished after 25 s | 102,532 |
+| 20 librdkafka, one on each partition, `linger.ms=200` (the manual's settings) | 0 (1.99 s) | 0 (1.9 s) | 0 (1.1 s) |
+
+In every librdkafka run that finished, the logs grew by exactly the records sent. In the one that did not, a survivor judged its own network
+degraded, and all 2,000 leaders ended on one node. The cause of Java's misses after a freeze was not found. The first expired batch was
+always that of one of the 20 busiest partitions, which suggests that the producer drains their backlog too slowly.
