@@ -78,3 +78,19 @@ load, which followed earlier faults. It made none in the 190 s that were counted
 ## Open
 
 A node that is permanently over 10 ms further from its peers than they are from each other stays degraded.
+
+## 60 machines
+
+docs/performance.md has the matrix on 4a83457. Nothing missed, but in 10 of the 20 slow cases the p99 of the victim's logs was
+not within 1.5 times its former value from 2 s after the onset. The worst are a starved CPU and a limited bandwidth. That is not diagnosed.
+5% loss lasted only for the last 4 s of a run, and was not visible.
+
+A first matrix, on adf0dd9, missed 2,500 appends with slow fsyncs at 40,000/s, and 38,000 to 83,000 in three cases at 150,000/s, after which the
+busiest log stayed unavailable. Its script was wrong: the load began up to 5 s late, so the bandwidth limits were shares of an idle
+node's traffic. The call that clears such a limit probably never got through, which would leave two of that log's three replicas
+faulty in every later case. The node in question was never again seen as that log's leader, but its log file was not kept, so this is
+an inference. The second matrix ran on other machines and a later commit, started each load on time, and would have restarted a node
+whose fault it could not clear.
+
+In the first matrix, the nodes outside the victims' group made about 1,400 transfers in three minutes. That includes the first
+balancing and the load's restarts. The count was not taken again after ab58c32.

@@ -67,3 +67,10 @@ alternate between the commits before and after format 2.
 
 A commit costs about 4 µs more, and the mean CPU differs by 2% on tmpfs and 0% on the disk. The p99 was higher in five of
 six pairs, but varied by a factor of 2 or more for one binary. It needs a quiet machine.
+
+## The cost of all safety changes
+
+2779beb and 96430d8 ran alternately eight times on an otherwise empty 32-core machine: three nodes, 2,000 logs, 40,000 appends/s for 15 s,
+no miss. The median server CPU time per append was 95.7 and 97.8 µs. The p99 followed steal, up to 61 and 73 ms, with medians of 13.9
+and 12.4 ms. The runs with no steal had 4.7, 4.8 and 4.8 ms before, and 4.8, 4.8 and 5.6 ms after. An earlier series of four pairs
+had steal in all but one run, with medians of 26.8 and 21.3 ms.

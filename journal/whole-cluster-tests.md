@@ -72,7 +72,7 @@ Not drawn: retention, key lookups, full disks, clock steps, `EIO`, mixed version
 | A drained node that lost its disk never got its replicas back, so three nodes stayed degraded. | Fixed in the controller |
 | The status was `healthy` before a restored node had durably cleared its mark. A crash and a second damaged disk then stopped a log for good. | Known, and fixed separately |
 | The reconciler looped while the time equalled its save deadline, which in real time lasts a nanosecond. | Fixed |
-| After a forced recovery on three nodes, a drained node keeps the log at one replica. | As documented: it takes no new replicas. The scenario now ends drains first. |
+| After a forced recovery on three nodes, a drained node keeps the log at one replica. | At first avoided in the scenario. Fixed after it failed six more seeds: a drained node is the last choice. |
 
 ## Mutations
 
@@ -99,3 +99,6 @@ broken baseline.
 
 Seeds 3,000 to 5,499 took 9 minutes on 8 cores. One failed, on the drained node after a forced recovery. Another 120
 seeds of `damage-holder` alone, 120 of the fencing actions alone and 20 under the race detector passed.
+
+Seeds 10,000 to 19,999 ran on b6ecece. None lost an append or gave a wrong result, and seven never became healthy: six on the
+drained node, and 19,381 because a forced recovery chose a survivor with damage that nobody had read yet. Both are fixed.
