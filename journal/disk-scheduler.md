@@ -68,8 +68,8 @@ begins with an fsync of its own, so recycled segments of 2 MiB held that node at
 The fault injector then held 560 MB of copies of WAL writes on that node, and one run missed 134,878 appends. After 5adcf6f, a run of 30 s on
 each machine had no miss, no pause, and a p99 of 9.8 and 38 ms, against 12 and 32 before the fault.
 
-The unloaded transfer slowed down between 19944b7 and b32c6a5, and the cause is not known. Syncing indexes at most every 250 ms gained
-nothing. The idle window and the import mark remain as suspects.
+The unloaded transfer slowed down between 19944b7 and b32c6a5. Syncing indexes at most every 250 ms gained
+nothing. `speed-regressions.md` has the cause and the fix.
 
 Three two-core machines had disks throttled to 55 MiB/s, with 500 logs, 20,000 appends/s and a freeze of 10 s. No run missed a deadline.
 **The scheduler (before b32c6a5's weight) is a little worse there:**

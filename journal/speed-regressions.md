@@ -1,0 +1,42 @@
+# Regressions against v0.1.0 on one machine
+
+After the safety work, the disk scheduler and the new admission rule, the build alternated with 2779beb on an idle 32-core virtual machine.
+`docs/performance.md` has the scenarios. Steal was below 0.1% unless stated.
+
+## Snapshot transfers: fixed
+
+The receiver chooses the chunk size once for each pull, which lasted a second. A node that has just started has a small disk window, so its first
+second ran on chunks of 244 KiB. A pull now also ends after 128 chunks. The import mark and the index syncs were wrong guesses.
+
+| `-duration 30s snapshot-rate` | MB/s |
+|---|---|
+| 2779beb | 1,606, 1,612, 1,617 |
+| 4ab3825 | 828 |
+| With the limit | 1,469, 1,529, 1,530 |
+
+The share of the disk's copy rate is a poor measure: the copy itself ranged from 2,074 to 3,083 MB/s.
+
+## Key lookups: partly fixed
+
+The scan from a block's start read up to 256 KiB beyond the match. Without that (4f39688), 10 matches take 3.6 ms cold and 0.66 ms warm.
+The earlier 6.1 and 0.87 ms, and v0.1.0's 1.6 and 0.22, are from another machine. The rest needs a hash in each index entry, which is a new format.
+
+## The tail beside a slow node: cause not found
+
+Each run had 20 s at 40,000/s on a new cluster, with 200 ms fsyncs on one node from the fourth second.
+
+| Build | p99, ms | p99.9, ms |
+|---|---|---|
+| 2779beb | 8.2, 10.5 | 18, 19 |
+| 241cd1f | 11.8, 10.5 | 32, 19 |
+| Without the comparison of replicas | 9.1, 10.5 | 18, 18 |
+| One batch of checkpoints at a time | 10.3, 11.9 | 24, 21 |
+| Without the write of the WAL's end marker after each frame | 12.3 | 35 |
+| A fixed batch interval in the client | 10.7 | 21 |
+| All four | 10.0, 10.4 | 19, 19 |
+
+No difference exceeds the range of 2779beb's own p99. Several of the worst seconds held a comparison of replicas, which runs for up to 330 ms.
+Pausing it after every 500 µs was tried beside a node with slow apply, with a comparison every second: p99 7.0 and 7.2 ms, against 7.0 and 8.3.
+That is no clear gain, and it was not kept.
+
+Steal matters more than any of these: `s3` had a p99 of 7.6 ms at 0.9% steal, and 26.3 ms at 4%.
