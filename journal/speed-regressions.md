@@ -40,3 +40,8 @@ Pausing it after every 500 µs was tried beside a node with slow apply, with a c
 That is no clear gain, and it was not kept.
 
 Steal matters more than any of these: `s3` had a p99 of 7.6 ms at 0.9% steal, and 26.3 ms at 4%.
+
+## One append at a time
+
+Five alternating runs gave a median p50 of 0.835 ms at 4f39688, against 0.819. Two earlier comparisons, each with one cluster per build, disagreed:
+0.88 and 0.93 ms at 4ab3825 against 0.94 and 0.97 (0.4% steal at most), and 0.87 to 0.92 at 4f39688 against 0.69 to 0.79.
