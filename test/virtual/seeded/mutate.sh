@@ -25,7 +25,12 @@ run_mutation() {
 		return
 	fi
 	echo "| $name | ${seed:-missed} | $check |"
-	[[ -z $seed ]] || touch "$directory/detected"
+	if [[ -n $seed ]]; then
+		touch "$directory/detected"
+	else
+		# The output distinguishes seeds that passed from a process that panicked or was killed.
+		tail -n 20 "$directory/output" >&2
+	fi
 }
 
 check_mutation 'damaged last write leaves the vote free' node/replicas.go 'config.VoteFloor =' '_ =' damage-holder
