@@ -141,6 +141,7 @@ func mergeSeconds(t *testing.T, seconds []loadgen.Interval, logs []string) loadg
 }
 
 func TestSlowLeaderIsReplacedAndNamed(t *testing.T) {
+	t.Parallel()
 	for name, fault := range slowNodeFaults {
 		t.Run(name, func(t *testing.T) {
 			virtual.Run(t, slowNodeOptions, func(t *testing.T, c *virtual.Cluster) {
@@ -155,6 +156,7 @@ func TestSlowLeaderIsReplacedAndNamed(t *testing.T) {
 }
 
 func TestSlowFollowerCausesNoMiss(t *testing.T) {
+	t.Parallel()
 	for name, fault := range slowNodeFaults {
 		t.Run(name, func(t *testing.T) {
 			virtual.Run(t, slowNodeOptions, func(t *testing.T, c *virtual.Cluster) {
@@ -170,6 +172,7 @@ func TestSlowFollowerCausesNoMiss(t *testing.T) {
 }
 
 func TestTwoSlowReplicasOfFiveCauseNoMiss(t *testing.T) {
+	t.Parallel()
 	for name, fault := range slowNodeFaults {
 		t.Run(name, func(t *testing.T) {
 			virtual.Run(t, slowNodeOptions, func(t *testing.T, c *virtual.Cluster) {
@@ -184,6 +187,7 @@ func TestTwoSlowReplicasOfFiveCauseNoMiss(t *testing.T) {
 }
 
 func TestOneSlowLinkOfALeaderCausesNoMiss(t *testing.T) {
+	t.Parallel()
 	for name, conditions := range map[string]network.Conditions{
 		"delay=550ms":   {Delay: 550 * time.Millisecond},
 		"bandwidth=10%": {BytesPerSecond: victimBytesPerSecond / 20},
@@ -209,6 +213,7 @@ func TestOneSlowLinkOfALeaderCausesNoMiss(t *testing.T) {
 }
 
 func TestSilentLeaderCostsAtMost400Milliseconds(t *testing.T) {
+	t.Parallel()
 	dropping := network.Conditions{IsDropping: true}
 	for name, fault := range map[string]nodeFault{
 		"frozen":     func(_ *testing.T, _ *virtual.Cluster, victim *virtual.Node) { victim.SetFrozen(true) },
@@ -233,6 +238,7 @@ func TestSilentLeaderCostsAtMost400Milliseconds(t *testing.T) {
 }
 
 func TestEquallySlowNodesKeepTheirLeaders(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]nodeFault{
 		"delay=20ms":  slowNodeFaults["delay=20ms"],
 		"delay=200ms": slowNodeFaults["delay=200ms"],
