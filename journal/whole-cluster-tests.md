@@ -102,3 +102,4 @@ seeds of `damage-holder` alone, 120 of the fencing actions alone and 20 under th
 
 Seeds 10,000 to 19,999 ran on b6ecece. None lost an append or gave a wrong result, and seven never became healthy: six on the
 drained node, and 19,381 because a forced recovery chose a survivor with damage that nobody had read yet. Both are fixed.
+Seeds 20,000 to 29,999 then ran on 8d5a996, and all passed.
