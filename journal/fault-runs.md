@@ -204,3 +204,9 @@ Every disk and membership scenario, `s1-one-log`, `s1-many-logs`, `s1-worst`, `s
 100,000 seeds. `slow-volume` passed with `-duration 120s` on tmpfs. The other backlog and snapshot scenarios ran only on 566d018.
 
 Three scenarios and a build at once raised the steal to 13 to 19%. `s1-one-log` then had a p99 of 12.9 ms and `s3` of 25.3 ms, against 3.1 and 5.9 ms alone.
+
+## Scenarios on 2 cores
+
+At 851905f, `go test ./test/fault` on 2 cores took 361 s. The three `thaw-on-busy-disks` scenarios missed deadlines, and
+`one-log-slow` had 15 elections. Beside the other packages, `growth` and `hung-disk-replaced` missed deadlines too. Each of
+the six passed alone on 2 cores, so the thaw scenarios now run alone. A whole run on 2 cores has not passed yet.

@@ -20,6 +20,9 @@ var largeScenarios = []string{
 	"empty-disk-refilled",
 }
 
+// exclusiveScenarios append 16 KiB values, and overload 2 cores together. They run alone, after the others.
+var exclusiveScenarios = []string{"thaw-on-busy-disks", "thaw-on-busy-disks-one-log", "thaw-on-busy-disks-leader"}
+
 // TestScenarios runs every registered scenario at its small size. The scenarios mostly wait, so more of them
 // run at once than -parallel would allow on a small machine.
 func TestScenarios(t *testing.T) {
@@ -48,7 +51,7 @@ func TestScenarios(t *testing.T) {
 		return nil
 	})
 	for _, scenario := range ListScenarios() {
-		if !slices.Contains(largeScenarios, scenario.Name) {
+		if !slices.Contains(largeScenarios, scenario.Name) && !slices.Contains(exclusiveScenarios, scenario.Name) {
 			group.Go(func() error {
 				runScenario(scenario)
 				return nil
@@ -56,4 +59,7 @@ func TestScenarios(t *testing.T) {
 		}
 	}
 	_ = group.Wait() // Failures are reported through t.
+	for _, name := range exclusiveScenarios {
+		runScenario(scenarios[name])
+	}
 }
