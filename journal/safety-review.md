@@ -97,3 +97,22 @@ These were checked by someone who wrote neither the changes nor the tests.
 | `TestPressureReportsApplyThatFallsBehindWAL` | The same bound, on a workload for the new signal. |
 | `TestWaitForSourceDiskIsNotTimeout`, `TestChunkSize`, `TestCatchUpReadWaitsOnlyForItsFirstEntry` | As strict. The first now also forbids an error during the wait. |
 | The tests of the sync pacer, the transfer budget, the apply lag and the second rule for segment sizes | Removed with their mechanisms. No limit, timing or workload of a scenario in `test/fault` changed with them. |
+
+## Third review of changed tests
+
+Someone who wrote none of them checked the test changes from 187ca4b to f7e5abf. None hid a fault of the product. Two
+tests had become less strict, and are strict again.
+
+| Change | Verdict |
+|---|---|
+| `TestRollbackWithoutTraceYieldsToAReachableVoter` ends its delay before it waits for health (8b1b41e) | Less strict, and restored. The former test fails only because the status now rightly names the node with 100 ms of delay. But the change also stopped requiring that the rolled-back replica catches up during the delay. The test now requires that this node's network is the only problem and that the replicas match, and only then ends the delay. |
+| `TestRollingUpgradeMissesNoDeadline` retries its HTTP calls on the next node, where a first version sent unary calls without retries | The first version was wrong, since a call to a stopped node must fail. The replacement was less strict: its retries reach the leader, so it would pass if no node could forward between versions. Each mix of versions now also serves 200 unary calls without retries, through every node in turn. None failed. |
+| The three `thaw-on-busy-disks` scenarios run alone (f7e5abf) | As strict: no limit, rate, duration or check changed. One of them took 43 CPU-seconds in 25 s, with the link of its binary and on a busy machine, so three at once need more than 2 cores. They then tested CPU overload, in which a miss is the right answer. |
+| A learner's ballot has no log position (`sendBallot`, 64b1a51) | Safe. The position only makes a restarted candidate wait; the learner still refuses a shorter log. While a replica's own log names it as a learner, each of its entries can have committed only with a quorum of other voters, and the candidate still waits for those. Its test fails without the change. The cost: a learner does not contradict a rollback without trace while all those voters are unreachable. |
+| `TestThreeTimesTheDisksRateKeepsGoodputAndQuietLogs` runs 13 s instead of 8 s with 1 MB appends (719f3a2) | The bounds are ratios, so a longer run could dilute a bad start. It hides nothing: the former 8 s pass in 4 runs of 4, without a timeout or a quiet log's miss. |
+| Package `overload` is left out under the race detector (f551c72) | The same assertions. The race detector no longer sees admission under a whole cluster's overload. |
+| The sum of the transient shares of memory is bounded by the limit, not by three quarters of it (077ae76) | Four budgets, of 3/16 together, joined the table that the test adds up. That explains the bound up to 15/16; the last sixteenth is looser. |
+| The failure detector's tests (2c5374a, 6b059de) | They follow the new classifier: a hung disk is no longer a suspicion, and loss is compared with the peers'. A resumed process gets one more step to suspect a dead peer. `TestSlowLeaderIsReplacedAndNamed` and `TestSilentLeaderCostsAtMost400Milliseconds` bound the result on whole clusters. |
+| The fencing sweeps take every few writes in `go test` (7f45b58) | CI runs all of them. |
+| The simulator resumes failure detection after a rollback without trace (f0a3151); a seeded Kafka publisher fetches its ID first (8d5a996) | Faults of the harness. No check changed. |
+| Renames, package splits and wrapped lines (20ec14d, 04c28cc, 3fc11d5, 241cd1f, be63189, ad82b4e, 187ca4b) | Not read line by line. A count of the assertions before and after each commit shows that none was removed. |

@@ -152,8 +152,10 @@ func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
 	defer publishers.Wait()
 	publishers.Go(func() { appendThroughEachNode(t, cluster, "forwarded", loadDuration) })
 	for _, node := range cluster.Nodes {
-		// Each mix of versions serves the load for a while.
-		time.Sleep(2 * time.Second)
+		// A retry on another node would hide a failure to forward between two versions. Each mix of versions therefore
+		// also serves unary calls, which are not retried, while no node stops.
+		startBench(t, releasedBinary, environment, "--protocol", "grpc", "--duration", "2s", "--rate", "100",
+			"--verify=false")()
 		node.Stop()
 		node.Command[0] = binaryPath
 		require.NoError(t, node.Start())

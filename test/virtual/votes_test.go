@@ -3,6 +3,7 @@ package virtual
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -65,9 +66,18 @@ func TestRollbackWithoutTraceYieldsToAReachableVoter(t *testing.T) {
 			node.Start()
 		}
 		appendAtOffset(t, c, "after the restart", 2)
+		c.WaitUntil("the delay is the only problem", func(ctx context.Context) error {
+			status, err := c.Admin().GetStatus(ctx, &weirv1.GetStatusRequest{})
+			for _, problem := range status.GetProblems() {
+				if problem.Cause != "network" || problem.Node != leader.Name {
+					return fmt.Errorf("unexpected problem: %v", problem)
+				}
+			}
+			return err
+		})
+		c.VerifyReplicas()
 		c.Network.SetInterface(leader.Name, network.Conditions{}, network.Conditions{})
 		c.WaitUntilHealthy()
-		c.VerifyReplicas()
 	})
 }
 
