@@ -12,128 +12,138 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/client/clienttest"
+	"github.com/saltmarsh/weir/test/virtual/bubble"
 )
 
 func TestPipelinedAppendsKeepOrder(t *testing.T) {
-	t.Parallel()
-	cluster, c := startCluster(t)
-	cluster.SetLeader(testLog, 2)
-	requireStoredInOrder(t, cluster, submitNumbers(t, c, 20_000)())
+	bubble.RunParallel(t, func(t *testing.T) {
+		cluster, c := startCluster(t)
+		cluster.SetLeader(testLog, 2)
+		requireStoredInOrder(t, cluster, submitNumbers(t, c, 20_000)())
+	})
 }
 
 func TestInvalidAppendsDoNotAffectOthers(t *testing.T) {
-	t.Parallel()
-	cluster, c := startCluster(t)
-	for name, batch := range map[string]client.Batch{
-		"empty":               {},
-		"above server limit":  {Records: []client.Record{{Value: make([]byte, weirv1.DefaultMaxAppendBytes+1)}}},
-		"above message limit": {Records: []client.Record{{Value: make([]byte, weirv1.MaxMessageBytes)}}},
-		"binary header key":   {Records: []client.Record{{Headers: []client.Header{{Key: "\xff"}}}}},
-	} {
-		_, err := c.AppendBatch(t.Context(), testLog, batch)
-		require.ErrorIs(t, err, client.ErrInvalid, name)
-	}
-	requireStoredInOrder(t, cluster, submitNumbers(t, c, 10)())
+	bubble.RunParallel(t, func(t *testing.T) {
+		cluster, c := startCluster(t)
+		for name, batch := range map[string]client.Batch{
+			"empty":               {},
+			"above server limit":  {Records: []client.Record{{Value: make([]byte, weirv1.DefaultMaxAppendBytes+1)}}},
+			"above message limit": {Records: []client.Record{{Value: make([]byte, weirv1.MaxMessageBytes)}}},
+			"binary header key":   {Records: []client.Record{{Headers: []client.Header{{Key: "\xff"}}}}},
+		} {
+			_, err := c.AppendBatch(t.Context(), testLog, batch)
+			require.ErrorIs(t, err, client.ErrInvalid, name)
+		}
+		requireStoredInOrder(t, cluster, submitNumbers(t, c, 10)())
+	})
 }
 
 func TestLogLifecycle(t *testing.T) {
-	t.Parallel()
-	cluster := clienttest.Start(t, 3)
-	c := connectClient(t, cluster)
-	for range 2 {
-		_, err := c.AppendBatch(t.Context(), testLog, newBatch("absent"))
-		require.ErrorIs(t, err, client.ErrNotFound)
-		cluster.CreateLogs(testLog)
-		require.Zero(t, appendValue(t, c, "created"))
-		cluster.DeleteLog(testLog)
-		cluster.CreateLogs(testLog)
-		require.Zero(t, appendValue(t, c, "created again"))
-		cluster.DeleteLog(testLog)
-	}
+	bubble.RunParallel(t, func(t *testing.T) {
+		cluster := startNodes(t, 3)
+		c := connectClient(t, cluster)
+		for range 2 {
+			_, err := c.AppendBatch(t.Context(), testLog, newBatch("absent"))
+			require.ErrorIs(t, err, client.ErrNotFound)
+			cluster.CreateLogs(testLog)
+			require.Zero(t, appendValue(t, c, "created"))
+			cluster.DeleteLog(testLog)
+			cluster.CreateLogs(testLog)
+			require.Zero(t, appendValue(t, c, "created again"))
+			cluster.DeleteLog(testLog)
+		}
+	})
 }
 
 func TestExpectedOffset(t *testing.T) {
-	t.Parallel()
-	cluster, c := startCluster(t)
-	batch := newBatch("first")
-	batch.ExpectedOffset = new(uint64(0))
-	injectFaults(cluster, unknownFault, clienttest.Fault{})
-	result, err := c.AppendBatch(t.Context(), testLog, batch)
-	require.NoError(t, err, "the retry of a stored append must not fail its own condition")
-	require.Equal(t, client.AppendResult{Offset: 0, Duplicate: true}, result)
+	bubble.RunParallel(t, func(t *testing.T) {
+		cluster, c := startCluster(t)
+		batch := newBatch("first")
+		batch.ExpectedOffset = new(uint64(0))
+		injectFaults(cluster, unknownFault, clienttest.Fault{})
+		result, err := c.AppendBatch(t.Context(), testLog, batch)
+		require.NoError(t, err, "the retry of a stored append must not fail its own condition")
+		require.Equal(t, client.AppendResult{Offset: 0, Duplicate: true}, result)
 
-	_, err = c.AppendBatch(t.Context(), testLog, batch)
-	require.ErrorIs(t, err, client.ErrConditionFailed)
-	var refusal *client.Error
-	require.ErrorAs(t, err, &refusal)
-	require.EqualValues(t, 1, refusal.NextOffset)
-	require.EqualValues(t, 1, appendValue(t, c, "second"))
+		_, err = c.AppendBatch(t.Context(), testLog, batch)
+		require.ErrorIs(t, err, client.ErrConditionFailed)
+		var refusal *client.Error
+		require.ErrorAs(t, err, &refusal)
+		require.EqualValues(t, 1, refusal.NextOffset)
+		require.EqualValues(t, 1, appendValue(t, c, "second"))
+	})
 }
 
 func TestIdempotencyKeyAcrossClients(t *testing.T) {
-	t.Parallel()
-	cluster, first := startCluster(t)
-	batch := newBatch("payment")
-	batch.IdempotencyKey = "order-1"
-	for index, c := range []*client.Client{first, connectClient(t, cluster)} {
-		result, err := c.AppendBatch(t.Context(), testLog, batch)
-		require.NoError(t, err)
-		require.Equal(t, client.AppendResult{Offset: 0, Duplicate: index > 0}, result)
-	}
-	batch.Records[0].Value = []byte("another payment")
-	_, err := first.AppendBatch(t.Context(), testLog, batch)
-	require.ErrorIs(t, err, client.ErrIdempotencyConflict)
+	bubble.RunParallel(t, func(t *testing.T) {
+		cluster, first := startCluster(t)
+		batch := newBatch("payment")
+		batch.IdempotencyKey = "order-1"
+		for index, c := range []*client.Client{first, connectClient(t, cluster)} {
+			result, err := c.AppendBatch(t.Context(), testLog, batch)
+			require.NoError(t, err)
+			require.Equal(t, client.AppendResult{Offset: 0, Duplicate: index > 0}, result)
+		}
+		batch.Records[0].Value = []byte("another payment")
+		_, err := first.AppendBatch(t.Context(), testLog, batch)
+		require.ErrorIs(t, err, client.ErrIdempotencyConflict)
+	})
 }
 
 func TestBufferLimitLeavesRoomForOtherLogs(t *testing.T) {
-	t.Parallel()
-	cluster, c := startCluster(t, client.WithBufferBytes(64<<10))
-	cluster.CreateLogs("other")
-	cluster.SetLeader(testLog, -1)
-	waitForOutcomes := submitNumbers(t, c, 1000)
-	_, err := c.AppendBatch(t.Context(), "other", newBatch("value"))
-	require.NoError(t, err)
+	bubble.RunParallel(t, func(t *testing.T) {
+		cluster, c := startCluster(t, client.WithBufferBytes(64<<10))
+		cluster.CreateLogs("other")
+		cluster.SetLeader(testLog, -1)
+		waitForOutcomes := submitNumbers(t, c, 1000)
+		_, err := c.AppendBatch(t.Context(), "other", newBatch("value"))
+		require.NoError(t, err)
 
-	cluster.SetLeader(testLog, 1)
-	outcomes := waitForOutcomes()
-	storedCount := len(cluster.ListValues(testLog))
-	require.InDelta(t, 120, storedCount, 10)
-	requireStoredInOrder(t, cluster, outcomes[:storedCount])
-	for _, outcome := range outcomes[storedCount:] {
-		require.ErrorIs(t, outcome.err, client.ErrBusy)
-	}
-	appendValue(t, c, "the buffer was released")
+		cluster.SetLeader(testLog, 1)
+		outcomes := waitForOutcomes()
+		storedCount := len(cluster.ListValues(testLog))
+		require.InDelta(t, 120, storedCount, 10)
+		requireStoredInOrder(t, cluster, outcomes[:storedCount])
+		for _, outcome := range outcomes[storedCount:] {
+			require.ErrorIs(t, outcome.err, client.ErrBusy)
+		}
+		appendValue(t, c, "the buffer was released")
+	})
 }
 
 func TestCancellationEndsAppend(t *testing.T) {
-	t.Parallel()
-	cluster, c := startCluster(t)
-	ctx, cancel := context.WithCancel(t.Context())
-	cluster.SetInterceptor(func(string, *weirv1.StreamAppend) clienttest.Fault {
-		cancel()
-		return clienttest.Fault{DropResult: true}
+	bubble.RunParallel(t, func(t *testing.T) {
+		cluster, c := startCluster(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		cluster.SetInterceptor(func(string, *weirv1.StreamAppend) clienttest.Fault {
+			cancel()
+			return clienttest.Fault{DropResult: true}
+		})
+		_, err := c.AppendBatch(ctx, testLog, newBatch("value"))
+		require.ErrorIs(t, err, client.ErrTimeout)
+		require.ErrorIs(t, err, context.Canceled)
 	})
-	_, err := c.AppendBatch(ctx, testLog, newBatch("value"))
-	require.ErrorIs(t, err, client.ErrTimeout)
-	require.ErrorIs(t, err, context.Canceled)
 }
 
 func TestCloseTellsSentFromUnsent(t *testing.T) {
-	t.Parallel()
-	cluster, c := startCluster(t)
-	injectFaults(cluster, clienttest.Fault{DropResult: true})
-	waitForOutcomes := submitNumbers(t, c, 1)
-	require.NoError(t, c.Close())
-	require.ErrorIs(t, waitForOutcomes()[0].err, client.ErrTimeout)
-	_, err := c.AppendBatch(t.Context(), "other", newBatch("value"))
-	require.ErrorIs(t, err, client.ErrClosed)
-	_, err = c.Read(t.Context(), testLog, client.Position{}, 1)
-	require.ErrorIs(t, err, client.ErrClosed)
+	bubble.RunParallel(t, func(t *testing.T) {
+		cluster, c := startCluster(t)
+		injectFaults(cluster, clienttest.Fault{DropResult: true})
+		waitForOutcomes := submitNumbers(t, c, 1)
+		require.NoError(t, c.Close())
+		require.ErrorIs(t, waitForOutcomes()[0].err, client.ErrTimeout)
+		_, err := c.AppendBatch(t.Context(), "other", newBatch("value"))
+		require.ErrorIs(t, err, client.ErrClosed)
+		_, err = c.Read(t.Context(), testLog, client.Position{}, 1)
+		require.ErrorIs(t, err, client.ErrClosed)
+	})
 }
 
 // BenchmarkAppendAsync includes the cost of the in-memory server, which skips every append.
 func BenchmarkAppendAsync(b *testing.B) {
-	cluster, c := startCluster(b)
+	cluster := &testCluster{Cluster: clienttest.Start(b, 3)}
+	c := connectClient(b, cluster)
 	logs := make([]string, 2000)
 	for index := range logs {
 		logs[index] = fmt.Sprint("log-", index)
@@ -156,23 +166,25 @@ func BenchmarkAppendAsync(b *testing.B) {
 }
 
 func TestQueuedAppendsExpireInAnyOrder(t *testing.T) {
-	cluster, c := startCluster(t)
-	injectFaults(cluster, clienttest.Fault{
-		Skip: true, Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE},
-	})
-	submitNumbers(t, c, 100)
-	expired := make(chan time.Duration, 3)
-	for _, timeout := range []time.Duration{3 * shortTimeout, shortTimeout, 2 * shortTimeout} {
-		ctx, cancel := context.WithTimeout(t.Context(), timeout)
-		defer cancel()
-		c.AppendAsync(ctx, testLog, newBatch("late"), func(client.AppendResult, error) { expired <- timeout })
-	}
-	for factor := range time.Duration(3) {
-		select {
-		case timeout := <-expired:
-			require.Equal(t, (factor+1)*shortTimeout, timeout)
-		case <-time.After(longTimeout / 2):
-			require.FailNow(t, "an append waited for the deadline of an earlier one")
+	bubble.RunParallel(t, func(t *testing.T) {
+		cluster, c := startCluster(t)
+		injectFaults(cluster, clienttest.Fault{
+			Skip: true, Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE},
+		})
+		submitNumbers(t, c, 100)
+		expired := make(chan time.Duration, 3)
+		for _, timeout := range []time.Duration{3 * shortTimeout, shortTimeout, 2 * shortTimeout} {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			c.AppendAsync(ctx, testLog, newBatch("late"), func(client.AppendResult, error) { expired <- timeout })
 		}
-	}
+		for factor := range time.Duration(3) {
+			select {
+			case timeout := <-expired:
+				require.Equal(t, (factor+1)*shortTimeout, timeout)
+			case <-time.After(longTimeout / 2):
+				require.FailNow(t, "an append waited for the deadline of an earlier one")
+			}
+		}
+	})
 }

@@ -1,16 +1,20 @@
 package client_test
 
 import (
+	"context"
+	"net"
 	"strconv"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/client/clienttest"
+	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 const (
@@ -29,8 +33,33 @@ var (
 	unknownFault = clienttest.Fault{Error: &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_TIMEOUT}}
 )
 
-func connectClient(t testing.TB, cluster *clienttest.Cluster, options ...client.Option) *client.Client {
-	defaults := []client.Option{client.WithAppendTimeout(longTimeout), client.WithRequestTimeout(longTimeout)}
+// testCluster is a cluster and the function that connects to its nodes. A nil dial means TCP.
+type testCluster struct {
+	*clienttest.Cluster
+	dial func(ctx context.Context, address string) (net.Conn, error)
+}
+
+// startNodes returns a cluster on a simulated network. It must be called in a bubble.
+func startNodes(t testing.TB, nodeCount int, options ...grpc.ServerOption) *testCluster {
+	const host = "127.0.0.1"
+	simulatedNetwork := network.New(0)
+	process := simulatedNetwork.StartProcess(host)
+	listeners := make([]net.Listener, nodeCount)
+	for index := range listeners {
+		listener, err := process.Listen(net.JoinHostPort(host, strconv.Itoa(7400+index)))
+		require.NoError(t, err)
+		listeners[index] = listener
+	}
+	return &testCluster{
+		Cluster: clienttest.StartOnListeners(t, listeners, options...),
+		dial:    simulatedNetwork.StartProcess("client").Dial,
+	}
+}
+
+func connectClient(t testing.TB, cluster *testCluster, options ...client.Option) *client.Client {
+	defaults := []client.Option{
+		client.WithAppendTimeout(longTimeout), client.WithRequestTimeout(longTimeout), client.WithDialer(cluster.dial),
+	}
 	c, err := client.New(cluster.Addresses(), append(defaults, options...)...)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
@@ -38,8 +67,8 @@ func connectClient(t testing.TB, cluster *clienttest.Cluster, options ...client.
 }
 
 // startCluster returns three nodes that hold testLog, and a client that has connected to its leader.
-func startCluster(t testing.TB, options ...client.Option) (*clienttest.Cluster, *client.Client) {
-	cluster := clienttest.Start(t, 3)
+func startCluster(t testing.TB, options ...client.Option) (*testCluster, *client.Client) {
+	cluster := startNodes(t, 3)
 	cluster.CreateLogs(testLog)
 	c := connectClient(t, cluster, options...)
 	_, err := c.Read(t.Context(), testLog, client.Position{}, 1)
@@ -64,7 +93,7 @@ func appendValue(t *testing.T, c *client.Client, value string) uint64 {
 }
 
 // injectFaults applies faults to the first attempts, one each, and then repeats the last.
-func injectFaults(cluster *clienttest.Cluster, faults ...clienttest.Fault) {
+func injectFaults(cluster *testCluster, faults ...clienttest.Fault) {
 	cluster.SetInterceptor(func(string, *weirv1.StreamAppend) clienttest.Fault {
 		fault := faults[0]
 		if len(faults) > 1 {
@@ -97,7 +126,7 @@ func submitNumbers(t *testing.T, c *client.Client, count int) func() []appendOut
 }
 
 // requireStoredInOrder checks that submitNumbers stored each number once, at the offset equal to it.
-func requireStoredInOrder(t *testing.T, cluster *clienttest.Cluster, outcomes []appendOutcome) {
+func requireStoredInOrder(t *testing.T, cluster *testCluster, outcomes []appendOutcome) {
 	t.Helper()
 	values := cluster.ListValues(testLog)
 	for number, outcome := range outcomes {

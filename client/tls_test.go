@@ -16,45 +16,46 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/client/clienttest"
 	"github.com/saltmarsh/weir/internal/server/security"
+	"github.com/saltmarsh/weir/test/virtual/bubble"
 )
 
 // The followers are trusted, and redirect every call to the leader.
 func TestRefusedCertificateOfTheLeaderIsNamed(t *testing.T) {
-	t.Parallel()
-	trustedSource := httptest.NewTLSServer(nil)
-	trustedSource.Close()
-	roots := x509.NewCertPool()
-	roots.AddCert(trustedSource.Certificate())
-	directory := t.TempDir()
-	subjects := []security.NodeSubject{{Name: "n1", Hosts: []string{"127.0.0.1"}}}
-	require.NoError(t, security.IssueCertificates(directory, subjects, security.DefaultValidity))
-	untrusted, err := tls.LoadX509KeyPair(
-		filepath.Join(directory, "n1",
-			security.CertificateFileName), filepath.Join(directory, "n1", security.KeyFileName))
-	require.NoError(t, err)
-	var leaderAddress atomic.Value
-	selectCertificate := func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-		if hello.Conn.LocalAddr().String() == leaderAddress.Load() {
-			return &untrusted, nil
+	bubble.RunParallel(t, func(t *testing.T) {
+		trustedSource := httptest.NewTLSServer(nil)
+		trustedSource.Close()
+		roots := x509.NewCertPool()
+		roots.AddCert(trustedSource.Certificate())
+		directory := t.TempDir()
+		subjects := []security.NodeSubject{{Name: "n1", Hosts: []string{"127.0.0.1"}}}
+		require.NoError(t, security.IssueCertificates(directory, subjects, security.DefaultValidity))
+		untrusted, err := tls.LoadX509KeyPair(
+			filepath.Join(directory, "n1",
+				security.CertificateFileName), filepath.Join(directory, "n1", security.KeyFileName))
+		require.NoError(t, err)
+		var leaderAddress atomic.Value
+		selectCertificate := func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			if hello.Conn.LocalAddr().String() == leaderAddress.Load() {
+				return &untrusted, nil
+			}
+			return &trustedSource.TLS.Certificates[0], nil
 		}
-		return &trustedSource.TLS.Certificates[0], nil
-	}
-	cluster := clienttest.Start(t, 3, grpc.Creds(credentials.NewTLS(&tls.Config{GetCertificate: selectCertificate})))
-	leaderAddress.Store(cluster.Addresses()[0])
-	cluster.CreateLogs(testLog)
-	c := connectClient(t, cluster, client.WithTLS(&tls.Config{RootCAs: roots}))
+		cluster := startNodes(t, 3, grpc.Creds(credentials.NewTLS(&tls.Config{GetCertificate: selectCertificate})))
+		leaderAddress.Store(cluster.Addresses()[0])
+		cluster.CreateLogs(testLog)
+		c := connectClient(t, cluster, client.WithTLS(&tls.Config{RootCAs: roots}))
 
-	reader := c.NewReader(testLog, client.Position{})
-	defer reader.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
-	defer cancel()
-	_, err = reader.Next(ctx)
-	assert.ErrorIs(t, err, client.ErrCertificate)
-	assert.ErrorContains(t, err, "unknown authority")
-	err = appendWithTimeout(t, c, newBatch("value"))
-	assert.ErrorIs(t, err, client.ErrTimeout)
-	assert.ErrorContains(t, err, "unknown authority")
-	assert.ErrorContains(t, err, cluster.Addresses()[0])
+		reader := c.NewReader(testLog, client.Position{})
+		defer reader.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		_, err = reader.Next(ctx)
+		assert.ErrorIs(t, err, client.ErrCertificate)
+		assert.ErrorContains(t, err, "unknown authority")
+		err = appendWithTimeout(t, c, newBatch("value"))
+		assert.ErrorIs(t, err, client.ErrTimeout)
+		assert.ErrorContains(t, err, "unknown authority")
+		assert.ErrorContains(t, err, cluster.Addresses()[0])
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/test/virtual/bubble"
 )
 
 // The leader freezes while the session is idle and unwatched. Each kind of call must detect that by itself, well
@@ -21,16 +22,17 @@ func TestCallOnIdleSessionDetectsFrozenNode(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			const silenceTimeout = time.Second
-			cluster, c := startCluster(t, client.WithSilenceTimeout(silenceTimeout))
-			appendValue(t, c, "first")
-			time.Sleep(silenceTimeout / 2)
-			cluster.SetFrozen(0, true)
-			cluster.SetLeader(testLog, 1)
-			startTime := time.Now()
-			call(t, c)
-			require.Less(t, time.Since(startTime), 2*silenceTimeout)
+			bubble.RunParallel(t, func(t *testing.T) {
+				const silenceTimeout = time.Second
+				cluster, c := startCluster(t, client.WithSilenceTimeout(silenceTimeout))
+				appendValue(t, c, "first")
+				time.Sleep(silenceTimeout / 2)
+				cluster.SetFrozen(0, true)
+				cluster.SetLeader(testLog, 1)
+				startTime := time.Now()
+				call(t, c)
+				require.Less(t, time.Since(startTime), 2*silenceTimeout)
+			})
 		})
 	}
 }

@@ -49,6 +49,20 @@ type Cluster struct {
 // interceptors to every node.
 func Start(t testing.TB, nodeCount int, options ...grpc.ServerOption) *Cluster {
 	t.Helper()
+	listeners := make([]net.Listener, nodeCount)
+	for index := range listeners {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatalf("listen for node %d: %v", index, err)
+		}
+		listeners[index] = listener
+	}
+	return StartOnListeners(t, listeners, options...)
+}
+
+// StartOnListeners is Start with one node on each of listeners. With in-memory listeners and client.WithDialer, a test
+// can run under testing/synctest.
+func StartOnListeners(t testing.TB, listeners []net.Listener, options ...grpc.ServerOption) *Cluster {
 	c := &Cluster{changed: make(chan struct{}), logsByName: map[string]*logState{}, logsByID: map[uint64]*logState{}}
 	options = append(slices.Clip(options),
 		grpc.ForceServerCodecV2(weirv1.Codec{}),
@@ -56,11 +70,7 @@ func Start(t testing.TB, nodeCount int, options ...grpc.ServerOption) *Cluster {
 		grpc.MaxRecvMsgSize(weirv1.MaxMessageBytes),
 		grpc.StaticStreamWindowSize(8<<20),
 		grpc.StaticConnWindowSize(16<<20))
-	for index := range nodeCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatalf("listen for node %d: %v", index, err)
-		}
+	for index, listener := range listeners {
 		member := &node{cluster: c, index: index, address: listener.Addr().String(), server: grpc.NewServer(options...)}
 		weirv1.RegisterLogServiceServer(member.server, member)
 		weirv1.RegisterAdminServiceServer(member.server, member)

@@ -10,6 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/server/security"
+	"github.com/saltmarsh/weir/test/virtual/bubble"
 )
 
 func TestEachClassOfCallersHasItsOwnLimit(t *testing.T) {
@@ -45,31 +46,35 @@ func TestJSONElementsAreCountedAndCharged(t *testing.T) {
 
 // v0.1.0 accepted such a record.
 func TestRecordWithMoreHeadersThanTheLimitIsReadable(t *testing.T) {
-	const headerCount = 500_000
-	f := newFixture(t)
-	var stored record.Stored
-	for range headerCount {
-		stored.Headers.Add("", nil)
-	}
-	f.mutex.Lock()
-	f.records = append(f.records, stored)
-	f.mutex.Unlock()
-	for _, member := range []*fakeMember{f.members[1], f.members[2]} {
-		response, err := member.client.Read(t.Context(), &weirv1.ReadRequest{Log: testLogName})
-		require.NoError(t, err)
-		require.Len(t, response.Records[0].Headers, headerCount)
-	}
+	bubble.RunParallel(t, func(t *testing.T) {
+		const headerCount = 500_000
+		f := newFixture(t)
+		var stored record.Stored
+		for range headerCount {
+			stored.Headers.Add("", nil)
+		}
+		f.mutex.Lock()
+		f.records = append(f.records, stored)
+		f.mutex.Unlock()
+		for _, member := range []*fakeMember{f.members[1], f.members[2]} {
+			response, err := member.client.Read(t.Context(), &weirv1.ReadRequest{Log: testLogName})
+			require.NoError(t, err)
+			require.Len(t, response.Records[0].Headers, headerCount)
+		}
+	})
 }
 
 func TestUnreadAppendResultsStopAtTheResponseBudget(t *testing.T) {
-	f := newFixture(t)
-	logs := f.members[1].server.logs
-	stream := &appendStream{service: logs}
-	resultCount := int(largeResponseFactor*logs.responses.limitBytes/resultBytes) + 1
-	stream.CompleteAppends(make([]node.AppendResult, resultCount))
-	require.False(t, stream.hasResponseBudget())
-	require.True(t, (&appendStream{service: logs}).hasResponseBudget())
-	stream.discardResults()
-	stream.CompleteAppends(make([]node.AppendResult, 1))
-	require.Zero(t, logs.responses.usedBytes.Load())
+	bubble.RunParallel(t, func(t *testing.T) {
+		f := newFixture(t)
+		logs := f.members[1].server.logs
+		stream := &appendStream{service: logs}
+		resultCount := int(largeResponseFactor*logs.responses.limitBytes/resultBytes) + 1
+		stream.CompleteAppends(make([]node.AppendResult, resultCount))
+		require.False(t, stream.hasResponseBudget())
+		require.True(t, (&appendStream{service: logs}).hasResponseBudget())
+		stream.discardResults()
+		stream.CompleteAppends(make([]node.AppendResult, 1))
+		require.Zero(t, logs.responses.usedBytes.Load())
+	})
 }

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"sync"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,20 +23,24 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/internal/sys/iolock"
+	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 const (
+	testHost              = "127.0.0.1"
 	testLogName           = "orders"
 	testLogID   ids.LogID = 2
 )
 
 // fixture is four real servers over one fake log, which has replicas on nodes 1 to 3. Node 1 leads.
 type fixture struct {
+	sockets *network.Process
 	state   *catalog.State
 	members map[ids.NodeID]*fakeMember
 	leader  atomic.Uint32
 
-	mutex   sync.Mutex
+	mutex   iolock.Mutex
 	records []record.Stored
 	// interceptAppend, if set, runs on the leader before an append, which it may fail.
 	interceptAppend func(node.Append) error
@@ -66,20 +70,22 @@ type fakeMember struct {
 	submissionCount atomic.Int64
 }
 
+// newFixture must be called in a bubble.
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{members: make(map[ids.NodeID]*fakeMember), offsets: make(map[string]uint64)}
+	f.sockets = network.New(0).StartProcess(testHost)
+	// A probe for the leader outlives its server by up to its timeout, and the bubble must outlive both.
+	t.Cleanup(func() { time.Sleep(time.Second) })
 	f.leader.Store(1)
 	delta := &catalog.Delta{PutLogs: []catalog.Log{catalog.NewLog(testLogID, testLogName, []ids.NodeID{1, 2, 3})}}
 	var startFunctions []func()
 	for id := ids.NodeID(1); id <= 4; id++ {
-		grpcListener := listenOnLoopback(t)
-		httpListener := listenOnLoopback(t)
+		grpcListener := f.listen(t, 7400+int(id))
+		httpListener := f.listen(t, 7500+int(id))
 		delta.PutNodes = append(delta.PutNodes, catalog.Node{
 			ID: id, Name: fmt.Sprintf("n%d", id), Address: grpcListener.Addr().String(),
 		})
-		connection, err := grpc.NewClient(grpcListener.Addr().String(),
-			grpc.WithTransportCredentials(insecure.NewCredentials()))
-		require.NoError(t, err)
+		connection := f.connect(t, grpcListener.Addr().String())
 		member := &fakeMember{
 			fixture: f, id: id, connection: connection, client: weirv1.NewLogServiceClient(connection),
 			httpURL: "http://" + httpListener.Addr().String(),
@@ -106,8 +112,19 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func listenOnLoopback(t *testing.T) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+// connect returns a connection to address that closes with the test.
+func (f *fixture) connect(t *testing.T, address string, options ...grpc.DialOption) *grpc.ClientConn {
+	defaults := []grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(f.sockets.Dial),
+	}
+	connection, err := grpc.NewClient("passthrough:///"+address, append(defaults, options...)...)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	return connection
+}
+
+func (f *fixture) listen(t *testing.T, port int) net.Listener {
+	listener, err := f.sockets.Listen(net.JoinHostPort(testHost, strconv.Itoa(port)))
 	require.NoError(t, err)
 	return listener
 }

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +14,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/test/virtual/bubble"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
@@ -63,10 +63,7 @@ type Cluster struct {
 // Run forms a cluster, calls test once that is healthy, and ends every node and client afterwards.
 func Run(t *testing.T, options Options, test func(*testing.T, *Cluster)) {
 	t.Helper()
-	watchdog := startClockWatchdog(t.Name())
-	defer watchdog.stop()
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(watchdog.startTicking())
+	bubble.Run(t, func(t *testing.T) {
 		c := &Cluster{Network: network.New(options.Seed), Logger: newLogger(t), t: t, options: options}
 		c.formCluster()
 		test(t, c)

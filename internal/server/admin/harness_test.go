@@ -4,11 +4,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
-	"os"
 	"path/filepath"
-	"sync/atomic"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -19,10 +18,14 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/test/virtual/disk"
+	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 const (
-	waitTimeout = time.Minute
+	testHost      = "127.0.0.1"
+	dataDirectory = "/data"
+	waitTimeout   = time.Minute
 	// maxAppendBytes is the lowest valid limit, which the catalog's own appends must be free to exceed.
 	maxAppendBytes = 1 << 10
 )
@@ -31,6 +34,7 @@ const (
 type testNode struct {
 	t       *testing.T
 	config  cluster.Config
+	disk    *disk.Disk
 	member  *cluster.Cluster // nil while the node is stopped
 	admin   *Service
 	server  *grpc.Server
@@ -41,31 +45,19 @@ type testCluster struct {
 	t           *testing.T
 	nodes       []*testNode
 	repairAfter time.Duration
+	sockets     *network.Process
+	portCount   int
 }
 
-// portCount numbers the ports of all parallel tests, from a start that differs between processes.
-var (
-	portCount atomic.Int32
-	firstPort = rand.N[int32](20_000)
-)
-
-// findFreeAddress chooses a port below the ephemeral range, so that no outgoing connection takes it while its node is
-// stopped.
-func findFreeAddress(t *testing.T) string {
-	for range 100 {
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 10_000+(firstPort+portCount.Add(1))%20_000)); err == nil {
-			require.NoError(t, listener.Close())
-			return listener.Addr().String()
-		}
-	}
-	require.FailNow(t, "no free port")
-	return ""
+// allocateAddress returns an address that no node of the cluster has had.
+func (c *testCluster) allocateAddress() string {
+	c.portCount++
+	return net.JoinHostPort(testHost, strconv.Itoa(7400+c.portCount))
 }
 
-// startCluster starts nodes n1, n2, ... and waits until their cluster is healthy.
+// startCluster starts nodes n1, n2, ... and waits until their cluster is healthy. It must be called in a bubble.
 func startCluster(t *testing.T, nodeCount int, repairAfter time.Duration) *testCluster {
-	t.Parallel()
-	c := &testCluster{t: t, repairAfter: repairAfter}
+	c := &testCluster{t: t, repairAfter: repairAfter, sockets: network.New(0).StartProcess(testHost)}
 	for range nodeCount {
 		c.addNode()
 	}
@@ -81,11 +73,15 @@ func startCluster(t *testing.T, nodeCount int, repairAfter time.Duration) *testC
 // addNode configures a node without starting it.
 func (c *testCluster) addNode() *testNode {
 	name := fmt.Sprint("n", len(c.nodes)+1)
-	n := &testNode{t: c.t, cluster: c, config: cluster.Config{
-		Name: name, DataDirectory: filepath.Join(c.t.TempDir(), name), RepairAfter: c.repairAfter,
-		Address: findFreeAddress(c.t), PeerAddress: findFreeAddress(c.t),
-		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
-		Node:   node.Config{FaultInjection: true, MemoryLimit: 128 << 20, MaxAppendBytes: maxAppendBytes},
+	n := &testNode{t: c.t, cluster: c, disk: disk.New(), config: cluster.Config{
+		Name: name, DataDirectory: dataDirectory, RepairAfter: c.repairAfter,
+		Address: c.allocateAddress(), PeerAddress: c.allocateAddress(),
+		DialOptions: []grpc.DialOption{grpc.WithContextDialer(c.sockets.Dial)},
+		Logger:      slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
+		Node: node.Config{
+			FaultInjection: true, MemoryLimit: 128 << 20, MaxAppendBytes: maxAppendBytes,
+			Network: c.sockets, ThreadCount: 4, Seed: uint64(len(c.nodes) + 1),
+		},
 	}}
 	c.t.Cleanup(n.stop)
 	c.nodes = append(c.nodes, n)
@@ -97,7 +93,8 @@ func (n *testNode) start() {
 	for _, other := range n.cluster.nodes {
 		n.config.Join = append(n.config.Join, other.config.Address)
 	}
-	listener, err := net.Listen("tcp", n.config.Address)
+	n.config.FS = n.disk.Mount(disk.Hooks{})
+	listener, err := n.cluster.sockets.Listen(n.config.Address)
 	require.NoError(n.t, err)
 	n.member, err = cluster.Open(n.config)
 	require.NoError(n.t, err)
@@ -122,7 +119,16 @@ func (n *testNode) stop() {
 
 func (n *testNode) destroy() {
 	n.stop()
-	require.NoError(n.t, os.RemoveAll(n.config.DataDirectory))
+	n.disk = disk.New()
+}
+
+// listFiles returns the paths of the files that match pattern, which is relative to the data directory.
+func (n *testNode) listFiles(pattern string) []string {
+	return slices.DeleteFunc(n.disk.ListFiles(dataDirectory), func(path string) bool {
+		isMatch, err := filepath.Match(filepath.Join(dataDirectory, pattern), path)
+		require.NoError(n.t, err)
+		return !isMatch
+	})
 }
 
 // getAdmin returns the service of the first running node.

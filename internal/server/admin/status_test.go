@@ -9,70 +9,77 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/test/virtual/bubble"
 )
 
 func TestStatusNamesTheNodeAndTheCause(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
-	c.createLogs(3, "payments")
-	for _, test := range []struct {
-		expected string
-		faults   *weirv1.Faults
-	}{
-		{"fsync:n3", &weirv1.Faults{FsyncDelayNanos: new(int64(300 * time.Millisecond))}},
-		{"apply:n3", &weirv1.Faults{ApplyBytesPerSecond: new(uint64(1))}},
-		{"network:n3", &weirv1.Faults{DropFrom: []string{"n2"}}},
-		{"disk-space:n3", &weirv1.Faults{DiskFull: new(true)}},
-	} {
-		_, err := c.getAdmin().SetFaults(t.Context(), &weirv1.SetFaultsRequest{Node: "n3", Faults: test.faults})
-		require.NoError(t, err)
-		c.waitForStatus(func(t *assert.CollectT, status *weirv1.GetStatusResponse) {
-			c.appendValues("payments", time.Now().String())
-			require.Contains(t, listCauses(status), test.expected)
-			require.Equal(t, "degraded", status.Health)
-		})
-		_, err = c.getAdmin().ClearFaults(t.Context(), &weirv1.ClearFaultsRequest{Node: "n3"})
-		require.NoError(t, err)
-	}
-	c.requireVerified()
+	bubble.RunParallel(t, func(t *testing.T) {
+		c := startCluster(t, 3, time.Hour)
+		c.createLogs(3, "payments")
+		for _, test := range []struct {
+			expected string
+			faults   *weirv1.Faults
+		}{
+			{"fsync:n3", &weirv1.Faults{FsyncDelayNanos: new(int64(300 * time.Millisecond))}},
+			{"apply:n3", &weirv1.Faults{ApplyBytesPerSecond: new(uint64(1))}},
+			{"network:n3", &weirv1.Faults{DropFrom: []string{"n2"}}},
+			{"disk-space:n3", &weirv1.Faults{DiskFull: new(true)}},
+		} {
+			_, err := c.getAdmin().SetFaults(t.Context(), &weirv1.SetFaultsRequest{Node: "n3", Faults: test.faults})
+			require.NoError(t, err)
+			c.waitForStatus(func(t *assert.CollectT, status *weirv1.GetStatusResponse) {
+				c.appendValues("payments", time.Now().String())
+				require.Contains(t, listCauses(status), test.expected)
+				require.Equal(t, "degraded", status.Health)
+			})
+			_, err = c.getAdmin().ClearFaults(t.Context(), &weirv1.ClearFaultsRequest{Node: "n3"})
+			require.NoError(t, err)
+		}
+		c.requireVerified()
+	})
 }
 
 func TestStatusIgnoresATransferBetweenTwoAnswers(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
-	c.createLogs(3, "payments")
-	c.waitUntilHealthy()
-	service := c.getAdmin()
-	state := service.cluster.Catalog()
-	surveyed := service.surveyLogs(t.Context(), state, state.AllLogs())
-	for _, status := range surveyed.replicas {
-		if status.Leader != status.Node {
-			status.Leader = ""
+	bubble.RunParallel(t, func(t *testing.T) {
+		c := startCluster(t, 3, time.Hour)
+		c.createLogs(3, "payments")
+		c.waitUntilHealthy()
+		service := c.getAdmin()
+		state := service.cluster.Catalog()
+		surveyed := service.surveyLogs(t.Context(), state, state.AllLogs())
+		for _, status := range surveyed.replicas {
+			if status.Leader != status.Node {
+				status.Leader = ""
+			}
 		}
-	}
-	require.Equal(t, "degraded", buildStatus(surveyed, "").Health)
-	service.confirmLeaders(t.Context(), surveyed)
-	require.Equal(t, "healthy", buildStatus(surveyed, "").Health)
+		require.Equal(t, "degraded", buildStatus(surveyed, "").Health)
+		service.confirmLeaders(t.Context(), surveyed)
+		require.Equal(t, "healthy", buildStatus(surveyed, "").Health)
+	})
 }
 
 func TestReportsWorkWithoutAMajority(t *testing.T) {
-	c := startCluster(t, 3, time.Hour)
-	c.createLogs(3, "payments")
-	c.nodes[2].stop()
-	c.waitForStatus(func(t *assert.CollectT, status *weirv1.GetStatusResponse) {
-		require.Subset(t, listCauses(status), []string{"unreachable:n3", "no-spare-replica:"})
-		require.Equal(t, "degraded", status.Health)
-	})
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	verified, err := c.getAdmin().Verify(ctx, &weirv1.VerifyRequest{})
-	require.NoError(t, err)
-	require.Len(t, verified.Failures, 1)
+	bubble.RunParallel(t, func(t *testing.T) {
+		c := startCluster(t, 3, time.Hour)
+		c.createLogs(3, "payments")
+		c.nodes[2].stop()
+		c.waitForStatus(func(t *assert.CollectT, status *weirv1.GetStatusResponse) {
+			require.Subset(t, listCauses(status), []string{"unreachable:n3", "no-spare-replica:"})
+			require.Equal(t, "degraded", status.Health)
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		verified, err := c.getAdmin().Verify(ctx, &weirv1.VerifyRequest{})
+		require.NoError(t, err)
+		require.Len(t, verified.Failures, 1)
 
-	c.nodes[1].stop()
-	c.waitForStatus(func(t *assert.CollectT, status *weirv1.GetStatusResponse) {
-		require.Equal(t, "unavailable", status.Health)
-		require.EqualValues(t, 1, status.UnavailableLogCount)
+		c.nodes[1].stop()
+		c.waitForStatus(func(t *assert.CollectT, status *weirv1.GetStatusResponse) {
+			require.Equal(t, "unavailable", status.Health)
+			require.EqualValues(t, 1, status.UnavailableLogCount)
+		})
+		require.Contains(t, c.describeLog("payments").Problem, "the replica on n2 is unreachable")
 	})
-	require.Contains(t, c.describeLog("payments").Problem, "the replica on n2 is unreachable")
 }
 
 func TestRecoveryEstimateUsesTheCurrentEndOfTheStream(t *testing.T) {

@@ -4,8 +4,9 @@ package sockettest
 import (
 	"bytes"
 	"net"
-	"sync"
 	"time"
+
+	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
 // deliveryInterval separates delayed writes, so that the receiver acts on a request before it reads its cancellation.
@@ -13,7 +14,7 @@ const deliveryInterval = 50 * time.Millisecond
 
 // Delayer holds back the writes of the connections that it wraps. The zero value is ready.
 type Delayer struct {
-	mutex      sync.Mutex
+	mutex      iolock.Mutex
 	isDelaying bool
 	// marker, if not nil, starts the delay at the first write that contains it.
 	marker []byte

@@ -1,4 +1,4 @@
-package virtual
+package bubble
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 const (
 	// The clock has stopped if virtualTickInterval does not pass within stoppedClockTimeout of real time.
 	virtualTickInterval = 100 * time.Millisecond
-	stoppedClockTimeout = 30 * time.Second
+	stoppedClockTimeout = 2 * time.Minute
 )
 
 // clockWatchdog turns a virtual clock that has stopped into a panic with every goroutine's stack.
