@@ -23,6 +23,7 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	var settings loadgen.Config
 	var logSettings logFlags
 	var noRetries, showProgress bool
+	var maxRecordBytes config.ByteSize
 	recordBytes := config.KiB
 	bufferBytes := config.GiB
 	command := &cobra.Command{
@@ -52,6 +53,20 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 		"or kafka (--servers are Kafka addresses; the logs are the partitions of the topics bench-r3 and bench-r5)")
 	kafkaLinger := flags.Duration("kafka-linger", defaultKafkaLinger, "the producer's linger.ms with --protocol kafka")
 	flags.DurationVar(&settings.Duration, "duration", 30*time.Second, "duration of the load")
+	flags.Var((*stepsFlag)(&settings.Steps), "steps",
+		"rates to hold in turn and report separately, such as 40000:5s,40000:1m for a warm-up and a measurement")
+	command.MarkFlagsMutuallyExclusive("steps", "rate")
+	command.MarkFlagsMutuallyExclusive("steps", "duration")
+	flags.DurationVar(&settings.StopLatency, "stop-latency", 0,
+		"end the load after a step whose median latency is above this")
+	flags.Var(&maxRecordBytes, "max-record-bytes", "draw sizes from --record-bytes up to this, log-uniformly")
+	flags.DurationVar(&settings.HotSpotInterval, "hot-spot-interval", 0, "make other logs the busiest this often")
+	flags.DurationVar(&settings.RestartAfter, "restart-after", 0,
+		"replace all clients by new, unconnected ones at this time in the load")
+	flags.IntVar(&settings.Shard.Count, "generator-count", 0,
+		"number of generators with the same flags, which divide --verify and --tail-readers among them")
+	flags.IntVar(&settings.Shard.Index, "generator-index", 0, "this generator's index among them, from 0")
+	command.MarkFlagsRequiredTogether("generator-count", "generator-index")
 	flags.Var(&recordBytes, "record-bytes", "size of each record's value, at least 16")
 	flags.Float64Var(&settings.Zipf, "zipf", 0.8, "exponent of the load's distribution over the logs; 0 is uniform")
 	flags.DurationVar(&settings.Deadline, "deadline", weirv1.DefaultAppendTimeout, "deadline of each append")
@@ -104,7 +119,8 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 				return err
 			}
 			defer target.Close()
-		} else if *protocol != protocolStream || settings.Connections > 1 {
+		} else if *protocol != protocolStream || settings.Connections > 1 || settings.SharesLogs ||
+			settings.RestartAfter != 0 {
 			settings.NewAppender, err = options.newAppenderFactory(command.Context(), cluster, *protocol, clientOptions)
 			if err != nil {
 				return err
@@ -112,6 +128,7 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 		}
 		settings.Replicas = logSettings.replicaCount
 		settings.RecordBytes = int(recordBytes)
+		settings.MaxRecordBytes = int(maxRecordBytes)
 		settings.AllowReordering = settings.Publishers == 0 && (noRetries || settings.NewAppender != nil)
 		settings.OnStart = func() { command.PrintErrln("load started") }
 		if showProgress {
@@ -212,10 +229,14 @@ func (o *globalOptions) printBenchResult(command *cobra.Command, result *loadgen
 		for _, group := range slices.Sorted(maps.Keys(result.Groups)) {
 			addStatistics("  "+group, new(result.Groups[group]))
 		}
+		for _, step := range result.Steps {
+			addStatistics(fmt.Sprintf("  %d/s for %.0fs", step.Rate, step.DurationSeconds), &step.Statistics)
+		}
+		addStatistics("send lag", result.SendLag)
 		addStatistics("tail", result.Tail)
 		addStatistics("reads", result.Reads)
-		text.addLine("%.0f acknowledged per second; client CPU %.1f s, CPU steal %.1f%%, highest send lag %.1f ms",
-			result.AcknowledgedPerSecond, result.ClientCPUSeconds, result.CPUStealPercent, result.MaxSendLagMs)
+		text.addLine("%.0f acknowledged per second; client CPU %.1f s, machine busy %.0f%%, CPU steal %.1f%%",
+			result.AcknowledgedPerSecond, result.ClientCPUSeconds, result.CPUBusyPercent, result.CPUStealPercent)
 		if result.FirstError != "" {
 			text.addLine("first error: %q", result.FirstError)
 		}

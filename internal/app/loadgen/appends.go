@@ -43,7 +43,11 @@ type deadlineContext struct {
 func (c *deadlineContext) Deadline() (time.Time, bool) { return c.deadline, true }
 
 func (r *run) countGenerators() uint64 {
-	return uint64(cmp.Or(r.config.Publishers, (r.config.Rate+ratePerGenerator-1)/ratePerGenerator))
+	highestRate := 0
+	for _, step := range r.schedule {
+		highestRate = max(highestRate, step.Rate)
+	}
+	return uint64(cmp.Or(r.config.Publishers, (highestRate+ratePerGenerator-1)/ratePerGenerator))
 }
 
 // generator submits, in order, the appends whose number modulo the generator count is its index.
@@ -67,9 +71,9 @@ func (r *run) generateAppends(ctx context.Context, generatorIndex uint64, second
 	if r.config.Publishers > 0 {
 		g.completed = make(chan struct{}, 1)
 	}
-	totalCount := r.schedule.countDueBefore(r.config.Duration)
-	step := r.countGenerators()
-	for number := generatorIndex; number < totalCount && ctx.Err() == nil; number += step {
+	totalCount := r.schedule.countOperations()
+	stride := r.countGenerators()
+	for number := generatorIndex; number < totalCount && ctx.Err() == nil && !r.isStopped.Load(); number += stride {
 		now := time.Since(r.startTime)
 		if g.completed != nil {
 			if now >= r.config.Duration {
@@ -80,10 +84,12 @@ func (r *run) generateAppends(ctx context.Context, generatorIndex uint64, second
 			continue
 		}
 		dueTime := r.schedule.getDueTime(number)
-		if now < dueTime && !timer.WaitForTick(ctx, r.startTime, dueTime) {
-			return
+		if now < dueTime {
+			if !timer.WaitForTick(ctx, r.startTime, dueTime) {
+				return
+			}
+			now = time.Since(r.startTime)
 		}
-		raiseTo(&r.maxSendLag, int64(now-dueTime))
 		g.submitAppend(number, dueTime, now-dueTime)
 	}
 }
@@ -94,14 +100,15 @@ func (g *generator) submitAppend(number uint64, dueTime, lag time.Duration) {
 	request.number = number
 	request.dueTime = dueTime
 	request.completed = g.completed
-	request.second, request.log = g.seconds.addAppend(dueTime), &r.logs[r.workload.selectLog(number)]
+	request.second = g.seconds.addAppend(dueTime, lag)
+	request.log = &r.logs[r.workload.selectLog(number)]
 	if deadline := r.config.getDeadline(); lag >= deadline-deadline/minTimeoutDivisor {
 		request.complete(client.AppendResult{}, errNeverSent)
 		return
 	}
 	record := &request.records[0]
 	record.Key = r.workload.appendKey(record.Key[:0], number)
-	r.workload.fillValue(record.Value, number)
+	record.Value = r.workload.buildValue(record.Value, number)
 	batch := client.Batch{Records: request.records[:]}
 	if r.config.IdempotencyKeys {
 		batch.IdempotencyKey = r.workload.formatIdempotencyKey(number)
@@ -115,7 +122,6 @@ func (r *run) getRequest() *appendRequest {
 		return request
 	}
 	request := &appendRequest{run: r}
-	request.records[0].Value = make([]byte, r.config.RecordBytes)
 	request.callback = request.complete
 	return request
 }

@@ -18,6 +18,7 @@ const (
 	maxRate        = 100_000_000
 	maxConnections = 100_000
 	maxPublishers  = 5000
+	maxShards      = 10_000
 	// maxPublisherRate is more than one publisher can reach in a closed loop. It sizes the verifier's table.
 	maxPublisherRate = 20_000
 	// maxVerifiedAppends keeps the verifier's table within 8 GiB.
@@ -42,14 +43,25 @@ type Config struct {
 	// has completed, and latency counts from the submission.
 	Publishers int
 	Duration   time.Duration
+	// Steps, if not empty, replaces Rate and Duration. Each step lasts whole seconds, and is also reported separately.
+	Steps []Step
+	// StopLatency, if not 0, ends the load after a step whose median latency is higher. Misses count as the highest.
+	StopLatency time.Duration
 	// RecordBytes is the size of each record's value, at least 16.
 	RecordBytes int
+	// MaxRecordBytes, if not 0, draws each size from RecordBytes to this, uniformly on a logarithmic scale.
+	MaxRecordBytes int
 	// Zipf is the exponent s by which log k gets a share proportional to 1/(k+1)^s. 0 is uniform.
 	Zipf float64
+	// HotSpotInterval, if not 0, is the time after which the distribution moves to other logs.
+	HotSpotInterval time.Duration
 	// Deadline defaults to 2s. The client's append timeout must not be shorter.
 	Deadline time.Duration
 	// StartTime, if set, delays the load, so that runs on several machines start together.
 	StartTime time.Time
+	// Shard, if not zero, divides the tailing readers and the verification among those runs. It needs StartTime, and all
+	// of the runs must have the same Config otherwise.
+	Shard Shard
 
 	// Target, if set, creates and reads the logs in place of the client that Run is given.
 	Target Target
@@ -57,8 +69,11 @@ type Config struct {
 	// Otherwise they go through the client that Run is given.
 	NewAppender func() (Appender, error)
 	Connections int
-	// SharesLogs makes each of those appenders write to every log, and not to a range of them.
+	// SharesLogs makes each of those appenders write to every log, and not to a range of them. Before the load, each
+	// appends an empty record to every log, so that the logs know it as they know a long-running publisher.
 	SharesLogs bool
+	// RestartAfter, if not 0, is the time in the load at which new, unconnected appenders replace all of those.
+	RestartAfter time.Duration
 
 	// Verify reads back everything that the run appended.
 	Verify bool
@@ -90,6 +105,11 @@ type Config struct {
 	OnSecond func(Interval)
 }
 
+// Shard identifies one of Count concurrent runs.
+type Shard struct{ Index, Count int }
+
+func (s Shard) containsLog(logIndex int) bool { return logIndex%max(s.Count, 1) == s.Index }
+
 // FormatLogName returns the name of the log with the given index. Index 0 is the busiest.
 func (c *Config) FormatLogName(index int) string {
 	return cmp.Or(c.LogPrefix, DefaultLogPrefix) + strconv.Itoa(index)
@@ -99,9 +119,12 @@ func (c *Config) getDeadline() time.Duration { return cmp.Or(c.Deadline, weirv1.
 
 func (c *Config) getConnections() int { return max(c.Connections, 1) }
 
-// getSchedule returns the rate, or an upper bound of it for a closed loop.
+// getSchedule uses an upper bound of the rate for a closed loop.
 func (c *Config) getSchedule() schedule {
-	return schedule(cmp.Or(c.Publishers*maxPublisherRate, c.Rate))
+	if len(c.Steps) > 0 {
+		return c.Steps
+	}
+	return schedule{{Rate: cmp.Or(c.Publishers*maxPublisherRate, c.Rate), Duration: c.Duration}}
 }
 
 func (c *Config) getReplicaCount(logIndex int) int {
@@ -109,6 +132,32 @@ func (c *Config) getReplicaCount(logIndex int) int {
 		return 5
 	}
 	return c.Replicas
+}
+
+func (c *Config) validateSchedule() error {
+	steps := c.getSchedule()
+	for _, step := range steps {
+		switch {
+		case step.Rate < 1 || step.Rate > maxRate:
+			return fmt.Errorf("rate=%d is not between 1 and %d", step.Rate, maxRate)
+		case step.Duration <= 0:
+			return fmt.Errorf("duration=%v is not positive", step.Duration)
+		case len(c.Steps) > 0 && step.Duration%time.Second != 0:
+			return fmt.Errorf("duration=%v of a step is not a whole number of seconds", step.Duration)
+		}
+	}
+	switch {
+	case c.Publishers > 0 && (len(c.Steps) > 0 || c.HotSpotInterval != 0):
+		return fmt.Errorf("steps and a moving hot spot need an open loop, but publishers=%d", c.Publishers)
+	case c.HotSpotInterval < 0 || c.StopLatency < 0:
+		return fmt.Errorf("hot spot interval=%v or stop latency=%v is negative", c.HotSpotInterval, c.StopLatency)
+	case c.RestartAfter < 0 || c.RestartAfter >= steps.getDuration():
+		return fmt.Errorf("restart after=%v is not within the load of %v", c.RestartAfter, steps.getDuration())
+	case c.Verify && steps.countOperations()*uint64(max(c.Shard.Count, 1)) > maxVerifiedAppends:
+		return fmt.Errorf("%d appends on each of %d generators exceed the %d that one run can verify",
+			steps.countOperations(), max(c.Shard.Count, 1), maxVerifiedAppends)
+	}
+	return nil
 }
 
 func (c *Config) validate() error {
@@ -125,17 +174,23 @@ func (c *Config) validate() error {
 		return fmt.Errorf("publishers=%d is not between 0 and %d", c.Publishers, maxPublishers)
 	case c.Publishers > 0 && c.TailReaders > 0:
 		return fmt.Errorf("tail readers=%d need an open loop, but publishers=%d", c.TailReaders, c.Publishers)
-	case c.Publishers == 0 && (c.Rate < 1 || c.Rate > maxRate):
-		return fmt.Errorf("rate=%d is not between 1 and %d", c.Rate, maxRate)
+	case c.Shard != Shard{} && (c.Shard.Index < 0 || c.Shard.Index >= c.Shard.Count || c.Shard.Count > maxShards):
+		return fmt.Errorf("generator index=%d and count=%d do not satisfy 0 <= index < count <= %d",
+			c.Shard.Index, c.Shard.Count, maxShards)
+	case c.Shard.Count > 1 && c.StartTime.IsZero():
+		return fmt.Errorf("generator count=%d needs a start time", c.Shard.Count)
+	case c.RestartAfter != 0 && c.NewAppender == nil:
+		return fmt.Errorf("restart after=%v needs separate clients for the appends", c.RestartAfter)
 	case c.ReadRate < 0 || c.ReadRate > maxRate:
 		return fmt.Errorf("read rate=%d is not between 0 and %d", c.ReadRate, maxRate)
-	case c.Duration <= 0:
-		return fmt.Errorf("duration=%v is not positive", c.Duration)
 	case c.Deadline < 0 || c.Deadline > maxLatency:
 		return fmt.Errorf("deadline=%v is not between 0 and %v", c.Deadline, maxLatency)
 	case c.RecordBytes < identityBytes || c.RecordBytes > weirv1.MaxMessageBytes/2:
 		return fmt.Errorf("record bytes=%d is not between %d and %d",
 			c.RecordBytes, identityBytes, weirv1.MaxMessageBytes/2)
+	case c.MaxRecordBytes != 0 && (c.MaxRecordBytes < c.RecordBytes || c.MaxRecordBytes > weirv1.MaxMessageBytes/2):
+		return fmt.Errorf("max record bytes=%d is not between record bytes=%d and %d",
+			c.MaxRecordBytes, c.RecordBytes, weirv1.MaxMessageBytes/2)
 	case !(c.Zipf >= 0) || math.IsInf(c.Zipf, 0):
 		return fmt.Errorf("zipf=%v is not a finite number of at least 0", c.Zipf)
 	case c.Keys < 0:
@@ -145,9 +200,6 @@ func (c *Config) validate() error {
 	case c.Groups != nil && (len(c.Groups) != c.Logs || c.isGroupedByPlacement()):
 		return fmt.Errorf("groups has %d names for logs=%d, or is combined with grouping by leader or nodes",
 			len(c.Groups), c.Logs)
-	case c.Verify && c.getSchedule().countDueBefore(c.Duration) > maxVerifiedAppends:
-		return fmt.Errorf("rate=%d for duration=%v exceeds the %d appends that one run can verify",
-			c.getSchedule(), c.Duration, maxVerifiedAppends)
 	}
-	return nil
+	return c.validateSchedule()
 }

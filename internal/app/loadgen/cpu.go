@@ -4,7 +4,7 @@ import "github.com/prometheus/procfs"
 
 // cpuUsage holds cumulative CPU times in seconds. They are 0 on a system without /proc.
 type cpuUsage struct {
-	process, machineSteal, machineTotal float64
+	process, machineIdle, machineSteal, machineTotal float64
 }
 
 func sampleCPUUsage() (usage cpuUsage) {
@@ -14,8 +14,10 @@ func sampleCPUUsage() (usage cpuUsage) {
 	}
 	if machine, err := proc.Stat(); err == nil {
 		times := machine.CPUTotal
+		usage.machineIdle = times.Idle + times.Iowait
 		usage.machineSteal = times.Steal
-		usage.machineTotal = times.User + times.Nice + times.System + times.Idle + times.Iowait + times.IRQ + times.SoftIRQ + times.Steal
+		usage.machineTotal = times.User + times.Nice + times.System + times.IRQ + times.SoftIRQ +
+			usage.machineIdle + usage.machineSteal
 	}
 	if self, err := proc.Self(); err == nil {
 		if process, err := self.Stat(); err == nil {
@@ -25,9 +27,10 @@ func sampleCPUUsage() (usage cpuUsage) {
 	return usage
 }
 
-func (u cpuUsage) subtract(earlier cpuUsage) (processSeconds, stealPercent float64) {
-	if total := u.machineTotal - earlier.machineTotal; total > 0 {
-		stealPercent = 100 * (u.machineSteal - earlier.machineSteal) / total
+func (r *Result) setCPUUsage(before, after cpuUsage) {
+	r.ClientCPUSeconds = after.process - before.process
+	if total := after.machineTotal - before.machineTotal; total > 0 {
+		r.CPUStealPercent = 100 * (after.machineSteal - before.machineSteal) / total
+		r.CPUBusyPercent = 100 - 100*(after.machineIdle-before.machineIdle)/total
 	}
-	return u.process - earlier.process, stealPercent
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -18,10 +17,8 @@ import (
 // An idempotent producer cannot withdraw one record without failing those behind it. So it retries a record past its
 // deadline, and the late acknowledgement counts as timed out.
 type kafkaAppender struct {
-	target      *KafkaTarget
-	client      *kgo.Client
-	connectOnce sync.Once
-	connectErr  error
+	target *KafkaTarget
+	client *kgo.Client
 }
 
 // NewAppender returns a producer with the given linger.ms. It takes one record per append, and no idempotency key.
@@ -35,17 +32,9 @@ func (t *KafkaTarget) NewAppender(linger time.Duration) (Appender, error) {
 	return &kafkaAppender{target: t, client: producer}, err
 }
 
-// Connect appends an empty record to every partition on its first call, because nothing else makes the producer open
-// its connections and obtain its ID.
-func (a *kafkaAppender) Connect(ctx context.Context, _ string) error {
-	a.connectOnce.Do(func() {
-		var records []*kgo.Record
-		for _, partition := range a.target.partitions {
-			records = append(records, &kgo.Record{Topic: partition.topic.name, Partition: partition.index})
-		}
-		a.connectErr = a.client.ProduceSync(ctx, records...).FirstErr()
-	})
-	return a.connectErr
+// Connect appends an empty record, because nothing else makes the producer open its connections and obtain its ID.
+func (a *kafkaAppender) Connect(ctx context.Context, log string) error {
+	return appendValue(ctx, a, log, nil)
 }
 
 func (a *kafkaAppender) AppendAsync(

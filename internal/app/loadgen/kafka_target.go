@@ -20,8 +20,7 @@ import (
 )
 
 const (
-	kafkaRetryDelay = 200 * time.Millisecond
-	kafkaPageBytes  = 4 << 20
+	kafkaPageBytes = 4 << 20
 	// The timestamps that select the ends of a partition in ListOffsets.
 	kafkaLatestTimestamp   = -1
 	kafkaEarliestTimestamp = -2
@@ -40,7 +39,7 @@ type KafkaOptions struct {
 
 func (o *KafkaOptions) newClient(options ...kgo.Opt) (*kgo.Client, error) {
 	options = append(options, kgo.SeedBrokers(o.Brokers...), kgo.DisableClientMetrics(),
-		kgo.MetadataMinAge(kafkaRetryDelay))
+		kgo.MetadataMinAge(retryDelay))
 	if o.Credentials.TLS != nil {
 		options = append(options, kgo.DialTLSConfig(o.Credentials.TLS))
 	}
@@ -129,7 +128,7 @@ func (t *kafkaTopic) retryCall(ctx context.Context, call func(ctx context.Contex
 			return err
 		}
 		t.metadata.Store(nil)
-		if !timer.WaitUntil(ctx, time.Now().Add(kafkaRetryDelay)) {
+		if !timer.WaitUntil(ctx, time.Now().Add(retryDelay)) {
 			return err
 		}
 	}

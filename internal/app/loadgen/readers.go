@@ -24,14 +24,14 @@ func (r *run) generateReads(ctx context.Context) (summary *Statistics, staleCoun
 	var stale atomic.Int64
 	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentReads)
-	readSchedule := schedule(r.config.ReadRate)
+	readSchedule := Step{Rate: r.config.ReadRate, Duration: r.schedule.getDuration()}
 	deadline := r.config.getDeadline()
-	for number := range readSchedule.countDueBefore(r.config.Duration) {
+	for number := range readSchedule.countOperations() {
 		dueTime := r.startTime.Add(readSchedule.getDueTime(number))
-		if !timer.WaitUntil(ctx, dueTime) {
+		if r.isStopped.Load() || !timer.WaitUntil(ctx, dueTime) {
 			break
 		}
-		log := &r.logs[r.workload.selectLog(^number)]
+		log := &r.logs[r.workload.selectLogAt(^number, dueTime.Sub(r.startTime))]
 		started := reads.TryGo(func() error {
 			readContext, cancel := context.WithDeadline(ctx, dueTime.Add(deadline))
 			defer cancel()
@@ -53,47 +53,52 @@ func (r *run) generateReads(ctx context.Context) (summary *Statistics, staleCoun
 	return new(outcomes.summarize(r.config.Histograms)), stale.Load()
 }
 
-// tailReaders follows the busiest logs during the load.
+// tailReaders follows the busiest logs during the load. It times only this run's records, whose clock it shares.
 type tailReaders struct {
 	run        *run
-	readers    []*client.Reader
+	readers    []*tailReader
 	goroutines sync.WaitGroup
-	// nextOffsets holds the progress of each reader.
-	nextOffsets []atomic.Uint64
-	outcomes    accumulator
+	// startTime is set before the run's first append.
+	startTime atomic.Pointer[time.Time]
+	outcomes  accumulator
 }
 
-func (r *run) openTailReaders() *tailReaders {
-	tails := &tailReaders{run: r, nextOffsets: make([]atomic.Uint64, r.config.TailReaders)}
+type tailReader struct {
+	*client.Reader
+	log        *logState
+	nextOffset atomic.Uint64
+}
+
+func (r *run) startTailReaders(ctx context.Context) *tailReaders {
+	tails := &tailReaders{run: r}
 	for index := range r.config.TailReaders {
+		if !r.config.Shard.containsLog(index) {
+			continue
+		}
 		log := &r.logs[index]
-		tails.readers = append(tails.readers, r.client.NewReader(log.name, client.AtOffset(log.startOffset)))
-		tails.nextOffsets[index].Store(log.startOffset)
+		reader := &tailReader{Reader: r.client.NewReader(log.name, client.AtOffset(log.startOffset)), log: log}
+		reader.nextOffset.Store(log.startOffset)
+		tails.readers = append(tails.readers, reader)
+		tails.goroutines.Go(func() { tails.followLog(ctx, reader) })
 	}
 	return tails
 }
 
-func (t *tailReaders) start(ctx context.Context) {
-	for index := range t.readers {
-		t.goroutines.Go(func() { t.followLog(ctx, index) })
-	}
-}
-
-func (t *tailReaders) followLog(ctx context.Context, index int) {
+func (t *tailReaders) followLog(ctx context.Context, reader *tailReader) {
 	r := t.run
 	for {
-		records, err := t.readers[index].Next(ctx)
+		records, err := reader.Next(ctx)
 		if err != nil {
 			return // finish counts the records that the reader did not get.
 		}
-		now := time.Since(r.startTime)
+		now := time.Now()
 		for _, record := range records {
-			if number, isOwn := r.workload.parseNumber(record.Value); isOwn {
-				latency := now - r.schedule.getDueTime(number)
+			if runID, number := parseIdentity(record.Value); runID == r.workload.runID {
+				latency := now.Sub(*t.startTime.Load()) - r.schedule.getDueTime(number)
 				t.outcomes.record(classifyOutcome(nil, latency, r.config.getDeadline()), latency)
 			}
 		}
-		t.nextOffsets[index].Store(records[len(records)-1].Offset + 1)
+		reader.nextOffset.Store(records[len(records)-1].Offset + 1)
 	}
 }
 
@@ -114,8 +119,8 @@ func (t *tailReaders) finish(ctx context.Context) *Statistics {
 }
 
 func (t *tailReaders) countMissing() (count int64) {
-	for index := range t.readers {
-		count += max(int64(t.run.logs[index].acknowledgedEnd.Load())-int64(t.nextOffsets[index].Load()), 0)
+	for _, reader := range t.readers {
+		count += max(int64(reader.log.acknowledgedEnd.Load())-int64(reader.nextOffset.Load()), 0)
 	}
 	return count
 }

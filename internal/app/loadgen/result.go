@@ -11,6 +11,16 @@ import (
 type Breakdown struct {
 	Statistics
 	Groups map[string]Statistics `json:"groups,omitempty"`
+	// SendLag measures the time from when an append was due until the generator submitted it. A second has none.
+	SendLag *Statistics `json:"send_lag,omitempty"`
+}
+
+// StepResult covers the appends that were due in one of Config.Steps. If Config.StopLatency ended the load before the
+// step's end, Offered is below Rate times DurationSeconds.
+type StepResult struct {
+	Rate            int     `json:"rate"`
+	DurationSeconds float64 `json:"duration_seconds"`
+	Breakdown
 }
 
 // Interval covers the appends that were due in one second of a run.
@@ -35,6 +45,8 @@ type Result struct {
 	ClientCPUSeconds float64 `json:"client_cpu_seconds"`
 	// CPUStealPercent is the share of the machine's CPU time that its hypervisor withheld during the load.
 	CPUStealPercent float64 `json:"cpu_steal_percent"`
+	// CPUBusyPercent is the share in which the machine was not idle, which includes that.
+	CPUBusyPercent float64 `json:"cpu_busy_percent"`
 
 	// Tail measures the time from when an append was due until a tailing reader had it.
 	Tail *Statistics `json:"tail,omitempty"`
@@ -42,6 +54,7 @@ type Result struct {
 	Reads      *Statistics   `json:"reads,omitempty"`
 	StaleReads int64         `json:"stale_reads,omitempty"`
 	Verify     *Verification `json:"verify,omitempty"`
+	Steps      []StepResult  `json:"steps,omitempty"`
 	Seconds    []Interval    `json:"seconds,omitempty"`
 }
 
@@ -80,7 +93,7 @@ func (r *Result) CheckCorrectness() error {
 }
 
 // MergeResults combines runs that were made at the same time, with Config.Histograms. Counts and rates
-// add up, percentiles come from the merged histograms, and send lag and CPU steal are the highest.
+// add up, percentiles come from the merged histograms, and the CPU percentages are the highest.
 func MergeResults(results ...*Result) (*Result, error) {
 	merged := &Result{}
 	var err error
@@ -95,6 +108,13 @@ func MergeResults(results ...*Result) (*Result, error) {
 			}
 			err = cmp.Or(err, merged.Seconds[second].merge(interval.Breakdown))
 		}
+		for index, step := range result.Steps {
+			if index == len(merged.Steps) {
+				merged.Steps = append(merged.Steps, StepResult{DurationSeconds: step.DurationSeconds})
+			}
+			merged.Steps[index].Rate += step.Rate
+			err = cmp.Or(err, merged.Steps[index].merge(step.Breakdown))
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -104,6 +124,7 @@ func MergeResults(results ...*Result) (*Result, error) {
 		merged.DurationSeconds = max(merged.DurationSeconds, result.DurationSeconds)
 		merged.MaxSendLagMs = max(merged.MaxSendLagMs, result.MaxSendLagMs)
 		merged.CPUStealPercent = max(merged.CPUStealPercent, result.CPUStealPercent)
+		merged.CPUBusyPercent = max(merged.CPUBusyPercent, result.CPUBusyPercent)
 		merged.StartTime = cmp.Or(merged.StartTime, result.StartTime)
 		merged.FirstError = cmp.Or(merged.FirstError, result.FirstError)
 		if result.Verify != nil {
@@ -128,7 +149,7 @@ func (b *Breakdown) merge(other Breakdown) (err error) {
 			return err
 		}
 	}
-	return nil
+	return mergeOptional(&b.SendLag, other.SendLag)
 }
 
 func mergeOptional(total **Statistics, part *Statistics) (err error) {

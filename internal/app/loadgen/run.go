@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ const (
 	// callTimeout limits one call of the preparation or the verification, retries included.
 	callTimeout        = time.Minute
 	prepareConcurrency = 64
+	retryDelay         = 200 * time.Millisecond
 )
 
 // logState is what a run knows about one log.
@@ -37,7 +39,7 @@ type run struct {
 	config Config
 	client *client.Client
 	// appenders is nil without Config.NewAppender.
-	appenders []Appender
+	appenders atomic.Pointer[appenderSet]
 	workload  *workload
 	schedule  schedule
 	logs      []logState
@@ -48,8 +50,9 @@ type run struct {
 	history history
 
 	firstError atomic.Pointer[error]
-	maxSendLag atomic.Int64
-	requests   sync.Pool
+	// isStopped means that Config.StopLatency has ended the load.
+	isStopped atomic.Bool
+	requests  sync.Pool
 }
 
 // Run creates the logs, offers the load, waits for every outcome and verifies. It returns an error only if
@@ -65,12 +68,12 @@ func Run(ctx context.Context, cluster *client.Client, config Config) (*Result, e
 	if err := r.prepareLogs(ctx); err != nil {
 		return nil, err
 	}
-	defer r.closeAppenders()
+	defer func() { r.appenders.Load().close() }()
 	if err := r.connectAppenders(ctx); err != nil {
 		return nil, err
 	}
 	if config.Verify {
-		r.history = make(history, r.schedule.countDueBefore(config.Duration))
+		r.history = make(history, r.schedule.countOperations())
 	}
 	result, err := r.measureLoad(ctx)
 	if err == nil && config.Verify {
@@ -139,7 +142,11 @@ func (r *run) forEachLog(
 }
 
 func (r *run) measureLoad(ctx context.Context) (*Result, error) {
-	tails := r.openTailReaders()
+	if delay := time.Since(r.config.StartTime); delay > 0 && r.config.Shard.Count > 1 {
+		return nil, fmt.Errorf("the preparation ended %v after the start time: choose a later one",
+			delay.Round(time.Millisecond))
+	}
+	tails := r.startTailReaders(ctx)
 	defer tails.close()
 	if !timer.WaitUntil(ctx, r.config.StartTime) {
 		return nil, ctx.Err()
@@ -149,7 +156,8 @@ func (r *run) measureLoad(ctx context.Context) (*Result, error) {
 	}
 	usageBefore := sampleCPUUsage()
 	r.startTime = time.Now()
-	result := &Result{StartTime: r.startTime, DurationSeconds: r.config.Duration.Seconds()}
+	tails.startTime.Store(&r.startTime)
+	result := &Result{StartTime: r.startTime, DurationSeconds: r.schedule.getDuration().Seconds()}
 
 	seconds := newSecondTable(r)
 	var goroutines sync.WaitGroup
@@ -159,16 +167,18 @@ func (r *run) measureLoad(ctx context.Context) (*Result, error) {
 	if r.config.ReadRate > 0 {
 		goroutines.Go(func() { result.Reads, result.StaleReads = r.generateReads(ctx) })
 	}
-	tails.start(ctx)
-	result.Breakdown, result.Seconds = seconds.reportSeconds(ctx)
-	goroutines.Wait()
-	if ctx.Err() != nil {
-		return nil, fmt.Errorf("the load was interrupted: %w", ctx.Err())
+	var restartErr error
+	if r.config.RestartAfter > 0 {
+		goroutines.Go(func() { restartErr = r.restartAppenders(ctx) })
 	}
-	result.ClientCPUSeconds, result.CPUStealPercent = sampleCPUUsage().subtract(usageBefore)
+	seconds.reportSeconds(ctx, result)
+	goroutines.Wait()
+	if err := cmp.Or(ctx.Err(), restartErr); err != nil {
+		return nil, fmt.Errorf("the load was interrupted: %w", err)
+	}
+	result.setCPUUsage(usageBefore, sampleCPUUsage())
 	result.Tail = tails.finish(ctx)
 	result.AcknowledgedPerSecond = float64(result.Acknowledged) / result.DurationSeconds
-	result.MaxSendLagMs = float64(r.maxSendLag.Load()) / float64(time.Millisecond)
 	if err := r.firstError.Load(); err != nil {
 		result.FirstError = (*err).Error()
 	}
@@ -176,11 +186,7 @@ func (r *run) measureLoad(ctx context.Context) (*Result, error) {
 }
 
 // raiseTo sets maximum to value if that is higher.
-func raiseTo[T int64 | uint64](maximum interface {
-	Load() T
-	CompareAndSwap(old, updated T) bool
-}, value T,
-) {
+func raiseTo(maximum *atomic.Uint64, value uint64) {
 	for current := maximum.Load(); current < value && !maximum.CompareAndSwap(current, value); {
 		current = maximum.Load()
 	}

@@ -8,12 +8,29 @@ import (
 )
 
 // generatorHold exceeds the appends of any second. A generator counts its appends by itself, and exchanges its hold
-// for that count when it leaves the second, so that submitting writes no shared memory.
+// for that count when it leaves the second, so that submitting writes no memory that completing writes.
 const generatorHold = 1 << 32
+
+// period collects the outcomes and the send lag of the appends that are due in a part of the run.
+type period struct {
+	groups  []accumulator
+	sendLag accumulator
+}
+
+func (t *secondTable) newPeriod() *period {
+	return &period{groups: make([]accumulator, len(t.run.groupNames))}
+}
+
+func (p *period) merge(other *period) {
+	for index := range p.groups {
+		p.groups[index].merge(&other.groups[index])
+	}
+	p.sendLag.merge(&other.sendLag)
+}
 
 // secondState collects the outcomes of the appends that are due in one second.
 type secondState struct {
-	groups []accumulator
+	*period
 	// remainingCount counts the appends without an outcome, and generatorHold for each generator that may add more.
 	remainingCount atomic.Int64
 	completed      chan struct{}
@@ -40,12 +57,13 @@ type secondCursor struct {
 }
 
 // addAppend returns the second that waits for the outcome of an append. dueTime must not decrease.
-func (c *secondCursor) addAppend(dueTime time.Duration) *secondState {
+func (c *secondCursor) addAppend(dueTime, sendLag time.Duration) *secondState {
 	c.advanceTo(int(dueTime / time.Second))
 	if c.current == nil {
 		c.current = c.table.getSecond(c.index)
 	}
 	c.appendCount++
+	c.current.sendLag.record(outcomeAcknowledged, sendLag)
 	return c.current
 }
 
@@ -59,7 +77,7 @@ func (c *secondCursor) advanceTo(index int) {
 
 // close leaves the remaining seconds.
 func (c *secondCursor) close() {
-	c.advanceTo(int((c.table.run.config.Duration + time.Second - 1) / time.Second))
+	c.advanceTo(c.table.run.schedule.countSeconds())
 }
 
 // secondTable holds the seconds that have not been reported.
@@ -78,44 +96,76 @@ func (t *secondTable) getSecond(index int) *secondState {
 	defer t.mutex.Unlock()
 	second := t.seconds[index]
 	if second == nil {
-		second = &secondState{groups: make([]accumulator, len(t.run.groupNames)), completed: make(chan struct{})}
+		second = &secondState{period: t.newPeriod(), completed: make(chan struct{})}
 		second.remainingCount.Store(int64(t.run.countGenerators()) * generatorHold)
 		t.seconds[index] = second
 	}
 	return second
 }
 
-// reportSeconds returns when every append has completed, or when ctx ends.
-func (t *secondTable) reportSeconds(ctx context.Context) (total Breakdown, intervals []Interval) {
+// removeSecond waits until every append of a second has completed. It returns nil if ctx ends first.
+func (t *secondTable) removeSecond(ctx context.Context, index int) *secondState {
+	second := t.getSecond(index)
+	select {
+	case <-second.completed:
+	case <-ctx.Done():
+		return nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.seconds, index)
+	return second
+}
+
+// reportSeconds sets the statistics of the appends in result. It returns when all have completed, or when ctx ends.
+func (t *secondTable) reportSeconds(ctx context.Context, result *Result) {
 	config := &t.run.config
-	totals := make([]accumulator, len(t.run.groupNames))
-	for index := 0; time.Duration(index)*time.Second < config.Duration; index++ {
-		second := t.getSecond(index)
-		select {
-		case <-second.completed:
-		case <-ctx.Done():
-			return Breakdown{}, nil
+	total := t.newPeriod()
+	for _, step := range t.run.schedule {
+		stepTotal := t.newPeriod()
+		for range (schedule{step}).countSeconds() {
+			second := t.removeSecond(ctx, len(result.Seconds))
+			if second == nil {
+				return
+			}
+			stepTotal.merge(second.period)
+			interval := Interval{Second: len(result.Seconds), Breakdown: t.summarizeGroups(second.groups)}
+			result.Seconds = append(result.Seconds, interval)
+			if config.OnSecond != nil {
+				config.OnSecond(interval)
+			}
 		}
-		t.mutex.Lock()
-		delete(t.seconds, index)
-		t.mutex.Unlock()
-		for groupIndex := range totals {
-			totals[groupIndex].merge(&second.groups[groupIndex])
+		total.merge(stepTotal)
+		if config.StopLatency > 0 && mergeGroups(stepTotal.groups).isMedianAbove(config.StopLatency) {
+			t.run.isStopped.Store(true)
 		}
-		interval := Interval{Second: index, Breakdown: t.summarizeGroups(second.groups)}
-		intervals = append(intervals, interval)
-		if config.OnSecond != nil {
-			config.OnSecond(interval)
+		if len(config.Steps) > 0 {
+			result.Steps = append(result.Steps, StepResult{
+				Rate: step.Rate, DurationSeconds: step.Duration.Seconds(), Breakdown: t.summarizePeriod(stepTotal),
+			})
 		}
 	}
-	return t.summarizeGroups(totals), intervals
+	result.Breakdown = t.summarizePeriod(total)
+	result.MaxSendLagMs = result.SendLag.MaxMs
+}
+
+func (t *secondTable) summarizePeriod(outcomes *period) Breakdown {
+	breakdown := t.summarizeGroups(outcomes.groups)
+	breakdown.SendLag = new(outcomes.sendLag.summarize(t.run.config.Histograms))
+	return breakdown
+}
+
+func mergeGroups(groups []accumulator) *accumulator {
+	total := &accumulator{}
+	for index := range groups {
+		total.merge(&groups[index])
+	}
+	return total
 }
 
 func (t *secondTable) summarizeGroups(groups []accumulator) Breakdown {
 	var breakdown Breakdown
-	var total accumulator
 	for groupIndex, name := range t.run.groupNames {
-		total.merge(&groups[groupIndex])
 		if name == "" {
 			continue
 		}
@@ -124,6 +174,6 @@ func (t *secondTable) summarizeGroups(groups []accumulator) Breakdown {
 		}
 		breakdown.Groups[name] = groups[groupIndex].summarize(t.run.config.Histograms)
 	}
-	breakdown.Statistics = total.summarize(t.run.config.Histograms)
+	breakdown.Statistics = mergeGroups(groups).summarize(t.run.config.Histograms)
 	return breakdown
 }

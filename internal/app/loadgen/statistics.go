@@ -111,6 +111,16 @@ func (a *accumulator) merge(other *accumulator) {
 	}
 }
 
+// isMedianAbove counts an operation that was not acknowledged as above any limit.
+func (a *accumulator) isMedianAbove(limit time.Duration) bool {
+	summary := a.summarize(false)
+	if 2*summary.Acknowledged <= summary.Offered {
+		return summary.Offered > 0
+	}
+	percentile := 50 * float64(summary.Offered) / float64(summary.Acknowledged)
+	return a.latencies.ValueAtPercentile(percentile) > limit.Microseconds()
+}
+
 func (a *accumulator) summarize(withHistogram bool) Statistics {
 	summary := Statistics{
 		Acknowledged: a.counts[outcomeAcknowledged],

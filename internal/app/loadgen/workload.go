@@ -13,19 +13,6 @@ import (
 // identityBytes is the size of the run ID and the append number that begin every value.
 const identityBytes = 16
 
-// schedule is a rate per second, at which operations are due evenly from time 0.
-type schedule uint64
-
-func (s schedule) getDueTime(number uint64) time.Duration {
-	rate := uint64(s)
-	return time.Duration(number/rate)*time.Second + time.Duration(number%rate*uint64(time.Second)/rate)
-}
-
-func (s schedule) countDueBefore(limit time.Duration) uint64 {
-	const second = uint64(time.Second)
-	return uint64(limit)/second*uint64(s) + (uint64(limit)%second*uint64(s)+second-1)/second
-}
-
 // workload derives each append from its number.
 type workload struct {
 	runID uint64
@@ -34,6 +21,12 @@ type workload struct {
 	keyCount         uint64
 	connectionCount  int
 	sharesLogs       bool
+	schedule         schedule
+	// hotSpotInterval is 0 if the busiest log is always the first.
+	hotSpotInterval time.Duration
+	minValueBytes   int
+	// valueSizeRange is the logarithm of the ratio between the bounds of a value's size, and 0 for a fixed size.
+	valueSizeRange float64
 }
 
 func newWorkload(config *Config) *workload {
@@ -47,8 +40,10 @@ func newWorkload(config *Config) *workload {
 		shares[index] /= total
 	}
 	return &workload{
-		runID: rand.Uint64(), cumulativeShares: shares, keyCount: uint64(config.Keys),
+		runID: rand.Uint64() | 1, cumulativeShares: shares, keyCount: uint64(config.Keys),
 		connectionCount: config.getConnections(), sharesLogs: config.SharesLogs,
+		schedule: config.getSchedule(), hotSpotInterval: config.HotSpotInterval, minValueBytes: config.RecordBytes,
+		valueSizeRange: math.Log(float64(max(config.MaxRecordBytes, config.RecordBytes)) / float64(config.RecordBytes)),
 	}
 }
 
@@ -68,8 +63,20 @@ func (w *workload) drawQuantile(number uint64) float64 {
 }
 
 func (w *workload) selectLog(number uint64) int {
-	index, _ := slices.BinarySearch(w.cumulativeShares, w.drawQuantile(number))
-	return index
+	if w.hotSpotInterval == 0 {
+		return w.selectLogAt(number, 0)
+	}
+	return w.selectLogAt(number, w.schedule.getDueTime(number))
+}
+
+// selectLogAt rotates the distribution by the golden ratio in each interval, which is far from all recent rotations.
+func (w *workload) selectLogAt(number uint64, dueTime time.Duration) int {
+	rank, _ := slices.BinarySearch(w.cumulativeShares, w.drawQuantile(number))
+	if w.hotSpotInterval == 0 {
+		return rank
+	}
+	logCount := len(w.cumulativeShares)
+	return (rank + int(float64(dueTime/w.hotSpotInterval)*math.Phi*float64(logCount))) % logCount
 }
 
 // selectConnection gives each connection an equal share of the load. Unless sharesLogs is set, that is on consecutive
@@ -96,6 +103,17 @@ func (w *workload) findConnections(logIndex int) (first, last int) {
 	return first, w.findConnection(w.cumulativeShares[logIndex])
 }
 
+// buildValue returns the value of an append, in buffer if that is large enough.
+func (w *workload) buildValue(buffer []byte, number uint64) []byte {
+	size := w.minValueBytes
+	if w.valueSizeRange > 0 {
+		size = int(float64(size) * math.Exp(w.valueSizeRange*w.drawQuantile(^number)))
+	}
+	value := slices.Grow(buffer[:0], size)[:size]
+	w.fillValue(value, number)
+	return value
+}
+
 // fillValue writes the identity of the append and then incompressible bytes.
 func (w *workload) fillValue(value []byte, number uint64) {
 	binary.LittleEndian.PutUint64(value, w.runID)
@@ -110,12 +128,12 @@ func (w *workload) fillValue(value []byte, number uint64) {
 	}
 }
 
-// parseNumber returns false for a value that another run or another writer appended.
-func (w *workload) parseNumber(value []byte) (number uint64, isOwn bool) {
-	if len(value) < identityBytes || binary.LittleEndian.Uint64(value) != w.runID {
-		return 0, false
+// parseIdentity returns the run ID 0, which no run has, for a value that is too short.
+func parseIdentity(value []byte) (runID, number uint64) {
+	if len(value) < identityBytes {
+		return 0, 0
 	}
-	return binary.LittleEndian.Uint64(value[8:]), true
+	return binary.LittleEndian.Uint64(value), binary.LittleEndian.Uint64(value[8:])
 }
 
 // appendKey appends the record's key to buffer, or nothing if the run has no keys.

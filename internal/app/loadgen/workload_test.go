@@ -13,11 +13,11 @@ import (
 
 func TestScheduleCountMatchesDueTimes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		rate := schedule(rapid.Uint64Range(1, maxRate).Draw(t, "rate"))
 		limit := time.Duration(rapid.Int64Range(1, int64(1000*time.Hour)).Draw(t, "limit"))
-		count := rate.countDueBefore(limit)
-		require.Less(t, rate.getDueTime(count-1), limit)
-		require.GreaterOrEqual(t, rate.getDueTime(count), limit)
+		step := Step{Rate: rapid.IntRange(1, maxRate).Draw(t, "rate"), Duration: limit}
+		count := step.countOperations()
+		require.Less(t, step.getDueTime(count-1), limit)
+		require.GreaterOrEqual(t, step.getDueTime(count), limit)
 	})
 }
 
