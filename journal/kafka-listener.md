@@ -36,6 +36,13 @@ from the lost history skipped the records that replaced its own, once the log ha
 count. A fetch with an older count is fenced, OffsetForLeaderEpoch returns the recovery's offset, and a commit's epoch becomes the cursor
 update's recovery generation.
 
+**The count alone missed three cases.** Recoveries on two sides of a partition had the same count and term, and the count saturated at 31.
+The epoch now has 10 bits of the recoveries' checksum for a leader and all 20 for a record, which leaves 15 for the term. The third case
+is a client without epochs, such as KafkaJS. Its fetch names neither a group nor a history, so the log now refuses it until an operator
+states that such consumers were stopped. Rejected unbuilt: `OFFSET_OUT_OF_RANGE` (KafkaJS skips to the end by default); serving offsets
+below the recovery's (the other side of a partition may differ earlier); serving offsets that equal a cursor (another group's
+cursor passes a stale offset by chance); a forced rebalance (the consumer fetches before its next heartbeat).
+
 **Gaps and timeouts make librdkafka renumber.** The first fault runs, at 40,000 records/s with `message.timeout.ms=2000` on a machine with a load
 average of 105 on 32 cores, stored 4, 1 and 0 records twice or out of order (freeze, kill, slow disk). Java stored none. librdkafka
 answers `OUT_OF_ORDER_SEQUENCE_NUMBER` behind a failed batch, and a message timeout, with a new epoch for every partition. Two changes

@@ -1,6 +1,9 @@
 package ids
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A recovery generation names one history of a log. Its high bits count the log's forced recoveries. Its low bits hold
 // a checksum of them, which tells apart the recoveries on two sides of a partition. 0 is the original history.
@@ -20,4 +23,20 @@ type RecoveryPoint struct {
 	Generation uint32
 	// Offset is the first at which the history may differ from the previous one.
 	Offset uint64
+}
+
+// FindSharedOffset returns the offset below which a log with points still has the records that it had in generation.
+func FindSharedOffset(points []RecoveryPoint, generation uint32) uint64 {
+	sharedOffset := uint64(math.MaxUint64)
+	for _, point := range slices.Backward(points) {
+		if point.Generation == generation {
+			return sharedOffset
+		}
+		sharedOffset = min(sharedOffset, point.Offset)
+	}
+	if generation != 0 {
+		// The other side of a partition began that history, at an offset that this side does not know.
+		return 0
+	}
+	return sharedOffset
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -36,7 +35,7 @@ func (g *GroupLogs) FindInternalLeader(ctx context.Context, name string) (ids.No
 }
 
 // FetchCursor implements group.Logs.
-func (g *GroupLogs) FetchCursor(ctx context.Context, log, name string) (*uint64, int, error) {
+func (g *GroupLogs) FetchCursor(ctx context.Context, log, name string) (*uint64, uint32, error) {
 	list, err := g.logs.ListCursors(ctx, &weirv1.ListCursorsRequest{Log: log})
 	if err != nil {
 		return nil, 0, err
@@ -46,35 +45,19 @@ func (g *GroupLogs) FetchCursor(ctx context.Context, log, name string) (*uint64,
 		return nil, 0, nil
 	}
 	cursor := list.Cursors[index]
-	return new(cursor.Offset), int(ids.CountRecoveries(cursor.RecoveryGeneration)), nil
+	return new(cursor.Offset), cursor.RecoveryGeneration, nil
 }
 
 // UpdateCursor implements group.Logs.
 func (g *GroupLogs) UpdateCursor(
-	ctx context.Context, log, name string, offset *uint64, recoveryCount int, token uint64,
+	ctx context.Context, log, name string, offset *uint64, generation uint32, token uint64,
 ) (err error) {
 	if offset == nil {
 		_, err = g.logs.DeleteCursor(ctx, &weirv1.DeleteCursorRequest{Log: log, Name: name, FencingToken: &token})
 	} else {
 		request := &weirv1.SetCursorRequest{Log: log, Name: name, Offset: *offset, FencingToken: &token}
-		request.RecoveryGeneration = findRecoveryGeneration(g.logs.cluster.Catalog().LogByName(log), recoveryCount)
+		request.RecoveryGeneration = &generation
 		_, err = g.logs.SetCursor(ctx, request)
 	}
 	return err
-}
-
-// findRecoveryGeneration returns the generation of log, which may be nil, after recoveryCount recoveries. It returns
-// nil for a negative count.
-func findRecoveryGeneration(log *catalog.Log, recoveryCount int) *uint32 {
-	switch {
-	case recoveryCount < 0:
-		return nil
-	case recoveryCount == 0:
-		return new(uint32)
-	case log != nil && recoveryCount <= len(log.Recoveries):
-		return &log.ListRecoveryPoints()[recoveryCount-1].Generation
-	default:
-		// This node's catalog is outdated. The leader refuses a generation that it does not know.
-		return new(ids.NewRecoveryGeneration(recoveryCount, 0))
-	}
 }

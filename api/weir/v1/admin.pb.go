@@ -1515,9 +1515,12 @@ type UpdateLogRequest struct {
 	IdempotencyWindowMs *uint64                `protobuf:"varint,5,opt,name=idempotency_window_ms,json=idempotencyWindowMs,proto3,oneof" json:"idempotency_window_ms,omitempty"`
 	// Permits a change that removes records at once or leaves the log with one replica. Without it, such a change
 	// fails with FAILED_PRECONDITION and a message that states the loss.
-	Confirm       bool `protobuf:"varint,6,opt,name=confirm,proto3" json:"confirm,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Confirm bool `protobuf:"varint,6,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// States that no Kafka consumer without leader epochs still holds an offset from before the log's last forced
+	// recovery. Such clients can then fetch and commit again.
+	KafkaConsumersStopped bool `protobuf:"varint,7,opt,name=kafka_consumers_stopped,json=kafkaConsumersStopped,proto3" json:"kafka_consumers_stopped,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *UpdateLogRequest) Reset() {
@@ -1588,6 +1591,13 @@ func (x *UpdateLogRequest) GetIdempotencyWindowMs() uint64 {
 func (x *UpdateLogRequest) GetConfirm() bool {
 	if x != nil {
 		return x.Confirm
+	}
+	return false
+}
+
+func (x *UpdateLogRequest) GetKafkaConsumersStopped() bool {
+	if x != nil {
+		return x.KafkaConsumersStopped
 	}
 	return false
 }
@@ -4295,14 +4305,15 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\bsettings\x18\b \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\x12\x18\n" +
 	"\aproblem\x18\t \x01(\tR\aproblem\x12)\n" +
 	"\x10recovery_offsets\x18\n" +
-	" \x03(\x04R\x0frecoveryOffsets\"\xca\x02\n" +
+	" \x03(\x04R\x0frecoveryOffsets\"\x82\x03\n" +
 	"\x10UpdateLogRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\rreplica_count\x18\x02 \x01(\rH\x00R\freplicaCount\x88\x01\x01\x12,\n" +
 	"\x0fretention_bytes\x18\x03 \x01(\x04H\x01R\x0eretentionBytes\x88\x01\x01\x12&\n" +
 	"\fretention_ms\x18\x04 \x01(\x04H\x02R\vretentionMs\x88\x01\x01\x127\n" +
 	"\x15idempotency_window_ms\x18\x05 \x01(\x04H\x03R\x13idempotencyWindowMs\x88\x01\x01\x12\x18\n" +
-	"\aconfirm\x18\x06 \x01(\bR\aconfirmB\x10\n" +
+	"\aconfirm\x18\x06 \x01(\bR\aconfirm\x126\n" +
+	"\x17kafka_consumers_stopped\x18\a \x01(\bR\x15kafkaConsumersStoppedB\x10\n" +
 	"\x0e_replica_countB\x12\n" +
 	"\x10_retention_bytesB\x0f\n" +
 	"\r_retention_msB\x18\n" +

@@ -143,7 +143,10 @@ func newLogUpdateCommand(options *globalOptions) *cobra.Command {
 	}
 	var flags logFlags
 	flags.register(command, 0)
-	command.MarkFlagsOneRequired("replicas", "retention-bytes", "retention-age", "idempotency-window")
+	areConsumersStopped := command.Flags().Bool("kafka-consumers-stopped", false,
+		"after a forced recovery, serve Kafka consumers without leader epochs again; stop all of them first")
+	command.MarkFlagsOneRequired("replicas", "retention-bytes", "retention-age", "idempotency-window",
+		"kafka-consumers-stopped")
 	isConfirmed := command.Flags().Bool("yes", false,
 		"confirm a change that removes records at once, or all redundancy")
 	shouldWait := addWaitFlag(command)
@@ -159,6 +162,8 @@ func newLogUpdateCommand(options *globalOptions) *cobra.Command {
 			RetentionBytes:      getIfChanged(command, "retention-bytes", settings.RetentionBytes),
 			RetentionMs:         getIfChanged(command, "retention-age", settings.RetentionMs),
 			IdempotencyWindowMs: getIfChanged(command, "idempotency-window", settings.IdempotencyWindowMs),
+
+			KafkaConsumersStopped: *areConsumersStopped,
 		}
 		if request.ReplicaCount != nil {
 			if err := catalog.ValidateReplicaCount(flags.replicaCount); err != nil {

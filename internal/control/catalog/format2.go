@@ -166,6 +166,8 @@ func (r Recovery) toMessage() *catalogv1.Recovery {
 		Survivor: uint64(r.Survivor),
 		Dropped:  convertIntegers[uint64](r.Dropped),
 		Term:     r.Term,
+
+		KafkaConsumersStopped: r.KafkaConsumersStopped,
 	}
 }
 
@@ -175,6 +177,8 @@ func parseRecovery(message *catalogv1.Recovery) Recovery {
 		Survivor: ids.ReplicaID(message.Survivor),
 		Dropped:  convertIntegers[ids.ReplicaID](message.Dropped),
 		Term:     message.Term,
+
+		KafkaConsumersStopped: message.KafkaConsumersStopped,
 	}
 }
 

@@ -24,6 +24,22 @@ type Recovery struct {
 	Dropped []ids.ReplicaID
 	// Term is the Raft term in which Survivor recorded a recovery of the catalog. It is 0 for a user log.
 	Term uint64
+	// KafkaConsumersStopped is the operator's statement that no Kafka consumer without leader epochs still holds an
+	// offset from before the recovery.
+	KafkaConsumersStopped bool
+}
+
+// RequiresLeaderEpoch reports whether a Kafka client's offset without a leader epoch may be from another history.
+func (l *Log) RequiresLeaderEpoch() bool {
+	return len(l.Recoveries) > 0 && !l.Recoveries[len(l.Recoveries)-1].KafkaConsumersStopped
+}
+
+// MarkKafkaConsumersStopped makes RequiresLeaderEpoch false until the next recovery.
+func (l *Log) MarkKafkaConsumersStopped() {
+	if l.RequiresLeaderEpoch() {
+		l.Recoveries = slices.Clone(l.Recoveries)
+		l.Recoveries[len(l.Recoveries)-1].KafkaConsumersStopped = true
+	}
 }
 
 // RecordRecovery returns KeepOnly(recovery.Survivor) with recovery, whose Dropped it fills in, as the last recovery.

@@ -17,15 +17,18 @@ const (
 // IsForcedTerm reports whether term follows a call of ForceSoleVoter.
 func IsForcedTerm(term uint64) bool { return term>>generationShift > 0 }
 
-// CompactTermBits is the size of the result of CompactTerm.
-const CompactTermBits = 26
+// The result of CompactTerm has these sizes of the two parts of a term.
+const compactGenerationBits, compactElectionBits = 6, 20
 
 // CompactTerm shortens terms. It keeps their order for 63 calls of ForceSoleVoter with 2^20 terms between two.
 func CompactTerm(term uint64) uint32 {
-	const generationBits = 6
-	const termBits = CompactTermBits - generationBits
-	generation := min(term>>generationShift, 1<<generationBits-1)
-	return uint32(generation<<termBits | min(term%(1<<generationShift), 1<<termBits-1))
+	generation := min(term>>generationShift, 1<<compactGenerationBits-1)
+	return uint32(generation<<compactElectionBits | min(term%(1<<generationShift), 1<<compactElectionBits-1))
+}
+
+// SplitCompactTerm returns the number of calls of ForceSoleVoter before compactTerm, and of terms since the last.
+func SplitCompactTerm(compactTerm uint32) (forceCount, termCount uint32) {
+	return compactTerm >> compactElectionBits, compactTerm % (1 << compactElectionBits)
 }
 
 // IsSameTermGeneration reports whether no call of ForceSoleVoter lies between the terms a and b.

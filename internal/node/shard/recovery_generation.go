@@ -1,9 +1,6 @@
 package shard
 
 import (
-	"math"
-	"slices"
-
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -28,22 +25,6 @@ func (r RecoveryPoints) GetGeneration() uint32 {
 	return r[len(r)-1].Generation
 }
 
-// findSharedOffset returns the offset below which the log still has the records that it had in generation.
-func (r RecoveryPoints) findSharedOffset(generation uint32) uint64 {
-	sharedOffset := uint64(math.MaxUint64)
-	for _, point := range slices.Backward(r) {
-		if point.Generation == generation {
-			return sharedOffset
-		}
-		sharedOffset = min(sharedOffset, point.Offset)
-	}
-	if generation != 0 {
-		// The other side of a partition began that history, at an offset that this side does not know.
-		return 0
-	}
-	return sharedOffset
-}
-
 // checkGeneration refuses a client that has seen a recovery which this replica is not part of.
 func (r RecoveryPoints) checkGeneration(generation uint32) error {
 	if ids.CountRecoveries(generation) > ids.CountRecoveries(r.GetGeneration()) {
@@ -60,7 +41,7 @@ func (r RecoveryPoints) CheckOffset(offset *uint64, generation *uint32) error {
 	if err := r.checkGeneration(*generation); err != nil || offset == nil {
 		return err
 	}
-	recoveryOffset := r.findSharedOffset(*generation)
+	recoveryOffset := ids.FindSharedOffset(r, *generation)
 	if *offset <= recoveryOffset {
 		return nil
 	}

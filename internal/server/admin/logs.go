@@ -228,6 +228,9 @@ func (s *Service) UpdateLog(ctx context.Context, request *weirv1.UpdateLogReques
 				return err
 			}
 		}
+		if request.KafkaConsumersStopped {
+			log.MarkKafkaConsumersStopped()
+		}
 		current := cluster.ConvertSettings(log.Settings)
 		log.Settings, err = parseSettings(&weirv1.LogSettings{
 			RetentionBytes:      *cmp.Or(request.RetentionBytes, &current.RetentionBytes),

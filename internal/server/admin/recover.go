@@ -175,3 +175,19 @@ func chooseNewestReplica(view *logView, nodes []ids.NodeID) *weirv1.ReplicaStatu
 		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
 	})
 }
+
+// addRefusedKafkaConsumers leaves the cluster healthy, because the logs may have no such consumer.
+func (b *statusBuilder) addRefusedKafkaConsumers() {
+	if !slices.ContainsFunc(b.state.Nodes(), func(member *catalog.Node) bool { return member.KafkaAddress != "" }) {
+		return
+	}
+	var logs logList
+	for _, log := range b.state.Logs() {
+		if log.RequiresLeaderEpoch() && !catalog.IsInternalLog(log.Name) {
+			logs.add(log)
+		}
+	}
+	b.addLogProblem(severityInfo, "kafka-consumers", logs,
+		"refuse Kafka consumers without leader epochs, such as KafkaJS, after a forced recovery; "+
+			"stop them, then run 'weir log update NAME --kafka-consumers-stopped'")
+}

@@ -132,6 +132,7 @@ func buildStatus(surveyed *survey, logSearch string) *weirv1.GetStatusResponse {
 		b.addNode(member)
 	}
 	b.addClusterVersion()
+	b.addRefusedKafkaConsumers()
 	b.addCatalog(surveyed.viewLog(state.Log(ids.CatalogLog)))
 	b.addLogProblem(severityWarning, "no-spare-replica", b.noSpare,
 		"have no spare replica: one more failure stops them until a replica has recovered")

@@ -3,6 +3,7 @@ package kafka
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -71,6 +72,16 @@ func (f *fetchCall) addTopic(sender *call, topic *kmsg.FetchRequestTopic) kmsg.F
 		response.HighWatermark = -1
 		response.RecordBatches = []byte{} // librdkafka cannot parse null.
 		log, err := sender.findReadableLog(f.state, topic.Topic, partition.Partition, partition.CurrentLeaderEpoch)
+		if err == nil {
+			err = epoch.CheckPresence(log, partition.CurrentLeaderEpoch)
+		}
+		if errors.Is(err, kerr.PolicyViolation) {
+			// The response has no field for the reason.
+			f.server.warnings.Do(func() {
+				f.server.config.Logger.Warn("refusing a Kafka fetch",
+					"log", log.Name, "client", sender.clientHost, "client_id", sender.clientID, "error", err)
+			})
+		}
 		if err != nil {
 			response.ErrorCode = convertError(err)
 			f.isFinal = true
@@ -115,7 +126,7 @@ func (f *fetchCall) readPartitions(ctx context.Context, maxBytes int) (hasBudget
 			result.NextOffset = f.reads[index].From
 			hasBudget = false
 		}
-		f.addRecords(index, &result, epoch.Encode(len(log.Recoveries), 0))
+		f.addRecords(index, &result, epoch.EncodeHistory(log.ComputeRecoveryGeneration()))
 	})
 	return hasBudget
 }

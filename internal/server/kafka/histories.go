@@ -2,33 +2,20 @@ package kafka
 
 import (
 	"context"
-	"slices"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/server/kafka/epoch"
 )
 
-// checkClientEpoch fails if the leader that a client knows is from another history of log. The client then refreshes
-// its metadata, and validates its position with findEpochOffsets.
-func checkClientEpoch(log *catalog.Log, clientEpoch int32) error {
-	switch count := epoch.CountRecoveries(clientEpoch); {
-	case count == epoch.Unknown || count == len(log.Recoveries):
-		return nil
-	case count < len(log.Recoveries):
-		return kerr.FencedLeaderEpoch
-	default:
-		return kerr.UnknownLeaderEpoch
-	}
-}
-
 // confirmHistory fails unless what the local replica has just returned belongs to the last history in log.
 func (s *Server) confirmHistory(localNode *node.Node, log *catalog.Log) error {
 	current := s.config.Cluster.Catalog().Log(log.ID)
-	if current == nil || len(current.Recoveries) != len(log.Recoveries) {
+	if current == nil || current.ComputeRecoveryGeneration() != log.ComputeRecoveryGeneration() {
 		return kerr.NotLeaderForPartition
 	}
 	if len(log.Recoveries) > 0 && localNode.FindReplicaID(log.ID) != current.ReplicaOn(s.config.Cluster.NodeID()) {
@@ -77,11 +64,8 @@ func (s *Server) findEpochEnd(
 	if err != nil {
 		return -1, err
 	}
-	limits := []uint64{result.EndOffset}
-	if count := epoch.CountRecoveries(queried); count != epoch.Unknown && count < len(log.Recoveries) {
-		limits = append(limits, log.ListRecoveryOffsets()[count:]...)
-	}
-	return int64(slices.Min(limits)), s.confirmHistory(localNode, log)
+	sharedOffset := ids.FindSharedOffset(log.ListRecoveryPoints(), epoch.FindGeneration(log, queried))
+	return int64(min(result.EndOffset, sharedOffset)), s.confirmHistory(localNode, log)
 }
 
 // findReadableLog returns the log of a partition that the sender may read in the history of clientEpoch.
@@ -91,5 +75,5 @@ func (c *call) findReadableLog(state *catalog.State, topic string, index, client
 		return nil, err
 	}
 	log := state.Log(id)
-	return log, checkClientEpoch(log, clientEpoch)
+	return log, epoch.CheckLeader(log, clientEpoch)
 }

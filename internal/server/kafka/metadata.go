@@ -148,7 +148,7 @@ func describePartition(
 }
 
 func computeLeaderEpoch(log *catalog.Log, leader node.Leadership) int32 {
-	return epoch.Encode(len(log.Recoveries), leader.Term)
+	return epoch.EncodeLeader(log, leader.Term)
 }
 
 // isBroker reports whether member, which may be nil, serves Kafka clients.

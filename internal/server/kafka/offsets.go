@@ -65,7 +65,7 @@ func (s *Server) listOffsets(
 					err = findOffset(ctx, sender.node, log.ID, partition.Timestamp, result)
 				}
 				if err == nil {
-					result.LeaderEpoch = epoch.Encode(len(log.Recoveries), 0)
+					result.LeaderEpoch = epoch.EncodeHistory(log.ComputeRecoveryGeneration())
 					err = s.confirmHistory(sender.node, log)
 				}
 				result.ErrorCode = convertReadError(err)

@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,10 +65,7 @@ func TestConsumerOfALostHistorySeesTheTruncationAfterTheLogHasGrown(t *testing.T
 		for _, node := range majority {
 			node.Kill()
 		}
-		for _, log := range []string{"_catalog", topicName} {
-			_, err := survivor.Admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: log, Confirm: true})
-			require.NoError(t, err)
-		}
+		recoverTopic(t, survivor)
 		appendValues(c, survivor, "new 1", "new 2")
 		c.Network.Heal()
 		pollUntil("new 2")
@@ -84,5 +82,97 @@ func TestConsumerOfALostHistorySeesTheTruncationAfterTheLogHasGrown(t *testing.T
 		requireCode(t, kerr.OffsetOutOfRange, commitOffset(t, committer, 2, records[1].LeaderEpoch))
 		requireCode(t, nil, commitOffset(t, committer, 1, records[0].LeaderEpoch))
 		requireCode(t, nil, commitOffset(t, committer, 2, records[2].LeaderEpoch))
+	})
+}
+
+// recoverTopic makes survivor, which must have lost its majority, the only replica of the catalog and the topic.
+func recoverTopic(t *testing.T, survivor *virtual.Node) {
+	for _, log := range []string{"_catalog", topicName} {
+		_, err := survivor.Admin.RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: log, Confirm: true})
+		require.NoError(t, err)
+	}
+}
+
+func TestRecoveredLogRefusesClientsWithoutEpochsUntilTheyWereStopped(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, survivor *virtual.Node) {
+		appendValues(c, survivor, "shared")
+		for _, node := range c.ListOthers(survivor) {
+			node.Kill()
+		}
+		time.Sleep(2 * time.Second)
+		recoverTopic(t, survivor)
+		appendValues(c, survivor, "new 1", "new 2")
+		for range 2 {
+			c.AddNode().Start() // The log of the consumer groups needs a majority.
+		}
+		time.Sleep(5 * time.Second)
+		committer := c.NewKafkaClient("consumer")
+		requireResult := func(expected error) {
+			requireCode(t, expected, commitOffset(t, committer, 2, -1))
+			leader := connectBroker(t, c, c.FindLeader(topicName))
+			requireCode(t, expected, leader.fetch(newFetchRequest(topicName, 2)).ErrorCode)
+			status, err := survivor.Admin.GetStatus(t.Context(), &weirv1.GetStatusRequest{})
+			require.NoError(t, err)
+			require.Equal(t, expected != nil, strings.Contains(status.String(), "--kafka-consumers-stopped"))
+		}
+		requireResult(kerr.PolicyViolation)
+
+		release := &weirv1.UpdateLogRequest{Name: topicName, KafkaConsumersStopped: true}
+		_, err := survivor.Admin.UpdateLog(t.Context(), release)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		requireResult(nil)
+	})
+}
+
+func TestConsumerLearnsThatAnotherRecoveryReplacedItsHistory(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		appendValues(c, leader, "shared")
+		time.Sleep(time.Second)
+		var brokers [2]broker
+		var leaderEpochs, recordEpochs [2]int32
+		fetchAt := func(side int, leaderEpoch int32) kmsg.FetchResponseTopicPartition {
+			request := newFetchRequest(topicName, 1)
+			request.Topics[0].Partitions[0].CurrentLeaderEpoch = leaderEpoch
+			return brokers[side].fetch(request)
+		}
+		for side, node := range c.Nodes[:2] {
+			c.Isolate(node)
+			time.Sleep(2 * time.Second)
+			recoverTopic(t, node)
+			appendValues(c, node, node.Name)
+			brokers[side] = connectBroker(t, c, node)
+			leaderEpochs[side] = brokers[side].getMetadata(topicName).Topics[0].Partitions[0].LeaderEpoch
+			var batch kmsg.RecordBatch
+			require.NoError(t, batch.ReadFrom(fetchAt(side, leaderEpochs[side]).RecordBatches))
+			recordEpochs[side] = batch.PartitionLeaderEpoch
+		}
+		for side, b := range brokers {
+			var expected error = kerr.FencedLeaderEpoch
+			if leaderEpochs[1-side] > leaderEpochs[side] {
+				expected = kerr.PolicyViolation
+			}
+			requireCode(t, expected, fetchAt(side, leaderEpochs[1-side]).ErrorCode)
+			topic := kmsg.OffsetForLeaderEpochRequestTopic{Topic: topicName}
+			topic.Partitions = []kmsg.OffsetForLeaderEpochRequestTopicPartition{
+				{CurrentLeaderEpoch: leaderEpochs[side], LeaderEpoch: recordEpochs[side]},
+				{CurrentLeaderEpoch: leaderEpochs[side], LeaderEpoch: recordEpochs[1-side]},
+			}
+			request := &kmsg.OffsetForLeaderEpochRequest{Version: 4}
+			request.Topics = append(request.Topics, topic)
+			results := b.call(request).(*kmsg.OffsetForLeaderEpochResponse).Topics[0].Partitions
+			require.Equal(t, []int64{2, 0}, []int64{results[0].EndOffset, results[1].EndOffset})
+		}
+	})
+}
+
+func TestCommitOfANegativeOffsetDeletesTheCursor(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		committer := c.NewKafkaClient("consumer")
+		requireCode(t, nil, commitOffset(t, committer, 0, -1))
+		requireCode(t, nil, commitOffset(t, committer, -2, -1))
+		list, err := leader.Logs.ListCursors(t.Context(), &weirv1.ListCursorsRequest{Log: topicName})
+		require.NoError(t, err)
+		require.Empty(t, list.Cursors)
 	})
 }

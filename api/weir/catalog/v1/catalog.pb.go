@@ -532,13 +532,14 @@ func (x *Log) GetSettingsVersion() uint64 {
 }
 
 type Recovery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
-	Survivor      uint64                 `protobuf:"varint,2,opt,name=survivor,proto3" json:"survivor,omitempty"`
-	Dropped       []uint64               `protobuf:"varint,3,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
-	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Offset                uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Survivor              uint64                 `protobuf:"varint,2,opt,name=survivor,proto3" json:"survivor,omitempty"`
+	Dropped               []uint64               `protobuf:"varint,3,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
+	Term                  uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	KafkaConsumersStopped bool                   `protobuf:"varint,5,opt,name=kafka_consumers_stopped,json=kafkaConsumersStopped,proto3" json:"kafka_consumers_stopped,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -597,6 +598,13 @@ func (x *Recovery) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Recovery) GetKafkaConsumersStopped() bool {
+	if x != nil {
+		return x.KafkaConsumersStopped
+	}
+	return false
 }
 
 type Tombstone struct {
@@ -828,12 +836,13 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"recoveries\x18\r \x03(\v2\x19.weir.catalog.v1.RecoveryR\n" +
 	"recoveries\x12'\n" +
 	"\x0fpartition_count\x18\x0e \x01(\x03R\x0epartitionCount\x12)\n" +
-	"\x10settings_version\x18\x0f \x01(\x04R\x0fsettingsVersion\"l\n" +
+	"\x10settings_version\x18\x0f \x01(\x04R\x0fsettingsVersion\"\xa4\x01\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\x04R\bsurvivor\x12\x18\n" +
 	"\adropped\x18\x03 \x03(\x04R\adropped\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\"/\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x126\n" +
+	"\x17kafka_consumers_stopped\x18\x05 \x01(\bR\x15kafkaConsumersStopped\"/\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"_\n" +

@@ -22,8 +22,8 @@ type partitionCursor struct {
 	log string
 	// offset is nil for a cursor that does not exist or is to be deleted.
 	offset *uint64
-	// recoveryCount names the history to which offset belongs.
-	recoveryCount int
+	// recoveryGeneration names the history to which offset belongs.
+	recoveryGeneration uint32
 	// fencingToken is 0, which is never current, until the log's leader has refused an update.
 	fencingToken uint64
 	isUpdated    bool
@@ -90,7 +90,7 @@ func (s *Service) fetchCursors(ctx context.Context, name string, cursors []*part
 	ctx, cancel := context.WithTimeout(ctx, StorageTimeout)
 	defer cancel()
 	s.callForEach(ctx, cursors, func(cursor *partitionCursor) (err error) {
-		cursor.offset, cursor.recoveryCount, err = s.config.Logs.FetchCursor(ctx, cursor.log, name)
+		cursor.offset, cursor.recoveryGeneration, err = s.config.Logs.FetchCursor(ctx, cursor.log, name)
 		return err
 	})
 }
@@ -116,7 +116,7 @@ func (s *Service) updateCursors(
 		}
 		s.callForEach(ctx, pending, func(cursor *partitionCursor) error {
 			err := s.config.Logs.UpdateCursor(
-				ctx, cursor.log, name, cursor.offset, cursor.recoveryCount, cursor.fencingToken)
+				ctx, cursor.log, name, cursor.offset, cursor.recoveryGeneration, cursor.fencingToken)
 			if refusal := weirv1.ExtractError(err); refusal.GetCode() == weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED {
 				cursor.fencingToken = refusal.FencingToken
 				return nil

@@ -116,13 +116,13 @@ func (c *fakeCluster) Trim(_ context.Context, _ ids.LogID, offset uint64) error 
 	return nil
 }
 
-func (c *fakeCluster) FetchCursor(_ context.Context, log, name string) (*uint64, int, error) {
+func (c *fakeCluster) FetchCursor(_ context.Context, log, name string) (*uint64, uint32, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.cursors[log+"/"+name], 0, c.cursorErr
 }
 
-func (c *fakeCluster) UpdateCursor(_ context.Context, log, name string, offset *uint64, _ int, token uint64) error {
+func (c *fakeCluster) UpdateCursor(_ context.Context, log, name string, offset *uint64, _ uint32, token uint64) error {
 	c.runBeforeWrite()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -32,9 +32,11 @@ func (s *Service) OffsetCommit(
 		for _, partition := range topic.Partitions {
 			cursor := access.findCursor(partition.Partition)
 			cursor.offset = new(uint64(partition.Offset))
-			cursor.recoveryCount = epoch.CountRecoveries(partition.LeaderEpoch)
-			if partition.Offset < 0 && cursor.err == nil {
-				cursor.err = kerr.OffsetOutOfRange
+			if cursor.err == nil {
+				cursor.recoveryGeneration, cursor.err = s.findRecoveryGeneration(cursor.log, partition.LeaderEpoch)
+			}
+			if partition.Offset < 0 {
+				cursor.offset = nil // KafkaJS resets an offset that is out of range by committing -1 or -2.
 			}
 			cursors = append(cursors, cursor)
 		}
@@ -59,6 +61,13 @@ func (s *Service) OffsetCommit(
 		response.Topics = append(response.Topics, result)
 	}
 	return response
+}
+
+// findRecoveryGeneration returns the generation of a committed offset. The log's leader checks it, so an outdated
+// catalog lets no offset of a replaced history pass.
+func (s *Service) findRecoveryGeneration(logName string, offsetEpoch int32) (uint32, error) {
+	log := cmp.Or(s.config.Cluster.Catalog().LogByName(logName), &catalog.Log{})
+	return epoch.FindGeneration(log, offsetEpoch), epoch.CheckPresence(log, offsetEpoch)
 }
 
 // OffsetFetch reads the cursors of one group, so it serves the versions up to 7.
@@ -125,7 +134,7 @@ func describeCursor(partition int32, cursor *partitionCursor, groupErr error) km
 	}
 	if err == nil && cursor.offset != nil {
 		result.Offset = int64(*cursor.offset)
-		result.LeaderEpoch = epoch.Encode(cursor.recoveryCount, 0)
+		result.LeaderEpoch = epoch.EncodeHistory(cursor.recoveryGeneration)
 	}
 	return result
 }

@@ -33,11 +33,11 @@ type Cluster interface {
 type Logs interface {
 	// FindInternalLeader creates the log if it is absent.
 	FindInternalLeader(ctx context.Context, log string) (ids.NodeID, error)
-	// FetchCursor returns nil if the cursor does not exist. recoveryCount names the log's history.
-	FetchCursor(ctx context.Context, log, name string) (offset *uint64, recoveryCount int, err error)
+	// FetchCursor returns nil if the cursor does not exist. generation is the log's recovery generation.
+	FetchCursor(ctx context.Context, log, name string) (offset *uint64, generation uint32, err error)
 	// UpdateCursor deletes the cursor if offset is nil. See weirv1.SetCursorRequest for fencingToken.
-	// recoveryCount names the history in which the client obtained offset, or is epoch.Unknown.
-	UpdateCursor(ctx context.Context, log, name string, offset *uint64, recoveryCount int, fencingToken uint64) error
+	// generation is the recovery generation in which the client obtained offset.
+	UpdateCursor(ctx context.Context, log, name string, offset *uint64, generation uint32, fencingToken uint64) error
 }
 
 // Config holds a Service's dependencies and limits. All fields are required.
