@@ -22,11 +22,11 @@ func newRotatingNodes(nodeCount, zoneCount int) []Node {
 }
 
 // drawZipfLoads returns loads that add up to totalLoad, in random order.
-func drawZipfLoads(logCount int, totalLoad float64) []float64 {
+func drawZipfLoads(logCount int, totalLoad, exponent float64) []float64 {
 	loads := make([]float64, logCount)
 	sum := 0.0
 	for rank, index := range rand.New(rand.NewPCG(1, 2)).Perm(logCount) {
-		loads[index] = math.Pow(float64(rank+1), -0.8)
+		loads[index] = math.Pow(float64(rank+1), -exponent)
 		sum += loads[index]
 	}
 	for index := range loads {
@@ -44,7 +44,7 @@ func countLogs(nodes []Node, logs [][]ids.NodeID, loads []float64) *Placer {
 }
 
 // balanceLogs applies moves until none is left, and returns the number of replicas that they copied.
-func balanceLogs(t *testing.T, nodes []Node, logs [][]ids.NodeID, loads []float64) (copyCount int) {
+func balanceLogs(t testing.TB, nodes []Node, logs [][]ids.NodeID, loads []float64) (copyCount int) {
 	t.Helper()
 	placer := countLogs(nodes, logs, loads)
 	random := rand.New(rand.NewPCG(3, 4))
@@ -128,7 +128,7 @@ func TestBalancingEvensOutLoad(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			nodes := newRotatingNodes(test.nodeCount, test.zoneCount)
 			logs := placeLogs(t, NewPlacer(nodes), 2000, 3)
-			loads := drawZipfLoads(2000, 400_000)
+			loads := drawZipfLoads(2000, 400_000, 0.8)
 			initialLoad := computeMaxLoad(len(nodes), logs, loads)
 			copyCount := balanceLogs(t, nodes, logs, loads)
 			actual := measureLayout(t, nodes, logs)
@@ -146,5 +146,5 @@ func TestBalancingEvensOutLoad(t *testing.T) {
 
 func TestLightLoadMovesNothing(t *testing.T) {
 	nodes := newRotatingNodes(60, 3)
-	require.Zero(t, balanceLogs(t, nodes, placeLogs(t, NewPlacer(nodes), 2000, 3), drawZipfLoads(2000, 1000)))
+	require.Zero(t, balanceLogs(t, nodes, placeLogs(t, NewPlacer(nodes), 2000, 3), drawZipfLoads(2000, 1000, 0.8)))
 }

@@ -24,7 +24,7 @@ func countSpreadLogs(nodes []Node, logs [][]ids.NodeID) (count int) {
 }
 
 // placeMixedLogs places 2,000 logs, a fifth of them with five replicas.
-func placeMixedLogs(t *testing.T, nodes []Node) [][]ids.NodeID {
+func placeMixedLogs(t testing.TB, nodes []Node) [][]ids.NodeID {
 	placer := NewPlacer(nodes)
 	return append(placeLogs(t, placer, 1600, 3), placeLogs(t, placer, 400, 5)...)
 }
@@ -36,7 +36,7 @@ func TestLogsStayWithinGroups(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			nodes := newRotatingNodes(test.nodeCount, test.zoneCount)
 			logs := placeMixedLogs(t, nodes)
-			copyCount := balanceLogs(t, nodes, logs, drawZipfLoads(len(logs), 400_000))
+			copyCount := balanceLogs(t, nodes, logs, drawZipfLoads(len(logs), 400_000, 0.8))
 			actual := measureLayout(t, nodes, logs)
 			t.Logf("%d copies, %d logs cross groups, %d peers",
 				copyCount, countSpreadLogs(nodes, logs), actual.maxPeerCount)

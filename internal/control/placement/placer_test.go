@@ -19,7 +19,7 @@ func newNodes(nodeCount, zoneCount int) []Node {
 	return nodes
 }
 
-func placeLogs(t *testing.T, placer *Placer, logCount, replicaCount int) [][]ids.NodeID {
+func placeLogs(t testing.TB, placer *Placer, logCount, replicaCount int) [][]ids.NodeID {
 	t.Helper()
 	logs := make([][]ids.NodeID, logCount)
 	for i := range logs {
@@ -35,7 +35,7 @@ type layout struct {
 	maxPeerCount, maxPerZone    int
 }
 
-func measureLayout(t *testing.T, nodes []Node, logs [][]ids.NodeID) layout {
+func measureLayout(t testing.TB, nodes []Node, logs [][]ids.NodeID) layout {
 	t.Helper()
 	result := layout{leaderCounts: make([]int, len(nodes)), replicaCounts: make([]int, len(nodes))}
 	peers := map[ids.NodeID]map[ids.NodeID]bool{}
