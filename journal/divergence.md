@@ -31,6 +31,16 @@ restart without the minority.
 
 Only members of the local configuration are compared, because after a forced recovery the former members differ by design.
 
-## Left
+## State other than records
 
-The digest covers records. Two histories that differ only in cursors, with equal terms and indexes, are not found.
+The first digest covered only records, so histories that differed in cursors, producers, retention or members passed.
+That state has no running hash, and a replica cannot look up its value at an earlier index.
+
+| Option | Result |
+|---|---|
+| A running hash of all entries, in the checkpoint | Not built: a new replicated format, a common starting point after an upgrade, and a second hash of each payload. |
+| A hash of the state, compared at equal applied indexes | Built. It covers idle logs, but the replicas of a busy log are never at one index. |
+| The same hash after each entry with which log time passes a multiple of 10 s | Built for busy logs. All replicas choose the same entries, so a sample at another index is itself a divergence. |
+
+A false alarm would stop a log, so the hash covers only what the simulator and `TestVersion1EntriesKeepTheirResults` already
+require to be equal, and the term and configuration.

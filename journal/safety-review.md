@@ -76,8 +76,6 @@ What remains:
 
 - An in-place restore within 500 ms of the copy's last write, or of only the segment to a copy from the last second before
   a power loss, looks like that power loss.
-- A repair from a diverged peer is accepted if the damage hits the first frame that differs, and the peer's chunk ends
-  before the segment does.
 - A log with one replica continues after the loss of its last write.
 
 ## Tests changed after the second review

@@ -28,3 +28,17 @@ segment. A frame hash in each index entry would fix that at no cost for reads, b
 A lookup now follows the hash chain from the nearest indexed position, which is up to 256 KiB for each match.
 `BenchmarkReads/key`, from the page cache on a busy machine, took 639 and 483 µs before, and 744 and 604 µs after.
 Cold lookups and lookups with many matches were not measured.
+
+## A repair from a diverged peer
+
+A peer's frames continue the last intact position even if they are the first of another history. A repair wrote them
+unless the same chunk reached the end of the segment, and reads then returned them.
+
+| Option | Result |
+|---|---|
+| Ask the peer whether its stream contains the local end | Not built: a peer that lags by one append could repair nothing. |
+| Hold the chunks in memory until one connects | Not built: up to a segment for each repair, outside every budget. |
+| Write a chunk only if its hash chain reaches an intact local frame or the segment's end | Chosen. Longer damage is fetched twice, and written from its end. |
+
+A diverged peer also hid the healthy ones, because it answered first. A repair now tries each peer. The cost: damage that
+extends beyond what any peer has is not repaired in part.

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
@@ -95,18 +96,27 @@ func (n *Node) RepairRecords(ctx context.Context, log ids.LogID) error {
 	return n.repairRecords(ctx, log, iosched.Snapshot)
 }
 
-func (n *Node) repairRecords(ctx context.Context, log ids.LogID, class iosched.Class) error {
-	repairedBytes, err := n.engine.Scrub(ctx, log, class, func(from store.Position) (store.Chunk, error) {
-		var sources []ids.NodeID
-		for _, status := range n.ReplicaStatuses(log) {
-			for _, member := range status.Configuration.Members() {
-				if member != status.ID {
-					sources = append(sources, member.Node())
-				}
+// listChunkSources returns a source for each peer of log, which asks the other peers if that one has no chunk.
+func (n *Node) listChunkSources(ctx context.Context, log ids.LogID) []engine.ChunkSource {
+	var peers []ids.NodeID
+	for _, status := range n.ReplicaStatuses(log) {
+		for _, member := range status.Configuration.Members() {
+			if member != status.ID {
+				peers = append(peers, member.Node())
 			}
 		}
-		return n.snapshots.FetchChunk(ctx, log, sources, from)
-	})
+	}
+	sources := make([]engine.ChunkSource, len(peers))
+	for index := range peers {
+		sources[index] = func(from store.Position) (store.Chunk, error) {
+			return n.snapshots.FetchChunk(ctx, log, slices.Concat(peers[index:], peers[:index]), from)
+		}
+	}
+	return sources
+}
+
+func (n *Node) repairRecords(ctx context.Context, log ids.LogID, class iosched.Class) error {
+	repairedBytes, err := n.engine.Scrub(ctx, log, class, n.listChunkSources(ctx, log)...)
 	n.metrics.repairedBytes.Add(float64(repairedBytes))
 	if errors.Is(err, engine.ErrUnknownLog) || (errors.Is(err, store.ErrTrimmed) && !errors.Is(err, store.ErrCorrupt)) {
 		return nil

@@ -12,35 +12,55 @@ import (
 	"github.com/saltmarsh/weir/client"
 )
 
-// writeHistory starts nodes, and appends recordCount records of value through them.
-func writeHistory(t *testing.T, c *Cluster, nodes []*Node, value string, recordCount int) {
+// historyWriter changes testLog through its leader.
+type historyWriter func(t *testing.T, leader *Node)
+
+func createRecordWriter(value string, recordCount int) historyWriter {
+	return func(t *testing.T, leader *Node) {
+		for range recordCount {
+			request := &weirv1.AppendRequest{Log: testLog, Records: []*weirv1.Record{{Value: []byte(value)}}}
+			_, err := leader.Logs.Append(t.Context(), request)
+			require.NoError(t, err)
+		}
+	}
+}
+
+func createCursorWriter(name string) historyWriter {
+	return func(t *testing.T, leader *Node) {
+		_, err := leader.Logs.SetCursor(t.Context(), &weirv1.SetCursorRequest{Log: testLog, Name: name})
+		require.NoError(t, err)
+	}
+}
+
+// writeHistory starts nodes, and writes through them.
+func writeHistory(t *testing.T, c *Cluster, nodes []*Node, write historyWriter) {
 	for _, node := range nodes {
 		node.Start()
 	}
-	leader := c.FindLeader(testLog)
-	for range recordCount {
-		request := &weirv1.AppendRequest{Log: testLog, Records: []*weirv1.Record{{Value: []byte(value)}}}
-		_, err := leader.Logs.Append(t.Context(), request)
-		require.NoError(t, err)
-	}
+	write(t, c.FindLeader(testLog))
 	time.Sleep(time.Second)
 }
 
-// plantDivergence gives testLog two histories by a block-level rollback of the one node that both majorities share. It
-// returns with the majority of "second" running, and the other nodes, which hold "first", stopped.
+// plantDivergence is plantHistories with records of the values "first" and "second".
 func plantDivergence(t *testing.T, c *Cluster, firstCount, secondCount int) (stopped []*Node) {
+	return plantHistories(t, c, createRecordWriter("first", firstCount), createRecordWriter("second", secondCount))
+}
+
+// plantHistories gives testLog two histories by a block-level rollback of the one node that both majorities share. It
+// returns with the majority of second running, and the other nodes, which hold first, stopped.
+func plantHistories(t *testing.T, c *Cluster, first, second historyWriter) (stopped []*Node) {
 	c.CreateLogs(len(c.Nodes), testLog, "intact")
 	for _, node := range c.Nodes {
 		node.Stop()
 	}
 	middle := len(c.Nodes) / 2
 	image := c.Nodes[middle].Disk.Clone()
-	writeHistory(t, c, c.Nodes[middle:], "first", firstCount)
+	writeHistory(t, c, c.Nodes[middle:], first)
 	for _, node := range c.Nodes[middle:] {
 		node.Stop()
 	}
 	c.Nodes[middle].Disk = image
-	writeHistory(t, c, c.Nodes[:middle+1], "second", secondCount)
+	writeHistory(t, c, c.Nodes[:middle+1], second)
 	// The rolled-back WAL passes the position that the stopped nodes have witnessed.
 	for range 200 {
 		_, err := c.Client.Append(t.Context(), "intact", client.Record{Value: make([]byte, 4096)})
@@ -92,4 +112,15 @@ func TestDivergedLogStopsWithinAMinute(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestLogWithDivergedCursorsStopsWithinAMinute(t *testing.T) {
+	t.Parallel()
+	Run(t, Options{NodeCount: 3}, func(t *testing.T, c *Cluster) {
+		for _, node := range plantHistories(t, c, createCursorWriter("first"), createCursorWriter("second")) {
+			node.Start()
+		}
+		time.Sleep(30 * time.Second)
+		requireOnlyTestLogDiverged(t, c)
+	})
 }

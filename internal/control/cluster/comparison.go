@@ -94,6 +94,7 @@ func encodeDigests(digests []node.ReplicaDigest) []*clusterv1.ReplicaDigest {
 		messages[i] = &clusterv1.ReplicaDigest{
 			LogId: uint64(digest.Log), ReplicaId: uint64(digest.Replica), Diverged: digest.IsDiverged,
 			AppliedIndex: digest.AppliedIndex, NextOffset: digest.NextOffset, Hash: digest.Hash,
+			StateHash: digest.StateHash, SampleIndex: digest.Sample.Index, SampleHash: digest.Sample.Hash,
 		}
 	}
 	return messages
@@ -104,7 +105,11 @@ func decodeDigests(messages []*clusterv1.ReplicaDigest) []node.ReplicaDigest {
 	for i, message := range messages {
 		digests[i] = node.ReplicaDigest{
 			Log: ids.LogID(message.LogId), Replica: ids.ReplicaID(message.ReplicaId), IsDiverged: message.Diverged,
-			Digest: engine.Digest{AppliedIndex: message.AppliedIndex, NextOffset: message.NextOffset, Hash: message.Hash},
+			Digest: engine.Digest{
+				AppliedIndex: message.AppliedIndex, NextOffset: message.NextOffset, Hash: message.Hash,
+				StateHash: message.StateHash,
+				Sample:    engine.StateSample{Index: message.SampleIndex, Hash: message.SampleHash},
+			},
 		}
 	}
 	return digests

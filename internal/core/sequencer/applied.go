@@ -1,6 +1,9 @@
 package sequencer
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // AppliedState is the sequencer at the applied index, without the idempotency keys. The zero value is
 // the state of an empty log.
@@ -28,6 +31,9 @@ func DecodeAppliedState(data []byte) (*AppliedState, error) {
 
 // Encode appends the state's encoding to destination. Equal states have equal encodings.
 func (s *AppliedState) Encode(destination []byte) []byte { return s.encode(destination) }
+
+// LogTime returns the log time after the last entry.
+func (s *AppliedState) LogTime() time.Duration { return s.logTime }
 
 // Apply advances the state over one committed entry and the result that State.Sequence gave for it. It
 // ignores entries with OutcomeNone. It panics if result does not follow from the entries applied before.

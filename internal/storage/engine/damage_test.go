@@ -84,3 +84,30 @@ func TestGarbledSectorLosesNoRecordOfASoleReplica(t *testing.T) {
 		}
 	}
 }
+
+// The damage covers the first frame that differs, and is longer than a chunk.
+func TestScrubTakesNoFrameOfAnotherHistory(t *testing.T) {
+	const sharedCount, ownCount = 10, 40
+	own := newHistory(t, 1, ownCount)
+	createSource := func(h *history) ChunkSource {
+		peer := startReplica(t, vfs.NewMemFS(), h, h.getLastIndex())
+		return func(from store.Position) (store.Chunk, error) { return peer.Export(testLog, from, make([]byte, 500)) }
+	}
+	for _, otherCount := range []int{ownCount / 2, ownCount, 2 * ownCount} {
+		other := newHistory(t, 1, sharedCount)
+		other.random = rand.New(rand.NewPCG(2, 0))
+		other.addAppends(t, otherCount-sharedCount, 100)
+		fs := vfs.NewMemFS()
+		n := startReplica(t, fs, own, ownCount)
+		n.waitForTrim()
+		makeStoreUnreadable(t, fs)
+
+		repairedBytes, err := n.Scrub(t.Context(), testLog, iosched.Maintenance, createSource(other))
+		require.Zero(t, repairedBytes)
+		require.ErrorIs(t, err, store.ErrCorrupt)
+
+		_, err = n.Scrub(t.Context(), testLog, iosched.Maintenance, createSource(other), createSource(own))
+		require.NoError(t, err)
+		n.requireHistory(testLog, own)
+	}
+}

@@ -2,51 +2,142 @@ package engine
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
-// Digest identifies the records that a replica has applied. Replicas with one AppliedIndex have one Digest.
+const (
+	// stateSampleInterval selects the entries after which every replica hashes its state: those with which log time
+	// passes a multiple of it. The replicas of a busy log are never compared at one applied index, but share these.
+	// It is part of the protocol between nodes.
+	stateSampleInterval = 10 * time.Second
+	stateSampleCount    = 3
+)
+
+// StateSample is the hash of a replica's state after the entry at Index. The zero value is no sample.
+type StateSample struct{ Index, Hash uint64 }
+
+// stateSamples holds the newest samples without a gap, newest first.
+type stateSamples [stateSampleCount]StateSample
+
+// Digest identifies what a replica has applied.
 type Digest struct {
 	AppliedIndex uint64
 	NextOffset   uint64
-	// Hash is the running hash of the records below NextOffset.
+	// Hash is the running hash of the records below NextOffset, with their idempotency keys.
 	Hash uint64
+	// StateHash covers all other replicated state at AppliedIndex. It is 0 if that is unknown.
+	StateHash uint64
+	// Sample is the newest one since the replica was opened or installed a snapshot.
+	Sample StateSample
 }
 
+// computeHash hashes the term, the configuration, and the sequencer's cursors, producers, retention and log time. It
+// returns 0 for an added replica that has not applied a configuration yet.
+func (s *appliedState) computeHash() uint64 {
+	if len(s.configuration.Voters) == 0 {
+		return 0
+	}
+	data := binary.LittleEndian.AppendUint64(nil, s.term)
+	data = raft.AppendConfiguration(data, s.configuration)
+	return xxh3.Hash(s.sequencer.Encode(data))
+}
+
+func areHashesInConflict(a, b uint64) bool { return a != b && a != 0 && b != 0 }
+
+func (s *stateSamples) addSample(sample StateSample) {
+	copy(s[1:], s[:])
+	s[0] = sample
+}
+
+// contradictsSample reports whether other, whose index the replica has applied, is of another history.
+func (s *stateSamples) contradictsSample(other StateSample) bool {
+	for _, sample := range s {
+		if sample.Index != 0 && sample.Index <= other.Index {
+			return sample.Index != other.Index || areHashesInConflict(sample.Hash, other.Hash)
+		}
+	}
+	return false
+}
+
+// computeStateHash returns the hash of the state at index, or 0 if apply has passed index or may be waiting for the disk.
+func (l *appliedLog) computeStateHash(index uint64) uint64 {
+	if !l.stateMutex.TryLock() {
+		return 0
+	}
+	defer l.stateMutex.Unlock()
+	if l.state.index != index {
+		return 0
+	}
+	if l.lastStateHash.Index != index {
+		l.lastStateHash = StateSample{Index: index, Hash: l.state.computeHash()}
+	}
+	return l.lastStateHash.Hash
+}
+
+// getDigest leaves StateHash unknown.
 func (v *view) getDigest() Digest {
-	return Digest{AppliedIndex: v.index, NextOffset: v.extent.End.Offset, Hash: v.extent.End.Hash}
+	return Digest{AppliedIndex: v.index, NextOffset: v.extent.End.Offset, Hash: v.extent.End.Hash, Sample: v.samples[0]}
 }
 
-// GetDigest returns the digest of the log's applied state. It reads no file.
-func (e *Engine) GetDigest(id ids.LogID) (digest Digest, err error) {
-	err = e.readView(id, func(v *view) error {
-		digest = v.getDigest()
-		return nil
-	})
-	return digest, err
+// GetDigest returns the digest of the log's applied state. It does not wait for the disk.
+func (e *Engine) GetDigest(id ids.LogID) (Digest, error) {
+	log, err := e.getLog(id)
+	if err != nil {
+		return Digest{}, err
+	}
+	digest := log.view.Load().getDigest()
+	digest.StateHash = log.computeStateHash(digest.AppliedIndex)
+	return digest, nil
 }
 
 // CheckDigest returns nil if the log's history contains other, and store.ErrDiverged if it cannot. It returns
-// ErrNotApplied if the log has not reached other, and store.ErrTrimmed if retention has removed that position.
+// ErrNotApplied if only a later call can tell, and store.ErrTrimmed if retention has removed that position.
 // ctx limits the wait for the disk, which only a digest far behind the log needs.
 func (e *Engine) CheckDigest(ctx context.Context, id ids.LogID, other Digest) error {
+	log, err := e.getLog(id)
+	if err != nil {
+		return err
+	}
 	return e.readView(id, func(v *view) error {
 		local := v.getDigest()
-		switch {
-		case local == other:
-			return nil
-		case local.AppliedIndex < other.AppliedIndex && local.NextOffset <= other.NextOffset:
-			return ErrNotApplied
-		case local.AppliedIndex > other.AppliedIndex && local.NextOffset >= other.NextOffset:
-			position, err := v.store.SeekOffsetInClass(ctx, iosched.Maintenance, other.NextOffset, v.extent.End)
-			if err != nil || (position.Offset == other.NextOffset && position.Hash == other.Hash) {
-				return err
-			}
+		if local.AppliedIndex == other.AppliedIndex {
+			local.StateHash = log.computeStateHash(local.AppliedIndex)
 		}
-		return fmt.Errorf("%w: the history up to %+v does not contain %+v", store.ErrDiverged, local, other)
+		if areHashesInConflict(local.StateHash, other.StateHash) ||
+			(other.Sample.Index <= local.AppliedIndex && v.samples.contradictsSample(other.Sample)) {
+			return fmt.Errorf("%w: the state %+v contradicts %+v", store.ErrDiverged, local, other)
+		}
+		if err := v.checkRecords(ctx, other); err != nil {
+			return err
+		}
+		if local.AppliedIndex == other.AppliedIndex && local.StateHash == 0 && other.StateHash != 0 {
+			return ErrNotApplied
+		}
+		return nil
 	})
+}
+
+func (v *view) checkRecords(ctx context.Context, other Digest) error {
+	local := v.getDigest()
+	switch {
+	case local.AppliedIndex == other.AppliedIndex && local.NextOffset == other.NextOffset && local.Hash == other.Hash:
+		return nil
+	case local.AppliedIndex < other.AppliedIndex && local.NextOffset <= other.NextOffset:
+		return ErrNotApplied
+	case local.AppliedIndex > other.AppliedIndex && local.NextOffset >= other.NextOffset:
+		position, err := v.store.SeekOffsetInClass(ctx, iosched.Maintenance, other.NextOffset, v.extent.End)
+		if err != nil || (position.Offset == other.NextOffset && position.Hash == other.Hash) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: the history up to %+v does not contain %+v", store.ErrDiverged, local, other)
 }

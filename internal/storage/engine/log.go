@@ -20,6 +20,7 @@ type view struct {
 	index       uint64
 	firstOffset uint64
 	extent      store.Extent
+	samples     stateSamples
 }
 
 // appliedLog is one replica's state in the engine. The lock order is importMutex, stateMutex, logTable.mutex.
@@ -46,12 +47,14 @@ type appliedLog struct {
 	// start of the following one.
 	importSegmentByte, nextSegmentByte atomic.Uint64
 
-	// stateMutex is held while a slice is applied and written, and guards the next three fields.
+	// stateMutex is held while a slice is applied and written, and guards the next four fields.
 	stateMutex iolock.Mutex
 	state      appliedState
 	primary    *store.Store
 	// isAhead means that state covers entries whose write was abandoned, so it must not be captured.
 	isAhead bool
+	// lastStateHash caches the result of computeStateHash.
+	lastStateHash StateSample
 
 	// logTable.mutex guards the rest.
 	isOpen, isDeleted bool
@@ -75,6 +78,7 @@ type appliedLog struct {
 func (l *appliedLog) publishView(source *store.Store, state *appliedState) {
 	l.view.Store(&view{
 		store: source, index: state.index, firstOffset: state.sequencer.FirstOffset(), extent: state.extent,
+		samples: state.samples,
 	})
 }
 

@@ -245,7 +245,7 @@ func TestScrubRepairsFromPeer(t *testing.T) {
 	ctx := context.Background()
 	_, err := n.ComputeHash(ctx, testLog, h.sequencer.NextOffset())
 	require.ErrorIs(t, err, store.ErrCorrupt)
-	_, err = n.Scrub(ctx, testLog, iosched.Maintenance, nil)
+	_, err = n.Scrub(ctx, testLog, iosched.Maintenance)
 	require.ErrorIs(t, err, store.ErrCorrupt)
 
 	repairedBytes, err := n.Scrub(ctx, testLog, iosched.Maintenance, func(from store.Position) (store.Chunk, error) {
@@ -310,7 +310,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 			require.Len(t, keys, h.liveKeyCounts[saved.Index-1], "crash=%d", i)
 			require.Equal(t, testConfiguration, saved.Configuration)
 		}
-		_, err := restarted.Scrub(context.Background(), testLog, iosched.Maintenance, nil)
+		_, err := restarted.Scrub(context.Background(), testLog, iosched.Maintenance)
 		require.NoError(t, err, "crash=%d", i)
 		restarted.Submit(testLog, h.getTask(saved.Index, h.getLastIndex()))
 		restarted.waitForIndex(restarted.applied, testLog, h.getLastIndex())

@@ -76,6 +76,8 @@ type appliedState struct {
 	configuration raft.Configuration
 	sequencer     *sequencer.AppliedState
 	storeState
+	// samples is not part of a checkpoint.
+	samples stateSamples
 }
 
 func decodeAppliedState(checkpoint checkpoint.Checkpoint) (state appliedState, err error) {
@@ -109,7 +111,14 @@ func (s *appliedState) applyEntry(frames []byte, entry *checkpoint.CommittedEntr
 	}
 	s.index = entry.Index
 	s.term = entry.Term
+	if entry.Kind == raft.EntryConfig {
+		s.configuration, _, _ = raft.DecodeConfiguration(data) // Raft has validated the entry.
+	}
+	previousTime := s.sequencer.LogTime()
 	effect := s.sequencer.Apply(entry.Index, entry.Term, data, entry.Result)
+	if s.sequencer.LogTime()/stateSampleInterval != previousTime/stateSampleInterval {
+		s.samples.addSample(StateSample{Index: s.index, Hash: s.computeHash()})
+	}
 	if entry.Result.Outcome != sequencer.OutcomeStored {
 		return frames
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
@@ -56,11 +57,15 @@ func (e *Engine) ComputeHash(ctx context.Context, id ids.LogID, nextOffset uint6
 	return hash, err
 }
 
-// Scrub verifies the log's retained bytes with reads of class and overwrites each damaged
-// range with what fetch returns: another replica's Export from that position. It returns the number of
-// bytes that it rewrote. With a nil fetch it returns store.ErrCorrupt instead.
-func (e *Engine) Scrub(ctx context.Context, id ids.LogID, class iosched.Class,
-	fetch func(from store.Position) (store.Chunk, error)) (repairedBytes uint64, err error) {
+// ChunkSource returns another replica's Export from a position.
+type ChunkSource func(from store.Position) (store.Chunk, error)
+
+// Scrub verifies the log's retained bytes with reads of class, and overwrites each damaged range from the first of
+// sources that has it in the same history. It returns the number of bytes that it rewrote, and store.ErrCorrupt if
+// damage remains.
+func (e *Engine) Scrub(
+	ctx context.Context, id ids.LogID, class iosched.Class, sources ...ChunkSource,
+) (repairedBytes uint64, err error) {
 	log, err := e.getLog(id)
 	if err != nil {
 		return 0, err
@@ -68,34 +73,56 @@ func (e *Engine) Scrub(ctx context.Context, id ids.LogID, class iosched.Class,
 	v := log.view.Load()
 	var lastRepair *store.Position
 	err = e.verifyFrames(ctx, class, v, v.extent.End, func(end store.Position, err error) error {
-		if !errors.Is(err, store.ErrCorrupt) || fetch == nil || (lastRepair != nil && *lastRepair == end) {
+		if !errors.Is(err, store.ErrCorrupt) || len(sources) == 0 || (lastRepair != nil && *lastRepair == end) {
 			return err
 		}
 		e.options.Logger.Warn("repairing damaged frames from another replica", "log", id, "error", err)
 		lastRepair = &end
-		size, repairErr := e.repairFrames(v, end, fetch)
-		repairedBytes += size
-		if repairErr != nil {
-			return errors.Join(err, repairErr)
+		for _, source := range sources {
+			size, repairErr := v.repairRange(end, source)
+			repairedBytes += size
+			if repairErr == nil {
+				return e.syncStore(v.store)
+			}
+			err = errors.Join(err, repairErr)
+			if !errors.Is(repairErr, store.ErrDiverged) && !errors.Is(repairErr, store.ErrUnconnected) {
+				break
+			}
 		}
-		return nil
+		return err
 	})
 	return repairedBytes, translateError(err)
 }
 
-func (e *Engine) repairFrames(
-	v *view, from store.Position, fetch func(store.Position) (store.Chunk, error),
-) (uint64, error) {
-	chunk, err := fetch(from)
+// repairRange repairs the damage that begins at from. If that exceeds one chunk, only the last chunk connects to local
+// frames. The others are fetched again and written in reverse order, each connected by its successor.
+func (v *view) repairRange(from store.Position, source ChunkSource) (repairedBytes uint64, err error) {
+	var unconnectedStarts []store.Position
+	end, repairedBytes, err := v.repairChunk(from, source)
+	for errors.Is(err, store.ErrUnconnected) {
+		unconnectedStarts = append(unconnectedStarts, from)
+		from = end
+		end, repairedBytes, err = v.repairChunk(from, source)
+	}
+	for _, start := range slices.Backward(unconnectedStarts) {
+		if err != nil {
+			return repairedBytes, errors.Join(store.ErrUnconnected, err)
+		}
+		var size uint64
+		_, size, err = v.repairChunk(start, source)
+		repairedBytes += size
+	}
+	return repairedBytes, err
+}
+
+func (v *view) repairChunk(from store.Position, source ChunkSource) (end store.Position, size uint64, err error) {
+	chunk, err := source(from)
 	if err != nil {
-		return 0, err
+		return from, 0, err
 	}
 	if chunk.Start != from || len(chunk.Frames) == 0 {
-		return 0, fmt.Errorf("the other replica has no frame at position %+v", from)
+		return from, 0, fmt.Errorf("the other replica has no frame at position %+v", from)
 	}
-	size, err := v.store.Repair(chunk, v.extent.End)
-	if err != nil {
-		return 0, err
-	}
-	return size, e.syncStore(v.store)
+	size, err = v.store.Repair(chunk, v.extent.End)
+	return chunk.End, size, err
 }

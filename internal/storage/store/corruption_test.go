@@ -248,3 +248,18 @@ func TestRepairFromADivergedReplicaKeepsTheIntactFrames(t *testing.T) {
 		own.requireReads(t, s, s.Extent())
 	}
 }
+
+func TestRepairRefusesAChunkThatReachesNoIntactFrame(t *testing.T) {
+	const sharedCount, frameCount = 3, 9
+	own := newModel(1, frameCount)
+	other := newModel(1, sharedCount)
+	other.extend(2, frameCount)
+	fs := vfs.NewMemFS()
+	_, s := openStore(t, fs, Extent{})
+	own.writeFrames(t, s, 0, frameCount)
+	syncStore(t, s)
+	require.NoError(t, fs.FlipBit(s.getActive().data.path, int64(own.positions[sharedCount].Byte+10)))
+	_, err := s.Repair(other.getChunk(sharedCount, sharedCount+1), own.getEnd())
+	require.ErrorIs(t, err, ErrUnconnected)
+	own.checkReads(t, s, s.Extent(), func(err error) { require.ErrorIs(t, err, ErrCorrupt) })
+}

@@ -64,7 +64,8 @@ func (s *Store) Verify(from, limit Position, buffer []byte) (Position, error) {
 
 // Repair overwrites damaged frames with those of chunk, which another replica exported from the position
 // that Verify returned. It writes within one segment and up to limit, and returns the number of bytes.
-// The next sync makes them durable. It stops at the next intact frame, because that replica may have diverged.
+// The next sync makes them durable. That replica may have diverged, so Repair writes only frames whose hash chain
+// reaches the next intact frame or the end of the segment. It returns ErrUnconnected if chunk ends before both.
 func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
@@ -98,15 +99,19 @@ func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
 // the end of the view at another position than the stored frames did.
 func (v view) findRepairEnd(chunk Chunk, limit Position) (Position, error) {
 	buffer := make([]byte, vfs.BlockBytes)
-	end, _, err := visitFrames(chunk.Frames, chunk.Start, func(start Position, _ frame) bool {
-		if start == chunk.Start || start.Byte >= v.limit {
-			return start.Byte < v.limit
-		}
+	hasIntactFrame := func(start Position) bool {
 		_, validEnd, _, _ := v.readFramesInBulk(start, v.limit, buffer, nil) // validEnd shows a failure at start.
-		return validEnd.Byte <= start.Byte
+		return validEnd.Byte > start.Byte
+	}
+	end, _, err := visitFrames(chunk.Frames, chunk.Start, func(start Position, _ frame) bool {
+		return start.Byte < v.limit && (start == chunk.Start || !hasIntactFrame(start))
 	})
-	if err == nil && end.Byte >= v.limit && end != v.end && end != limit {
+	switch {
+	case err != nil || end == v.end || end == limit:
+	case end.Byte >= v.limit:
 		err = fmt.Errorf("%s: %w: the other replica's frames end at %+v", v.data.path, ErrDiverged, end)
+	case !hasIntactFrame(end):
+		err = fmt.Errorf("%s: %w: they end at %+v", v.data.path, ErrUnconnected, end)
 	}
 	return end, err
 }

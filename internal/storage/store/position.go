@@ -13,6 +13,8 @@ var (
 	ErrTrimmed = errors.New("offset was removed by retention")
 	// ErrDiverged means that a position is not on this replica's stream, so the histories differ.
 	ErrDiverged = errors.New("streams have diverged")
+	// ErrUnconnected means that nothing shows another replica's frames to be part of this replica's stream.
+	ErrUnconnected = errors.New("no intact frame continues the other replica's frames")
 	// ErrVersion means that data has a format version that this program does not support.
 	ErrVersion = errors.New("unsupported store format version")
 	// ErrClosed means that the store was closed or removed.

@@ -1439,7 +1439,12 @@ type ReplicaDigest struct {
 	// The running hash of the records below next_offset.
 	Hash uint64 `protobuf:"fixed64,5,opt,name=hash,proto3" json:"hash,omitempty"`
 	// Whether the replica has stopped because the log has diverged.
-	Diverged      bool `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	Diverged bool `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// The hash of all other replicated state at applied_index, or 0 if it is unknown.
+	StateHash uint64 `protobuf:"fixed64,7,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	// The same hash at the latest of the indexes at which all replicas compute it.
+	SampleIndex   uint64 `protobuf:"varint,8,opt,name=sample_index,json=sampleIndex,proto3" json:"sample_index,omitempty"`
+	SampleHash    uint64 `protobuf:"fixed64,9,opt,name=sample_hash,json=sampleHash,proto3" json:"sample_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1514,6 +1519,27 @@ func (x *ReplicaDigest) GetDiverged() bool {
 		return x.Diverged
 	}
 	return false
+}
+
+func (x *ReplicaDigest) GetStateHash() uint64 {
+	if x != nil {
+		return x.StateHash
+	}
+	return 0
+}
+
+func (x *ReplicaDigest) GetSampleIndex() uint64 {
+	if x != nil {
+		return x.SampleIndex
+	}
+	return 0
+}
+
+func (x *ReplicaDigest) GetSampleHash() uint64 {
+	if x != nil {
+		return x.SampleHash
+	}
+	return 0
 }
 
 type ForceSoleVoterRequest struct {
@@ -1826,7 +1852,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\adigests\x18\x02 \x03(\v2\x1e.weir.cluster.v1.ReplicaDigestR\adigests\"}\n" +
 	"\x17CompareReplicasResponse\x12(\n" +
 	"\x10matching_log_ids\x18\x01 \x03(\x04R\x0ematchingLogIds\x128\n" +
-	"\adigests\x18\x02 \x03(\v2\x1e.weir.cluster.v1.ReplicaDigestR\adigests\"\xbb\x01\n" +
+	"\adigests\x18\x02 \x03(\v2\x1e.weir.cluster.v1.ReplicaDigestR\adigests\"\x9e\x02\n" +
 	"\rReplicaDigest\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x1d\n" +
 	"\n" +
@@ -1835,7 +1861,12 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\vnext_offset\x18\x04 \x01(\x04R\n" +
 	"nextOffset\x12\x12\n" +
 	"\x04hash\x18\x05 \x01(\x06R\x04hash\x12\x1a\n" +
-	"\bdiverged\x18\x06 \x01(\bR\bdiverged\"h\n" +
+	"\bdiverged\x18\x06 \x01(\bR\bdiverged\x12\x1d\n" +
+	"\n" +
+	"state_hash\x18\a \x01(\x06R\tstateHash\x12!\n" +
+	"\fsample_index\x18\b \x01(\x04R\vsampleIndex\x12\x1f\n" +
+	"\vsample_hash\x18\t \x01(\x06R\n" +
+	"sampleHash\"h\n" +
 	"\x15ForceSoleVoterRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"\x18\n" +
