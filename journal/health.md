@@ -94,3 +94,13 @@ whose fault it could not clear.
 
 In the first matrix, the nodes outside the victims' group made about 1,400 transfers in three minutes. That includes the first
 balancing and the load's restarts. The count was not taken again after ab58c32.
+
+## All leaders on one node of three
+
+This was seen after a kill and a restart (kafka-listener.md), and had two causes.
+
+- With one node dead, a survivor has one link, and compared its round trip with the peer's report of the same link. That report
+  waits in the slow node's queue. In virtual time, with one survivor's egress limited to 20 KB/s, it was the intact survivor that became
+  degraded, after 1.1 s. A node with one link no longer judges its round trip.
+- The restarted node led nothing because of the controller's hold-down, which works as designed: 20 s after a first fault, 40 s after
+  a second and 80 s after a third. That series had a fault every 36 s.

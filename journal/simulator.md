@@ -83,3 +83,11 @@ scripted tests. At commit fa95427 all 25 are caught, 23 of them by the simulator
 
 Of the simulator's two misses, the first needs a stale leader, a conflicting entry and a snapshot at the same
 index. The second is masked by the leader, which sends nothing beyond the advertised credit.
+
+## Seed 172 and P5
+
+Seed 172 failed P5 on a draft of 2c5374a. Of about 80 trees of that day, drafts included, it fails on that one only. The fault was the
+simulator's. It suspends failure detection while a node that was rolled back without a trace catches up, and did not resume it. A dead
+voter therefore stayed unsuspected, and the restarted voters rightly waited for its answer. With f0a3151 alone applied to the draft, the
+trace is the same up to the missing suspicion, and the seed passes. The learner's fix in 64b1a51 was the first guess, and changes nothing.
+Seeds 1 to 60,000 pass at f7e5abf.

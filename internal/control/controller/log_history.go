@@ -20,8 +20,6 @@ const (
 
 type logHistory struct {
 	*catalog.Log
-	// cooldownEndTime is when the leader may next leave a slow node.
-	cooldownEndTime time.Duration
 	// report is nil if no leader reported the log in this round. reporter sent it.
 	report           *clusterv1.LeaderReport
 	reporter, leader ids.NodeID
@@ -105,8 +103,7 @@ func (r *round) recordLogs(reports Reports) {
 		}
 		log.load.recordSample(r.now, log.report)
 		if log.leader != 0 && log.leader != log.reporter {
-			log.cooldownEndTime = r.now + leaderChangeCooldown
-			log.leaderBackoff.extend(log.cooldownEndTime)
+			log.leaderBackoff.extend(r.now + leaderChangeCooldown)
 		}
 		r.recordPauses(log)
 		log.leader = log.reporter

@@ -93,7 +93,11 @@ func (c *Classifier) Classify(elapsed time.Duration, local Report, peers []Obser
 	c.responseTime = max(findMedian(responseTimes), decayValue(c.responseTime, elapsed, failureDelay))
 	c.updateReferences(elapsed, peers)
 	lasting := local
-	lasting.RoundTrip = findMedian(lastingRoundTrips)
+	lasting.RoundTrip = 0
+	// A single slow link does not tell which of its ends is slow.
+	if len(lastingRoundTrips) > 1 {
+		lasting.RoundTrip = findMedian(lastingRoundTrips)
+	}
 	c.updateEvidence(elapsed, c.findCause(&lasting))
 
 	table := make(Table, len(peers)+1)

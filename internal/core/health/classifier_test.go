@@ -60,6 +60,12 @@ func TestJitterDegradesANodeOnlyIfItIsLarge(t *testing.T) {
 	}
 }
 
+func TestOneSlowLinkDoesNotDegradeANodeWithoutAnother(t *testing.T) {
+	// The peer's report is older than the delay, because it travels over the same link.
+	peers := observePeers(Report{RoundTrip: time.Millisecond}, 100*time.Millisecond)[:1]
+	require.Equal(t, Healthy, classifyFor(&Classifier{Node: 1}, time.Minute, Report{}, peers)[1].State)
+}
+
 func TestVerdictOnAPeer(t *testing.T) {
 	for name, test := range map[string]struct {
 		peer, otherPeer Observation
