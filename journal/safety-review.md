@@ -76,7 +76,7 @@ What remains:
 
 - An in-place restore within 500 ms of the copy's last write, or of only the segment to a copy from the last second before
   a power loss, looks like that power loss.
-- A log with one replica continues after the loss of its last write.
+- A log with one replica continued after the loss of its last write. It now waits ([votes-after-restart.md](votes-after-restart.md)).
 
 ## Tests changed after the second review
 

@@ -51,6 +51,20 @@ measured. The logs resume when the dead node returns, or after `weir log recover
 Not built: a frame's header could hold a checksum of what its trailer replaces, and segments could be pre-written with
 bytes other than zeros. A tear would then differ from an erasure, and cost no wait.
 
+## When every copy may be lost
+
+A unanimous election proves only that no log is ahead of the winner's. With one replica, one flipped bit in the last write
+therefore gave an acknowledged offset to the next append, without any message. So did the same damage on all holders of a larger log.
+
+| Ballots of a unanimous election | Result |
+|---|---|
+| A sole voter with a floor, or on a directory that may be old | The log waits for `weir log recover`. |
+| A quorum of restricted votes, with a floor that the candidate misses | The same. A power loss that tears the same entry on two disks, and leaves no old sector in either write, now needs an operator too. |
+| A quorum of copied directories without a floor | The log continues. Waiting would stop every log of a cluster that was moved to other volumes. |
+
+An acceptance that only permits the election would copy no replica again. It was not made the operator's command, because a
+forced recovery also tells readers that offsets were used twice. The simulator uses it, since its faults spare a majority of the disks.
+
 ## The simulator
 
 With torn writes, 5 of the first 1,829 seeds made no progress. Each had also wiped a disk of the same log. That wait is

@@ -9,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 )
 
@@ -34,6 +36,11 @@ func checkArchive(t *testing.T, path string) {
 	}
 
 	c := startCluster(t, directory)
+	// The extracted directories are copies, so the log with one replica waits for an operator.
+	waitUntil(t, func(t *assert.CollectT) {
+		_, err := c.Admin().RecoverLog(c.ctx, &weirv1.RecoverLogRequest{Log: "single", Confirm: true})
+		require.NoError(t, err)
+	})
 	c.requireEqualReplicas()
 	// Equal node IDs show that no node gave up its directory as damaged.
 	require.Equal(t, expected.Contents, c.readContents())

@@ -10,5 +10,6 @@
 //   - A rollback: the disk returns to any earlier state.
 //
 // A restarted replica cannot tell the first two apart. At any time, at most a minority has an unrepaired loss from the
-// last two. The model has no membership changes or snapshots; test/sim covers those on the real code.
+// last two. An operator accepts every possible loss at once.
+// The model has no membership changes or snapshots; test/sim covers those on the real code.
 package model

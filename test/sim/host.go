@@ -71,7 +71,9 @@ func (m *member) open() {
 		Log: m.log.id, ID: m.id, Settings: m.log.settings, Seed: s.random.Uint64(),
 		Pool: m.node.pool, DeltaBuffer: &m.node.deltaBuffer, Cache: m.node.cache,
 		IsRollbackPossible: m.isRollbackPossible, VoteFloor: m.disk.voteFloor, RaftOptions: s.options,
-		Checkpoint: checkpoint, Keys: m.log.getKeys(checkpoint.Index), HardState: m.disk.hardState, Entries: entries,
+		// The faults spare a majority of the disks, so a unanimous election must lose nothing.
+		IsLossAccepted: true,
+		Checkpoint:     checkpoint, Keys: m.log.getKeys(checkpoint.Index), HardState: m.disk.hardState, Entries: entries,
 	}, h)
 	if err != nil {
 		s.failf("restart: %v", err)

@@ -57,7 +57,7 @@ check_mutation 'candidate wins by a majority after a rollback' raft/ballots.go '
 check_mutation 'repeated request is granted after a rollback' raft/election.go '!m.Flags.Has(FlagRepeated))' 'true)'
 check_mutation 'any leader is followed after a rollback' raft/follower.go '(r.isRollbackPossible && !f.unanimous) || ' ''
 check_mutation 'sole voter ignores the catalog after a rollback' raft/ballots.go 'len(members) == 1' 'false'
-check_mutation 'floor is ignored' raft/ballots.go ' || !candidate.Reaches(r.voteFloor)' ''
+check_mutation 'floor is ignored' raft/ballots.go ' || isBelowFloor' ''
 check_mutation 'floor does not restrict the own vote' raft/ballots.go \
 	'r.computeBallotFlags(r.log.lastPosition())' 'r.computeBallotFlags(r.voteFloor)'
 check_mutation 'floor compares the index only' raft/ballots.go \
@@ -66,7 +66,8 @@ check_mutation 'floor ends with any write' raft/storage.go 'r.maybeClearVoteFloo
 check_mutation 'floor forbids a unanimous election' raft/ballots.go \
 	'hasBallotWithout(id, FlagReject) }' 'hasBallotWithout(id, FlagReject|FlagUnanimousOnly) }'
 check_mutation 'unanimous election ignores the learners' raft/ballots.go \
-	'return !c.HasQuorum(mayLackEntry)' 'return true || !c.HasQuorum(mayLackEntry)'
+	'return !r.hasRestrictedQuorum()' 'return true || !r.hasRestrictedQuorum()'
+check_mutation 'log continues after the loss of every copy' raft/ballots.go 'r.isLossAccepted ||' 'true ||'
 check_mutation 'learner refuses a shorter log' raft/election.go 'if m.Flags.Has(FlagUnanimousOnly) &&' 'if false &&'
 check_mutation 'leader keeps the match of a lost write' raft/replication.go 'p.match = 0' '_ = p'
 check_mutation 'restarted voters decide alone' raft/raft.go 'isRestarted: true' 'isRestarted: false'

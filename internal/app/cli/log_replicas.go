@@ -100,32 +100,3 @@ func newLogTransferLeaderCommand(options *globalOptions) *cobra.Command {
 		return options.printMessage(command, request, "%s leads %s", *toNode, request.Log)
 	})
 }
-
-func newLogRecoverCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{
-		Use:   "recover NAME [--from NODE] [--yes]",
-		Short: "Rebuild a log that has lost its majority for good; acknowledged records may be lost",
-		Long: "Rebuild a log that cannot continue without loss from its longest surviving history. Without --yes, the\n" +
-			"command changes nothing and reports which acknowledged records may be lost. Stop the lost nodes first: while\n" +
-			"they are cut off, they accept appends that end in an archive (see 'weir archive'), not in the recovered log.",
-		Args: cobra.ExactArgs(1),
-	}
-	isConfirmed := command.Flags().Bool("yes", false, "accept the possible loss of acknowledged records")
-	fromNode := command.Flags().String("from", "", "continue from the records of this node, not the longest history")
-	// The recovery verifies all records of the log, so it has no time limit by default.
-	return options.setAdminAction(command, 0, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
-		name := arguments[0]
-		response, err := admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{
-			Log: name, Confirm: *isConfirmed, FromNode: *fromNode,
-		})
-		if err != nil {
-			return err
-		}
-		if !response.Recovered {
-			return fmt.Errorf("log %q would continue from its replica on %s, and acknowledged records from offset %d on may be lost: "+
-				"repeat the command with --yes to recover from it", name, response.Node, response.NextOffset)
-		}
-		return options.printMessage(command, response, "recovered log %s from %s; acknowledged records from offset %d on may have been lost",
-			name, response.Node, response.NextOffset)
-	})
-}

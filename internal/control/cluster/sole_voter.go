@@ -29,8 +29,7 @@ func (c *Cluster) IsWaitingAfterRestore() bool { return c.isWaitingAfterRestore.
 func (c *Cluster) AcceptRestore() { c.isWaitingAfterRestore.Store(false) }
 
 // checkSoleVoters returns node.ErrStateLost if a suspect directory is a copy from before a log gained other voters.
-// A sole voter wins a unanimous election by itself, and its old catalog lists no witness, so the node first waits
-// for the catalog of other nodes.
+// Its old catalog lists no witness, so the node first waits for the catalog of other nodes.
 func (s *session) checkSoleVoters(ctx context.Context) error {
 	soleLogs := slices.DeleteFunc(slices.Clone(s.Catalog().LogsOn(s.identity.NodeID)), func(log *catalog.Log) bool {
 		return len(log.Voters) > 1 || log.Moving
@@ -47,6 +46,7 @@ func (s *session) checkSoleVoters(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+	s.isRestoreAccepted = !s.isWaitingAfterRestore.Swap(false)
 	for _, log := range soleLogs {
 		// This node would have saved the change before it carried it out.
 		if newest := s.Catalog().Log(log.ID); newest != nil && !newest.Moving &&

@@ -49,8 +49,10 @@ func (r *Raft) recordBallot(m *Message) {
 
 // computeBallotFlags returns the restrictions on this replica's vote for a log that ends at candidate.
 func (r *Raft) computeBallotFlags(candidate Position) Flags {
-	mayLackEntry := r.isRollbackPossible || !candidate.Reaches(r.voteFloor)
-	return flagIf(mayLackEntry, FlagUnanimousOnly) | flagIf(r.isRestarted, FlagRestarted)
+	isBelowFloor := !candidate.Reaches(r.voteFloor)
+	mayLackEntry := r.isRollbackPossible || isBelowFloor
+	return flagIf(mayLackEntry, FlagUnanimousOnly) | flagIf(isBelowFloor, FlagBelowFloor) |
+		flagIf(r.isRestarted, FlagRestarted)
 }
 
 // SetOtherReplicas names the log's other replicas according to the catalog, and retains the slice.
@@ -73,7 +75,7 @@ func (r *Raft) hasQuorumWithout(excluded Flags) bool {
 
 func (r *Raft) hasWon() bool {
 	if r.isUnanimous() {
-		return true
+		return r.isLossAccepted || !r.mayHaveLostEveryCopy()
 	}
 	// The candidate may have forgotten that it has already led this term.
 	if r.isRollbackPossible {
@@ -104,6 +106,20 @@ func (r *Raft) RecordAbstention(node ids.NodeID) {
 	}
 }
 
+// hasRestrictedQuorum reports whether the voters that may have lost entries form a quorum.
+func (r *Raft) hasRestrictedQuorum() bool {
+	mayLackEntry := func(id ids.ReplicaID) bool { return !r.election.hasBallotWithout(id, FlagUnanimousOnly) }
+	return r.configuration().HasQuorum(mayLackEntry)
+}
+
+// mayHaveLostEveryCopy reports whether the ballots of a unanimous election leave open that a committed entry is in
+// no log. Several voters whose directories were merely copied show no sign of a loss, and confirm each other.
+func (r *Raft) mayHaveLostEveryCopy() bool {
+	isBelowFloor := slices.ContainsFunc(r.election.ballots, func(b ballot) bool { return b.flags.Has(FlagBelowFloor) })
+	isSoleVoter := !r.configuration().hasVoter(func(id ids.ReplicaID) bool { return id != r.id })
+	return r.hasRestrictedQuorum() && (isBelowFloor || isSoleVoter)
+}
+
 // isUnanimous reports whether every member that can hold a committed entry has granted its vote.
 func (r *Raft) isUnanimous() bool {
 	c := r.configuration()
@@ -112,8 +128,7 @@ func (r *Raft) isUnanimous() bool {
 		return false
 	}
 	// If a quorum may have lost entries, one of them may be a committed configuration that promoted the learners.
-	mayLackEntry := func(id ids.ReplicaID) bool { return !r.election.hasBallotWithout(id, FlagUnanimousOnly) }
-	return !c.HasQuorum(mayLackEntry) || !slices.ContainsFunc(r.listElectors(), isMissing)
+	return !r.hasRestrictedQuorum() || !slices.ContainsFunc(r.listElectors(), isMissing)
 }
 
 // hasLost reports whether a voter has refused and no quorum can be expected any more. The candidate then

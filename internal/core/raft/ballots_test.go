@@ -20,6 +20,11 @@ func (r *testReplica) loseLastWrite(index uint64) {
 	r.rollBack(index)
 }
 
+func (r *testReplica) acceptLoss() {
+	r.durable.IsLossAccepted = true
+	r.restart()
+}
+
 // runElection lets the given replicas reach only each other, and returns the number of their leader, or 0.
 func (c *testCluster) runElection(numbers ...int) int {
 	c.partition(numbers...)
@@ -105,7 +110,7 @@ func TestRestartedVoterKeepsItsVote(t *testing.T) {
 	require.NotEqual(t, RoleLeader, c.campaign(3).Role())
 }
 
-func TestWriteThatIsTornEverywhereNeedsEveryVoterOnce(t *testing.T) {
+func TestWriteThatIsUnreadableEverywhereNeedsEveryVoterAndAnOperator(t *testing.T) {
 	c := newTestCluster(t, 3, Options{})
 	c.replicas[1].isStalled = true
 	c.replicas[2].isStalled = true
@@ -113,11 +118,46 @@ func TestWriteThatIsTornEverywhereNeedsEveryVoterOnce(t *testing.T) {
 	for _, r := range c.replicas {
 		r.loseLastWrite(1)
 	}
+	require.Zero(t, c.runElection(1, 2, 3))
+	for _, r := range c.replicas {
+		r.acceptLoss()
+	}
 	require.Zero(t, c.runElection(1, 2))
 	require.NotZero(t, c.runElection(1, 2, 3))
 	for _, r := range c.replicas {
 		require.Zero(t, r.VoteFloor())
 	}
+}
+
+func TestSoleVoterThatMayHaveLostAnEntryWaitsUntilItIsForced(t *testing.T) {
+	for name, loseEntry := range map[string]func(*testReplica){
+		"unreadable write": func(r *testReplica) { r.loseLastWrite(1) },
+		"rollback": func(r *testReplica) {
+			r.durable.IsRollbackPossible = true
+			r.rollBack(1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, Options{})
+			c.replicas[1].propose(1)
+			loseEntry(c.replicas[1])
+			require.Zero(t, c.runElection(1))
+			c.replicas[1].ForceSoleVoter(c.now)
+			require.Equal(t, 1, c.runElection(1))
+			require.Zero(t, c.replicas[1].VoteFloor())
+		})
+	}
+}
+
+func TestFloorOfAMinorityNeedsNoOperator(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.connect(2, 3)
+	c.replicas[1].propose(1)
+	c.replicas[1].loseLastWrite(1)
+	c.replicas[2].restart()
+	c.replicas[3].restart()
+	c.connect(1, 2, 3)
+	require.Equal(t, RoleLeader, c.campaign(1).Role())
 }
 
 func TestLeaderResendsWhatAFollowerAcknowledgedAndLost(t *testing.T) {
@@ -155,6 +195,7 @@ func TestFormerSoleVoterDoesNotOverruleForgottenVoters(t *testing.T) {
 	require.NoError(t, c.replicas[1].ProposeConfiguration(toIDs(1, 2, 3), nil))
 	c.advance(time.Second)
 	c.replicas[1].loseLastWrite(2)
+	c.replicas[1].acceptLoss()
 	require.Zero(t, c.runElection(1))
 	require.Contains(t, []int{2, 3}, c.runElection(1, 2, 3))
 }
@@ -172,6 +213,7 @@ func TestRolledBackSoleVoterAsksTheReplicasOfTheCatalog(t *testing.T) {
 			}
 			former.durable.IsRollbackPossible = true
 			former.rollBack(1)
+			former.acceptLoss()
 			former.SetOtherReplicas(toIDs(2, 3))
 			require.Zero(t, c.runElection(1))
 			require.Contains(t, expectedLeaders, c.runElection(1, 2, 3))
@@ -184,6 +226,8 @@ func TestLearnerWithLongerLogDoesNotBlockSoleVoter(t *testing.T) {
 	c.replicas[1].isStalled = true
 	c.replicas[1].propose(1)
 	c.replicas[1].loseLastWrite(2)
+	require.Zero(t, c.runElection(1, 2, 3))
+	c.replicas[1].acceptLoss()
 	require.Equal(t, 1, c.runElection(1, 2, 3))
 }
 

@@ -48,7 +48,8 @@ func (r *Raft) IsForeignTerm(term uint64) bool {
 func (r *Raft) ForceSoleVoter(now time.Duration) {
 	r.now = now
 	forced := Configuration{Voters: []ids.ReplicaID{r.id}}
-	if r.configuration().Equal(forced) && !r.isRollbackPossible && !r.isDiverged {
+	mayLackEntry := r.computeBallotFlags(r.log.lastPosition()).Has(FlagUnanimousOnly)
+	if r.configuration().Equal(forced) && !mayLackEntry && !r.isDiverged {
 		return
 	}
 	r.becomeFollower((r.term>>generationShift + 1) << generationShift)

@@ -74,6 +74,8 @@ const (
 	FlagDeferrable
 	// FlagRestarted marks the vote of a replica that has not caught up with a leader since it started.
 	FlagRestarted
+	// FlagBelowFloor marks a vote for a log that does not reach the voter's floor. Only appends have FlagUrgent.
+	FlagBelowFloor = FlagUrgent
 )
 
 // Has reports whether flag is set.

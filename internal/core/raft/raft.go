@@ -33,6 +33,8 @@ type Raft struct {
 	// isRollbackPossible and voteFloor are the fields of Config, for as long as they are in force.
 	isRollbackPossible bool
 	voteFloor          Position
+	// isLossAccepted is Config.IsLossAccepted.
+	isLossAccepted bool
 	// isRestarted is true until this process has led, or has durably stored all that a leader has committed.
 	isRestarted bool
 	// divergence is nil unless isDiverged.
@@ -74,7 +76,7 @@ func New(now time.Duration, config Config, host Host) (*Raft, error) {
 		logID: config.Log, id: config.ID, host: host, options: config.Options.withDefaults(), now: now,
 		term: config.HardState.Term, vote: config.HardState.Vote, isRollbackPossible: config.IsRollbackPossible,
 		scratch: cmp.Or(config.Scratch, &Scratch{}), snapshotIndex: config.Snapshot.Index,
-		voteFloor: config.VoteFloor, isRestarted: true,
+		voteFloor: config.VoteFloor, isLossAccepted: config.IsLossAccepted, isRestarted: true,
 	}
 	r.random.Seed(config.Seed^uint64(config.Log)*0x9e3779b97f4a7c15, uint64(config.ID))
 	r.log.reset(config.Snapshot)

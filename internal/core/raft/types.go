@@ -242,4 +242,7 @@ type Config struct {
 	// that write's term and vote. Until the durable log reaches the floor, a vote for a log that does not reach it
 	// counts only in a unanimous election.
 	VoteFloor Position
+	// IsLossAccepted lets the replica win a unanimous election although every copy of a committed entry may be lost.
+	// Without it, such a log has no leader until ForceSoleVoter.
+	IsLossAccepted bool
 }

@@ -104,8 +104,8 @@ func (v *logView) describeProblem() string {
 		return "the log is being deleted"
 	}
 	var details []string
-	if wait := v.describeWait(); wait != "" {
-		details = append(details, wait)
+	if wait := v.findWait(); wait.cause != "" {
+		details = append(details, wait.description)
 	}
 	for _, status := range v.replicas {
 		switch {

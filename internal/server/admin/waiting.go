@@ -10,15 +10,19 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 // stateUncertain means that the replica lacks an entry that it may have acknowledged in an unreadable last write.
 const stateUncertain = "uncertain"
 
+// causePossibleLoss is the cause of the Problem of logs that only an operator can resume.
+const causePossibleLoss = "possible-loss"
+
 // lossCauses describes, for the name of a node, the states in which a replica's vote is restricted.
 var lossCauses = map[string]string{
 	stateUncertain: "the last write of %s is unreadable",
-	stateSuspect:   "the data directory of %s may be an old copy",
+	stateSuspect:   "the data directory of %s may be an old copy or lack its last writes",
 }
 
 // isUncertain leaves a replica that a leader repairs by snapshot in its state of recovery.
@@ -26,39 +30,66 @@ func isUncertain(status *replica.Status) bool {
 	return status.VoteFloor != raft.Position{} && (status.Leader == 0 || status.State == replica.StateReplicating)
 }
 
-// describeWait returns which nodes an unavailable log with a restricted vote waits for and why, or "".
-func (v *logView) describeWait() string {
+// logWait is the reason why a log with a restricted vote is unavailable.
+type logWait struct {
+	// cause is the Problem's cause, and advice the end of its message.
+	cause, description, advice string
+}
+
+// findWait returns the zero value if the log does not wait.
+func (v *logView) findWait() logWait {
 	var awaitedNodes, causes []string
+	voterCount := 0
 	for _, status := range v.replicas {
 		if format, isRestricted := lossCauses[status.State]; isRestricted {
 			causes = append(causes, fmt.Sprintf(format, status.Node))
 		} else if status.State == stateUnreachable {
 			awaitedNodes = append(awaitedNodes, status.Node)
 		}
-	}
-	if v.isAvailable() || v.isDiverged() || len(awaitedNodes) == 0 || len(causes) == 0 {
-		return ""
+		voterCount = max(voterCount, int(status.VoterCount))
 	}
 	slices.Sort(awaitedNodes)
 	slices.Sort(causes)
-	return fmt.Sprintf("waiting for %s, which may hold the only copy of acknowledged appends, because %s",
-		strings.Join(awaitedNodes, " and "), strings.Join(causes, " and "))
+	reason := ", because " + strings.Join(causes, " and ")
+	switch {
+	case v.isAvailable() || v.isDiverged() || len(causes) == 0:
+	case len(awaitedNodes) > 0:
+		return logWait{
+			cause: "waiting-for-node",
+			description: "waiting for " + strings.Join(awaitedNodes, " and ") +
+				", which may hold the only copy of acknowledged appends" + reason,
+			advice: "if that data is gone, 'weir log recover' accepts the loss",
+		}
+	case v.leader == nil && len(causes) > voterCount/2:
+		return logWait{
+			cause:       causePossibleLoss,
+			description: "waiting for an operator: every copy of the last acknowledged appends may be lost" + reason,
+			advice:      "'weir log recover --possible-loss --yes' accepts the loss",
+		}
+	}
+	return logWait{}
 }
 
-// waitingLogs groups logs by their logView.describeWait.
-type waitingLogs map[string]logList
+// waitingLogs groups logs by their logView.findWait.
+type waitingLogs map[logWait]logList
 
 func (w waitingLogs) add(view *logView) {
-	if description := view.describeWait(); description != "" {
-		logs := w[description]
+	if wait := view.findWait(); wait.cause != "" {
+		logs := w[wait]
 		logs.add(view.log)
-		w[description] = logs
+		w[wait] = logs
 	}
 }
 
+// addWaitingLogs puts the catalog first, since the recovery of any other log needs it.
 func (b *statusBuilder) addWaitingLogs() {
-	for _, description := range slices.Sorted(maps.Keys(b.waiting)) {
-		b.addLogProblem(severityCritical, "waiting-for-node", b.waiting[description],
-			"are "+description+"; if that data is gone, 'weir log recover' accepts the loss")
+	catalogLog := b.state.Log(ids.CatalogLog)
+	if wait := b.viewLog(catalogLog).findWait(); wait.cause == causePossibleLoss {
+		logs := logList{examples: []string{catalogLog.Name}, count: 1}
+		b.addProblem(severityCritical, wait.cause, "", logs, "the catalog is %s; %s", wait.description, wait.advice)
+	}
+	compareWaits := func(a, b logWait) int { return strings.Compare(a.description, b.description) }
+	for _, wait := range slices.SortedFunc(maps.Keys(b.waiting), compareWaits) {
+		b.addLogProblem(severityCritical, wait.cause, b.waiting[wait], "are "+wait.description+"; "+wait.advice)
 	}
 }

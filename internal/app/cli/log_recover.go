@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+func newLogRecoverCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover {NAME [--from NODE] | --possible-loss} [--yes]",
+		Short: "Rebuild a log that has lost its majority for good; acknowledged records may be lost",
+		Long: "Rebuild a log that cannot continue without loss from its longest surviving history. Without --yes, the\n" +
+			"command changes nothing and reports which acknowledged records may be lost. Stop the lost nodes first: while\n" +
+			"they are cut off, they accept appends that end in an archive (see 'weir archive'), not in the recovered log.",
+	}
+	isConfirmed := command.Flags().Bool("yes", false, "accept the possible loss of acknowledged records")
+	fromNode := command.Flags().String("from", "", "continue from the records of this node, not the longest history")
+	isForAll := command.Flags().Bool("possible-loss", false,
+		"recover every log for which 'weir status' reports the cause possible-loss")
+	command.MarkFlagsMutuallyExclusive("from", "possible-loss")
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if *isForAll {
+			return cobra.ExactArgs(0)(command, arguments)
+		}
+		return cobra.ExactArgs(1)(command, arguments)
+	}
+	action := func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
+		recoverLog := func(name string) error {
+			request := &weirv1.RecoverLogRequest{Log: name, Confirm: *isConfirmed, FromNode: *fromNode}
+			response, err := admin.RecoverLog(ctx, request)
+			if err != nil {
+				return err
+			}
+			if !response.Recovered {
+				return fmt.Errorf("log %q would continue from its replica on %s, and acknowledged records from offset "+
+					"%d on may be lost: repeat the command with --yes to recover from it",
+					name, response.Node, response.NextOffset)
+			}
+			return options.printMessage(command, response,
+				"recovered log %s from %s; acknowledged records from offset %d on may have been lost",
+				name, response.Node, response.NextOffset)
+		}
+		if *isForAll {
+			return recoverWaitingLogs(ctx, admin, recoverLog)
+		}
+		return recoverLog(arguments[0])
+	}
+	// The recovery verifies all records of the log, so it has no time limit by default.
+	return options.setAdminAction(command, 0, action)
+}
+
+// recoverWaitingLogs calls recoverLog for each log with the cause possible-loss. One status names only some of them.
+func recoverWaitingLogs(ctx context.Context, admin weirv1.AdminServiceClient, recoverLog func(string) error) error {
+	for round := 0; ; round++ {
+		status, err := admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
+		if err != nil {
+			return err
+		}
+		var names []string
+		for _, problem := range status.Problems {
+			if problem.Cause == "possible-loss" {
+				names = append(names, problem.Logs...)
+			}
+		}
+		if len(names) == 0 && round == 0 {
+			return errors.New("'weir status' reports no log with the cause possible-loss")
+		} else if len(names) == 0 {
+			return nil
+		}
+		for _, name := range names {
+			if err := recoverLog(name); err != nil {
+				return err
+			}
+		}
+	}
+}
