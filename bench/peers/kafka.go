@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
 )
@@ -113,7 +115,11 @@ func (c *kafkaCluster) connectProducers(ctx context.Context, system *system, bro
 				return err
 			}
 			c.producers[linger] = append(c.producers[linger], producer)
-			if err := producer.Connect(ctx, c.logNames[0]); err != nil {
+			var connections errgroup.Group
+			for _, name := range c.logNames {
+				connections.Go(func() error { return producer.Connect(ctx, name) })
+			}
+			if err := connections.Wait(); err != nil {
 				return err
 			}
 		}

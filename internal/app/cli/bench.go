@@ -52,6 +52,8 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	protocol := flags.String("protocol", protocolStream, "how to append: stream (the Go client), grpc (unary calls), http,\n"+
 		"or kafka (--servers are Kafka addresses; the logs are the partitions of the topics bench-r3 and bench-r5)")
 	kafkaLinger := flags.Duration("kafka-linger", defaultKafkaLinger, "the producer's linger.ms with --protocol kafka")
+	kafkaMaxInFlight := flags.Int("kafka-max-in-flight", 0,
+		"limit on the producer's requests to one broker, without idempotence; 0 is an idempotent producer's 5")
 	flags.DurationVar(&settings.Duration, "duration", 30*time.Second, "duration of the load")
 	flags.Var((*stepsFlag)(&settings.Steps), "steps",
 		"rates to hold in turn and report separately, such as 40000:5s,40000:1m for a warm-up and a measurement")
@@ -114,7 +116,7 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 			return err
 		}
 		if *protocol == protocolKafka {
-			target, err := options.selectKafkaTarget(&settings, *kafkaLinger, int(bufferBytes))
+			target, err := options.selectKafkaTarget(&settings, *kafkaLinger, *kafkaMaxInFlight, int(bufferBytes))
 			if err != nil {
 				return err
 			}

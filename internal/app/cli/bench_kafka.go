@@ -15,7 +15,7 @@ const (
 
 // selectKafkaTarget makes the run that settings describes use --servers as Kafka brokers. The caller closes the result.
 func (o *globalOptions) selectKafkaTarget(
-	settings *loadgen.Config, linger time.Duration, bufferBytes int,
+	settings *loadgen.Config, linger time.Duration, maxInFlight, bufferBytes int,
 ) (*loadgen.KafkaTarget, error) {
 	if settings.IdempotencyKeys || settings.TailReaders > 0 || settings.ReadRate > 0 ||
 		settings.GroupByLeader || len(settings.GroupByNodes) > 0 {
@@ -28,7 +28,7 @@ func (o *globalOptions) selectKafkaTarget(
 	}
 	target, err := loadgen.NewKafkaTarget(loadgen.KafkaOptions{
 		Brokers: o.servers, Credentials: loadgen.Credentials{TLS: tlsConfig, Token: token},
-		TopicPrefix: settings.LogPrefix, BufferBytes: bufferBytes,
+		TopicPrefix: settings.LogPrefix, BufferBytes: bufferBytes, MaxInFlight: maxInFlight,
 	})
 	if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 	"github.com/saltmarsh/weir/client"
 )
 
-// kafkaAppender is one idempotent producer with acks=all and no compression.
+// kafkaAppender is one producer with acks=all and no compression.
 //
 // An idempotent producer cannot withdraw one record without failing those behind it. So it retries a record past its
 // deadline, and the late acknowledgement counts as timed out.
@@ -23,12 +23,17 @@ type kafkaAppender struct {
 
 // NewAppender returns a producer with the given linger.ms. It takes one record per append, and no idempotency key.
 func (t *KafkaTarget) NewAppender(linger time.Duration) (Appender, error) {
-	producer, err := t.options.newClient(
+	options := []kgo.Opt{
 		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.RequiredAcks(kgo.AllISRAcks()),
 		kgo.ProducerBatchCompression(kgo.NoCompression()), kgo.ProducerLinger(linger),
 		kgo.MaxBufferedRecords(math.MaxInt32), kgo.MaxBufferedBytes(t.options.BufferBytes),
 		kgo.RecordDeliveryTimeout(callTimeout), kgo.AllowIdempotentProduceCancellation(), kgo.UnknownTopicRetries(-1),
-	)
+	}
+	if t.options.MaxInFlight != 0 {
+		options = append(options,
+			kgo.DisableIdempotentWrite(), kgo.MaxProduceRequestsInflightPerBroker(t.options.MaxInFlight))
+	}
+	producer, err := t.options.newClient(options...)
 	return &kafkaAppender{target: t, client: producer}, err
 }
 

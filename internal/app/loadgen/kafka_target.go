@@ -35,6 +35,9 @@ type KafkaOptions struct {
 	TopicPrefix string
 	// BufferBytes limits one producer's outstanding records. An append beyond it counts as busy.
 	BufferBytes int
+	// MaxInFlight, if not 0, limits a producer's requests to one broker, and turns idempotence off: franz-go fixes an
+	// idempotent producer's limit at 5. Apache Kafka serves a connection's requests in series, so 1 is faster.
+	MaxInFlight int
 }
 
 func (o *KafkaOptions) newClient(options ...kgo.Opt) (*kgo.Client, error) {
