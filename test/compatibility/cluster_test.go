@@ -16,6 +16,7 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/test/machine"
 )
 
 const (
@@ -27,7 +28,9 @@ const (
 
 var binaryPath string
 
-func TestMain(m *testing.M) { os.Exit(devcluster.RunWithBinary(&binaryPath, m.Run)) }
+func TestMain(m *testing.M) {
+	os.Exit(machine.RunShared(func() int { return devcluster.RunWithBinary(&binaryPath, m.Run) }))
+}
 
 // testCluster is a running cluster and a client of it.
 type testCluster struct {

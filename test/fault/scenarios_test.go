@@ -1,27 +1,34 @@
 package fault
 
 import (
+	"cmp"
 	"flag"
+	"math"
+	"os"
 	"runtime"
-	"slices"
+	"sync"
 	"testing"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/saltmarsh/weir/internal/app/devcluster"
+	"github.com/saltmarsh/weir/test/machine"
 )
 
 var clusterCount = flag.Int("clusters", min(runtime.NumCPU()+1, 8), "number of scenarios that run at the same time")
 
-// largeScenarios start 6 to 12 nodes, and run one after another. Three of them at once overload 2 cores, and busy
-// is then the correct answer to an append.
-var largeScenarios = []string{
-	"growth", "move-all-replicas", "zone-loss", "random", "catalog-down", "removal-without-quorum",
-	"empty-disk-refilled",
+// scenarioWeights holds the scenarios that count as several clusters. An overloaded machine makes busy the correct answer
+// to an append.
+var scenarioWeights = map[string]int{
+	// These start 6 to 12 nodes.
+	"growth": 2, "move-all-replicas": 2, "zone-loss": 2, "random": 2, "catalog-down": 2, "removal-without-quorum": 2,
+	"empty-disk-refilled": 2,
+	// These append 16 KiB values, and run alone.
+	"thaw-on-busy-disks": math.MaxInt, "thaw-on-busy-disks-one-log": math.MaxInt, "thaw-on-busy-disks-leader": math.MaxInt,
 }
 
-// exclusiveScenarios append 16 KiB values, and overload 2 cores together. They run alone, after the others.
-var exclusiveScenarios = []string{"thaw-on-busy-disks", "thaw-on-busy-disks-one-log", "thaw-on-busy-disks-leader"}
+func TestMain(m *testing.M) { os.Exit(machine.RunExclusive(m.Run)) }
 
 // TestScenarios runs every registered scenario at its small size. The scenarios mostly wait, so more of them
 // run at once than -parallel would allow on a small machine.
@@ -33,33 +40,20 @@ func TestScenarios(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	runScenario := func(scenario Scenario) {
-		t.Run(scenario.Name, func(t *testing.T) {
-			for _, failure := range Execute(t.Context(), scenario, Options{
-				Binary: binary, Directories: []string{t.TempDir()}, Logf: t.Logf,
-			}) {
-				t.Error(failure)
-			}
+	slots := semaphore.NewWeighted(int64(*clusterCount))
+	var running sync.WaitGroup
+	for _, scenario := range ListScenarios() {
+		weight := int64(min(cmp.Or(scenarioWeights[scenario.Name], 1), *clusterCount))
+		require.NoError(t, slots.Acquire(t.Context(), weight))
+		running.Go(func() {
+			defer slots.Release(weight)
+			t.Run(scenario.Name, func(t *testing.T) {
+				options := Options{Binary: binary, Directories: []string{t.TempDir()}, Logf: t.Logf}
+				for _, failure := range Execute(t.Context(), scenario, options) {
+					t.Error(failure)
+				}
+			})
 		})
 	}
-	var group errgroup.Group
-	group.SetLimit(*clusterCount)
-	group.Go(func() error {
-		for _, name := range largeScenarios {
-			runScenario(scenarios[name])
-		}
-		return nil
-	})
-	for _, scenario := range ListScenarios() {
-		if !slices.Contains(largeScenarios, scenario.Name) && !slices.Contains(exclusiveScenarios, scenario.Name) {
-			group.Go(func() error {
-				runScenario(scenario)
-				return nil
-			})
-		}
-	}
-	_ = group.Wait() // Failures are reported through t.
-	for _, name := range exclusiveScenarios {
-		runScenario(scenarios[name])
-	}
+	running.Wait()
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/devcluster"
 	"github.com/saltmarsh/weir/internal/sys/pemfile"
+	"github.com/saltmarsh/weir/test/machine"
 )
 
 // callTimeout limits a call that is expected to succeed.
@@ -29,7 +30,7 @@ func TestMain(m *testing.M) {
 	if binaryPath != "" {
 		os.Exit(m.Run())
 	}
-	os.Exit(devcluster.RunWithBinary(&binaryPath, m.Run))
+	os.Exit(machine.RunShared(func() int { return devcluster.RunWithBinary(&binaryPath, m.Run) }))
 }
 
 // testCluster is a cluster of node processes that ends with its test.

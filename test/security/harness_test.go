@@ -26,6 +26,7 @@ import (
 	"github.com/saltmarsh/weir/internal/app/devcluster"
 	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/sys/pemfile"
+	"github.com/saltmarsh/weir/test/machine"
 )
 
 const (
@@ -35,7 +36,9 @@ const (
 
 var binaryPath string
 
-func TestMain(m *testing.M) { os.Exit(devcluster.RunWithBinary(&binaryPath, m.Run)) }
+func TestMain(m *testing.M) {
+	os.Exit(machine.RunShared(func() int { return devcluster.RunWithBinary(&binaryPath, m.Run) }))
+}
 
 // fixture is a secured cluster. At the end of the test it checks that no secret was logged or stored.
 type fixture struct {

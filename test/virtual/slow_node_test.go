@@ -144,6 +144,7 @@ func TestSlowLeaderIsReplacedAndNamed(t *testing.T) {
 	t.Parallel()
 	for name, fault := range slowNodeFaults {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			virtual.Run(t, slowNodeOptions, func(t *testing.T, c *virtual.Cluster) {
 				outcome := runNodeFault(t, c, newSlowNodeLoad(3), 0, fault)
 				assert.Zero(t, outcome.CountMissed(), "missed appends")
@@ -159,6 +160,7 @@ func TestSlowFollowerCausesNoMiss(t *testing.T) {
 	t.Parallel()
 	for name, fault := range slowNodeFaults {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			virtual.Run(t, slowNodeOptions, func(t *testing.T, c *virtual.Cluster) {
 				// With one log, the victim leads nothing.
 				load := newSlowNodeLoad(3)
@@ -175,6 +177,7 @@ func TestTwoSlowReplicasOfFiveCauseNoMiss(t *testing.T) {
 	t.Parallel()
 	for name, fault := range slowNodeFaults {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			virtual.Run(t, slowNodeOptions, func(t *testing.T, c *virtual.Cluster) {
 				outcome := runNodeFault(t, c, newSlowNodeLoad(5), 0, func(t *testing.T, c *virtual.Cluster, victim *virtual.Node) {
 					fault(t, c, victim)
@@ -195,6 +198,7 @@ func TestOneSlowLinkOfALeaderCausesNoMiss(t *testing.T) {
 	} {
 		for _, otherEnd := range []string{"follower", virtual.ClientHost} {
 			t.Run(otherEnd+","+name, func(t *testing.T) {
+				t.Parallel()
 				virtual.Run(t, slowNodeOptions, func(t *testing.T, c *virtual.Cluster) {
 					load := newSlowNodeLoad(3)
 					outcome := runNodeFault(t, c, load, 0, func(_ *testing.T, c *virtual.Cluster, victim *virtual.Node) {
@@ -227,6 +231,7 @@ func TestSilentLeaderCostsAtMost400Milliseconds(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			virtual.Run(t, slowNodeOptions, func(t *testing.T, c *virtual.Cluster) {
 				outcome := runNodeFault(t, c, newSlowNodeLoad(3), 0, fault)
 				assert.Zero(t, outcome.CountMissed(), "missed appends")
@@ -253,6 +258,7 @@ func TestEquallySlowNodesKeepTheirLeaders(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			virtual.Run(t, slowNodeOptions, func(t *testing.T, c *virtual.Cluster) {
 				load := newSlowNodeLoad(3)
 				// An even load gives the balancer no reason of its own.

@@ -4,6 +4,7 @@
 package overload
 
 import (
+	"os"
 	"runtime/debug"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
+	"github.com/saltmarsh/weir/test/machine"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -19,7 +21,7 @@ import (
 func TestMain(m *testing.M) {
 	// The simulated disks hold about 2 GB, which the default heap goal would double.
 	debug.SetGCPercent(25)
-	m.Run()
+	os.Exit(machine.RunShared(m.Run))
 }
 
 // startupSeconds is the time that a new cluster has to find its capacity.

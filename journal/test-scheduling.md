@@ -1,0 +1,30 @@
+# Tests that failed only under load
+
+## The problem
+
+Three tests failed under the race detector, while the tests in virtual time saturated all 32 cores.
+
+| Test | What happened |
+|---|---|
+| `TestInvalidAppendsDoNotAffectOthers` | An attempt of 1 MiB went unanswered for too long. The refusal of the next attempt then correctly became a timeout. |
+| `TestForwardedAppendIsNotProposedAfterItsDeadline` | A plain gRPC timeout starts again at the first node. By reading the code: a slow first hop moves that node's deadline beyond the test's delivery. Not reproduced. |
+| `TestRecoverContinuesATrimmedLogThatLostItsWAL` | A new log had no leader yet. Reproduced with 16 packages on 6 cores. |
+
+On 2 cores, four fault scenarios failed beside other packages. In `s3-small-limits` the median latency was 108 ms before the fault,
+so the cluster was overloaded, and busy was the right answer.
+
+## What changed
+
+- The tests of `client`, `server` and `server/admin` run in virtual time, with the same assertions.
+- `test/fault` takes a lock that the other heavy packages share (`test/machine`). No scenario's limits, timing or workload changed.
+- `.ci/run` first runs what depends on real time, one step at a time, and then all other steps together.
+
+## Rejected without building
+
+| Option | Why not |
+|---|---|
+| `go test -p 1` in the README | It also compiles one package at a time, and people type `go test ./...` anyway. |
+| A low priority for the tests in virtual time | `test/safety` starts real nodes and is just as heavy. |
+| One scenario at a time on 2 cores | About 70 scenarios would exceed the 10 minutes that `go test` allows a package. |
+
+A profile of the tests in virtual time is flat. The race detector makes them ten times slower: 20 s against 2 s for one slow-node case.
