@@ -21,10 +21,8 @@ submitted at once, so that a request never holds more than one decompressed batc
 **Null is a length of zero in two bytes.** Go's `binary.Uvarint` accepts that, so v0.1.0 reads an empty field and the store's format
 is unchanged.
 
-**Sequences count records.** A run of results with stride 1 already maps record sequences to offsets, so only the payload needed a flag.
-Kafka accepts any first sequence from an unknown producer, which can store a second batch before the first. weir accepts only 0, and
-answers `UNKNOWN_PRODUCER_ID` if it may have evicted the producer. Kafka's protocol has no begin index, so a retry of sequence 0 after an
-eviction would be stored again.
+**Sequences count records.** Kafka accepts any first sequence from an unknown producer, which can store a second batch before the
+first. weir accepts only 0. [kafka-duplicates.md](kafka-duplicates.md) has the rules for evicted producers and new epochs.
 
 **Fetch reads all partitions in one task per shard,** and waits on one channel. A `Read` and a waiting goroutine for each partition
 would cost 667 of both per request at 2,000 partitions on three nodes.

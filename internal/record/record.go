@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"iter"
 	"math/bits"
+
+	"github.com/zeebo/xxh3"
 )
 
 // ErrMalformed means that bytes are not a valid encoding of a batch.
@@ -76,6 +78,11 @@ type Stored struct {
 func (r Record) EncodedSize() int {
 	return fieldSize(r.Key, r.HasEmptyKey) + fieldSize(r.Value, r.HasNullValue) +
 		uvarintSize(r.Headers.count) + len(r.Headers.encoded)
+}
+
+// Hash returns a hash of the key, the value and the headers. Replicated state contains it, so it must not change.
+func (r Record) Hash() uint64 {
+	return xxh3.HashSeed(r.Headers.encoded, xxh3.HashSeed(r.Key, xxh3.Hash(r.Value)))
 }
 
 // BatchSize returns the number of bytes that AppendBatch adds for records.

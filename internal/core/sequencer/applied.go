@@ -61,7 +61,7 @@ func (s *AppliedState) Apply(index, term uint64, data []byte, result Result) Eff
 }
 
 func (s *AppliedState) applyAppend(index uint64, payload *Payload, result Result) (effect Effect) {
-	owner, expected := s.producers.check(&payload.Header, index, s.logTime)
+	owner, expected := s.producers.check(payload, index, s.logTime)
 	if expected.Outcome == OutcomeNone {
 		expected = result
 		if result.Outcome == OutcomeStored {
@@ -72,7 +72,7 @@ func (s *AppliedState) applyAppend(index uint64, payload *Payload, result Result
 				effect.HasKey = true
 			}
 		}
-		s.producers.recordResult(owner, &payload.Header, result)
+		s.producers.recordResult(owner, &payload.Header, result, s.logTime)
 	}
 	if expected != result {
 		panic(fmt.Sprintf("applied state diverged from commit state: index=%d result=%+v expected=%+v",

@@ -13,7 +13,7 @@ const stateVersion = 2
 
 // getVersion returns 1 until an entry with payload version 2 has changed the state.
 func (s *logState) getVersion() byte {
-	if s.producers.quotaBytes == 0 && s.keyCutoff == (keyCutoff{}) {
+	if s.producers.quotaBytes == 0 && s.keyCutoff == (keyCutoff{}) && s.producers.recordProducers.isEmpty() {
 		return 1
 	}
 	return stateVersion
@@ -48,6 +48,7 @@ func (s *logState) encode(data []byte) []byte {
 	if version >= 2 {
 		data = appendVarints(data, s.producers.quotaBytes,
 			s.keyCutoff.firstOffset, s.keyCutoff.pendingOffset, uint64(s.keyCutoff.pendingSeconds))
+		data = s.producers.recordProducers.encode(data)
 	}
 	return data
 }
@@ -55,8 +56,8 @@ func (s *logState) encode(data []byte) []byte {
 func (t *producerTable) encode(data []byte, version byte) []byte {
 	data = appendVarints(data, uint64(t.count))
 	for p := range t.iterate() {
-		data = appendVarints(data, p.id, uint64(p.epoch), p.nextSequence, p.lastIndex, uint64(p.lastTime))
-		if p.lastRun.count == 0 {
+		data = appendVarints(data, p.id, uint64(p.epoch), p.nextSequence, p.history.lastIndex, uint64(p.lastTime))
+		if p.history.lastRun.count == 0 {
 			data = appendVarints(data, 0)
 			continue
 		}
@@ -68,7 +69,18 @@ func (t *producerTable) encode(data []byte, version byte) []byte {
 				data = appendVarints(data, uint64(run.expirySeconds))
 			}
 		}
-		data = appendRun(data, p.copyLastRun())
+		data = appendRun(data, copyLastRun(p))
+	}
+	return data
+}
+
+func (t *recordProducerTable) encode(data []byte) []byte {
+	data = appendVarints(data, t.evictedID, t.evictedTimestamp, uint64(t.count))
+	for p := range t.iterate() {
+		data = appendVarints(data, p.id, uint64(p.epoch), p.nextSequence, uint64(p.lastTime), p.history.maxTimestamp)
+		for _, batch := range p.history.batches {
+			data = appendVarints(data, batch.offset, uint64(batch.firstSequence), uint64(batch.lastRecordHash))
+		}
 	}
 	return data
 }
@@ -126,10 +138,10 @@ func (d *stateDecoder) readRun() (run closedRun) {
 func (d *stateDecoder) readProducer(table *producerTable, version byte) error {
 	p := producerState{
 		id: d.readUint(), epoch: uint32(d.readUint()), nextSequence: d.readUint(),
-		lastIndex: d.readUint(), lastTime: d.readDuration(),
+		history: appendHistory{lastIndex: d.readUint()}, lastTime: d.readDuration(),
 	}
 	if table.findSlot(p.id) != 0 {
-		return fmt.Errorf("%w: state repeats producer id=%d", ErrMalformed, p.id)
+		return newRepeatedProducerError(p.id)
 	}
 	runCount := d.readCount(MaxUnacknowledged)
 	for range runCount - 1 {
@@ -140,11 +152,37 @@ func (d *stateDecoder) readProducer(table *producerTable, version byte) error {
 		table.addClosedRun(p.id, run)
 	}
 	if runCount > 0 {
-		p.lastRun = d.readRun().resultRun
+		p.history.lastRun = d.readRun().resultRun
 		table.lastRunCount++
 	}
 	table.add(p)
 	return nil
+}
+
+// readRecordProducers fills an empty table.
+func (d *stateDecoder) readRecordProducers(table *recordProducerTable) error {
+	table.evictedID = d.readUint()
+	table.evictedTimestamp = d.readUint()
+	for range d.readCount(MaxProducers) {
+		p := recordProducerState{
+			id: d.readUint(), epoch: uint32(d.readUint()), nextSequence: d.readUint(), lastTime: d.readDuration(),
+			history: recordHistory{maxTimestamp: d.readUint()},
+		}
+		for index := range p.history.batches {
+			p.history.batches[index] = storedBatch{
+				offset: d.readUint(), firstSequence: uint32(d.readUint()), lastRecordHash: uint32(d.readUint()),
+			}
+		}
+		if table.findSlot(p.id) != 0 {
+			return newRepeatedProducerError(p.id)
+		}
+		table.add(p)
+	}
+	return nil
+}
+
+func newRepeatedProducerError(id uint64) error {
+	return fmt.Errorf("%w: state repeats producer id=%d", ErrMalformed, id)
 }
 
 // decode fills an empty state.
@@ -179,6 +217,9 @@ func (s *logState) decode(data []byte) error {
 		s.producers.quotaBytes = d.readUint()
 		s.keyCutoff = keyCutoff{
 			firstOffset: d.readUint(), pendingOffset: d.readUint(), pendingSeconds: uint32(d.readUint()),
+		}
+		if err := d.readRecordProducers(&s.producers.recordProducers); err != nil {
+			return err
 		}
 	}
 	if d.failed || len(d.data) > 0 {

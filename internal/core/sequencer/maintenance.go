@@ -98,9 +98,12 @@ func (p *maintenancePlanner) planKeys(window time.Duration) {
 
 func (p *maintenancePlanner) planProducers(quotaBytes uint64) {
 	table := &p.producers
-	if table.quotaBytes != 0 && table.count > 0 {
-		// Appends evict producers as they arrive. An idle log needs one entry, when all its producers may be evicted.
-		p.scheduleEntry(table.get(table.newest).lastTime + table.getIdleTimeout())
+	// Appends evict producers as they arrive. An idle log needs one entry per list, when all in it may be evicted.
+	if newest := table.get(table.newest); newest != nil && table.quotaBytes != 0 {
+		p.scheduleEntry(newest.lastTime + table.limitIdleTimeout(ProducerIdleTimeout))
+	}
+	if newest := table.recordProducers.get(table.recordProducers.newest); newest != nil && table.quotaBytes != 0 {
+		p.scheduleEntry(newest.lastTime + table.limitIdleTimeout(RecordProducerIdleTimeout))
 	}
 	// A log that is far below both quotas needs no entry.
 	presentBytes := cmp.Or(table.quotaBytes, MaxProducersWithoutQuota*producerMemoryBytes)

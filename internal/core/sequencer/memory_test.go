@@ -115,19 +115,23 @@ func measureLiveBytes() int64 {
 }
 
 func TestProducerBytesCoverTheHeap(t *testing.T) {
+	requireProducerBytesCoverTheHeap(t, func(l *testLog, id uint64) { l.commitAppend(createNumbered(id, 0, 1), "a") })
+}
+
+func requireProducerBytesCoverTheHeap(t *testing.T, addProducer func(l *testLog, id uint64)) {
 	initialBytes := measureLiveBytes()
 	var logs []*testLog
 	var chargedBytes int64
 	for producerCount := uint64(50); producerCount < 500; producerCount++ {
 		l := createTestLog(t)
 		for id := range producerCount {
-			l.commitAppend(createNumbered(id+1, 0, 1), "a")
+			addProducer(l, id+1)
 		}
 		logs = append(logs, l)
 		chargedBytes += l.state.ProducerBytes()
 	}
 	liveBytes := measureLiveBytes() - initialBytes
-	t.Logf("%d bytes per producer", liveBytes*producerMemoryBytes/chargedBytes)
+	t.Logf("liveBytes=%d chargedBytes=%d", liveBytes, chargedBytes)
 	require.LessOrEqual(t, liveBytes, chargedBytes)
 	runtime.KeepAlive(logs)
 }

@@ -47,6 +47,7 @@ func (c Command) getPayloadVersion(flags uint16) byte {
 //	key       hash [16], payloadHash u64, windowSeconds u32
 //	producer  id u64, epoch u32, sequence u64, firstUnacknowledged u64, beginIndex u64
 //	offset    u64: the expected offset of an append, or the operand of another command
+//	identity  minTimestamp u64, maxTimestamp u64, lastRecordHash u32
 const (
 	payloadVersion = 2
 
@@ -54,16 +55,17 @@ const (
 	keyBytes      = 28
 	producerBytes = 36
 	offsetBytes   = 8
+	identityBytes = 20
 
 	flagKey      = 1 << 0
 	flagProducer = 1 << 1
 	flagOffset   = 1 << 2
-	// flagCountsRecords is Producer.CountsRecords. It has no section.
+	// flagCountsRecords is Producer.CountsRecords. Its section is the identity.
 	flagCountsRecords = 1 << 3
 	knownFlags        = flagKey | flagProducer | flagOffset | flagCountsRecords
 
 	// MaxHeaderBytes is the most that AppendHeader adds.
-	MaxHeaderBytes = baseBytes + keyBytes + producerBytes + offsetBytes
+	MaxHeaderBytes = baseBytes + keyBytes + producerBytes + offsetBytes + identityBytes
 )
 
 // Producer identifies one append of one client. The zero value means no deduplication.
@@ -104,6 +106,8 @@ type Header struct {
 	Key               KeyHash
 	HasExpectedOffset bool
 	ExpectedOffset    uint64
+	// Identity is set only with Producer.CountsRecords, which excludes a key and an expected offset.
+	Identity BatchIdentity
 }
 
 // Payload is a decoded entry. Body aliases the entry's data.
@@ -178,6 +182,11 @@ func appendHeader(data []byte, command Command, header *Header) []byte {
 	if flags&flagOffset != 0 {
 		data = order.AppendUint64(data, header.ExpectedOffset)
 	}
+	if flags&flagCountsRecords != 0 {
+		data = order.AppendUint64(data, header.Identity.MinTimestamp)
+		data = order.AppendUint64(data, header.Identity.MaxTimestamp)
+		data = order.AppendUint32(data, header.Identity.LastRecordHash)
+	}
 	return data
 }
 
@@ -193,7 +202,8 @@ func (p *Payload) Decode(data []byte) error {
 	if !isKnownCommand || data[0] != command.getPayloadVersion(flags) || flags&^knownFlags != 0 {
 		return fmt.Errorf("%w: unknown payload version=%d command=%d flags=%#x", ErrMalformed, data[0], command, flags)
 	}
-	headerBytes := baseBytes + int(flags&1)*keyBytes + int(flags>>1&1)*producerBytes + int(flags>>2&1)*offsetBytes
+	headerBytes := baseBytes + int(flags&1)*keyBytes + int(flags>>1&1)*producerBytes + int(flags>>2&1)*offsetBytes +
+		int(flags>>3&1)*identityBytes
 	if len(data) < headerBytes {
 		return fmt.Errorf("%w: payload has %d bytes, its header needs %d", ErrMalformed, len(data), headerBytes)
 	}
@@ -216,6 +226,12 @@ func (p *Payload) Decode(data []byte) error {
 	if flags&flagOffset != 0 {
 		p.HasExpectedOffset, p.ExpectedOffset = true, order.Uint64(rest)
 		rest = rest[offsetBytes:]
+	}
+	if flags&flagCountsRecords != 0 {
+		p.Identity.MinTimestamp = order.Uint64(rest)
+		p.Identity.MaxTimestamp = order.Uint64(rest[8:])
+		p.Identity.LastRecordHash = order.Uint32(rest[16:])
+		rest = rest[identityBytes:]
 	}
 	p.Body = rest
 	return nil

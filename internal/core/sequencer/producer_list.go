@@ -12,15 +12,13 @@ var hashSeed = maphash.MakeSeed()
 // slotNumber is an index of producerList.slots plus one, or zero for no slot.
 type slotNumber uint16
 
-// producerState has no pointer, so the garbage collector does not scan an array of them.
-type producerState struct {
+// producerSlot has no pointer, so the garbage collector does not scan an array of them.
+type producerSlot[History any] struct {
 	id           uint64
 	nextSequence uint64
-	lastIndex    uint64
 	lastTime     time.Duration
-	// lastRun ends at nextSequence. If it is empty, the producer has no closed run either.
-	lastRun resultRun
-	epoch   uint32
+	history      History
+	epoch        uint32
 
 	older, newer, nextInBucket slotNumber
 	// bucket is the first slot of the hash bucket that has this slot's index. It is not part of the producer.
@@ -29,9 +27,9 @@ type producerState struct {
 
 // producerList holds up to MaxProducers producers in one array, in order of use and hashed by ID. Unlike a map, it
 // returns its memory as it empties. add and removeOldest invalidate every pointer into it.
-type producerList struct {
+type producerList[History any] struct {
 	// slots has at most 1.5 times count plus minSpareSlots elements.
-	slots []producerState
+	slots []producerSlot[History]
 	count int
 	// The unused slots are linked through nextInBucket, from firstFree.
 	oldest, newest, firstFree slotNumber
@@ -40,7 +38,7 @@ type producerList struct {
 const minSpareSlots = 1
 
 // get returns nil for slot zero.
-func (l *producerList) get(slot slotNumber) *producerState {
+func (l *producerList[History]) get(slot slotNumber) *producerSlot[History] {
 	if slot == 0 {
 		return nil
 	}
@@ -48,7 +46,7 @@ func (l *producerList) get(slot slotNumber) *producerState {
 }
 
 // findLink returns the link that holds the slot of id, or the zero link that ends its bucket.
-func (l *producerList) findLink(id uint64) *slotNumber {
+func (l *producerList[History]) findLink(id uint64) *slotNumber {
 	link := &l.slots[maphash.Comparable(hashSeed, id)%uint64(len(l.slots))].bucket
 	for *link != 0 && l.get(*link).id != id {
 		link = &l.get(*link).nextInBucket
@@ -56,16 +54,24 @@ func (l *producerList) findLink(id uint64) *slotNumber {
 	return link
 }
 
-func (l *producerList) findSlot(id uint64) slotNumber {
+func (l *producerList[History]) findSlot(id uint64) slotNumber {
 	if l.count == 0 || l.get(l.newest).id == id {
 		return l.newest
 	}
 	return *l.findLink(id)
 }
 
+// getLongestIdleTime returns the log time since the least recently used producer was used, or 0 without any.
+func (l *producerList[History]) getLongestIdleTime(logTime time.Duration) time.Duration {
+	if l.count == 0 {
+		return 0
+	}
+	return logTime - l.get(l.oldest).lastTime
+}
+
 // iterate yields the producers from the least to the most recently used.
-func (l *producerList) iterate() iter.Seq[*producerState] {
-	return func(yield func(*producerState) bool) {
+func (l *producerList[History]) iterate() iter.Seq[*producerSlot[History]] {
+	return func(yield func(*producerSlot[History]) bool) {
 		for state := l.get(l.oldest); state != nil && yield(state); {
 			state = l.get(state.newer)
 		}
@@ -73,7 +79,7 @@ func (l *producerList) iterate() iter.Seq[*producerState] {
 }
 
 // add inserts a producer with a new ID as the most recently used.
-func (l *producerList) add(added producerState) slotNumber {
+func (l *producerList[History]) add(added producerSlot[History]) slotNumber {
 	if l.firstFree == 0 {
 		l.resize()
 	}
@@ -89,7 +95,7 @@ func (l *producerList) add(added producerState) slotNumber {
 	return slot
 }
 
-func (l *producerList) removeOldest() {
+func (l *producerList[History]) removeOldest() {
 	slot := l.oldest
 	state := l.get(slot)
 	l.unlink(slot)
@@ -103,9 +109,9 @@ func (l *producerList) removeOldest() {
 }
 
 // resize moves the producers to an array of which a fifth is unused.
-func (l *producerList) resize() {
+func (l *producerList[History]) resize() {
 	former := *l
-	*l = producerList{slots: make([]producerState, l.count+l.count/4+minSpareSlots), firstFree: 1}
+	*l = producerList[History]{slots: make([]producerSlot[History], l.count+l.count/4+minSpareSlots), firstFree: 1}
 	for slot := slotNumber(1); int(slot) < len(l.slots); slot++ {
 		l.get(slot).nextInBucket = slot + 1
 	}
@@ -114,14 +120,14 @@ func (l *producerList) resize() {
 	}
 }
 
-func (l *producerList) markUsed(slot slotNumber) {
+func (l *producerList[History]) markUsed(slot slotNumber) {
 	if slot != l.newest {
 		l.unlink(slot)
 		l.link(slot)
 	}
 }
 
-func (l *producerList) link(slot slotNumber) {
+func (l *producerList[History]) link(slot slotNumber) {
 	state := l.get(slot)
 	state.older = l.newest
 	state.newer = 0
@@ -133,7 +139,7 @@ func (l *producerList) link(slot slotNumber) {
 	l.newest = slot
 }
 
-func (l *producerList) unlink(slot slotNumber) {
+func (l *producerList[History]) unlink(slot slotNumber) {
 	state := l.get(slot)
 	if state.older != 0 {
 		l.get(state.older).newer = state.newer

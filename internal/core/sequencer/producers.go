@@ -31,9 +31,19 @@ const (
 	runListMemoryBytes   = 128
 )
 
+type appendHistory struct {
+	lastIndex uint64
+	// lastRun ends at the producer's nextSequence. If it is empty, the producer has no closed run either.
+	lastRun resultRun
+}
+
+type producerState = producerSlot[appendHistory]
+
 // producerTable holds the producers of a log, and the results that their retries must return.
 type producerTable struct {
-	producerList
+	// producerList has the producers without CountsRecords, and recordProducers the others. They share the quota.
+	producerList[appendHistory]
+	recordProducers recordProducerTable
 	// closedRuns has no empty list. Only a producer with pipelined appends needs one.
 	closedRuns map[uint64][]closedRun
 	// removedListCount is the number of deletions from closedRuns since it was allocated.
@@ -49,7 +59,7 @@ type producerTable struct {
 
 func (t *producerTable) getMemoryBytes() uint64 {
 	return uint64(t.count*producerMemoryBytes + len(t.closedRuns)*runListMemoryBytes +
-		t.closedRunCount*closedRunMemoryBytes)
+		t.closedRunCount*closedRunMemoryBytes + t.recordProducers.count*recordProducerMemoryBytes)
 }
 
 func (t *producerTable) isAboveQuota() bool {
@@ -73,11 +83,14 @@ func (t *producerTable) setQuota(quotaBytes uint64, logTime time.Duration) {
 }
 
 // check returns a result with OutcomeNone if the append is the producer's next one. The caller then
-// decides it and calls recordResult with the returned state, which is nil for an append without producer.
-func (t *producerTable) check(header *Header, index uint64, logTime time.Duration) (*producerState, Result) {
-	producer := &header.Producer
+// decides it and calls recordResult with the returned state, which is nil unless the producer is in producerList.
+func (t *producerTable) check(payload *Payload, index uint64, logTime time.Duration) (*producerState, Result) {
+	producer := &payload.Producer
 	if producer.ID == 0 {
 		return nil, Result{}
+	}
+	if producer.CountsRecords {
+		return nil, t.recordProducers.check(payload)
 	}
 	slot := t.findSlot(producer.ID)
 	switch {
@@ -88,13 +101,13 @@ func (t *producerTable) check(header *Header, index uint64, logTime time.Duratio
 	case t.mayHaveEvicted(producer):
 		return nil, Result{Outcome: OutcomeProducerExpired}
 	default:
-		if t.count >= MaxProducers || (t.quotaBytes == 0 && t.count >= MaxProducersWithoutQuota) {
+		if t.count >= t.getMaxCount() {
 			t.evictOldest()
 		}
 		slot = t.add(producerState{id: producer.ID, epoch: producer.Epoch, nextSequence: ids.FirstSequence})
 	}
 	state := t.get(slot)
-	state.lastIndex = index
+	state.history.lastIndex = index
 	state.lastTime = logTime
 	if producer.Epoch > state.epoch {
 		state.epoch = producer.Epoch
@@ -105,27 +118,32 @@ func (t *producerTable) check(header *Header, index uint64, logTime time.Duratio
 		t.dropClosedRuns(state, func(run *closedRun) bool { return hasExpired(run.expirySeconds, logTime) })
 	}
 	sequence := producer.Sequence
-	if producer.CountsRecords {
-		sequence = state.expandRecordSequence(header)
-	}
 	switch {
 	case sequence > state.nextSequence:
 		return nil, Result{Outcome: OutcomeSequenceGap}
 	case sequence == state.nextSequence:
 		return state, Result{}
 	}
-	if last := state.copyLastRun(); sequence >= last.firstSequence {
+	if last := copyLastRun(state); sequence >= last.firstSequence {
 		return nil, findResult([]closedRun{last}, sequence)
 	}
 	return nil, findResult(t.closedRuns[state.id], sequence)
 }
 
-func (p *producerState) copyLastRun() closedRun {
-	return closedRun{resultRun: p.lastRun, firstSequence: p.nextSequence - uint64(p.lastRun.count)}
+// mayHaveEvicted reports whether an unknown producer cannot start, because the log may have forgotten its appends.
+func (t *producerTable) mayHaveEvicted(producer *Producer) bool {
+	return producer.BeginIndex < t.evictedIndex
+}
+
+func copyLastRun(p *producerState) closedRun {
+	return closedRun{resultRun: p.history.lastRun, firstSequence: p.nextSequence - uint64(p.history.lastRun.count)}
 }
 
 // recordResult consumes the producer's sequence and remembers what a retry of it must return.
-func (t *producerTable) recordResult(state *producerState, header *Header, result Result) {
+func (t *producerTable) recordResult(state *producerState, header *Header, result Result, logTime time.Duration) {
+	if header.Producer.CountsRecords && result.Outcome == OutcomeStored {
+		t.recordProducers.recordResult(header, result.Offset, logTime, t.getMaxCount())
+	}
 	if state == nil {
 		return
 	}
@@ -133,32 +151,26 @@ func (t *producerTable) recordResult(state *producerState, header *Header, resul
 	if outcome == OutcomeStored {
 		outcome = OutcomeDuplicate
 	}
-	if header.Producer.CountsRecords {
-		t.addRecordRun(state, resultRun{
-			firstOffset: result.Offset, count: header.RecordCount, stride: 1, outcome: outcome,
-		})
-		return
-	}
-	if !state.lastRun.tryExtend(outcome, result.Offset) {
+	if !state.history.lastRun.tryExtend(outcome, result.Offset) {
 		t.closeLastRun(state, header.Producer.FirstUnacknowledged)
-		state.lastRun = resultRun{firstOffset: result.Offset, count: 1, outcome: outcome}
+		state.history.lastRun = resultRun{firstOffset: result.Offset, count: 1, outcome: outcome}
 		t.lastRunCount++
 	}
 	state.nextSequence++
 }
 
-// closeLastRun empties state.lastRun. It drops the acknowledged runs or, at a limit and without any, the oldest run.
+// closeLastRun empties state.history.lastRun. It drops the acknowledged runs or, at a limit and without any, the oldest run.
 func (t *producerTable) closeLastRun(state *producerState, firstUnacknowledged uint64) {
 	runs := t.closedRuns[state.id]
 	isAtLimit := len(runs)+1 >= MaxUnacknowledged || t.closedRunCount+t.lastRunCount >= maxRunsPerLog
-	if state.lastRun.count == 0 || state.nextSequence <= firstUnacknowledged || (isAtLimit && len(runs) == 0) {
+	if state.history.lastRun.count == 0 || state.nextSequence <= firstUnacknowledged || (isAtLimit && len(runs) == 0) {
 		t.dropAllRuns(state)
 		return
 	}
 	if isAtLimit {
 		firstUnacknowledged = max(firstUnacknowledged, runs[0].getEndSequence())
 	}
-	closed := state.copyLastRun()
+	closed := copyLastRun(state)
 	if t.quotaBytes != 0 {
 		closed.expirySeconds = roundUpToSeconds(state.lastTime + MinProducerRetention)
 	}
@@ -176,8 +188,8 @@ func (t *producerTable) addClosedRun(id uint64, run closedRun) {
 }
 
 func (t *producerTable) dropLastRun(state *producerState) {
-	if state.lastRun.count > 0 {
-		state.lastRun = resultRun{}
+	if state.history.lastRun.count > 0 {
+		state.history.lastRun = resultRun{}
 		t.lastRunCount--
 	}
 }
@@ -218,23 +230,40 @@ func (t *producerTable) removeRunList(id uint64) {
 	}
 }
 
-// getIdleTimeout returns the log time after which the least recently used producer is evicted.
-func (t *producerTable) getIdleTimeout() time.Duration {
+// getMaxCount returns the number of producers of each numbering at which a new one evicts the least recently used.
+func (t *producerTable) getMaxCount() int {
+	if t.quotaBytes == 0 {
+		return MaxProducersWithoutQuota
+	}
+	return MaxProducers
+}
+
+// limitIdleTimeout returns idleTimeout, or MinProducerRetention above the quota.
+func (t *producerTable) limitIdleTimeout(idleTimeout time.Duration) time.Duration {
 	if t.isAboveQuota() {
 		return MinProducerRetention
 	}
-	return ProducerIdleTimeout
+	return idleTimeout
 }
 
 func (t *producerTable) evictIdle(logTime time.Duration) {
-	for t.count > 0 && logTime-t.get(t.oldest).lastTime >= t.getIdleTimeout() {
-		t.evictOldest()
+	for {
+		idleTime := t.getLongestIdleTime(logTime)
+		recordIdleTime := t.recordProducers.getLongestIdleTime(logTime)
+		switch {
+		case recordIdleTime >= max(idleTime, t.limitIdleTimeout(RecordProducerIdleTimeout)):
+			t.recordProducers.evictOldest()
+		case idleTime >= t.limitIdleTimeout(ProducerIdleTimeout):
+			t.evictOldest()
+		default:
+			return
+		}
 	}
 }
 
 func (t *producerTable) evictOldest() {
 	state := t.get(t.oldest)
-	t.evictedIndex = max(t.evictedIndex, state.lastIndex)
+	t.evictedIndex = max(t.evictedIndex, state.history.lastIndex)
 	t.dropAllRuns(state)
 	t.removeOldest()
 }

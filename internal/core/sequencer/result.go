@@ -33,11 +33,14 @@ const (
 	// OutcomeInvalid means a malformed payload, an empty batch, a bad cursor name, or a cursor offset
 	// beyond Result.Offset, the log's next offset.
 	OutcomeInvalid
+	// OutcomePossibleDuplicate means that the log cannot tell the append of a producer with CountsRecords from one that
+	// it has stored. This attempt stored nothing, and neither would a retry.
+	OutcomePossibleDuplicate
 )
 
 var outcomeNames = [...]string{
 	"none", "stored", "duplicate", "condition failed", "key conflict", "sequence gap", "producer fenced",
-	"producer expired", "executed", "trimmed", "cursor limit", "invalid",
+	"producer expired", "executed", "trimmed", "cursor limit", "invalid", "possible duplicate",
 }
 
 // String returns the outcome in words.

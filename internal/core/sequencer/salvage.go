@@ -10,6 +10,8 @@ type StoredRecords struct {
 	// Timestamp is that of the last record, and LastKey the newest idempotency key, if any.
 	Timestamp int64
 	LastKey   Key
+	// MayHaveRecordProducers means that producers with CountsRecords may have appended. It needs state version 2.
+	MayHaveRecordProducers bool
 }
 
 // NewSalvagedState returns a state at index that continues after records. It has no cursors. index must exceed
@@ -18,10 +20,17 @@ type StoredRecords struct {
 func NewSalvagedState(records StoredRecords, index uint64, keyWindow time.Duration) *AppliedState {
 	expiry := records.LastKey.ExpirySeconds
 	logTime := time.Duration(expiry-min(roundUpToSeconds(min(keyWindow, MaxDuration))+1, expiry)) * time.Second
+	producers := producerTable{evictedIndex: index}
+	if records.MayHaveRecordProducers {
+		// The records have neither the producers' IDs nor their timestamps. The leader's clock is the only evidence.
+		lastTime := time.Duration(records.Timestamp)
+		producers.recordProducers.evictedID = CreateRecordProducerID(lastTime.Microseconds()+1, 0)
+		producers.recordProducers.evictedTimestamp = uint64(lastTime.Milliseconds())
+	}
 	return &AppliedState{logState{
 		logTime: logTime, timestamp: records.Timestamp, lastKeyExpiry: expiry,
 		firstOffset: records.FirstOffset, firstBytes: records.FirstBytes,
 		end:       mark{offset: records.NextOffset, bytes: records.TotalBytes, logTime: logTime},
-		producers: producerTable{evictedIndex: index},
+		producers: producers,
 	}}
 }

@@ -184,8 +184,11 @@ func (s *State) MayAddProducerState(producer *Producer) bool {
 	if producer.ID == 0 {
 		return false
 	}
+	if producer.CountsRecords {
+		return s.producers.recordProducers.findSlot(producer.ID) == 0
+	}
 	state := s.producers.get(s.producers.findSlot(producer.ID))
-	return state == nil || (!producer.CountsRecords && producer.Epoch == state.epoch &&
+	return state == nil || (producer.Epoch == state.epoch &&
 		producer.FirstUnacknowledged < state.nextSequence && state.nextSequence <= producer.Sequence)
 }
 
@@ -214,10 +217,10 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 	s.keys.expire(s.logTime, s.keyCutoff.firstOffset)
 	switch payload.Command {
 	case CommandAppend:
-		owner, result := s.producers.check(&payload.Header, index, s.logTime)
+		owner, result := s.producers.check(&payload, index, s.logTime)
 		if result.Outcome == OutcomeNone {
 			result = s.decideAppend(&payload)
-			s.producers.recordResult(owner, &payload.Header, result)
+			s.producers.recordResult(owner, &payload.Header, result, s.logTime)
 		}
 		return result
 	case CommandSetCursor, CommandDeleteCursor:

@@ -20,6 +20,9 @@ var (
 	// errUnknownOutcome is shared by all appends that time out, so nobody may modify it.
 	errUnknownOutcome = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT,
 		"outcome unknown: the deadline passed or leadership changed before the commit")
+	// ErrPossibleDuplicate is the error for sequencer.OutcomePossibleDuplicate.
+	ErrPossibleDuplicate = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED,
+		"outcome unknown: an earlier attempt may have stored these records, and the log no longer has its sequence")
 )
 
 // busyErrors has the error for each cause of a refusal. The retry delay is about the time in which it passes.
@@ -105,6 +108,8 @@ func convertOutcome(result *replica.AppendResult) error {
 	case sequencer.OutcomeProducerExpired:
 		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_PRODUCER_EXPIRED, "the log no longer remembers the producer")
 		err.CommitIndex = result.Index
+	case sequencer.OutcomePossibleDuplicate:
+		return ErrPossibleDuplicate
 	case sequencer.OutcomeCursorLimit:
 		err = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, "the log has the maximum of %d cursors",
 			sequencer.MaxCursors)

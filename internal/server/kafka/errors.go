@@ -10,6 +10,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/node/shard"
 )
 
 var kafkaErrors = map[weirv1.ErrorCode]*kerr.Error{
@@ -41,6 +42,10 @@ func convertError(err error) int16 {
 	}
 	if _, isNotLeader := errors.AsType[*node.NotLeaderError](err); isNotLeader {
 		return kerr.NotLeaderForPartition.Code
+	}
+	if errors.Is(err, shard.ErrPossibleDuplicate) {
+		// After any of the errors that are specific to producers, a client would retry under new sequences.
+		return kerr.UnknownServerError.Code
 	}
 	apiError, isAPIError := errors.AsType[*weirv1.Error](err)
 	if !isAPIError {

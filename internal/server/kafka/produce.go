@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,17 +27,6 @@ const (
 )
 
 var errTransaction = fmt.Errorf("weir does not support transactions: %w", kerr.UnsupportedVersion)
-
-// initProducerID returns a random ID, which needs no coordination. Kafka too answers an idempotent producer that asks
-// for a new epoch with a new ID.
-func (*Server) initProducerID(
-	_ context.Context, _ *call, request *kmsg.InitProducerIDRequest,
-) *kmsg.InitProducerIDResponse {
-	if request.TransactionalID != nil {
-		return &kmsg.InitProducerIDResponse{ErrorCode: convertError(errTransaction), ProducerID: -1, ProducerEpoch: -1}
-	}
-	return &kmsg.InitProducerIDResponse{ProducerID: rand.Int64()}
-}
 
 // produceCall is a Produce request in progress. It is the node.AppendSink of its appends, whose request IDs are indexes
 // of partitions.
@@ -125,6 +113,8 @@ type appendQueue struct {
 	batches [maxSubmittedAppends]batch.Batch
 	appends [maxSubmittedAppends]node.Append
 	count   int
+	// startTime is when the node began to process the request.
+	startTime time.Time
 }
 
 var appendQueues = sync.Pool{New: func() any { return new(appendQueue) }}
@@ -145,6 +135,7 @@ func (s *Server) submitPartitions(
 	refusal := checkProduceRequest(state, request)
 	queue := appendQueues.Get().(*appendQueue)
 	defer appendQueues.Put(queue)
+	queue.startTime = time.Now()
 	next := node.Append{Timeout: convertMilliseconds(request.TimeoutMillis)}
 	pending.response.Topics = make([]kmsg.ProduceResponseTopic, len(request.Topics))
 	for topicIndex, topic := range request.Topics {
@@ -197,6 +188,9 @@ func (s *Server) queueAppend(
 	}
 	parsed := &queue.batches[queue.count]
 	if err := parsed.Parse(data, s.config.MaxAppendBytes, decompressor); err != nil {
+		return err
+	}
+	if err := checkTimestamps(&parsed.Header().Identity, queue.startTime); err != nil {
 		return err
 	}
 	request.Batch = parsed

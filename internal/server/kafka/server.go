@@ -53,6 +53,7 @@ type Server struct {
 	decompressors chan *batch.Decompressor
 	// decodingBytes has a unit acquired for each byte that kmsg is decoding.
 	decodingBytes *semaphore.Weighted
+	producerIDs   producerIDSource
 	warnings      rate.Sometimes
 }
 

@@ -34,7 +34,7 @@ func (e *Engine) FindStoredEnd(id ids.LogID) (end store.Position, err error) {
 // CreateSalvageCheckpoint returns a checkpoint, for Install, that covers all stored frames of a log whose own
 // checkpoints are lost. It has no configuration. See sequencer.NewSalvagedState for index and keyWindow.
 func (e *Engine) CreateSalvageCheckpoint(
-	id ids.LogID, index uint64, keyWindow time.Duration,
+	id ids.LogID, index uint64, keyWindow time.Duration, version ids.ClusterVersion,
 ) (checkpoint checkpoint.Checkpoint, err error) {
 	err = e.receive(id, func(log *appliedLog) error {
 		source := log.getImportStore()
@@ -42,6 +42,7 @@ func (e *Engine) CreateSalvageCheckpoint(
 		records := sequencer.StoredRecords{
 			FirstOffset: extent.Start.Offset, NextOffset: extent.End.Offset,
 			FirstBytes: extent.Start.Byte, TotalBytes: extent.End.Byte, Timestamp: extent.End.Timestamp,
+			MayHaveRecordProducers: version >= ids.ClusterVersion2,
 		}
 		err := source.ScanAnnotations(extent.Start.Offset, extent.End, func(annotation []byte) bool {
 			records.LastKey, _ = sequencer.DecodeKey(annotation)

@@ -13,7 +13,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -79,18 +78,6 @@ func TestEveryNodeNamesTheSuccessorOfAFrozenLeader(t *testing.T) {
 			require.NotEqual(t, former.Leader, current.Leader)
 			require.Greater(t, current.LeaderEpoch, former.LeaderEpoch)
 		}
-	})
-}
-
-func TestEvictedProducerContinuesInANewEpoch(t *testing.T) {
-	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
-		producer := c.NewKafkaClient(virtual.ClientHost, kgo.DefaultProduceTopic(topicName))
-		require.NoError(t, producer.ProduceSync(t.Context(), kgo.StringRecord("a")).FirstErr())
-		time.Sleep(sequencer.ProducerIdleTimeout + time.Second)
-		record, err := producer.ProduceSync(t.Context(), kgo.StringRecord("b")).First()
-		require.NoError(t, err)
-		require.EqualValues(t, 1, record.Offset)
-		require.EqualValues(t, 1, record.ProducerEpoch)
 	})
 }
 

@@ -3,6 +3,7 @@ package batch
 import (
 	"fmt"
 	"hash/crc32"
+	"math"
 	"unicode/utf8"
 
 	"github.com/twmb/franz-go/pkg/kbin"
@@ -27,9 +28,6 @@ const (
 	logAppendTimeFlag = 0x08
 	transactionalFlag = 0x10
 	controlFlag       = 0x20
-
-	// producerIDFlag makes every Kafka producer ID, even 0, a valid one for the sequencer.
-	producerIDFlag = 1 << 63
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -74,8 +72,9 @@ func (b *Batch) Parse(data []byte, maxBytes int, decompressor *Decompressor) (er
 	*b = Batch{records: envelope.Records}
 	b.header.RecordCount = uint32(envelope.NumRecords)
 	if envelope.ProducerID >= 0 {
+		// The sequencer takes ID 0 for no producer.
 		b.header.Producer = sequencer.Producer{
-			ID: uint64(envelope.ProducerID) | producerIDFlag, Epoch: uint32(envelope.ProducerEpoch),
+			ID: uint64(envelope.ProducerID) + 1, Epoch: uint32(envelope.ProducerEpoch),
 			Sequence: uint64(envelope.FirstSequence), CountsRecords: true,
 		}
 	}
@@ -88,7 +87,7 @@ func (b *Batch) Parse(data []byte, maxBytes int, decompressor *Decompressor) (er
 	if len(b.records) > maxBytes {
 		return newSizeError(maxBytes)
 	}
-	return b.measureRecords()
+	return b.measureRecords(envelope.FirstTimestamp)
 }
 
 func newSizeError(maxBytes int) error {
@@ -116,30 +115,38 @@ func readEnvelope(data []byte, envelope *kmsg.RecordBatch) error {
 	}
 }
 
-// measureRecords validates the records and sets encodedSize.
-func (b *Batch) measureRecords() error {
+// measureRecords validates the records and sets encodedSize and the header's identity.
+func (b *Batch) measureRecords(baseTimestamp int64) error {
+	identity := sequencer.BatchIdentity{MinTimestamp: math.MaxUint64}
 	reader := kbin.Reader{Src: b.records}
 	var current record.Record
 	for index := range b.header.RecordCount {
-		isValid := readRecord(&reader, &current)
+		timestampDelta, isValid := readRecord(&reader, &current)
 		if !isValid {
 			return fmt.Errorf("record %d of the batch is malformed, or has a header name that is not UTF-8: %w",
 				index, kerr.InvalidRecord)
 		}
 		b.encodedSize += current.EncodedSize()
+		timestamp := uint64(max(baseTimestamp+timestampDelta, 0))
+		identity.MinTimestamp = min(identity.MinTimestamp, timestamp)
+		identity.MaxTimestamp = max(identity.MaxTimestamp, timestamp)
 	}
 	if len(reader.Src) > 0 {
 		return fmt.Errorf("%d bytes follow the batch's last record: %w", len(reader.Src), kerr.InvalidRecord)
+	}
+	if b.header.Producer.CountsRecords {
+		identity.LastRecordHash = sequencer.HashRecord(&current)
+		b.header.Identity = identity
 	}
 	return nil
 }
 
 // readRecord sets target, whose memory for headers it reuses, to the next record.
-func readRecord(reader *kbin.Reader, target *record.Record) (isValid bool) {
+func readRecord(reader *kbin.Reader, target *record.Record) (timestampDelta int64, isValid bool) {
 	fields := kbin.Reader{Src: reader.VarintBytes()}
-	fields.Int8()    // The attributes are unused.
-	fields.Varlong() // The log assigns the timestamp.
-	fields.Varint()  // The log assigns the offset.
+	fields.Int8() // The attributes are unused.
+	timestampDelta = fields.Varlong()
+	fields.Varint() // The log assigns the offset.
 	target.Key = fields.VarintBytes()
 	target.HasEmptyKey = target.Key != nil && len(target.Key) == 0
 	target.Value = fields.VarintBytes()
@@ -151,12 +158,12 @@ func readRecord(reader *kbin.Reader, target *record.Record) (isValid bool) {
 		value := fields.VarintBytes()
 		switch {
 		case name == nil || !utf8.Valid(name):
-			return false
+			return 0, false
 		case value == nil:
 			target.Headers.AddNull(string(name))
 		default:
 			target.Headers.Add(string(name), value)
 		}
 	}
-	return headerCount >= 0 && fields.Ok() && len(fields.Src) == 0
+	return timestampDelta, headerCount >= 0 && fields.Ok() && len(fields.Src) == 0
 }

@@ -1,0 +1,171 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/record"
+)
+
+const (
+	// RecordProducerIdleTimeout replaces ProducerIdleTimeout for a producer with CountsRecords. Some of Kafka's clients
+	// retry without a time limit, and others cannot continue after their eviction.
+	RecordProducerIdleTimeout = 7 * 24 * time.Hour
+	// maxStoredBatches is the number of appends that Kafka's producers may have in flight per partition.
+	maxStoredBatches    = 5
+	recordSequenceCount = 1 << 31
+	// recordProducerMemoryBytes is the counterpart of producerMemoryBytes.
+	recordProducerMemoryBytes = 360
+	// producerIDNodeBits is the number of bits that follow the time in the result of CreateRecordProducerID.
+	producerIDNodeBits = 11
+)
+
+// BatchIdentity is what stays the same when a producer with CountsRecords retries records under new sequences.
+// Kafka's clients do that in a new epoch, whether or not an earlier attempt was stored.
+type BatchIdentity struct {
+	// MinTimestamp and MaxTimestamp bound the timestamps that the producer gave the records. They are compared only with
+	// those of stored appends, so a wrong clock can cause a refusal but no duplicate.
+	MinTimestamp, MaxTimestamp uint64
+	// LastRecordHash is the HashRecord of the last record.
+	LastRecordHash uint32
+}
+
+// HashRecord returns a hash of the contents of source that is not zero.
+func HashRecord(source *record.Record) uint32 { return max(uint32(source.Hash()), 1) }
+
+// CreateRecordProducerID returns a 63-bit ID that increases with unixMicroseconds. A log knows that it has not evicted
+// a producer whose ID is above all that it has evicted.
+func CreateRecordProducerID(unixMicroseconds int64, node ids.NodeID) uint64 {
+	return uint64(unixMicroseconds)<<producerIDNodeBits | uint64(node)%(1<<producerIDNodeBits)
+}
+
+// storedBatch is the result of one append. The zero value matches no append.
+type storedBatch struct {
+	offset         uint64
+	firstSequence  uint32
+	lastRecordHash uint32
+}
+
+type recordHistory struct {
+	// maxTimestamp is the highest BatchIdentity.MaxTimestamp of the producer's stored appends.
+	maxTimestamp uint64
+	// batches has the latest appends of the current epoch, newest first.
+	batches [maxStoredBatches]storedBatch
+}
+
+type recordProducerState = producerSlot[recordHistory]
+
+// recordProducerTable holds the producers with CountsRecords of which a log has stored an append.
+type recordProducerTable struct {
+	producerList[recordHistory]
+	// evictedID and evictedTimestamp are the highest ID and the highest maxTimestamp of the evicted producers.
+	evictedID, evictedTimestamp uint64
+}
+
+// check returns a result with OutcomeNone if the append is the producer's next one. The caller then decides it and
+// calls recordResult.
+func (t *recordProducerTable) check(payload *Payload) Result {
+	producer := &payload.Producer
+	isFirst := producer.Sequence == ids.FirstSequence
+	state := t.get(t.findSlot(producer.ID))
+	switch {
+	case state == nil:
+		return Result{Outcome: t.checkUnknown(producer, payload.Identity.MinTimestamp)}
+	case producer.Epoch < state.epoch:
+		return Result{Outcome: OutcomeProducerFenced}
+	case producer.Epoch == state.epoch:
+		return checkRecordSequence(state, &payload.Header)
+	case !isFirst:
+		return Result{Outcome: OutcomeSequenceGap}
+	case state.history.mayBeRepeatedBy(payload):
+		return Result{Outcome: OutcomePossibleDuplicate}
+	default:
+		return Result{}
+	}
+}
+
+// checkUnknown returns OutcomeProducerExpired, which makes a client renumber, only if the timestamps show that no
+// record was stored. KafkaJS gives each attempt new timestamps, but never leaves epoch 0.
+func (t *recordProducerTable) checkUnknown(producer *Producer, minTimestamp uint64) Outcome {
+	mayBeEvicted := producer.ID <= t.evictedID
+	isFirst := producer.Sequence == ids.FirstSequence
+	switch {
+	case mayBeEvicted && minTimestamp <= t.evictedTimestamp:
+		return OutcomePossibleDuplicate
+	case mayBeEvicted && (!isFirst || producer.Epoch == 0):
+		return OutcomeProducerExpired
+	case !isFirst:
+		return OutcomeSequenceGap
+	default:
+		return OutcomeNone
+	}
+}
+
+// checkRecordSequence decides an append in the epoch of state.
+func checkRecordSequence(state *recordProducerState, header *Header) Result {
+	distance := (state.nextSequence - header.Producer.Sequence) % recordSequenceCount
+	if distance == 0 {
+		return Result{}
+	}
+	if distance < uint64(header.RecordCount) || distance > recordSequenceCount/2 {
+		return Result{Outcome: OutcomeSequenceGap}
+	}
+	for _, batch := range state.history.batches {
+		isSameSequence := uint64(batch.firstSequence) == header.Producer.Sequence
+		if isSameSequence && batch.lastRecordHash == header.Identity.LastRecordHash {
+			return Result{Outcome: OutcomeDuplicate, Offset: batch.offset}
+		}
+	}
+	return Result{Outcome: OutcomePossibleDuplicate}
+}
+
+// mayBeRepeatedBy reports whether the first append of a new epoch may contain stored records. A client retries in
+// order and abandons its oldest records first, so such an append contains the last record of a stored one.
+func (h *recordHistory) mayBeRepeatedBy(payload *Payload) bool {
+	if payload.Identity.MinTimestamp > h.maxTimestamp {
+		return false
+	}
+	for iterator := record.NewIterator(payload.Body); iterator.Next(); {
+		hash := HashRecord(new(iterator.Record()))
+		if slices.ContainsFunc(h.batches[:], func(batch storedBatch) bool { return batch.lastRecordHash == hash }) {
+			return true
+		}
+	}
+	return false
+}
+
+// recordResult remembers that the append of header was stored at offset. The table then has at most maxCount producers.
+func (t *recordProducerTable) recordResult(header *Header, offset uint64, logTime time.Duration, maxCount int) {
+	producer := &header.Producer
+	slot := t.findSlot(producer.ID)
+	if slot == 0 {
+		if t.count >= maxCount {
+			t.evictOldest()
+		}
+		slot = t.add(recordProducerState{id: producer.ID})
+	}
+	t.markUsed(slot)
+	state := t.get(slot)
+	history := &state.history
+	if state.epoch != producer.Epoch {
+		clear(history.batches[:])
+	}
+	state.epoch = producer.Epoch
+	state.nextSequence = (producer.Sequence + uint64(header.RecordCount)) % recordSequenceCount
+	state.lastTime = logTime
+	history.maxTimestamp = max(history.maxTimestamp, header.Identity.MaxTimestamp)
+	copy(history.batches[1:], history.batches[:])
+	history.batches[0] = storedBatch{
+		offset: offset, firstSequence: uint32(producer.Sequence), lastRecordHash: header.Identity.LastRecordHash,
+	}
+}
+
+func (t *recordProducerTable) evictOldest() {
+	state := t.get(t.oldest)
+	t.evictedID = max(t.evictedID, state.id)
+	t.evictedTimestamp = max(t.evictedTimestamp, state.history.maxTimestamp)
+	t.removeOldest()
+}
+
+func (t *recordProducerTable) isEmpty() bool { return t.count == 0 && t.evictedID == 0 }
