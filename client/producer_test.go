@@ -49,7 +49,25 @@ func TestBusyPausesOnlyASmallWindow(t *testing.T) {
 		}
 	}
 	for range largeWindow - 1 + 10*largeWindowGrowthCount {
-		p.decideAppend(&pendingAppend{state: stateOrphaned}, AppendResult{}, nil)
+		p.decideAppend(&pendingAppend{state: stateOrphaned}, AppendResult{}, nil, p.resumeTime)
 	}
 	require.Equal(t, largeWindow+10, p.window)
+}
+
+func TestWindowGrowsAtMostOncePerAcknowledgement(t *testing.T) {
+	for _, testCase := range []struct {
+		window, expectedGrowth int
+		now                    time.Duration
+	}{
+		{window: 1, expectedGrowth: 16},
+		{window: 1, now: windowRecoveryDelay, expectedGrowth: 16},
+		{window: largeWindow, expectedGrowth: 16 / largeWindowGrowthCount},
+		{window: largeWindow, now: windowRecoveryDelay, expectedGrowth: 16},
+	} {
+		p := &producer{window: testCase.window}
+		for range 16 {
+			p.handleResult(attempt{pending: &pendingAppend{}}, &weirv1.AppendResult{}, testCase.now)
+		}
+		require.Equal(t, testCase.window+testCase.expectedGrowth, p.window)
+	}
 }

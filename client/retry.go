@@ -33,12 +33,9 @@ func (p *producer) handleResult(sent attempt, result *weirv1.AppendResult, now t
 	case failure == nil:
 		p.roundTripTime = now - pending.sendTime
 		p.registeredUntil = now + weirv1.ProducerRegistrationInterval
-		if now-p.resumeTime >= windowRecoveryDelay {
-			p.window = min(p.window+1, maxWindow)
-		}
-		p.decideAppend(pending, AppendResult{Offset: result.Offset, Duplicate: result.Duplicate}, nil)
+		p.decideAppend(pending, AppendResult{Offset: result.Offset, Duplicate: result.Duplicate}, nil, now)
 	case weirv1.IsDecision(failure.Code):
-		p.decideAppend(pending, AppendResult{}, convertFailure(failure))
+		p.decideAppend(pending, AppendResult{}, convertFailure(failure), now)
 	case p.isRegistering && sent.producerID == p.id && weirv1.IsRegistrationResult(failure):
 		// A late result counts too, or a log that commits more slowly than the stall timeout would register nobody.
 		p.nextBeginIndex = max(p.nextBeginIndex, failure.CommitIndex)
@@ -71,14 +68,10 @@ func (p *producer) endAttempt(pending *pendingAppend) {
 }
 
 // decideAppend accepts the log's decision from any attempt, since by rule 1 all attempts get the same one.
-func (p *producer) decideAppend(pending *pendingAppend, result AppendResult, err error) {
+func (p *producer) decideAppend(pending *pendingAppend, result AppendResult, err error, now time.Duration) {
 	p.endAttempt(pending)
 	p.completeAppend(pending, stateDecided, result, err)
-	p.successCount++
-	if p.window < largeWindow || p.successCount >= largeWindowGrowthCount {
-		p.window = min(p.window+1, maxWindow)
-		p.successCount = 0
-	}
+	p.growWindow(now)
 	if !p.interrupted {
 		p.probing = false
 		p.failureCount = 0
@@ -86,6 +79,16 @@ func (p *producer) decideAppend(pending *pendingAppend, result AppendResult, err
 		if len(p.queue) <= p.sentCount {
 			p.lastFailure = nil
 		}
+	}
+}
+
+// growWindow counts one decision. Only a large window that was recently halved grows by less than one.
+func (p *producer) growWindow(now time.Duration) {
+	p.successCount++
+	isSlowGrowth := p.window >= largeWindow && now-p.resumeTime < windowRecoveryDelay
+	if !isSlowGrowth || p.successCount >= largeWindowGrowthCount {
+		p.window = min(p.window+1, maxWindow)
+		p.successCount = 0
 	}
 }
 
