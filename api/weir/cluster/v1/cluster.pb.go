@@ -1235,6 +1235,157 @@ func (x *TransferLeadersRequest) GetTransfers() []*LeaderTransfer {
 	return nil
 }
 
+// ControllerCall has exactly one of its fields.
+type ControllerCall struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Reconcile     *ReconcileLeadersRequest `protobuf:"bytes,1,opt,name=reconcile,proto3" json:"reconcile,omitempty"`
+	Transfer      *TransferLeadersRequest  `protobuf:"bytes,2,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControllerCall) Reset() {
+	*x = ControllerCall{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControllerCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControllerCall) ProtoMessage() {}
+
+func (x *ControllerCall) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControllerCall.ProtoReflect.Descriptor instead.
+func (*ControllerCall) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ControllerCall) GetReconcile() *ReconcileLeadersRequest {
+	if x != nil {
+		return x.Reconcile
+	}
+	return nil
+}
+
+func (x *ControllerCall) GetTransfer() *TransferLeadersRequest {
+	if x != nil {
+		return x.Transfer
+	}
+	return nil
+}
+
+type RelayCallsRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	// The keys are node IDs.
+	Calls         map[uint32]*ControllerCall `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayCallsRequest) Reset() {
+	*x = RelayCallsRequest{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayCallsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayCallsRequest) ProtoMessage() {}
+
+func (x *RelayCallsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayCallsRequest.ProtoReflect.Descriptor instead.
+func (*RelayCallsRequest) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RelayCallsRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *RelayCallsRequest) GetCalls() map[uint32]*ControllerCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type RelayCallsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys are the IDs of the nodes that answered. The answer to a transfer is empty.
+	Responses     map[uint32]*ReconcileLeadersResponse `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayCallsResponse) Reset() {
+	*x = RelayCallsResponse{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayCallsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayCallsResponse) ProtoMessage() {}
+
+func (x *RelayCallsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayCallsResponse.ProtoReflect.Descriptor instead.
+func (*RelayCallsResponse) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RelayCallsResponse) GetResponses() map[uint32]*ReconcileLeadersResponse {
+	if x != nil {
+		return x.Responses
+	}
+	return nil
+}
+
 type LeaderTransfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LogId         uint64                 `protobuf:"varint,1,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
@@ -1245,7 +1396,7 @@ type LeaderTransfer struct {
 
 func (x *LeaderTransfer) Reset() {
 	*x = LeaderTransfer{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1408,7 @@ func (x *LeaderTransfer) String() string {
 func (*LeaderTransfer) ProtoMessage() {}
 
 func (x *LeaderTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1421,7 @@ func (x *LeaderTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTransfer.ProtoReflect.Descriptor instead.
 func (*LeaderTransfer) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeaderTransfer) GetLogId() uint64 {
@@ -1295,7 +1446,7 @@ type TransferLeadersResponse struct {
 
 func (x *TransferLeadersResponse) Reset() {
 	*x = TransferLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1458,7 @@ func (x *TransferLeadersResponse) String() string {
 func (*TransferLeadersResponse) ProtoMessage() {}
 
 func (x *TransferLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1471,7 @@ func (x *TransferLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadersResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 type CompareReplicasRequest struct {
@@ -1333,7 +1484,7 @@ type CompareReplicasRequest struct {
 
 func (x *CompareReplicasRequest) Reset() {
 	*x = CompareReplicasRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1496,7 @@ func (x *CompareReplicasRequest) String() string {
 func (*CompareReplicasRequest) ProtoMessage() {}
 
 func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1509,7 @@ func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CompareReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CompareReplicasRequest) GetRecipient() *Recipient {
@@ -1387,7 +1538,7 @@ type CompareReplicasResponse struct {
 
 func (x *CompareReplicasResponse) Reset() {
 	*x = CompareReplicasResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1550,7 @@ func (x *CompareReplicasResponse) String() string {
 func (*CompareReplicasResponse) ProtoMessage() {}
 
 func (x *CompareReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1563,7 @@ func (x *CompareReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReplicasResponse.ProtoReflect.Descriptor instead.
 func (*CompareReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CompareReplicasResponse) GetMatchingLogIds() []uint64 {
@@ -1451,7 +1602,7 @@ type ReplicaDigest struct {
 
 func (x *ReplicaDigest) Reset() {
 	*x = ReplicaDigest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1614,7 @@ func (x *ReplicaDigest) String() string {
 func (*ReplicaDigest) ProtoMessage() {}
 
 func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1627,7 @@ func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
 func (*ReplicaDigest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaDigest) GetLogId() uint64 {
@@ -1552,7 +1703,7 @@ type ForceSoleVoterRequest struct {
 
 func (x *ForceSoleVoterRequest) Reset() {
 	*x = ForceSoleVoterRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1715,7 @@ func (x *ForceSoleVoterRequest) String() string {
 func (*ForceSoleVoterRequest) ProtoMessage() {}
 
 func (x *ForceSoleVoterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1728,7 @@ func (x *ForceSoleVoterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSoleVoterRequest.ProtoReflect.Descriptor instead.
 func (*ForceSoleVoterRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ForceSoleVoterRequest) GetRecipient() *Recipient {
@@ -1602,7 +1753,7 @@ type ForceSoleVoterResponse struct {
 
 func (x *ForceSoleVoterResponse) Reset() {
 	*x = ForceSoleVoterResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1765,7 @@ func (x *ForceSoleVoterResponse) String() string {
 func (*ForceSoleVoterResponse) ProtoMessage() {}
 
 func (x *ForceSoleVoterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1778,7 @@ func (x *ForceSoleVoterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSoleVoterResponse.ProtoReflect.Descriptor instead.
 func (*ForceSoleVoterResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 type FindStoredOffsetRequest struct {
@@ -1642,7 +1793,7 @@ type FindStoredOffsetRequest struct {
 
 func (x *FindStoredOffsetRequest) Reset() {
 	*x = FindStoredOffsetRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1805,7 @@ func (x *FindStoredOffsetRequest) String() string {
 func (*FindStoredOffsetRequest) ProtoMessage() {}
 
 func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1818,7 @@ func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredOffsetRequest.ProtoReflect.Descriptor instead.
 func (*FindStoredOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FindStoredOffsetRequest) GetRecipient() *Recipient {
@@ -1703,7 +1854,7 @@ type FindStoredOffsetResponse struct {
 
 func (x *FindStoredOffsetResponse) Reset() {
 	*x = FindStoredOffsetResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1866,7 @@ func (x *FindStoredOffsetResponse) String() string {
 func (*FindStoredOffsetResponse) ProtoMessage() {}
 
 func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1879,7 @@ func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredOffsetResponse.ProtoReflect.Descriptor instead.
 func (*FindStoredOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FindStoredOffsetResponse) GetNextOffset() uint64 {
@@ -1842,7 +1993,22 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x91\x01\n" +
 	"\x16TransferLeadersRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12=\n" +
-	"\ttransfers\x18\x02 \x03(\v2\x1f.weir.cluster.v1.LeaderTransferR\ttransfers\"@\n" +
+	"\ttransfers\x18\x02 \x03(\v2\x1f.weir.cluster.v1.LeaderTransferR\ttransfers\"\x9d\x01\n" +
+	"\x0eControllerCall\x12F\n" +
+	"\treconcile\x18\x01 \x01(\v2(.weir.cluster.v1.ReconcileLeadersRequestR\treconcile\x12C\n" +
+	"\btransfer\x18\x02 \x01(\v2'.weir.cluster.v1.TransferLeadersRequestR\btransfer\"\xed\x01\n" +
+	"\x11RelayCallsRequest\x128\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12C\n" +
+	"\x05calls\x18\x02 \x03(\v2-.weir.cluster.v1.RelayCallsRequest.CallsEntryR\x05calls\x1aY\n" +
+	"\n" +
+	"CallsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.weir.cluster.v1.ControllerCallR\x05value:\x028\x01\"\xcf\x01\n" +
+	"\x12RelayCallsResponse\x12P\n" +
+	"\tresponses\x18\x01 \x03(\v22.weir.cluster.v1.RelayCallsResponse.ResponsesEntryR\tresponses\x1ag\n" +
+	"\x0eResponsesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12?\n" +
+	"\x05value\x18\x02 \x01(\v2).weir.cluster.v1.ReconcileLeadersResponseR\x05value:\x028\x01\"@\n" +
 	"\x0eLeaderTransfer\x12\x15\n" +
 	"\x06log_id\x18\x01 \x01(\x04R\x05logId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"\x19\n" +
@@ -1878,7 +2044,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x18FindStoredOffsetResponse\x12\x1f\n" +
 	"\vnext_offset\x18\x01 \x01(\x04R\n" +
 	"nextOffset\x12.\n" +
-	"\x13replica_next_offset\x18\x02 \x01(\x04R\x11replicaNextOffset2\xa7\b\n" +
+	"\x13replica_next_offset\x18\x02 \x01(\x04R\x11replicaNextOffset2\xfe\b\n" +
 	"\x0eClusterService\x12O\n" +
 	"\bIdentify\x12 .weir.cluster.v1.IdentifyRequest\x1a!.weir.cluster.v1.IdentifyResponse\x12C\n" +
 	"\x04Join\x12\x1c.weir.cluster.v1.JoinRequest\x1a\x1d.weir.cluster.v1.JoinResponse\x12[\n" +
@@ -1887,7 +2053,9 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\fProposeDelta\x12$.weir.cluster.v1.ProposeDeltaRequest\x1a%.weir.cluster.v1.ProposeDeltaResponse\x12a\n" +
 	"\x0eWaitForVersion\x12&.weir.cluster.v1.WaitForVersionRequest\x1a'.weir.cluster.v1.WaitForVersionResponse\x12g\n" +
 	"\x10ReconcileLeaders\x12(.weir.cluster.v1.ReconcileLeadersRequest\x1a).weir.cluster.v1.ReconcileLeadersResponse\x12d\n" +
-	"\x0fTransferLeaders\x12'.weir.cluster.v1.TransferLeadersRequest\x1a(.weir.cluster.v1.TransferLeadersResponse\x12d\n" +
+	"\x0fTransferLeaders\x12'.weir.cluster.v1.TransferLeadersRequest\x1a(.weir.cluster.v1.TransferLeadersResponse\x12U\n" +
+	"\n" +
+	"RelayCalls\x12\".weir.cluster.v1.RelayCallsRequest\x1a#.weir.cluster.v1.RelayCallsResponse\x12d\n" +
 	"\x0fCompareReplicas\x12'.weir.cluster.v1.CompareReplicasRequest\x1a(.weir.cluster.v1.CompareReplicasResponse\x12a\n" +
 	"\x0eForceSoleVoter\x12&.weir.cluster.v1.ForceSoleVoterRequest\x1a'.weir.cluster.v1.ForceSoleVoterResponse\x12g\n" +
 	"\x10FindStoredOffset\x12(.weir.cluster.v1.FindStoredOffsetRequest\x1a).weir.cluster.v1.FindStoredOffsetResponseB9Z7github.com/saltmarsh/weir/api/weir/cluster/v1;clusterv1b\x06proto3"
@@ -1905,7 +2073,7 @@ func file_weir_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(FetchCatalogRequest_Mode)(0),    // 0: weir.cluster.v1.FetchCatalogRequest.Mode
 	(*Recipient)(nil),                // 1: weir.cluster.v1.Recipient
@@ -1926,16 +2094,21 @@ var file_weir_cluster_v1_cluster_proto_goTypes = []any{
 	(*ReconcileLeadersResponse)(nil), // 16: weir.cluster.v1.ReconcileLeadersResponse
 	(*LeaderReport)(nil),             // 17: weir.cluster.v1.LeaderReport
 	(*TransferLeadersRequest)(nil),   // 18: weir.cluster.v1.TransferLeadersRequest
-	(*LeaderTransfer)(nil),           // 19: weir.cluster.v1.LeaderTransfer
-	(*TransferLeadersResponse)(nil),  // 20: weir.cluster.v1.TransferLeadersResponse
-	(*CompareReplicasRequest)(nil),   // 21: weir.cluster.v1.CompareReplicasRequest
-	(*CompareReplicasResponse)(nil),  // 22: weir.cluster.v1.CompareReplicasResponse
-	(*ReplicaDigest)(nil),            // 23: weir.cluster.v1.ReplicaDigest
-	(*ForceSoleVoterRequest)(nil),    // 24: weir.cluster.v1.ForceSoleVoterRequest
-	(*ForceSoleVoterResponse)(nil),   // 25: weir.cluster.v1.ForceSoleVoterResponse
-	(*FindStoredOffsetRequest)(nil),  // 26: weir.cluster.v1.FindStoredOffsetRequest
-	(*FindStoredOffsetResponse)(nil), // 27: weir.cluster.v1.FindStoredOffsetResponse
-	nil,                              // 28: weir.cluster.v1.LeaderReport.PauseCountsEntry
+	(*ControllerCall)(nil),           // 19: weir.cluster.v1.ControllerCall
+	(*RelayCallsRequest)(nil),        // 20: weir.cluster.v1.RelayCallsRequest
+	(*RelayCallsResponse)(nil),       // 21: weir.cluster.v1.RelayCallsResponse
+	(*LeaderTransfer)(nil),           // 22: weir.cluster.v1.LeaderTransfer
+	(*TransferLeadersResponse)(nil),  // 23: weir.cluster.v1.TransferLeadersResponse
+	(*CompareReplicasRequest)(nil),   // 24: weir.cluster.v1.CompareReplicasRequest
+	(*CompareReplicasResponse)(nil),  // 25: weir.cluster.v1.CompareReplicasResponse
+	(*ReplicaDigest)(nil),            // 26: weir.cluster.v1.ReplicaDigest
+	(*ForceSoleVoterRequest)(nil),    // 27: weir.cluster.v1.ForceSoleVoterRequest
+	(*ForceSoleVoterResponse)(nil),   // 28: weir.cluster.v1.ForceSoleVoterResponse
+	(*FindStoredOffsetRequest)(nil),  // 29: weir.cluster.v1.FindStoredOffsetRequest
+	(*FindStoredOffsetResponse)(nil), // 30: weir.cluster.v1.FindStoredOffsetResponse
+	nil,                              // 31: weir.cluster.v1.LeaderReport.PauseCountsEntry
+	nil,                              // 32: weir.cluster.v1.RelayCallsRequest.CallsEntry
+	nil,                              // 33: weir.cluster.v1.RelayCallsResponse.ResponsesEntry
 }
 var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: weir.cluster.v1.FetchCatalogRequest.recipient:type_name -> weir.cluster.v1.Recipient
@@ -1945,41 +2118,50 @@ var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 4: weir.cluster.v1.WaitForVersionRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	1,  // 5: weir.cluster.v1.ReconcileLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	17, // 6: weir.cluster.v1.ReconcileLeadersResponse.logs:type_name -> weir.cluster.v1.LeaderReport
-	28, // 7: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
+	31, // 7: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
 	1,  // 8: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	19, // 9: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
-	1,  // 10: weir.cluster.v1.CompareReplicasRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	23, // 11: weir.cluster.v1.CompareReplicasRequest.digests:type_name -> weir.cluster.v1.ReplicaDigest
-	23, // 12: weir.cluster.v1.CompareReplicasResponse.digests:type_name -> weir.cluster.v1.ReplicaDigest
-	1,  // 13: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 14: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	2,  // 15: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
-	4,  // 16: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
-	6,  // 17: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
-	8,  // 18: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
-	11, // 19: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
-	13, // 20: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
-	15, // 21: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
-	18, // 22: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
-	21, // 23: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
-	24, // 24: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
-	26, // 25: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
-	3,  // 26: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
-	5,  // 27: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
-	7,  // 28: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
-	9,  // 29: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
-	12, // 30: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
-	14, // 31: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
-	16, // 32: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
-	20, // 33: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
-	22, // 34: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
-	25, // 35: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
-	27, // 36: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
-	26, // [26:37] is the sub-list for method output_type
-	15, // [15:26] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	22, // 9: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
+	15, // 10: weir.cluster.v1.ControllerCall.reconcile:type_name -> weir.cluster.v1.ReconcileLeadersRequest
+	18, // 11: weir.cluster.v1.ControllerCall.transfer:type_name -> weir.cluster.v1.TransferLeadersRequest
+	1,  // 12: weir.cluster.v1.RelayCallsRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	32, // 13: weir.cluster.v1.RelayCallsRequest.calls:type_name -> weir.cluster.v1.RelayCallsRequest.CallsEntry
+	33, // 14: weir.cluster.v1.RelayCallsResponse.responses:type_name -> weir.cluster.v1.RelayCallsResponse.ResponsesEntry
+	1,  // 15: weir.cluster.v1.CompareReplicasRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	26, // 16: weir.cluster.v1.CompareReplicasRequest.digests:type_name -> weir.cluster.v1.ReplicaDigest
+	26, // 17: weir.cluster.v1.CompareReplicasResponse.digests:type_name -> weir.cluster.v1.ReplicaDigest
+	1,  // 18: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 19: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	19, // 20: weir.cluster.v1.RelayCallsRequest.CallsEntry.value:type_name -> weir.cluster.v1.ControllerCall
+	16, // 21: weir.cluster.v1.RelayCallsResponse.ResponsesEntry.value:type_name -> weir.cluster.v1.ReconcileLeadersResponse
+	2,  // 22: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
+	4,  // 23: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
+	6,  // 24: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
+	8,  // 25: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
+	11, // 26: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
+	13, // 27: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
+	15, // 28: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
+	18, // 29: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
+	20, // 30: weir.cluster.v1.ClusterService.RelayCalls:input_type -> weir.cluster.v1.RelayCallsRequest
+	24, // 31: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
+	27, // 32: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
+	29, // 33: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
+	3,  // 34: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
+	5,  // 35: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
+	7,  // 36: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
+	9,  // 37: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
+	12, // 38: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
+	14, // 39: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
+	16, // 40: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
+	23, // 41: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
+	21, // 42: weir.cluster.v1.ClusterService.RelayCalls:output_type -> weir.cluster.v1.RelayCallsResponse
+	25, // 43: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
+	28, // 44: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
+	30, // 45: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
+	34, // [34:46] is the sub-list for method output_type
+	22, // [22:34] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_weir_cluster_v1_cluster_proto_init() }
@@ -1993,7 +2175,7 @@ func file_weir_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_cluster_v1_cluster_proto_rawDesc), len(file_weir_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	ClusterService_WaitForVersion_FullMethodName   = "/weir.cluster.v1.ClusterService/WaitForVersion"
 	ClusterService_ReconcileLeaders_FullMethodName = "/weir.cluster.v1.ClusterService/ReconcileLeaders"
 	ClusterService_TransferLeaders_FullMethodName  = "/weir.cluster.v1.ClusterService/TransferLeaders"
+	ClusterService_RelayCalls_FullMethodName       = "/weir.cluster.v1.ClusterService/RelayCalls"
 	ClusterService_CompareReplicas_FullMethodName  = "/weir.cluster.v1.ClusterService/CompareReplicas"
 	ClusterService_ForceSoleVoter_FullMethodName   = "/weir.cluster.v1.ClusterService/ForceSoleVoter"
 	ClusterService_FindStoredOffset_FullMethodName = "/weir.cluster.v1.ClusterService/FindStoredOffset"
@@ -56,6 +57,8 @@ type ClusterServiceClient interface {
 	ReconcileLeaders(ctx context.Context, in *ReconcileLeadersRequest, opts ...grpc.CallOption) (*ReconcileLeadersResponse, error)
 	// TransferLeaders starts leadership transfers of logs that the called node leads.
 	TransferLeaders(ctx context.Context, in *TransferLeadersRequest, opts ...grpc.CallOption) (*TransferLeadersResponse, error)
+	// RelayCalls makes the controller's calls to other nodes, so that it needs no connection to each of them.
+	RelayCalls(ctx context.Context, in *RelayCallsRequest, opts ...grpc.CallOption) (*RelayCallsResponse, error)
 	// CompareReplicas compares what the caller's and the called node's replicas have applied.
 	CompareReplicas(ctx context.Context, in *CompareReplicasRequest, opts ...grpc.CallOption) (*CompareReplicasResponse, error)
 	// ForceSoleVoter makes the called node's replica the only voter of a log that has lost its majority.
@@ -152,6 +155,16 @@ func (c *clusterServiceClient) TransferLeaders(ctx context.Context, in *Transfer
 	return out, nil
 }
 
+func (c *clusterServiceClient) RelayCalls(ctx context.Context, in *RelayCallsRequest, opts ...grpc.CallOption) (*RelayCallsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RelayCallsResponse)
+	err := c.cc.Invoke(ctx, ClusterService_RelayCalls_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterServiceClient) CompareReplicas(ctx context.Context, in *CompareReplicasRequest, opts ...grpc.CallOption) (*CompareReplicasResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CompareReplicasResponse)
@@ -206,6 +219,8 @@ type ClusterServiceServer interface {
 	ReconcileLeaders(context.Context, *ReconcileLeadersRequest) (*ReconcileLeadersResponse, error)
 	// TransferLeaders starts leadership transfers of logs that the called node leads.
 	TransferLeaders(context.Context, *TransferLeadersRequest) (*TransferLeadersResponse, error)
+	// RelayCalls makes the controller's calls to other nodes, so that it needs no connection to each of them.
+	RelayCalls(context.Context, *RelayCallsRequest) (*RelayCallsResponse, error)
 	// CompareReplicas compares what the caller's and the called node's replicas have applied.
 	CompareReplicas(context.Context, *CompareReplicasRequest) (*CompareReplicasResponse, error)
 	// ForceSoleVoter makes the called node's replica the only voter of a log that has lost its majority.
@@ -245,6 +260,9 @@ func (UnimplementedClusterServiceServer) ReconcileLeaders(context.Context, *Reco
 }
 func (UnimplementedClusterServiceServer) TransferLeaders(context.Context, *TransferLeadersRequest) (*TransferLeadersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TransferLeaders not implemented")
+}
+func (UnimplementedClusterServiceServer) RelayCalls(context.Context, *RelayCallsRequest) (*RelayCallsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RelayCalls not implemented")
 }
 func (UnimplementedClusterServiceServer) CompareReplicas(context.Context, *CompareReplicasRequest) (*CompareReplicasResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CompareReplicas not implemented")
@@ -420,6 +438,24 @@ func _ClusterService_TransferLeaders_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_RelayCalls_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RelayCallsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).RelayCalls(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_RelayCalls_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).RelayCalls(ctx, req.(*RelayCallsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_CompareReplicas_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CompareReplicasRequest)
 	if err := dec(in); err != nil {
@@ -512,6 +548,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TransferLeaders",
 			Handler:    _ClusterService_TransferLeaders_Handler,
+		},
+		{
+			MethodName: "RelayCalls",
+			Handler:    _ClusterService_RelayCalls_Handler,
 		},
 		{
 			MethodName: "CompareReplicas",
