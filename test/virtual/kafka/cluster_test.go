@@ -2,11 +2,13 @@ package kafka
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/saltmarsh/weir/test/virtual"
 )
@@ -28,6 +30,17 @@ func runWithTopic(t *testing.T, options virtual.Options, test func(*testing.T, *
 func runWithLeader(t *testing.T, test func(*testing.T, broker)) {
 	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
 		test(t, connectBroker(t, c, leader))
+	})
+}
+
+// runWithCoordinator runs test with the coordinator of the group topicName.
+func runWithCoordinator(t *testing.T, test func(*testing.T, broker)) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		request := &kmsg.FindCoordinatorRequest{Version: 3, CoordinatorKey: topicName}
+		response := connectBroker(t, c, leader).call(request).(*kmsg.FindCoordinatorResponse)
+		requireCode(t, nil, response.ErrorCode)
+		index := slices.IndexFunc(c.Nodes, func(node *virtual.Node) bool { return node.Name == response.Host })
+		test(t, connectBroker(t, c, c.Nodes[index]))
 	})
 }
 
