@@ -34,6 +34,7 @@ func (n *Node) measureHealth() health.Report {
 		DiskFreeBytes:     n.diskFreeBytes.Load(),
 		PacketLossPercent: uint8(min(n.packetLossPercent.Load(), 100)),
 		Rooms:             n.pool.ComputeRooms(),
+		IsRefusing:        n.admission.IsRefusing(n.now()),
 	}
 	report.BacklogBytes = max(n.pool.Backlog().Bytes, report.BacklogLimitBytes/100*int64(n.pool.BacklogPercent()))
 	if n.wal.IsFull() {

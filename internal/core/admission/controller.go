@@ -114,6 +114,9 @@ func (c *Controller) LimitBytes() int64 { return c.limitBytes }
 // State returns the state as of the last Update.
 func (c *Controller) State() State { return c.state }
 
+// IsRefusing reports whether an append was refused within stateTimeout.
+func (c *Controller) IsRefusing(now time.Duration) bool { return now < c.steadyTime }
+
 // SetPressure takes effect with the next Update.
 func (c *Controller) SetPressure(pressure Pressure) { c.pressure = pressure }
 
@@ -238,7 +241,7 @@ func (c *Controller) enterState(now time.Duration, state State) {
 
 // selectState holds every transition but that of restart.
 func (c *Controller) selectState(now time.Duration, probeNumber int64) State {
-	isRefusing := now < c.steadyTime
+	isRefusing := c.IsRefusing(now)
 	switch {
 	case c.state == Startup && !c.hasLongQueue() && (isRefusing || c.burstBytes < steadyBurstBytes):
 		return Startup

@@ -62,3 +62,10 @@ func (s *Shared) State() State {
 	defer s.mutex.Unlock()
 	return s.controller.State()
 }
+
+// IsRefusing is Controller.IsRefusing.
+func (s *Shared) IsRefusing(now time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.controller.IsRefusing(now)
+}

@@ -12,6 +12,8 @@ const (
 	// A peer has failed once its response time reaches failureDelay, and failureRatio times that of the median peer.
 	failureDelay = 200 * time.Millisecond
 	failureRatio = 3
+	// overloadDelay is the longest delay that the queues of an overload explain.
+	overloadDelay = time.Second
 	// onsetDuration is how long a node must be slow to become degraded. It exceeds the age of the peers' reports, and
 	// the time by which disks that stall together resume apart.
 	onsetDuration = 800 * time.Millisecond
@@ -98,15 +100,23 @@ func (c *Classifier) Classify(elapsed time.Duration, local Report, peers []Obser
 	if len(lastingRoundTrips) > 1 {
 		lasting.RoundTrip = findMedian(lastingRoundTrips)
 	}
-	c.updateEvidence(elapsed, c.findCause(&lasting))
+	cause := c.findCause(&lasting)
+	if isOverloadShared(&local, peers) && !isStalled(&local) {
+		cause = CauseNone
+	}
+	c.updateEvidence(elapsed, cause)
 
 	table := make(Table, len(peers)+1)
 	table[c.Node] = addVerdict(local, c.cause)
 	for i := range peers {
 		report := peers[i].Report
+		allowedDelay := failureDelay
+		if local.IsRefusing && report.IsRefusing {
+			allowedDelay = overloadDelay
+		}
 		switch {
 		// Elections would add to the work of a peer whose event loop is busy.
-		case peers[i].getResponseTime() >= max(failureDelay, failureRatio*c.responseTime)+report.QueueDelay:
+		case peers[i].getResponseTime() >= max(allowedDelay, failureRatio*c.responseTime)+report.QueueDelay:
 			report.State = Failed
 			report.Cause = CauseNetwork
 		case !peers[i].HasVerdict:
@@ -116,6 +126,20 @@ func (c *Classifier) Classify(elapsed time.Duration, local Report, peers []Obser
 	}
 	return table
 }
+
+// isOverloadShared reports whether the node and half of its peers refuse appends. Its queues are then the effect of the
+// load, which would follow its leaderships to a node that has no capacity either.
+func isOverloadShared(local *Report, peers []Observation) bool {
+	refusingCount := 0
+	for i := range peers {
+		if peers[i].Report.IsRefusing {
+			refusingCount++
+		}
+	}
+	return local.IsRefusing && 2*refusingCount >= len(peers)
+}
+
+func isStalled(report *Report) bool { return max(report.FsyncDelay, report.ApplyDelay) >= overloadDelay }
 
 // addVerdict needs no comparison and no delay for a full disk, which refuses every append.
 func addVerdict(report Report, cause Cause) Report {

@@ -67,6 +67,9 @@ type Report struct {
 	State State
 	// Cause is CauseNone while State is Healthy.
 	Cause Cause
+
+	// IsRefusing means that the node has recently refused appends for their load.
+	IsRefusing bool
 }
 
 // Table holds the reports of a node and its peers at one instant. It is immutable once published.
