@@ -102,6 +102,11 @@ func (p *producer) handleFailure(pending *pendingAppend, failure *weirv1.Error, 
 		p.route.discardReplicas()
 	case weirv1.ErrorCode_ERROR_CODE_BUSY:
 		if !retriesEnabled {
+			// With one append in flight until a success, the queue would grow until every append is sent too late.
+			if !p.interrupted {
+				p.probing = false
+				p.lastFailure = failure
+			}
 			p.failAppend(pending, convertFailure(failure))
 			return
 		}
