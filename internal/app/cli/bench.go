@@ -211,8 +211,8 @@ func newBenchMergeCommand(options *globalOptions) *cobra.Command {
 			return options.printBenchResult(command, merged)
 		},
 	}
-	command.Flags().TimeVar(&from, "from", time.Time{}, []string{time.RFC3339Nano}, "omit the seconds that ended by this RFC 3339 time")
-	command.Flags().TimeVar(&to, "to", time.Time{}, []string{time.RFC3339Nano}, "omit the seconds that began at or after this RFC 3339 time")
+	command.Flags().TimeVar(&from, "from", time.Time{}, []string{time.RFC3339Nano}, "omit the seconds before this RFC 3339 time")
+	command.Flags().TimeVar(&to, "to", time.Time{}, []string{time.RFC3339Nano}, "omit the seconds after this RFC 3339 time")
 	return command
 }
 

@@ -6,15 +6,17 @@ import (
 	"time"
 )
 
-// KeepSeconds restricts the statistics of appends to the seconds that overlap [from, to). A zero time sets
-// no limit. It needs Config.Histograms. The other figures, such as the verification, still cover the whole run.
+// KeepSeconds restricts the statistics of appends to the seconds whose middle is in [from, to). Any overlap would not
+// do, because a run begins slightly after Config.StartTime. A zero time sets no limit.
+//
+// It needs Config.Histograms. The other figures, such as the verification, still cover the whole run.
 func (r *Result) KeepSeconds(from, to time.Time) error {
 	if from.IsZero() && to.IsZero() {
 		return nil
 	}
 	r.Seconds = slices.DeleteFunc(r.Seconds, func(interval Interval) bool {
-		start := r.StartTime.Add(time.Duration(interval.Second) * time.Second)
-		return !start.Add(time.Second).After(from) || (!to.IsZero() && !start.Before(to))
+		middle := r.StartTime.Add(time.Duration(interval.Second)*time.Second + time.Second/2)
+		return middle.Before(from) || (!to.IsZero() && !middle.Before(to))
 	})
 	if len(r.Seconds) == 0 {
 		return fmt.Errorf("the run began at %v and has no second between from=%v and to=%v", r.StartTime, from, to)

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -19,6 +20,10 @@ func TestKeepSecondsRecomputesTheStatistics(t *testing.T) {
 			Second: second, Breakdown: Breakdown{Statistics: outcomes.summarize(true)},
 		})
 	}
+	late := &Result{StartTime: startTime.Add(time.Millisecond), Seconds: slices.Clone(result.Seconds)}
+	require.NoError(t, late.KeepSeconds(startTime.Add(2*time.Second), startTime.Add(3*time.Second)))
+	require.EqualValues(t, 1, late.Acknowledged, "a run that began 1 ms late")
+
 	require.NoError(t, result.KeepSeconds(startTime.Add(1500*time.Millisecond), startTime.Add(3*time.Second)))
 	require.EqualValues(t, 2, result.Acknowledged)
 	require.InDelta(t, 0.3, result.MaxMs, 0.001)
