@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -38,6 +40,25 @@ func (t *logTable) listLogs() []*Log {
 		}
 	}
 	return logs
+}
+
+// ListChangedLogs yields, in any order, the IDs of the logs that were put or deleted between older and s. It skips the
+// pages that they share. States that were decoded separately share none, and differ in every log.
+func (s *State) ListChangedLogs(older *State) iter.Seq[ids.LogID] {
+	return func(yield func(ids.LogID) bool) {
+		numbers := cloneMap(s.logs.pages)
+		maps.Copy(numbers, older.logs.pages)
+		emptyPage := &logPage{}
+		for number := range numbers {
+			page := cmp.Or(s.logs.pages[number], emptyPage)
+			olderPage := cmp.Or(older.logs.pages[number], emptyPage)
+			for index := ids.LogID(0); page != olderPage && index < logsPerPage; index++ {
+				if page[index] != olderPage[index] && !yield(number*logsPerPage+index) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // logTableEditor changes a logTable, and copies each shared part before its first change.

@@ -57,13 +57,9 @@ func (c *Cache) ApplyDeltas(base catalog.Position, encoded [][]byte) error {
 		return nil
 	}
 	encoded = encoded[current.Version-base.Version:]
-	deltas := make([]*catalog.Delta, len(encoded))
-	for i, data := range encoded {
-		var err error
-		deltas[i], err = catalog.DecodeDelta(data)
-		if err != nil {
-			return err
-		}
+	next, err := current.ApplyEncoded(encoded)
+	if err != nil {
+		return err
 	}
 	for _, data := range encoded {
 		c.history = append(c.history, slices.Clone(data))
@@ -73,7 +69,7 @@ func (c *Cache) ApplyDeltas(base catalog.Position, encoded [][]byte) error {
 		c.historyBytes -= len(c.history[0])
 		c.history[0], c.history = nil, c.history[1:]
 	}
-	c.state.Store(current.Apply(deltas...))
+	c.state.Store(next)
 	c.Changed.Broadcast()
 	return nil
 }
@@ -92,17 +88,25 @@ func (c *Cache) ApplyChanges(base catalog.Position, changes *clusterv1.FetchCata
 
 // GetChanges returns what a node at base lacks.
 func (c *Cache) GetChanges(base catalog.Position) *clusterv1.FetchCatalogResponse {
-	c.mutex.Lock()
-	current := c.state.Load()
+	current := c.State()
 	if !current.Position().IsAfter(base) {
-		c.mutex.Unlock()
 		return &clusterv1.FetchCatalogResponse{}
 	}
-	missingCount := current.Version - base.Version
-	if current.HistoryID() != base.HistoryID || missingCount > uint64(len(c.history)) {
-		c.mutex.Unlock()
-		return &clusterv1.FetchCatalogResponse{State: current.Encode()}
+	if deltas := c.listDeltas(base, current.Position()); deltas != nil {
+		return &clusterv1.FetchCatalogResponse{Deltas: deltas}
 	}
+	return &clusterv1.FetchCatalogResponse{State: current.Encode()}
+}
+
+// listDeltas returns the encoded deltas that lead from base to a later target, or nil if the cache lacks any of them.
+func (c *Cache) listDeltas(base, target catalog.Position) [][]byte {
+	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return &clusterv1.FetchCatalogResponse{Deltas: slices.Clone(c.history[uint64(len(c.history))-missingCount:])}
+	current := c.State().Position()
+	firstVersion := current.Version - uint64(len(c.history))
+	if base.HistoryID != current.HistoryID || target.HistoryID != current.HistoryID ||
+		base.Version < firstVersion || base.Version >= target.Version || target.Version > current.Version {
+		return nil
+	}
+	return slices.Clone(c.history[base.Version-firstVersion : target.Version-firstVersion])
 }

@@ -58,6 +58,7 @@ type Cluster struct {
 	logger      *slog.Logger
 	directory   *datadir.Directory
 	catalog     *catalogsync.Cache
+	durableCopy *catalogsync.DurableCopy
 	connections *connectionPool
 	member      *membership.Member
 	metrics     *metrics
@@ -104,10 +105,11 @@ func Open(config Config) (*Cluster, error) {
 		Cache: c.catalog, DialNode: c.dialNode, FindLocalLeader: c.findCatalogLeader,
 		NewNotMemberError: func() error { return c.member.NewNotMemberError() },
 	})
+	c.durableCopy = &catalogsync.DurableCopy{Directory: directory, Cache: c.catalog, Logger: c.logger}
 	c.metrics = newMetrics(c)
 	c.member, err = membership.Load(membership.Config{
 		Name: config.Name, Join: config.Join, ListJoinAddresses: c.listJoinAddresses,
-		Directory: directory, Cache: c.catalog, Client: c.Client, Logger: c.logger,
+		Directory: directory, Cache: c.catalog, DurableCopy: c.durableCopy, Client: c.Client, Logger: c.logger,
 		Connect: c.connections.get, DescribeSelf: c.describeSelf, IsServing: func() bool { return c.Node() != nil },
 	})
 	if err != nil {

@@ -1,11 +1,8 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
-	"maps"
-	"slices"
-	"sync"
+	"iter"
 	"time"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
@@ -23,52 +20,39 @@ const (
 	movingRoundInterval = 100 * time.Millisecond
 	// minRoundInterval limits the rounds that catalog changes start.
 	minRoundInterval = 20 * time.Millisecond
-	// baselineInterval separates a new controller's first calls. See journal/scale.md.
-	baselineInterval = 20 * time.Millisecond
-	// The controller shares its node with logs, so after a round it pauses for this multiple of the planning time.
-	planningPauseFactor = 4
+	// firstReportInterval separates the batches of a new controller's first calls, whose answers have every log.
+	firstReportInterval = 100 * time.Millisecond
 )
+
+// activeController is the controller of one leadership of the catalog.
+type activeController struct {
+	*controller.Controller
+	timeSlicer
+	startTime time.Time
+	historyID uint64
+}
 
 // runController runs controller rounds whenever this node leads the catalog.
 func (s *session) runController(ctx context.Context) error {
-	start := time.Now()
-	var active *controller.Controller
-	var baselines map[ids.NodeID]*reportBaseline
+	var active *activeController
 	for {
 		changed := s.catalog.Changed.Next()
 		interval := roundInterval
-		pause := minRoundInterval
-		if state, err := s.confirmLeadership(ctx); err != nil {
+		state, err := s.confirmLeadership(ctx)
+		switch {
+		case err != nil:
 			active = nil
-			baselines = nil
 			if s.reconciled.Load() == nil || s.Catalog().Log(ids.CatalogLog).Moving {
 				interval = movingRoundInterval
 			}
-		} else {
-			if active == nil {
-				active = controller.New(s.config.RepairAfter)
-				baselines = map[ids.NodeID]*reportBaseline{}
-				if len(state.NodeIDs()) > callsPerBurst {
-					s.collectBaselines(ctx, state, baselines)
-					continue // This node may no longer lead the catalog.
-				}
-			}
-			reports := s.collectReports(ctx, state, baselines)
-			now := time.Since(start)
-			plan := active.PlanRound(now, state, reports)
-			planningTime := time.Since(start) - now
-			s.metrics.roundCount.Inc()
-			s.metrics.planningSeconds.Add(planningTime.Seconds())
-			pause = max(pause, planningPauseFactor*planningTime)
-			s.executePlan(ctx, state, &plan)
-			if plan.Moving {
-				interval = movingRoundInterval
-			} else if plan.Quiet {
-				interval = min(quietRoundInterval, max(roundInterval, s.config.RepairAfter/10))
-			}
+		case active == nil || active.historyID != state.HistoryID():
+			active = s.startController(ctx, state)
+			continue // This node may no longer lead the catalog.
+		default:
+			interval = s.runRound(ctx, active, state)
 		}
 		nextRound := time.After(interval)
-		if !timer.Wait(ctx, pause) {
+		if !timer.Wait(ctx, minRoundInterval) {
 			return nil
 		}
 		select {
@@ -80,6 +64,49 @@ func (s *session) runController(ctx context.Context) error {
 	}
 }
 
+// startController collects the first reports of a large cluster gradually. A round of those would delay the logs of
+// this node, just when they may have lost a replica.
+func (s *session) startController(ctx context.Context, state *catalog.State) *activeController {
+	active := &activeController{
+		Controller: controller.New(s.config.RepairAfter), startTime: time.Now(), historyID: state.HistoryID(),
+	}
+	active.Yield = func() { active.yield(ctx) }
+	if len(state.NodeIDs()) <= relayFanout {
+		return active
+	}
+	for id, report := range s.fetchReports(ctx, active, state, firstReportInterval) {
+		s.runPlanning(active, func() { active.RecordFirstReport(time.Since(active.startTime), state, id, report) })
+	}
+	return active
+}
+
+// runRound returns the interval until the next round.
+func (s *session) runRound(ctx context.Context, active *activeController, state *catalog.State) time.Duration {
+	reports := controller.Reports{}
+	for id, report := range s.fetchReports(ctx, active, state, burstInterval) {
+		if report != nil {
+			reports[id] = report
+			s.metrics.reportBytes.Add(float64(report.SizeVT()))
+		}
+	}
+	var plan controller.Plan
+	s.runPlanning(active, func() { plan = active.PlanRound(time.Since(active.startTime), state, reports) })
+	s.metrics.roundCount.Inc()
+	s.commitDelta(ctx, state, plan.Delta)
+	s.requestTransfers(ctx, active, state, plan.Transfers)
+	switch {
+	case plan.Moving:
+		return movingRoundInterval
+	case plan.Quiet:
+		return min(quietRoundInterval, max(roundInterval, s.config.RepairAfter/10))
+	}
+	return roundInterval
+}
+
+func (s *session) runPlanning(active *activeController, compute func()) {
+	s.metrics.planningSeconds.Add(active.runSliced(compute).Seconds())
+}
+
 // confirmLeadership returns the newest catalog if this node leads it with a majority.
 func (s *session) confirmLeadership(ctx context.Context) (*catalog.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogsync.CatalogTimeout)
@@ -88,66 +115,26 @@ func (s *session) confirmLeadership(ctx context.Context) (*catalog.State, error)
 	return s.Catalog(), err
 }
 
-// collectBaselines contacts the nodes of a large cluster one by one. A first report costs a handshake and is complete,
-// and a round of those would stall the logs of a new controller for seconds, just when they may have lost a replica.
-func (s *session) collectBaselines(
-	ctx context.Context, state *catalog.State, baselines map[ids.NodeID]*reportBaseline,
-) {
-	var group sync.WaitGroup
-	defer group.Wait()
+func newRecipient(state *catalog.State, id ids.NodeID) *clusterv1.Recipient {
+	return &clusterv1.Recipient{ClusterId: state.ClusterID, NodeId: uint32(id), CatalogHistoryId: state.HistoryID()}
+}
+
+// fetchReports yields the report of each node, or nil if it does not answer. interval separates the batches of calls.
+func (s *session) fetchReports(
+	ctx context.Context, active *activeController, state *catalog.State, interval time.Duration,
+) iter.Seq2[ids.NodeID, *clusterv1.ReconcileLeadersResponse] {
+	calls := controllerCalls{}
 	for _, id := range state.NodeIDs() {
-		if !timer.Wait(ctx, baselineInterval) {
-			return
-		}
-		baseline := &reportBaseline{}
-		baselines[id] = baseline
-		group.Go(func() {
-			callClusterService(ctx, s.Cluster, []ids.NodeID{id}, catalogsync.AttemptTimeout,
-				func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.ReconcileLeadersResponse, error) {
-					// The call also steers configurations, and state may be many seconds old by now.
-					return s.fetchReport(ctx, client, s.Catalog().Position(), baseline)
-				})
-		})
+		calls[id] = &clusterv1.ControllerCall{Reconcile: &clusterv1.ReconcileLeadersRequest{
+			Recipient: newRecipient(state, id), Version: state.Version, BaseReportId: active.GetBaseReportID(id),
+		}}
 	}
+	return s.runBatches(ctx, divideCalls(state, calls, active.IsUnreachable), interval)
 }
 
-func (s *session) fetchReport(
-	ctx context.Context, client catalogsync.NodeClient, position catalog.Position, baseline *reportBaseline,
-) (*clusterv1.ReconcileLeadersResponse, error) {
-	response, err := client.ReconcileLeaders(ctx, &clusterv1.ReconcileLeadersRequest{
-		Recipient: client.NewRecipient(position.HistoryID), Version: position.Version, BaseReportId: baseline.id,
-	})
-	if err == nil && response.CatalogHistoryId != position.HistoryID {
-		return nil, cmp.Or(s.exchangeCatalogs(ctx, client, response.CatalogHistoryId), catalogsync.ErrOtherHistory)
-	}
-	if err == nil {
-		s.metrics.reportBytes.Add(float64(response.SizeVT()))
-		baseline.restoreUnchanged(response)
-	}
-	return response, err
-}
-
-// collectReports returns the complete report of each node that answers, and updates baselines.
-func (s *session) collectReports(
-	ctx context.Context, state *catalog.State, baselines map[ids.NodeID]*reportBaseline,
-) controller.Reports {
-	nodes := state.NodeIDs()
-	maps.DeleteFunc(baselines, func(id ids.NodeID, _ *reportBaseline) bool { return state.Node(id) == nil })
-	for _, id := range nodes {
-		if baselines[id] == nil {
-			baselines[id] = &reportBaseline{}
-		}
-	}
-	reports, _ := callClusterService(ctx, s.Cluster, nodes, catalogsync.AttemptTimeout,
-		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.ReconcileLeadersResponse, error) {
-			return s.fetchReport(ctx, client, state.Position(), baselines[ids.NodeID(client.Recipient.NodeId)])
-		})
-	return reports
-}
-
-// executePlan does not retry: whatever fails is planned again in the next round.
-func (s *session) executePlan(ctx context.Context, state *catalog.State, plan *controller.Plan) {
-	for version, rest := state.Version, plan.Delta; !rest.IsEmpty(); version++ {
+// commitDelta does not retry: whatever fails is planned again in the next round.
+func (s *session) commitDelta(ctx context.Context, state *catalog.State, rest catalog.Delta) {
+	for version := state.Version; !rest.IsEmpty(); version++ {
 		delta := rest
 		count := min(len(rest.PutLogs), catalog.MaxLogsPerDelta)
 		delta.PutLogs, rest = rest.PutLogs[:count], catalog.Delta{PutLogs: rest.PutLogs[count:]}
@@ -160,14 +147,23 @@ func (s *session) executePlan(ctx context.Context, state *catalog.State, plan *c
 		}
 		s.logPlan(state, &delta)
 	}
-	callClusterService(ctx, s.Cluster, slices.Collect(maps.Keys(plan.Transfers)), catalogsync.AttemptTimeout,
-		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.TransferLeadersResponse, error) {
-			leader := ids.NodeID(client.Recipient.NodeId)
-			s.logger.Info("moving leaders", "from", state.NodeName(leader), "log_count", len(plan.Transfers[leader]))
-			return client.TransferLeaders(ctx, &clusterv1.TransferLeadersRequest{
-				Recipient: client.Recipient, Transfers: plan.Transfers[leader],
-			})
-		})
+}
+
+func (s *session) requestTransfers(
+	ctx context.Context, active *activeController, state *catalog.State,
+	transfersByLeader map[ids.NodeID][]*clusterv1.LeaderTransfer,
+) {
+	calls := controllerCalls{}
+	for leader, transfers := range transfersByLeader {
+		calls[leader] = &clusterv1.ControllerCall{
+			Transfer: &clusterv1.TransferLeadersRequest{Recipient: newRecipient(state, leader), Transfers: transfers},
+		}
+	}
+	for leader, response := range s.runBatches(ctx, divideCalls(state, calls, active.IsUnreachable), burstInterval) {
+		if response != nil {
+			s.logger.Info("moving leaders", "from", state.NodeName(leader), "log_count", len(transfersByLeader[leader]))
+		}
+	}
 }
 
 func (s *session) logPlan(state *catalog.State, delta *catalog.Delta) {

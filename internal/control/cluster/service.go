@@ -219,7 +219,7 @@ func (v *service) ReconcileLeaders(
 	}
 	response := s.reconcileLeaders(ctx, catalog.Position{HistoryID: historyID, Version: request.Version})
 	response.CatalogHistoryId = historyID
-	s.lastReport.omitUnchanged(request.BaseReportId, response)
+	s.lastReport.OmitUnchanged(request.BaseReportId, response)
 	return response, nil
 }
 

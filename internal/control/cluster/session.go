@@ -15,6 +15,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/control/controller"
 	"github.com/saltmarsh/weir/internal/control/membership"
 	"github.com/saltmarsh/weir/internal/control/reconciler"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -43,7 +44,7 @@ type session struct {
 	polledAt      atomic.Pointer[time.Time]
 	catalogChecks catalogChecks
 	// lastReport is the last report to the controller.
-	lastReport reportBaseline
+	lastReport controller.ReportBaseline
 }
 
 // runSessions runs the node, under a new ID whenever its disk has lost state, until ctx ends or it fails.
@@ -199,7 +200,7 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 		Client:                s.Client,
 		Logger:                s.logger,
 		PeerCount:             s.metrics.peerCount,
-		LoadCatalog:           s.member.LoadCatalog,
+		DurableCopy:           s.durableCopy,
 		FetchStartCatalog:     s.fetchStartCatalog,
 		CheckReplacement:      s.checkReplacement,
 		IsOutdated:            s.isOutdated,

@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/placement"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
 const (
-	// The delay after a search that found nothing to rebalance. It grows with the cost of counting all logs.
-	replicaBalanceInterval       = 5 * time.Second
-	replicaBalanceIntervalPerLog = 200 * time.Microsecond
+	// replicaBalanceInterval is the delay after a search that found nothing to rebalance.
+	replicaBalanceInterval = 5 * time.Second
 	// loadImbalanceDelay is how long load alone must call for moves before any data is copied.
 	loadImbalanceDelay = 20 * time.Second
 	// maxSearchedLogs bounds the CPU time of one search. The next search continues with other logs.
@@ -42,43 +42,58 @@ func (p *replicaPlanner) planBalance() {
 	if !state.hasImbalance {
 		state.imbalanceSince = p.now
 	}
+	entries := p.state.AllLogs()
 	if len(state.unsearched) == 0 {
-		state.unsearched = rand.New(rand.NewPCG(p.state.Version, uint64(p.now))).Perm(len(p.logs))
+		state.unsearched = rand.New(rand.NewPCG(p.state.Version, uint64(p.now))).Perm(len(entries))
 	}
 	indexes := state.unsearched[:min(len(state.unsearched), maxSearchedLogs)]
 	state.unsearched = state.unsearched[len(indexes):]
 	p.buildPlacer(fullLimitPercent, func(node *nodeHistory) bool { return node.isStable })
 	balancer := placement.NewBalancer(p.placer, state.hasBegun)
 	hasImbalance := false
-	var members []ids.NodeID
 	for _, index := range indexes {
-		if index >= len(p.logs) || p.isDeltaFull() {
+		if index >= len(entries) || p.isDeltaFull() {
 			continue
 		}
-		log := p.logs[index]
-		if log.report == nil || log.Moving || log.replicaBackoff.isActive(p.now) {
-			continue
-		}
-		members = appendVoterNodes(members[:0], log.Log)
-		target, reason := balancer.ChooseMove(members, log.load.getSustained())
-		// Moving the catalog can move the controller, which then starts without its history.
-		if reason == placement.ReasonNone || (log.ID == ids.CatalogLog && reason != placement.ReasonDiversity) ||
-			!p.canMove(log, target) {
-			continue
-		}
-		hasImbalance = true
-		isDue := reason != placement.ReasonLoad || p.now-state.imbalanceSince >= loadImbalanceDelay
-		if isDue && p.startMove(log, target, maxBalanceMovesPerNode) && reason != placement.ReasonDiversity {
-			log.replicaBackoff.recordChange(p.now)
-			state.hasBegun = true
-		}
+		hasImbalance = p.balanceLog(balancer, entries[index]) || hasImbalance
+		p.countStep()
 	}
 	if !p.plan.Moving {
-		state.nextSearchAt = p.now + max(replicaBalanceInterval,
-			time.Duration(len(p.logs))*replicaBalanceIntervalPerLog)
+		state.nextSearchAt = p.now + replicaBalanceInterval
 		state.hasBegun = false
 	}
 	state.hasImbalance = hasImbalance || (p.plan.Moving && state.hasImbalance)
+}
+
+// balanceLog reports whether entry has better nodes to which it can move, and starts that move if it is due.
+func (p *replicaPlanner) balanceLog(balancer *placement.Balancer, entry *catalog.Log) bool {
+	log := p.awakeLogs[entry.ID]
+	_, isDormant := p.dormantLogs[entry.ID]
+	load := 0.0
+	if !isDormant {
+		if log == nil || log.report == nil || log.Moving || log.replicaBackoff.isActive(p.now) {
+			return false
+		}
+		load = log.load.getSustained()
+	}
+	target, reason := balancer.ChooseMove(entry.VoterNodes(), load)
+	// Moving the catalog can move the controller, which then starts without its history.
+	if reason == placement.ReasonNone || (entry.ID == ids.CatalogLog && reason != placement.ReasonDiversity) {
+		return false
+	}
+	if isDormant {
+		log = p.wakeLog(entry.ID)
+		defer p.maybeMakeDormant(log) // The rest of the round counts it as dormant.
+	}
+	if log.replicaBackoff.isActive(p.now) || !p.canMove(log, target) {
+		return false
+	}
+	isDue := reason != placement.ReasonLoad || p.now-p.replicaBalance.imbalanceSince >= loadImbalanceDelay
+	if isDue && p.startMove(log, target, maxBalanceMovesPerNode) && reason != placement.ReasonDiversity {
+		log.replicaBackoff.recordChange(p.now)
+		p.replicaBalance.hasBegun = true
+	}
+	return true
 }
 
 // canMove requires that the voters which stay are caught up, and that those which leave are neither paused nor

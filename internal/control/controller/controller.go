@@ -8,9 +8,6 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// Reports holds the answer of each node that was reachable in a round.
-type Reports map[ids.NodeID]*clusterv1.ReconcileLeadersResponse
-
 // Plan is the result of a round.
 type Plan struct {
 	// Delta must be committed on the version that the round was given, or not at all. It may exceed
@@ -26,14 +23,22 @@ type Plan struct {
 
 // Controller holds the history between rounds. It is not goroutine-safe.
 type Controller struct {
+	// Yield, if not nil, is called between short parts of the computation, so that the caller can pause it.
+	Yield func()
+
 	repairAfter time.Duration
-	// state is the catalog of the last round. nodes and logs have its members in ID order.
-	state *catalog.State
-	nodes []*nodeHistory
-	logs  []*logHistory
+	// state is the catalog of the last round. nodes has its nodes in ID order, and copysets counts its logs.
+	state    *catalog.State
+	nodes    []*nodeHistory
+	copysets copysetCounts
 	// nodesByID is indexed by node ID.
 	nodesByID []*nodeHistory
-	logsByID  map[ids.LogID]*logHistory
+	// No log is in both awakeLogs and dormantLogs. sampleIndex is the position of wakeSample among all logs.
+	awakeLogs   map[ids.LogID]*logHistory
+	dormantLogs map[ids.LogID]dormantLog
+	sampleIndex int
+	// stepCount measures the computation so far. A step is one operation on one log.
+	stepCount int
 
 	replicaBalance replicaBalanceState
 	// leadersBalancedAt is the last time at which leader load was within the tolerances that start balancing.
@@ -43,7 +48,18 @@ type Controller struct {
 
 // New returns a controller that replaces the replicas of a node that is unreachable for repairAfter.
 func New(repairAfter time.Duration) *Controller {
-	return &Controller{repairAfter: repairAfter, logsByID: map[ids.LogID]*logHistory{}}
+	return &Controller{
+		repairAfter: repairAfter, state: &catalog.State{}, copysets: copysetCounts{},
+		awakeLogs: map[ids.LogID]*logHistory{}, dormantLogs: map[ids.LogID]dormantLog{},
+	}
+}
+
+func (c *Controller) countStep() {
+	const stepsPerYield = 32
+	c.stepCount++
+	if c.stepCount%stepsPerYield == 0 && c.Yield != nil {
+		c.Yield()
+	}
 }
 
 // round holds the time and the result of one call of PlanRound.
@@ -51,25 +67,54 @@ type round struct {
 	*Controller
 	now  time.Duration
 	plan Plan
+	// logs has the awake logs in ID order.
+	logs []*logHistory
 }
 
-// PlanRound runs one round, in a time that is linear in the number of logs. now is monotonic.
+func newRound(c *Controller, now time.Duration) *round {
+	return &round{Controller: c, now: now, plan: Plan{Transfers: map[ids.NodeID][]*clusterv1.LeaderTransfer{}}}
+}
+
+// PlanRound runs one round, in a time that is linear in the number of nodes and awake logs. now is monotonic.
 func (c *Controller) PlanRound(now time.Duration, state *catalog.State, reports Reports) Plan {
-	r := &round{Controller: c, now: now}
-	r.plan.Transfers = map[ids.NodeID][]*clusterv1.LeaderTransfer{}
-	if state != c.state {
-		c.state = state
-		r.adoptNodes()
-		r.adoptLogs()
-	}
-	r.recordNodes(reports)
-	r.recordLogs(reports)
+	r := newRound(c, now)
+	r.recordInputs(state, reports)
+	r.wakeSample()
+	r.examineLogs()
 	r.planReplicas()
 	r.planNodeRemovals()
 	r.planLeaders()
 	r.planClusterVersion(reports)
 	r.plan.Quiet = r.isQuiet()
+	for _, log := range r.logs {
+		r.maybeMakeDormant(log)
+		r.countStep()
+	}
 	return r.plan
+}
+
+func (r *round) recordInputs(state *catalog.State, reports Reports) {
+	r.adoptState(state)
+	r.recordNodes(reports)
+	r.recordReports(reports)
+}
+
+// adoptState takes a time that is linear in the number of nodes and changed logs.
+func (r *round) adoptState(state *catalog.State) {
+	if state == r.state {
+		return
+	}
+	for id := range state.ListChangedLogs(r.state) {
+		r.copysets.countLog(r.state.Log(id), -1)
+		r.copysets.countLog(state.Log(id), 1)
+		r.wakeDormantLog(id) // This needs the former entry.
+		if log := r.awakeLogs[id]; log != nil {
+			log.Log = state.Log(id)
+		}
+		r.countStep()
+	}
+	r.state = state
+	r.adoptNodes()
 }
 
 // isQuiet ignores the long hold-downs and the old pauses, because a large cluster always has some.
@@ -78,6 +123,9 @@ func (r *round) isQuiet() bool {
 		if !node.isAvailable || !node.isHealthy || r.now-node.recoveredAt < minHoldDown {
 			return false
 		}
+	}
+	if len(r.logs)+len(r.dormantLogs) < len(r.state.AllLogs()) {
+		return false
 	}
 	for _, log := range r.logs {
 		if log.report == nil || len(log.rollbackNodes) > 0 {
@@ -95,7 +143,7 @@ func (r *round) isQuiet() bool {
 // planNodeRemovals removes the decommissioning and replaced nodes that host no replica.
 func (r *round) planNodeRemovals() {
 	for _, node := range r.nodes {
-		if node.IsLeaving() && !node.hostsReplica {
+		if node.IsLeaving() && len(r.state.LogsOn(node.ID)) == 0 {
 			r.plan.Delta.DeleteNodes = append(r.plan.Delta.DeleteNodes, node.ID)
 		}
 	}

@@ -5,6 +5,9 @@
 // change of controller. Everything else is history that a new controller builds again, and without it a
 // controller only waits longer before it acts.
 //
+// Reports and catalog versions arrive as differences, and a round examines only the logs that are awake; see
+// dormant.go. Balancing also takes a bounded sample of the others.
+//
 // A move adds its new replicas as learners and removes the old ones only after the log has committed the
 // new configuration, so no move lowers a log's fault tolerance. A log with no leader is never changed.
 package controller

@@ -196,6 +196,7 @@ func (r *round) assignLeaders(tolerance float64) []leaderCandidate {
 	for _, log := range r.logs {
 		if r.canBalanceLeader(log) {
 			candidates = append(candidates, r.newLeaderCandidate(log))
+			r.countStep()
 		}
 	}
 	// Taking the busiest logs first needs the fewest transfers.
@@ -203,6 +204,7 @@ func (r *round) assignLeaders(tolerance float64) []leaderCandidate {
 	for pass, hasChanged := 0, true; hasChanged && pass < maxLeaderPasses; pass++ {
 		hasChanged = false
 		for index := range candidates {
+			r.countStep()
 			candidate := &candidates[index]
 			leader := candidate.leader
 			from := candidate.planned

@@ -66,7 +66,7 @@ func (r *round) acceptCommonRise() {
 			burstCount++
 		}
 	}
-	if burstCount <= max(len(r.logs)*maxBurstPercent/100, 1) {
+	if burstCount <= max(len(r.state.AllLogs())*maxBurstPercent/100, 1) {
 		return
 	}
 	for _, log := range r.logs {
@@ -74,6 +74,9 @@ func (r *round) acceptCommonRise() {
 		log.load.burstEndTime = 0
 	}
 }
+
+// isIdle reports whether the meter can be replaced by a new one without a noticeable change of its results.
+func (m *loadMeter) isIdle() bool { return !m.isInBurst && max(m.recent, m.longTerm) < idleLoad/100 }
 
 // getSteady returns the load by which leaders are placed.
 func (m *loadMeter) getSteady() float64 {

@@ -20,22 +20,32 @@ const (
 
 type logHistory struct {
 	*catalog.Log
-	// report is nil if no leader reported the log in this round. reporter sent it.
-	report           *clusterv1.LeaderReport
-	reporter, leader ids.NodeID
+	claims []claim
+	// report is that of the best claim, or nil if there is none. leader and term belong to the last one that was not nil.
+	report *clusterv1.LeaderReport
+	leader ids.NodeID
+	term   uint64
 	// rollbackNodes reported their replica as suspect in this round.
 	rollbackNodes []ids.NodeID
 	// damagedNode reported in this round that its replica cannot start, or is zero.
 	damagedNode ids.NodeID
 	load        loadMeter
 
-	leaderBackoff, replicaBackoff backoff
+	disturbances
 	// nextElectionAt is the earliest time for another election that is meant to clear a suspect replica.
 	nextElectionAt time.Duration
 	pauses         map[ids.ReplicaID]*pauseHistory
-	// pauseCounts and term are those of the last report.
+}
+
+// disturbances is what a log's past changes and pauses leave behind, also while it is dormant.
+type disturbances struct {
+	leaderBackoff, replicaBackoff backoff
+	// pauseCounts is that of the last report.
 	pauseCounts map[uint64]uint32
-	term        uint64
+}
+
+func (d *disturbances) hasDisturbance() bool {
+	return d.leaderBackoff != backoff{} || d.replicaBackoff != backoff{} || len(d.pauseCounts) > 0
 }
 
 type pauseHistory struct {
@@ -43,73 +53,40 @@ type pauseHistory struct {
 	count                   int
 }
 
-// adoptLogs merges the catalog's logs with their histories. Both are in ID order.
-func (r *round) adoptLogs() {
-	previous := r.logs
-	entries := r.state.AllLogs()
-	r.logs = make([]*logHistory, len(entries))
-	for index, entry := range entries {
-		for ; len(previous) > 0 && previous[0].ID < entry.ID; previous = previous[1:] {
-			delete(r.logsByID, previous[0].ID)
-		}
-		if len(previous) > 0 && previous[0].ID == entry.ID {
-			r.logs[index] = previous[0]
-			previous = previous[1:]
-			r.logs[index].Log = entry
-		} else {
-			r.logs[index] = &logHistory{Log: entry}
-			r.logsByID[entry.ID] = r.logs[index]
-		}
-		for replica := range entry.Replicas() {
-			r.getNode(replica.Node()).hostsReplica = true
+// examineLogs sets r.logs, and starts each node's leader load with that of its dormant logs.
+func (r *round) examineLogs() {
+	for _, id := range slices.Sorted(maps.Keys(r.awakeLogs)) {
+		// A node can report a log that is newer than the round's catalog, and will not repeat that report.
+		if log := r.awakeLogs[id]; log.Log != nil {
+			r.examineLog(log)
+			r.logs = append(r.logs, log)
+		} else if r.state.IsLogDeleted(id) {
+			delete(r.awakeLogs, id)
 		}
 	}
-	for _, deleted := range previous {
-		delete(r.logsByID, deleted.ID)
+	for _, node := range r.nodes {
+		node.leaderLoad = float64(node.dormantLeaderCount) * idleLoad
 	}
 }
 
-func (r *round) recordLogs(reports Reports) {
-	for _, log := range r.logs {
-		log.report = nil
-		log.rollbackNodes = nil
-		log.damagedNode = 0
+func (r *round) examineLog(log *logHistory) {
+	r.countStep()
+	best := log.selectClaim()
+	log.report = best.report
+	if log.report == nil {
+		return
 	}
-	for node, report := range reports {
-		for _, id := range report.GetSuspectLogIds() {
-			if log := r.logsByID[ids.LogID(id)]; log != nil {
-				log.rollbackNodes = append(log.rollbackNodes, node)
-			}
-		}
-		for _, id := range report.GetDamagedLogIds() {
-			if log := r.logsByID[ids.LogID(id)]; log != nil {
-				log.damagedNode = node
-			}
-		}
-		for _, logReport := range report.GetLogs() {
-			// A deposed leader may not know it yet, so the highest term wins.
-			if log := r.logsByID[ids.LogID(logReport.LogId)]; log != nil && (log.report == nil || logReport.Term > log.report.Term) {
-				log.report = logReport
-				log.reporter = node
-			}
-		}
+	if log.term != log.report.Term && raft.IsForcedTerm(log.report.Term) {
+		log.load.hasSample = false // A recovery can skip indexes.
 	}
-	for _, log := range r.logs {
-		if log.report == nil {
-			continue
-		}
-		if log.term != log.report.Term && raft.IsForcedTerm(log.report.Term) {
-			log.load.hasSample = false // A recovery can skip indexes.
-		}
-		log.load.recordSample(r.now, log.report)
-		if log.leader != 0 && log.leader != log.reporter {
-			log.leaderBackoff.extend(r.now + leaderChangeCooldown)
-		}
-		r.recordPauses(log)
-		log.leader = log.reporter
-		log.term = log.report.Term
-		log.pauseCounts = log.report.PauseCounts
+	log.load.recordSample(r.now, log.report)
+	if log.leader != 0 && log.leader != best.node.ID {
+		log.leaderBackoff.extend(r.now + leaderChangeCooldown)
 	}
+	r.recordPauses(log)
+	log.leader = best.node.ID
+	log.term = log.report.Term
+	log.pauseCounts = log.report.PauseCounts
 }
 
 func (l *logHistory) isCurrent(voter ids.ReplicaID) bool {

@@ -30,6 +30,7 @@ type model struct {
 	now        time.Duration
 	state      *catalog.State
 	logs       map[ids.LogID]*modelLog
+	baselines  map[ids.NodeID]*ReportBaseline
 	// On a slow node, leaders move away by themselves.
 	down, slow, hung, paused, suspect map[ids.NodeID]bool
 	// pauseCounts is reported for every replica on a node.
@@ -49,7 +50,7 @@ func newModel(t testing.TB, nodeCount, zoneCount, logCount int) *model {
 		t: t, controller: New(testRepairAfter), logs: map[ids.LogID]*modelLog{},
 		state: catalog.NewState("cluster", catalog.Node{Name: "n1", Zone: "0"}),
 		down:  map[ids.NodeID]bool{}, slow: map[ids.NodeID]bool{}, hung: map[ids.NodeID]bool{},
-		paused: map[ids.NodeID]bool{}, suspect: map[ids.NodeID]bool{},
+		paused: map[ids.NodeID]bool{}, suspect: map[ids.NodeID]bool{}, baselines: map[ids.NodeID]*ReportBaseline{},
 	}
 	m.addNodes(nodeCount-1, zoneCount)
 	placer := BuildPlacer(m.state, func(ids.NodeID) bool { return true })
@@ -102,6 +103,12 @@ func (m *model) run(duration time.Duration) {
 		}
 		for _, log := range m.state.AllLogs() {
 			m.stepLog(log, reports)
+		}
+		for id, report := range reports {
+			if m.baselines[id] == nil {
+				m.baselines[id] = &ReportBaseline{}
+			}
+			m.baselines[id].OmitUnchanged(m.controller.GetBaseReportID(id), report)
 		}
 		startTime := time.Now()
 		plan := m.controller.PlanRound(m.now, m.state, reports)

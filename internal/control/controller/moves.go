@@ -49,6 +49,7 @@ func (r *round) planReplicas() {
 	for _, log := range r.logs {
 		if log.report != nil && !p.isDeltaFull() {
 			repairing = p.planRepair(log) || repairing
+			p.countStep()
 		}
 	}
 	if !repairing {
@@ -56,9 +57,9 @@ func (r *round) planReplicas() {
 	}
 }
 
-// isDeltaFull scales the limit with the number of logs, as the duration of a round does.
+// isDeltaFull scales the limit with the number of logs, because a large cluster has fewer rounds.
 func (p *replicaPlanner) isDeltaFull() bool {
-	return len(p.plan.Delta.PutLogs) >= max(catalog.MaxLogsPerDelta, len(p.logs)/10)
+	return len(p.plan.Delta.PutLogs) >= max(catalog.MaxLogsPerDelta, len(p.state.AllLogs())/10)
 }
 
 // countMove counts the unfinished copies of moved, which is the present or the planned entry of log.
@@ -100,10 +101,12 @@ func (p *replicaPlanner) buildPlacer(limitPercent int, isEligible func(*nodeHist
 	p.placer = newPlacer(p.state, limitPercent, func(id ids.NodeID) (eligible, pinned bool) {
 		return isEligible(p.getNode(id)), !p.getNode(id).isAvailable
 	})
+	p.copysets.addTo(p.placer)
 	var members []ids.NodeID
 	for _, log := range p.logs {
 		members = appendVoterNodes(members[:0], log.Log)
-		p.placer.AddLog(members, log.load.getSustained())
+		p.placer.CountLogs(members, 0, log.load.getSustained())
+		p.countStep()
 	}
 }
 

@@ -20,7 +20,6 @@ const (
 
 type nodeHistory struct {
 	*catalog.Node
-	hostsReplica bool
 	// successor is the node that has joined under the name of this replaced one, or zero.
 	successor ids.NodeID
 
@@ -32,9 +31,24 @@ type nodeHistory struct {
 	unreachableSince, unhealthySince, recoveredAt time.Duration
 	holdDown                                      time.Duration
 
+	// wasCalled is set with the first answer or failure. reportID and reportedAt belong to the last one.
+	wasCalled  bool
+	reportID   uint64
+	reportedAt time.Duration
+	// reportEpoch increases whenever the node's earlier reports stop being valid.
+	reportEpoch        uint64
+	dormantLeaderCount int
+
 	// The remaining fields belong to the planners of one round.
 	incomingCount, outgoingCount, transferCount int
 	leaderLoad                                  float64
+}
+
+func (n *nodeHistory) isUnreachable() bool { return n.wasCalled && !n.isReachable }
+
+// mayHaveDormantLogs equals isAvailable once the node has been called.
+func (n *nodeHistory) mayHaveDormantLogs() bool {
+	return n.Node != nil && n.State == catalog.NodeActive && !n.isUnreachable()
 }
 
 // getNode returns a lost node for an ID that the catalog lacks.
@@ -47,6 +61,12 @@ func (c *Controller) getNode(id ids.NodeID) *nodeHistory {
 
 func (r *round) adoptNodes() {
 	nodesByID := make([]*nodeHistory, r.state.NextNodeID)
+	for _, node := range r.nodes {
+		if r.state.Node(node.ID) == nil {
+			r.wakeLogsOn(node.ID)
+			node.reportEpoch++
+		}
+	}
 	r.nodes = nil
 	for _, entry := range r.state.Nodes() {
 		node := r.getNode(entry.ID)
@@ -54,7 +74,6 @@ func (r *round) adoptNodes() {
 			node = &nodeHistory{hasFailed: true, unreachableSince: r.now, unhealthySince: r.now, holdDown: minHoldDown}
 		}
 		node.Node = entry
-		node.hostsReplica = false
 		node.successor = 0
 		if entry.State == catalog.NodeReplaced {
 			if successor := r.state.NodeByName(entry.Name); successor != nil {
@@ -90,7 +109,6 @@ func (r *round) recordNodes(reports Reports) {
 		node.incomingCount = 0
 		node.outgoingCount = 0
 		node.transferCount = 0
-		node.leaderLoad = 0
 	}
 }
 

@@ -153,6 +153,11 @@ func BenchmarkRound(b *testing.B) {
 	}{
 		{"idle", func(*model) {}},
 		{"load", func(m *model) { m.setZipfLoads(2_000_000, 1) }},
+		{"tenth-loaded", func(m *model) {
+			for _, log := range m.state.Logs()[:10*nodeCount] {
+				m.logs[log.ID].appendsPerSecond = 100
+			}
+		}},
 		{"growth", func(m *model) { m.addNodes(nodeCount/10, 3) }},
 		{"repair", func(m *model) {
 			for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(nodeCount)[:nodeCount/20] {

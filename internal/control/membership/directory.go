@@ -3,13 +3,12 @@ package membership
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/datadir"
-	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
 const (
@@ -30,9 +29,9 @@ func (m *Member) loadMembership() error {
 	if self.ClusterID == "" {
 		return nil
 	}
-	state, err := m.LoadCatalog()
+	state, err := m.config.DurableCopy.Load()
 	switch {
-	case isDamageError(err):
+	case catalogsync.IsDamageError(err):
 		m.config.Logger.Warn("no copy of the catalog is usable; fetching it from the --join addresses", "error", err)
 	case err != nil:
 		return fmt.Errorf("load %s: %w", m.config.Directory.JoinPath(datadir.CatalogFileName), err)
@@ -57,7 +56,7 @@ func (m *Member) loadIdentity() error {
 	if loadErr != nil && !errors.Is(loadErr, datadir.ErrCorruptIdentity) {
 		return loadErr
 	}
-	state, err := m.LoadCatalog()
+	state, err := m.config.DurableCopy.Load()
 	if err == nil && m.findLocalNode(state) != nil {
 		return m.rebuildIdentity(state)
 	}
@@ -120,7 +119,7 @@ func (m *Member) adoptMembership(state *catalog.State, id ids.NodeID) error {
 	if self.ClusterID != "" && self.ClusterID != state.ClusterID {
 		return fmt.Errorf("joined cluster %s, but this node belongs to cluster %s", state.ClusterID, self.ClusterID)
 	}
-	if err := m.config.Directory.SaveCatalog(state.Encode()); err != nil {
+	if err := m.config.DurableCopy.Save(state); err != nil {
 		return fmt.Errorf("save catalog: %w", err)
 	}
 	if self.NodeID != id {
@@ -140,7 +139,7 @@ func (m *Member) AbandonIdentity() error {
 	m.identityMutex.Lock()
 	defer m.identityMutex.Unlock()
 	if state := m.config.Cache.State(); m.HasLaterDisk(state) {
-		if err := m.config.Directory.SaveCatalog(state.Encode()); err != nil {
+		if err := m.config.DurableCopy.Save(state); err != nil {
 			return fmt.Errorf("save catalog: %w", err)
 		}
 		return m.rebuildIdentity(state)
@@ -150,29 +149,4 @@ func (m *Member) AbandonIdentity() error {
 	maps.Copy(formerDisks, self.FormerDisks)
 	self.FormerDisks = formerDisks
 	return m.createIdentity(self)
-}
-
-// LoadCatalog returns the copy of the catalog or, if that is damaged, the one before it.
-func (m *Member) LoadCatalog() (*catalog.State, error) {
-	state, err := decodeCatalog(m.config.Directory.LoadCatalog())
-	if !isDamageError(err) {
-		return state, err
-	}
-	previous, previousErr := decodeCatalog(m.config.Directory.LoadPreviousCatalog())
-	if previousErr != nil {
-		return nil, err
-	}
-	m.config.Logger.Warn("the copy of the catalog is unusable; continuing from the previous one", "error", err)
-	return previous, m.config.Directory.RestorePreviousCatalog()
-}
-
-func decodeCatalog(data []byte, readErr error) (*catalog.State, error) {
-	if readErr != nil {
-		return nil, readErr
-	}
-	return catalog.DecodeState(data)
-}
-
-func isDamageError(err error) bool {
-	return errors.Is(err, catalog.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || vfs.IsUnreadable(err)
 }

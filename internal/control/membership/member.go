@@ -23,6 +23,7 @@ type Config struct {
 	ListJoinAddresses func() []string
 	Directory         *datadir.Directory
 	Cache             *catalogsync.Cache
+	DurableCopy       *catalogsync.DurableCopy
 	Client            *catalogsync.Client
 	Logger            *slog.Logger
 	// Connect returns a shared connection.

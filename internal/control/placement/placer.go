@@ -46,12 +46,13 @@ func NewPlacer(nodes []Node) *Placer {
 }
 
 // AddLog counts a log whose replicas are on members, the first being its initial leader. load is in appends per second.
-func (p *Placer) AddLog(members []ids.NodeID, load float64) { p.countLog(members, 1, load) }
+func (p *Placer) AddLog(members []ids.NodeID, load float64) { p.CountLogs(members, 1, load) }
 
 // RemoveLog undoes AddLog.
-func (p *Placer) RemoveLog(members []ids.NodeID, load float64) { p.countLog(members, -1, -load) }
+func (p *Placer) RemoveLog(members []ids.NodeID, load float64) { p.CountLogs(members, -1, -load) }
 
-func (p *Placer) countLog(members []ids.NodeID, increment int, load float64) {
+// CountLogs adds increment logs, and load in all, to members. Either may be zero or negative.
+func (p *Placer) CountLogs(members []ids.NodeID, increment int, load float64) {
 	nodes := p.appendNodes(make([]*ringNode, 0, maxReplicaCount), members)
 	for _, node := range nodes {
 		node.replicaCount += increment
@@ -64,7 +65,7 @@ func (p *Placer) countLog(members []ids.NodeID, increment int, load float64) {
 			node.leaderCount += increment
 		}
 		for _, other := range nodes {
-			if other != node {
+			if other != node && increment != 0 {
 				node.addSharedLogs(other, increment)
 			}
 		}

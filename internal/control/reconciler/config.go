@@ -19,10 +19,10 @@ type Config struct {
 	Identity              *datadir.Identity
 	Directory             *datadir.Directory
 	Cache                 *catalogsync.Cache
+	DurableCopy           *catalogsync.DurableCopy
 	Client                *catalogsync.Client
 	Logger                *slog.Logger
 	PeerCount             prometheus.Gauge
-	LoadCatalog           func() (*catalog.State, error)
 	FetchStartCatalog     func(context.Context)
 	CheckReplacement      func(*catalog.State) error
 	IsOutdated            func(*catalog.State) bool

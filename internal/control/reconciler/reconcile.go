@@ -48,7 +48,7 @@ type reconciler struct {
 func Run(ctx context.Context, config Config) error {
 	r := &reconciler{Config: config, started: map[ids.LogID]*catalog.Log{}}
 	// A node whose disk is full must still start the replicas that its durable copy has.
-	if saved, err := r.LoadCatalog(); err == nil {
+	if saved, err := r.DurableCopy.Load(); err == nil {
 		r.saved = r.Cache.State()
 		if r.saved.Position() != saved.Position() {
 			r.saved = saved
@@ -92,8 +92,8 @@ func (r *reconciler) checkMembership(state *catalog.State) error {
 	return nil
 }
 
-// saveCatalog advances r.saved to state. It postpones the write if that is harmless, because the whole catalog
-// is written, and a repair changes it many times a second. A replica of the catalog never does; see trimCatalogLog.
+// saveCatalog advances r.saved to state. It postpones the write if that is harmless, because a repair
+// changes the catalog many times a second. A replica of the catalog never does; see trimCatalogLog.
 func (r *reconciler) saveCatalog(state *catalog.State) error {
 	r.saveIdleTime = 0
 	if r.saved != nil && r.saved.Position() == state.Position() && r.saveDeadline.IsZero() {
@@ -106,7 +106,7 @@ func (r *reconciler) saveCatalog(state *catalog.State) error {
 	}
 	isDue := r.saved == nil || !startTime.Before(r.saveDeadline)
 	if isDue || state.Log(ids.CatalogLog).ReplicaOn(self) != 0 || !state.IsSameFor(self, r.saved) {
-		if err := r.Directory.SaveCatalog(state.Encode()); err != nil {
+		if err := r.DurableCopy.Save(state); err != nil {
 			return err
 		}
 		r.Node.RecordCatalogPosition(node.CatalogPosition(state.Position()))

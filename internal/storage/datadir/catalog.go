@@ -18,6 +18,14 @@ func (d *Directory) RestorePreviousCatalog() error {
 	return d.fileSystem.Rename(d.JoinPath(previousCatalogFileName), d.JoinPath(CatalogFileName))
 }
 
+// LoadCatalogChanges returns the argument of the last SaveCatalogChanges, which may precede the last SaveCatalog.
+func (d *Directory) LoadCatalogChanges() ([]byte, error) { return d.readFile(catalogChangesFileName) }
+
+// SaveCatalogChanges replaces the changes to the copy of the catalog, durably and atomically.
+func (d *Directory) SaveCatalogChanges(encoded []byte) error {
+	return d.replaceFile(catalogChangesFileName, encoded)
+}
+
 // SaveCatalog replaces the copy of the catalog durably. After an interrupted call, the old copy may exist only as the
 // previous one.
 func (d *Directory) SaveCatalog(encoded []byte) error {

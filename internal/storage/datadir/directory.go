@@ -16,6 +16,7 @@ const (
 	IdentityFileName        = "identity.json"
 	stampFileName           = "identity.stamp"
 	CatalogFileName         = "catalog"
+	catalogChangesFileName  = "catalog.changes"
 	previousCatalogFileName = "catalog.previous"
 	cleanStopFileName       = "clean-stop"
 	nodeDirectoryPrefix     = "node-"

@@ -5,7 +5,8 @@
 //	identity.stamp    the inodes and change times of identity.json and the WAL's files
 //	clean-stop        the WAL position of a clean stop; it exists only until the next start
 //	catalog           the copy of the catalog
-//	catalog.previous  the copy before it, from which a node finds its peers if catalog is damaged
+//	catalog.changes   the changes since catalog was written, if it is large
+//	catalog.previous  the former catalog, from which a node finds its peers if catalog is damaged
 //	node-DISKID/      the WAL and the logs
 //
 // It also decides whether the WAL may have been put back from a copy. A restore can reproduce a file's content, inode

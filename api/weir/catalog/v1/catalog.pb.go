@@ -11,11 +11,12 @@
 package catalogv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -258,6 +259,84 @@ func (x *Delta) GetCatalogRecovery() *Recovery {
 	return nil
 }
 
+// Changes is the body of the file that holds the deltas since a node last saved a whole State.
+type Changes struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId      string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterVersion uint32                 `protobuf:"varint,2,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	BaseHistoryId  uint64                 `protobuf:"varint,3,opt,name=base_history_id,json=baseHistoryId,proto3" json:"base_history_id,omitempty"`
+	BaseVersion    uint64                 `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// Each is a Delta with its header.
+	Deltas        [][]byte `protobuf:"bytes,5,rep,name=deltas,proto3" json:"deltas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Changes) Reset() {
+	*x = Changes{}
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Changes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Changes) ProtoMessage() {}
+
+func (x *Changes) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Changes.ProtoReflect.Descriptor instead.
+func (*Changes) Descriptor() ([]byte, []int) {
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Changes) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Changes) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Changes) GetBaseHistoryId() uint64 {
+	if x != nil {
+		return x.BaseHistoryId
+	}
+	return 0
+}
+
+func (x *Changes) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *Changes) GetDeltas() [][]byte {
+	if x != nil {
+		return x.Deltas
+	}
+	return nil
+}
+
 type Node struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Id               uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -276,7 +355,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[2]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +367,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[2]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +380,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{2}
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Node) GetId() uint32 {
@@ -398,7 +477,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[3]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +489,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[3]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +502,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{3}
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Log) GetId() uint64 {
@@ -544,7 +623,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[4]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +635,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[4]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +648,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{4}
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Recovery) GetOffset() uint64 {
@@ -617,7 +696,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +708,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[5]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +721,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{5}
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tombstone) GetId() uint64 {
@@ -670,7 +749,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +761,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[6]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +774,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{6}
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Token) GetName() string {
@@ -729,7 +808,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +820,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[7]
+	mi := &file_weir_catalog_v1_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +833,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{7}
+	return file_weir_catalog_v1_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Grant) GetRight() string {
@@ -805,7 +884,14 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\rdelete_tokens\x18\b \x03(\tR\fdeleteTokens\x12A\n" +
 	"\x0eput_tombstones\x18\t \x03(\v2\x1a.weir.catalog.v1.TombstoneR\rputTombstones\x12D\n" +
 	"\x10catalog_recovery\x18\n" +
-	" \x01(\v2\x19.weir.catalog.v1.RecoveryR\x0fcatalogRecovery\"\xa0\x02\n" +
+	" \x01(\v2\x19.weir.catalog.v1.RecoveryR\x0fcatalogRecovery\"\xb4\x01\n" +
+	"\aChanges\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12'\n" +
+	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x12&\n" +
+	"\x0fbase_history_id\x18\x03 \x01(\x04R\rbaseHistoryId\x12!\n" +
+	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x12\x16\n" +
+	"\x06deltas\x18\x05 \x03(\fR\x06deltas\"\xa0\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -866,29 +952,30 @@ func file_weir_catalog_v1_catalog_proto_rawDescGZIP() []byte {
 	return file_weir_catalog_v1_catalog_proto_rawDescData
 }
 
-var file_weir_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_weir_catalog_v1_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_weir_catalog_v1_catalog_proto_goTypes = []any{
 	(*State)(nil),     // 0: weir.catalog.v1.State
 	(*Delta)(nil),     // 1: weir.catalog.v1.Delta
-	(*Node)(nil),      // 2: weir.catalog.v1.Node
-	(*Log)(nil),       // 3: weir.catalog.v1.Log
-	(*Recovery)(nil),  // 4: weir.catalog.v1.Recovery
-	(*Tombstone)(nil), // 5: weir.catalog.v1.Tombstone
-	(*Token)(nil),     // 6: weir.catalog.v1.Token
-	(*Grant)(nil),     // 7: weir.catalog.v1.Grant
+	(*Changes)(nil),   // 2: weir.catalog.v1.Changes
+	(*Node)(nil),      // 3: weir.catalog.v1.Node
+	(*Log)(nil),       // 4: weir.catalog.v1.Log
+	(*Recovery)(nil),  // 5: weir.catalog.v1.Recovery
+	(*Tombstone)(nil), // 6: weir.catalog.v1.Tombstone
+	(*Token)(nil),     // 7: weir.catalog.v1.Token
+	(*Grant)(nil),     // 8: weir.catalog.v1.Grant
 }
 var file_weir_catalog_v1_catalog_proto_depIdxs = []int32{
-	2,  // 0: weir.catalog.v1.State.nodes:type_name -> weir.catalog.v1.Node
-	3,  // 1: weir.catalog.v1.State.logs:type_name -> weir.catalog.v1.Log
-	6,  // 2: weir.catalog.v1.State.tokens:type_name -> weir.catalog.v1.Token
-	5,  // 3: weir.catalog.v1.State.tombstones:type_name -> weir.catalog.v1.Tombstone
-	2,  // 4: weir.catalog.v1.Delta.put_nodes:type_name -> weir.catalog.v1.Node
-	3,  // 5: weir.catalog.v1.Delta.put_logs:type_name -> weir.catalog.v1.Log
-	6,  // 6: weir.catalog.v1.Delta.put_tokens:type_name -> weir.catalog.v1.Token
-	5,  // 7: weir.catalog.v1.Delta.put_tombstones:type_name -> weir.catalog.v1.Tombstone
-	4,  // 8: weir.catalog.v1.Delta.catalog_recovery:type_name -> weir.catalog.v1.Recovery
-	4,  // 9: weir.catalog.v1.Log.recoveries:type_name -> weir.catalog.v1.Recovery
-	7,  // 10: weir.catalog.v1.Token.grants:type_name -> weir.catalog.v1.Grant
+	3,  // 0: weir.catalog.v1.State.nodes:type_name -> weir.catalog.v1.Node
+	4,  // 1: weir.catalog.v1.State.logs:type_name -> weir.catalog.v1.Log
+	7,  // 2: weir.catalog.v1.State.tokens:type_name -> weir.catalog.v1.Token
+	6,  // 3: weir.catalog.v1.State.tombstones:type_name -> weir.catalog.v1.Tombstone
+	3,  // 4: weir.catalog.v1.Delta.put_nodes:type_name -> weir.catalog.v1.Node
+	4,  // 5: weir.catalog.v1.Delta.put_logs:type_name -> weir.catalog.v1.Log
+	7,  // 6: weir.catalog.v1.Delta.put_tokens:type_name -> weir.catalog.v1.Token
+	6,  // 7: weir.catalog.v1.Delta.put_tombstones:type_name -> weir.catalog.v1.Tombstone
+	5,  // 8: weir.catalog.v1.Delta.catalog_recovery:type_name -> weir.catalog.v1.Recovery
+	5,  // 9: weir.catalog.v1.Log.recoveries:type_name -> weir.catalog.v1.Recovery
+	8,  // 10: weir.catalog.v1.Token.grants:type_name -> weir.catalog.v1.Grant
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -907,7 +994,7 @@ func file_weir_catalog_v1_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_catalog_v1_catalog_proto_rawDesc), len(file_weir_catalog_v1_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
