@@ -54,6 +54,7 @@ func (s *scenario) startClients() (stopClients func()) {
 		repeatCall(readInterval, func(*rand.Rand) { c.readNewRecords(ctx) })
 		repeatCall(readInterval, func(*rand.Rand) { c.followLog(ctx) })
 		repeatCall(cursorInterval, func(random *rand.Rand) { drawElement(random, c.readCursor, c.advanceCursor)(ctx) })
+		calls.Go(func() { c.pollBrokers(ctx, host) })
 		repeatCall(2*appendInterval, s.newUnaryPublisher(host).appendWithKey)
 	}
 	repeatCall(appendInterval, s.newKafkaPublisher(ctx, clientHosts[0], &calls))

@@ -7,17 +7,26 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 	"github.com/saltmarsh/weir/test/fault/history"
 )
+
+// newKafkaClient returns a client that is closed when ctx ends.
+func (s *scenario) newKafkaClient(ctx context.Context, host string) *kgo.Client {
+	created := s.NewKafkaClient(host, kgo.ProducerLinger(0), kgo.MetadataMinAge(100*time.Millisecond),
+		kgo.ProduceRequestTimeout(requestTimeout), kgo.RequestTimeoutOverhead(requestTimeout),
+		kgo.RetryBackoffFn(func(int) time.Duration { return 50 * time.Millisecond }))
+	context.AfterFunc(ctx, created.Close)
+	return created
+}
 
 // newKafkaPublisher returns a call that produces a burst of pipelined records with franz-go's idempotent producer. The
 // producer retries each until ctx ends.
 func (s *scenario) newKafkaPublisher(ctx context.Context, host string, calls *sync.WaitGroup) func(*rand.Rand) {
-	producer := s.NewKafkaClient(host, kgo.ProducerLinger(0), kgo.MetadataMinAge(100*time.Millisecond),
-		kgo.ProduceRequestTimeout(requestTimeout), kgo.RequestTimeoutOverhead(requestTimeout),
-		kgo.RetryBackoffFn(func(int) time.Duration { return 50 * time.Millisecond }))
-	context.AfterFunc(ctx, producer.Close)
+	producer := s.newKafkaClient(ctx, host)
 	writer := s.history.AddWriter(valueBytes, true)
 	hasProducerID := false
 	return func(random *rand.Rand) {
@@ -44,4 +53,57 @@ func (s *scenario) newKafkaPublisher(ctx context.Context, host string, calls *sy
 			})
 		}
 	}
+}
+
+// pollBrokers reads the log from one node after another until ctx ends. It stays with a node for as long as that
+// answers as the leader, so it reaches a deposed one.
+func (c *consumer) pollBrokers(ctx context.Context, host string) {
+	brokers := c.newKafkaClient(ctx, host).SeedBrokers()
+	for index := 0; timer.Wait(ctx, readInterval); {
+		endOffset, isLeader := c.listEndOffset(ctx, brokers[index])
+		if isLeader {
+			c.fetchRecords(ctx, brokers[index], max(endOffset-maxBurstLength, 0))
+		} else {
+			index = (index + 1) % len(brokers)
+		}
+	}
+}
+
+func (c *consumer) listEndOffset(ctx context.Context, broker *kgo.Broker) (endOffset int64, isLeader bool) {
+	partition := kmsg.NewListOffsetsRequestTopicPartition()
+	partition.Timestamp = -1
+	request := kmsg.NewPtrListOffsetsRequest()
+	request.Topics = []kmsg.ListOffsetsRequestTopic{
+		{Topic: c.log.name, Partitions: []kmsg.ListOffsetsRequestTopicPartition{partition}},
+	}
+	startTime := c.getTime()
+	response, err := request.RequestWith(ctx, broker)
+	if err != nil || response.Topics[0].Partitions[0].ErrorCode != 0 {
+		return 0, false
+	}
+	endOffset = response.Topics[0].Partitions[0].Offset
+	c.recordRead(history.Read{StartTime: startTime, EndOffset: uint64(endOffset)}, nil)
+	return endOffset, true
+}
+
+func (c *consumer) fetchRecords(ctx context.Context, broker *kgo.Broker, offset int64) {
+	partition := kmsg.NewFetchRequestTopicPartition()
+	partition.FetchOffset = offset
+	partition.PartitionMaxBytes = 1 << 20
+	request := kmsg.NewPtrFetchRequest()
+	request.Topics = []kmsg.FetchRequestTopic{{Topic: c.log.name, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}
+	startTime := c.getTime()
+	response, err := request.RequestWith(ctx, broker)
+	if err != nil || response.Topics[0].Partitions[0].ErrorCode != 0 {
+		return
+	}
+	fetched, _ := kgo.ProcessFetchPartition(kgo.ProcessFetchPartitionOpts{Offset: offset},
+		&response.Topics[0].Partitions[0], nil, nil)
+	c.requireKnownError(fetched.Err)
+	var records []client.StoredRecord
+	for _, record := range fetched.Records {
+		records = append(records,
+			client.StoredRecord{Record: client.Record{Value: record.Value}, Offset: uint64(record.Offset)})
+	}
+	c.recordRead(history.Read{StartTime: startTime, EndOffset: uint64(fetched.HighWatermark), IsTail: true}, records)
 }
