@@ -20,7 +20,7 @@ const (
 )
 
 // findLeaders returns the known leaders of logs, of which it skips nil. For a log without a local replica, it takes the
-// first answer of another replica that names a leader, so a frozen node delays nothing.
+// first answer of another replica that names a leader, and asks no suspected node, so a frozen node delays nothing.
 func (s *Server) findLeaders(
 	ctx context.Context, localNode *node.Node, state *catalog.State, logs []*catalog.Log,
 ) map[ids.LogID]node.Leadership {
@@ -38,6 +38,9 @@ func (s *Server) findLeaders(
 				queries[replica.Node()] = append(queries[replica.Node()], log.Name)
 			}
 		}
+	}
+	for _, id := range localNode.Health().SuspectedNodes {
+		delete(queries, id)
 	}
 	ctx, cancel := context.WithTimeout(ctx, leaderQueryTimeout)
 	defer cancel()

@@ -81,6 +81,21 @@ func TestEveryNodeNamesTheSuccessorOfAFrozenLeader(t *testing.T) {
 	})
 }
 
+// Clients repeat Metadata while a partition has no leader, and each request delays the responses behind it.
+func TestFrozenReplicaOfALeaderlessLogDoesNotDelayMetadata(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
+		c.CreateLogs(1, "single")
+		frozen := c.FindLeader("single")
+		frozen.SetFrozen(true)
+		defer frozen.SetFrozen(false)
+		time.Sleep(time.Second)
+		b := connectBroker(t, c, c.ListOthers(frozen)[0])
+		startTime := time.Now()
+		requireCode(t, kerr.LeaderNotAvailable, b.getMetadata("single").Topics[0].Partitions[0].ErrorCode)
+		require.Less(t, time.Since(startTime), 10*time.Millisecond)
+	})
+}
+
 // Unlike Kafka, a log never accepts a producer's second batch before its first.
 func TestGapBehindARetriableFailureIsRetriable(t *testing.T) {
 	runWithLeader(t, func(t *testing.T, b broker) {
