@@ -93,7 +93,7 @@ func connectToAny(servers []string, settings *config) (*grpc.ClientConn, error) 
 		},
 		MinConnectTimeout: connectTimeout,
 	}
-	options := append(settings.buildDialOptions(), grpc.WithUnaryInterceptor(addSendTime),
+	options := append(settings.buildDialOptions(settings.buildCredentials()), grpc.WithUnaryInterceptor(addSendTime),
 		grpc.WithResolvers(addresses), grpc.WithConnectParams(reconnect), weirv1.WithKeepalive())
 	return grpc.NewClient("weir:///"+servers[0], options...)
 }

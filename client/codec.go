@@ -4,6 +4,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/sys/framing"
 )
 
 // codec adds the client's own forms of the streams' messages, which need no allocation per append or record.
@@ -11,7 +12,9 @@ type codec struct{ weirv1.Codec }
 
 func (c codec) Marshal(message any) (mem.BufferSlice, error) {
 	if batch, isEncoded := message.(*encodedBatch); isEncoded {
-		return mem.BufferSlice{mem.NewBuffer((*[]byte)(batch), weirv1.BufferPool)}, nil
+		header, request := mem.SplitUnsafe(mem.NewBuffer((*[]byte)(batch), weirv1.BufferPool), framing.HeaderBytes)
+		header.Free()
+		return mem.BufferSlice{request}, nil
 	}
 	return c.Codec.Marshal(message)
 }

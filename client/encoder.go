@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/sys/framing"
 	"github.com/saltmarsh/weir/internal/sys/prefetch"
 )
 
@@ -16,6 +17,8 @@ const (
 	batchBytes = 128 << 10
 	// appendsFieldNumber is the number of AppendStreamRequest.appends.
 	appendsFieldNumber = 1
+	// probeFieldNumber is the number of AppendStreamRequest.probe.
+	probeFieldNumber = 2
 	// fieldPrefixBytes bounds the tag and the length of one field.
 	fieldPrefixBytes = 6
 	// envelopeBytes is about the most that an appendEnvelope and a request ID take in a request.
@@ -26,8 +29,16 @@ const (
 	maxPrefetchBytes = 1 << 10
 )
 
-// encodedBatch is an AppendStreamRequest in wire format. Sending it passes its ownership to gRPC.
+// encodedBatch is an AppendStreamRequest in wire format, after framing.HeaderBytes of free space. Sending it passes
+// its ownership to the connection.
 type encodedBatch []byte
+
+// newEncodedBatch returns an empty request with room for sizeBytes.
+func newEncodedBatch(sizeBytes int) *encodedBatch {
+	buffer := weirv1.BufferPool.Get(framing.HeaderBytes + sizeBytes)
+	*buffer = (*buffer)[:framing.HeaderBytes]
+	return (*encodedBatch)(buffer)
+}
 
 // appendEnvelope holds the fields of a StreamAppend that the client chooses.
 type appendEnvelope struct {
@@ -58,17 +69,16 @@ func estimateEncodedBytes(pending *pendingAppend) int {
 // batchEncoder encodes appends straight into batches, through reused messages. A payload is copied once,
 // and gRPC never refers to the application's memory.
 type batchEncoder struct {
-	send func(batch any) error
-	// skip is called for an attempt that is not sent, because its append is settled.
-	skip func(requestID uint64)
-
 	message  weirv1.StreamAppend
 	producer weirv1.Producer
 	records  []*weirv1.Record
 }
 
-// sendAttempts sends attempts in order. remainingBytes is the sum of their estimateEncodedBytes.
-func (e *batchEncoder) sendAttempts(attempts []unsentAttempt, remainingBytes int) error {
+// sendAttempts sends attempts in order. remainingBytes is the sum of their estimateEncodedBytes. It calls skip
+// for an attempt whose append is settled.
+func (e *batchEncoder) sendAttempts(
+	attempts []unsentAttempt, remainingBytes int, send func(*encodedBatch) error, skip func(requestID uint64),
+) error {
 	var current *encodedBatch
 	for chunk := range slices.Chunk(attempts, prefetchCount) {
 		prefetchBatches(chunk)
@@ -76,11 +86,11 @@ func (e *batchEncoder) sendAttempts(attempts []unsentAttempt, remainingBytes int
 			unsent := &chunk[index]
 			previous := current
 			if !unsent.pending.readBatch(func(batch *Batch) { current = e.encodeAppend(current, unsent, batch, remainingBytes) }) {
-				e.skip(unsent.requestID)
+				skip(unsent.requestID)
 			}
 			remainingBytes -= estimateEncodedBytes(unsent.pending)
 			if previous != nil && previous != current {
-				if err := e.send(previous); err != nil {
+				if err := send(previous); err != nil {
 					return err
 				}
 			}
@@ -89,7 +99,7 @@ func (e *batchEncoder) sendAttempts(attempts []unsentAttempt, remainingBytes int
 	if current == nil {
 		return nil
 	}
-	return e.send(current)
+	return send(current)
 }
 
 // prefetchBatches follows the pointers from each attempt to its first value, one level for all of them at a time.
@@ -116,8 +126,7 @@ func (e *batchEncoder) encodeAppend(
 	size := e.message.SizeVT()
 	if target == nil || min(cap(*target), batchBytes)-len(*target) < fieldPrefixBytes+size {
 		// gRPC bounds its queue by length, not capacity, so the capacity must be near the final length.
-		target = (*encodedBatch)(weirv1.BufferPool.Get(max(min(remainingBytes, batchBytes), fieldPrefixBytes+size)))
-		*target = (*target)[:0]
+		target = newEncodedBatch(max(min(remainingBytes, batchBytes-framing.HeaderBytes), fieldPrefixBytes+size))
 	}
 	buffer := protowire.AppendTag(*target, appendsFieldNumber, protowire.BytesType)
 	buffer = protowire.AppendVarint(buffer, uint64(size))

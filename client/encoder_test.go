@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/sys/framing"
 )
 
 func TestEncoderNeverReadsMemoryThatTheApplicationMayReuse(t *testing.T) {
@@ -34,20 +35,18 @@ func TestEncoderNeverReadsMemoryThatTheApplicationMayReuse(t *testing.T) {
 		}
 	}
 	lastID := -1
-	encoder := batchEncoder{
-		skip: func(requestID uint64) { skipped = append(skipped, requestID) },
-		send: func(batch any) error {
-			var request weirv1.AppendStreamRequest
-			require.NoError(t, request.UnmarshalVT(*batch.(*encodedBatch)))
-			require.True(t, len(request.Appends) == 1 || request.SizeVT() <= batchBytes)
-			for _, decoded := range request.Appends {
-				require.Greater(t, int(decoded.RequestId), lastID)
-				values[decoded.RequestId], lastID = decoded.Records[0].Value, int(decoded.RequestId)
-			}
-			return nil
-		},
+	skip := func(requestID uint64) { skipped = append(skipped, requestID) }
+	send := func(batch *encodedBatch) error {
+		var request weirv1.AppendStreamRequest
+		require.NoError(t, request.UnmarshalVT((*batch)[framing.HeaderBytes:]))
+		require.True(t, len(request.Appends) == 1 || request.SizeVT() <= batchBytes)
+		for _, decoded := range request.Appends {
+			require.Greater(t, int(decoded.RequestId), lastID)
+			values[decoded.RequestId], lastID = decoded.Records[0].Value, int(decoded.RequestId)
+		}
+		return nil
 	}
-	require.NoError(t, encoder.sendAttempts(attempts, totalBytes))
+	require.NoError(t, new(batchEncoder).sendAttempts(attempts, totalBytes, send, skip))
 	require.Equal(t, expectedSkipped, skipped)
 	require.Equal(t, expectedValues, values)
 }

@@ -143,11 +143,14 @@ func newConfig(options []Option) (config, error) {
 	return c, nil
 }
 
-func (c *config) buildDialOptions() []grpc.DialOption {
-	transport := insecure.NewCredentials()
-	if c.tls != nil || c.authorityPath != "" {
-		transport = reloadingCredentials{TransportCredentials: credentials.NewTLS(c.tls), config: c}
+func (c *config) buildCredentials() credentials.TransportCredentials {
+	if c.tls == nil && c.authorityPath == "" {
+		return insecure.NewCredentials()
 	}
+	return reloadingCredentials{TransportCredentials: credentials.NewTLS(c.tls), config: c}
+}
+
+func (c *config) buildDialOptions(transport credentials.TransportCredentials) []grpc.DialOption {
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(transport),
 		grpc.WithDisableServiceConfig(),

@@ -2,18 +2,16 @@ package client
 
 import (
 	"context"
-	"net"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/sys/framing"
 	"github.com/saltmarsh/weir/internal/sys/prefetch"
-	"github.com/saltmarsh/weir/internal/sys/socket"
-	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -43,6 +41,8 @@ type session struct {
 	answered signal
 	// service is set before the session is published in node.session.
 	service weirv1.LogServiceClient
+	// framing is set before the first response if the node offers it.
+	framing atomic.Pointer[framing.Connection]
 	wakeup  signal
 	// The watchdog clears hasReceived, which any byte sets, and hasResponse, which the append stream sets.
 	hasReceived, hasResponse atomic.Bool
@@ -65,6 +65,10 @@ type session struct {
 	firstEnqueueTime time.Duration
 	attempts         attemptTable
 	pacer            batchPacer
+	nextSendTime     time.Duration
+	// isSending is true while sendBatches uses encoder without the mutex.
+	isSending bool
+	encoder   batchEncoder
 	// followsAnswer means that every earlier attempt was answered when the oldest in unsent was added.
 	followsAnswer bool
 
@@ -97,44 +101,23 @@ func (s *session) run() *weirv1.Error {
 	address := s.node.address
 	ctx := s.lifetime
 	defer s.end(nil)
-	options := append(s.node.client.config.buildDialOptions(), grpc.WithContextDialer(s.newBoundDialer(ctx)))
-	connection, err := grpc.NewClient("passthrough:///"+address, options...)
+	connection, err := s.newConnection()
 	if err != nil {
 		return classifyCallError(address, err)
 	}
 	s.service = weirv1.NewLogServiceClient(connection)
 	var goroutines sync.WaitGroup
 	goroutines.Go(s.runWatchdog)
-	stream, err := s.service.AppendStream(metadata.AppendToOutgoingContext(ctx, weirv1.StreamVersionHeader, "2"))
+	stream, err := s.service.AppendStream(metadata.AppendToOutgoingContext(ctx,
+		weirv1.StreamVersionHeader, "2", weirv1.FramingVersionHeader, strconv.Itoa(framing.Version)))
 	if err == nil {
-		goroutines.Go(func() { s.sendBatches(ctx, stream) })
-		err = s.receiveResults(stream)
+		goroutines.Go(func() { s.sendBatches(stream) })
+		err = s.receiveResponses(stream)
 	}
 	s.end(err)
 	goroutines.Wait()
 	_ = connection.Close() // It fails only if the connection is already closed.
 	return classifyCallError(address, context.Cause(ctx))
-}
-
-// newBoundDialer returns a dialer whose sockets close when lifetime ends. ClientConn.Close alone would
-// first wait for seconds to write a GOAWAY frame to a frozen node, with every call still blocked.
-func (s *session) newBoundDialer(lifetime context.Context) func(context.Context, string) (net.Conn, error) {
-	dial := s.node.client.config.dial
-	if s.relay != nil {
-		dial = func(_ context.Context, address string) (net.Conn, error) {
-			return s.relay.openTunnel(lifetime, address)
-		}
-	} else if dial == nil {
-		dial = socket.OS.Dial
-	}
-	return func(ctx context.Context, address string) (net.Conn, error) {
-		netConn, err := dial(ctx, address)
-		if err != nil {
-			return nil, err
-		}
-		context.AfterFunc(lifetime, func() { _ = netConn.Close() })
-		return observedConnection{Conn: netConn, hasReceived: &s.hasReceived}, nil
-	}
 }
 
 // enqueueAttempt adds the append to the next batch. If it returns a failure, nothing was sent. It leaves the encoding
@@ -149,63 +132,25 @@ func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now tim
 		(s.unsentBytes >= congestedBytes && now-s.firstEnqueueTime >= congestedDelay) {
 		return s.congestion
 	}
+	followsAnswer := s.attempts.isEmpty()
+	unsent := unsentAttempt{sent.pending, s.attempts.add(sent), *envelope}
 	if s.unsentBytes == 0 {
-		s.firstEnqueueTime, s.followsAnswer = now, s.attempts.isEmpty()
 		s.startWatchdog()
+		isSent := (followsAnswer || now >= s.nextSendTime+idleGap) && s.trySendInline(&unsent, now)
+		if isSent {
+			return nil
+		}
+		s.firstEnqueueTime = now
+		s.followsAnswer = followsAnswer
 		s.wakeup.notify()
 	}
-	s.unsent = append(s.unsent, unsentAttempt{sent.pending, s.attempts.add(sent), *envelope})
+	s.unsent = append(s.unsent, unsent)
 	s.unsentBytes += estimateEncodedBytes(sent.pending)
 	return nil
 }
 
-// sendBatches sends once per batch interval on average. It may run one interval ahead, so that the jitter of
-// a caller that submits at that rate costs no timer. An append that follows the last answer never waits.
-func (s *session) sendBatches(ctx context.Context, stream weirv1.LogService_AppendStreamClient) {
-	var taken []unsentAttempt
-	encoder := &batchEncoder{send: stream.SendMsg, skip: s.forgetAttempt}
-	var nextSendTime time.Duration
-	c := s.node.client
-	for s.wakeup.wait(ctx) {
-		now := c.getTime()
-		s.mutex.Lock()
-		if now < nextSendTime && !s.followsAnswer {
-			s.mutex.Unlock()
-			timer.Sleep(nextSendTime - now)
-			now = c.getTime()
-			s.mutex.Lock()
-		}
-		takenBytes := s.unsentBytes
-		probeBytes := s.unsentProbeBytes
-		if len(s.unsent) > 0 {
-			s.pacer.recordSend(s.attempts.nextID-1, now)
-		}
-		interval := s.pacer.computeInterval(c.config.batchInterval)
-		taken, s.unsent = s.unsent, taken[:0]
-		s.unsentBytes = 0
-		s.unsentProbeBytes = 0
-		s.mutex.Unlock()
-		nextSendTime = min(max(nextSendTime+interval, now), now+interval)
-		s.recentBytes.Add(int64(takenBytes))
-		if encoder.sendAttempts(taken, takenBytes) != nil || s.sendProbe(stream, probeBytes) != nil {
-			return // receiveResults gets the stream's status.
-		}
-		clear(taken)
-	}
-}
-
 // hasOldNode reports whether the node runs v0.1.0. Its probe is an empty request, and any response answers that.
 func (s *session) hasOldNode() bool { return s.clock.reading.Load() == nil }
-
-func (s *session) sendProbe(stream weirv1.LogService_AppendStreamClient, sizeBytes int) error {
-	if sizeBytes == 0 {
-		return nil
-	}
-	if s.hasOldNode() {
-		sizeBytes = 0
-	}
-	return stream.Send(&weirv1.AppendStreamRequest{Probe: make([]byte, sizeBytes)})
-}
 
 // recordResponse needs the mutex.
 func (s *session) recordResponse(response *weirv1.AppendStreamResponse) {
@@ -226,31 +171,44 @@ func (s *session) forgetAttempt(requestID uint64) {
 	s.attempts.remove(requestID)
 }
 
-func (s *session) receiveResults(stream weirv1.LogService_AppendStreamClient) error {
-	var response resultBatch
-	var answered []attempt
-	for isFirst := true; ; isFirst = false {
-		if err := stream.RecvMsg(&response); err != nil {
+// responseReceiver is the memory that a receiving goroutine reuses.
+type responseReceiver struct {
+	response resultBatch
+	answered []attempt
+}
+
+// receiveResponses handles the responses that are not framed, and returns the stream's status.
+func (s *session) receiveResponses(stream weirv1.LogService_AppendStreamClient) error {
+	var receiver responseReceiver
+	for {
+		if err := stream.RecvMsg(&receiver.response); err != nil {
 			return err
 		}
-		results := response.results
-		s.clock.addReading(response.otherFields.NodeTimeMs, s.node.client.getTime())
-		s.hasResponse.Store(true)
-		s.mutex.Lock()
-		s.recordResponse(&response.otherFields)
-		for index := range results {
-			answered = append(answered, s.attempts.remove(results[index].RequestId))
-		}
-		s.pacer.recordResponse(&s.attempts, s.node.client.getTime())
-		s.mutex.Unlock()
-		if isFirst && s.onConnect != nil {
-			s.onConnect()
-		}
-		deliverResults(answered, results)
-		s.node.client.handleLeaderNotices(s.node, response.otherFields.LedLogIds)
-		clear(answered)
-		answered = answered[:0]
+		s.handleResponse(&receiver)
 	}
+}
+
+func (s *session) handleResponse(receiver *responseReceiver) {
+	response := &receiver.response
+	answered := receiver.answered[:0]
+	s.hasResponse.Store(true)
+	s.mutex.Lock()
+	now := s.node.client.getTime()
+	isFirst := !s.isConnected
+	s.clock.addReading(response.otherFields.NodeTimeMs, now)
+	s.recordResponse(&response.otherFields)
+	for index := range response.results {
+		answered = append(answered, s.attempts.remove(response.results[index].RequestId))
+	}
+	s.pacer.recordResponse(&s.attempts, now)
+	s.mutex.Unlock()
+	if isFirst && s.onConnect != nil {
+		s.onConnect()
+	}
+	deliverResults(answered, response.results)
+	s.node.client.handleLeaderNotices(s.node, response.otherFields.LedLogIds)
+	clear(answered)
+	receiver.answered = answered
 }
 
 // deliverResults passes results[i] to the producer of answered[i]. Consecutive results of one log share a lock: with a

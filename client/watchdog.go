@@ -5,8 +5,6 @@ package client
 // answered in time is late, and looks for another path. A session that receives nothing is silent, and ends.
 
 import (
-	"net"
-	"sync/atomic"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -28,19 +26,6 @@ func (n *node) getWatchdogInterval() time.Duration {
 // getLateness returns the time after which a probe is late.
 func (n *node) getLateness() time.Duration {
 	return lateTicks * n.getWatchdogInterval() << n.toleranceShift.Load()
-}
-
-// observedConnection sets hasReceived. On a slow link, a heartbeat can wait for long behind the response of a read.
-type observedConnection struct {
-	net.Conn
-	hasReceived *atomic.Bool
-}
-
-// Read implements net.Conn.
-func (c observedConnection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	c.hasReceived.Store(true)
-	return count, err
 }
 
 // beginCall keeps the session watched until endCall, so that a call fails when its node becomes silent.

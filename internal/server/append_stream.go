@@ -26,7 +26,7 @@ import (
 
 const (
 	// maxPendingAppends bounds the appends of one stream whose results are not yet sent. At the limit the
-	// server stops reading the stream, and HTTP/2 flow control stops the client.
+	// server stops reading the stream, and flow control stops the client.
 	maxPendingAppends = 1 << 16
 	// maxResultBatch keeps a response of error results far below a client's message size limit.
 	maxResultBatch = 4096
@@ -62,6 +62,8 @@ type appendStream struct {
 	hasProbe atomic.Bool
 	// isVersioned means that the call has weirv1.StreamVersionHeader.
 	isVersioned bool
+	// isFramed is set by the first framed request. The responses are framed from then on.
+	isFramed atomic.Bool
 	// pendingAppends has one unit acquired for each append from its submission until its result is sent.
 	pendingAppends *semaphore.Weighted
 
@@ -103,7 +105,10 @@ func (s *logService) AppendStream(
 	call.connection.FollowsRedirects.Store(true)
 	s.heartbeats.addStream(call)
 	defer s.heartbeats.removeStream(call)
-	receiveResult := make(chan error, 1)
+	receiveResult := make(chan error, 2) // gRPC and the framing can fail once each.
+	if err := call.offerFraming(receiveResult); err != nil {
+		return err
+	}
 	// Returning from the handler cancels the stream's context, which ends this goroutine.
 	go func() { receiveResult <- call.receiveAppends() }()
 	err := call.sendResponses(receiveResult)
@@ -146,27 +151,36 @@ func (a *appendStream) sendPendingResults() error {
 // receiveAppends submits appends until the stream fails, or the client closes its side and has been sent
 // every result.
 func (a *appendStream) receiveAppends() error {
-	ctx := a.stream.Context()
-	var decoder weirv1.AppendDecoder
-	var batch []node.Append
+	var receiver requestReceiver
 	for {
-		err := a.stream.RecvMsg(&decoder)
+		err := a.stream.RecvMsg(&receiver.decoder)
 		if errors.Is(err, io.EOF) {
 			return a.waitForPendingAppends()
 		}
+		if err == nil {
+			err = a.handleRequest(&receiver)
+		}
 		if err != nil {
 			return err
 		}
-		requestBytes := decoder.UndecodedBytes()
-		if requestBytes == 0 {
-			a.wakeSender()
-		}
-		batch, err = a.submitRequest(ctx, &decoder, batch)
-		if err != nil {
-			return err
-		}
-		a.connection.ReleaseMessage(requestBytes)
 	}
+}
+
+// requestReceiver is the memory that a receiving goroutine reuses.
+type requestReceiver struct {
+	decoder weirv1.AppendDecoder
+	batch   []node.Append
+}
+
+// handleRequest handles the request that receiver.decoder has received.
+func (a *appendStream) handleRequest(receiver *requestReceiver) (err error) {
+	requestBytes := receiver.decoder.UndecodedBytes()
+	if requestBytes == 0 {
+		a.wakeSender()
+	}
+	receiver.batch, err = a.submitRequest(a.stream.Context(), &receiver.decoder, receiver.batch)
+	a.connection.ReleaseMessage(requestBytes)
+	return err
 }
 
 // submitRequest submits the appends that decoder has received. It uses batch as submitAppends does.
@@ -336,6 +350,10 @@ func (a *appendStream) authorizeAppend(state *catalog.State, id ids.LogID) error
 
 // CompleteAppends implements node.AppendSink. It runs on shard goroutines and never blocks.
 func (a *appendStream) CompleteAppends(results []node.AppendResult) {
+	isSent := a.trySendInline(results)
+	if isSent {
+		return
+	}
 	a.mutex.Lock()
 	wasEmpty := len(a.queuedResults) == 0
 	if !a.hasEnded {
@@ -411,10 +429,17 @@ func (a *appendStream) isShedding(results []node.AppendResult) bool {
 	return localNode != nil && localNode.IsOverloaded()
 }
 
-// sendResults sends one response. Send has encoded the response when it returns, so its memory is reusable.
+// sendResults sends one response. It is encoded when sendResponse returns, so its memory is reusable.
 func (a *appendStream) sendResults(results []node.AppendResult) error {
-	storage := responseStorages.Get().(*responseStorage)
+	storage := a.buildResponse(results)
 	defer responseStorages.Put(storage)
+	storage.response.LedLogIds = a.takeLedLogIDs()
+	return a.sendResponse(&storage.response)
+}
+
+// buildResponse returns a response without leader notices, which the caller returns to responseStorages.
+func (a *appendStream) buildResponse(results []node.AppendResult) *responseStorage {
+	storage := responseStorages.Get().(*responseStorage)
 	if len(storage.results) < len(results) {
 		storage.results = make([]weirv1.AppendResult, min(2*len(results), maxResultBatch))
 	}
@@ -435,9 +460,9 @@ func (a *appendStream) sendResults(results []node.AppendResult) error {
 	}
 	storage.response.NodeTimeMs = a.service.clock.readMilliseconds()
 	storage.response.AnswersProbe = a.hasProbe.Swap(false)
-	storage.response.LedLogIds = a.takeLedLogIDs()
+	storage.response.LedLogIds = nil
 	localNode := a.service.localNode()
 	storage.response.IsOverloaded = a.connection.TakePauseFlag() || (localNode != nil && localNode.IsOverloaded())
 	a.hasResponded.Store(true)
-	return a.stream.Send(&storage.response)
+	return storage
 }

@@ -126,7 +126,7 @@ func New(config Config) *Server {
 	server.calls = newCallLimiter(server.guard, config.MemoryBytes)
 	server.listings = newListingLimiter(budget.Listings.ComputeBytes(config.MemoryBytes))
 	server.grpcServer = grpc.NewServer(
-		grpc.Creds(transport),
+		grpc.Creds(addFraming(transport)),
 		grpc.ForceServerCodecV2(budgetCodec{budget: server.responses, listings: &server.listings.responses}),
 		grpc.MaxRecvMsgSize(weirv1.MaxMessageBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),

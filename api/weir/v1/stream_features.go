@@ -4,6 +4,9 @@ const (
 	// StreamVersionHeader, with any value, makes an AppendStream carry led_log_ids. It also states that the client
 	// calls ReportOutcomes, so the node does not count the stream's results itself.
 	StreamVersionHeader = "weir-stream-version"
+	// FramingVersionHeader lists the versions of the Go client's own framing in which it can exchange the messages of
+	// an AppendStream. Other clients omit it.
+	FramingVersionHeader = "weir-framing-version"
 	// MaxTunnelDataBytes limits the data of one message of a Tunnel call.
 	MaxTunnelDataBytes = 32 << 10
 )

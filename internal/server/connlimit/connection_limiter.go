@@ -7,11 +7,13 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/peer"
 
+	"github.com/saltmarsh/weir/internal/sys/framing"
 	"github.com/saltmarsh/weir/internal/sys/socket"
 )
 
@@ -166,6 +168,8 @@ type Connection struct {
 	hasPaused atomic.Bool
 	// FollowsRedirects is set once the client has opened an append stream, for which it must find leaders by itself.
 	FollowsRedirects atomic.Bool
+	// Framing is set by the handshake of a gRPC connection.
+	Framing *framing.Connection
 	// waitingStreamCount is the number of streams that have a request and wait for the node to decode it.
 	waitingStreamCount atomic.Int32
 
@@ -192,6 +196,9 @@ func FindConnection(ctx context.Context) *Connection {
 
 // LocalAddr implements net.Conn.
 func (c *Connection) LocalAddr() net.Addr { return Address{c.Conn.LocalAddr(), c} }
+
+// SyscallConn implements syscall.Conn for socket.FindRawSocket. The result may be nil, and is only for writes.
+func (c *Connection) SyscallConn() (syscall.RawConn, error) { return socket.FindRawSocket(c.Conn), nil }
 
 // Read implements net.Conn.
 func (c *Connection) Read(buffer []byte) (int, error) {

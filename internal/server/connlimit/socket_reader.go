@@ -39,9 +39,7 @@ type socketReader struct {
 
 func newSocketReader(connection net.Conn, computeReadBytes func() int) *socketReader {
 	reader := &socketReader{connection: connection, computeReadBytes: computeReadBytes}
-	if source, hasDescriptor := connection.(syscall.Conn); hasDescriptor {
-		reader.socket, _ = source.SyscallConn() // After a failure, socket is nil.
-	}
+	reader.socket = socket.FindRawSocket(connection)
 	reader.onReadable = reader.fillBuffer
 	return reader
 }

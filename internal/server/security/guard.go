@@ -264,11 +264,8 @@ func (s *guardedStream) RecvMsg(request any) error {
 }
 
 func (s *guardedStream) SendMsg(response any) error {
-	appendResponse, _ := response.(*weirv1.AppendStreamResponse)
-	if len(appendResponse.GetResults()) == 0 {
-		if err := s.caller.CheckRevocation(s.source.Catalog()); err != nil {
-			return err
-		}
+	if err := s.caller.CheckResponse(s.source.Catalog(), response); err != nil {
+		return err
 	}
 	return s.ServerStream.SendMsg(response)
 }

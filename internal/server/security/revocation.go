@@ -3,6 +3,7 @@ package security
 import (
 	"context"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 )
 
@@ -19,6 +20,14 @@ func (c Caller) CheckRevocation(state *catalog.State) error {
 		return ErrUnknownToken
 	}
 	return nil
+}
+
+// CheckResponse is CheckRevocation before a stream sends response. The results of earlier appends always pass.
+func (c Caller) CheckResponse(state *catalog.State, response any) error {
+	if appendResponse, _ := response.(*weirv1.AppendStreamResponse); len(appendResponse.GetResults()) > 0 {
+		return nil
+	}
+	return c.CheckRevocation(state)
 }
 
 // waitForFirstRefresh returns once the catalog that the node loaded from its disk has been refreshed. That copy lacks

@@ -1,0 +1,5 @@
+package server
+
+import "os"
+
+var noInline = os.Getenv("X_NOINLINE") != ""
