@@ -21,7 +21,7 @@ const maxInlineBytes = 16 << 10
 func (s *session) trySendInline(unsent *unsentAttempt, now time.Duration) (isSent bool) {
 	connection := s.framing.Load()
 	sizeBytes := estimateEncodedBytes(unsent.pending)
-	isLocked := !noInline && connection != nil && !s.isSending && sizeBytes <= maxInlineBytes && connection.TryLock()
+	isLocked := !noInline && xGrid == 0 && (xFrames == 0 || len(s.frameStarts) < xFrames) && connection != nil && !s.isSending && sizeBytes <= maxInlineBytes && connection.TryLock()
 	if isLocked {
 		s.recordSend(sizeBytes, now)
 		batch := s.encoder.encodeAppend(nil, unsent, &unsent.pending.batch, sizeBytes)
@@ -34,6 +34,14 @@ func (s *session) trySendInline(unsent *unsentAttempt, now time.Duration) (isSen
 func (s *session) recordSend(sizeBytes int, now time.Duration) {
 	s.pacer.recordSend(s.attempts.nextID-1, now)
 	interval := s.pacer.computeInterval(s.node.client.config.batchInterval)
+	if xFix > 0 {
+		interval = xFix
+	}
+	if xFrames > 0 {
+		interval = 0
+		s.frameStarts = append(s.frameStarts, s.sentID)
+		s.sentID = s.attempts.nextID
+	}
 	s.nextSendTime = min(max(s.nextSendTime+interval, now), now+interval)
 	s.recentBytes.Add(int64(sizeBytes))
 }
@@ -52,6 +60,14 @@ func (s *session) sendBatches(stream weirv1.LogService_AppendStreamClient) {
 	for s.wakeup.wait(s.lifetime) {
 		now := c.getTime()
 		s.mutex.Lock()
+		if xGrid > 0 && s.unsentBytes > 0 {
+			s.followsAnswer = false
+			s.nextSendTime = now + s.gridDelay(now)
+		}
+		if xFrames > 0 && len(s.frameStarts) >= xFrames && s.unsentProbeBytes == 0 {
+			s.mutex.Unlock()
+			continue
+		}
 		if delay := s.nextSendTime - now; delay > 0 && !s.followsAnswer {
 			s.mutex.Unlock()
 			timer.Sleep(delay)

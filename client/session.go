@@ -65,6 +65,8 @@ type session struct {
 	firstEnqueueTime time.Duration
 	attempts         attemptTable
 	pacer            batchPacer
+	frameStarts      []uint64
+	sentID           uint64
 	nextSendTime     time.Duration
 	// isSending is true while sendBatches uses encoder without the mutex.
 	isSending bool
@@ -132,7 +134,7 @@ func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now tim
 		(s.unsentBytes >= congestedBytes && now-s.firstEnqueueTime >= congestedDelay) {
 		return s.congestion
 	}
-	followsAnswer := s.attempts.isEmpty()
+	followsAnswer := s.attempts.nextID-s.attempts.firstID <= xFew
 	unsent := unsentAttempt{sent.pending, s.attempts.add(sent), *envelope}
 	if s.unsentBytes == 0 {
 		s.startWatchdog()
@@ -199,6 +201,14 @@ func (s *session) handleResponse(receiver *responseReceiver) {
 	s.recordResponse(&response.otherFields)
 	for index := range response.results {
 		answered = append(answered, s.attempts.remove(response.results[index].RequestId))
+	}
+	for index := range response.results {
+		for len(s.frameStarts) > 0 && response.results[index].RequestId >= s.frameStarts[0] {
+			s.frameStarts = s.frameStarts[1:]
+			if s.unsentBytes > 0 {
+				s.wakeup.notify()
+			}
+		}
 	}
 	s.pacer.recordResponse(&s.attempts, now)
 	s.mutex.Unlock()
