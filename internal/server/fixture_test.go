@@ -278,6 +278,11 @@ func (m *fakeMember) Read(ctx context.Context, request node.ReadRequest) (node.R
 	if err := m.checkLeadership(request.Log); err != nil {
 		return node.ReadResult{}, err
 	}
+	if request.WaitsForRecord {
+		if err := m.WaitForOffset(ctx, request.Log, *request.From); err != nil {
+			return node.ReadResult{}, err
+		}
+	}
 	m.waitWhileFrozen(ctx)
 	m.fixture.mutex.Lock()
 	defer m.fixture.mutex.Unlock()

@@ -192,19 +192,8 @@ func (s *logService) tailLog(
 			return err
 		}
 		nextOffset := result.NextOffset
-		endOffset := result.EndOffset
-		isBehind = nextOffset < endOffset
-		advancePosition(request, len(result.Records), nextOffset, result.RecoveryGeneration)
-		readRequest.From = request.From
-		readRequest.FromTime = request.FromTimeUnixNanos
-		readRequest.RecoveryGeneration = request.RecoveryGeneration
-		// Only the start needs a read barrier: committed records never change.
-		readRequest.Linearizable = false
-		heartbeat := tailResponse{
-			nextOffset: nextOffset, endOffset: endOffset, recoveryGeneration: result.RecoveryGeneration,
-		}
-		response := new(heartbeat)
-		response.records = result.Records
+		isBehind = nextOffset < result.EndOffset
+		response := advanceTail(request, &readRequest, &result)
 		// The next read overlaps this response only while the budget is ample, and then its reservation covers it.
 		if readRequest.MaxBytes >= defaultReadBytes && isBehind {
 			sender.startResponse(response)
@@ -212,11 +201,25 @@ func (s *logService) tailLog(
 		}
 		err = sender.sendResponse(response)
 		if err == nil && !isBehind {
-			err = s.waitForRecord(localNode, log.ID, heartbeat, sender)
+			err = s.followCommits(localNode, request, &readRequest, nextOffset, sender)
 		}
 		if err != nil {
 			return err
 		}
+	}
+}
+
+// advanceTail moves position and next beyond result, and returns the response for result.
+func advanceTail(position *weirv1.TailRequest, next *node.ReadRequest, result *node.ReadResult) *tailResponse {
+	advancePosition(position, len(result.Records), result.NextOffset, result.RecoveryGeneration)
+	next.From = position.From
+	next.FromTime = position.FromTimeUnixNanos
+	next.RecoveryGeneration = position.RecoveryGeneration
+	// Only the start needs a read barrier: committed records never change.
+	next.Linearizable = false
+	return &tailResponse{
+		records: result.Records, nextOffset: result.NextOffset, endOffset: result.EndOffset,
+		recoveryGeneration: result.RecoveryGeneration,
 	}
 }
 
@@ -302,8 +305,11 @@ func (t *tailSender) waitUntilWritten(queued *queuedResponse) error {
 	}
 }
 
-// waitForRecord repeats heartbeat until the record at its nextOffset is committed.
-func (s *logService) waitForRecord(localNode Node, log ids.LogID, heartbeat tailResponse, sender *tailSender) error {
+// followCommits sends each small commit from offset on as it happens, and heartbeats. It returns nil once next has
+// records to read that need a reservation or the store.
+func (s *logService) followCommits(
+	localNode Node, position *weirv1.TailRequest, next *node.ReadRequest, offset uint64, sender *tailSender,
+) error {
 	for {
 		select {
 		case <-s.stopping:
@@ -311,13 +317,20 @@ func (s *logService) waitForRecord(localNode Node, log ids.LogID, heartbeat tail
 		default:
 		}
 		ctx, cancel := context.WithTimeout(sender.stream.Context(), tailWaitTimeout)
-		err := localNode.WaitForOffset(ctx, log, heartbeat.nextOffset)
-		isHeartbeatDue := ctx.Err() != nil
+		// The response budget grants minReadBytes to every reader.
+		result, err := localNode.Read(ctx, node.ReadRequest{
+			Log: next.Log, From: &offset, RecoveryGeneration: next.RecoveryGeneration, WaitsForRecord: true,
+			MaxBytes: min(next.MaxBytes, minReadBytes), Limit: minReadBytes / tailRecordBytes,
+		})
+		isHeartbeatDue := err != nil && ctx.Err() != nil
 		cancel()
-		if err == nil || !isHeartbeatDue {
+		if isHeartbeatDue {
+			result = node.ReadResult{NextOffset: offset, EndOffset: offset, RecoveryGeneration: *next.RecoveryGeneration}
+		} else if err != nil || next.FromTime != nil || result.NextOffset < result.EndOffset {
 			return err
 		}
-		if err := sender.sendResponse(new(heartbeat)); err != nil {
+		offset = result.NextOffset
+		if err := sender.sendResponse(advanceTail(position, next, &result)); err != nil {
 			return err
 		}
 	}

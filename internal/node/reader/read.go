@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 
@@ -35,6 +36,9 @@ type ReadRequest struct {
 	Limit, MaxBytes int
 	// Linearizable needs the leader. Otherwise the local replica returns what it knows to be committed.
 	Linearizable bool
+	// WaitsForRecord makes the leader wait until the record at From is committed. The read then returns only records
+	// that are in the entry cache, which may be none.
+	WaitsForRecord bool
 	// RecoveryGeneration, if not nil, is the one in which the caller obtained From.
 	RecoveryGeneration *uint32
 }
@@ -99,6 +103,8 @@ func (reader *Reader) readRecords(ctx context.Context, request ReadRequest) (Rea
 	request.MaxBytes = min(cmp.Or(request.MaxBytes, defaultReadBytes), maxReadBytes)
 	var from uint64
 	switch {
+	case request.WaitsForRecord:
+		return reader.readNextCommit(ctx, request)
 	case request.FromTime != nil:
 		offset, position, err := reader.findOffsetByTime(ctx, request.Log, request.Linearizable, *request.FromTime)
 		if err != nil {
@@ -129,6 +135,25 @@ func (reader *Reader) readRecords(ctx context.Context, request ReadRequest) (Rea
 		}
 		return reader.collectRecords(ctx, view, &request, &result)
 	})
+	return result, err
+}
+
+// readNextCommit takes its view at the commit, which saves a tailing reader a second task on the shard.
+func (reader *Reader) readNextCommit(ctx context.Context, request ReadRequest) (ReadResult, error) {
+	from := *request.From
+	view := &shard.LogView{Log: request.Log}
+	err := reader.config.Replicas.InspectAtOffset(ctx, request.Log, from, func(r *replica.Replica) {
+		view.Position = r.Position()
+		view.Tail = r.Tail(nil, from, request.MaxBytes)
+	})
+	if err != nil {
+		return ReadResult{}, err
+	}
+	result := ReadResult{NextOffset: from, EndOffset: view.NextOffset, FirstOffset: view.FirstOffset}
+	isEvicted := func(entry checkpoint.CommittedEntry) bool { return entry.IsEvicted() }
+	if from >= max(view.AppliedOffset, view.FirstOffset) && !slices.ContainsFunc(view.Tail, isEvicted) {
+		err = reader.collectRecords(ctx, view, &request, &result)
+	}
 	return result, err
 }
 

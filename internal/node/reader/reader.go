@@ -16,6 +16,7 @@ import (
 // Replicas is the part of *shard.Set that reads use.
 type Replicas interface {
 	InspectReplica(ctx context.Context, log ids.LogID, isLinearizable bool, inspect func(*replica.Replica)) error
+	InspectAtOffset(ctx context.Context, log ids.LogID, offset uint64, inspect func(*replica.Replica)) error
 	CaptureViews(reads []shard.LogRead, maxBytes int) ([]shard.LogView, []error)
 	GetRecoveryPoints(log ids.LogID) shard.RecoveryPoints
 }

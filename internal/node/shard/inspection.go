@@ -59,17 +59,29 @@ func (s *shard) startInspection(log ids.LogID, isLinearizable bool, deadline tim
 // offsetWaiter is a tailing reader at the end of a log.
 type offsetWaiter struct {
 	offset uint64
-	done   chan error
+	// inspect, if not nil, runs once the record at offset is committed.
+	inspect func(r *replica.Replica)
+	done    chan error
 }
 
 // WaitForOffset returns nil once the record at offset is committed on this node, a *NotLeaderError once the
 // local replica does not lead, and the error of ctx if it ends first.
 func (set *Set) WaitForOffset(ctx context.Context, log ids.LogID, offset uint64) error {
+	return set.InspectAtOffset(ctx, log, offset, nil)
+}
+
+// InspectAtOffset is WaitForOffset that runs inspect on the shard at the commit. After an error, inspect may still run
+// later. The caller must hold no lock.
+func (set *Set) InspectAtOffset(
+	ctx context.Context, log ids.LogID, offset uint64, inspect func(r *replica.Replica),
+) error {
 	s := set.findShard(log)
-	waiter := &offsetWaiter{offset: offset, done: make(chan error, 1)}
-	if !s.inbox.addTask(func() { s.addOffsetWaiter(log, waiter) }) {
+	waiter := &offsetWaiter{offset: offset, inspect: inspect, done: make(chan error, 1)}
+	isQueued := s.inbox.addTargetedTask(nil, func() { s.addOffsetWaiter(log, waiter) })
+	if !isQueued {
 		return ErrClosed
 	}
+	set.loop.runInline()
 	select {
 	case err := <-waiter.done:
 		return err
@@ -114,6 +126,9 @@ func (h *HostedReplica) tryWake(waiter *offsetWaiter) bool {
 	case h.replica == nil:
 		waiter.done <- &NotLeaderError{}
 	case h.replica.Position().NextOffset > waiter.offset:
+		if waiter.inspect != nil {
+			waiter.inspect(h.replica)
+		}
 		waiter.done <- nil
 	case h.replica.Leader() != h.id:
 		waiter.done <- &NotLeaderError{Leader: h.replica.Leader().Node()}
