@@ -40,10 +40,6 @@ func (t *attemptTable) add(sent attempt) (requestID uint64) {
 	return t.nextID - 1
 }
 
-func (t *attemptTable) contains(requestID uint64) bool {
-	return requestID >= t.firstID && requestID < t.nextID && t.getSlot(requestID).pending != nil
-}
-
 // remove returns the zero attempt for an ID that the table does not hold.
 func (t *attemptTable) remove(requestID uint64) (sent attempt) {
 	if requestID < t.firstID || requestID >= t.nextID {

@@ -35,9 +35,7 @@ func (s *session) addFramingHandler(_ net.Conn, connection *framing.Connection) 
 	var receiver responseReceiver
 	connection.AddHandler(func(payload mem.BufferSlice) {
 		if payload.Len() == 0 {
-			if !noFrames {
-				s.framing.Store(connection)
-			}
+			s.framing.Store(connection)
 			return
 		}
 		if err := (codec{}).Unmarshal(payload, &receiver.response); err != nil {

@@ -38,3 +38,14 @@ func (c *nodeClock) convertTime(clientTime time.Duration) uint64 {
 	}
 	return uint64(max(int64(reading.nodeTimeMs)+(clientTime-reading.receiveTime).Milliseconds(), 1))
 }
+
+// roundUp returns the first time from clientTime on at which the node's clock is at a multiple of period, or clientTime
+// if period is 0.
+func (c *nodeClock) roundUp(clientTime, period time.Duration) time.Duration {
+	reading := c.reading.Load()
+	if reading == nil || period == 0 {
+		return clientTime
+	}
+	nodeTime := time.Duration(reading.nodeTimeMs)*time.Millisecond + clientTime - reading.receiveTime
+	return clientTime + (period-nodeTime%period)%period
+}

@@ -11,7 +11,9 @@ import (
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
-const idleGap = time.Millisecond
+// idleDelay is the time without a write after which a submitter writes its append itself. At higher rates, the
+// wake-up of sendBatches costs it less than the system call.
+const idleDelay = time.Millisecond
 
 // maxInlineBytes is the largest append that its submitter encrypts and writes itself, while it holds the mutexes.
 const maxInlineBytes = 16 << 10
@@ -21,7 +23,8 @@ const maxInlineBytes = 16 << 10
 func (s *session) trySendInline(unsent *unsentAttempt, now time.Duration) (isSent bool) {
 	connection := s.framing.Load()
 	sizeBytes := estimateEncodedBytes(unsent.pending)
-	isLocked := !noInline && xGrid == 0 && (xFrames == 0 || len(s.frameStarts) < xFrames) && connection != nil && !s.isSending && sizeBytes <= maxInlineBytes && connection.TryLock()
+	isIdle := !s.isSending && (unsent.requestID == s.attempts.firstID || now >= s.nextSendTime+idleDelay)
+	isLocked := isIdle && s.dueTime <= now && connection != nil && sizeBytes <= maxInlineBytes && connection.TryLock()
 	if isLocked {
 		s.recordSend(sizeBytes, now)
 		batch := s.encoder.encodeAppend(nil, unsent, &unsent.pending.batch, sizeBytes)
@@ -30,24 +33,26 @@ func (s *session) trySendInline(unsent *unsentAttempt, now time.Duration) (isSen
 	return isLocked
 }
 
-// recordSend needs the mutex.
+// computeDueTime returns when to send a batch whose first append is about to be added. It needs the mutex.
+func (s *session) computeDueTime(now time.Duration) time.Duration {
+	interval := s.node.client.config.batchInterval
+	// A caller that has waited for the last answer would lose throughput by any delay.
+	followsAnswer := s.attempts.isEmpty() && (s.batchPeriod == 0 || now-s.responseTime < idleDelay)
+	if followsAnswer || interval == 0 {
+		return now
+	}
+	return s.clock.roundUp(max(now, s.nextSendTime), s.batchPeriod)
+}
+
+// recordSend allows one write per batch interval on average. A session may run one interval ahead, so that the jitter
+// of a caller that submits at that rate costs no timer. It needs the mutex.
 func (s *session) recordSend(sizeBytes int, now time.Duration) {
-	s.pacer.recordSend(s.attempts.nextID-1, now)
-	interval := s.pacer.computeInterval(s.node.client.config.batchInterval)
-	if xFix > 0 {
-		interval = xFix
-	}
-	if xFrames > 0 {
-		interval = 0
-		s.frameStarts = append(s.frameStarts, s.sentID)
-		s.sentID = s.attempts.nextID
-	}
+	interval := s.node.client.config.batchInterval
 	s.nextSendTime = min(max(s.nextSendTime+interval, now), now+interval)
 	s.recentBytes.Add(int64(sizeBytes))
 }
 
-// sendBatches sends once per batch interval on average. It may run one interval ahead, so that the jitter of
-// a caller that submits at that rate costs no timer. An append that follows the last answer never waits.
+// sendBatches sends the queue at each dueTime.
 func (s *session) sendBatches(stream weirv1.LogService_AppendStreamClient) {
 	var taken []unsentAttempt
 	send := func(batch *encodedBatch) error {
@@ -60,15 +65,7 @@ func (s *session) sendBatches(stream weirv1.LogService_AppendStreamClient) {
 	for s.wakeup.wait(s.lifetime) {
 		now := c.getTime()
 		s.mutex.Lock()
-		if xGrid > 0 && s.unsentBytes > 0 {
-			s.followsAnswer = false
-			s.nextSendTime = now + s.gridDelay(now)
-		}
-		if xFrames > 0 && len(s.frameStarts) >= xFrames && s.unsentProbeBytes == 0 {
-			s.mutex.Unlock()
-			continue
-		}
-		if delay := s.nextSendTime - now; delay > 0 && !s.followsAnswer {
+		if delay := s.dueTime - now; delay > 0 {
 			s.mutex.Unlock()
 			timer.Sleep(delay)
 			now = c.getTime()

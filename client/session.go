@@ -64,15 +64,17 @@ type session struct {
 	// firstEnqueueTime is when the oldest attempt in unsent was added.
 	firstEnqueueTime time.Duration
 	attempts         attemptTable
-	pacer            batchPacer
-	frameStarts      []uint64
-	sentID           uint64
-	nextSendTime     time.Duration
+	// batchPeriod is that of the latest response, which arrived at responseTime.
+	batchPeriod, responseTime time.Duration
+	// isNodeBusy means that the latest response had a batch period or reported overload.
+	isNodeBusy bool
+	// nextSendTime is when the batch interval allows the next write.
+	nextSendTime time.Duration
 	// isSending is true while sendBatches uses encoder without the mutex.
 	isSending bool
 	encoder   batchEncoder
-	// followsAnswer means that every earlier attempt was answered when the oldest in unsent was added.
-	followsAnswer bool
+	// dueTime is when the attempts in unsent are to be sent.
+	dueTime time.Duration
 
 	// watchdogTicker runs while isWatched is true.
 	watchdogTicker *time.Ticker
@@ -134,16 +136,17 @@ func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now tim
 		(s.unsentBytes >= congestedBytes && now-s.firstEnqueueTime >= congestedDelay) {
 		return s.congestion
 	}
-	followsAnswer := s.attempts.nextID-s.attempts.firstID <= xFew
+	if s.unsentBytes == 0 {
+		s.dueTime = s.computeDueTime(now)
+	}
 	unsent := unsentAttempt{sent.pending, s.attempts.add(sent), *envelope}
 	if s.unsentBytes == 0 {
 		s.startWatchdog()
-		isSent := (followsAnswer || now >= s.nextSendTime+idleGap) && s.trySendInline(&unsent, now)
+		isSent := s.trySendInline(&unsent, now)
 		if isSent {
 			return nil
 		}
 		s.firstEnqueueTime = now
-		s.followsAnswer = followsAnswer
 		s.wakeup.notify()
 	}
 	s.unsent = append(s.unsent, unsent)
@@ -161,10 +164,12 @@ func (s *session) recordResponse(response *weirv1.AppendStreamResponse) {
 	}
 	if s.isProbing && (response.AnswersProbe || !s.isConnected || s.hasOldNode()) {
 		s.isProbing = false
-		s.isLate.Store(s.probeAge >= s.node.getLateness())
+		s.isLate.Store(s.isProbeLate())
 		s.answered.notify()
 	}
 	s.isConnected = true
+	s.batchPeriod = min(time.Duration(response.BatchPeriodMs)*time.Millisecond, weirv1.MaxBatchPeriod)
+	s.isNodeBusy = s.batchPeriod > 0 || response.IsOverloaded
 }
 
 func (s *session) forgetAttempt(requestID uint64) {
@@ -202,15 +207,7 @@ func (s *session) handleResponse(receiver *responseReceiver) {
 	for index := range response.results {
 		answered = append(answered, s.attempts.remove(response.results[index].RequestId))
 	}
-	for index := range response.results {
-		for len(s.frameStarts) > 0 && response.results[index].RequestId >= s.frameStarts[0] {
-			s.frameStarts = s.frameStarts[1:]
-			if s.unsentBytes > 0 {
-				s.wakeup.notify()
-			}
-		}
-	}
-	s.pacer.recordResponse(&s.attempts, now)
+	s.responseTime = now
 	s.mutex.Unlock()
 	if isFirst && s.onConnect != nil {
 		s.onConnect()

@@ -17,6 +17,9 @@ const (
 	probeTicks = 2
 	// lateTicks is the time without an answer after which a probe, or a new connection, is late.
 	lateTicks = 3
+	// busyFactor multiplies the times after which results are probed and a probe is late, while the node is busy. Its
+	// delays reach all publishers at once, and their probes and handshakes would overload it for good.
+	busyFactor = 3
 )
 
 func (n *node) getWatchdogInterval() time.Duration {
@@ -26,6 +29,19 @@ func (n *node) getWatchdogInterval() time.Duration {
 // getLateness returns the time after which a probe is late.
 func (n *node) getLateness() time.Duration {
 	return lateTicks * n.getWatchdogInterval() << n.toleranceShift.Load()
+}
+
+// getDelayFactor needs the mutex.
+func (s *session) getDelayFactor() int {
+	if s.isNodeBusy {
+		return busyFactor
+	}
+	return 1
+}
+
+// isProbeLate needs the mutex.
+func (s *session) isProbeLate() bool {
+	return s.probeAge >= s.node.getLateness()*time.Duration(s.getDelayFactor())
 }
 
 // beginCall keeps the session watched until endCall, so that a call fails when its node becomes silent.
@@ -71,6 +87,8 @@ type watchdog struct {
 	ticksSinceResponse int
 	// tickRequestID is the next request ID as of the previous tick. An unanswered attempt below it is overdue.
 	tickRequestID uint64
+	// overdueTicks counts the consecutive ticks with an overdue attempt.
+	overdueTicks int
 }
 
 func (s *session) runWatchdog() {
@@ -86,7 +104,10 @@ func (s *session) runWatchdog() {
 }
 
 // sessionProgress is what a session waits for at one tick.
-type sessionProgress struct{ isConnected, isIdle, hasOverdueAttempt, isLate bool }
+type sessionProgress struct {
+	isConnected, isIdle, hasOverdueAttempt, isLate bool
+	delayFactor                                    int
+}
 
 // readProgress stops the ticker if nothing waits for the node.
 func (w *watchdog) readProgress() sessionProgress {
@@ -100,7 +121,8 @@ func (w *watchdog) readProgress() sessionProgress {
 		isConnected:       s.isConnected,
 		isIdle:            s.attempts.isEmpty() && s.callCount == 0 && !s.isProbing,
 		hasOverdueAttempt: s.attempts.firstID < w.tickRequestID,
-		isLate:            s.isProbing && s.probeAge >= s.node.getLateness(),
+		isLate:            s.isProbing && s.isProbeLate(),
+		delayFactor:       s.getDelayFactor(),
 	}
 	s.isLate.Store(progress.isLate || (s.isLate.Load() && !progress.isIdle))
 	w.tickRequestID = s.attempts.nextID
@@ -114,7 +136,9 @@ func (w *watchdog) readProgress() sessionProgress {
 func (w *watchdog) handleTick() {
 	s := w.session
 	progress := w.readProgress()
+	w.overdueTicks++
 	if !progress.hasOverdueAttempt {
+		w.overdueTicks = 0
 		s.recentBytes.Add(-s.recentBytes.Load() / lateTicks)
 	}
 	hasReceived := s.hasReceived.Swap(false)
@@ -128,7 +152,8 @@ func (w *watchdog) handleTick() {
 		w.ticksSinceResponse = 0
 	}
 
-	if progress.hasOverdueAttempt || w.ticksSinceResponse >= probeTicks || s.isLate.Load() {
+	if w.overdueTicks >= progress.delayFactor || w.ticksSinceResponse >= max(probeTicks, progress.delayFactor) ||
+		s.isLate.Load() {
 		s.requestProbe(1)
 	}
 	current := s.node.session.Load()

@@ -87,7 +87,7 @@ func encodeFramedResponse(response *weirv1.AppendStreamResponse) *[]byte {
 
 // trySendInline sends a few results on the caller's goroutine, if the connection is idle. It never blocks.
 func (a *appendStream) trySendInline(results []node.AppendResult) (isSent bool) {
-	if noInline || !a.isFramed.Load() || len(results) > maxInlineResults || a.isShedding(results) {
+	if !a.isFramed.Load() || len(results) > maxInlineResults || a.isShedding(results) {
 		return false
 	}
 	// Results must not overtake each other, because a client reacts to the first failure of a log.

@@ -326,6 +326,7 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 		}
 	}
 	if len(batch) > 0 {
+		a.service.pacer.recordAppends(a, batch, a.service.clock.readElapsed())
 		localNode.SubmitAppends(batch, a)
 		clear(batch) // An idle stream must not retain its last request.
 	}
@@ -458,7 +459,10 @@ func (a *appendStream) buildResponse(results []node.AppendResult) *responseStora
 	if !a.isVersioned {
 		a.service.countStreamResults(storage.response.Results)
 	}
-	storage.response.NodeTimeMs = a.service.clock.readMilliseconds()
+	now := a.service.clock.readElapsed()
+	a.service.pacer.recordResults(a, results, now)
+	storage.response.NodeTimeMs = uint64(now.Milliseconds())
+	storage.response.BatchPeriodMs = a.service.pacer.getPeriodMs(storage.response.NodeTimeMs)
 	storage.response.AnswersProbe = a.hasProbe.Swap(false)
 	storage.response.LedLogIds = nil
 	localNode := a.service.localNode()

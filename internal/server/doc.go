@@ -10,4 +10,5 @@
 // An append stream has two goroutines. One receives batches and submits them to the node's shards. The
 // other, the handler's own, sends the results that the shards have queued, and heartbeats. A shard never
 // waits for a client: the receiving goroutine reserves room for each result before it submits the append.
+// A framed stream is received on the goroutine that reads its socket, and a shard writes a few results to it itself.
 package server

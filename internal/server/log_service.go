@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,7 @@ type logService struct {
 	clock           nodeClock
 	forwarder       *forward.Forwarder
 	responses       *responseBudget
+	pacer           batchPacer
 	heartbeats      heartbeatSweeper
 	unaryCallCount  atomic.Int64
 	tailStreamCount atomic.Int64
@@ -66,6 +68,7 @@ func newLogService(
 		maxTunnels:      computeTunnelLimit(config),
 		notices:         cmp.Or(config.LeaderNotices, new(LeaderNotices)),
 		outcomes:        cmp.Or(config.Outcomes, outcomes.NewWindow()),
+		pacer:           batchPacer{threadCount: cmp.Or(config.ThreadCount, runtime.GOMAXPROCS(0))},
 		clock:           newNodeClock(),
 		responses:       responses,
 		decodingSlots:   make(chan struct{}, maxDecodingStreams),

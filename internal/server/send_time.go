@@ -29,7 +29,9 @@ func newNodeClock() nodeClock {
 	return nodeClock{id: rand.Uint64() | 1, startTime: time.Now().Add(-time.Millisecond)}
 }
 
-func (c nodeClock) readMilliseconds() uint64 { return uint64(time.Since(c.startTime).Milliseconds()) }
+func (c nodeClock) readElapsed() time.Duration { return time.Since(c.startTime) }
+
+func (c nodeClock) readMilliseconds() uint64 { return uint64(c.readElapsed().Milliseconds()) }
 
 func (c nodeClock) readTime() *weirv1.NodeTime {
 	return &weirv1.NodeTime{ClockId: c.id, ElapsedMs: c.readMilliseconds()}

@@ -92,6 +92,8 @@ type Config struct {
 	Logger                                 *slog.Logger
 	// Certificates, if not nil, enables TLS and authentication.
 	Certificates *security.Certificates
+	// ThreadCount is that of node.Config.
+	ThreadCount int
 	// Network opens the connections of tunnels. The default is socket.OS.
 	Network socket.Network
 	// LeaderNotices is told of the leaderships of the local node.

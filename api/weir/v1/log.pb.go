@@ -7,12 +7,13 @@
 package weirv1
 
 import (
-	_ "google.golang.org/genproto/googleapis/api/annotations"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	_ "google.golang.org/genproto/googleapis/api/annotations"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -700,7 +701,10 @@ type AppendStreamResponse struct {
 	// The node is overloaded or has paused this connection, so a delay is not that of the network.
 	IsOverloaded bool `protobuf:"varint,4,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	// The logs of which this node has become the leader since its last response, or shortly before the stream opened.
-	LedLogIds     []uint64 `protobuf:"varint,5,rep,packed,name=led_log_ids,json=ledLogIds,proto3" json:"led_log_ids,omitempty"`
+	LedLogIds []uint64 `protobuf:"varint,5,rep,packed,name=led_log_ids,json=ledLogIds,proto3" json:"led_log_ids,omitempty"`
+	// If not 0, the node is busy, and asks for appends only when its clock is at a multiple of this period. The appends
+	// of all publishers then share their commits. A client may ignore it.
+	BatchPeriodMs uint32 `protobuf:"varint,6,opt,name=batch_period_ms,json=batchPeriodMs,proto3" json:"batch_period_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +772,13 @@ func (x *AppendStreamResponse) GetLedLogIds() []uint64 {
 		return x.LedLogIds
 	}
 	return nil
+}
+
+func (x *AppendStreamResponse) GetBatchPeriodMs() uint32 {
+	if x != nil {
+		return x.BatchPeriodMs
+	}
+	return 0
 }
 
 type AppendResult struct {
@@ -2297,14 +2308,15 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\fsend_time_ms\x18\b \x01(\x04R\n" +
 	"sendTimeMs\x12/\n" +
 	"\x13recovery_generation\x18\t \x01(\rR\x12recoveryGenerationB\x12\n" +
-	"\x10_expected_offset\"\xd3\x01\n" +
+	"\x10_expected_offset\"\xfb\x01\n" +
 	"\x14AppendStreamResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.weir.v1.AppendResultR\aresults\x12 \n" +
 	"\fnode_time_ms\x18\x02 \x01(\x04R\n" +
 	"nodeTimeMs\x12#\n" +
 	"\ranswers_probe\x18\x03 \x01(\bR\fanswersProbe\x12#\n" +
 	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\x12\x1e\n" +
-	"\vled_log_ids\x18\x05 \x03(\x04R\tledLogIds\"\x89\x01\n" +
+	"\vled_log_ids\x18\x05 \x03(\x04R\tledLogIds\x12&\n" +
+	"\x0fbatch_period_ms\x18\x06 \x01(\rR\rbatchPeriodMs\"\x89\x01\n" +
 	"\fAppendResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +

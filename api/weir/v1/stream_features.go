@@ -1,5 +1,7 @@
 package weirv1
 
+import "time"
+
 const (
 	// StreamVersionHeader, with any value, makes an AppendStream carry led_log_ids. It also states that the client
 	// calls ReportOutcomes, so the node does not count the stream's results itself.
@@ -7,6 +9,8 @@ const (
 	// FramingVersionHeader lists the versions of the Go client's own framing in which it can exchange the messages of
 	// an AppendStream. Other clients omit it.
 	FramingVersionHeader = "weir-framing-version"
+	// MaxBatchPeriod is the highest AppendStreamResponse.batch_period_ms.
+	MaxBatchPeriod = 16 * time.Millisecond
 	// MaxTunnelDataBytes limits the data of one message of a Tunnel call.
 	MaxTunnelDataBytes = 32 << 10
 )

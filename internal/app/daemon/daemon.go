@@ -259,6 +259,7 @@ func newServer(host Host, settings config.Node, member *cluster.Cluster, certifi
 		},
 		Network:            host.Network,
 		Outcomes:           adminService.Outcomes,
+		ThreadCount:        host.ThreadCount,
 		LeaderNotices:      notices,
 		Admin:              adminService,
 		Certificates:       certificates,

@@ -1,5 +1,0 @@
-package server
-
-import "os"
-
-var noInline = os.Getenv("X_NOINLINE") != ""

@@ -1,0 +1,101 @@
+package virtual
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/test/virtual/network"
+)
+
+// publisherSet has several clients of one log whose commits take 8 ms, and observes their sockets.
+type publisherSet struct {
+	t       *testing.T
+	clients []*client.Client
+	// writeTimes has a key for each period of 4 ms in which a client wrote.
+	writeTimes sync.Map
+	// prefaceCount counts the HTTP/2 connections, including those in tunnels.
+	prefaceCount atomic.Int64
+}
+
+type publisherSocket struct {
+	net.Conn
+	publishers *publisherSet
+}
+
+func (s publisherSocket) Write(data []byte) (int, error) {
+	s.publishers.writeTimes.Store(time.Now().UnixMilli()/4, nil)
+	s.publishers.prefaceCount.Add(int64(bytes.Count(data, []byte("PRI * HTTP/2.0"))))
+	return s.Conn.Write(data)
+}
+
+func startPublishers(t *testing.T, c *Cluster) *publisherSet {
+	c.CreateLogs(3, "payments")
+	c.Network.SetLinks(ListNames(c.Nodes...), ListNames(c.Nodes...), network.Conditions{Delay: 4 * time.Millisecond})
+	publishers := &publisherSet{t: t}
+	process := c.Network.StartProcess("publisher")
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := process.Dial(ctx, address)
+		return publisherSocket{Conn: connection, publishers: publishers}, err
+	}
+	for range 10 {
+		publisher := c.NewClient("publisher", client.WithDialer(dial))
+		_, err := publisher.Append(t.Context(), "payments", client.Record{})
+		require.NoError(t, err)
+		publishers.clients = append(publishers.clients, publisher)
+	}
+	return publishers
+}
+
+// offerLoad offers rate appends in one second, and returns the number of periods of 4 ms that had a write.
+func (p *publisherSet) offerLoad(rate int) (periodCount int) {
+	p.writeTimes.Clear()
+	var appends sync.WaitGroup
+	for index := range rate {
+		appends.Go(func() {
+			_, err := p.clients[index%len(p.clients)].Append(p.t.Context(), "payments", client.Record{})
+			assert.NoError(p.t, err)
+		})
+		time.Sleep(time.Second / time.Duration(rate))
+	}
+	appends.Wait()
+	for range p.writeTimes.Range {
+		periodCount++
+	}
+	return periodCount
+}
+
+const idleRate, busyRate = 250, 7000
+
+func TestPublishersSendTogetherOnlyWhileTheNodeIsBusy(t *testing.T) {
+	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		publishers := startPublishers(t, c)
+		require.GreaterOrEqual(t, publishers.offerLoad(idleRate), 250)
+		require.Less(t, publishers.offerLoad(busyRate), 200)
+		publishers.offerLoad(idleRate)
+		require.GreaterOrEqual(t, publishers.offerLoad(idleRate), 250)
+	})
+}
+
+func TestShortStallOfABusyNodeCausesNoTrialOfOtherPaths(t *testing.T) {
+	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		publishers := startPublishers(t, c)
+		leader := c.FindLeader("payments")
+		go func() {
+			time.Sleep(600 * time.Millisecond)
+			c.Network.SetLink(leader.Name, "publisher", network.Conditions{IsHolding: true})
+			time.Sleep(350 * time.Millisecond)
+			c.Network.SetLink(leader.Name, "publisher", network.Conditions{})
+		}()
+		publishers.offerLoad(busyRate)
+		require.EqualValues(t, len(publishers.clients)*len(c.Nodes), publishers.prefaceCount.Load())
+	})
+}
