@@ -75,6 +75,7 @@ type Engine interface {
 type Transport interface {
 	NewOutbox() *transport.Outbox
 	IsCongested(peer ids.NodeID, isCatchUp bool) bool
+	MedianRoundTrip() time.Duration
 }
 
 // Snapshots is the part of *snapshot.Manager that shards use.

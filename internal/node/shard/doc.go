@@ -6,6 +6,8 @@
 // with the load, and the cost per append falls. An iteration with much work runs the shards concurrently, each
 // with frames of its own.
 //
+// Under load, proposals and replication messages wait for the start of the next cycle (cycle.go).
+//
 // One goroutine at a time owns the loop. A goroutine that delivers a few inputs to an idle loop (a client's
 // stream, a peer's replication lane, the WAL's writer) runs the iteration itself, which saves a wake-up. All other
 // iterations run on the loop's goroutine. "A shard's goroutine" means the one that runs it in this iteration.

@@ -86,6 +86,7 @@ func (h *HostedReplica) IsCongested(node ids.NodeID, isCatchUp bool) bool {
 
 func (h *HostedReplica) WriteEntries(entries []raft.Entry) uint64 {
 	h.shard.batch.AddEntries(h.log, h.id, entries)
+	h.shard.writtenEntryCount += len(entries)
 	return h.shard.trackWrite(h)
 }
 

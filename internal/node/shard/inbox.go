@@ -76,6 +76,7 @@ func (b *inbox) addMessages(lane transport.Lane, messages []raft.Message, isOwne
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for b.pending.messageBytes[lane] >= b.limitBytes && !b.isClosed {
+		b.loop.wake() // A cycle must not limit the throughput.
 		b.drained.Wait()
 	}
 	if b.isClosed {

@@ -50,6 +50,7 @@ type eventLoop struct {
 	// isIterationScheduled means that an iteration will begin within milliseconds, without a request.
 	isIterationScheduled atomic.Bool
 	progress             progressMeter
+	cycle                cycleClock
 	// handovers passes the ownership to the loop's goroutine.
 	handovers chan struct{}
 	// stopped is closed when every shard has stopped and every request has its answer.
@@ -104,7 +105,7 @@ func (l *eventLoop) run() {
 
 // addWork accounts for inputs that are queued. The caller then requests an iteration.
 func (l *eventLoop) addWork(work int) {
-	if l.pendingWork.Add(int64(work)) > maxInlineWork {
+	if l.pendingWork.Add(int64(work)) > maxInlineWork && !l.cycle.isRunning.Load() {
 		l.wake()
 	}
 }
@@ -121,7 +122,7 @@ func (l *eventLoop) wake() {
 
 // requestDeferredIteration is wake for an input that no client waits for. Under load it needs no iteration of its own.
 func (l *eventLoop) requestDeferredIteration() {
-	if !l.isIterationScheduled.Load() {
+	if !l.isIterationScheduled.Load() && !l.cycle.isRunning.Load() {
 		l.wake()
 	}
 }
@@ -133,11 +134,18 @@ func (l *eventLoop) runInline() {
 	}
 }
 
-// runForProposals is runInline, except during a short group commit. The proposals' writes and messages would wait for
-// its end anyway, and the iteration that follows it takes them.
+// runOutsideCycle is runInline for inputs that wait for the end of a running cycle.
+func (l *eventLoop) runOutsideCycle() {
+	if !l.cycle.isRunning.Load() {
+		l.runInline()
+	}
+}
+
+// runForProposals is runOutsideCycle, except during a short group commit. The proposals' writes and messages would
+// wait for its end anyway, and the iteration that follows it takes them.
 func (l *eventLoop) runForProposals() {
 	if !l.isIterationScheduled.Load() || l.set.services.WAL.SyncDelay() >= maxMessageDelay {
-		l.runInline()
+		l.runOutsideCycle()
 	}
 }
 
@@ -170,7 +178,10 @@ func (l *eventLoop) iterate() bool {
 	l.now, l.wallClock = now.Sub(l.set.config.StartTime), now.UnixNano()+l.set.clockOffset.Load()
 	l.health = l.set.services.LoadHealth()
 	l.progress.beginIteration(l.now)
-	if l.pendingWork.Swap(0) >= minParallelWork && len(shards) > 1 {
+	work := l.pendingWork.Swap(0)
+	l.cycle.updatePeriod(l.now, l.set.config.ThreadCount, l.set.services.Transport.MedianRoundTrip())
+	l.cycle.beginIteration(l.now, work > 0)
+	if work >= minParallelWork && len(shards) > 1 {
 		l.flushMessages() // They must precede what their shards send through other outputs.
 		l.runConcurrently(shards)
 	} else {
@@ -185,6 +196,8 @@ func (l *eventLoop) iterate() bool {
 		deadline = min(deadline, s.timers.nextDeadline())
 		isStopped = isStopped && s.isStopped
 		isWriting = isWriting || s.isWriting()
+		l.cycle.entryCount += s.writtenEntryCount
+		s.writtenEntryCount = 0
 		if s.peerEvents.isPending() {
 			deadline = l.now
 			l.pendingWork.Add(maxInlineWork + 1)
@@ -194,11 +207,14 @@ func (l *eventLoop) iterate() bool {
 		close(l.stopped) // The ownership is never released, so no iteration follows.
 		return false
 	}
+	if l.cycle.phase != outsideCycle {
+		deadline = l.cycle.endTime
+	}
 	if deadline <= l.now {
 		l.state.Or(loopRequested) // A shard has left some due timers or peer events to the next iteration.
 	} else if deadline < l.timerDeadline || l.timerDeadline <= l.now {
 		l.timerDeadline = deadline
-		l.timer.Reset(deadline - l.now)
+		l.timer.Reset(deadline - l.set.now())
 	}
 	// The end of the write usually comes first, and the timer bounds the wait.
 	l.isIterationScheduled.Store(isWriting && l.timerDeadline > l.now && l.timerDeadline <= l.now+maxBackgroundDelay)
@@ -217,7 +233,7 @@ func (l *eventLoop) runConcurrently(shards []*shard) {
 			out := l.outputs[i]
 			s.processInputs(out)
 			out.outbox.Flush()
-			s.submitWrites()
+			l.submitDueWrites(s)
 			out.completions.flush()
 			unfinished.Done()
 		}
@@ -234,25 +250,48 @@ func (l *eventLoop) runInSequence(shards []*shard) {
 	out := l.outputs[0]
 	isWriting := false
 	hasWritten := false
+	hasBatch := false
 	for _, s := range shards {
 		previousSequence := s.durableSequence
 		s.processInputs(out)
 		isWriting = isWriting || s.isWriting()
 		hasWritten = hasWritten || s.durableSequence != previousSequence
+		hasBatch = hasBatch || !s.batch.IsEmpty()
 	}
-	if isWriting && !hasWritten && out.outbox.CanWait() && l.set.services.WAL.SyncDelay() < maxMessageDelay {
-		// The end of the running group commit sends acknowledgements to the same peers, and these messages join them.
-		l.flushDeadline = min(l.flushDeadline, l.now+maxMessageDelay)
+	delay := time.Duration(0)
+	if !hasWritten && out.outbox.HasMessages() {
+		delay = l.computeMessageDelay(isWriting, hasBatch)
+	}
+	l.flushDeadline = min(l.flushDeadline, l.now+delay)
+	if l.flushDeadline <= l.now || (l.pacingDeadline <= l.now && l.cycle.phase == outsideCycle) {
+		l.flushDeadline = replica.NoDeadline
+		l.pacingDeadline = out.outbox.FlushDue(l.now)
 	} else {
-		l.flushDeadline = l.now
-	}
-	if min(l.flushDeadline, l.pacingDeadline) <= l.now {
-		l.flushDeadline, l.pacingDeadline = replica.NoDeadline, out.outbox.FlushDue(l.now)
+		out.outbox.FlushControl()
 	}
 	for _, s := range shards {
-		s.submitWrites()
+		l.submitDueWrites(s)
 	}
 	out.completions.flush()
+}
+
+// computeMessageDelay returns how long messages may wait for the end of a group commit, whose acknowledgements go to
+// the same peers.
+func (l *eventLoop) computeMessageDelay(isWriting, hasBatch bool) time.Duration {
+	syncDelay := l.set.services.WAL.SyncDelay()
+	switch phase := l.cycle.phase; {
+	case phase == insideCycle, phase == cycleStart && hasBatch && syncDelay < l.cycle.period:
+		return l.cycle.period
+	case isWriting && syncDelay < maxMessageDelay:
+		return maxMessageDelay
+	}
+	return 0
+}
+
+func (l *eventLoop) submitDueWrites(s *shard) {
+	if l.cycle.phase != insideCycle || s.isStopped {
+		s.submitWrites()
+	}
 }
 
 func (l *eventLoop) flushMessages() {

@@ -49,6 +49,8 @@ type shard struct {
 	durableSequence uint64
 	// batchReplicaCount is the number of replicas that wait for batch.
 	batchReplicaCount int
+	// writtenEntryCount counts the entries that the running iteration has added to batch.
+	writtenEntryCount int
 	// pendingWrites lists the replicas that wait for a batch, in sequence order.
 	pendingWrites []pendingWrite
 	latencies     *latencyWindow

@@ -17,10 +17,9 @@ const (
 
 // Outbox batches the messages of one goroutine into one frame per peer and lane.
 type Outbox struct {
-	transport  *Transport
-	frames     map[destination]*openFrame
-	dirty      []*openFrame
-	hasControl bool
+	transport *Transport
+	frames    map[destination]*openFrame
+	dirty     []*openFrame
 }
 
 type destination struct {
@@ -33,9 +32,9 @@ type openFrame struct {
 	destination
 	buffer []byte
 	dirty  bool
-	// isAwaited means that a message lacks raft.FlagDeferrable. The times are those passed to FlushDue.
-	isAwaited               bool
-	waitingSince, flushedAt time.Duration
+	// isAwaited means that a message lacks raft.FlagDeferrable. waitingSince is a time passed to FlushDue.
+	isAwaited    bool
+	waitingSince time.Duration
 }
 
 // NewOutbox returns an Outbox for use by one goroutine.
@@ -49,7 +48,6 @@ func (o *Outbox) Send(message *raft.Message) {
 	to := destination{node: message.To.Node(), lane: LaneReplication}
 	if message.Type.IsControl() {
 		to.lane = LaneControl
-		o.hasControl = true
 	}
 	frame := o.frames[to]
 	if frame == nil {
@@ -76,7 +74,6 @@ func (o *Outbox) Flush() {
 		o.closeFrame(frame)
 	}
 	o.dirty = o.dirty[:0]
-	o.hasControl = false
 }
 
 func (o *Outbox) closeFrame(frame *openFrame) {
@@ -88,8 +85,17 @@ func (o *Outbox) closeFrame(frame *openFrame) {
 	}
 }
 
-// CanWait reports whether the outbox has messages, none of which is for LaneControl.
-func (o *Outbox) CanWait() bool { return len(o.dirty) > 0 && !o.hasControl }
+// FlushControl is Flush for LaneControl only.
+func (o *Outbox) FlushControl() {
+	for _, frame := range o.dirty {
+		if frame.lane == LaneControl && len(frame.buffer) > 0 {
+			o.queueFrame(frame)
+		}
+	}
+}
+
+// HasMessages reports whether a call of Flush or FlushDue is outstanding.
+func (o *Outbox) HasMessages() bool { return len(o.dirty) > 0 }
 
 // queueFrame stamps frame with a WAL position that covers every write for which its messages vouch.
 func (o *Outbox) queueFrame(frame *openFrame) {

@@ -1,19 +1,17 @@
 package transport
 
-// This file lets small frames wait for each other, by a time that follows the link's round trip. A packet costs the
-// most where round trips are long, and its wait matters the least there. On loopback nothing waits. See
-// journal/scale.md.
+// This file lets the frames that no commit needs wait for other messages, by a time that follows the link's round trip.
+// See journal/scale.md.
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/sys/socket"
 )
 
 const (
-	// maxFrameInterval bounds the least time between two frames of a link, which is otherwise one round trip.
-	maxFrameInterval = 4 * time.Millisecond
 	// A frame whose messages all have raft.FlagDeferrable waits for deferralRoundTrips, up to maxDeferral.
 	deferralRoundTrips = 4
 	maxDeferral        = 10 * time.Millisecond
@@ -25,16 +23,26 @@ const (
 	maxRoundTripGrowth = 8
 )
 
-// MeasureRoundTrips updates the round trips that Outbox.FlushDue uses. Until the first call, no frame waits.
+// MeasureRoundTrips updates MedianRoundTrip and the round trips that Outbox.FlushDue uses. All are 0 until then.
 func (t *Transport) MeasureRoundTrips() {
+	var roundTrips []time.Duration
 	for _, p := range *t.peers.Load() {
 		// The replication lane's round trip would include its delayed acknowledgements.
 		if c := p.links[LaneControl].getConnection(); c != nil {
 			info, _ := socket.ReadTCPInfo(c.socket)
-			p.roundTrip.Store(int64(min(info.RoundTrip, maxRoundTripGrowth*info.MinRoundTrip)))
+			roundTrip := min(info.RoundTrip, maxRoundTripGrowth*info.MinRoundTrip)
+			p.roundTrip.Store(int64(roundTrip))
+			roundTrips = append(roundTrips, roundTrip)
 		}
 	}
+	if len(roundTrips) > 0 {
+		slices.Sort(roundTrips)
+		t.medianRoundTrip.Store(int64(roundTrips[(len(roundTrips)-1)/2]))
+	}
 }
+
+// MedianRoundTrip returns the lower median of the round trips to the connected peers.
+func (t *Transport) MedianRoundTrip() time.Duration { return time.Duration(t.medianRoundTrip.Load()) }
 
 // FlushDue is Flush, except for the frames that should wait. It returns when to call it again at the latest, or the
 // highest Duration. now is the caller's monotonic time, above 0.
@@ -48,24 +56,17 @@ func (o *Outbox) FlushDue(now time.Duration) (deadline time.Duration) {
 			deadline = min(deadline, dueTime)
 			waiting = append(waiting, frame)
 		} else {
-			frame.flushedAt = now
 			o.closeFrame(frame)
 		}
 	}
 	o.dirty = waiting
-	o.hasControl = false
 	return deadline
 }
 
 func (o *Outbox) computeDueTime(frame *openFrame) time.Duration {
 	p := o.transport.findPeer(frame.node)
-	if p == nil || frame.lane != LaneReplication || len(frame.buffer) >= maxWaitingFrameBytes {
+	if p == nil || frame.isAwaited || frame.lane != LaneReplication || len(frame.buffer) >= maxWaitingFrameBytes {
 		return 0
 	}
-	roundTrip := time.Duration(p.roundTrip.Load())
-	dueTime := frame.flushedAt + min(roundTrip, maxFrameInterval)
-	if !frame.isAwaited {
-		return max(dueTime, frame.waitingSince+min(deferralRoundTrips*roundTrip, maxDeferral))
-	}
-	return dueTime
+	return frame.waitingSince + min(deferralRoundTrips*time.Duration(p.roundTrip.Load()), maxDeferral)
 }

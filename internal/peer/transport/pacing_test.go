@@ -11,7 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/raft"
 )
 
-func TestFramesWaitInProportionToTheRoundTrip(t *testing.T) {
+func TestDeferrableFramesWaitInProportionToTheRoundTrip(t *testing.T) {
 	const noDeadline, roundTrip = time.Duration(math.MaxInt64), 2 * time.Millisecond
 	sender := newTestNode(t, 1)
 	receiver := newTestNode(t, 2)
@@ -29,11 +29,10 @@ func TestFramesWaitInProportionToTheRoundTrip(t *testing.T) {
 	require.Equal(t, noDeadline, send(raft.MessageAppend, raft.FlagDeferrable, nil), "no round trip is known")
 
 	sender.MeasureRoundTrips()
-	require.Equal(t, runtime.GOOS == "linux", sender.findPeer(2).roundTrip.Load() > 0)
+	require.Equal(t, runtime.GOOS == "linux", sender.MedianRoundTrip() > 0)
 	sender.findPeer(2).roundTrip.Store(int64(roundTrip))
 	now += time.Second
-	require.Equal(t, noDeadline, send(raft.MessageAppend, 0, nil), "the link was idle")
-	require.Equal(t, now+roundTrip, send(raft.MessageAppend, 0, nil))
+	require.Equal(t, noDeadline, send(raft.MessageAppend, 0, nil))
 	require.Equal(t, noDeadline, send(raft.MessageAppend, raft.FlagDeferrable, make([]byte, maxWaitingFrameBytes)))
 	require.Equal(t, noDeadline, send(raft.MessageVote, 0, nil))
 
@@ -47,7 +46,20 @@ func TestFramesWaitInProportionToTheRoundTrip(t *testing.T) {
 
 	sender.findPeer(2).roundTrip.Store(int64(time.Second))
 	require.Equal(t, now+maxDeferral, send(raft.MessageAppend, raft.FlagDeferrable, nil))
-	require.Equal(t, now+maxFrameInterval, send(raft.MessageAppend, 0, nil))
-	require.Equal(t, noDeadline, outbox.FlushDue(now+maxFrameInterval))
+	require.Equal(t, noDeadline, outbox.FlushDue(now+maxDeferral))
 	waitUntil(t, "every message arrives", func() bool { return len(receiver.listMessages()) == sentCount })
+}
+
+func TestFlushControlLeavesReplicationMessages(t *testing.T) {
+	sender := newTestNode(t, 1)
+	receiver := newTestNode(t, 2)
+	connectNodes(t, sender, receiver)
+	outbox := sender.NewOutbox()
+	outbox.Send(new(newMessage(1, 2, raft.MessageAppend, 0, nil)))
+	outbox.Send(new(newMessage(1, 2, raft.MessageVote, 1, nil)))
+	outbox.FlushControl()
+	waitUntil(t, "the vote arrives", func() bool { return len(receiver.listMessages()) == 1 })
+	require.NotEmpty(t, outbox.frames[destination{2, LaneReplication}].buffer)
+	outbox.Flush()
+	waitUntil(t, "the append arrives", func() bool { return len(receiver.listMessages()) == 2 })
 }

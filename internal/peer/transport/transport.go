@@ -40,6 +40,7 @@ type Transport struct {
 	started       bool
 
 	droppedFrames, linkResets atomic.Uint64
+	medianRoundTrip           atomic.Int64
 	// laneQueuedBytes sums link.queuedBytes over the peers.
 	laneQueuedBytes [LaneCount]atomic.Int64
 }

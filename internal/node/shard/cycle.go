@@ -1,0 +1,76 @@
+package shard
+
+// A packet, a group commit or a wake-up costs as much as tens of appends, and inputs from many connections arrive one
+// by one. Under load the loop therefore works in cycles, each with one group commit and one frame per peer. See
+// journal/cluster-roofline.md.
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// The period is referencePeriod at referenceRate entries per second and core. It follows the square root of the
+	// rate, which minimises the sum of a cost per cycle and a wait per entry.
+	referencePeriod = 4 * time.Millisecond
+	referenceRate   = 17_000
+	// There are no cycles while the period would be below minPeriod.
+	minPeriod, maxPeriod = 1500 * time.Microsecond, 6 * time.Millisecond
+	// maxPeriodRoundTrips keeps the wait in proportion to the network's delay. There are no cycles on loopback.
+	maxPeriodRoundTrips = 2
+	// rateSampleInterval is the least time between two changes of the period.
+	rateSampleInterval = 100 * time.Millisecond
+)
+
+// cyclePhase is the position of an iteration in a cycle.
+type cyclePhase uint8
+
+const (
+	outsideCycle cyclePhase = iota
+	// cycleStart is the only iteration of a cycle that submits writes.
+	cycleStart
+	// insideCycle follows a group commit, a task or a control message.
+	insideCycle
+)
+
+// cycleClock assigns each iteration its phase. The loop's owner has all fields but isRunning.
+type cycleClock struct {
+	// isRunning means that an iteration will begin at endTime without a request.
+	isRunning atomic.Bool
+	phase     cyclePhase
+	// period is 0 or within [minPeriod, maxPeriod].
+	period, endTime time.Duration
+	// entryCount counts the entries written since sampleTime.
+	entryCount int
+	sampleTime time.Duration
+}
+
+// updatePeriod adapts the period to the rate of entries, once per rateSampleInterval.
+func (c *cycleClock) updatePeriod(now time.Duration, coreCount int, roundTrip time.Duration) {
+	if now-c.sampleTime < rateSampleInterval {
+		return
+	}
+	rate := float64(c.entryCount) / (now - c.sampleTime).Seconds() / float64(coreCount)
+	c.entryCount = 0
+	c.sampleTime = now
+	c.period = time.Duration(float64(referencePeriod) * math.Sqrt(rate/referenceRate))
+	c.period = min(c.period, maxPeriodRoundTrips*roundTrip, maxPeriod)
+	if c.period < minPeriod {
+		c.period = 0
+	}
+}
+
+// beginIteration sets phase. It must precede the swap of the inboxes.
+func (c *cycleClock) beginIteration(now time.Duration, hasInputs bool) {
+	switch {
+	case now < c.endTime:
+		c.phase = insideCycle
+	case c.period > 0 && hasInputs:
+		c.phase = cycleStart
+		c.endTime = now + c.period
+	default:
+		c.phase = outsideCycle
+	}
+	c.isRunning.Store(c.phase != outsideCycle)
+}

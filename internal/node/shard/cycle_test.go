@@ -1,0 +1,39 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCyclePeriodFollowsTheRateAndTheRoundTrip(t *testing.T) {
+	const coreCount = 2
+	for name, test := range map[string]struct {
+		ratePerCore         int
+		roundTrip, expected time.Duration
+	}{
+		"low rate":       {referenceRate / 16, time.Second, 0},
+		"quarter rate":   {referenceRate / 4, time.Second, referencePeriod / 2},
+		"highest rate":   {referenceRate * 100, time.Second, maxPeriod},
+		"short distance": {referenceRate, time.Millisecond, 2 * time.Millisecond},
+		"loopback":       {referenceRate * 100, 100 * time.Microsecond, 0},
+	} {
+		clock := cycleClock{entryCount: coreCount * test.ratePerCore}
+		clock.updatePeriod(time.Second, coreCount, test.roundTrip)
+		require.Equal(t, test.expected, clock.period, name)
+	}
+}
+
+func TestFirstInputAfterAnEmptyCycleDoesNotWait(t *testing.T) {
+	clock := cycleClock{period: 4}
+	for _, step := range []struct {
+		now       time.Duration
+		hasInputs bool
+		expected  cyclePhase
+	}{{1, true, cycleStart}, {4, true, insideCycle}, {5, false, outsideCycle}, {6, true, cycleStart}} {
+		clock.beginIteration(step.now, step.hasInputs)
+		require.Equal(t, step.expected, clock.phase, "now=%v", step.now)
+		require.Equal(t, step.expected != outsideCycle, clock.isRunning.Load(), "now=%v", step.now)
+	}
+}
