@@ -58,6 +58,8 @@ type Config struct {
 	ThreadCount int
 	// HeapUsagePercent, if not nil, returns the process's live memory as a percentage of what it can hold.
 	HeapUsagePercent func() int64
+	// IsStarved, if not nil, returns health.Report.IsStarved.
+	IsStarved func() bool
 	// OnLeadership, if not nil, is called when the node has become the leader of a log. It must not block.
 	OnLeadership func(ids.LogID)
 	// GetClusterVersion returns the newest cluster version that the node knows. It is goroutine-safe and does not

@@ -34,6 +34,7 @@ func (n *Node) measureHealth() health.Report {
 		DiskFreeBytes:     n.diskFreeBytes.Load(),
 		PacketLossPercent: uint8(min(n.packetLossPercent.Load(), 100)),
 		Rooms:             n.pool.ComputeRooms(),
+		IsStarved:         n.config.IsStarved != nil && n.config.IsStarved(),
 		IsRefusing:        n.admission.IsRefusing(n.now()),
 	}
 	report.BacklogBytes = max(n.pool.Backlog().Bytes, report.BacklogLimitBytes/100*int64(n.pool.BacklogPercent()))
@@ -44,13 +45,28 @@ func (n *Node) measureHealth() health.Report {
 	return report
 }
 
+// RecordClientDelay takes the time that an append needed from its publisher to this node.
+func (n *Node) RecordClientDelay(delay time.Duration) {
+	// Of concurrent calls, the shorter delay can win, which a later append corrects.
+	if int64(delay) > n.clientDelay.Load() {
+		n.clientDelay.Store(int64(delay))
+	}
+}
+
+// takeHealthReport is measureHealth, and ends the period of health.Report.ClientDelay.
+func (n *Node) takeHealthReport() health.Report {
+	report := n.measureHealth()
+	report.ClientDelay = time.Duration(n.clientDelay.Swap(0))
+	return report
+}
+
 // publishHealth makes table current, and lets the replicas react whose leader is on a node that is not healthy.
 func (n *Node) publishHealth(table health.Table) {
 	self := n.config.NodeID
 	previous := n.health.Swap(&table)
 	if local := table[self]; local.State != previous.Find(self).State {
 		n.config.Logger.Warn("node health changed", "is_degraded", local.State == health.Degraded, "cause", local.Cause,
-			"round_trip", local.RoundTrip, "packet_loss_percent", local.PacketLossPercent,
+			"round_trip", local.RoundTrip, "path_delay", local.PathDelay, "packet_loss_percent", local.PacketLossPercent,
 			"fsync_delay", local.FsyncDelay, "apply_delay", local.ApplyDelay)
 	}
 	for node, report := range table {
@@ -103,7 +119,7 @@ type Health struct {
 	FsyncDelay, ApplyDelay, AppendP99                      time.Duration
 	BacklogBytes, DiskFreeBytes, WALBytes, EntryCacheBytes uint64
 	PacketLossPercent                                      int
-	// RoundTrip and Cause are those of the health.Report of the node.
+	// RoundTrip, which is at least the PathDelay, and Cause are those of the health.Report of the node.
 	RoundTrip time.Duration
 	Cause     health.Cause
 	// Overloaded means that the node refuses appends because its commits are queueing.
@@ -117,7 +133,7 @@ func (n *Node) Health() Health {
 	verdict := n.getHealth(n.config.NodeID)
 	summary := Health{
 		FsyncDelay:        measured.FsyncDelay,
-		RoundTrip:         verdict.RoundTrip,
+		RoundTrip:         max(verdict.RoundTrip, verdict.PathDelay),
 		Cause:             verdict.Cause,
 		ApplyDelay:        measured.ApplyDelay,
 		Overloaded:        n.IsOverloaded(),

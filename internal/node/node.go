@@ -83,6 +83,8 @@ type Node struct {
 	health            atomic.Pointer[health.Table]
 	diskFreeBytes     atomic.Int64
 	packetLossPercent atomic.Int64
+	// clientDelay is the next health.Report.ClientDelay.
+	clientDelay atomic.Int64
 
 	// faultFS is nil without Config.FaultInjection. faultMutex guards applyThrottle.
 	faultFS       *vfs.FaultFS
@@ -216,7 +218,7 @@ func (n *Node) start() {
 	n.measureDiskSpace()
 	n.health.Store(&health.Table{n.config.NodeID: n.measureHealth()})
 	n.monitor.Store(liveness.Start(liveness.Config{
-		Node: n.config.NodeID, Transport: n.transport, LocalHealth: n.measureHealth,
+		Node: n.config.NodeID, Transport: n.transport, LocalHealth: n.takeHealthReport,
 		OnHealth: n.publishHealth, OnChange: n.handlePeerChange, Logger: n.config.Logger,
 	}))
 	n.snapshots = snapshot.New(snapshot.Config{

@@ -327,6 +327,7 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 	}
 	if len(batch) > 0 {
 		a.service.pacer.recordAppends(a, batch, a.service.clock.readElapsed())
+		localNode.RecordClientDelay(computeAge(nowMs, cmp.Or(appends[0].SendTimeMs, nowMs)))
 		localNode.SubmitAppends(batch, a)
 		clear(batch) // An idle stream must not retain its last request.
 	}

@@ -259,6 +259,8 @@ func (m *fakeMember) SubmitAppends(appends []node.Append, sink node.AppendSink) 
 	go sink.CompleteAppends(results)
 }
 
+func (*fakeMember) RecordClientDelay(time.Duration) {}
+
 func (m *fakeMember) IsOverloaded() bool { return m.isOverloaded.Load() }
 
 func (m *fakeMember) waitWhileFrozen(ctx context.Context) {

@@ -45,8 +45,11 @@ func computeTimeLeft(nowMs, sendTimeMs uint64, timeout time.Duration, keyedLog *
 		window := cmp.Or(keyedLog.Settings.IdempotencyWindow, replica.DefaultKeyWindow)
 		timeout = min(timeout, max(window, time.Second)) // The log rounds its window up to seconds.
 	}
-	age := time.Duration(nowMs-min(sendTimeMs, nowMs)) * time.Millisecond
-	return cmp.Or(timeout-age, -time.Millisecond)
+	return cmp.Or(timeout-computeAge(nowMs, sendTimeMs), -time.Millisecond)
+}
+
+func computeAge(nowMs, sendTimeMs uint64) time.Duration {
+	return time.Duration(nowMs-min(sendTimeMs, nowMs)) * time.Millisecond
 }
 
 // computeStreamTimeout returns the time left for request at nowMs. If it is negative, the log refuses the append.

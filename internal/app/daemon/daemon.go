@@ -44,10 +44,11 @@ type Host struct {
 	Network socket.Network
 	// Descriptors limits the node's open files and connections.
 	Descriptors filelimit.Budget
-	// Seed, ThreadCount and HeapUsagePercent are those of node.Config.
+	// Seed, ThreadCount, HeapUsagePercent and IsStarved are those of node.Config.
 	Seed             uint64
 	ThreadCount      int
 	HeapUsagePercent func() int64
+	IsStarved        func() bool
 	// Collectors provide the metrics of the process.
 	Collectors []prometheus.Collector
 	// Exit ends the process at once. Abort does so for a node that has not stopped within stopTimeout.
@@ -79,6 +80,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 		Network:          socket.OS,
 		ThreadCount:      threadCount,
 		HeapUsagePercent: heapUsage.GetPercent,
+		IsStarved:        goruntime.StartStarvationMeter(ctx),
 		Collectors: []prometheus.Collector{
 			collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		},
@@ -176,6 +178,7 @@ func (h Host) applyTo(config *cluster.Config) {
 	config.Node.Seed = h.Seed
 	config.Node.ThreadCount = h.ThreadCount
 	config.Node.HeapUsagePercent = h.HeapUsagePercent
+	config.Node.IsStarved = h.IsStarved
 }
 
 func (h Host) dialGRPC(ctx context.Context, address string) (net.Conn, error) {

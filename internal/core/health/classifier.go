@@ -12,6 +12,8 @@ const (
 	// A peer has failed once its response time reaches failureDelay, and failureRatio times that of the median peer.
 	failureDelay = 200 * time.Millisecond
 	failureRatio = 3
+	// handoverRoundTrips is about how many a leader needs to commit its last entries and transfer its leadership.
+	handoverRoundTrips = 4
 	// overloadDelay is the longest delay that the queues of an overload explain.
 	overloadDelay = time.Second
 	// onsetDuration is how long a node must be slow to become degraded. It exceeds the age of the peers' reports, and
@@ -35,10 +37,12 @@ type criterion struct {
 	halfLife time.Duration
 }
 
-// criteria lists causes before their effects.
+// criteria lists causes before their effects. A lack of CPU time lengthens the measured fsyncs too.
 var criteria = [...]criterion{
-	{CauseFsync, func(r *Report) float64 { return r.FsyncDelay.Seconds() }, 8, 0.040, time.Second},
 	{CauseNetwork, func(r *Report) float64 { return r.RoundTrip.Seconds() }, 2, 0.010, 0},
+	{CauseFsync, func(r *Report) float64 { return r.FsyncDelay.Seconds() }, 8, 0.040, time.Second},
+	// If connections share a limited bandwidth fairly, only the busiest have a queue.
+	{CauseNetwork, func(r *Report) float64 { return r.PathDelay.Seconds() }, 4, 0.080, 0},
 	// Loss delays too few probes to move their median, but enough appends to set their p99.
 	{CauseNetwork, func(r *Report) float64 { return float64(r.PacketLossPercent) }, 4, 1, time.Second},
 	{CauseApply, func(r *Report) float64 { return r.ApplyDelay.Seconds() }, 4, 1.5, 10 * time.Second},
@@ -66,6 +70,10 @@ type Observation struct {
 
 func (o *Observation) getResponseTime() time.Duration { return max(o.RoundTrip, o.Silence) }
 
+func (o *Observation) getLastingRoundTrip() time.Duration {
+	return max(o.MinRoundTrip, o.RoundTrip/jitterDivisor)
+}
+
 // Classifier judges one node and its peers. The zero value, with Node set, is ready for use. It is not goroutine-safe.
 type Classifier struct {
 	Node ids.NodeID
@@ -74,6 +82,8 @@ type Classifier struct {
 	// responseTime is that of the median peer. It falls gradually, because a common delay ends for one peer after
 	// another.
 	responseTime time.Duration
+	// clientDelay follows Report.ClientDelay, and falls gradually.
+	clientDelay time.Duration
 	// evidence is from 0 to recoveryDuration. cause is set when it reaches the upper bound, and cleared at the lower.
 	evidence time.Duration
 	cause    Cause
@@ -82,24 +92,8 @@ type Classifier struct {
 // Classify returns the reports of the local node and of peers, with their verdicts. elapsed is the time since the last
 // call.
 func (c *Classifier) Classify(elapsed time.Duration, local Report, peers []Observation) Table {
-	var roundTrips, lastingRoundTrips, responseTimes []time.Duration
-	for i := range peers {
-		responseTimes = append(responseTimes, peers[i].getResponseTime())
-		if peers[i].RoundTrip > 0 {
-			roundTrips = append(roundTrips, peers[i].RoundTrip)
-			lastingRoundTrips = append(lastingRoundTrips, max(peers[i].MinRoundTrip, peers[i].RoundTrip/jitterDivisor))
-		}
-	}
-	// A leader commits with the faster half of its followers.
-	local.RoundTrip = findMedian(roundTrips)
-	c.responseTime = max(findMedian(responseTimes), decayValue(c.responseTime, elapsed, failureDelay))
+	lasting := c.measurePaths(elapsed, &local, peers)
 	c.updateReferences(elapsed, peers)
-	lasting := local
-	lasting.RoundTrip = 0
-	// A single slow link does not tell which of its ends is slow.
-	if len(lastingRoundTrips) > 1 {
-		lasting.RoundTrip = findMedian(lastingRoundTrips)
-	}
 	cause := c.findCause(&lasting)
 	if isOverloadShared(&local, peers) && !isStalled(&local) {
 		cause = CauseNone
@@ -110,13 +104,8 @@ func (c *Classifier) Classify(elapsed time.Duration, local Report, peers []Obser
 	table[c.Node] = addVerdict(local, c.cause)
 	for i := range peers {
 		report := peers[i].Report
-		allowedDelay := failureDelay
-		if local.IsRefusing && report.IsRefusing {
-			allowedDelay = overloadDelay
-		}
 		switch {
-		// Elections would add to the work of a peer whose event loop is busy.
-		case peers[i].getResponseTime() >= max(allowedDelay, failureRatio*c.responseTime)+report.QueueDelay:
+		case c.hasFailed(&local, &peers[i]):
 			report.State = Failed
 			report.Cause = CauseNetwork
 		case !peers[i].HasVerdict:
@@ -125,6 +114,54 @@ func (c *Classifier) Classify(elapsed time.Duration, local Report, peers []Obser
 		table[peers[i].Node] = report
 	}
 	return table
+}
+
+// measurePaths completes local with the delays to its peers. It returns a copy in which their jitter is discounted.
+func (c *Classifier) measurePaths(elapsed time.Duration, local *Report, peers []Observation) (lasting Report) {
+	// A connection with a queue delivers few, large requests.
+	c.clientDelay = max(local.ClientDelay, decayValue(c.clientDelay, elapsed, failureDelay))
+	pathDelays := []time.Duration{0, c.clientDelay}
+	var roundTrips, lastingRoundTrips, responseTimes []time.Duration
+	for i := range peers {
+		peer := &peers[i]
+		responseTimes = append(responseTimes, peer.getResponseTime())
+		if peer.RoundTrip > 0 {
+			roundTrips = append(roundTrips, peer.RoundTrip)
+			lastingRoundTrips = append(lastingRoundTrips, peer.getLastingRoundTrip())
+		}
+		if peer.Report.State == Healthy {
+			pathDelays = append(pathDelays, peer.getLastingRoundTrip())
+		}
+	}
+	c.responseTime = max(findMedian(responseTimes), decayValue(c.responseTime, elapsed, failureDelay))
+	// A leader commits with the faster half of its followers.
+	local.RoundTrip = findMedian(roundTrips)
+	slices.Sort(pathDelays)
+	local.PathDelay = pathDelays[len(pathDelays)-2]
+
+	lasting = *local
+	lasting.RoundTrip = 0
+	// A single slow link does not tell which of its ends is slow.
+	if len(lastingRoundTrips) > 1 {
+		lasting.RoundTrip = findMedian(lastingRoundTrips)
+	}
+	return lasting
+}
+
+func (c *Classifier) hasFailed(local *Report, peer *Observation) bool {
+	usualDelay := failureRatio * c.responseTime
+	// The peer is giving up its leaderships, but an election is faster than its transfers.
+	if peer.Report.Cause == CauseNetwork && peer.RoundTrip >= max(failureDelay/handoverRoundTrips, usualDelay) {
+		return true
+	}
+	allowedDelay := failureDelay
+	// A starved node pauses now and then, and so would its successor. That explains no lasting delay.
+	isPauseCommon := local.IsStarved && peer.Report.IsStarved && peer.MinRoundTrip < failureDelay
+	if isPauseCommon || (local.IsRefusing && peer.Report.IsRefusing) {
+		allowedDelay = overloadDelay
+	}
+	// Elections would add to the work of a peer whose event loop is busy.
+	return peer.getResponseTime() >= max(allowedDelay, usualDelay)+peer.Report.QueueDelay
 }
 
 // isOverloadShared reports whether the node and half of its peers refuse appends. Its queues are then the effect of the
@@ -139,7 +176,9 @@ func isOverloadShared(local *Report, peers []Observation) bool {
 	return local.IsRefusing && 2*refusingCount >= len(peers)
 }
 
-func isStalled(report *Report) bool { return max(report.FsyncDelay, report.ApplyDelay) >= overloadDelay }
+func isStalled(report *Report) bool {
+	return max(report.FsyncDelay, report.ApplyDelay) >= overloadDelay
+}
 
 // addVerdict needs no comparison and no delay for a full disk, which refuses every append.
 func addVerdict(report Report, cause Cause) Report {

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -66,15 +67,63 @@ func TestOneSlowLinkDoesNotDegradeANodeWithoutAnother(t *testing.T) {
 	require.Equal(t, Healthy, classifyFor(&Classifier{Node: 1}, time.Minute, Report{}, peers)[1].State)
 }
 
+func TestTwoSlowPathsDegradeANode(t *testing.T) {
+	const delay = 150 * time.Millisecond
+	for name, test := range map[string]struct {
+		clientDelay   time.Duration
+		slowLinkCount int
+		peerState     State
+		expected      State
+	}{
+		"clients":                     {delay, 0, Healthy, Healthy},
+		"one link":                    {0, 1, Healthy, Healthy},
+		"clients and one link":        {delay, 1, Healthy, Degraded},
+		"two links":                   {0, 2, Healthy, Degraded},
+		"clients and a degraded peer": {delay, 1, Degraded, Healthy},
+	} {
+		peers := slices.Repeat(observePeers(Report{RoundTrip: time.Millisecond}, time.Millisecond), 3)
+		for i := range test.slowLinkCount {
+			peers[i].RoundTrip = delay
+			peers[i].MinRoundTrip = delay
+			peers[i].Report.State = test.peerState
+		}
+		table := classifyFor(&Classifier{Node: 1}, onsetDuration, Report{ClientDelay: test.clientDelay}, peers)
+		require.Equal(t, test.expected, table[1].State, name)
+	}
+}
+
+func TestEqualStarvationExplainsAPauseButNoLastingDelay(t *testing.T) {
+	const delay = 700 * time.Millisecond
+	starved := Report{IsStarved: true}
+	for name, test := range map[string]struct {
+		local    Report
+		peer     Observation
+		expected State
+	}{
+		"both are starved": {starved, Observation{Report: starved, Silence: delay}, Healthy},
+		"only the peer":    {Report{}, Observation{Report: starved, Silence: delay}, Failed},
+		"only the node":    {starved, Observation{Silence: delay}, Failed},
+		"a freeze":         {starved, Observation{Report: starved, Silence: overloadDelay}, Failed},
+		"a lasting delay":  {starved, Observation{Report: starved, RoundTrip: delay, MinRoundTrip: delay}, Failed},
+	} {
+		test.peer.Node = 2
+		table := classifyFor(&Classifier{Node: 1}, stepDuration, test.local, []Observation{test.peer, {Node: 3}})
+		require.Equal(t, test.expected, table[2].State, name)
+	}
+}
+
 func TestVerdictOnAPeer(t *testing.T) {
 	for name, test := range map[string]struct {
 		peer, otherPeer Observation
 		expected        State
 	}{
-		"silent":            {peer: Observation{Silence: failureDelay}, expected: Failed},
-		"late":              {peer: Observation{RoundTrip: failureDelay}, expected: Failed},
-		"all silent":        {Observation{Silence: time.Second}, Observation{Silence: time.Second}, Healthy},
-		"busy":              {peer: Observation{RoundTrip: time.Second, Report: Report{QueueDelay: time.Second}}},
+		"silent":     {peer: Observation{Silence: failureDelay}, expected: Failed},
+		"late":       {peer: Observation{RoundTrip: failureDelay}, expected: Failed},
+		"all silent": {Observation{Silence: time.Second}, Observation{Silence: time.Second}, Healthy},
+		"busy":       {peer: Observation{RoundTrip: time.Second, Report: Report{QueueDelay: time.Second}}},
+		"too slow to hand over": {
+			peer: Observation{RoundTrip: 90 * time.Millisecond, Report: Report{Cause: CauseNetwork}}, expected: Failed,
+		},
 		"own verdict":       {peer: Observation{HasVerdict: true, Report: Report{State: Degraded}}, expected: Degraded},
 		"v0.1.0, slow disk": {peer: Observation{Report: Report{FsyncDelay: time.Second}}, expected: Degraded},
 	} {

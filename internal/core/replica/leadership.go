@@ -249,6 +249,10 @@ func (r *Replica) TransferLeadership(target ids.ReplicaID) error {
 			return ErrNoTarget
 		}
 	}
+	// The controller's choice can be older than the verdict.
+	if r.host.GetHealth(target.Node()).State == health.Failed {
+		return fmt.Errorf("%w: target=%v answers too late", ErrNoTarget, target)
+	}
 	if err := r.core.TransferLeadership(r.host.Now(), target); err != nil {
 		return fmt.Errorf("%w: target=%v: %w", ErrNoTarget, target, err)
 	}

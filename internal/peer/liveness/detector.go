@@ -110,7 +110,7 @@ func (d *detector) updateStatuses(local health.Report) (changed []ids.NodeID) {
 			delete(d.peers, node)
 			continue
 		}
-		p.status.Cause = d.findNetworkCause(p)
+		p.status.Cause = d.findNetworkCause(p, &local)
 		if p.status.Cause == CauseNone {
 			p.status.Cause = d.findStallCause(p, local)
 		}
@@ -141,9 +141,12 @@ func (d *detector) appendObservations(observations []health.Observation) []healt
 	return observations
 }
 
-func (d *detector) findNetworkCause(p *peerState) Cause {
+func (d *detector) findNetworkCause(p *peerState, local *health.Report) Cause {
 	const control, replication = transport.LaneControl, transport.LaneReplication
 	timeout := d.timing.SuspectTimeout
+	if local.IsStarved && p.observation.Report.IsStarved {
+		timeout *= 2 // This exceeds the pause that the classifier then allows.
+	}
 	switch {
 	case p.refused:
 		return CauseRefused
