@@ -114,9 +114,22 @@ func (n *node) tryPath(current, relay *session) (isReplaced bool) {
 		if current.relay != nil && current.isLate.Load() {
 			n.toleranceShift.Store(min(n.toleranceShift.Load()+1, maxToleranceShift))
 		}
-		current.end(errPathChanged)
+		current.retire()
 	}
 	return true
+}
+
+// retire ends a session that another has replaced. Attempts that cannot be repeated first get their results.
+func (s *session) retire() {
+	config := &s.node.client.config
+	if config.retriesEnabled {
+		s.end(errPathChanged)
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.ended = true
+	time.AfterFunc(config.appendTimeout, func() { s.end(errPathChanged) })
 }
 
 // carriesInTime doubles its probes up to sizeBytes, so that a failed trial takes little from a slow link.

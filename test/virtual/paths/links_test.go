@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
@@ -48,6 +49,21 @@ func TestClientBypassesItsLinkToTheLeader(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestChangeOfPathFailsNoAppendOfAClientWithoutRetries(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		sender := c.NewClient(virtual.ClientHost, client.WithoutRetries())
+		waitForResult := c.StartLoadFrom(sender, loadgen.Config{
+			Logs: 1, Rate: 200, RecordBytes: 1024, Duration: 5 * time.Second,
+		})
+		time.Sleep(time.Second)
+		leader := virtual.ListNames(c.FindLeader("bench-0"))
+		c.Network.SetLinks(clientHosts, leader, network.Conditions{Delay: 150 * time.Millisecond})
+		result := waitForResult()
+		require.Zero(t, result.CountMissed(), result.FirstError)
+		require.Less(t, result.Seconds[4].P50Ms, 50.0)
+	})
 }
 
 // No other path is better here, and a change of path would send each append again.
