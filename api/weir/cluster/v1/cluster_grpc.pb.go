@@ -27,6 +27,7 @@ const (
 	ClusterService_WaitForVersion_FullMethodName   = "/weir.cluster.v1.ClusterService/WaitForVersion"
 	ClusterService_ReconcileLeaders_FullMethodName = "/weir.cluster.v1.ClusterService/ReconcileLeaders"
 	ClusterService_TransferLeaders_FullMethodName  = "/weir.cluster.v1.ClusterService/TransferLeaders"
+	ClusterService_FindLeaders_FullMethodName      = "/weir.cluster.v1.ClusterService/FindLeaders"
 	ClusterService_RelayCalls_FullMethodName       = "/weir.cluster.v1.ClusterService/RelayCalls"
 	ClusterService_CompareReplicas_FullMethodName  = "/weir.cluster.v1.ClusterService/CompareReplicas"
 	ClusterService_ForceSoleVoter_FullMethodName   = "/weir.cluster.v1.ClusterService/ForceSoleVoter"
@@ -57,6 +58,8 @@ type ClusterServiceClient interface {
 	ReconcileLeaders(ctx context.Context, in *ReconcileLeadersRequest, opts ...grpc.CallOption) (*ReconcileLeadersResponse, error)
 	// TransferLeaders starts leadership transfers of logs that the called node leads.
 	TransferLeaders(ctx context.Context, in *TransferLeadersRequest, opts ...grpc.CallOption) (*TransferLeadersResponse, error)
+	// FindLeaders returns the leaders that the called node's replicas know.
+	FindLeaders(ctx context.Context, in *FindLeadersRequest, opts ...grpc.CallOption) (*FindLeadersResponse, error)
 	// RelayCalls makes the controller's calls to other nodes, so that it needs no connection to each of them.
 	RelayCalls(ctx context.Context, in *RelayCallsRequest, opts ...grpc.CallOption) (*RelayCallsResponse, error)
 	// CompareReplicas compares what the caller's and the called node's replicas have applied.
@@ -155,6 +158,16 @@ func (c *clusterServiceClient) TransferLeaders(ctx context.Context, in *Transfer
 	return out, nil
 }
 
+func (c *clusterServiceClient) FindLeaders(ctx context.Context, in *FindLeadersRequest, opts ...grpc.CallOption) (*FindLeadersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindLeadersResponse)
+	err := c.cc.Invoke(ctx, ClusterService_FindLeaders_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterServiceClient) RelayCalls(ctx context.Context, in *RelayCallsRequest, opts ...grpc.CallOption) (*RelayCallsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RelayCallsResponse)
@@ -219,6 +232,8 @@ type ClusterServiceServer interface {
 	ReconcileLeaders(context.Context, *ReconcileLeadersRequest) (*ReconcileLeadersResponse, error)
 	// TransferLeaders starts leadership transfers of logs that the called node leads.
 	TransferLeaders(context.Context, *TransferLeadersRequest) (*TransferLeadersResponse, error)
+	// FindLeaders returns the leaders that the called node's replicas know.
+	FindLeaders(context.Context, *FindLeadersRequest) (*FindLeadersResponse, error)
 	// RelayCalls makes the controller's calls to other nodes, so that it needs no connection to each of them.
 	RelayCalls(context.Context, *RelayCallsRequest) (*RelayCallsResponse, error)
 	// CompareReplicas compares what the caller's and the called node's replicas have applied.
@@ -260,6 +275,9 @@ func (UnimplementedClusterServiceServer) ReconcileLeaders(context.Context, *Reco
 }
 func (UnimplementedClusterServiceServer) TransferLeaders(context.Context, *TransferLeadersRequest) (*TransferLeadersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TransferLeaders not implemented")
+}
+func (UnimplementedClusterServiceServer) FindLeaders(context.Context, *FindLeadersRequest) (*FindLeadersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindLeaders not implemented")
 }
 func (UnimplementedClusterServiceServer) RelayCalls(context.Context, *RelayCallsRequest) (*RelayCallsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RelayCalls not implemented")
@@ -438,6 +456,24 @@ func _ClusterService_TransferLeaders_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_FindLeaders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindLeadersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).FindLeaders(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_FindLeaders_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).FindLeaders(ctx, req.(*FindLeadersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_RelayCalls_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RelayCallsRequest)
 	if err := dec(in); err != nil {
@@ -548,6 +584,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TransferLeaders",
 			Handler:    _ClusterService_TransferLeaders_Handler,
+		},
+		{
+			MethodName: "FindLeaders",
+			Handler:    _ClusterService_FindLeaders_Handler,
 		},
 		{
 			MethodName: "RelayCalls",
