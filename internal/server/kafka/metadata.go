@@ -38,8 +38,9 @@ func (s *Server) getMetadata(ctx context.Context, sender *call, request *kmsg.Me
 			partitions[index] = listPartitions(state, *topic.Topic)
 		}
 	}
-	leaders := s.findLeaders(ctx, sender.node, state, slices.Concat(partitions...))
-	offline := listOfflineNodes(sender.node, state, leaders)
+	suspected := sender.node.Health().SuspectedNodes
+	leaders := s.config.Cluster.FindLeaders(ctx, sender.node, slices.Concat(partitions...), suspected)
+	offline := listOfflineNodes(suspected, state, leaders)
 	for topicIndex, logs := range partitions {
 		topic := &response.Topics[topicIndex]
 		topic.Partitions = make([]kmsg.MetadataResponseTopicPartition, len(logs))
@@ -104,9 +105,8 @@ func (c *call) selectTopics(state *catalog.State, request *kmsg.MetadataRequest)
 // listOfflineNodes returns the suspected nodes that lead none of the logs. Clients that do not learn of a frozen node
 // send it no Metadata request. A node that suspects half of the cluster returns none, so that its clients can leave it.
 func listOfflineNodes(
-	localNode *node.Node, state *catalog.State, leaders map[ids.LogID]node.Leadership,
+	suspected []ids.NodeID, state *catalog.State, leaders map[ids.LogID]node.Leadership,
 ) map[ids.NodeID]bool {
-	suspected := localNode.Health().SuspectedNodes
 	if 2*len(suspected) >= state.CountStayingNodes() {
 		return nil
 	}

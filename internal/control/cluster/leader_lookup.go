@@ -1,0 +1,104 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/node"
+)
+
+const (
+	// leaderQueryTimeout limits how long a log without a leader delays the result for the others.
+	leaderQueryTimeout    = 250 * time.Millisecond
+	maxLogsPerLeaderQuery = 10_000
+)
+
+type logLeader struct {
+	log ids.LogID
+	node.Leadership
+}
+
+// FindLeaders returns the known leaders of logs, of which it skips nil. For a log without a replica on localNode, it
+// takes the first answer of another replica that names a leader, so a frozen node delays nothing. It does not ask
+// skippedNodes.
+func (c *Cluster) FindLeaders(
+	ctx context.Context, localNode *node.Node, logs []*catalog.Log, skippedNodes []ids.NodeID,
+) map[ids.LogID]node.Leadership {
+	localID := c.NodeID()
+	leaders := make(map[ids.LogID]node.Leadership, len(logs))
+	unanswered := make(map[ids.LogID]bool, len(logs))
+	queries := map[ids.NodeID][]uint64{}
+	for _, log := range logs {
+		switch {
+		case log == nil:
+		case log.ReplicaOn(localID) != 0:
+			leaders[log.ID] = localNode.FindLeadership(log.ID)
+		default:
+			unanswered[log.ID] = true
+			for replica := range log.Replicas() {
+				queries[replica.Node()] = append(queries[replica.Node()], uint64(log.ID))
+			}
+		}
+	}
+	for _, id := range skippedNodes {
+		delete(queries, id)
+	}
+	ctx, cancel := context.WithTimeout(ctx, leaderQueryTimeout)
+	defer cancel()
+	answers := make(chan []logLeader, len(queries))
+	for id, logIDs := range queries {
+		go func() { answers <- c.queryLeaders(ctx, id, logIDs) }()
+	}
+	for remainingCount := len(queries); remainingCount > 0 && len(unanswered) > 0; remainingCount-- {
+		for _, answer := range <-answers {
+			if answer.Node != 0 && answer.Term >= leaders[answer.log].Term {
+				leaders[answer.log] = answer.Leadership
+				delete(unanswered, answer.log)
+			}
+		}
+	}
+	return leaders
+}
+
+// queryLeaders returns what a node has answered before any failure.
+func (c *Cluster) queryLeaders(ctx context.Context, id ids.NodeID, logIDs []uint64) []logLeader {
+	peer, err := c.dialNode(id)
+	if err != nil {
+		return nil
+	}
+	answers := make([]logLeader, 0, len(logIDs))
+	for chunk := range slices.Chunk(logIDs, maxLogsPerLeaderQuery) {
+		request := &clusterv1.FindLeadersRequest{Recipient: peer.Recipient, LogIds: chunk}
+		response, err := peer.FindLeaders(ctx, request, grpc.WaitForReady(false))
+		if err != nil || len(response.LeaderNodeIds) != len(chunk) || len(response.CompactTerms) != len(chunk) {
+			break
+		}
+		for index, log := range chunk {
+			leader := node.Leadership{Node: ids.NodeID(response.LeaderNodeIds[index]), Term: response.CompactTerms[index]}
+			answers = append(answers, logLeader{log: ids.LogID(log), Leadership: leader})
+		}
+	}
+	return answers
+}
+
+func (v *service) FindLeaders(
+	_ context.Context, request *clusterv1.FindLeadersRequest,
+) (*clusterv1.FindLeadersResponse, error) {
+	s, err := v.getSession(request.Recipient)
+	if err != nil {
+		return nil, err
+	}
+	response := &clusterv1.FindLeadersResponse{}
+	for _, log := range request.LogIds {
+		leader := s.node.FindLeadership(ids.LogID(log))
+		response.LeaderNodeIds = append(response.LeaderNodeIds, uint32(leader.Node))
+		response.CompactTerms = append(response.CompactTerms, leader.Term)
+	}
+	return response, nil
+}
