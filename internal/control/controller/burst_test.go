@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -24,4 +25,16 @@ func TestOnlyALastingRiseOfOneLogMovesItsNeighbours(t *testing.T) {
 	busiest.appendsPerSecond = 10_000
 	m.run(burstDuration + 10*time.Second)
 	require.Positive(t, m.transferCount)
+}
+
+func TestPauseOfAllPublishersMovesNoLeader(t *testing.T) {
+	m := newModel(t, 12, 3, 400)
+	m.setZipfLoads(8000, 1)
+	m.run(5 * time.Minute)
+	m.setZipfLoads(0, 1)
+	m.run(30 * time.Second)
+	assert.Zero(t, m.moveCount+m.transferCount, "during the pause")
+	m.setZipfLoads(8000, 1)
+	m.run(time.Minute)
+	assert.Zero(t, m.moveCount+m.transferCount, "after the pause")
 }

@@ -48,7 +48,10 @@ type leaderCandidate struct {
 	options [maxVoterCount]*nodeHistory
 }
 
-func (l *logHistory) getLeaderLoad() float64 { return max(l.load.getSteady(), idleLoad) }
+// getLeaderLoad rises quickly and falls slowly, so a pause of the publishers moves no leader.
+func (l *logHistory) getLeaderLoad() float64 {
+	return max(l.load.getSteady(), l.load.longTerm, idleLoad)
+}
 
 func (r *round) planLeaders() {
 	r.acceptCommonRise()
@@ -56,7 +59,7 @@ func (r *round) planLeaders() {
 	for _, log := range r.logs {
 		if log.report != nil {
 			r.getNode(log.leader).leaderLoad += log.getLeaderLoad()
-			totalRate += log.load.getSteady()
+			totalRate += max(log.load.getSteady(), log.load.longTerm)
 		}
 	}
 	for _, log := range r.logs {

@@ -40,9 +40,10 @@ func (m *loadMeter) recordSample(now time.Duration, report *clusterv1.LeaderRepo
 	if m.hasSample && now > m.sampledAt && total >= m.total {
 		elapsed := (now - m.sampledAt).Seconds()
 		load := (total - m.total) / elapsed
+		// This lags by one sample, so that acceptCommonRise has decided which rises are bursts.
+		m.longTerm += (m.getSteady() - m.longTerm) * elapsed / (elapsed + longTermLoadTimeConstant.Seconds())
 		m.detectBurst(now, load)
 		m.recent += (load - m.recent) * elapsed / (elapsed + recentLoadTimeConstant.Seconds())
-		m.longTerm += (load - m.longTerm) * elapsed / (elapsed + longTermLoadTimeConstant.Seconds())
 	}
 	m.hasSample = true
 	m.sampledAt = now
@@ -78,7 +79,7 @@ func (r *round) acceptCommonRise() {
 // isIdle reports whether the meter can be replaced by a new one without a noticeable change of its results.
 func (m *loadMeter) isIdle() bool { return !m.isInBurst && max(m.recent, m.longTerm) < idleLoad/100 }
 
-// getSteady returns the load by which leaders are placed.
+// getSteady returns the recent load without a burst.
 func (m *loadMeter) getSteady() float64 {
 	if m.isInBurst {
 		return m.loadBeforeBurst
