@@ -66,7 +66,7 @@ func DecodeDelta(data []byte) (*Delta, error) {
 // Encode returns the state's disk and wire form, in the format of its cluster version.
 func (s *State) Encode() []byte {
 	if s.ClusterVersion() >= ids.ClusterVersion2 {
-		return encodeMessage(s.toMessage())
+		return addHeader(formatVersion, s.appendLogs(appendMessage(nil, s.toMessage())))
 	}
 	return addHeader(firstFormatVersion, encodeStateFields(s))
 }
@@ -101,17 +101,26 @@ func decodeStateMessage(body []byte) (*State, error) {
 
 // bodyMessage is a state or a delta in format 2.
 type bodyMessage interface {
-	MarshalVT() ([]byte, error)
 	UnmarshalVT([]byte) error
 	GetClusterVersion() uint32
 }
 
-func encodeMessage(message bodyMessage) []byte {
-	body, err := message.MarshalVT()
-	if err != nil {
+type marshaler interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+func appendMessage(data []byte, message marshaler) []byte {
+	start := len(data)
+	data = append(data, make([]byte, message.SizeVT())...)
+	if _, err := message.MarshalToSizedBufferVT(data[start:]); err != nil {
 		panic(fmt.Sprintf("marshal %T: %v", message, err))
 	}
-	return addHeader(formatVersion, body)
+	return data
+}
+
+func encodeMessage(message marshaler) []byte {
+	return addHeader(formatVersion, appendMessage(nil, message))
 }
 
 func decodeMessage(body []byte, message bodyMessage) error {

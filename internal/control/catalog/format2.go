@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	catalogv1 "github.com/saltmarsh/weir/api/weir/catalog/v1"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -46,6 +48,7 @@ func parseDelta(message *catalogv1.Delta) *Delta {
 	return delta
 }
 
+// toMessage omits the logs; see appendLogs.
 func (s *State) toMessage() *catalogv1.State {
 	return &catalogv1.State{
 		ClusterId:      s.ClusterID,
@@ -54,11 +57,26 @@ func (s *State) toMessage() *catalogv1.State {
 		NextNodeId:     uint32(s.NextNodeID),
 		NextLogId:      uint64(s.NextLogID),
 		Nodes:          convertAll(s.Nodes(), (*Node).toMessage),
-		Logs:           convertAll(s.AllLogs(), (*Log).toMessage),
 		Tokens:         convertAll(s.Tokens(), (*Token).toMessage),
 		Tombstones:     convertAll(s.tombstones, Tombstone.toMessage),
 		RevokedTokens:  s.revokedTokens,
 	}
+}
+
+// appendLogs appends the field logs to an encoded catalogv1.State. It reuses one message, because those of a large
+// catalog would take eight times the memory of their encoding.
+func (s *State) appendLogs(data []byte) []byte {
+	const typicalLogBytes = 48
+	number := (&catalogv1.State{}).ProtoReflect().Descriptor().Fields().ByName("logs").Number()
+	data = slices.Grow(data, len(s.AllLogs())*typicalLogBytes)
+	message := &catalogv1.Log{}
+	for _, log := range s.AllLogs() {
+		log.fillMessage(message)
+		data = protowire.AppendTag(data, number, protowire.BytesType)
+		data = protowire.AppendVarint(data, uint64(message.SizeVT()))
+		data = appendMessage(data, message)
+	}
+	return data
 }
 
 func parseState(message *catalogv1.State) *State {
@@ -112,11 +130,19 @@ func parseNode(message *catalogv1.Node) Node {
 }
 
 func (l Log) toMessage() *catalogv1.Log {
-	message := &catalogv1.Log{
+	message := &catalogv1.Log{}
+	l.fillMessage(message)
+	return message
+}
+
+// fillMessage overwrites message, and reuses its lists of voters.
+func (l *Log) fillMessage(message *catalogv1.Log) {
+	*message = catalogv1.Log{
 		Id:                     uint64(l.ID),
 		Name:                   l.Name,
 		ReplicaCount:           int64(l.ReplicaCount),
-		InitialVoters:          convertIntegers[uint64](l.InitialVoters),
+		InitialVoters:          appendReplicaIDs(message.InitialVoters[:0], l.InitialVoters),
+		Voters:                 message.Voters[:0],
 		Retiring:               convertIntegers[uint64](l.Retiring),
 		Moving:                 l.Moving,
 		NextGeneration:         l.NextGeneration,
@@ -129,9 +155,15 @@ func (l Log) toMessage() *catalogv1.Log {
 		IdempotencyWindowNanos: int64(l.Settings.IdempotencyWindow),
 	}
 	if !slices.Equal(l.Voters, l.InitialVoters) {
-		message.Voters = convertIntegers[uint64](l.Voters)
+		message.Voters = appendReplicaIDs(message.Voters, l.Voters)
 	}
-	return message
+}
+
+func appendReplicaIDs(values []uint64, replicas []ids.ReplicaID) []uint64 {
+	for _, replica := range replicas {
+		values = append(values, uint64(replica))
+	}
+	return values
 }
 
 func parseLog(message *catalogv1.Log) Log {

@@ -15,8 +15,10 @@ const (
 	replicaBalanceInterval = 5 * time.Second
 	// loadImbalanceDelay is how long load alone must call for moves before any data is copied.
 	loadImbalanceDelay = 20 * time.Second
-	// maxSearchedLogs bounds the CPU time of one search. The next search continues with other logs.
-	maxSearchedLogs = 10_000
+	// A search examines sampledLogCount logs, and searchedLogsPerMove more for each move that it finds, up to
+	// maxSearchedLogs. The next search continues with other logs.
+	searchedLogsPerMove = 32
+	maxSearchedLogs     = 10_000
 	// maxOutgoingMovesPerNode bounds the balancing moves away from one node, whose logs' replicas are the sources.
 	maxOutgoingMovesPerNode = 2 * maxBalanceMovesPerNode
 )
@@ -46,18 +48,23 @@ func (p *replicaPlanner) planBalance() {
 	if len(state.unsearched) == 0 {
 		state.unsearched = rand.New(rand.NewPCG(p.state.Version, uint64(p.now))).Perm(len(entries))
 	}
-	indexes := state.unsearched[:min(len(state.unsearched), maxSearchedLogs)]
-	state.unsearched = state.unsearched[len(indexes):]
 	p.buildPlacer(fullLimitPercent, func(node *nodeHistory) bool { return node.isStable })
 	balancer := placement.NewBalancer(p.placer, state.hasBegun)
 	hasImbalance := false
-	for _, index := range indexes {
+	searchedCount := 0
+	for limit := sampledLogCount; searchedCount < min(limit, len(state.unsearched)); searchedCount++ {
+		index := state.unsearched[searchedCount]
 		if index >= len(entries) || p.isDeltaFull() {
 			continue
 		}
-		hasImbalance = p.balanceLog(balancer, entries[index]) || hasImbalance
+		hasMove := p.balanceLog(balancer, entries[index])
+		if hasMove {
+			hasImbalance = true
+			limit = min(limit+searchedLogsPerMove, maxSearchedLogs)
+		}
 		p.countStep()
 	}
+	state.unsearched = state.unsearched[searchedCount:]
 	if !p.plan.Moving {
 		state.nextSearchAt = p.now + replicaBalanceInterval
 		state.hasBegun = false
