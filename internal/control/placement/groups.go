@@ -11,7 +11,7 @@ import (
 // groupSize is the least multiple of three zones that holds a log of five replicas.
 const groupSize = 6
 
-// group is a set of nodes among which logs are kept. It has at most groupSize nodes.
+// group is a set of nodes among which logs are kept. It has at most groupSize nodes, unless it is the only one.
 type group struct{ nodes []*ringNode }
 
 // formGroups assigns each node to a group, and orders the ring by group. Only its first call has an effect.
@@ -40,6 +40,10 @@ func (p *Placer) formGroups() {
 
 // canJoin reports whether target has room for nodes, in all and in each zone.
 func (p *Placer) canJoin(target *group, nodes ...*ringNode) bool {
+	// The remainder would borrow from nearly every node of a single complete group.
+	if len(p.ring) < 2*groupSize {
+		return true
+	}
 	zoneCount := len(p.eligibleCounts)
 	zoneLimit := (groupSize + zoneCount - 1) / zoneCount
 	return len(target.nodes)+len(nodes) <= groupSize && !slices.ContainsFunc(nodes, func(node *ringNode) bool {
