@@ -17,6 +17,9 @@ so the cluster was overloaded, and busy was the right answer.
 
 - The tests of `client`, `server` and `server/admin` run in virtual time, with the same assertions.
 - `test/fault` takes a lock that the other heavy packages share (`test/machine`). No scenario's limits, timing or workload changed.
+- One scenario runs for each core, not one more. With the lock alone, three scenarios still failed on 2 cores, which were 83% busy.
+  Beside `growth` and one other scenario, `hung-disk-replaced` failed in both of two runs, and so it did on 2779beb.
+- `TestMoveEndsIfTheControllerUndoesIt` presumed which of two nodes of a zone the controller relieves. It now accepts either.
 - `.ci/run` first runs what depends on real time, one step at a time, and then all other steps together.
 
 ## Rejected without building

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/app/devcluster"
@@ -198,8 +199,13 @@ func TestMoveEndsIfTheControllerUndoesIt(t *testing.T) {
 	weir.requireSuccess("log", "create", "orders")
 	weir.requireSuccess("node", "drain", "n4", "--cancel")
 	// The command succeeds if it polls before the controller restores zone b, which needs 10 s of health on n2.
-	require.Eventually(t, func() bool {
-		_, stderr, _ := weir.run("log", "move", "orders", "--from", "n2", "--to", "n4")
-		return strings.Contains(stderr, "back to n2")
+	// The controller may then take the replica from either node of zone a.
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		var messages string
+		for _, destination := range []string{"n4", "n1"} {
+			_, stderr, _ := weir.run("log", "move", "orders", "--from", "n2", "--to", destination)
+			messages += stderr
+		}
+		require.Contains(t, messages, "back to n2")
 	}, commandTimeout, pollInterval)
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/saltmarsh/weir/test/machine"
 )
 
-var clusterCount = flag.Int("clusters", min(runtime.NumCPU()+1, 8), "number of scenarios that run at the same time")
+var clusterCount = flag.Int("clusters", min(runtime.NumCPU(), 8), "number of scenarios that run at the same time")
 
 // scenarioWeights holds the scenarios that count as several clusters. An overloaded machine makes busy the correct answer
 // to an append.
@@ -30,8 +30,7 @@ var scenarioWeights = map[string]int{
 
 func TestMain(m *testing.M) { os.Exit(machine.RunExclusive(m.Run)) }
 
-// TestScenarios runs every registered scenario at its small size. The scenarios mostly wait, so more of them
-// run at once than -parallel would allow on a small machine.
+// TestScenarios runs every registered scenario at its small size.
 func TestScenarios(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts node processes")
