@@ -137,6 +137,7 @@ func (a *appendRequest) complete(result client.AppendResult, err error) {
 	if r.history != nil {
 		r.history.recordOutcome(a.number, result.Offset, err)
 	}
+	a.log.recordWait(a.dueTime, latency)
 	a.second.recordOutcome(a.log.groupIndex, classifyOutcome(err, latency, r.config.getDeadline()), latency)
 	if a.completed != nil {
 		a.completed <- struct{}{}

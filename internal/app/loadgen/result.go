@@ -48,6 +48,8 @@ type Result struct {
 	// CPUBusyPercent is the share in which the machine was not idle, which includes that.
 	CPUBusyPercent float64 `json:"cpu_busy_percent"`
 
+	// SlowestLogs has some logs of each group, the slowest first.
+	SlowestLogs []SlowLog `json:"slowest_logs,omitempty"`
 	// Tail measures the time from when an append was due until a tailing reader had it.
 	Tail *Statistics `json:"tail,omitempty"`
 	// Reads measures the linearizable reads, of which StaleReads missed an acknowledged append.
@@ -120,6 +122,7 @@ func MergeResults(results ...*Result) (*Result, error) {
 		}
 		merged.AcknowledgedPerSecond += result.AcknowledgedPerSecond
 		merged.ClientCPUSeconds += result.ClientCPUSeconds
+		merged.SlowestLogs = selectSlowestLogs(append(merged.SlowestLogs, result.SlowestLogs...))
 		merged.StaleReads += result.StaleReads
 		merged.DurationSeconds = max(merged.DurationSeconds, result.DurationSeconds)
 		merged.MaxSendLagMs = max(merged.MaxSendLagMs, result.MaxSendLagMs)

@@ -32,6 +32,8 @@ type logState struct {
 	startOffset uint64
 	// acknowledgedEnd is past the highest acknowledged offset.
 	acknowledgedEnd atomic.Uint64
+	// longestWait has SlowLog.WaitMs in its upper half, and SlowLog.Second in its lower.
+	longestWait atomic.Uint64
 }
 
 // run is the state of one call to Run.
@@ -177,6 +179,7 @@ func (r *run) measureLoad(ctx context.Context) (*Result, error) {
 		return nil, fmt.Errorf("the load was interrupted: %w", err)
 	}
 	result.setCPUUsage(usageBefore, sampleCPUUsage())
+	result.SlowestLogs = r.listSlowestLogs()
 	result.Tail = tails.finish(ctx)
 	result.AcknowledgedPerSecond = float64(result.Acknowledged) / result.DurationSeconds
 	if err := r.firstError.Load(); err != nil {
