@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/health"
@@ -45,18 +46,29 @@ func (n *Node) measureHealth() health.Report {
 	return report
 }
 
-// RecordClientDelay takes the time that an append needed from its publisher to this node.
-func (n *Node) RecordClientDelay(delay time.Duration) {
-	// Of concurrent calls, the shorter delay can win, which a later append corrects.
-	if int64(delay) > n.clientDelay.Load() {
-		n.clientDelay.Store(int64(delay))
-	}
+// delayMean accumulates the next health.Report.ClientDelay.
+type delayMean struct {
+	mutex sync.Mutex
+	sum   time.Duration
+	count int
+}
+
+// RecordClientDelay takes the time that appendCount appends needed from their publisher to this node.
+func (n *Node) RecordClientDelay(delay time.Duration, appendCount int) {
+	n.clientDelays.mutex.Lock()
+	defer n.clientDelays.mutex.Unlock()
+	n.clientDelays.sum += delay * time.Duration(appendCount)
+	n.clientDelays.count += appendCount
 }
 
 // takeHealthReport is measureHealth, and ends the period of health.Report.ClientDelay.
 func (n *Node) takeHealthReport() health.Report {
 	report := n.measureHealth()
-	report.ClientDelay = time.Duration(n.clientDelay.Swap(0))
+	n.clientDelays.mutex.Lock()
+	defer n.clientDelays.mutex.Unlock()
+	report.ClientDelay = n.clientDelays.sum / time.Duration(max(n.clientDelays.count, 1))
+	n.clientDelays.sum = 0
+	n.clientDelays.count = 0
 	return report
 }
 
@@ -66,7 +78,7 @@ func (n *Node) publishHealth(table health.Table) {
 	previous := n.health.Swap(&table)
 	if local := table[self]; local.State != previous.Find(self).State {
 		n.config.Logger.Warn("node health changed", "is_degraded", local.State == health.Degraded, "cause", local.Cause,
-			"round_trip", local.RoundTrip, "path_delay", local.PathDelay, "packet_loss_percent", local.PacketLossPercent,
+			"round_trip", local.RoundTrip, "client_delay", local.ClientDelay, "packet_loss_percent", local.PacketLossPercent,
 			"fsync_delay", local.FsyncDelay, "apply_delay", local.ApplyDelay)
 	}
 	for node, report := range table {
@@ -119,7 +131,7 @@ type Health struct {
 	FsyncDelay, ApplyDelay, AppendP99                      time.Duration
 	BacklogBytes, DiskFreeBytes, WALBytes, EntryCacheBytes uint64
 	PacketLossPercent                                      int
-	// RoundTrip, which is at least the PathDelay, and Cause are those of the health.Report of the node.
+	// RoundTrip, which is at least the ClientDelay, and Cause are those of the health.Report of the node.
 	RoundTrip time.Duration
 	Cause     health.Cause
 	// Overloaded means that the node refuses appends because its commits are queueing.
@@ -133,7 +145,7 @@ func (n *Node) Health() Health {
 	verdict := n.getHealth(n.config.NodeID)
 	summary := Health{
 		FsyncDelay:        measured.FsyncDelay,
-		RoundTrip:         max(verdict.RoundTrip, verdict.PathDelay),
+		RoundTrip:         max(verdict.RoundTrip, verdict.ClientDelay),
 		Cause:             verdict.Cause,
 		ApplyDelay:        measured.ApplyDelay,
 		Overloaded:        n.IsOverloaded(),

@@ -83,8 +83,7 @@ type Node struct {
 	health            atomic.Pointer[health.Table]
 	diskFreeBytes     atomic.Int64
 	packetLossPercent atomic.Int64
-	// clientDelay is the next health.Report.ClientDelay.
-	clientDelay atomic.Int64
+	clientDelays      delayMean
 
 	// faultFS is nil without Config.FaultInjection. faultMutex guards applyThrottle.
 	faultFS       *vfs.FaultFS

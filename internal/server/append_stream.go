@@ -64,6 +64,7 @@ type appendStream struct {
 	isVersioned bool
 	// isFramed is set by the first framed request. The responses are framed from then on.
 	isFramed atomic.Bool
+	transit  transitMeter
 	// pendingAppends has one unit acquired for each append from its submission until its result is sent.
 	pendingAppends *semaphore.Weighted
 
@@ -327,7 +328,11 @@ func (a *appendStream) submitAppends(appends []*weirv1.StreamAppend, batch []nod
 	}
 	if len(batch) > 0 {
 		a.service.pacer.recordAppends(a, batch, a.service.clock.readElapsed())
-		localNode.RecordClientDelay(computeAge(nowMs, cmp.Or(appends[0].SendTimeMs, nowMs)))
+		delay := computeAge(nowMs, cmp.Or(appends[0].SendTimeMs, nowMs))
+		isEvidence := a.transit.recordArrival(a.service.clock.readElapsed(), delay)
+		if isEvidence {
+			localNode.RecordClientDelay(delay, len(batch))
+		}
 		localNode.SubmitAppends(batch, a)
 		clear(batch) // An idle stream must not retain its last request.
 	}

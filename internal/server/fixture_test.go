@@ -259,7 +259,7 @@ func (m *fakeMember) SubmitAppends(appends []node.Append, sink node.AppendSink) 
 	go sink.CompleteAppends(results)
 }
 
-func (*fakeMember) RecordClientDelay(time.Duration) {}
+func (*fakeMember) RecordClientDelay(time.Duration, int) {}
 
 func (m *fakeMember) IsOverloaded() bool { return m.isOverloaded.Load() }
 

@@ -57,7 +57,7 @@ const (
 // Node is the part of *node.Node that serves logs.
 type Node interface {
 	SubmitAppends(appends []node.Append, sink node.AppendSink)
-	RecordClientDelay(delay time.Duration)
+	RecordClientDelay(delay time.Duration, appendCount int)
 	IsOverloaded() bool
 	Append(ctx context.Context, request node.Append) (node.AppendResult, error)
 	Read(ctx context.Context, request node.ReadRequest) (node.ReadResult, error)

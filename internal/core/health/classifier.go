@@ -8,6 +8,9 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
+// ClientDelayMargin is the Report.ClientDelay below which no node is degraded.
+const ClientDelayMargin = 80 * time.Millisecond
+
 const (
 	// A peer has failed once its response time reaches failureDelay, and failureRatio times that of the median peer.
 	failureDelay = 200 * time.Millisecond
@@ -41,8 +44,8 @@ type criterion struct {
 var criteria = [...]criterion{
 	{CauseNetwork, func(r *Report) float64 { return r.RoundTrip.Seconds() }, 2, 0.010, 0},
 	{CauseFsync, func(r *Report) float64 { return r.FsyncDelay.Seconds() }, 8, 0.040, time.Second},
-	// If connections share a limited bandwidth fairly, only the busiest have a queue.
-	{CauseNetwork, func(r *Report) float64 { return r.PathDelay.Seconds() }, 4, 0.080, 0},
+	// If connections share a limited bandwidth fairly, only the busiest have a queue, and may all be clients'.
+	{CauseNetwork, func(r *Report) float64 { return r.ClientDelay.Seconds() }, 4, ClientDelayMargin.Seconds(), 0},
 	// Loss delays too few probes to move their median, but enough appends to set their p99.
 	{CauseNetwork, func(r *Report) float64 { return float64(r.PacketLossPercent) }, 4, 1, time.Second},
 	{CauseApply, func(r *Report) float64 { return r.ApplyDelay.Seconds() }, 4, 1.5, 10 * time.Second},
@@ -69,10 +72,6 @@ type Observation struct {
 }
 
 func (o *Observation) getResponseTime() time.Duration { return max(o.RoundTrip, o.Silence) }
-
-func (o *Observation) getLastingRoundTrip() time.Duration {
-	return max(o.MinRoundTrip, o.RoundTrip/jitterDivisor)
-}
 
 // Classifier judges one node and its peers. The zero value, with Node set, is ready for use. It is not goroutine-safe.
 type Classifier struct {
@@ -116,28 +115,23 @@ func (c *Classifier) Classify(elapsed time.Duration, local Report, peers []Obser
 	return table
 }
 
-// measurePaths completes local with the delays to its peers. It returns a copy in which their jitter is discounted.
+// measurePaths completes local with the delays of its paths. It returns a copy in which their jitter is discounted.
 func (c *Classifier) measurePaths(elapsed time.Duration, local *Report, peers []Observation) (lasting Report) {
 	// A connection with a queue delivers few, large requests.
 	c.clientDelay = max(local.ClientDelay, decayValue(c.clientDelay, elapsed, failureDelay))
-	pathDelays := []time.Duration{0, c.clientDelay}
+	local.ClientDelay = c.clientDelay
 	var roundTrips, lastingRoundTrips, responseTimes []time.Duration
 	for i := range peers {
 		peer := &peers[i]
 		responseTimes = append(responseTimes, peer.getResponseTime())
 		if peer.RoundTrip > 0 {
 			roundTrips = append(roundTrips, peer.RoundTrip)
-			lastingRoundTrips = append(lastingRoundTrips, peer.getLastingRoundTrip())
-		}
-		if peer.Report.State == Healthy {
-			pathDelays = append(pathDelays, peer.getLastingRoundTrip())
+			lastingRoundTrips = append(lastingRoundTrips, max(peer.MinRoundTrip, peer.RoundTrip/jitterDivisor))
 		}
 	}
 	c.responseTime = max(findMedian(responseTimes), decayValue(c.responseTime, elapsed, failureDelay))
 	// A leader commits with the faster half of its followers.
 	local.RoundTrip = findMedian(roundTrips)
-	slices.Sort(pathDelays)
-	local.PathDelay = pathDelays[len(pathDelays)-2]
 
 	lasting = *local
 	lasting.RoundTrip = 0

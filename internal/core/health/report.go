@@ -72,11 +72,8 @@ type Report struct {
 	IsRefusing bool
 	// IsStarved means that other processes keep the node from the CPU.
 	IsStarved bool
-	// ClientDelay is the longest time that an append has taken to arrive, among those since the previous report.
+	// ClientDelay is the mean time that recent appends took from their publishers to the node.
 	ClientDelay time.Duration
-	// PathDelay is the second longest delay among the node's paths, of which each healthy peer is one, and all clients
-	// together are one. Two slow paths have only this node in common.
-	PathDelay time.Duration
 }
 
 // Table holds the reports of a node and its peers at one instant. It is immutable once published.

@@ -60,7 +60,7 @@ func (b *statusBuilder) diagnoseNode(name string, status *weirv1.NodeStatus, fin
 			"%s has no working link with %s", name, strings.Join(peers, ", "))
 	} else if status.DegradedCause == health.CauseNetwork.String() {
 		b.addProblem(severityWarning, health.CauseNetwork.String(), name, findings.hosted,
-			"%s is slow: a round trip to its peers takes %v, and it retransmits %d%% of its packets; check its network and CPU",
+			"%s is slow: a round trip to its peers or clients takes %v, and it retransmits %d%% of its packets; check its network and CPU",
 			name, fromMilliseconds(status.RoundTripMs).Round(time.Millisecond), status.PacketLossPercent)
 	}
 	if findings.suspect.count > 0 {
