@@ -48,8 +48,17 @@ Independent sectors hide the cost: all 8 of one block survive and none of the ne
 In these runs nearly every node is in a write when the power fails. How often a real disk tears such a write was not
 measured. The logs resume when the dead node returns, or after `weir log recover`.
 
-Not built: a frame's header could hold a checksum of what its trailer replaces, and segments could be pre-written with
-bytes other than zeros. A tear would then differ from an erasure, and cost no wait.
+A frame's header now holds a checksum of the block that its trailer replaces, and segments are pre-written with 16 random bytes in
+each block. A block that still has that checksum proves that the write never completed. Blocks of equal bytes prove nothing,
+because an erasure produces them. The WAL keeps 8 bytes of memory for each block, and hashes its data a second time.
+
+| The same scenario with blocks of 4 KiB, 20 seeds | Waiting logs with one dead node | After its return |
+|---|---|---|
+| Without that checksum | 60 to 111 in 8 seeds, and one in another | One log in one seed needed an operator |
+| With it | One in 2 seeds | None |
+
+Filler alone would have passed this scenario and gained little in service, where segments are recycled. A segment that was not
+pre-written (a new WAL's first, and new ones on a slow disk) still gives the former result during its first use.
 
 ## When every copy may be lost
 

@@ -26,7 +26,7 @@ func TestChunkSize(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			scheduler := iosched.New()
 			if test.isCommitting {
-				require.NoError(t, scheduler.RunCommit(1, func() error {
+				require.NoError(t, scheduler.RunCommit(1, func() error { return nil }, func() error {
 					time.Sleep(50 * time.Millisecond)
 					return nil
 				}))

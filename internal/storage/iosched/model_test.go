@@ -96,7 +96,7 @@ func (s *simulation) startWAL(diskShare float64) {
 			startTime := time.Now()
 			sizeBytes := int64(startTime.Sub(previousTime).Seconds() * diskShare * s.bytesPerSecond)
 			previousTime = startTime
-			_ = s.RunCommit(sizeBytes, func() error {
+			_ = s.RunCommit(sizeBytes, func() error { return nil }, func() error {
 				if drawDelay := s.drawFsyncDelay.Load(); drawDelay != nil {
 					time.Sleep((*drawDelay)())
 				}

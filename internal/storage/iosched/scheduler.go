@@ -42,6 +42,8 @@ type Scheduler struct {
 
 	// commitLatency is that of the last control interval that had a group commit.
 	commitLatency time.Duration
+	// syncLatency is that of the last group commit.
+	syncLatency time.Duration
 	// commitStartTime is zero unless a group commit is in progress.
 	commitStartTime, commitEndTime time.Time
 	// applyBacklog and pressure are within [0, 1].
@@ -94,12 +96,23 @@ func New() *Scheduler {
 	}
 }
 
-// RunCommit calls commit at once, which writes and syncs sizeBytes of the WAL, and returns its error. Calls must not
-// overlap.
-func (s *Scheduler) RunCommit(sizeBytes int64, commit func() error) error {
+// RunCommit calls write and then sync at once, which commit sizeBytes of the WAL, and returns the first error. Calls
+// must not overlap.
+func (s *Scheduler) RunCommit(sizeBytes int64, write, sync func() error) error {
 	s.beginCommit(sizeBytes)
-	defer s.endCommit()
-	return commit()
+	err := write()
+	defer s.endCommit(time.Now())
+	if err != nil {
+		return err
+	}
+	return sync()
+}
+
+// SyncLatency returns the part of the last group commit that a smaller one would take too.
+func (s *Scheduler) SyncLatency() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.syncLatency
 }
 
 func (s *Scheduler) beginCommit(sizeBytes int64) {
@@ -119,11 +132,13 @@ func (s *Scheduler) beginCommit(sizeBytes int64) {
 	s.dispatchRequests()
 }
 
-func (s *Scheduler) endCommit() {
+func (s *Scheduler) endCommit(syncStartTime time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.commitEndTime = s.advanceClock()
 	seconds := s.commitEndTime.Sub(s.commitStartTime).Seconds()
+	// On a disk that lacks bandwidth, the sync waits for the shares that the write has earned the other classes.
+	s.syncLatency = max(s.commitEndTime.Sub(syncStartTime)-fullBacklogFactor*syncStartTime.Sub(s.commitStartTime), 0)
 	s.commitStartTime = time.Time{}
 	s.interval.commitSeconds += seconds
 	s.interval.squaredCommitSeconds += seconds * seconds
@@ -147,7 +162,7 @@ func (s *Scheduler) PressurePercent() int64 {
 	return int64(100*s.pressure + 0.5)
 }
 
-// IsDiskSlow reports whether I/O whose only purpose is to shorten later group commits should be left out.
+// IsDiskSlow reports whether group commits take far longer than any optional I/O could save them.
 func (s *Scheduler) IsDiskSlow() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -176,3 +176,20 @@ func TestWithdrawnRequestDelaysNoOther(t *testing.T) {
 		require.Equal(t, expected, s.Stats().Classes[ClientRead])
 	})
 }
+
+func TestSyncLatencyExcludesTheWaitForBandwidth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New()
+		const syncDuration = 200 * time.Millisecond
+		newOperation := func(duration time.Duration) func() error {
+			return func() error {
+				time.Sleep(duration)
+				return nil
+			}
+		}
+		require.NoError(t, s.RunCommit(1, newOperation(0), newOperation(syncDuration)))
+		require.Equal(t, syncDuration, s.SyncLatency())
+		require.NoError(t, s.RunCommit(1, newOperation(syncDuration/2), newOperation(syncDuration)))
+		require.Zero(t, s.SyncLatency())
+	})
+}

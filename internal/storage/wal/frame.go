@@ -13,12 +13,12 @@ import (
 //	frame:   header, identity, records, zeros up to a block boundary
 //	header:  checksum:u64 sequence:u32 offset:u32 previousSequence:u32 previousEnd:u32
 //	         oldestSequence:u32 payloadBytes:u32 position:u64 inode:u64 payloadChecksum:u64
-//	         identityChecksum:u64 identityBytes:u32 trailerBytes:u32 writeTimeNanos:u64
+//	         identityChecksum:u64 identityBytes:u32 trailerBytes:u32 writeTimeNanos:u64 replacedChecksum:u64
 //	trailer: sectors, each with a copy of the header and the next part of a copy of the identity
 //
 // In version 1 the header ends after payloadChecksum, and there is no identity and no trailer.
 const (
-	frameHeaderBytes         = 80
+	frameHeaderBytes         = 88
 	version1FrameHeaderBytes = 56
 
 	// emptyWriteBytes is the size of a frame without records and its trailer.
@@ -86,6 +86,8 @@ type frameHeader struct {
 	trailerBytes uint32
 	// writeTimeNanos is the Unix time just before the write.
 	writeTimeNanos int64
+	// replacedChecksum is computeBlockChecksum of what the first block of the trailer replaces, or 0 if that is unknown.
+	replacedChecksum uint64
 }
 
 func (h *frameHeader) isVersion1() bool { return h.trailerBytes == 0 }
@@ -126,6 +128,7 @@ func (h *frameHeader) encode(frame []byte, salt uint64) {
 	littleEndian.PutUint32(frame[64:], h.identityBytes)
 	littleEndian.PutUint32(frame[68:], h.trailerBytes)
 	littleEndian.PutUint64(frame[72:], uint64(h.writeTimeNanos))
+	littleEndian.PutUint64(frame[80:], h.replacedChecksum)
 	littleEndian.PutUint64(frame, xxh3.HashSeed(frame[8:frameHeaderBytes], salt))
 }
 
@@ -148,6 +151,7 @@ func decodeFrameHeader(sector []byte, salt uint64) (frameHeader, bool) {
 	header.identityBytes = littleEndian.Uint32(sector[64:])
 	header.trailerBytes = littleEndian.Uint32(sector[68:])
 	header.writeTimeNanos = int64(littleEndian.Uint64(sector[72:]))
+	header.replacedChecksum = littleEndian.Uint64(sector[80:])
 	return header, true
 }
 

@@ -22,7 +22,8 @@ type Options struct {
 	// Directory holds the WAL's files and nothing else. Open creates it.
 	Directory string
 	// MinSegmentBytes and MaxSegmentBytes bound the size of new segments, which grows with the WAL so that
-	// a node with little load uses little disk. The defaults are 2 MiB and 32 MiB.
+	// a node with little load uses little disk. The defaults are 2 MiB and 32 MiB. Only the large group commits
+	// of a slow disk get larger segments.
 	MinSegmentBytes, MaxSegmentBytes int64
 	// CheckpointBytes is the length of the WAL above which OnCheckpointNeeded is called. The WAL stays
 	// below about live+max(1.5*CheckpointBytes, live/2) bytes plus three segments, where live is the size
@@ -43,7 +44,7 @@ func (o Options) withDefaults() Options {
 		o.FS = vfs.OS
 	}
 	o.Scheduler = cmp.Or(o.Scheduler, iosched.New())
-	o.MaxSegmentBytes = vfs.AlignUp(min(cmp.Or(o.MaxSegmentBytes, DefaultMaxSegmentBytes), maxFrameBytes))
+	o.MaxSegmentBytes = vfs.AlignUp(min(cmp.Or(o.MaxSegmentBytes, DefaultMaxSegmentBytes), maxFrameBytes/maxSegmentFactor))
 	o.MinSegmentBytes = vfs.AlignUp(min(cmp.Or(o.MinSegmentBytes, 2<<20), o.MaxSegmentBytes))
 	o.CheckpointBytes = cmp.Or(o.CheckpointBytes, 512<<20)
 	return o

@@ -15,8 +15,8 @@ import (
 const (
 	// spaceRetryInterval is the time between attempts to allocate on a full disk.
 	spaceRetryInterval = 100 * time.Millisecond
-	// zeroChunkBytes is small so that a group commit waits little behind the pre-writing of a segment.
-	zeroChunkBytes = 128 << 10
+	// fillerBytes is small so that a group commit waits little behind the pre-writing of a segment.
+	fillerBytes = 128 << 10
 	// removalCostDivisor is the cost of writing a segment relative to that of discarding its blocks.
 	removalCostDivisor = 32
 )
@@ -149,22 +149,22 @@ func (p *segmentPool) runAllocator(stop <-chan struct{}) error {
 	}
 }
 
-// prewriteSegment fills created with zeros. It leaves the rest unwritten if fsyncs are slow or if, while it waits for
-// the disk, the writer takes the last spare or recycled segments make up the spares.
+// prewriteSegment fills created with newFiller. It leaves the rest unwritten if fsyncs are slow or if, while it
+// waits for the disk, the writer takes the last spare or recycled segments make up the spares.
 func (p *segmentPool) prewriteSegment(created *segment, stop <-chan struct{}) error {
 	p.isFull.Store(false)
-	zeros := vfs.NewAlignedBuffer(zeroChunkBytes)
-	for offset := int64(0); offset < created.capacityBytes; offset += zeroChunkBytes {
-		// On a slow disk, zeros cost more than the metadata write that they save.
+	filler := newFiller(fillerBytes)
+	for offset := int64(0); offset < created.capacityBytes; offset += fillerBytes {
+		// On a slow disk, this costs more than the metadata write that it saves.
 		if p.options.Scheduler.IsDiskSlow() {
 			break
 		}
-		request := p.options.Scheduler.Submit(iosched.Maintenance, zeroChunkBytes)
+		request := p.options.Scheduler.Submit(iosched.Maintenance, fillerBytes)
 		if !p.waitToPrewrite(request, stop) {
 			request.Finish()
 			break
 		}
-		_, err := created.file.WriteAt(zeros[:min(zeroChunkBytes, created.capacityBytes-offset)], offset)
+		err := created.writeBlocks(filler[:min(fillerBytes, created.capacityBytes-offset)], offset)
 		request.Finish()
 		if err != nil {
 			return err

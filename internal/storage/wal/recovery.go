@@ -213,7 +213,7 @@ func (r *recovery) identifyFiles() (newest uint32, err error) {
 	checks.SetLimit(readAheadSegments)
 	for _, s := range unidentified {
 		checks.Go(func() error {
-			_, err := (&scanWindow{segment: s}).scanTail(address{sequence: newest + 1}, r.salt)
+			_, err := (&scanWindow{segment: s}).scanTail(nil, address{sequence: newest + 1}, r.salt)
 			return err
 		})
 	}
@@ -239,7 +239,7 @@ func (r *recovery) findLastFrame() error {
 		end := address{sequence, uint32(s.usedBytes)}
 		isContinued := r.tornSegment == nil || r.tail.next.previousEnd == end
 		r.last = frames.last
-		r.tail, err = window.scanTail(end, r.salt)
+		r.tail, err = window.scanTail(&r.last, end, r.salt)
 		r.tail.isLastIncomplete = frames.isLastIncomplete
 		switch {
 		case err != nil:

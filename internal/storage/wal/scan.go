@@ -44,6 +44,7 @@ func (w *scanWindow) read(start, end int64) ([]byte, error) {
 			return nil, err
 		}
 		clear(missing[count:])
+		w.segment.recordBlocks(missing, start+keptBytes)
 		w.start = start
 		w.data = w.buffer[:readEnd-start]
 	}

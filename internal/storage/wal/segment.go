@@ -23,6 +23,8 @@ type segment struct {
 	path          string
 	inode         uint64
 	capacityBytes int64
+	// blockChecksums has the known contents; see recordBlocks. It belongs to the goroutine that may write the file.
+	blockChecksums []uint64
 	// readerCount delays the reuse or removal of a retired segment. It increases only under index.mutex.
 	readerCount atomic.Int32
 

@@ -11,7 +11,7 @@ import (
 type tail struct {
 	// next is the header of the invalid frame that follows, or nil if no copy of one is readable.
 	next *frameHeader
-	// firstStaleOffset is the first sector that still holds an earlier frame's header or trailer, or the capacity.
+	// firstStaleOffset is the first sector that still has contents from before the last write, or the capacity.
 	firstStaleOffset int64
 	// unreadableBlockCount counts the blocks before firstStaleOffset that the disk cannot read.
 	unreadableBlockCount int
@@ -38,8 +38,9 @@ func (t tail) isNextIncomplete(capacityBytes int64) bool {
 }
 
 // scanTail examines every sector from end.offset on. It fails if it finds a frame later than the one at end: that
-// proves that the invalid frame at end was once durable, and has overwritten its trailer.
-func (w *scanWindow) scanTail(end address, salt uint64) (tail, error) {
+// proves that the invalid frame at end was once durable, and has overwritten its trailer. last, unless nil, is the
+// frame before end.
+func (w *scanWindow) scanTail(last *frameHeader, end address, salt uint64) (tail, error) {
 	result := tail{firstStaleOffset: w.segment.capacityBytes, nextTrailerOffset: w.segment.capacityBytes}
 	for block := int64(end.offset); block < w.segment.capacityBytes; block += vfs.BlockBytes {
 		data, err := w.read(block, block+vfs.BlockBytes)
@@ -48,6 +49,9 @@ func (w *scanWindow) scanTail(end address, salt uint64) (tail, error) {
 		}
 		if w.unreadableBlocks[block] && block < result.firstStaleOffset {
 			result.unreadableBlockCount++
+		}
+		if last.isUnwrittenTrailer(data, block) || result.next.isUnwrittenTrailer(data, block) {
+			result.firstStaleOffset = min(result.firstStaleOffset, block)
 		}
 		for offset := block; offset < block+vfs.BlockBytes; offset += vfs.SectorBytes {
 			header, isValid := decodeFrameHeader(data[offset-block:], salt)

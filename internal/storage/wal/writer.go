@@ -16,8 +16,9 @@ import (
 const sealDelay = 100 * time.Millisecond
 
 // framesPerSegment is the least number of group commits of the current size that a new segment holds, within
-// Options.MaxSegmentBytes. A rotation costs an fsync, so small segments would multiply the delay of a slow disk.
-const framesPerSegment = 8
+// maxSegmentFactor times Options.MaxSegmentBytes. A rotation costs an fsync, so small segments would multiply the
+// delay of a slow disk.
+const framesPerSegment, maxSegmentFactor = 8, 4
 
 // writer turns queued batches into frames. One goroutine owns it.
 type writer struct {
@@ -175,11 +176,15 @@ func (w *writer) maybeRotateForGroup() error {
 	if w.active.capacityBytes-w.active.usedBytes >= min(groupBytes, w.options.MaxSegmentBytes/4) {
 		return nil
 	}
-	segmentBytes := min(framesPerSegment*groupBytes, w.options.MaxSegmentBytes)
+	maxBytes := w.options.MaxSegmentBytes
+	if w.options.Scheduler.IsDiskSlow() {
+		maxBytes *= maxSegmentFactor
+	}
+	segmentBytes := min(framesPerSegment*groupBytes, maxBytes)
 	next := w.pool.takeSpare(segmentBytes)
 	if next == nil {
 		// The margin lets the segment be reused when groups are larger.
-		segmentBytes = max(min(2*segmentBytes, w.options.MaxSegmentBytes), w.pool.computeSegmentBytes())
+		segmentBytes = max(min(2*segmentBytes, maxBytes), w.pool.computeSegmentBytes())
 		var err error
 		next, err = w.pool.allocateSegment(segmentBytes)
 		if isNoSpace(err) {
@@ -272,12 +277,8 @@ func (w *writer) persistFrame(batches []*Batch, size frameSize) (frameHeader, er
 	w.index.mutex.Unlock()
 
 	blocks := w.encodeFrame(&header, batches, size)
-	err := w.options.Scheduler.RunCommit(int64(len(blocks)), func() error {
-		if _, err := w.active.file.WriteAt(blocks, int64(header.offset)); err != nil {
-			return err
-		}
-		return w.syncFrame(&header)
-	})
+	writeBlocks := func() error { return w.active.writeBlocks(blocks, int64(header.offset)) }
+	err := w.options.Scheduler.RunCommit(int64(len(blocks)), writeBlocks, func() error { return w.syncFrame(&header) })
 	if err != nil {
 		return header, err
 	}
@@ -339,6 +340,7 @@ func (w *writer) encodeFrame(header *frameHeader, batches []*Batch, size frameSi
 	header.payloadBytes = uint32(len(payload))
 	header.payloadChecksum = xxh3.Hash(payload)
 	header.identityChecksum = xxh3.Hash(w.identity)
+	header.replacedChecksum = w.active.getBlockChecksum(header.computeEnd())
 	header.writeTimeNanos = time.Now().UnixNano()
 	header.encode(frame, w.salt)
 	copy(frame[frameHeaderBytes:], w.identity)
