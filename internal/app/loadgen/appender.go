@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -100,7 +101,11 @@ func (r *run) connectAppenders(ctx context.Context) error {
 				group.Go(func() error { return appendValue(ctx, appender, r.logs[index].name, nil) })
 			}
 		}
-		return group.Wait()
+		err := group.Wait()
+		// A collection delays all publishers of this process at once, as it would not delay separate processes. One now
+		// defers the next as long as possible.
+		runtime.GC()
+		return err
 	}
 	for index := range r.logs {
 		first, last := r.workload.findConnections(index)
