@@ -56,6 +56,16 @@ func (l *bodyLimiter) admitBody(
 	return body, func() { l.budget.Release(sizeBytes) }, nil
 }
 
+// readSizedBody is io.ReadAll with one allocation for a small body of sizeBytes, which is negative if it is unknown.
+func readSizedBody(body io.Reader, sizeBytes int64) ([]byte, error) {
+	if sizeBytes < 0 || sizeBytes >= smallBodyBytes {
+		return io.ReadAll(body)
+	}
+	buffer := bytes.NewBuffer(make([]byte, 0, sizeBytes+bytes.MinRead))
+	_, err := buffer.ReadFrom(body)
+	return buffer.Bytes(), err
+}
+
 // readBody is admitBody that also reads the body, removes its byte order mark and outer white space, and reserves the
 // memory of its decoded form in requests.
 func (l *bodyLimiter) readBody(
@@ -65,8 +75,8 @@ func (l *bodyLimiter) readBody(
 	if err != nil {
 		return nil, nil, err
 	}
-	content, err := io.ReadAll(body)
-	if err == nil {
+	content, err := readSizedBody(body, request.ContentLength)
+	if err == nil && !bytes.HasPrefix(content, []byte("{")) {
 		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	}
 	if err != nil {

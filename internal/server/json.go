@@ -42,7 +42,11 @@ func newJSONMarshaler() *jsonMarshaler {
 // NewDecoder implements runtime.Marshaler. The gateway's own decoder parses a body twice.
 func (m *jsonMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
 	return runtime.DecoderFunc(func(message any) error {
-		content, err := io.ReadAll(body)
+		sizeBytes := int64(-1)
+		if routed, isRouted := body.(*routedRequest); isRouted {
+			sizeBytes = routed.request.ContentLength
+		}
+		content, err := readSizedBody(body, sizeBytes)
 		if err != nil {
 			return err
 		}

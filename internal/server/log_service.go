@@ -56,7 +56,7 @@ type logService struct {
 }
 
 func newLogService(
-	config Config, guard *security.Guard, responses *responseBudget, stopping <-chan struct{},
+	config Config, guard *security.Guard, responses *responseBudget, stopping, stopped <-chan struct{},
 ) *logService {
 	service := &logService{
 		cluster:         config.Cluster,
@@ -75,7 +75,7 @@ func newLogService(
 		decodedElements: semaphore.NewWeighted(weirv1.MaxRequestElements),
 		catchUpSlots:    make(chan struct{}, maxCatchUpReads),
 	}
-	service.forwarder = service.newForwarder()
+	service.forwarder = service.newForwarder(stopped)
 	service.notices.setListener(service.heartbeats.scheduleNotices)
 	return service
 }

@@ -110,7 +110,9 @@ type Server struct {
 	// guard is nil without authentication.
 	guard *security.Guard
 	// stopping is closed when the server begins to stop, which ends the streaming calls.
-	stopping        chan struct{}
+	stopping chan struct{}
+	// stopped is closed when Serve returns.
+	stopped         chan struct{}
 	localConnection *localConnection
 	logs            *logService
 	responses       *responseBudget
@@ -120,7 +122,7 @@ type Server struct {
 
 // New returns a server with the log, admin, health and reflection services.
 func New(config Config) *Server {
-	server := &Server{config: config, stopping: make(chan struct{})}
+	server := &Server{config: config, stopping: make(chan struct{}), stopped: make(chan struct{})}
 	server.responses = &responseBudget{limitBytes: budget.Responses.ComputeBytes(config.MemoryBytes)}
 	transport := insecure.NewCredentials()
 	if config.Certificates != nil {
@@ -148,7 +150,7 @@ func New(config Config) *Server {
 			server.calls.limitStreamRequests, server.guard.InterceptStream, server.calls.countStream),
 	)
 	server.localConnection = newLocalConnection(server.interceptUnaryCall)
-	server.logs = newLogService(config, server.guard, server.responses, server.stopping)
+	server.logs = newLogService(config, server.guard, server.responses, server.stopping, server.stopped)
 	for _, registrar := range []grpc.ServiceRegistrar{server.GRPCServer(), server.localConnection} {
 		weirv1.RegisterLogServiceServer(registrar, server.logs)
 		weirv1.RegisterAdminServiceServer(registrar, config.Admin)
@@ -166,6 +168,7 @@ func (s *Server) GRPCServer() grpc.ServiceRegistrar {
 
 // Serve serves until ctx ends or a listener fails, and then closes both listeners. Call it once.
 func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
+	defer close(s.stopped)
 	grpcLimiter := connlimit.NewListener(grpcListener, s.computeConnectionLimit(s.config.MaxGRPCConnections),
 		budget.ReceivedRequests.ComputeBytes(s.config.MemoryBytes), s.config.Logger)
 	grpcLimiter.SingleConnectionLimitBytes = weirv1.MaxMessageBytes + streamWindowBytes

@@ -18,10 +18,11 @@ const (
 	maxUnaryCalls = 8192
 )
 
-func (s *logService) newForwarder() *forward.Forwarder {
+func (s *logService) newForwarder(stopped <-chan struct{}) *forward.Forwarder {
 	return forward.New(forward.Config{
 		Cluster: s.cluster,
 		Codec:   forwardCodec{},
+		Stopped: stopped,
 		ResolveLog: func(ctx context.Context, name string) (*catalog.Log, error) {
 			_, log, err := s.resolveLog(ctx, name)
 			return log, err

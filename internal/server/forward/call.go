@@ -44,6 +44,8 @@ type Config struct {
 	GetLocalLeader func(log ids.LogID) ids.NodeID
 	// Codec encodes forwarded requests and decodes their responses.
 	Codec encoding.CodecV2
+	// Stopped is closed once the node serves no more calls.
+	Stopped <-chan struct{}
 }
 
 // Forwarder holds what a node's forwarded calls share. It is safe for concurrent use.
@@ -53,9 +55,10 @@ type Forwarder struct {
 	probes    singleflight.Group
 	clocks    clockCache
 	producers producerPool
+	streams   streamPool
 }
 
-// New returns a Forwarder, which has no goroutine of its own.
+// New returns a Forwarder. Its goroutines end with config.Stopped.
 func New(config Config) *Forwarder { return &Forwarder{config: config} }
 
 // IsForwarded reports whether ctx belongs to a call that another node forwarded.
@@ -78,6 +81,8 @@ type Call[Response any] struct {
 	makeIdempotent func(ids.LogID) bool
 	// setSendTime, if not nil, receives the leader's time before each forwarded attempt.
 	setSendTime func(*weirv1.NodeTime)
+	// sendOnStream, if not nil, is tried before CallRemote in the first attempt. See appendStream.sendAppend.
+	sendOnStream func(context.Context, *appendStream, ids.LogID) (Response, error)
 }
 
 // Read runs a call that has no effect. ctx must have a deadline.
@@ -147,13 +152,25 @@ func (c Call[Response]) runAttempt(
 		return response, false, errNoLeader
 	}
 	isIdempotent = !c.isWrite || (c.makeIdempotent != nil && c.makeIdempotent(log.ID))
+	var stream *appendStream
+	if c.sendOnStream != nil && isFirstAttempt {
+		var target *destination
+		target, stream = f.streams.acquire(ctx, &f.config, leader)
+		defer f.streams.release(target)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(leaderCheckInterval, func() {
+		f.waitWhileResponding(ctx, log.ID, leader, stream)
 		f.waitForNewLeader(ctx, log, leader)
 		cancel()
 	}).Stop()
-	response, err = c.sendAttempt(ctx, f, leader)
+	if stream != nil {
+		response, err = c.sendOnStream(ctx, stream, log.ID)
+	}
+	if stream == nil || errors.Is(err, errNotStreamed) {
+		response, err = c.sendAttempt(ctx, f, leader)
+	}
 	if err == nil {
 		f.leaders.store(log.ID, leader)
 	}
@@ -194,11 +211,15 @@ func (c Call[Response]) sendAttempt(
 		if recipient.Addr == nil {
 			return response, errNoLeader
 		}
-		return response, newTimeoutError("outcome unknown: the call was forwarded to node %s, which did not answer: %v",
-			f.config.Cluster.Catalog().NodeName(leader), err)
+		return response, newUnansweredError(f.config.Cluster.Catalog().NodeName(leader), err)
 	default:
 		return response, apiError
 	}
+}
+
+func newUnansweredError(leaderName string, cause error) error {
+	return newTimeoutError("outcome unknown: the call was forwarded to node %s, which did not answer: %v",
+		leaderName, cause)
 }
 
 func newTimeoutError(format string, arguments ...any) error {

@@ -19,6 +19,14 @@ const (
 	probeTimeout  = 200 * time.Millisecond
 )
 
+// waitWhileResponding returns once stream, which may be nil, is silent, the local replica of log does not follow
+// leader, or ctx ends. Probes for each log that a busy leader has delayed would add to the load that delays them.
+func (f *Forwarder) waitWhileResponding(ctx context.Context, log ids.LogID, leader ids.NodeID, stream *appendStream) {
+	for ctx.Err() == nil && stream.isResponding() && f.config.GetLocalLeader(log) == leader {
+		timer.Wait(ctx, probeInterval)
+	}
+}
+
 // waitForNewLeader returns once a node other than oldLeader leads log, or ctx ends.
 func (f *Forwarder) waitForNewLeader(ctx context.Context, log *catalog.Log, oldLeader ids.NodeID) {
 	for leader := ids.NodeID(0); leader == 0 && ctx.Err() == nil; {

@@ -16,6 +16,9 @@ func Append(
 	var pooled *pooledProducer
 	call.isWrite = true
 	call.setSendTime = func(sendTime *weirv1.NodeTime) { request.SendTime = sendTime }
+	call.sendOnStream = func(ctx context.Context, stream *appendStream, log ids.LogID) (*weirv1.AppendResponse, error) {
+		return stream.sendAppend(ctx, log, request)
+	}
 	call.makeIdempotent = func(log ids.LogID) bool {
 		if request.Producer.GetId() == 0 {
 			pooled, request.Producer = f.producers.acquire(log)

@@ -156,6 +156,11 @@ func ForwardToken(ctx context.Context) context.Context {
 	return ctx
 }
 
+// GetAuthorization returns a value that is equal for the incoming calls to which ForwardToken adds the same token.
+func GetAuthorization(ctx context.Context) string {
+	return strings.Join(metadata.ValueFromIncomingContext(ctx, authorizationHeader), "\n")
+}
+
 // WrapRegistrar returns a registrar whose unary methods authenticate before they decode the request, which
 // can take many times its size in memory. An interceptor runs only after decoding.
 func (g *Guard) WrapRegistrar(next grpc.ServiceRegistrar) grpc.ServiceRegistrar {

@@ -1,0 +1,261 @@
+package forward
+
+// This file lets concurrent forwarded appends share one AppendStream call. A unary call for each took a third to a half
+// of the cluster's CPU time. See journal/unary-appends.md.
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+const (
+	// maxStreamedAppendBytes is the size above which an append gets its own call, so that it delays no other.
+	maxStreamedAppendBytes = 16 << 10
+	// maxRequestAppends keeps a request of the stream within about 1 MiB.
+	maxRequestAppends = 64
+	// streamIdleInterval is the time without an append after which a stream ends.
+	streamIdleInterval = time.Second
+)
+
+// errNotStreamed means that the stream did not store an append and never will. A unary call decides its outcome.
+var errNotStreamed = errors.New("the append needs a unary call")
+
+// appendStream is one AppendStream call to a leader. Its methods are safe for concurrent use.
+type appendStream struct {
+	leaderName string
+	// requestDue is signalled when unsent grows.
+	requestDue chan struct{}
+
+	mutex sync.Mutex
+	// leaderTimeMs is the leader's clock in the response that arrived at responseTime. It is 0 before the first one, and
+	// for a node of v0.1.0. The stream then accepts no append.
+	leaderTimeMs  uint64
+	responseTime  time.Time
+	lastRequestID uint64
+	// results has a channel with a buffer of one for each append whose caller waits. It is nil once the stream is closed.
+	results map[uint64]chan streamResult
+	// unsent holds the appends of results that no request has taken.
+	unsent []*weirv1.StreamAppend
+}
+
+type streamResult struct {
+	response *weirv1.AppendResponse
+	err      error
+}
+
+func newAppendStream(leaderName string) *appendStream {
+	return &appendStream{
+		leaderName: leaderName, requestDue: make(chan struct{}, 1), results: make(map[uint64]chan streamResult),
+	}
+}
+
+// run returns once the stream has been idle for streamIdleInterval, as a failed one is, or the node stops.
+func (s *appendStream) run(ctx context.Context, config *Config, leader ids.NodeID) {
+	// With this header the leader does not count the outcomes, which this node does.
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, weirv1.StreamVersionHeader, "1"))
+	defer cancel()
+	go func() { s.failAppends(s.exchangeMessages(ctx, config.Cluster, leader)) }()
+	for isClosed := false; !isClosed; {
+		previousRequestID := s.getLastRequestID()
+		select {
+		case <-time.After(streamIdleInterval):
+		case <-config.Stopped:
+			return
+		}
+		isClosed = s.maybeClose(previousRequestID)
+	}
+}
+
+func (s *appendStream) getLastRequestID() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastRequestID
+}
+
+// maybeClose makes the stream refuse appends, unless one waits or has followed previousRequestID.
+func (s *appendStream) maybeClose(previousRequestID uint64) (isClosed bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.results) > 0 || s.lastRequestID != previousRequestID {
+		return false
+	}
+	s.results = nil
+	return true
+}
+
+// exchangeMessages returns the error that ends the call.
+func (s *appendStream) exchangeMessages(ctx context.Context, cluster Cluster, leader ids.NodeID) error {
+	connection, err := cluster.Connection(leader)
+	if err != nil {
+		return err
+	}
+	call, err := weirv1.NewLogServiceClient(connection).AppendStream(ctx, grpc.ForceCodecV2(weirv1.Codec{}))
+	if err != nil {
+		return err
+	}
+	go s.sendRequests(call)
+	for {
+		response, err := call.Recv()
+		if err != nil {
+			return err
+		}
+		s.handleResponse(response)
+	}
+}
+
+// sendRequests leaves the report of an error to Recv.
+func (s *appendStream) sendRequests(call weirv1.LogService_AppendStreamClient) {
+	for {
+		select {
+		case <-s.requestDue:
+		case <-call.Context().Done():
+			return
+		}
+		for appends := s.takeUnsent(); len(appends) > 0; appends = s.takeUnsent() {
+			if err := call.Send(&weirv1.AppendStreamRequest{Appends: appends}); err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (s *appendStream) takeUnsent() []*weirv1.StreamAppend {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	appends := slices.Clone(s.unsent[:min(len(s.unsent), maxRequestAppends)])
+	s.unsent = slices.Delete(s.unsent, 0, len(appends))
+	return appends
+}
+
+func (s *appendStream) handleResponse(response *weirv1.AppendStreamResponse) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.leaderTimeMs = response.NodeTimeMs
+	s.responseTime = time.Now()
+	for _, result := range response.Results {
+		s.completeAppend(result.RequestId, convertStreamResult(result))
+	}
+}
+
+func convertStreamResult(result *weirv1.AppendResult) streamResult {
+	switch {
+	case result.Error == nil:
+		return streamResult{response: &weirv1.AppendResponse{Offset: result.Offset, Duplicate: result.Duplicate}}
+	case result.Error.Code == weirv1.ErrorCode_ERROR_CODE_NOT_FOUND,
+		result.Error.Code == weirv1.ErrorCode_ERROR_CODE_NOT_LEADER,
+		result.Error.Code == weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE:
+		// A unary call names the log, and the leader may know a newer one of that name.
+		return streamResult{err: errNotStreamed}
+	default:
+		return streamResult{err: result.Error}
+	}
+}
+
+// completeAppend ignores an append whose caller has given up. It requires s.mutex.
+func (s *appendStream) completeAppend(requestID uint64, result streamResult) {
+	if waiter := s.results[requestID]; waiter != nil {
+		waiter <- result
+		delete(s.results, requestID)
+	}
+}
+
+// failAppends closes a stream whose call has ended with cause.
+func (s *appendStream) failAppends(cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, unsent := range s.unsent {
+		s.completeAppend(unsent.RequestId, streamResult{err: errNotStreamed})
+	}
+	s.unsent = nil
+	// These codes state that the unanswered appends were not stored.
+	if code := status.Code(cause); code == codes.Unauthenticated || code == codes.InvalidArgument {
+		cause = errNotStreamed
+	} else {
+		cause = newUnansweredError(s.leaderName, cause)
+	}
+	for requestID := range s.results {
+		s.completeAppend(requestID, streamResult{err: cause})
+	}
+	s.results = nil
+}
+
+// sendAppend has the errors of Call.sendAttempt, and errNotStreamed. ctx must have a deadline.
+func (s *appendStream) sendAppend(
+	ctx context.Context, log ids.LogID, request *weirv1.AppendRequest,
+) (*weirv1.AppendResponse, error) {
+	deadline, _ := ctx.Deadline()
+	timeoutMs := time.Until(deadline).Milliseconds()
+	if timeoutMs <= 0 || request.SizeVT() > maxStreamedAppendBytes {
+		return nil, errNotStreamed
+	}
+	message := &weirv1.StreamAppend{
+		LogId: uint64(log), Records: request.Records, IdempotencyKey: request.IdempotencyKey,
+		ExpectedOffset: request.ExpectedOffset, Producer: request.Producer,
+		RecoveryGeneration: request.RecoveryGeneration, TimeoutMs: uint32(min(timeoutMs, math.MaxUint32)),
+	}
+	waiter := s.queueAppend(message)
+	if waiter == nil {
+		return nil, errNotStreamed
+	}
+	select {
+	case s.requestDue <- struct{}{}:
+	default:
+	}
+	select {
+	case result := <-waiter:
+		return result.response, result.err
+	case <-ctx.Done():
+		return nil, s.abandonAppend(message, ctx.Err())
+	}
+}
+
+// queueAppend completes message and returns the channel of its result, or nil if the stream accepts no append.
+func (s *appendStream) queueAppend(message *weirv1.StreamAppend) <-chan streamResult {
+	waiter := make(chan streamResult, 1)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.results == nil || s.leaderTimeMs == 0 {
+		return nil
+	}
+	s.lastRequestID++
+	message.RequestId = s.lastRequestID
+	message.SendTimeMs = s.leaderTimeMs + uint64(time.Since(s.responseTime).Milliseconds())
+	s.results[message.RequestId] = waiter
+	s.unsent = append(s.unsent, message)
+	return waiter
+}
+
+// abandonAppend returns the error of an append whose caller stops waiting because of cause.
+func (s *appendStream) abandonAppend(message *weirv1.StreamAppend, cause error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.results, message.RequestId)
+	index := slices.Index(s.unsent, message)
+	if index < 0 {
+		return newUnansweredError(s.leaderName, cause)
+	}
+	s.unsent = slices.Delete(s.unsent, index, index+1)
+	return errNoLeader
+}
+
+// isResponding reports whether the leader has sent a response within leaderCheckInterval. s may be nil.
+func (s *appendStream) isResponding() bool {
+	if s == nil {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Since(s.responseTime) < leaderCheckInterval
+}
