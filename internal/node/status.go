@@ -36,7 +36,7 @@ type RecoveryStatus struct {
 
 // ReplicaStatuses returns the statuses of the running replicas of logs, or of all logs without an argument.
 func (n *Node) ReplicaStatuses(logs ...ids.LogID) []ReplicaStatus {
-	var statuses []ReplicaStatus
+	statuses := make([]ReplicaStatus, 0, len(logs))
 	n.VisitStatuses(logs, func(log ids.LogID, status replica.Status) {
 		statuses = append(statuses, ReplicaStatus{Status: status, Log: log})
 	})

@@ -2,42 +2,65 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// statusChunkSize is the number of statuses that the event loop builds before it continues with other work.
-const statusChunkSize = 2048
+// One iteration builds statuses for as long as the visit has waited for it, so that it at most doubles the wait of the
+// appends beside it, and so that a visit of an overloaded loop still needs few iterations. It builds them in chunks of
+// statusChunkSize, which take about 50 µs.
+const (
+	statusChunkSize         = 32
+	maxStatusesPerIteration = 2048
+)
 
 // VisitStatuses calls visit, on the shards, for the running replicas of logs, or of all logs if it is empty.
 func (set *Set) VisitStatuses(logs []ids.LogID, visit func(log ids.LogID, status replica.Status)) {
-	for _, s := range set.shards {
-		for chunk := range slices.Chunk(s.selectLogs(logs), statusChunkSize) {
-			// A stopped shard has no running replica.
-			_ = s.call(func() {
-				for _, log := range chunk {
-					if hosted := s.replicas[log]; hosted != nil {
-						visit(log, hosted.getStatus())
-					}
-				}
-			})
+	for index, remaining := range set.groupLogsByShard(logs) {
+		for len(remaining) > 0 {
+			remaining = set.shards[index].visitNextStatuses(remaining, visit)
 		}
 	}
 }
 
-// selectLogs returns the distinct logs of requested that belong to the shard, or all of its logs if requested is
-// empty. It runs on any goroutine.
-func (s *shard) selectLogs(requested []ids.LogID) []ids.LogID {
+// visitNextStatuses visits a prefix of logs in one iteration. It returns the rest, or nil if the shard has stopped.
+func (s *shard) visitNextStatuses(logs []ids.LogID, visit func(ids.LogID, replica.Status)) (remaining []ids.LogID) {
+	requestTime := time.Now()
+	_ = s.call(func() {
+		deadline := time.Now().Add(time.Since(requestTime))
+		remaining = logs
+		for chunk := range slices.Chunk(logs, statusChunkSize) {
+			for _, log := range chunk {
+				if hosted := s.replicas[log]; hosted != nil {
+					visit(log, hosted.getStatus())
+				}
+			}
+			remaining = remaining[len(chunk):]
+			if time.Now().After(deadline) || len(logs)-len(remaining) >= maxStatusesPerIteration {
+				return
+			}
+		}
+	})
+	return remaining
+}
+
+// groupLogsByShard returns, for each shard, its distinct logs of requested, or all of its logs if requested is empty.
+func (set *Set) groupLogsByShard(requested []ids.LogID) [][]ids.LogID {
 	logs := slices.Clone(requested)
 	if len(requested) == 0 {
-		for log := range s.set.replicas.Range {
+		for log := range set.replicas.Range {
 			logs = append(logs, log.(ids.LogID))
 		}
 	}
-	logs = slices.DeleteFunc(logs, func(log ids.LogID) bool { return s.set.findShard(log) != s })
 	slices.Sort(logs)
-	return slices.Compact(logs)
+	groups := make([][]ids.LogID, len(set.shards))
+	for _, log := range slices.Compact(logs) {
+		index := set.findShardIndex(log)
+		groups[index] = append(groups[index], log)
+	}
+	return groups
 }
 
 // getStatus returns the replica's status, in which a follower's lag excludes what its snapshot transfer has copied.
