@@ -41,9 +41,10 @@ func decodeDivergenceMarks(values map[string][]byte) map[ids.LogID]ids.ReplicaID
 }
 
 // ListDigests returns, for each node, the digests of the running replicas whose configuration has a member there.
-func (n *Node) ListDigests() map[ids.NodeID][]ReplicaDigest {
+// It covers logs, or all logs without an argument.
+func (n *Node) ListDigests(logs ...ids.LogID) map[ids.NodeID][]ReplicaDigest {
 	digestsByNode := map[ids.NodeID][]ReplicaDigest{}
-	for _, status := range n.ReplicaStatuses() {
+	for _, status := range n.ReplicaStatuses(logs...) {
 		digest, err := n.getDigest(&status)
 		if err != nil {
 			continue // The replica has stopped meanwhile.

@@ -3,6 +3,8 @@ package cluster
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
@@ -16,6 +18,15 @@ import (
 // comparisonInterval is the pause between two comparisons of a node's replicas with those of its peers, and the
 // timeout of one.
 const comparisonInterval = 10 * time.Second
+
+// A comparison is divided into at most maxComparisonBatches calls of at least minBatchDigests, each with new digests.
+// Within one large call the peer's replicas would apply past the digests, and each then costs a scan of its store. See
+// journal/speed-regressions.md.
+const (
+	maxComparisonBatches    = 16
+	minBatchDigests         = 128
+	comparisonBatchInterval = 50 * time.Millisecond
+)
 
 // matchedDigests holds the digests that one peer has found in its own history. They are not sent again, so an idle log
 // costs no message.
@@ -36,41 +47,54 @@ func (s *session) compareReplicas(ctx context.Context) error {
 	return nil
 }
 
-// compareWithPeer sends peer those of digests that are not in previous, and returns all that match.
+// compareWithPeer compares the logs of those of digests that are not in previous, and returns all digests that match.
 func (s *session) compareWithPeer(
 	ctx context.Context, peer ids.NodeID, digests []node.ReplicaDigest, previous matchedDigests,
 ) (matchedDigests, error) {
 	matched := matchedDigests{}
-	changed := map[ids.LogID]node.ReplicaDigest{}
+	var changedLogs []ids.LogID
 	for _, digest := range digests {
 		if previous[digest.Log] == digest {
 			matched[digest.Log] = digest
 		} else {
-			changed[digest.Log] = digest
+			changedLogs = append(changedLogs, digest.Log)
 		}
 	}
-	if len(changed) == 0 {
-		return matched, nil
+	// A slow peer may answer only the first batches of each round.
+	rand.Shuffle(len(changedLogs), reflect.Swapper(changedLogs))
+	for logs := range slices.Chunk(changedLogs, max(len(changedLogs)/maxComparisonBatches+1, minBatchDigests)) {
+		if err := s.compareBatch(ctx, peer, logs, matched); err != nil {
+			return nil, err
+		}
+		timer.Wait(ctx, comparisonBatchInterval)
 	}
+	return matched, nil
+}
+
+// compareBatch sends peer the current digests of logs, and adds those that match to matched.
+func (s *session) compareBatch(ctx context.Context, peer ids.NodeID, logs []ids.LogID, matched matchedDigests) error {
 	client, err := s.dialNode(peer)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	digests := s.node.ListDigests(logs...)[peer]
 	response, err := client.CompareReplicas(ctx, &clusterv1.CompareReplicasRequest{
-		Recipient: client.Recipient, Digests: encodeDigests(slices.Collect(maps.Values(changed))),
+		Recipient: client.Recipient, Digests: encodeDigests(digests),
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	matchingLogs, _ := s.node.CompareDigests(decodeDigests(response.Digests))
 	for _, log := range response.MatchingLogIds {
 		matchingLogs = append(matchingLogs, ids.LogID(log))
 	}
 	// A peer that lags sends its own digest when it advances.
-	for _, log := range matchingLogs {
-		matched[log] = changed[log]
+	for _, digest := range digests {
+		if slices.Contains(matchingLogs, digest.Log) {
+			matched[digest.Log] = digest
+		}
 	}
-	return matched, nil
+	return nil
 }
 
 func (v *service) CompareReplicas(
