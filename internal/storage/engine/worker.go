@@ -9,14 +9,11 @@ import (
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
-	"github.com/saltmarsh/weir/internal/sys/prefetch"
 )
 
 const (
 	// writeRetryInterval is the wait between attempts to write to a full disk.
 	writeRetryInterval = 50 * time.Millisecond
-	// maxPrefetchBytes is where the hardware prefetcher takes over.
-	maxPrefetchBytes = 1 << 10
 	// maxIdleBufferBytes is the largest frame buffer that a worker keeps between slices.
 	maxIdleBufferBytes = 4 * maxSliceBytes
 )
@@ -64,11 +61,6 @@ func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err e
 			continue
 		}
 		data := entry.Data
-		if i+1 < len(next.Entries) {
-			// The payloads have left the processor's caches since they were committed.
-			following := next.Entries[i+1].Data
-			prefetch.Slice(following[:min(len(following), maxPrefetchBytes)])
-		}
 		if entry.IsEvicted() {
 			if len(loaded) == 0 || entry.Index > loaded[len(loaded)-1].Index {
 				loaded, err = a.options.WAL.ReadEntries(log.id, entry.Index, lastIndex+1, maxSliceBytes)

@@ -327,9 +327,6 @@ func (w *writer) encodeFrame(header *frameHeader, batches []*Batch, size frameSi
 	recordIndex := 0
 	for _, batch := range batches {
 		for i := range batch.records {
-			if i+1 < len(batch.records) {
-				batch.records[i+1].prefetchPayload()
-			}
 			start := len(frame)
 			frame = batch.records[i].appendTo(frame, address{header.sequence, header.offset + uint32(start)})
 			setRecordChecksum(w.identity, recordIndex, frame[start:])
@@ -358,7 +355,6 @@ func (w *writer) indexFrame(header *frameHeader, batches []*Batch) {
 	defer w.index.mutex.Unlock()
 	w.active.usedBytes = header.computeEnd()
 	for _, batch := range batches {
-		w.index.prefetchLogs(batch.records)
 		for i := range batch.records {
 			w.index.apply(&batch.records[i])
 		}
