@@ -82,7 +82,7 @@ A node that is permanently over 10 ms further from its peers than they are from 
 ## 60 machines
 
 docs/performance.md has the matrix on 4a83457. Nothing missed, but in 10 of the 20 slow cases the p99 of the victim's logs was
-not within 1.5 times its former value from 2 s after the onset. The worst are a starved CPU and a limited bandwidth. That is not diagnosed.
+not within 1.5 times its former value from 2 s after the onset. The worst are a starved CPU and a limited bandwidth. Half of those were an error of measurement; see below.
 5% loss lasted only for the last 4 s of a run, and was not visible.
 
 A first matrix, on adf0dd9, missed 2,500 appends with slow fsyncs at 40,000/s, and 38,000 to 83,000 in three cases at 150,000/s, after which the
@@ -104,3 +104,61 @@ This was seen after a kill and a restart (kafka-listener.md), and had two causes
   degraded, after 1.1 s. A node with one link no longer judges its round trip.
 - The restarted node led nothing because of the controller's hold-down, which works as designed: 20 s after a first fault, 40 s after
   a second and 80 s after a third. That series had a fault every 36 s.
+
+## The p99 after a fault
+
+The p99 of each second showed what the merged figure hid: the logs had recovered within 2 s. `weir bench merge --from` kept every second
+that overlapped the period, and a run begins about 1 ms late, so "from 2 s after the onset" was really from 1 s. With that fixed (4aad0ab),
+the same files of 4a83457 exceed 1.5 times in 5 of 20 cases, not 10. With 5% of a core, 456 and 886 ms become 50 and 48.
+
+In what remains, the median rises too and stays up. The log has lost the choice between two followers, and its new leader has its own logs
+until the balancer moves them, 2 to 6 s after the onset. Freezing only a follower, with no change of leader, gave 1.28 times on six machines.
+
+A leader with 5% of a core was still replaced only just within the 2 s, because its transfer takes several round trips of 100 ms. Its followers
+now elect a successor as soon as it reports itself degraded. It had blamed its disk, since a paused process measures long fsyncs, so the round trip
+is now the first criterion. On six machines the successor won after 0.6, 0.8 and 1.3 s, and after 1.3 s in the one run before. In two of the three
+the older rule fired first, so the gain is only a bound on the worst case.
+
+## A limited ingress that nobody noticed
+
+Six two-core machines, 200 logs, Zipf 1.3, one publisher at 20,000 to 25,000/s. With half of its bandwidth, the busiest leader missed 30,514 appends in
+8 s, and was never degraded. Connections share that limit fairly, as under `fq_codel`, so only the busiest have a queue. Those were the publisher's
+and one peer's. The throttled ingress kept the egress below its limit, and the median round trip stayed near 6 ms. The balancer saw the node's
+load fall, and gave it more leaders. With six publishers on 60 machines this had not shown.
+
+| Criterion | Missed appends in each run |
+|---|---|
+| Median round trip only | 30,514 |
+| The second slowest path, with all clients as one path (b4623dc) | 22,366; 1,632; 21,016; 2,134 |
+| **The mean time that appends take to arrive** (dd369c1) | 0 in four runs, and in one each at 30% and 70%. Longest wait 0.4 to 0.9 s |
+
+The second rested on the thought that one slow path does not tell which end is slow. But often only the publisher's path has a queue. The third
+risks blaming the node for a publisher's own link. So a stream's delay counts only for half as long as that stream was timely before, up to 2 s. A distant
+publisher or a bulk upload never counts. A steady publisher whose own link fails, and that writes to few nodes, can still cost those their leaders once.
+
+## Equal starvation
+
+`one-log-slow` had elections when all nodes shared two overloaded cores. Beside 4 to 16 busy loops, a node's monitor ran on time for seconds, and then the
+whole process stopped for 200 to 1,150 ms. The two pauses that were traced coincided with the mark phase of a garbage collection. Huge pages, faulting them
+in, raw system calls and `GOMAXPROCS` of 1 or 2 made no difference. A timeout that adapts to past delays would not help, because none precedes the pause.
+
+The kernel's scheduler statistics do. Threads waited 6 to 15 times as long as they ran beside two or more busy loops, and 1.4 to 2.5 times under a node's
+own load. Two nodes above 4 now allow each other a pause of 1 s. Beside 16 loops, 0 of 8 runs had an election, against 3 of 8 that alternated with them.
+The cost is a failover of about 1 s in a cluster that is starved throughout.
+
+## The 1,400 transfers
+
+In the controller's model, a new cluster of 60 nodes makes about 700 transfers in its first 2.5 minutes at 40,000/s, and then none. The rest
+probably came from the pauses between the runs: the loads decayed within seconds, leaders were balanced by count, and then by load again. A pause of 30 s
+made 86 changes in a model of 400 logs. A leader's load now falls with a time constant of a minute, and the same pause makes none.
+
+## Rules that the classifier does not replace
+
+Each was switched off by itself.
+
+| Rule | Without it |
+|---|---|
+| A leader whose WAL backlog fills hands over at once | `busy` before the 0.8 s of a verdict |
+| A leader whose one log applies slowly hands over | `busy`; the node as a whole is healthy |
+| The controller ignores a short or a common slowness | Growth does not settle on a shared disk |
+| Balancing leaves a log alone for 10 s after a change of leader | No test fails, but an operator's transfer could be undone at once. Kept |

@@ -87,7 +87,7 @@ func addClusterStatus(text *textOutput, status *weirv1.GetStatusResponse) {
 
 func addLogStatuses(text *textOutput, status *weirv1.GetStatusResponse, search string) {
 	if search != "" {
-		text.addLine("\n%d logs match %q", status.SelectedLogCount, search)
+		text.addLine("\nLogs that match %q: %d", search, status.SelectedLogCount)
 	} else if len(status.Logs) > 0 {
 		text.addLine("\n%d logs are affected; the worst come first:", status.SelectedLogCount)
 	}

@@ -104,6 +104,9 @@ func (b *statusBuilder) listLogs(ranked []rankedLog, search string) {
 			Name: entry.view.log.Name, Health: entry.health.String(), Leader: entry.view.leader.GetNode(),
 			MissedPerSecond: computeRate(entry.missedCount), Problem: entry.view.describeProblem(),
 		}
+		if entry.view.isAvailable() && entry.view.countReplicas(b.canWrite) < entry.view.getQuorumSize() {
+			status.Problem = "unavailable: too many replicas are on full or hung disks"
+		}
 		for _, hosted := range entry.view.replicas {
 			status.Nodes = append(status.Nodes, hosted.Node)
 			status.LagBytes = max(status.LagBytes, hosted.LagBytes)
