@@ -18,9 +18,10 @@ import (
 const (
 	// Up to unbatchedRatePerThread appends per second, a node has CPU time to spare. Each further one allows a period
 	// that is longer by periodPerRate.
-	unbatchedRatePerThread = 800
+	unbatchedRatePerThread = 600
 	periodPerRate          = 10 * time.Microsecond
-	// The period is also at most twice the commit latency beyond unbatchedLatency, so the average wait is below it.
+	// The period is also at most periodPerLatency times the commit latency beyond unbatchedLatency.
+	periodPerLatency = 3
 	unbatchedLatency = 2 * time.Millisecond
 	// minBatchPeriodMs is the shortest period on which clients with a clock of milliseconds can agree.
 	minBatchPeriodMs = 2
@@ -98,8 +99,8 @@ func (p *batchPacer) finishSample(now time.Duration) {
 func (p *batchPacer) computePeriodMs(now time.Duration) uint32 {
 	ratePerThread := float64(p.window.appendCount) / (now - p.window.startTime).Seconds() / float64(p.threadCount)
 	latency := p.window.latencySum / time.Duration(max(p.window.latencyCount, 1))
-	period := min(time.Duration(ratePerThread-unbatchedRatePerThread)*periodPerRate, 2*(latency-unbatchedLatency),
-		weirv1.MaxBatchPeriod)
+	period := min(time.Duration(ratePerThread-unbatchedRatePerThread)*periodPerRate,
+		periodPerLatency*(latency-unbatchedLatency), weirv1.MaxBatchPeriod)
 	if period.Milliseconds() < minBatchPeriodMs {
 		return 0
 	}
