@@ -62,7 +62,7 @@ func New(servers []string, options ...Option) (*Client, error) {
 		config: settings, startTime: time.Now(), adminConnection: adminConnection, nodes: make(map[string]*node),
 	}
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
-	c.resolver = &routeResolver{client: c, wakeup: newSignal(), changed: make(chan struct{})}
+	c.resolver = newRouteResolver(c)
 	for _, address := range servers {
 		c.getNode(address)
 	}

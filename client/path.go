@@ -19,6 +19,8 @@ const (
 	maxTrialInterval = 5 * time.Second
 	// pathMemory is the time without a trial after which the earlier ones are forgotten.
 	pathMemory = 2 * maxTrialInterval
+	// confirmationRoundTrips is about the number of hand-offs that a new connection takes, for each one of a probe.
+	confirmationRoundTrips = 8
 	// maxToleranceShift bounds node.toleranceShift.
 	maxToleranceShift = 6
 )
@@ -46,7 +48,7 @@ func (n *node) runTrials() {
 			if relay == nil {
 				continue
 			}
-			isReplaced := n.tryPath(current, relay)
+			isReplaced := n.confirmDelay(current, relay) && n.tryPath(current, relay)
 			if isReplaced {
 				toRelay = trialSchedule{}
 				toDirect.postpone(c.getTime() + time.Second)
@@ -93,15 +95,28 @@ func (c *Client) findBestSession(excluded *node) (best *session) {
 	return best
 }
 
+// confirmDelay reports whether current is still missing or late after several round trips to relay. If the client or
+// the cluster is short of CPU time, those are slow too, and the handshake of a trial would only add to the load.
+func (n *node) confirmDelay(current, relay *session) bool {
+	c := n.client
+	startTime := c.getTime()
+	isAnswered := relay.waitForAnswer(relay.requestProbe(1), c.config.silenceTimeout)
+	delay := min(confirmationRoundTrips*(c.getTime()-startTime), 2*c.config.silenceTimeout)
+	hasWaited := isAnswered && waitForDelay(c.lifetime, delay, nil)
+	latest := n.session.Load()
+	return hasWaited && (latest == nil || (latest == current && current.isLate.Load()))
+}
+
 // tryPath replaces current, which may be nil, if a session through relay passes a trial. A nil relay means direct.
 func (n *node) tryPath(current, relay *session) (isReplaced bool) {
 	candidate := newSession(n, relay)
+	connected := candidate.answered
 	n.client.goroutines.Go(func() { _ = n.runSession(candidate) }) // Its attempts get the failure.
 	timeout := n.client.config.silenceTimeout
 	if current == nil {
 		timeout = connectTimeout
 	}
-	hasPassed := candidate.waitForAnswer(timeout)
+	hasPassed := candidate.waitForAnswer(connected, timeout)
 	if hasPassed && current != nil {
 		hasPassed = candidate.carriesInTime(int(min(current.recentBytes.Load(), maxTrialBytes)))
 	}
@@ -135,18 +150,18 @@ func (s *session) retire() {
 // carriesInTime doubles its probes up to sizeBytes, so that a failed trial takes little from a slow link.
 func (s *session) carriesInTime(sizeBytes int) bool {
 	for probeBytes := minTrialBytes; ; probeBytes *= 2 {
-		s.requestProbe(max(min(probeBytes, sizeBytes), 1))
-		isAnswered := s.waitForAnswer(s.node.getLateness() / 2)
+		answered := s.requestProbe(max(min(probeBytes, sizeBytes), 1))
+		isAnswered := s.waitForAnswer(answered, s.node.getLateness()/2)
 		if !isAnswered || probeBytes >= sizeBytes {
 			return isAnswered
 		}
 	}
 }
 
-// waitForAnswer waits for the session's first response or, after that, for the answer to a probe.
-func (s *session) waitForAnswer(timeout time.Duration) bool {
+// waitForAnswer waits for a value of session.answered.
+func (s *session) waitForAnswer(answered <-chan struct{}, timeout time.Duration) bool {
 	select {
-	case <-s.answered:
+	case <-answered:
 		return true
 	case <-s.lifetime.Done():
 	case <-time.After(timeout):

@@ -364,7 +364,7 @@ func (p *producer) handleTimer() {
 	p.advance(now)
 }
 
-// handleRouteChange ends the backoff of a round that found no node.
+// handleRouteChange ends the wait of a round that found no node.
 func (p *producer) handleRouteChange() {
 	p.mutex.Lock()
 	defer p.unlock()

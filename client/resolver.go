@@ -24,6 +24,15 @@ type routeResolver struct {
 	// then try again without waiting for their backoff. So do the producers in waiting.
 	changed chan struct{}
 	waiting []*producer
+	// retryTimer runs while waiting is not empty.
+	retryTimer *time.Timer
+}
+
+func newRouteResolver(c *Client) *routeResolver {
+	r := &routeResolver{client: c, wakeup: newSignal(), changed: make(chan struct{})}
+	r.retryTimer = time.AfterFunc(never, r.resumeProducers)
+	r.retryTimer.Stop()
+	return r
 }
 
 func (r *routeResolver) getChangeChannel() <-chan struct{} {
@@ -32,9 +41,14 @@ func (r *routeResolver) getChangeChannel() <-chan struct{} {
 	return r.changed
 }
 
+// addWaitingProducer calls waiter back within maxBackoff, so that it can repeat a failed connection or lookup. One
+// timer serves all logs, because a new client waits for thousands at once.
 func (r *routeResolver) addWaitingProducer(waiter *producer) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if len(r.waiting) == 0 {
+		r.retryTimer.Reset(addJitter(maxBackoff))
+	}
 	r.waiting = append(r.waiting, waiter)
 }
 
@@ -42,8 +56,14 @@ func (r *routeResolver) addWaitingProducer(waiter *producer) {
 func (r *routeResolver) reportChange() {
 	r.mutex.Lock()
 	close(r.changed)
-	waiting := r.waiting
 	r.changed = make(chan struct{})
+	r.mutex.Unlock()
+	r.resumeProducers()
+}
+
+func (r *routeResolver) resumeProducers() {
+	r.mutex.Lock()
+	waiting := r.waiting
 	r.waiting = nil
 	r.mutex.Unlock()
 	for _, waiter := range waiting {

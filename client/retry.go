@@ -187,7 +187,7 @@ func (p *producer) interruptRound(failure *weirv1.Error, now time.Duration) {
 		p.lastFailure = failure
 	}
 	// Two rounds may follow at once, since a redirect normally leads straight to the leader.
-	if p.failureCount > 2 || p.target.session == nil {
+	if p.failureCount > 2 {
 		p.resumeTime += computeBackoff(p.failureCount - 1)
 	}
 	switch failure.Code {
@@ -201,13 +201,11 @@ func (p *producer) interruptRound(failure *weirv1.Error, now time.Duration) {
 	case weirv1.ErrorCode_ERROR_CODE_NOT_LEADER, weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		weirv1.ErrorCode_ERROR_CODE_TIMEOUT, weirv1.ErrorCode_ERROR_CODE_INTERNAL:
 		p.probing = true
-		if p.target.session != nil {
-			isRedirected := p.route.recordFailure(p.target.session, failure.LeaderAddress, p.failureCount)
-			// The redirect that ends a long election needs no backoff. Two nodes that name each other do.
-			p.followedRedirect = isRedirected && !p.followedRedirect
-			if p.followedRedirect {
-				p.resumeTime = now
-			}
+		isRedirected := p.route.recordFailure(p.target.session, failure.LeaderAddress, p.failureCount)
+		// The redirect that ends a long election needs no backoff. Two nodes that name each other do.
+		p.followedRedirect = isRedirected && !p.followedRedirect
+		if p.followedRedirect {
+			p.resumeTime = now
 		}
 	}
 }
@@ -293,11 +291,7 @@ func (p *producer) selectTarget(first *pendingAppend, now time.Duration) {
 		p.interrupted = true
 		p.resumeTime = now
 	case failure != nil:
-		p.interruptRound(failure, now)
-		if !p.awaitsRouteChange {
-			p.awaitsRouteChange = true
-			p.client.resolver.addWaitingProducer(p)
-		}
+		p.awaitRouteChange(failure)
 	case selected.logID != p.target.logID:
 		// The name belongs to a new log, in which old sequence numbers and indexes mean nothing.
 		p.failAppends(fmt.Errorf("log %q was deleted", p.route.log), (*pendingAppend).mayBeStored)
@@ -308,6 +302,18 @@ func (p *producer) selectTarget(first *pendingAppend, now time.Duration) {
 		p.target = selected
 	default:
 		p.target = selected
+	}
+}
+
+// awaitRouteChange interrupts a round that found no node, until handleRouteChange.
+func (p *producer) awaitRouteChange(failure *weirv1.Error) {
+	p.interrupted = true
+	p.resumeTime = never
+	p.lastFailure = failure
+	p.probing = true
+	if !p.awaitsRouteChange {
+		p.awaitsRouteChange = true
+		p.client.resolver.addWaitingProducer(p)
 	}
 }
 

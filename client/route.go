@@ -30,6 +30,8 @@ type route struct {
 	logID    uint64
 	replicas []*node
 	leader   *node
+	// hintExpiry is refreshInterval after a node last named leader.
+	hintExpiry time.Duration
 	// calls maps each unary call or tail in progress to its recipient.
 	calls map[*context.CancelCauseFunc]*node
 	// recoveryGeneration is the highest that any node has reported for logID.
@@ -73,6 +75,9 @@ func (r *route) selectTarget(
 			return target{session: live, logID: r.logID, recoveryGeneration: r.recoveryGeneration}, nil, 0
 		}
 		failure = r.leader.describeOutage()
+		if r.leader.lastFailure.Load() == nil && r.client.getTime() < r.hintExpiry {
+			return target{}, failure, 0 // Its first connection is under way, and a follower would only name it again.
+		}
 		r.rotateLeader()
 	}
 	r.maybeRequestRefresh()
@@ -88,7 +93,7 @@ func (r *route) recordFailure(carrier *session, leaderAddress string, failureCou
 	switch {
 	case len(r.replicas) == 0, errors.Is(context.Cause(carrier.lifetime), errPathChanged):
 	case leaderAddress != "" && leaderAddress != failed.address:
-		r.leader = r.client.getNode(leaderAddress)
+		r.followHint(leaderAddress)
 		isRedirected = r.leader.getSession() != nil
 	case r.leader == failed:
 		r.rotateLeader()
@@ -98,6 +103,11 @@ func (r *route) recordFailure(carrier *session, leaderAddress string, failureCou
 		r.maybeRequestRefresh()
 	}
 	return isRedirected
+}
+
+func (r *route) followHint(leaderAddress string) {
+	r.leader = r.client.getNode(leaderAddress)
+	r.hintExpiry = r.client.getTime() + refreshInterval
 }
 
 // findCertificateFailure returns the refusal of the certificate of a node that the log may need, or nil.
@@ -146,6 +156,7 @@ func (r *route) discardReplicas() {
 // rotateLeader presumes the next replica to be the leader. It skips late ones only if another has a timely session.
 func (r *route) rotateLeader() {
 	previous := r.leader
+	r.hintExpiry = 0
 	hasTimelyReplica := slices.ContainsFunc(r.replicas, func(replica *node) bool {
 		return replica != previous && replica.session.Load() != nil && !replica.isLate()
 	})
@@ -212,7 +223,7 @@ func (r *route) applyLookup(result *weirv1.Route, lookupTime time.Duration) {
 		r.logID = result.LogId
 		r.leader = r.replicas[0]
 		if result.LeaderAddress != "" {
-			r.leader = r.client.getNode(result.LeaderAddress)
+			r.followHint(result.LeaderAddress)
 		}
 	}
 }

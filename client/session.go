@@ -37,8 +37,8 @@ type session struct {
 	end      context.CancelCauseFunc
 	// onConnect, if not nil, runs at the first response.
 	onConnect func()
-	// answered is notified by the first response, and by each answer to a probe.
-	answered signal
+	// answered is closed and replaced, under mutex, by the first response and by each answer to a probe.
+	answered chan struct{}
 	// service is set before the session is published in node.session.
 	service weirv1.LogServiceClient
 	// framing is set before the first response if the node offers it.
@@ -93,7 +93,7 @@ func newSession(target *node, relay *session) *session {
 		"%s: the node reads appends more slowly than they arrive", target.address)
 	s := &session{node: target, wakeup: newSignal(), congestion: congestion, isWatched: true}
 	s.relay = relay
-	s.answered = newSignal()
+	s.answered = make(chan struct{})
 	s.isProbing = true
 	s.lifetime, s.end = context.WithCancelCause(target.client.lifetime)
 	s.watchdogTicker = time.NewTicker(target.getWatchdogInterval())
@@ -165,7 +165,8 @@ func (s *session) recordResponse(response *weirv1.AppendStreamResponse) {
 	if s.isProbing && (response.AnswersProbe || !s.isConnected || s.hasOldNode()) {
 		s.isProbing = false
 		s.isLate.Store(s.isProbeLate())
-		s.answered.notify()
+		close(s.answered)
+		s.answered = make(chan struct{})
 	}
 	s.isConnected = true
 	s.batchPeriod = min(time.Duration(response.BatchPeriodMs)*time.Millisecond, weirv1.MaxBatchPeriod)

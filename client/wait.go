@@ -14,9 +14,11 @@ const (
 
 // computeBackoff returns the delay after failureCount consecutive failures: exponential, with jitter.
 func computeBackoff(failureCount int) time.Duration {
-	limit := min(minBackoff<<min(failureCount, 10), maxBackoff)
-	return limit/2 + rand.N(limit/2)
+	return addJitter(min(minBackoff<<min(failureCount, 10), maxBackoff))
 }
+
+// addJitter returns a random delay in the upper half of limit.
+func addJitter(limit time.Duration) time.Duration { return limit/2 + rand.N(limit/2) }
 
 // waitForDelay returns false if ctx ends before delay has passed. Closing interrupt, which may be nil, ends
 // the delay early.

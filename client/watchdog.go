@@ -67,15 +67,17 @@ func (s *session) startWatchdog() {
 }
 
 // requestProbe sends a probe of sizeBytes behind the queued appends, unless one is unanswered.
-func (s *session) requestProbe(sizeBytes int) {
+func (s *session) requestProbe(sizeBytes int) (answered <-chan struct{}) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isProbing {
 		s.isProbing = true
 		s.probeAge = 0
 		s.unsentProbeBytes = sizeBytes
+		s.startWatchdog()
 		s.wakeup.notify()
 	}
+	return s.answered
 }
 
 // watchdog is the state of runWatchdog. It counts ticks instead of reading the clock, so that a pause of this process

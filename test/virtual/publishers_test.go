@@ -38,7 +38,6 @@ func (s publisherSocket) Write(data []byte) (int, error) {
 }
 
 func startPublishers(t *testing.T, c *Cluster) *publisherSet {
-	c.CreateLogs(3, "payments")
 	c.Network.SetLinks(ListNames(c.Nodes...), ListNames(c.Nodes...), network.Conditions{Delay: 4 * time.Millisecond})
 	publishers := &publisherSet{t: t}
 	process := c.Network.StartProcess("publisher")
@@ -77,6 +76,7 @@ const idleRate, busyRate = 250, 7000
 
 func TestPublishersSendTogetherOnlyWhileTheNodeIsBusy(t *testing.T) {
 	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		c.CreateLogs(3, "payments")
 		publishers := startPublishers(t, c)
 		require.GreaterOrEqual(t, publishers.offerLoad(idleRate), 250)
 		require.Less(t, publishers.offerLoad(busyRate), 200)
@@ -87,6 +87,7 @@ func TestPublishersSendTogetherOnlyWhileTheNodeIsBusy(t *testing.T) {
 
 func TestShortStallOfABusyNodeCausesNoTrialOfOtherPaths(t *testing.T) {
 	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		c.CreateLogs(3, "payments")
 		publishers := startPublishers(t, c)
 		leader := c.FindLeader("payments")
 		go func() {
@@ -96,6 +97,16 @@ func TestShortStallOfABusyNodeCausesNoTrialOfOtherPaths(t *testing.T) {
 			c.Network.SetLink(leader.Name, "publisher", network.Conditions{})
 		}()
 		publishers.offerLoad(busyRate)
+		require.EqualValues(t, len(publishers.clients)*len(c.Nodes), publishers.prefaceCount.Load())
+	})
+}
+
+func TestClientWhoseConnectionsAreAllSlowTriesNoOtherPath(t *testing.T) {
+	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		c.CreateLogs(3, "payments")
+		c.Network.SetInterface("publisher", network.Conditions{Delay: 40 * time.Millisecond}, network.Conditions{})
+		c.Network.SetLink("publisher", c.FindLeader("payments").Name, network.Conditions{Delay: 60 * time.Millisecond})
+		publishers := startPublishers(t, c)
 		require.EqualValues(t, len(publishers.clients)*len(c.Nodes), publishers.prefaceCount.Load())
 	})
 }
