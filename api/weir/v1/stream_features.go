@@ -10,7 +10,7 @@ const (
 	// an AppendStream. Other clients omit it.
 	FramingVersionHeader = "weir-framing-version"
 	// MaxBatchPeriod is the highest AppendStreamResponse.batch_period_ms.
-	MaxBatchPeriod = 16 * time.Millisecond
+	MaxBatchPeriod = 8 * time.Millisecond
 	// MaxTunnelDataBytes limits the data of one message of a Tunnel call.
 	MaxTunnelDataBytes = 32 << 10
 )
