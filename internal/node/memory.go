@@ -13,8 +13,10 @@ import (
 func (n *Node) resizeBudgets() {
 	percent := memory.ComputePercent(n.budgetPercent.Load(), n.config.HeapUsagePercent())
 	n.budgetPercent.Store(percent)
-	n.admission.SetPressure(n.now(), time.Now().UnixNano(),
-		admission.Pressure{MemoryPercent: 100 - percent, DiskPercent: n.disk.PressurePercent()})
+	n.admission.SetPressure(n.now(), time.Now().UnixNano(), admission.Pressure{
+		MemoryPercent: 100 - percent, DiskPercent: n.disk.PressurePercent(),
+		SyncLatency: n.health.Load().FindSyncLatency(),
+	})
 	cacheLimitBytes := memory.ComputeBytes(budget.EntryCache, n.config.MemoryLimit, percent)
 	n.SetCacheLimit(cacheLimitBytes)
 	freeCacheBytes := entrycache.ComputeHighWatermark(cacheLimitBytes) - n.ComputeCacheBytes()

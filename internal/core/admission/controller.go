@@ -17,11 +17,14 @@ const (
 	minQueueDelay = 40 * time.Millisecond
 	// longQueueDelay is the queue from which the measured capacity alone sets the limit.
 	longQueueDelay = 200 * time.Millisecond
-	// stateTimeout is the time without a refusal after which every state becomes Steady.
-	stateTimeout = time.Second
+	// Every state becomes Steady after stateTimeout and backoffDelayCount commit delays without a refusal. A client that
+	// has backed off needs those to fill the limit again.
+	stateTimeout, backoffDelayCount = time.Second, 3
 
 	// initialBurstBytes is the limit before the first commit. Three such nodes give a disk of 3 MB/s 2 s of work.
 	initialBurstBytes = 2 << 20
+	// startupGain is the number of base delays whose commits bound the growth of that limit.
+	startupGain = 5
 	// steadyBurstBytes lets a node whose load has always been low, and whose capacity is thus unknown, take a burst.
 	steadyBurstBytes = 4 << 20
 	// minLimitBytes is the lowest limit. Overloaded nodes add it to theirs, so that those that share a bottleneck
@@ -29,12 +32,11 @@ const (
 	minLimitBytes = 64 << 10
 	// appendOverheadBytes is reserved for each append, so that small ones are bounded too.
 	appendOverheadBytes = 256
-	// quietReserveDivisor is the inverse of the part of the limit in Steady that quiet logs may hold beyond any limit.
+	// quietReserveDivisor is the inverse of the part of the memory budget that only quiet logs may hold.
 	quietReserveDivisor = 4
 
-	// logThreshold divides the limit among the logs, and quietAppendThreshold the reserve among appends.
-	logThreshold         budget.Threshold = 4
-	quietAppendThreshold budget.Threshold = 0.25
+	// logThreshold divides the limit among the logs.
+	logThreshold budget.Threshold = 4
 )
 
 // Request is an append that asks for admission.
@@ -47,29 +49,24 @@ type Request struct {
 
 // Reservation is what an admitted append holds until Controller.Release. The zero value holds nothing.
 type Reservation struct {
-	sizeBytes int32
-	bucket    uint16
-	kind      reservationKind
+	sizeBytes     int32
+	bucket        uint16
+	rank          uint8
+	isProbeSample bool
 	// IsDelayIgnored means that the append's delay says nothing about the node: it waited for its log's credit, or got
 	// its result without a commit.
 	IsDelayIgnored bool
 }
 
-type reservationKind uint8
-
-const (
-	withinLimit reservationKind = iota
-	probeSample
-	withinQuietReserve
-)
-
-// Pressure holds the inputs that lower the limit although commits are fast. The zero value is no pressure.
+// Pressure holds what the commits themselves do not tell. The zero value is no pressure.
 type Pressure struct {
 	// MemoryPercent is how much of its memory budget the controller must give up.
 	MemoryPercent int64
 	// DiskPercent is how near apply is to reading its entries back from the WAL for lack of disk bandwidth. An
 	// overloaded node lowers its limit by that share, because those reads would take the disk from further commits.
 	DiskPercent int64
+	// SyncLatency is the time that a group commit of any size takes on a quorum.
+	SyncLatency time.Duration
 }
 
 // Controller holds the admission state of one node.
@@ -88,13 +85,14 @@ type Controller struct {
 	queueDelay time.Duration
 	// burstBytes is the lowest limit while there is no queue. It is 0 once an overload has shown the capacity.
 	burstBytes int64
-	// limitBytes and quietReserveBytes follow from the fields above; see updateLimits.
-	limitBytes, quietReserveBytes int64
+	// limitBytes follows from the fields above; see updateLimit.
+	limitBytes int64
 
-	// heldBytes is the sum of logBytes, and includes quietBytes.
-	heldBytes, quietBytes int64
-	logBytes              [logBucketCount]int32
-	lastCommitTime        time.Duration
+	// heldBytes is the sum of logBytes, and of rankBytes.
+	heldBytes      int64
+	logBytes       [logBucketCount]int32
+	rankBytes      [rankCount]int64
+	lastCommitTime time.Duration
 
 	// probeNumber counts the probeIntervals of the wall clock.
 	probeNumber int64
@@ -114,7 +112,7 @@ func (c *Controller) LimitBytes() int64 { return c.limitBytes }
 // State returns the state as of the last Update.
 func (c *Controller) State() State { return c.state }
 
-// IsRefusing reports whether an append was refused within stateTimeout.
+// IsRefusing reports whether an append was refused recently; see stateTimeout.
 func (c *Controller) IsRefusing(now time.Duration) bool { return now < c.steadyTime }
 
 // SetPressure takes effect with the next Update.
@@ -128,36 +126,45 @@ func (c *Controller) Admit(now time.Duration, request *Request) (reservation Res
 	}
 	reservation.bucket = uint16(request.Log % logBucketCount)
 	reservation.sizeBytes = int32(min(request.SizeBytes, steadyBurstBytes) + appendOverheadBytes)
-	c.demand.recordOffer(now, reservation.bucket, reservation.sizeBytes)
+	reservation.rank = c.demand.recordOffer(now, reservation.bucket, reservation.sizeBytes)
 	if _, followsRefusal := c.refused.Find(now, &request.Producer); followsRefusal {
 		return Reservation{}, false
 	}
 	switch {
 	case int64(c.logBytes[reservation.bucket]) < logThreshold.ComputeLimit(c.limitBytes-c.heldBytes):
 		if c.state == Probing && now >= c.probe.sampleTime {
-			reservation.kind = probeSample
+			reservation.isProbeSample = true
 			c.probe.hasSample = true
 		}
-	case c.fitsQuietReserve(reservation):
-		reservation.kind = withinQuietReserve
-		c.quietBytes += int64(reservation.sizeBytes)
+	case c.isQuiet(reservation):
 	default:
-		c.steadyTime = now + stateTimeout
+		c.steadyTime = now + stateTimeout + backoffDelayCount*min(c.estimator.delay, maxAllowedDelay)
 		c.refused.Add(now, &request.Producer, struct{}{})
 		return Reservation{}, false
 	}
 	c.refused.Remove(&request.Producer)
-	c.demand.admittedBytes += int64(reservation.sizeBytes)
+	c.rankBytes[reservation.rank] += int64(reservation.sizeBytes)
 	c.heldBytes += int64(reservation.sizeBytes)
 	c.logBytes[reservation.bucket] += reservation.sizeBytes
 	return reservation, true
 }
 
-// fitsQuietReserve lets ever fewer logs count as quiet while the second half of the reserve fills.
-func (c *Controller) fitsQuietReserve(reservation Reservation) bool {
-	freeBytes := c.quietReserveBytes - c.quietBytes
-	return int64(reservation.sizeBytes) <= quietAppendThreshold.ComputeLimit(freeBytes) &&
-		c.demand.isQuiet(reservation.bucket, min(2*float64(freeBytes)/float64(c.quietReserveBytes), 1))
+// isQuiet reports whether reservation and those of the same or a lower rank hold at most half of the admitted bytes, or
+// a third while the queue is kept short. Busier logs thus never use up the share of a quieter one.
+func (c *Controller) isQuiet(reservation Reservation) bool {
+	quietBytes := int64(reservation.sizeBytes)
+	for _, sizeBytes := range c.rankBytes[:reservation.rank+1] {
+		quietBytes += sizeBytes
+	}
+	shareBytes := c.heldBytes / 2
+	if c.state.IsOverloaded() {
+		shareBytes = c.heldBytes / 3
+	}
+	return quietBytes <= max(shareBytes, minLimitBytes) && c.heldBytes < c.computeBudgetBytes()+minLimitBytes
+}
+
+func (c *Controller) computeBudgetBytes() int64 {
+	return c.budgetBytes * (100 - c.pressure.MemoryPercent) / 100
 }
 
 // Completion is the end of an admitted append.
@@ -173,10 +180,8 @@ func (c *Controller) Release(now time.Duration, completion Completion) {
 	reservation := completion.Reservation
 	sizeBytes := int64(reservation.sizeBytes)
 	c.heldBytes -= sizeBytes
+	c.rankBytes[reservation.rank] -= sizeBytes
 	c.logBytes[reservation.bucket] -= reservation.sizeBytes
-	if reservation.kind == withinQuietReserve {
-		c.quietBytes -= sizeBytes
-	}
 	switch {
 	case sizeBytes == 0:
 	case completion.IsCommitted:
@@ -197,7 +202,7 @@ func (c *Controller) recordCommit(now, delay time.Duration, reservation Reservat
 		return
 	}
 	c.estimator.sampleDelays.addDelay(delay)
-	if reservation.kind == probeSample {
+	if reservation.isProbeSample {
 		c.probe.delays.addDelay(delay)
 		c.estimator.baseDelay = c.probe.computeBaseDelay()
 	}
@@ -207,7 +212,8 @@ func (c *Controller) restart(burstBytes int64) {
 	c.state = Startup
 	c.estimator = estimator{sampleTime: c.estimator.sampleTime}
 	c.burstBytes = burstBytes
-	c.updateLimits()
+	c.queueDelay = steadyQueueDelay
+	c.updateLimit()
 }
 
 // Update adapts the state and the limit to the released appends. wallClock is in Unix nanoseconds.
@@ -220,21 +226,19 @@ func (c *Controller) Update(now time.Duration, wallClock int64) {
 		c.enterState(now, next)
 	}
 	c.probeNumber = probeNumber
-	c.updateLimits()
+	c.updateLimit()
 }
 
 func (c *Controller) enterState(now time.Duration, state State) {
 	switch state {
 	case Steady:
 		c.burstBytes = min(c.burstBytes, steadyBurstBytes)
+		c.queueDelay = steadyQueueDelay
 	case Overloaded:
 		c.burstBytes = 0
 	case Probing:
 		c.probe = newProbe(now, min(c.estimator.delay, maxAllowedDelay), c.estimator.baseDelay)
 	default:
-	}
-	if !c.state.IsOverloaded() {
-		c.queueDelay = steadyQueueDelay
 	}
 	c.state = state
 }
@@ -243,7 +247,8 @@ func (c *Controller) enterState(now time.Duration, state State) {
 func (c *Controller) selectState(now time.Duration, probeNumber int64) State {
 	isRefusing := c.IsRefusing(now)
 	switch {
-	case c.state == Startup && !c.hasLongQueue() && (isRefusing || c.burstBytes < steadyBurstBytes):
+	case c.state == Startup && isRefusing && !c.hasQueue(),
+		c.state == Startup && !isRefusing && c.burstBytes < steadyBurstBytes:
 		return Startup
 	case !isRefusing:
 		return Steady
@@ -258,30 +263,36 @@ func (c *Controller) selectState(now time.Duration, probeNumber int64) State {
 	}
 }
 
+// getBaseDelay is at least the mean wait for the group commit in progress and the next one.
+func (c *Controller) getBaseDelay() time.Duration {
+	return max(c.estimator.baseDelay, c.pressure.SyncLatency*3/2)
+}
+
 // hasQueue reports whether appends wait for more than the group commit in progress and their own.
 func (c *Controller) hasQueue() bool {
-	return c.estimator.delay > 2*c.estimator.baseDelay+minQueueDelay || c.hasLongQueue()
+	return c.estimator.delay > 2*c.getBaseDelay()+minQueueDelay || c.hasLongQueue()
 }
 
 // hasLongQueue also allows for a third fsync, which a new WAL segment takes.
 func (c *Controller) hasLongQueue() bool {
-	return c.estimator.delay > min(3*c.estimator.baseDelay, maxAllowedDelay-longQueueDelay)+longQueueDelay
+	return c.estimator.delay > min(3*c.getBaseDelay()+longQueueDelay, maxAllowedDelay)
 }
 
 // computeAllowedDelay returns the commit delay with a queue of queueDelay. The margin on the base delay lets the commit
 // rate rise when the capacity does.
 func (c *Controller) computeAllowedDelay(queueDelay time.Duration) time.Duration {
-	baseDelay := min(c.estimator.baseDelay, maxAllowedDelay-steadyQueueDelay)
+	baseDelay := min(c.getBaseDelay(), maxAllowedDelay-steadyQueueDelay)
 	return baseDelay + max(queueDelay, baseDelay/4+minQueueDelay)
 }
 
 // applySample uses the sample that the estimator has just taken, which covers step.
 func (c *Controller) applySample(now, step time.Duration) {
 	if !c.state.IsOverloaded() {
-		c.estimator.raiseBaseDelay(step / driftDivisor)
+		// A base delay that followed the whole delay would let the allowed queue grow on top of itself.
+		c.estimator.raiseBaseDelay(step/driftDivisor, c.estimator.delay/3)
 	} else if c.estimator.delay > 2*c.computeAllowedDelay(c.queueDelay) {
 		// A fall of the capacity looks the same, but only for a few samples.
-		c.estimator.raiseBaseDelay(min(step/4, sampleInterval))
+		c.estimator.raiseBaseDelay(min(step/4, sampleInterval), c.estimator.delay)
 	}
 	if c.state == Overloaded {
 		// While the queue shrinks, half of the capacity remains for new appends.
@@ -297,25 +308,24 @@ func (c *Controller) isSaturated(now time.Duration) bool {
 	if !c.state.IsOverloaded() {
 		return c.hasLongQueue()
 	}
-	hasQueued := c.estimator.delay > c.estimator.baseDelay+minQueueDelay/2
+	hasQueued := c.estimator.delay > c.getBaseDelay()+minQueueDelay/2
 	return (hasQueued || c.pressure.DiskPercent > 0) && now-c.estimator.delay >= c.probe.endTime
 }
 
-func (c *Controller) updateLimits() {
-	steadyBytes := c.estimator.computeBytes(c.computeAllowedDelay(steadyQueueDelay))
-	if !c.hasLongQueue() {
-		steadyBytes = max(steadyBytes, c.burstBytes)
-	}
-	// With the reserve of quiet logs, the controller still refuses before the budget is used up.
-	maxBytes := c.budgetBytes * (100 - c.pressure.MemoryPercent) / 100
-	maxBytes -= maxBytes / quietReserveDivisor
-	limitBytes := steadyBytes
-	if c.state.IsOverloaded() {
-		limitBytes = c.estimator.computeBytes(c.computeAllowedDelay(c.queueDelay))
+func (c *Controller) updateLimit() {
+	limitBytes := c.estimator.computeBytes(c.computeAllowedDelay(c.queueDelay))
+	switch {
+	case c.state.IsOverloaded():
 		limitBytes = minLimitBytes + limitBytes*(100-c.pressure.DiskPercent)/100
+	case c.hasLongQueue():
+	case c.state == Startup:
+		maxBurstBytes := initialBurstBytes + c.estimator.computeBytes(startupGain*c.getBaseDelay())
+		limitBytes = max(limitBytes, min(c.burstBytes, maxBurstBytes))
+	default:
+		limitBytes = max(limitBytes, c.burstBytes)
 	}
-	c.quietReserveBytes = minLimitBytes + min(steadyBytes, maxBytes)/quietReserveDivisor
-	c.limitBytes = max(min(limitBytes, maxBytes), minLimitBytes)
+	maxBytes := c.computeBudgetBytes()
+	c.limitBytes = max(min(limitBytes, maxBytes-maxBytes/quietReserveDivisor), minLimitBytes)
 	if c.state == Probing {
 		c.limitBytes /= probeDivisor
 	}

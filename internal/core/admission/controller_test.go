@@ -224,3 +224,13 @@ func TestSuccessorsOfARefusedAppendAreRefused(t *testing.T) {
 	require.True(t, admitAppend(firstBusyLog, 1, 5))
 	require.True(t, admitAppend(firstBusyLog, 1, 6))
 }
+
+func TestQuietLogIsAdmittedWhileTheQueueExceedsAFallenLimit(t *testing.T) {
+	controller := NewController(testBudgetBytes)
+	reservations := fillLimit(controller, 0, firstBusyLog)
+	controller.Release(modelTimeout, Completion{Reservation: reservations[0]})
+	require.EqualValues(t, minLimitBytes, controller.LimitBytes())
+	require.Empty(t, fillLimit(controller, modelTimeout, firstBusyLog))
+	_, isAdmitted := controller.Admit(modelTimeout, &Request{Log: firstQuietLog, SizeBytes: testAppendBytes})
+	require.True(t, isAdmitted)
+}

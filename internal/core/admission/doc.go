@@ -15,8 +15,8 @@
 //
 // # Who is refused
 //
-// Within the limit, the logs that hold most are refused first. The quietest logs, which together offer at most half of
-// what the node admits, also have a reserve beyond the limit.
+// Within the limit, the logs that hold most are refused first. The logs are also ranked by what they offer, and
+// the lowest ranks are admitted beyond the limit for as long as they hold a minor part of the admitted bytes.
 //
 // A Controller is pure, and not safe for concurrent use. journal/admission.md has the designs that lost.
 package admission

@@ -5,8 +5,6 @@ import "time"
 const (
 	// sampleInterval is the shortest period over which commits are averaged.
 	sampleInterval = 20 * time.Millisecond
-	// initialSampleCount samples give the first base delay. The first append alone finds every disk idle.
-	initialSampleCount = 3
 	// capacityDecayTime is the time constant with which an overloaded node forgets its highest commit rate.
 	capacityDecayTime = time.Second
 	// Outside an overload, the base delay rises by 1/driftDivisor of the time that passes: more slowly than the queue
@@ -33,7 +31,6 @@ type estimator struct {
 	sampleTime   time.Duration
 	sampleBytes  int64
 	sampleDelays delayMean
-	sampleCount  int64
 
 	// commitRate is a moving average, and capacity its recent maximum, in bytes per second.
 	commitRate, capacity float64
@@ -51,21 +48,20 @@ func (e *estimator) hasSample(now time.Duration) bool {
 
 // takeSample requires hasSample. It returns the time that the sample covers, apart from a stall.
 func (e *estimator) takeSample(now time.Duration) (step time.Duration) {
-	elapsed := now - e.sampleTime
-	step = min(elapsed, max(e.delay, capacityDecayTime/4), capacityDecayTime)
 	delay := e.sampleDelays.computeMean()
-	if e.sampleCount == 0 {
+	// A long idle period would hide the rate of the commits that end it.
+	elapsed := min(now-e.sampleTime, max(delay, capacityDecayTime))
+	step = min(elapsed, max(e.delay, capacityDecayTime/4), capacityDecayTime)
+	if e.delay == 0 {
 		e.delay = delay
+		e.baseDelay = delay
 	}
-	e.sampleCount++
 	// Commits come in groups, about one for each delay, so the averages span a few.
 	weight := float64(elapsed) / float64(elapsed+2*sampleInterval+delay)
 	e.commitRate += weight * (float64(e.sampleBytes)/elapsed.Seconds() - e.commitRate)
 	e.capacity = max(e.capacity, e.commitRate)
 	e.delay += time.Duration(weight * float64(delay-e.delay))
-	if e.sampleCount <= initialSampleCount || e.delay < e.baseDelay {
-		e.baseDelay = e.delay
-	}
+	e.baseDelay = min(e.baseDelay, e.delay)
 
 	e.sampleTime = now
 	e.sampleBytes = 0
@@ -78,8 +74,8 @@ func (e *estimator) decayCapacity(step time.Duration) {
 	e.capacity = max(e.capacity*(1-float64(step)/float64(capacityDecayTime)), e.commitRate)
 }
 
-func (e *estimator) raiseBaseDelay(increase time.Duration) {
-	e.baseDelay = min(e.baseDelay+increase, e.delay)
+func (e *estimator) raiseBaseDelay(increase, limit time.Duration) {
+	e.baseDelay = max(e.baseDelay, min(e.baseDelay+increase, limit))
 }
 
 // computeBytes returns what the node can commit in duration.

@@ -8,7 +8,7 @@ const (
 	Startup State = iota
 	// Steady allows a long queue, so that a stall or a burst causes no refusal.
 	Steady
-	// Overloaded means that this queue has filled. It is kept short until nothing is refused for stateTimeout.
+	// Overloaded means that this queue has filled. It is kept short until nothing is refused for a while.
 	Overloaded
 	// Probing drains the queue of an overloaded node, to measure the commit delay without it.
 	Probing

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/credit"
@@ -74,6 +75,8 @@ type Report struct {
 	IsStarved bool
 	// ClientDelay is the mean time that recent appends took from their publishers to the node.
 	ClientDelay time.Duration
+	// SyncLatency is the part of the last group commit that a smaller one would have taken too.
+	SyncLatency time.Duration
 }
 
 // Table holds the reports of a node and its peers at one instant. It is immutable once published.
@@ -85,4 +88,17 @@ func (t Table) Find(node ids.NodeID) Report {
 		return report
 	}
 	return Report{State: Failed, Cause: CauseNetwork}
+}
+
+// FindSyncLatency returns the SyncLatency of the median node, which is what a typical quorum waits for.
+func (t Table) FindSyncLatency() time.Duration {
+	latencies := make([]time.Duration, 0, len(t))
+	for _, report := range t {
+		latencies = append(latencies, report.SyncLatency)
+	}
+	if len(latencies) == 0 {
+		return 0
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2]
 }

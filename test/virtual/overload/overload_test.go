@@ -38,6 +38,8 @@ type scenario struct {
 	load  loadgen.Config
 	// Without retries, the whole load reaches the servers, and every refusal is a miss.
 	hasRetries bool
+	// fastDuration is how long the load runs before the disks become slow.
+	fastDuration time.Duration
 }
 
 // runScenario starts a new cluster of three nodes, and offers the load beside 2 appends/s to each of 10 quiet logs.
@@ -45,7 +47,7 @@ func runScenario(t *testing.T, s scenario) (busy, quiet *loadgen.Result) {
 	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		// The logs are created before the disks become slow.
 		const setupDuration = 5 * time.Second
-		time.AfterFunc(setupDuration-100*time.Millisecond, func() {
+		time.AfterFunc(setupDuration+s.fastDuration-100*time.Millisecond, func() {
 			for _, node := range c.Nodes {
 				node.Disk.SetSpeed(s.speed)
 			}
@@ -153,4 +155,25 @@ func TestColdStartWithSlowFsyncsMissesNothingAfterThreeSeconds(t *testing.T) {
 			assert.Zero(t, sumFrom(quiet, startupSeconds).CountMissed())
 		})
 	}
+}
+
+func TestFsyncsThatBecomeSlowUnderLoadCauseNoRefusal(t *testing.T) {
+	busy, quiet := runScenario(t, scenario{
+		speed:        disk.Speed{SyncLatency: 400 * time.Millisecond},
+		load:         loadgen.Config{Logs: 30, Rate: 1000, RecordBytes: 1024, Duration: 8 * time.Second},
+		fastDuration: 2 * time.Second,
+	})
+	assert.Zero(t, busy.CountMissed()+quiet.CountMissed())
+}
+
+func TestColdStartOnDisksWithSlowFsyncsAndLittleBandwidthTimesNothingOut(t *testing.T) {
+	const diskBytesPerSecond, recordBytes = 10e6, 8192
+	busy, quiet := runScenario(t, scenario{
+		speed: disk.Speed{SyncLatency: 100 * time.Millisecond, BytesPerSecond: diskBytesPerSecond},
+		load: loadgen.Config{
+			Logs: 30, Rate: 3 * computePeakRate(diskBytesPerSecond, recordBytes), RecordBytes: recordBytes,
+			Duration: 8 * time.Second,
+		},
+	})
+	assert.Zero(t, busy.TimedOut+quiet.CountMissed())
 }
