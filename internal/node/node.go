@@ -222,7 +222,7 @@ func (n *Node) start() {
 	}))
 	n.snapshots = snapshot.New(snapshot.Config{
 		Transport: n.transport, Store: snapshotStore{n.engine, n}, PeerStatus: n.monitor.Load().Peer, GetHealth: n.getHealth,
-		Scheduler: n.disk, Logger: n.config.Logger,
+		Node: n.config.NodeID, Scheduler: n.disk, GetMoveRateLimit: n.getMoveRateLimit, Logger: n.config.Logger,
 	})
 	n.connectShards()
 	n.background.Go(n.RunLoop)

@@ -65,3 +65,14 @@ func (n *Node) maybeClearRollbackMark() {
 		n.isRollbackPossible.Store(false)
 	}
 }
+
+// moveBytesPerSecondPerCore costs a source about a twentieth of its CPU time.
+const moveBytesPerSecondPerCore = 4 << 20
+
+// getMoveRateLimit implements snapshot.Config.GetMoveRateLimit.
+func (n *Node) getMoveRateLimit() float64 {
+	if !n.IsBusy() {
+		return 0
+	}
+	return float64(moveBytesPerSecondPerCore * n.config.ThreadCount)
+}

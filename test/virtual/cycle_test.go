@@ -16,7 +16,7 @@ import (
 const (
 	cycleLinkDelay, cycleSyncLatency = time.Millisecond, 500 * time.Microsecond
 	// cyclePeriodMs is the period of a node with one core at cycleLoadRate.
-	cycleLoadRate, cyclePeriodMs = 4250, 2
+	cycleLoadRate, cyclePeriodMs = 7500, 2
 )
 
 // runOnSingleCores runs test on three nodes whose event loops work in cycles at cycleLoadRate.

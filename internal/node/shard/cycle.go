@@ -13,7 +13,7 @@ import (
 const (
 	// The period is referencePeriod at referenceRate entries per second and core. It follows the square root of the
 	// rate, which minimises the sum of a cost per cycle and a wait per entry.
-	referencePeriod = 4 * time.Millisecond
+	referencePeriod = 3 * time.Millisecond
 	referenceRate   = 17_000
 	// There are no cycles while the period would be below minPeriod.
 	minPeriod, maxPeriod = 1500 * time.Microsecond, 6 * time.Millisecond
@@ -34,10 +34,12 @@ const (
 	insideCycle
 )
 
-// cycleClock assigns each iteration its phase. The loop's owner has all fields but isRunning.
+// cycleClock assigns each iteration its phase. The loop's owner has the fields that are not atomic.
 type cycleClock struct {
 	// isRunning means that an iteration will begin at endTime without a request.
 	isRunning atomic.Bool
+	// hasPeriod means that period is not 0.
+	hasPeriod atomic.Bool
 	phase     cyclePhase
 	// period is 0 or within [minPeriod, maxPeriod].
 	period, endTime time.Duration
@@ -59,6 +61,7 @@ func (c *cycleClock) updatePeriod(now time.Duration, coreCount int, roundTrip ti
 	if c.period < minPeriod {
 		c.period = 0
 	}
+	c.hasPeriod.Store(c.period > 0)
 }
 
 // beginIteration sets phase. It must precede the swap of the inboxes.
@@ -74,3 +77,6 @@ func (c *cycleClock) beginIteration(now time.Duration, hasInputs bool) {
 	}
 	c.isRunning.Store(c.phase != outsideCycle)
 }
+
+// IsBusy reports whether the load makes the loop work in cycles. It does not block.
+func (set *Set) IsBusy() bool { return set.loop.cycle.hasPeriod.Load() }

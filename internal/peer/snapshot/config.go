@@ -27,6 +27,7 @@ type Store interface {
 
 // Config configures a Manager.
 type Config struct {
+	Node      ids.NodeID
 	Transport *transport.Transport
 	// Store is the node's *engine.Engine.
 	Store Store
@@ -36,6 +37,9 @@ type Config struct {
 	GetHealth func(node ids.NodeID) health.Report
 	// Scheduler is that of Store's disk. It paces both ends of a transfer.
 	Scheduler *iosched.Scheduler
+	// GetMoveRateLimit returns the bytes per second by which the moves from this node may together gain on the writers
+	// of their logs, or 0 for no limit.
+	GetMoveRateLimit func() float64
 	// ProgressTimeout is how long a transfer may move no bytes before it changes source. The default is 3 s.
 	ProgressTimeout time.Duration
 	// Logger defaults to slog.Default.

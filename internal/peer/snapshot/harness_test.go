@@ -94,7 +94,7 @@ func startNode(t testing.TB, id ids.NodeID, setup nodeSetup) *testNode {
 		Node: id, Listener: listener, Handler: n, DurablePosition: n.wal.DurablePosition, Logger: logger,
 	})
 	require.NoError(t, err)
-	config := Config{Transport: n.transport, Store: n.engine, PeerStatus: n.getPeerStatus,
+	config := Config{Node: id, Transport: n.transport, Store: n.engine, PeerStatus: n.getPeerStatus,
 		GetHealth: func(ids.NodeID) health.Report { return health.Report{} }, Scheduler: iosched.New(), Logger: logger}
 	for _, option := range setup.options {
 		option(&config)
@@ -201,10 +201,14 @@ type logWriter struct {
 	state  sequencer.State
 	index  uint64
 	random *rand.ChaCha8
+	voters []ids.ReplicaID
 }
 
 func newLogWriter(log ids.LogID) *logWriter {
-	return &logWriter{log: log, random: rand.NewChaCha8([32]byte{byte(log), byte(log >> 8)})}
+	return &logWriter{
+		log: log, random: rand.NewChaCha8([32]byte{byte(log), byte(log >> 8)}),
+		voters: []ids.ReplicaID{ids.NewReplicaID(leaderID, 1)},
+	}
 }
 
 // appendRecords applies recordCount appends of one random value each on nodes.
@@ -223,7 +227,7 @@ func (w *logWriter) appendRecords(recordCount, valueBytes int, nodes ...*testNod
 
 func (w *logWriter) applyPayloads(payloads [][]byte, nodes ...*testNode) {
 	task := checkpoint.ApplyTask{
-		Configuration: raft.Configuration{Voters: []ids.ReplicaID{ids.NewReplicaID(leaderID, 1)}},
+		Configuration: raft.Configuration{Voters: w.voters},
 	}
 	for _, data := range payloads {
 		w.index++

@@ -43,6 +43,7 @@ type Manager struct {
 	sentBytes, receivedBytes atomic.Uint64
 	slots, urgentSlots       *semaphore.Weighted
 	installBytes             *semaphore.Weighted
+	moveLimiter              *rate.Limiter
 	installedCount           atomic.Uint64
 	pipelineCount, pullCount atomic.Int64
 
@@ -63,6 +64,7 @@ func New(config Config) *Manager {
 		slots:        semaphore.NewWeighted(transferSlotCount),
 		urgentSlots:  semaphore.NewWeighted(transferSlotCount),
 		installBytes: semaphore.NewWeighted(installLimitBytes),
+		moveLimiter:  rate.NewLimiter(rate.Inf, minChunkBytes),
 		recoveries:   make(map[ids.LogID]*recovery),
 		sources:      make(map[ids.NodeID]*sourceNode),
 	}

@@ -68,6 +68,7 @@ func (m *Manager) serveStream(stream *transport.Stream) error {
 			return err
 		}
 		pull := &servedPull{manager: m, stream: stream, request: request, position: request.From}
+		pull.pacer.limiter = m.moveLimiter
 		if err := pull.serve(); err != nil {
 			return err
 		}
@@ -82,6 +83,9 @@ type servedPull struct {
 	pullCount int
 	position  store.Position // the end of the chunks sent so far
 	pipeline  *pipeline
+	pacer     movePacer
+	// rateLimit is Config.GetMoveRateLimit as of the current round if the pull is a move, and otherwise 0.
+	rateLimit float64
 }
 
 // serve sends all replies to the request. It returns an error only if the stream is unusable; a failed write
@@ -127,9 +131,14 @@ func (p *servedPull) sendRounds() (replyKind, []byte, error) {
 		if err != nil {
 			return 0, nil, err
 		}
+		p.rateLimit = 0
+		if p.isMove(saved.Configuration) {
+			p.rateLimit = p.manager.config.GetMoveRateLimit()
+		}
 		final := end.Byte <= p.position.Byte+finalGapBytes
 		for p.position.Byte < end.Byte {
-			if !final && (chunkCount >= maxPullChunks || time.Now().After(deadline)) {
+			isExpired := time.Now().After(deadline) && p.pacer.creditBytes == 0
+			if !final && (chunkCount >= maxPullChunks || isExpired) {
 				return replyContinue, nil, nil
 			}
 			chunkCount++
@@ -157,12 +166,18 @@ func (p *servedPull) sendRounds() (replyKind, []byte, error) {
 func (p *servedPull) computeChunkBytes(endByte uint64) int {
 	transferBytes := p.request.ReceivedBytes + endByte - p.request.From.Byte
 	sizeBytes := min(transferBytes/chunkDivisor, uint64(p.request.MaxChunkBytes), uint64(p.pipeline.limitChunkBytes()))
+	if p.rateLimit > 0 {
+		sizeBytes = min(sizeBytes, chunkBytes)
+	}
 	return max(int(sizeBytes), minChunkBytes)
 }
 
 // sendChunk schedules the next chunk, which has about sizeBytes and ends at or before the frame boundary endByte
 // unless retention made the source skip forward.
 func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err error) {
+	if err := p.waitForPacer(); err != nil {
+		return false, err
+	}
 	err = p.pipeline.submit(sizeBytes, func(buffer []byte) (func() error, error) {
 		chunk, err := p.exportChunk(buffer, endByte)
 		if err != nil {
@@ -179,6 +194,7 @@ func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err
 			}
 		}
 		p.position = chunk.End
+		p.pacer.recordChunk(&chunk, p.rateLimit)
 		header := replyHeader{
 			Kind: replyChunk, Start: chunk.Start, SourceEnd: chunk.SourceEnd, SourceTime: p.manager.readClock(),
 		}
@@ -194,12 +210,21 @@ func (p *servedPull) exportChunk(buffer []byte, endByte uint64) (store.Chunk, er
 	request := m.config.Scheduler.Submit(p.request.selectClass(),
 		int64(min(uint64(len(buffer)), endByte-p.position.Byte)))
 	defer request.Finish()
+	if err := p.waitWithReplies(request.Granted()); err != nil {
+		return store.Chunk{}, err
+	}
+	return m.config.Store.Export(p.request.Log, p.position, buffer)
+}
+
+// waitWithReplies waits until ready is closed or the manager is.
+func (p *servedPull) waitWithReplies(ready <-chan struct{}) error {
+	m := p.manager
 	for {
 		select {
-		case <-request.Granted():
-			return m.config.Store.Export(p.request.Log, p.position, buffer)
+		case <-ready:
+			return nil
 		case <-m.ctx.Done():
-			return store.Chunk{}, m.ctx.Err()
+			return m.ctx.Err()
 		case <-time.After(m.config.ProgressTimeout / 4):
 			// The receiver must not take the wait for a lack of progress. A failure shows in the next reply.
 			p.pipeline.offerTask(func() { _ = p.writeReply(replyHeader{Kind: replyWait}, nil) })

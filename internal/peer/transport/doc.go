@@ -15,8 +15,7 @@
 // Handler.HandleLinkReset on both nodes as soon as the lane works again, so the protocol above needs no
 // periodic messages. A restart of either node also causes a link reset.
 //
-// Outbox.FlushDue sends at most one small frame per round trip on a replication lane, and holds deferrable
-// messages for a few round trips, so that they share packets.
+// Outbox.FlushDue holds deferrable messages for a few round trips, so that they share packets with others.
 //
 // # Witnessed WAL positions
 //
