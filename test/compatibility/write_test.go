@@ -47,6 +47,11 @@ func writeArchive(t *testing.T, path string) {
 			require.NotEmpty(t, matches, pattern)
 		})
 	}
+	waitUntil(t, func(t *assert.CollectT) {
+		description, err := c.Admin().DescribeLog(c.ctx, &weirv1.DescribeLogRequest{Name: "trimmed"})
+		require.NoError(t, err)
+		require.Positive(t, description.FirstOffset)
+	})
 	// With a higher limit, the build that opens the archive has nothing more to trim.
 	_, err := c.Admin().UpdateLog(c.ctx, &weirv1.UpdateLogRequest{
 		Name: "trimmed", RetentionBytes: proto.Uint64(1 << 30),
