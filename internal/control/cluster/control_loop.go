@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
@@ -28,6 +29,7 @@ const (
 type activeController struct {
 	*controller.Controller
 	timeSlicer
+	returnProbe
 	startTime time.Time
 	historyID uint64
 }
@@ -119,12 +121,17 @@ func newRecipient(state *catalog.State, id ids.NodeID) *clusterv1.Recipient {
 	return &clusterv1.Recipient{ClusterId: state.ClusterID, NodeId: uint32(id), CatalogHistoryId: state.HistoryID()}
 }
 
-// fetchReports yields the report of each node, or nil if it does not answer. interval separates the batches of calls.
+// fetchReports yields the report of each node that it calls, or nil. interval separates the batches of calls.
 func (s *session) fetchReports(
 	ctx context.Context, active *activeController, state *catalog.State, interval time.Duration,
 ) iter.Seq2[ids.NodeID, *clusterv1.ReconcileLeadersResponse] {
+	unreachable := slices.DeleteFunc(state.NodeIDs(), func(id ids.NodeID) bool { return !active.IsUnreachable(id) })
+	hasReturned := active.findReturnedNodes(ctx, s.Cluster, unreachable)
 	calls := controllerCalls{}
 	for _, id := range state.NodeIDs() {
+		if active.IsUnreachable(id) && !hasReturned[id] {
+			continue
+		}
 		calls[id] = &clusterv1.ControllerCall{Reconcile: &clusterv1.ReconcileLeadersRequest{
 			Recipient: newRecipient(state, id), Version: state.Version, BaseReportId: active.GetBaseReportID(id),
 		}}
