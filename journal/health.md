@@ -112,7 +112,7 @@ that overlapped the period, and a run begins about 1 ms late, so "from 2 s after
 the same files of 4a83457 exceed 1.5 times in 5 of 20 cases, not 10. With 5% of a core, 456 and 886 ms become 50 and 48.
 
 In what remains, the median rises too and stays up. The log has lost the choice between two followers, and its new leader has its own logs
-until the balancer moves them, 2 to 6 s after the onset. Freezing only a follower, with no change of leader, gave 1.28 times on six machines.
+until the balancer moves them, 2 to 6 s after the onset. Freezing only a follower, with no change of leader, gave 1.05 to 1.28 times in four runs on six machines.
 
 A leader with 5% of a core was still replaced only just within the 2 s, because its transfer takes several round trips of 100 ms. Its followers
 now elect a successor as soon as it reports itself degraded. It had blamed its disk, since a paused process measures long fsyncs, so the round trip
