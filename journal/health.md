@@ -75,9 +75,11 @@ load, which followed earlier faults. It made none in the 190 s that were counted
 - `hung-disk-replaced` had 92 and 39 busy appends in two runs on a loaded machine. A leader whose backlog filled behind a
   hung fsync could wait for the node's verdict, and now hands over sooner. That this was the cause is not proven.
 
-## Open
+## A distant zone
 
-A node that is permanently over 10 ms further from its peers than they are from each other stays degraded.
+At first, a node that was permanently over 10 ms further from its peers than they were from each other stayed degraded, so a cluster with
+one distant zone was never healthy. The lowest round trip of a link since the process started, up to 100 ms, is now subtracted. The price
+is that a node which restarts during a fault of less than that takes it for distance, and gets its leaders back.
 
 ## 60 machines
 

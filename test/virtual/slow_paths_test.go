@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -23,5 +25,25 @@ func TestLeaderIsReplacedIfOnlyItsClientsAreSlow(t *testing.T) {
 		})
 		assert.Less(t, outcome.after.P50Ms, 10.0, "median of the victim's logs")
 		assert.True(t, outcome.isNamed, "the status names the victim")
+	})
+}
+
+func TestNodeThatIsDistantFromItsStartIsHealthyUntilItSlowsDown(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, virtual.Options{NodeCount: 3}, func(t *testing.T, c *virtual.Cluster) {
+		distant := c.Nodes[2]
+		fetchHealthAtDelay := func(delay time.Duration) string {
+			c.Network.SetInterface(distant.Name, network.Conditions{Delay: delay}, network.Conditions{})
+			distant.Start()
+			time.Sleep(4 * time.Second)
+			status, err := c.Admin().GetStatus(t.Context(), &weirv1.GetStatusRequest{})
+			require.NoError(t, err)
+			return status.Health
+		}
+		distant.Stop()
+		assert.Equal(t, "healthy", fetchHealthAtDelay(60*time.Millisecond))
+		assert.Equal(t, "degraded", fetchHealthAtDelay(90*time.Millisecond))
+		distant.Stop()
+		assert.Equal(t, "degraded", fetchHealthAtDelay(150*time.Millisecond), "more than a distance explains")
 	})
 }

@@ -27,6 +27,8 @@ const (
 	recoveryDuration = 5 * onsetDuration
 	// jitterDivisor discounts a round trip that has not lasted. A contended virtual machine has many of 20 to 30 ms.
 	jitterDivisor = 4
+	// maxDistance is the longest round trip that counts as the distance to a peer, if it has never been shorter.
+	maxDistance = failureDelay / 2
 )
 
 // criterion is one result in which nodes are compared. A node is slow if its value exceeds both ratio times the
@@ -67,6 +69,8 @@ type Observation struct {
 	RoundTrip time.Duration
 	// MinRoundTrip is the lowest of the last few.
 	MinRoundTrip time.Duration
+	// BaseRoundTrip is the lowest since the local process started.
+	BaseRoundTrip time.Duration
 	// Silence is how long the peer has not answered.
 	Silence time.Duration
 }
@@ -115,7 +119,7 @@ func (c *Classifier) Classify(elapsed time.Duration, local Report, peers []Obser
 	return table
 }
 
-// measurePaths completes local with the delays of its paths. It returns a copy in which their jitter is discounted.
+// measurePaths completes local with the delays of its paths. It returns a copy without jitter and distance.
 func (c *Classifier) measurePaths(elapsed time.Duration, local *Report, peers []Observation) (lasting Report) {
 	// A connection with a queue delivers few, large requests.
 	c.clientDelay = max(local.ClientDelay, decayValue(c.clientDelay, elapsed, failureDelay))
@@ -126,7 +130,8 @@ func (c *Classifier) measurePaths(elapsed time.Duration, local *Report, peers []
 		responseTimes = append(responseTimes, peer.getResponseTime())
 		if peer.RoundTrip > 0 {
 			roundTrips = append(roundTrips, peer.RoundTrip)
-			lastingRoundTrips = append(lastingRoundTrips, max(peer.MinRoundTrip, peer.RoundTrip/jitterDivisor))
+			lastingRoundTrip := max(peer.MinRoundTrip, peer.RoundTrip/jitterDivisor)
+			lastingRoundTrips = append(lastingRoundTrips, lastingRoundTrip-min(peer.BaseRoundTrip, maxDistance))
 		}
 	}
 	c.responseTime = max(findMedian(responseTimes), decayValue(c.responseTime, elapsed, failureDelay))

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/health"
@@ -91,6 +92,9 @@ func (d *detector) observeSample(sample transport.PeerSample) {
 	}
 	p.observation.RoundTrip = sample.RoundTrip
 	p.observation.MinRoundTrip = sample.MinRoundTrip
+	if sample.RoundTrip > 0 {
+		p.observation.BaseRoundTrip = min(cmp.Or(p.observation.BaseRoundTrip, sample.RoundTrip), sample.RoundTrip)
+	}
 	p.probeEcho.observe(sample.ProbeEcho, now)
 	for lane := range transport.LaneCount {
 		p.received[lane].observe(sample.Activity[lane], now)
