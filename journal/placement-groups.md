@@ -49,3 +49,38 @@ Three bounds of existing tests encoded properties of the ring, and changed with 
 busiest log alone is 3.4 times a node's share, and leaves little for the others in its group.
 
 [load-batching.md](load-batching.md) has the latency on machines. Groups alone gained little there.
+
+## The busiest node
+
+The busiest of 60 nodes had 1.5 times the mean replica load at Zipf 0.8. The first guess was that groups hinder the exchange of
+logs. Mostly it was the even replica count: the busiest log alone is 1.09 of a node's share, and with the 95 quietest logs 1.33.
+
+The controller's model has 2,000 logs of three replicas, and a range covers six assignments of the loads. The balancer's model is
+`BenchmarkPlacementCosts`. Neither counts a leader's extra work, and none of this was timed on machines.
+
+| Variant | Controller's model | Balancer's model: 60 nodes, 61 | Verdict |
+|---|---|---|---|
+| Before | 1.47 to 1.52 | 1.44, 1.65 | |
+| Half the least gain of a move | 1.47 | 1.40, 1.64 | An alternating load never settles. |
+| Every move rated by its mean gain, not its least | 1.48 | 1.33, 1.63 | One new node costs twice the copies. |
+| A: that only beside an overloaded node, and every node below the mean is a destination | 1.45 to 1.49 | 1.34, 1.38 | Little by itself |
+| No penalty for too few replicas | 1.36 | 1.40, 1.38 | A 61st node gets nothing. |
+| B: excess load offsets missing replicas | 1.24 to 1.34 | 1.38, 1.55 | |
+| A and B on every overloaded node | 1.22 to 1.34 | 1.33, 1.19 | Growth to 12 nodes ends with uneven counts. With a wider tolerance, an alternating load settles too slowly. |
+| **A and B only where one log has over half of a node's share** | 1.20 to 1.36 | 1.30, 1.20 | Chosen. Other clusters behave as before. |
+
+It costs about 810 copies instead of 510 to settle. Those nodes keep about half their replicas, and need 170 to 200 copies when the
+load ends, where none moved before. The tests changed accordingly:
+
+| Bound | Ring | Groups at first | Now |
+|---|---|---|---|
+| The busiest node in the controller's model; in the balancer's | 1.5; 1.5 | 1.55; 1.5 | 1.3; 1.35 |
+| The least leader load | 0.85 | 0.7, and 0.8 without five nodes | 0.8 without two nodes. Those have about 0.3, and no bound. |
+| Copies from 59 to 60 nodes | 150 | 300 | 262. No variant got below 190 without failing another test. |
+| Replica counts under load | Within 15% | The same | At most 10% above. At most 15% below, unless the node has more than the mean load. |
+| Copies when the load ends | 0 | 0 | 0 up to 12 nodes, and at most 250 beyond |
+
+## Small clusters
+
+Going from 7 to 8 nodes copied 2,467 replicas, where 850 are needed, because the remainder formed a group that borrowed from all
+other nodes. A cluster below twelve nodes is now one group, and copies 878. Its twelfth node divides it once.

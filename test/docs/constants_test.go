@@ -25,6 +25,10 @@ func TestLimitReferenceMatchesTheConstants(t *testing.T) { requireConstants(t, "
 
 func TestFormatReferenceMatchesTheConstants(t *testing.T) { requireConstants(t, "docs/formats.md") }
 
+func TestControlLoopPageMatchesTheConstants(t *testing.T) {
+	requireConstants(t, "docs/control-loops.md")
+}
+
 // requireConstants checks a page whose rows end with the package directory and name of the constant that gives their
 // value.
 func requireConstants(t *testing.T, path string) {
