@@ -92,7 +92,23 @@ func (n *Node) publishHealth(table health.Table) {
 
 func (n *Node) getHealth(node ids.NodeID) health.Report { return n.health.Load().Find(node) }
 
-func (n *Node) handlePeerChange(peer ids.NodeID, _ liveness.PeerStatus) { n.PostPeerEvent(peer) }
+func (n *Node) handlePeerChange(peer ids.NodeID, status liveness.PeerStatus) {
+	if status.IsSuspected() {
+		n.suspicionTimes.Store(peer, time.Now())
+	} else {
+		n.suspicionTimes.Delete(peer)
+	}
+	n.PostPeerEvent(peer)
+}
+
+// GetSuspicionDuration returns how long peer has been suspected, or 0.
+func (n *Node) GetSuspicionDuration(peer ids.NodeID) time.Duration {
+	startTime, found := n.suspicionTimes.Load(peer)
+	if !found || !n.getPeerStatus(peer).IsSuspected() {
+		return 0
+	}
+	return time.Since(startTime.(time.Time))
+}
 
 func (n *Node) getPeerStatus(peer ids.NodeID) liveness.PeerStatus { return n.monitor.Load().Peer(peer) }
 

@@ -60,8 +60,10 @@ type Node struct {
 	archives   *archive.Directory
 	transport  *transport.Transport
 	monitor    atomic.Pointer[liveness.Monitor]
-	snapshots  *snapshot.Manager
-	metrics    *metrics
+	// suspicionTimes maps the ID of a peer to the time.Time from which it is suspected.
+	suspicionTimes sync.Map
+	snapshots      *snapshot.Manager
+	metrics        *metrics
 
 	// recoveredCatalogPosition is constant after Open.
 	recoveredCatalogPosition CatalogPosition

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
 	"github.com/saltmarsh/weir/internal/control/catalog"
@@ -102,6 +103,30 @@ func TestFailuresOfARelayReplaceNoOtherNode(t *testing.T) {
 			pair := [2]*Node{node, node}
 			require.Equal(t, node != relay, arePeers[pair], "whether %s has a replica", node.Name)
 		}
+	})
+}
+
+func TestChangesOfTheControllerNeitherPostponeNorAdvanceARepair(t *testing.T) {
+	const repairAfter = 10 * time.Second
+	options := Options{NodeCount: 4, Configure: func(settings *config.Node) { settings.RepairAfter = repairAfter }}
+	Run(t, options, func(t *testing.T, c *Cluster) {
+		c.CreateLogs(3, testLog)
+		victim := c.FindReplicas(testLog)[2]
+		victim.Kill()
+		lossTime := time.Now()
+		for slices.Contains(c.FindReplicas(testLog), victim) {
+			require.Less(t, time.Since(lossTime), 2*repairAfter)
+			followers := c.FindReplicas(catalog.CatalogLogName)[1:]
+			successor := followers[slices.IndexFunc(followers, (*Node).IsRunning)]
+			request := &weirv1.TransferLeaderRequest{Log: catalog.CatalogLogName, ToNode: successor.Name}
+			_, err := c.Admin().TransferLeader(t.Context(), request)
+			// Afterwards the successor can be a learner.
+			if time.Since(lossTime) < repairAfter {
+				require.NoError(t, err)
+			}
+			time.Sleep(time.Second)
+		}
+		require.Greater(t, time.Since(lossTime), repairAfter)
 	})
 }
 

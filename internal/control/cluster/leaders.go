@@ -87,6 +87,14 @@ func (s *session) listLeaderStatuses() []node.ReplicaStatus {
 	return slices.DeleteFunc(s.node.ReplicaStatuses(led...), func(status node.ReplicaStatus) bool { return status.Role != replica.RoleLeader })
 }
 
+func (s *session) listPeerSuspicions() map[uint32]int64 {
+	nanosByPeer := map[uint32]int64{}
+	for peer := range s.Catalog().ListPeers(s.identity.NodeID) {
+		nanosByPeer[uint32(peer)] = s.node.GetSuspicionDuration(peer).Nanoseconds()
+	}
+	return nanosByPeer
+}
+
 func buildLeaderReport(status *node.ReplicaStatus) *clusterv1.LeaderReport {
 	report := &clusterv1.LeaderReport{
 		LogId: uint64(status.Log), Term: status.Term, CommitIndex: status.CommitIndex, CommittedBytes: status.CommittedBytes,

@@ -219,6 +219,9 @@ func (v *service) ReconcileLeaders(
 	}
 	response := s.reconcileLeaders(ctx, catalog.Position{HistoryID: historyID, Version: request.Version})
 	response.CatalogHistoryId = historyID
+	if request.BaseReportId == 0 {
+		response.PeerSuspicionNanos = s.listPeerSuspicions()
+	}
 	s.lastReport.OmitUnchanged(request.BaseReportId, response)
 	return response, nil
 }

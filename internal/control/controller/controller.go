@@ -27,6 +27,7 @@ type Controller struct {
 	Yield func()
 
 	repairAfter time.Duration
+	hasRunRound bool
 	// state is the catalog of the last round. nodes has its nodes in ID order, and copysets counts its logs.
 	state    *catalog.State
 	nodes    []*nodeHistory
@@ -95,6 +96,10 @@ func (c *Controller) PlanRound(now time.Duration, state *catalog.State, reports 
 
 func (r *round) recordInputs(state *catalog.State, reports Reports) {
 	r.adoptState(state)
+	if !r.hasRunRound {
+		r.hasRunRound = true
+		r.adoptPeerContacts(reports)
+	}
 	r.recordNodes(reports)
 	r.recordReports(reports)
 }

@@ -3,6 +3,7 @@ package controller
 import (
 	"time"
 
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -30,6 +31,10 @@ type nodeHistory struct {
 
 	unreachableSince, unhealthySince, recoveredAt time.Duration
 	holdDown                                      time.Duration
+
+	// peerContactTime, if hasPeerContact, is the last time at which any peer that has reported did not suspect the node.
+	hasPeerContact  bool
+	peerContactTime time.Duration
 
 	// wasCalled is set with the first answer or failure. reportID and reportedAt belong to the last one.
 	wasCalled  bool
@@ -83,6 +88,29 @@ func (r *round) adoptNodes() {
 		nodesByID[entry.ID], r.nodes = node, append(r.nodes, node)
 	}
 	r.nodesByID = nodesByID
+}
+
+func (r *round) recordPeerContacts(report *clusterv1.ReconcileLeadersResponse) {
+	for id, nanos := range report.GetPeerSuspicionNanos() {
+		peer := r.getNode(ids.NodeID(id))
+		if contactTime := r.now - time.Duration(nanos); !peer.hasPeerContact || contactTime > peer.peerContactTime {
+			peer.hasPeerContact = true
+			peer.peerContactTime = contactTime
+		}
+	}
+}
+
+// adoptPeerContacts lets a new controller count the time for which a node was gone before. Frequent changes of the
+// catalog's leader would otherwise postpone every repair.
+func (r *round) adoptPeerContacts(reports Reports) {
+	for _, report := range reports {
+		r.recordPeerContacts(report)
+	}
+	for _, node := range r.nodes {
+		if node.hasPeerContact {
+			node.unreachableSince = min(node.unreachableSince, node.peerContactTime)
+		}
+	}
 }
 
 func (r *round) recordNodes(reports Reports) {

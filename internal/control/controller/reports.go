@@ -35,6 +35,7 @@ func (c *Controller) RecordFirstReport(
 	node := c.getNode(id)
 	node.unreachableSince = now
 	node.isReachable = report != nil
+	r.recordPeerContacts(report)
 	r.recordReport(node, report)
 	for _, logReport := range report.GetLogs() {
 		if log := c.awakeLogs[ids.LogID(logReport.LogId)]; log != nil && log.Log != nil {
