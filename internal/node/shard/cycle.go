@@ -28,9 +28,9 @@ type cyclePhase uint8
 
 const (
 	outsideCycle cyclePhase = iota
-	// cycleStart is the only iteration of a cycle that submits writes.
 	cycleStart
-	// insideCycle follows a group commit, a task or a control message.
+	// insideCycle follows a group commit, a task or a control message. Unless it has minParallelWork, it leaves its
+	// writes and the results of appends to the next cycleStart.
 	insideCycle
 )
 

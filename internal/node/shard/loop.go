@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -233,7 +234,7 @@ func (l *eventLoop) runConcurrently(shards []*shard) {
 			out := l.outputs[i]
 			s.processInputs(out)
 			out.outbox.Flush()
-			l.submitDueWrites(s)
+			s.submitWrites()
 			out.completions.flush()
 			unfinished.Done()
 		}
@@ -269,8 +270,11 @@ func (l *eventLoop) runInSequence(shards []*shard) {
 	} else {
 		out.outbox.FlushControl()
 	}
+	if l.cycle.phase == insideCycle && !slices.ContainsFunc(shards, func(s *shard) bool { return s.isStopped }) {
+		return
+	}
 	for _, s := range shards {
-		l.submitDueWrites(s)
+		s.submitWrites()
 	}
 	out.completions.flush()
 }
@@ -286,12 +290,6 @@ func (l *eventLoop) computeMessageDelay(isWriting, hasBatch bool) time.Duration 
 		return maxMessageDelay
 	}
 	return 0
-}
-
-func (l *eventLoop) submitDueWrites(s *shard) {
-	if l.cycle.phase != insideCycle || s.isStopped {
-		s.submitWrites()
-	}
 }
 
 func (l *eventLoop) flushMessages() {

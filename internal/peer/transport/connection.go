@@ -29,9 +29,7 @@ type connection struct {
 func newConnection(netConn net.Conn, addTLS func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *connection {
 	netConn = socket.Wrap(netConn)
 	c := &connection{Conn: netConn, socket: netConn, closed: make(chan struct{})}
-	if source, hasDescriptor := netConn.(syscall.Conn); hasDescriptor {
-		c.rawSocket, _ = source.SyscallConn() // It fails only for a nil netConn.
-	}
+	c.rawSocket = socket.FindRawSocket(netConn)
 	if config != nil {
 		c.records = &recordCollector{Conn: netConn}
 		c.Conn = addTLS(c.records, config)
@@ -56,18 +54,6 @@ func (c *connection) encode(data []byte) []byte {
 		c.close()
 	}
 	return c.records.getCollected()
-}
-
-// writeWithoutBlocking returns how many bytes of data the socket took. A blocking write of the rest reports any error.
-func (c *connection) writeWithoutBlocking(data []byte) (count int) {
-	if c.rawSocket == nil {
-		return 0
-	}
-	_ = c.rawSocket.Write(func(descriptor uintptr) bool {
-		count, _ = socket.Write(descriptor, data)
-		return true
-	})
-	return count
 }
 
 // recordCollector lies between the TLS layer and the socket. From the first reset on it collects the written

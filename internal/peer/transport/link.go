@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/sys/socket"
 )
 
 const (
@@ -70,7 +71,7 @@ func (l *link) enqueue(frame []byte) {
 	default:
 		// The writer does not use the connection while queuedBytes is 0.
 		encoded := l.connection.encode(frame)
-		count := l.connection.writeWithoutBlocking(encoded)
+		count := socket.WriteWithoutBlocking(l.connection.rawSocket, encoded)
 		if count == len(encoded) {
 			return
 		}
