@@ -62,6 +62,7 @@ func (s *session) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.recordDial()
 	context.AfterFunc(s.lifetime, func() { _ = netConn.Close() })
 	observed := &observedConnection{Conn: socket.Wrap(netConn), hasReceived: &s.hasReceived}
 	observed.reader = bufio.NewReaderSize(observed.Conn, readBufferBytes)
@@ -70,6 +71,13 @@ func (s *session) dial(ctx context.Context, address string) (net.Conn, error) {
 		observed.rawSocket = socket.FindRawSocket(netConn)
 	}
 	return observed, nil
+}
+
+// recordDial attributes further delay to the node, which may have a queue of handshakes, if the path was timely.
+func (s *session) recordDial() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isNodeBusy = !s.isProbeLate()
 }
 
 // observedConnection sets hasReceived. On a slow link, a heartbeat can wait for long behind the response of a read.

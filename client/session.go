@@ -66,7 +66,7 @@ type session struct {
 	attempts         attemptTable
 	// batchPeriod is that of the latest response, which arrived at responseTime.
 	batchPeriod, responseTime time.Duration
-	// isNodeBusy means that the latest response had a batch period or reported overload.
+	// isNodeBusy means that the latest response had a batch period or reported overload; see also recordDial.
 	isNodeBusy bool
 	// nextSendTime is when the batch interval allows the next write.
 	nextSendTime time.Duration

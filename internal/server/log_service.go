@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -68,7 +67,7 @@ func newLogService(
 		maxTunnels:      computeTunnelLimit(config),
 		notices:         cmp.Or(config.LeaderNotices, new(LeaderNotices)),
 		outcomes:        cmp.Or(config.Outcomes, outcomes.NewWindow()),
-		pacer:           batchPacer{threadCount: cmp.Or(config.ThreadCount, runtime.GOMAXPROCS(0))},
+		pacer:           batchPacer{threadCount: config.ThreadCount},
 		clock:           newNodeClock(),
 		responses:       responses,
 		decodingSlots:   make(chan struct{}, maxDecodingStreams),

@@ -1,18 +1,19 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -122,11 +123,13 @@ type Server struct {
 
 // New returns a server with the log, admin, health and reflection services.
 func New(config Config) *Server {
+	config.ThreadCount = cmp.Or(config.ThreadCount, runtime.GOMAXPROCS(0))
 	server := &Server{config: config, stopping: make(chan struct{}), stopped: make(chan struct{})}
 	server.responses = &responseBudget{limitBytes: budget.Responses.ComputeBytes(config.MemoryBytes)}
 	transport := insecure.NewCredentials()
 	if config.Certificates != nil {
-		server.guard, transport = security.NewGuard(config.Cluster), credentials.NewTLS(config.Certificates.NewGRPCConfig())
+		server.guard = security.NewGuard(config.Cluster)
+		transport = newHandshakeLimiter(config.Certificates.NewGRPCConfig(), config.ThreadCount)
 	}
 	server.calls = newCallLimiter(server.guard, config.MemoryBytes)
 	server.listings = newListingLimiter(budget.Listings.ComputeBytes(config.MemoryBytes))
