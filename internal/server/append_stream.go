@@ -80,6 +80,8 @@ type appendStream struct {
 	spareResults []node.AppendResult
 	// noticeIndex is the index of the next leader notice. It belongs to the sending goroutine.
 	noticeIndex uint64
+	// wokenNoticeIndex is the end of the notices for which the stream was last woken. It belongs to heartbeatSweeper.
+	wokenNoticeIndex uint64
 }
 
 // responseStorage is the memory of one response. It is pooled, so that an idle stream holds none.

@@ -13,11 +13,16 @@ import (
 // maxHandshakeWait is below the Go client's connect timeout, so that no handshake is computed for a client that has left.
 const maxHandshakeWait = 2500 * time.Millisecond
 
+// A slot stays taken for handshakePauseFactor times its computation, up to maxHandshakePause. The rest of a new
+// connection, in the kernel and in gRPC, takes about that much.
+const handshakePauseFactor, maxHandshakePause = 2, 20 * time.Millisecond
+
 // handshakeLimiter bounds the TLS handshakes that compute at one time. Thousands of them would fill the scheduler's
 // queues, so that the clients of established connections time out and need handshakes too.
 type handshakeLimiter struct {
 	credentials.TransportCredentials
-	// slots has an element for each handshake between its ClientHello and its first write, so no client can keep one.
+	// slots has an element for each handshake from its ClientHello to the pause after its first write.
+	// No client can prolong that.
 	slots chan struct{}
 }
 
@@ -44,11 +49,14 @@ type handshakeConnection struct {
 	net.Conn
 	slots   chan struct{}
 	hasSlot atomic.Bool
+	// startTime is when hasSlot was set.
+	startTime time.Time
 }
 
 func (c *handshakeConnection) acquireSlot() error {
 	select {
 	case c.slots <- struct{}{}:
+		c.startTime = time.Now()
 		c.hasSlot.Store(true)
 		return nil
 	case <-time.After(maxHandshakeWait):
@@ -59,7 +67,7 @@ func (c *handshakeConnection) acquireSlot() error {
 func (c *handshakeConnection) releaseSlot() {
 	hadSlot := c.hasSlot.Swap(false)
 	if hadSlot {
-		<-c.slots
+		time.AfterFunc(min(handshakePauseFactor*time.Since(c.startTime), maxHandshakePause), func() { <-c.slots })
 	}
 }
 

@@ -15,9 +15,15 @@ const sweepInterval = weirv1.AppendHeartbeatInterval / 2
 // noticeDelay collects the elections of one failover into few responses.
 const noticeDelay = 10 * time.Millisecond
 
+// noticeWakesPerThread bounds the streams that are woken for notices in each noticeDelay. A response to each of 3,000
+// streams takes a small node 300 ms, which a series of elections would otherwise repeat without a pause.
+const noticeWakesPerThread = 12
+
 // heartbeatSweeper finds the append streams that are due for a heartbeat. One timer serves all of them: a timer and
 // ten heartbeats a second for each of 5,000 streams would take several cores.
 type heartbeatSweeper struct {
+	threadCount int
+
 	mutex sync.Mutex
 	// silences holds the time since each stream's last response.
 	silences map[*appendStream]*time.Duration
@@ -90,9 +96,18 @@ func (h *heartbeatSweeper) wakeVersionedStreams() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.isWakeScheduled.Store(false)
+	remainingCount := noticeWakesPerThread * h.threadCount
 	for stream := range h.silences {
-		if stream.isVersioned {
-			stream.wakeSender()
+		endIndex := stream.service.notices.endIndex.Load()
+		if !stream.isVersioned || stream.wokenNoticeIndex == endIndex {
+			continue
 		}
+		if remainingCount == 0 {
+			h.scheduleNotices()
+			return
+		}
+		remainingCount--
+		stream.wokenNoticeIndex = endIndex
+		stream.wakeSender()
 	}
 }

@@ -67,6 +67,7 @@ func newLogService(
 		maxTunnels:      computeTunnelLimit(config),
 		notices:         cmp.Or(config.LeaderNotices, new(LeaderNotices)),
 		outcomes:        cmp.Or(config.Outcomes, outcomes.NewWindow()),
+		heartbeats:      heartbeatSweeper{threadCount: config.ThreadCount},
 		pacer:           batchPacer{threadCount: config.ThreadCount},
 		clock:           newNodeClock(),
 		responses:       responses,
