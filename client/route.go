@@ -30,7 +30,7 @@ type route struct {
 	logID    uint64
 	replicas []*node
 	leader   *node
-	// hintExpiry is refreshInterval after a node last named leader.
+	// hintExpiry is the silence timeout after a node last named leader.
 	hintExpiry time.Duration
 	// calls maps each unary call or tail in progress to its recipient.
 	calls map[*context.CancelCauseFunc]*node
@@ -98,8 +98,9 @@ func (r *route) recordFailure(carrier *session, leaderAddress string, failureCou
 	case r.leader == failed:
 		r.rotateLeader()
 	}
-	// One redirect is routine. More suggest that the replicas have moved or that the log is gone.
-	if failureCount > 1 {
+	// One failure is routine. More suggest that the replicas have moved or that the log is gone, unless one leads.
+	namesReplica := slices.ContainsFunc(r.replicas, func(replica *node) bool { return replica.address == leaderAddress })
+	if failureCount > 1 && !namesReplica {
 		r.maybeRequestRefresh()
 	}
 	return isRedirected
@@ -107,7 +108,7 @@ func (r *route) recordFailure(carrier *session, leaderAddress string, failureCou
 
 func (r *route) followHint(leaderAddress string) {
 	r.leader = r.client.getNode(leaderAddress)
-	r.hintExpiry = r.client.getTime() + refreshInterval
+	r.hintExpiry = r.client.getTime() + r.client.config.silenceTimeout
 }
 
 // findCertificateFailure returns the refusal of the certificate of a node that the log may need, or nil.

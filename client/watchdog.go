@@ -89,7 +89,7 @@ type watchdog struct {
 	ticksSinceResponse int
 	// tickRequestID is the next request ID as of the previous tick. An unanswered attempt below it is overdue.
 	tickRequestID uint64
-	// overdueTicks counts the consecutive ticks with an overdue attempt.
+	// overdueTicks counts the consecutive ticks with an overdue attempt since the last probe.
 	overdueTicks int
 }
 
@@ -156,6 +156,7 @@ func (w *watchdog) handleTick() {
 
 	if w.overdueTicks >= progress.delayFactor || w.ticksSinceResponse >= max(probeTicks, progress.delayFactor) ||
 		s.isLate.Load() {
+		w.overdueTicks = 0
 		s.requestProbe(1)
 	}
 	current := s.node.session.Load()

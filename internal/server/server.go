@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -129,7 +130,7 @@ func New(config Config) *Server {
 	transport := insecure.NewCredentials()
 	if config.Certificates != nil {
 		server.guard = security.NewGuard(config.Cluster)
-		transport = newHandshakeLimiter(config.Certificates.NewGRPCConfig(), config.ThreadCount)
+		transport = credentials.NewTLS(limitHandshakes(config.Certificates.NewGRPCConfig(), config.ThreadCount))
 	}
 	server.calls = newCallLimiter(server.guard, config.MemoryBytes)
 	server.listings = newListingLimiter(budget.Listings.ComputeBytes(config.MemoryBytes))
