@@ -45,9 +45,20 @@ func (c *Client) isMissed(pending *pendingAppend) bool {
 // reportOutcomes sends the counts to one node for the cluster's status. A report that fails is dropped: it may have
 // been counted, and it would soon be out of date.
 func (c *Client) reportOutcomes() {
+	unreported := &weirv1.AppendOutcomes{}
+	var reportTime time.Duration
 	for c.hasOutcomes.wait(c.lifetime) && waitForDelay(c.lifetime, outcomes.ReportInterval, nil) {
-		counts := c.outcomes.Take()
+		outcomes.Merge(unreported, c.outcomes.Take())
 		recipient := c.findBestSession(nil)
+		// The reports of thousands of publishers cost as much as their appends. One per window keeps the rates right.
+		if recipient != nil && recipient.hasManyClients.Load() && unreported.MissedCount == 0 &&
+			c.getTime() < reportTime+outcomes.WindowDuration {
+			c.hasOutcomes.notify()
+			continue
+		}
+		counts := unreported
+		unreported = &weirv1.AppendOutcomes{}
+		reportTime = c.getTime()
 		if recipient == nil || counts.AcknowledgedCount+counts.MissedCount == 0 {
 			continue
 		}

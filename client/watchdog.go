@@ -167,7 +167,8 @@ func (w *watchdog) handleTick() {
 		s.node.needsTrial.notify()
 	}
 	timeout := s.node.client.config.silenceTimeout
-	if !progress.isConnected {
+	// Appends and calls leave a silent node sooner, by a leader notice or their own timeouts.
+	if !progress.isConnected || s.hasManyClients.Load() {
 		timeout = max(timeout, connectTimeout)
 	}
 	if w.silence >= timeout {

@@ -471,6 +471,7 @@ func (a *appendStream) buildResponse(results []node.AppendResult) *responseStora
 	a.service.pacer.recordResults(a, results, now)
 	storage.response.NodeTimeMs = uint64(now.Milliseconds())
 	storage.response.BatchPeriodMs = a.service.pacer.getPeriodMs(storage.response.NodeTimeMs)
+	storage.response.HasManyClients = a.service.heartbeats.hasManyStreams()
 	storage.response.AnswersProbe = a.hasProbe.Swap(false)
 	storage.response.LedLogIds = nil
 	localNode := a.service.localNode()

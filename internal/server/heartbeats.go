@@ -28,6 +28,8 @@ type heartbeatSweeper struct {
 	// silences holds the time since each stream's last response.
 	silences map[*appendStream]*time.Duration
 	cancel   context.CancelFunc
+	// streamCount is the length of silences.
+	streamCount atomic.Int64
 	// isWakeScheduled is true while a call of wakeVersionedStreams is due.
 	isWakeScheduled atomic.Bool
 }
@@ -42,15 +44,21 @@ func (h *heartbeatSweeper) addStream(stream *appendStream) {
 		go h.run(ctx)
 	}
 	h.silences[stream] = new(time.Duration)
+	h.streamCount.Add(1)
 }
 
 func (h *heartbeatSweeper) removeStream(stream *appendStream) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	delete(h.silences, stream)
+	h.streamCount.Add(-1)
 	if len(h.silences) == 0 {
 		h.cancel()
 	}
+}
+
+func (h *heartbeatSweeper) hasManyStreams() bool {
+	return h.streamCount.Load() > int64(handshakesPerThread*h.threadCount)
 }
 
 func (h *heartbeatSweeper) run(ctx context.Context) {

@@ -11,7 +11,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
@@ -108,5 +110,39 @@ func TestClientWhoseConnectionsAreAllSlowTriesNoOtherPath(t *testing.T) {
 		c.Network.SetLink("publisher", c.FindLeader("payments").Name, network.Conditions{Delay: 60 * time.Millisecond})
 		publishers := startPublishers(t, c)
 		require.EqualValues(t, len(publishers.clients)*len(c.Nodes), publishers.prefaceCount.Load())
+	})
+}
+
+func TestPublishersOfNodesWithManyClientsKeepTheirConnectionsAndStillFailOver(t *testing.T) {
+	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		for _, node := range c.Nodes {
+			node.Stop()
+			node.ThreadCount = 1
+			node.Start()
+		}
+		c.WaitUntilHealthy()
+		c.CreateLogs(3, "payments")
+		for _, node := range c.Nodes {
+			ctx := metadata.AppendToOutgoingContext(t.Context(), weirv1.StreamVersionHeader, "2")
+			for range 200 {
+				_, err := node.Logs.AppendStream(ctx)
+				require.NoError(t, err)
+			}
+		}
+		publishers := startPublishers(t, c)
+		c.Network.SetInterface("publisher", network.Conditions{}, network.Conditions{IsHolding: true})
+		time.AfterFunc(900*time.Millisecond, c.Network.Heal)
+		publishers.offerLoad(idleRate)
+		require.EqualValues(t, len(publishers.clients)*len(c.Nodes), publishers.prefaceCount.Load())
+
+		for range 12 {
+			publishers.offerLoad(20)
+		}
+		status, err := c.Admin().GetStatus(t.Context(), &weirv1.GetStatusRequest{})
+		require.NoError(t, err)
+		require.InDelta(t, 20, status.GetAppends().GetAcknowledgedPerSecond(), 4)
+
+		c.FindLeader("payments").SetFrozen(true)
+		publishers.offerLoad(idleRate)
 	})
 }

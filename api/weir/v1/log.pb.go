@@ -7,12 +7,13 @@
 package weirv1
 
 import (
-	_ "google.golang.org/genproto/googleapis/api/annotations"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	_ "google.golang.org/genproto/googleapis/api/annotations"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -704,8 +705,11 @@ type AppendStreamResponse struct {
 	// If not 0, the node is busy, and asks for appends only when its clock is at a multiple of this period. The appends
 	// of all publishers then share their commits. A client may ignore it.
 	BatchPeriodMs uint32 `protobuf:"varint,6,opt,name=batch_period_ms,json=batchPeriodMs,proto3" json:"batch_period_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The node has more append streams than could reconnect in a second, so a client should keep its connection through
+	// a delay, and make few optional calls.
+	HasManyClients bool `protobuf:"varint,7,opt,name=has_many_clients,json=hasManyClients,proto3" json:"has_many_clients,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AppendStreamResponse) Reset() {
@@ -778,6 +782,13 @@ func (x *AppendStreamResponse) GetBatchPeriodMs() uint32 {
 		return x.BatchPeriodMs
 	}
 	return 0
+}
+
+func (x *AppendStreamResponse) GetHasManyClients() bool {
+	if x != nil {
+		return x.HasManyClients
+	}
+	return false
 }
 
 type AppendResult struct {
@@ -2307,7 +2318,7 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\fsend_time_ms\x18\b \x01(\x04R\n" +
 	"sendTimeMs\x12/\n" +
 	"\x13recovery_generation\x18\t \x01(\rR\x12recoveryGenerationB\x12\n" +
-	"\x10_expected_offset\"\xfb\x01\n" +
+	"\x10_expected_offset\"\xa5\x02\n" +
 	"\x14AppendStreamResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.weir.v1.AppendResultR\aresults\x12 \n" +
 	"\fnode_time_ms\x18\x02 \x01(\x04R\n" +
@@ -2315,7 +2326,8 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\ranswers_probe\x18\x03 \x01(\bR\fanswersProbe\x12#\n" +
 	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\x12\x1e\n" +
 	"\vled_log_ids\x18\x05 \x03(\x04R\tledLogIds\x12&\n" +
-	"\x0fbatch_period_ms\x18\x06 \x01(\rR\rbatchPeriodMs\"\x89\x01\n" +
+	"\x0fbatch_period_ms\x18\x06 \x01(\rR\rbatchPeriodMs\x12(\n" +
+	"\x10has_many_clients\x18\a \x01(\bR\x0ehasManyClients\"\x89\x01\n" +
 	"\fAppendResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
