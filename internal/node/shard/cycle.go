@@ -78,5 +78,14 @@ func (c *cycleClock) beginIteration(now time.Duration, hasInputs bool) {
 	c.isRunning.Store(c.phase != outsideCycle)
 }
 
+// computeDeadline returns when the next iteration must begin. Timers and peer events that the shards have left over do
+// not wait for the cycle's end, because an iteration takes only a few of them and a failover has thousands.
+func (c *cycleClock) computeDeadline(now, shardDeadline, messageDeadline time.Duration) time.Duration {
+	if c.phase == outsideCycle || shardDeadline <= now {
+		return min(shardDeadline, messageDeadline)
+	}
+	return c.endTime
+}
+
 // IsBusy reports whether the load makes the loop work in cycles. It does not block.
 func (set *Set) IsBusy() bool { return set.loop.cycle.hasPeriod.Load() }

@@ -37,3 +37,11 @@ func TestFirstInputAfterAnEmptyCycleDoesNotWait(t *testing.T) {
 		require.Equal(t, step.expected != outsideCycle, clock.isRunning.Load(), "now=%v", step.now)
 	}
 }
+
+func TestOverdueTimersDoNotWaitForTheEndOfACycle(t *testing.T) {
+	clock := cycleClock{period: 4}
+	clock.beginIteration(10, true)
+	require.EqualValues(t, 14, clock.computeDeadline(10, 11, 9))
+	require.EqualValues(t, 14, clock.computeDeadline(10, 99, 99), "inputs rely on an iteration at the end")
+	require.EqualValues(t, 10, clock.computeDeadline(10, 10, 99))
+}

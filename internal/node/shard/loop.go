@@ -190,7 +190,7 @@ func (l *eventLoop) iterate() bool {
 	}
 	l.progress.endIteration()
 
-	deadline := min(roundDeadline(l.flushDeadline), l.pacingDeadline)
+	deadline := replica.NoDeadline
 	isStopped := true
 	isWriting := false
 	for _, s := range shards {
@@ -208,9 +208,7 @@ func (l *eventLoop) iterate() bool {
 		close(l.stopped) // The ownership is never released, so no iteration follows.
 		return false
 	}
-	if l.cycle.phase != outsideCycle {
-		deadline = l.cycle.endTime
-	}
+	deadline = l.cycle.computeDeadline(l.now, deadline, min(roundDeadline(l.flushDeadline), l.pacingDeadline))
 	if deadline <= l.now {
 		l.state.Or(loopRequested) // A shard has left some due timers or peer events to the next iteration.
 	} else if deadline < l.timerDeadline || l.timerDeadline <= l.now {
