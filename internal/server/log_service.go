@@ -140,7 +140,6 @@ func (s *logService) GetRoutes(
 			route.RecoveryGeneration = log.ComputeRecoveryGeneration()
 			leader := localNode.FindLeadership(log.ID)
 			route.LeaderAddress = findAddress(state, leader.Node)
-			route.LeaderTerm = leader.Term
 			for replica := range log.Replicas() {
 				if address := findAddress(state, replica.Node()); address != "" && !slices.Contains(route.ReplicaAddresses, address) {
 					route.ReplicaAddresses = append(route.ReplicaAddresses, address)

@@ -1919,10 +1919,8 @@ type Route struct {
 	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	// The log's latest recovery generation that the answering node knows.
 	RecoveryGeneration uint32 `protobuf:"varint,6,opt,name=recovery_generation,json=recoveryGeneration,proto3" json:"recovery_generation,omitempty"`
-	// Increases with each change of the leader.
-	LeaderTerm    uint32 `protobuf:"varint,7,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -1993,13 +1991,6 @@ func (x *Route) GetError() *Error {
 func (x *Route) GetRecoveryGeneration() uint32 {
 	if x != nil {
 		return x.RecoveryGeneration
-	}
-	return 0
-}
-
-func (x *Route) GetLeaderTerm() uint32 {
-	if x != nil {
-		return x.LeaderTerm
 	}
 	return 0
 }
@@ -2414,16 +2405,14 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x11GetRoutesResponse\x12&\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0e.weir.v1.RouteR\x06routes\x12(\n" +
 	"\x10max_append_bytes\x18\x02 \x01(\rR\x0emaxAppendBytes\x12.\n" +
-	"\tnode_time\x18\x03 \x01(\v2\x11.weir.v1.NodeTimeR\bnodeTime\"\xfc\x01\n" +
+	"\tnode_time\x18\x03 \x01(\v2\x11.weir.v1.NodeTimeR\bnodeTime\"\xdb\x01\n" +
 	"\x05Route\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12+\n" +
 	"\x11replica_addresses\x18\x03 \x03(\tR\x10replicaAddresses\x12%\n" +
 	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress\x12$\n" +
 	"\x05error\x18\x05 \x01(\v2\x0e.weir.v1.ErrorR\x05error\x12/\n" +
-	"\x13recovery_generation\x18\x06 \x01(\rR\x12recoveryGeneration\x12\x1f\n" +
-	"\vleader_term\x18\a \x01(\rR\n" +
-	"leaderTerm\"=\n" +
+	"\x13recovery_generation\x18\x06 \x01(\rR\x12recoveryGeneration\"=\n" +
 	"\rTunnelRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"$\n" +

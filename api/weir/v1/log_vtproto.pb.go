@@ -1684,11 +1684,6 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LeaderTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderTerm))
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.RecoveryGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryGeneration))
 		i--
@@ -2655,9 +2650,6 @@ func (m *Route) SizeVT() (n int) {
 	}
 	if m.RecoveryGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryGeneration))
-	}
-	if m.LeaderTerm != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7117,25 +7109,6 @@ func (m *Route) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecoveryGeneration |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeaderTerm", wireType)
-			}
-			m.LeaderTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LeaderTerm |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12242,25 +12215,6 @@ func (m *Route) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecoveryGeneration |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeaderTerm", wireType)
-			}
-			m.LeaderTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LeaderTerm |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
