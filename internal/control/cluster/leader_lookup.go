@@ -25,10 +25,10 @@ type logLeader struct {
 }
 
 // FindLeaders returns the known leaders of logs, of which it skips nil. For a log without a replica on localNode, it
-// takes the first answer of another replica that names a leader, so a frozen node delays nothing. It asks no
-// suspected node.
+// takes the first answer of another replica that names a leader, so a frozen node delays nothing. It does not ask
+// skippedNodes.
 func (c *Cluster) FindLeaders(
-	ctx context.Context, localNode *node.Node, logs []*catalog.Log,
+	ctx context.Context, localNode *node.Node, logs []*catalog.Log, skippedNodes []ids.NodeID,
 ) map[ids.LogID]node.Leadership {
 	localID := c.NodeID()
 	leaders := make(map[ids.LogID]node.Leadership, len(logs))
@@ -46,7 +46,7 @@ func (c *Cluster) FindLeaders(
 			}
 		}
 	}
-	for _, id := range localNode.Health().SuspectedNodes {
+	for _, id := range skippedNodes {
 		delete(queries, id)
 	}
 	ctx, cancel := context.WithTimeout(ctx, leaderQueryTimeout)

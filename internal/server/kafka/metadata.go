@@ -38,8 +38,9 @@ func (s *Server) getMetadata(ctx context.Context, sender *call, request *kmsg.Me
 			partitions[index] = listPartitions(state, *topic.Topic)
 		}
 	}
-	leaders := s.config.Cluster.FindLeaders(ctx, sender.node, slices.Concat(partitions...))
-	offline := listOfflineNodes(sender.node.ListFailedPeers(), state, leaders)
+	suspected := sender.node.Health().SuspectedNodes
+	leaders := s.config.Cluster.FindLeaders(ctx, sender.node, slices.Concat(partitions...), suspected)
+	offline := listOfflineNodes(suspected, state, leaders)
 	for topicIndex, logs := range partitions {
 		topic := &response.Topics[topicIndex]
 		topic.Partitions = make([]kmsg.MetadataResponseTopicPartition, len(logs))
@@ -101,17 +102,16 @@ func (c *call) selectTopics(state *catalog.State, request *kmsg.MetadataRequest)
 	return topics
 }
 
-// listOfflineNodes returns the failed nodes that lead none of the logs. Clients send no Metadata request to a node that
-// is not listed, and librdkafka stops waiting for its responses. If half of the cluster has failed, the result is
-// empty, so that the local node's clients can leave it.
+// listOfflineNodes returns the suspected nodes that lead none of the logs. Clients that do not learn of a frozen node
+// send it no Metadata request. A node that suspects half of the cluster returns none, so that its clients can leave it.
 func listOfflineNodes(
-	failedNodes []ids.NodeID, state *catalog.State, leaders map[ids.LogID]node.Leadership,
+	suspected []ids.NodeID, state *catalog.State, leaders map[ids.LogID]node.Leadership,
 ) map[ids.NodeID]bool {
-	if 2*len(failedNodes) >= state.CountStayingNodes() {
+	if 2*len(suspected) >= state.CountStayingNodes() {
 		return nil
 	}
-	offline := make(map[ids.NodeID]bool, len(failedNodes))
-	for _, id := range failedNodes {
+	offline := make(map[ids.NodeID]bool, len(suspected))
+	for _, id := range suspected {
 		offline[id] = true
 	}
 	for _, leader := range leaders {
