@@ -45,5 +45,15 @@ librdkafka renumber again. The log therefore also keeps a hash of the last recor
 The results moved from the Go client's runs to five fixed slots in a table of their own. A producer takes 360 bytes, where
 interleaved ones took up to 840, and an append touches no map.
 
+## A second cause in librdkafka
+
+With `message.timeout.ms=0`, 5 of 960,000 records still got the new refusal at a freeze. A trace showed a race in the client: once the
+former leader's requests have failed, the new leader's thread can send the next batch before the failed one is queued again. weir reported
+the gap, and the client renumbered every partition. weir had made a gap retriable for 1 s after a failure on the same connection, which
+this one is not. It now reports a gap only to a batch's second attempt, which needs no timer. In 14 freezes with 20 producers, new
+epochs went from 6 to 0.
+
+## What is left
+
 A log that is salvaged without any checkpoint has only its last record's time as the bound. There, a producer whose clock is ahead can
 still be stored twice.

@@ -12,8 +12,8 @@ const (
 	// RecordProducerIdleTimeout replaces ProducerIdleTimeout for a producer with CountsRecords. Some of Kafka's clients
 	// retry without a time limit, and others cannot continue after their eviction.
 	RecordProducerIdleTimeout = 7 * 24 * time.Hour
-	// maxStoredBatches is the number of appends that Kafka's producers may have in flight per partition.
-	maxStoredBatches    = 5
+	// MaxStoredBatches is the number of appends that Kafka's producers may have in flight per partition.
+	MaxStoredBatches    = 5
 	recordSequenceCount = 1 << 31
 	// recordProducerMemoryBytes is the counterpart of producerMemoryBytes.
 	recordProducerMemoryBytes = 360
@@ -51,7 +51,7 @@ type recordHistory struct {
 	// maxTimestamp is the highest BatchIdentity.MaxTimestamp of the producer's stored appends.
 	maxTimestamp uint64
 	// batches has the latest appends of the current epoch, newest first.
-	batches [maxStoredBatches]storedBatch
+	batches [MaxStoredBatches]storedBatch
 }
 
 type recordProducerState = producerSlot[recordHistory]

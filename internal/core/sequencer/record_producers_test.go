@@ -134,7 +134,7 @@ func (c *renumberingClient) sendQueue(send func(Producer, []timedRecord) Outcome
 	const maxBatchLength = 3
 	var outcomes []Outcome
 	producer := c.producer
-	for remaining := c.queue; len(remaining) > 0 && len(outcomes) < maxStoredBatches; {
+	for remaining := c.queue; len(remaining) > 0 && len(outcomes) < MaxStoredBatches; {
 		if len(outcomes) == len(c.batchLengths) {
 			c.batchLengths = append(c.batchLengths, min(len(remaining), maxBatchLength))
 		}

@@ -57,8 +57,8 @@ type connection struct {
 	lengthBuffer [frameLengthBytes]byte
 	// output holds the responses that are not yet written, and is nil without any. It belongs to the writer.
 	output *[]byte
-	// retries belongs to the writer.
-	retries retryTracker
+	// gaps belongs to the writer.
+	gaps gapTracker
 }
 
 func (s *Server) serveConnection(ctx context.Context, socket server.Socket) {

@@ -31,6 +31,7 @@ var errTransaction = fmt.Errorf("weir does not support transactions: %w", kerr.U
 // produceCall is a Produce request in progress. It is the node.AppendSink of its appends, whose request IDs are indexes
 // of partitions.
 type produceCall struct {
+	startTime  time.Time
 	response   kmsg.ProduceResponse
 	partitions []producedPartition
 	// pendingCount is the number of partitions without a result. done is closed when it reaches zero.
@@ -41,6 +42,8 @@ type produceCall struct {
 type producedPartition struct {
 	log    ids.LogID
 	result node.AppendResult
+	// sequence is that of the first record.
+	sequence uint32
 	// response points into produceCall.response.
 	response *kmsg.ProduceResponseTopicPartition
 }
@@ -72,7 +75,9 @@ func (c *connection) startProduce(
 	if err := request.ReadFrom(body); err != nil {
 		return nil, err
 	}
-	pending := &produceCall{partitions: make([]producedPartition, partitionCount), done: make(chan struct{})}
+	pending := &produceCall{
+		startTime: startTime, partitions: make([]producedPartition, partitionCount), done: make(chan struct{}),
+	}
 	pending.pendingCount.Store(int64(partitionCount))
 	pending.CompleteAppends(nil) // This completes a request without partitions.
 	c.server.submitPartitions(ctx, sender, request, pending)
@@ -86,8 +91,8 @@ func (c *connection) startProduce(
 		}
 		c.server.countResults(pending, time.Since(startTime))
 		for index := range pending.partitions {
-			result := &pending.partitions[index].result
-			result.Err = c.retries.convertGap(result.Err)
+			partition := &pending.partitions[index]
+			partition.result.Err = c.gaps.convertGap(partition.log, partition.sequence, partition.result.Err)
 		}
 		failure := pending.fillResponse(sender.node, c.server.config.Cluster.Catalog())
 		if !needsResponse {
@@ -113,15 +118,15 @@ type appendQueue struct {
 	batches [maxSubmittedAppends]batch.Batch
 	appends [maxSubmittedAppends]node.Append
 	count   int
-	// startTime is when the node began to process the request.
-	startTime time.Time
+	node    *node.Node
+	call    *produceCall
 }
 
 var appendQueues = sync.Pool{New: func() any { return new(appendQueue) }}
 
-func (q *appendQueue) submit(localNode *node.Node, sink node.AppendSink) {
+func (q *appendQueue) submit() {
 	if q.count > 0 {
-		localNode.SubmitAppends(q.appends[:q.count], sink)
+		q.node.SubmitAppends(q.appends[:q.count], q.call)
 		clear(q.batches[:q.count])
 		q.count = 0
 	}
@@ -135,7 +140,8 @@ func (s *Server) submitPartitions(
 	refusal := checkProduceRequest(state, request)
 	queue := appendQueues.Get().(*appendQueue)
 	defer appendQueues.Put(queue)
-	queue.startTime = time.Now()
+	queue.node = sender.node
+	queue.call = pending
 	next := node.Append{Timeout: convertMilliseconds(request.TimeoutMillis)}
 	pending.response.Topics = make([]kmsg.ProduceResponseTopic, len(request.Topics))
 	for topicIndex, topic := range request.Topics {
@@ -149,7 +155,7 @@ func (s *Server) submitPartitions(
 			}
 			pending.partitions[next.RequestID] = producedPartition{log: next.Log, response: &responses[index]}
 			if err == nil {
-				err = s.queueAppend(ctx, queue, next, partition.Records, func() { queue.submit(sender.node, pending) })
+				err = s.queueAppend(ctx, queue, next, partition.Records)
 			}
 			if err != nil {
 				pending.CompleteAppends([]node.AppendResult{{RequestID: next.RequestID, Err: err}})
@@ -157,7 +163,7 @@ func (s *Server) submitPartitions(
 			next.RequestID++
 		}
 	}
-	queue.submit(sender.node, pending)
+	queue.submit()
 }
 
 func checkProduceRequest(state *catalog.State, request *kmsg.ProduceRequest) error {
@@ -173,9 +179,9 @@ func checkProduceRequest(state *catalog.State, request *kmsg.ProduceRequest) err
 	}
 }
 
-// queueAppend adds request with the batch in data. It calls submit if the queue is full, or holds decompressed records.
+// queueAppend adds request with the batch in data. It submits the queue if that is full, or holds decompressed records.
 func (s *Server) queueAppend(
-	ctx context.Context, queue *appendQueue, request node.Append, data []byte, submit func(),
+	ctx context.Context, queue *appendQueue, request node.Append, data []byte,
 ) error {
 	var decompressor *batch.Decompressor
 	if batch.IsCompressed(data) {
@@ -190,14 +196,15 @@ func (s *Server) queueAppend(
 	if err := parsed.Parse(data, s.config.MaxAppendBytes, decompressor); err != nil {
 		return err
 	}
-	if err := checkTimestamps(&parsed.Header().Identity, queue.startTime); err != nil {
+	if err := checkTimestamps(&parsed.Header().Identity, queue.call.startTime); err != nil {
 		return err
 	}
+	queue.call.partitions[request.RequestID].sequence = uint32(parsed.Header().Producer.Sequence)
 	request.Batch = parsed
 	queue.appends[queue.count] = request
 	queue.count++
 	if decompressor != nil || queue.count == maxSubmittedAppends {
-		submit()
+		queue.submit()
 	}
 	return nil
 }

@@ -81,6 +81,21 @@ func TestEveryNodeNamesTheSuccessorOfAFrozenLeader(t *testing.T) {
 	})
 }
 
+// librdkafka retries at the new leader only once the frozen one is unlisted, or its requests have timed out.
+func TestFrozenNodeIsUnlistedOnceItLeadsNothing(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		time.Sleep(2 * time.Second)
+		b := connectBroker(t, c, c.ListOthers(leader)[0])
+		formerLeader := b.getMetadata(topicName).Topics[0].Partitions[0].Leader
+		leader.SetFrozen(true)
+		defer leader.SetFrozen(false)
+		time.Sleep(time.Second)
+		metadata := b.getMetadata(topicName)
+		require.Equal(t, []int32{formerLeader}, metadata.Topics[0].Partitions[0].OfflineReplicas)
+		require.Len(t, metadata.Brokers, 2)
+	})
+}
+
 // Clients repeat Metadata while a partition has no leader, and each request delays the responses behind it.
 func TestFrozenReplicaOfALeaderlessLogDoesNotDelayMetadata(t *testing.T) {
 	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
@@ -97,13 +112,15 @@ func TestFrozenReplicaOfALeaderlessLogDoesNotDelayMetadata(t *testing.T) {
 }
 
 // Unlike Kafka, a log never accepts a producer's second batch before its first.
-func TestGapBehindARetriableFailureIsRetriable(t *testing.T) {
+func TestGapIsReportedOnlyIfTheRetryMeetsIt(t *testing.T) {
 	runWithLeader(t, func(t *testing.T, b broker) {
+		second := newSequencedBatch(0, 1, "b")
+		requireCode(t, kerr.NotEnoughReplicas, b.produceBatch(second).ErrorCode)
 		corrupt := encodeBatch(newSequencedBatch(0, 0, "a"))
 		corrupt[len(corrupt)-2]++
 		requireCode(t, kerr.CorruptMessage, b.produce(newProduceRequest(topicName, 0, corrupt)).ErrorCode)
-		requireCode(t, kerr.NotEnoughReplicas, b.produceBatch(newSequencedBatch(0, 1, "b")).ErrorCode)
-		time.Sleep(2 * time.Second)
-		requireCode(t, kerr.OutOfOrderSequenceNumber, b.produceBatch(newSequencedBatch(0, 1, "b")).ErrorCode)
+		requireCode(t, kerr.NotEnoughReplicas, b.produceBatch(second).ErrorCode)
+		requireCode(t, kerr.NotEnoughReplicas, b.produceBatch(newSequencedBatch(0, 2, "c")).ErrorCode)
+		requireCode(t, kerr.OutOfOrderSequenceNumber, b.produceBatch(second).ErrorCode)
 	})
 }
