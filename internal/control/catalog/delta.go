@@ -34,8 +34,7 @@ func (d *Delta) IsEmpty() bool {
 		len(d.PutNodes)+len(d.DeleteNodes)+len(d.PutLogs)+len(d.DeleteLogs)+len(d.PutTokens)+len(d.DeleteTokens) == 0
 }
 
-// Apply returns the state after deltas. It copies the indexes of nodes and tokens, and that of log names if a
-// log is created or deleted, once per call.
+// Apply returns the state after deltas. It copies the indexes of nodes and tokens once per call.
 func (s *State) Apply(deltas ...*Delta) *State {
 	next := &State{
 		ClusterID: s.ClusterID, Version: s.Version, NextNodeID: s.NextNodeID, NextLogID: s.NextLogID,
@@ -79,6 +78,7 @@ func (s *State) applyDelta(delta *Delta, logs *logTableEditor) {
 		logs.setLog(log.ID, &log)
 		s.NextLogID = max(s.NextLogID, log.ID+1)
 	}
+	logs.maybeRebuildNames()
 	for _, hash := range delta.DeleteTokens {
 		delete(s.tokensByHash, hash)
 	}

@@ -17,8 +17,8 @@ type logPage [logsPerPage]*Log
 // logTable indexes logs by ID, name and node. Its versions share whatever a change does not touch, so that
 // every node of a large cluster can follow a stream of moves at little cost.
 type logTable struct {
-	pages     map[ids.LogID]*logPage
-	idsByName map[string]ids.LogID // user logs only
+	pages map[ids.LogID]*logPage
+	names nameIndex
 	// idsByNode has the sorted IDs of the logs of which each node hosts a replica.
 	idsByNode map[ids.NodeID][]ids.LogID
 }
@@ -31,7 +31,7 @@ func (t *logTable) getLog(id ids.LogID) *Log {
 }
 
 func (t *logTable) listLogs() []*Log {
-	logs := make([]*Log, 0, len(t.idsByName)+1)
+	logs := make([]*Log, 0, t.names.logCount+1)
 	for _, number := range slices.Sorted(maps.Keys(t.pages)) {
 		for _, log := range t.pages[number] {
 			if log != nil {
@@ -100,19 +100,6 @@ func (e *logTableEditor) setLog(id ids.LogID, log *Log) {
 		for replica := range log.Replicas() {
 			e.setHosted(replica.Node(), id, true)
 		}
-	}
-}
-
-func (e *logTableEditor) updateName(previous, log *Log) {
-	if !e.ownsNames {
-		e.idsByName = cloneMap(e.idsByName)
-		e.ownsNames = true
-	}
-	if previous != nil {
-		delete(e.idsByName, previous.Name)
-	}
-	if log != nil {
-		e.idsByName[log.Name] = log.ID
 	}
 }
 

@@ -90,12 +90,7 @@ func (s *State) Nodes() []*Node {
 func (s *State) Log(id ids.LogID) *Log { return s.logs.getLog(id) }
 
 // LogByName returns the user log with the given name, or nil.
-func (s *State) LogByName(name string) *Log {
-	if id, found := s.logs.idsByName[name]; found {
-		return s.Log(id)
-	}
-	return nil
-}
+func (s *State) LogByName(name string) *Log { return s.logs.getLogByName(name) }
 
 // FindLog is LogByName with an error that names the log.
 func (s *State) FindLog(name string) (*Log, error) {
@@ -147,7 +142,7 @@ func (s *State) LogsOn(node ids.NodeID) []*Log {
 // user logs that node does not host. It may report false for equal states that were decoded separately.
 func (s *State) IsSameFor(node ids.NodeID, older *State) bool {
 	return s.clusterVersion == older.clusterVersion &&
-		s.NextLogID == older.NextLogID && len(s.logs.idsByName) == len(older.logs.idsByName) &&
+		s.NextLogID == older.NextLogID && s.logs.names.logCount == older.logs.names.logCount &&
 		maps.Equal(s.nodes, older.nodes) && maps.Equal(s.tokensByHash, older.tokensByHash) &&
 		s.Log(ids.CatalogLog) == older.Log(ids.CatalogLog) && slices.Equal(s.LogsOn(node), older.LogsOn(node))
 }
