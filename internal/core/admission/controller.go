@@ -24,7 +24,7 @@ const (
 	// initialBurstBytes is the limit before the first commit. Three such nodes give a disk of 3 MB/s 2 s of work.
 	initialBurstBytes = 2 << 20
 	// startupGain is the number of base delays whose commits bound the growth of that limit.
-	startupGain = 5
+	startupGain = 3
 	// steadyBurstBytes lets a node whose load has always been low, and whose capacity is thus unknown, take a burst.
 	steadyBurstBytes = 4 << 20
 	// minLimitBytes is the lowest limit. Overloaded nodes add it to theirs, so that those that share a bottleneck
@@ -315,7 +315,9 @@ func (c *Controller) isSaturated(now time.Duration) bool {
 func (c *Controller) updateLimit() {
 	limitBytes := c.estimator.computeBytes(c.computeAllowedDelay(c.queueDelay))
 	switch {
-	case c.state.IsOverloaded():
+	case c.state == Probing:
+		limitBytes = minLimitBytes + limitBytes*(100-c.pressure.DiskPercent)/100/probeDivisor
+	case c.state == Overloaded:
 		limitBytes = minLimitBytes + limitBytes*(100-c.pressure.DiskPercent)/100
 	case c.hasLongQueue():
 	case c.state == Startup:
@@ -326,7 +328,4 @@ func (c *Controller) updateLimit() {
 	}
 	maxBytes := c.computeBudgetBytes()
 	c.limitBytes = max(min(limitBytes, maxBytes-maxBytes/quietReserveDivisor), minLimitBytes)
-	if c.state == Probing {
-		c.limitBytes /= probeDivisor
-	}
 }

@@ -13,6 +13,8 @@ const (
 	requestsPerWindow = 4
 	// maxSavedBytes limits the unused minimum share that a class keeps, which a slow disk must write before a commit.
 	maxSavedBytes = 2 * minRequestBytes
+	// LimitFlushBytes causes at most flushesPerSecond writes, of at least minFlushBytes.
+	flushesPerSecond, minFlushBytes = 20, 128 << 10
 	// slowCommitLatency is far above what any optional I/O can save a group commit.
 	slowCommitLatency = 10 * time.Millisecond
 	// burstBytes is what the pacing saves up while the window is unused, so that an occasional read is not paced.
@@ -178,6 +180,17 @@ func (s *Scheduler) RequestBytes() int {
 		return maxWindowBytes / requestsPerWindow
 	}
 	return max(int(s.controller.windowBytes)/requestsPerWindow/minRequestBytes, 1) * minRequestBytes
+}
+
+// LimitFlushBytes lowers maxBytes, the size at which a caller writes its buffer, if group commits are slow and the load
+// is low. A few large buffers would then take as long to write as an append may wait.
+func (s *Scheduler) LimitFlushBytes(maxBytes int64) int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.controller.computeTarget() == minTargetLatency {
+		return maxBytes
+	}
+	return min(max(int64(s.controller.walRate)/flushesPerSecond, minFlushBytes), maxBytes)
 }
 
 // Stats returns the current state and totals.

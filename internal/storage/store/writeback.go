@@ -13,7 +13,7 @@ import (
 
 // See journal/direct-segments.md for the measurements behind these limits.
 const (
-	// flushBytes is the size from which a store's buffer is written although memory is free.
+	// flushBytes is the largest size from which a store's buffer is written although memory is free.
 	flushBytes = 1 << 20
 	// behindBytes in one buffer, or above the low watermark, means that the disk does not keep up.
 	behindBytes = 2 * flushBytes
@@ -119,9 +119,10 @@ func (w *writeback) addPages(s *Store, pageCount int) {
 	}
 }
 
-// schedule requests a flush of s if it has flushBytes, and starts a flusher if there is work. It requires mutex.
+// schedule requests a flush of s if it has enough data, and starts a flusher if there is work. It requires mutex.
 func (w *writeback) schedule(s *Store) {
-	if state := &s.writebackState; state.sizeBytes.Load() >= flushBytes && !state.isRequested {
+	state := &s.writebackState
+	if !state.isRequested && state.sizeBytes.Load() >= w.scheduler.LimitFlushBytes(flushBytes) {
 		state.isRequested = true
 		w.requested = append(w.requested, s)
 	}

@@ -124,7 +124,7 @@ func TestColdStartOnDisksOfThreeMegabytesPerSecond(t *testing.T) {
 		return later
 	}
 	t.Run("below the peak", func(t *testing.T) {
-		assert.Zero(t, offerLoad(t, peakRate*2/3).CountMissed())
+		assert.Zero(t, offerLoad(t, peakRate*9/10).CountMissed())
 	})
 	t.Run("three times the peak", func(t *testing.T) {
 		assert.GreaterOrEqual(t, int(offerLoad(t, 3*peakRate).Acknowledged)/measuredSeconds, peakRate*90/100)
