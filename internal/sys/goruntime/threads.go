@@ -17,7 +17,7 @@ import (
 
 const (
 	// diskThreads may be in disk system calls at once. They use no core meanwhile, but count toward GOMAXPROCS, so a
-	// machine with two cores gets that many more; see journal/scale.md.
+	// machine with one or two cores gets that many more; see journal/scale.md.
 	diskThreads = 2
 	// minThreads leaves one thread for the network.
 	minThreads = diskThreads + 1
@@ -43,8 +43,7 @@ func StartThreadGovernor(ctx context.Context) (maxCount int) {
 	}
 	if maxCount <= minThreads {
 		// Under a CPU quota, more threads than the default would only be throttled.
-		// On one core, the collector would run a worker on each idle thread, and take the core from the appends.
-		if maxCount > 1 && maxCount < minThreads && maxCount == runtime.NumCPU() {
+		if maxCount < minThreads && maxCount == runtime.NumCPU() {
 			runtime.GOMAXPROCS(maxCount + diskThreads)
 		}
 		return maxCount
