@@ -83,6 +83,8 @@ The controller is larger than the gate: about 440 lines of code against 240, of 
 
 ## Open
 
+[admission-parts.md](admission-parts.md) continues from here.
+
 - In one CPU run the slowest machine fell about 200 MB behind as a follower, and 4% of the quiet appends timed out. That build had no
   health classifier.
 - In the other CPU runs, quiet logs missed almost only in the first sixth of the run, on the cold cluster.
