@@ -31,6 +31,9 @@ const (
 	// maxSharedBatches bounds the running batches that share a sync. With more, a busy log would wait for a whole
 	// round of quiet ones.
 	maxSharedBatches = 8
+	// On a fast disk, such a batch first waits up to batchStagger for the end of the previous one. A burst of batches
+	// would delay the group commits; see journal/speed-regressions.md.
+	batchStagger = 50 * time.Millisecond
 )
 
 // syncQueues alternates between two queues, so that a busy log's checkpoint does not wait behind those of
@@ -180,11 +183,19 @@ func (c *checkpointer) takeCheckpointJobs() (jobs []*checkpointJob) {
 
 func (c *checkpointer) startSyncBatches() {
 	for jobs := c.takeCheckpointJobs(); jobs != nil; jobs = c.takeCheckpointJobs() {
+		finished := make(chan struct{})
 		c.goroutines.Go(func() {
+			defer close(finished)
 			if err := c.syncJobs(jobs); err != nil {
 				_ = c.fail(fmt.Errorf("checkpoint %d logs: %w", len(jobs), err))
 			}
 		})
+		if c.directory.CanShareSync() && !c.options.Scheduler.IsDiskSlow() {
+			select {
+			case <-finished:
+			case <-time.After(batchStagger):
+			}
+		}
 	}
 }
 

@@ -31,7 +31,7 @@ const (
 )
 
 // writeback bounds the buffers of all stores and chooses the ones to write. Flushers are goroutines that exist
-// while there is work: one for each store that must be written to return to three quarters of the budget.
+// while there is work: up to one for each store that must be written to return to three quarters of the budget.
 type writeback struct {
 	scheduler             *iosched.Scheduler
 	limitBytes, usedBytes atomic.Int64
@@ -126,12 +126,21 @@ func (w *writeback) schedule(s *Store) {
 		state.isRequested = true
 		w.requested = append(w.requested, s)
 	}
-	w.startFlushers()
+	w.startFlushers(s.BufferedBytes() >= behindBytes)
+}
+
+// needsFlusher reports whether another write should be in flight. A fast disk that keeps up gets one at a time: a burst
+// would delay a group commit, and occupy every thread. It requires mutex.
+func (w *writeback) needsFlusher(isStoreBehind bool) bool {
+	if w.flusherCount == maxFlushers || w.err != nil {
+		return false
+	}
+	return isStoreBehind || float64(w.flusherCount) <= w.computeBacklog()*maxFlushers || w.scheduler.IsDiskSlow()
 }
 
 // startFlushers requires mutex.
-func (w *writeback) startFlushers() {
-	for ; w.flusherCount < maxFlushers && w.err == nil; w.flusherCount++ {
+func (w *writeback) startFlushers(isStoreBehind bool) {
+	for ; w.needsFlusher(isStoreBehind); w.flusherCount++ {
 		next := w.takeStore()
 		if next == nil {
 			return
@@ -266,6 +275,6 @@ func (d *Directory) SetBufferLimit(limitBytes int64) {
 	defer w.mutex.Unlock()
 	w.limitBytes.Store(limitBytes)
 	w.reportBacklog()
-	w.startFlushers()
+	w.startFlushers(false)
 	w.changed.Broadcast()
 }

@@ -86,6 +86,34 @@ func TestBuffersStayWithinTheirLimitOnSlowDisk(t *testing.T) {
 	})
 }
 
+func TestConcurrentWritesFollowTheBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const storeCount, writeDuration = 8, time.Millisecond
+		fs := vfs.NewMemFS()
+		m := newModel(1, 20_000)
+		directory, stores := openStores(t, Options{FS: fs, BufferBytes: 64 << 20}, storeCount)
+		countOperations(fs, vfs.OpWrite, writeDuration)
+		countFlushers := func() int {
+			synctest.Wait()
+			directory.writeback.mutex.Lock()
+			defer directory.writeback.mutex.Unlock()
+			return directory.writeback.flusherCount
+		}
+		for _, s := range stores {
+			for i := 0; s.BufferedBytes() < flushBytes; i++ {
+				_, err := s.Write(m.getChunk(i, i+1))
+				require.NoError(t, err)
+			}
+		}
+		require.Equal(t, 1, countFlushers())
+
+		directory.SetBufferLimit(flushBytes)
+		require.Equal(t, storeCount, countFlushers())
+		time.Sleep(time.Minute)
+		require.Less(t, directory.BufferedBytes(), int64(flushBytes))
+	})
+}
+
 func TestCloseAndTruncateFreeBuffers(t *testing.T) {
 	m := newModel(1, 200)
 	directory, s := openStore(t, vfs.NewMemFS(), Extent{})
