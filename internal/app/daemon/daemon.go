@@ -72,6 +72,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 	if err != nil {
 		return err
 	}
+	descriptors.GrowTable()
 	threadCount := goruntime.StartThreadGovernor(ctx)
 	heapUsage := goruntime.Configure(int64(settings.MemoryLimit))
 	return RunOnHost(ctx, Host{

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -39,6 +41,15 @@ func divideLimit(limit int) Budget {
 	reserve := max(limit/4, min(limit/8*5, minReserve))
 	eighth := (limit - reserve) / 8
 	return Budget{StoreFiles: min(3*eighth, maxStoreFiles), GRPCConnections: 4 * eighth, HTTPConnections: eighth}
+}
+
+// GrowTable makes room in the process's descriptor table for the store's files. Linux otherwise doubles the table on
+// demand, and each time blocks every open and accept for 10 ms or more. A failure costs only that time.
+func (b Budget) GrowTable() {
+	descriptor, err := unix.FcntlInt(uintptr(syscall.Stderr), unix.F_DUPFD_CLOEXEC, b.StoreFiles)
+	if err == nil {
+		_ = unix.Close(descriptor)
+	}
 }
 
 // AddKafkaListener returns the budget in which Kafka clients have half of the gRPC connections.
