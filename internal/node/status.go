@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/replica"
@@ -36,6 +37,10 @@ type RecoveryStatus struct {
 
 // ReplicaStatuses returns the statuses of the running replicas of logs, or of all logs without an argument.
 func (n *Node) ReplicaStatuses(logs ...ids.LogID) []ReplicaStatus {
+	if len(logs) == 0 {
+		logs = slices.Collect(n.IterateLogs)
+	}
+	// The event loop must not wait for the array to grow.
 	statuses := make([]ReplicaStatus, 0, len(logs))
 	n.VisitStatuses(logs, func(log ids.LogID, status replica.Status) {
 		statuses = append(statuses, ReplicaStatus{Status: status, Log: log})

@@ -19,13 +19,12 @@ import (
 // timeout of one.
 const comparisonInterval = 10 * time.Second
 
-// A comparison is divided into at most maxComparisonBatches calls of at least minBatchDigests, each with new digests.
-// Within one large call the peer's replicas would apply past the digests, and each then costs a scan of its store. See
-// journal/speed-regressions.md.
+// A comparison is divided into calls of at least minBatchDigests, each with new digests, and spread over
+// comparisonDuration. Within one large call the peer's replicas would apply past the digests, and each then costs a scan
+// of its store. See journal/speed-regressions.md.
 const (
-	maxComparisonBatches    = 16
-	minBatchDigests         = 128
-	comparisonBatchInterval = 50 * time.Millisecond
+	minBatchDigests    = 32
+	comparisonDuration = comparisonInterval / 2
 )
 
 // matchedDigests holds the digests that one peer has found in its own history. They are not sent again, so an idle log
@@ -62,11 +61,17 @@ func (s *session) compareWithPeer(
 	}
 	// A slow peer may answer only the first batches of each round.
 	rand.Shuffle(len(changedLogs), reflect.Swapper(changedLogs))
-	for logs := range slices.Chunk(changedLogs, max(len(changedLogs)/maxComparisonBatches+1, minBatchDigests)) {
-		if err := s.compareBatch(ctx, peer, logs, matched); err != nil {
+	startTime := time.Now()
+	durationPerLog := comparisonDuration / time.Duration(max(len(changedLogs), 1))
+	for start := 0; start < len(changedLogs); {
+		timer.Wait(ctx, time.Duration(start)*durationPerLog-time.Since(startTime))
+		// The batches grow if the calls are slow.
+		dueCount := int(time.Since(startTime) / durationPerLog)
+		end := min(max(start, dueCount)+minBatchDigests, len(changedLogs))
+		if err := s.compareBatch(ctx, peer, changedLogs[start:end], matched); err != nil {
 			return nil, err
 		}
-		timer.Wait(ctx, comparisonBatchInterval)
+		start = end
 	}
 	return matched, nil
 }
