@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/wakeup"
 )
 
 var (
@@ -36,10 +37,11 @@ type WAL struct {
 	stopErr error
 	stop    chan struct{}
 
-	wakeWriter, wakeReclaimer chan struct{}
-	goroutines                sync.WaitGroup
-	closeOnce                 sync.Once
-	closeErr                  error
+	wakeWriter    *wakeup.Event
+	wakeReclaimer chan struct{}
+	goroutines    sync.WaitGroup
+	closeOnce     sync.Once
+	closeErr      error
 
 	pendingBytes      atomic.Int64
 	position          atomic.Uint64
@@ -55,7 +57,7 @@ func Open(options Options) (*WAL, *Recovered, error) {
 		options:       options.withDefaults(),
 		index:         index{logs: map[ids.LogID]*logIndex{}, values: map[string]location{}},
 		stop:          make(chan struct{}),
-		wakeWriter:    make(chan struct{}, 1),
+		wakeWriter:    wakeup.NewEvent(),
 		wakeReclaimer: make(chan struct{}, 1),
 		syncTimer:     syncTimer{origin: time.Now()},
 	}
@@ -88,7 +90,7 @@ func (w *WAL) Submit(batch *Batch, onDurable func(err error)) {
 		batch.complete(err)
 		return
 	}
-	notify(w.wakeWriter)
+	w.wakeWriter.Set()
 }
 
 // Write submits batch and waits until it is durable.
@@ -139,7 +141,7 @@ func (w *WAL) stopWith(err error) bool {
 		return false
 	}
 	w.stopErr = err
-	notify(w.wakeWriter)
+	w.wakeWriter.Set()
 	return !errors.Is(err, ErrClosed)
 }
 

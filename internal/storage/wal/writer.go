@@ -20,6 +20,10 @@ const sealDelay = 100 * time.Millisecond
 // delay of a slow disk.
 const framesPerSegment, maxSegmentFactor = 8, 4
 
+// Below lightLoadGroupBytes per group commit, wake-ups take most of the CPU time, and the writer waits on its own thread.
+// Above it, the other goroutines need that thread's processor.
+const lightLoadGroupBytes = 8 << 10
+
 // writer turns queued batches into frames. One goroutine owns it.
 type writer struct {
 	*WAL
@@ -34,9 +38,11 @@ type writer struct {
 	// needsDirectorySync is true until the first frame of a segment from allocateSegment is durable.
 	needsDirectorySync bool
 	// pending holds the batches taken from the queue, in the order in which they will be written.
-	pending  []*Batch
-	buffer   []byte
-	identity []byte
+	pending []*Batch
+	// meanGroupBytes is a moving average of the payload of a group commit.
+	meanGroupBytes int64
+	buffer         []byte
+	identity       []byte
 }
 
 // run writes batches until the WAL is closed or fails, and then fails those that remain.
@@ -65,8 +71,11 @@ func (w *writer) writeUntilStopped() error {
 			if !w.isSealed {
 				sealTimer.Reset(sealDelay)
 			}
+			if w.meanGroupBytes < lightLoadGroupBytes {
+				w.wakeWriter.WaitOnThread()
+			}
 			select {
-			case <-w.wakeWriter:
+			case <-w.wakeWriter.Pending():
 			case <-sealTimer.C:
 				err = w.maybeSeal()
 			}
@@ -150,6 +159,7 @@ func (w *writer) writeGroup() error {
 		return err
 	}
 	duration := w.syncTimer.stop(startTime)
+	w.meanGroupBytes += (size.payloadBytes - w.meanGroupBytes) / 16
 	w.completeBatches(count, nil)
 	if w.options.OnSync != nil {
 		w.options.OnSync(duration, int(size.payloadBytes))

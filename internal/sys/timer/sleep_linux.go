@@ -27,8 +27,7 @@ func Sleep(duration time.Duration) {
 		return
 	}
 	wakeTime := time.Now().Add(duration)
-	// A time without a monotonic reading is from the virtual clock of testing/synctest, which no timerfd follows.
-	if isVirtual := wakeTime == wakeTime.Round(0); isVirtual { //nolint:staticcheck // Equal ignores the reading.
+	if IsVirtual(wakeTime) {
 		time.Sleep(duration)
 		return
 	}

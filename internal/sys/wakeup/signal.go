@@ -1,4 +1,4 @@
-// Package wakeup has a condition variable whose waits can be cancelled.
+// Package wakeup has a condition variable whose waits can be cancelled, and an event for a thread.
 package wakeup
 
 import (
