@@ -75,8 +75,9 @@ func (r *route) selectTarget(
 			return target{session: live, logID: r.logID, recoveryGeneration: r.recoveryGeneration}, nil, 0
 		}
 		failure = r.leader.describeOutage()
-		if r.leader.lastFailure.Load() == nil && r.client.getTime() < r.hintExpiry {
-			return target{}, failure, 0 // Its first connection is under way, and a follower would only name it again.
+		mayConnectSoon := r.leader.lastFailure.Load() == nil || (r.client.hasManyClients() && !isPermanent(failure))
+		if mayConnectSoon && r.client.getTime() < r.hintExpiry {
+			return target{}, failure, 0 // A follower would only name the leader again.
 		}
 		r.rotateLeader()
 	}
@@ -173,7 +174,11 @@ func (r *route) rotateLeader() {
 }
 
 func (r *route) maybeRequestRefresh() {
-	if r.client.getTime()-r.lookupTime >= refreshInterval {
+	interval := refreshInterval
+	if r.client.hasManyClients() {
+		interval *= manyClientsFactor
+	}
+	if r.client.getTime()-r.lookupTime >= interval {
 		r.requestRefresh()
 	}
 }

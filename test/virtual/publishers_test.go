@@ -142,7 +142,15 @@ func TestPublishersOfNodesWithManyClientsKeepTheirConnectionsAndStillFailOver(t 
 		require.NoError(t, err)
 		require.InDelta(t, 20, status.GetAppends().GetAcknowledgedPerSecond(), 4)
 
-		c.FindLeader("payments").SetFrozen(true)
+		c.Network.SetLink("publisher", c.FindLeader("payments").Name, network.Conditions{IsDropping: true})
+		publishers.offerLoad(idleRate)
+		c.Network.Heal()
+		leader := c.FindLeader("payments")
+		leader.SetFrozen(true)
+		publishers.offerLoad(idleRate)
+		leader.SetFrozen(false)
+		c.WaitUntilHealthy()
+		c.FindLeader("payments").Kill()
 		publishers.offerLoad(idleRate)
 	})
 }
