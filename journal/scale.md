@@ -4,6 +4,7 @@
 
 weir had run on at most 7 machines with 2,000 logs. The targets are 60 machines at 40,000 appends/s under faults, and
 100,000 logs on 1,000. [docs/cluster-tests.md](../docs/cluster-tests.md) has the method.
+[controller-work.md](controller-work.md) continues this file.
 
 All machines were virtual, with 4 GiB per core, in three zones without added delay. Their disk is a loop device. Their
 network is a user-space tunnel that runs on the machine's own cores, with a round trip of about 2 ms. Speeds differ by up
