@@ -37,6 +37,12 @@ Three estimates of loss were tried, by runs of the 5% test that missed the p99 t
 quartile's share (2c5374a) missed 7 of 20, because a quiet peer often has no loss. Omitting the worst peer missed 1 of 30.
 Counting the worst as the second worst missed 0 of 75.
 
+It later missed 2 of 240. That leader sends a few hundred packets a second, so the time of the verdict is a matter of chance: it varied by
+0.9 s in 160 runs. Counting the worst peer up to four times the second worst narrowed that to 0.7 s, but lets one lossy peer and one stray
+retransmission blame a healthy node, and was not kept. With records of 8 KiB, which the test now uses at 5%, it varies by 0.2 s.
+At 20%, 2 of about 250 runs missed, apparently because a transfer timed out and was repeated a second later. The followers of a node that reports
+itself degraded and lossy now elect a successor without waiting for it, and 0 of 510 runs miss.
+
 ## Real machines
 
 15 two-core virtual machines with a tunnelled network, 500 logs, Zipf 0.8, TLS, at 2c5374a. One run each, all read back, with no
@@ -135,7 +141,7 @@ load fall, and gave it more leaders. With six publishers on 60 machines this had
 | **The mean time that appends take to arrive** (dd369c1) | 0 in four runs, and in one each at 30% and 70%. Longest wait 0.4 to 0.9 s |
 
 The second rested on the thought that one slow path does not tell which end is slow. But often only the publisher's path has a queue. The third
-risks blaming the node for a publisher's own link. So a stream's delay counts only for half as long as that stream was timely before, up to 2 s. A distant
+risks blaming the node for a publisher's own link. So a stream's delay counts only for as long as that stream was timely before, up to 2 s. A distant
 publisher or a bulk upload never counts. A steady publisher whose own link fails, and that writes to few nodes, can still cost those their leaders once.
 
 ## Equal starvation

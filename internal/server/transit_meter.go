@@ -11,7 +11,7 @@ import (
 const maxTransitCredit = 2 * time.Second
 
 // transitMeter decides whether the delay of a stream's appends is evidence about this node. A distant publisher, or one
-// that saturates its own link, is late from the start under any leader. So lateness counts only for half as long as the
+// that saturates its own link, is late from the start under any leader. So lateness counts only for as long as the
 // stream has been timely before.
 type transitMeter struct {
 	mutex       sync.Mutex
@@ -27,7 +27,7 @@ func (m *transitMeter) recordArrival(now, delay time.Duration) (isEvidence bool)
 	elapsed := now - m.arrivalTime
 	m.arrivalTime = now
 	if delay < health.ClientDelayMargin {
-		m.credit = min(m.credit+min(elapsed, health.ClientDelayMargin)/2, maxTransitCredit)
+		m.credit = min(m.credit+min(elapsed, health.ClientDelayMargin), maxTransitCredit)
 	} else {
 		m.credit = max(m.credit-elapsed, 0)
 	}

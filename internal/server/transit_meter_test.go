@@ -19,7 +19,7 @@ func TestLatenessIsEvidenceOnlyAfterATimelyPeriod(t *testing.T) {
 		return isEvidence
 	}
 	receiveFor(100*time.Millisecond, time.Millisecond)
-	require.False(t, receiveFor(100*time.Millisecond, time.Second), "a publisher that fills its link at once")
+	require.False(t, receiveFor(200*time.Millisecond, time.Second), "a publisher that fills its link at once")
 	require.True(t, receiveFor(time.Minute, time.Millisecond))
 	require.True(t, receiveFor(1500*time.Millisecond, time.Second), "a new delay")
 	require.False(t, receiveFor(time.Second, time.Second), "a delay that has outlasted a verdict")

@@ -150,7 +150,9 @@ func (c *Classifier) measurePaths(elapsed time.Duration, local *Report, peers []
 func (c *Classifier) hasFailed(local *Report, peer *Observation) bool {
 	usualDelay := failureRatio * c.responseTime
 	// The peer is giving up its leaderships, but an election is faster than its transfers.
-	if peer.Report.Cause == CauseNetwork && peer.RoundTrip >= max(failureDelay/handoverRoundTrips, usualDelay) {
+	isTransferSlow := peer.RoundTrip >= max(failureDelay/handoverRoundTrips, usualDelay) ||
+		peer.Report.PacketLossPercent > 0
+	if peer.Report.Cause == CauseNetwork && isTransferSlow {
 		return true
 	}
 	allowedDelay := failureDelay
