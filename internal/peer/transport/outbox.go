@@ -32,9 +32,6 @@ type openFrame struct {
 	destination
 	buffer []byte
 	dirty  bool
-	// activity is the peer's counter of received bytes at flushedAt.
-	activity  uint64
-	flushedAt time.Duration
 	// isAwaited means that a message lacks raft.FlagDeferrable. waitingSince is a time passed to FlushDue.
 	isAwaited    bool
 	waitingSince time.Duration

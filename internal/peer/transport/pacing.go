@@ -56,10 +56,6 @@ func (o *Outbox) FlushDue(now time.Duration) (deadline time.Duration) {
 			deadline = min(deadline, dueTime)
 			waiting = append(waiting, frame)
 		} else {
-			frame.flushedAt = now
-			if p := o.transport.findPeer(frame.node); p != nil {
-				frame.activity = p.activity[LaneReplication].Load()
-			}
 			o.closeFrame(frame)
 		}
 	}
@@ -69,11 +65,6 @@ func (o *Outbox) FlushDue(now time.Duration) (deadline time.Duration) {
 
 func (o *Outbox) computeDueTime(frame *openFrame) time.Duration {
 	p := o.transport.findPeer(frame.node)
-	// The next frame waits for the peer's answer to the previous one.
-	const answerTimeout = 8 * time.Millisecond
-	if p != nil && frame.lane == LaneReplication && frame.activity == p.activity[LaneReplication].Load() {
-		return frame.flushedAt + answerTimeout
-	}
 	if p == nil || frame.isAwaited || frame.lane != LaneReplication || len(frame.buffer) >= maxWaitingFrameBytes {
 		return 0
 	}
