@@ -87,5 +87,4 @@ records of 600,000 that failed or took over 2 s, and the slowest if there were n
 | 20 librdkafka, one on each partition, `linger.ms=200` (the manual's settings) | 0 (1.99 s) | 0 (1.9 s) | 0 (1.1 s) |
 
 In every librdkafka run that finished, the logs grew by exactly the records sent. In the one that did not, a survivor judged its own network
-degraded, and all 2,000 leaders ended on one node. The cause of Java's misses after a freeze was not found. The first expired batch was
-always that of one of the 20 busiest partitions, which suggests that the producer drains their backlog too slowly.
+degraded, and all 2,000 leaders ended on one node. [kafka-deadlines.md](kafka-deadlines.md) has the cause of Java's misses.
