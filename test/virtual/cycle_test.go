@@ -1,8 +1,9 @@
 package virtual
 
 import (
+	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,8 +16,8 @@ import (
 
 const (
 	cycleLinkDelay, cycleSyncLatency = time.Millisecond, 500 * time.Microsecond
-	// cyclePeriodMs is the period of a node with one core at cycleLoadRate.
-	cycleLoadRate, cyclePeriodMs = 7500, 2
+	// cyclePeriod is the period of a node with one core at cycleLoadRate.
+	cycleLoadRate, cyclePeriod = 7500, 2 * time.Millisecond
 )
 
 // runOnSingleCores runs test on three nodes whose event loops work in cycles at cycleLoadRate.
@@ -40,23 +41,31 @@ func runOnSingleCores(t *testing.T, test func(*testing.T, *Cluster)) {
 
 func TestGroupCommitsAreSpacedOnlyUnderLoad(t *testing.T) {
 	runOnSingleCores(t, func(t *testing.T, c *Cluster) {
-		var commitCount atomic.Int64
+		var mutex sync.Mutex
+		var intervals []time.Duration
+		previousTime := time.Now()
 		c.Nodes[0].ObserveWrites(func(write disk.Write) {
 			if strings.Contains(write.Path, "/wal/") && !strings.HasSuffix(write.Path, "end-marker") {
-				commitCount.Add(1)
+				mutex.Lock()
+				defer mutex.Unlock()
+				intervals = append(intervals, time.Since(previousTime))
+				previousTime = time.Now()
 			}
 		})
 		load := loadgen.Config{Logs: 6, Rate: cycleLoadRate, Duration: time.Second, RecordBytes: 16, Verify: true}
 		waitForResult := c.StartLoad(load)
-		const sampleMs = 500
-		time.Sleep(400 * time.Millisecond)
-		commitCount.Store(0)
-		time.Sleep(sampleMs * time.Millisecond)
-		require.InEpsilon(t, sampleMs/cyclePeriodMs, commitCount.Load(), 0.2)
+		time.Sleep(900 * time.Millisecond)
+		const sampleCount = 150
+		mutex.Lock()
+		sample := slices.Sorted(slices.Values(intervals[len(intervals)-sampleCount:]))
+		mutex.Unlock()
+		// The median ignores the writes that no shard makes, such as those of checkpoints.
+		require.Greater(t, sample[sampleCount/2], cyclePeriod*9/10)
 		result := waitForResult()
 		require.NoError(t, result.CheckCorrectness())
 		require.Zero(t, result.CountMissed())
 
+		time.Sleep(time.Second) // The client's batch period outlasts the load by half a second.
 		load.Rate = 20
 		load.Verify = false
 		// The client's own link and batching take under 0.5 ms.
