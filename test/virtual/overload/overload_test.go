@@ -127,7 +127,13 @@ func TestColdStartOnDisksOfThreeMegabytesPerSecond(t *testing.T) {
 		assert.Zero(t, offerLoad(t, peakRate*9/10).CountMissed())
 	})
 	t.Run("three times the peak", func(t *testing.T) {
-		assert.GreaterOrEqual(t, int(offerLoad(t, 3*peakRate).Acknowledged)/measuredSeconds, peakRate*90/100)
+		// What is left in the write buffers at the end moves one run's goodput by up to 3%.
+		const runCount = 3
+		acknowledgedCount := 0
+		for range runCount {
+			acknowledgedCount += int(offerLoad(t, 3*peakRate).Acknowledged)
+		}
+		assert.GreaterOrEqual(t, acknowledgedCount/runCount/measuredSeconds, peakRate*90/100)
 	})
 }
 
