@@ -20,14 +20,16 @@ so the cluster was overloaded, and busy was the right answer.
 - One scenario runs for each core, not one more. With the lock alone, three scenarios still failed on 2 cores, which were 83% busy.
   Beside `growth` and one other scenario, `hung-disk-replaced` failed in both of two runs, and so it did on 2779beb.
 - `TestMoveEndsIfTheControllerUndoesIt` presumed which of two nodes of a zone the controller relieves. It now accepts either.
+- A package's timeout includes its wait for the lock. `test/safety` reached 588 s on 8 cores, so the README's command allows 30 minutes.
+- A local cluster unlocks its directory explicitly. A child between fork and exec can keep the lock, which would explain one failed restart.
 - `.ci/run` first runs what depends on real time, one step at a time, and then all other steps together.
 
 ## Rejected without building
 
 | Option | Why not |
 |---|---|
-| `go test -p 1` in the README | It also compiles one package at a time, and people type `go test ./...` anyway. |
+| `go test -p 1` in the README | It also compiles one package at a time. |
 | A low priority for the tests in virtual time | `test/safety` starts real nodes and is just as heavy. |
-| One scenario at a time on 2 cores | About 70 scenarios would exceed the 10 minutes that `go test` allows a package. |
+| One scenario at a time on 2 cores | About 70 scenarios would take about 15 minutes. |
 
 A profile of the tests in virtual time is flat. The race detector makes them ten times slower: 20 s against 2 s for one slow-node case.

@@ -258,5 +258,7 @@ func (c *Cluster) Stop() {
 	}
 	stopped.Wait()
 	c.releaseReservations(0)
+	// Close alone would leave the lock with a child that another goroutine has forked and not yet executed.
+	_ = syscall.Flock(int(c.directoryLock.Fd()), syscall.LOCK_UN)
 	_ = c.directoryLock.Close()
 }
