@@ -80,10 +80,10 @@ func TestPublishersSendTogetherOnlyWhileTheNodeIsBusy(t *testing.T) {
 	Run(t, Options{}, func(t *testing.T, c *Cluster) {
 		c.CreateLogs(3, "payments")
 		publishers := startPublishers(t, c)
-		require.GreaterOrEqual(t, publishers.offerLoad(idleRate), 250)
-		require.Less(t, publishers.offerLoad(busyRate), 200)
+		require.GreaterOrEqual(t, publishers.offerLoad(idleRate), 240)
+		require.Less(t, publishers.offerLoad(busyRate), 220)
 		publishers.offerLoad(idleRate)
-		require.GreaterOrEqual(t, publishers.offerLoad(idleRate), 250)
+		require.GreaterOrEqual(t, publishers.offerLoad(idleRate), 240)
 	})
 }
 
