@@ -35,8 +35,6 @@ type Client struct {
 	hasOutcomes     signal
 	registrations   weirv1.RegistrationPolicy
 	closed          atomic.Bool
-	// manyClientsExpiry is the time until which hasManyClients is true.
-	manyClientsExpiry atomic.Int64
 
 	// Every append writes bufferedBytes and reads the fields above, so they must not share a cache line.
 	_             cpu.CacheLinePad

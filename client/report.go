@@ -49,15 +49,16 @@ func (c *Client) reportOutcomes() {
 	var reportTime time.Duration
 	for c.hasOutcomes.wait(c.lifetime) && waitForDelay(c.lifetime, outcomes.ReportInterval, nil) {
 		outcomes.Merge(unreported, c.outcomes.Take())
+		recipient := c.findBestSession(nil)
 		// The reports of thousands of publishers cost as much as their appends. One per window keeps the rates right.
-		if c.hasManyClients() && unreported.MissedCount == 0 && c.getTime() < reportTime+outcomes.WindowDuration {
+		if recipient != nil && recipient.hasManyClients.Load() && unreported.MissedCount == 0 &&
+			c.getTime() < reportTime+outcomes.WindowDuration {
 			c.hasOutcomes.notify()
 			continue
 		}
 		counts := unreported
 		unreported = &weirv1.AppendOutcomes{}
 		reportTime = c.getTime()
-		recipient := c.findBestSession(nil)
 		if recipient == nil || counts.AcknowledgedCount+counts.MissedCount == 0 {
 			continue
 		}

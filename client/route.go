@@ -75,9 +75,8 @@ func (r *route) selectTarget(
 			return target{session: live, logID: r.logID, recoveryGeneration: r.recoveryGeneration}, nil, 0
 		}
 		failure = r.leader.describeOutage()
-		mayConnectSoon := r.leader.lastFailure.Load() == nil || (r.client.hasManyClients() && !isPermanent(failure))
-		if mayConnectSoon && r.client.getTime() < r.hintExpiry {
-			return target{}, failure, 0 // A follower would only name the leader again.
+		if r.leader.lastFailure.Load() == nil && r.client.getTime() < r.hintExpiry {
+			return target{}, failure, 0 // Its first connection is under way, and a follower would only name it again.
 		}
 		r.rotateLeader()
 	}
@@ -174,11 +173,7 @@ func (r *route) rotateLeader() {
 }
 
 func (r *route) maybeRequestRefresh() {
-	interval := refreshInterval
-	if r.client.hasManyClients() {
-		interval *= manyClientsFactor
-	}
-	if r.client.getTime()-r.lookupTime >= interval {
+	if r.client.getTime()-r.lookupTime >= refreshInterval {
 		r.requestRefresh()
 	}
 }

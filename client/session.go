@@ -48,6 +48,8 @@ type session struct {
 	hasReceived, hasResponse atomic.Bool
 	// isLate is true from a late probe until one is answered in time, or the session is idle.
 	isLate atomic.Bool
+	// hasManyClients is that of the latest response.
+	hasManyClients atomic.Bool
 	// recentBytes is the size of the sent appends, and decays within about lateTicks while none is overdue.
 	recentBytes atomic.Int64
 	clock       nodeClock
@@ -66,7 +68,7 @@ type session struct {
 	attempts         attemptTable
 	// batchPeriod is that of the latest response, which arrived at responseTime.
 	batchPeriod, responseTime time.Duration
-	// isNodeBusy means that the latest response had a batch period or reported overload; see also recordDial.
+	// isNodeBusy means that the latest response had a batch period, overload or many clients; see also recordDial.
 	isNodeBusy bool
 	// nextSendTime is when the batch interval allows the next write.
 	nextSendTime time.Duration
@@ -170,10 +172,8 @@ func (s *session) recordResponse(response *weirv1.AppendStreamResponse) {
 	}
 	s.isConnected = true
 	s.batchPeriod = min(time.Duration(response.BatchPeriodMs)*time.Millisecond, weirv1.MaxBatchPeriod)
-	s.isNodeBusy = s.batchPeriod > 0 || response.IsOverloaded
-	if response.HasManyClients {
-		s.node.client.recordManyClients()
-	}
+	s.isNodeBusy = s.batchPeriod > 0 || response.IsOverloaded || response.HasManyClients
+	s.hasManyClients.Store(response.HasManyClients)
 }
 
 func (s *session) forgetAttempt(requestID uint64) {

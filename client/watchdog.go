@@ -33,14 +33,10 @@ func (n *node) getLateness() time.Duration {
 
 // getDelayFactor needs the mutex.
 func (s *session) getDelayFactor() int {
-	switch {
-	case s.node.client.hasManyClients():
-		return manyClientsFactor
-	case s.isNodeBusy:
+	if s.isNodeBusy {
 		return busyFactor
-	default:
-		return 1
 	}
+	return 1
 }
 
 // isProbeLate needs the mutex.
@@ -172,7 +168,7 @@ func (w *watchdog) handleTick() {
 	}
 	timeout := s.node.client.config.silenceTimeout
 	// Appends and calls leave a silent node sooner, by a leader notice or their own timeouts.
-	if !progress.isConnected || s.node.client.hasManyClients() {
+	if !progress.isConnected || s.hasManyClients.Load() {
 		timeout = max(timeout, connectTimeout)
 	}
 	if w.silence >= timeout {
