@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,7 +44,9 @@ func TestDigestCoversStateOtherThanRecords(t *testing.T) {
 				nodes = append(nodes, startReplica(t, vfs.NewMemFS(), h, 2))
 			}
 			require.Equal(t, nodes[0].getEnd(), nodes[1].getEnd())
-			require.ErrorIs(t, nodes[0].checkDigestOf(nodes[1]), store.ErrDiverged, "at equal indexes")
+			// A digest lacks the state's hash while the checkpoint that follows a trim holds that state.
+			require.Eventually(t, func() bool { return errors.Is(nodes[0].checkDigestOf(nodes[1]), store.ErrDiverged) },
+				time.Minute, time.Millisecond, "at equal indexes")
 
 			nodes[0].applyUpTo(testLog, histories[0], 35)
 			nodes[1].applyUpTo(testLog, histories[1], 22)
