@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -27,6 +28,8 @@ const (
 	// largeRecordRateDivisor gives 500 appends/s, or 131 MB/s, at the default rate.
 	largeRecordRateDivisor = 80
 	workloadBufferBytes    = 1 << 30
+	// heapBallastBytes are never touched. They raise the heap size at which a collection starts.
+	heapBallastBytes = 1 << 30
 )
 
 // workload is one row of the table. It differs from the row "plain" in one respect.
@@ -59,6 +62,10 @@ func listWorkloads(settings options) []workload {
 		derive("connections", func(w *workload) {
 			w.config.Connections = settings.clientCount
 			w.newAppender = newStreamAppender
+		}),
+		derive("one-at-a-time", func(w *workload) {
+			w.config.Logs = 1
+			w.config.Publishers = 1
 		}),
 		derive("uniform", func(w *workload) { w.config.Zipf = 0 }),
 		derive("zipf-1.2", func(w *workload) { w.config.Zipf = 1.2 }),
@@ -204,6 +211,8 @@ func (w workload) printResult(ctx context.Context, cluster *devcluster.Cluster) 
 	defer loadClient.Close()
 	config, warmUp := w.config, (w.config.Duration / warmUpDivisor).Truncate(time.Second)
 	if w.newAppender != nil {
+		// These appenders allocate about 500 MB/s, and each collection delays the generator by up to 20 ms.
+		defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 		config.AllowReordering = true
 		config.NewAppender = func() (loadgen.Appender, error) { return w.newAppender(cluster) }
 	}
