@@ -27,7 +27,7 @@ const (
 
 // maxMessageDelay bounds the wait of messages for the end of a group commit, and the SyncDelay at which they wait at
 // all. If a disk stalls and nothing else happens, the wait is rounded up to timerResolution.
-const maxMessageDelay = time.Millisecond
+const maxMessageDelay = 750 * time.Microsecond
 
 // maxBackgroundDelay bounds the wait of the inputs of requestDeferredIteration.
 const maxBackgroundDelay = 2 * timerResolution
