@@ -125,3 +125,31 @@ func TestUnknownVersionOrOversizedMessageIsAnError(t *testing.T) {
 		require.ErrorContains(t, err, "expected version 1 and at most 16777216 bytes")
 	}
 }
+
+// countingPool counts the bytes that were requested from it.
+type countingPool struct {
+	mem.NopBufferPool
+	requestedBytes int
+}
+
+func (p *countingPool) Get(sizeBytes int) *[]byte {
+	p.requestedBytes += sizeBytes
+	return p.NopBufferPool.Get(sizeBytes)
+}
+
+// A server adds its handler only after authentication.
+func TestMessageWithoutAHandlerIsNotBuffered(t *testing.T) {
+	client, server := connectPair(t)
+	pool := &countingPool{}
+	server.config = &Credentials{Pool: pool, MaxMessageBytes: testMessageLimitBytes}
+	go func() {
+		_, _ = client.Write(make([]byte, prefaceBytes))
+		_ = client.Send(newMessage(make([]byte, 1<<20)))
+		_, _ = client.Write(make([]byte, HeaderBytes))
+		_ = client.Close()
+	}()
+	frames, err := io.ReadAll(server)
+	require.NoError(t, err)
+	require.Len(t, frames, prefaceBytes+HeaderBytes)
+	require.Zero(t, pool.requestedBytes)
+}

@@ -47,6 +47,12 @@ func (c *Connection) readHeader() error {
 }
 
 func (c *Connection) readMessage(sizeBytes int) error {
+	handler := c.handler.Load()
+	if handler == nil {
+		// The sender may be unauthenticated, so its message gets no buffer.
+		_, err := io.CopyN(io.Discard, c.Conn, int64(sizeBytes))
+		return err
+	}
 	var payload mem.BufferSlice
 	defer func() { payload.Free() }()
 	for remainingBytes := sizeBytes; remainingBytes > 0; remainingBytes -= chunkBytes {
@@ -56,8 +62,6 @@ func (c *Connection) readMessage(sizeBytes int) error {
 			return err
 		}
 	}
-	if handler := c.handler.Load(); handler != nil {
-		(*handler)(payload)
-	}
+	(*handler)(payload)
 	return nil
 }
