@@ -23,11 +23,11 @@ func newLogRecoverCommand(options *globalOptions) *cobra.Command {
 	isForAll := command.Flags().Bool("possible-loss", false,
 		"recover every log for which 'weir status' reports the cause possible-loss")
 	command.MarkFlagsMutuallyExclusive("from", "possible-loss")
-	command.Args = func(command *cobra.Command, arguments []string) error {
-		if *isForAll {
-			return cobra.ExactArgs(0)(command, arguments)
+	command.Args = func(_ *cobra.Command, arguments []string) error {
+		if (*isForAll && len(arguments) == 0) || (!*isForAll && len(arguments) == 1) {
+			return nil
 		}
-		return cobra.ExactArgs(1)(command, arguments)
+		return errors.New("expected either one log NAME or --possible-loss")
 	}
 	action := func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
 		recoverLog := func(name string) error {
@@ -73,7 +73,10 @@ func recoverWaitingLogs(ctx context.Context, admin weirv1.AdminServiceClient, re
 			return nil
 		}
 		for _, name := range names {
-			if err := recoverLog(name); err != nil {
+			err := recoverLog(name)
+			if err != nil && len(names) > 1 {
+				return fmt.Errorf("%w; --possible-loss also covers other logs, which 'weir status' counts", err)
+			} else if err != nil {
 				return err
 			}
 		}
