@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator models the WAL, apply, the transport and the catalog, and the package tests inject one fault at a time.
-These runs overlap faults on the real code. Their author wrote none of the product before them. They found five
+These runs overlap faults on the real code. They were designed independently of it, and found five
 product defects, and no lost, duplicated or reordered append and no stale read.
 
 All machines are virtual, and differ in speed by up to a factor of 2. "One machine" has 8 cores and one disk for all
@@ -115,8 +115,8 @@ All 19 targets of commit 32d4d31 ran for 10 minutes each, with one worker, and f
 
 ## Real machines, after the rewrite of the storage path
 
-Direct segment writes, shared `syncfs` and reused segment files had not met a real power loss. The author of this check
-wrote none of them. Both runs had the same load, limits and schedule: 7 virtual machines with 2 cores in three zones,
+Direct segment writes, shared `syncfs` and reused segment files had not met a real power loss. This check was
+independent of those changes. Both runs had the same load, limits and schedule: 7 virtual machines with 2 cores in three zones,
 ext4, no TLS, `--backlog-limit-bytes 4MiB --memory-limit 512MiB`, and two phases of 400 s.
 
 | Phase | Faults |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The promises and the targets for many machines had to be checked on the finished code, by someone who wrote none of it. The runs found two
+The promises and the targets for many machines had to be checked independently on the finished code. The runs found two
 defects of the client, which were fixed meanwhile ([client-retries.md](client-retries.md)), so each figure names its commit. They found no lost,
 duplicated or reordered append and no stale read. [What remains](#what-remains) lists the open findings.
 
@@ -143,7 +143,7 @@ For comparison, the median idle node of the 60 had 16 peers, 4.1% of a core and 
 
 - The generator that missed 10,408 appends also opened connections to all 981 nodes for their metrics, and sent up to 1.7 s late.
 - On 300 machines, the one lost machine led the busiest log when the load began. That log shows no pause at the onset, so its leader had probably moved.
-- On 981, the command for the loss of one machine reached the generators after its onset, and the script waited five minutes for a result. No time was left to repeat it.
+- On 981, the command for the loss of one machine reached the generators after its onset, and the script waited five minutes for a result. It was not repeated.
   Its victim was frozen and restarted without load. In the loss of 50, one generator timed out during its set-up and three began 2 to 6 s late, so the load was 94,700/s.
 
 ## What remains

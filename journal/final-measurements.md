@@ -144,7 +144,7 @@ Round 3, commit 918b560. Short ceiling 524,543/s (671,477 with recycled segments
 
 - No miss in the latency and fault phases. Steal was 2% in weir's latency phase, 7% in its hold, and at most 3% with 1 and 48 logs.
 - weir, tls and baseline each ran one hold, which passed. weir's peak step over 2,000 logs missed 57,003 appends, and 315,000/s gave 157,678.
-- For lack of time this round omits NATS over 2,000 logs, baseline on 1 and 48 logs, and Dragonboat on 48.
+- This series omits NATS over 2,000 logs, baseline on 1 and 48 logs, and Dragonboat on 48.
 
 ## Fault scenarios
 
@@ -196,7 +196,7 @@ Single runs, commit 918b560, on one machine in this order. No promise was broken
 | CPU in memory copies, µs | 2.69 | 3.05 | 0.121 | 5 socket copies at 42 GB/s |
 | CPU, µs | 96.4 | 34 | 1.18 | The measured CPU time of those transfers and writes |
 
-- Longest wait after SIGKILL and SIGSTOP: NATS without fsync at 17,750/s, 10,182 and 8,430 ms (64,128 and 35,143 missed); Dragonboat with a tick of 50 ms at 14,000/s, 894 and 932 ms (5,154 and 3,284 missed). NATS with fsync was not run, for lack of time.
+- Longest wait after SIGKILL and SIGSTOP: NATS without fsync at 17,750/s, 10,182 and 8,430 ms (64,128 and 35,143 missed); Dragonboat with a tick of 50 ms at 14,000/s, 894 and 932 ms (5,154 and 3,284 missed). NATS with fsync was not run.
 - Peak of NATS with fsync: 106,883/s on 1 log, 178,786/s on 48.
 - `overload`, offered and goodput: for 6 s, 180,000: all, and 270,000: 140,790; for 15 s, 179,776: 133,916; 152,809: all (p99 10.8 ms); 539,328: 83,841 (MISS: 47% of the peak, 55% of the sustained peak; the rest busy, no timeout, none late, p99 451 ms); 152,822 again: 152,859 after the first third (14,401 busy before). 799 MiB.
 

@@ -1,6 +1,6 @@
 # New-user trial
 
-A model that had written none of weir used commit `ecd8c4a` from the README, `docs/` and `--help` alone, and read source
+This model-run trial used commit `ecd8c4a` from the README, `docs/` and `--help` alone, and read source
 only afterwards, to fix what it found. Everything ran on loopback and tmpfs, on a busy machine, under light load. The
 trial checks usability, not performance.
 

@@ -1,6 +1,6 @@
 # Independent review of the consensus core and its seams
 
-The reviewer wrote none of the code. Each finding has a test that failed before its fix.
+Each finding has a test that failed before its fix.
 
 ## Scope
 

@@ -71,7 +71,7 @@ Not reviewed: the benchmarks, and most of the changes to the CLI and to local cl
 
 ## The last changes: 566d018, 8d413bc and 681a077
 
-This review did not write any of them, and found no defect.
+This review found no defect in them.
 
 ### `bit-flip` damages a record that recovery must read (681a077)
 

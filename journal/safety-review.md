@@ -1,6 +1,6 @@
 # Review of the safety fixes
 
-A review by someone who wrote none of the fixes. It read the voting rule, the stamp, reinstatement, deletion, recovery,
+This review was independent of the fixes. It read the voting rule, the stamp, reinstatement, deletion, recovery,
 the divergence check, cursor fencing and eviction against these promises: no acknowledged append is lost (P1), no read is
 stale or from another history (P2), a refused append is not stored (P3), a key or record is never removed early, and a
 revoked token stops working. It did not read the WAL's salvage or the store's repair, and ran no mixed-version cluster.
@@ -43,7 +43,7 @@ as entries of their log would close that gap and the 8 s, at the price of a new 
 
 ## Second review
 
-Another reviewer closed the cases that the first one had left as limits, and read the WAL's salvage, the store's repair and
+A second review closed the cases that the first one had left as limits, and read the WAL's salvage, the store's repair and
 last block, and send times. Each scenario below has a test that failed before its fix.
 
 | Scenario | Fix |
@@ -80,7 +80,7 @@ What remains:
 
 ## Tests changed after the second review
 
-These were checked by someone who wrote neither the changes nor the tests.
+This check was independent of the changes and of the tests.
 
 | Test | Verdict |
 |---|---|
@@ -98,7 +98,7 @@ These were checked by someone who wrote neither the changes nor the tests.
 
 ## Third review of changed tests
 
-Someone who wrote none of them checked the test changes from 187ca4b to f7e5abf. None hid a fault of the product. Two
+An independent review checked the test changes from 187ca4b to f7e5abf. None hid a fault of the product. Two
 tests had become less strict, and are strict again.
 
 | Change | Verdict |
