@@ -21,7 +21,7 @@ The share of the disk's copy rate is a poor measure: the copy itself ranged from
 The scan from a block's start read up to 256 KiB beyond the match. Without that (4f39688), 10 matches take 3.6 ms cold and 0.66 ms warm.
 The earlier 6.1 and 0.87 ms, and v0.1.0's 1.6 and 0.22, are from another machine. The rest needs a hash in each index entry, which is a new format.
 
-## The tail beside a slow node: cause not found
+## The tail beside a slow node: a first search
 
 Each run had 20 s at 40,000/s on a new cluster, with 200 ms fsyncs on one node from the fourth second.
 
@@ -45,3 +45,28 @@ Steal matters more than any of these: `s3` had a p99 of 7.6 ms at 0.9% steal, an
 
 Five alternating runs gave a median p50 of 0.835 ms at 4f39688, against 0.819. Two earlier comparisons, each with one cluster per build, disagreed:
 0.88 and 0.93 ms at 4ab3825 against 0.94 and 0.97 (0.4% steal at most), and 0.87 to 0.92 at 4f39688 against 0.69 to 0.79.
+
+## The tail at 40,000/s: three causes
+
+Whole runs could not resolve 10% of a p99. A private build therefore logged the start and end of each background task and of every seventh append, and
+counted which tasks overlapped the slowest 1%. It also switched variants every 400 ms under one load.
+
+| Cause | Evidence | Change | By itself |
+|---|---|---|---|
+| Since 19944b7, up to 64 segment writes and 8 batches of checkpoints started together. The disk scheduler limits bytes, but each also takes one of three threads | The worst stalls had 5 to 16 of them running, and timers fired late | One at a time while a fast disk keeps up | p99 4.7, 4.2 and 4.6 ms against 6.6, 5.9 and 4.5 |
+| One call compared 2,000 replicas. Meanwhile they applied past the digests, so each needed a scan | 47 ms a call; beside 2% of all appends and 13% of the slowest | Batches of 32 new digests over 5 s | No longer more frequent beside the slowest appends |
+| Linux doubled the descriptor table while the first checkpoints opened their files | 53 opens took over 3 ms, 18 ms on average | The table grows when the node starts | 46 such opens, of 3.9 ms |
+
+Two smaller changes came with them. The event loop builds statuses in short slices instead of for 5 ms at once, which showed no gain by itself.
+Messages wait only for a group commit below 0.75 ms instead of 1 ms: over eight runs the mean p99 was 5.2 ms against 5.4, for 1% more CPU time.
+That is within the noise, and was kept because 0.55 ms and no wait at all point the same way, for 5 and 15% more CPU time.
+
+| No gain | p99, ms | Reference |
+|---|---|---|
+| Commit notices on a grid of 10 ms instead of 50 | 6.0, 4.7, 6.3 | 6.6, 5.9, 4.5 |
+| No end marker after each frame | 5.0, 8.4, 5.9 | The same |
+| At least four threads instead of three, for 6% more CPU time | 4.4, 5.4, 5.1 | 4.9, 5.4, 5.3 |
+| One background write at a time in the whole node | Mean 6.0 | 5.4 |
+| A pause after each pre-written chunk of the WAL | Median 7.5 | 6.8 |
+
+What remains is shared with v0.1.0. Checkpoints run beside 42% of all appends and 66 to 80% of the slowest. Pre-writing, which ends after a new cluster's first 12 s, runs beside 18% and 41 to 62%.
