@@ -220,7 +220,7 @@ func (r *Raft) handlePreVote(m *Message) {
 	}
 	isElectionRunning := r.role == RoleCandidate || r.election.isVotePending ||
 		(r.now < r.election.graceUntil && m.From != r.vote && r.following.leader == 0 && !r.following.retired)
-	isOpen := m.Term > r.term && !r.hasUsableLeader() && !isElectionRunning
+	isOpen := m.Term > r.term && !r.hasUsableLeader() && !isElectionRunning && !r.expectsBetterCandidate(m.From)
 	// While a failed leader's entries still arrive, each follower's request can be outdated when the other receives it.
 	// The new term stops those entries, and the vote then compares logs that no longer grow.
 	isLogGrowing := r.Leader() != 0 && r.election.preVoteCount > 1
@@ -233,6 +233,13 @@ func (r *Raft) handlePreVote(m *Message) {
 	if isOpen {
 		r.campaignAtOnce()
 	}
+}
+
+// expectsBetterCandidate reports whether candidate has failed, and would be replaced as soon as it had won. That ends
+// after fastPreVoteCount pre-votes, because voters that have restarted may need its longer log.
+func (r *Raft) expectsBetterCandidate(candidate ids.ReplicaID) bool {
+	return r.host.HasFailed(candidate.Node()) && r.configuration().HasQuorum(r.isResponsive) && r.canCampaign() &&
+		r.election.preVoteCount < fastPreVoteCount
 }
 
 // yieldTo skips one pre-vote after a grant to rival, because two candidates would split the vote. Of two replicas whose

@@ -76,3 +76,17 @@ func TestCrossingPreVotesDoNotSplitTheVote(t *testing.T) {
 	c.settle()
 	require.Len(t, c.listLeaders(2, 3), 1)
 }
+
+func TestFailedLeaderIsNotReplacedByAnotherFailedNode(t *testing.T) {
+	for other := ids.NodeID(2); other <= 5; other++ {
+		c := newTestCluster(t, 5, Options{})
+		for _, replica := range c.listReplicas() {
+			replica.failedNodes = map[ids.NodeID]bool{1: true, other: true}
+		}
+		c.settle()
+		c.advance(time.Second)
+		leaders := c.listLeaders(1, 2, 3, 4, 5)
+		require.Len(t, leaders, 1)
+		require.EqualValues(t, 2, leaders[0].Term(), "other=%d", other)
+	}
+}
