@@ -226,7 +226,7 @@ func (r *Raft) handlePreVote(m *Message) {
 	isLogGrowing := r.Leader() != 0 && r.election.preVoteCount > 1
 	if isOpen && (r.isUpToDate(m) || isLogGrowing) {
 		r.sendBallot(MessagePreVoteResponse, m.From, r.computeBallotFlags(m.position()), m.Term, m.Sequence)
-		r.yieldTo(m.From)
+		r.yieldTo(m)
 		return
 	}
 	r.sendBallot(MessagePreVoteResponse, m.From, FlagReject, r.term, m.Sequence)
@@ -244,14 +244,22 @@ func (r *Raft) expectsBetterCandidate(candidate ids.ReplicaID) bool {
 
 // yieldTo skips one pre-vote after a grant to rival, because two candidates would split the vote. Of two replicas whose
 // requests have crossed, the one with the lower ID continues.
-func (r *Raft) yieldTo(rival ids.ReplicaID) {
+//
+// A responsive rival with a longer log gets more time. It refuses this replica its vote, and each further candidacy
+// would keep the other voters from answering the rival.
+func (r *Raft) yieldTo(rival *Message) {
 	e := &r.election
-	if e.preVoteCount >= yieldedPreVoteCount || (r.role == RolePreCandidate && r.id < rival) {
+	interval := r.options.CampaignInterval
+	switch {
+	case r.isResponsive(rival.From) && !r.log.lastPosition().Reaches(rival.position()) &&
+		e.preVoteCount < fastPreVoteCount:
+		interval *= 2
+	case e.preVoteCount >= yieldedPreVoteCount || (r.role == RolePreCandidate && r.id < rival.From):
 		return
 	}
 	r.role = RoleFollower
 	e.preVoteCount++
-	e.deadline = r.now + r.randomize(r.options.CampaignInterval)
+	e.deadline = r.now + r.randomize(interval)
 }
 
 // campaignAtOnce skips the campaign delay of a replica that has just refused a candidate with a shorter log.

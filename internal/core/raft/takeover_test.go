@@ -90,3 +90,29 @@ func TestFailedLeaderIsNotReplacedByAnotherFailedNode(t *testing.T) {
 		require.EqualValues(t, 2, leaders[0].Term(), "other=%d", other)
 	}
 }
+
+func TestReplicaThatHasLongCampaignedYieldsToALongerLog(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	outdated := c.replicas[2]
+	outdated.failedNodes = map[ids.NodeID]bool{1: true}
+	c.settle()
+	c.advance(time.Second)
+	preVoteCount := 0
+	c.drop(func(m *Message) bool {
+		if m.Type == MessagePreVote {
+			preVoteCount++
+		}
+		return false
+	})
+	for range 5 {
+		outdated.Step(c.now, &Message{
+			Type: MessagePreVote, Log: outdated.logID, From: toID(3), To: toID(2), Term: 2,
+			Index: outdated.LastIndex() + 1, LogTerm: 1,
+		})
+		c.settle()
+		c.advance(90 * time.Millisecond)
+	}
+	require.Zero(t, preVoteCount)
+	c.advance(200 * time.Millisecond)
+	require.Positive(t, preVoteCount, "after the rival has stopped")
+}
