@@ -170,3 +170,16 @@ Each was switched off by itself.
 | A leader whose one log applies slowly hands over | `busy`; the node as a whole is healthy |
 | The controller ignores a short or a common slowness | Growth does not settle on a shared disk |
 | Balancing leaves a log alone for 10 s after a change of leader | No test fails, but an operator's transfer could be undone at once. Kept |
+
+## Two lossy replicas of five
+
+With 20% loss on the leader and on one follower, about 1% of the runs in virtual time missed appends. Traces showed two causes. The two lossy nodes
+won the elections in turn. And a voter with a shorter log campaigned again and again: it had used up its four yields before the others agreed that
+the leader had failed, and each of its candidacies kept a third voter from answering the one that could win.
+
+| Rule | Runs with a miss |
+|---|---|
+| Neither | 4 of 480 |
+| A failed node gets no pre-vote while a responsive quorum exists | At least 6 of 253, with up to 368 misses: the lossy node's victory had been what ended the livelock |
+| A voter keeps yielding to a responsive rival with a longer log | 2 of 515 |
+| **Both** | 0 of 512; the longest wait was 1.55 s |
