@@ -39,7 +39,8 @@ Counting the worst as the second worst missed 0 of 75.
 
 It later missed 2 of 240. That leader sends a few hundred packets a second, so the time of the verdict is a matter of chance: it varied by
 0.9 s in 160 runs. Counting the worst peer up to four times the second worst narrowed that to 0.7 s, but lets one lossy peer and one stray
-retransmission blame a healthy node, and was not kept. With records of 8 KiB, which the test now uses at 5%, it varies by 0.2 s.
+retransmission blame a healthy node, and was not kept. With records of 8 KiB it varies by 0.2 s. The test used those for a while (8686190), but a review
+judged that weaker, so it has its workload back and fails about 1% of its runs.
 At 20%, 2 of about 250 runs missed, apparently because a transfer timed out and was repeated a second later. The followers of a node that reports
 itself degraded and lossy now elect a successor without waiting for it, and 0 of 510 runs miss.
 

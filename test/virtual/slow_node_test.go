@@ -146,12 +146,7 @@ func TestSlowLeaderIsReplacedAndNamed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			virtual.Run(t, slowNodeOptions, func(t *testing.T, c *virtual.Cluster) {
-				load := newSlowNodeLoad(3)
-				if name == "loss=5%" {
-					// With one packet per record, 1% of the runs lose too few in the first second for a verdict.
-					load.RecordBytes *= 8
-				}
-				outcome := runNodeFault(t, c, load, 0, fault)
+				outcome := runNodeFault(t, c, newSlowNodeLoad(3), 0, fault)
 				assert.Zero(t, outcome.CountMissed(), "missed appends")
 				assert.LessOrEqual(t, outcome.after.P99Ms, 1.5*outcome.before.P99Ms, "p99 of the victim's logs")
 				assert.True(t, outcome.isNamed, "the status names the victim")
