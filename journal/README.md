@@ -67,9 +67,12 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The client's paths, and the publishers' side of the status](client-paths.md)
 - [Client batching and CPU time](client-batching.md)
 - [A cheap unbatched append](framed-stream.md)
+- [Unary gRPC and HTTP at 40,000 appends/s](unary-appends.md)
+- [Many publishers: restarts, stalls and reconnection storms](many-publishers.md)
 - [The Kafka listener](kafka-listener.md)
 - [Kafka consumer groups](kafka-groups.md)
 - [Duplicates from Kafka's idempotent producers](kafka-duplicates.md)
+- [Deadlines of Kafka producers when a node freezes](kafka-deadlines.md)
 - [Security](security.md)
 - [Revoked tokens, and input that was silently ignored](revocation-and-input.md)
 
@@ -80,6 +83,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [CPU per append in the shards](append-cpu.md)
 - [Where an append's time goes](append-latency.md)
 - [Batching that follows the load](load-batching.md)
+- [CPU time per append at a low rate](low-rate-cpu.md)
+- [The cluster's roofline, and cycles in the event loop](cluster-roofline.md)
 - [What each runtime technique gains by itself](runtime-techniques.md)
 - [What limits the sustained rate](sustained-rate.md)
 - [The ends of the append path, and inputs that nothing was tuned to](wide-workloads.md)
