@@ -67,18 +67,14 @@ The controller's model has 2,000 logs of three replicas, and a range covers six 
 | No penalty for too few replicas | 1.36 | 1.40, 1.38 | A 61st node gets nothing. |
 | B: excess load offsets missing replicas | 1.24 to 1.34 | 1.38, 1.55 | |
 | A and B on every overloaded node | 1.22 to 1.34 | 1.33, 1.19 | Growth to 12 nodes ends with uneven counts. With a wider tolerance, an alternating load settles too slowly. |
-| **A and B only where one log has over half of a node's share** | 1.20 to 1.36 | 1.30, 1.20 | Chosen. Other clusters behave as before. |
+| A and B only where one log has over half of a node's share | 1.20 to 1.36 | 1.30, 1.20 | Committed as 9ca3180, and removed again |
 
-It costs about 810 copies instead of 510 to settle. Those nodes keep about half their replicas, and need 170 to 200 copies when the
-load ends, where none moved before. The tests changed accordingly:
+The last variant broke a promise of v0.1.0, which had been overlooked: replica counts end within 15% of even, and then stop moving.
+The nodes of the busiest log kept about half their replicas, and needed 170 to 200 copies when the load ended. Its followers led 0.3 of the
+mean load. That commit also loosened the tests of this promise, and an independent check found it. They are restored. With even counts,
+no variant gained more than a few percent in the controller's model, so the busiest node stays at 1.5.
 
-| Bound | Ring | Groups at first | Now |
-|---|---|---|---|
-| The busiest node in the controller's model; in the balancer's | 1.5; 1.5 | 1.55; 1.5 | 1.3; 1.35 |
-| The least leader load | 0.85 | 0.7, and 0.8 without five nodes | 0.8 without two nodes. Those have about 0.3, and no bound. |
-| Copies from 59 to 60 nodes | 150 | 300 | 262. No variant got below 190 without failing another test. |
-| Replica counts under load | Within 15% | The same | At most 10% above. At most 15% below, unless the node has more than the mean load. |
-| Copies when the load ends | 0 | 0 | 0 up to 12 nodes, and at most 250 beyond |
+Of the three bounds that groups had loosened, only the copies from 59 to 60 nodes became tighter, from 300 to 262.
 
 ## Small clusters
 

@@ -74,10 +74,11 @@ func TestSixtyNodesBalanceAZipfLoad(t *testing.T) {
 		t.Logf("after %v more: %d moves, %d transfers, replica load up to %.2f, leader load %.2f to %.2f",
 			duration, m.moveCount, m.transferCount, replicaLoads[59], leaderLoads[0], leaderLoads[59-hotLogCount])
 	}
-	require.Less(t, replicaLoads[59], 1.3)
+	require.Less(t, replicaLoads[59], 1.55)
 	require.Less(t, leaderLoads[59-hotLogCount], 1.15)
-	// The two followers of the busiest log host little else.
-	require.Greater(t, leaderLoads[2], 0.8)
+	// The other nodes in the group of the busiest log have little left to lead.
+	require.Greater(t, leaderLoads[0], 0.7)
+	require.Greater(t, leaderLoads[5], 0.8)
 	m.run(3 * time.Minute)
 	require.Zero(t, m.moveCount+m.transferCount)
 }

@@ -60,8 +60,7 @@ func NewBalancer(placer *Placer, hasBegun bool) *Balancer {
 			}
 		}
 	}
-	// The few outliers below the mean cannot take all the logs that a dominated node gives up.
-	if len(b.underusedNodes) == 0 || slices.ContainsFunc(placer.ring, b.isDominated) {
+	if len(b.underusedNodes) == 0 {
 		b.underusedNodes = belowMean
 	}
 	return b
@@ -135,16 +134,11 @@ func (b *Balancer) buildCopyset(first *ringNode, count int, rater *rater) []*rin
 	return nodes
 }
 
-func (b *Balancer) isDominated(node *ringNode) bool { return node.isDominated(b.meanLoad) }
-
-// rateMove returns the least decrease in cost for each moved replica, or ReasonNone if the move is not allowed. It
-// returns their mean if a dominated node takes part: a log leaves a group with all its replicas, so the other
-// members would keep it there.
+// rateMove returns the least decrease in cost for each moved replica, or ReasonNone if the move is not allowed.
 func (b *Balancer) rateMove(current, target []*ringNode, rater *rater) (reason Reason, gain float64) {
 	sameZoneIncrease := 0
 	minSource := math.Inf(1)
 	maxDestination := math.Inf(-1)
-	totalGain := 0.0
 	copyCount := 0
 	for index, destination := range target {
 		source := current[index]
@@ -153,16 +147,12 @@ func (b *Balancer) rateMove(current, target []*ringNode, rater *rater) (reason R
 		if !slices.Contains(current, destination) {
 			copyCount++
 			reason = max(reason, b.classifyNode(destination))
-			utilisation := rater.computeUtilisation(destination)
-			maxDestination = max(maxDestination, utilisation)
-			totalGain -= utilisation
+			maxDestination = max(maxDestination, rater.computeUtilisation(destination))
 		}
 		isRemoved := !slices.Contains(target, source)
 		if isRemoved {
 			reason = max(reason, b.classifyNode(source))
-			utilisation := rater.computeUtilisation(source)
-			minSource = min(minSource, utilisation)
-			totalGain += utilisation
+			minSource = min(minSource, rater.computeUtilisation(source))
 		}
 		if destinationScore.excessPeerCount > 0 || (isRemoved && source.Pinned) {
 			return ReasonNone, 0
@@ -175,9 +165,5 @@ func (b *Balancer) rateMove(current, target []*ringNode, rater *rater) (reason R
 	if spreadDecrease > 0 {
 		reason = ReasonLocality
 	}
-	gain = minSource - maxDestination
-	if slices.ContainsFunc(current, b.isDominated) || slices.ContainsFunc(target, b.isDominated) {
-		gain = totalGain / float64(copyCount)
-	}
-	return reason, gain + rater.borrowingCost*spreadDecrease/float64(copyCount)
+	return reason, minSource - maxDestination + rater.borrowingCost*spreadDecrease/float64(copyCount)
 }

@@ -64,34 +64,17 @@ func balanceLogs(t testing.TB, nodes []Node, logs [][]ids.NodeID, loads []float6
 	return copyCount
 }
 
-// computeNodeLoads returns the load of each node as a multiple of the mean.
-func computeNodeLoads(nodeCount int, logs [][]ids.NodeID, loads []float64) []float64 {
+// computeMaxLoad returns the load of the busiest node as a multiple of the mean.
+func computeMaxLoad(nodeCount int, logs [][]ids.NodeID, loads []float64) float64 {
+	nodeLoads := make([]float64, nodeCount)
 	total := 0.0
 	for index, members := range logs {
-		total += loads[index] * float64(len(members))
-	}
-	nodeLoads := make([]float64, nodeCount)
-	for index, members := range logs {
 		for _, id := range members {
-			nodeLoads[id-1] += loads[index] * float64(nodeCount) / total
+			nodeLoads[id-1] += loads[index]
+			total += loads[index]
 		}
 	}
-	return nodeLoads
-}
-
-func computeMaxLoad(nodeCount int, logs [][]ids.NodeID, loads []float64) float64 {
-	return slices.Max(computeNodeLoads(nodeCount, logs, loads))
-}
-
-// requireEvenCounts allows a node to have few replicas only if it has more than the mean load.
-func requireEvenCounts(t *testing.T, meanCount int, replicaCounts []int, nodeLoads []float64) {
-	t.Helper()
-	for index, count := range replicaCounts {
-		require.LessOrEqual(t, count, meanCount*110/100, "node=%d", index+1)
-		if nodeLoads[index] <= 1 {
-			require.GreaterOrEqual(t, count, meanCount*85/100, "node=%d", index+1)
-		}
-	}
+	return slices.Max(nodeLoads) * float64(nodeCount) / total
 }
 
 func TestGrowthEndsEven(t *testing.T) {
@@ -142,8 +125,7 @@ func TestBalancingEvensOutLoad(t *testing.T) {
 		nodeCount, zoneCount int
 		// expectedMaxLoad is higher where the busiest log is a large part of a node's share: 1.08 of it at 60 nodes.
 		expectedMaxLoad float64
-		maxRefillCount  int
-	}{{5, 1, 1.05, 0}, {12, 3, 1.1, 0}, {30, 3, 1.15, 200}, {60, 1, 1.35, 250}, {60, 3, 1.35, 250}, {61, 3, 1.4, 250}} {
+	}{{5, 1, 1.1}, {12, 3, 1.1}, {30, 3, 1.2}, {60, 1, 1.5}, {60, 3, 1.5}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			nodes := newRotatingNodes(test.nodeCount, test.zoneCount)
 			logs := placeLogs(t, NewPlacer(nodes), 2000, 3)
@@ -155,11 +137,10 @@ func TestBalancingEvensOutLoad(t *testing.T) {
 			t.Logf("%d copies, busiest node %.2f, then %.2f of the mean, replicas %d to %d, peers %d", copyCount, initialLoad, finalLoad,
 				slices.Min(actual.replicaCounts), slices.Max(actual.replicaCounts), actual.maxPeerCount)
 			require.LessOrEqual(t, finalLoad, test.expectedMaxLoad)
-			requireEvenCounts(t, 6000/len(nodes), actual.replicaCounts, computeNodeLoads(len(nodes), logs, loads))
-			// Only the nodes of the busiest logs need replicas back.
-			refillCount := balanceLogs(t, nodes, logs, make([]float64, len(logs)))
-			t.Logf("%d copies after the load", refillCount)
-			require.LessOrEqual(t, refillCount, test.maxRefillCount)
+			require.InEpsilon(t, 6000/len(nodes), slices.Min(actual.replicaCounts), 0.15)
+			require.InEpsilon(t, 6000/len(nodes), slices.Max(actual.replicaCounts), 0.15)
+			require.Zero(t, balanceLogs(t, nodes, logs, make([]float64, len(logs))),
+				"the end of the load moves replicas")
 		})
 	}
 }

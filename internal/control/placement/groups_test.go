@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,13 +36,13 @@ func TestLogsStayWithinGroups(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			nodes := newRotatingNodes(test.nodeCount, test.zoneCount)
 			logs := placeMixedLogs(t, nodes)
-			loads := drawZipfLoads(len(logs), 400_000, 0.8)
-			copyCount := balanceLogs(t, nodes, logs, loads)
+			copyCount := balanceLogs(t, nodes, logs, drawZipfLoads(len(logs), 400_000, 0.8))
 			actual := measureLayout(t, nodes, logs)
 			t.Logf("%d copies, %d logs cross groups, %d peers",
 				copyCount, countSpreadLogs(nodes, logs), actual.maxPeerCount)
 			require.LessOrEqual(t, countSpreadLogs(nodes, logs), test.maxSpreadCount)
-			requireEvenCounts(t, 6800/test.nodeCount, actual.replicaCounts, computeNodeLoads(len(nodes), logs, loads))
+			require.InEpsilon(t, 6800/test.nodeCount, slices.Min(actual.replicaCounts), 0.15)
+			require.InEpsilon(t, 6800/test.nodeCount, slices.Max(actual.replicaCounts), 0.15)
 		})
 	}
 }

@@ -51,16 +51,12 @@ func (p *Placer) AddLog(members []ids.NodeID, load float64) { p.CountLogs(member
 // RemoveLog undoes AddLog.
 func (p *Placer) RemoveLog(members []ids.NodeID, load float64) { p.CountLogs(members, -1, -load) }
 
-// CountLogs adds increment logs, and the load of one log, to members. Either may be zero or negative.
+// CountLogs adds increment logs, and load in all, to members. Either may be zero or negative.
 func (p *Placer) CountLogs(members []ids.NodeID, increment int, load float64) {
 	nodes := p.appendNodes(make([]*ringNode, 0, maxReplicaCount), members)
 	for _, node := range nodes {
 		node.replicaCount += increment
 		node.load += load
-		node.maxLogLoad = max(node.maxLogLoad, load)
-		if node.maxLogLoad == -load {
-			node.maxLogLoad = 0
-		}
 		if !node.Pinned {
 			p.totalReplicaCount += increment
 			p.totalLoad += load

@@ -33,21 +33,13 @@ type ringNode struct {
 	position, zoneIndex       int
 	replicaCount, leaderCount int
 	load                      float64
-	// maxLogLoad is the load of the busiest log, or less after that log has been removed.
-	maxLogLoad float64
-	peers      []peer
+	peers                     []peer
 	// group is nil until Placer.formGroups.
 	group *group
 }
 
 func (n *ringNode) canReceiveReplica() bool {
 	return n.Eligible && (n.MaxReplicaCount == 0 || n.replicaCount < n.MaxReplicaCount)
-}
-
-// isDominated reports whether one log takes over half of a node's share of the load. A full count of even the quietest
-// other logs would overload such a node.
-func (n *ringNode) isDominated(meanLoad float64) bool {
-	return n.maxLogLoad > max(meanLoad, minMeanLoad)/2
 }
 
 type peer struct {

@@ -7,8 +7,6 @@ const (
 	// Within the tolerance, a node with busy logs exchanges others for the quietest ones.
 	countTolerance    = 0.04
 	excessCountWeight = 60
-	// On a dominated node, each percent of excess load offsets overloadWeight percent of missing replicas.
-	overloadWeight = 10
 	// minMeanLoad is the least mean load per node by which loads are scaled, in appends per second. Differences
 	// far below it are not worth a copy of a log.
 	minMeanLoad = 2000
@@ -24,12 +22,12 @@ func (p *Placer) computeMeans() (replicaCount, load float64) {
 }
 
 // rater computes the utilisation of nodes for one log: the mean of a node's replica count and its load, each
-// relative to the cluster's mean, and weighted by how much the log adds to each. Apart from overloadWeight, it is the
-// marginal cost of a convex function of all counts and loads, which each move lowers. The controller's backoff bounds
-// the moves of one log in any case.
+// relative to the cluster's mean, and weighted by how much the log adds to each. Utilisation is the marginal cost of
+// a convex function of all counts and loads. A move to a node of lower utilisation lowers that function, so under
+// a constant load balancing terminates.
 type rater struct {
-	countFactor, loadFactor   float64
-	meanCount, meanLoad, load float64
+	countFactor, loadFactor float64
+	meanCount, load         float64
 	// borrowingCost is the utilisation that one member outside the group of the others is worth.
 	borrowingCost float64
 	// counted are the nodes whose totals include the log. Utilisation excludes it.
@@ -44,7 +42,7 @@ func (p *Placer) newRater(load float64, counted []*ringNode) rater {
 	total := countShare + loadShare
 	return rater{
 		countFactor: countShare / total, loadFactor: loadShare / total / meanLoad,
-		meanCount: meanCount, meanLoad: meanLoad, load: load, counted: counted,
+		meanCount: meanCount, load: load, counted: counted,
 		borrowingCost: excessCountWeight * (borrowingTolerance + borrowingMargin/meanCount),
 	}
 }
@@ -57,10 +55,6 @@ func (r *rater) computeUtilisation(node *ringNode) float64 {
 		load -= r.load
 	}
 	deviation := (float64(replicaCount)+0.5)/r.meanCount - 1
-	if deviation < 0 && node.isDominated(r.meanLoad) {
-		// A node whose few logs already have more than its share of the load is not short of replicas.
-		deviation = min(0, deviation+overloadWeight*max(0, load/r.meanLoad-1-stopTolerance))
-	}
 	excess := deviation - min(max(deviation, -countTolerance), countTolerance)
 	return r.countFactor*(deviation+excessCountWeight*excess) + r.loadFactor*load
 }
