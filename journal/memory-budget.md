@@ -41,3 +41,12 @@ is 40 MiB of cache at the default limit, and was left.
 
 The collector's pacing and forced collections, and the connection limiter's leases and eviction, have their own evidence in `memory.md`.
 The limiter's count still releases 1/16 too much.
+
+## A node that stayed short of memory
+
+`TestManyProducersOnManyLogsKeepTheMemoryLimit` failed twice on a loaded machine. In one of those runs the idle node had 36 MB of heap
+under a limit of 64 MiB, and its budget was still 0% after 30 s. The usage was measured again only when a `runtime.AddCleanup` reported
+a collection. Go 1.26 keeps queued cleanups on a processor that `GOMAXPROCS` removes, and the thread governor removes processors when the
+load ends. A program that lowers `GOMAXPROCS` during a collection delayed its cleanup in 169 of 300 rounds. The poll now also reads the count of collections.
+
+The only other cleanup releases the budget of a unary response whose connection has closed. It can still be delayed until the thread count rises again.

@@ -20,6 +20,8 @@ const refreshInterval = 2 * time.Second
 // the process has gained a goroutine for each limitBytesPerGoroutine of the runtime's limit.
 const pollInterval, limitBytesPerGoroutine = 200 * time.Millisecond, 512 << 10
 
+const cycleCountMetric = "/gc/cycles/total:gc-cycles"
+
 // overheadMetrics is the memory besides objects that counts toward the runtime's limit and cannot be returned.
 var overheadMetrics = []string{
 	"/memory/classes/heap/unused:bytes", "/memory/classes/heap/stacks:bytes", "/memory/classes/metadata/other:bytes",
@@ -49,6 +51,7 @@ func (u *Usage) waitForCollection() {
 	collected := make(chan struct{})
 	runtime.AddCleanup(new(*byte), func(collected chan struct{}) { close(collected) }, collected)
 	startTime := time.Now()
+	startCycleCount := readMetric(cycleCountMetric)
 	maxGoroutineCount := int64(runtime.NumGoroutine()) + u.limitBytes/limitBytesPerGoroutine
 	for {
 		select {
@@ -58,6 +61,10 @@ func (u *Usage) waitForCollection() {
 			isStale := u.GetPercent() > PressureStartPercent && time.Since(startTime) >= refreshInterval
 			if isStale || int64(runtime.NumGoroutine()) > maxGoroutineCount {
 				runtime.GC()
+			}
+			// A cleanup that is queued on a processor stays there if GOMAXPROCS is then lowered.
+			if readMetric(cycleCountMetric) > startCycleCount {
+				return
 			}
 		}
 	}

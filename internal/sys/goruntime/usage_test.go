@@ -60,3 +60,17 @@ func TestLowestUsageThatShedsLoadStartsCollection(t *testing.T) {
 		return true
 	}, 10*refreshInterval, time.Millisecond)
 }
+
+func TestCollectionIsNoticedWhileNoCleanupRuns(t *testing.T) {
+	// Each collection occupies one more of the runtime's goroutines for cleanups.
+	for range runtime.GOMAXPROCS(0) {
+		runtime.AddCleanup(new(*byte), func(ended <-chan struct{}) { <-ended }, t.Context().Done())
+		runtime.GC()
+	}
+	usage := Usage{limitBytes: 1 << 30}
+	usage.percent.Store(100)
+	require.Eventually(t, func() bool {
+		usage.waitForCollection()
+		return true
+	}, 10*refreshInterval, time.Millisecond)
+}
