@@ -22,6 +22,8 @@ so the cluster was overloaded, and busy was the right answer.
 - `TestMoveEndsIfTheControllerUndoesIt` presumed which of two nodes of a zone the controller relieves. It now accepts either.
 - A package's timeout includes its wait for the lock. `test/safety` reached 588 s on 8 cores, so the README's command allows 30 minutes.
 - A local cluster unlocks its directory explicitly. A child between fork and exec can keep the lock, which would explain one failed restart.
+- The set-up of the lost-write tests once got busy, when it killed a follower 30 ms after the log's creation. The other follower had presumably
+  not answered yet. The set-up now waits until both have the first record, and still accepts no error.
 - `.ci/run` first runs what depends on real time, one step at a time, and then all other steps together.
 
 ## Rejected without building

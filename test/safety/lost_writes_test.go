@@ -38,6 +38,10 @@ func startLostWriteScenario(t *testing.T) *lostWriteScenario {
 	s.lagging = followers[1]
 	s.appendValues(1, 0)
 	s.waitUntilHealthy()
+	// A follower of a new log may not have answered yet, and the leader then has no credit for it.
+	for _, follower := range followers {
+		s.waitUntilApplied(follower)
+	}
 	s.lagging.Kill()
 	return s
 }
@@ -63,6 +67,19 @@ func (s *lostWriteScenario) waitUntilHealthy() {
 		status, err := service.GetStatus(s.newAdminContext(callTimeout), &weirv1.GetStatusRequest{})
 		require.NoError(t, err)
 		require.Equal(t, "healthy", status.Health, status.Problems)
+	}, callTimeout, 20*time.Millisecond)
+}
+
+func (s *lostWriteScenario) waitUntilApplied(node *devcluster.Node) {
+	service := s.dialAdminService(s.leader)
+	require.EventuallyWithT(s.t, func(t *assert.CollectT) {
+		log, err := service.DescribeLog(s.newAdminContext(callTimeout), &weirv1.DescribeLogRequest{Name: "payments"})
+		require.NoError(t, err)
+		appliedOffsets := map[string]uint64{}
+		for _, replica := range log.Replicas {
+			appliedOffsets[replica.Node] = replica.AppliedOffset
+		}
+		require.EqualValues(t, len(s.acknowledged), appliedOffsets[node.Name])
 	}, callTimeout, 20*time.Millisecond)
 }
 
