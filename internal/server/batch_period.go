@@ -20,6 +20,10 @@ const (
 	// that is longer by periodPerRate.
 	unbatchedRatePerThread = 600
 	periodPerRate          = 10 * time.Microsecond
+	// Each thread beyond baseThreadCount carries extraThreadRate more, because the first ones pay for most wake-ups. A
+	// period would only add to the latency of such a node while its disk is slow.
+	baseThreadCount = 2
+	extraThreadRate = 3000
 	// The period is also at most periodPerLatency times the commit latency beyond unbatchedLatency.
 	periodPerLatency = 3
 	unbatchedLatency = 2 * time.Millisecond
@@ -97,7 +101,8 @@ func (p *batchPacer) finishSample(now time.Duration) {
 
 // computePeriodMs returns a power of two, so that a client with an outdated period still shares instants with others.
 func (p *batchPacer) computePeriodMs(now time.Duration) uint32 {
-	ratePerThread := float64(p.window.appendCount) / (now - p.window.startTime).Seconds() / float64(p.threadCount)
+	rate := float64(p.window.appendCount) / (now - p.window.startTime).Seconds()
+	ratePerThread := (rate - extraThreadRate*float64(max(p.threadCount-baseThreadCount, 0))) / float64(p.threadCount)
 	latency := p.window.latencySum / time.Duration(max(p.window.latencyCount, 1))
 	period := min(time.Duration(ratePerThread-unbatchedRatePerThread)*periodPerRate,
 		periodPerLatency*(latency-unbatchedLatency), weirv1.MaxBatchPeriod)
