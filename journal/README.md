@@ -67,8 +67,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The client's paths, and the publishers' side of the status](client-paths.md)
 - [Client batching and CPU time](client-batching.md)
 - [A cheap unbatched append](framed-stream.md)
-- [Unary gRPC and HTTP at 40,000 appends/s](unary-appends.md)
 - [Many publishers: restarts, stalls and reconnection storms](many-publishers.md)
+- [Unary gRPC and HTTP at 40,000 appends/s](unary-appends.md)
 - [The Kafka listener](kafka-listener.md)
 - [Kafka consumer groups](kafka-groups.md)
 - [Duplicates from Kafka's idempotent producers](kafka-duplicates.md)
@@ -82,8 +82,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [One event loop, and fewer wake-ups](event-loop.md)
 - [CPU per append in the shards](append-cpu.md)
 - [Where an append's time goes](append-latency.md)
-- [Batching that follows the load](load-batching.md)
 - [CPU time per append at a low rate](low-rate-cpu.md)
+- [Batching that follows the load](load-batching.md)
 - [The cluster's roofline, and cycles in the event loop](cluster-roofline.md)
 - [What each runtime technique gains by itself](runtime-techniques.md)
 - [What limits the sustained rate](sustained-rate.md)
