@@ -36,7 +36,7 @@ them with five replicas. The ring is 2779beb under the same benchmark. Groups of
 | Draws with any such log | 20%, 51%, 98% | 14%, 37%, 92% | 7%, 20%, 70% |
 | The worst draw | 17, 46, 153 | 21, 66, 198 | 40, 101, 240 |
 
-With 7 and 61 nodes the benchmark found two defects, which 9ca3180 fixed. An eighth node took 2,467 copies, against 878 on the ring
+With 7 and 61 nodes the benchmark found two defects, and 9ca3180 fixed the first. An eighth node took 2,467 copies, against 878 on the ring
 and now. The busiest of 61 nodes kept 1.65 times the mean load, and 1.20 only with 9ca3180, which was removed (see below). Going from 7 to 14 nodes still takes 5,501 copies, against the ring's 3,312.
 
 A ring of 2,000 logs with three replicas becomes ten groups after 2,235 copies. Losing 5 of 100 nodes, with 745 replicas,
