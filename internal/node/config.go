@@ -43,8 +43,6 @@ type Config struct {
 	PeerTLS *tls.Config
 	// IsRollbackPossible means that the directory may be an old copy; see package raft. Open records it in the WAL.
 	IsRollbackPossible bool
-	// IsRestoreAccepted means that an operator lets the logs without another replica continue from the directory.
-	IsRestoreAccepted bool
 	// CleanStopPosition, if not 0, is the WALPosition after the last Close. Any other implies IsRollbackPossible.
 	CleanStopPosition uint64
 

@@ -124,7 +124,6 @@ func (n *Node) buildReplicaConfig(spec ReplicaSpec) (replica.Config, error) {
 	state := n.recovered[spec.Log]
 	// A replica without state may have lost all of it, if the directory is a copy from before its creation.
 	config.IsRollbackPossible = n.isRollbackPossible.Load() && !spec.IsNew
-	config.IsLossAccepted = n.config.IsRestoreAccepted && len(spec.OtherReplicas) == 0
 	if state == nil {
 		return config, nil
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -129,4 +130,36 @@ func restartNodes(nodes []*Node) {
 		node.Start()
 	}
 	time.Sleep(10 * time.Second)
+}
+
+func TestClientsLearnThatASingleNodeWasRestoredFromAnOlderCopy(t *testing.T) {
+	t.Parallel()
+	Run(t, Options{NodeCount: 1}, func(t *testing.T, c *Cluster) {
+		node := c.Nodes[0]
+		c.CreateLogs(1, "idle", testLog)
+		appendAtOffset(t, c, "first", 0)
+		time.Sleep(10 * time.Second)
+		backup := node.Disk.Clone()
+		appendAtOffset(t, c, "lost", 1)
+		page, err := c.Client.Read(t.Context(), testLog, client.Position{}, 0)
+		require.NoError(t, err)
+		c.CreateLogs(1, "lost")
+		_, err = c.Client.Append(t.Context(), "lost", client.Record{})
+		require.NoError(t, err)
+
+		node.Kill()
+		require.NoError(t, node.Disk.RestoreFiles(backup, false))
+		restartNodes(c.Nodes)
+		_, err = c.Admin().RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: "_catalog", Confirm: true})
+		require.NoError(t, err)
+		c.WaitUntilHealthy()
+		appendAtOffset(t, c, "replacement", 1)
+		c.CreateLogs(1, "new")
+
+		position := client.AtOffsetInGeneration(page.NextOffset, page.RecoveryGeneration)
+		_, err = c.Client.Read(t.Context(), testLog, position, 0)
+		assert.ErrorIs(t, err, client.ErrOffsetOutOfRange, "a consumer of the lost record")
+		_, err = c.Client.Append(t.Context(), "lost", client.Record{})
+		assert.ErrorIs(t, err, client.ErrNotFound, "a publisher with the cached ID of the lost log")
+	})
 }

@@ -32,8 +32,6 @@ type session struct {
 	*Cluster
 	identity *datadir.Identity
 	node     *node.Node
-	// isRestoreAccepted is true if AcceptRestore has ended the wait in checkSoleVoters.
-	isRestoreAccepted bool
 
 	// reconciled is the newest catalog that the node's replicas reflect, and nil before the first.
 	reconciled        atomic.Pointer[catalog.State]
@@ -135,7 +133,6 @@ func (s *session) openNode(rollback datadir.RollbackCheck) (err error) {
 	config.Logger = cmp.Or(config.Logger, s.logger)
 	config.Peers = s.listPeers(state)
 	config.IsRollbackPossible = rollback.Evidence != nil
-	config.IsRestoreAccepted = s.isRestoreAccepted
 	config.CleanStopPosition = rollback.CleanStopPosition
 	config.FormerDirectories = s.listFormerDirectories(state)
 	config.GetClusterVersion = s.ClusterVersion

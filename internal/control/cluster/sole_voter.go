@@ -25,7 +25,7 @@ const RestoreWaitReason = "the data directory may be an old copy, and holds the 
 // IsWaitingAfterRestore reports whether the node starts no replica for RestoreWaitReason.
 func (c *Cluster) IsWaitingAfterRestore() bool { return c.isWaitingAfterRestore.Load() }
 
-// AcceptRestore ends that wait. The node's sole voters continue from what the directory has.
+// AcceptRestore ends that wait. The node's sole voters start, and wait for their forced recovery.
 func (c *Cluster) AcceptRestore() { c.isWaitingAfterRestore.Store(false) }
 
 // checkSoleVoters returns node.ErrStateLost if a suspect directory is a copy from before a log gained other voters.
@@ -46,7 +46,6 @@ func (s *session) checkSoleVoters(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	s.isRestoreAccepted = !s.isWaitingAfterRestore.Swap(false)
 	for _, log := range soleLogs {
 		// This node would have saved the change before it carried it out.
 		if newest := s.Catalog().Log(log.ID); newest != nil && !newest.Moving &&

@@ -243,6 +243,6 @@ type Config struct {
 	// counts only in a unanimous election.
 	VoteFloor Position
 	// IsLossAccepted lets the replica win a unanimous election although every copy of a committed entry may be lost.
-	// Without it, such a log has no leader until ForceSoleVoter.
+	// Without it, such a log has no leader until ForceSoleVoter. Only simulations set it: no client learns of the loss.
 	IsLossAccepted bool
 }

@@ -30,7 +30,9 @@ func (s *Service) RecoverLog(
 	}
 	if log.ID == ids.CatalogLog && s.cluster.IsWaitingAfterRestore() {
 		if request.Confirm {
-			s.cluster.AcceptRestore()
+			if err := s.acceptRestore(ctx, state); err != nil {
+				return nil, err
+			}
 		}
 		return &weirv1.RecoverLogResponse{
 			Node: s.cluster.Name(), NextOffset: state.Version, Recovered: request.Confirm,
@@ -52,17 +54,51 @@ func (s *Service) RecoverLog(
 	if err := s.cluster.ForceSoleVoter(ctx, log.ID, recovery); err != nil {
 		return nil, cluster.ConvertError(err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
 	recovered := log.KeepOnly(recovery.Survivor)
-	for s.surveyLogs(ctx, state, []*catalog.Log{&recovered}).viewLog(&recovered).leader == nil {
-		if !timer.Wait(ctx, pollInterval) {
-			err := fmt.Errorf("the replica on %s does not lead log %q yet: %w", response.Node, log.Name, ctx.Err())
-			return nil, cluster.ConvertError(err)
-		}
+	err = s.waitForView(ctx, state, &recovered, func(view *logView) bool { return view.leader != nil })
+	if err != nil {
+		err = fmt.Errorf("the replica on %s does not lead log %q yet: %w", response.Node, log.Name, err)
+		return nil, cluster.ConvertError(err)
 	}
 	response.Recovered = true
 	return response, nil
+}
+
+// acceptRestore starts the replicas of a restored directory. If this node is the catalog's only voter, it also recovers
+// each log whose only voter is here, the catalog first, so that clients learn that offsets may be used again.
+func (s *Service) acceptRestore(ctx context.Context, state *catalog.State) error {
+	s.cluster.AcceptRestore()
+	soleLogs := slices.DeleteFunc(slices.Clone(state.LogsOn(s.cluster.NodeID())), func(log *catalog.Log) bool {
+		return len(log.Voters) > 1 || log.Moving || log.Deleting
+	})
+	if !slices.Contains(soleLogs, state.Log(ids.CatalogLog)) {
+		return nil
+	}
+	isWaiting := func(view *logView) bool { return view.findWait().cause == causePossibleLoss }
+	for _, log := range soleLogs {
+		if err := s.waitForView(ctx, state, log, isWaiting); err != nil {
+			return cluster.ConvertError(fmt.Errorf(
+				"log %q has not started yet; continue with 'weir log recover --possible-loss --yes': %w", log.Name, err))
+		}
+		if _, err := s.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: log.Name, Confirm: true}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForView surveys log until isExpected returns true, for at most recoveryTimeout.
+func (s *Service) waitForView(
+	ctx context.Context, state *catalog.State, log *catalog.Log, isExpected func(*logView) bool,
+) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for !isExpected(s.surveyLogs(ctx, state, []*catalog.Log{log}).viewLog(log)) {
+		if !timer.Wait(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // planRecovery returns the Survivor and Offset of a recovery of log, from the node fromNode unless that is empty.
