@@ -89,3 +89,21 @@ The graded reserve, the quiet threshold and the initial samples were removed wit
 | Memory: the table of shares and the response to pressure | 37, and literals in other files | 122 |
 
 The thresholds are fewer and each has one owner, but nearly every part above has a case that fails without it.
+
+## Final runs
+
+[docs/performance.md](../docs/performance.md#overload-and-slow-disks) has the table, from other machines than those above. They were slower: offered
+42,000/s they took 36,800 and 33,900, where the first set took 47,000.
+
+- **Goodput short of CPU is missed.** Three runs at 110,000/s gave 32,400, 31,300 and 26,900. The excess must still pass the tunnel and TLS before it is
+  refused, which is the probable cause; it was not profiled. With 1 MB appends, v0.1.0's longer queue gave more: 69/s against 55 and 60.
+- A queue of 120 ms instead of 40 gave 29,200 to 43,700/s at 150,000/s (mean 35,400), against 28,900 to 31,900 (mean 30,700), in four alternating runs of
+  20 s. It was not adopted, because a longer queue cost a tenth on a large machine ([overload.md](overload.md)). A queue that grows with the base delay
+  is the next thing to try.
+- Just above the peak, not all nodes refuse at once, and leaders still move. At 42,000/s, 0.2 and 0.6% of the appends timed out, and quiet logs missed 0.6%.
+- With 200 ms fsyncs, the other nodes elected new leaders for all 716 logs of one node after 17 s, although it had no fault of its own. The cause was not found.
+- On the throttled disks, 1,100/s had no refusal in an earlier run, and 1,190/s had a tenth. There, all 30 buffers reached their first flush
+  together with pre-writing, which the disk's burst allowance had permitted.
+- After the power loss at 20,000/s, over half of the peak, the retries overloaded the nodes for 6 s. Lookups missed for 7 s, and for 2 s at 10,000/s. With one
+  log none missed. Nothing was lost in the three runs that were read back.
+- A catch-up counts as resumed once 32 MB have arrived. An earlier run took 1.1 s after the kill and 1.6 s after the power loss.
