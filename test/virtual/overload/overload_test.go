@@ -127,13 +127,7 @@ func TestColdStartOnDisksOfThreeMegabytesPerSecond(t *testing.T) {
 		assert.Zero(t, offerLoad(t, peakRate*9/10).CountMissed())
 	})
 	t.Run("three times the peak", func(t *testing.T) {
-		// What is left in the write buffers at the end moves one run's goodput by up to 3%.
-		const runCount = 3
-		acknowledgedCount := 0
-		for range runCount {
-			acknowledgedCount += int(offerLoad(t, 3*peakRate).Acknowledged)
-		}
-		assert.GreaterOrEqual(t, acknowledgedCount/runCount/measuredSeconds, peakRate*90/100)
+		assert.GreaterOrEqual(t, int(offerLoad(t, 3*peakRate).Acknowledged)/measuredSeconds, peakRate*90/100)
 	})
 }
 
