@@ -46,7 +46,7 @@ Steal matters more than any of these: `s3` had a p99 of 7.6 ms at 0.9% steal, an
 Five alternating runs gave a median p50 of 0.835 ms at 4f39688, against 0.819. Two earlier comparisons, each with one cluster per build, disagreed:
 0.88 and 0.93 ms at 4ab3825 against 0.94 and 0.97 (0.4% steal at most), and 0.87 to 0.92 at 4f39688 against 0.69 to 0.79.
 
-## The tail at 40,000/s: three causes
+## The tail at 40,000/s
 
 Whole runs could not resolve 10% of a p99. A private build therefore logged the start and end of each background task and of every seventh append, and
 counted which tasks overlapped the slowest 1%. It also switched variants every 400 ms under one load.
@@ -70,3 +70,19 @@ That is within the noise, and was kept because 0.55 ms and no wait at all point 
 | A pause after each pre-written chunk of the WAL | Median 7.5 | 6.8 |
 
 What remains is shared with v0.1.0. Checkpoints run beside 42% of all appends and 66 to 80% of the slowest. Pre-writing, which ends after a new cluster's first 12 s, runs beside 18% and 41 to 62%.
+
+## A fourth cause: the publishers' batch period
+
+With those changes the p99 was still higher. A node asked publishers to wait 2 to 8 ms whenever its commits averaged more than 2.7 ms for 250 ms.
+That suits two cores, but here it delayed the slowest periods of nodes that used 1.3 of their 8 threads. Since c2d8678 the threshold rises with each thread beyond two.
+The cause was found by reading the code, and the two comparisons ran on different instances of the machine.
+
+| `bench/features -workloads plain`, alternating | p99 of each run, ms | Median |
+|---|---|---|
+| 6b9cf27 | 6.9, 7.4, 8.2, 6.9, 6.8, 5.9, 5.5; and 32 at 5% steal | 6.9 |
+| 2779beb | 5.8, 7.4, 5.8, 5.7, 5.9, 5.0, 4.7 | 5.8 |
+| c2d8678 | 4.6, 5.4, 5.4, 4.1, 4.8, 4.7, 5.2, 5.3 | 5.0 |
+| 2779beb | 4.7, 4.5, 4.6, 5.2, 4.9, 5.1, 5.0, 5.1 | 4.9 |
+
+A first trial of the fix had 5.3, 4.7 and 5.8 against 5.6, 5.6 and 4.7, and three more pairs at over 10% steal. The runs of one build differ by more
+than the 5% that was the target, so these series show equal medians and cannot exclude a difference of that size.
