@@ -4,7 +4,7 @@
 
 The promises and the targets for many machines had to be checked independently on the finished code. The runs found two
 defects of the client, which were fixed meanwhile ([client-retries.md](client-retries.md)), so each figure names its commit. They found no lost,
-duplicated or reordered append and no stale read. [What remains](#what-remains) lists the open findings.
+duplicated or reordered append and no stale read. [What remains](#what-remains) lists the open findings. [The second round](#the-second-round) checks v0.2.0.
 
 All machines were virtual, as in [scale.md](scale.md): ext4, 4 GiB per core, and a user-space tunnel with a round trip of about 2 ms that
 runs on their own cores. Their speeds differ by up to a factor of 2. TLS was on everywhere. Each figure is from one run, on 2027-01-08.
@@ -154,3 +154,88 @@ For comparison, the median idle node of the 60 had 16 peers, 4.1% of a core and 
 | In the first minute of load on 300 nodes, one node had 76 peers, where the docs had promised at most 20. They now allow for moves. | Balancing was moving replicas. Eight minutes later the median was 16 and the highest count 22. |
 | In that minute, 33 appends got busy because their log committed too slowly. | The earlier series found such one-core machines saturated. This run was not profiled. |
 | After a power loss during a rebuild on a disk of 25 MiB/s, large replicas took 11 to over 14 s to open, and `weir status` called them unreachable meanwhile. | By reading, the store scans each log's unsealed segments again. No progress is lost, but losses at shorter intervals stop the rebuild. |
+
+## The second round
+
+This round covers the commits from f7e5abf to 6b9cf27, again by someone who wrote none of them. The event loop's cycles and the batch period act only
+under load on a real network, so no earlier fault test had reached them.
+
+### Histories
+
+Seven two-core machines in three zones held 2,000 logs, a fifth with five replicas, with TLS and `--memory-limit 2GiB`. A new one-off program, which shares
+no code with `test/fault`, offered 40,000 appends/s of 16 bytes to 9 KiB, recorded every call, and read every log back. The machines were about 90% busy.
+By their formulas both mechanisms act at that load, but no metric shows them.
+
+Each run had these faults on one machine at a time: a kill, a freeze of 6 s, six freezes of 0.7 s, a power loss, the loss of all packets that it sends,
+150 to 250 ms of delay with 5% loss, a disk at 20 operations/s, a directory restored from 30 s earlier, 12 damaged segments, a damaged WAL, and SIGTERM.
+All machines were also killed together and lost power together. An operator made 22 leader transfers, drained a node, changed two replica counts and revoked tokens.
+
+**Neither run had a violation.**
+
+| Promise | Counted | f40c0bc, 450 s | 6b9cf27, 370 s |
+|---|---|---|---|
+| P1, P2: stored once, unaltered, at its offset, in real-time order; a batch is atomic; timestamps never decrease | Acknowledged by the Go client, also in its order | 16,087,280 | 13,256,195 |
+| | By unary gRPC; by HTTP | 399,812; 99,693 | 227,612; 85,818 |
+| | By franz-go's idempotent producer, also in its order | 1,030,584 | 858,504 |
+| P1: equal replicas, repaired with no operator step | `weir verify`, and `healthy` at the end | Passed | Passed |
+| P2: no stale read | Reads by Go, gRPC and HTTP; Kafka's end offsets; key lookups | 111,808; 11,528; 30,137 | 95,963; 9,935; 26,355 |
+| A reader gets each record once, and none that is missing later | Records by Go, gRPC `Tail` and Kafka | 3,539,482 | 2,899,359 |
+| P3: a refused append is never stored | Go; gRPC and HTTP | 46,162; 696 | 56,095; 449 |
+| P3: one with an unknown outcome is stored at most once | Go; gRPC and HTTP | 167,495; 8,072 | 130,393; 5,448 |
+| P3: an explicit outcome within the timeout of 2 s | The Go client's slowest | 2.03 s | 2.01 s |
+| P4, and the memory limit | Peak backlog; `VmHWM`. Both only since each node's last start. | 6.4 MiB; 1.6 GiB | 5.1 MiB; 1.4 GiB |
+| P5 | Longest gap of any log during a fault of one machine | 1.8 s | 2.0 s |
+| A repeated idempotency key returns its offset through any interface | Repeats | 60,041 | 51,563 |
+| A conditional append is stored only at its offset | Acknowledged | 13,092 | 10,632 |
+| A cursor never falls below its last acknowledged value | Reads | 26,555 | 21,749 |
+| A revoked token cannot append, on open streams or forwarded | Confirmed revocations | 36 | 29 |
+
+**The check can fail.** In a third run, a swapped, a lost and a duplicated record were planted in what was read back. It reported those three logs and no other.
+
+**Not checked:** retention, consumer groups, Kafka clients other than franz-go, partitions between some nodes only, and forced recoveries.
+
+### Power loss on all machines
+
+The same cluster had 30,000 appends/s of 1 KiB. A cell has the seconds from the start of the last process until every log had acknowledged an append
+within the last 0.7 s. The target is 5 s. No log waited for an operator, and the histories of 6b9cf27 were correct.
+
+| Load before the loss | 1 to 2 minutes | About 3 minutes | 4 to 5 minutes |
+|---|---|---|---|
+| 6b9cf27 | 3.2 | 3.6 | 3.5 |
+| 6b9cf27, and one machine stays down. No log waited for it. | 3.6 | 3.8 | 4.5 |
+| 6b9cf27, and 0.5% of the appends have an idempotency key | **9.3** | Not run | **17.8** |
+| 2779beb with those keys | **6.0**, after 47 s | Not run | **19.7** |
+
+**With idempotency keys the target is missed.** f4095bd took over 27 s after 6 minutes, and the mixed load above 5.8 to 8.4 s. A replica with a live key starts only when
+`loadKeys` has scanned the frames whose index was in memory. That is up to 4 MiB for each of a node's 1,100 replicas, and was the largest item in a profile. A fix has to store
+the keys with each checkpoint, which adds writes, and was not tried.
+
+These machines never tear a block, and no node whose diagnostic log was examined had found an invalid last write. Only simulated disks test the rule for torn writes.
+
+### Review of the code
+
+| Finding | Result |
+|---|---|
+| A connection without a token could make a node buffer a framed message of 32 MiB. Reads below 512 bytes are not charged to the receive budget. | Fixed in 5969401: `TestMessageWithoutAHandlerIsNotBuffered` |
+| **Wrong answers.** `weir log recover _catalog` resumed a single node's older copy without a recorded recovery. A consumer continued past replaced records, and the cached ID of a lost log appended to a newer log. A reader of the manual suspected it; this review had read the code and missed it. | Fixed in 2aa1b8a: `TestClientsLearnThatASingleNodeWasRestoredFromAnOlderCopy`. The command now takes about 70 ms per log. |
+| If every copy of `catalog` or `catalog.changes` is lost after the catalog's log was trimmed, user logs wait. One intact node is enough. | It fails closed, and is unchanged. On a single node, one file is every copy. |
+
+Reading found no defect in the WAL's rule and writer, Kafka's retries, revocation on framed streams, forwarding over one stream, the tail's capture at commit,
+cycles, the incremental controller, the comparison of states, the order of checkpoints, or fcfff9c.
+
+### Review of the changed tests
+
+| Test | Verdict |
+|---|---|
+| `client`, `server` and `server/admin` in virtual time | As strict: no assertion changed. They no longer use the kernel's TCP or a real file system, which `test/safety` and `test/fault` do. |
+| The scheduling of `test/fault`, and `.ci/run` | As strict: the same scenarios, limits and steps. |
+| `TestMoveEndsIfTheControllerUndoesIt`, `TestWriteArchive`, the set-up of the lost-write tests | As strict: only the set-up changed. |
+| `TestDeferrableFramesWaitInProportionToTheRoundTrip`, and the removed `TestBatchIntervalFollowsTheLatency` | The dropped assertions belong to removed mechanisms. |
+| The removed tests of incremental reports and record sequences | Replaced by `TestIncrementalReportsEqualCompleteOnes` and `record_producers_test.go`. |
+| Kafka's gaps and eviction, `ballots_test.go`, `test/sim`, the opening of archives | They follow changed behaviour, with as many assertions or more. |
+| Health, admission, WAL, votes, the rolling upgrade | Only additions, or stricter. |
+| `TestSlowLeaderIsReplacedAndNamed` at 5% loss | **Was weaker:** 8686190 made its records eight times larger. aa97f05 restored them. It then fails 1 of 100 runs, and 3 of 103 on f7e5abf. |
+| `TestBalancingEvensOutLoad`, `TestLogsStayWithinGroups`, `TestSixtyNodesBalanceAZipfLoad` | **Were weaker:** 9ca3180 allowed uneven counts, and moves after a load. 627bc29 restored them. |
+| `TestColdStartOnDisksOfThreeMegabytesPerSecond` | Stricter below the peak, at 90% instead of 67%. **Was weaker** above it: f40c0bc took the mean of three runs. 28a9996 restored the single run, which failed 1 of 89. Counting the quiet logs' appends was rejected, because that lowers the bound by 1.7%. |
+| `TestGroupCommitsAreSpacedOnlyUnderLoad` | New since f7e5abf, and weaker than its first version: the interval has no upper bound any more. |
+| `TestPublishersSendTogetherOnlyWhileTheNodeIsBusy` | New since f7e5abf. Its margins were widened, and still separate the two cases. |
