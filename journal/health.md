@@ -184,3 +184,27 @@ the leader had failed, and each of its candidacies kept a third voter from answe
 | A failed node gets no pre-vote while a responsive quorum exists | At least 6 of 253, with up to 368 misses: the lossy node's victory had been what ended the livelock |
 | A voter keeps yielding to a responsive rival with a longer log | 2 of 515 |
 | **Both** | 0 of 512; the longest wait was 1.55 s |
+
+## 60 machines at 6b9cf27
+
+docs/performance.md has the matrix. It is worse than that of 4a83457 with its window corrected: the p99 exceeded 1.5 times in 12 of 24 slow cases
+(9 of them at 40,000/s), three of six silent failures took over 400 ms, and one run missed. The two commits were not run alternately. The generators
+had 1 to 21% steal. For loss and power loss, the busiest log was transferred to the victim about 9 s before the onset.
+
+The order of the runs was a mistake. The controls at 150,000/s ran just before the faults at 40,000/s, and started a rebalancing that never
+finished: 57 to 204 transfers in each run, and a fourth replica of the busiest log in many. The limit of half the bandwidth was probably half of a
+traffic that included that copy. At 150,000/s the initial balancing had not finished either. Production has such periods too, so the misses count.
+
+None of these is fixed, and no cause is proven:
+
+- 5% of a core at 40,000/s: 1,930 timeouts, all on the victim's logs, the first after a "not the leader". The node degraded itself only after 4 s.
+- Fsyncs of 200 ms everywhere: no node was degraded, but transfers still began, some ended in elections, and the first error was "the log is changing its
+  leader". A transfer needs about four fsyncs and times out after 500 ms. A leader whose replica is being moved starts one whatever the fsync delay.
+- 20 ms everywhere, on the settled cluster: no node was degraded, but 89 transfers began. The controller also treats a node whose admission is overloaded as
+  unhealthy, which is the first suspect.
+- Removing the zones' delay one pair at a time made one zone distant for a second, and degraded up to six of its nodes.
+- Two machines with about 14% steal were degraded ten times without an injected fault. None of that fell in the 10 healthy minutes.
+- 20 s after a power loss that left one machine down, the two remaining nodes of the busiest log were degraded, one at least for late appends, and 16 missed.
+- A node logs "peer suspected" for each former peer after a move, which hides real suspicions.
+
+The code that judges nodes and moves leaders had 1,308 lines without comments at 2779beb, and 1,671 at dd369c1.
