@@ -190,7 +190,10 @@ All machines were also killed together and lost power together. An operator made
 | A cursor never falls below its last acknowledged value | Reads | 26,555 | 21,749 |
 | A revoked token cannot append, on open streams or forwarded | Confirmed revocations | 36 | 29 |
 
-**The check can fail.** In a third run, a swapped, a lost and a duplicated record were planted in what was read back. It reported those three logs and no other.
+After the last fixes, a run of 200 s on 1511050 had 7,818,672 acknowledged appends and no violation either. It lacked the faults of the network, the slow disk,
+the power loss of one machine and the kill of all.
+
+**The check can fail.** In another run, a swapped, a lost and a duplicated record were planted in what was read back. It reported those three logs and no other.
 
 **Not checked:** retention, consumer groups, Kafka clients other than franz-go, partitions between some nodes only, and forced recoveries.
 
