@@ -95,6 +95,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The baseline](baseline.md)
 - [Speed targets on one machine](speed-targets.md)
 - [Measuring weir beside its peers and the hardware](peers.md)
+- [The rate on 60 machines, against its targets](sixty-machines.md)
 - [Apache Kafka as a peer](kafka-peer.md)
 - [Timings of each feature](feature-timings.md)
 - [The measurements behind the published figures](final-measurements.md)

@@ -22,14 +22,14 @@ weight, so only quiet logs cross groups, and the extra links carry little.
 
 ## What it costs
 
-From `go test -run '^$' -bench Costs -benchtime 1x ./internal/control/placement` at 9ca3180, with 60 nodes in three zones and 2,000 logs, a fifth of
+From `go test -run '^$' -bench Costs -benchtime 1x ./internal/control/placement` at 88526cd, with 60 nodes in three zones and 2,000 logs, a fifth of
 them with five replicas. The ring is 2779beb under the same benchmark. Groups of twelve, the design between them, are `groupSize = 12`.
 
 | | Ring | Groups of 12 | Groups of 6 |
 |---|---|---|---|
 | Most peers of a node; with 61 nodes | 16; 16 | 11; 16 | 5; 15 |
-| The busiest node's replica load at Zipf 0.8, as a multiple of the mean: at creation, balanced | 2.25, 1.34 | 1.96, 1.24 | 1.79, 1.30 |
-| The same at Zipf 1.2 | 6.02, 4.05 | 4.68, 3.99 | 4.43, 3.99 |
+| The busiest node's replica load at Zipf 0.8, as a multiple of the mean: at creation, balanced | 2.25, 1.34 | 1.96, 1.31 | 1.79, 1.44 |
+| The same at Zipf 1.2 | 6.02, 4.05 | 4.68, 4.03 | 4.43, 4.07 |
 | Copies to add one node | 171 | 180 | 251 |
 | Copies to double the cluster | 3,488 | 3,785 | 3,888 |
 | Logs without a majority after 2, 3 and 6 random failures: mean of 20,000 draws | 2.7, 8.2, 41 | 2.7, 8.3, 41 | 2.7, 8.3, 41 |
@@ -40,8 +40,8 @@ With 7 and 61 nodes the benchmark found two defects, and 9ca3180 fixed the first
 and now. The busiest of 61 nodes kept 1.65 times the mean load, and 1.20 only with 9ca3180, which was removed (see below). Going from 7 to 14 nodes still takes 5,501 copies, against the ring's 3,312.
 
 A ring of 2,000 logs with three replicas becomes ten groups after 2,235 copies. Losing 5 of 100 nodes, with 745 replicas,
-causes 1,346 copies within 90 s, because the groups with a gap also shed whole logs; the ring made 584. The time to restore
-redundancy on machines is not measured, nor is the conversion of a running ring.
+causes 1,346 copies within 90 s, because the groups with a gap also shed whole logs; the ring made 584. [sixty-machines.md](sixty-machines.md) has the time to restore
+redundancy. Neither the conversion of a running ring nor groups of twelve were measured on machines.
 
 Three bounds of existing tests encoded properties of the ring, and changed with the design. Going from 59 to 60 nodes takes up to
 257 copies, not at most 150, because the completed group takes back its borrowed logs. In the controller's model the busiest node has
