@@ -24,6 +24,7 @@ so the cluster was overloaded, and busy was the right answer.
 - A local cluster unlocks its directory explicitly. A child between fork and exec can keep the lock, which would explain one failed restart.
 - The set-up of the lost-write tests once got busy, when it killed a follower 30 ms after the log's creation. The other follower had presumably
   not answered yet. The set-up now waits until both have the first record, and still accepts no error.
+- Since c2d8678 a node with four threads is not busy at 7,000 appends/s. The two tests of a busy node's publishers now give it two threads, with the same load and bounds.
 - `.ci/run` first runs what depends on real time, one step at a time, and then all other steps together.
 
 ## Rejected without building

@@ -74,10 +74,21 @@ func (p *publisherSet) offerLoad(rate int) (periodCount int) {
 	return periodCount
 }
 
-const idleRate, busyRate = 250, 7000
+func setThreadCount(c *Cluster, threadCount int) {
+	for _, node := range c.Nodes {
+		node.Stop()
+		node.ThreadCount = threadCount
+		node.Start()
+	}
+	c.WaitUntilHealthy()
+}
+
+// A node with busyThreadCount threads is busy at busyRate.
+const idleRate, busyRate, busyThreadCount = 250, 7000, 2
 
 func TestPublishersSendTogetherOnlyWhileTheNodeIsBusy(t *testing.T) {
 	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		setThreadCount(c, busyThreadCount)
 		c.CreateLogs(3, "payments")
 		publishers := startPublishers(t, c)
 		require.GreaterOrEqual(t, publishers.offerLoad(idleRate), 240)
@@ -89,6 +100,7 @@ func TestPublishersSendTogetherOnlyWhileTheNodeIsBusy(t *testing.T) {
 
 func TestShortStallOfABusyNodeCausesNoTrialOfOtherPaths(t *testing.T) {
 	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		setThreadCount(c, busyThreadCount)
 		c.CreateLogs(3, "payments")
 		publishers := startPublishers(t, c)
 		leader := c.FindLeader("payments")
@@ -115,12 +127,7 @@ func TestClientWhoseConnectionsAreAllSlowTriesNoOtherPath(t *testing.T) {
 
 func TestPublishersOfNodesWithManyClientsKeepTheirConnectionsAndStillFailOver(t *testing.T) {
 	Run(t, Options{}, func(t *testing.T, c *Cluster) {
-		for _, node := range c.Nodes {
-			node.Stop()
-			node.ThreadCount = 1
-			node.Start()
-		}
-		c.WaitUntilHealthy()
+		setThreadCount(c, 1)
 		c.CreateLogs(3, "payments")
 		for _, node := range c.Nodes {
 			ctx := metadata.AppendToOutgoingContext(t.Context(), weirv1.StreamVersionHeader, "2")
