@@ -13,6 +13,8 @@ const (
 	// are scanned when they are first needed.
 	maxRecentBlocks     = 16
 	maxRecentIndexBytes = 16 << 10
+	// maxRecentAnnotatedBlocks is lower, because a replica reads its annotations before it starts.
+	maxRecentAnnotatedBlocks = 1
 	// maxSegmentKeys bounds the block file that a key lookup in the active segment reads.
 	maxSegmentKeys = 128 << 10
 )
@@ -26,6 +28,8 @@ type indexer struct {
 	// blockFileSize is zero until this process has written a block.
 	blockFileSize uint64
 	hasFailed     bool
+	// hasAnnotations is true once this process has written a frame with an annotation.
+	hasAnnotations bool
 }
 
 // indexTail is the part of the active segment's index that new frames extend.
@@ -66,7 +70,12 @@ func (s *Store) publishIndex(tail *indexTail) {
 // readers scan the frames that the block file does not cover. It requires writeMutex.
 func (s *Store) maybeWriteBlock() {
 	active := s.getActive()
-	if len(active.recent.starts) <= maxRecentBlocks &&
+	s.indexer.hasAnnotations = s.indexer.hasAnnotations || len(active.recent.annotations) > 0
+	maxBlocks := maxRecentBlocks
+	if s.indexer.hasAnnotations {
+		maxBlocks = maxRecentAnnotatedBlocks
+	}
+	if len(active.recent.starts) <= maxBlocks &&
 		8*len(active.recent.keys)+len(active.recent.annotations) < maxRecentIndexBytes {
 		return
 	}

@@ -104,3 +104,18 @@ func TestImportMarkOfAnotherHistoryIsIgnored(t *testing.T) {
 	s, _ := openCountedStore(t, fs, Extent{})
 	require.Equal(t, other.getEnd(), s.Extent().End)
 }
+
+func TestAnnotationsAfterAPowerLossNeedLittleOfTheFrames(t *testing.T) {
+	const blockBytes = 4096
+	m := newModel(1, 1000)
+	fs := vfs.NewMemFS()
+	s, _ := openCountedStore(t, fs, Extent{})
+	for frameCount := 100; frameCount <= 1000; frameCount += 100 {
+		m.writeFrames(t, s, frameCount-100, frameCount)
+		syncStore(t, s)
+		end := m.positions[frameCount]
+		restarted, _ := openCountedStore(t, fs.CrashClone(nil), Extent{End: end})
+		indexed := restarted.getActive().readBlocks(end.Byte, nil)
+		require.Less(t, end.Byte-indexed.end.Byte, uint64(2*blockBytes), "frameCount=%d", frameCount)
+	}
+}
