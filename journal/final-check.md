@@ -207,11 +207,14 @@ within the last 0.7 s. The target is 5 s. No log waited for an operator, and the
 | 6b9cf27 | 3.2 | 3.6 | 3.5 |
 | 6b9cf27, and one machine stays down. No log waited for it. | 3.6 | 3.8 | 4.5 |
 | 6b9cf27, and 0.5% of the appends have an idempotency key | **9.3** | Not run | **17.8** |
+| 4141e8c with those keys, on other machines | **16.4** | **16.6** | **26.9** |
+| a898e9b with those keys, on the same machines just before | **5.5** | 4.6 | 4.6 |
 | 2779beb with those keys | **6.0**, after 47 s | Not run | **19.7** |
 
 **With idempotency keys the target is missed.** f4095bd took over 27 s after 6 minutes, and the mixed load above 5.8 to 8.4 s. A replica with a live key starts only when
-`loadKeys` has scanned the frames whose index was in memory. That is up to 4 MiB for each of a node's 1,100 replicas, and was the largest item in a profile. A fix has to store
-the keys with each checkpoint, which adds writes, and was not tried.
+`loadKeys` has scanned the frames whose index was in memory. That was up to 4 MiB for each of a node's 1,100 replicas, and was the largest item in a profile. Since a898e9b, a store
+with keys writes its index after every 256 KiB. The history of its three losses, 7.8 million acknowledged appends, was correct. One loss still misses the target,
+and the cost of up to 16 times as many index writes was not measured. Loading the keys after the replica has started was not tried.
 
 These machines never tear a block, and no node whose diagnostic log was examined had found an invalid last write. Only simulated disks test the rule for torn writes.
 
@@ -242,3 +245,14 @@ cycles, the incremental controller, the comparison of states, the order of check
 | `TestColdStartOnDisksOfThreeMegabytesPerSecond` | Stricter below the peak, at 90% instead of 67%. **Was weaker** above it: f40c0bc took the mean of three runs. 28a9996 restored the single run, which failed 1 of 89. Counting the quiet logs' appends was rejected, because that lowers the bound by 1.7%. |
 | `TestGroupCommitsAreSpacedOnlyUnderLoad` | New since f7e5abf, and weaker than its first version: the interval has no upper bound any more. |
 | `TestPublishersSendTogetherOnlyWhileTheNodeIsBusy` | New since f7e5abf. Its margins were widened, and still separate the two cases. |
+
+### Review of the last fixes
+
+Seeds 1 to 10,000 of the whole clusters passed on ebcbe7c. A reading of 5969401, d1769f1, 0ad11fa and a898e9b found no defect.
+`TestProducerSequences` had ignored the result of a gap's first attempt, and now requires a refusal. Since 4141e8c, no whole-cluster test
+has batch periods on a node with four threads.
+
+**2aa1b8a is incomplete, and this is not fixed.** Restore a single node from a copy and recover it, let clients read and create a log, and then
+restore the same copy and recover it again. A consumer from between the two skips the replacing record without an error. An append to the lost
+log is acknowledged, and stored in another log with the same ID. `Recovery.updateChecksum` and `applyCatalogRecovery` depend only on the restored state,
+so generations and log IDs repeat. Both need a random number that is recorded in `Recovery`.

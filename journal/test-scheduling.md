@@ -27,6 +27,16 @@ so the cluster was overloaded, and busy was the right answer.
 - Since c2d8678 a node with four threads is not busy at 7,000 appends/s. The two tests of a busy node's publishers now give it two threads, with the same load and bounds.
 - `.ci/run` first runs what depends on real time, one step at a time, and then all other steps together.
 
+## Tests that still fail at random
+
+Virtual time does not fix the order of goroutines. These failures are real misses of a target, so the tests are unchanged.
+
+| Test | Failed runs |
+|---|---|
+| `TestSlowLeaderIsReplacedAndNamed/loss=5%` | 1 of 100 |
+| `TestColdStartOnDisksOfThreeMegabytesPerSecond/three_times_the_peak` | 1 of 89 |
+| `TestColdStartOnDisksOfThreeMegabytesPerSecond/below_the_peak` | One in `.ci/run`, with 38 refusals, and then 0 of 168 |
+
 ## Rejected without building
 
 | Option | Why not |

@@ -65,6 +65,8 @@ func TestProducerSequences(t *testing.T) {
 		} {
 			result := b.produceBatch(step.batch)
 			if errors.Is(step.err, kerr.OutOfOrderSequenceNumber) {
+				require.NotZero(t, result.ErrorCode)
+				require.EqualValues(t, -1, result.BaseOffset)
 				result = b.produceBatch(step.batch) // weir reports a gap only to a retry.
 			}
 			requireCode(t, step.err, result.ErrorCode)
