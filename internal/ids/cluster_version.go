@@ -10,8 +10,10 @@ const (
 	ClusterVersion1 ClusterVersion = 1
 	// ClusterVersion2 has the formats of v0.2.0.
 	ClusterVersion2 ClusterVersion = 2
+	// ClusterVersion3 has the formats of v0.3.0.
+	ClusterVersion3 ClusterVersion = 3
 	// MaxClusterVersion is the highest version that this program supports. A new cluster starts at it.
-	MaxClusterVersion = ClusterVersion2
+	MaxClusterVersion = ClusterVersion3
 )
 
 // DecodeClusterVersion converts the cluster version field of a message, which v0.1.0 leaves at zero.
