@@ -111,18 +111,22 @@ func (e *Engine) syncClosedStores(id ids.LogID, state *appliedState) (map[uint64
 	extents := map[uint64]store.Extent{}
 	var keys []sequencer.Key
 	for generation, start := range e.directory.ListStores(id) {
-		isPrimary := generation == state.generation && state.extent.End.Byte > 0
+		name := store.Name{Log: id, Generation: generation}
 		extents[generation] = store.Extent{Start: start, End: start}
-		if isPrimary {
-			extents[generation] = state.extent
+		var opened *store.Store
+		extent, err := e.findClosedExtent(name, state)
+		if extent.End.Byte > start.Byte {
+			extents[generation] = extent
 		}
-		opened, err := e.directory.Open(store.Name{Log: id, Generation: generation}, extents[generation])
+		if err == nil {
+			opened, err = e.directory.Open(name, extent)
+		}
 		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrDiverged) {
 			continue // The files are kept as they are, and a read of them reports the damage.
 		} else if err != nil {
 			return nil, nil, err
 		}
-		if isPrimary {
+		if state.coversStore(name) {
 			keys = e.loadReadableKeys(state, opened)
 		}
 		extents[generation] = opened.Extent()

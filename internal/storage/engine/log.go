@@ -190,9 +190,9 @@ func chooseFirstGeneration(starts map[uint64]store.Position) (unused uint64) {
 	return unused
 }
 
-// openStagedStore opens the store that starts furthest beyond the primary one, and removes the others.
+// openStagedStore opens the store that starts furthest, unless the primary one reaches beyond it, and removes the others.
 func (e *Engine) openStagedStore(log *appliedLog, starts map[uint64]store.Position) error {
-	furthest := log.primary.Extent().End.Byte
+	furthest := log.primary.Extent().Start.Byte
 	for _, start := range starts {
 		furthest = max(furthest, start.Byte)
 	}
@@ -209,6 +209,9 @@ func (e *Engine) openStagedStore(log *appliedLog, starts map[uint64]store.Positi
 			return err
 		}
 		log.staged.Store(staged)
+	}
+	if staged := log.staged.Load(); staged != nil && staged.Extent().End.Byte < log.primary.Extent().End.Byte {
+		return log.replaceStaged(nil)
 	}
 	return nil
 }

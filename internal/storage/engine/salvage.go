@@ -10,27 +10,6 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
-// FindStoredEnd returns the end of the frames that this node has of log id, which need not be open. It blocks on disk.
-func (e *Engine) FindStoredEnd(id ids.LogID) (end store.Position, err error) {
-	end, err = e.ImportPosition(id)
-	if !errors.Is(err, ErrUnknownLog) {
-		return end, err
-	}
-	e.orphanMutex.Lock()
-	defer e.orphanMutex.Unlock()
-	for generation, start := range e.directory.ListStores(id) {
-		opened, err := e.directory.Open(store.Name{Log: id, Generation: generation}, store.Extent{Start: start, End: start})
-		if err != nil {
-			return end, err
-		}
-		if extent := opened.Extent(); extent.End.Byte > end.Byte {
-			end = extent.End
-		}
-		opened.Close()
-	}
-	return end, nil
-}
-
 // CreateSalvageCheckpoint returns a checkpoint, for Install, that covers all stored frames of a log whose own
 // checkpoints are lost. It has no configuration. See sequencer.NewSalvagedState for index and keyWindow.
 func (e *Engine) CreateSalvageCheckpoint(

@@ -44,7 +44,7 @@ func (s *Store) writeInPlace(chunk Chunk) (isWritten bool, err error) {
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if s.isClosed || chunk.Start != s.getActive().end || s.BufferedBytes() > 0 {
+	if s.isClosed || chunk.Start != s.getActive().end || s.BufferedBytes() > 0 || len(s.unconnected) > 0 {
 		return false, nil
 	}
 	s.maybeBeginSegment()

@@ -38,10 +38,8 @@ func (s *Store) recoverSegments(durable Position, lastBlock []byte) error {
 		if hasSuccessor && current.end == all[i+1].start {
 			continue
 		}
-		for _, unverified := range all[i+1:] {
-			if err := unverified.remove(); err != nil {
-				return err
-			}
+		for _, unconnected := range all[i+1:] {
+			s.unconnected = append(s.unconnected, unconnected.start)
 		}
 		break
 	}
@@ -68,7 +66,7 @@ func (s *Store) recoverActive(durable Position, limit uint64, lastBlock []byte) 
 	// While the buffer is empty and at the end of the file, all reads go to the file.
 	active.buffer = writeBuffer{start: fileSize, end: fileSize}
 	marked, hasMark := active.readImportMark(min(fileEnd, limit))
-	if !hasMark {
+	if !hasMark && !s.isInspection {
 		if err := active.sealed.shrink(0); err != nil {
 			return err
 		}
@@ -95,7 +93,9 @@ func (s *Store) recoverActive(durable Position, limit uint64, lastBlock []byte) 
 	_, err = active.scan(active.end, min(fileEnd, limit), func(_ Position, f frame) bool {
 		tail := s.extendIndex(f)
 		s.publishIndex(&tail)
-		s.maybeWriteBlock()
+		if !s.isInspection {
+			s.maybeWriteBlock()
+		}
 		// The previous process may not have synced the frame.
 		active.writeCount++
 		return true

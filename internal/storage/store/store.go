@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -20,13 +21,17 @@ type Extent struct {
 type Store struct {
 	directory *Directory
 	name      Name
+	// isInspection marks a result of Directory.Inspect.
+	isInspection bool
 
 	// maintenanceMutex is held by the calls that seal, truncate or remove files.
 	maintenanceMutex iolock.Mutex
 
-	// writeMutex orders the calls that move the end of the stream, and guards indexer.
+	// writeMutex orders the calls that move the end of the stream, and guards indexer and unconnected.
 	writeMutex iolock.Mutex
 	indexer    indexer
+	// unconnected holds the starts of the segments that Open found after the end of the stream.
+	unconnected []Position
 
 	// flushMutex is held across the writes to segment files.
 	flushMutex     iolock.Mutex
@@ -53,20 +58,25 @@ type Store struct {
 // Open opens the store called name, given the extent in its latest durable checkpoint. A store without a
 // checkpoint has an extent whose Start and End are both the position at which it begins.
 //
-// Open keeps every frame beyond extent.End that verifies. Damage within the extent does not fail Open:
-// reads of that range return ErrCorrupt until Repair.
+// Open keeps every frame beyond extent.End that verifies, and removes no segment beyond extent.Start. Damage within
+// the extent does not fail Open: reads of that range return ErrCorrupt until Repair.
 func (d *Directory) Open(name Name, extent Extent) (*Store, error) {
 	return d.openStore(name, extent, nil)
 }
 
 func (d *Directory) openStore(name Name, extent Extent, lastBlock []byte) (*Store, error) {
 	s := &Store{directory: d, name: name}
+	return s.loadSegments(d.takeUnopened(name), extent, lastBlock)
+}
+
+// loadSegments returns s with the segments at starts, or closes it.
+func (s *Store) loadSegments(starts []Position, extent Extent, lastBlock []byte) (*Store, error) {
 	s.segments = []*segment{s.newSegment(extent.Start)}
 	var err error
-	for _, start := range d.takeUnopened(name) {
+	for _, start := range starts {
 		if start.Byte > s.getActive().start.Byte {
 			s.segments = append(s.segments, s.newSegment(start))
-		} else if start != extent.Start {
+		} else if start != extent.Start && !s.isInspection {
 			err = errors.Join(err, s.newSegment(start).remove())
 		}
 	}
@@ -75,7 +85,7 @@ func (d *Directory) openStore(name Name, extent Extent, lastBlock []byte) (*Stor
 	}
 	if err != nil {
 		s.Close()
-		return nil, fmt.Errorf("open store of log %d: %w", name.Log, err)
+		return nil, fmt.Errorf("open store of log %d: %w", s.name.Log, err)
 	}
 	return s, nil
 }
@@ -105,14 +115,20 @@ func (s *Store) detachSegments() []*segment {
 	s.isClosed = true
 	s.mutex.Unlock()
 	s.discardSegments(s.segments)
-	return s.segments
+	detached := slices.Clone(s.segments)
+	for _, start := range s.unconnected {
+		detached = append(detached, s.newSegment(start))
+	}
+	return detached
 }
 
 // Close drops the buffered frames and closes the files without syncing them. The directory can then open or
 // remove the store.
 func (s *Store) Close() {
 	for _, current := range s.detachSegments() {
-		s.directory.addUnopened(s.name, current.start)
+		if !s.isInspection {
+			s.directory.addUnopened(s.name, current.start)
+		}
 	}
 }
 

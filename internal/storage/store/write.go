@@ -19,6 +19,16 @@ func (s *Store) beginSegment() {
 	s.marks = nil
 }
 
+// EndSegmentAt begins another segment if the active one has frames and ends at end. The index of the later frames then
+// does not depend on the earlier ones.
+func (s *Store) EndSegmentAt(end Position) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if active := s.getActive(); !s.isClosed && active.end == end && active.start != end {
+		s.beginSegment()
+	}
+}
+
 // Write adds the frames of chunk that the store lacks, and returns the chunk's end. It returns ErrCorrupt
 // for an invalid chunk, and ErrDiverged if the chunk does not connect to the stream or contradicts it.
 // It waits while the buffers are full, and fails while they cannot be written. After such an error, for example
@@ -57,9 +67,13 @@ func (s *Store) WriteVerified(chunk Chunk, end Position) error {
 		return fmt.Errorf("%w: log=%d chunk reaches position %+v, store ends at %+v",
 			ErrDiverged, s.name.Log, start, storeEnd)
 	}
-	if len(frames) > 0 {
-		s.appendFrames(frames)
+	if len(frames) == 0 {
+		return nil
 	}
+	if err := s.removeUnconnected(); err != nil {
+		return err
+	}
+	s.appendFrames(frames)
 	return nil
 }
 
@@ -90,8 +104,8 @@ func (s *Store) Truncate(end Position) error {
 	if s.isClosed {
 		return ErrClosed
 	}
-	if end.Byte >= s.getActive().end.Byte {
-		return nil
+	if err := s.removeUnconnected(); err != nil || end.Byte >= s.getActive().end.Byte {
+		return err
 	}
 	s.flushMutex.Lock()
 	s.mutex.Lock()

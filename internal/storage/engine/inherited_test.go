@@ -1,0 +1,106 @@
+package engine
+
+import (
+	"math"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+// listSegments returns the paths of the segment files in stream order.
+func listSegments(t *testing.T, fs vfs.FS) (paths []string) {
+	for _, name := range listFiles(t, fs) {
+		if filepath.Ext(name) == ".seg" {
+			paths = append(paths, filepath.Join(storePath, name))
+		}
+	}
+	parseStartByte := func(path string) int {
+		startByte, err := strconv.ParseInt(strings.Split(path, "-")[2], 16, 32)
+		require.NoError(t, err)
+		return int(startByte)
+	}
+	slices.SortFunc(paths, func(a, b string) int { return parseStartByte(a) - parseStartByte(b) })
+	return paths
+}
+
+func readStoreFiles(t *testing.T, fs vfs.FS) map[string][]byte {
+	contents := map[string][]byte{}
+	for _, name := range listFiles(t, fs) {
+		var err error
+		contents[name], err = vfs.ReadFile(fs, filepath.Join(storePath, name))
+		require.NoError(t, err)
+	}
+	return contents
+}
+
+// createStoreWithGap returns the files of a replica of h that has lost its WAL and its second segment.
+func createStoreWithGap(t *testing.T, h *history) *vfs.MemFS {
+	fs := vfs.NewMemFS()
+	n := startReplica(t, fs, h, h.getLastIndex())
+	n.waitForTrim()
+	n.close()
+	require.NoError(t, fs.RemoveAll("/wal"))
+	require.NoError(t, fs.Remove(listSegments(t, fs)[1]))
+	return fs
+}
+
+func TestFindStoredEndChangesNoFileAndCountsTheSegmentsAfterAGap(t *testing.T) {
+	h := newHistory(t, 1, 300)
+	fs := createStoreWithGap(t, h)
+	n := startNode(t, fs)
+	expected := readStoreFiles(t, fs)
+	end, err := n.FindStoredEnd(testLog)
+	require.NoError(t, err)
+	require.EqualValues(t, len(h.records), end.Offset)
+	require.Equal(t, expected, readStoreFiles(t, fs))
+}
+
+func TestExtractRecordsKeepsTheSegmentsAfterAGap(t *testing.T) {
+	h := newHistory(t, 1, 300)
+	fs := createStoreWithGap(t, h)
+	expected := listSegments(t, fs)
+	destination, err := store.OpenDirectory(store.Options{FS: fs, Path: "/archive"})
+	require.NoError(t, err)
+	defer destination.Close()
+	extents, err := startNode(t, fs).ExtractRecords(testLog, destination)
+	require.NoError(t, err)
+	require.Equal(t, expected, listSegments(t, fs))
+	require.EqualValues(t, len(h.records), extents[0].End.Offset)
+}
+
+func TestNewReplicaKeepsTheSegmentsAfterAGapUntilAPeerSendsFrames(t *testing.T) {
+	h := newHistory(t, 1, 300)
+	fs := createStoreWithGap(t, h)
+	expected := listSegments(t, fs)
+	n := startReplica(t, fs, h, 0)
+	require.Equal(t, expected, listSegments(t, fs))
+
+	source := startReplica(t, vfs.NewMemFS(), h, 300)
+	n.pull(source, math.MaxInt)
+	require.NoError(t, n.install(source))
+	n.close()
+	startReplica(t, fs.CrashClone(nil), h, 300).requireHistory(testLog, h)
+}
+
+func TestRestartKeepsAnImportThatThePrimaryStoreOverlaps(t *testing.T) {
+	h := newHistory(t, 1, 300)
+	h.addTrim(t)
+	source := startReplica(t, vfs.NewMemFS(), h, h.getLastIndex())
+	source.waitForTrim()
+	fs := vfs.NewMemFS()
+	n := startReplica(t, fs, h, 10)
+	n.pull(source, math.MaxInt)
+	n.applyUpTo(testLog, h, 290)
+	n.waitForTrim()
+	n.close()
+	end, err := startReplica(t, fs, h, 290).FindStoredEnd(testLog)
+	require.NoError(t, err)
+	require.Equal(t, source.getEnd(), end)
+}

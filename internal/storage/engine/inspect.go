@@ -1,0 +1,78 @@
+package engine
+
+// This file reads the stores of logs that are not open: those inherited from a former node ID, and those of replicas
+// that cannot start. It changes no file.
+
+import (
+	"errors"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+// findClosedExtent returns the extent with which to open the store called name, given the durable state of its log.
+func (e *Engine) findClosedExtent(name store.Name, state *appliedState) (store.Extent, error) {
+	if state.coversStore(name) {
+		return state.extent, nil
+	}
+	return e.directory.FindExtent(name)
+}
+
+func (s *appliedState) coversStore(name store.Name) bool {
+	return name.Generation == s.generation && s.extent.End.Byte > 0
+}
+
+// inspectStores calls visit with the durable state of log id and a view of all frames of each of its closed stores.
+func (e *Engine) inspectStores(id ids.LogID, visit func(*appliedState, *view) error) error {
+	state, err := e.loadDurableState(id)
+	if err != nil {
+		return err
+	}
+	for generation := range e.directory.ListStores(id) {
+		name := store.Name{Log: id, Generation: generation}
+		extent, err := e.findClosedExtent(name, &state)
+		if err != nil {
+			return err
+		}
+		inspected, err := e.directory.Inspect(name, extent)
+		if err != nil {
+			return err
+		}
+		err = visit(&state, &view{store: inspected, firstOffset: state.sequencer.FirstOffset(), extent: inspected.Extent()})
+		inspected.Close()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FindStoredEnd returns the end of the frames that this node has of log id, which need not be open. It blocks on disk.
+func (e *Engine) FindStoredEnd(id ids.LogID) (end store.Position, err error) {
+	err = e.receive(id, func(log *appliedLog) error {
+		end = log.getImportStore().Extent().End
+		return nil
+	})
+	if !errors.Is(err, ErrUnknownLog) {
+		return end, err
+	}
+	err = e.inspectStores(id, func(_ *appliedState, v *view) error {
+		if v.extent.End.Byte > end.Byte {
+			end = v.extent.End
+		}
+		return nil
+	})
+	return end, err
+}
+
+// ExportClosed is Export for a log that is not open.
+func (e *Engine) ExportClosed(id ids.LogID, from store.Position, buffer []byte) (chunk store.Chunk, err error) {
+	exportErr := ErrUnknownLog
+	err = e.inspectStores(id, func(_ *appliedState, v *view) error {
+		if exportErr != nil && v.extent.Start.Byte <= from.Byte && from.Byte < v.extent.End.Byte {
+			chunk, exportErr = v.store.Export(from, v.extent.End, buffer)
+		}
+		return nil
+	})
+	return chunk, errors.Join(err, exportErr)
+}
