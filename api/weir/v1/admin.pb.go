@@ -1889,10 +1889,12 @@ type RecoverLogResponse struct {
 	// The node with the best surviving replica.
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Acknowledged records from this offset on may be lost.
-	NextOffset    uint64 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
-	Recovered     bool   `protobuf:"varint,3,opt,name=recovered,proto3" json:"recovered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextOffset uint64 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	Recovered  bool   `protobuf:"varint,3,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// The nodes that may hold a longer history and did not answer.
+	UnreachableNodes []string `protobuf:"bytes,4,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecoverLogResponse) Reset() {
@@ -1944,6 +1946,13 @@ func (x *RecoverLogResponse) GetRecovered() bool {
 		return x.Recovered
 	}
 	return false
+}
+
+func (x *RecoverLogResponse) GetUnreachableNodes() []string {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return nil
 }
 
 // Archive holds the records of a replica that a forced recovery or a forced deletion removed from its log. They may
@@ -4331,12 +4340,13 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x11RecoverLogRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x18\n" +
 	"\aconfirm\x18\x02 \x01(\bR\aconfirm\x12\x1b\n" +
-	"\tfrom_node\x18\x03 \x01(\tR\bfromNode\"g\n" +
+	"\tfrom_node\x18\x03 \x01(\tR\bfromNode\"\x94\x01\n" +
 	"\x12RecoverLogResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
 	"nextOffset\x12\x1c\n" +
-	"\trecovered\x18\x03 \x01(\bR\trecovered\"\xc6\x01\n" +
+	"\trecovered\x18\x03 \x01(\bR\trecovered\x12+\n" +
+	"\x11unreachable_nodes\x18\x04 \x03(\tR\x10unreachableNodes\"\xc6\x01\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x10\n" +
