@@ -797,7 +797,10 @@ type WaitForVersionRequest struct {
 	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	Version   uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Also waits until the node's replicas of logs with at least this ID know a leader. 0 skips that.
-	FirstLogId    uint64 `protobuf:"varint,3,opt,name=first_log_id,json=firstLogId,proto3" json:"first_log_id,omitempty"`
+	FirstLogId uint64 `protobuf:"varint,3,opt,name=first_log_id,json=firstLogId,proto3" json:"first_log_id,omitempty"`
+	// A log that the version deletes, or 0. A node that cannot save the catalog then answers once its replica of that log
+	// is durably deleted.
+	DeletedLogId  uint64 `protobuf:"varint,4,opt,name=deleted_log_id,json=deletedLogId,proto3" json:"deleted_log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +856,13 @@ func (x *WaitForVersionRequest) GetFirstLogId() uint64 {
 	return 0
 }
 
+func (x *WaitForVersionRequest) GetDeletedLogId() uint64 {
+	if x != nil {
+		return x.DeletedLogId
+	}
+	return 0
+}
+
 type WaitForVersionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -889,6 +899,207 @@ func (*WaitForVersionResponse) Descriptor() ([]byte, []int) {
 	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
+type ConfirmSettingsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	LogId         uint64                 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmSettingsRequest) Reset() {
+	*x = ConfirmSettingsRequest{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmSettingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmSettingsRequest) ProtoMessage() {}
+
+func (x *ConfirmSettingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmSettingsRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmSettingsRequest) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ConfirmSettingsRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *ConfirmSettingsRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ConfirmSettingsRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+type ConfirmSettingsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmSettingsResponse) Reset() {
+	*x = ConfirmSettingsResponse{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmSettingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmSettingsResponse) ProtoMessage() {}
+
+func (x *ConfirmSettingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmSettingsResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmSettingsResponse) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+type FindExpiredOffsetRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Recipient      *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	LogId          uint64                 `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	RetentionNanos int64                  `protobuf:"varint,3,opt,name=retention_nanos,json=retentionNanos,proto3" json:"retention_nanos,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FindExpiredOffsetRequest) Reset() {
+	*x = FindExpiredOffsetRequest{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindExpiredOffsetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindExpiredOffsetRequest) ProtoMessage() {}
+
+func (x *FindExpiredOffsetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindExpiredOffsetRequest.ProtoReflect.Descriptor instead.
+func (*FindExpiredOffsetRequest) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FindExpiredOffsetRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *FindExpiredOffsetRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
+}
+
+func (x *FindExpiredOffsetRequest) GetRetentionNanos() int64 {
+	if x != nil {
+		return x.RetentionNanos
+	}
+	return 0
+}
+
+type FindExpiredOffsetResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The offset after the last record that the retention would remove.
+	NextOffset    uint64 `protobuf:"varint,1,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindExpiredOffsetResponse) Reset() {
+	*x = FindExpiredOffsetResponse{}
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindExpiredOffsetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindExpiredOffsetResponse) ProtoMessage() {}
+
+func (x *FindExpiredOffsetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindExpiredOffsetResponse.ProtoReflect.Descriptor instead.
+func (*FindExpiredOffsetResponse) Descriptor() ([]byte, []int) {
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FindExpiredOffsetResponse) GetNextOffset() uint64 {
+	if x != nil {
+		return x.NextOffset
+	}
+	return 0
+}
+
 type ReconcileLeadersRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
@@ -902,7 +1113,7 @@ type ReconcileLeadersRequest struct {
 
 func (x *ReconcileLeadersRequest) Reset() {
 	*x = ReconcileLeadersRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1125,7 @@ func (x *ReconcileLeadersRequest) String() string {
 func (*ReconcileLeadersRequest) ProtoMessage() {}
 
 func (x *ReconcileLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1138,7 @@ func (x *ReconcileLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileLeadersRequest.ProtoReflect.Descriptor instead.
 func (*ReconcileLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReconcileLeadersRequest) GetRecipient() *Recipient {
@@ -972,13 +1183,15 @@ type ReconcileLeadersResponse struct {
 	CatalogHistoryId uint64 `protobuf:"varint,11,opt,name=catalog_history_id,json=catalogHistoryId,proto3" json:"catalog_history_id,omitempty"`
 	// For each peer's node ID, how long the node has suspected it, or 0. It is set only if base_report_id was 0.
 	PeerSuspicionNanos map[uint32]int64 `protobuf:"bytes,12,rep,name=peer_suspicion_nanos,json=peerSuspicionNanos,proto3" json:"peer_suspicion_nanos,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Whether the node has an archive with records.
+	HasArchives   bool `protobuf:"varint,13,opt,name=has_archives,json=hasArchives,proto3" json:"has_archives,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReconcileLeadersResponse) Reset() {
 	*x = ReconcileLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1203,7 @@ func (x *ReconcileLeadersResponse) String() string {
 func (*ReconcileLeadersResponse) ProtoMessage() {}
 
 func (x *ReconcileLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1216,7 @@ func (x *ReconcileLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileLeadersResponse.ProtoReflect.Descriptor instead.
 func (*ReconcileLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReconcileLeadersResponse) GetHealthy() bool {
@@ -1076,6 +1289,13 @@ func (x *ReconcileLeadersResponse) GetPeerSuspicionNanos() map[uint32]int64 {
 	return nil
 }
 
+func (x *ReconcileLeadersResponse) GetHasArchives() bool {
+	if x != nil {
+		return x.HasArchives
+	}
+	return false
+}
+
 // LeaderReport is a leader's view of its log.
 type LeaderReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1101,7 +1321,7 @@ type LeaderReport struct {
 
 func (x *LeaderReport) Reset() {
 	*x = LeaderReport{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1333,7 @@ func (x *LeaderReport) String() string {
 func (*LeaderReport) ProtoMessage() {}
 
 func (x *LeaderReport) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1346,7 @@ func (x *LeaderReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderReport.ProtoReflect.Descriptor instead.
 func (*LeaderReport) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LeaderReport) GetLogId() uint64 {
@@ -1202,7 +1422,7 @@ type TransferLeadersRequest struct {
 
 func (x *TransferLeadersRequest) Reset() {
 	*x = TransferLeadersRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1434,7 @@ func (x *TransferLeadersRequest) String() string {
 func (*TransferLeadersRequest) ProtoMessage() {}
 
 func (x *TransferLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1447,7 @@ func (x *TransferLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadersRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TransferLeadersRequest) GetRecipient() *Recipient {
@@ -1255,7 +1475,7 @@ type ControllerCall struct {
 
 func (x *ControllerCall) Reset() {
 	*x = ControllerCall{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1487,7 @@ func (x *ControllerCall) String() string {
 func (*ControllerCall) ProtoMessage() {}
 
 func (x *ControllerCall) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1500,7 @@ func (x *ControllerCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerCall.ProtoReflect.Descriptor instead.
 func (*ControllerCall) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ControllerCall) GetReconcile() *ReconcileLeadersRequest {
@@ -1308,7 +1528,7 @@ type RelayCallsRequest struct {
 
 func (x *RelayCallsRequest) Reset() {
 	*x = RelayCallsRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1540,7 @@ func (x *RelayCallsRequest) String() string {
 func (*RelayCallsRequest) ProtoMessage() {}
 
 func (x *RelayCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1553,7 @@ func (x *RelayCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCallsRequest.ProtoReflect.Descriptor instead.
 func (*RelayCallsRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RelayCallsRequest) GetRecipient() *Recipient {
@@ -1360,7 +1580,7 @@ type RelayCallsResponse struct {
 
 func (x *RelayCallsResponse) Reset() {
 	*x = RelayCallsResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1592,7 @@ func (x *RelayCallsResponse) String() string {
 func (*RelayCallsResponse) ProtoMessage() {}
 
 func (x *RelayCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1605,7 @@ func (x *RelayCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCallsResponse.ProtoReflect.Descriptor instead.
 func (*RelayCallsResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RelayCallsResponse) GetResponses() map[uint32]*ReconcileLeadersResponse {
@@ -1405,7 +1625,7 @@ type LeaderTransfer struct {
 
 func (x *LeaderTransfer) Reset() {
 	*x = LeaderTransfer{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1637,7 @@ func (x *LeaderTransfer) String() string {
 func (*LeaderTransfer) ProtoMessage() {}
 
 func (x *LeaderTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1650,7 @@ func (x *LeaderTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTransfer.ProtoReflect.Descriptor instead.
 func (*LeaderTransfer) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeaderTransfer) GetLogId() uint64 {
@@ -1455,7 +1675,7 @@ type TransferLeadersResponse struct {
 
 func (x *TransferLeadersResponse) Reset() {
 	*x = TransferLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1687,7 @@ func (x *TransferLeadersResponse) String() string {
 func (*TransferLeadersResponse) ProtoMessage() {}
 
 func (x *TransferLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1700,7 @@ func (x *TransferLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadersResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 type CompareReplicasRequest struct {
@@ -1493,7 +1713,7 @@ type CompareReplicasRequest struct {
 
 func (x *CompareReplicasRequest) Reset() {
 	*x = CompareReplicasRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1725,7 @@ func (x *CompareReplicasRequest) String() string {
 func (*CompareReplicasRequest) ProtoMessage() {}
 
 func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1738,7 @@ func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CompareReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CompareReplicasRequest) GetRecipient() *Recipient {
@@ -1547,7 +1767,7 @@ type CompareReplicasResponse struct {
 
 func (x *CompareReplicasResponse) Reset() {
 	*x = CompareReplicasResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1779,7 @@ func (x *CompareReplicasResponse) String() string {
 func (*CompareReplicasResponse) ProtoMessage() {}
 
 func (x *CompareReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1792,7 @@ func (x *CompareReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReplicasResponse.ProtoReflect.Descriptor instead.
 func (*CompareReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CompareReplicasResponse) GetMatchingLogIds() []uint64 {
@@ -1611,7 +1831,7 @@ type ReplicaDigest struct {
 
 func (x *ReplicaDigest) Reset() {
 	*x = ReplicaDigest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1843,7 @@ func (x *ReplicaDigest) String() string {
 func (*ReplicaDigest) ProtoMessage() {}
 
 func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1856,7 @@ func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
 func (*ReplicaDigest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaDigest) GetLogId() uint64 {
@@ -1715,7 +1935,7 @@ type ForceSoleVoterRequest struct {
 
 func (x *ForceSoleVoterRequest) Reset() {
 	*x = ForceSoleVoterRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1947,7 @@ func (x *ForceSoleVoterRequest) String() string {
 func (*ForceSoleVoterRequest) ProtoMessage() {}
 
 func (x *ForceSoleVoterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1960,7 @@ func (x *ForceSoleVoterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSoleVoterRequest.ProtoReflect.Descriptor instead.
 func (*ForceSoleVoterRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ForceSoleVoterRequest) GetRecipient() *Recipient {
@@ -1779,7 +1999,7 @@ type ForceSoleVoterResponse struct {
 
 func (x *ForceSoleVoterResponse) Reset() {
 	*x = ForceSoleVoterResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +2011,7 @@ func (x *ForceSoleVoterResponse) String() string {
 func (*ForceSoleVoterResponse) ProtoMessage() {}
 
 func (x *ForceSoleVoterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +2024,7 @@ func (x *ForceSoleVoterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSoleVoterResponse.ProtoReflect.Descriptor instead.
 func (*ForceSoleVoterResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 type FindStoredOffsetRequest struct {
@@ -1825,7 +2045,7 @@ type FindStoredOffsetRequest struct {
 
 func (x *FindStoredOffsetRequest) Reset() {
 	*x = FindStoredOffsetRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +2057,7 @@ func (x *FindStoredOffsetRequest) String() string {
 func (*FindStoredOffsetRequest) ProtoMessage() {}
 
 func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +2070,7 @@ func (x *FindStoredOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredOffsetRequest.ProtoReflect.Descriptor instead.
 func (*FindStoredOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FindStoredOffsetRequest) GetRecipient() *Recipient {
@@ -1913,7 +2133,7 @@ type FindStoredOffsetResponse struct {
 
 func (x *FindStoredOffsetResponse) Reset() {
 	*x = FindStoredOffsetResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2145,7 @@ func (x *FindStoredOffsetResponse) String() string {
 func (*FindStoredOffsetResponse) ProtoMessage() {}
 
 func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[29]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2158,7 @@ func (x *FindStoredOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindStoredOffsetResponse.ProtoReflect.Descriptor instead.
 func (*FindStoredOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FindStoredOffsetResponse) GetNextOffset() uint64 {
@@ -1989,7 +2209,7 @@ type StoppedReplica struct {
 
 func (x *StoppedReplica) Reset() {
 	*x = StoppedReplica{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2221,7 @@ func (x *StoppedReplica) String() string {
 func (*StoppedReplica) ProtoMessage() {}
 
 func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[30]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2234,7 @@ func (x *StoppedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedReplica.ProtoReflect.Descriptor instead.
 func (*StoppedReplica) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoppedReplica) GetLastTerm() uint64 {
@@ -2048,7 +2268,7 @@ type FindLeadersRequest struct {
 
 func (x *FindLeadersRequest) Reset() {
 	*x = FindLeadersRequest{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2280,7 @@ func (x *FindLeadersRequest) String() string {
 func (*FindLeadersRequest) ProtoMessage() {}
 
 func (x *FindLeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[31]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2293,7 @@ func (x *FindLeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeadersRequest.ProtoReflect.Descriptor instead.
 func (*FindLeadersRequest) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FindLeadersRequest) GetRecipient() *Recipient {
@@ -2102,7 +2322,7 @@ type FindLeadersResponse struct {
 
 func (x *FindLeadersResponse) Reset() {
 	*x = FindLeadersResponse{}
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2334,7 @@ func (x *FindLeadersResponse) String() string {
 func (*FindLeadersResponse) ProtoMessage() {}
 
 func (x *FindLeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[32]
+	mi := &file_weir_cluster_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2347,7 @@ func (x *FindLeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeadersResponse.ProtoReflect.Descriptor instead.
 func (*FindLeadersResponse) Descriptor() ([]byte, []int) {
-	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_weir_cluster_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FindLeadersResponse) GetLeaderNodeIds() []uint32 {
@@ -2203,17 +2423,30 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12\x14\n" +
 	"\x05delta\x18\x03 \x01(\fR\x05delta\"4\n" +
 	"\x14ProposeDeltaResponse\x12\x1c\n" +
-	"\tcommitted\x18\x01 \x01(\bR\tcommitted\"\x8d\x01\n" +
+	"\tcommitted\x18\x01 \x01(\bR\tcommitted\"\xb3\x01\n" +
 	"\x15WaitForVersionRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12 \n" +
 	"\ffirst_log_id\x18\x03 \x01(\x04R\n" +
-	"firstLogId\"\x18\n" +
-	"\x16WaitForVersionResponse\"\x93\x01\n" +
+	"firstLogId\x12$\n" +
+	"\x0edeleted_log_id\x18\x04 \x01(\x04R\fdeletedLogId\"\x18\n" +
+	"\x16WaitForVersionResponse\"\x83\x01\n" +
+	"\x16ConfirmSettingsRequest\x128\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x15\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\x19\n" +
+	"\x17ConfirmSettingsResponse\"\x94\x01\n" +
+	"\x18FindExpiredOffsetRequest\x128\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12'\n" +
+	"\x0fretention_nanos\x18\x03 \x01(\x03R\x0eretentionNanos\"<\n" +
+	"\x19FindExpiredOffsetResponse\x12\x1f\n" +
+	"\vnext_offset\x18\x01 \x01(\x04R\n" +
+	"nextOffset\"\x93\x01\n" +
 	"\x17ReconcileLeadersRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
-	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\xc2\x04\n" +
+	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\xe5\x04\n" +
 	"\x18ReconcileLeadersResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x121\n" +
 	"\x04logs\x18\x02 \x03(\v2\x1d.weir.cluster.v1.LeaderReportR\x04logs\x12&\n" +
@@ -2225,7 +2458,8 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\n" +
 	" \x01(\rR\x11maxClusterVersion\x12,\n" +
 	"\x12catalog_history_id\x18\v \x01(\x04R\x10catalogHistoryId\x12s\n" +
-	"\x14peer_suspicion_nanos\x18\f \x03(\v2A.weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntryR\x12peerSuspicionNanos\x1aE\n" +
+	"\x14peer_suspicion_nanos\x18\f \x03(\v2A.weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntryR\x12peerSuspicionNanos\x12!\n" +
+	"\fhas_archives\x18\r \x01(\bR\vhasArchives\x1aE\n" +
 	"\x17PeerSuspicionNanosEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\b\x10\tJ\x04\b\t\x10\n" +
@@ -2317,14 +2551,16 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\alog_ids\x18\x02 \x03(\x04R\x06logIds\"b\n" +
 	"\x13FindLeadersResponse\x12&\n" +
 	"\x0fleader_node_ids\x18\x01 \x03(\rR\rleaderNodeIds\x12#\n" +
-	"\rcompact_terms\x18\x02 \x03(\rR\fcompactTerms2\xd8\t\n" +
+	"\rcompact_terms\x18\x02 \x03(\rR\fcompactTerms2\xaa\v\n" +
 	"\x0eClusterService\x12O\n" +
 	"\bIdentify\x12 .weir.cluster.v1.IdentifyRequest\x1a!.weir.cluster.v1.IdentifyResponse\x12C\n" +
 	"\x04Join\x12\x1c.weir.cluster.v1.JoinRequest\x1a\x1d.weir.cluster.v1.JoinResponse\x12[\n" +
 	"\fFetchCatalog\x12$.weir.cluster.v1.FetchCatalogRequest\x1a%.weir.cluster.v1.FetchCatalogResponse\x12a\n" +
 	"\x0eInstallCatalog\x12&.weir.cluster.v1.InstallCatalogRequest\x1a'.weir.cluster.v1.InstallCatalogResponse\x12[\n" +
 	"\fProposeDelta\x12$.weir.cluster.v1.ProposeDeltaRequest\x1a%.weir.cluster.v1.ProposeDeltaResponse\x12a\n" +
-	"\x0eWaitForVersion\x12&.weir.cluster.v1.WaitForVersionRequest\x1a'.weir.cluster.v1.WaitForVersionResponse\x12g\n" +
+	"\x0eWaitForVersion\x12&.weir.cluster.v1.WaitForVersionRequest\x1a'.weir.cluster.v1.WaitForVersionResponse\x12d\n" +
+	"\x0fConfirmSettings\x12'.weir.cluster.v1.ConfirmSettingsRequest\x1a(.weir.cluster.v1.ConfirmSettingsResponse\x12j\n" +
+	"\x11FindExpiredOffset\x12).weir.cluster.v1.FindExpiredOffsetRequest\x1a*.weir.cluster.v1.FindExpiredOffsetResponse\x12g\n" +
 	"\x10ReconcileLeaders\x12(.weir.cluster.v1.ReconcileLeadersRequest\x1a).weir.cluster.v1.ReconcileLeadersResponse\x12d\n" +
 	"\x0fTransferLeaders\x12'.weir.cluster.v1.TransferLeadersRequest\x1a(.weir.cluster.v1.TransferLeadersResponse\x12X\n" +
 	"\vFindLeaders\x12#.weir.cluster.v1.FindLeadersRequest\x1a$.weir.cluster.v1.FindLeadersResponse\x12U\n" +
@@ -2347,46 +2583,50 @@ func file_weir_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_cluster_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_weir_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_weir_cluster_v1_cluster_proto_goTypes = []any{
-	(FetchCatalogRequest_Mode)(0),    // 0: weir.cluster.v1.FetchCatalogRequest.Mode
-	(*Recipient)(nil),                // 1: weir.cluster.v1.Recipient
-	(*IdentifyRequest)(nil),          // 2: weir.cluster.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),         // 3: weir.cluster.v1.IdentifyResponse
-	(*JoinRequest)(nil),              // 4: weir.cluster.v1.JoinRequest
-	(*JoinResponse)(nil),             // 5: weir.cluster.v1.JoinResponse
-	(*FetchCatalogRequest)(nil),      // 6: weir.cluster.v1.FetchCatalogRequest
-	(*FetchCatalogResponse)(nil),     // 7: weir.cluster.v1.FetchCatalogResponse
-	(*InstallCatalogRequest)(nil),    // 8: weir.cluster.v1.InstallCatalogRequest
-	(*InstallCatalogResponse)(nil),   // 9: weir.cluster.v1.InstallCatalogResponse
-	(*NotLeader)(nil),                // 10: weir.cluster.v1.NotLeader
-	(*ProposeDeltaRequest)(nil),      // 11: weir.cluster.v1.ProposeDeltaRequest
-	(*ProposeDeltaResponse)(nil),     // 12: weir.cluster.v1.ProposeDeltaResponse
-	(*WaitForVersionRequest)(nil),    // 13: weir.cluster.v1.WaitForVersionRequest
-	(*WaitForVersionResponse)(nil),   // 14: weir.cluster.v1.WaitForVersionResponse
-	(*ReconcileLeadersRequest)(nil),  // 15: weir.cluster.v1.ReconcileLeadersRequest
-	(*ReconcileLeadersResponse)(nil), // 16: weir.cluster.v1.ReconcileLeadersResponse
-	(*LeaderReport)(nil),             // 17: weir.cluster.v1.LeaderReport
-	(*TransferLeadersRequest)(nil),   // 18: weir.cluster.v1.TransferLeadersRequest
-	(*ControllerCall)(nil),           // 19: weir.cluster.v1.ControllerCall
-	(*RelayCallsRequest)(nil),        // 20: weir.cluster.v1.RelayCallsRequest
-	(*RelayCallsResponse)(nil),       // 21: weir.cluster.v1.RelayCallsResponse
-	(*LeaderTransfer)(nil),           // 22: weir.cluster.v1.LeaderTransfer
-	(*TransferLeadersResponse)(nil),  // 23: weir.cluster.v1.TransferLeadersResponse
-	(*CompareReplicasRequest)(nil),   // 24: weir.cluster.v1.CompareReplicasRequest
-	(*CompareReplicasResponse)(nil),  // 25: weir.cluster.v1.CompareReplicasResponse
-	(*ReplicaDigest)(nil),            // 26: weir.cluster.v1.ReplicaDigest
-	(*ForceSoleVoterRequest)(nil),    // 27: weir.cluster.v1.ForceSoleVoterRequest
-	(*ForceSoleVoterResponse)(nil),   // 28: weir.cluster.v1.ForceSoleVoterResponse
-	(*FindStoredOffsetRequest)(nil),  // 29: weir.cluster.v1.FindStoredOffsetRequest
-	(*FindStoredOffsetResponse)(nil), // 30: weir.cluster.v1.FindStoredOffsetResponse
-	(*StoppedReplica)(nil),           // 31: weir.cluster.v1.StoppedReplica
-	(*FindLeadersRequest)(nil),       // 32: weir.cluster.v1.FindLeadersRequest
-	(*FindLeadersResponse)(nil),      // 33: weir.cluster.v1.FindLeadersResponse
-	nil,                              // 34: weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
-	nil,                              // 35: weir.cluster.v1.LeaderReport.PauseCountsEntry
-	nil,                              // 36: weir.cluster.v1.RelayCallsRequest.CallsEntry
-	nil,                              // 37: weir.cluster.v1.RelayCallsResponse.ResponsesEntry
+	(FetchCatalogRequest_Mode)(0),     // 0: weir.cluster.v1.FetchCatalogRequest.Mode
+	(*Recipient)(nil),                 // 1: weir.cluster.v1.Recipient
+	(*IdentifyRequest)(nil),           // 2: weir.cluster.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),          // 3: weir.cluster.v1.IdentifyResponse
+	(*JoinRequest)(nil),               // 4: weir.cluster.v1.JoinRequest
+	(*JoinResponse)(nil),              // 5: weir.cluster.v1.JoinResponse
+	(*FetchCatalogRequest)(nil),       // 6: weir.cluster.v1.FetchCatalogRequest
+	(*FetchCatalogResponse)(nil),      // 7: weir.cluster.v1.FetchCatalogResponse
+	(*InstallCatalogRequest)(nil),     // 8: weir.cluster.v1.InstallCatalogRequest
+	(*InstallCatalogResponse)(nil),    // 9: weir.cluster.v1.InstallCatalogResponse
+	(*NotLeader)(nil),                 // 10: weir.cluster.v1.NotLeader
+	(*ProposeDeltaRequest)(nil),       // 11: weir.cluster.v1.ProposeDeltaRequest
+	(*ProposeDeltaResponse)(nil),      // 12: weir.cluster.v1.ProposeDeltaResponse
+	(*WaitForVersionRequest)(nil),     // 13: weir.cluster.v1.WaitForVersionRequest
+	(*WaitForVersionResponse)(nil),    // 14: weir.cluster.v1.WaitForVersionResponse
+	(*ConfirmSettingsRequest)(nil),    // 15: weir.cluster.v1.ConfirmSettingsRequest
+	(*ConfirmSettingsResponse)(nil),   // 16: weir.cluster.v1.ConfirmSettingsResponse
+	(*FindExpiredOffsetRequest)(nil),  // 17: weir.cluster.v1.FindExpiredOffsetRequest
+	(*FindExpiredOffsetResponse)(nil), // 18: weir.cluster.v1.FindExpiredOffsetResponse
+	(*ReconcileLeadersRequest)(nil),   // 19: weir.cluster.v1.ReconcileLeadersRequest
+	(*ReconcileLeadersResponse)(nil),  // 20: weir.cluster.v1.ReconcileLeadersResponse
+	(*LeaderReport)(nil),              // 21: weir.cluster.v1.LeaderReport
+	(*TransferLeadersRequest)(nil),    // 22: weir.cluster.v1.TransferLeadersRequest
+	(*ControllerCall)(nil),            // 23: weir.cluster.v1.ControllerCall
+	(*RelayCallsRequest)(nil),         // 24: weir.cluster.v1.RelayCallsRequest
+	(*RelayCallsResponse)(nil),        // 25: weir.cluster.v1.RelayCallsResponse
+	(*LeaderTransfer)(nil),            // 26: weir.cluster.v1.LeaderTransfer
+	(*TransferLeadersResponse)(nil),   // 27: weir.cluster.v1.TransferLeadersResponse
+	(*CompareReplicasRequest)(nil),    // 28: weir.cluster.v1.CompareReplicasRequest
+	(*CompareReplicasResponse)(nil),   // 29: weir.cluster.v1.CompareReplicasResponse
+	(*ReplicaDigest)(nil),             // 30: weir.cluster.v1.ReplicaDigest
+	(*ForceSoleVoterRequest)(nil),     // 31: weir.cluster.v1.ForceSoleVoterRequest
+	(*ForceSoleVoterResponse)(nil),    // 32: weir.cluster.v1.ForceSoleVoterResponse
+	(*FindStoredOffsetRequest)(nil),   // 33: weir.cluster.v1.FindStoredOffsetRequest
+	(*FindStoredOffsetResponse)(nil),  // 34: weir.cluster.v1.FindStoredOffsetResponse
+	(*StoppedReplica)(nil),            // 35: weir.cluster.v1.StoppedReplica
+	(*FindLeadersRequest)(nil),        // 36: weir.cluster.v1.FindLeadersRequest
+	(*FindLeadersResponse)(nil),       // 37: weir.cluster.v1.FindLeadersResponse
+	nil,                               // 38: weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
+	nil,                               // 39: weir.cluster.v1.LeaderReport.PauseCountsEntry
+	nil,                               // 40: weir.cluster.v1.RelayCallsRequest.CallsEntry
+	nil,                               // 41: weir.cluster.v1.RelayCallsResponse.ResponsesEntry
 }
 var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 0: weir.cluster.v1.FetchCatalogRequest.recipient:type_name -> weir.cluster.v1.Recipient
@@ -2394,57 +2634,63 @@ var file_weir_cluster_v1_cluster_proto_depIdxs = []int32{
 	1,  // 2: weir.cluster.v1.InstallCatalogRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	1,  // 3: weir.cluster.v1.ProposeDeltaRequest.recipient:type_name -> weir.cluster.v1.Recipient
 	1,  // 4: weir.cluster.v1.WaitForVersionRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 5: weir.cluster.v1.ReconcileLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	17, // 6: weir.cluster.v1.ReconcileLeadersResponse.logs:type_name -> weir.cluster.v1.LeaderReport
-	34, // 7: weir.cluster.v1.ReconcileLeadersResponse.peer_suspicion_nanos:type_name -> weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
-	35, // 8: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
-	1,  // 9: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	22, // 10: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
-	15, // 11: weir.cluster.v1.ControllerCall.reconcile:type_name -> weir.cluster.v1.ReconcileLeadersRequest
-	18, // 12: weir.cluster.v1.ControllerCall.transfer:type_name -> weir.cluster.v1.TransferLeadersRequest
-	1,  // 13: weir.cluster.v1.RelayCallsRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	36, // 14: weir.cluster.v1.RelayCallsRequest.calls:type_name -> weir.cluster.v1.RelayCallsRequest.CallsEntry
-	37, // 15: weir.cluster.v1.RelayCallsResponse.responses:type_name -> weir.cluster.v1.RelayCallsResponse.ResponsesEntry
-	1,  // 16: weir.cluster.v1.CompareReplicasRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	26, // 17: weir.cluster.v1.CompareReplicasRequest.digests:type_name -> weir.cluster.v1.ReplicaDigest
-	26, // 18: weir.cluster.v1.CompareReplicasResponse.digests:type_name -> weir.cluster.v1.ReplicaDigest
-	1,  // 19: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	1,  // 20: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	31, // 21: weir.cluster.v1.FindStoredOffsetResponse.stopped_replica:type_name -> weir.cluster.v1.StoppedReplica
-	1,  // 22: weir.cluster.v1.FindLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
-	19, // 23: weir.cluster.v1.RelayCallsRequest.CallsEntry.value:type_name -> weir.cluster.v1.ControllerCall
-	16, // 24: weir.cluster.v1.RelayCallsResponse.ResponsesEntry.value:type_name -> weir.cluster.v1.ReconcileLeadersResponse
-	2,  // 25: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
-	4,  // 26: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
-	6,  // 27: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
-	8,  // 28: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
-	11, // 29: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
-	13, // 30: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
-	15, // 31: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
-	18, // 32: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
-	32, // 33: weir.cluster.v1.ClusterService.FindLeaders:input_type -> weir.cluster.v1.FindLeadersRequest
-	20, // 34: weir.cluster.v1.ClusterService.RelayCalls:input_type -> weir.cluster.v1.RelayCallsRequest
-	24, // 35: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
-	27, // 36: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
-	29, // 37: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
-	3,  // 38: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
-	5,  // 39: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
-	7,  // 40: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
-	9,  // 41: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
-	12, // 42: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
-	14, // 43: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
-	16, // 44: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
-	23, // 45: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
-	33, // 46: weir.cluster.v1.ClusterService.FindLeaders:output_type -> weir.cluster.v1.FindLeadersResponse
-	21, // 47: weir.cluster.v1.ClusterService.RelayCalls:output_type -> weir.cluster.v1.RelayCallsResponse
-	25, // 48: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
-	28, // 49: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
-	30, // 50: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
-	38, // [38:51] is the sub-list for method output_type
-	25, // [25:38] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	1,  // 5: weir.cluster.v1.ConfirmSettingsRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 6: weir.cluster.v1.FindExpiredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 7: weir.cluster.v1.ReconcileLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	21, // 8: weir.cluster.v1.ReconcileLeadersResponse.logs:type_name -> weir.cluster.v1.LeaderReport
+	38, // 9: weir.cluster.v1.ReconcileLeadersResponse.peer_suspicion_nanos:type_name -> weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntry
+	39, // 10: weir.cluster.v1.LeaderReport.pause_counts:type_name -> weir.cluster.v1.LeaderReport.PauseCountsEntry
+	1,  // 11: weir.cluster.v1.TransferLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	26, // 12: weir.cluster.v1.TransferLeadersRequest.transfers:type_name -> weir.cluster.v1.LeaderTransfer
+	19, // 13: weir.cluster.v1.ControllerCall.reconcile:type_name -> weir.cluster.v1.ReconcileLeadersRequest
+	22, // 14: weir.cluster.v1.ControllerCall.transfer:type_name -> weir.cluster.v1.TransferLeadersRequest
+	1,  // 15: weir.cluster.v1.RelayCallsRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	40, // 16: weir.cluster.v1.RelayCallsRequest.calls:type_name -> weir.cluster.v1.RelayCallsRequest.CallsEntry
+	41, // 17: weir.cluster.v1.RelayCallsResponse.responses:type_name -> weir.cluster.v1.RelayCallsResponse.ResponsesEntry
+	1,  // 18: weir.cluster.v1.CompareReplicasRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	30, // 19: weir.cluster.v1.CompareReplicasRequest.digests:type_name -> weir.cluster.v1.ReplicaDigest
+	30, // 20: weir.cluster.v1.CompareReplicasResponse.digests:type_name -> weir.cluster.v1.ReplicaDigest
+	1,  // 21: weir.cluster.v1.ForceSoleVoterRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	1,  // 22: weir.cluster.v1.FindStoredOffsetRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	35, // 23: weir.cluster.v1.FindStoredOffsetResponse.stopped_replica:type_name -> weir.cluster.v1.StoppedReplica
+	1,  // 24: weir.cluster.v1.FindLeadersRequest.recipient:type_name -> weir.cluster.v1.Recipient
+	23, // 25: weir.cluster.v1.RelayCallsRequest.CallsEntry.value:type_name -> weir.cluster.v1.ControllerCall
+	20, // 26: weir.cluster.v1.RelayCallsResponse.ResponsesEntry.value:type_name -> weir.cluster.v1.ReconcileLeadersResponse
+	2,  // 27: weir.cluster.v1.ClusterService.Identify:input_type -> weir.cluster.v1.IdentifyRequest
+	4,  // 28: weir.cluster.v1.ClusterService.Join:input_type -> weir.cluster.v1.JoinRequest
+	6,  // 29: weir.cluster.v1.ClusterService.FetchCatalog:input_type -> weir.cluster.v1.FetchCatalogRequest
+	8,  // 30: weir.cluster.v1.ClusterService.InstallCatalog:input_type -> weir.cluster.v1.InstallCatalogRequest
+	11, // 31: weir.cluster.v1.ClusterService.ProposeDelta:input_type -> weir.cluster.v1.ProposeDeltaRequest
+	13, // 32: weir.cluster.v1.ClusterService.WaitForVersion:input_type -> weir.cluster.v1.WaitForVersionRequest
+	15, // 33: weir.cluster.v1.ClusterService.ConfirmSettings:input_type -> weir.cluster.v1.ConfirmSettingsRequest
+	17, // 34: weir.cluster.v1.ClusterService.FindExpiredOffset:input_type -> weir.cluster.v1.FindExpiredOffsetRequest
+	19, // 35: weir.cluster.v1.ClusterService.ReconcileLeaders:input_type -> weir.cluster.v1.ReconcileLeadersRequest
+	22, // 36: weir.cluster.v1.ClusterService.TransferLeaders:input_type -> weir.cluster.v1.TransferLeadersRequest
+	36, // 37: weir.cluster.v1.ClusterService.FindLeaders:input_type -> weir.cluster.v1.FindLeadersRequest
+	24, // 38: weir.cluster.v1.ClusterService.RelayCalls:input_type -> weir.cluster.v1.RelayCallsRequest
+	28, // 39: weir.cluster.v1.ClusterService.CompareReplicas:input_type -> weir.cluster.v1.CompareReplicasRequest
+	31, // 40: weir.cluster.v1.ClusterService.ForceSoleVoter:input_type -> weir.cluster.v1.ForceSoleVoterRequest
+	33, // 41: weir.cluster.v1.ClusterService.FindStoredOffset:input_type -> weir.cluster.v1.FindStoredOffsetRequest
+	3,  // 42: weir.cluster.v1.ClusterService.Identify:output_type -> weir.cluster.v1.IdentifyResponse
+	5,  // 43: weir.cluster.v1.ClusterService.Join:output_type -> weir.cluster.v1.JoinResponse
+	7,  // 44: weir.cluster.v1.ClusterService.FetchCatalog:output_type -> weir.cluster.v1.FetchCatalogResponse
+	9,  // 45: weir.cluster.v1.ClusterService.InstallCatalog:output_type -> weir.cluster.v1.InstallCatalogResponse
+	12, // 46: weir.cluster.v1.ClusterService.ProposeDelta:output_type -> weir.cluster.v1.ProposeDeltaResponse
+	14, // 47: weir.cluster.v1.ClusterService.WaitForVersion:output_type -> weir.cluster.v1.WaitForVersionResponse
+	16, // 48: weir.cluster.v1.ClusterService.ConfirmSettings:output_type -> weir.cluster.v1.ConfirmSettingsResponse
+	18, // 49: weir.cluster.v1.ClusterService.FindExpiredOffset:output_type -> weir.cluster.v1.FindExpiredOffsetResponse
+	20, // 50: weir.cluster.v1.ClusterService.ReconcileLeaders:output_type -> weir.cluster.v1.ReconcileLeadersResponse
+	27, // 51: weir.cluster.v1.ClusterService.TransferLeaders:output_type -> weir.cluster.v1.TransferLeadersResponse
+	37, // 52: weir.cluster.v1.ClusterService.FindLeaders:output_type -> weir.cluster.v1.FindLeadersResponse
+	25, // 53: weir.cluster.v1.ClusterService.RelayCalls:output_type -> weir.cluster.v1.RelayCallsResponse
+	29, // 54: weir.cluster.v1.ClusterService.CompareReplicas:output_type -> weir.cluster.v1.CompareReplicasResponse
+	32, // 55: weir.cluster.v1.ClusterService.ForceSoleVoter:output_type -> weir.cluster.v1.ForceSoleVoterResponse
+	34, // 56: weir.cluster.v1.ClusterService.FindStoredOffset:output_type -> weir.cluster.v1.FindStoredOffsetResponse
+	42, // [42:57] is the sub-list for method output_type
+	27, // [27:42] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_weir_cluster_v1_cluster_proto_init() }
@@ -2452,14 +2698,14 @@ func file_weir_cluster_v1_cluster_proto_init() {
 	if File_weir_cluster_v1_cluster_proto != nil {
 		return
 	}
-	file_weir_cluster_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
+	file_weir_cluster_v1_cluster_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_cluster_v1_cluster_proto_rawDesc), len(file_weir_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

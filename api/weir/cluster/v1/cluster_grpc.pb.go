@@ -19,19 +19,21 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ClusterService_Identify_FullMethodName         = "/weir.cluster.v1.ClusterService/Identify"
-	ClusterService_Join_FullMethodName             = "/weir.cluster.v1.ClusterService/Join"
-	ClusterService_FetchCatalog_FullMethodName     = "/weir.cluster.v1.ClusterService/FetchCatalog"
-	ClusterService_InstallCatalog_FullMethodName   = "/weir.cluster.v1.ClusterService/InstallCatalog"
-	ClusterService_ProposeDelta_FullMethodName     = "/weir.cluster.v1.ClusterService/ProposeDelta"
-	ClusterService_WaitForVersion_FullMethodName   = "/weir.cluster.v1.ClusterService/WaitForVersion"
-	ClusterService_ReconcileLeaders_FullMethodName = "/weir.cluster.v1.ClusterService/ReconcileLeaders"
-	ClusterService_TransferLeaders_FullMethodName  = "/weir.cluster.v1.ClusterService/TransferLeaders"
-	ClusterService_FindLeaders_FullMethodName      = "/weir.cluster.v1.ClusterService/FindLeaders"
-	ClusterService_RelayCalls_FullMethodName       = "/weir.cluster.v1.ClusterService/RelayCalls"
-	ClusterService_CompareReplicas_FullMethodName  = "/weir.cluster.v1.ClusterService/CompareReplicas"
-	ClusterService_ForceSoleVoter_FullMethodName   = "/weir.cluster.v1.ClusterService/ForceSoleVoter"
-	ClusterService_FindStoredOffset_FullMethodName = "/weir.cluster.v1.ClusterService/FindStoredOffset"
+	ClusterService_Identify_FullMethodName          = "/weir.cluster.v1.ClusterService/Identify"
+	ClusterService_Join_FullMethodName              = "/weir.cluster.v1.ClusterService/Join"
+	ClusterService_FetchCatalog_FullMethodName      = "/weir.cluster.v1.ClusterService/FetchCatalog"
+	ClusterService_InstallCatalog_FullMethodName    = "/weir.cluster.v1.ClusterService/InstallCatalog"
+	ClusterService_ProposeDelta_FullMethodName      = "/weir.cluster.v1.ClusterService/ProposeDelta"
+	ClusterService_WaitForVersion_FullMethodName    = "/weir.cluster.v1.ClusterService/WaitForVersion"
+	ClusterService_ConfirmSettings_FullMethodName   = "/weir.cluster.v1.ClusterService/ConfirmSettings"
+	ClusterService_FindExpiredOffset_FullMethodName = "/weir.cluster.v1.ClusterService/FindExpiredOffset"
+	ClusterService_ReconcileLeaders_FullMethodName  = "/weir.cluster.v1.ClusterService/ReconcileLeaders"
+	ClusterService_TransferLeaders_FullMethodName   = "/weir.cluster.v1.ClusterService/TransferLeaders"
+	ClusterService_FindLeaders_FullMethodName       = "/weir.cluster.v1.ClusterService/FindLeaders"
+	ClusterService_RelayCalls_FullMethodName        = "/weir.cluster.v1.ClusterService/RelayCalls"
+	ClusterService_CompareReplicas_FullMethodName   = "/weir.cluster.v1.ClusterService/CompareReplicas"
+	ClusterService_ForceSoleVoter_FullMethodName    = "/weir.cluster.v1.ClusterService/ForceSoleVoter"
+	ClusterService_FindStoredOffset_FullMethodName  = "/weir.cluster.v1.ClusterService/FindStoredOffset"
 )
 
 // ClusterServiceClient is the client API for ClusterService service.
@@ -53,6 +55,11 @@ type ClusterServiceClient interface {
 	ProposeDelta(ctx context.Context, in *ProposeDeltaRequest, opts ...grpc.CallOption) (*ProposeDeltaResponse, error)
 	// WaitForVersion returns once the called node's replicas reflect a catalog version.
 	WaitForVersion(ctx context.Context, in *WaitForVersionRequest, opts ...grpc.CallOption) (*WaitForVersionResponse, error)
+	// ConfirmSettings returns once the called node leads a log with the settings of a catalog version, and has committed
+	// every entry that it proposed under earlier ones.
+	ConfirmSettings(ctx context.Context, in *ConfirmSettingsRequest, opts ...grpc.CallOption) (*ConfirmSettingsResponse, error)
+	// FindExpiredOffset tells which records are beyond a retention age. Only the log's leader answers.
+	FindExpiredOffset(ctx context.Context, in *FindExpiredOffsetRequest, opts ...grpc.CallOption) (*FindExpiredOffsetResponse, error)
 	// ReconcileLeaders makes the logs that the called node leads advance towards their configurations in
 	// the catalog, and reports on them.
 	ReconcileLeaders(ctx context.Context, in *ReconcileLeadersRequest, opts ...grpc.CallOption) (*ReconcileLeadersResponse, error)
@@ -132,6 +139,26 @@ func (c *clusterServiceClient) WaitForVersion(ctx context.Context, in *WaitForVe
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WaitForVersionResponse)
 	err := c.cc.Invoke(ctx, ClusterService_WaitForVersion_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) ConfirmSettings(ctx context.Context, in *ConfirmSettingsRequest, opts ...grpc.CallOption) (*ConfirmSettingsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConfirmSettingsResponse)
+	err := c.cc.Invoke(ctx, ClusterService_ConfirmSettings_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) FindExpiredOffset(ctx context.Context, in *FindExpiredOffsetRequest, opts ...grpc.CallOption) (*FindExpiredOffsetResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindExpiredOffsetResponse)
+	err := c.cc.Invoke(ctx, ClusterService_FindExpiredOffset_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -227,6 +254,11 @@ type ClusterServiceServer interface {
 	ProposeDelta(context.Context, *ProposeDeltaRequest) (*ProposeDeltaResponse, error)
 	// WaitForVersion returns once the called node's replicas reflect a catalog version.
 	WaitForVersion(context.Context, *WaitForVersionRequest) (*WaitForVersionResponse, error)
+	// ConfirmSettings returns once the called node leads a log with the settings of a catalog version, and has committed
+	// every entry that it proposed under earlier ones.
+	ConfirmSettings(context.Context, *ConfirmSettingsRequest) (*ConfirmSettingsResponse, error)
+	// FindExpiredOffset tells which records are beyond a retention age. Only the log's leader answers.
+	FindExpiredOffset(context.Context, *FindExpiredOffsetRequest) (*FindExpiredOffsetResponse, error)
 	// ReconcileLeaders makes the logs that the called node leads advance towards their configurations in
 	// the catalog, and reports on them.
 	ReconcileLeaders(context.Context, *ReconcileLeadersRequest) (*ReconcileLeadersResponse, error)
@@ -269,6 +301,12 @@ func (UnimplementedClusterServiceServer) ProposeDelta(context.Context, *ProposeD
 }
 func (UnimplementedClusterServiceServer) WaitForVersion(context.Context, *WaitForVersionRequest) (*WaitForVersionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method WaitForVersion not implemented")
+}
+func (UnimplementedClusterServiceServer) ConfirmSettings(context.Context, *ConfirmSettingsRequest) (*ConfirmSettingsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmSettings not implemented")
+}
+func (UnimplementedClusterServiceServer) FindExpiredOffset(context.Context, *FindExpiredOffsetRequest) (*FindExpiredOffsetResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindExpiredOffset not implemented")
 }
 func (UnimplementedClusterServiceServer) ReconcileLeaders(context.Context, *ReconcileLeadersRequest) (*ReconcileLeadersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReconcileLeaders not implemented")
@@ -416,6 +454,42 @@ func _ClusterService_WaitForVersion_Handler(srv interface{}, ctx context.Context
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServiceServer).WaitForVersion(ctx, req.(*WaitForVersionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_ConfirmSettings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmSettingsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).ConfirmSettings(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_ConfirmSettings_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).ConfirmSettings(ctx, req.(*ConfirmSettingsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClusterService_FindExpiredOffset_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindExpiredOffsetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).FindExpiredOffset(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_FindExpiredOffset_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).FindExpiredOffset(ctx, req.(*FindExpiredOffsetRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -576,6 +650,14 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "WaitForVersion",
 			Handler:    _ClusterService_WaitForVersion_Handler,
+		},
+		{
+			MethodName: "ConfirmSettings",
+			Handler:    _ClusterService_ConfirmSettings_Handler,
+		},
+		{
+			MethodName: "FindExpiredOffset",
+			Handler:    _ClusterService_FindExpiredOffset_Handler,
 		},
 		{
 			MethodName: "ReconcileLeaders",
