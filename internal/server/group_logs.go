@@ -48,6 +48,12 @@ func (g *GroupLogs) FetchCursor(ctx context.Context, log, name string) (*uint64,
 	return new(cursor.Offset), cursor.RecoveryGeneration, nil
 }
 
+// FetchFirstOffset implements group.Logs.
+func (g *GroupLogs) FetchFirstOffset(ctx context.Context, log string) (uint64, uint32, error) {
+	page, err := g.logs.Read(ctx, &weirv1.ReadRequest{Log: log, Limit: 1})
+	return page.GetFirstOffset(), page.GetRecoveryGeneration(), err
+}
+
 // UpdateCursor implements group.Logs.
 func (g *GroupLogs) UpdateCursor(
 	ctx context.Context, log, name string, offset *uint64, generation uint32, token uint64,

@@ -34,7 +34,7 @@ func listPartitionLogs(state *catalog.State, topic string) (names []string) {
 		if log := state.FindPartition(topic, index); log != nil {
 			names = append(names, log.Name)
 		} else {
-			names = append(names, catalog.FormatPartitionName(topic, index))
+			names = append(names, "")
 		}
 	}
 	return names

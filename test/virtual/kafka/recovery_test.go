@@ -170,7 +170,7 @@ func TestCommitOfANegativeOffsetDeletesTheCursor(t *testing.T) {
 	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
 		committer := c.NewKafkaClient("consumer")
 		requireCode(t, nil, commitOffset(t, committer, 0, -1))
-		requireCode(t, nil, commitOffset(t, committer, -2, -1))
+		requireCode(t, nil, commitOffset(t, committer, -1, -1))
 		list, err := leader.Logs.ListCursors(t.Context(), &weirv1.ListCursorsRequest{Log: topicName})
 		require.NoError(t, err)
 		require.Empty(t, list.Cursors)

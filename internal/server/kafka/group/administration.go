@@ -1,7 +1,6 @@
 package group
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -124,20 +123,29 @@ func (s *Service) DeleteGroups(
 
 func (s *Service) deleteGroup(ctx context.Context, client Client, name string) error {
 	var topics []string
-	err := s.accessGroup(client, catalog.RightCursor, name, func(g *group, _ int) error {
+	var deletion offsetDeletion
+	defer deletion.releaseGroup()
+	reserveGroup := deletion.reserveGroupAfter(func(g *group) error {
 		topics = g.OffsetTopics
 		return g.checkDeletion()
 	})
-	if err != nil {
+	if err := s.accessGroup(client, catalog.RightCursor, name, reserveGroup); err != nil {
+		return err
+	}
+	if err := s.synchronizeCatalog(ctx); err != nil {
 		return err
 	}
 	cursors := s.findCursors(client, catalog.RightCursor, s.listAllPartitions(topics))
-	err = s.updateCursors(ctx, client, name, cursors, func(g *group, _ int) error { return g.checkDeletion() })
-	if err := cmp.Or(err, findTransientError(cursors)); err != nil {
+	if err := s.updateCursors(ctx, client, name, cursors, reserveGroup); err != nil {
 		return err
 	}
+	for _, cursor := range cursors {
+		if cursor.err != nil && !isUnknownPartition(cursor) {
+			return cursor.err
+		}
+	}
 	return s.accessGroup(client, catalog.RightCursor, name, func(g *group, _ int) error {
-		if err := g.checkDeletion(); err != nil {
+		if err := deletion.checkReservation(g); err != nil {
 			return err
 		}
 		g.OffsetTopics = nil

@@ -48,7 +48,7 @@ func (a topicAccess) findCursor(partition int32) *partitionCursor {
 	switch {
 	case a.err != nil:
 		return &partitionCursor{err: a.err}
-	case partition < 0 || int(partition) >= len(a.logs):
+	case partition < 0 || int(partition) >= len(a.logs) || a.logs[partition] == "":
 		return &partitionCursor{err: kerr.UnknownTopicOrPartition}
 	}
 	return &partitionCursor{log: a.logs[partition]}
@@ -91,6 +91,16 @@ func (s *Service) fetchCursors(ctx context.Context, name string, cursors []*part
 	defer cancel()
 	s.callForEach(ctx, cursors, func(cursor *partitionCursor) (err error) {
 		cursor.offset, cursor.recoveryGeneration, err = s.config.Logs.FetchCursor(ctx, cursor.log, name)
+		return err
+	})
+}
+
+// fetchFirstOffsets sets the offset of each of cursors to the first one of its log.
+func (s *Service) fetchFirstOffsets(ctx context.Context, cursors []*partitionCursor) {
+	ctx, cancel := context.WithTimeout(ctx, StorageTimeout)
+	defer cancel()
+	s.callForEach(ctx, cursors, func(cursor *partitionCursor) (err error) {
+		*cursor.offset, cursor.recoveryGeneration, err = s.config.Logs.FetchFirstOffset(ctx, cursor.log)
 		return err
 	})
 }

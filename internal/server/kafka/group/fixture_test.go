@@ -122,6 +122,10 @@ func (c *fakeCluster) FetchCursor(_ context.Context, log, name string) (*uint64,
 	return c.cursors[log+"/"+name], 0, c.cursorErr
 }
 
+func (c *fakeCluster) FetchFirstOffset(context.Context, string) (uint64, uint32, error) {
+	return testFirstOffset, 0, nil
+}
+
 func (c *fakeCluster) UpdateCursor(_ context.Context, log, name string, offset *uint64, _ uint32, token uint64) error {
 	c.runBeforeWrite()
 	c.mutex.Lock()

@@ -49,6 +49,9 @@ func (s *Service) joinGroup(
 	}
 	destination := joining.joinWaiter
 	err = s.accessGroup(client, catalog.RightCursor, request.Group, func(g *group, freeBytes int) error {
+		if g.isDeletingOffsets.Load() {
+			return kerr.CoordinatorLoadInProgress
+		}
 		memberID := strings.Clone(request.MemberID)
 		previousID := memberID
 		if memberID == "" {

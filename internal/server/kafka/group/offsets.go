@@ -18,11 +18,14 @@ import (
 // noOffset stands for an absent cursor in an OffsetFetch response.
 const noOffset = -1
 
+// earliestOffset is what KafkaJS commits for the first offset of a partition.
+const earliestOffset = -2
+
 // OffsetCommit sets the group's cursors. A cursor has no metadata, so that is dropped.
 func (s *Service) OffsetCommit(
 	ctx context.Context, client Client, request *kmsg.OffsetCommitRequest,
 ) *kmsg.OffsetCommitResponse {
-	var cursors []*partitionCursor
+	var cursors, earliestCursors []*partitionCursor
 	var topics []string
 	for _, topic := range request.Topics {
 		access := s.accessTopic(client, catalog.RightCursor, topic.Topic)
@@ -35,12 +38,15 @@ func (s *Service) OffsetCommit(
 			if cursor.err == nil {
 				cursor.recoveryGeneration, cursor.err = s.findRecoveryGeneration(cursor.log, partition.LeaderEpoch)
 			}
-			if partition.Offset < 0 {
-				cursor.offset = nil // KafkaJS resets an offset that is out of range by committing -1 or -2.
+			if partition.Offset == earliestOffset {
+				earliestCursors = append(earliestCursors, cursor)
+			} else if partition.Offset < 0 {
+				cursor.offset = nil
 			}
 			cursors = append(cursors, cursor)
 		}
 	}
+	s.fetchFirstOffsets(ctx, earliestCursors)
 	id := newIdentity(request.MemberID, request.InstanceID, request.Generation)
 	// The response has only the errors of the cursors.
 	_ = s.updateCursors(ctx, client, request.Group, cursors, func(g *group, freeBytes int) error {
@@ -174,7 +180,9 @@ func (s *Service) OffsetDelete(
 		}
 	}
 	cursors := slices.Concat(topicCursors...)
-	err := s.updateCursors(ctx, client, request.Group, cursors, func(g *group, _ int) error {
+	var deletion offsetDeletion
+	defer deletion.releaseGroup()
+	err := s.updateCursors(ctx, client, request.Group, cursors, deletion.reserveGroupAfter(func(g *group) error {
 		if g.isDead() {
 			return kerr.GroupIDNotFound
 		}
@@ -189,7 +197,7 @@ func (s *Service) OffsetDelete(
 			}
 		}
 		return nil
-	})
+	}))
 	response := &kmsg.OffsetDeleteResponse{ErrorCode: GetErrorCode(cmp.Or(err, findTransientError(cursors)))}
 	if response.ErrorCode != 0 {
 		return response

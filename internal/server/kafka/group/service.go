@@ -35,6 +35,8 @@ type Logs interface {
 	FindInternalLeader(ctx context.Context, log string) (ids.NodeID, error)
 	// FetchCursor returns nil if the cursor does not exist. generation is the log's recovery generation.
 	FetchCursor(ctx context.Context, log, name string) (offset *uint64, generation uint32, err error)
+	// FetchFirstOffset returns the offset of the oldest record, or the end of an empty log.
+	FetchFirstOffset(ctx context.Context, log string) (offset uint64, generation uint32, err error)
 	// UpdateCursor deletes the cursor if offset is nil. See weirv1.SetCursorRequest for fencingToken.
 	// generation is the recovery generation in which the client obtained offset.
 	UpdateCursor(ctx context.Context, log, name string, offset *uint64, generation uint32, fencingToken uint64) error
@@ -47,6 +49,7 @@ type Config struct {
 	LocalNode func() Node
 	Logs      Logs
 	// ListPartitions returns the log name of each partition of topic, or nil if the topic does not exist.
+	// A partition whose log was deleted has the empty name.
 	ListPartitions func(topic string) []string
 	MaxAppendBytes int
 	// LimitBytes bounds the memory of the groups that the node coordinates. Each group log has an equal share.
@@ -144,7 +147,8 @@ func (s *Service) hasTopicRight(client Client, right catalog.Right, topics ...st
 		if !lacksRight(topic) {
 			continue
 		}
-		if logs := s.config.ListPartitions(topic); logs == nil || slices.ContainsFunc(logs, lacksRight) {
+		logs := s.config.ListPartitions(topic)
+		if logs == nil || slices.ContainsFunc(logs, func(name string) bool { return name != "" && lacksRight(name) }) {
 			return false
 		}
 	}

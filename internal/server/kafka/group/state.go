@@ -3,6 +3,7 @@ package group
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -41,6 +42,8 @@ type group struct {
 
 	// phaseDeadline is when phaseJoining or phaseSyncing ends without the members that have not answered.
 	phaseDeadline time.Time
+	// isDeletingOffsets is set while an offsetDeletion has reserved the group. It is cleared without the lock.
+	isDeletingOffsets atomic.Bool
 	// needsStore means that the group must be stored before any of replies is sent.
 	needsStore bool
 	// replies holds the answers to waiting requests. Each is called once, with nil or the error that replaces it.
@@ -169,6 +172,9 @@ func (g *group) renewSession(id identity, now time.Time) (*member, error) {
 
 // checkCommit allows the members of the current generation, and anyone who claims no membership of an empty group.
 func (g *group) checkCommit(id identity, now time.Time) error {
+	if g.isDeletingOffsets.Load() {
+		return kerr.CoordinatorLoadInProgress
+	}
 	if id.generation < 0 && len(g.Members) == 0 {
 		return nil
 	}
