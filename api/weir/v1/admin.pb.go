@@ -1519,8 +1519,11 @@ type UpdateLogRequest struct {
 	// States that no Kafka consumer without leader epochs still holds an offset from before the log's last forced
 	// recovery. Such clients can then fetch and commit again.
 	KafkaConsumersStopped bool `protobuf:"varint,7,opt,name=kafka_consumers_stopped,json=kafkaConsumersStopped,proto3" json:"kafka_consumers_stopped,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// If not empty, the log must be partition 0 of this Kafka topic, and one change sets retention_bytes, retention_ms and
+	// idempotency_window_ms of all its partitions. It needs confirm, and permits no other change.
+	KafkaTopic    string `protobuf:"bytes,8,opt,name=kafka_topic,json=kafkaTopic,proto3" json:"kafka_topic,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateLogRequest) Reset() {
@@ -1600,6 +1603,13 @@ func (x *UpdateLogRequest) GetKafkaConsumersStopped() bool {
 		return x.KafkaConsumersStopped
 	}
 	return false
+}
+
+func (x *UpdateLogRequest) GetKafkaTopic() string {
+	if x != nil {
+		return x.KafkaTopic
+	}
+	return ""
 }
 
 type UpdateLogResponse struct {
@@ -4314,7 +4324,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\bsettings\x18\b \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\x12\x18\n" +
 	"\aproblem\x18\t \x01(\tR\aproblem\x12)\n" +
 	"\x10recovery_offsets\x18\n" +
-	" \x03(\x04R\x0frecoveryOffsets\"\x82\x03\n" +
+	" \x03(\x04R\x0frecoveryOffsets\"\xa3\x03\n" +
 	"\x10UpdateLogRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\rreplica_count\x18\x02 \x01(\rH\x00R\freplicaCount\x88\x01\x01\x12,\n" +
@@ -4322,7 +4332,9 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\fretention_ms\x18\x04 \x01(\x04H\x02R\vretentionMs\x88\x01\x01\x127\n" +
 	"\x15idempotency_window_ms\x18\x05 \x01(\x04H\x03R\x13idempotencyWindowMs\x88\x01\x01\x12\x18\n" +
 	"\aconfirm\x18\x06 \x01(\bR\aconfirm\x126\n" +
-	"\x17kafka_consumers_stopped\x18\a \x01(\bR\x15kafkaConsumersStoppedB\x10\n" +
+	"\x17kafka_consumers_stopped\x18\a \x01(\bR\x15kafkaConsumersStopped\x12\x1f\n" +
+	"\vkafka_topic\x18\b \x01(\tR\n" +
+	"kafkaTopicB\x10\n" +
 	"\x0e_replica_countB\x12\n" +
 	"\x10_retention_bytesB\x0f\n" +
 	"\r_retention_msB\x18\n" +

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 // MaxPartitions is the most partitions that a topic can have.
@@ -28,8 +30,8 @@ func (s *State) FindPartition(topic string, index int) *Log {
 	if log := s.LogByName(FormatPartitionName(topic, index)); log != nil && log.PartitionCount > 0 && index >= 0 {
 		return log
 	}
-	if index == 0 && !IsInternalLog(topic) {
-		return s.LogByName(topic)
+	if log := s.LogByName(topic); log != nil && log.PartitionCount == 0 && index == 0 && !IsInternalLog(topic) {
+		return log
 	}
 	return nil
 }
@@ -65,4 +67,29 @@ func (s *State) AssignPartitions(logs []Log, partitionCount int) error {
 		}
 	}
 	return nil
+}
+
+// ListTopicLogs returns every log of topic, including those that CountPartitions does not count.
+func (s *State) ListTopicLogs(topic string) (logs []*Log) {
+	for _, log := range s.Logs() {
+		if logTopic, _ := log.Partition(); logTopic == topic {
+			logs = append(logs, log)
+		}
+	}
+	return logs
+}
+
+// CheckPartitionDeletion returns an ErrPrecondition if CountPartitions needs log to reach another existing partition.
+func (s *State) CheckPartitionDeletion(log *Log) error {
+	topic, index := log.Partition()
+	lastIndex := s.CountPartitions(topic) - 1
+	for lastIndex > index && s.FindPartition(topic, lastIndex) == nil {
+		lastIndex--
+	}
+	if lastIndex <= index || s.Apply(&Delta{DeleteLogs: []ids.LogID{log.ID}}).CountPartitions(topic) > lastIndex {
+		return nil
+	}
+	return fmt.Errorf("%w: deleting log %q would hide the partition %q of Kafka topic %q; "+
+		"delete the topic, or its higher partitions first",
+		ErrPrecondition, log.Name, FormatPartitionName(topic, lastIndex), topic)
 }

@@ -10,7 +10,10 @@ import (
 // CreateInternalLog creates, if it is absent, a log for which catalog.IsInternalLog holds. It gets as many replicas as
 // the cluster allows.
 func (s *Service) CreateInternalLog(ctx context.Context, name string) error {
-	state := s.cluster.Catalog()
+	state, err := s.cluster.SyncCatalog(ctx)
+	if err != nil {
+		return err
+	}
 	// A node of cluster version 1 would let clients write to the log.
 	if err := state.RequireClusterVersion("an internal log", ids.ClusterVersion2); err != nil {
 		return err
@@ -21,6 +24,6 @@ func (s *Service) CreateInternalLog(ctx context.Context, name string) error {
 			request.ReplicaCount = uint32(replicaCount)
 		}
 	}
-	_, err := s.createLogs(ctx, request)
+	_, err = s.createLogs(ctx, request)
 	return err
 }

@@ -81,7 +81,7 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 				logs, err = placeLogs(state, absent, replicaCount, settings, reachable)
 			}
 			if err == nil {
-				err = state.AssignPartitions(logs, int(request.PartitionCount))
+				err = assignPartitions(ctx, state, logs, request)
 			}
 			return catalog.Delta{PutLogs: logs}, err
 		})
@@ -171,6 +171,16 @@ func parseSettings(settings *weirv1.LogSettings) (catalog.Settings, error) {
 	}, nil
 }
 
+// mergeSettings returns settings with the values that request sets.
+func mergeSettings(settings catalog.Settings, request *weirv1.UpdateLogRequest) (catalog.Settings, error) {
+	current := cluster.ConvertSettings(settings)
+	return parseSettings(&weirv1.LogSettings{
+		RetentionBytes:      *cmp.Or(request.RetentionBytes, &current.RetentionBytes),
+		RetentionMs:         *cmp.Or(request.RetentionMs, &current.RetentionMs),
+		IdempotencyWindowMs: *cmp.Or(request.IdempotencyWindowMs, &current.IdempotencyWindowMs),
+	})
+}
+
 // DeleteLog removes a log and its data; see cluster.Cluster.DeleteLog.
 func (s *Service) DeleteLog(ctx context.Context, request *weirv1.DeleteLogRequest) (*weirv1.DeleteLogResponse, error) {
 	return &weirv1.DeleteLogResponse{}, cluster.ConvertError(s.deleteLog(ctx, request))
@@ -190,6 +200,9 @@ func (s *Service) deleteLog(ctx context.Context, request *weirv1.DeleteLogReques
 	}
 	if request.LogId != 0 && ids.LogID(request.LogId) != log.ID {
 		return fmt.Errorf("%w: %q with log_id=%d", catalog.ErrLogNotFound, request.Name, request.LogId)
+	}
+	if err := state.CheckPartitionDeletion(log); err != nil {
+		return err
 	}
 	state, err = s.cluster.DeleteLog(ctx, log, request.Force)
 	if err == nil {
@@ -213,6 +226,9 @@ func (s *Service) updateLog(ctx context.Context, name string, change func(*catal
 
 // UpdateLog changes a log's settings. The controller then adds or removes replicas.
 func (s *Service) UpdateLog(ctx context.Context, request *weirv1.UpdateLogRequest) (*weirv1.UpdateLogResponse, error) {
+	if request.KafkaTopic != "" {
+		return &weirv1.UpdateLogResponse{}, cluster.ConvertError(s.updateTopic(ctx, request))
+	}
 	err := s.updateLog(ctx, request.Name, func(state *catalog.State, log *catalog.Log) (err error) {
 		if request.ReplicaCount != nil {
 			addedCount := int(*request.ReplicaCount) - log.ReplicaCount
@@ -231,12 +247,7 @@ func (s *Service) UpdateLog(ctx context.Context, request *weirv1.UpdateLogReques
 		if request.KafkaConsumersStopped {
 			log.MarkKafkaConsumersStopped()
 		}
-		current := cluster.ConvertSettings(log.Settings)
-		log.Settings, err = parseSettings(&weirv1.LogSettings{
-			RetentionBytes:      *cmp.Or(request.RetentionBytes, &current.RetentionBytes),
-			RetentionMs:         *cmp.Or(request.RetentionMs, &current.RetentionMs),
-			IdempotencyWindowMs: *cmp.Or(request.IdempotencyWindowMs, &current.IdempotencyWindowMs),
-		})
+		log.Settings, err = mergeSettings(log.Settings, request)
 		if err != nil || request.Confirm {
 			return err
 		}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
-	"google.golang.org/protobuf/proto"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
@@ -68,10 +67,11 @@ func parseRetention(name string, value *string) (*uint64, error) {
 func (s *Server) describeConfigs(
 	ctx context.Context, sender *call, request *kmsg.DescribeConfigsRequest,
 ) *kmsg.DescribeConfigsResponse {
-	state := s.synchronizeCatalog(ctx)
+	state, catalogErr := s.fetchLatestCatalog(ctx)
 	response := kmsg.NewPtrDescribeConfigsResponse()
 	for _, resource := range request.Resources {
 		first, err := sender.findTopic(state, resource.ResourceName)
+		err = cmp.Or(catalogErr, err)
 		if resource.ResourceType != kmsg.ConfigResourceTypeTopic {
 			err = errResourceType
 		}
@@ -120,21 +120,19 @@ func describeRetention(name string, limit uint64) topicConfig {
 func (s *Server) alterConfigs(
 	ctx context.Context, sender *call, request *kmsg.IncrementalAlterConfigsRequest,
 ) *kmsg.IncrementalAlterConfigsResponse {
-	ctx, state, cancel := s.beginChange(ctx, sender)
+	state, catalogErr := s.fetchLatestCatalog(ctx)
+	ctx, cancel := sender.beginChange(ctx)
 	defer cancel()
 	response := kmsg.NewPtrIncrementalAlterConfigsResponse()
 	for _, resource := range request.Resources {
 		plan, err := planUpdate(&resource)
+		err = cmp.Or(err, catalogErr)
 		if err == nil {
-			err = sender.changePartitions(state, resource.ResourceName, func(log *catalog.Log) error {
-				if request.ValidateOnly {
-					return nil
-				}
-				update := proto.CloneOf(plan)
-				update.Name = log.Name
-				_, err := s.admin.UpdateLog(ctx, update)
-				return err
-			})
+			err = sender.checkTopicAdmin(state, plan.KafkaTopic)
+		}
+		if err == nil && !request.ValidateOnly {
+			plan.Name = state.FindPartition(plan.KafkaTopic, 0).Name
+			_, err = s.admin.UpdateLog(ctx, plan)
 		}
 		response.Resources = append(response.Resources, kmsg.IncrementalAlterConfigsResponseResource{
 			ResourceType: resource.ResourceType, ResourceName: resource.ResourceName,
@@ -149,7 +147,7 @@ func planUpdate(resource *kmsg.IncrementalAlterConfigsRequestResource) (*weirv1.
 		return nil, errResourceType
 	}
 	// The protocol has no confirmation, and in Kafka too a lower retention removes records.
-	update := &weirv1.UpdateLogRequest{Confirm: true}
+	update := &weirv1.UpdateLogRequest{KafkaTopic: resource.ResourceName, Confirm: true}
 	var err error
 	for _, config := range resource.Configs {
 		switch config.Op {

@@ -12,7 +12,6 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
-	"github.com/saltmarsh/weir/internal/control/cluster"
 )
 
 const (
@@ -23,23 +22,33 @@ const (
 	defaultReplicaCount = 3
 )
 
-// beginChange returns the context and the catalog for a request that changes topics.
-func (s *Server) beginChange(ctx context.Context, sender *call) (context.Context, *catalog.State, context.CancelFunc) {
-	state := s.synchronizeCatalog(ctx)
-	ctx, cancel := context.WithTimeout(sender.addToken(ctx), adminTimeout)
-	return ctx, state, cancel
+// beginChange returns the context for a request that changes topics.
+func (c *call) beginChange(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(c.addToken(ctx), adminTimeout)
+}
+
+// fetchLatestCatalog returns the latest catalog, or the local copy with an error that must replace any answer from it.
+// ctx must carry no token of a client.
+func (s *Server) fetchLatestCatalog(ctx context.Context) (*catalog.State, error) {
+	state, err := s.config.Cluster.SyncCatalog(ctx)
+	if err != nil {
+		return s.config.Cluster.Catalog(), fmt.Errorf("%w: %w", err, kerr.RequestTimedOut)
+	}
+	return state, nil
 }
 
 func (s *Server) createTopics(
 	ctx context.Context, sender *call, request *kmsg.CreateTopicsRequest,
 ) *kmsg.CreateTopicsResponse {
-	ctx, state, cancel := s.beginChange(ctx, sender)
+	state, catalogErr := s.fetchLatestCatalog(ctx)
+	ctx, cancel := sender.beginChange(ctx)
 	defer cancel()
 	response := kmsg.NewPtrCreateTopicsResponse()
 	for _, topic := range request.Topics {
 		result := kmsg.NewCreateTopicsResponseTopic()
 		result.Topic = topic.Topic
 		plan, err := sender.planTopic(state, &topic)
+		err = cmp.Or(catalogErr, err)
 		if err == nil && !request.ValidateOnly {
 			err = s.createLogs(ctx, plan)
 		}
@@ -89,6 +98,8 @@ func (c *call) planTopic(
 		return plan, c.planPartitions(state, plan, topic.Topic, 0, int(topic.NumPartitions))
 	case !c.caller.HasRight(catalog.RightAdmin, topic.Topic):
 		return nil, kerr.TopicAuthorizationFailed
+	case state.LogByName(topic.Topic) != nil:
+		return nil, fmt.Errorf("log %q is a partition of another topic: %w", topic.Topic, kerr.InvalidTopicException)
 	default:
 		plan.Names = []string{topic.Topic}
 		return plan, nil
@@ -136,11 +147,13 @@ func (s *Server) createLogs(ctx context.Context, plan *weirv1.CreateLogsRequest)
 func (s *Server) createPartitions(
 	ctx context.Context, sender *call, request *kmsg.CreatePartitionsRequest,
 ) *kmsg.CreatePartitionsResponse {
-	ctx, state, cancel := s.beginChange(ctx, sender)
+	state, catalogErr := s.fetchLatestCatalog(ctx)
+	ctx, cancel := sender.beginChange(ctx)
 	defer cancel()
 	response := kmsg.NewPtrCreatePartitionsResponse()
 	for _, topic := range request.Topics {
 		plan, err := sender.planExtension(state, &topic)
+		err = cmp.Or(catalogErr, err)
 		if err == nil && !request.ValidateOnly {
 			err = s.createLogs(ctx, plan)
 		}
@@ -151,7 +164,7 @@ func (s *Server) createPartitions(
 	return response
 }
 
-// planExtension returns the added partitions of a topic, with the settings of its first.
+// planExtension returns the added partitions of a topic. They get the settings that its first has at their commit.
 func (c *call) planExtension(
 	state *catalog.State, topic *kmsg.CreatePartitionsRequestTopic,
 ) (*weirv1.CreateLogsRequest, error) {
@@ -162,16 +175,15 @@ func (c *call) planExtension(
 	if len(topic.Assignment) > 0 {
 		return nil, errAssignment
 	}
-	plan := &weirv1.CreateLogsRequest{
-		ReplicaCount: uint32(first.ReplicaCount), Settings: cluster.ConvertSettings(first.Settings),
-	}
+	plan := &weirv1.CreateLogsRequest{ReplicaCount: uint32(first.ReplicaCount)}
 	return plan, c.planPartitions(state, plan, topic.Topic, state.CountPartitions(topic.Topic), int(topic.Count))
 }
 
 func (s *Server) deleteTopics(
 	ctx context.Context, sender *call, request *kmsg.DeleteTopicsRequest,
 ) *kmsg.DeleteTopicsResponse {
-	ctx, state, cancel := s.beginChange(ctx, sender)
+	state, catalogErr := s.fetchLatestCatalog(ctx)
+	ctx, cancel := sender.beginChange(ctx)
 	defer cancel()
 	for _, name := range request.TopicNames {
 		request.Topics = append(request.Topics, kmsg.DeleteTopicsRequestTopic{Topic: &name})
@@ -183,6 +195,7 @@ func (s *Server) deleteTopics(
 	response := kmsg.NewPtrDeleteTopicsResponse()
 	for _, topic := range request.Topics {
 		name, err := sender.resolveTopicName(state, topic.Topic, topic.TopicID)
+		err = cmp.Or(catalogErr, err)
 		if err == nil {
 			topic.Topic = &name
 			err = sender.changePartitions(state, name, deleteLog)
@@ -197,7 +210,7 @@ func (s *Server) deleteTopics(
 // changePartitions calls change for each log of topic, if the sender administers all of them. The logs on which
 // State.CountPartitions depends come last, so that a deletion that fails can be repeated.
 func (c *call) changePartitions(state *catalog.State, topic string, change func(*catalog.Log) error) error {
-	if _, err := c.findTopic(state, topic); err != nil {
+	if err := c.checkTopicAdmin(state, topic); err != nil {
 		return err
 	}
 	// Each addition of partitions has a stage for its lowest one, and then one for the others.
@@ -206,8 +219,6 @@ func (c *call) changePartitions(state *catalog.State, topic string, change func(
 	for index, log := range listPartitions(state, topic) {
 		switch {
 		case log == nil:
-		case !c.caller.HasRight(catalog.RightAdmin, log.Name):
-			return kerr.TopicAuthorizationFailed
 		case index == nextAddition:
 			nextAddition = max(log.PartitionCount, 1)
 			stages = append(stages, []*catalog.Log{log}, nil)
@@ -224,6 +235,19 @@ func (c *call) changePartitions(state *catalog.State, topic string, change func(
 		calls.wait()
 		if err := cmp.Or(errs...); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkTopicAdmin fails unless topic exists and the sender administers all its logs.
+func (c *call) checkTopicAdmin(state *catalog.State, topic string) error {
+	if _, err := c.findTopic(state, topic); err != nil {
+		return err
+	}
+	for _, log := range listPartitions(state, topic) {
+		if log != nil && !c.caller.HasRight(catalog.RightAdmin, log.Name) {
+			return kerr.TopicAuthorizationFailed
 		}
 	}
 	return nil

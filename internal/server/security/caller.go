@@ -1,6 +1,7 @@
 package security
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -71,4 +72,18 @@ func (c Caller) newDenial(format string, arguments ...any) error {
 		name = c.token.Name
 	}
 	return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "token %q "+format, append([]any{name}, arguments...)...)
+}
+
+// CheckAdminRight returns a PERMISSION_DENIED error if the call of ctx has a token without the admin right on all logs.
+func CheckAdminRight(ctx context.Context, logs []*catalog.Log) error {
+	caller, _ := ctx.Value(callerKey{}).(Caller)
+	if caller.token == nil {
+		return nil
+	}
+	for _, log := range logs {
+		if err := caller.checkRight(catalog.RightAdmin, log.Name); err != nil {
+			return err
+		}
+	}
+	return nil
 }

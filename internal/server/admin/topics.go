@@ -1,0 +1,75 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/server/security"
+)
+
+// maxConcurrentConfirmations bounds the partitions whose settings one call confirms at a time.
+const maxConcurrentConfirmations = 64
+
+// assignPartitions adds the new logs of request to their topics in state, on which they must be committed.
+func assignPartitions(
+	ctx context.Context, state *catalog.State, logs []catalog.Log, request *weirv1.CreateLogsRequest,
+) error {
+	if err := state.AssignPartitions(logs, int(request.PartitionCount)); err != nil || request.PartitionCount == 0 {
+		return err
+	}
+	isAuthorized := map[string]bool{}
+	for index := range logs {
+		topic, _ := logs[index].Partition()
+		if !isAuthorized[topic] {
+			if err := security.CheckAdminRight(ctx, state.ListTopicLogs(topic)); err != nil {
+				return err
+			}
+			isAuthorized[topic] = true
+		}
+		if first := state.FindPartition(topic, 0); first != nil && request.Settings == nil {
+			logs[index].Settings = first.Settings
+		}
+	}
+	return nil
+}
+
+// updateTopic changes all partitions of request.KafkaTopic in one delta, so that it misses none that is added meanwhile.
+func (s *Service) updateTopic(ctx context.Context, request *weirv1.UpdateLogRequest) error {
+	if !request.Confirm || request.ReplicaCount != nil || request.KafkaConsumersStopped {
+		return fmt.Errorf("%w: kafka_topic needs confirm, and excludes replica_count and kafka_consumers_stopped",
+			catalog.ErrInvalidArgument)
+	}
+	var logs []*catalog.Log
+	err := s.updateCatalog(ctx, func(state *catalog.State) (delta catalog.Delta, err error) {
+		if first := state.FindPartition(request.KafkaTopic, 0); first == nil || first.Name != request.Name {
+			return delta, fmt.Errorf("%w: %q with kafka_topic=%q", catalog.ErrLogNotFound, request.Name, request.KafkaTopic)
+		}
+		logs = state.ListTopicLogs(request.KafkaTopic)
+		for _, log := range logs {
+			changed := *log
+			changed.Settings, err = mergeSettings(log.Settings, request)
+			if err != nil {
+				return delta, err
+			}
+			if !log.Deleting && changed.Settings != log.Settings {
+				delta.PutLogs = append(delta.PutLogs, changed)
+			}
+		}
+		return delta, security.CheckAdminRight(ctx, logs)
+	})
+	if err != nil {
+		return err
+	}
+	var confirmations errgroup.Group
+	confirmations.SetLimit(maxConcurrentConfirmations)
+	for _, log := range logs {
+		if !log.Deleting {
+			confirmations.Go(func() error { return s.cluster.ConfirmSettings(ctx, log.Name) })
+		}
+	}
+	return confirmations.Wait()
+}
