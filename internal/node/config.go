@@ -25,7 +25,7 @@ type Config struct {
 	FS vfs.FS
 	// Directory holds the WAL and the store. The caller has locked it.
 	Directory string
-	// FormerDirectories are those of earlier node IDs on this disk that logs still refer to, newest first. A new
+	// FormerDirectories are those of earlier node IDs on this disk that still exist, newest first. A new
 	// node keeps the store of the first that has one.
 	FormerDirectories []string
 	// PeerAddress is the listen address for other nodes. Open binds it and Close releases it.

@@ -67,6 +67,7 @@ type Node struct {
 
 	// recoveredCatalogPosition is constant after Open.
 	recoveredCatalogPosition CatalogPosition
+	deletionMarks            atomic.Pointer[map[ids.LogID]ids.ReplicaID]
 
 	damagedLogs chan ids.LogID
 	// budgetPercent is below 100 while memory is short; see resizeBudgets.
@@ -165,6 +166,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 	n.recovered = recovered.Logs
 	n.divergenceMarks = decodeDivergenceMarks(recovered.Values)
 	n.recoveredCatalogPosition = decodeCatalogPosition(recovered)
+	n.loadDeletionMarks(recovered.Values[deletionMarksKey])
 	if err := n.recordRollbackMark(recovered); err != nil {
 		return nil, errors.Join(err, n.wal.Close())
 	}

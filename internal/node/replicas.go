@@ -80,7 +80,8 @@ func (n *Node) CreateReplicas(specs []ReplicaSpec) error {
 func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 	var hosted *shard.HostedReplica
 	finish := func(err error) {
-		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrDiverged) || errors.Is(err, errArchived) {
+		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrDiverged) || errors.Is(err, errArchived) ||
+			errors.Is(err, errDeleted) {
 			n.config.Logger.Error("a replica cannot start from its stored records; it is replaced if the log has a majority without it",
 				"log", spec.Log, "replica", spec.Replica, "error", err)
 			hosted.MarkDamaged()
@@ -102,6 +103,10 @@ func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 	hosted = n.RegisterReplica(spec.Log, spec.Replica, spec.OtherReplicas, spec.RecoveryPoints)
 	if n.archives.Contains(archive.FormatID(spec.Log, spec.Replica)) {
 		finish(errArchived)
+		return
+	}
+	if n.DeletionMarks()[spec.Log] == spec.Replica {
+		finish(errDeleted)
 		return
 	}
 	n.engine.Open(spec.Log, spec.Replica, config.Checkpoint, hosted, func(keys []sequencer.Key, err error) {

@@ -59,15 +59,15 @@ func (c *testCluster) requireAppendsAt(node *devcluster.Node, log string, values
 	}
 }
 
-// waitForArchive waits until the status at node reports an archive of log.
-func (c *testCluster) waitForArchive(node *devcluster.Node, log string) (found *weirv1.Archive) {
+// waitForArchive waits until the status at node reports an archive of log, on a node that is not in ignoredNames.
+func (c *testCluster) waitForArchive(node *devcluster.Node, log string, ignoredNames ...string) (found *weirv1.Archive) {
 	c.t.Helper()
 	service := c.dialAdminService(node)
 	require.Eventually(c.t, func() bool {
 		status, _ := service.GetStatus(c.t.Context(), &weirv1.GetStatusRequest{})
 		for _, member := range status.GetNodes() {
 			for _, archive := range member.Archives {
-				if archive.Log == log {
+				if archive.Log == log && !slices.Contains(ignoredNames, archive.Node) {
 					found = archive
 				}
 			}
@@ -112,7 +112,11 @@ func TestDeletionWithoutAMajorityOfTheLogIsRefused(t *testing.T) {
 	c.switchSides(majority, minority)
 	c.requireAppendsAt(minority[0], "payments", "late")
 	c.switchSides(nil, majority)
-	archive := c.waitForArchive(majority[0], "payments")
+	var majorityNames []string
+	for _, node := range majority {
+		majorityNames = append(majorityNames, node.Name)
+	}
+	archive := c.waitForArchive(majority[0], "payments", majorityNames...)
 	require.Equal(t, []string{"shared", "late"}, c.exportArchive(majority[0], archive.Id))
 }
 

@@ -35,3 +35,14 @@ func (l *Log) MayHaveQuorumWithout(stoppedNodes map[ids.NodeID]bool) bool {
 	}
 	return remainingCount > len(l.Voters)/2
 }
+
+// FindReplacedIDs returns the set of replaced nodes called name. The present node of that name may have their stores.
+func (s *State) FindReplacedIDs(name string) map[ids.NodeID]bool {
+	replacedIDs := map[ids.NodeID]bool{}
+	for id, node := range s.nodes {
+		if node.Name == name && node.State == NodeReplaced {
+			replacedIDs[id] = true
+		}
+	}
+	return replacedIDs
+}

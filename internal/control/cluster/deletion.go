@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -41,9 +42,14 @@ func (c *Cluster) DeleteLog(ctx context.Context, log *catalog.Log, isForced bool
 func planDeletion(
 	state *catalog.State, log catalog.Log, reachable map[ids.NodeID]bool, isForced bool,
 ) (catalog.Delta, error) {
+	// The tombstone is part of the mark, so that no replica learns of a forced deletion without it.
+	var tombstones []catalog.Tombstone
+	if isForced && log.MayHaveQuorumWithout(reachable) && state.FindTombstone(log.ID) == nil {
+		tombstones = []catalog.Tombstone{{ID: log.ID, Name: log.Name}}
+	}
 	switch {
 	case log.Deleting:
-		return catalog.Delta{}, nil
+		return catalog.Delta{PutTombstones: tombstones}, nil
 	case !isForced && log.MayHaveQuorumWithout(reachable):
 		return catalog.Delta{}, fmt.Errorf("%w: log %q was not deleted: %s",
 			catalog.ErrPrecondition, log.Name, describeUnconfirmed(state, &log, reachable))
@@ -52,7 +58,7 @@ func planDeletion(
 		return catalog.Delta{DeleteLogs: []ids.LogID{log.ID}}, nil
 	}
 	log.Deleting = true
-	return catalog.Delta{PutLogs: []catalog.Log{log}}, nil
+	return catalog.Delta{PutLogs: []catalog.Log{log}, PutTombstones: tombstones}, nil
 }
 
 // probeReplicas returns the set of reachable nodes that host a replica of log.
@@ -70,10 +76,15 @@ func (c *Cluster) probeReplicas(ctx context.Context, log *catalog.Log) map[ids.N
 func (c *Cluster) finishDeletion(
 	ctx context.Context, marked *catalog.State, log *catalog.Log, reachable map[ids.NodeID]bool, isForced bool,
 ) (*catalog.State, error) {
-	confirmed := c.WaitForNodes(ctx, slices.Collect(maps.Keys(reachable)), marked.Position(), 0,
-		catalogsync.CatalogTimeout)
+	confirmed, _ := callClusterService(ctx, c, slices.Collect(maps.Keys(reachable)), catalogsync.CatalogTimeout,
+		func(ctx context.Context, client catalogsync.NodeClient) (bool, error) {
+			_, err := client.WaitForVersion(ctx, &clusterv1.WaitForVersionRequest{
+				Recipient: client.NewRecipient(marked.HistoryID()), Version: marked.Version, DeletedLogId: uint64(log.ID),
+			})
+			return true, err
+		})
 	mayHaveQuorum := log.MayHaveQuorumWithout(confirmed)
-	if mayHaveQuorum && !isForced {
+	if mayHaveQuorum && !isForced && marked.FindTombstone(log.ID) == nil {
 		return nil, fmt.Errorf("%w: the deletion of log %q has begun, but is not complete: %s",
 			catalog.ErrPrecondition, log.Name, describeUnconfirmed(marked, log, confirmed))
 	}
@@ -85,11 +96,22 @@ func (c *Cluster) finishDeletion(
 		}
 		delta.DeleteLogs = []ids.LogID{log.ID}
 		// The replicas that a recovery dropped were not asked.
-		if mayHaveQuorum || len(log.Recoveries) > 0 {
+		if (mayHaveQuorum || len(log.Recoveries) > 0) && state.FindTombstone(log.ID) == nil {
 			delta.PutTombstones = []catalog.Tombstone{{ID: log.ID, Name: log.Name}}
 		}
 		return delta, nil
 	})
+}
+
+// waitForDeletionMark reports whether the node has deleted its replica of log without saving the catalog at expected.
+// It returns false once the catalog is saved, or ctx has ended.
+func (s *session) waitForDeletionMark(ctx context.Context, log ids.LogID, expected catalog.Position) (isMarked bool) {
+	_ = s.reconciledChanged.WaitUntil(ctx, func() bool {
+		isMarked = s.node.DeletionMarks()[log] != 0 && s.node.FindReplicaID(log) == 0
+		state := s.reconciled.Load()
+		return isMarked || (state != nil && !expected.IsAfter(state.Position()))
+	})
+	return isMarked
 }
 
 func describeUnconfirmed(state *catalog.State, log *catalog.Log, confirmed map[ids.NodeID]bool) string {

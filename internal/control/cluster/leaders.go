@@ -3,11 +3,13 @@ package cluster
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/health"
+	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
@@ -37,6 +39,7 @@ func (s *session) reconcileLeaders(ctx context.Context, position catalog.Positio
 	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
 	defer cancel()
 	state, err := s.waitForPosition(ctx, position)
+	response.HasArchives = len(s.node.Archives().ListManifests()) > 0
 	if err != nil {
 		return response
 	}
@@ -50,6 +53,8 @@ func (s *session) reconcileLeaders(ctx context.Context, position catalog.Positio
 			}
 		}
 	}
+	var confirmations sync.WaitGroup
+	defer confirmations.Wait()
 	for _, status := range s.listLeaderStatuses() {
 		log := state.Log(status.Log)
 		if log == nil {
@@ -64,8 +69,12 @@ func (s *session) reconcileLeaders(ctx context.Context, position catalog.Positio
 		successor := slices.IndexFunc(log.Voters, func(voter ids.ReplicaID) bool { return slices.Contains(report.CurrentVoters, uint64(voter)) })
 		if !slices.Contains(log.Voters, status.ID) && successor >= 0 {
 			err = s.node.TransferLeadership(log.ID, log.Voters[successor].Node())
-		} else {
+		} else if !isReducingToOneVoter(log, status.Configuration) ||
+			(log.Voters[0] == status.ID && s.verifications.checkLog(log)) {
 			err = s.node.ChangeConfiguration(log.ID, log.Voters)
+		}
+		if len(report.SettledVoters) > 0 && status.Configuration.Equal(raft.Configuration{Voters: log.Voters}) {
+			confirmations.Go(func() { s.confirmSettledVoters(ctx, log, report) })
 		}
 		if err != nil {
 			s.logger.Debug("move postponed", "log", log.Name, "error", err)

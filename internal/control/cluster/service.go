@@ -199,6 +199,9 @@ func (v *service) WaitForVersion(
 	if s.catalog.Changed.WaitUntil(relayCtx, func() bool { return !expected.IsAfter(s.Catalog().Position()) }) != nil {
 		_, _ = s.SyncCatalog(ctx) // If it fails, a relay may still deliver the version.
 	}
+	if request.DeletedLogId != 0 && s.waitForDeletionMark(ctx, ids.LogID(request.DeletedLogId), expected) {
+		return &clusterv1.WaitForVersionResponse{}, nil
+	}
 	state, err := s.waitForPosition(ctx, expected)
 	if err == nil && request.FirstLogId != 0 {
 		err = s.waitForLeaders(ctx, state, ids.LogID(request.FirstLogId))

@@ -41,6 +41,7 @@ type session struct {
 	// polledAt is when the node last found its catalog current.
 	polledAt      atomic.Pointer[time.Time]
 	catalogChecks catalogChecks
+	verifications verifications
 	// lastReport is the last report to the controller.
 	lastReport controller.ReportBaseline
 }
@@ -91,7 +92,7 @@ func (c *Cluster) runSession(ctx context.Context) error {
 	for _, job := range []func(context.Context) error{
 		s.followCatalog, s.trimCatalogLog, s.reconcileReplicas, s.announceAttributes, s.runController,
 		s.confirmReplicas, s.reinstateNode, s.finishDeletions, s.compareReplicas, s.followPeerCatalogs,
-		s.collectAbstentions,
+		s.collectAbstentions, s.verifyLastReplicas,
 	} {
 		group.Go(func() error { return job(ctx) })
 	}
@@ -134,17 +135,19 @@ func (s *session) openNode(rollback datadir.RollbackCheck) (err error) {
 	config.Peers = s.listPeers(state)
 	config.IsRollbackPossible = rollback.Evidence != nil
 	config.CleanStopPosition = rollback.CleanStopPosition
-	config.FormerDirectories = s.listFormerDirectories(state)
+	config.FormerDirectories = s.listFormerDirectories()
 	config.GetClusterVersion = s.ClusterVersion
 	config.AreSettingsCurrent = s.areSettingsCurrent
 	s.node, err = node.Open(config)
 	return err
 }
 
-// listFormerDirectories returns the subdirectories of the former node IDs that state still has, newest first.
-func (s *session) listFormerDirectories(state *catalog.State) (directories []string) {
+// listFormerDirectories returns the subdirectories of former node IDs, newest first. The newest has the store, even if
+// only an older ID is still in the catalog.
+func (s *session) listFormerDirectories() (directories []string) {
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(s.identity.FormerDisks))) {
-		if diskID := s.identity.FormerDisks[id]; state.Node(id) != nil && catalog.ValidateName("disk", diskID) == nil {
+		diskID := s.identity.FormerDisks[id]
+		if catalog.ValidateName("disk", diskID) == nil && !s.directory.IsNodeMissing(diskID) {
 			directories = append(directories, s.directory.GetNodePath(diskID))
 		}
 	}
@@ -190,20 +193,19 @@ func (s *session) waitForLeaders(ctx context.Context, state *catalog.State, firs
 
 func (s *session) reconcileReplicas(ctx context.Context) error {
 	return reconciler.Run(ctx, reconciler.Config{
-		Node:                  s.node,
-		Identity:              s.identity,
-		Directory:             s.directory,
-		Cache:                 s.catalog,
-		Client:                s.Client,
-		Logger:                s.logger,
-		PeerCount:             s.metrics.peerCount,
-		DurableCopy:           s.durableCopy,
-		FetchStartCatalog:     s.fetchStartCatalog,
-		CheckReplacement:      s.checkReplacement,
-		IsOutdated:            s.isOutdated,
-		IsNewReplica:          s.isNewReplica,
-		ListPeers:             s.listPeers,
-		ListFormerDirectories: s.listFormerDirectories,
+		Node:              s.node,
+		Identity:          s.identity,
+		Directory:         s.directory,
+		Cache:             s.catalog,
+		Client:            s.Client,
+		Logger:            s.logger,
+		PeerCount:         s.metrics.peerCount,
+		DurableCopy:       s.durableCopy,
+		FetchStartCatalog: s.fetchStartCatalog,
+		CheckReplacement:  s.checkReplacement,
+		IsOutdated:        s.isOutdated,
+		IsNewReplica:      s.isNewReplica,
+		ListPeers:         s.listPeers,
 		OnReconciled: func(state *catalog.State) {
 			s.reconciled.Store(state)
 			s.reconciledChanged.Broadcast()

@@ -5,7 +5,6 @@ package reconciler
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
@@ -19,12 +18,14 @@ import (
 // state need not be durable, because an archived replica cannot start again.
 func (r *reconciler) archiveReplicas(state *catalog.State) {
 	var origins []archive.Origin
+	// The WAL tells the history of the replicas even if the durable copy of the catalog was lost.
+	hasOtherHistory := r.isHistoryReplaced(state) || (r.replicaHistoryID != state.HistoryID() && !r.IsOutdated(state))
 	for log, replica := range r.Node.HostedReplicas() {
 		origin := findForcedRemoval(state, log, replica)
 		if r.saved != nil && r.saved.ClusterVersion() < ids.ClusterVersion2 && origin == nil {
 			origin = inferRecovery(r.saved.Log(log), state, replica)
 		}
-		if r.isHistoryReplaced(state) && (origin == nil || log == ids.CatalogLog) {
+		if hasOtherHistory && (origin == nil || log == ids.CatalogLog) {
 			origin = r.findHistoryRemoval(state, log, replica)
 		}
 		if origin != nil {
@@ -38,6 +39,9 @@ func (r *reconciler) archiveReplicas(state *catalog.State) {
 		origins = append(origins, r.listRevivedReplicas(state)...)
 	}
 	r.archiveErrors = r.Node.ArchiveReplicas(origins)
+	if hasOtherHistory && len(r.archiveErrors) == 0 {
+		r.replicaHistoryID = state.HistoryID()
+	}
 	for _, origin := range origins {
 		delete(r.started, origin.Log)
 	}
@@ -53,7 +57,9 @@ func (r *reconciler) isHistoryReplaced(state *catalog.State) bool {
 // findForcedRemoval returns nil unless a forced recovery or deletion of the user log id has removed replica.
 func findForcedRemoval(state *catalog.State, id ids.LogID, replica ids.ReplicaID) *archive.Origin {
 	if log := state.Log(id); log != nil {
-		return findDropped(log, func(dropped ids.ReplicaID) bool { return dropped == replica })
+		if origin := findDropped(log, func(dropped ids.ReplicaID) bool { return dropped == replica }); origin != nil {
+			return origin
+		}
 	}
 	if tombstone := state.FindTombstone(id); tombstone != nil {
 		return &archive.Origin{Log: id, LogName: tombstone.Name, Replica: replica, Cause: archive.CauseForcedDeletion}
@@ -88,19 +94,19 @@ func findDropped(log *catalog.Log, matches func(ids.ReplicaID) bool) *archive.Or
 
 // listDroppedStores returns the dropped replicas of former node IDs whose stored records this node has inherited.
 func (r *reconciler) listDroppedStores(state *catalog.State) (origins []archive.Origin) {
-	formerIDs := slices.Sorted(maps.Keys(r.Identity.FormerDisks))
-	// The store is that of the newest former ID, which kept the records of the older ones that logs still referred to.
-	isInherited := func(replica ids.ReplicaID) bool {
-		index := slices.Index(formerIDs, replica.Node())
-		return index >= 0 && (index == len(formerIDs)-1 || (r.saved != nil && r.saved.Node(replica.Node()) != nil))
-	}
+	// Each former ID has passed its store on to the next.
+	isInherited := func(replica ids.ReplicaID) bool { return r.Identity.FormerDisks[replica.Node()] != "" }
 	for _, id := range r.Node.ListUnhostedLogs() {
 		log := state.Log(id)
 		if log == nil || slices.ContainsFunc(slices.Collect(log.Replicas()), isInherited) {
 			continue
 		}
 		origin := findDropped(log, isInherited)
-		if origin != nil && log.Recoveries[len(log.Recoveries)-1].Survivor.Node() != r.Identity.NodeID {
+		if origin == nil {
+			continue
+		}
+		survivor := log.Recoveries[len(log.Recoveries)-1].Survivor
+		if survivor.Node() != r.Identity.NodeID && !isInherited(survivor) {
 			origins = append(origins, *origin)
 		}
 	}
@@ -114,9 +120,8 @@ func (r *reconciler) findHistoryRemoval(state *catalog.State, id ids.LogID, repl
 	if log != nil && log.ReplicaOn(replica.Node()) == replica {
 		return nil
 	}
-	origin := &archive.Origin{Log: id, Replica: replica, Cause: archive.CauseCatalogRecovery}
-	if former := r.saved.Log(id); former != nil {
-		origin.LogName = former.Name
+	origin := &archive.Origin{
+		Log: id, LogName: findLogName(id, r.saved, state), Replica: replica, Cause: archive.CauseCatalogRecovery,
 	}
 	if id == ids.CatalogLog {
 		_, origin.SharedOffset = log.FindDropped(func(dropped ids.ReplicaID) bool { return dropped == replica })

@@ -15,20 +15,19 @@ import (
 
 // Config is all that Run uses of its node. The functions are documented in packages membership and cluster.
 type Config struct {
-	Node                  *node.Node
-	Identity              *datadir.Identity
-	Directory             *datadir.Directory
-	Cache                 *catalogsync.Cache
-	DurableCopy           *catalogsync.DurableCopy
-	Client                *catalogsync.Client
-	Logger                *slog.Logger
-	PeerCount             prometheus.Gauge
-	FetchStartCatalog     func(context.Context)
-	CheckReplacement      func(*catalog.State) error
-	IsOutdated            func(*catalog.State) bool
-	IsNewReplica          func(ids.LogID, ids.ReplicaID) bool
-	ListPeers             func(*catalog.State) map[ids.NodeID]string
-	ListFormerDirectories func(*catalog.State) []string
+	Node              *node.Node
+	Identity          *datadir.Identity
+	Directory         *datadir.Directory
+	Cache             *catalogsync.Cache
+	DurableCopy       *catalogsync.DurableCopy
+	Client            *catalogsync.Client
+	Logger            *slog.Logger
+	PeerCount         prometheus.Gauge
+	FetchStartCatalog func(context.Context)
+	CheckReplacement  func(*catalog.State) error
+	IsOutdated        func(*catalog.State) bool
+	IsNewReplica      func(ids.LogID, ids.ReplicaID) bool
+	ListPeers         func(*catalog.State) map[ids.NodeID]string
 	// OnReconciled takes each catalog that the node's replicas reflect.
 	OnReconciled func(*catalog.State)
 }

@@ -40,16 +40,26 @@ type reconciler struct {
 	// started has the catalog entry with which each replica was last started or updated.
 	started           map[ids.LogID]*catalog.Log
 	hasRemovedOrphans bool
+	// savedPosition is the catalog position of the durable copy, and recordedPosition that in the WAL.
+	savedPosition, recordedPosition catalog.Position
+	// replicaHistoryID is the catalog history that the hosted replicas belong to.
+	replicaHistoryID uint64
+	// inheritedHistoryIDs has the last catalog history in which each log had a replica on a former node ID.
+	inheritedHistoryIDs map[ids.LogID]uint64
 	// archiveErrors has the logs whose records could not be archived yet. Their files must not be reused or removed.
 	archiveErrors map[ids.LogID]error
 }
 
 // Run reconciles until ctx ends. It returns node.ErrStateLost if the node's ID has no further use.
 func Run(ctx context.Context, config Config) error {
-	r := &reconciler{Config: config, started: map[ids.LogID]*catalog.Log{}}
+	position := catalog.Position(config.Node.RecoveredCatalogPosition())
+	r := &reconciler{
+		Config: config, started: map[ids.LogID]*catalog.Log{}, inheritedHistoryIDs: map[ids.LogID]uint64{},
+		recordedPosition: position, replicaHistoryID: position.HistoryID,
+	}
 	// A node whose disk is full must still start the replicas that its durable copy has.
 	if saved, err := r.DurableCopy.Load(); err == nil {
-		r.saved = r.Cache.State()
+		r.saved, r.savedPosition = r.Cache.State(), saved.Position()
 		if r.saved.Position() != saved.Position() {
 			r.saved = saved
 		}
@@ -109,7 +119,7 @@ func (r *reconciler) saveCatalog(state *catalog.State) error {
 		if err := r.DurableCopy.Save(state); err != nil {
 			return err
 		}
-		r.Node.RecordCatalogPosition(node.CatalogPosition(state.Position()))
+		r.savedPosition = state.Position()
 		r.saveDeadline, r.saveIdleTime = time.Time{}, min(saveIdleFactor*time.Since(startTime), maxSaveIdleTime)
 	}
 	r.saved = state
@@ -135,12 +145,20 @@ func (r *reconciler) reconcileState(ctx context.Context, state *catalog.State) e
 		r.PeerCount.Set(float64(len(peers)))
 	}
 	hosted := r.Node.HostedReplicas()
-	isOutdated := r.IsOutdated(r.saved)
+	// No catalog may remove a replica of another history before archiveReplicas has seen it.
+	isOutdated := r.IsOutdated(r.saved) || r.replicaHistoryID != state.HistoryID()
+	if !isOutdated && r.savedPosition != r.recordedPosition {
+		r.Node.RecordCatalogPosition(node.CatalogPosition(r.savedPosition))
+		r.recordedPosition = r.savedPosition
+	}
 	if err := r.startReplicas(state, hosted, isOutdated); err != nil {
 		return err
 	}
 	if isOutdated {
-		return saveErr
+		return errors.Join(saveErr, archiveErr)
+	}
+	if err := r.markDeletedReplicas(state); err != nil {
+		return err
 	}
 	for log, replica := range r.Node.HostedReplicas() {
 		// A deleted log need not wait for the durable copy, and deleting it may be what frees the disk.
@@ -202,19 +220,18 @@ func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]i
 	return nil
 }
 
-// removeUnusedFiles deletes the subdirectories of former node IDs that no log refers to any more and,
-// once per session, the files of replicas whose deletion a crash interrupted, or that no new replica inherited.
-func (r *reconciler) removeUnusedFiles() error {
-	for id, diskID := range r.Identity.FormerDisks {
-		if r.saved.Node(id) == nil && catalog.ValidateName("disk", diskID) == nil {
-			if err := r.Directory.RemoveNode(diskID); err != nil {
-				return err
+// markDeletedReplicas makes the deletions durable that state has and the durable copy lacks. A mark lasts until the
+// durable copy has the replica's removal.
+func (r *reconciler) markDeletedReplicas(state *catalog.State) error {
+	marks := maps.Clone(r.Node.DeletionMarks())
+	if r.saved.Position() != state.Position() {
+		self := r.Identity.NodeID
+		for _, log := range slices.Concat(r.saved.LogsOn(self), state.LogsOn(self)) {
+			if state.IsLogDeleted(log.ID) && marks[log.ID] == 0 {
+				marks[log.ID] = log.ReplicaOn(self)
 			}
 		}
 	}
-	if r.hasRemovedOrphans || len(r.ListFormerDirectories(r.saved)) > 0 {
-		return nil
-	}
-	r.hasRemovedOrphans = true
-	return r.Node.RemoveOrphans()
+	maps.DeleteFunc(marks, r.saved.IsReplicaRemoved)
+	return r.Node.SaveDeletionMarks(marks)
 }

@@ -102,7 +102,12 @@ func (s *Service) DecommissionNode(
 		if remainingCount == 0 {
 			return fmt.Errorf("%w: %s is the last node", catalog.ErrPrecondition, member.Name)
 		}
+		replacedIDs := state.FindReplacedIDs(member.Name)
 		for _, log := range state.Logs() {
+			if !log.MayHaveQuorumWithout(replacedIDs) {
+				return fmt.Errorf("%w: %s has joined again and may hold the only copy of log %q; "+
+					"run 'weir log recover' or delete the log first", catalog.ErrPrecondition, member.Name, log.Name)
+			}
 			if log.ReplicaCount > remainingCount {
 				return fmt.Errorf("%w: log %q has %d replicas, and only %d nodes would remain; add a node first",
 					catalog.ErrPrecondition, log.Name, log.ReplicaCount, remainingCount)

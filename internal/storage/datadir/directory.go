@@ -63,8 +63,11 @@ func (d *Directory) IsNodeMissing(diskID string) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-// RemoveNode removes the subdirectory of diskID.
+// RemoveNode removes the subdirectory of diskID, unless it has a store that no later node ID has inherited.
 func (d *Directory) RemoveNode(diskID string) error {
+	if _, err := d.fileSystem.Stat(filepath.Join(d.GetNodePath(diskID), "store")); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	return d.fileSystem.RemoveAll(d.GetNodePath(diskID))
 }
 

@@ -59,7 +59,7 @@ func TestForcedDeletionArchivesWhatTheCutOffMajorityAcknowledges(t *testing.T) {
 		f.healPartition()
 		f.requireValues(testLog, "new")
 		expected := []string{"shared", "after the refusal", "after the deletion"}
-		require.Equal(t, [][]string{expected, expected}, f.exportArchives(testLog))
+		require.ElementsMatch(t, [][]string{expected, expected, {"shared"}}, f.exportArchives(testLog))
 		f.deleteArchives()
 	})
 }

@@ -1,0 +1,77 @@
+package reconciler
+
+// This file disposes of the stored records that belong to no replica.
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/archive"
+)
+
+// removeUnusedFiles waits until the catalog has no former node ID of this directory. It then deletes their
+// subdirectories and, once per session, the files of replicas whose deletion a crash interrupted, or that no new
+// replica inherited.
+func (r *reconciler) removeUnusedFiles() error {
+	hasFormerID := false
+	for id := range r.Identity.FormerDisks {
+		hasFormerID = hasFormerID || r.saved.Node(id) != nil
+		for _, log := range r.saved.LogsOn(id) {
+			r.inheritedHistoryIDs[log.ID] = r.saved.HistoryID()
+		}
+	}
+	if hasFormerID || r.hasRemovedOrphans {
+		return nil
+	}
+	for _, diskID := range r.Identity.FormerDisks {
+		if catalog.ValidateName("disk", diskID) == nil {
+			if err := r.Directory.RemoveNode(diskID); err != nil {
+				return err
+			}
+		}
+	}
+	errs := r.Node.ArchiveReplicas(r.listUnprovenOrphans())
+	if len(errs) > 0 {
+		return errors.Join(slices.Collect(maps.Values(errs))...)
+	}
+	r.hasRemovedOrphans = true
+	return r.Node.RemoveOrphans()
+}
+
+// listUnprovenOrphans returns the stores without a replica for which the catalog proves neither a finished move nor a
+// confirmed deletion. The catalog history of an inherited store was lost with its WAL, so a recovered catalog proves
+// that only if it has listed the former replica.
+func (r *reconciler) listUnprovenOrphans() (origins []archive.Origin) {
+	if len(r.Identity.FormerDisks) == 0 {
+		return nil
+	}
+	// No replica has generation 0.
+	unknownReplica := ids.NewReplicaID(r.Identity.NodeID, 0)
+	for _, id := range r.Node.ListUnhostedLogs() {
+		origin := archive.Origin{Log: id, Replica: unknownReplica}
+		switch tombstone := r.saved.FindTombstone(id); {
+		case tombstone != nil:
+			origin.LogName, origin.Cause = tombstone.Name, archive.CauseForcedDeletion
+		case id != ids.CatalogLog && r.inheritedHistoryIDs[id] != r.saved.HistoryID():
+			origin.LogName, origin.Cause = findLogName(id, r.saved), archive.CauseCatalogRecovery
+		default:
+			continue
+		}
+		origins = append(origins, origin)
+	}
+	return origins
+}
+
+// findLogName returns the name of log id in the first of states that has it, or a placeholder. A state may be nil.
+func findLogName(id ids.LogID, states ...*catalog.State) string {
+	for _, state := range states {
+		if state != nil && state.Log(id) != nil {
+			return state.Log(id).Name
+		}
+	}
+	return fmt.Sprintf("#%d", id)
+}
