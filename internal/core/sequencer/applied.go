@@ -72,7 +72,7 @@ func (s *AppliedState) applyAppend(index uint64, payload *Payload, result Result
 				effect.HasKey = true
 			}
 		}
-		s.producers.recordResult(owner, &payload.Header, result, s.logTime)
+		s.producers.recordResult(owner, payload, result, s.stampTerm, s.logTime)
 	}
 	if expected != result {
 		panic(fmt.Sprintf("applied state diverged from commit state: index=%d result=%+v expected=%+v",

@@ -9,14 +9,17 @@ import (
 )
 
 // stateVersion is the highest value of an encoded state's first byte. Unsigned varints follow.
-const stateVersion = 2
+const stateVersion = 3
 
-// getVersion returns 1 until an entry with payload version 2 has changed the state.
+// getVersion returns the highest payload version of the entries that have changed the state.
 func (s *logState) getVersion() byte {
+	if s.producers.recordProducers.isVersion3 {
+		return stateVersion
+	}
 	if s.producers.quotaBytes == 0 && s.keyCutoff == (keyCutoff{}) && s.producers.recordProducers.isEmpty() {
 		return 1
 	}
-	return stateVersion
+	return 2
 }
 
 func appendVarints(data []byte, values ...uint64) []byte {
@@ -78,8 +81,24 @@ func (t *recordProducerTable) encode(data []byte) []byte {
 	data = appendVarints(data, t.evictedID, t.evictedTimestamp, uint64(t.count))
 	for p := range t.iterate() {
 		data = appendVarints(data, p.id, uint64(p.epoch), p.nextSequence, uint64(p.lastTime), p.history.maxTimestamp)
-		for _, batch := range p.history.batches {
-			data = appendVarints(data, batch.offset, uint64(batch.firstSequence), uint64(batch.lastRecordHash))
+		data = t.appendBatches(data, &p.history.batches)
+		if !t.isVersion3 {
+			continue
+		}
+		terms := t.formerTerms.byProducer[p.id]
+		data = appendVarints(data, p.history.term, p.history.minNewTimestamp, uint64(len(terms)))
+		for _, term := range terms {
+			data = appendVarints(t.appendBatches(data, &term.batches), uint64(term.expirySeconds))
+		}
+	}
+	return data
+}
+
+func (t *recordProducerTable) appendBatches(data []byte, batches *batchWindow) []byte {
+	for _, batch := range batches {
+		data = appendVarints(data, batch.offset, uint64(batch.firstSequence), uint64(batch.lastRecordHash))
+		if t.isVersion3 {
+			data = appendVarints(data, batch.batchHash, uint64(batch.timestamp))
 		}
 	}
 	return data
@@ -159,6 +178,19 @@ func (d *stateDecoder) readProducer(table *producerTable, version byte) error {
 	return nil
 }
 
+func (d *stateDecoder) readBatches(isVersion3 bool) (batches batchWindow) {
+	for index := range batches {
+		batches[index] = storedBatch{
+			offset: d.readUint(), firstSequence: uint32(d.readUint()), lastRecordHash: uint32(d.readUint()),
+		}
+		if isVersion3 {
+			batches[index].batchHash = d.readUint()
+			batches[index].timestamp = int64(d.readUint())
+		}
+	}
+	return batches
+}
+
 // readRecordProducers fills an empty table.
 func (d *stateDecoder) readRecordProducers(table *recordProducerTable) error {
 	table.evictedID = d.readUint()
@@ -168,9 +200,12 @@ func (d *stateDecoder) readRecordProducers(table *recordProducerTable) error {
 			id: d.readUint(), epoch: uint32(d.readUint()), nextSequence: d.readUint(), lastTime: d.readDuration(),
 			history: recordHistory{maxTimestamp: d.readUint()},
 		}
-		for index := range p.history.batches {
-			p.history.batches[index] = storedBatch{
-				offset: d.readUint(), firstSequence: uint32(d.readUint()), lastRecordHash: uint32(d.readUint()),
+		p.history.batches = d.readBatches(table.isVersion3)
+		if table.isVersion3 {
+			p.history.term = d.readUint()
+			p.history.minNewTimestamp = d.readUint()
+			for range d.readCount(maxFormerTerms) {
+				table.formerTerms.addTerm(p.id, formerTerm{batches: d.readBatches(true), expirySeconds: uint32(d.readUint())})
 			}
 		}
 		if table.findSlot(p.id) != 0 {
@@ -218,6 +253,7 @@ func (s *logState) decode(data []byte) error {
 		s.keyCutoff = keyCutoff{
 			firstOffset: d.readUint(), pendingOffset: d.readUint(), pendingSeconds: uint32(d.readUint()),
 		}
+		s.producers.recordProducers.isVersion3 = version >= 3
 		if err := d.readRecordProducers(&s.producers.recordProducers); err != nil {
 			return err
 		}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
+
+	"github.com/saltmarsh/weir/internal/record"
 )
 
 // Nodes of v0.1.0 and later ones share logs during an upgrade, so entries of payload version 1 must give the same
@@ -49,5 +51,42 @@ func TestVersion1EntriesKeepTheirResults(t *testing.T) {
 		l.restart()
 		l.now += ProducerIdleTimeout / 2
 	}
+	require.Equal(t, expectedHash, fmt.Sprintf("%016x", hash.Sum64()))
+}
+
+// Entries of payload version 2 must give the same results and checkpoints as on v0.2.0, which computed expectedHash.
+func TestVersion2EntriesKeepTheirResults(t *testing.T) {
+	const expectedHash = "894bdf96d18cc42d"
+	l := createTestLog(t)
+	l.commit(EncodeControl(CommandSetProducerQuota, 2000))
+	random := rand.New(rand.NewPCG(1, 2))
+	hash := xxh3.New()
+	var producers [8]Producer
+	for step := range uint64(20_000) {
+		index := random.Uint64N(uint64(len(producers)))
+		producer := &producers[index]
+		producer.ID = index + 1
+		producer.CountsRecords = true
+		source := record.Record{Value: []byte{byte(random.IntN(4))}}
+		timestamp := step/20 + random.Uint64N(3)
+		header := Header{Producer: *producer, Identity: BatchIdentity{
+			MinTimestamp: timestamp, MaxTimestamp: timestamp, LastRecordHash: HashRecord(&source),
+		}}
+		if random.IntN(4) == 0 {
+			header.Producer.Sequence -= min(producer.Sequence, random.Uint64N(8))
+		}
+		l.now += 400 * time.Millisecond
+		l.wallClock++
+		l.term = 1 + step/100
+		result := l.commitAppend(header, string(record.Append(nil, source)))
+		_, _ = fmt.Fprint(hash, result)
+		_, _ = hash.Write(l.applied.Encode(nil))
+		if result.Outcome == OutcomeProducerExpired || random.IntN(30) == 0 {
+			*producer = Producer{Epoch: producer.Epoch + 1}
+		} else if result.Outcome == OutcomeStored {
+			producer.Sequence = header.Producer.Sequence + 1
+		}
+	}
+	l.restart()
 	require.Equal(t, expectedHash, fmt.Sprintf("%016x", hash.Sum64()))
 }

@@ -35,8 +35,11 @@ const (
 
 // getPayloadVersion returns the version that introduced the command and flags, with which a payload is written.
 func (c Command) getPayloadVersion(flags uint16) byte {
-	if c <= CommandAdvanceTime && flags&flagCountsRecords == 0 {
+	if c <= CommandAdvanceTime && flags&(flagCountsRecords|flagBatchHash) == 0 {
 		return 1
+	}
+	if flags&flagBatchHash == 0 {
+		return 2
 	}
 	return payloadVersion
 }
@@ -48,24 +51,27 @@ func (c Command) getPayloadVersion(flags uint16) byte {
 //	producer  id u64, epoch u32, sequence u64, firstUnacknowledged u64, beginIndex u64
 //	offset    u64: the expected offset of an append, or the operand of another command
 //	identity  minTimestamp u64, maxTimestamp u64, lastRecordHash u32
+//	batchHash u64: the hash of the body
 const (
-	payloadVersion = 2
+	payloadVersion = 3
 
-	baseBytes     = 24
-	keyBytes      = 28
-	producerBytes = 36
-	offsetBytes   = 8
-	identityBytes = 20
+	baseBytes      = 24
+	keyBytes       = 28
+	producerBytes  = 36
+	offsetBytes    = 8
+	identityBytes  = 20
+	batchHashBytes = 8
 
 	flagKey      = 1 << 0
 	flagProducer = 1 << 1
 	flagOffset   = 1 << 2
 	// flagCountsRecords is Producer.CountsRecords. Its section is the identity.
 	flagCountsRecords = 1 << 3
-	knownFlags        = flagKey | flagProducer | flagOffset | flagCountsRecords
+	flagBatchHash     = 1 << 4
+	knownFlags        = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash
 
 	// MaxHeaderBytes is the most that AppendHeader adds.
-	MaxHeaderBytes = baseBytes + keyBytes + producerBytes + offsetBytes + identityBytes
+	MaxHeaderBytes = baseBytes + keyBytes + producerBytes + offsetBytes + identityBytes + batchHashBytes
 )
 
 // Producer identifies one append of one client. The zero value means no deduplication.
@@ -121,6 +127,7 @@ type Payload struct {
 
 	stamp            time.Duration
 	payloadHash      uint64
+	batchHash        uint64
 	keyWindowSeconds uint32
 }
 
@@ -160,6 +167,9 @@ func appendHeader(data []byte, command Command, header *Header) []byte {
 	if header.Producer.CountsRecords {
 		flags |= flagCountsRecords
 	}
+	if header.Identity.HasBatchHash {
+		flags |= flagBatchHash
+	}
 	if header.HasExpectedOffset {
 		flags |= flagOffset
 	}
@@ -187,6 +197,9 @@ func appendHeader(data []byte, command Command, header *Header) []byte {
 		data = order.AppendUint64(data, header.Identity.MaxTimestamp)
 		data = order.AppendUint32(data, header.Identity.LastRecordHash)
 	}
+	if flags&flagBatchHash != 0 {
+		data = order.AppendUint64(data, 0)
+	}
 	return data
 }
 
@@ -203,7 +216,7 @@ func (p *Payload) Decode(data []byte) error {
 		return fmt.Errorf("%w: unknown payload version=%d command=%d flags=%#x", ErrMalformed, data[0], command, flags)
 	}
 	headerBytes := baseBytes + int(flags&1)*keyBytes + int(flags>>1&1)*producerBytes + int(flags>>2&1)*offsetBytes +
-		int(flags>>3&1)*identityBytes
+		int(flags>>3&1)*identityBytes + int(flags>>4&1)*batchHashBytes
 	if len(data) < headerBytes {
 		return fmt.Errorf("%w: payload has %d bytes, its header needs %d", ErrMalformed, len(data), headerBytes)
 	}
@@ -233,6 +246,11 @@ func (p *Payload) Decode(data []byte) error {
 		p.Identity.LastRecordHash = order.Uint32(rest[16:])
 		rest = rest[identityBytes:]
 	}
+	if flags&flagBatchHash != 0 {
+		p.Identity.HasBatchHash = true
+		p.batchHash = order.Uint64(rest)
+		rest = rest[batchHashBytes:]
+	}
 	p.Body = rest
 	return nil
 }
@@ -240,7 +258,7 @@ func (p *Payload) Decode(data []byte) error {
 // HasKey reports whether the append carries an idempotency key.
 func (h *Header) HasKey() bool { return h.Key != KeyHash{} }
 
-// Stamp writes the leader's clocks, and the window and payload hash of an idempotency key, into data,
+// Stamp writes the leader's clocks, the batch hash, and the window and payload hash of an idempotency key, into data,
 // from which p was decoded. The leader calls it just before it proposes data.
 func (p *Payload) Stamp(data []byte, unixNanos int64, now, keyWindow time.Duration) {
 	order := binary.LittleEndian
@@ -250,7 +268,13 @@ func (p *Payload) Stamp(data []byte, unixNanos int64, now, keyWindow time.Durati
 		order.PutUint64(data[baseBytes+16:], xxh3.Hash(p.Body))
 		order.PutUint32(data[baseBytes+24:], roundUpToSeconds(keyWindow))
 	}
+	if p.Identity.HasBatchHash {
+		order.PutUint64(data[len(data)-len(p.Body)-batchHashBytes:], hashBatch(p.Body))
+	}
 }
+
+// hashBatch returns a hash of encoded records that is not zero.
+func hashBatch(body []byte) uint64 { return max(xxh3.Hash(body), 1) }
 
 func roundUpToSeconds(duration time.Duration) uint32 {
 	return uint32((duration + time.Second - 1) / time.Second)

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -59,7 +58,7 @@ type producerTable struct {
 
 func (t *producerTable) getMemoryBytes() uint64 {
 	return uint64(t.count*producerMemoryBytes + len(t.closedRuns)*runListMemoryBytes +
-		t.closedRunCount*closedRunMemoryBytes + t.recordProducers.count*recordProducerMemoryBytes)
+		t.closedRunCount*closedRunMemoryBytes + t.recordProducers.getMemoryBytes())
 }
 
 func (t *producerTable) isAboveQuota() bool {
@@ -140,9 +139,12 @@ func copyLastRun(p *producerState) closedRun {
 }
 
 // recordResult consumes the producer's sequence and remembers what a retry of it must return.
-func (t *producerTable) recordResult(state *producerState, header *Header, result Result, logTime time.Duration) {
+func (t *producerTable) recordResult(
+	state *producerState, payload *Payload, result Result, term uint64, logTime time.Duration,
+) {
+	header := &payload.Header
 	if header.Producer.CountsRecords && result.Outcome == OutcomeStored {
-		t.recordProducers.recordResult(header, result.Offset, logTime, t.getMaxCount())
+		t.recordProducers.recordResult(payload, result, term, logTime, t.getMaxCount())
 	}
 	if state == nil {
 		return
@@ -210,23 +212,12 @@ func (t *producerTable) dropClosedRuns(state *producerState, isObsolete func(*cl
 	switch keptCount := len(runs) - count; {
 	case count == 0:
 	case keptCount == 0:
-		t.removeRunList(state.id)
+		t.closedRuns = deleteAndShrink(t.closedRuns, state.id, &t.removedListCount)
 	case keptCount < count:
 		// The copy frees the array. Otherwise the append that outgrows it does.
 		t.closedRuns[state.id] = slices.Clone(runs[count:])
 	default:
 		t.closedRuns[state.id] = runs[count:]
-	}
-}
-
-// removeRunList replaces the map once more lists were removed than remain, because a map never shrinks.
-func (t *producerTable) removeRunList(id uint64) {
-	const minRemovedListCount = 8
-	delete(t.closedRuns, id)
-	t.removedListCount++
-	if t.removedListCount > max(len(t.closedRuns), minRemovedListCount) {
-		t.closedRuns = maps.Collect(maps.All(t.closedRuns))
-		t.removedListCount = 0
 	}
 }
 

@@ -12,11 +12,16 @@ const (
 	// RecordProducerIdleTimeout replaces ProducerIdleTimeout for a producer with CountsRecords. Some of Kafka's clients
 	// retry without a time limit, and others cannot continue after their eviction.
 	RecordProducerIdleTimeout = 7 * 24 * time.Hour
-	// MaxStoredBatches is the number of appends that Kafka's producers may have in flight per partition.
+	// MaxStoredBatches is the number of appends that Kafka's producers may have in flight per partition and leader.
 	MaxStoredBatches    = 5
 	recordSequenceCount = 1 << 31
 	// recordProducerMemoryBytes is the counterpart of producerMemoryBytes.
-	recordProducerMemoryBytes = 360
+	recordProducerMemoryBytes = 620
+	// version2RecordProducerMemoryBytes replaces it in a state of version 2, whose evictions must not change.
+	version2RecordProducerMemoryBytes = 360
+	// MaxTimestampLead is how far BatchIdentity.MaxTimestamp may be ahead of the leader's clock. It is the default of
+	// Kafka's message.timestamp.after.max.ms.
+	MaxTimestampLead = time.Hour
 	// producerIDNodeBits is the number of bits that follow the time in the result of CreateRecordProducerID.
 	producerIDNodeBits = 11
 )
@@ -29,6 +34,8 @@ type BatchIdentity struct {
 	MinTimestamp, MaxTimestamp uint64
 	// LastRecordHash is the HashRecord of the last record.
 	LastRecordHash uint32
+	// HasBatchHash selects payload version 3, whose header has a hash of all records. It needs ids.ClusterVersion3.
+	HasBatchHash bool
 }
 
 // HashRecord returns a hash of the contents of source that is not zero.
@@ -45,14 +52,33 @@ type storedBatch struct {
 	offset         uint64
 	firstSequence  uint32
 	lastRecordHash uint32
+	// batchHash and timestamp are zero for an append of payload version 2.
+	batchHash uint64
+	timestamp int64
 }
+
+// isRetriedBy reports whether payload has the sequence and the records of b.
+func (b *storedBatch) isRetriedBy(payload *Payload) bool {
+	return uint64(b.firstSequence) == payload.Producer.Sequence && b.lastRecordHash == payload.Identity.LastRecordHash &&
+		(b.batchHash == 0 || b.batchHash == hashBatch(payload.Body))
+}
+
+// batchWindow has consecutive appends of one producer, newest first.
+type batchWindow [MaxStoredBatches]storedBatch
 
 type recordHistory struct {
 	// maxTimestamp is the highest BatchIdentity.MaxTimestamp of the producer's stored appends.
 	maxTimestamp uint64
 	// batches has the latest appends of the current epoch, newest first.
-	batches [MaxStoredBatches]storedBatch
+	batches batchWindow
+	// term is that of the newest append.
+	term uint64
+	// minNewTimestamp is the lowest timestamp with which a new epoch can start.
+	minNewTimestamp uint64
 }
+
+// markIncomplete records that the producer may still retry appends that the log has forgotten.
+func (h *recordHistory) markIncomplete() { h.minNewTimestamp = h.maxTimestamp + 1 }
 
 type recordProducerState = producerSlot[recordHistory]
 
@@ -61,11 +87,32 @@ type recordProducerTable struct {
 	producerList[recordHistory]
 	// evictedID and evictedTimestamp are the highest ID and the highest maxTimestamp of the evicted producers.
 	evictedID, evictedTimestamp uint64
+	// isVersion3 is set by the first entry of payload version 3. Until then, formerTerms is empty, and term and
+	// minNewTimestamp of each history are zero.
+	isVersion3  bool
+	formerTerms formerTermTable
+}
+
+func (t *recordProducerTable) getMemoryBytes() int {
+	if !t.isVersion3 {
+		return t.count * version2RecordProducerMemoryBytes
+	}
+	return t.count*recordProducerMemoryBytes + t.formerTerms.termCount*formerTermMemoryBytes
+}
+
+// listBatches returns the appends that the log remembers of state. It may repeat some.
+func (t *recordProducerTable) listBatches(state *recordProducerState) []storedBatch {
+	batches := slices.Clone(state.history.batches[:])
+	for _, term := range t.formerTerms.byProducer[state.id] {
+		batches = append(batches, term.batches[:]...)
+	}
+	return batches
 }
 
 // check returns a result with OutcomeNone if the append is the producer's next one. The caller then decides it and
 // calls recordResult.
 func (t *recordProducerTable) check(payload *Payload) Result {
+	t.isVersion3 = t.isVersion3 || payload.Identity.HasBatchHash
 	producer := &payload.Producer
 	isFirst := producer.Sequence == ids.FirstSequence
 	state := t.get(t.findSlot(producer.ID))
@@ -75,10 +122,10 @@ func (t *recordProducerTable) check(payload *Payload) Result {
 	case producer.Epoch < state.epoch:
 		return Result{Outcome: OutcomeProducerFenced}
 	case producer.Epoch == state.epoch:
-		return checkRecordSequence(state, &payload.Header)
+		return t.checkRecordSequence(state, payload)
 	case !isFirst:
 		return Result{Outcome: OutcomeSequenceGap}
-	case state.history.mayBeRepeatedBy(payload):
+	case t.mayBeRepeatedBy(state, payload):
 		return Result{Outcome: OutcomePossibleDuplicate}
 	default:
 		return Result{}
@@ -103,7 +150,8 @@ func (t *recordProducerTable) checkUnknown(producer *Producer, minTimestamp uint
 }
 
 // checkRecordSequence decides an append in the epoch of state.
-func checkRecordSequence(state *recordProducerState, header *Header) Result {
+func (t *recordProducerTable) checkRecordSequence(state *recordProducerState, payload *Payload) Result {
+	header := &payload.Header
 	distance := (state.nextSequence - header.Producer.Sequence) % recordSequenceCount
 	if distance == 0 {
 		return Result{}
@@ -111,32 +159,41 @@ func checkRecordSequence(state *recordProducerState, header *Header) Result {
 	if distance < uint64(header.RecordCount) || distance > recordSequenceCount/2 {
 		return Result{Outcome: OutcomeSequenceGap}
 	}
-	for _, batch := range state.history.batches {
-		isSameSequence := uint64(batch.firstSequence) == header.Producer.Sequence
-		if isSameSequence && batch.lastRecordHash == header.Identity.LastRecordHash {
-			return Result{Outcome: OutcomeDuplicate, Offset: batch.offset}
+	for _, batch := range t.listBatches(state) {
+		if batch.isRetriedBy(payload) {
+			return Result{Outcome: OutcomeDuplicate, Offset: batch.offset, Timestamp: batch.timestamp}
 		}
+	}
+	if t.isVersion3 {
+		state.history.markIncomplete()
 	}
 	return Result{Outcome: OutcomePossibleDuplicate}
 }
 
 // mayBeRepeatedBy reports whether the first append of a new epoch may contain stored records. A client retries in
 // order and abandons its oldest records first, so such an append contains the last record of a stored one.
-func (h *recordHistory) mayBeRepeatedBy(payload *Payload) bool {
-	if payload.Identity.MinTimestamp > h.maxTimestamp {
+func (t *recordProducerTable) mayBeRepeatedBy(state *recordProducerState, payload *Payload) bool {
+	if payload.Identity.MinTimestamp > state.history.maxTimestamp {
 		return false
 	}
+	if payload.Identity.MinTimestamp < state.history.minNewTimestamp {
+		return true
+	}
+	batches := t.listBatches(state)
 	for iterator := record.NewIterator(payload.Body); iterator.Next(); {
 		hash := HashRecord(new(iterator.Record()))
-		if slices.ContainsFunc(h.batches[:], func(batch storedBatch) bool { return batch.lastRecordHash == hash }) {
+		if slices.ContainsFunc(batches, func(batch storedBatch) bool { return batch.lastRecordHash == hash }) {
 			return true
 		}
 	}
 	return false
 }
 
-// recordResult remembers that the append of header was stored at offset. The table then has at most maxCount producers.
-func (t *recordProducerTable) recordResult(header *Header, offset uint64, logTime time.Duration, maxCount int) {
+// recordResult remembers that payload was stored in term. The table then has at most maxCount producers.
+func (t *recordProducerTable) recordResult(
+	payload *Payload, result Result, term uint64, logTime time.Duration, maxCount int,
+) {
+	header := &payload.Header
 	producer := &header.Producer
 	slot := t.findSlot(producer.ID)
 	if slot == 0 {
@@ -149,7 +206,11 @@ func (t *recordProducerTable) recordResult(header *Header, offset uint64, logTim
 	state := t.get(slot)
 	history := &state.history
 	if state.epoch != producer.Epoch {
-		clear(history.batches[:])
+		*history = recordHistory{maxTimestamp: history.maxTimestamp}
+		t.formerTerms.dropOldestTerms(state.id, maxFormerTerms)
+	}
+	if t.isVersion3 {
+		t.formerTerms.advanceTerm(state, term, logTime)
 	}
 	state.epoch = producer.Epoch
 	state.nextSequence = (producer.Sequence + uint64(header.RecordCount)) % recordSequenceCount
@@ -157,7 +218,11 @@ func (t *recordProducerTable) recordResult(header *Header, offset uint64, logTim
 	history.maxTimestamp = max(history.maxTimestamp, header.Identity.MaxTimestamp)
 	copy(history.batches[1:], history.batches[:])
 	history.batches[0] = storedBatch{
-		offset: offset, firstSequence: uint32(producer.Sequence), lastRecordHash: header.Identity.LastRecordHash,
+		offset: result.Offset, firstSequence: uint32(producer.Sequence), lastRecordHash: header.Identity.LastRecordHash,
+	}
+	if header.Identity.HasBatchHash {
+		history.batches[0].batchHash = payload.batchHash
+		history.batches[0].timestamp = result.Timestamp
 	}
 }
 
@@ -165,6 +230,7 @@ func (t *recordProducerTable) evictOldest() {
 	state := t.get(t.oldest)
 	t.evictedID = max(t.evictedID, state.id)
 	t.evictedTimestamp = max(t.evictedTimestamp, state.history.maxTimestamp)
+	t.formerTerms.dropOldestTerms(state.id, maxFormerTerms)
 	t.removeOldest()
 }
 

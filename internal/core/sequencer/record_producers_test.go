@@ -21,7 +21,7 @@ type timedRecord struct {
 // commitRecords commits one attempt of a producer with CountsRecords.
 func (l *testLog) commitRecords(producer Producer, records ...timedRecord) Result {
 	producer.CountsRecords = true
-	header := Header{RecordCount: uint32(len(records)), Producer: producer}
+	header := Header{RecordCount: uint32(len(records)), Producer: producer, Identity: BatchIdentity{HasBatchHash: true}}
 	var body []byte
 	var timestamps []uint64
 	for _, source := range records {
@@ -108,7 +108,10 @@ func TestSalvagedLogRefusesRetriesOfRecordProducers(t *testing.T) {
 	l.restart()
 	earlierID := CreateRecordProducerID(10_000, 3)
 	l.requireRecords(OutcomePossibleDuplicate, Producer{ID: earlierID}, timedRecord{"a", 10})
-	l.requireRecords(OutcomeStored, Producer{ID: earlierID, Epoch: 1}, timedRecord{"b", 11})
+	// The producer's clock may have been ahead of the leader's.
+	maxTimestamp := 10 + uint64(MaxTimestampLead.Milliseconds())
+	l.requireRecords(OutcomePossibleDuplicate, Producer{ID: earlierID, Epoch: 1}, timedRecord{"a", maxTimestamp})
+	l.requireRecords(OutcomeStored, Producer{ID: earlierID, Epoch: 1}, timedRecord{"b", maxTimestamp + 1})
 	l.requireRecords(OutcomeStored, Producer{ID: CreateRecordProducerID(10_001, 1)}, timedRecord{"c", 10})
 }
 

@@ -56,7 +56,7 @@ type Result struct {
 	// Offset depends on Outcome.
 	Offset uint64
 	// Timestamp is the records' time in Unix nanoseconds, which never decreases within a log. It is
-	// set only for OutcomeStored.
+	// set only for OutcomeStored, and for the OutcomeDuplicate of an append with BatchIdentity.HasBatchHash.
 	Timestamp int64
 	// RecordCount is the number of records stored by this entry.
 	RecordCount uint32

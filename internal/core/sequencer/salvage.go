@@ -25,7 +25,7 @@ func NewSalvagedState(records StoredRecords, index uint64, keyWindow time.Durati
 		// The records have neither the producers' IDs nor their timestamps. The leader's clock is the only evidence.
 		lastTime := time.Duration(records.Timestamp)
 		producers.recordProducers.evictedID = CreateRecordProducerID(lastTime.Microseconds()+1, 0)
-		producers.recordProducers.evictedTimestamp = uint64(lastTime.Milliseconds())
+		producers.recordProducers.evictedTimestamp = uint64((lastTime + MaxTimestampLead).Milliseconds())
 	}
 	return &AppliedState{logState{
 		logTime: logTime, timestamp: records.Timestamp, lastKeyExpiry: expiry,

@@ -220,7 +220,7 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 		owner, result := s.producers.check(&payload, index, s.logTime)
 		if result.Outcome == OutcomeNone {
 			result = s.decideAppend(&payload)
-			s.producers.recordResult(owner, &payload.Header, result, s.logTime)
+			s.producers.recordResult(owner, &payload, result, term, s.logTime)
 		}
 		return result
 	case CommandSetCursor, CommandDeleteCursor:

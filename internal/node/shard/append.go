@@ -46,7 +46,7 @@ type AppendResult struct {
 	// Offset is that of the first record, and Duplicate means that an earlier request stored it.
 	Offset    uint64
 	Duplicate bool
-	// Timestamp is that of the records, in Unix nanoseconds. It is 0 for a duplicate.
+	// Timestamp is that of the records, in Unix nanoseconds. It may be 0 for a duplicate.
 	Timestamp int64
 	// Err is nil, a *NotLeaderError or a *weirv1.Error. It may be shared, and must not be modified.
 	Err error

@@ -120,6 +120,8 @@ type appendQueue struct {
 	count   int
 	node    *node.Node
 	call    *produceCall
+	// clusterVersion selects the payload version of the appends.
+	clusterVersion ids.ClusterVersion
 }
 
 var appendQueues = sync.Pool{New: func() any { return new(appendQueue) }}
@@ -142,6 +144,7 @@ func (s *Server) submitPartitions(
 	defer appendQueues.Put(queue)
 	queue.node = sender.node
 	queue.call = pending
+	queue.clusterVersion = state.ClusterVersion()
 	next := node.Append{Timeout: convertMilliseconds(request.TimeoutMillis)}
 	pending.response.Topics = make([]kmsg.ProduceResponseTopic, len(request.Topics))
 	for topicIndex, topic := range request.Topics {
@@ -200,6 +203,8 @@ func (s *Server) queueAppend(
 		return err
 	}
 	queue.call.partitions[request.RequestID].sequence = uint32(parsed.Header().Producer.Sequence)
+	parsed.Header().Identity.HasBatchHash = parsed.Header().Producer.CountsRecords &&
+		queue.clusterVersion >= ids.ClusterVersion3
 	request.Batch = parsed
 	queue.appends[queue.count] = request
 	queue.count++
@@ -217,7 +222,7 @@ func (p *produceCall) fillResponse(localNode *node.Node, state *catalog.State) (
 		response.Default()
 		if partition.result.Err == nil {
 			response.BaseOffset = int64(partition.result.Offset)
-			if !partition.result.Duplicate {
+			if partition.result.Timestamp != 0 {
 				response.LogAppendTime = batch.ConvertTimestamp(partition.result.Timestamp)
 			}
 			continue

@@ -13,9 +13,6 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// maxTimestampLead is the default of Kafka's message.timestamp.after.max.ms.
-const maxTimestampLead = time.Hour
-
 // producerIDSource creates IDs from the time and the node's ID, which needs no coordination.
 type producerIDSource struct {
 	mutex sync.Mutex
@@ -43,9 +40,9 @@ func (s *Server) initProducerID(
 // checkTimestamps refuses a timestamp in the far future. After the eviction of its producer, the log could not tell the
 // other producers' new records from retries until that time.
 func checkTimestamps(identity *sequencer.BatchIdentity, now time.Time) error {
-	if identity.MaxTimestamp > uint64(now.Add(maxTimestampLead).UnixMilli()) {
+	if identity.MaxTimestamp > uint64(now.Add(sequencer.MaxTimestampLead).UnixMilli()) {
 		return fmt.Errorf("a record's timestamp=%d is more than %s after the node's time=%d: %w",
-			identity.MaxTimestamp, maxTimestampLead, now.UnixMilli(), kerr.InvalidTimestamp)
+			identity.MaxTimestamp, sequencer.MaxTimestampLead, now.UnixMilli(), kerr.InvalidTimestamp)
 	}
 	return nil
 }

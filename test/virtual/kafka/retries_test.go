@@ -1,0 +1,55 @@
+package kafka
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+// KafkaJS gives the sequence of a failed request to the next batch.
+func TestDifferentBatchWithAStoredSequenceIsNotAcknowledged(t *testing.T) {
+	runWithLeader(t, func(t *testing.T, b broker) {
+		requireCode(t, nil, b.produceBatch(newSequencedBatch(0, 0, "a", "trailer")).ErrorCode)
+		requireCode(t, kerr.UnknownServerError, b.produceBatch(newSequencedBatch(0, 0, "b", "trailer")).ErrorCode)
+		requireCode(t, kerr.UnknownServerError, b.produceBatch(newSequencedBatch(0, 0, "trailer")).ErrorCode)
+		retry := newSequencedBatch(0, 0, "a", "trailer")
+		retry.FirstTimestamp++ // KafkaJS gives each attempt new timestamps.
+		requireCode(t, nil, b.produceBatch(retry).ErrorCode)
+		require.EqualValues(t, 2, b.listOffset(topicName, -1).Offset)
+	})
+}
+
+func TestRetryIsAcknowledgedWithTheOriginalAppendTime(t *testing.T) {
+	runWithLeader(t, func(t *testing.T, b broker) {
+		original := b.produceBatch(newSequencedBatch(0, 0, "a"))
+		require.Positive(t, original.LogAppendTime)
+		time.Sleep(time.Second)
+		requireCode(t, nil, b.produceBatch(newSequencedBatch(0, 1, "b")).ErrorCode)
+		require.Equal(t, original, b.produceBatch(newSequencedBatch(0, 0, "a")))
+	})
+}
+
+// Java sends new batches to a new leader while earlier ones wait for the response of a frozen leader.
+func TestRetryOfAFormerLeadersBatchIsAcknowledgedAfterLaterBatches(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		produceRange := func(b broker, firstSequence, endSequence int) {
+			for sequence := firstSequence; sequence < endSequence; sequence++ {
+				result := b.produceBatch(newSequencedBatch(0, int32(sequence), strconv.Itoa(sequence)))
+				requireCode(t, nil, result.ErrorCode)
+				require.EqualValues(t, sequence, result.BaseOffset)
+			}
+		}
+		produceRange(connectBroker(t, c, leader), 0, 5)
+		leader.Kill()
+		time.Sleep(3 * time.Second)
+		successor := connectBroker(t, c, c.FindLeader(topicName))
+		produceRange(successor, 5, 25)
+		produceRange(successor, 0, 5)
+		require.EqualValues(t, 25, successor.listOffset(topicName, -1).Offset)
+	})
+}
