@@ -17,7 +17,7 @@
 //   - Otherwise each file must be unchanged since identity.stamp, or have been changed last by a plain write, which
 //     sets the modification time and the change time to the same value. A restore either sets the modification time
 //     back, or rewrites the files that the node never writes again, or puts back an earlier identity.stamp, which
-//     also records its own inode and birth time.
+//     also records its own inode and birth time. A file that is allocated and not yet written is exempt.
 //
 // Every file access goes through a vfs.FS.
 package datadir

@@ -41,7 +41,11 @@ func moveTree(fileSystem vfs.FS, source, target string) error {
 	if err := linkTree(fileSystem, source, temporaryPath); err != nil {
 		return err
 	}
-	if err := fileSystem.SyncAll(temporaryPath); err != nil {
+	err := fileSystem.SyncAll(temporaryPath)
+	if errors.Is(err, errors.ErrUnsupported) {
+		err = syncTree(fileSystem, temporaryPath)
+	}
+	if err != nil {
 		return err
 	}
 	if err := fileSystem.Rename(temporaryPath, target); err != nil {
@@ -77,4 +81,29 @@ func linkTree(fileSystem vfs.FS, source, target string) error {
 		}
 	}
 	return nil
+}
+
+// syncTree makes each file and directory at and under path durable.
+func syncTree(fileSystem vfs.FS, path string) error {
+	info, err := fileSystem.Stat(path)
+	if err != nil {
+		return err
+	}
+	if !info.IsDirectory {
+		file, err := fileSystem.Open(path, vfs.ReadOnly)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	}
+	names, err := fileSystem.List(path)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := syncTree(fileSystem, filepath.Join(path, name)); err != nil {
+			return err
+		}
+	}
+	return fileSystem.SyncDirectory(path)
 }

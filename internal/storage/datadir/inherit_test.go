@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -10,6 +11,19 @@ import (
 )
 
 func TestInheritedStoreSurvivesAPowerLossBeforeEveryOperation(t *testing.T) {
+	checkInheritance(t, func(fileSystem vfs.FS) vfs.FS { return fileSystem })
+}
+
+// noSyncAllFS is a file system such as Btrfs or overlayfs.
+type noSyncAllFS struct{ vfs.FS }
+
+func (noSyncAllFS) SyncAll(string) error { return errors.ErrUnsupported }
+
+func TestStoreIsInheritedDurablyWithoutSyncAll(t *testing.T) {
+	checkInheritance(t, func(fileSystem vfs.FS) vfs.FS { return noSyncAllFS{fileSystem} })
+}
+
+func checkInheritance(t *testing.T, wrapFileSystem func(vfs.FS) vfs.FS) {
 	fileSystem := vfs.NewMemFS()
 	require.NoError(t, fileSystem.MkdirAll("/former/store/log"))
 	require.NoError(t, fileSystem.MkdirAll("/current"))
@@ -24,7 +38,7 @@ func TestInheritedStoreSurvivesAPowerLossBeforeEveryOperation(t *testing.T) {
 		return nil
 	}
 	fileSystem.SetHook(addClones)
-	source, err := InheritStore(fileSystem, "/current/store", []string{"/missing", "/former"})
+	source, err := InheritStore(wrapFileSystem(fileSystem), "/current/store", []string{"/missing", "/former"})
 	require.NoError(t, err)
 	require.Equal(t, "/former", source)
 	clones = append(clones, fileSystem.CrashClone(nil))

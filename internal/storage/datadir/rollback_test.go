@@ -177,3 +177,11 @@ func TestStampOfVersion1IsAcceptedUnlessTheWALWasRestored(t *testing.T) {
 		require.Equal(t, expected, n.start(), script)
 	}
 }
+
+// Btrfs's fallocate sets the change time after the modification time, as chmod does.
+func TestChangeTimeOfAnUnwrittenSegmentIsNoEvidence(t *testing.T) {
+	n := startTestNode(t, vfs.OS)
+	n.runScript("truncate -s 1M data/node-disk/wal/spare")
+	n.runScript("chmod 600 data/node-disk/wal/spare")
+	require.False(t, n.start())
+}

@@ -32,10 +32,23 @@ func (f stampedFile) formatLine() string {
 	return fmt.Sprintf("inode=%d ctime=%d %s\n", f.Inode, f.ChangeTimeNanos, f.name)
 }
 
-// mayBeOwnWrite reports whether a write of the running node can have been the file's last change.
-func (f stampedFile) mayBeOwnWrite() bool {
+// mayBeOwnChange reports whether the running node can have made the last change of f. A write leaves both times equal,
+// but an allocation need not. A restore that empties a used segment shows in the end marker's contents or times.
+func (d *Directory) mayBeOwnChange(f stampedFile) bool {
 	isWrittenOnce := f.name == IdentityFileName || filepath.Base(f.name) == walMetadataFileName
-	return !isWrittenOnce && f.ChangeTimeNanos == f.ModifyTimeNanos
+	return !isWrittenOnce && (f.ChangeTimeNanos == f.ModifyTimeNanos || d.isUnwritten(f))
+}
+
+// isUnwritten reports whether the first block of f, which the node writes first, holds only zeros.
+func (d *Directory) isUnwritten(f stampedFile) bool {
+	file, err := d.fileSystem.Open(d.JoinPath(f.name), vfs.ReadOnly|vfs.NoReadahead)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }()
+	block := make([]byte, min(f.Size, vfs.BlockBytes))
+	count, _ := file.ReadAt(block, 0)
+	return count == len(block) && !slices.ContainsFunc(block, func(value byte) bool { return value != 0 })
 }
 
 // listStampedFiles returns identity.json, followed by the files of the WAL of diskID.
@@ -108,7 +121,7 @@ func (d *Directory) checkStamp(diskID string) error {
 		lines = append(lines, listMetadataLines(files)...)
 	}
 	for _, file := range files {
-		if !file.mayBeOwnWrite() && !slices.Contains(lines, file.formatLine()) {
+		if !slices.Contains(lines, file.formatLine()) && !d.mayBeOwnChange(file) {
 			return fmt.Errorf("another program has changed the content or attributes of %s", d.JoinPath(file.name))
 		}
 	}

@@ -98,6 +98,8 @@ func (f *memFile) Allocate(sizeBytes int64) error {
 	})
 }
 
+func (f *memFile) FindUnwrittenOffset(int64) (int64, bool) { return 0, false }
+
 func (f *memFile) Sync() error {
 	return f.run(OpSync, func() error {
 		f.node.sync(false)

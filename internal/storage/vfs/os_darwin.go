@@ -22,3 +22,5 @@ func (osFile) Prefetch(_, _ int64) {}
 func (osFile) disableReadahead() {}
 
 func readBirthTime(_ string, stat *unix.Stat_t) int64 { return stat.Btim.Nano() }
+
+func (f osFile) FindUnwrittenOffset(int64) (int64, bool) { return 0, false }

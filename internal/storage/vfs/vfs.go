@@ -106,6 +106,9 @@ type File interface {
 	Truncate(sizeBytes int64) error
 	// Allocate extends the file with zeros to at least sizeBytes and reserves the disk space.
 	Allocate(sizeBytes int64) error
+	// FindUnwrittenOffset returns the first offset from start on that Allocate has reserved and no durable write has
+	// reached. Zeros that were written do not count. isFound is also false if the file system does not report that.
+	FindUnwrittenOffset(start int64) (offset int64, isFound bool)
 	// Sync makes the contents and length durable (fdatasync), including writes through other handles.
 	Sync() error
 	// CheckWriteback returns the error of an earlier write that only Sync would report otherwise. It starts no I/O.

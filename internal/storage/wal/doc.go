@@ -27,7 +27,8 @@
 // An invalid last frame may be torn, or acknowledged and then damaged. Open reports one of four results (tail.go):
 //
 //   - Intact. That includes a frame with a sector that still has its earlier contents: its fsync never returned.
-//     Those are known for the previous trailer, and for the first block of the frame's own (former_blocks.go).
+//     Those are known for the previous trailer, for the first block of the frame's own (former_blocks.go), and for
+//     the extents that the file system reports as allocated and unwritten.
 //   - Uncertain, if a copy of the identity is readable. Valid records, terms, votes, deletions and values are kept,
 //     and a replica that lost entries or a snapshot gets a LogState.VoteFloor (salvage.go).
 //   - Recovered.IsRollbackPossible, if something shows a loss of unknown extent: a last frame without a trailer, or

@@ -55,6 +55,9 @@ func (r *recovery) writeMetadata() error {
 }
 
 func (r *recovery) openMarker() (err error) {
+	if err := r.openActivityFile(); err != nil {
+		return err
+	}
 	r.marker, err = openEndMarkerFile(&r.options, r.salt, r.buildEndMarker())
 	if err != nil || !r.isMarkerDamaged {
 		return err
@@ -133,8 +136,13 @@ func (r *recovery) writeLossBatchInPlace(batch *Batch) error {
 	if r.active.usedBytes+emptyWriteBytes > r.active.capacityBytes {
 		return fmt.Errorf("record the loss of the last write: path=%s: %w", r.active.path, vfs.ErrNoSpace)
 	}
+	// With the marker's end beyond its start, the new frame is uncertain even if it is provably incomplete.
+	end := address{r.end.sequence, r.end.offset + vfs.BlockBytes}
+	if end.isBefore(r.formerMarker.end) {
+		end = r.formerMarker.end
+	}
 	// The new frame may be shorter than the invalid one.
-	marker, err := openEndMarkerFile(&r.options, r.salt, endMarker{end: r.formerMarker.end, requiredEnd: r.end})
+	marker, err := openEndMarkerFile(&r.options, r.salt, endMarker{end: end, requiredEnd: r.end})
 	if err != nil {
 		return err
 	}

@@ -42,6 +42,9 @@ func (t tail) isNextIncomplete(capacityBytes int64) bool {
 // frame before end.
 func (w *scanWindow) scanTail(last *frameHeader, end address, salt uint64) (tail, error) {
 	result := tail{firstStaleOffset: w.segment.capacityBytes, nextTrailerOffset: w.segment.capacityBytes}
+	if offset, isFound := w.segment.file.FindUnwrittenOffset(int64(end.offset)); isFound {
+		result.firstStaleOffset = min(result.firstStaleOffset, offset)
+	}
 	for block := int64(end.offset); block < w.segment.capacityBytes; block += vfs.BlockBytes {
 		data, err := w.read(block, block+vfs.BlockBytes)
 		if err != nil {
