@@ -12,10 +12,13 @@ import (
 	"net/http/pprof"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc/status"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
@@ -32,7 +35,7 @@ func (s *Server) newHTTPHandler(listenAddress net.Addr) http.Handler {
 	for pattern, handler := range s.newHTTPRoutes() {
 		mux.Handle(pattern, s.requireAuthorization(pattern, s.calls.limitRoute(pattern, handler)))
 	}
-	handler := http.NewCrossOriginProtection().Handler(refuseFormContentTypes(mux))
+	handler := http.NewCrossOriginProtection().Handler(refuseFormContentTypes(requireCleanPath(mux)))
 	if host, _, _ := net.SplitHostPort(listenAddress.String()); s.guard == nil && config.IsLoopbackHost(host) {
 		handler = requireLoopbackHost(handler)
 	}
@@ -119,6 +122,10 @@ func writeHTTPError(
 	request *http.Request, err error,
 ) {
 	setRetryAfter(writer, err)
+	if failure := status.Convert(err); !utf8.ValidString(failure.Message()) {
+		// The gateway's own errors quote the request, and JSON cannot hold such a message.
+		err = status.Error(failure.Code(), strings.ToValidUTF8(failure.Message(), string(utf8.RuneError)))
+	}
 	runtime.DefaultHTTPErrorHandler(ctx, gateway, marshaler, writer, request, err)
 }
 

@@ -5,11 +5,13 @@ import (
 	"mime"
 	"net/http"
 	"net/url"
+	"path"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
 )
 
@@ -38,6 +40,19 @@ func writeRefusal(writer http.ResponseWriter, err error) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(statusCode)
 	_, _ = writer.Write(body)
+}
+
+// requireCleanPath refuses a path that http.ServeMux would redirect, with its method, to another resource.
+func requireCleanPath(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		escapedPath := request.URL.EscapedPath()
+		if cleanPath := path.Clean(escapedPath); escapedPath != cleanPath && escapedPath != cleanPath+"/" {
+			writeRefusal(writer, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID,
+				`path=%.256q has a segment that is empty, "." or ".."`, escapedPath))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 // refuseFormContentTypes stops an HTML form in a browser too old to send Origin. The third form encoding,

@@ -151,7 +151,7 @@ func New(config Config) *Server {
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.UnaryInterceptor(server.interceptUnaryCall),
 		grpc.ChainStreamInterceptor(
-			server.calls.limitStreamRequests, server.guard.InterceptStream, server.calls.countStream),
+			server.calls.limitStreamRequests, server.checkStreamCluster, server.guard.InterceptStream, server.calls.countStream),
 	)
 	server.localConnection = newLocalConnection(server.interceptUnaryCall)
 	server.logs = newLogService(config, server.guard, server.responses, server.stopping, server.stopped)
@@ -247,6 +247,9 @@ func (s *Server) isReady() bool {
 func (s *Server) interceptUnaryCall(
 	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
 ) (any, error) {
+	if err := s.checkCallerCluster(ctx); err != nil {
+		return nil, err
+	}
 	ctx, err := s.guard.AuthorizeCall(ctx, info.FullMethod, request)
 	if err != nil {
 		return nil, err

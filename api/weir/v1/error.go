@@ -3,6 +3,7 @@ package weirv1
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -31,7 +32,7 @@ var grpcCodes = map[ErrorCode]codes.Code{
 
 // Errorf returns an Error with a formatted message. A gRPC handler can return it as its error.
 func Errorf(code ErrorCode, format string, arguments ...any) *Error {
-	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+	return &Error{Code: code, Message: strings.ToValidUTF8(fmt.Sprintf(format, arguments...), "\uFFFD")}
 }
 
 // Error returns the message.

@@ -98,9 +98,10 @@ func Open(config Config) (*Cluster, error) {
 	}
 	c := &Cluster{
 		config: config, logger: config.Logger, directory: directory,
-		catalog: catalogsync.NewCache(), connections: newConnectionPool(config.DialOptions),
+		catalog: catalogsync.NewCache(),
 		stopped: make(chan struct{}), failed: make(chan error, 1),
 	}
+	c.connections = newConnectionPool(clusterHeader{c}, config.DialOptions)
 	c.Client = catalogsync.NewClient(catalogsync.Config{
 		Cache: c.catalog, DialNode: c.dialNode, FindLocalLeader: c.findCatalogLeader,
 		NewNotMemberError: func() error { return c.member.NewNotMemberError() },

@@ -42,9 +42,10 @@ type connectionPool struct {
 	byAddress map[string]*grpc.ClientConn // nil after close
 }
 
-func newConnectionPool(options []grpc.DialOption) *connectionPool {
+func newConnectionPool(header clusterHeader, options []grpc.DialOption) *connectionPool {
 	defaults := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithPerRPCCredentials(header),
 		grpc.WithNoProxy(),
 		weirv1.WithKeepalive(),
 		grpc.WithStaticStreamWindowSize(windowBytes),

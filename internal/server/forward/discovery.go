@@ -99,5 +99,6 @@ func (f *Forwarder) isLeaderOf(ctx context.Context, id ids.NodeID, log *catalog.
 	}
 	request := &weirv1.GetRoutesRequest{Logs: []string{log.Name}}
 	response, err := weirv1.NewLogServiceClient(connection).GetRoutes(ctx, request)
-	return err == nil && len(response.Routes) == 1 && response.Routes[0].LeaderAddress == candidate.Address
+	return err == nil && len(response.Routes) == 1 && response.Routes[0].LogId == uint64(log.ID) &&
+		response.Routes[0].LeaderAddress == candidate.Address
 }
