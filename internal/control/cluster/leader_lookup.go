@@ -24,7 +24,7 @@ type logLeader struct {
 	node.Leadership
 }
 
-// FindLeaders returns the known leaders of logs, of which it skips nil. For a log without a replica on localNode, it
+// FindLeaders returns the known leaders of logs, of which it skips nil. If no replica on localNode knows one, it
 // takes the first answer of another replica that names a leader, so a frozen node delays nothing. It does not ask
 // skippedNodes.
 func (c *Cluster) FindLeaders(
@@ -35,11 +35,12 @@ func (c *Cluster) FindLeaders(
 	unanswered := make(map[ids.LogID]bool, len(logs))
 	queries := map[ids.NodeID][]uint64{}
 	for _, log := range logs {
-		switch {
-		case log == nil:
-		case log.ReplicaOn(localID) != 0:
-			leaders[log.ID] = localNode.FindLeadership(log.ID)
-		default:
+		if log == nil {
+			continue
+		}
+		if leader := localNode.FindLeadership(log.ID); log.ReplicaOn(localID) != 0 && leader.Node != 0 {
+			leaders[log.ID] = leader
+		} else {
 			unanswered[log.ID] = true
 			for replica := range log.Replicas() {
 				queries[replica.Node()] = append(queries[replica.Node()], uint64(log.ID))

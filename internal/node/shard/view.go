@@ -44,6 +44,39 @@ func (set *Set) CaptureViews(reads []LogRead, maxBytes int) ([]LogView, []error)
 	return views, errs
 }
 
+// ConfirmLeaderships returns nil for each of reads whose later views include every append that was acknowledged before
+// the call, and an error for the others.
+func (set *Set) ConfirmLeaderships(ctx context.Context, reads []LogRead) []error {
+	reads = slices.Clone(reads) // The shards may use it after the return.
+	deadline := set.computeDeadline(ctx)
+	requests := make([]inspection, len(reads))
+	for index := range requests {
+		requests[index] = inspection{inspect: func(*replica.Replica) {}, done: make(chan error, 1)}
+	}
+	for s, indexes := range set.groupByShard(reads) {
+		isAdded := s.inbox.addTask(func() {
+			for _, index := range indexes {
+				s.startInspection(reads[index].Log, true, deadline, &requests[index])
+			}
+		})
+		if !isAdded {
+			return slices.Repeat([]error{ErrClosed}, len(reads))
+		}
+	}
+	errs := make([]error, len(reads))
+	for index := range requests {
+		select {
+		case errs[index] = <-requests[index].done:
+		case <-ctx.Done():
+			errs[index] = ConvertReadError(ctx.Err())
+			if len(requests[index].done) > 0 {
+				errs[index] = <-requests[index].done
+			}
+		}
+	}
+	return errs
+}
+
 // groupByShard returns the indexes of each shard's reads.
 func (set *Set) groupByShard(reads []LogRead) map[*shard][]int {
 	groups := make(map[*shard][]int, len(set.shards))

@@ -32,6 +32,8 @@ type fetchCall struct {
 	responses []*kmsg.FetchResponseTopicPartition
 	// sizeBytes is that of all batches so far, and is charged to the gateway.
 	sizeBytes int
+	// maxBytes limits sizeBytes, except for the response's first record.
+	maxBytes int
 	// isFinal means that a partition has failed, or has more records than fit.
 	isFinal bool
 }
@@ -50,13 +52,14 @@ func (s *Server) fetchRecords(ctx context.Context, sender *call, request *kmsg.F
 	}
 	waitContext, cancel := context.WithTimeout(ctx, min(convertMilliseconds(request.MaxWaitMillis), maxFetchWait))
 	defer cancel()
-	maxBytes := min(max(int(request.MaxBytes), 1), maxFetchBytes)
+	fetch.dropUnconfirmedPartitions(ctx)
+	fetch.maxBytes = min(max(int(request.MaxBytes), 1), maxFetchBytes)
 	for {
-		hasBudget := fetch.readPartitions(ctx, maxBytes-fetch.sizeBytes)
+		hasBudget := fetch.readPartitions(ctx, fetch.maxBytes-fetch.sizeBytes)
 		if !hasBudget {
 			<-waitContext.Done() // An immediate, empty response would be requested again at once.
 		}
-		if fetch.isFinal || fetch.sizeBytes >= min(int(request.MinBytes), maxBytes) || waitContext.Err() != nil {
+		if fetch.isFinal || fetch.sizeBytes >= min(int(request.MinBytes), fetch.maxBytes) || waitContext.Err() != nil {
 			return response
 		}
 		sender.node.WaitForAnyOffset(waitContext, fetch.reads)
@@ -94,6 +97,24 @@ func (f *fetchCall) addTopic(sender *call, topic *kmsg.FetchRequestTopic) kmsg.F
 		f.responses = append(f.responses, response)
 	}
 	return kmsg.FetchResponseTopic{Topic: topic.Topic, Partitions: responses}
+}
+
+// dropUnconfirmedPartitions fails the partitions whose end on this node may be below an acknowledged record.
+func (f *fetchCall) dropUnconfirmedPartitions(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	keptCount := 0
+	for index, err := range f.node.ConfirmLeaderships(ctx, f.reads) {
+		if err != nil {
+			f.failPartition(index, err)
+			continue
+		}
+		f.reads[keptCount] = f.reads[index]
+		f.responses[keptCount] = f.responses[index]
+		keptCount++
+	}
+	f.reads = f.reads[:keptCount]
+	f.responses = f.responses[:keptCount]
 }
 
 // readPartitions adds about maxBytes of records, or less if the node has little memory for responses.
@@ -136,6 +157,17 @@ func (f *fetchCall) addRecords(index int, result *node.ReadResult, leaderEpoch i
 	response.HighWatermark = int64(result.EndOffset)
 	response.LastStableOffset = int64(result.EndOffset)
 	response.LogStartOffset = int64(result.FirstOffset)
+	fittingCount := batch.CountFittingRecords(result.Records, min(f.reads[index].MaxBytes, f.maxBytes-f.sizeBytes))
+	if f.sizeBytes == 0 {
+		fittingCount = max(fittingCount, 1)
+	} else if len(response.RecordBatches) == 0 && fittingCount == 0 {
+		// Otherwise busy partitions could delay a record above its partition's limit indefinitely.
+		fittingCount = min(batch.CountFittingRecords(result.Records, f.maxBytes-f.sizeBytes), 1)
+	}
+	if fittingCount < len(result.Records) {
+		result.NextOffset = result.Records[fittingCount].Offset
+		result.Records = result.Records[:fittingCount]
+	}
 	formerBytes := len(response.RecordBatches)
 	response.RecordBatches = batch.AppendBatches(response.RecordBatches, result.Records, leaderEpoch)
 	addedBytes := len(response.RecordBatches) - formerBytes

@@ -117,6 +117,9 @@ func (s *Server) prepareHandler(
 			return nil, err
 		}
 		response := apis[header.key].handle(s, ctx, &sender, request)
+		if err := s.checkIsolation(&sender, response); err != nil {
+			return nil, err
+		}
 		// A handler that has waited may hold records from after a revocation.
 		return response, sender.caller.CheckRevocation(s.config.Cluster.Catalog())
 	}

@@ -50,17 +50,43 @@ func appendBatch(output []byte, records []record.Stored, timestamp int64, leader
 	return output
 }
 
-func appendRecord(output []byte, source *record.Record, offsetDelta int32) []byte {
-	// The attributes and the timestamp delta are zero.
-	const zeroFields = "\x00\x00"
-	key := makeNullable(source.Key, !source.HasEmptyKey)
-	value := makeNullable(source.Value, source.HasNullValue)
-	headerCount := int32(source.Headers.Count())
-	sizeBytes := len(zeroFields) + kbin.VarintLen(offsetDelta) + computeFieldSize(key) + computeFieldSize(value) +
-		kbin.VarintLen(headerCount)
+// CountFittingRecords returns the length of the longest prefix of records that AppendBatches encodes in maxBytes.
+func CountFittingRecords(records []record.Stored, maxBytes int) int {
+	const batchHeaderBytes = 61
+	var offsetDelta int32
+	for index := range records {
+		if index == 0 || ConvertTimestamp(records[index].Timestamp) != ConvertTimestamp(records[index-1].Timestamp) {
+			maxBytes -= batchHeaderBytes
+			offsetDelta = 0
+		}
+		sizeBytes := computeRecordSize(&records[index].Record, offsetDelta)
+		maxBytes -= kbin.VarintLen(int32(sizeBytes)) + sizeBytes
+		if maxBytes < 0 {
+			return index
+		}
+		offsetDelta++
+	}
+	return len(records)
+}
+
+// zeroFields are a record's attributes and timestamp delta.
+const zeroFields = "\x00\x00"
+
+// computeRecordSize returns the encoded size of source without its length prefix.
+func computeRecordSize(source *record.Record, offsetDelta int32) int {
+	sizeBytes := len(zeroFields) + kbin.VarintLen(offsetDelta) + computeFieldSize(source.Key) +
+		computeFieldSize(source.Value) + kbin.VarintLen(int32(source.Headers.Count()))
 	for name, value := range source.Headers.All() {
 		sizeBytes += computeFieldSize(name) + computeFieldSize(value)
 	}
+	return sizeBytes
+}
+
+func appendRecord(output []byte, source *record.Record, offsetDelta int32) []byte {
+	key := makeNullable(source.Key, !source.HasEmptyKey)
+	value := makeNullable(source.Value, source.HasNullValue)
+	headerCount := int32(source.Headers.Count())
+	sizeBytes := computeRecordSize(source, offsetDelta)
 	output = slices.Grow(kbin.AppendVarint(output, int32(sizeBytes)), sizeBytes)
 	output = kbin.AppendVarint(append(output, zeroFields...), offsetDelta)
 	output = kbin.AppendVarintBytes(kbin.AppendVarintBytes(output, key), value)

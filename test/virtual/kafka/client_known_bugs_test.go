@@ -1,0 +1,51 @@
+package kafka
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/test/knownbug"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+// When one partition of a request fails, KafkaJS also rewinds the sequences of the stored ones.
+func TestProducerContinuesAfterRewindingItsSequence(t *testing.T) {
+	runWithLeader(t, func(t *testing.T, b broker) {
+		requireCode(t, nil, b.produceBatch(newSequencedBatch(0, 0, "a")).ErrorCode)
+		next := newSequencedBatch(0, 0, "b")
+		next.FirstTimestamp++
+		result := b.produceBatch(next)
+		knownbug.ExpectFailure(t, "kafka-log-6", func(t require.TestingT) { require.EqualValues(t, 1, result.BaseOffset) })
+	})
+}
+
+// Sarama fetches with the new leader epoch, and never validates its offset.
+func TestUnvalidatedFetchBeyondARecoveryIsRefused(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, survivor *virtual.Node) {
+		appendValues(c, survivor, "shared")
+		for _, node := range c.ListOthers(survivor) {
+			node.Kill()
+		}
+		time.Sleep(2 * time.Second)
+		recoverTopic(t, survivor)
+		appendValues(c, survivor, "new 1", "new 2")
+		b := connectBroker(t, c, survivor)
+		request := newFetchRequest(topicName, 2)
+		request.Topics[0].Partitions[0].CurrentLeaderEpoch = b.getMetadata(topicName).Topics[0].Partitions[0].LeaderEpoch
+		result := b.fetch(request)
+		knownbug.ExpectFailure(t, "kafka-log-8", func(t require.TestingT) { require.NotZero(t, result.ErrorCode) })
+	})
+}
+
+// franz-go sends up to 100 MiB by default, and repeats a request whose connection was closed.
+func TestOversizedProduceRequestGetsAResponse(t *testing.T) {
+	runWithLeader(t, func(t *testing.T, b broker) {
+		request := newProduceRequest(topicName, 0, make([]byte, weirv1.MaxMessageBytes))
+		b.sendRequest(request)
+		_, err := b.receiveResponse(request)
+		knownbug.ExpectFailure(t, "kafka-log-4", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
