@@ -20,15 +20,23 @@ type StoredOffsets struct {
 	Store uint64
 	// Replica is the end that the replica reaches if all its entries commit, or 0 without a replica.
 	Replica uint64
+	// Stopped is nil unless damage keeps the replica from starting.
+	Stopped *StoppedReplica
 }
 
 // FindStoredOffsets returns how far a recovery could continue log on this node, with or without a replica of it.
 func (n *Node) FindStoredOffsets(log ids.LogID) (offsets StoredOffsets, err error) {
 	n.lifecycleMutex.Lock()
 	defer n.lifecycleMutex.Unlock()
+	if config := n.findRestartConfig(log); config != nil {
+		offsets.Stopped, err = describeStoppedReplica(config)
+		if err != nil {
+			return offsets, err
+		}
+	}
 	if n.findHostedID(log) != 0 {
-		// Opening the store of a stopped replica without its checkpoint could discard the segments after a damaged one.
-		if len(n.ReplicaStatuses(log)) == 0 {
+		// Any other replica that does not run is archived, or the catalog no longer lists it.
+		if len(n.ReplicaStatuses(log)) == 0 && offsets.Stopped == nil {
 			return offsets, nil
 		}
 		offsets.Replica, err = n.engine.FindReplayedOffset(log)
@@ -58,6 +66,9 @@ func (n *Node) FindForcedTerm(ctx context.Context, log ids.LogID) (uint64, error
 // ForceSoleVoter makes the local replica the only voter of log, which may lose acknowledged appends; see
 // raft.Raft.ForceSoleVoter. A replica whose entries end before its store does continues after the store's records.
 func (n *Node) ForceSoleVoter(ctx context.Context, log ids.LogID, settings catalog.Settings) error {
+	if err := n.restartDamagedReplica(log); err != nil {
+		return fmt.Errorf("start the damaged replica of log=%d: %w", log, err)
+	}
 	if err := n.salvageRecords(ctx, log, settings); err != nil {
 		return fmt.Errorf("adopt the stored records of log=%d: %w", log, err)
 	}
@@ -84,5 +95,5 @@ func (n *Node) salvageRecords(ctx context.Context, log ids.LogID, settings catal
 		return err
 	}
 	checkpoint.Term = max(checkpoint.Term, status.Term)
-	return n.engine.Install(ctx, log, checkpoint)
+	return n.engine.InstallSalvage(ctx, log, checkpoint)
 }

@@ -111,6 +111,7 @@ func (n *Node) startReplica(spec ReplicaSpec, started chan<- error) {
 	}
 	n.engine.Open(spec.Log, spec.Replica, config.Checkpoint, hosted, func(keys []sequencer.Key, err error) {
 		if err != nil {
+			hosted.RestartConfig.Store(&config)
 			finish(err)
 			return
 		}

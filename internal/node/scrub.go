@@ -58,6 +58,10 @@ type snapshotStore struct {
 
 func (s snapshotStore) Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error) {
 	chunk, err := s.Engine.Export(log, from, buffer)
+	if errors.Is(err, engine.ErrUnknownLog) {
+		// Only a repair gets this far, because a transfer first asks for a checkpoint.
+		return s.ExportClosed(log, from, buffer)
+	}
 	s.node.reportDamage(log, err)
 	return chunk, err
 }
@@ -84,28 +88,44 @@ func (n *Node) repairDamagedLogs() {
 }
 
 func (n *Node) scrubReplica(log ids.LogID, class iosched.Class) {
-	err := n.repairRecords(n.ctx, log, class)
-	if err != nil && n.ctx.Err() == nil {
+	repairedBytes, err := n.engine.Scrub(n.ctx, log, class, n.listChunkSources(n.ctx, log, nil)...)
+	n.metrics.repairedBytes.Add(float64(repairedBytes))
+	// A replica may have been deleted or trimmed meanwhile.
+	isGone := errors.Is(err, engine.ErrUnknownLog) || (errors.Is(err, store.ErrTrimmed) && !errors.Is(err, store.ErrCorrupt))
+	if err != nil && !isGone && n.ctx.Err() == nil {
 		n.metrics.scrubFailures.Inc()
 		n.config.Logger.Error("cannot verify or repair stored records", "log", log, "error", err)
 	}
 }
 
-// RepairRecords verifies the stored records of the running replica of log, if any, and repairs them from its peers.
-func (n *Node) RepairRecords(ctx context.Context, log ids.LogID) error {
-	return n.repairRecords(ctx, log, iosched.Snapshot)
+// RepairRecords verifies all records that the node has stored of log, with or without a running replica. It repairs
+// them from the nodes of sources, by default the replica's peers. See FindDamagedOffset for its error.
+func (n *Node) RepairRecords(ctx context.Context, log ids.LogID, sources ...ids.NodeID) error {
+	repairedBytes, err := n.engine.ScrubStores(ctx, log, iosched.Snapshot, n.listChunkSources(ctx, log, sources)...)
+	n.metrics.repairedBytes.Add(float64(repairedBytes))
+	return err
 }
 
-// listChunkSources returns a source for each peer of log, which asks the other peers if that one has no chunk.
-func (n *Node) listChunkSources(ctx context.Context, log ids.LogID) []engine.ChunkSource {
-	var peers []ids.NodeID
-	for _, status := range n.ReplicaStatuses(log) {
-		for _, member := range status.Configuration.Members() {
-			if member != status.ID {
+// FindDamagedOffset returns the first damaged offset if err says that RepairRecords has read all records and could not
+// repair some.
+func FindDamagedOffset(err error) (offset uint64, isDamage bool) {
+	if damage, found := errors.AsType[*engine.DamageError](err); found {
+		return damage.Offset, true
+	}
+	return 0, false
+}
+
+// listChunkSources returns a source for each other node of peers, by default those of the replica of log. Each asks
+// the remaining ones if its own has no chunk.
+func (n *Node) listChunkSources(ctx context.Context, log ids.LogID, peers []ids.NodeID) []engine.ChunkSource {
+	if len(peers) == 0 {
+		for _, status := range n.ReplicaStatuses(log) {
+			for _, member := range status.Configuration.Members() {
 				peers = append(peers, member.Node())
 			}
 		}
 	}
+	peers = slices.DeleteFunc(slices.Clone(peers), func(id ids.NodeID) bool { return id == n.config.NodeID })
 	sources := make([]engine.ChunkSource, len(peers))
 	for index := range peers {
 		sources[index] = func(from store.Position) (store.Chunk, error) {
@@ -113,13 +133,4 @@ func (n *Node) listChunkSources(ctx context.Context, log ids.LogID) []engine.Chu
 		}
 	}
 	return sources
-}
-
-func (n *Node) repairRecords(ctx context.Context, log ids.LogID, class iosched.Class) error {
-	repairedBytes, err := n.engine.Scrub(ctx, log, class, n.listChunkSources(ctx, log)...)
-	n.metrics.repairedBytes.Add(float64(repairedBytes))
-	if errors.Is(err, engine.ErrUnknownLog) || (errors.Is(err, store.ErrTrimmed) && !errors.Is(err, store.ErrCorrupt)) {
-		return nil
-	}
-	return err
 }

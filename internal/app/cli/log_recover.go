@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -36,14 +37,18 @@ func newLogRecoverCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			omission := ""
+			if len(response.UnreachableNodes) > 0 {
+				omission = " (no answer from " + strings.Join(response.UnreachableNodes, ", ") + ")"
+			}
 			if !response.Recovered {
 				return fmt.Errorf("log %q would continue from its replica on %s, and acknowledged records from offset "+
-					"%d on may be lost: repeat the command with --yes to recover from it",
-					name, response.Node, response.NextOffset)
+					"%d on may be lost%s: repeat the command with --yes to recover from it",
+					name, response.Node, response.NextOffset, omission)
 			}
 			return options.printMessage(command, response,
-				"recovered log %s from %s; acknowledged records from offset %d on may have been lost",
-				name, response.Node, response.NextOffset)
+				"recovered log %s from %s; acknowledged records from offset %d on may have been lost%s",
+				name, response.Node, response.NextOffset, omission)
 		}
 		if *isForAll {
 			return recoverWaitingLogs(ctx, admin, recoverLog)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/sys/timer"
@@ -27,12 +29,15 @@ const (
 )
 
 // FindStoredOffsets returns the ends of the records that each of nodes has of log. It fails unless all of them answer.
+// A dry run passes the names of the nodes that it has reached, which each of nodes then returns to later calls.
 func (c *Cluster) FindStoredOffsets(
-	ctx context.Context, log ids.LogID, nodes []ids.NodeID, timeout time.Duration,
+	ctx context.Context, log ids.LogID, nodes []ids.NodeID, dryRunNames []string, timeout time.Duration,
 ) (map[ids.NodeID]*clusterv1.FindStoredOffsetResponse, error) {
 	offsets, errs := callClusterService(ctx, c, nodes, timeout,
 		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.FindStoredOffsetResponse, error) {
-			request := &clusterv1.FindStoredOffsetRequest{Recipient: client.Recipient, LogId: uint64(log)}
+			request := &clusterv1.FindStoredOffsetRequest{
+				Recipient: client.Recipient, LogId: uint64(log), DryRunNodes: dryRunNames,
+			}
 			for {
 				// A node that is still opening its files may have the longest history.
 				response, err := client.FindStoredOffset(ctx, request)
@@ -48,39 +53,106 @@ func (c *Cluster) FindStoredOffsets(
 	return offsets, nil
 }
 
-// RepairRecords verifies the records of log on the node id, and repairs them from the reachable replicas.
-func (c *Cluster) RepairRecords(ctx context.Context, log ids.LogID, id ids.NodeID) error {
+// RepairSurvivor verifies the records of log on the node id, and repairs them from the other nodes of sources. Damage
+// that remains is an error unless acceptsDamage is set, and then the result is its first offset.
+func (c *Cluster) RepairSurvivor(
+	ctx context.Context, log ids.LogID, id ids.NodeID, sources []ids.NodeID, acceptsDamage bool,
+) (damagedOffset *uint64, err error) {
 	client, err := c.dialNode(id)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	request := &clusterv1.FindStoredOffsetRequest{Recipient: client.Recipient, LogId: uint64(log), Repair: true}
-	_, err = client.FindStoredOffset(ctx, request)
+	request := &clusterv1.FindStoredOffsetRequest{
+		Recipient: client.Recipient, LogId: uint64(log), Repair: true, AcceptDamage: acceptsDamage,
+	}
+	for _, source := range sources {
+		request.SourceNodeIds = append(request.SourceNodeIds, uint32(source))
+	}
+	response, err := client.FindStoredOffset(ctx, request)
 	if err != nil {
-		return fmt.Errorf("%w: the records on %s could not be verified or repaired; bring back another replica, "+
+		return nil, fmt.Errorf("%w: the records on %s could not be verified or repaired; bring back another replica, "+
 			"or choose a node with --from, which accepts its damage: %s",
 			catalog.ErrPrecondition, c.Catalog().NodeName(id), status.Convert(err).Message())
 	}
-	return nil
+	return response.DamagedOffset, nil
+}
+
+// dryRunKey identifies a log between two of its recoveries.
+type dryRunKey struct {
+	log           ids.LogID
+	recoveryCount int
+}
+
+// reportRecords answers FindStoredOffsets and RepairSurvivor.
+func (s *session) reportRecords(
+	ctx context.Context, request *clusterv1.FindStoredOffsetRequest,
+) (*clusterv1.FindStoredOffsetResponse, error) {
+	log := ids.LogID(request.LogId)
+	response := &clusterv1.FindStoredOffsetResponse{DryRunNodes: s.updateDryRunNodes(log, request.DryRunNodes)}
+	if request.Repair {
+		var sources []ids.NodeID
+		for _, id := range request.SourceNodeIds {
+			sources = append(sources, ids.NodeID(id))
+		}
+		err := s.node.RepairRecords(ctx, log, sources...)
+		if offset, isDamage := node.FindDamagedOffset(err); isDamage && request.AcceptDamage {
+			response.DamagedOffset = &offset
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	offsets, err := s.node.FindStoredOffsets(log)
+	response.NextOffset, response.ReplicaNextOffset = offsets.Store, offsets.Replica
+	if stopped := offsets.Stopped; stopped != nil {
+		response.StoppedReplica = &clusterv1.StoppedReplica{
+			LastTerm: stopped.LastEntry.Term, LastIndex: stopped.LastEntry.Index, CheckpointOffset: stopped.CheckpointOffset,
+		}
+	}
+	return response, err
+}
+
+// updateDryRunNodes returns the nodes that the last dry run for log has reached, which are names unless that is empty.
+func (s *session) updateDryRunNodes(log ids.LogID, names []string) (current []string) {
+	key := dryRunKey{log: log}
+	if entry := s.Catalog().Log(log); entry != nil {
+		key.recoveryCount = len(entry.Recoveries)
+	}
+	for _, name := range names {
+		current = append(current, strings.Clone(name)) // A decoded name aliases its request.
+	}
+	if len(current) > 0 {
+		s.dryRunNodes.Store(key, current)
+	} else if stored, found := s.dryRunNodes.Load(key); found {
+		current = stored.([]string)
+	}
+	return current
 }
 
 // ForceSoleVoter rebuilds a log from recovery.Survivor, which is an existing replica or the log's next one. Every other
 // replica is archived. The controller then adds new replicas.
-func (c *Cluster) ForceSoleVoter(ctx context.Context, log ids.LogID, recovery catalog.Recovery) error {
+// lastEntry is the survivor's as of the plan. recheck gets the catalog on which the recovery commits, and may refuse it.
+func (c *Cluster) ForceSoleVoter(
+	ctx context.Context, log ids.LogID, recovery catalog.Recovery, lastEntry raft.Position,
+	recheck func(*catalog.State) error,
+) (err error) {
+	request := &clusterv1.ForceSoleVoterRequest{LogId: uint64(log)}
 	// The other replicas go first, so that an interrupted call cannot let them join the new history. For
 	// the catalog's own log that order is impossible; see recordCatalogRecovery.
 	if log != ids.CatalogLog {
-		if err := c.dropOtherReplicas(ctx, log, recovery); err != nil {
-			return err
-		}
+		err = c.dropOtherReplicas(ctx, log, recovery, recheck)
+	} else {
+		err = recheck(c.Catalog())
+		request.LastTerm, request.LastIndex = lastEntry.Term, lastEntry.Index
+	}
+	if err != nil {
+		return err
 	}
 	client, err := c.dialNode(recovery.Survivor.Node())
 	if err != nil {
 		return err
 	}
-	_, err = client.ForceSoleVoter(ctx, &clusterv1.ForceSoleVoterRequest{
-		Recipient: client.Recipient, LogId: uint64(log),
-	})
+	request.Recipient = client.Recipient
+	_, err = client.ForceSoleVoter(ctx, request)
 	if err != nil || log != ids.CatalogLog {
 		return err
 	}
@@ -89,12 +161,17 @@ func (c *Cluster) ForceSoleVoter(ctx context.Context, log ids.LogID, recovery ca
 	if err != nil || state.ClusterVersion() >= ids.ClusterVersion2 {
 		return err
 	}
-	return c.dropOtherReplicas(ctx, log, recovery)
+	return c.dropOtherReplicas(ctx, log, recovery, func(*catalog.State) error { return nil })
 }
 
 // dropOtherReplicas records recovery in the catalog, and waits until the survivor's node has acted on it.
-func (c *Cluster) dropOtherReplicas(ctx context.Context, log ids.LogID, recovery catalog.Recovery) error {
+func (c *Cluster) dropOtherReplicas(
+	ctx context.Context, log ids.LogID, recovery catalog.Recovery, recheck func(*catalog.State) error,
+) error {
 	state, err := c.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+		if err := recheck(state); err != nil {
+			return catalog.Delta{}, err
+		}
 		if state.IsReplicaRemoved(log, recovery.Survivor) {
 			return catalog.Delta{}, catalog.ErrLogNotFound
 		}
@@ -111,6 +188,24 @@ func (c *Cluster) dropOtherReplicas(ctx context.Context, log ids.LogID, recovery
 	id := recovery.Survivor.Node()
 	if !c.WaitForNodes(ctx, []ids.NodeID{id}, state.Position(), 0, catalogsync.CatalogTimeout)[id] {
 		return fmt.Errorf("%w: node %s has not confirmed the recovery; repeat it", ErrUnavailable, state.NodeName(id))
+	}
+	return nil
+}
+
+// checkForceRequest refuses a request that arrives after its log has continued.
+func (s *session) checkForceRequest(request *clusterv1.ForceSoleVoterRequest) error {
+	entry := s.Catalog().Log(ids.LogID(request.LogId))
+	if entry == nil {
+		return catalog.ErrLogNotFound
+	}
+	replicas := slices.Collect(entry.Replicas())
+	isLate := entry.ID != ids.CatalogLog && (len(replicas) != 1 || replicas[0] != s.node.FindReplicaID(entry.ID))
+	for _, local := range s.node.ReplicaStatuses(entry.ID) {
+		isLate = isLate ||
+			(request.LastIndex != 0 && (local.LastIndex != request.LastIndex || local.LastTerm != request.LastTerm))
+	}
+	if isLate {
+		return fmt.Errorf("%w: log %q has continued since its recovery was planned", catalog.ErrPrecondition, entry.Name)
 	}
 	return nil
 }

@@ -250,6 +250,9 @@ func (v *service) ForceSoleVoter(
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkForceRequest(request); err != nil {
+		return nil, ConvertError(err)
+	}
 	return &clusterv1.ForceSoleVoterResponse{}, ConvertError(s.forceSoleVoter(ctx, ids.LogID(request.LogId)))
 }
 
@@ -263,12 +266,6 @@ func (v *service) FindStoredOffset(
 	if s.reconciled.Load() == nil && ids.LogID(request.LogId) != ids.CatalogLog {
 		return nil, status.Errorf(codes.Unavailable, "node %s has not started its replicas", s.Name())
 	}
-	if request.Repair {
-		if err := s.node.RepairRecords(ctx, ids.LogID(request.LogId)); err != nil {
-			return nil, ConvertError(err)
-		}
-	}
-	offsets, err := s.node.FindStoredOffsets(ids.LogID(request.LogId))
-	response := &clusterv1.FindStoredOffsetResponse{NextOffset: offsets.Store, ReplicaNextOffset: offsets.Replica}
+	response, err := s.reportRecords(ctx, request)
 	return response, ConvertError(err)
 }

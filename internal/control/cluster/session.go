@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +45,8 @@ type session struct {
 	verifications verifications
 	// lastReport is the last report to the controller.
 	lastReport controller.ReportBaseline
+	// dryRunNodes maps a dryRunKey to node names. See updateDryRunNodes.
+	dryRunNodes sync.Map
 }
 
 // runSessions runs the node, under a new ID whenever its disk has lost state, until ctx ends or it fails.

@@ -12,9 +12,11 @@ type StoredRecords struct {
 	LastKey   Key
 	// MayHaveRecordProducers means that producers with CountsRecords may have appended. It needs state version 2.
 	MayHaveRecordProducers bool
+	// Earlier is nil, or the state after some of the records. The result takes over its cursors.
+	Earlier *AppliedState
 }
 
-// NewSalvagedState returns a state at index that continues after records. It has no cursors. index must exceed
+// NewSalvagedState returns a state at index that continues after records. index must exceed
 // every former index of the log: all producers that began earlier count as evicted, so that no retry is stored twice.
 // Log time resumes no later than the creation of the newest key, provided that its window was at most keyWindow.
 func NewSalvagedState(records StoredRecords, index uint64, keyWindow time.Duration) *AppliedState {
@@ -27,10 +29,14 @@ func NewSalvagedState(records StoredRecords, index uint64, keyWindow time.Durati
 		producers.recordProducers.evictedID = CreateRecordProducerID(lastTime.Microseconds()+1, 0)
 		producers.recordProducers.evictedTimestamp = uint64((lastTime + MaxTimestampLead).Milliseconds())
 	}
-	return &AppliedState{logState{
+	state := &AppliedState{logState{
 		logTime: logTime, timestamp: records.Timestamp, lastKeyExpiry: expiry,
 		firstOffset: records.FirstOffset, firstBytes: records.FirstBytes,
 		end:       mark{offset: records.NextOffset, bytes: records.TotalBytes, logTime: logTime},
 		producers: producers,
 	}}
+	if earlier := records.Earlier; earlier != nil {
+		state.cursors, state.cursorNameBytes = earlier.cursors, earlier.cursorNameBytes
+	}
+	return state
 }

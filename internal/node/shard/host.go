@@ -17,6 +17,9 @@ import (
 // HostedReplica is the replica.Host of one replica and the engine.Listener of its log. The fields after leader
 // belong to the shard's goroutine.
 type HostedReplica struct {
+	// RestartConfig is nil unless the replica's store could not be opened. The node's lifecycle calls own its content.
+	RestartConfig atomic.Pointer[replica.Config]
+
 	shard  *shard
 	log    ids.LogID
 	id     ids.ReplicaID

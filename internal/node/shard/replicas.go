@@ -36,6 +36,8 @@ func (set *Set) UnregisterReplica(log ids.LogID) { set.replicas.Delete(log) }
 // Start runs the replica on its shard, which then calls onStarted.
 func (h *HostedReplica) Start(config replica.Config, onStarted func(error)) {
 	s := h.shard
+	h.isDamaged.Store(false)
+	h.RestartConfig.Store(nil)
 	config.Cache = s.cache
 	config.DeltaBuffer = &s.deltaBuffer
 	config.Scratch = &s.scratch
@@ -45,6 +47,9 @@ func (h *HostedReplica) Start(config replica.Config, onStarted func(error)) {
 // Update passes the catalog's current values to the replica.
 func (h *HostedReplica) Update(otherReplicas []ids.ReplicaID, points []ids.RecoveryPoint, settings replica.Settings) {
 	h.recoveryPoints.Store(&points)
+	if config := h.RestartConfig.Load(); config != nil {
+		config.Settings = settings
+	}
 	h.Post(func(r *replica.Replica) {
 		h.otherReplicas = otherReplicas
 		r.SetOtherReplicas(otherReplicas)
@@ -91,6 +96,7 @@ func (set *Set) StopReplica(log ids.LogID) error {
 	if hosted == nil {
 		return nil
 	}
+	hosted.RestartConfig.Store(nil)
 	return hosted.shard.call(func() {
 		if hosted.replica != nil {
 			hosted.shard.stopReplica(hosted)

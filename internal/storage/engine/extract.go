@@ -19,19 +19,43 @@ const (
 	replayedGeneration = math.MaxUint32
 )
 
-// FindReplayedOffset returns the next offset that the open log id has if all its durable entries commit.
+// FindReplayedOffset returns the next offset that the replica of log id has if all its durable entries commit. The log
+// need not be open.
 func (e *Engine) FindReplayedOffset(id ids.LogID) (uint64, error) {
+	state, err := e.replayOpenLog(id)
+	if errors.Is(err, ErrUnknownLog) {
+		return e.replayClosedLog(id)
+	}
+	return state.extent.End.Offset, err
+}
+
+// replayOpenLog returns the state of log id after all its durable entries.
+func (e *Engine) replayOpenLog(id ids.LogID) (state appliedState, err error) {
 	saved, _, err := e.Snapshot(id)
 	if err != nil {
-		return 0, err
+		return state, err
 	}
-	state, err := decodeAppliedState(saved)
+	state, err = decodeAppliedState(saved)
 	if err != nil {
-		return 0, err
+		return state, err
 	}
 	err = e.readView(id, func(v *view) error {
 		return e.replayEntries(id, &state, e.loadReadableKeys(&state, v.store), nil)
 	})
+	return state, err
+}
+
+func (e *Engine) replayClosedLog(id ids.LogID) (nextOffset uint64, err error) {
+	state, err := e.loadDurableState(id)
+	if err != nil {
+		return 0, err
+	}
+	primary, err := e.directory.Inspect(store.Name{Log: id, Generation: state.generation}, state.extent)
+	if err != nil {
+		return 0, err
+	}
+	defer primary.Close()
+	err = e.replayEntries(id, &state, e.loadReadableKeys(&state, primary), nil)
 	return state.extent.End.Offset, err
 }
 
@@ -139,9 +163,9 @@ func (e *Engine) syncClosedStores(id ids.LogID, state *appliedState) (map[uint64
 	return extents, keys, nil
 }
 
-// loadReadableKeys returns no keys if they cannot be read. A replay then keeps repeated appends too.
+// loadReadableKeys leaves out the keys that cannot be read. A replay then keeps their repeated appends too.
 func (e *Engine) loadReadableKeys(state *appliedState, source *store.Store) []sequencer.Key {
-	keys, err := state.loadKeys(source)
+	keys, err := state.dropUnreadableKeys(source)
 	if err != nil {
 		e.options.Logger.Warn("replaying a log without its idempotency keys", "log", source.Name().Log, "error", err)
 	}

@@ -5,6 +5,7 @@ package engine
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -45,6 +46,12 @@ func (e *Engine) inspectStores(id ids.LogID, visit func(*appliedState, *view) er
 		}
 	}
 	return nil
+}
+
+// checkClosed fails if log id has been opened, which hides its stores from inspectStores.
+func (e *Engine) checkClosed(id ids.LogID) (err error) {
+	e.updateLog(id, func(*appliedLog) { err = fmt.Errorf("log %d was opened during the inspection of its files", id) })
+	return err
 }
 
 // FindStoredEnd returns the end of the frames that this node has of log id, which need not be open. It blocks on disk.

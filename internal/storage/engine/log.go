@@ -174,6 +174,7 @@ func (e *Engine) openStores(log *appliedLog, checkpoint checkpoint.Checkpoint) (
 	if err := e.openStagedStore(log, starts); err != nil {
 		return nil, err
 	}
+	state.separateLaterKeys(log.primary)
 	log.publishView(log.primary, state)
 	return state.loadKeys(log.primary)
 }

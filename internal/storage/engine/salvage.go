@@ -11,16 +11,28 @@ import (
 )
 
 // CreateSalvageCheckpoint returns a checkpoint, for Install, that covers all stored frames of a log whose own
-// checkpoints are lost. It has no configuration. See sequencer.NewSalvagedState for index and keyWindow.
+// checkpoints are lost or end earlier. It has the replica's cursors and no configuration.
+// See sequencer.NewSalvagedState for index and keyWindow.
 func (e *Engine) CreateSalvageCheckpoint(
 	id ids.LogID, index uint64, keyWindow time.Duration, version ids.ClusterVersion,
 ) (checkpoint checkpoint.Checkpoint, err error) {
+	replayed, err := e.replayOpenLog(id)
+	if err != nil {
+		return checkpoint, err
+	}
 	err = e.receive(id, func(log *appliedLog) error {
 		source := log.getImportStore()
+		// A replica without entries has inherited its store, and nothing would supply the frames after a gap again.
+		if replayed.index == 0 {
+			if err := source.AttachUnconnected(); err != nil {
+				return err
+			}
+		}
 		extent := source.Extent()
 		records := sequencer.StoredRecords{
 			FirstOffset: extent.Start.Offset, NextOffset: extent.End.Offset,
 			FirstBytes: extent.Start.Byte, TotalBytes: extent.End.Byte, Timestamp: extent.End.Timestamp,
+			Earlier:                replayed.sequencer,
 			MayHaveRecordProducers: version >= ids.ClusterVersion2,
 		}
 		err := source.ScanAnnotations(extent.Start.Offset, extent.End, func(annotation []byte) bool {
@@ -31,14 +43,14 @@ func (e *Engine) CreateSalvageCheckpoint(
 			index: index, term: 1, sequencer: sequencer.NewSalvagedState(records, index, keyWindow),
 			storeState: storeState{extent: extent, firstKeyOffset: extent.Start.Offset, lastKey: records.LastKey},
 		}
-		if err == nil {
-			_, err = state.loadKeys(source)
-		}
-		// Install would discard the frames if their keys are unreadable.
 		if errors.Is(err, store.ErrCorrupt) {
-			e.options.Logger.Warn("recovering a log without its idempotency keys", "log", id, "error", err)
-			state.lastKey = sequencer.Key{}
-			err = nil
+			state.firstKeyOffset, err = extent.End.Offset, nil
+		} else if err == nil {
+			_, err = state.dropUnreadableKeys(source)
+		}
+		if state.firstKeyOffset != extent.Start.Offset {
+			e.logDroppedKeys(id, &state)
+			state.separateLaterKeys(source)
 		}
 		checkpoint = state.createCheckpoint()
 		return err

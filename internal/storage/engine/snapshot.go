@@ -179,6 +179,19 @@ func (im *importer) discardUnapplied(log *appliedLog) error {
 // Install syncs the imported bytes, hands checkpoint to Listener.OnSnapshotReady and returns after
 // FinishInstall. Once the listener has been called, ctx no longer interrupts it.
 func (im *importer) Install(ctx context.Context, id ids.LogID, checkpoint checkpoint.Checkpoint) error {
+	// No further transfer would replace the imported bytes that are wrong.
+	return im.installCheckpoint(ctx, id, checkpoint, im.discardUnapplied)
+}
+
+// InstallSalvage is Install for a result of CreateSalvageCheckpoint. A failure keeps the frames, which may be the only
+// copy.
+func (im *importer) InstallSalvage(ctx context.Context, id ids.LogID, checkpoint checkpoint.Checkpoint) error {
+	return im.installCheckpoint(ctx, id, checkpoint, func(*appliedLog) error { return nil })
+}
+
+func (im *importer) installCheckpoint(
+	ctx context.Context, id ids.LogID, checkpoint checkpoint.Checkpoint, onDamage func(*appliedLog) error,
+) error {
 	state, err := decodeAppliedState(checkpoint)
 	if err != nil {
 		return err
@@ -193,8 +206,7 @@ func (im *importer) Install(ctx context.Context, id ids.LogID, checkpoint checkp
 		defer im.applier.resume(log)
 		err := im.installState(log, state)
 		if errors.Is(err, store.ErrDiverged) || errors.Is(err, store.ErrCorrupt) {
-			// No further transfer would replace the imported bytes that are wrong.
-			err = errors.Join(err, im.discardUnapplied(log))
+			err = errors.Join(err, onDamage(log))
 		}
 		return err
 	})

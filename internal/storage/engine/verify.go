@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,11 +14,24 @@ import (
 
 const verifyBufferBytes = 256 << 10
 
-// verifyFrames verifies the retained frames of v up to limit. It calls onRead after each read with that
-// read's end and error, and stops if onRead returns an error.
+// DamageError is the result of a scrub that has read all frames and could not repair some. It wraps store.ErrCorrupt.
+type DamageError struct {
+	// Offset is that of the first damaged record.
+	Offset uint64
+	cause  error
+}
+
+func (e *DamageError) Error() string {
+	return fmt.Sprintf("damage at offset %d: %v", e.Offset, e.cause)
+}
+
+func (e *DamageError) Unwrap() error { return e.cause }
+
+// verifyFrames verifies the retained frames of v up to limit. It calls onDamage with the position and the error of
+// each damaged frame, and continues at the position that onDamage returns.
 func (e *Engine) verifyFrames(ctx context.Context, class iosched.Class, v *view, limit store.Position,
-	onRead func(end store.Position, err error) error) error {
-	// The files are what can be damaged. Frames that cannot be written are verified in memory.
+	onDamage func(start store.Position, err error) (store.Position, error)) error {
+	// The files are what can be damaged. Frames that cannot be written are verified in memory, and are in the WAL.
 	_ = v.store.Flush()
 	from := v.extent.Start
 	buffer := make([]byte, min(verifyBufferBytes, limit.Byte-min(from.Byte, limit.Byte)))
@@ -31,7 +45,10 @@ func (e *Engine) verifyFrames(ctx context.Context, class iosched.Class, v *view,
 			from = v.store.Extent().Start
 			continue
 		}
-		if err := errors.Join(onRead(end, err), ctx.Err()); err != nil {
+		if errors.Is(err, store.ErrCorrupt) {
+			end, err = onDamage(end, err)
+		}
+		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
 		from = end
@@ -52,7 +69,8 @@ func (e *Engine) ComputeHash(ctx context.Context, id ids.LogID, nextOffset uint6
 			return fmt.Errorf("%w: nextOffset=%d previousBoundary=%d", ErrNotApplied, nextOffset, limit.Offset)
 		}
 		hash = limit.Hash
-		return e.verifyFrames(ctx, iosched.ClientRead, v, limit, func(_ store.Position, err error) error { return err })
+		return e.verifyFrames(ctx, iosched.ClientRead, v, limit,
+			func(start store.Position, err error) (store.Position, error) { return start, err })
 	})
 	return hash, err
 }
@@ -61,7 +79,7 @@ func (e *Engine) ComputeHash(ctx context.Context, id ids.LogID, nextOffset uint6
 type ChunkSource func(from store.Position) (store.Chunk, error)
 
 // Scrub verifies the log's retained bytes with reads of class, and overwrites each damaged range from the first of
-// sources that has it in the same history. It returns the number of bytes that it rewrote, and store.ErrCorrupt if
+// sources that has it in the same history. It returns the number of bytes that it rewrote, and a *DamageError if
 // damage remains.
 func (e *Engine) Scrub(
 	ctx context.Context, id ids.LogID, class iosched.Class, sources ...ChunkSource,
@@ -70,28 +88,97 @@ func (e *Engine) Scrub(
 	if err != nil {
 		return 0, err
 	}
-	v := log.view.Load()
-	var lastRepair *store.Position
-	err = e.verifyFrames(ctx, class, v, v.extent.End, func(end store.Position, err error) error {
-		if !errors.Is(err, store.ErrCorrupt) || len(sources) == 0 || (lastRepair != nil && *lastRepair == end) {
-			return err
-		}
-		e.options.Logger.Warn("repairing damaged frames from another replica", "log", id, "error", err)
-		lastRepair = &end
-		for _, source := range sources {
-			size, repairErr := v.repairRange(end, source)
-			repairedBytes += size
-			if repairErr == nil {
-				return e.syncStore(v.store)
-			}
-			err = errors.Join(err, repairErr)
-			if !errors.Is(repairErr, store.ErrDiverged) && !errors.Is(repairErr, store.ErrUnconnected) {
-				break
-			}
-		}
-		return err
+	run := scrubRun{engine: e, class: class, sources: sources}
+	return run.finish(run.scrubView(ctx, log.view.Load()))
+}
+
+// ScrubStores is Scrub for all frames that the node has of log id, applied or not. The log need not be open.
+func (e *Engine) ScrubStores(
+	ctx context.Context, id ids.LogID, class iosched.Class, sources ...ChunkSource,
+) (repairedBytes uint64, err error) {
+	run := scrubRun{engine: e, class: class, sources: sources}
+	var stores []*store.Store
+	var applied *view
+	err = e.receive(id, func(log *appliedLog) error {
+		stores, applied = []*store.Store{log.primary, log.getImportStore()}, log.view.Load()
+		return nil
 	})
-	return repairedBytes, translateError(err)
+	if errors.Is(err, ErrUnknownLog) {
+		run.isLogClosed = true
+		err = e.inspectStores(id, func(_ *appliedState, v *view) error { return run.scrubView(ctx, v) })
+		return run.finish(cmp.Or(err, e.checkClosed(id)))
+	}
+	for _, source := range slices.Compact(stores) {
+		v := &view{store: source, firstOffset: applied.firstOffset, extent: source.Extent()}
+		if source == applied.store {
+			v.extent.Start = applied.extent.Start
+		}
+		err = errors.Join(err, run.scrubView(ctx, v))
+	}
+	return run.finish(err)
+}
+
+// scrubRun is the state of one call of Scrub or ScrubStores.
+type scrubRun struct {
+	engine      *Engine
+	class       iosched.Class
+	sources     []ChunkSource
+	isLogClosed bool
+
+	repairedBytes uint64
+	// damage is the first that remains.
+	damage *DamageError
+}
+
+func (r *scrubRun) finish(err error) (repairedBytes uint64, _ error) {
+	if err == nil && r.damage != nil {
+		err = r.damage
+	}
+	return r.repairedBytes, translateError(err)
+}
+
+// scrubView continues after damage that it cannot repair, because a source may have the later records.
+func (r *scrubRun) scrubView(ctx context.Context, v *view) error {
+	var lastRepair *store.Position
+	return r.engine.verifyFrames(ctx, r.class, v, v.extent.End, func(start store.Position, cause error) (store.Position, error) {
+		if len(r.sources) > 0 && (lastRepair == nil || *lastRepair != start) {
+			r.engine.options.Logger.Warn("repairing damaged frames from another replica",
+				"log", v.store.Name().Log, "error", cause)
+			lastRepair = &start
+			err := r.repairFromSources(v, start)
+			if err == nil {
+				return start, nil
+			}
+			cause = errors.Join(cause, err)
+		}
+		if r.damage == nil || start.Offset < r.damage.Offset {
+			r.damage = &DamageError{Offset: start.Offset, cause: cause}
+		}
+		return v.store.SkipDamage(start, v.extent.End, v.firstOffset)
+	})
+}
+
+func (r *scrubRun) repairFromSources(v *view, start store.Position) (err error) {
+	e := r.engine
+	if id := v.store.Name().Log; r.isLogClosed {
+		e.orphanMutex.Lock()
+		defer e.orphanMutex.Unlock()
+		if len(e.directory.ListStores(id)) == 0 {
+			return store.ErrClosed // The files have been opened or removed since their inspection.
+		}
+	}
+	for _, source := range r.sources {
+		size, repairErr := v.repairRange(start, source)
+		r.repairedBytes += size
+		if repairErr == nil {
+			return e.syncStore(v.store)
+		}
+		err = errors.Join(err, repairErr)
+		if !errors.Is(repairErr, store.ErrDiverged) && !errors.Is(repairErr, store.ErrUnconnected) {
+			break
+		}
+	}
+	return err
 }
 
 // repairRange repairs the damage that begins at from. If that exceeds one chunk, only the last chunk connects to local

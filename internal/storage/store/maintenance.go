@@ -55,11 +55,46 @@ func (s *Store) Verify(from, limit Position, buffer []byte) (Position, error) {
 	if err != nil {
 		return from, err
 	}
+	// An open handle would keep reading a file that was unlinked.
+	if _, err := s.directory.options.FS.Stat(current.data.path); err != nil {
+		current.data.evict()
+		current.direct.evict()
+	}
 	_, end, _, err := current.readFramesInBulk(from, current.limit, buffer, nil)
 	if err == nil && end.Byte == current.limit && end != current.end && end != limit {
 		err = fmt.Errorf("%s: %w: frames end at %+v, expected %+v", current.data.path, ErrDiverged, end, current.end)
 	}
 	return end, s.explainError(err, current)
+}
+
+// SkipDamage returns the next known position after the damaged frame at from: the start of a block that has an intact
+// first frame or holds firstOffset, or else the end of the segment or limit.
+func (s *Store) SkipDamage(from, limit Position, firstOffset uint64) (Position, error) {
+	current, err := s.getViewAt(from, limit)
+	if err != nil {
+		return from, err
+	}
+	starts := append(slices.Clone(s.loadStarts(current)), current.marks...)
+	slices.SortFunc(starts, compareBytes)
+	retainedStart := current.findScanStart(
+		func(p Position) bool { return p.Offset > firstOffset }, func() []Position { return starts })
+	for _, start := range starts {
+		if start.Byte > from.Byte && start.Byte < current.limit && (start == retainedStart || current.hasIntactFrame(start)) {
+			return start, nil
+		}
+	}
+	if current.end.Byte < limit.Byte {
+		return current.end, nil
+	}
+	return limit, nil
+}
+
+func (v view) hasIntactFrame(start Position) bool {
+	buffer := acquireScratchBuffer()
+	defer buffer.release()
+	// validEnd shows a failure at start.
+	_, validEnd, _, _ := v.readFramesInBulk(start, v.limit, buffer.resize(vfs.BlockBytes), nil)
+	return validEnd.Byte > start.Byte
 }
 
 // Repair overwrites damaged frames with those of chunk, which another replica exported from the position
@@ -98,19 +133,14 @@ func (s *Store) Repair(chunk Chunk, limit Position) (uint64, error) {
 // findRepairEnd returns the end of the frames of chunk that replace damaged ones. It returns ErrDiverged if they reach
 // the end of the view at another position than the stored frames did.
 func (v view) findRepairEnd(chunk Chunk, limit Position) (Position, error) {
-	buffer := make([]byte, vfs.BlockBytes)
-	hasIntactFrame := func(start Position) bool {
-		_, validEnd, _, _ := v.readFramesInBulk(start, v.limit, buffer, nil) // validEnd shows a failure at start.
-		return validEnd.Byte > start.Byte
-	}
 	end, _, err := visitFrames(chunk.Frames, chunk.Start, func(start Position, _ frame) bool {
-		return start.Byte < v.limit && (start == chunk.Start || !hasIntactFrame(start))
+		return start.Byte < v.limit && (start == chunk.Start || !v.hasIntactFrame(start))
 	})
 	switch {
 	case err != nil || end == v.end || end == limit:
 	case end.Byte >= v.limit:
 		err = fmt.Errorf("%s: %w: the other replica's frames end at %+v", v.data.path, ErrDiverged, end)
-	case !hasIntactFrame(end):
+	case !v.hasIntactFrame(end):
 		err = fmt.Errorf("%s: %w: they end at %+v", v.data.path, ErrUnconnected, end)
 	}
 	return end, err

@@ -1,0 +1,242 @@
+package admin
+
+// This file chooses the history from which a forced recovery continues.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// recoveryPlan has the Survivor and Offset of a recovery, and the facts from which they follow.
+type recoveryPlan struct {
+	catalog.Recovery
+	view *logView
+	// isChosen means that the operator has named the survivor's node.
+	isChosen bool
+	// reachableNodes and unreachableNames divide the nodes that may hold records of the log.
+	reachableNodes   []ids.NodeID
+	unreachableNames []string
+}
+
+type storedOffsetsByNode = map[ids.NodeID]*clusterv1.FindStoredOffsetResponse
+
+// planRecovery returns the recovery of log that request asks for.
+func (s *Service) planRecovery(
+	ctx context.Context, state *catalog.State, log *catalog.Log, request *weirv1.RecoverLogRequest,
+) (*recoveryPlan, error) {
+	plan := &recoveryPlan{isChosen: request.FromNode != ""}
+	if err := plan.checkNeed(s.surveyLogs(ctx, state, []*catalog.Log{log}).viewLog(log)); err != nil {
+		return nil, err
+	}
+	candidates := listRecordHolders(state, log, request.FromNode)
+	if len(candidates) == 0 && plan.isChosen {
+		return nil, fmt.Errorf("%w: node %q has no replica of log %q",
+			catalog.ErrInvalidArgument, request.FromNode, log.Name)
+	}
+	holders := listRecordHolders(state, log, "")
+	reachable := s.cluster.ProbeNodes(ctx, holders, reportTimeout)
+	isUnreachable := func(id ids.NodeID) bool { return !reachable[id] }
+	candidates = slices.DeleteFunc(candidates, isUnreachable)
+	plan.reachableNodes = slices.DeleteFunc(slices.Clone(holders), isUnreachable)
+	reachableNames := listUniqueNodeNames(state, plan.reachableNodes)
+	plan.unreachableNames = slices.DeleteFunc(listUniqueNodeNames(state, holders), func(name string) bool {
+		return slices.Contains(reachableNames, name)
+	})
+	var dryRunNames []string
+	if !request.Confirm && !plan.isChosen {
+		dryRunNames = reachableNames
+	}
+	offsets, err := s.cluster.FindStoredOffsets(ctx, log.ID, candidates, dryRunNames, recoveryTimeout)
+	if err != nil {
+		return nil, err
+	}
+	// The survey follows the answers, so that it includes the replicas of a node that was starting.
+	surveyed := s.surveyLogs(ctx, state, []*catalog.Log{log})
+	for _, id := range candidates {
+		if surveyed.errs[id] != nil {
+			return nil, fmt.Errorf("%w: node %s did not report its replica of log %q; repeat the command",
+				catalog.ErrPrecondition, state.NodeName(id), log.Name)
+		}
+	}
+	plan.view = surveyed.viewLog(log)
+	return plan, cmp.Or(plan.checkNeed(plan.view), plan.checkDryRun(offsets), plan.chooseLongestHistory(candidates, offsets))
+}
+
+func listUniqueNodeNames(state *catalog.State, nodes []ids.NodeID) (names []string) {
+	for _, id := range nodes {
+		names = append(names, state.NodeName(id))
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// checkNeed refuses a log that needs no recovery, or one from a node that the operator chooses.
+func (p *recoveryPlan) checkNeed(view *logView) error {
+	name := view.log.Name
+	switch {
+	case view.log.Deleting:
+		return fmt.Errorf("%w: log %q is being deleted", catalog.ErrPrecondition, name)
+	case view.isDiverged() && !p.isChosen:
+		return fmt.Errorf("%w: the replicas of log %q have diverged (%s); choose one with --from",
+			catalog.ErrPrecondition, name, describeHistories(view))
+	case !view.isDiverged() && hasMajority(view):
+		return fmt.Errorf("%w: log %q has not lost its majority", catalog.ErrPrecondition, name)
+	}
+	return nil
+}
+
+// checkDryRun refuses to leave out a node whose history the operator has seen considered.
+func (p *recoveryPlan) checkDryRun(offsets storedOffsetsByNode) error {
+	for _, response := range offsets {
+		for _, name := range response.DryRunNodes {
+			if !p.isChosen && slices.Contains(p.unreachableNames, name) {
+				return fmt.Errorf("%w: node %s reported its records of log %q to the last run without --yes, and does "+
+					"not answer now; bring it back, or run the command without --yes again to see the loss without it",
+					catalog.ErrPrecondition, name, p.view.log.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// recheckPlan fails unless the facts of plan still hold in state and on the nodes.
+func (s *Service) recheckPlan(ctx context.Context, state *catalog.State, plan *recoveryPlan) error {
+	planned := plan.view.log
+	log := state.Log(planned.ID)
+	if log == nil {
+		return catalog.ErrLogNotFound
+	}
+	errChanged := fmt.Errorf("%w: the replicas of log %q have changed or returned during the recovery; repeat the command",
+		catalog.ErrPrecondition, log.Name)
+	if log.NextGeneration != planned.NextGeneration || len(log.Recoveries) != len(planned.Recoveries) ||
+		!slices.Equal(slices.Collect(log.Replicas()), slices.Collect(planned.Replicas())) {
+		return errChanged
+	}
+	logsByNode := map[ids.NodeID][]uint64{}
+	for _, id := range listRecordHolders(state, log, "") {
+		logsByNode[id] = []uint64{uint64(log.ID)}
+	}
+	surveyed := s.surveyNodes(ctx, state, logsByNode)
+	view := surveyed.viewLog(log)
+	if err := plan.checkNeed(view); err != nil {
+		return err
+	}
+	hasChanged := surveyed.nodes[plan.Survivor.Node()] == nil
+	for id := range surveyed.nodes {
+		hosted := log.ReplicaOn(id)
+		isSame := slices.Contains(plan.reachableNodes, id) && view.findLastEntry(hosted) == plan.view.findLastEntry(hosted)
+		hasChanged = hasChanged || (!isSame && !plan.isChosen)
+	}
+	if hasChanged {
+		return errChanged
+	}
+	return nil
+}
+
+// findLastEntry returns the zero position unless the replica id is running.
+func (v *logView) findLastEntry(id ids.ReplicaID) raft.Position {
+	for _, status := range v.replicas {
+		if ids.ReplicaID(status.ReplicaId) == id {
+			return raft.Position{Term: status.LastTerm, Index: status.LastIndex}
+		}
+	}
+	return raft.Position{}
+}
+
+// hasMajority reports whether the log can continue without loss.
+func hasMajority(view *logView) bool {
+	votingStates := []replica.FlowState{replica.StateReplicating, replica.StatePaused, replica.StateRecovering}
+	votingCount := view.countReplicas(func(status *weirv1.ReplicaStatus) bool {
+		return slices.Contains(votingStates, replica.FlowState(status.State))
+	})
+	// During a move the voters are uncertain, so only a leader shows that a majority is left.
+	return view.isAvailable() || (!view.log.Moving && votingCount > len(view.log.Voters)/2)
+}
+
+func describeHistories(view *logView) string {
+	var descriptions []string
+	for _, status := range view.replicas {
+		description := fmt.Sprintf("%s has next_offset=%d", status.Node, status.NextOffset)
+		if status.State == stateUnreachable {
+			description = status.Node + " is unreachable"
+		}
+		descriptions = append(descriptions, description)
+	}
+	return strings.Join(descriptions, ", ")
+}
+
+// listRecordHolders returns the nodes of the replicas of log and their successors: a node that lost its WAL keeps its
+// stored records under its new ID. A non-empty name selects the nodes with that name.
+func listRecordHolders(state *catalog.State, log *catalog.Log, name string) (nodes []ids.NodeID) {
+	for id := range log.Replicas() {
+		holderName := state.NodeName(id.Node())
+		if name != "" && holderName != name {
+			continue
+		}
+		nodes = append(nodes, id.Node())
+		if successor := state.NodeByName(holderName); successor != nil {
+			nodes = append(nodes, successor.ID)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// chooseLongestHistory chooses among nodes the replica that Raft would elect, unless a store has more records than that
+// replica has in its store and its entries together.
+func (p *recoveryPlan) chooseLongestHistory(nodes []ids.NodeID, offsets storedOffsetsByNode) error {
+	log := p.view.log
+	best := chooseNewestReplica(p.view, offsets)
+	p.Survivor = ids.ReplicaID(best.GetReplicaId())
+	p.Offset = max(best.GetNextOffset(), offsets[p.Survivor.Node()].GetNextOffset())
+	endOffset := max(p.Offset, offsets[p.Survivor.Node()].GetReplicaNextOffset())
+	for _, id := range nodes {
+		// The catalog continues from its newest copy, so it needs no store.
+		if storedOffset := offsets[id].NextOffset; storedOffset > endOffset && log.ID != ids.CatalogLog {
+			p.Survivor = cmp.Or(log.ReplicaOn(id), ids.NewReplicaID(id, log.NextGeneration))
+			p.Offset = storedOffset
+			endOffset = storedOffset
+		}
+	}
+	if p.view.isDiverged() {
+		p.Offset = 0 // The histories may differ anywhere.
+	}
+	if p.Survivor == 0 {
+		return fmt.Errorf("%w: no replica of log %q is reachable, and no node that joined again has kept its records; "+
+			"if none will return, delete the log with --force", catalog.ErrPrecondition, log.Name)
+	}
+	return nil
+}
+
+// chooseNewestReplica returns the replica on the nodes of offsets that Raft would elect if none were damaged, or nil.
+func chooseNewestReplica(view *logView, offsets storedOffsetsByNode) *weirv1.ReplicaStatus {
+	var running, stopped []*weirv1.ReplicaStatus
+	for _, status := range view.replicas {
+		response := offsets[ids.ReplicaID(status.ReplicaId).Node()]
+		if damaged := response.GetStoppedReplica(); damaged != nil {
+			stopped = append(stopped, &weirv1.ReplicaStatus{
+				ReplicaId: status.ReplicaId, LastTerm: damaged.LastTerm, LastIndex: damaged.LastIndex,
+				NextOffset: damaged.CheckpointOffset,
+			})
+		} else if response != nil && status.State != stateUnreachable {
+			running = append(running, status)
+		}
+	}
+	if len(running)+len(stopped) == 0 {
+		return nil
+	}
+	// MaxFunc returns the first of equal candidates.
+	return slices.MaxFunc(slices.Concat(running, stopped), func(a, b *weirv1.ReplicaStatus) int {
+		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+	})
+}
