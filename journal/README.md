@@ -119,3 +119,50 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Last reading before the first release](release-reading.md)
 - [The final check](final-check.md)
 - [Package splits and packed statements](layout.md)
+
+## Bugs
+
+- [core-1: a log at its key limit refuses new keys for a whole window (open)](bug-core-1-keys-busy.md)
+- [The design review's leads about Kafka](bug-design-review-kafka.md)
+- [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
+- [guards-8: a malformed HTTP request deletes a log or gets 500](bug-guards-8-unclean-path.md)
+- [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)
+- [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
+- [Added partitions kept a former retention](bug-kafka-groups-1-concurrent-extension.md)
+- [A commit reached another topic](bug-kafka-groups-10-commit-to-another-topic.md)
+- [The name of a partition resolved as a topic](bug-kafka-groups-2-partition-as-topic.md)
+- [Deleting one log hid other partitions](bug-kafka-groups-4-hidden-partitions.md)
+- [A reset to the earliest offset moved a group to the end](bug-kafka-groups-6-reset-to-earliest.md)
+- [A topic change planned on a stale catalog](bug-kafka-groups-7-stale-catalog.md)
+- [A token added a partition to a foreign topic](bug-kafka-groups-8-foreign-partition.md)
+- [A refused DeleteGroups had deleted the offsets](bug-kafka-groups-9-refused-deletion.md)
+- [Java's producer stored records twice after a freeze](bug-kafka-log-1-java-duplicates.md)
+- [Kafka clients stayed on a node that had lost the leader](bug-kafka-log-2-isolated-node.md)
+- [A different batch was acknowledged as a retry](bug-kafka-log-3-false-retry.md)
+- [A default franz-go producer hangs after a burst (open)](bug-kafka-log-4-oversized-produce.md)
+- [Fetch reported an end below acknowledged records](bug-kafka-log-5-stale-fetch.md)
+- [KafkaJS drops records and then fails every send (open)](bug-kafka-log-6-kafkajs-rewind.md)
+- [A Fetch response exceeded `max_bytes`](bug-kafka-log-7-fetch-max-bytes.md)
+- [A Sarama consumer skips records after a forced recovery (open)](bug-kafka-log-8-sarama-truncation.md)
+- [The acknowledgement of a retry had no append time](bug-kafka-log-9-retry-append-time.md)
+- [maintenance-1: a decommissioned node evicts its successor (open)](bug-maintenance-1-decommissioned-node-rejoins.md)
+- [operator-10: `weir verify` accepts missing segments](bug-operator-10-unlinked-segment.md)
+- [operator-12: an interrupted `log delete --force` never finishes](bug-operator-12-interrupted-deletion.md)
+- [operator-3: `log recover` continues from a damaged store](bug-operator-3-damaged-survivor.md)
+- [operator-5: `log recover` drops every cursor](bug-operator-5-lost-cursors.md)
+- [operator-6: `log recover` truncates a log whose majority has returned](bug-operator-6-returning-majority.md)
+- [operator-7: a returning volume deletes a log's only copy](bug-operator-7-returning-volume.md)
+- [operator-8: a decommissioning abandons a log's only copy](bug-operator-8-decommissioned-copy.md)
+- [review-leads-1: a dry run of `log recover` deletes segments](bug-review-leads-1-dry-run-deletes.md)
+- [review-leads-2: `--replicas 1` keeps a damaged replica](bug-review-leads-2-damaged-last-replica.md)
+- [review-leads-3: a node without its catalog files deletes what it must archive](bug-review-leads-3-lost-catalog-files.md)
+- [review-leads-4: `log recover --yes` omits a paused node](bug-review-leads-4-omitted-node.md)
+- [review-leads-5: a majority that returns during `log delete --force` archives nothing](bug-review-leads-5-deletion-without-archive.md)
+- [A stale node created a group log with one replica](bug-review-leads-6-group-log-replicas.md)
+- [storage-1: damage in expired records blocks repairs](bug-storage-1-expired-damage.md)
+- [storage-2: outside ext4 and XFS, a node with a corrupt WAL never starts](bug-storage-2-rejoin-without-syncfs.md)
+- [storage-3: on full disks, a deleted log returns after a restart](bug-storage-3-deleted-log-returns.md)
+- [storage-5: a power loss on slow disks needs `log recover`](bug-storage-5-unwritten-extent.md)
+- [storage-7: a kill on Btrfs looks like a restore](bug-storage-7-fallocate-times.md)
+- [storage-8: one damaged byte makes a log of one replica unrecoverable](bug-storage-8-damaged-key.md)
+- [wal-1: a torn write during recovery hides a damaged last write](bug-wal-1-torn-replacement.md)
