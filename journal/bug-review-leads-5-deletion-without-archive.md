@@ -8,7 +8,8 @@ It saw the deletion before the tombstone.
 
 ## Fix
 
-That of [operator-12](bug-operator-12-interrupted-deletion.md).
+The bug is open: its original script still finds no archive, for a cause that is not diagnosed. The attempted fix is
+that of [operator-12](bug-operator-12-interrupted-deletion.md).
 
 ## Cost
 

@@ -8,7 +8,8 @@ The scrub ended at the first range that no peer had.
 
 ## Fix
 
-It verifies the retained frames, and continues after damage that it cannot repair.
+Partial: the original script still fails, because damage that begins in expired records is not repaired.
+The scrub now verifies the retained frames, and continues after damage that it cannot repair.
 
 ## Cost
 

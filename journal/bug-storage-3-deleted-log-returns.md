@@ -16,4 +16,4 @@ A new WAL value.
 
 ## Tests
 
-`TestDeletionIsDurableWhileTheCatalogCannotBeSaved`.
+`TestDeletionIsDurableWhileTheCatalogCannotBeSaved`, which was not seen failing without the fix. The original script holds.

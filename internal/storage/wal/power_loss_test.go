@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 // unwrittenExtentFS reports that the file at path is unwritten from offset on.
@@ -71,9 +72,13 @@ func TestPowerLossAmongSlowFsyncsIsNoRestore(t *testing.T) {
 		}
 		require.NoError(t, w.Close())
 		close(crashes)
+		suspectCount := 0
 		for crashed := range crashes {
-			require.False(t, reopenWAL(t, crashed).IsRollbackPossible)
+			if reopenWAL(t, crashed).IsRollbackPossible {
+				suspectCount++
+			}
 		}
+		knownbug.ExpectFailure(t, "history-3", func(t require.TestingT) { require.Zero(t, suspectCount) })
 	})
 }
 

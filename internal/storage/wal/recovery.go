@@ -49,9 +49,6 @@ func (w *writer) recoverOrCreate() (*Recovered, error) {
 		if r.marker != nil {
 			_ = r.marker.file.Close()
 		}
-		if r.activityFile != nil {
-			_ = r.activityFile.Close()
-		}
 		return nil, err
 	}
 	return r.result, nil

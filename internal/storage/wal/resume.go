@@ -55,9 +55,6 @@ func (r *recovery) writeMetadata() error {
 }
 
 func (r *recovery) openMarker() (err error) {
-	if err := r.openActivityFile(); err != nil {
-		return err
-	}
 	r.marker, err = openEndMarkerFile(&r.options, r.salt, r.buildEndMarker())
 	if err != nil || !r.isMarkerDamaged {
 		return err

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/internal/sys/wakeup"
 )
 
@@ -31,8 +30,6 @@ type WAL struct {
 	pool    segmentPool
 	// marker is nil until recovery has written its frames.
 	marker *endMarkerFile
-	// activityFile is nil until then too, and if it could not be created.
-	activityFile vfs.File
 
 	queueMutex sync.Mutex
 	queue      []*Batch
@@ -170,9 +167,6 @@ func (w *WAL) Close() error {
 		}
 		w.queueMutex.Unlock()
 		w.closeErr = errors.Join(w.closeErr, w.marker.file.Close())
-		if w.activityFile != nil {
-			w.closeErr = errors.Join(w.closeErr, w.activityFile.Close())
-		}
 		for _, s := range slices.Concat(w.index.segments, w.pool.spares) {
 			w.closeErr = errors.Join(w.closeErr, s.close())
 		}

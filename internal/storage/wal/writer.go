@@ -33,8 +33,6 @@ type writer struct {
 	end address
 	// requiredEnd is the value for endMarker.requiredEnd.
 	requiredEnd address
-	// recordedTimeNanos is the Unix time in the last durable frame or, if that came later, of the activity file.
-	recordedTimeNanos int64
 	// isSealed is true if the last frame has no records.
 	isSealed bool
 	// needsDirectorySync is true until the first frame of a segment from allocateSegment is durable.
@@ -130,7 +128,6 @@ func (w *writer) recordCleanStop() error {
 	}
 	marker := w.buildEndMarker()
 	marker.isCleanStop = true
-	w.recordActivity()
 	return w.marker.writeDurably(marker)
 }
 
@@ -268,7 +265,6 @@ func (w *writer) writeFrame(batches []*Batch, size frameSize) error {
 	if w.marker == nil {
 		return nil
 	}
-	w.recordActivity()
 	return w.marker.write(w.buildEndMarker())
 }
 
@@ -292,13 +288,11 @@ func (w *writer) persistFrame(batches []*Batch, size frameSize) (frameHeader, er
 
 	blocks := w.encodeFrame(&header, batches, size)
 	writeBlocks := func() error { return w.active.writeBlocks(blocks, int64(header.offset)) }
-	w.recordActivity()
 	err := w.options.Scheduler.RunCommit(int64(len(blocks)), writeBlocks, func() error { return w.syncFrame(&header) })
 	if err != nil {
 		return header, err
 	}
 	w.end = header.computeEndAddress()
-	w.recordedTimeNanos = header.writeTimeNanos
 	w.isSealed = header.payloadBytes == 0
 	if !w.isSealed || header.offset == 0 {
 		w.requiredEnd = w.end
@@ -313,7 +307,6 @@ func (w *writer) syncFrame(header *frameHeader) error {
 	isIdle := header.payloadBytes == 0 && (header.offset > 0 || len(w.pending) == 0)
 	var syncs errgroup.Group
 	if w.marker != nil && w.marker.isSyncDue(w.buildEndMarker(), isIdle) {
-		w.recordActivity()
 		syncs.Go(func() error { return w.marker.writeDurably(w.buildEndMarker()) })
 	}
 	if w.needsDirectorySync {
