@@ -126,8 +126,10 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The design review's leads about Kafka](bug-design-review-kafka.md)
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
 - [guards-8: a malformed HTTP request deletes a log or gets 500](bug-guards-8-unclean-path.md)
+- [history-2: a move to a hung disk blocks later repairs](bug-history-2-stalled-move.md)
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
+- [journal-6: a leader follows the former limits after a raise](bug-journal-6-raised-limits.md)
 - [Added partitions kept a former retention](bug-kafka-groups-1-concurrent-extension.md)
 - [A commit reached another topic](bug-kafka-groups-10-commit-to-another-topic.md)
 - [The name of a partition resolved as a topic](bug-kafka-groups-2-partition-as-topic.md)
@@ -153,6 +155,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [operator-6: `log recover` truncates a log whose majority has returned](bug-operator-6-returning-majority.md)
 - [operator-7: a returning volume deletes a log's only copy](bug-operator-7-returning-volume.md)
 - [operator-8: a decommissioning abandons a log's only copy](bug-operator-8-decommissioned-copy.md)
+- [operator-9: a lowered retention age removes records without `--yes`](bug-operator-9-unconfirmed-retention.md)
 - [review-leads-1: a dry run of `log recover` deletes segments](bug-review-leads-1-dry-run-deletes.md)
 - [review-leads-2: `--replicas 1` keeps a damaged replica](bug-review-leads-2-damaged-last-replica.md)
 - [review-leads-3: a node without its catalog files deletes what it must archive](bug-review-leads-3-lost-catalog-files.md)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/credit"
@@ -64,7 +65,7 @@ type Config struct {
 	// block. The default returns ids.MaxClusterVersion.
 	GetClusterVersion func() ids.ClusterVersion
 	// AreSettingsCurrent, if not nil, is replica.Host.AreSettingsCurrent. It is goroutine-safe and does not block.
-	AreSettingsCurrent func(ids.LogID) bool
+	AreSettingsCurrent func(log ids.LogID, startTime time.Time) bool
 	// ThrottleWriters sets credit.Limits.ThrottleWriters.
 	ThrottleWriters bool
 	FaultInjection  bool

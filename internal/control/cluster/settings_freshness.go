@@ -24,10 +24,14 @@ type catalogChecks struct {
 	requested      wakeup.Signal
 }
 
-// checkPeer reports whether peer was checked within relayExpiry, and requests a new check before that time ends.
-func (c *catalogChecks) checkPeer(peer ids.NodeID) bool {
+// checkPeer reports whether peer was checked since startTime and within relayExpiry. It requests a new check before
+// that time ends.
+func (c *catalogChecks) checkPeer(peer ids.NodeID, startTime time.Time) bool {
 	value, _ := c.peerTimes.Load(peer)
 	checkTime, _ := value.(time.Time)
+	if checkTime.Before(startTime) {
+		checkTime = time.Time{}
+	}
 	age := time.Since(checkTime)
 	if age > relayExpiry-pollTimeout {
 		_, wasRequested := c.requestedPeers.LoadOrStore(peer, true)
@@ -46,9 +50,9 @@ func (c *catalogChecks) listRequestedPeers() (peers []ids.NodeID) {
 }
 
 // areSettingsCurrent reports whether the local replica of id has every change of settings that ConfirmSettings
-// accepted over relayExpiry ago. It does not block. Only a majority of the log's voters proves that: a relay, or a
-// deposed leader of the catalog, may have missed the change too.
-func (s *session) areSettingsCurrent(id ids.LogID) bool {
+// accepted before startTime, which is not before its election. It does not block. Only a majority of the log's voters
+// proves that: a relay, or a deposed leader of the catalog, may have missed the change too.
+func (s *session) areSettingsCurrent(id ids.LogID, startTime time.Time) bool {
 	reconciled := s.reconciled.Load()
 	if reconciled == nil || reconciled.Log(id) == nil {
 		return false
@@ -56,7 +60,7 @@ func (s *session) areSettingsCurrent(id ids.LogID) bool {
 	log := reconciled.Log(id)
 	checkedCount := 0
 	for _, node := range log.VoterNodes() {
-		if node == s.identity.NodeID || s.catalogChecks.checkPeer(node) {
+		if node == s.identity.NodeID || s.catalogChecks.checkPeer(node, startTime) {
 			checkedCount++
 		}
 	}

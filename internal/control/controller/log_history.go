@@ -93,6 +93,12 @@ func (l *logHistory) isCurrent(voter ids.ReplicaID) bool {
 	return slices.Contains(l.report.CurrentVoters, uint64(voter))
 }
 
+// isReplaceable reports whether voter may be replaced for its pauses. During a move that holds only for a learner,
+// without which the move cannot end.
+func (l *logHistory) isReplaceable(voter ids.ReplicaID) bool {
+	return !l.Moving || slices.Contains(l.report.Learners, uint64(voter))
+}
+
 // recordPauses includes the voters that are not caught up on a node that answers but is unhealthy.
 // The leader cannot tell a follower whose disk hangs from a dead one, yet its node never counts as lost.
 func (r *round) recordPauses(log *logHistory) {
@@ -102,7 +108,7 @@ func (r *round) recordPauses(log *logHistory) {
 	for _, voter := range log.Voters {
 		node := r.getNode(voter.Node())
 		newCount := int(log.report.PauseCounts[uint64(voter)]) - int(log.pauseCounts[uint64(voter)])
-		isStalled := node.isReachable && !node.isHealthy && !log.Moving && !log.isCurrent(voter)
+		isStalled := node.isReachable && !node.isHealthy && log.isReplaceable(voter) && !log.isCurrent(voter)
 		if newCount <= 0 && !isStalled && !slices.Contains(log.report.PausedReplicas, uint64(voter)) {
 			continue
 		}

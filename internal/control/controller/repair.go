@@ -54,7 +54,7 @@ func (p *replicaPlanner) chooseTarget(log *logHistory) []ids.NodeID {
 		replicaCount = CatalogReplicaCount(p.state.CountStayingNodes())
 	}
 	needsReplacement := func(voter ids.ReplicaID) bool {
-		return p.getNode(voter.Node()).isLost || (!log.Moving && p.keepsPausing(log, voter))
+		return p.getNode(voter.Node()).isLost || (log.isReplaceable(voter) && p.keepsPausing(log, voter))
 	}
 	if len(log.Voters) == replicaCount && !slices.ContainsFunc(log.Voters, needsReplacement) {
 		return nil

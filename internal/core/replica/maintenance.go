@@ -77,3 +77,13 @@ func (r *Replica) proposeControl(now time.Duration, data []byte) {
 		r.needsCoreFlush = true
 	}
 }
+
+// FindExpiredOffset is sequencer.State.FindExpiredOffset on a leader.
+func (r *Replica) FindExpiredOffset(maxAge time.Duration) uint64 {
+	return r.state.FindExpiredOffset(maxAge, r.core.Term(), r.host.Now())
+}
+
+// HasPendingMaintenance reports whether a control entry that this leader has proposed is not committed yet.
+func (r *Replica) HasPendingMaintenance() bool {
+	return r.maintenance.proposedIndex > r.core.CommitIndex()
+}

@@ -34,10 +34,7 @@ type maintenancePlanner struct {
 // PlanMaintenance returns what the leader of term must propose to enforce policy and to free expired state.
 // now is that leader's monotonic clock.
 func (s *State) PlanMaintenance(policy Policy, term uint64, now time.Duration) Maintenance {
-	planner := maintenancePlanner{State: s, currentTime: s.logTime}
-	if term == s.stampTerm {
-		planner.currentTime += max(now-s.stamp, 0)
-	}
+	planner := maintenancePlanner{State: s, currentTime: s.computeCurrentTime(term, now)}
 	// Of the commands that are due, the last one planned wins. Trims come first, because they can be due every time.
 	planner.planTrim(policy.Retention)
 	planner.planKeys(policy.KeyWindow)

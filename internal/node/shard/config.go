@@ -28,7 +28,7 @@ type Config struct {
 	MaxAppendBytes     int
 	ThreadCount        int
 	GetClusterVersion  func() ids.ClusterVersion
-	AreSettingsCurrent func(ids.LogID) bool
+	AreSettingsCurrent func(log ids.LogID, startTime time.Time) bool
 	OnLeadership       func(ids.LogID)
 	// EntryCacheBytes is the initial limit of all entry caches together.
 	EntryCacheBytes int64

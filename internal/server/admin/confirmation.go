@@ -7,10 +7,9 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"google.golang.org/grpc"
 
-	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 // checkLosslessUpdate returns an ErrPrecondition that states the loss if the change from current to updated removes
@@ -63,7 +62,8 @@ func (s *Service) describeRetentionLoss(
 		keptCount = uint64(float64(recordCount) * float64(limits.RetentionBytes) / float64(sizeBytes))
 	}
 	if limits.RetentionAge != 0 && recordCount > 0 {
-		firstKeptOffset, err := s.findOffsetAtTime(ctx, log, time.Now().Add(-limits.RetentionAge))
+		firstKeptOffset, err := s.cluster.FindExpiredOffset(ctx, log.ID, ids.ReplicaID(leader.ReplicaId).Node(),
+			limits.RetentionAge)
 		if err != nil {
 			return unknownLoss
 		}
@@ -74,19 +74,4 @@ func (s *Service) describeRetentionLoss(
 	}
 	return fmt.Sprintf("removes about %d of its %d records (%s in all) at once",
 		recordCount-keptCount, recordCount, humanize.IBytes(sizeBytes))
-}
-
-// findOffsetAtTime returns the offset of the first record of log that is not older than start, or the log's end.
-func (s *Service) findOffsetAtTime(ctx context.Context, log *catalog.Log, start time.Time) (uint64, error) {
-	connection, err := s.cluster.Connection(s.cluster.NodeID())
-	if err != nil {
-		return 0, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, propagationTimeout)
-	defer cancel()
-	request := &weirv1.ReadRequest{Log: log.Name, LogId: uint64(log.ID),
-		FromTimeUnixNanos: new(start.UnixNano()), Limit: 1}
-	response, err := weirv1.NewLogServiceClient(connection).Read(ctx, request,
-		grpc.MaxCallRecvMsgSize(weirv1.MaxMessageBytes))
-	return response.GetNextOffset() - uint64(len(response.GetRecords())), err
 }

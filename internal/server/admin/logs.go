@@ -218,6 +218,9 @@ func (s *Service) updateLog(ctx context.Context, name string, change func(*catal
 		if err != nil {
 			return catalog.Delta{}, err
 		}
+		if log.Deleting {
+			return catalog.Delta{}, fmt.Errorf("%w: log %q is being deleted", catalog.ErrPrecondition, name)
+		}
 		changed := *log
 		err = change(state, &changed)
 		return catalog.Delta{PutLogs: []catalog.Log{changed}}, err

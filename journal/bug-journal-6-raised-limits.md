@@ -1,0 +1,21 @@
+# journal-6: a leader follows the former limits after a raise
+
+Found by the [review of the safety fixes](safety-review.md), by reading.
+
+## Cause
+
+The majority that confirmed a change of settings need not include the leader, which trusted a check of the catalog for 8 s. A trim that was
+already proposed could commit even later.
+
+## Fix
+
+The call also waits until a leader has the settings and has committed its control entries. A later leader trims only after a check
+that began in its own term. Waiting 8 s in the command would not have covered a proposed trim.
+
+## Cost
+
+A change is unconfirmed while its log has no leader. The first trim of a new leader waits for one round trip.
+
+## Tests
+
+`TestRaisedRetentionIsNotConfirmedWhileAnEarlierTrimMayCommit`.

@@ -1,0 +1,73 @@
+package fencing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/disk"
+	"github.com/saltmarsh/weir/test/virtual/network"
+)
+
+func enableFaults(node *config.Node) { node.FaultInjection = true }
+
+func (f fixture) setFaults(node *virtual.Node, faults *weirv1.Faults) {
+	_, err := node.Admin.SetFaults(f.newContext(callTimeout), &weirv1.SetFaultsRequest{Node: node.Name, Faults: faults})
+	require.NoError(f.t, err)
+}
+
+func TestLoweredRetentionAgeNeedsConfirmationAfterAClockStep(t *testing.T) {
+	runFixture(t, virtual.Options{Configure: enableFaults}, func(t *testing.T, f fixture) {
+		f.CreateLogs(3, "orders")
+		leader := f.FindLeader("orders")
+		f.setFaults(leader, &weirv1.Faults{ClockOffsetNanos: new(time.Hour.Nanoseconds())})
+		f.appendValues(leader, "orders", "a")
+		f.setFaults(leader, &weirv1.Faults{ClockOffsetNanos: new(int64(0))})
+		f.appendValues(leader, "orders", "b")
+		time.Sleep(4 * time.Second)
+		request := &weirv1.UpdateLogRequest{Name: "orders", RetentionMs: new(uint64(2000))}
+		_, err := f.Admin().UpdateLog(t.Context(), request)
+		require.ErrorContains(t, err, "removes about 2 of its 2 records")
+		request.RetentionMs = new(uint64(60_000))
+		_, err = f.Admin().UpdateLog(t.Context(), request)
+		require.NoError(t, err)
+	})
+}
+
+func TestRaisedRetentionIsNotConfirmedWhileAnEarlierTrimMayCommit(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
+		catalogNodes, _ := f.separateLogFromCatalog()
+		replicas := f.FindReplicas(testLog)
+		f.setRetention(catalogNodes[0], 20*time.Second)
+		f.appendWithoutKey("a")
+		// Every node can save the catalog, but no entry of the log can commit.
+		for index, node := range replicas {
+			f.Network.SetLinks(virtual.ListNames(node), virtual.ListNames(replicas[index+1:]...),
+				network.Conditions{IsDropping: true})
+		}
+		request := &weirv1.UpdateLogRequest{Name: testLog, RetentionMs: new(uint64(0))}
+		_, err := catalogNodes[0].Admin.UpdateLog(f.newContext(time.Minute), request)
+		require.ErrorContains(t, err, "no leader")
+		f.healPartition()
+		_, err = catalogNodes[0].Admin.UpdateLog(f.newContext(time.Minute), request)
+		require.NoError(t, err)
+	})
+}
+
+func TestLogThatIsBeingDeletedCannotBeUpdated(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
+		catalogNodes, replicas := f.separateLogFromCatalog()
+		for _, node := range replicas {
+			node.Disk.SetSpeed(disk.Speed{SyncLatency: time.Hour})
+			defer node.Disk.SetSpeed(disk.DefaultSpeed)
+		}
+		require.ErrorContains(t, f.tryDeletion(catalogNodes[0], false), "has begun")
+		request := &weirv1.UpdateLogRequest{Name: testLog, ReplicaCount: new(uint32(5))}
+		_, err := catalogNodes[0].Admin.UpdateLog(f.newContext(time.Minute), request)
+		require.ErrorContains(t, err, "is being deleted")
+	})
+}
