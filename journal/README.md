@@ -127,6 +127,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
 - [guards-8: a malformed HTTP request deletes a log or gets 500](bug-guards-8-unclean-path.md)
 - [history-2: a move to a hung disk blocks later repairs](bug-history-2-stalled-move.md)
+- [guards-3: a valid token gets 401 instead of 503](bug-guards-3-unchecked-token.md)
+- [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
 - [journal-6: a leader follows the former limits after a raise](bug-journal-6-raised-limits.md)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -64,6 +65,24 @@ type recordCollector struct {
 	mutex        sync.Mutex
 	isCollecting bool
 	collected    []byte
+	// limitedReader, if not nil, replaces the socket for reads. It belongs to the connection's reader.
+	limitedReader io.Reader
+}
+
+func (r *recordCollector) Read(buffer []byte) (int, error) {
+	if r.limitedReader != nil {
+		return r.limitedReader.Read(buffer)
+	}
+	return r.Conn.Read(buffer)
+}
+
+// limitReads makes the TLS layer see the end of the socket after limitBytes, until the call of removeLimit.
+func (c *connection) limitReads(limitBytes int64) (removeLimit func()) {
+	if c.records == nil {
+		return func() {}
+	}
+	c.records.limitedReader = io.LimitReader(c.socket, limitBytes)
+	return func() { c.records.limitedReader = nil }
 }
 
 func (r *recordCollector) Write(record []byte) (int, error) {

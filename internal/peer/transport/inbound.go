@@ -16,15 +16,14 @@ import (
 )
 
 const (
-	maxConcurrentHandshakes = 256
-	maxHeartbeatBytes       = 1024
-	acceptRetryDelay        = 50 * time.Millisecond
+	maxHeartbeatBytes = 1024
+	acceptRetryDelay  = 50 * time.Millisecond
 )
 
 var readBufferBytes = [LaneCount]int{LaneControl: 32 << 10, LaneReplication: 512 << 10}
 
 func (t *Transport) acceptConnections() {
-	handshakeSlots := make(chan struct{}, maxConcurrentHandshakes)
+	var slots handshakeSlots
 	for {
 		socket, err := t.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) || (err != nil && t.ctx.Err() != nil) {
@@ -36,10 +35,12 @@ func (t *Transport) acceptConnections() {
 			continue
 		}
 		c := newConnection(socket, tls.Server, t.config.ServerTLS)
-		handshakeSlots <- struct{}{}
+		slots.acquire(c)
 		t.goroutines.Go(func() {
+			removeLimit := c.limitReads(maxHandshakeBytes)
 			p, request, err := t.answerHello(c)
-			<-handshakeSlots
+			removeLimit()
+			slots.release(c)
 			if err == nil {
 				err = t.serveConnection(c, p, request.Lane)
 			}

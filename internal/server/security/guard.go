@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
@@ -18,14 +17,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalog"
 )
 
-const (
-	authorizationHeader = "authorization"
-
-	// An unknown token may be newer than this node's catalog, so it causes a synchronization. The rate limit
-	// keeps callers without a valid token from loading the catalog's leader.
-	synchronizationsPerSecond = 20
-	synchronizationTimeout    = 500 * time.Millisecond
-)
+const authorizationHeader = "authorization"
 
 var (
 	errNoToken = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
@@ -46,9 +38,9 @@ type CatalogSource interface {
 
 // Guard authenticates and authorizes calls. A nil Guard, for a cluster without authentication, allows all.
 type Guard struct {
-	source           CatalogSource
-	synchronizations *rate.Limiter
-	firstRefresh     sync.Once
+	source       CatalogSource
+	synchronizer *synchronizer
+	firstRefresh sync.Once
 	// refreshed is closed when the refresh that firstRefresh starts has ended.
 	refreshed chan struct{}
 }
@@ -58,9 +50,11 @@ type callerKey struct{}
 // NewGuard returns a Guard that accepts the tokens in source.
 func NewGuard(source CatalogSource) *Guard {
 	return &Guard{
-		source:           source,
-		synchronizations: rate.NewLimiter(synchronizationsPerSecond, synchronizationsPerSecond),
-		refreshed:        make(chan struct{}),
+		source: source,
+		synchronizer: &synchronizer{
+			source: source, limiter: rate.NewLimiter(synchronizationsPerSecond, synchronizationsPerSecond),
+		},
+		refreshed: make(chan struct{}),
 	}
 }
 
@@ -231,18 +225,16 @@ func (g *Guard) authenticateToken(ctx context.Context, authorization []string) (
 		return Caller{}, err
 	}
 	hash := catalog.HashSecret(secret)
-	state := g.source.Catalog()
-	if state.TokenByHash(hash) == nil && g.synchronizations.Allow() {
-		ctx, cancel := context.WithTimeout(ctx, synchronizationTimeout)
-		defer cancel()
-		var err error
-		state, err = g.source.SyncCatalog(ctx)
-		if err != nil {
-			return Caller{}, errNoCatalog
-		}
+	if token := g.source.Catalog().TokenByHash(hash); token != nil {
+		return Caller{token: token}, nil
 	}
+	isCurrent := g.synchronizer.synchronize(ctx)
+	state := g.source.Catalog()
 	if token := state.TokenByHash(hash); token != nil {
 		return Caller{token: token}, nil
+	}
+	if !isCurrent || state.ClusterID == "" {
+		return Caller{}, errNoCatalog
 	}
 	return Caller{}, ErrUnknownToken
 }

@@ -3,10 +3,12 @@ package security
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
@@ -14,6 +16,7 @@ import (
 
 // staleSource is a node whose catalog lacks the token "secret" until it synchronizes.
 type staleSource struct {
+	mutex                sync.Mutex
 	state                *catalog.State
 	synchronizationErr   error
 	synchronizationCount int
@@ -23,11 +26,17 @@ func newStaleSource() *staleSource {
 	return &staleSource{state: catalog.NewState("cluster", catalog.Node{Name: "n1"})}
 }
 
-func (s *staleSource) Catalog() *catalog.State { return s.state }
+func (s *staleSource) Catalog() *catalog.State {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state
+}
 
 func (*staleSource) RefreshCatalog(context.Context) {}
 
 func (s *staleSource) SyncCatalog(context.Context) (*catalog.State, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.synchronizationCount++
 	if s.synchronizationErr == nil {
 		s.state = s.state.Apply(&catalog.Delta{
@@ -49,14 +58,42 @@ func TestTokenNewerThanTheLocalCatalog(t *testing.T) {
 	require.Equal(t, 2, source.synchronizationCount)
 }
 
-func TestUnknownTokensCauseFewSynchronizations(t *testing.T) {
-	source := newStaleSource()
-	guard := NewGuard(source)
-	guard.synchronizations = rate.NewLimiter(0, 3)
-	for range 100 {
-		require.Equal(t, ErrUnknownToken, guard.AuthorizeRoute(t.Context(), "/v1/", []string{"Bearer wrong"}))
+// authorizeForOneSecond starts a call with secret every millisecond, and expects expectedErr from each.
+func authorizeForOneSecond(t *testing.T, guard *Guard, secret string, expectedErr error) {
+	results := make([]error, 1000)
+	var calls sync.WaitGroup
+	for index := range results {
+		calls.Go(func() { results[index] = guard.AuthorizeRoute(t.Context(), "/v1/", []string{"Bearer " + secret}) })
+		time.Sleep(time.Millisecond)
 	}
-	require.Equal(t, 3, source.synchronizationCount)
+	calls.Wait()
+	for index, err := range results {
+		require.Equal(t, expectedErr, err, "index=%d", index)
+	}
+}
+
+func TestUnknownTokensCauseFewSynchronizations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newStaleSource()
+		authorizeForOneSecond(t, NewGuard(source), "wrong", ErrUnknownToken)
+		require.LessOrEqual(t, source.synchronizationCount, 2*synchronizationsPerSecond+1)
+	})
+}
+
+func TestTokenIsNeverCalledUnknownWithoutASynchronization(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newStaleSource()
+		source.synchronizationErr = errors.New("no leader")
+		guard := NewGuard(source)
+		authorizeForOneSecond(t, guard, "secret", errNoCatalog)
+		source.synchronizationErr = nil
+		require.NoError(t, guard.AuthorizeRoute(t.Context(), "/v1/", []string{"Bearer secret"}))
+	})
+}
+
+func TestNodeWithoutACatalogCallsNoTokenRevoked(t *testing.T) {
+	caller := Caller{token: &catalog.Token{Hash: catalog.HashSecret("secret")}}
+	require.Equal(t, errNoCatalog, caller.CheckRevocation(&catalog.State{}))
 }
 
 func TestMalformedAuthorizationIsRefused(t *testing.T) {
