@@ -74,6 +74,8 @@ type endMarkerFile struct {
 	// durable is the marker that was synced last, at syncTime.
 	durable  endMarker
 	syncTime time.Time
+	// unsyncedWriteNanos is the Unix time at which the last write ended, or 0 if it is durable.
+	unsyncedWriteNanos int64
 }
 
 // openEndMarkerFile durably stores marker. It overwrites an existing file, which works on a full disk too.
@@ -92,19 +94,34 @@ func openEndMarkerFile(options *Options, salt uint64, marker endMarker) (*endMar
 // write stores marker so that it survives the end of the process.
 func (f *endMarkerFile) write(marker endMarker) error {
 	marker.encode(f.contents, f.salt)
-	_, err := f.file.WriteAt(f.contents[:endMarkerBytes], 0)
+	return f.writeContents(endMarkerBytes)
+}
+
+func (f *endMarkerFile) writeContents(sizeBytes int) error {
+	_, err := f.file.WriteAt(f.contents[:sizeBytes], 0)
+	f.unsyncedWriteNanos = time.Now().UnixNano()
 	return err
 }
 
-// writeDurably stores marker so that it survives a power loss. It writes whole blocks, which replaces unreadable ones.
+// writeDurably stores marker so that it survives a power loss.
 func (f *endMarkerFile) writeDurably(marker endMarker) error {
-	marker.encode(f.contents, f.salt)
-	marker.encode(f.contents[vfs.BlockBytes:], f.salt)
-	if _, err := f.file.WriteAt(f.contents, 0); err != nil {
+	if err := f.writeBothCopies(marker); err != nil {
 		return err
 	}
+	return f.sync()
+}
+
+// writeBothCopies must be followed by sync. It writes whole blocks, which replaces unreadable ones.
+func (f *endMarkerFile) writeBothCopies(marker endMarker) error {
+	marker.encode(f.contents, f.salt)
+	marker.encode(f.contents[vfs.BlockBytes:], f.salt)
 	f.durable = marker
 	f.syncTime = time.Now()
+	return f.writeContents(len(f.contents))
+}
+
+func (f *endMarkerFile) sync() error {
+	f.unsyncedWriteNanos = 0
 	return f.file.Sync()
 }
 

@@ -4,9 +4,14 @@ package wal
 
 import "path/filepath"
 
-// maxWriteLag is how much later than the last recorded write the WAL itself may have modified its files. A power loss
-// can keep the modification time of a write without its data, and the write of a seal begins after sealDelay.
+// maxWriteLag is how much later than the last recorded write the WAL itself may have modified both its segment and its
+// end marker. A power loss can keep the modification time of a write without its data. prepareEndMarker keeps this
+// bound at the cost of an fsync, which the write of a seal after sealDelay does not need on a fast disk.
 const maxWriteLag = 5 * sealDelay
+
+func isWriteLate(writeNanos, recordedNanos int64) bool {
+	return writeNanos > recordedNanos+maxWriteLag.Nanoseconds()
+}
 
 // isOverwritten reports whether the files were modified later than the WAL's own writes explain.
 func (r *recovery) isOverwritten(marker endMarker) bool {
@@ -16,7 +21,7 @@ func (r *recovery) isOverwritten(marker endMarker) bool {
 	}
 	isModifiedLater := func(path string) bool {
 		info, err := r.options.FS.Stat(path)
-		return err != nil || info.ModifyTimeNanos > recordedNanos+maxWriteLag.Nanoseconds()
+		return err != nil || isWriteLate(info.ModifyTimeNanos, recordedNanos)
 	}
 	// An interrupted write can modify the segment after any idle time, and Close can modify only the marker.
 	return !r.last.isVersion1() && isModifiedLater(r.bySequence[r.last.sequence].path) &&

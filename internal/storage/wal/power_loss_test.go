@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
-	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 // unwrittenExtentFS reports that the file at path is unwritten from offset on.
@@ -78,7 +77,7 @@ func TestPowerLossAmongSlowFsyncsIsNoRestore(t *testing.T) {
 				suspectCount++
 			}
 		}
-		knownbug.ExpectFailure(t, "history-3", func(t require.TestingT) { require.Zero(t, suspectCount) })
+		require.Zero(t, suspectCount)
 	})
 }
 

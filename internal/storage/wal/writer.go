@@ -33,6 +33,8 @@ type writer struct {
 	end address
 	// requiredEnd is the value for endMarker.requiredEnd.
 	requiredEnd address
+	// writeTimeNanos is the time that the last durable frame records.
+	writeTimeNanos int64
 	// isSealed is true if the last frame has no records.
 	isSealed bool
 	// needsDirectorySync is true until the first frame of a segment from allocateSegment is durable.
@@ -286,13 +288,19 @@ func (w *writer) persistFrame(batches []*Batch, size frameSize) (frameHeader, er
 	}
 	w.index.mutex.Unlock()
 
+	isIdle := len(batches) == 0 && (header.offset > 0 || len(w.pending) == 0)
+	needsMarkerSync, err := w.prepareEndMarker(isIdle)
+	if err != nil {
+		return header, err
+	}
 	blocks := w.encodeFrame(&header, batches, size)
 	writeBlocks := func() error { return w.active.writeBlocks(blocks, int64(header.offset)) }
-	err := w.options.Scheduler.RunCommit(int64(len(blocks)), writeBlocks, func() error { return w.syncFrame(&header) })
+	err = w.options.Scheduler.RunCommit(int64(len(blocks)), writeBlocks, func() error { return w.syncFrame(needsMarkerSync) })
 	if err != nil {
 		return header, err
 	}
 	w.end = header.computeEndAddress()
+	w.writeTimeNanos = header.writeTimeNanos
 	w.isSealed = header.payloadBytes == 0
 	if !w.isSealed || header.offset == 0 {
 		w.requiredEnd = w.end
@@ -301,13 +309,29 @@ func (w *writer) persistFrame(batches []*Batch, size frameSize) (frameHeader, er
 	return header, nil
 }
 
+// prepareEndMarker precedes the write of a frame, and reports whether the marker must be synced together with it.
+// It syncs a late write of the marker first, so that no power loss leaves both files as isOverwritten describes.
+func (w *writer) prepareEndMarker(isIdle bool) (needsSync bool, err error) {
+	if w.marker == nil {
+		return false, nil
+	}
+	if needsSync = w.marker.isSyncDue(w.buildEndMarker(), isIdle); needsSync {
+		if err := w.marker.writeBothCopies(w.buildEndMarker()); err != nil {
+			return false, err
+		}
+	}
+	if isWriteLate(w.marker.unsyncedWriteNanos, w.writeTimeNanos) {
+		return false, w.options.Scheduler.RunCommit(vfs.BlockBytes, func() error { return nil }, w.marker.sync)
+	}
+	return needsSync, nil
+}
+
 // syncFrame makes a written frame durable and, concurrently, whichever is due of its segment's directory entry and the
 // end marker of the previous frame.
-func (w *writer) syncFrame(header *frameHeader) error {
-	isIdle := header.payloadBytes == 0 && (header.offset > 0 || len(w.pending) == 0)
+func (w *writer) syncFrame(needsMarkerSync bool) error {
 	var syncs errgroup.Group
-	if w.marker != nil && w.marker.isSyncDue(w.buildEndMarker(), isIdle) {
-		syncs.Go(func() error { return w.marker.writeDurably(w.buildEndMarker()) })
+	if needsMarkerSync {
+		syncs.Go(w.marker.sync)
 	}
 	if w.needsDirectorySync {
 		w.needsDirectorySync = false
