@@ -167,6 +167,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [storage-1: damage in expired records blocks repairs](bug-storage-1-expired-damage.md)
 - [storage-2: outside ext4 and XFS, a node with a corrupt WAL never starts](bug-storage-2-rejoin-without-syncfs.md)
 - [storage-3: on full disks, a deleted log returns after a restart](bug-storage-3-deleted-log-returns.md)
+- [storage-4: key lookups miss records after the repair of over 4 GiB](bug-storage-4-long-segment.md)
 - [storage-5: a power loss on slow disks needs `log recover`](bug-storage-5-unwritten-extent.md)
 - [storage-7: a kill on Btrfs looks like a restore](bug-storage-7-fallocate-times.md)
 - [storage-8: one damaged byte makes a log of one replica unrecoverable](bug-storage-8-damaged-key.md)

@@ -18,8 +18,11 @@ const (
 )
 
 // keyEntry holds a 32-bit key hash in its high half and, in its low half, the distance in bytes from the
-// start of the segment to the frame that holds the key.
+// start of the segment to the frame that holds the key, modulo keyOffsetModulus.
 type keyEntry uint64
+
+// keyOffsetModulus is exceeded only by a segment that a repair has written in place of many missing ones.
+const keyOffsetModulus = 1 << 32
 
 func hashKey(key []byte) uint32 { return uint32(xxh3.Hash(key)) }
 
@@ -49,7 +52,7 @@ func (x *index) addFrame(segmentByte, blockBytes uint64, start Position, f frame
 	x.end = f.end(start)
 	for records := record.NewIterator(f.records()); records.Next(); {
 		if key := records.Key(); len(key) > 0 {
-			x.keys = append(x.keys, keyEntry(hashKey(key))<<32|keyEntry(start.Byte-segmentByte))
+			x.keys = append(x.keys, keyEntry(hashKey(key))<<32|keyEntry((start.Byte-segmentByte)%keyOffsetModulus))
 		}
 	}
 	if annotation := f.annotation(); len(annotation) > 0 {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sort"
 	"sync"
 
 	"github.com/saltmarsh/weir/internal/record"
@@ -27,13 +26,25 @@ type keySearch struct {
 	pending []frameRun
 }
 
-// frameRun is the frames from a known position to the last of entries. Only the hash chain from such a
+// frameRun is the frames from a known position to the last of candidates. Only the hash chain from such a
 // position tells a frame from a valid one of another stream, which a lost or misdirected write can leave.
 type frameRun struct {
 	view *view
 	from Position
-	// entries names the frames that may have the key. It is sorted and not empty.
-	entries []keyEntry
+	// candidates has the stream bytes at which a frame with the key may start. It is sorted and not empty.
+	candidates []uint64
+}
+
+// listCandidates returns, in ascending order, the stream bytes of v that the entries with keyHash can mean.
+func (v view) listCandidates(keys []keyEntry, keyHash uint32) (candidates []uint64) {
+	for _, entry := range keys {
+		for at := v.start.Byte + entry.fileOffset(); entry.keyHash() == keyHash && at < v.limit; at += keyOffsetModulus {
+			candidates = append(candidates, at)
+		}
+	}
+	slices.Sort(candidates)
+	// A frame with several records of one key has several equal entries.
+	return slices.Compact(candidates)
 }
 
 // searchSegment adds the frames of v that have the key's hash, newest first.
@@ -43,20 +54,18 @@ func (k *keySearch) searchSegment(v view) (needsMore bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	keys = slices.DeleteFunc(keys, func(entry keyEntry) bool {
-		return entry.keyHash() != keyHash || v.start.Byte+entry.fileOffset() >= v.limit
-	})
-	if len(keys) == 0 {
+	candidates := v.listCandidates(keys, keyHash)
+	if len(candidates) == 0 {
 		return true, nil
 	}
 	matched := new(v)
 	loadStarts := sync.OnceValue(func() []Position { return k.store.loadStarts(v) })
-	for len(keys) > 0 && err == nil && !k.isFull {
-		lastByte := v.start.Byte + keys[len(keys)-1].fileOffset()
+	for len(candidates) > 0 && err == nil && !k.isFull {
+		lastByte := candidates[len(candidates)-1]
 		from := v.findScanStart(func(p Position) bool { return p.Byte > lastByte }, loadStarts)
-		first := sort.Search(len(keys), func(i int) bool { return v.start.Byte+keys[i].fileOffset() >= from.Byte })
-		k.pending = append(k.pending, frameRun{matched, from, keys[first:]})
-		keys = keys[:first]
+		first, _ := slices.BinarySearch(candidates, from.Byte)
+		k.pending = append(k.pending, frameRun{matched, from, candidates[first:]})
+		candidates = candidates[:first]
 		v.data.prefetch(from.Byte-v.start.Byte, lastByte-from.Byte+minReadBytes)
 		if len(k.pending) >= min(k.MaxRecords-len(k.records), maxPrefetchedFrames) {
 			err = k.readPending()
@@ -139,11 +148,11 @@ func (s *Store) findFrameEnd(start, limit Position) (Position, error) {
 	return end, s.explainError(err, v)
 }
 
-// scanFrames visits frames from the start of the run. Unlike segment.scan, it does not read ahead of the last entry.
+// scanFrames visits frames from the start of the run. Unlike segment.scan, it does not read ahead of the last candidate.
 func (r frameRun) scanFrames(visit frameVisitor) error {
 	buffer := scanBuffers.Get().(*[scanBufferSize]byte)
 	defer scanBuffers.Put(buffer)
-	lastByte := r.view.start.Byte + r.entries[len(r.entries)-1].fileOffset()
+	lastByte := r.candidates[len(r.candidates)-1]
 	for from := r.from; from.Byte < r.view.limit; {
 		readBytes := min(max(lastByte, from.Byte)-from.Byte+minReadBytes, scanBufferSize)
 		_, end, isStopped, err := r.view.readFrames(from, r.view.limit, buffer[:readBytes], visit)
@@ -157,18 +166,12 @@ func (r frameRun) scanFrames(visit frameVisitor) error {
 
 // readMatches returns the run's records with key, oldest first.
 func (r frameRun) readMatches(key []byte) (found []record.Stored, err error) {
-	entries := r.entries
+	lastByte := r.candidates[len(r.candidates)-1]
 	var recordErr error
 	err = r.scanFrames(func(start Position, f frame) bool {
-		// A frame with several records of one key has several equal entries.
-		count := 0
-		for count < len(entries) && r.view.start.Byte+entries[count].fileOffset() <= start.Byte {
-			count++
+		if _, isCandidate := slices.BinarySearch(r.candidates, start.Byte); !isCandidate {
+			return start.Byte < lastByte
 		}
-		if count == 0 {
-			return true
-		}
-		entries = entries[count:]
 		matches := collector{Query: Query{Until: math.MaxUint64, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}}
 		recordErr = matches.addFrame(f, key)
 		for _, match := range matches.records {
@@ -177,7 +180,7 @@ func (r frameRun) readMatches(key []byte) (found []record.Stored, err error) {
 			match.Record = decoded[0]
 			found = append(found, match)
 		}
-		return recordErr == nil && len(entries) > 0
+		return recordErr == nil && start.Byte < lastByte
 	})
 	return found, errors.Join(recordErr, err)
 }

@@ -16,13 +16,19 @@ const (
 	annotationSection = bucketCount + 1
 	sectionCount      = bucketCount + 2
 	sectionTableSize  = 4 * (sectionCount + 1)
+	// longIndexVersion is the version for a segment longer than keyOffsetModulus, whose key hashes are wrong in version 1.
+	longIndexVersion = 2
 )
 
 func getBucket(keyHash uint32) int { return int(keyHash % bucketCount) }
 
 func getSectionSeed(start, end Position, section int) uint64 {
 	buffer := AppendPosition(AppendPosition(make([]byte, 0, 2*PositionSize), start), end)
-	return xxh3.HashSeed(buffer, formatVersion<<32|uint64(section))
+	seed := formatVersion<<32 | uint64(section)
+	if end.Byte-start.Byte > keyOffsetModulus {
+		seed = longIndexVersion<<32 | uint64(section)
+	}
+	return xxh3.HashSeed(buffer, seed)
 }
 
 // encodeSealedIndex encodes x, which covers the whole segment that begins at start.
