@@ -146,10 +146,10 @@ func TestBadInputIsRefusedAndLosesNothing(t *testing.T) {
 }
 
 func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	address, release, err := devcluster.ReserveAddress()
 	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	t.Cleanup(release)
+	return address
 }
 
 func TestMembershipCommands(t *testing.T) {

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/app/devcluster"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -32,20 +32,16 @@ func startTestCluster(t *testing.T) *testCluster {
 	t.Helper()
 	c := &testCluster{t: t, configs: map[ids.NodeID]Config{}, nodes: map[ids.NodeID]*Node{}}
 	peers := map[ids.NodeID]string{}
-	var listeners []net.Listener
 	for id := ids.NodeID(1); id <= 3; id++ {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		address, release, err := devcluster.ReserveAddress()
 		require.NoError(t, err)
-		listeners = append(listeners, listener)
-		peers[id] = listener.Addr().String()
+		t.Cleanup(release)
+		peers[id] = address
 		c.voters = append(c.voters, ids.NewReplicaID(id, uint32(id)))
 		c.configs[id] = Config{
 			NodeID: id, Directory: t.TempDir(), PeerAddress: peers[id], Peers: peers, FaultInjection: true,
 			BacklogLimitBytes: 2 << 20, Logger: slog.New(slog.DiscardHandler),
 		}
-	}
-	for _, listener := range listeners {
-		require.NoError(t, listener.Close())
 	}
 	t.Cleanup(func() {
 		for id := range c.nodes {

@@ -26,6 +26,13 @@ func (c *Cluster) reserveFreePorts(portCount int) (int, error) {
 	return 0, fmt.Errorf("no range of %d free ports: %w", portCount, err)
 }
 
+// ReserveAddress returns a free loopback address that no Cluster or outgoing connection takes until release is called.
+func ReserveAddress() (address string, release func(), err error) {
+	var owner Cluster
+	port, err := owner.reserveFreePorts(1)
+	return config.FormatLoopbackAddress(port), func() { owner.releaseReservations(0) }, err
+}
+
 // reservePorts binds the UDP ports with the given numbers until Stop. That leaves the TCP ports to the nodes, and
 // keeps another Cluster, in any process, from selecting those of a node that is down.
 func (c *Cluster) reservePorts(firstPort, portCount int) error {

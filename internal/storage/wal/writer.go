@@ -315,7 +315,8 @@ func (w *writer) prepareEndMarker(isIdle bool) (needsSync bool, err error) {
 	if w.marker == nil {
 		return false, nil
 	}
-	if needsSync = w.marker.isSyncDue(w.buildEndMarker(), isIdle); needsSync {
+	needsSync = w.marker.isSyncDue(w.buildEndMarker(), isIdle)
+	if needsSync {
 		if err := w.marker.writeBothCopies(w.buildEndMarker()); err != nil {
 			return false, err
 		}
