@@ -149,7 +149,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A Fetch response exceeded `max_bytes`](bug-kafka-log-7-fetch-max-bytes.md)
 - [A Sarama consumer skips records after a forced recovery (open)](bug-kafka-log-8-sarama-truncation.md)
 - [The acknowledgement of a retry had no append time](bug-kafka-log-9-retry-append-time.md)
-- [maintenance-1: a decommissioned node evicts its successor (open)](bug-maintenance-1-decommissioned-node-rejoins.md)
+- [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
 - [operator-10: `weir verify` accepts missing segments](bug-operator-10-unlinked-segment.md)
 - [operator-12: an interrupted `log delete --force` never finishes](bug-operator-12-interrupted-deletion.md)
 - [operator-3: `log recover` continues from a damaged store](bug-operator-3-damaged-survivor.md)

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/control/membership"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
@@ -21,6 +24,13 @@ func (s *session) checkReplacement(state *catalog.State) error {
 		return nil
 	}
 	return fmt.Errorf("%w: node ID %d has been replaced by %d", node.ErrStateLost, id, successor.ID)
+}
+
+// isNameReused reports whether this node was removed from state, and a join under its name would be refused.
+func (s *session) isNameReused(state *catalog.State) bool {
+	self := &catalog.Node{Name: s.identity.Name, DiskID: s.identity.DiskID, Address: s.config.Address}
+	diskIDs := slices.AppendSeq([]string{self.DiskID}, maps.Values(s.identity.FormerDisks))
+	return !s.member.HasLaterDisk(state) && membership.CheckNameReuse(state, self, diskIDs) != nil
 }
 
 // reinstateNode takes this node's name back from a successor that does not run, such as one that a start without the

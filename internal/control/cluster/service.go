@@ -122,7 +122,8 @@ func (v *service) Join(ctx context.Context, request *clusterv1.JoinRequest) (*cl
 		request.ClusterId = state.ClusterID
 		return leader.Join(ctx, request)
 	}
-	response, err := c.member.AdmitNode(ctx, joiner, ids.DecodeClusterVersion(request.MaxClusterVersion))
+	response, err := c.member.AdmitNode(ctx, joiner, request.FormerDiskIds,
+		ids.DecodeClusterVersion(request.MaxClusterVersion))
 	return response, ConvertError(err)
 }
 

@@ -206,6 +206,7 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 		DurableCopy:       s.durableCopy,
 		FetchStartCatalog: s.fetchStartCatalog,
 		CheckReplacement:  s.checkReplacement,
+		IsNameReused:      s.isNameReused,
 		IsOutdated:        s.isOutdated,
 		IsNewReplica:      s.isNewReplica,
 		ListPeers:         s.listPeers,

@@ -16,7 +16,8 @@ const maxJoinsPerDelta = 256
 
 // pendingJoin is a join that waits for a catalog change. Its result is set before done is closed.
 type pendingJoin struct {
-	joiner catalog.Node
+	joiner        catalog.Node
+	formerDiskIDs []string
 	// maxClusterVersion is the highest that the joiner supports.
 	maxClusterVersion ids.ClusterVersion
 	done              chan struct{}
@@ -54,9 +55,11 @@ func (q *joinQueue) popBatch() (batch []*pendingJoin) {
 
 // AdmitNode records a joining node in the catalog. It may do so even after ctx has ended.
 func (m *Member) AdmitNode(
-	ctx context.Context, joiner catalog.Node, maxClusterVersion ids.ClusterVersion,
+	ctx context.Context, joiner catalog.Node, formerDiskIDs []string, maxClusterVersion ids.ClusterVersion,
 ) (*clusterv1.JoinResponse, error) {
-	join := &pendingJoin{joiner: joiner, maxClusterVersion: maxClusterVersion, done: make(chan struct{})}
+	join := &pendingJoin{
+		joiner: joiner, formerDiskIDs: formerDiskIDs, maxClusterVersion: maxClusterVersion, done: make(chan struct{}),
+	}
 	if m.joins.push(join) {
 		go func() {
 			for batch := m.joins.popBatch(); len(batch) > 0; batch = m.joins.popBatch() {
@@ -87,6 +90,9 @@ func (m *Member) admitBatch(ctx context.Context, batch []*pendingJoin) {
 				join.err = fmt.Errorf(
 					"%w: the cluster version is %d, and node %q supports at most %d; upgrade the node",
 					catalog.ErrPrecondition, state.ClusterVersion(), join.joiner.Name, join.maxClusterVersion)
+			}
+			if err := CheckNameReuse(state, &join.joiner, join.formerDiskIDs); err != nil {
+				join.err = err
 			}
 			if other, found := names[join.joiner.Name]; found && other != join.joiner && join.err == nil {
 				join.err = fmt.Errorf("%w: another node with the name %q is joining",

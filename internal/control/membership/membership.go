@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -131,7 +133,7 @@ func (m *Member) RequestJoin(ctx context.Context) (*clusterv1.JoinResponse, erro
 		ClusterId: m.identity.Load().ClusterID, NodeId: uint32(self.ID), DiskId: self.DiskID, Name: self.Name, Zone: self.Zone,
 		Address: self.Address, PeerAddress: self.PeerAddress, HttpAddress: self.HTTPAddress,
 		MaxClusterVersion: uint32(ids.MaxClusterVersion), MemoryLimitBytes: self.MemoryLimitBytes,
-		KafkaAddress: self.KafkaAddress,
+		KafkaAddress: self.KafkaAddress, FormerDiskIds: slices.Collect(maps.Values(m.Identity().FormerDisks)),
 	}
 	addresses := m.config.ListJoinAddresses()
 	lastErr := errors.New("--join names no other node")

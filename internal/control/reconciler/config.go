@@ -25,6 +25,7 @@ type Config struct {
 	PeerCount         prometheus.Gauge
 	FetchStartCatalog func(context.Context)
 	CheckReplacement  func(*catalog.State) error
+	IsNameReused      func(*catalog.State) bool
 	IsOutdated        func(*catalog.State) bool
 	IsNewReplica      func(ids.LogID, ids.ReplicaID) bool
 	ListPeers         func(*catalog.State) map[ids.NodeID]string

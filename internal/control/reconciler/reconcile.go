@@ -91,8 +91,9 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // checkMembership returns node.ErrStateLost if this node's ID has no further use; see checkReplacement.
+// A removed node whose name another machine has stays idle instead.
 func (r *reconciler) checkMembership(state *catalog.State) error {
-	if err := cmp.Or(r.CheckReplacement(state), r.checkUnreportedArchives(state)); err != nil {
+	if err := cmp.Or(r.CheckReplacement(state), r.checkUnreportedArchives(state)); err != nil && !r.IsNameReused(state) {
 		return err
 	}
 	self := state.Node(r.Identity.NodeID)

@@ -259,8 +259,10 @@ type JoinRequest struct {
 	MaxClusterVersion uint32 `protobuf:"varint,10,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	MemoryLimitBytes  int64  `protobuf:"varint,11,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
 	KafkaAddress      string `protobuf:"bytes,12,opt,name=kafka_address,json=kafkaAddress,proto3" json:"kafka_address,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The disk IDs under which the data directory has been a member before.
+	FormerDiskIds []string `protobuf:"bytes,13,rep,name=former_disk_ids,json=formerDiskIds,proto3" json:"former_disk_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -375,6 +377,13 @@ func (x *JoinRequest) GetKafkaAddress() string {
 		return x.KafkaAddress
 	}
 	return ""
+}
+
+func (x *JoinRequest) GetFormerDiskIds() []string {
+	if x != nil {
+		return x.FormerDiskIds
+	}
+	return nil
 }
 
 type JoinResponse struct {
@@ -2380,7 +2389,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x17\n" +
-	"\adisk_id\x18\x04 \x01(\tR\x06diskId\"\x87\x03\n" +
+	"\adisk_id\x18\x04 \x01(\tR\x06diskId\"\xaf\x03\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -2395,7 +2404,8 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\n" +
 	" \x01(\rR\x11maxClusterVersion\x12,\n" +
 	"\x12memory_limit_bytes\x18\v \x01(\x03R\x10memoryLimitBytes\x12#\n" +
-	"\rkafka_address\x18\f \x01(\tR\fkafkaAddress\"=\n" +
+	"\rkafka_address\x18\f \x01(\tR\fkafkaAddress\x12&\n" +
+	"\x0fformer_disk_ids\x18\r \x03(\tR\rformerDiskIds\"=\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\"\xed\x01\n" +
