@@ -8,13 +8,15 @@ It saw the deletion before the tombstone.
 
 ## Fix
 
-The bug is open: its original script still finds no archive, for a cause that is not diagnosed. The attempted fix is
-that of [operator-12](bug-operator-12-interrupted-deletion.md).
+Every forced deletion has its tombstone in the first change.
+
+The first attempt, that of [operator-12](bug-operator-12-interrupted-deletion.md), wrote it only if the probe missed a majority. A
+majority that returned within the probe's second still got an ordinary deletion.
 
 ## Cost
 
-The same.
+`--force` leaves archives even if every replica is reachable.
 
 ## Tests
 
-`TestInterruptedForcedDeletionFinishesAndArchives`.
+`TestInterruptedForcedDeletionFinishesAndArchives`, `TestForcedDeletionArchivesAMajorityThatReturnsBeforeItsProbe`.

@@ -93,7 +93,7 @@ func newLogDeleteCommand(options *globalOptions) *cobra.Command {
 		Use: "delete NAME --yes", Short: "Delete a log and all of its records", Args: cobra.ExactArgs(1),
 	}
 	isConfirmed := command.Flags().Bool("yes", false, "confirm the deletion")
-	isForced := command.Flags().Bool("force", false, "delete the log even if unreachable replicas could still serve it")
+	isForced := command.Flags().Bool("force", false, "delete the log even if unreachable replicas could still serve it, and keep its records as archives")
 	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
 		name := arguments[0]
 		if !*isConfirmed {

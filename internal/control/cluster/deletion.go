@@ -42,9 +42,10 @@ func (c *Cluster) DeleteLog(ctx context.Context, log *catalog.Log, isForced bool
 func planDeletion(
 	state *catalog.State, log catalog.Log, reachable map[ids.NodeID]bool, isForced bool,
 ) (catalog.Delta, error) {
-	// The tombstone is part of the mark, so that no replica learns of a forced deletion without it.
+	// The tombstone is part of the mark, so that no replica learns of a forced deletion without it. It does not
+	// depend on reachable, because a majority may return between the operator's decision and the probe.
 	var tombstones []catalog.Tombstone
-	if isForced && log.MayHaveQuorumWithout(reachable) && state.FindTombstone(log.ID) == nil {
+	if isForced && state.FindTombstone(log.ID) == nil {
 		tombstones = []catalog.Tombstone{{ID: log.ID, Name: log.Name}}
 	}
 	switch {

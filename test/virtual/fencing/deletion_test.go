@@ -64,6 +64,19 @@ func TestForcedDeletionArchivesWhatTheCutOffMajorityAcknowledges(t *testing.T) {
 	})
 }
 
+func TestForcedDeletionArchivesAMajorityThatReturnsBeforeItsProbe(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas := f.FindReplicas(testLog)
+		f.Isolate(replicas[:2]...)
+		f.appendValues(replicas[0], testLog, "isolated")
+		f.healPartition()
+		require.NoError(t, f.tryDeletion(replicas[2], true))
+		expected := []string{"shared", "isolated"}
+		require.Equal(t, [][]string{expected, expected, expected}, f.exportArchives(testLog))
+		f.deleteArchives()
+	})
+}
+
 func TestDeletionDuringAMoveNeedsEveryReplica(t *testing.T) {
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		request := &weirv1.UpdateLogRequest{Name: testLog, ReplicaCount: new(uint32(1)), Confirm: true}
