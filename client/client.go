@@ -18,7 +18,7 @@ import (
 	"github.com/saltmarsh/weir/internal/outcomes"
 )
 
-// Client is a connection to a weir cluster. It keeps a few hundred bytes for each log name that it has
+// Client is a connection to a weir cluster. It keeps up to about 1 KiB for each log name that it has
 // used, until Close.
 type Client struct {
 	config    config

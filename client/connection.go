@@ -26,7 +26,8 @@ func (s *session) newConnection() (*grpc.ClientConn, error) {
 		TransportCredentials: config.buildCredentials(), Pool: weirv1.BufferPool,
 		MaxMessageBytes: weirv1.MaxMessageBytes, OnConnect: s.addFramingHandler,
 	}
-	options := append(config.buildDialOptions(transport), grpc.WithContextDialer(s.dial), grpc.WithReadBufferSize(0))
+	options := append(config.buildDialOptions(transport), grpc.WithContextDialer(s.dial), grpc.WithReadBufferSize(0),
+		grpc.WithUnaryInterceptor(pauseAttemptTimer))
 	return grpc.NewClient("passthrough:///"+s.node.address, options...)
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -24,24 +25,30 @@ type Cursor struct {
 func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64) error {
 	logRoute := &c.getProducer(log).route
 	request := &weirv1.SetCursorRequest{Log: log, Name: name, Offset: offset}
+	var source *Reader
 	if offset > 0 {
-		request.LogId = logRoute.getReadLogID()
-		request.RecoveryGeneration = logRoute.getCursorGeneration()
+		request.LogId, request.RecoveryGeneration, source = logRoute.origins.findCursorOrigin(offset)
+		request.RecoveryGeneration = cmp.Or(request.RecoveryGeneration,
+			logRoute.getReadGeneration(cmp.Or(request.LogId, logRoute.getLogID())))
 	}
 	cached, _ := logRoute.fencingTokens.LoadAndDelete(name)
 	cachedToken, _ := cached.(uint64)
 	type response = *weirv1.SetCursorResponse
-	result, err := callUnary(ctx, c, log, func(ctx context.Context, service weirv1.LogServiceClient) (response, error) {
+	result, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (response, error) {
 		return weirv1.SendCursorUpdate(cachedToken, func(token *uint64) (response, error) {
 			request.FencingToken = token
-			return service.SetCursor(ctx, request)
+			return selected.session.service.SetCursor(ctx, request)
 		})
 	})
 	if err == nil {
 		logRoute.fencingTokens.Store(name, result.FencingToken)
 	} else if errors.Is(err, ErrNotFound) {
 		// The application now knows of the deletion. Without a reader to close, it could not say so otherwise.
-		logRoute.pageLogID.CompareAndSwap(request.LogId, 0)
+		logRoute.origins.pageLogID.CompareAndSwap(request.LogId, 0)
+		logRoute.origins.positions.remove(offset, request.LogId)
+	}
+	if source != nil {
+		source.recordFailure(err)
 	}
 	logRoute.recordRecoveryError(err)
 	return err
@@ -49,20 +56,22 @@ func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64)
 
 // GetCursor returns the cursor name, or ErrNotFound.
 func (c *Client) GetCursor(ctx context.Context, log, name string) (Cursor, error) {
-	response, err := callUnary(ctx, c, log, func(ctx context.Context, service weirv1.LogServiceClient) (*weirv1.GetCursorResponse, error) {
-		return service.GetCursor(ctx, &weirv1.GetCursorRequest{Log: log, Name: name})
+	response, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (*weirv1.GetCursorResponse, error) {
+		return selected.session.service.GetCursor(ctx, &weirv1.GetCursorRequest{Log: log, Name: name})
 	})
 	if err == nil {
 		logRoute := &c.getProducer(log).route
-		logRoute.recordGeneration(logRoute.getLogID(), response.GetCursor().GetRecoveryGeneration())
+		logID := cmp.Or(response.LogId, logRoute.getLogID())
+		logRoute.origins.positions.add(response.GetCursor().GetOffset(), logID)
+		logRoute.recordGeneration(logID, response.GetCursor().GetRecoveryGeneration())
 	}
 	return convertCursor(response.GetCursor()), err
 }
 
 // ListCursors returns the cursors of log in name order.
 func (c *Client) ListCursors(ctx context.Context, log string) ([]Cursor, error) {
-	response, err := callUnary(ctx, c, log, func(ctx context.Context, service weirv1.LogServiceClient) (*weirv1.ListCursorsResponse, error) {
-		return service.ListCursors(ctx, &weirv1.ListCursorsRequest{Log: log})
+	response, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (*weirv1.ListCursorsResponse, error) {
+		return selected.session.service.ListCursors(ctx, &weirv1.ListCursorsRequest{Log: log})
 	})
 	var cursors []Cursor
 	for _, message := range response.GetCursors() {
@@ -75,9 +84,9 @@ func (c *Client) ListCursors(ctx context.Context, log string) ([]Cursor, error) 
 func (c *Client) DeleteCursor(ctx context.Context, log, name string) error {
 	c.getProducer(log).route.fencingTokens.Delete(name)
 	type response = *weirv1.DeleteCursorResponse
-	_, err := callUnary(ctx, c, log, func(ctx context.Context, service weirv1.LogServiceClient) (response, error) {
+	_, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (response, error) {
 		return weirv1.SendCursorUpdate(0, func(token *uint64) (response, error) {
-			return service.DeleteCursor(ctx, &weirv1.DeleteCursorRequest{Log: log, Name: name, FencingToken: token})
+			return selected.session.service.DeleteCursor(ctx, &weirv1.DeleteCursorRequest{Log: log, Name: name, FencingToken: token})
 		})
 	})
 	return err

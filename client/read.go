@@ -56,12 +56,10 @@ type Page struct {
 }
 
 // Read returns up to limit records, or about 1 MiB, from start. A limit of 0 selects 1,000. The result
-// reflects every append that was acknowledged before the call. At the end of the log it has no records.
+// reflects every append that was acknowledged before the call. At the end of the log it has no records. It returns
+// ErrNotFound, once, if the client returned the offset of start for a log that has since been deleted.
 func (c *Client) Read(ctx context.Context, log string, start Position, limit int) (Page, error) {
-	request := &weirv1.ReadRequest{
-		Log: log, From: start.offset, FromTimeUnixNanos: start.unixNanos, Limit: clampLimit(limit),
-	}
-	response, err := c.fetchPage(ctx, request, start.generation)
+	response, err := c.fetchPage(ctx, log, start, limit)
 	if err != nil {
 		return Page{}, err
 	}
@@ -75,23 +73,26 @@ func (c *Client) Read(ctx context.Context, log string, start Position, limit int
 	}, nil
 }
 
-// fetchPage reads from the log that has the name now, and records its ID for SetCursor.
-func (c *Client) fetchPage(
-	ctx context.Context, request *weirv1.ReadRequest, generation *uint32,
-) (*weirv1.ReadResponse, error) {
-	logRoute := &c.getProducer(request.Log).route
-	read := func(ctx context.Context, service weirv1.LogServiceClient) (*weirv1.ReadResponse, error) {
-		request.LogId = logRoute.getLogID()
-		request.RecoveryGeneration = cmp.Or(generation, logRoute.getReadGeneration(request.LogId))
-		return service.Read(ctx, request)
+// fetchPage reads from the log that supplied the offset of start, or else from the one that has the name now.
+func (c *Client) fetchPage(ctx context.Context, log string, start Position, limit int) (*weirv1.ReadResponse, error) {
+	logRoute := &c.getProducer(log).route
+	origins := &logRoute.origins
+	pinnedLogID := origins.positions.findLogID(start.offset)
+	request := &weirv1.ReadRequest{
+		Log: log, From: start.offset, FromTimeUnixNanos: start.unixNanos, Limit: clampLimit(limit),
 	}
-	response, err := callUnary(ctx, c, request.Log, read)
-	if errors.Is(err, ErrNotFound) && request.LogId != 0 {
-		logRoute.discardReplicas()
-		response, err = callUnary(ctx, c, request.Log, read)
+	response, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (*weirv1.ReadResponse, error) {
+		request.LogId = cmp.Or(pinnedLogID, selected.logID)
+		request.RecoveryGeneration = cmp.Or(start.generation, logRoute.getReadGeneration(request.LogId))
+		response, err := selected.session.service.Read(ctx, request)
+		return response, checkRoute(logRoute, selected, pinnedLogID, err)
+	})
+	if err == nil || errors.Is(err, ErrNotFound) {
+		origins.positions.remove(request.GetFrom(), pinnedLogID)
 	}
 	if err == nil {
-		logRoute.pageLogID.Store(request.LogId)
+		origins.positions.add(response.NextOffset, request.LogId)
+		origins.pageLogID.Store(request.LogId)
 		logRoute.recordGeneration(request.LogId, response.RecoveryGeneration)
 	}
 	logRoute.recordRecoveryError(err)
@@ -113,10 +114,23 @@ func (c *Client) LookupKeyBefore(
 }
 
 func (c *Client) lookupKey(ctx context.Context, request *weirv1.LookupKeyRequest) ([]StoredRecord, error) {
-	response, err := callUnary(ctx, c, request.Log, func(ctx context.Context, service weirv1.LogServiceClient) (*weirv1.LookupKeyResponse, error) {
-		return service.LookupKey(ctx, request)
-	})
-	return convertRecords(response.GetRecords()), err
+	logRoute := &c.getProducer(request.Log).route
+	pageEnds := &logRoute.origins.lookupEnds
+	pinnedLogID := pageEnds.findLogID(request.BeforeOffset)
+	lookUp := func(ctx context.Context, selected target) (*weirv1.LookupKeyResponse, error) {
+		request.LogId = cmp.Or(pinnedLogID, selected.logID)
+		response, err := selected.session.service.LookupKey(ctx, request)
+		return response, checkRoute(logRoute, selected, pinnedLogID, err)
+	}
+	response, err := callUnary(ctx, c, request.Log, lookUp)
+	if err == nil || errors.Is(err, ErrNotFound) {
+		pageEnds.remove(request.GetBeforeOffset(), pinnedLogID)
+	}
+	records := convertRecords(response.GetRecords())
+	if len(records) > 0 {
+		pageEnds.add(records[len(records)-1].Offset, request.LogId)
+	}
+	return records, err
 }
 
 func clampLimit(limit int) uint32 { return uint32(min(max(limit, 0), math.MaxInt32)) }

@@ -127,3 +127,83 @@ func TestCloseInterruptsNext(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrClosed)
 	})
 }
+
+func TestReaderWithoutARecordReportsWhatRetentionRemoved(t *testing.T) {
+	for name, getStart := range map[string]func() client.Position{
+		"oldest": func() client.Position { return client.Position{} },
+		"time":   func() client.Position { return client.AtTime(time.Now()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.RunParallel(t, func(t *testing.T) {
+				cluster, c := startCluster(t)
+				reader := c.NewReader(testLog, getStart())
+				defer reader.Close()
+				_, err := pollReader(t, reader, shortTimeout)
+				require.ErrorIs(t, err, client.ErrTimeout)
+				cluster.SetLeader(testLog, 1)
+				submitNumbers(t, c, 5)()
+				cluster.Trim(testLog, 3)
+				_, err = reader.Next(t.Context())
+				require.ErrorIs(t, err, client.ErrOffsetOutOfRange)
+			})
+		})
+	}
+}
+
+func TestReaderKeepsItsStartTimeAcrossAFailover(t *testing.T) {
+	bubble.RunParallel(t, func(t *testing.T) {
+		cluster, c := startCluster(t)
+		reader := c.NewReader(testLog, client.AtTime(time.Now().Add(time.Minute)))
+		defer reader.Close()
+		_, err := pollReader(t, reader, shortTimeout)
+		require.ErrorIs(t, err, client.ErrTimeout)
+		cluster.SetLeader(testLog, 1)
+		appendValue(t, c, "early")
+		time.Sleep(time.Minute)
+		appendValue(t, c, "expected")
+		records, err := reader.Next(t.Context())
+		require.NoError(t, err)
+		require.Len(t, records, 1)
+		require.Equal(t, "expected", string(records[0].Value))
+	})
+}
+
+func TestReaderFindsLogCreatedBetweenPolls(t *testing.T) {
+	bubble.RunParallel(t, func(t *testing.T) {
+		cluster := startNodes(t, 3)
+		c := connectClient(t, cluster)
+		reader := c.NewReader(testLog, client.Position{})
+		defer reader.Close()
+		for _, expectedErr := range []error{client.ErrTimeout, client.ErrNotFound} {
+			_, err := pollReader(t, reader, 0)
+			require.ErrorIs(t, err, expectedErr)
+			time.Sleep(time.Second)
+		}
+		cluster.CreateLogs(testLog)
+		appendValue(t, c, "created")
+		_, err := reader.Next(t.Context())
+		require.NoError(t, err)
+	})
+}
+
+func TestReturnedSlicesHaveNoSpareCapacity(t *testing.T) {
+	bubble.RunParallel(t, func(t *testing.T) {
+		_, c := startCluster(t)
+		header := client.Header{Key: "trace", Value: []byte("1")}
+		_, err := c.Append(t.Context(), testLog, client.Record{Key: testKey, Value: []byte("0"), Headers: []client.Header{header}})
+		require.NoError(t, err)
+		page, err := c.Read(t.Context(), testLog, client.Position{}, 0)
+		require.NoError(t, err)
+		matches, err := c.LookupKey(t.Context(), testLog, testKey, 0)
+		require.NoError(t, err)
+		reader := c.NewReader(testLog, client.Position{})
+		defer reader.Close()
+		followed, err := reader.Next(t.Context())
+		require.NoError(t, err)
+		for _, stored := range []client.StoredRecord{page.Records[0], matches[0], followed[0]} {
+			for _, field := range [][]byte{stored.Key, stored.Value, stored.Headers[0].Value} {
+				require.Equal(t, len(field), cap(field))
+			}
+		}
+	})
+}

@@ -2,11 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
-
-	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
 
 // reusedResponseBytes is the size of a response that needs no allocation. Large ones cost the server less per byte.
@@ -22,53 +21,65 @@ type Reader struct {
 
 	client *Client
 	route  *route
-	// request holds the position that a new stream resumes from.
-	request *weirv1.TailRequest
-	// logID is request.LogId for other goroutines. It is 0 until the first stream opens.
-	logID atomic.Uint64
-	// generation is the recovery generation in which request.From is valid. It is nil while that is unknown.
-	generation atomic.Pointer[uint32]
-	lifetime   context.Context
-	cancel     context.CancelFunc
+	// start is where the reader was asked to begin.
+	start Position
+	// position is set by the first answer of the log's leader. Other goroutines read it.
+	position atomic.Pointer[readerPosition]
+	// awaitsStartTime means that start is a time, and that no record has matched it.
+	awaitsStartTime bool
+	// startLogID is the log for which the client returned the offset of start, or 0.
+	startLogID uint64
+	// hasEnded means that the application has been told that the position's log was deleted or recovered.
+	hasEnded atomic.Bool
+	lifetime context.Context
+	cancel   context.CancelFunc
 
-	// stream is nil until a node has answered, and after a failure.
-	stream *tailStream
+	// At most one of opening and stream is set.
+	opening *streamOpening
+	stream  *tailStream
 	// returnedBatches holds the records of the last call to Next if ReuseRecords was set.
 	returnedBatches []*recordBatch
+}
+
+// readerPosition is where a new stream resumes. It is never modified.
+type readerPosition struct {
+	logID uint64
+	// nextOffset is nil if the log has refused the start. generation, if not nil, is the one in which it is valid.
+	nextOffset *uint64
+	generation *uint32
 }
 
 // NewReader returns a reader of log that begins at start. The caller must close it.
 func (c *Client) NewReader(log string, start Position) *Reader {
 	reader := &Reader{
-		client:  c,
-		route:   &c.getProducer(log).route,
-		request: &weirv1.TailRequest{Log: log, From: start.offset, FromTimeUnixNanos: start.unixNanos},
+		client: c, route: &c.getProducer(log).route, start: start, awaitsStartTime: start.unixNanos != nil,
 	}
-	reader.generation.Store(start.generation)
+	reader.startLogID = reader.route.origins.positions.findLogID(start.offset)
 	reader.lifetime, reader.cancel = context.WithCancel(c.lifetime)
-	// The cached route may belong to a deleted log of the same name.
-	reader.route.discardReplicas()
-	reader.route.newestReader.Store(reader)
+	reader.route.origins.addReader(reader)
 	return reader
 }
 
 // Next waits for a record, and returns all that have arrived. When ctx ends it returns ErrTimeout. It returns
 // ErrOffsetOutOfRange if retention has removed the next record or the log ends before it, ErrNotFound if the log was
 // deleted, even if another log now has its name, and ErrCertificate if a node that it needs is not trusted. The reader
-// stays usable after an error.
+// stays usable after an error, and the end of ctx discards nothing that is under way.
 func (r *Reader) Next(ctx context.Context) ([]StoredRecord, error) {
 	if r.stream != nil {
 		r.stream.recycleBatches(r.returnedBatches)
 	}
 	r.returnedBatches = nil
 	for r.lifetime.Err() == nil {
-		batches, err := r.receiveBatches(ctx)
+		responses, err := r.receiveResponses(ctx)
 		if err != nil && r.lifetime.Err() == nil {
+			r.recordFailure(err)
 			r.route.recordRecoveryError(err)
 			return nil, err
 		}
-		if len(batches) > 0 {
-			return r.acceptBatches(batches)
+		if err == nil {
+			if records, err := r.acceptResponses(responses); err != nil || len(records) > 0 {
+				return records, err
+			}
 		}
 	}
 	return nil, ErrClosed
@@ -77,84 +88,79 @@ func (r *Reader) Next(ctx context.Context) ([]StoredRecord, error) {
 // Close ends the reader and any call to Next.
 func (r *Reader) Close() {
 	r.cancel()
-	r.route.newestReader.CompareAndSwap(r, nil)
+	r.route.origins.removeReader(r)
 }
 
-// acceptBatches returns the records of batches, and moves the reader's position behind them.
-func (r *Reader) acceptBatches(batches []*recordBatch) ([]StoredRecord, error) {
-	nextOffset := r.request.From
-	for _, batch := range batches {
-		if firstOffset := batch.records[0].Offset; nextOffset != nil && firstOffset != *nextOffset {
+// recordFailure notes whether err, which the application gets, says that the reader's offsets are void.
+func (r *Reader) recordFailure(err error) {
+	failure, isFailure := errors.AsType[*Error](err)
+	if !isFailure {
+		return
+	}
+	isDeleted := errors.Is(err, ErrNotFound)
+	if (isDeleted || failure.RecoveryGeneration != 0) && r.position.Load() != nil {
+		r.hasEnded.Store(true)
+	}
+	if isDeleted && r.startLogID != 0 {
+		r.route.origins.positions.remove(*r.start.offset, r.startLogID)
+	}
+}
+
+// acceptResponses returns the records of responses, and moves the reader's position behind them. Heartbeats move it
+// too, so that a later stream cannot resolve the start again, after retention has removed records.
+func (r *Reader) acceptResponses(responses tailResponses) ([]StoredRecord, error) {
+	previous := r.position.Load()
+	expectedOffset := previous.nextOffset
+	if r.awaitsStartTime {
+		expectedOffset = nil
+	}
+	var records []StoredRecord
+	for _, batch := range responses.batches {
+		if firstOffset := batch.records[0].Offset; expectedOffset != nil && firstOffset != *expectedOffset {
 			r.closeStream()
 			return nil, fmt.Errorf("log %q: the server sent offset %d, expected %d",
-				r.request.Log, firstOffset, *nextOffset)
+				r.route.log, firstOffset, *expectedOffset)
 		}
-		nextOffset = new(batch.records[len(batch.records)-1].Offset + 1)
+		expectedOffset = new(batch.records[len(batch.records)-1].Offset + 1)
+		if records == nil {
+			records = slices.Clip(batch.records)
+		} else {
+			records = append(records, batch.records...)
+		}
 	}
-	// A time keeps its meaning until a record has matched it.
-	r.request.From = nextOffset
-	r.request.FromTimeUnixNanos = nil
+	r.position.Store(&readerPosition{
+		logID: previous.logID, nextOffset: new(responses.nextOffset), generation: new(responses.generation),
+	})
+	if previous.generation == nil || *previous.generation != responses.generation {
+		r.route.recordGeneration(previous.logID, responses.generation)
+	}
+	// A resumed stream starts at an offset, and so has the records before the start time too.
+	for r.awaitsStartTime && len(records) > 0 {
+		r.awaitsStartTime = records[0].Timestamp.UnixNano() < *r.start.unixNanos
+		if r.awaitsStartTime {
+			records = records[1:]
+		}
+	}
 	if r.ReuseRecords {
-		r.returnedBatches = batches
-	}
-	records := slices.Clip(batches[0].records)
-	for _, batch := range batches[1:] {
-		records = append(records, batch.records...)
+		r.returnedBatches = responses.batches
 	}
 	return records, nil
 }
 
-// receiveBatches returns no batch for a heartbeat.
-func (r *Reader) receiveBatches(ctx context.Context) (batches []*recordBatch, err error) {
+// receiveResponses sets r.position unless it fails.
+func (r *Reader) receiveResponses(ctx context.Context) (tailResponses, error) {
 	if r.stream != nil {
-		batches, err = r.takeBatches(ctx)
+		responses, err := r.stream.takeResponses(ctx)
 		if err == nil {
-			return batches, nil
+			return responses, nil
 		}
-		if ctx.Err() != nil {
-			return nil, newTimeoutError(ctx.Err(), nil)
+		if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
+			return tailResponses{}, newTimeoutError(ctx.Err(), nil)
 		}
+		// A new stream reports any permanent error of the old one again.
 		r.closeStream()
 	}
-	// A new stream reports any permanent error of the old one again.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(r.lifetime, cancel)()
-	err = r.client.callLeader(ctx, r.request.Log, func(selected target) (err error) {
-		batches, err = r.openStream(ctx, selected)
-		return err
-	})
-	return batches, err
-}
-
-// openStream sets r.stream and returns its first response.
-func (r *Reader) openStream(ctx context.Context, selected target) (batches []*recordBatch, err error) {
-	r.logID.CompareAndSwap(0, selected.logID)
-	r.request.LogId = r.logID.Load()
-	r.generation.CompareAndSwap(nil, r.route.getReadGeneration(r.request.LogId))
-	r.request.RecoveryGeneration = r.generation.Load()
-	if r.ReuseRecords {
-		r.request.MaxBytes = reusedResponseBytes
-	}
-	r.stream, err = openTailStream(r.lifetime, selected.session, r.request)
-	if err != nil {
-		return nil, err
-	}
-	batches, err = r.takeBatches(ctx)
-	if err != nil {
-		r.closeStream()
-	}
-	return batches, err
-}
-
-// takeBatches is tailStream.takeBatches that also adopts the recovery generation of the responses.
-func (r *Reader) takeBatches(ctx context.Context) ([]*recordBatch, error) {
-	batches, generation, err := r.stream.takeBatches(ctx)
-	if current := r.generation.Load(); err == nil && (current == nil || *current != generation) {
-		r.generation.Store(new(generation))
-		r.route.recordGeneration(r.request.LogId, generation)
-	}
-	return batches, err
+	return r.waitForStream(ctx)
 }
 
 func (r *Reader) closeStream() {

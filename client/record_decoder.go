@@ -16,6 +16,7 @@ import (
 type recordBatch struct {
 	response           []byte
 	records            []StoredRecord
+	nextOffset         uint64
 	recoveryGeneration uint32
 }
 
@@ -35,6 +36,7 @@ func (b *recordBatch) decode(response []byte) error {
 	if err := visitFields(response, func([]byte) error { count++; return nil }, otherFields.UnmarshalVT); err != nil {
 		return err
 	}
+	b.nextOffset = otherFields.NextOffset
 	b.recoveryGeneration = otherFields.RecoveryGeneration
 	clear(b.records)
 	b.records = slices.Grow(b.records[:0], count)[:count]
@@ -98,12 +100,13 @@ func cutBytesField(encoded []byte, tag byte) (value, rest []byte) {
 	return rest[:length:length], rest[length:]
 }
 
+// setFields clips each slice, whose capacity covers the following fields of the response.
 func (r *StoredRecord) setFields(message *weirv1.StoredRecord) {
-	r.Key = message.Key
-	r.Value = message.Value
+	r.Key = slices.Clip(message.Key)
+	r.Value = slices.Clip(message.Value)
 	r.NullValue = message.GetNullValue()
 	r.Offset, r.Timestamp = message.Offset, time.Unix(0, message.TimestampUnixNanos)
 	for _, header := range message.Headers {
-		r.Headers = append(r.Headers, Header{Key: header.Key, Value: header.Value})
+		r.Headers = append(r.Headers, Header{Key: header.Key, Value: slices.Clip(header.Value)})
 	}
 }

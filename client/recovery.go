@@ -30,14 +30,6 @@ func (r *route) getReadGeneration(logID uint64) *uint32 {
 	return new(r.readHistory.generation)
 }
 
-// getCursorGeneration is getReadGeneration, except that an open reader supplies the offsets of cursors.
-func (r *route) getCursorGeneration() *uint32 {
-	if reader := r.newestReader.Load(); reader != nil && reader.generation.Load() != nil {
-		return reader.generation.Load()
-	}
-	return r.getReadGeneration(r.getLogID())
-}
-
 // recordGeneration records the generation of a response. Only the first sets that of the application's offsets: another
 // goroutine may hold an offset from before a recovery, and must still learn of it.
 func (r *route) recordGeneration(logID uint64, generation uint32) {

@@ -17,6 +17,8 @@ type routeResolver struct {
 	wakeup signal
 	// nextNode rotates the lookups over the nodes, so that one stale catalog cannot hide a log.
 	nextNode int
+	// nextConnection rotates connectNextNode over the nodes.
+	nextConnection int
 
 	mutex sync.Mutex
 	queue []*route
@@ -99,15 +101,32 @@ func (r *routeResolver) resolveRoutes(routes []*route) {
 	}
 	lookupTime := r.client.getTime()
 	results, failure := r.fetchRoutes(request)
+	isIncomplete := false
 	for index, stale := range routes {
-		if failure != nil {
-			stale.applyLookup(&weirv1.Route{Error: failure}, lookupTime)
-		} else {
-			stale.applyLookup(results[index], lookupTime)
+		result := &weirv1.Route{Error: failure}
+		if failure == nil {
+			result = results[index]
 		}
+		isAnswered := stale.applyLookup(result, lookupTime)
+		isIncomplete = isIncomplete || !isAnswered
 	}
-	if slices.ContainsFunc(results, func(result *weirv1.Route) bool { return len(result.ReplicaAddresses) > 0 || isPermanent(result.Error) }) {
+	isDecided := func(result *weirv1.Route) bool { return len(result.ReplicaAddresses) > 0 || isPermanent(result.Error) }
+	if slices.ContainsFunc(results, isDecided) {
 		r.reportChange()
+	}
+	if isIncomplete {
+		r.connectNextNode()
+	}
+}
+
+// connectNextNode starts to connect to one more known node, because those with a session may be cut off.
+func (r *routeResolver) connectNextNode() {
+	nodes := r.client.listNodes()
+	for range nodes {
+		r.nextConnection++
+		if nodes[r.nextConnection%len(nodes)].getSession() == nil {
+			return
+		}
 	}
 }
 

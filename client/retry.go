@@ -99,7 +99,7 @@ func (p *producer) handleFailure(pending *pendingAppend, failure *weirv1.Error, 
 		weirv1.ErrorCode_ERROR_CODE_SEQUENCE_GAP, weirv1.ErrorCode_ERROR_CODE_PRODUCER_FENCED:
 	case weirv1.ErrorCode_ERROR_CODE_NOT_FOUND:
 		// The ID is gone, but the name may belong to a new log. The next lookup decides.
-		p.route.discardReplicas()
+		p.route.discardLog(p.target.logID)
 	case weirv1.ErrorCode_ERROR_CODE_BUSY:
 		if !retriesEnabled {
 			// With one append in flight until a success, the queue would grow until every append is sent too late.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -19,17 +18,17 @@ const refreshInterval = 200 * time.Millisecond
 type route struct {
 	client *Client
 	log    string
-	// newestReader is the log's latest Reader until it is closed, and otherwise nil.
-	newestReader atomic.Pointer[Reader]
-	// pageLogID is the ID of the log that answered the latest Read, or 0.
-	pageLogID atomic.Uint64
+	// origins has its own mutex.
+	origins offsetOrigins
 	// fencingTokens maps a cursor's name to the token from its latest update.
 	fencingTokens sync.Map
 
-	mutex    sync.Mutex
-	logID    uint64
-	replicas []*node
-	leader   *node
+	mutex sync.Mutex
+	logID uint64
+	// isLogGone means that a node with a current catalog has denied that the name has logID.
+	isLogGone bool
+	replicas  []*node
+	leader    *node
 	// hintExpiry is the silence timeout after a node last named leader.
 	hintExpiry time.Duration
 	// calls maps each unary call or tail in progress to its recipient.
@@ -138,20 +137,15 @@ func (r *route) getLogID() uint64 {
 	return r.logID
 }
 
-// getReadLogID returns the ID of the log to which the application's offsets belong, or 0 if it has read none.
-func (r *route) getReadLogID() uint64 {
-	if reader := r.newestReader.Load(); reader != nil {
-		return reader.logID.Load()
-	}
-	return r.pageLogID.Load()
-}
-
-// discardReplicas makes the next selectTarget wait for a lookup.
-func (r *route) discardReplicas() {
+// discardLog makes the next selectTarget wait for a lookup if the route still leads to logID, which does not exist.
+func (r *route) discardLog(logID uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.replicas = nil
-	r.leader = nil
+	if r.logID == logID {
+		r.isLogGone = true
+		r.replicas = nil
+		r.leader = nil
+	}
 }
 
 // rotateLeader presumes the next replica to be the leader. It skips late ones only if another has a timely session.
@@ -185,21 +179,25 @@ func (r *route) requestRefresh() {
 	}
 }
 
-// applyLookup stores the result of a lookup that began at lookupTime.
-func (r *route) applyLookup(result *weirv1.Route, lookupTime time.Duration) {
+// applyLookup stores the result of a lookup that began at lookupTime. It returns false if the node failed temporarily
+// or is known to be out of date.
+func (r *route) applyLookup(result *weirv1.Route, lookupTime time.Duration) (isAnswered bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.refreshing = false
 	r.lookupFailure = result.Error
 	r.lookupTime = lookupTime
 	if isPermanent(result.Error) {
+		r.isLogGone = r.isLogGone || result.Error.Code == weirv1.ErrorCode_ERROR_CODE_NOT_FOUND
 		r.replicas = nil
 		r.leader = nil
 	}
-	// Log IDs increase, so a lower one comes from a node whose catalog is out of date.
-	if result.Error != nil || len(result.ReplicaAddresses) == 0 || (result.LogId < r.logID && len(r.replicas) > 0) {
-		return
+	// Log IDs increase within a cluster, so a lower one comes from a node whose catalog is out of date.
+	if result.Error != nil || len(result.ReplicaAddresses) == 0 || (result.LogId < r.logID && !r.isLogGone) {
+		return isPermanent(result.Error)
 	}
+	isAnswered = !r.isLogGone || result.LogId > r.logID
+	r.isLogGone = false
 	if result.LogId != r.logID ||
 		selectGeneration(r.recoveryGeneration, result.RecoveryGeneration) != r.recoveryGeneration {
 		r.recoveryGeneration = result.RecoveryGeneration
@@ -227,4 +225,5 @@ func (r *route) applyLookup(result *weirv1.Route, lookupTime time.Duration) {
 			r.followHint(result.LeaderAddress)
 		}
 	}
+	return isAnswered
 }

@@ -122,6 +122,14 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 
 ## Bugs
 
+- [clients-1: a reader on a slow link discards its responses](bug-clients-1-slow-link.md)
+- [clients-2: a client resolves names only at a cut-off node](bug-clients-2-pinned-lookups.md)
+- [clients-3: a reader without a record skips what retention removes](bug-clients-3-skipped-records.md)
+- [clients-4: a second reader hides a deletion from `SetCursor`](bug-clients-4-second-reader.md)
+- [clients-5: `weir read` continues in another log of the same name](bug-clients-5-recreated-log.md)
+- [clients-6: `append` on a returned key overwrites the value](bug-clients-6-slice-capacity.md)
+- [clients-7: an interrupted `weir read --cursor` does not store its cursor](bug-clients-7-interrupted-read.md)
+- [clients-9: a reader with short timeouts does not resume](bug-clients-9-short-polls.md)
 - [core-1: a log at its key limit refuses new keys for a whole window (open)](bug-core-1-keys-busy.md)
 - [The design review's leads about Kafka](bug-design-review-kafka.md)
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
@@ -130,6 +138,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [guards-3: a valid token gets 401 instead of 503](bug-guards-3-unchecked-token.md)
 - [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)
+- [history-4: a new reader of an existing log gets `ErrNotFound`](bug-history-4-outdated-route.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
 - [journal-6: a leader follows the former limits after a raise](bug-journal-6-raised-limits.md)
 - [Added partitions kept a former retention](bug-kafka-groups-1-concurrent-extension.md)

@@ -47,9 +47,9 @@ func (n *node) checkLeader(log *logState) *weirv1.Error {
 	return redirect
 }
 
-// callLog runs call under the cluster's mutex, as if the node had forwarded it to the leader.
+// callLog runs call under the cluster's mutex, as if the node had forwarded it to the leader. logID may be 0.
 func callLog[Response any](
-	ctx context.Context, n *node, name string, call func(*logState) (*Response, error),
+	ctx context.Context, n *node, name string, logID uint64, call func(*logState) (*Response, error),
 ) (*Response, error) {
 	if err := n.waitUntilRunning(ctx); err != nil {
 		return nil, err
@@ -57,7 +57,7 @@ func callLog[Response any](
 	n.cluster.mutex.Lock()
 	defer n.cluster.mutex.Unlock()
 	log := n.cluster.logsByName[name]
-	if log == nil {
+	if log == nil || (logID != 0 && logID != log.id) {
 		return nil, newNotFoundError(name)
 	}
 	if log.leaderIndex < 0 {
@@ -161,18 +161,16 @@ func (n *node) GetRoutes(ctx context.Context, request *weirv1.GetRoutesRequest) 
 }
 
 func (n *node) Read(ctx context.Context, request *weirv1.ReadRequest) (*weirv1.ReadResponse, error) {
-	return callLog(ctx, n, request.Log, func(log *logState) (*weirv1.ReadResponse, error) { return log.readRecords(request) })
+	return callLog(ctx, n, request.Log, request.LogId,
+		func(log *logState) (*weirv1.ReadResponse, error) { return log.readRecords(request) })
 }
 
 func (n *node) Tail(request *weirv1.TailRequest, stream weirv1.LogService_TailServer) error {
 	read := &weirv1.ReadRequest{From: request.From, FromTimeUnixNanos: request.FromTimeUnixNanos}
 	for {
 		var tailed *logState
-		page, err := callLog(stream.Context(), n, request.Log, func(log *logState) (*weirv1.ReadResponse, error) {
+		page, err := callLog(stream.Context(), n, request.Log, request.LogId, func(log *logState) (*weirv1.ReadResponse, error) {
 			tailed = log
-			if request.LogId != 0 && request.LogId != log.id {
-				return nil, newNotFoundError(request.Log)
-			}
 			if redirect := n.checkLeader(log); redirect != nil {
 				return nil, redirect
 			}
@@ -199,7 +197,7 @@ func (n *node) Tail(request *weirv1.TailRequest, stream weirv1.LogService_TailSe
 }
 
 func (n *node) LookupKey(ctx context.Context, request *weirv1.LookupKeyRequest) (*weirv1.LookupKeyResponse, error) {
-	return callLog(ctx, n, request.Log, func(log *logState) (*weirv1.LookupKeyResponse, error) {
+	return callLog(ctx, n, request.Log, request.LogId, func(log *logState) (*weirv1.LookupKeyResponse, error) {
 		response := &weirv1.LookupKeyResponse{}
 		for _, stored := range slices.Backward(log.records[log.firstOffset:]) {
 			isSelected := bytes.Equal(stored.Key, request.Key) &&
@@ -227,10 +225,7 @@ func (n *node) DeleteCursor(
 func commitCommand[Response any](
 	ctx context.Context, n *node, name string, logID uint64, payload []byte,
 ) (*Response, error) {
-	return callLog(ctx, n, name, func(log *logState) (*Response, error) {
-		if logID != 0 && logID != log.id {
-			return nil, newNotFoundError(name)
-		}
+	return callLog(ctx, n, name, logID, func(log *logState) (*Response, error) {
 		if _, failure := log.commitPayload(payload); failure != nil {
 			return nil, failure
 		}
@@ -239,9 +234,9 @@ func commitCommand[Response any](
 }
 
 func (n *node) GetCursor(ctx context.Context, request *weirv1.GetCursorRequest) (*weirv1.GetCursorResponse, error) {
-	return callLog(ctx, n, request.Log, func(log *logState) (*weirv1.GetCursorResponse, error) {
+	return callLog(ctx, n, request.Log, 0, func(log *logState) (*weirv1.GetCursorResponse, error) {
 		if cursor := log.describeCursor(request.Name); cursor != nil {
-			return &weirv1.GetCursorResponse{Cursor: cursor}, nil
+			return &weirv1.GetCursorResponse{Cursor: cursor, LogId: log.id}, nil
 		}
 		return nil, newNotFoundError(request.Name)
 	})
@@ -250,7 +245,7 @@ func (n *node) GetCursor(ctx context.Context, request *weirv1.GetCursorRequest) 
 func (n *node) ListCursors(
 	ctx context.Context, request *weirv1.ListCursorsRequest,
 ) (*weirv1.ListCursorsResponse, error) {
-	return callLog(ctx, n, request.Log, func(log *logState) (*weirv1.ListCursorsResponse, error) {
+	return callLog(ctx, n, request.Log, 0, func(log *logState) (*weirv1.ListCursorsResponse, error) {
 		response := &weirv1.ListCursorsResponse{}
 		for _, name := range slices.Sorted(maps.Keys(log.sequencer.Cursors())) {
 			response.Cursors = append(response.Cursors, log.describeCursor(name))
@@ -268,7 +263,7 @@ func (n *node) CreateLogs(_ context.Context, request *weirv1.CreateLogsRequest) 
 func (n *node) DescribeLog(
 	ctx context.Context, request *weirv1.DescribeLogRequest,
 ) (*weirv1.DescribeLogResponse, error) {
-	return callLog(ctx, n, request.Name, func(log *logState) (*weirv1.DescribeLogResponse, error) {
+	return callLog(ctx, n, request.Name, 0, func(log *logState) (*weirv1.DescribeLogResponse, error) {
 		return &weirv1.DescribeLogResponse{
 			Name: log.name, Id: log.id, Leader: fmt.Sprint("n", log.leaderIndex+1),
 			FirstOffset: log.firstOffset, NextOffset: log.getEndOffset(),

@@ -73,16 +73,19 @@ func (s *logService) ListCursors(
 func (s *logService) GetCursor(
 	ctx context.Context, request *weirv1.GetCursorRequest,
 ) (*weirv1.GetCursorResponse, error) {
-	list, err := s.ListCursors(ctx, &weirv1.ListCursorsRequest{Log: request.Log})
-	if err != nil {
-		return nil, err
+	callLocal := func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.GetCursorResponse, error) {
+		cursors, err := localNode.ListCursors(ctx, log)
+		if err != nil {
+			return nil, err
+		}
+		index, isFound := slices.BinarySearchFunc(cursors, request.Name, func(cursor *weirv1.Cursor, name string) int {
+			return strings.Compare(cursor.Name, name)
+		})
+		if !isFound {
+			return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "cursor %q of log %q not found",
+				request.Name, request.Log)
+		}
+		return &weirv1.GetCursorResponse{Cursor: cursors[index], LogId: uint64(log)}, nil
 	}
-	index, isFound := slices.BinarySearchFunc(list.Cursors, request.Name, func(cursor *weirv1.Cursor, name string) int {
-		return strings.Compare(cursor.Name, name)
-	})
-	if !isFound {
-		return nil, weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "cursor %q of log %q not found",
-			request.Name, request.Log)
-	}
-	return &weirv1.GetCursorResponse{Cursor: list.Cursors[index]}, nil
+	return readFromLeader(ctx, s, newLeaderCall(s, weirv1.LogServiceClient.GetCursor, request, callLocal))
 }

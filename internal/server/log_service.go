@@ -107,7 +107,28 @@ func newLogNotFoundError(name string) *weirv1.Error {
 	return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "log %q not found", name)
 }
 
-// GetRoutes synchronizes with the catalog at most once, however many of the names are unknown.
+// synchronizeRoutes makes the node's catalog current if it lacks one of names. It stops at the first name that stays
+// unknown, because only that proves a synchronization: a name can also arrive by itself.
+func (s *logService) synchronizeRoutes(ctx context.Context, names []string) error {
+	caller := s.guard.GetCaller(ctx)
+	ctx, cancel := context.WithTimeout(ctx, routeSynchronizeTimeout)
+	defer cancel()
+	for _, name := range names {
+		if s.cluster.Catalog().LogByName(name) != nil || catalog.ValidateName("log", name) != nil ||
+			caller.CheckAnyRight(name) != nil {
+			continue
+		}
+		_, _, err := s.resolveLog(ctx, name)
+		if weirv1.ExtractError(err).GetCode() == weirv1.ErrorCode_ERROR_CODE_NOT_FOUND {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *logService) GetRoutes(
 	ctx context.Context, request *weirv1.GetRoutesRequest,
 ) (*weirv1.GetRoutesResponse, error) {
@@ -115,20 +136,9 @@ func (s *logService) GetRoutes(
 	if localNode == nil {
 		return nil, errNotMember
 	}
-	state := s.cluster.Catalog()
 	caller := s.guard.GetCaller(ctx)
-	var synchronizeError error
-	if index := slices.IndexFunc(request.Logs, func(name string) bool {
-		return state.LogByName(name) == nil && catalog.ValidateName("log", name) == nil &&
-			caller.CheckAnyRight(name) == nil
-	}); index >= 0 {
-		ctx, cancel := context.WithTimeout(ctx, routeSynchronizeTimeout)
-		defer cancel()
-		if _, _, err := s.resolveLog(ctx, request.Logs[index]); weirv1.ExtractError(err).GetCode() != weirv1.ErrorCode_ERROR_CODE_NOT_FOUND {
-			synchronizeError = err
-		}
-		state = s.cluster.Catalog()
-	}
+	synchronizeError := s.synchronizeRoutes(ctx, request.Logs)
+	state := s.cluster.Catalog()
 	response := &weirv1.GetRoutesResponse{MaxAppendBytes: uint32(s.maxAppendBytes), NodeTime: s.clock.readTime()}
 	for _, name := range request.Logs {
 		route := &weirv1.Route{Log: name}

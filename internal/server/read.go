@@ -41,13 +41,13 @@ const (
 
 // checkLogID fails unless expectedID, from a request, is 0 or the actualID that this node has for the log name.
 func (s *logService) checkLogID(name string, actualID, expectedID ids.LogID) error {
-	switch {
+	switch state := s.cluster.Catalog(); {
 	case expectedID == 0 || expectedID == actualID:
 		return nil
-	case s.cluster.Catalog().IsForeignLog(expectedID):
+	case state.IsForeignLog(expectedID):
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND,
 			"log %q with log_id=%d belongs to another cluster", name, expectedID)
-	case expectedID > actualID:
+	case expectedID > actualID && (expectedID >= state.NextLogID || state.Log(expectedID) != nil):
 		return &node.NotLeaderError{} // The client has seen a later catalog than this node has.
 	default:
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "log %q with log_id=%d was deleted",
@@ -123,6 +123,9 @@ func (s *logService) LookupKey(
 	}
 	limit := int(min(cmp.Or(request.Limit, defaultLookupLimit), maxLookupLimit))
 	callLocal := func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.LookupKeyResponse, error) {
+		if err := s.checkLogID(request.Log, log, ids.LogID(request.LogId)); err != nil {
+			return nil, err
+		}
 		records, err := localNode.LookupKey(ctx, log, request.Key, beforeOffset, limit)
 		return &weirv1.LookupKeyResponse{Records: convertRecords(records)}, err
 	}

@@ -1205,7 +1205,9 @@ type LookupKeyRequest struct {
 	// The maximum number of records. 0 selects the default of 100.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// If set, only records below this offset are returned, which pages through older records.
-	BeforeOffset  *uint64 `protobuf:"varint,4,opt,name=before_offset,json=beforeOffset,proto3,oneof" json:"before_offset,omitempty"`
+	BeforeOffset *uint64 `protobuf:"varint,4,opt,name=before_offset,json=beforeOffset,proto3,oneof" json:"before_offset,omitempty"`
+	// If not 0, the call fails with NOT_FOUND unless the log has this ID.
+	LogId         uint64 `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1264,6 +1266,13 @@ func (x *LookupKeyRequest) GetLimit() uint32 {
 func (x *LookupKeyRequest) GetBeforeOffset() uint64 {
 	if x != nil && x.BeforeOffset != nil {
 		return *x.BeforeOffset
+	}
+	return 0
+}
+
+func (x *LookupKeyRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
 	}
 	return 0
 }
@@ -1571,8 +1580,10 @@ func (x *GetCursorRequest) GetName() string {
 }
 
 type GetCursorResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursor        *Cursor                `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor *Cursor                `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The ID of the log that holds the cursor, for the log_id of a read from it. It is 0 from a node before v0.3.0.
+	LogId         uint64 `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1612,6 +1623,13 @@ func (x *GetCursorResponse) GetCursor() *Cursor {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *GetCursorResponse) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
 }
 
 type ListCursorsRequest struct {
@@ -2359,12 +2377,13 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"nextOffset\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x03 \x01(\x04R\tendOffset\x12/\n" +
-	"\x13recovery_generation\x18\x04 \x01(\rR\x12recoveryGeneration\"\x88\x01\n" +
+	"\x13recovery_generation\x18\x04 \x01(\rR\x12recoveryGeneration\"\x9f\x01\n" +
 	"\x10LookupKeyRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12(\n" +
-	"\rbefore_offset\x18\x04 \x01(\x04H\x00R\fbeforeOffset\x88\x01\x01B\x10\n" +
+	"\rbefore_offset\x18\x04 \x01(\x04H\x00R\fbeforeOffset\x88\x01\x01\x12\x15\n" +
+	"\x06log_id\x18\x05 \x01(\x04R\x05logIdB\x10\n" +
 	"\x0e_before_offset\"D\n" +
 	"\x11LookupKeyResponse\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.weir.v1.StoredRecordR\arecords\"\x86\x01\n" +
@@ -2387,9 +2406,10 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\rfencing_token\x18\x01 \x01(\x06R\ffencingToken\"8\n" +
 	"\x10GetCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"<\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"S\n" +
 	"\x11GetCursorResponse\x12'\n" +
-	"\x06cursor\x18\x01 \x01(\v2\x0f.weir.v1.CursorR\x06cursor\"&\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x0f.weir.v1.CursorR\x06cursor\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"&\n" +
 	"\x12ListCursorsRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\"@\n" +
 	"\x13ListCursorsResponse\x12)\n" +

@@ -16,10 +16,10 @@ import (
 	"github.com/saltmarsh/weir/client"
 )
 
-const (
-	firstPageRecords  = 10_000
-	defaultKeyRecords = 100
-)
+const defaultKeyRecords = 100
+
+// errInterrupted is the normal end of --follow.
+var errInterrupted = errors.New("interrupted")
 
 type readOptions struct {
 	start client.Position
@@ -120,12 +120,13 @@ func (p *recordPrinter) printLog(ctx context.Context, follow bool) error {
 			return err
 		}
 	}
-	// Unlike a reader, this call fails if the cluster is unreachable, and it finds the end of the log.
-	page, err := p.cluster.Read(ctx, p.log, p.start, min(p.limit, firstPageRecords))
+	// Unlike a reader, this call fails if the cluster is unreachable, and it finds the end of the log. A full page
+	// could exceed its timeout on a slow link.
+	page, err := p.cluster.Read(ctx, p.log, p.start, 1)
 	if err == nil {
 		err = p.printRecords(ctx, page.Records)
 	}
-	if len(page.Records) > 0 {
+	if len(page.Records) > 0 || p.start == (client.Position{}) {
 		p.start = client.AtOffset(page.NextOffset)
 	}
 	if !follow {
@@ -141,12 +142,14 @@ func (p *recordPrinter) printLog(ctx context.Context, follow bool) error {
 	for p.limit > 0 && err == nil {
 		err = p.printNext(ctx, reader, follow)
 	}
-	if follow && ctx.Err() != nil {
-		return nil // An interrupt is the normal way to stop following.
+	if errors.Is(err, errInterrupted) {
+		return nil
 	}
 	return err
 }
 
+// printNext returns errInterrupted once ctx has ended if follow is set. Otherwise it fails if the next record is
+// unavailable.
 func (p *recordPrinter) printNext(ctx context.Context, reader *client.Reader, follow bool) error {
 	waitContext := ctx
 	if !follow {
@@ -154,11 +157,21 @@ func (p *recordPrinter) printNext(ctx context.Context, reader *client.Reader, fo
 		waitContext, cancel = context.WithTimeout(ctx, defaultCallTimeout)
 		defer cancel()
 	}
-	records, err := reader.Next(waitContext)
-	if err != nil {
-		return err
+	if follow && ctx.Err() != nil {
+		return errInterrupted
 	}
-	return p.printRecords(ctx, records)
+	records, err := reader.Next(waitContext)
+	switch {
+	case err == nil:
+		p.start = client.AtOffset(records[len(records)-1].Offset + 1)
+		return p.printRecords(ctx, records)
+	case follow && ctx.Err() != nil:
+		return errInterrupted
+	case ctx.Err() == nil && errors.Is(err, client.ErrTimeout):
+		// The response may still be arriving on a slow link.
+		_, err = p.cluster.Read(ctx, p.log, p.start, 1)
+	}
+	return err
 }
 
 // printRecords advances the cursor only after the records are written, so none is skipped after a crash.
@@ -178,7 +191,8 @@ func (p *recordPrinter) printRecords(ctx context.Context, records []client.Store
 	if err := p.output.Flush(); err != nil || p.cursor == "" || len(records) == 0 {
 		return err
 	}
-	return p.cluster.SetCursor(ctx, p.log, p.cursor, records[len(records)-1].Offset+1)
+	// A signal must not keep the cursor behind the output. The client's request timeout bounds the call.
+	return p.cluster.SetCursor(context.WithoutCancel(ctx), p.log, p.cursor, records[len(records)-1].Offset+1)
 }
 
 type recordJSON struct {

@@ -127,3 +127,24 @@ func TestReaderLearnsThatAnotherRecoveryReplacedItsHistory(t *testing.T) {
 		}
 	})
 }
+
+func TestSecondReaderDoesNotHideTheRecoveryFromSetCursor(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		f.isolateAndRecover(f.Nodes[0], catalogLog, testLog)
+		f.restrictHost("consumer", f.Nodes[1:]...)
+		consumer := f.NewClient("consumer")
+		_, err := consumer.Append(f.newContext(3*callTimeout), testLog, client.Record{Value: []byte("former")})
+		require.NoError(t, err)
+		billing := consumer.NewReader(testLog, client.Position{})
+		defer billing.Close()
+		f.requireNextValues(billing, "shared", "former")
+		f.appendValues(f.Nodes[0], testLog, "new 1", "new 2", "new 3")
+		f.healPartition()
+
+		audit := consumer.NewReader(testLog, client.Position{})
+		defer audit.Close()
+		f.requireNextValues(audit, "shared", "new 1", "new 2", "new 3")
+		requireRecoveryError(t, consumer.SetCursor(f.newContext(3*callTimeout), testLog, "billing", 2))
+		require.NoError(t, consumer.SetCursor(f.newContext(3*callTimeout), testLog, "audit", 4))
+	})
+}

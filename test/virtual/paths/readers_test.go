@@ -1,0 +1,108 @@
+package paths
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/network"
+)
+
+func pollReader(t *testing.T, reader *client.Reader, timeout time.Duration) ([]client.StoredRecord, error) {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	return reader.Next(ctx)
+}
+
+func appendRecord(c *virtual.Cluster, log string, value []byte) {
+	c.WaitUntil("an append is acknowledged", func(ctx context.Context) error {
+		_, err := c.Client.Append(ctx, log, client.Record{Value: value})
+		return err
+	})
+}
+
+func TestLargeResponseArrivesOnASlowLink(t *testing.T) {
+	const recordBytes, transferTime = 1_000_000, 8 * time.Second
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, testLog)
+		appendRecord(c, testLog, make([]byte, recordBytes))
+		limit := network.Conditions{BytesPerSecond: recordBytes / int64(transferTime.Seconds())}
+		c.Network.SetInterface("consumer", network.Conditions{}, limit)
+		consumer := c.NewClient("consumer")
+		reader := consumer.NewReader(testLog, client.Position{})
+		defer reader.Close()
+		_, err := pollReader(t, reader, transferTime*5/4)
+		require.NoError(t, err)
+		_, err = consumer.Read(t.Context(), testLog, client.Position{}, 0)
+		require.NoError(t, err)
+	})
+}
+
+func TestReaderWithShortTimeoutsFollowsANewLeader(t *testing.T) {
+	const pollTimeout = 5 * time.Millisecond
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, testLog)
+		appendRecord(c, testLog, nil)
+		c.Network.SetInterface("consumer", network.Conditions{Delay: 2 * pollTimeout}, network.Conditions{})
+		reader := c.NewClient("consumer").NewReader(testLog, client.Position{})
+		defer reader.Close()
+		_, err := pollReader(t, reader, time.Second)
+		require.NoError(t, err)
+		c.FindLeader(testLog).Kill()
+		appendRecord(c, testLog, nil)
+		err = client.ErrTimeout
+		for deadline := time.Now().Add(5 * time.Second); err != nil && time.Now().Before(deadline); {
+			_, err = pollReader(t, reader, pollTimeout)
+		}
+		require.NoError(t, err)
+	})
+}
+
+func TestNewReaderIgnoresTheRouteOfAnOutdatedNode(t *testing.T) {
+	virtual.Run(t, virtual.Options{NodeCount: 4}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, testLog)
+		c.WaitUntilHealthy()
+		outdated := c.Nodes[3]
+		c.Isolate(outdated)
+		c.WaitUntil("the log is deleted", func(ctx context.Context) error {
+			_, err := c.Admin().DeleteLog(ctx, &weirv1.DeleteLogRequest{Name: testLog})
+			return err
+		})
+		c.CreateLogs(3, testLog)
+		appendRecord(c, testLog, nil)
+		for range 4 {
+			consumer := c.NewClient("consumer")
+			for range 2 * len(c.Nodes) {
+				reader := consumer.NewReader(testLog, client.Position{})
+				_, err := pollReader(t, reader, 5*time.Second)
+				reader.Close()
+				require.NoError(t, err)
+			}
+		}
+	})
+}
+
+func TestClientResolvesNamesBeyondAnIsolatedNode(t *testing.T) {
+	const newLog = "refunds"
+	virtual.Run(t, virtual.Options{NodeCount: 4}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, testLog)
+		publisher := c.NewClient("publisher", client.WithAppendTimeout(5*time.Second))
+		_, err := publisher.Append(t.Context(), testLog, client.Record{})
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		isolated := c.Nodes[3]
+		for _, node := range c.ListOthers(isolated) {
+			c.Network.ResetConnections("publisher", node.Name)
+		}
+		c.Isolate(isolated)
+		c.CreateLogs(3, newLog)
+		c.FindLeader(newLog)
+		_, err = publisher.Append(t.Context(), newLog, client.Record{})
+		require.NoError(t, err)
+	})
+}
