@@ -133,10 +133,10 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [core-1: a log at its key limit refuses new keys for a whole window (open)](bug-core-1-keys-busy.md)
 - [The design review's leads about Kafka](bug-design-review-kafka.md)
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
+- [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)
+- [guards-3: a valid token gets 401 instead of 503](bug-guards-3-unchecked-token.md)
 - [guards-8: a malformed HTTP request deletes a log or gets 500](bug-guards-8-unclean-path.md)
 - [history-2: a move to a hung disk blocks later repairs](bug-history-2-stalled-move.md)
-- [guards-3: a valid token gets 401 instead of 503](bug-guards-3-unchecked-token.md)
-- [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)
 - [history-4: a new reader of an existing log gets `ErrNotFound`](bug-history-4-outdated-route.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
@@ -159,6 +159,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A Sarama consumer skips records after a forced recovery (open)](bug-kafka-log-8-sarama-truncation.md)
 - [The acknowledgement of a retry had no append time](bug-kafka-log-9-retry-append-time.md)
 - [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
+- [A leader with 5% packet loss sometimes handed over too late](bug-late-verdict-on-packet-loss.md)
+- [ledger-2: the parents of a new data directory are not durable](bug-ledger-2-created-parents.md)
 - [operator-10: `weir verify` accepts missing segments](bug-operator-10-unlinked-segment.md)
 - [operator-12: an interrupted `log delete --force` never finishes](bug-operator-12-interrupted-deletion.md)
 - [operator-3: `log recover` continues from a damaged store](bug-operator-3-damaged-survivor.md)
@@ -167,6 +169,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [operator-7: a returning volume deletes a log's only copy](bug-operator-7-returning-volume.md)
 - [operator-8: a decommissioning abandons a log's only copy](bug-operator-8-decommissioned-copy.md)
 - [operator-9: a lowered retention age removes records without `--yes`](bug-operator-9-unconfirmed-retention.md)
+- [procedures-3: `weir verify` accepts a segment that was replaced](bug-procedures-3-replaced-segment.md)
 - [review-leads-1: a dry run of `log recover` deletes segments](bug-review-leads-1-dry-run-deletes.md)
 - [review-leads-2: `--replicas 1` keeps a damaged replica](bug-review-leads-2-damaged-last-replica.md)
 - [review-leads-3: a node without its catalog files deletes what it must archive](bug-review-leads-3-lost-catalog-files.md)

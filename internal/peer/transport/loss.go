@@ -77,7 +77,9 @@ func (m *LossMeter) computePercent() int {
 	var sent, retransmitted float64
 	for _, loss := range peers {
 		sent += loss.sent
-		retransmitted += min(loss.retransmitted, maxShare*loss.sent)
+		// One standard deviation of the count is chance. Removing that too would underestimate an equal loss.
+		expectedCount := maxShare * loss.sent
+		retransmitted += min(loss.retransmitted, expectedCount+math.Sqrt(expectedCount))
 	}
 	return int(math.Round(100 * max(retransmitted-toleratedRetransmissions, 0) / max(sent, 1)))
 }

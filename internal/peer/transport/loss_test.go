@@ -22,8 +22,8 @@ func TestOnlyLossTowardsMostPeersCounts(t *testing.T) {
 		}
 		return meter.computePercent()
 	}
-	require.Equal(t, 22, measure(22, 30))
-	require.Equal(t, 18, measure(20, 0, 22, 25, 30), "one peer without loss")
+	require.Equal(t, 24, measure(22, 30))
+	require.Equal(t, 19, measure(20, 0, 22, 25, 30), "one peer without loss")
 	require.Zero(t, measure(22), "one peer")
 	require.Zero(t, measure(22, 0), "a lossy peer")
 	require.Zero(t, measure(0, 0, 90, 90, 90, 90), "a lost zone")

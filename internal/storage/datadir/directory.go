@@ -31,7 +31,11 @@ type Directory struct {
 
 // Open creates the directory at path if necessary, and locks it.
 func Open(fileSystem vfs.FS, path string) (*Directory, error) {
-	if err := fileSystem.MkdirAll(path); err != nil {
+	_, err := fileSystem.Stat(path)
+	if err != nil {
+		err = vfs.CreateDirectory(fileSystem, path)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	lock, err := fileSystem.Lock(filepath.Join(path, lockFileName))

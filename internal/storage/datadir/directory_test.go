@@ -23,6 +23,14 @@ func newTestIdentity() *Identity {
 	return &Identity{FormatVersion: IdentityFormatVersion, Name: "n1", DiskID: testDiskID, NodeID: 7}
 }
 
+func TestCreatedParentsSurviveAPowerLoss(t *testing.T) {
+	const path = "/volume/node/data"
+	fileSystem := vfs.NewMemFS()
+	require.NoError(t, openTestDirectory(t, fileSystem, path).CreateIdentity(newTestIdentity()))
+	_, err := fileSystem.CrashClone(nil).Stat(path + "/" + IdentityFileName)
+	require.NoError(t, err)
+}
+
 func TestIdentityOfALaterFormatIsRefused(t *testing.T) {
 	directory := openTestDirectory(t, vfs.NewMemFS(), "data")
 	require.NoError(t, directory.replaceFile(IdentityFileName, []byte(`{"format_version": 2}`)))

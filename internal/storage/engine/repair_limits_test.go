@@ -11,14 +11,20 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
-func TestComputeHashFindsAnUnlinkedSegment(t *testing.T) {
+func TestComputeHashFindsAnUnlinkedSegment(t *testing.T) { checkLostSegment(t, vfs.FS.Remove) }
+
+func TestComputeHashFindsAReplacedSegment(t *testing.T) {
+	checkLostSegment(t, func(fs vfs.FS, path string) error { return vfs.WriteFileAtomic(fs, path, nil) })
+}
+
+func checkLostSegment(t *testing.T, loseFile func(fs vfs.FS, path string) error) {
 	h := newHistory(t, 1, 100)
 	fs := vfs.NewMemFS()
 	n := startNodeWithOptions(t, "/wal", Options{FS: fs, Directory: storePath})
 	n.open(testLog)
 	n.applyUpTo(testLog, h, 100)
 	n.requireHistory(testLog, h)
-	require.NoError(t, fs.Remove(listSegments(t, fs)[0]))
+	require.NoError(t, loseFile(fs, listSegments(t, fs)[0]))
 	_, err := n.ComputeHash(t.Context(), testLog, h.sequencer.NextOffset())
 	require.ErrorIs(t, err, store.ErrCorrupt)
 }

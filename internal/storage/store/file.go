@@ -26,6 +26,8 @@ type fileCache struct {
 type sharedHandle struct {
 	vfs.File
 	referenceCount atomic.Int32
+	// inode is that of the path after Open.
+	inode uint64
 }
 
 // release ignores the error of Close, because only Sync says whether data is durable.
@@ -81,7 +83,7 @@ func (f *file) acquire(flags vfs.Flags) (*sharedHandle, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	handle := &sharedHandle{File: opened}
+	handle := &sharedHandle{File: opened, inode: f.findInode()}
 	handle.referenceCount.Store(2)
 	var evicted *sharedHandle
 	f.cache.mutex.Lock()
@@ -111,6 +113,21 @@ func (f *file) evict() {
 	handle := f.detachHandle()
 	f.cache.mutex.Unlock()
 	handle.release()
+}
+
+// findInode returns 0 if the path does not exist or cannot be read.
+func (f *file) findInode() uint64 {
+	info, _ := f.cache.fs.Stat(f.path)
+	return info.Inode
+}
+
+// evictIfReplaced drops a handle that would keep reading a file that was unlinked or replaced.
+func (f *file) evictIfReplaced() {
+	handle := f.acquireCached()
+	defer handle.release()
+	if handle != nil && handle.inode != f.findInode() {
+		f.evict()
+	}
 }
 
 // use calls operation with the handle, which it opens with flags if necessary.

@@ -55,11 +55,8 @@ func (s *Store) Verify(from, limit Position, buffer []byte) (Position, error) {
 	if err != nil {
 		return from, err
 	}
-	// An open handle would keep reading a file that was unlinked.
-	if _, err := s.directory.options.FS.Stat(current.data.path); err != nil {
-		current.data.evict()
-		current.direct.evict()
-	}
+	current.data.evictIfReplaced()
+	current.direct.evictIfReplaced()
 	_, end, _, err := current.readFramesInBulk(from, current.limit, buffer, nil)
 	if err == nil && end.Byte == current.limit && end != current.end && end != limit {
 		err = fmt.Errorf("%s: %w: frames end at %+v, expected %+v", current.data.path, ErrDiverged, end, current.end)
