@@ -30,6 +30,7 @@ type Client struct {
 
 	adminConnection *grpc.ClientConn
 	resolver        *routeResolver
+	binding         clusterBinding
 	producers       sync.Map // Log name to *producer.
 	logNames        sync.Map // Log ID to name.
 	hasOutcomes     signal
@@ -64,8 +65,9 @@ func New(servers []string, options ...Option) (*Client, error) {
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.resolver = newRouteResolver(c)
 	for _, address := range servers {
-		c.getNode(address)
+		c.binding.servers = append(c.binding.servers, c.getNode(address))
 	}
+	c.binding.reportedIDs = make(map[*node]string)
 	c.hasOutcomes = newSignal()
 	c.goroutines.Go(c.resolver.run)
 	c.goroutines.Go(c.reportOutcomes)

@@ -27,7 +27,7 @@ func (s *session) newConnection() (*grpc.ClientConn, error) {
 		MaxMessageBytes: weirv1.MaxMessageBytes, OnConnect: s.addFramingHandler,
 	}
 	options := append(config.buildDialOptions(transport), grpc.WithContextDialer(s.dial), grpc.WithReadBufferSize(0),
-		grpc.WithUnaryInterceptor(pauseAttemptTimer))
+		grpc.WithUnaryInterceptor(pauseAttemptTimer), grpc.WithPerRPCCredentials(&s.node.client.binding))
 	return grpc.NewClient("passthrough:///"+s.node.address, options...)
 }
 

@@ -94,6 +94,9 @@ func (n *node) run() {
 			}
 		}
 		failure := n.runSession(direct)
+		if !direct.hasNamedCluster.Load() && n.session.Load() == nil {
+			n.client.binding.recordUnreachable(n)
+		}
 		if !isPermanent(failure) && !isCertificateFailure(failure) {
 			n.needsTrial.notify()
 		}

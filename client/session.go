@@ -48,6 +48,8 @@ type session struct {
 	hasReceived, hasResponse atomic.Bool
 	// isLate is true from a late probe until one is answered in time, or the session is idle.
 	isLate atomic.Bool
+	// hasNamedCluster means that a response had a cluster ID.
+	hasNamedCluster atomic.Bool
 	// hasManyClients is that of the latest response.
 	hasManyClients atomic.Bool
 	// recentBytes is the size of the sent appends, and decays within about lateTicks while none is overdue.
@@ -201,6 +203,13 @@ func (s *session) receiveResponses(stream weirv1.LogService_AppendStreamClient) 
 
 func (s *session) handleResponse(receiver *responseReceiver) {
 	response := &receiver.response
+	if clusterID := response.otherFields.ClusterId; clusterID != "" {
+		s.hasNamedCluster.Store(true)
+		if err := s.node.client.binding.admitNode(s.node, clusterID, s.node.client.listNodes()); err != nil {
+			s.end(err)
+			return
+		}
+	}
 	answered := receiver.answered[:0]
 	s.hasResponse.Store(true)
 	s.mutex.Lock()

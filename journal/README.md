@@ -158,6 +158,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A Fetch response exceeded `max_bytes`](bug-kafka-log-7-fetch-max-bytes.md)
 - [A Sarama consumer skips records after a forced recovery (open)](bug-kafka-log-8-sarama-truncation.md)
 - [The acknowledgement of a retry had no append time](bug-kafka-log-9-retry-append-time.md)
+- [ledger-1: the Go client appends to another cluster](bug-ledger-1-client-in-other-cluster.md)
 - [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
 - [A leader with 5% packet loss sometimes handed over too late](bug-late-verdict-on-packet-loss.md)
 - [ledger-2: the parents of a new data directory are not durable](bug-ledger-2-created-parents.md)

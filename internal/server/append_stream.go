@@ -60,6 +60,8 @@ type appendStream struct {
 	hasResponded atomic.Bool
 	// hasProbe is true from the arrival of a probe until the next response.
 	hasProbe atomic.Bool
+	// hasNamedCluster is set by the response that has the cluster ID.
+	hasNamedCluster atomic.Bool
 	// isVersioned means that the call has weirv1.StreamVersionHeader.
 	isVersioned bool
 	// isFramed is set by the first framed request. The responses are framed from then on.
@@ -474,6 +476,11 @@ func (a *appendStream) buildResponse(results []node.AppendResult) *responseStora
 	storage.response.HasManyClients = a.service.heartbeats.hasManyStreams()
 	storage.response.AnswersProbe = a.hasProbe.Swap(false)
 	storage.response.LedLogIds = nil
+	storage.response.ClusterId = ""
+	if !a.hasNamedCluster.Load() {
+		storage.response.ClusterId = a.service.cluster.Catalog().ClusterID
+		a.hasNamedCluster.Store(storage.response.ClusterId != "")
+	}
 	localNode := a.service.localNode()
 	storage.response.IsOverloaded = a.connection.TakePauseFlag() || (localNode != nil && localNode.IsOverloaded())
 	a.hasResponded.Store(true)

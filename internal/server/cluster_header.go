@@ -10,7 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// checkCallerCluster refuses a node of another cluster, for which this address is then an unreachable member.
+// checkCallerCluster refuses a node or client of another cluster, for which this address is then an unreachable member.
 func (s *Server) checkCallerCluster(ctx context.Context) error {
 	for _, callerID := range metadata.ValueFromIncomingContext(ctx, ids.ClusterHeader) {
 		// Without a catalog, a node has no log or member for a call to reach.

@@ -707,8 +707,11 @@ type AppendStreamResponse struct {
 	// The node has more append streams than could reconnect in a second, so a client should keep its connection through
 	// a delay, and make few optional calls.
 	HasManyClients bool `protobuf:"varint,7,opt,name=has_many_clients,json=hasManyClients,proto3" json:"has_many_clients,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node's cluster, in the first response after the node has joined one. A node before v0.3.0 sends none. A node
+	// refuses every call whose header weir-cluster-id names another cluster.
+	ClusterId     string `protobuf:"bytes,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendStreamResponse) Reset() {
@@ -788,6 +791,13 @@ func (x *AppendStreamResponse) GetHasManyClients() bool {
 		return x.HasManyClients
 	}
 	return false
+}
+
+func (x *AppendStreamResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type AppendResult struct {
@@ -2326,7 +2336,7 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\fsend_time_ms\x18\b \x01(\x04R\n" +
 	"sendTimeMs\x12/\n" +
 	"\x13recovery_generation\x18\t \x01(\rR\x12recoveryGenerationB\x12\n" +
-	"\x10_expected_offset\"\xa5\x02\n" +
+	"\x10_expected_offset\"\xc4\x02\n" +
 	"\x14AppendStreamResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.weir.v1.AppendResultR\aresults\x12 \n" +
 	"\fnode_time_ms\x18\x02 \x01(\x04R\n" +
@@ -2335,7 +2345,9 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\x12\x1e\n" +
 	"\vled_log_ids\x18\x05 \x03(\x04R\tledLogIds\x12&\n" +
 	"\x0fbatch_period_ms\x18\x06 \x01(\rR\rbatchPeriodMs\x12(\n" +
-	"\x10has_many_clients\x18\a \x01(\bR\x0ehasManyClients\"\x89\x01\n" +
+	"\x10has_many_clients\x18\a \x01(\bR\x0ehasManyClients\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\b \x01(\tR\tclusterId\"\x89\x01\n" +
 	"\fAppendResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
