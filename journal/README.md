@@ -130,7 +130,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [clients-6: `append` on a returned key overwrites the value](bug-clients-6-slice-capacity.md)
 - [clients-7: an interrupted `weir read --cursor` does not store its cursor](bug-clients-7-interrupted-read.md)
 - [clients-9: a reader with short timeouts does not resume](bug-clients-9-short-polls.md)
-- [core-1: a log at its key limit refuses new keys for a whole window (open)](bug-core-1-keys-busy.md)
+- [core-1: a log at its key limit refuses new keys for a whole window](bug-core-1-keys-busy.md)
 - [The design review's leads about Kafka](bug-design-review-kafka.md)
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
 - [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)

@@ -1,20 +1,20 @@
-# core-1: a log at its key limit refuses new keys for a whole window (open)
+# core-1: a log at its key limit refuses new keys for a whole window
 
 Found by the independent test of the core. With a window of 30 s and about 10% too many keys, refusals lasted 29 s, and over 81 s
 with leader transfers.
 
 ## Cause
 
-Keys expire only when an entry advances log time. Refused appends make no entry, and `planKeys` waits for the newest key's expiry.
+Keys expire only when an entry advances log time. Refused appends make no entry, and `planKeys` waited for the newest key's expiry.
 
 ## Fix
 
-Not reached. An append without a key each second limited the refusals to 4 s.
+After such a refusal, the leader plans an entry for the oldest key's expiry. A new leader already stamps its term at once.
 
 ## Cost
 
-None yet.
+At most one control entry per second while a log refuses keys.
 
 ## Tests
 
-None yet.
+`TestLogAtItsKeyLimitAcceptsKeysOnceTheOldestExpire`.

@@ -19,6 +19,8 @@ type maintenanceState struct {
 	planTime time.Duration
 	// proposedIndex is the last control entry of this leader.
 	proposedIndex uint64
+	// hasRefusedKey means that an append got CauseKeys since that entry.
+	hasRefusedKey bool
 }
 
 // requestMaintenancePlan is called when the sequencer has advanced, which may have made a trim due.
@@ -59,7 +61,7 @@ func (r *Replica) runMaintenance(now time.Duration) {
 }
 
 func (r *Replica) buildPolicy() sequencer.Policy {
-	policy := sequencer.Policy{Retention: r.settings.Retention}
+	policy := sequencer.Policy{Retention: r.settings.Retention, NeedsKeyMemory: r.maintenance.hasRefusedKey}
 	if r.canEnforceQuotas() {
 		policy.KeyWindow = r.settings.KeyWindow
 		policy.ProducerQuotaBytes = r.computeProducerQuota()
@@ -74,6 +76,7 @@ func (r *Replica) proposeControl(now time.Duration, data []byte) {
 	// The core refuses during a transfer. The next plan tries again.
 	if index, err := r.core.Propose(raft.EntryControl, data); err == nil {
 		r.maintenance.proposedIndex = index
+		r.maintenance.hasRefusedKey = false
 		r.needsCoreFlush = true
 	}
 }

@@ -53,6 +53,8 @@ func (r *Replica) canGrow(resource credit.Resource) bool {
 // checkStateMemory refuses an entry that would add a key, producer, result or cursor for which a node has no room.
 func (r *Replica) checkStateMemory(now time.Duration, payload *sequencer.Payload) refusal {
 	if payload.HasKey() && !r.canGrow(credit.Keys) && !r.state.ContainsKey(payload.Key) {
+		r.maintenance.hasRefusedKey = true
+		r.requestMaintenancePlan(now)
 		return refusal{code: CodeBusy, cause: CauseKeys}
 	}
 	// Without a quota, nothing would free the room that a producer waits for.

@@ -47,6 +47,27 @@ func TestFullProducerBudgetRefusesUntilProducersAreEvicted(t *testing.T) {
 	require.Equal(t, sequencer.OutcomeStored, result.Result.Outcome)
 }
 
+func TestLogAtItsKeyLimitAcceptsKeysOnceTheOldestExpire(t *testing.T) {
+	limits := createTestLimits()
+	limits.KeyBytes = 16 << 10
+	c := startCluster(t, limits, 1)
+	keyCount := 0
+	appendKey := func() Cause {
+		keyCount++
+		header := sequencer.Header{Key: sequencer.HashKey(fmt.Sprint(keyCount))}
+		return c.appendAndWait(encodeAppend(header, []byte("record"))).Cause
+	}
+	for range 10 {
+		require.Equal(t, CauseNone, appendKey())
+	}
+	c.runFor(DefaultKeyWindow / 2)
+	for appendKey() != CauseKeys {
+		require.Less(t, keyCount, 1000)
+	}
+	c.runFor(DefaultKeyWindow/2 + 3*time.Second)
+	require.Equal(t, CauseNone, appendKey())
+}
+
 func TestFollowerWithoutRoomLimitsCursorsToTheirShare(t *testing.T) {
 	limits := createTestLimits()
 	limits.CursorBytes = 16 << 10

@@ -10,6 +10,8 @@ type Policy struct {
 	Retention Retention
 	// KeyWindow is the longest remaining life of an idempotency key. It needs payload version 2.
 	KeyWindow time.Duration
+	// NeedsKeyMemory asks for an entry as soon as the oldest key can expire, because refused appends expire none.
+	NeedsKeyMemory bool
 	// ProducerQuotaBytes is the operand of CommandSetProducerQuota. It needs payload version 2.
 	ProducerQuotaBytes uint64
 }
@@ -37,6 +39,9 @@ func (s *State) PlanMaintenance(policy Policy, term uint64, now time.Duration) M
 	planner := maintenancePlanner{State: s, currentTime: s.computeCurrentTime(term, now)}
 	// Of the commands that are due, the last one planned wins. Trims come first, because they can be due every time.
 	planner.planTrim(policy.Retention)
+	if policy.NeedsKeyMemory {
+		planner.planOldestKeyExpiry()
+	}
 	planner.planKeys(policy.KeyWindow)
 	planner.planProducers(policy.ProducerQuotaBytes)
 	if term != s.stampTerm {
@@ -73,6 +78,15 @@ func (p *maintenancePlanner) planTrim(retention Retention) {
 		}
 		p.plan = Maintenance{Command: CommandTrim, Operand: candidate.offset}
 	}
+}
+
+func (p *maintenancePlanner) planOldestKeyExpiry() {
+	if p.keys.count == 0 {
+		return
+	}
+	expirySeconds := p.keys.getOldest().ExpirySeconds
+	expirySeconds = min(expirySeconds, cmp.Or(p.keyCutoff.pendingSeconds, expirySeconds))
+	p.scheduleEntry(time.Duration(expirySeconds) * time.Second)
 }
 
 func (p *maintenancePlanner) planKeys(window time.Duration) {
