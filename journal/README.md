@@ -131,7 +131,10 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [clients-7: an interrupted `weir read --cursor` does not store its cursor](bug-clients-7-interrupted-read.md)
 - [clients-9: a reader with short timeouts does not resume](bug-clients-9-short-polls.md)
 - [core-1: a log at its key limit refuses new keys for a whole window](bug-core-1-keys-busy.md)
+- [Archives lost cursors and null values](bug-design-review-archive-contents.md)
+- [Damage in the last segment ended a store without a WAL](bug-design-review-damaged-last-segment.md)
 - [The design review's leads about Kafka](bug-design-review-kafka.md)
+- [A log update was confirmed by another log, or accepted during a deletion](bug-design-review-update-by-name.md)
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
 - [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)
 - [guards-3: a valid token gets 401 instead of 503](bug-guards-3-unchecked-token.md)

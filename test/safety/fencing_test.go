@@ -120,6 +120,29 @@ func TestDeletionWithoutAMajorityOfTheLogIsRefused(t *testing.T) {
 	require.Equal(t, []string{"shared", "late"}, c.exportArchive(majority[0], archive.Id))
 }
 
+func TestArchiveKeepsCursorsAndNullValues(t *testing.T) {
+	c := startCluster(t, devcluster.Options{NodeCount: 3})
+	c.startReplicatedLog()
+	node := c.Nodes[0]
+	_, err := c.dialLogService(node).Append(c.newAdminContext(callTimeout),
+		&weirv1.AppendRequest{Log: "payments", Records: []*weirv1.Record{{NullValue: true}}})
+	require.NoError(t, err)
+	c.requireCommandAt(node, "read", "payments", "--cursor", "billing", "--limit", "1")
+	expectedRecords := string(c.requireCommandAt(node, "read", "payments", "--json"))
+	require.Contains(t, expectedRecords, `"null_value":true`)
+	c.requireCommandAt(node, "verify")
+	c.requireCommandAt(node, "log", "delete", "payments", "--yes", "--force")
+	archive := c.waitForArchive(node, "payments")
+	requireExport := func(flags ...string) {
+		arguments := append([]string{"archive", "export", archive.Id}, flags...)
+		require.Equal(t, expectedRecords, string(c.requireCommandAt(node, arguments...)))
+		require.JSONEq(t, `{"billing": 1}`, string(c.requireCommandAt(node, append(arguments, "--cursors")...)))
+	}
+	requireExport()
+	c.switchSides(c.Nodes, nil)
+	requireExport("--data-dir", c.FindNode(archive.Node).DataDirectory)
+}
+
 func TestRecordsOfAFormerMajorityAreKept(t *testing.T) {
 	c := startCluster(t, devcluster.Options{NodeCount: 3})
 	c.startReplicatedLog()

@@ -2135,7 +2135,9 @@ func (x *ReadArchiveRequest) GetFrom() uint64 {
 type ReadArchiveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty at the end of the archive.
-	Records       []*StoredRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	Records []*StoredRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// The offsets of the replica's cursors, by name. An archive of v0.2.0 has none.
+	Cursors       map[string]uint64 `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2173,6 +2175,13 @@ func (*ReadArchiveResponse) Descriptor() ([]byte, []int) {
 func (x *ReadArchiveResponse) GetRecords() []*StoredRecord {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *ReadArchiveResponse) GetCursors() map[string]uint64 {
+	if x != nil {
+		return x.Cursors
 	}
 	return nil
 }
@@ -4372,9 +4381,13 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x12ReadArchiveRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\x04R\x04from\"F\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\"\xc7\x01\n" +
 	"\x13ReadArchiveResponse\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.weir.v1.StoredRecordR\arecords\":\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.weir.v1.StoredRecordR\arecords\x12C\n" +
+	"\acursors\x18\x02 \x03(\v2).weir.v1.ReadArchiveResponse.CursorsEntryR\acursors\x1a:\n" +
+	"\fCursorsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\":\n" +
 	"\x14DeleteArchiveRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"\x17\n" +
@@ -4563,7 +4576,7 @@ func file_weir_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_weir_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_weir_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_weir_v1_admin_proto_goTypes = []any{
 	(Right)(0),                       // 0: weir.v1.Right
 	(*LogSettings)(nil),              // 1: weir.v1.LogSettings
@@ -4630,8 +4643,9 @@ var file_weir_v1_admin_proto_goTypes = []any{
 	(*ListTokensResponse)(nil),       // 62: weir.v1.ListTokensResponse
 	(*RevokeTokenRequest)(nil),       // 63: weir.v1.RevokeTokenRequest
 	(*RevokeTokenResponse)(nil),      // 64: weir.v1.RevokeTokenResponse
-	(*StoredRecord)(nil),             // 65: weir.v1.StoredRecord
-	(*AppendOutcomes)(nil),           // 66: weir.v1.AppendOutcomes
+	nil,                              // 65: weir.v1.ReadArchiveResponse.CursorsEntry
+	(*StoredRecord)(nil),             // 66: weir.v1.StoredRecord
+	(*AppendOutcomes)(nil),           // 67: weir.v1.AppendOutcomes
 }
 var file_weir_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: weir.v1.Log.settings:type_name -> weir.v1.LogSettings
@@ -4642,77 +4656,78 @@ var file_weir_v1_admin_proto_depIdxs = []int32{
 	2,  // 5: weir.v1.ListLogsResponse.logs:type_name -> weir.v1.Log
 	3,  // 6: weir.v1.DescribeLogResponse.replicas:type_name -> weir.v1.ReplicaStatus
 	1,  // 7: weir.v1.DescribeLogResponse.settings:type_name -> weir.v1.LogSettings
-	65, // 8: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
-	6,  // 9: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
-	7,  // 10: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
-	4,  // 11: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
-	30, // 12: weir.v1.GetStatusResponse.appends:type_name -> weir.v1.AppendSummary
-	31, // 13: weir.v1.GetStatusResponse.logs:type_name -> weir.v1.LogStatus
-	6,  // 14: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
-	3,  // 15: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
-	66, // 16: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
-	37, // 17: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
-	38, // 18: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
-	39, // 19: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
-	42, // 20: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
-	5,  // 21: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
-	0,  // 22: weir.v1.Grant.right:type_name -> weir.v1.Right
-	57, // 23: weir.v1.Token.grants:type_name -> weir.v1.Grant
-	57, // 24: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
-	58, // 25: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
-	8,  // 26: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
-	10, // 27: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
-	12, // 28: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
-	14, // 29: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
-	16, // 30: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
-	18, // 31: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
-	20, // 32: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
-	22, // 33: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
-	25, // 34: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
-	27, // 35: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
-	29, // 36: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
-	33, // 37: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
-	35, // 38: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
-	40, // 39: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
-	43, // 40: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
-	45, // 41: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
-	47, // 42: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
-	49, // 43: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
-	51, // 44: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
-	53, // 45: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
-	55, // 46: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
-	59, // 47: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
-	61, // 48: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
-	63, // 49: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
-	9,  // 50: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
-	11, // 51: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
-	13, // 52: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
-	15, // 53: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
-	17, // 54: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
-	19, // 55: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
-	21, // 56: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
-	23, // 57: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
-	26, // 58: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
-	28, // 59: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
-	32, // 60: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
-	34, // 61: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
-	36, // 62: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
-	41, // 63: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
-	44, // 64: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
-	46, // 65: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
-	48, // 66: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
-	50, // 67: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
-	52, // 68: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
-	54, // 69: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
-	56, // 70: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
-	60, // 71: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
-	62, // 72: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
-	64, // 73: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
-	50, // [50:74] is the sub-list for method output_type
-	26, // [26:50] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	66, // 8: weir.v1.ReadArchiveResponse.records:type_name -> weir.v1.StoredRecord
+	65, // 9: weir.v1.ReadArchiveResponse.cursors:type_name -> weir.v1.ReadArchiveResponse.CursorsEntry
+	6,  // 10: weir.v1.GetStatusResponse.nodes:type_name -> weir.v1.NodeStatus
+	7,  // 11: weir.v1.GetStatusResponse.problems:type_name -> weir.v1.Problem
+	4,  // 12: weir.v1.GetStatusResponse.recoveries:type_name -> weir.v1.Recovery
+	30, // 13: weir.v1.GetStatusResponse.appends:type_name -> weir.v1.AppendSummary
+	31, // 14: weir.v1.GetStatusResponse.logs:type_name -> weir.v1.LogStatus
+	6,  // 15: weir.v1.GetNodeStatusResponse.status:type_name -> weir.v1.NodeStatus
+	3,  // 16: weir.v1.GetNodeStatusResponse.replicas:type_name -> weir.v1.ReplicaStatus
+	67, // 17: weir.v1.GetNodeStatusResponse.outcomes:type_name -> weir.v1.AppendOutcomes
+	37, // 18: weir.v1.VerifyResponse.failures:type_name -> weir.v1.VerifyFailure
+	38, // 19: weir.v1.ComputeHashesRequest.ranges:type_name -> weir.v1.HashRange
+	39, // 20: weir.v1.ComputeHashesResponse.hashes:type_name -> weir.v1.ReplicaHash
+	42, // 21: weir.v1.SetFaultsRequest.faults:type_name -> weir.v1.Faults
+	5,  // 22: weir.v1.ListNodesResponse.nodes:type_name -> weir.v1.Node
+	0,  // 23: weir.v1.Grant.right:type_name -> weir.v1.Right
+	57, // 24: weir.v1.Token.grants:type_name -> weir.v1.Grant
+	57, // 25: weir.v1.CreateTokenRequest.grants:type_name -> weir.v1.Grant
+	58, // 26: weir.v1.ListTokensResponse.tokens:type_name -> weir.v1.Token
+	8,  // 27: weir.v1.AdminService.CreateLogs:input_type -> weir.v1.CreateLogsRequest
+	10, // 28: weir.v1.AdminService.DeleteLog:input_type -> weir.v1.DeleteLogRequest
+	12, // 29: weir.v1.AdminService.ListLogs:input_type -> weir.v1.ListLogsRequest
+	14, // 30: weir.v1.AdminService.DescribeLog:input_type -> weir.v1.DescribeLogRequest
+	16, // 31: weir.v1.AdminService.UpdateLog:input_type -> weir.v1.UpdateLogRequest
+	18, // 32: weir.v1.AdminService.MoveReplica:input_type -> weir.v1.MoveReplicaRequest
+	20, // 33: weir.v1.AdminService.TransferLeader:input_type -> weir.v1.TransferLeaderRequest
+	22, // 34: weir.v1.AdminService.RecoverLog:input_type -> weir.v1.RecoverLogRequest
+	25, // 35: weir.v1.AdminService.ReadArchive:input_type -> weir.v1.ReadArchiveRequest
+	27, // 36: weir.v1.AdminService.DeleteArchive:input_type -> weir.v1.DeleteArchiveRequest
+	29, // 37: weir.v1.AdminService.GetStatus:input_type -> weir.v1.GetStatusRequest
+	33, // 38: weir.v1.AdminService.GetNodeStatus:input_type -> weir.v1.GetNodeStatusRequest
+	35, // 39: weir.v1.AdminService.Verify:input_type -> weir.v1.VerifyRequest
+	40, // 40: weir.v1.AdminService.ComputeHashes:input_type -> weir.v1.ComputeHashesRequest
+	43, // 41: weir.v1.AdminService.SetFaults:input_type -> weir.v1.SetFaultsRequest
+	45, // 42: weir.v1.AdminService.ClearFaults:input_type -> weir.v1.ClearFaultsRequest
+	47, // 43: weir.v1.AdminService.InjectPowerLoss:input_type -> weir.v1.InjectPowerLossRequest
+	49, // 44: weir.v1.AdminService.InitCluster:input_type -> weir.v1.InitClusterRequest
+	51, // 45: weir.v1.AdminService.ListNodes:input_type -> weir.v1.ListNodesRequest
+	53, // 46: weir.v1.AdminService.DrainNode:input_type -> weir.v1.DrainNodeRequest
+	55, // 47: weir.v1.AdminService.DecommissionNode:input_type -> weir.v1.DecommissionNodeRequest
+	59, // 48: weir.v1.AdminService.CreateToken:input_type -> weir.v1.CreateTokenRequest
+	61, // 49: weir.v1.AdminService.ListTokens:input_type -> weir.v1.ListTokensRequest
+	63, // 50: weir.v1.AdminService.RevokeToken:input_type -> weir.v1.RevokeTokenRequest
+	9,  // 51: weir.v1.AdminService.CreateLogs:output_type -> weir.v1.CreateLogsResponse
+	11, // 52: weir.v1.AdminService.DeleteLog:output_type -> weir.v1.DeleteLogResponse
+	13, // 53: weir.v1.AdminService.ListLogs:output_type -> weir.v1.ListLogsResponse
+	15, // 54: weir.v1.AdminService.DescribeLog:output_type -> weir.v1.DescribeLogResponse
+	17, // 55: weir.v1.AdminService.UpdateLog:output_type -> weir.v1.UpdateLogResponse
+	19, // 56: weir.v1.AdminService.MoveReplica:output_type -> weir.v1.MoveReplicaResponse
+	21, // 57: weir.v1.AdminService.TransferLeader:output_type -> weir.v1.TransferLeaderResponse
+	23, // 58: weir.v1.AdminService.RecoverLog:output_type -> weir.v1.RecoverLogResponse
+	26, // 59: weir.v1.AdminService.ReadArchive:output_type -> weir.v1.ReadArchiveResponse
+	28, // 60: weir.v1.AdminService.DeleteArchive:output_type -> weir.v1.DeleteArchiveResponse
+	32, // 61: weir.v1.AdminService.GetStatus:output_type -> weir.v1.GetStatusResponse
+	34, // 62: weir.v1.AdminService.GetNodeStatus:output_type -> weir.v1.GetNodeStatusResponse
+	36, // 63: weir.v1.AdminService.Verify:output_type -> weir.v1.VerifyResponse
+	41, // 64: weir.v1.AdminService.ComputeHashes:output_type -> weir.v1.ComputeHashesResponse
+	44, // 65: weir.v1.AdminService.SetFaults:output_type -> weir.v1.SetFaultsResponse
+	46, // 66: weir.v1.AdminService.ClearFaults:output_type -> weir.v1.ClearFaultsResponse
+	48, // 67: weir.v1.AdminService.InjectPowerLoss:output_type -> weir.v1.InjectPowerLossResponse
+	50, // 68: weir.v1.AdminService.InitCluster:output_type -> weir.v1.InitClusterResponse
+	52, // 69: weir.v1.AdminService.ListNodes:output_type -> weir.v1.ListNodesResponse
+	54, // 70: weir.v1.AdminService.DrainNode:output_type -> weir.v1.DrainNodeResponse
+	56, // 71: weir.v1.AdminService.DecommissionNode:output_type -> weir.v1.DecommissionNodeResponse
+	60, // 72: weir.v1.AdminService.CreateToken:output_type -> weir.v1.CreateTokenResponse
+	62, // 73: weir.v1.AdminService.ListTokens:output_type -> weir.v1.ListTokensResponse
+	64, // 74: weir.v1.AdminService.RevokeToken:output_type -> weir.v1.RevokeTokenResponse
+	51, // [51:75] is the sub-list for method output_type
+	27, // [27:51] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_admin_proto_init() }
@@ -4730,7 +4745,7 @@ func file_weir_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_weir_v1_admin_proto_rawDesc), len(file_weir_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   64,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

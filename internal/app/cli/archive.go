@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"time"
@@ -103,42 +105,56 @@ func newArchiveExportCommand(options *globalOptions) *cobra.Command {
 	}
 	dataDirectory := addDataDirectoryFlag(command)
 	firstOffset := command.Flags().Uint64("from", 0, "skip the records below this offset")
+	printsCursors := command.Flags().Bool("cursors", false, "print the replica's cursors instead of its records")
 	return options.setAdminAction(command, 0,
 		func(ctx context.Context, service weirv1.AdminServiceClient, arguments []string) error {
-			id := arguments[0]
-			if *dataDirectory != "" {
-				return exportFromDirectory(command, *dataDirectory, id, *firstOffset)
-			}
-			found, err := findArchive(ctx, command, service, id)
+			readPage, err := openArchive(ctx, command, service, *dataDirectory, arguments[0])
 			if err != nil {
 				return err
 			}
-			return exportRecords(command, *firstOffset, func(from uint64) ([]*weirv1.StoredRecord, error) {
-				response, err := service.ReadArchive(ctx, &weirv1.ReadArchiveRequest{
-					Node: found.Node, Id: id, From: from,
-				})
-				return response.GetRecords(), err
-			})
+			if *printsCursors {
+				return exportCursors(command, readPage)
+			}
+			return exportRecords(command, *firstOffset, readPage)
 		})
 }
 
-func exportFromDirectory(command *cobra.Command, dataDirectory, id string, firstOffset uint64) error {
-	directory, err := openArchives(dataDirectory)
+type archivePageReader func(from uint64) (*weirv1.ReadArchiveResponse, error)
+
+// openArchive reads the archive id from dataDirectory or, if that is empty, from the cluster.
+func openArchive(
+	ctx context.Context, command *cobra.Command, service weirv1.AdminServiceClient, dataDirectory, id string,
+) (archivePageReader, error) {
+	if dataDirectory != "" {
+		directory, err := openArchives(dataDirectory)
+		return func(from uint64) (*weirv1.ReadArchiveResponse, error) {
+			return admin.ReadArchivePage(directory, id, from)
+		}, err
+	}
+	found, err := findArchive(ctx, command, service, id)
+	return func(from uint64) (*weirv1.ReadArchiveResponse, error) {
+		return service.ReadArchive(ctx, &weirv1.ReadArchiveRequest{Node: found.Node, Id: id, From: from})
+	}, err
+}
+
+// exportCursors prints one object with the offset of each cursor. It reads no record, since those may be damaged.
+func exportCursors(command *cobra.Command, readPage archivePageReader) error {
+	page, err := readPage(math.MaxUint64)
 	if err != nil {
 		return err
 	}
-	return exportRecords(command, firstOffset, func(from uint64) ([]*weirv1.StoredRecord, error) {
-		records, err := directory.ReadRecords(id, from)
-		return admin.ConvertRecords(records), err
-	})
+	cursors := map[string]uint64{} // A nil map would be encoded as null.
+	maps.Copy(cursors, page.Cursors)
+	return json.NewEncoder(command.OutOrStdout()).Encode(cursors)
 }
 
 // exportRecords prints the pages that readPage returns, until one is empty.
-func exportRecords(command *cobra.Command, from uint64, readPage func(uint64) ([]*weirv1.StoredRecord, error)) error {
+func exportRecords(command *cobra.Command, from uint64, readPage archivePageReader) error {
 	output := bufio.NewWriter(command.OutOrStdout())
 	encoder := json.NewEncoder(output)
 	for {
-		records, err := readPage(from)
+		page, err := readPage(from)
+		records := page.GetRecords()
 		for _, stored := range records {
 			_ = encoder.Encode(newRecordJSON(convertStoredRecord(stored))) // Flush returns the first error.
 			from = stored.Offset + 1
@@ -151,7 +167,7 @@ func exportRecords(command *cobra.Command, from uint64, readPage func(uint64) ([
 }
 
 func convertStoredRecord(stored *weirv1.StoredRecord) *client.StoredRecord {
-	converted := client.Record{Key: stored.Key, Value: stored.Value}
+	converted := client.Record{Key: stored.Key, Value: stored.Value, NullValue: stored.GetNullValue()}
 	for _, header := range stored.Headers {
 		converted.Headers = append(converted.Headers, client.Header{Key: header.Key, Value: header.Value})
 	}

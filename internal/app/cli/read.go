@@ -200,6 +200,7 @@ type recordJSON struct {
 	Timestamp time.Time    `json:"timestamp"`
 	Key       []byte       `json:"key"`
 	Value     []byte       `json:"value"`
+	NullValue bool         `json:"null_value,omitempty"`
 	Headers   []headerJSON `json:"headers,omitempty"`
 }
 
@@ -212,7 +213,7 @@ func newRecordJSON(record *client.StoredRecord) recordJSON {
 	// A nil slice would be encoded as null.
 	converted := recordJSON{
 		Offset: record.Offset, Timestamp: record.Timestamp.UTC(),
-		Key: append([]byte{}, record.Key...), Value: append([]byte{}, record.Value...),
+		Key: append([]byte{}, record.Key...), Value: append([]byte{}, record.Value...), NullValue: record.NullValue,
 	}
 	for _, header := range record.Headers {
 		converted.Headers = append(converted.Headers, headerJSON(header))

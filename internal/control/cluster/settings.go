@@ -18,20 +18,22 @@ import (
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
-// ConfirmSettings fails if replicas of the named log that do not have its present settings could form a quorum. They
-// would keep removing records by the former retention.
-func (c *Cluster) ConfirmSettings(ctx context.Context, name string) error {
+// ConfirmSettings fails if replicas of log id that do not have its present settings could form a quorum. They would
+// keep removing records by the former retention. needsAllReplicas is for a raised idempotency window, which a newly
+// elected leader applies to keys without asking a majority for the settings.
+func (c *Cluster) ConfirmSettings(ctx context.Context, id ids.LogID, needsAllReplicas bool) error {
 	state := c.Catalog()
-	log, err := state.FindLog(name)
-	if err != nil {
-		return err
+	log := state.Log(id)
+	if log == nil {
+		return fmt.Errorf("%w: log_id=%d was deleted after the change", catalog.ErrLogNotFound, id)
 	}
 	reachable := slices.Collect(maps.Keys(c.probeReplicas(ctx, log)))
 	confirmed := c.WaitForNodes(ctx, reachable, state.Position(), 0, catalogsync.CatalogTimeout)
-	if log.MayHaveQuorumWithout(confirmed) {
+	unconfirmedNames := formatUnconfirmedNodes(state, log, confirmed)
+	if log.MayHaveQuorumWithout(confirmed) || (needsAllReplicas && unconfirmedNames != "") {
 		return fmt.Errorf("%w: the change is recorded, but the replicas of log %q on %s have not confirmed it, "+
 			"and may follow the former settings until they reach the other nodes",
-			catalog.ErrPrecondition, name, formatUnconfirmedNodes(state, log, confirmed))
+			catalog.ErrPrecondition, log.Name, unconfirmedNames)
 	}
 	// Nodes below this cluster version do not know the call.
 	if state.ClusterVersion() < ids.ClusterVersion3 {

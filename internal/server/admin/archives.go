@@ -31,8 +31,8 @@ func ListArchives(directory *archive.Directory, nodeName string) (archives []*we
 	return archives
 }
 
-// ConvertRecords returns the API form of archived records, with a message for each header.
-func ConvertRecords(records []record.Stored) []*weirv1.StoredRecord {
+// convertRecords returns the API form of archived records, with a message for each header.
+func convertRecords(records []record.Stored) []*weirv1.StoredRecord {
 	converted := make([]*weirv1.StoredRecord, len(records))
 	for index, stored := range records {
 		message := &weirv1.StoredRecord{
@@ -55,9 +55,18 @@ func (s *Service) ReadArchive(
 ) (*weirv1.ReadArchiveResponse, error) {
 	return queryNamedNode(ctx, s, request.Node, request, weirv1.AdminServiceClient.ReadArchive,
 		func(local *node.Node) (*weirv1.ReadArchiveResponse, error) {
-			records, err := local.Archives().ReadRecords(request.Id, request.From)
-			return &weirv1.ReadArchiveResponse{Records: ConvertRecords(records)}, err
+			return ReadArchivePage(local.Archives(), request.Id, request.From)
 		})
+}
+
+// ReadArchivePage returns the cursors of the archive id in directory, and one page of its records from offset from.
+func ReadArchivePage(directory *archive.Directory, id string, from uint64) (*weirv1.ReadArchiveResponse, error) {
+	cursors, err := directory.ReadCursors(id)
+	if err != nil {
+		return nil, err
+	}
+	records, err := directory.ReadRecords(id, from)
+	return &weirv1.ReadArchiveResponse{Records: convertRecords(records), Cursors: cursors}, err
 }
 
 // DeleteArchive removes the records of an archive on the named node.

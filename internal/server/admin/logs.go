@@ -14,6 +14,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/control/controller"
 	"github.com/saltmarsh/weir/internal/control/placement"
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
@@ -232,7 +233,9 @@ func (s *Service) UpdateLog(ctx context.Context, request *weirv1.UpdateLogReques
 	if request.KafkaTopic != "" {
 		return &weirv1.UpdateLogResponse{}, cluster.ConvertError(s.updateTopic(ctx, request))
 	}
+	var former catalog.Log
 	err := s.updateLog(ctx, request.Name, func(state *catalog.State, log *catalog.Log) (err error) {
+		former = *log
 		if request.ReplicaCount != nil {
 			addedCount := int(*request.ReplicaCount) - log.ReplicaCount
 			log.ReplicaCount = int(*request.ReplicaCount)
@@ -257,9 +260,18 @@ func (s *Service) UpdateLog(ctx context.Context, request *weirv1.UpdateLogReques
 		return s.checkLosslessUpdate(ctx, state, state.Log(log.ID), log)
 	})
 	if err == nil && cmp.Or(request.RetentionBytes, request.RetentionMs, request.IdempotencyWindowMs) != nil {
-		err = s.cluster.ConfirmSettings(ctx, request.Name)
+		err = s.confirmUpdate(ctx, &former, request)
 	}
 	return &weirv1.UpdateLogResponse{}, cluster.ConvertError(err)
+}
+
+// confirmUpdate confirms the change that request has made to former. An unchanged window counts as raised, because
+// request may repeat an unconfirmed raise.
+func (s *Service) confirmUpdate(ctx context.Context, former *catalog.Log, request *weirv1.UpdateLogRequest) error {
+	window := cmp.Or(time.Duration(request.GetIdempotencyWindowMs())*time.Millisecond, replica.DefaultKeyWindow)
+	isWindowRaised := request.IdempotencyWindowMs != nil &&
+		window >= cmp.Or(former.Settings.IdempotencyWindow, replica.DefaultKeyWindow)
+	return s.cluster.ConfirmSettings(ctx, former.ID, isWindowRaised)
 }
 
 // ListLogs returns one page of logs in name order.

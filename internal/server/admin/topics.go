@@ -68,7 +68,7 @@ func (s *Service) updateTopic(ctx context.Context, request *weirv1.UpdateLogRequ
 	confirmations.SetLimit(maxConcurrentConfirmations)
 	for _, log := range logs {
 		if !log.Deleting {
-			confirmations.Go(func() error { return s.cluster.ConfirmSettings(ctx, log.Name) })
+			confirmations.Go(func() error { return s.confirmUpdate(ctx, log, request) })
 		}
 	}
 	return confirmations.Wait()

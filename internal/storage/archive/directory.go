@@ -29,7 +29,8 @@ var ErrNotFound = errors.New("archive not found")
 
 // Source holds the records of stopped replicas. engine.Engine implements it.
 type Source interface {
-	ExtractRecords(log ids.LogID, destination *store.Directory) (map[uint64]store.Extent, error)
+	ExtractRecords(log ids.LogID, destination *store.Directory) (
+		extents map[uint64]store.Extent, cursors map[string]uint64, err error)
 	MoveStores(log ids.LogID, destination string) error
 }
 
@@ -77,6 +78,9 @@ func (d *Directory) loadManifest(id string) (manifest Manifest) {
 
 func (d *Directory) saveManifest(id string, manifest Manifest) error {
 	manifest.FormatVersion = manifestVersion
+	if !manifest.mayHaveRecords() || len(manifest.Cursors) == 0 {
+		manifest.FormatVersion, manifest.Cursors = 1, nil
+	}
 	if err := vfs.WriteFileAtomic(d.fileSystem, d.getStorePath(id)+manifestSuffix, manifest.encode()); err != nil {
 		return err
 	}
@@ -122,11 +126,11 @@ func (d *Directory) Create(origin Origin, source Source) error {
 	d.fileMutex.Lock()
 	defer d.fileMutex.Unlock()
 	if !d.Contains(id) {
-		extents, err := d.extractRecords(id, origin.Log, source)
+		manifest, err := d.extractRecords(id, origin, source)
 		if err != nil {
 			return err
 		}
-		if err := d.saveManifest(id, Manifest{Origin: origin, Extents: extents}); err != nil {
+		if err := d.saveManifest(id, manifest); err != nil {
 			return err
 		}
 	}
@@ -139,17 +143,19 @@ func (d *Directory) Create(origin Origin, source Source) error {
 	return source.MoveStores(origin.Log, d.getStorePath(id))
 }
 
-func (d *Directory) extractRecords(id string, log ids.LogID, source Source) (map[uint64]store.Extent, error) {
+func (d *Directory) extractRecords(id string, origin Origin, source Source) (Manifest, error) {
+	manifest := Manifest{Origin: origin}
 	// Without a manifest, the directory holds only the output of an interrupted call.
 	if err := d.fileSystem.RemoveAll(d.getStorePath(id)); err != nil {
-		return nil, err
+		return manifest, err
 	}
 	stores, err := d.openStores(id)
 	if err != nil {
-		return nil, err
+		return manifest, err
 	}
 	defer stores.Close()
-	return source.ExtractRecords(log, stores)
+	manifest.Extents, manifest.Cursors, err = source.ExtractRecords(origin.Log, stores)
+	return manifest, err
 }
 
 // Delete removes the records of the archive id. The files go first, so that the call succeeds on a full disk.

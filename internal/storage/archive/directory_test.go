@@ -2,6 +2,8 @@ package archive
 
 import (
 	"bytes"
+	"fmt"
+	"hash/crc32"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,6 +34,14 @@ func TestDamagedManifestIsReportedAndStillStopsItsReplica(t *testing.T) {
 		_, err = directory.ReadRecords("2-1.1", 0)
 		require.ErrorContains(t, err, "2-1.1.json")
 	}
+}
+
+func TestManifestOfVersion1IsDecoded(t *testing.T) {
+	fields := `{"format_version":1,"log_id":2,"log":"payments","replica_id":3,"cause":"log-recovery","shared_offset":4,` +
+		`"extents":null,"checksum":%d}`
+	manifest, err := decodeManifest(fmt.Appendf(nil, fields, crc32.ChecksumIEEE(fmt.Appendf(nil, fields, 0))))
+	require.NoError(t, err)
+	require.Equal(t, Origin{Log: 2, LogName: "payments", Replica: 3, Cause: CauseLogRecovery, SharedOffset: 4}, manifest.Origin)
 }
 
 func TestUnknownIDTouchesNoFile(t *testing.T) {

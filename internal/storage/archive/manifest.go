@@ -11,7 +11,8 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
-const manifestVersion = 1
+// manifestVersion 2 adds Cursors.
+const manifestVersion = 2
 
 // Cause names the operation that removed a replica.
 type Cause string
@@ -39,6 +40,8 @@ type Manifest struct {
 	Origin
 	// Extents has the durable part of each store, by generation. Delete empties it.
 	Extents map[uint64]store.Extent `json:"extents"`
+	// Cursors has the offsets of the replica's cursors after all its entries, by name.
+	Cursors map[string]uint64 `json:"cursors,omitempty"`
 	// Checksum is the CRC-32 of the other fields. It is zero outside of the file.
 	Checksum uint32 `json:"checksum"`
 	// Err is why the file could not be loaded. All other fields are then zero.
@@ -78,8 +81,8 @@ func decodeManifest(data []byte) (Manifest, error) {
 	if err := json.Unmarshal(data, &manifest); err != nil {
 		return Manifest{}, err
 	}
-	if manifest.FormatVersion != manifestVersion {
-		return Manifest{}, fmt.Errorf("the format version is %d, expected %d", manifest.FormatVersion, manifestVersion)
+	if manifest.FormatVersion < 1 || manifest.FormatVersion > manifestVersion {
+		return Manifest{}, fmt.Errorf("the format version is %d, expected 1 to %d", manifest.FormatVersion, manifestVersion)
 	}
 	manifest.Checksum = 0
 	if !bytes.Equal(manifest.encode(), data) {

@@ -15,6 +15,12 @@ const (
 	maxReadBytes   = 1 << 20
 )
 
+// ReadCursors returns Manifest.Cursors of the archive id, which the caller must not change.
+func (d *Directory) ReadCursors(id string) (map[string]uint64, error) {
+	manifest, err := d.findManifest(id)
+	return manifest.Cursors, cmp.Or(err, manifest.Err)
+}
+
 // ReadRecords returns consecutive records of the archive id, beginning with the first whose offset is at least from.
 // It returns none only at the archive's end: damage is an error.
 func (d *Directory) ReadRecords(id string, from uint64) ([]record.Stored, error) {

@@ -60,35 +60,37 @@ func (e *Engine) replayClosedLog(id ids.LogID) (nextOffset uint64, err error) {
 }
 
 // ExtractRecords closes log id, whose replica has stopped, and writes the records of its WAL entries, committed or
-// not, to a new store in destination. It returns the durable extent of that store and of the log's own, by generation.
-// It leaves the log's state on disk, so the call may be repeated.
-func (e *Engine) ExtractRecords(id ids.LogID, destination *store.Directory) (map[uint64]store.Extent, error) {
+// not, to a new store in destination. It returns the durable extent of that store and of the log's own, by generation,
+// and the cursors after those entries. It leaves the log's state on disk, so the call may be repeated.
+func (e *Engine) ExtractRecords(
+	id ids.LogID, destination *store.Directory,
+) (extents map[uint64]store.Extent, cursors map[string]uint64, err error) {
 	if err := e.closeLog(id); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	state, err := e.loadDurableState(id)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	extents, keys, err := e.syncClosedStores(id, &state)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	name := store.Name{Log: id, Generation: replayedGeneration}
 	replayed, err := destination.Open(name, store.Extent{Start: state.extent.End, End: state.extent.End})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer replayed.Close()
 	if err := e.replayEntries(id, &state, keys, replayed); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	extents[replayedGeneration] = replayed.Extent()
 	batch := destination.NewSyncBatch()
 	if err := batch.Add(replayed); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return extents, errors.Join(batch.Sync(), destination.Sync())
+	return extents, state.sequencer.Cursors(), errors.Join(batch.Sync(), destination.Sync())
 }
 
 // ListClosedLogs returns the logs that have files and are not open.

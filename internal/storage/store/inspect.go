@@ -13,35 +13,69 @@ func (d *Directory) listUnopened(name Name) []Position {
 }
 
 // FindExtent returns an extent for a store that is not open and whose checkpoint is lost. It ends at the start of the
-// last segment that begins with a valid frame, so that a gap before that segment is damage and not the stream's end.
+// last run of valid frames, so that a gap or an invalid frame before that run is damage and not the stream's end.
 func (d *Directory) FindExtent(name Name) (Extent, error) {
 	starts := d.listUnopened(name)
 	if len(starts) == 0 {
 		return Extent{}, ErrClosed
 	}
 	unopened := &Store{directory: d, name: name}
-	for _, start := range slices.Backward(starts[1:]) {
-		if hasFrame, err := unopened.hasFirstFrame(start); hasFrame || err != nil {
-			return Extent{Start: starts[0], End: start}, err
+	for _, start := range slices.Backward(starts) {
+		if runStart, found, err := unopened.findLastRun(start); found || err != nil {
+			return Extent{Start: starts[0], End: runStart}, err
 		}
 	}
 	return Extent{Start: starts[0], End: starts[0]}, nil
 }
 
-// hasFirstFrame reports whether the file of the segment at start begins with a valid frame.
-func (s *Store) hasFirstFrame(start Position) (bool, error) {
+// findLastRun returns the start of the last run of valid frames in the file of the segment at start. After an invalid
+// frame, it continues only at a position that the block file or that frame's header has. A search for a valid checksum
+// could find a frame inside a record, or one of the file's former use.
+func (s *Store) findLastRun(start Position) (runStart Position, found bool, err error) {
 	current := s.newSegment(start)
 	defer current.close()
 	fileSize, err := current.data.getSize()
-	if err != nil || fileSize == 0 {
-		return false, err
+	if err != nil {
+		return runStart, false, err
 	}
 	current.buffer = writeBuffer{start: fileSize, end: fileSize}
-	_, err = current.scan(start, start.Byte+fileSize, func(Position, frame) bool { return false })
-	if errors.Is(err, ErrCorrupt) {
-		return false, nil
+	fileEnd := start.Byte + fileSize
+	blocks := current.readBlocks(fileEnd, func(int) bool { return false })
+	indexed := append(blocks.starts, blocks.end)
+	for from := start; from.Byte < fileEnd; {
+		end, err := current.scan(from, fileEnd, nil)
+		if err != nil && !errors.Is(err, ErrCorrupt) {
+			return runStart, false, err
+		}
+		if end != from {
+			runStart, found = from, true
+		}
+		if next := slices.IndexFunc(indexed, func(p Position) bool { return p.Byte > end.Byte }); next >= 0 {
+			from = indexed[next]
+			continue
+		}
+		from, err = current.skipFrame(end)
+		if from == end || err != nil {
+			return runStart, found, err
+		}
 	}
-	return err == nil, err
+	return runStart, found, nil
+}
+
+// skipFrame returns the unverified end of the frame at start, or start if no header there continues the stream.
+func (s *segment) skipFrame(start Position) (Position, error) {
+	data, err := s.readAt(make([]byte, frameHeaderSize), start.Byte-s.start.Byte)
+	if err != nil && !errors.Is(err, ErrCorrupt) {
+		return start, err
+	}
+	header := frame(data)
+	if len(header) < frameHeaderSize || header.previousHash() != start.Hash || header.offset() != start.Offset ||
+		header.recordCount() == 0 {
+		return start, nil
+	}
+	end := header.end(start)
+	end.Byte = start.Byte + getFrameSize(header)
+	return end, nil
 }
 
 // Inspect is Open without any change to the files. The directory still lists the store as not open, and may open or

@@ -42,6 +42,70 @@ func TestRecoveryRepairsAnInheritedStore(t *testing.T) {
 	})
 }
 
+func TestRecoveryDoesNotEndAnInheritedStoreAtDamageInItsLastSegment(t *testing.T) {
+	const valueBytes = 100_000
+	for name, testCase := range map[string]struct {
+		recordCount   int
+		damagedOffset int64
+	}{
+		"header of the first frame": {recordCount: 60, damagedOffset: 20},
+		"record without an index":   {recordCount: 3, damagedOffset: valueBytes / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+				holder := f.createUnreplicatedLog()
+				for range testCase.recordCount {
+					records := []*weirv1.Record{{Value: make([]byte, valueBytes)}}
+					_, err := holder.Logs.Append(t.Context(), &weirv1.AppendRequest{Log: unreplicatedLog, Records: records})
+					require.NoError(t, err)
+				}
+				time.Sleep(checkpointTime)
+				f.restartWithoutFiles(holder, "/wal/")
+				for _, path := range holder.Disk.ListFiles(virtual.DataDirectory) {
+					if info, _ := holder.Disk.Files().Stat(path); filepath.Ext(path) == ".seg" && info.Size > valueBytes {
+						require.NoError(t, holder.Disk.FlipBit(path, testCase.damagedOffset))
+					}
+				}
+				request := &weirv1.RecoverLogRequest{Log: unreplicatedLog}
+				preview, err := holder.Admin.RecoverLog(t.Context(), request)
+				require.NoError(t, err)
+				require.EqualValues(t, 1+testCase.recordCount, preview.NextOffset)
+				require.ErrorContains(t, f.tryRecovery(holder, unreplicatedLog), "could not be verified or repaired")
+
+				request.Confirm, request.FromNode = true, holder.Name
+				response, err := holder.Admin.RecoverLog(f.newContext(time.Minute), request)
+				require.NoError(t, err)
+				require.LessOrEqual(t, response.NextOffset, uint64(1))
+				f.appendValues(holder, unreplicatedLog, "later")
+			})
+		})
+	}
+}
+
+func TestRecoveryRepairsTheLastSegmentOfAnInheritedStore(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas := f.FindReplicas(testLog)
+		expected := []string{"shared", strings.Repeat("x", 100_000), "last"}
+		f.appendWithoutKey(expected[1])
+		time.Sleep(checkpointTime)
+		replicas[2].Stop()
+		f.appendValues(replicas[0], testLog, "last")
+		time.Sleep(checkpointTime)
+		f.loseWALs(replicas[:2]...)
+		for _, node := range replicas[:2] {
+			for _, path := range node.Disk.ListFiles(virtual.DataDirectory) {
+				if info, _ := node.Disk.Files().Stat(path); filepath.Ext(path) == ".seg" && info.Size > 100_000 {
+					require.NoError(t, node.Disk.FlipBit(path, 50_000))
+				}
+			}
+		}
+		replicas[2].Start()
+		time.Sleep(healTime)
+		require.NoError(t, f.tryRecovery(replicas[2], testLog))
+		f.requireValues(testLog, expected...)
+	})
+}
+
 func TestRecoveryRefusesToOmitANodeThatItsDryRunReached(t *testing.T) {
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		f.CreateLogs(5, "wide")

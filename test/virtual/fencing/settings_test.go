@@ -1,10 +1,12 @@
 package fencing
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
@@ -69,5 +71,48 @@ func TestLogThatIsBeingDeletedCannotBeUpdated(t *testing.T) {
 		request := &weirv1.UpdateLogRequest{Name: testLog, ReplicaCount: new(uint32(5))}
 		_, err := catalogNodes[0].Admin.UpdateLog(f.newContext(time.Minute), request)
 		require.ErrorContains(t, err, "is being deleted")
+	})
+}
+
+func TestRaisedWindowIsNotConfirmedWhileAReplicaMayLeadWithTheFormerOne(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		leader := f.FindLeader(testLog)
+		setWindow := func(window time.Duration) error {
+			request := &weirv1.UpdateLogRequest{Name: testLog, IdempotencyWindowMs: new(uint64(window.Milliseconds()))}
+			_, err := leader.Admin.UpdateLog(f.newContext(time.Minute), request)
+			return err
+		}
+		f.Isolate(f.ListOthers(leader)[0])
+		time.Sleep(healTime)
+		require.NoError(t, setWindow(time.Minute))
+		for range 2 {
+			require.ErrorContains(t, setWindow(time.Hour), "have not confirmed it")
+		}
+		f.healPartition()
+		require.NoError(t, setWindow(time.Hour))
+	})
+}
+
+func TestUpdateIsNotConfirmedByALaterLogOfTheSameName(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 9}, func(t *testing.T, f fixture) {
+		catalogNodes, replicas := f.separateLogFromCatalog()
+		service := catalogNodes[0].Admin
+		// Each call waits for the silent node after its commit, so the calls overlap.
+		f.Isolate(f.ListOthers(slices.Concat(catalogNodes, replicas)...)[0])
+		ctx := f.newContext(time.Minute)
+		var calls errgroup.Group
+		calls.Go(func() error {
+			time.Sleep(100 * time.Millisecond)
+			_, err := service.DeleteLog(ctx, &weirv1.DeleteLogRequest{Name: testLog})
+			return err
+		})
+		calls.Go(func() error {
+			time.Sleep(300 * time.Millisecond)
+			_, err := service.CreateLogs(ctx, &weirv1.CreateLogsRequest{Names: []string{testLog}, ReplicaCount: 3})
+			return err
+		})
+		_, err := service.UpdateLog(ctx, &weirv1.UpdateLogRequest{Name: testLog, RetentionMs: new(uint64(0))})
+		require.NoError(t, calls.Wait())
+		require.ErrorContains(t, err, "was deleted after the change")
 	})
 }
