@@ -138,8 +138,12 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
 - [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)
 - [guards-3: a valid token gets 401 instead of 503](bug-guards-3-unchecked-token.md)
+- [flow-2: a leader with a hung disk stays while a follower needs its WAL](bug-flow-2-hung-leader.md)
+- [flow-3: logs never commit after a restart with a lower backlog limit](bug-flow-3-lowered-backlog-limit.md)
+- [flow-4: `weir status` exits with 0 for a log that cannot commit](bug-flow-4-stalled-log-status.md)
 - [guards-8: a malformed HTTP request deletes a log or gets 500](bug-guards-8-unclean-path.md)
 - [history-2: a move to a hung disk blocks later repairs](bug-history-2-stalled-move.md)
+- [history-1: a follower with a hung disk blocks an election](bug-history-1-hung-voter.md)
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)
 - [history-4: a new reader of an existing log gets `ErrNotFound`](bug-history-4-outdated-route.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)

@@ -268,7 +268,9 @@ type ReplicaStatus struct {
 	StreamEndByte uint64 `protobuf:"varint,25,opt,name=stream_end_byte,json=streamEndByte,proto3" json:"stream_end_byte,omitempty"`
 	// The kinds of state for which the node has little or no more memory in this log: "idempotency-keys",
 	// "producers" or "cursors".
-	FullBudgets   []string `protobuf:"bytes,26,rep,name=full_budgets,json=fullBudgets,proto3" json:"full_budgets,omitempty"`
+	FullBudgets []string `protobuf:"bytes,26,rep,name=full_budgets,json=fullBudgets,proto3" json:"full_budgets,omitempty"`
+	// Set on a leader that cannot commit appends now: the reason, as text.
+	StallCause    string `protobuf:"bytes,27,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +485,13 @@ func (x *ReplicaStatus) GetFullBudgets() []string {
 		return x.FullBudgets
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetStallCause() string {
+	if x != nil {
+		return x.StallCause
+	}
+	return ""
 }
 
 // Recovery is the progress of a snapshot transfer.
@@ -4212,7 +4221,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x14\n" +
 	"\x05nodes\x18\x04 \x03(\tR\x05nodes\x120\n" +
-	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xde\x06\n" +
+	"\bsettings\x18\x05 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\"\xff\x06\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -4245,7 +4254,9 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\tlast_term\x18\x17 \x01(\x04R\blastTerm\x12&\n" +
 	"\x0fapply_behind_ms\x18\x18 \x01(\x01R\rapplyBehindMs\x12&\n" +
 	"\x0fstream_end_byte\x18\x19 \x01(\x04R\rstreamEndByte\x12!\n" +
-	"\ffull_budgets\x18\x1a \x03(\tR\vfullBudgets\"\x9d\x02\n" +
+	"\ffull_budgets\x18\x1a \x03(\tR\vfullBudgets\x12\x1f\n" +
+	"\vstall_cause\x18\x1b \x01(\tR\n" +
+	"stallCause\"\x9d\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1f\n" +

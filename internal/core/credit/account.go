@@ -27,6 +27,10 @@ const (
 	// SlotReserve also lets the follower take a reserve slot. It is for a follower whose own apply has
 	// nothing left to free, so that logs with stalled apply cannot use up the last room.
 	SlotReserve
+	// SuffixReserve also lifts the replica's limit. It is for a follower that has checkpointed all that its leader has
+	// committed, so that it comes to hold no more than the leader does. That exceeds its limit only if the leader
+	// accepted the entries under a higher one, and nothing can commit without them.
+	SuffixReserve
 )
 
 // Account is one replica's share of a Pool. It is not safe for concurrent use.
@@ -129,9 +133,9 @@ func (a *Account) getThreshold() raft.LogSize {
 // LeaderCredit returns how much the replica may propose.
 func (a *Account) LeaderCredit() raft.LogSize {
 	if a.isExempt {
-		return a.limitCredit(a.pool.limits.ReplicaBacklog)
+		return a.limitCredit(a.pool.limits.ReplicaBacklog, NoReserve)
 	}
-	return a.limitCredit(a.getThreshold().Subtract(a.backlog))
+	return a.limitCredit(a.getThreshold().Subtract(a.backlog), NoReserve)
 }
 
 // FollowerCredit returns how much the replica may accept from its leader. The threshold is twice a leader's,
@@ -139,7 +143,7 @@ func (a *Account) LeaderCredit() raft.LogSize {
 // the caller calls ReleaseReserve once the leader has committed in its term.
 func (a *Account) FollowerCredit(isDiskFull bool, reserve Reserve) raft.LogSize {
 	if a.isExempt {
-		return a.LeaderCredit()
+		return a.limitCredit(a.pool.limits.NodeBacklog.Max(a.pool.limits.ReplicaBacklog), reserve)
 	}
 	var credit raft.LogSize
 	switch {
@@ -152,14 +156,18 @@ func (a *Account) FollowerCredit(isDiskFull bool, reserve Reserve) raft.LogSize 
 		a.guarantee = a.guarantee.Max(credit.Min(maxGuarantee))
 		credit = credit.Max(a.guarantee.Min(a.getFree(a.pool.sharedReserveLimit)))
 	}
-	if reserve == SlotReserve && !a.hasSlot &&
+	if reserve >= SlotReserve && !a.hasSlot &&
 		!(raft.LogSize{Bytes: a.pool.limits.MaxEntryBytes, Entries: 1}).Fits(credit) {
 		a.hasSlot = a.pool.tryAcquireSlot()
 	}
 	if reserve != NoReserve && a.hasSlot {
 		credit = a.getFree(a.pool.limits.NodeBacklog)
+		// After a restart with a lower limit, uncommitted entries alone can fill the pool. Only a commit frees it then.
+		if reserve == SuffixReserve && a.deltaBuffer.getUsedBytes(a.pool, Committed) == 0 {
+			credit = a.pool.limits.NodeBacklog
+		}
 	}
-	return a.limitCredit(credit)
+	return a.limitCredit(credit, reserve)
 }
 
 // HoldsReserve reports whether the replica holds one of the node's few reserve slots.
@@ -177,9 +185,11 @@ func (a *Account) getFree(limit raft.LogSize) raft.LogSize {
 	return limit.Subtract(a.deltaBuffer.getBacklog(a.pool)).Max(raft.LogSize{})
 }
 
-// limitCredit applies the limits that nothing overrides.
-func (a *Account) limitCredit(credit raft.LogSize) raft.LogSize {
-	credit = credit.Min(a.pool.limits.ReplicaBacklog.Subtract(a.backlog))
+// limitCredit applies the limits that also bind an exempt account.
+func (a *Account) limitCredit(credit raft.LogSize, reserve Reserve) raft.LogSize {
+	if reserve != SuffixReserve {
+		credit = credit.Min(a.pool.limits.ReplicaBacklog.Subtract(a.backlog))
+	}
 	credit.Bytes = min(credit.Bytes, a.AvailableBytes(Undurable))
 	return credit.Max(raft.LogSize{})
 }

@@ -25,6 +25,8 @@ const (
 	Waiting
 	// Applying is payload that apply tasks refer to, which the entry cache cannot evict.
 	Applying
+	// Committed is the part of the backlog that apply can free. It has no budget of its own.
+	Committed
 	resourceCount
 
 	stateResourceCount = Cursors + 1

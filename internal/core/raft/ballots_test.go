@@ -283,6 +283,17 @@ func TestRestartedMajorityDoesNotWaitForSlowDisk(t *testing.T) {
 	require.Equal(t, RoleLeader, c.replicas[3].Role())
 }
 
+func TestRestartedMajorityDoesNotWaitForAnEntryThatAHungDiskHasNotStored(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.replicas[1].isStalled, c.replicas[2].isStalled = true, true
+	c.connect(1, 2)
+	index := c.replicas[1].propose(1)
+	require.Equal(t, index, c.replicas[2].LastIndex())
+	c.replicas[1].restart()
+	c.replicas[3].restart()
+	require.Contains(t, []int{1, 3}, c.runElection(1, 2, 3))
+}
+
 func TestRestartedMajorityDoesNotWaitForAbstainingNode(t *testing.T) {
 	c := newTestCluster(t, 3, Options{})
 	c.replicas[2].restart()

@@ -34,7 +34,7 @@ func (r *Raft) IsDiverged() bool { return r.isDiverged }
 // snapshot, and does not campaign. The host makes the mark durable.
 func (r *Raft) MarkDiverged() {
 	if r.role == RoleLeader {
-		r.stepDown()
+		r.StepDown()
 	}
 	r.becomeFollower(r.term)
 	r.retireLeader()

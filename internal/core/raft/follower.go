@@ -48,6 +48,9 @@ func (r *Raft) retireLeader() {
 // Recovery returns the leader's current request for a snapshot pull, or the zero value.
 func (r *Raft) Recovery() SnapshotRequest { return r.recovery }
 
+// LeaderCommitIndex returns the highest commit index that the leader of the current term has sent.
+func (r *Raft) LeaderCommitIndex() uint64 { return r.following.leaderCommit }
+
 // ReportStatus makes a follower send its credit and LocalStatus at the next Flush. Call it when credit
 // returns or health changes.
 func (r *Raft) ReportStatus() { r.following.isResponsePending = true }

@@ -50,8 +50,8 @@ func (r *Raft) becomeLeader() {
 	}
 }
 
-// stepDown ends leadership within the term. The followers have no timer, so they must be told.
-func (r *Raft) stepDown() {
+// StepDown ends leadership within the term. The followers have no timer, so they must be told.
+func (r *Raft) StepDown() {
 	for i := range r.leading.followers {
 		r.sendNotLeader(r.leading.followers[i].id, r.term)
 	}
@@ -209,7 +209,7 @@ func (r *Raft) flushLeader() {
 	}
 	isRemoved := r.canChangeConfiguration() && !r.configuration().IsVoter(r.id)
 	if !r.hasQuorumWith((*progress).isReachable) || (isRemoved && !r.continueHandover()) {
-		r.stepDown()
+		r.StepDown()
 		return
 	}
 	r.flushReads()

@@ -98,7 +98,8 @@ type Message struct {
 	To    ids.ReplicaID
 	Term  uint64
 
-	// Index and LogTerm name one entry; see the message types. A vote or pre-vote response names the voter's last.
+	// Index and LogTerm name one entry; see the message types. A vote or pre-vote response names the voter's last
+	// that is durable or committed.
 	Index   uint64
 	LogTerm uint64
 	// Commit is the sender's commit index.

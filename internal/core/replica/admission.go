@@ -242,6 +242,7 @@ func (r *Replica) refuse(now time.Duration, token Token, producer *sequencer.Pro
 		r.core.VerifyLeader(now)
 	} else {
 		r.admission.refused.Add(now, producer, refused)
+		r.stall.recordRefusal(now, refused.cause)
 	}
 	r.host.CompleteAppend(token, AppendResult{Code: refused.code, Cause: refused.cause, Leader: r.getLeaderHint(now)})
 }

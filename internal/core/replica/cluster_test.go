@@ -75,6 +75,7 @@ type testNode struct {
 	fsyncDelay       time.Duration
 	isDiskFull       bool
 	isDeferringLoads bool
+	areLoadsHung     bool
 	wallOffset       time.Duration
 	applyRate        int64
 	transferRate     int64

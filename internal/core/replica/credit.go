@@ -29,6 +29,7 @@ type creditState struct {
 func (r *Replica) updateBacklog() {
 	last := r.core.LastIndex()
 	r.account.SetBacklog(r.getClientSize(r.apply.checkpointIndex, last))
+	r.account.SetUsed(credit.Committed, r.getClientSize(r.apply.checkpointIndex, r.core.CommitIndex()).Bytes)
 	r.account.SetUsed(credit.Undurable, r.getClientSize(r.core.DurableIndex(), last).Bytes)
 }
 
@@ -57,6 +58,9 @@ func (r *Replica) computeFollowerCredit(useReserve bool) raft.LogSize {
 		reserve = credit.SharedReserve
 		if r.getClientSize(r.apply.checkpointIndex, r.core.CommitIndex()).Entries == 0 {
 			reserve = credit.SlotReserve
+			if r.core.CommitIndex() >= r.core.LeaderCommitIndex() {
+				reserve = credit.SuffixReserve
+			}
 		}
 	}
 	return r.account.FollowerCredit(r.getLocalHealth().IsDiskFull, reserve)

@@ -123,6 +123,11 @@ func (r *Replica) checkLeaderSpeed(now time.Duration) {
 }
 
 func (r *Replica) maybeHandOver(now time.Duration) {
+	if r.shouldStepDown(now) {
+		r.core.StepDown()
+		r.needsCoreFlush = true
+		return
+	}
 	var isEligible func(*raft.FollowerStatus) bool
 	l := &r.leadership
 	switch local := r.getLocalHealth(); {

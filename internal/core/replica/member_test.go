@@ -178,6 +178,9 @@ func (m *testMember) ShouldDeferLoads() bool { return m.node.isDeferringLoads }
 
 func (m *testMember) LoadEntries(low, high uint64, maxBytes int, _ bool) {
 	m.loadCount++
+	if m.node.areLoadsHung {
+		return
+	}
 	entries := m.entries[m.findPosition(low):m.findPosition(min(high, low+1+uint64(maxBytes/recordBytes)))]
 	entries = slices.Clone(entries)
 	m.deliver(time.Millisecond, func(r *Replica) { r.OnEntriesLoaded(entries) })

@@ -90,6 +90,7 @@ type Replica struct {
 	leadership  leadershipState
 	maintenance maintenanceState
 	recovery    recoveryState
+	stall       stallState
 
 	suspectedNodes []ids.NodeID
 	// followerBuffer backs getFollowers.
@@ -164,7 +165,10 @@ func (r *Replica) Flush() {
 		r.observeLeadership(now)
 		r.updateAccount()
 		if r.isLeader() {
+			r.observeProgress(now)
 			r.checkLeaderSpeed(now)
+		}
+		if r.isLeader() {
 			r.advanceConfiguration()
 			r.runMaintenance(now)
 		}

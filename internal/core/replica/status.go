@@ -70,6 +70,8 @@ type Status struct {
 	Followers []FollowerStatus
 	// ToleratesVoterLoss means that the log would still commit at once after the loss of any one voter.
 	ToleratesVoterLoss bool
+	// StallCause is why the log cannot commit appends now.
+	StallCause StallCause
 	// WriteLimit is the limit on writers in bytes per second under credit.Limits.ThrottleWriters, or zero.
 	WriteLimit int64
 }
@@ -160,8 +162,10 @@ func (r *Replica) addFollowerStatuses(status *Status) {
 			LagBytes: lagBytes, PauseCount: follower.PauseCount, ImportedByte: follower.ImportedByte,
 		})
 	}
+	isHealthy := func(id ids.ReplicaID) bool { return slices.Contains(healthy, id) }
+	status.StallCause = r.findStallCause(status.Configuration.HasQuorum(isHealthy))
 	status.ToleratesVoterLoss = !slices.ContainsFunc(healthy, func(lost ids.ReplicaID) bool {
-		return !status.Configuration.HasQuorum(func(id ids.ReplicaID) bool { return id != lost && slices.Contains(healthy, id) })
+		return !status.Configuration.HasQuorum(func(id ids.ReplicaID) bool { return id != lost && isHealthy(id) })
 	})
 }
 

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,6 +21,7 @@ type logView struct {
 }
 
 func (v *survey) viewLog(log *catalog.Log) *logView {
+	log = cmp.Or(v.newerLogs[log.ID], log)
 	view := &logView{log: log}
 	for id := range log.Replicas() {
 		status := v.replicas[replicaKey{log.ID, id}]
@@ -90,6 +92,20 @@ func (v *logView) isAvailable() bool {
 	}) >= v.getQuorumSize()
 }
 
+// findStallCause returns why a log that has a leader with a majority cannot commit appends, or "".
+func (v *logView) findStallCause() string {
+	// A leader of v0.2.0 reports no cause.
+	if v.leader.GetStallCause() == "" && v.countReplicas(func(status *weirv1.ReplicaStatus) bool {
+		return status.State != stateUnreachable && (status.Recovery == nil || status == v.leader)
+	}) < v.getQuorumSize() {
+		return string(replica.StallNoQuorum)
+	}
+	return v.leader.GetStallCause()
+}
+
+// canCommit reports whether the log has a leader with a majority, and is not stalled.
+func (v *logView) canCommit() bool { return v.isAvailable() && v.findStallCause() == "" }
+
 // isDegraded reports whether fewer voters follow than the log should have.
 func (v *logView) isDegraded() bool { return v.countReplicas(v.isFollowing) < v.log.ReplicaCount }
 
@@ -123,6 +139,8 @@ func (v *logView) describeProblem() string {
 		summary = "stopped: its replicas hold different histories; 'weir log recover --from NODE' chooses one"
 	case !v.isAvailable():
 		summary = "unavailable: no leader with a majority of the voters"
+	case !v.canCommit():
+		summary = "unavailable: " + v.findStallCause()
 	case v.lacksSpare():
 		summary = "no spare replica"
 	case v.isDegraded():

@@ -42,7 +42,7 @@ func (b *statusBuilder) rankLogs() (ranked []rankedLog) {
 		entry := rankedLog{view: view, missedCount: b.outcomes.MissedCountsByLog[log.Name]}
 		switch {
 		case log.Deleting:
-		case !view.isAvailable() || view.countReplicas(b.canWrite) < view.getQuorumSize():
+		case !view.canCommit() || view.countReplicas(b.canWrite) < view.getQuorumSize():
 			entry.health = logUnavailable
 		case entry.missedCount > 0:
 			entry.health = logFailing

@@ -53,13 +53,20 @@ func (s *Service) GetStatus(ctx context.Context,
 	return response, nil
 }
 
-// confirmLeaders asks again for the logs without an agreed leader. Nodes answer at different instants, so a
-// leadership transfer of a millisecond can fall between two answers.
+// confirmLeaders asks again for the logs without an agreed leader, or that seem unable to commit. Nodes answer at
+// different instants, so a leadership transfer of a millisecond, or a whole move, can fall between two answers.
 func (s *Service) confirmLeaders(ctx context.Context, surveyed *survey) {
+	doubtful := slices.DeleteFunc(slices.Clone(surveyed.state.AllLogs()), func(log *catalog.Log) bool {
+		return surveyed.hasAgreedLeader(log) && surveyed.viewLog(log).canCommit()
+	})
+	if len(doubtful) == 0 || !timer.Wait(ctx, pollInterval) {
+		return
+	}
 	logsByNode := map[ids.NodeID][]uint64{}
-	for _, log := range surveyed.state.AllLogs() {
-		if surveyed.hasAgreedLeader(log) {
-			continue
+	latest := s.cluster.Catalog()
+	for _, log := range doubtful {
+		if newer := latest.Log(log.ID); newer != nil && latest.Version > surveyed.state.Version {
+			log, surveyed.newerLogs[log.ID] = newer, newer
 		}
 		for hosted := range log.Replicas() {
 			if surveyed.nodes[hosted.Node()] != nil {
@@ -67,9 +74,7 @@ func (s *Service) confirmLeaders(ctx context.Context, surveyed *survey) {
 			}
 		}
 	}
-	if len(logsByNode) > 0 && timer.Wait(ctx, pollInterval) {
-		maps.Copy(surveyed.replicas, s.surveyNodes(ctx, surveyed.state, logsByNode).replicas)
-	}
+	maps.Copy(surveyed.replicas, s.surveyNodes(ctx, surveyed.state, logsByNode).replicas)
 }
 
 // logList collects the logs that a problem affects.
@@ -103,7 +108,7 @@ type statusBuilder struct {
 	response                                                     *weirv1.GetStatusResponse
 	findings                                                     map[ids.NodeID]*nodeFindings
 	diverged, unavailable, unwritable, noSpare, degraded, moving logList
-	deleting                                                     logList
+	deleting, stalled                                            logList
 }
 
 func buildStatus(surveyed *survey, logSearch string) *weirv1.GetStatusResponse {
@@ -127,6 +132,8 @@ func buildStatus(surveyed *survey, logSearch string) *weirv1.GetStatusResponse {
 		"have no leader with a majority; 'weir log describe' tells why")
 	b.addLogProblem(severityCritical, "unwritable", b.unwritable,
 		"cannot commit appends, because too many of their replicas are on full or hung disks")
+	b.addLogProblem(severityCritical, "stalled", b.stalled,
+		"have a leader, but cannot commit appends; 'weir log describe' tells why")
 	b.addAppends(ranked)
 	for _, member := range slices.SortedFunc(slices.Values(state.Nodes()), catalog.CompareNodeNames) {
 		b.addNode(member)
@@ -142,7 +149,7 @@ func buildStatus(surveyed *survey, logSearch string) *weirv1.GetStatusResponse {
 	b.addLogProblem(severityInfo, "moving", b.moving, "are moving replicas")
 
 	response := b.response
-	response.UnavailableLogCount = b.diverged.count + b.unavailable.count + b.unwritable.count
+	response.UnavailableLogCount = b.diverged.count + b.unavailable.count + b.unwritable.count + b.stalled.count
 	response.DegradedLogCount = b.noSpare.count + b.degraded.count
 	slices.SortStableFunc(response.Recoveries, func(a, b *weirv1.Recovery) int { return cmp.Compare(b.RemainingBytes, a.RemainingBytes) })
 	response.Recoveries = response.Recoveries[:min(len(response.Recoveries), maxRecoveries)]
@@ -167,6 +174,8 @@ func (b *statusBuilder) addLog(view *logView) {
 		b.waiting.add(view)
 	case view.countReplicas(b.canWrite) < view.getQuorumSize():
 		b.unwritable.add(view.log)
+	case !view.canCommit():
+		b.stalled.add(view.log)
 	case view.lacksSpare():
 		b.noSpare.add(view.log)
 	case view.isDegraded():
@@ -221,7 +230,7 @@ func (b *statusBuilder) addCatalog(view *logView) {
 	b.response.CatalogLeader = view.leader.GetNode()
 	expectedCount := controller.CatalogReplicaCount(b.state.CountStayingNodes())
 	switch problem := view.describeProblem(); {
-	case !view.isAvailable():
+	case !view.canCommit():
 		b.addProblem(severityCritical, "catalog", "", logList{}, "logs cannot be created, deleted or repaired, because the catalog is %s", problem)
 	case problem != "":
 		b.addProblem(severityWarning, "catalog", "", logList{}, "the catalog is degraded: %s", problem)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/test/virtual/bubble"
 )
 
@@ -55,6 +56,45 @@ func TestStatusIgnoresATransferBetweenTwoAnswers(t *testing.T) {
 		require.Equal(t, "degraded", buildStatus(surveyed, "").Health)
 		service.confirmLeaders(t.Context(), surveyed)
 		require.Equal(t, "healthy", buildStatus(surveyed, "").Health)
+	})
+}
+
+func TestStatusIgnoresAMoveDuringTheSurvey(t *testing.T) {
+	bubble.RunParallel(t, func(t *testing.T) {
+		c := startCluster(t, 3, time.Hour)
+		c.createLogs(1, "payments")
+		c.waitUntilHealthy()
+		service := c.getAdmin()
+		outdated := service.cluster.Catalog()
+		request := &weirv1.MoveReplicaRequest{Log: "payments", FromNode: c.describeLog("payments").Leader, ToNode: "n1"}
+		if request.FromNode == request.ToNode {
+			request.ToNode = "n2"
+		}
+		_, err := service.MoveReplica(t.Context(), request)
+		require.NoError(t, err)
+		c.requireVerified()
+		surveyed := service.surveyLogs(t.Context(), outdated, outdated.AllLogs())
+		require.EqualValues(t, 1, buildStatus(surveyed, "").UnavailableLogCount)
+		service.confirmLeaders(t.Context(), surveyed)
+		require.Zero(t, buildStatus(surveyed, "").UnavailableLogCount)
+	})
+}
+
+func TestStatusIsUnavailableWhileALogWithALeaderCannotCommit(t *testing.T) {
+	bubble.RunParallel(t, func(t *testing.T) {
+		c := startCluster(t, 3, time.Hour)
+		c.createLogs(3, "payments")
+		c.waitUntilHealthy()
+		service := c.getAdmin()
+		state := service.cluster.Catalog()
+		surveyed := service.surveyLogs(t.Context(), state, state.AllLogs())
+		log := state.Logs()[0]
+		surveyed.viewLog(log).leader.StallCause = string(replica.StallNoCommit)
+		status := buildStatus(surveyed, "")
+		require.Equal(t, "unavailable", status.Health)
+		require.Contains(t, listCauses(status), "stalled:")
+		require.Equal(t, "unavailable", status.Logs[0].Health)
+		require.Equal(t, "unavailable: "+string(replica.StallNoCommit), status.Logs[0].Problem)
 	})
 }
 

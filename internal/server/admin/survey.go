@@ -27,6 +27,8 @@ type survey struct {
 	nodes    map[ids.NodeID]*weirv1.NodeStatus
 	errs     map[ids.NodeID]error
 	replicas map[replicaKey]*weirv1.ReplicaStatus
+	// newerLogs replaces the entries of state for logs whose replicas may have moved during the survey.
+	newerLogs map[ids.LogID]*catalog.Log
 	// outcomes is the sum over the nodes that were asked for all their replicas.
 	outcomes weirv1.AppendOutcomes
 }
@@ -60,7 +62,7 @@ func (s *Service) surveyNodes(ctx context.Context, state *catalog.State, logsByN
 		})
 	result := &survey{
 		state: state, nodes: map[ids.NodeID]*weirv1.NodeStatus{}, errs: errs,
-		replicas: map[replicaKey]*weirv1.ReplicaStatus{},
+		replicas: map[replicaKey]*weirv1.ReplicaStatus{}, newerLogs: map[ids.LogID]*catalog.Log{},
 	}
 	for id, response := range responses {
 		result.nodes[id] = response.Status

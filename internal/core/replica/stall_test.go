@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/core/credit"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+func (c *testCluster) getStallCause() StallCause {
+	return c.findLeader(firstLog).replica.Status().StallCause
+}
+
+func TestLeaderReportsWhyItCannotCommit(t *testing.T) {
+	for expected, injectFault := range map[StallCause]func(*testCluster){
+		StallNoQuorum: func(c *testCluster) {
+			c.getNode(3).applyRate, c.getNode(3).transferRate = 0, 0
+			c.runFor(6 * time.Second)
+			require.Empty(c.t, c.getStallCause(), "a paused minority stops nothing")
+			c.stopNode(2)
+		},
+		StallNoCommit: func(c *testCluster) {
+			c.dropMessage = func(message *raft.Message) bool { return len(message.Entries) > 0 }
+		},
+		StallNoCredit: func(c *testCluster) {
+			c.stopNode(3)
+			c.getNode(2).applyRate = 0
+		},
+	} {
+		t.Run(string(expected), func(t *testing.T) {
+			c := startCluster(t, createTestLimits(), 1)
+			writer := c.startLoad(firstLog, 1, 1000)
+			c.runFor(3 * time.Second)
+			require.Empty(t, c.getStallCause())
+			injectFault(c)
+			c.runFor(5 * time.Second)
+			writer.resetCounts()
+			c.runFor(time.Second)
+			require.Zero(t, writer.counts[CodeOK])
+			require.Equal(t, expected, c.getStallCause())
+
+			c.dropMessage = nil
+			for _, node := range c.nodes {
+				node.applyRate, node.transferRate = unlimitedRate, unlimitedRate
+			}
+			c.runFor(2 * time.Second)
+			require.Positive(t, writer.counts[CodeOK])
+			require.Empty(t, c.getStallCause())
+		})
+	}
+}
+
+func TestHungLeaderIsReplacedWhileAFollowerNeedsItsWAL(t *testing.T) {
+	c, leader := startLaggingFollower(t, 4*recordBytes)
+	leader.node.fsyncDelay = time.Hour
+	leader.node.areLoadsHung = true
+	c.runFor(3 * time.Second)
+	require.Equal(t, CodeOK, c.appendAndWait(encodeAppend(sequencer.Header{}, []byte("record"))).Code)
+	require.Equal(t, ids.NodeID(2), c.findLeader(firstLog).node.id)
+}
+
+func TestLogsCommitAfterARestartWithLowerLimits(t *testing.T) {
+	const logCount = 4
+	for name, lowerLimits := range map[string]func(*credit.Limits){
+		"replica bytes":   func(limits *credit.Limits) { limits.ReplicaBacklog.Bytes = 100 * recordBytes },
+		"replica entries": func(limits *credit.Limits) { limits.ReplicaBacklog.Entries = 100 },
+		"node entries": func(limits *credit.Limits) {
+			limits.ReplicaBacklog.Entries, limits.NodeBacklog.Entries = 200, 800
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, createTestLimits(), logCount)
+			writer := c.startLoad(firstLog, logCount, 1000)
+			c.runFor(time.Second)
+			c.dropMessage = func(message *raft.Message) bool { return len(message.Entries) > 0 }
+			c.runFor(200 * time.Millisecond)
+			writer.isStopped = true
+			for id := range ids.NodeID(3) {
+				c.stopNode(id + 1)
+			}
+			c.dropMessage = nil
+			lowerLimits(&c.limits)
+			for id := range ids.NodeID(3) {
+				c.startNode(id + 1)
+			}
+			c.runFor(5 * time.Second)
+			writer = c.startLoad(firstLog, logCount, 40)
+			c.runFor(time.Second)
+			require.Zero(t, writer.countFailures(), "counts=%v", writer.counts)
+			require.Positive(t, writer.counts[CodeOK])
+			for _, member := range c.getNode(2).members {
+				require.True(t, member.replica.Status().Backlog.Fits(c.limits.ReplicaBacklog))
+			}
+		})
+	}
+}

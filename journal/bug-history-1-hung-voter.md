@@ -1,0 +1,23 @@
+# history-1: a follower with a hung disk blocks an election
+
+Found by the independent history check. Two restarted nodes elected no leader in 40 s while the third node's fsync hung.
+
+## Cause
+
+Restarted voters wait for a reachable voter whose log is ahead, which may reveal a rollback. That voter reported its log in memory,
+with an entry that it had never stored, and it could not campaign.
+
+## Fix
+
+A ballot names the last entry that is durable or committed. Any later entry has counted toward no commit on that voter.
+
+The wait for a voter whose *durable* log is ahead stays unbounded. If one restarted voter was rolled back without a trace, the hung
+disk has the only copy of an acknowledged append. Stopping the hung node ends the wait.
+
+## Cost
+
+None.
+
+## Tests
+
+`TestRestartedMajorityDoesNotWaitForAnEntryThatAHungDiskHasNotStored`.
