@@ -138,6 +138,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
 - [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)
 - [guards-3: a valid token gets 401 instead of 503](bug-guards-3-unchecked-token.md)
+- [flow-1: a follower of a log with many idempotency keys installs snapshots forever](bug-flow-1-keyed-snapshot-loop.md)
 - [flow-2: a leader with a hung disk stays while a follower needs its WAL](bug-flow-2-hung-leader.md)
 - [flow-3: logs never commit after a restart with a lower backlog limit](bug-flow-3-lowered-backlog-limit.md)
 - [flow-4: `weir status` exits with 0 for a log that cannot commit](bug-flow-4-stalled-log-status.md)

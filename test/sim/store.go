@@ -169,7 +169,8 @@ func (h *host) offerSnapshot(checkpoint checkpoint.Checkpoint) {
 func (h *host) installSnapshot(checkpoint checkpoint.Checkpoint) {
 	h.store.offered = &checkpoint
 	h.store.recovery = replica.SnapshotRequest{}
-	h.replica.OnSnapshotReady(checkpoint, h.log.getKeys(checkpoint.Index))
+	keys := sequencer.KeySuffix{FirstOffset: h.store.state.NextOffset(), Keys: h.log.getKeys(checkpoint.Index)}
+	h.replica.OnSnapshotReady(checkpoint, keys)
 }
 
 func (h *host) FinishInstall(accepted bool) {

@@ -35,6 +35,9 @@ type proposalState struct {
 
 // sequenceCommitted runs the sequencer up to the commit index, or to the first evicted payload.
 func (r *Replica) sequenceCommitted(now time.Duration) {
+	if r.state.IsRestoringKeys() {
+		return
+	}
 	previousIndex := r.sequencedIndex
 	previousOffset := r.state.NextOffset()
 	for commitIndex := r.core.CommitIndex(); r.sequencedIndex < commitIndex; {

@@ -45,6 +45,39 @@ func TestStalledFollowerPausesAndRecovers(t *testing.T) {
 	require.Zero(t, c.eventCounts[EventElection]+c.eventCounts[EventLeaderTransfer])
 }
 
+func TestKeysOfASnapshotAreInsertedOverSeveralFlushes(t *testing.T) {
+	const keyCount = 40_000
+	limits := createTestLimits()
+	limits.ReplicaBacklog.Entries = 8000
+	c := startCluster(t, limits, 1)
+	encodeKeyed := func(number int) []byte {
+		return encodeAppend(sequencer.Header{Key: sequencer.HashKey(fmt.Sprint(number))}, nil)
+	}
+	for number := range keyCount {
+		if number == 1000 {
+			c.stopNode(3)
+		}
+		c.submit(firstLog, encodeKeyed(number), c.now+clientDeadline, func(AppendResult) {})
+		c.runFor(100 * time.Microsecond)
+	}
+	c.runFor(time.Second)
+	c.startNode(3)
+	follower := c.getMember(3, firstLog).replica
+	for deadline := c.now + time.Second; !follower.state.IsRestoringKeys(); c.runFor(time.Microsecond) {
+		require.Less(t, c.now, deadline, "no key was left for a later flush")
+	}
+	c.runFor(time.Second)
+	require.False(t, follower.state.IsRestoringKeys())
+	c.startTransfer(3)
+	c.runFor(time.Second)
+	require.True(t, follower.isLeader())
+	for _, number := range []int{0, keyCount / 2, keyCount - 1} {
+		result := c.appendAndWait(encodeKeyed(number)).Result
+		require.Equal(t, sequencer.OutcomeDuplicate, result.Outcome)
+		require.EqualValues(t, number, result.Offset)
+	}
+}
+
 func TestLoadsAreDeferredOnlyWhileNoQuorumNeedsTheFollower(t *testing.T) {
 	limits := createTestLimits()
 	limits.EntryCacheBytes = 4 * recordBytes

@@ -24,7 +24,7 @@ func TestSnapshotOfFormerGroupDoesNotUndoForce(t *testing.T) {
 
 	survivor := c.getMember(3, firstLog)
 	survivor.drive((*Replica).ForceSoleVoter)
-	survivor.drive(func(r *Replica) { r.OnSnapshotReady(saved, nil) })
+	survivor.drive(func(r *Replica) { r.OnSnapshotReady(saved, sequencer.KeySuffix{}) })
 	c.runFor(time.Second)
 	require.Equal(t, RoleLeader, survivor.replica.Status().Role)
 }

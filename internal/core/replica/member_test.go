@@ -245,7 +245,8 @@ func (m *testMember) transfer(bytesPerSecond int64) {
 		m.state.TotalBytes())+uint64(bytesPerSecond/int64(time.Second/workInterval)), endBytes)
 	if m.importedBytes == endBytes && source.applied.Index >= m.recovery.TargetIndex {
 		m.recovery = nil
-		m.drive(func(r *Replica) { r.OnSnapshotReady(source.createCheckpoint(), source.keys) })
+		keys := sequencer.KeySuffix{FirstOffset: m.state.NextOffset(), Keys: source.keys}
+		m.drive(func(r *Replica) { r.OnSnapshotReady(source.createCheckpoint(), keys) })
 	} else if m.Now()%time.Second == 0 {
 		m.drive(func(r *Replica) {
 			r.OnRecoveryProgress(uint64(bytesPerSecond), m.importedBytes, endBytes-m.importedBytes)

@@ -61,7 +61,7 @@ func (r *Replica) updateRecovery() {
 }
 
 // OnSnapshotReady reports that the store durably covers checkpoint. Host.FinishInstall follows.
-func (r *Replica) OnSnapshotReady(checkpoint checkpoint.Checkpoint, keys []sequencer.Key) {
+func (r *Replica) OnSnapshotReady(checkpoint checkpoint.Checkpoint, keys sequencer.KeySuffix) {
 	// The transfer has ended. Flush starts another if the leader still asks for one.
 	r.recovery.request = raft.SnapshotRequest{}
 	r.recovery.rateHint = 0
@@ -90,15 +90,13 @@ func (r *Replica) OnSnapshotReady(checkpoint checkpoint.Checkpoint, keys []seque
 	r.host.Notify(EventCommitted)
 }
 
-func (r *Replica) restoreSequencer(checkpoint *checkpoint.Checkpoint, keys []sequencer.Key) bool {
-	state, err := sequencer.RestoreState(checkpoint.Sequencer, keys)
-	if err != nil {
+func (r *Replica) restoreSequencer(checkpoint *checkpoint.Checkpoint, keys sequencer.KeySuffix) bool {
+	if r.state.Restore(checkpoint.Sequencer, keys) != nil {
 		return false
 	}
-	r.state = *state
 	r.sequencedIndex = checkpoint.Index
 	r.decisions = queue[decision]{}
-	r.apply.appliedIndex, r.apply.appliedOffset = checkpoint.Index, state.NextOffset()
+	r.apply.appliedIndex, r.apply.appliedOffset = checkpoint.Index, r.state.NextOffset()
 	// The snapshot hides the results of this replica's earlier proposals.
 	r.expireProposals(NoDeadline)
 	return true

@@ -102,15 +102,15 @@ type Replica struct {
 
 // New returns a replica. The host then reports the suspected nodes, and calls Flush.
 func New(config Config, host Host) (*Replica, error) {
-	state, err := sequencer.RestoreState(config.Checkpoint.Sequencer, config.Keys)
-	if err != nil {
+	var state sequencer.State
+	if err := state.Restore(config.Checkpoint.Sequencer, sequencer.KeySuffix{Keys: config.Keys}); err != nil {
 		return nil, fmt.Errorf("restore checkpoint of log=%d at index=%d: %w", config.Log, config.Checkpoint.Index, err)
 	}
 	index := config.Checkpoint.Index
 	r := &Replica{
 		host: host, id: config.ID, pool: config.Pool, limits: config.Pool.Limits(),
 		account: config.Pool.NewAccount(config.Log == ids.CatalogLog),
-		state:   *state, sequencedIndex: index, deadline: NoDeadline,
+		state:   state, sequencedIndex: index, deadline: NoDeadline,
 		apply: applyState{
 			appliedIndex: index, appliedOffset: state.NextOffset(), checkpointIndex: index, compactedIndex: index,
 			checkpointJitter: uint8(config.Seed),
@@ -158,6 +158,9 @@ func (r *Replica) Flush() {
 	now := r.host.Now()
 	r.deadline = NoDeadline
 	r.checkCredit(now)
+	if !r.state.RestoreKeys() {
+		r.scheduleTick(now)
+	}
 	for {
 		r.needsCoreFlush = false
 		r.core.Flush(now)

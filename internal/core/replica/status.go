@@ -119,7 +119,7 @@ func (r *Replica) Status() Status {
 		status.ApplyBehind = r.host.Now() - r.apply.behindTime
 	}
 	// A replica that is replaying would acknowledge nothing as a leader, so the next node must not stop yet.
-	isReplaying := r.sequencedIndex < min(r.replayIndex, commitIndex)
+	isReplaying := r.sequencedIndex < min(r.replayIndex, commitIndex) || r.state.IsRestoringKeys()
 	if r.recovery.request.TargetIndex > 0 || r.recovery.isInstalling || isReplaying {
 		status.State = StateRecovering
 	}

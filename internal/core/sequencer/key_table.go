@@ -149,12 +149,15 @@ func (t *keyTable) expire(logTime time.Duration, firstOffset uint64) {
 	t.migrateKeys()
 }
 
-// restoreExpiryOrder limits the expiry of each key to that of the next. Stored keys are out of order at a keyCutoff,
-// which a salvaged state has lost.
-func (t *keyTable) restoreExpiryOrder() {
-	for position := t.getLength() - 2; position >= 0; position-- {
+// limitExpiry lowers the expiry of the newest keys to expirySeconds, that of the next one. Stored keys are out of order
+// at a keyCutoff, which a salvaged state has lost.
+func (t *keyTable) limitExpiry(expirySeconds uint32) {
+	for position := t.getLength() - 1; position >= t.expiredCount; position-- {
 		key := t.getByPosition(position).decode()
-		key.ExpirySeconds = min(key.ExpirySeconds, t.getByPosition(position+1).decode().ExpirySeconds)
+		if key.ExpirySeconds <= expirySeconds {
+			return
+		}
+		key.ExpirySeconds = expirySeconds
 		AppendKey(t.getByPosition(position)[:0], &key)
 	}
 }

@@ -149,26 +149,12 @@ func (s *logState) executeControl(payload *Payload) {
 type State struct {
 	logState
 	keys keyTable
+	// pendingKeys follow keys, and wait for RestoreKeys.
+	pendingKeys keyQueue
 }
 
-// RestoreState returns the state that an AppliedState encoded. keys must hold, in offset order, at least
-// the keys that were live in that state; the others are ignored. Empty data is an empty log.
-func RestoreState(data []byte, keys []Key) (*State, error) {
-	state := &State{}
-	if err := state.decode(data); err != nil {
-		return nil, err
-	}
-	for i := range keys {
-		if state.IsKeyLive(&keys[i]) {
-			state.keys.insert(&keys[i])
-		}
-	}
-	state.keys.restoreExpiryOrder()
-	return state, nil
-}
-
-// KeyCount returns the number of live idempotency keys.
-func (s *State) KeyCount() int { return s.keys.count }
+// KeyCount returns the number of live idempotency keys, including those that wait for RestoreKeys.
+func (s *State) KeyCount() int { return s.keys.count + s.pendingKeys.count }
 
 // ProducerBytes returns the memory of the producers in this state and in the AppliedState that follows it.
 func (s *State) ProducerBytes() int64 { return int64(s.producers.getMemoryBytes()) }
@@ -213,6 +199,7 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 	if payload.Decode(data) != nil {
 		return Result{Outcome: OutcomeInvalid}
 	}
+	s.restoreAllKeys()
 	s.advanceTime(term, payload.stamp)
 	s.keys.expire(s.logTime, s.keyCutoff.firstOffset)
 	switch payload.Command {

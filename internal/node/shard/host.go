@@ -170,7 +170,7 @@ func (h *HostedReplica) OnCheckpoint(_ ids.LogID, index uint64) {
 	h.Post(func(r *replica.Replica) { r.OnCheckpoint(index) })
 }
 
-func (h *HostedReplica) OnSnapshotReady(_ ids.LogID, saved checkpoint.Checkpoint, keys []sequencer.Key) {
+func (h *HostedReplica) OnSnapshotReady(_ ids.LogID, saved checkpoint.Checkpoint, keys sequencer.KeySuffix) {
 	h.Post(func(r *replica.Replica) { r.OnSnapshotReady(saved, keys) })
 }
 

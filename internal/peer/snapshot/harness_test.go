@@ -135,7 +135,7 @@ func (n *testNode) HandleDataLoss(error)                                      {}
 func (n *testNode) OnCheckpoint(ids.LogID, uint64)                            {}
 func (n *testNode) OnApplied(log ids.LogID, _ uint64)                         { n.applied[log] <- struct{}{} }
 
-func (n *testNode) OnSnapshotReady(log ids.LogID, saved checkpoint.Checkpoint, _ []sequencer.Key) {
+func (n *testNode) OnSnapshotReady(log ids.LogID, saved checkpoint.Checkpoint, _ sequencer.KeySuffix) {
 	batch := wal.NewBatch()
 	batch.AddSnapshot(log, ids.NewReplicaID(n.id, 1), saved.Index, checkpoint.Append(nil, &saved), false)
 	n.wal.Submit(batch, func(err error) {

@@ -68,7 +68,7 @@ type Listener interface {
 	OnCheckpoint(log ids.LogID, index uint64)
 	// OnSnapshotReady reports that the store durably covers checkpoint, and that apply and checkpoints are
 	// suspended. The node writes the WAL snapshot record, and must then call Engine.FinishInstall.
-	OnSnapshotReady(log ids.LogID, checkpoint checkpoint.Checkpoint, keys []sequencer.Key)
+	OnSnapshotReady(log ids.LogID, checkpoint checkpoint.Checkpoint, keys sequencer.KeySuffix)
 }
 
 // Engine stores the committed entries of all replicas on a node. All methods are safe for concurrent use.

@@ -109,7 +109,7 @@ type testNode struct {
 
 	mutex                 sync.Mutex
 	applied, checkpointed map[ids.LogID]uint64
-	installedKeys         []sequencer.Key
+	installedKeys         sequencer.KeySuffix
 	refusesSnapshots      bool
 }
 
@@ -158,7 +158,7 @@ func (n *testNode) OnCheckpoint(log ids.LogID, index uint64) {
 	n.checkpointed[log] = index
 }
 
-func (n *testNode) OnSnapshotReady(log ids.LogID, saved checkpoint.Checkpoint, keys []sequencer.Key) {
+func (n *testNode) OnSnapshotReady(log ids.LogID, saved checkpoint.Checkpoint, keys sequencer.KeySuffix) {
 	if n.refusesSnapshots {
 		n.FinishInstall(log, false)
 		return

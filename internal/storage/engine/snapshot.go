@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
@@ -179,18 +181,17 @@ func (im *importer) discardUnapplied(log *appliedLog) error {
 // Install syncs the imported bytes, hands checkpoint to Listener.OnSnapshotReady and returns after
 // FinishInstall. Once the listener has been called, ctx no longer interrupts it.
 func (im *importer) Install(ctx context.Context, id ids.LogID, checkpoint checkpoint.Checkpoint) error {
-	// No further transfer would replace the imported bytes that are wrong.
-	return im.installCheckpoint(ctx, id, checkpoint, im.discardUnapplied)
+	return im.installCheckpoint(ctx, id, checkpoint, false)
 }
 
 // InstallSalvage is Install for a result of CreateSalvageCheckpoint. A failure keeps the frames, which may be the only
 // copy.
 func (im *importer) InstallSalvage(ctx context.Context, id ids.LogID, checkpoint checkpoint.Checkpoint) error {
-	return im.installCheckpoint(ctx, id, checkpoint, func(*appliedLog) error { return nil })
+	return im.installCheckpoint(ctx, id, checkpoint, true)
 }
 
 func (im *importer) installCheckpoint(
-	ctx context.Context, id ids.LogID, checkpoint checkpoint.Checkpoint, onDamage func(*appliedLog) error,
+	ctx context.Context, id ids.LogID, checkpoint checkpoint.Checkpoint, isSalvage bool,
 ) error {
 	state, err := decodeAppliedState(checkpoint)
 	if err != nil {
@@ -204,9 +205,15 @@ func (im *importer) installCheckpoint(
 			return err
 		}
 		defer im.applier.resume(log)
-		err := im.installState(log, state)
-		if errors.Is(err, store.ErrDiverged) || errors.Is(err, store.ErrCorrupt) {
-			err = errors.Join(err, onDamage(log))
+		// The replica has the keys that it has applied, unless a forced recovery has changed which of them are live.
+		var firstKeyOffset uint64
+		if !isSalvage && raft.IsSameTermGeneration(log.state.term, state.term) {
+			firstKeyOffset = log.state.sequencer.NextOffset()
+		}
+		err := im.installState(log, state, firstKeyOffset)
+		// No further transfer would replace the imported bytes that are wrong.
+		if !isSalvage && (errors.Is(err, store.ErrDiverged) || errors.Is(err, store.ErrCorrupt)) {
+			err = errors.Join(err, im.discardUnapplied(log))
 		}
 		return err
 	})
@@ -225,8 +232,8 @@ func (im *importer) waitForImportSync(ctx context.Context, log *appliedLog) erro
 	return im.waitUntil(ctx, log, func() bool { return log.syncedImportBytes >= log.importedBytes })
 }
 
-// installState runs while the log is suspended.
-func (im *importer) installState(log *appliedLog, state appliedState) error {
+// installState runs while the log is suspended. It passes on the keys from firstKeyOffset on.
+func (im *importer) installState(log *appliedLog, state appliedState, firstKeyOffset uint64) error {
 	previous := log.view.Load()
 	if state.index <= previous.index {
 		return fmt.Errorf("%w: index=%d appliedIndex=%d", ErrStaleSnapshot, state.index, previous.index)
@@ -239,7 +246,7 @@ func (im *importer) installState(log *appliedLog, state appliedState) error {
 	if err := im.syncStore(target); err != nil {
 		return err
 	}
-	keys, err := state.loadKeys(target)
+	keys, err := state.loadKeysFrom(target, firstKeyOffset)
 	if err != nil {
 		return err
 	}
@@ -250,7 +257,7 @@ func (im *importer) installState(log *appliedLog, state appliedState) error {
 
 	// The replica may read up to the snapshot's end as soon as it has been told of it.
 	log.publishView(target, &state)
-	log.listener.OnSnapshotReady(log.id, checkpoint, keys)
+	log.listener.OnSnapshotReady(log.id, checkpoint, sequencer.KeySuffix{FirstOffset: firstKeyOffset, Keys: keys})
 	if err := im.waitForInstallResult(log, state.index); err != nil {
 		log.view.Store(previous)
 		return err

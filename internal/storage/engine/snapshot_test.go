@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -21,10 +23,11 @@ import (
 // requireEqualReplicas checks that receiver has the records, keys and state of source, also after a restart.
 func requireEqualReplicas(t *testing.T, h *history, source, receiver *testNode, receiverFS *vfs.MemFS) {
 	t.Helper()
-	require.Len(t, receiver.installedKeys, h.sequencer.KeyCount())
 	restarted := startNode(t, receiverFS.CrashClone(nil))
 	_, keys := restarted.open(testLog)
-	require.Equal(t, receiver.installedKeys, keys)
+	require.Len(t, keys, h.sequencer.KeyCount())
+	keys = slices.DeleteFunc(keys, func(key sequencer.Key) bool { return key.Offset < receiver.installedKeys.FirstOffset })
+	require.True(t, slices.Equal(keys, receiver.installedKeys.Keys))
 
 	h.addAppends(t, 20, 100)
 	source.applyUpTo(testLog, h, h.getLastIndex())
@@ -96,6 +99,20 @@ func TestStagedImportSurvivesPowerLossUntilApplyOvertakesIt(t *testing.T) {
 		require.True(t, strings.HasPrefix(name, "2-0-"), name)
 	}
 	receiver.requireHistory(testLog, h)
+}
+
+func TestInstallLoadsOnlyTheKeysThatTheReplicaHasNotApplied(t *testing.T) {
+	h := newHistory(t, 1, 200)
+	fs := vfs.NewMemFS()
+	source := startReplica(t, vfs.NewMemFS(), h, 200)
+	receiver := startReplica(t, fs, h, 195)
+	appliedOffset := receiver.getEnd().Offset
+	receiver.pull(source, math.MaxInt)
+	require.NoError(t, receiver.install(source))
+	require.Equal(t, appliedOffset, receiver.installedKeys.FirstOffset)
+	require.NotEmpty(t, receiver.installedKeys.Keys)
+	require.Less(t, len(receiver.installedKeys.Keys), h.sequencer.KeyCount())
+	requireEqualReplicas(t, h, source, receiver, fs)
 }
 
 func TestRefusedSnapshotChangesNothing(t *testing.T) {

@@ -139,12 +139,18 @@ func (s *appliedState) applyEntry(frames []byte, entry *checkpoint.CommittedEntr
 
 // loadKeys returns the live idempotency keys, oldest first.
 func (s *appliedState) loadKeys(source *store.Store) ([]sequencer.Key, error) {
+	return s.loadKeysFrom(source, 0)
+}
+
+// loadKeysFrom is loadKeys without the keys below firstOffset.
+func (s *appliedState) loadKeysFrom(source *store.Store, firstOffset uint64) ([]sequencer.Key, error) {
+	firstOffset = max(firstOffset, s.firstKeyOffset, s.sequencer.FirstOffset())
 	if !s.sequencer.IsKeyLive(&s.lastKey) {
 		return nil, nil
 	}
 	var keys []sequencer.Key
 	var decodeErr error
-	err := source.ScanAnnotations(max(s.firstKeyOffset, s.sequencer.FirstOffset()), s.extent.End, func(annotation []byte) bool {
+	err := source.ScanAnnotations(firstOffset, s.extent.End, func(annotation []byte) bool {
 		var key sequencer.Key
 		key, decodeErr = sequencer.DecodeKey(annotation)
 		if decodeErr != nil || !s.sequencer.IsKeyLive(&key) {
