@@ -8,7 +8,6 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 func TestLogWhoseQuorumNeedsARecoveringReplicaIsUnavailable(t *testing.T) {
@@ -21,7 +20,5 @@ func TestLogWhoseQuorumNeedsARecoveringReplicaIsUnavailable(t *testing.T) {
 			{Node: "n3", Role: "follower", State: stateUnreachable},
 		},
 	}
-	knownbug.ExpectFailure(t, "flow-4", func(t require.TestingT) {
-		require.Contains(t, view.describeProblem(), "unavailable")
-	})
+	require.Contains(t, view.describeProblem(), "unavailable")
 }
