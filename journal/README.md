@@ -136,6 +136,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The design review's leads about Kafka](bug-design-review-kafka.md)
 - [A log update was confirmed by another log, or accepted during a deletion](bug-design-review-update-by-name.md)
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
+- [flow-5: a long recovery ignores retention and fills the disk](bug-flow-5-recovery-ignores-retention.md)
+- [flow-6: `--throttle-writers` does nothing over many logs](bug-flow-6-throttle-over-many-logs.md)
 - [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)
 - [guards-3: a valid token gets 401 instead of 503](bug-guards-3-unchecked-token.md)
 - [flow-1: a follower of a log with many idempotency keys installs snapshots forever](bug-flow-1-keyed-snapshot-loop.md)
@@ -147,7 +149,9 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [history-1: a follower with a hung disk blocks an election](bug-history-1-hung-voter.md)
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)
 - [history-4: a new reader of an existing log gets `ErrNotFound`](bug-history-4-outdated-route.md)
+- [journal-13: a snapshot does not converge while its source's fsyncs keep stalling](bug-journal-13-stalling-source.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
+- [journal-27: `weir status` misjudges moves and recovery times](bug-journal-27-status-of-moves.md)
 - [journal-6: a leader follows the former limits after a raise](bug-journal-6-raised-limits.md)
 - [Added partitions kept a former retention](bug-kafka-groups-1-concurrent-extension.md)
 - [A commit reached another topic](bug-kafka-groups-10-commit-to-another-topic.md)

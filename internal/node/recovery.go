@@ -13,11 +13,17 @@ import (
 const progressInterval = time.Second
 
 func (n *Node) reportRecoveryProgress() {
-	for _, progress := range n.snapshots.ListProgress() {
+	list := n.snapshots.ListProgress()
+	var total replica.RecoveryProgress
+	for _, progress := range list {
+		total.NodeBytesPerSecond += progress.RateShare
+		total.NodeRemainingBytes += progress.RemainingBytes
+	}
+	for _, progress := range list {
 		if hosted := n.FindReplica(progress.Log); hosted != nil {
-			hosted.Post(func(r *replica.Replica) {
-				r.OnRecoveryProgress(uint64(progress.TransferRate), progress.PositionByte, progress.RemainingBytes)
-			})
+			reported := total
+			reported.BytesPerSecond, reported.PositionByte = progress.RateShare, progress.PositionByte
+			hosted.Post(func(r *replica.Replica) { r.OnRecoveryProgress(reported) })
 		}
 	}
 }
@@ -31,7 +37,7 @@ func (n *Node) findRecovery(log ids.LogID) *RecoveryStatus {
 		Source: progress.Source, ReceivedBytes: progress.ReceivedBytes, RemainingBytes: progress.RemainingBytes,
 		BytesPerSecond: progress.TransferRate, RemainingTime: progress.TimeLeft, PositionByte: progress.PositionByte,
 	}
-	if progress.Diverging || progress.TransferRate == 0 {
+	if !progress.HasTimeLeft {
 		status.RemainingTime = -time.Second
 	}
 	return status

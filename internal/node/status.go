@@ -47,11 +47,14 @@ func (n *Node) ReplicaStatuses(logs ...ids.LogID) []ReplicaStatus {
 	})
 	for i := range statuses {
 		status := &statuses[i]
+		status.Recovery = n.findRecovery(status.Log)
 		if applied, err := n.engine.Status(status.Log); err == nil {
 			status.StoredBytes = applied.StoredBytes
 			status.StreamEndByte = applied.EndByte
+			if status.Recovery != nil {
+				status.StoredBytes += applied.UnappliedBytes
+			}
 		}
-		status.Recovery = n.findRecovery(status.Log)
 	}
 	return statuses
 }

@@ -149,7 +149,10 @@ func (h *host) pullSnapshot() {
 	duration := h.drawDuration(20 * time.Millisecond)
 	if h.hasFaults && h.drawBoolean(0.3) {
 		duration = h.drawDuration(time.Second)
-		h.replica.OnRecoveryProgress(slowTransferBytesPerSecond, checkpoint.Index, slowTransferBytesPerSecond)
+		h.replica.OnRecoveryProgress(replica.RecoveryProgress{
+			PositionByte: checkpoint.Index, BytesPerSecond: slowTransferBytesPerSecond,
+			NodeBytesPerSecond: slowTransferBytesPerSecond, NodeRemainingBytes: slowTransferBytesPerSecond,
+		})
 	}
 	h.scheduleStoreWork(duration, func() { h.offerSnapshot(checkpoint) })
 }

@@ -36,8 +36,9 @@ type testMember struct {
 	taskBytes int64
 	applyRate int64
 
-	recovery      *SnapshotRequest
-	importedBytes uint64
+	recovery       *SnapshotRequest
+	importedBytes  uint64
+	remainingBytes uint64
 }
 
 func (m *testMember) start() {
@@ -243,13 +244,23 @@ func (m *testMember) transfer(bytesPerSecond int64) {
 	endBytes := source.state.TotalBytes()
 	m.importedBytes = min(max(m.importedBytes,
 		m.state.TotalBytes())+uint64(bytesPerSecond/int64(time.Second/workInterval)), endBytes)
+	m.remainingBytes = endBytes - m.importedBytes
 	if m.importedBytes == endBytes && source.applied.Index >= m.recovery.TargetIndex {
 		m.recovery = nil
 		keys := sequencer.KeySuffix{FirstOffset: m.state.NextOffset(), Keys: source.keys}
 		m.drive(func(r *Replica) { r.OnSnapshotReady(source.createCheckpoint(), keys) })
 	} else if m.Now()%time.Second == 0 {
 		m.drive(func(r *Replica) {
-			r.OnRecoveryProgress(uint64(bytesPerSecond), m.importedBytes, endBytes-m.importedBytes)
+			progress := RecoveryProgress{
+				PositionByte: m.importedBytes, BytesPerSecond: float64(bytesPerSecond),
+				NodeBytesPerSecond: float64(m.node.transferRate),
+			}
+			for _, member := range m.node.members {
+				if member.recovery != nil {
+					progress.NodeRemainingBytes += member.remainingBytes
+				}
+			}
+			r.OnRecoveryProgress(progress)
 		})
 	}
 }

@@ -15,8 +15,14 @@ const (
 	hintSlow      = 1
 	hintFirstRate = 2
 
-	minHintBytesPerSecond = 64 << 10
-	hintStepsPerDoubling  = 8
+	baseHintBytesPerSecond = 64 << 10
+	hintStepsPerDoubling   = 8
+	// The last lowHintCount hints are rates below the base. v0.2.0 reads them as rates that no writer reaches.
+	rateHintCount = math.MaxUint8 + 1 - hintFirstRate
+	lowHintCount  = 10 * hintStepsPerDoubling
+
+	// minThrottledBytesPerSecond is the rate below which a node's transfers count as stopped.
+	minThrottledBytesPerSecond = 64 << 10
 
 	// throttleShare is the part of the transfer rate R that writers get. Catch-up of S bytes then takes
 	// at most 4S/R. A log whose writers are slower than that is not affected.
@@ -35,26 +41,44 @@ func (r *Replica) getHealthHint() uint8 {
 	return hintHealthy
 }
 
-// OnRecoveryProgress reports, about once a second, the transfer's rate, its position in the stream, and the bytes
-// that it still lacks.
-func (r *Replica) OnRecoveryProgress(bytesPerSecond, positionByte, remainingBytes uint64) {
+func encodeRateHint(bytesPerSecond float64) uint8 {
+	steps := math.Round(math.Log2(bytesPerSecond/baseHintBytesPerSecond) * hintStepsPerDoubling)
+	steps = min(max(steps, -lowHintCount), rateHintCount-lowHintCount-1)
+	return uint8(hintFirstRate + (int(steps)+rateHintCount)%rateHintCount)
+}
+
+func decodeRateHint(hint uint8) (bytesPerSecond float64) {
+	steps := (int(hint-hintFirstRate)+lowHintCount)%rateHintCount - lowHintCount
+	return baseHintBytesPerSecond * math.Exp2(float64(steps)/hintStepsPerDoubling)
+}
+
+// RecoveryProgress describes a replica's snapshot transfer, and all those of its node. They share a disk and a link.
+type RecoveryProgress struct {
+	// PositionByte is the transfer's position in the stream.
+	PositionByte uint64
+	// BytesPerSecond is the log's share of NodeBytesPerSecond.
+	BytesPerSecond, NodeBytesPerSecond float64
+	NodeRemainingBytes                 uint64
+}
+
+// OnRecoveryProgress is called about once a second during a transfer.
+func (r *Replica) OnRecoveryProgress(progress RecoveryProgress) {
 	if r.recovery.request.TargetIndex == 0 {
 		return
 	}
 	var hint uint8
 	switch {
-	case bytesPerSecond < minHintBytesPerSecond:
+	case progress.NodeBytesPerSecond < minThrottledBytesPerSecond:
 		// A stopped transfer gains nothing from slower writers.
-	case remainingBytes <= uint64(r.limits.ReplicaBacklog.Bytes):
+	case progress.NodeRemainingBytes <= uint64(r.limits.ReplicaBacklog.Bytes):
 		// Near the end the rate follows the writers. Lifting the limit here would let them pull away again.
 		hint = r.recovery.rateHint
 	default:
-		steps := math.Log2(float64(bytesPerSecond)/minHintBytesPerSecond) * hintStepsPerDoubling
-		hint = uint8(min(hintFirstRate+math.Round(steps), math.MaxUint8))
+		hint = encodeRateHint(progress.BytesPerSecond)
 	}
-	if hint != r.recovery.rateHint || positionByte != r.recovery.importedByte {
+	if hint != r.recovery.rateHint || progress.PositionByte != r.recovery.importedByte {
 		r.recovery.rateHint = hint
-		r.recovery.importedByte = positionByte
+		r.recovery.importedByte = progress.PositionByte
 		r.core.ReportStatus()
 	}
 }
@@ -67,7 +91,7 @@ func (r *Replica) updateThrottle(now time.Duration) {
 	rate := 0.0
 	for _, follower := range r.getFollowers() {
 		if follower.Reachable && follower.State != raft.FollowerReplicating && follower.Health >= hintFirstRate {
-			limit := throttleShare * minHintBytesPerSecond * math.Exp2(float64(follower.Health-hintFirstRate)/hintStepsPerDoubling)
+			limit := throttleShare * decodeRateHint(follower.Health)
 			if rate == 0 || limit < rate {
 				rate = limit
 			}

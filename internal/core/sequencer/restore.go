@@ -94,7 +94,8 @@ func (q *keyQueue) push(keys []Key) {
 func (q *keyQueue) pop() *Key {
 	key := &q.slices[0][0]
 	q.count--
-	if q.slices[0] = q.slices[0][1:]; len(q.slices[0]) == 0 {
+	q.slices[0] = q.slices[0][1:]
+	if len(q.slices[0]) == 0 {
 		q.slices[0] = nil
 		q.slices = q.slices[1:]
 	}

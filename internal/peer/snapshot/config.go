@@ -10,6 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/liveness"
 	"github.com/saltmarsh/weir/internal/peer/transport"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
@@ -17,10 +18,12 @@ import (
 // Store is the part of *engine.Engine that transfers use. Its methods are documented there.
 type Store interface {
 	Snapshot(log ids.LogID) (checkpoint checkpoint.Checkpoint, end store.Position, err error)
+	Status(log ids.LogID) (engine.Status, error)
 	Export(log ids.LogID, from store.Position, buffer []byte) (store.Chunk, error)
 	ImportPosition(log ids.LogID) (store.Position, error)
 	PredictFileOffset(log ids.LogID, streamByte uint64) uint64
 	Import(ctx context.Context, log ids.LogID, chunk store.Chunk) (store.Position, error)
+	TrimImport(ctx context.Context, log ids.LogID, firstOffset uint64) error
 	DiscardImport(log ids.LogID) error
 	Install(ctx context.Context, log ids.LogID, checkpoint checkpoint.Checkpoint) error
 }
@@ -70,8 +73,11 @@ type Progress struct {
 	PositionByte uint64
 	// TransferRate (R) and WriteRate (W) are in bytes per second, and zero until measured.
 	TransferRate, WriteRate float64
-	// TimeLeft is RemainingBytes / (R - W), or zero if that is unknown or Diverging is set.
-	TimeLeft time.Duration
+	// RateShare is the log's part of the rate of all transfers to this node. Only ListProgress sets it.
+	RateShare float64
+	// TimeLeft is RemainingBytes / (R - W) if HasTimeLeft, which needs both rates, and R > W.
+	TimeLeft    time.Duration
+	HasTimeLeft bool
 	// Diverging says that R <= W, so the recovery cannot finish at the current rates.
 	Diverging bool
 	// LastError is the reason for the latest failure, and empty once the transfer moves again.

@@ -50,6 +50,8 @@ type Manager struct {
 	mutex      sync.Mutex
 	recoveries map[ids.LogID]*recovery
 	sources    map[ids.NodeID]*sourceNode
+	// totalTransfer measures receivedBytes since there was last no recovery.
+	totalTransfer rateMeter
 }
 
 // New starts a Manager, which becomes the only acceptor of the transport's streams.
@@ -115,7 +117,7 @@ func (m *Manager) Progress(log ids.LogID) (Progress, bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if r := m.recoveries[log]; r != nil && r.requested {
-		return r.meter.computeProgress(log), true
+		return r.meter.computeProgress(log, m.readClock()), true
 	}
 	return Progress{}, false
 }
@@ -126,9 +128,10 @@ func (m *Manager) ListProgress() []Progress {
 	m.mutex.Lock()
 	for log, r := range m.recoveries {
 		if r.requested {
-			list = append(list, r.meter.computeProgress(log))
+			list = append(list, r.meter.computeProgress(log, m.readClock()))
 		}
 	}
+	assignRateShares(list, m.totalTransfer.rate)
 	m.mutex.Unlock()
 	slices.SortFunc(list, func(a, b Progress) int { return cmp.Compare(a.Log, b.Log) })
 	return list
@@ -164,6 +167,7 @@ func (m *Manager) superviseTransfers() {
 			return
 		}
 		m.interruptSuspectedTransfers()
+		m.measureTotalRate()
 		m.streams.closeIdle(func(s idleStream) bool { return time.Since(s.since) > streamIdleTimeout })
 	}
 }
@@ -175,5 +179,15 @@ func (m *Manager) interruptSuspectedTransfers() {
 		if r.activeSource != 0 && m.config.PeerStatus(r.activeSource).IsSuspected() {
 			r.interrupt(errSourceSuspected)
 		}
+	}
+}
+
+func (m *Manager) measureTotalRate() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if now := m.readClock(); len(m.recoveries) == 0 {
+		m.totalTransfer = rateMeter{startTime: now, startValue: m.receivedBytes.Load()}
+	} else {
+		m.totalTransfer.recordValue(now, m.receivedBytes.Load())
 	}
 }

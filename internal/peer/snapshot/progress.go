@@ -72,16 +72,40 @@ func (p *progressMeter) isDiverging() bool {
 	return p.transfer.windowCount >= minDivergenceWindows && p.transfer.rate <= p.writes.rate
 }
 
-func (p *progressMeter) computeProgress(log ids.LogID) Progress {
+// computeTransferRate returns R as of now. A transfer that has stopped ends no window, so an overdue one counts too.
+func (p *progressMeter) computeTransferRate(now time.Duration) float64 {
+	if elapsed := now - p.transfer.startTime; elapsed > minDivergenceWindows*rateWindow {
+		return min(p.transfer.rate, float64(p.receivedBytes-p.transfer.startValue)/elapsed.Seconds())
+	}
+	return p.transfer.rate
+}
+
+func (p *progressMeter) computeProgress(log ids.LogID, now time.Duration) Progress {
 	progress := Progress{
 		Log: log, Source: p.source.node, ReceivedBytes: p.receivedBytes, PositionByte: p.positionByte,
 		RemainingBytes: p.source.endByte - min(p.source.endByte, p.positionByte),
-		TransferRate:   p.transfer.rate, WriteRate: p.writes.rate,
+		TransferRate:   p.computeTransferRate(now), WriteRate: p.writes.rate,
 		Diverging: p.isDiverging(), LastError: p.lastError,
 	}
-	if gain := p.transfer.rate - p.writes.rate; gain > 0 {
+	// W is measured late if the first chunks wait in buffers.
+	if gain := progress.TransferRate - p.writes.rate; gain > 0 && p.writes.windowCount > 0 {
 		const maxSeconds = 1e9 // keeps the conversion within the range of a Duration
+		progress.HasTimeLeft = true
 		progress.TimeLeft = time.Duration(min(float64(progress.RemainingBytes)/gain, maxSeconds) * float64(time.Second))
 	}
 	return progress
+}
+
+// assignRateShares divides totalRate, that of all transfers to a node, among list. Half goes by the remaining bytes,
+// which favours the busy logs, and half equally, so that no share is zero.
+func assignRateShares(list []Progress, totalRate float64) {
+	var totalBytes uint64
+	for i := range list {
+		totalBytes += list[i].RemainingBytes
+	}
+	count := float64(len(list))
+	for i := range list {
+		weight := (float64(list[i].RemainingBytes) + 1) / (float64(totalBytes) + count)
+		list[i].RateShare = totalRate * (weight + 1/count) / 2
+	}
 }

@@ -22,12 +22,12 @@ func measureTransfer(transferRate, writeRate uint64) *progressMeter {
 func TestProgressEstimatesTimeLeft(t *testing.T) {
 	require.Equal(t, Progress{
 		Log: testLog, Source: leaderID, ReceivedBytes: 990, RemainingBytes: 500, PositionByte: 900,
-		TransferRate: 90, WriteRate: 40, TimeLeft: 10 * time.Second,
-	}, measureTransfer(90, 40).computeProgress(testLog))
+		TransferRate: 90, WriteRate: 40, TimeLeft: 10 * time.Second, HasTimeLeft: true,
+	}, measureTransfer(90, 40).computeProgress(testLog, 10*time.Second))
 }
 
 func TestProgressReportsDivergence(t *testing.T) {
-	progress := measureTransfer(30, 40).computeProgress(testLog)
+	progress := measureTransfer(30, 40).computeProgress(testLog, 10*time.Second)
 	require.True(t, progress.Diverging)
 	require.Zero(t, progress.TimeLeft)
 }
@@ -48,4 +48,28 @@ func TestBufferedChunksDoNotHideDivergence(t *testing.T) {
 	}
 	require.EqualValues(t, 40, meter.writes.rate)
 	require.True(t, meter.isDiverging())
+}
+
+func TestProgressHasNoEstimateBeforeTheWriteRateIsMeasured(t *testing.T) {
+	var meter progressMeter
+	for second := range uint64(5) {
+		meter.recordChunk(time.Duration(second)*time.Second, 30, 30*second, sourceSample{leaderID, 0, 1000})
+	}
+	progress := meter.computeProgress(testLog, 4*time.Second)
+	require.EqualValues(t, 30, progress.TransferRate)
+	require.False(t, progress.HasTimeLeft)
+}
+
+func TestStoppedTransferHasNoRateAndNoEstimate(t *testing.T) {
+	progress := measureTransfer(90, 40).computeProgress(testLog, 15*time.Second)
+	require.Zero(t, progress.TransferRate)
+	require.False(t, progress.HasTimeLeft)
+}
+
+func TestRateSharesSumToTheRateOfTheNode(t *testing.T) {
+	list := []Progress{{RemainingBytes: 1 << 30}, {}, {}, {}}
+	assignRateShares(list, 800)
+	for i, expected := range []float64{500, 100, 100, 100} {
+		require.InDelta(t, expected, list[i].RateShare, 0.01)
+	}
 }

@@ -43,7 +43,7 @@ type replyKind uint8
 
 const (
 	replyChunk      replyKind = iota + 1 // store.Chunk.Frames follow the frame, because they have their own checksums
-	replyWait                            // the source is waiting for its disk scheduler
+	replyWait                            // more follows; payload: none, or the first retained offset
 	replyContinue                        // the source has more; ask again
 	replyCheckpoint                      // payload: the checkpoint that the chunks so far cover
 	replyBehind                          // the source has not applied the target index
@@ -81,6 +81,18 @@ func decodeRequest(body []byte) (pullRequest, error) {
 			transport.ErrMalformed, len(body), request.Version, protocolVersion)
 	}
 	return request, nil
+}
+
+// encodeFirstOffset returns the payload of the replyWait before the first chunk of a pull. v0.2.0 ignores it.
+func encodeFirstOffset(offset uint64) []byte { return binary.LittleEndian.AppendUint64(nil, offset) }
+
+// decodeFirstOffset returns 0 for the payload of any other replyWait.
+func decodeFirstOffset(payload []byte) uint64 {
+	var offset uint64
+	if _, err := binary.Decode(payload, binary.LittleEndian, &offset); err != nil {
+		return 0
+	}
+	return offset
 }
 
 // decodeReply splits body. The payload aliases it.

@@ -101,6 +101,11 @@ func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, req
 			return header, payload, err
 		}
 		if header.Kind == replyWait {
+			if firstOffset := decodeFirstOffset(payload); firstOffset > 0 && !request.SingleChunk {
+				if err := m.config.Store.TrimImport(ctx, request.Log, firstOffset); err != nil {
+					return replyHeader{}, nil, err
+				}
+			}
 			continue
 		}
 		if err := imports.submit(int(header.ChunkBytes)+alignmentBytes, func(buffer []byte) (func() error, error) {

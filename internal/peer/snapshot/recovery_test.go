@@ -183,6 +183,28 @@ func TestReceiverSkipsWhatRetentionRemovesDuringTransfer(t *testing.T) {
 	require.Equal(t, firstChunkBytes+leader.getStoredBytes(t, testLog), receiver.Stats().ReceivedBytes)
 }
 
+func TestReceiverRemovesImportsThatExpireBeforeTheInstallation(t *testing.T) {
+	leader, _, receiver := startCluster(t, nodeSetup{})
+	writer := newLogWriter(testLog)
+	// The source has not applied the target, so the receiver imports all and installs nothing.
+	receiver.StartRecovery(Request{Log: testLog, TargetIndex: 1000, Leader: leaderID, Sources: []ids.NodeID{leaderID}})
+	const roundCount, roundRecordCount = 5, 10
+	for range roundCount {
+		trimOffset := writer.state.NextOffset()
+		writer.applyPayloads([][]byte{sequencer.EncodeTrim(trimOffset)}, leader)
+		writer.appendRecords(roundRecordCount, largeValueBytes, leader)
+		receiver.waitUntilReceived(t, writer.state.TotalBytes())
+	}
+	status, err := receiver.engine.Status(testLog)
+	require.NoError(t, err)
+	require.Zero(t, status.AppliedIndex)
+	require.Less(t, status.UnappliedBytes, writer.state.TotalBytes()/2)
+
+	receiver.StartRecovery(Request{Log: testLog, TargetIndex: 1, Leader: leaderID, Sources: []ids.NodeID{leaderID}})
+	receiver.waitUntilRecovered(t)
+	receiver.requireCopyOf(t, leader, testLog, writer.index)
+}
+
 func TestImportedBytesOfAnotherHistoryAreDiscarded(t *testing.T) {
 	for name, recordCount := range map[string]int{"shorter": 3, "longer": 300} {
 		t.Run(name, func(t *testing.T) {

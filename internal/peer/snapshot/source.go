@@ -193,21 +193,39 @@ func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err
 				chunk.End, err = chunk.Verify()
 			}
 		}
+		firstOffset := p.findAnnouncedOffset()
 		p.position = chunk.End
 		p.pacer.recordChunk(&chunk, p.rateLimit)
 		header := replyHeader{
 			Kind: replyChunk, Start: chunk.Start, SourceEnd: chunk.SourceEnd, SourceTime: p.manager.readClock(),
 		}
 		p.manager.sentBytes.Add(uint64(len(chunk.Frames)))
-		return func() error { return p.writeReply(header, chunk.Frames) }, err
+		return func() error {
+			if firstOffset > 0 {
+				// A failure shows in the next reply.
+				_ = p.writeReply(replyHeader{Kind: replyWait}, encodeFirstOffset(firstOffset))
+			}
+			return p.writeReply(header, chunk.Frames)
+		}, err
 	})
 	return skipped, err
+}
+
+// findAnnouncedOffset returns the log's first retained offset before the first chunk of a transfer's pull, and
+// otherwise 0. The export of that chunk has shown that the receiver's bytes do not contradict this stream.
+func (p *servedPull) findAnnouncedOffset() uint64 {
+	if p.position != p.request.From || p.request.SingleChunk {
+		return 0
+	}
+	// The zero value announces nothing.
+	status, _ := p.manager.config.Store.Status(p.request.Log)
+	return status.FirstOffset
 }
 
 // exportChunk reads the next chunk once the disk scheduler allows it.
 func (p *servedPull) exportChunk(buffer []byte, endByte uint64) (store.Chunk, error) {
 	m := p.manager
-	request := m.config.Scheduler.Submit(p.request.selectClass(),
+	request := m.config.Scheduler.SubmitRead(p.request.selectClass(),
 		int64(min(uint64(len(buffer)), endByte-p.position.Byte)))
 	defer request.Finish()
 	if err := p.waitWithReplies(request.Granted()); err != nil {

@@ -16,6 +16,8 @@ type Status struct {
 	FirstOffset, NextOffset uint64
 	// StoredBytes is the size of the retained stream.
 	StoredBytes uint64
+	// UnappliedBytes is the size of the stored frames beyond it, such as those of a snapshot transfer.
+	UnappliedBytes uint64
 	// EndByte is the position at which the stream ends.
 	EndByte uint64
 }
@@ -23,13 +25,19 @@ type Status struct {
 // Status returns the log's applied state. It does not block, and returns ErrUnknownLog until Open is done.
 func (e *Engine) Status(id ids.LogID) (Status, error) {
 	var v *view
-	e.updateLog(id, func(log *appliedLog) { v = log.view.Load() })
+	var staged *store.Store
+	e.updateLog(id, func(log *appliedLog) { v, staged = log.view.Load(), log.staged.Load() })
 	if v == nil {
 		return Status{}, ErrUnknownLog
 	}
+	unappliedBytes := max(v.store.Extent().End.Byte, v.extent.End.Byte) - v.extent.End.Byte
+	if staged != nil && staged != v.store {
+		extent := staged.Extent()
+		unappliedBytes += extent.End.Byte - extent.Start.Byte
+	}
 	return Status{
 		AppliedIndex: v.index, FirstOffset: v.firstOffset, NextOffset: v.extent.End.Offset,
-		StoredBytes: v.extent.End.Byte - v.extent.Start.Byte, EndByte: v.extent.End.Byte,
+		StoredBytes: v.extent.End.Byte - v.extent.Start.Byte, EndByte: v.extent.End.Byte, UnappliedBytes: unappliedBytes,
 	}, nil
 }
 

@@ -61,6 +61,16 @@ func (l *appliedLog) getImportStore() *store.Store {
 	return l.primary
 }
 
+// getNextStoreName returns a name for a new staged store. It requires importMutex.
+func (l *appliedLog) getNextStoreName() store.Name {
+	name := l.primary.Name()
+	if staged := l.staged.Load(); staged != nil {
+		name.Generation = max(name.Generation, staged.Name().Generation)
+	}
+	name.Generation++
+	return name
+}
+
 // replaceStaged removes the staged store, if any. It requires importMutex.
 func (l *appliedLog) replaceStaged(replacement *store.Store) error {
 	if previous := l.staged.Swap(replacement); previous != nil {
@@ -131,12 +141,7 @@ func (im *importer) prepareImport(log *appliedLog, start store.Position) (*store
 		return nil, fmt.Errorf("%w: the bytes before position %+v were dropped during the transfer",
 			store.ErrDiverged, start)
 	}
-	name := log.primary.Name()
-	if staged := log.staged.Load(); staged != nil {
-		name.Generation = max(name.Generation, staged.Name().Generation)
-	}
-	name.Generation++
-	staged, err := im.directory.Open(name, store.Extent{Start: start, End: start})
+	staged, err := im.directory.Open(log.getNextStoreName(), store.Extent{Start: start, End: start})
 	if err != nil {
 		return nil, err
 	}
@@ -171,6 +176,11 @@ func (im *importer) DiscardImport(id ids.LogID) error {
 func (im *importer) discardUnapplied(log *appliedLog) error {
 	im.logRemovalError(log, log.replaceStaged(nil))
 	log.wasTruncated.Store(true)
+	return im.truncatePrimary(log)
+}
+
+// truncatePrimary ends the primary store at the applied position. It runs while the log is suspended.
+func (im *importer) truncatePrimary(log *appliedLog) error {
 	err := log.primary.Truncate(log.view.Load().extent.End)
 	if err != nil && !errors.Is(err, store.ErrClosed) {
 		return im.fail(fmt.Errorf("truncate log %d: %w", log.id, err))

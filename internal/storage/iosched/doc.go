@@ -19,6 +19,8 @@
 // One controller (window.go) sets the window from the latency of group commits against its baseline. The window has a
 // minimum, so every request starts eventually. Requests of class WAL never wait.
 //
+// A request of SubmitRead also starts, one at a time, beside a sync that takes many times as long as such reads do.
+//
 // # Nesting
 //
 // A class with no request in the window is exempt from the limit on bytes in flight. The holder of a request may

@@ -124,6 +124,20 @@ func (s *simulation) startConsumer(class Class, workerCount int, diskShare float
 	}
 }
 
+// startSnapshotSource issues reads of class Snapshot on workerCount goroutines, as fast as they are granted.
+func (s *simulation) startSnapshotSource(workerCount int) {
+	for range workerCount {
+		s.goroutines.Go(func() {
+			for s.ctx.Err() == nil {
+				request := s.SubmitRead(Snapshot, minRequestBytes)
+				<-request.Granted()
+				_ = s.transferBytes(minRequestBytes)
+				request.Finish()
+			}
+		})
+	}
+}
+
 // startAppends starts a WAL and an apply that together take diskShare of the disk, and lets the baseline settle.
 func (s *simulation) startAppends(diskShare float64) {
 	s.startWAL(diskShare / 2)

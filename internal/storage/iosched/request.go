@@ -12,6 +12,7 @@ const (
 	stateQueued requestState = iota
 	stateOnMinShare
 	stateInWindow
+	stateBesideSync
 	stateFinished
 )
 
@@ -22,16 +23,29 @@ type Request struct {
 	sizeBytes  int64
 	submitTime time.Time
 	granted    chan struct{}
-	// Scheduler.mutex guards state.
-	state requestState
+	isRead     bool
+	// Scheduler.mutex guards state and grantTime.
+	state     requestState
+	grantTime time.Time
 }
 
 // Submit queues a request and does not block. The caller waits for Granted, does the I/O and must call Finish.
 func (s *Scheduler) Submit(class Class, sizeBytes int64) *Request {
+	return s.submit(class, sizeBytes, false)
+}
+
+// SubmitRead is Submit for a read that bypasses the page cache. It may also start beside a stalled sync.
+func (s *Scheduler) SubmitRead(class Class, sizeBytes int64) *Request {
+	return s.submit(class, sizeBytes, true)
+}
+
+func (s *Scheduler) submit(class Class, sizeBytes int64, isRead bool) *Request {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := s.advanceClock()
-	request := &Request{scheduler: s, class: class, sizeBytes: sizeBytes, submitTime: now, granted: make(chan struct{})}
+	request := &Request{
+		scheduler: s, class: class, sizeBytes: sizeBytes, isRead: isRead, submitTime: now, granted: make(chan struct{}),
+	}
 	state := &s.classes[class]
 	if len(state.queue) == 0 {
 		// A class saves up nothing while it is idle.
@@ -68,6 +82,11 @@ func (r *Request) Finish() {
 	case stateInWindow:
 		state.inFlightBytes -= r.sizeBytes
 		s.inFlightBytes -= r.sizeBytes
+	case stateBesideSync:
+		s.hasReadBesideSync = false
+	}
+	if r.isRead && r.state != stateQueued && r.state != stateFinished {
+		s.readDuration = s.now.Sub(r.grantTime)
 	}
 	r.state = stateFinished
 	s.dispatchRequests()

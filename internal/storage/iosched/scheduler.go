@@ -19,6 +19,8 @@ const (
 	slowCommitLatency = 10 * time.Millisecond
 	// burstBytes is what the pacing saves up while the window is unused, so that an occasional read is not paced.
 	burstBytes = 2 << 20
+	// A sync is stalled once it has lasted slowCommitLatency, and stalledSyncRatio times as long as the last read.
+	stalledSyncRatio = 8
 	// pressureTimeConstant is that of the pressure's moving average.
 	pressureTimeConstant = 100 * time.Millisecond
 )
@@ -48,6 +50,11 @@ type Scheduler struct {
 	syncLatency time.Duration
 	// commitStartTime is zero unless a group commit is in progress.
 	commitStartTime, commitEndTime time.Time
+	// syncStartTime is zero unless a group commit is in its sync.
+	syncStartTime time.Time
+	// readDuration is that of the last request of SubmitRead. hasReadBesideSync is true while one is in stateBesideSync.
+	readDuration      time.Duration
+	hasReadBesideSync bool
 	// applyBacklog and pressure are within [0, 1].
 	applyBacklog, pressure float64
 }
@@ -103,7 +110,8 @@ func New() *Scheduler {
 func (s *Scheduler) RunCommit(sizeBytes int64, write, sync func() error) error {
 	s.beginCommit(sizeBytes)
 	err := write()
-	defer s.endCommit(time.Now())
+	s.beginSync()
+	defer s.endCommit()
 	if err != nil {
 		return err
 	}
@@ -134,14 +142,20 @@ func (s *Scheduler) beginCommit(sizeBytes int64) {
 	s.dispatchRequests()
 }
 
-func (s *Scheduler) endCommit(syncStartTime time.Time) {
+func (s *Scheduler) beginSync() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.syncStartTime = time.Now()
+}
+
+func (s *Scheduler) endCommit() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.commitEndTime = s.advanceClock()
 	seconds := s.commitEndTime.Sub(s.commitStartTime).Seconds()
 	// On a disk that lacks bandwidth, the sync waits for the shares that the write has earned the other classes.
-	s.syncLatency = max(s.commitEndTime.Sub(syncStartTime)-fullBacklogFactor*syncStartTime.Sub(s.commitStartTime), 0)
-	s.commitStartTime = time.Time{}
+	s.syncLatency = max(s.commitEndTime.Sub(s.syncStartTime)-fullBacklogFactor*s.syncStartTime.Sub(s.commitStartTime), 0)
+	s.commitStartTime, s.syncStartTime = time.Time{}, time.Time{}
 	s.interval.commitSeconds += seconds
 	s.interval.squaredCommitSeconds += seconds * seconds
 	s.maybeEndInterval()
@@ -257,7 +271,7 @@ func (s *Scheduler) dispatchRequests() {
 		state := &s.classes[class]
 		for len(state.queue) > 0 && (state.creditBytes > 0 || class == WAL) {
 			state.creditBytes -= float64(state.queue[0].sizeBytes)
-			s.grantFirst(state, stateOnMinShare)
+			s.grantRequest(state, 0, stateOnMinShare)
 		}
 	}
 	for s.pacedBytes < s.controller.windowBytes {
@@ -267,8 +281,26 @@ func (s *Scheduler) dispatchRequests() {
 		}
 		s.grantInWindow(class)
 	}
+	s.grantReadBesideSync()
 	if slices.ContainsFunc(s.classes[:], func(state classState) bool { return len(state.queue) > 0 }) {
 		s.setTimer()
+	}
+}
+
+// grantReadBesideSync starts one read at a time while a sync is stalled. Reads that end so much sooner show that the
+// sync does not wait in a queue with them, so the window, which such a sync closes, need not stop them.
+func (s *Scheduler) grantReadBesideSync() {
+	if s.hasReadBesideSync || s.syncStartTime.IsZero() ||
+		s.now.Sub(s.syncStartTime) < max(slowCommitLatency, stalledSyncRatio*s.readDuration) {
+		return
+	}
+	for class := range ClassCount {
+		state := &s.classes[class]
+		if position := slices.IndexFunc(state.queue, func(r *Request) bool { return r.isRead }); position >= 0 {
+			s.hasReadBesideSync = true
+			s.grantRequest(state, position, stateBesideSync)
+			return
+		}
 	}
 }
 
@@ -297,17 +329,17 @@ func (s *Scheduler) grantInWindow(class Class) {
 	s.inFlightBytes += sizeBytes
 	s.pacedBytes += float64(sizeBytes)
 	s.interval.peakInFlightBytes = max(s.interval.peakInFlightBytes, s.inFlightBytes)
-	s.grantFirst(state, stateInWindow)
+	s.grantRequest(state, 0, stateInWindow)
 }
 
-func (s *Scheduler) grantFirst(state *classState, grantedState requestState) {
-	request := state.queue[0]
-	state.queue = slices.Delete(state.queue, 0, 1)
+func (s *Scheduler) grantRequest(state *classState, position int, grantedState requestState) {
+	request := state.queue[position]
+	state.queue = slices.Delete(state.queue, position, position+1)
 	s.interval.startedBytes[request.class] += request.sizeBytes
 	state.RequestCount++
 	state.SizeBytes += request.sizeBytes
 	state.QueueTime += s.now.Sub(request.submitTime)
-	request.state = grantedState
+	request.state, request.grantTime = grantedState, s.now
 	close(request.granted)
 }
 

@@ -78,6 +78,34 @@ func TestLatencyWithAnotherCauseStarvesNoClass(t *testing.T) {
 	}
 }
 
+func TestSnapshotSourceGainsOnAppendsWhileItsFsyncsKeepStalling(t *testing.T) {
+	simulateDisks(t, func(t *testing.T, s *simulation) {
+		s.startAppends(0.08)
+		s.startSnapshotSource(1)
+		startTime := time.Now()
+		s.drawFsyncDelay.Store(new(func() time.Duration {
+			if time.Since(startTime)%(1250*time.Millisecond) < time.Second {
+				return 200 * time.Millisecond
+			}
+			return 0
+		}))
+		time.Sleep(5 * time.Second)
+		m := s.measurePeriod(t, 10*time.Second)
+		require.Greater(t, m.diskShares[Snapshot], m.diskShares[WAL], "a snapshot must gain on the appends")
+		require.Less(t, m.longest, 250*time.Millisecond)
+	})
+}
+
+func TestSnapshotSourceKeepsTheCommitsOfBusyDiskShort(t *testing.T) {
+	simulateDisks(t, func(t *testing.T, s *simulation) {
+		s.startAppends(0.85)
+		s.startSnapshotSource(16)
+		m := s.measurePeriod(t, 15*time.Second)
+		require.InDelta(t, 0.425, m.diskShares[Apply], 0.01)
+		require.Less(t, m.longest, 40*time.Millisecond)
+	})
+}
+
 func newStalls(duration, period time.Duration) func() time.Duration {
 	startTime := time.Now()
 	return func() time.Duration {

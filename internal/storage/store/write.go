@@ -96,7 +96,10 @@ func (s *Store) appendFrames(frames []byte) {
 
 // Truncate durably drops the frames after end, which must be a position on the stream. It is needed only
 // when streams diverge, after a log was recovered from a minority.
-func (s *Store) Truncate(end Position) error {
+func (s *Store) Truncate(end Position) error { return s.truncate(end, func([]*segment) {}) }
+
+// truncate passes the dropped, closed segments to beforeRemoval, which may rename their files.
+func (s *Store) truncate(end Position, beforeRemoval func([]*segment)) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	s.writeMutex.Lock()
@@ -135,6 +138,7 @@ func (s *Store) Truncate(end Position) error {
 	s.flushMutex.Unlock()
 
 	s.discardSegments(dropped)
+	beforeRemoval(dropped)
 	for _, current := range slices.Backward(dropped) {
 		err = errors.Join(err, current.remove())
 	}

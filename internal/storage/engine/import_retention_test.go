@@ -1,0 +1,82 @@
+package engine
+
+import (
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+)
+
+func measureSegmentBytes(t *testing.T, fs vfs.FS) (sizeBytes uint64) {
+	for _, name := range listFiles(t, fs) {
+		if info, err := fs.Stat(storePath + "/" + name); err == nil && strings.HasSuffix(name, ".seg") {
+			sizeBytes += uint64(info.Size)
+		}
+	}
+	return sizeBytes
+}
+
+func TestImportKeepsOnlyWhatItsSourceRetains(t *testing.T) {
+	h := newHistory(t, 1, 20)
+	fs := vfs.NewMemFS()
+	source := startReplica(t, vfs.NewMemFS(), h, 20)
+	receiver := startReplica(t, fs, h, 20)
+	receiver.checkpoint(testLog)
+	appliedRecords := h.records
+	for range 10 {
+		h.addAppends(t, 300, 100)
+		source.applyUpTo(testLog, h, h.getLastIndex())
+		receiver.pull(source, math.MaxInt)
+		h.addTrim(t)
+		source.applyUpTo(testLog, h, h.getLastIndex())
+		require.NoError(t, receiver.TrimImport(t.Context(), testLog, h.sequencer.FirstOffset()))
+		position, err := receiver.ImportPosition(testLog)
+		require.NoError(t, err)
+		require.Equal(t, source.getEnd(), position, "a trim must keep the progress")
+		status, err := receiver.Status(testLog)
+		require.NoError(t, err)
+		require.Positive(t, status.UnappliedBytes)
+		require.Less(t, status.UnappliedBytes, uint64(30<<10))
+	}
+	require.Less(t, measureSegmentBytes(t, fs), source.getEnd().Byte/5)
+	records, err := receiver.Read(testLog, 0, math.MaxUint64, math.MaxInt, math.MaxInt)
+	require.NoError(t, err)
+	require.Equal(t, appliedRecords, records)
+	require.NoError(t, receiver.install(source))
+	requireEqualReplicas(t, h, source, receiver, fs)
+}
+
+func TestPowerLossDuringTheTrimOfAnImportLosesOnlyProgress(t *testing.T) {
+	h := newHistory(t, 1, 600)
+	fs := vfs.NewMemFS()
+	source := startReplica(t, vfs.NewMemFS(), h, 600)
+	receiver := startReplica(t, fs, h, 20)
+	receiver.pull(source, math.MaxInt)
+	receiver.checkpoint(testLog)
+	h.addTrim(t)
+	source.applyUpTo(testLog, h, h.getLastIndex())
+
+	clones := make(chan *vfs.MemFS, 1000)
+	fs.SetHook(func(vfs.Operation, string) error {
+		clones <- fs.CrashClone(rand.New(rand.NewPCG(1, uint64(len(clones)))))
+		return nil
+	})
+	require.NoError(t, receiver.TrimImport(t.Context(), testLog, h.sequencer.FirstOffset()))
+	fs.SetHook(nil)
+	require.Greater(t, len(clones), 10)
+	for index := range len(clones) {
+		restarted := startReplica(t, <-clones, h, 20)
+		if index%2 == 0 {
+			restarted.applyUpTo(testLog, h, h.getLastIndex())
+		} else {
+			restarted.pull(source, math.MaxInt)
+			require.NoError(t, restarted.install(source))
+		}
+		restarted.requireHistory(testLog, h)
+		restarted.close()
+	}
+}
