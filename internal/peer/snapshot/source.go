@@ -86,6 +86,8 @@ type servedPull struct {
 	pacer     movePacer
 	// rateLimit is Config.GetMoveRateLimit as of the current round if the pull is a move, and otherwise 0.
 	rateLimit float64
+	// unsentFirstOffset is the log's first retained offset until the first chunk, and then 0.
+	unsentFirstOffset uint64
 }
 
 // serve sends all replies to the request. It returns an error only if the stream is unusable; a failed write
@@ -126,6 +128,12 @@ func (p *servedPull) sendAdmitted() (kind replyKind, payload []byte, err error) 
 func (p *servedPull) sendRounds() (replyKind, []byte, error) {
 	deadline := time.Now().Add(pullDuration)
 	chunkCount := 0
+	// This precedes the checkpoints, so that none of them needs what the receiver removes.
+	status, err := p.manager.config.Store.Status(p.request.Log)
+	if err != nil {
+		return 0, nil, err
+	}
+	p.unsentFirstOffset = status.FirstOffset
 	for {
 		saved, end, err := p.manager.config.Store.Snapshot(p.request.Log)
 		if err != nil {
@@ -193,7 +201,9 @@ func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err
 				chunk.End, err = chunk.Verify()
 			}
 		}
-		firstOffset := p.findAnnouncedOffset()
+		// The export has shown that the receiver's bytes do not contradict this stream.
+		firstOffset := p.unsentFirstOffset
+		p.unsentFirstOffset = 0
 		p.position = chunk.End
 		p.pacer.recordChunk(&chunk, p.rateLimit)
 		header := replyHeader{
@@ -209,17 +219,6 @@ func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err
 		}, err
 	})
 	return skipped, err
-}
-
-// findAnnouncedOffset returns the log's first retained offset before the first chunk of a transfer's pull, and
-// otherwise 0. The export of that chunk has shown that the receiver's bytes do not contradict this stream.
-func (p *servedPull) findAnnouncedOffset() uint64 {
-	if p.position != p.request.From || p.request.SingleChunk {
-		return 0
-	}
-	// The zero value announces nothing.
-	status, _ := p.manager.config.Store.Status(p.request.Log)
-	return status.FirstOffset
 }
 
 // exportChunk reads the next chunk once the disk scheduler allows it.
