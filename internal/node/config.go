@@ -44,6 +44,8 @@ type Config struct {
 	PeerTLS *tls.Config
 	// IsRollbackPossible means that the directory may be an old copy; see package raft. Open records it in the WAL.
 	IsRollbackPossible bool
+	// WitnessedPosition is that of the transport.DataLossError that caused IsRollbackPossible, or 0.
+	WitnessedPosition uint64
 	// CleanStopPosition, if not 0, is the WALPosition after the last Close. Any other implies IsRollbackPossible.
 	CleanStopPosition uint64
 

@@ -65,6 +65,8 @@ type Node struct {
 	snapshots      *snapshot.Manager
 	metrics        *metrics
 
+	// positionBase is constant after Open; see computeAnnouncedPosition.
+	positionBase uint64
 	// recoveredCatalogPosition is constant after Open.
 	recoveredCatalogPosition CatalogPosition
 	deletionMarks            atomic.Pointer[map[ids.LogID]ids.ReplicaID]
@@ -170,6 +172,7 @@ func (n *Node) openStorage() (witnesses []byte, err error) {
 	if err := n.recordRollbackMark(recovered); err != nil {
 		return nil, errors.Join(err, n.wal.Close())
 	}
+	n.loadPositionBase(recovered)
 	n.engine, err = engine.New(engine.Options{
 		FS:           n.fileSystem,
 		Directory:    storeDirectory,
@@ -201,7 +204,7 @@ func (n *Node) openTransport(witnesses []byte) error {
 		ServerTLS:            n.config.PeerTLS,
 		ClientTLS:            n.config.PeerTLS,
 		Handler:              peerHandler{n},
-		DurablePosition:      n.wal.DurablePosition,
+		DurablePosition:      n.computeAnnouncedPosition,
 		TotalQueueLimitBytes: int(budget.PeerQueues.ComputeBytes(n.config.MemoryLimit)),
 		Witnesses:            witnesses,
 		Logger:               n.config.Logger,
@@ -264,7 +267,8 @@ func (n *Node) Close() error {
 }
 
 // Failed delivers the first fatal error. If it wraps ErrStateLost, the caller closes the node and rejoins under
-// a new NodeID. After any other error, such as a failed fsync, the process must exit.
+// a new NodeID. After a transport.DataLossError, it opens the node again with Config.WitnessedPosition. After any other
+// error, such as a failed fsync, the process must exit.
 func (n *Node) Failed() <-chan error { return n.failures }
 
 func (n *Node) reportFailure(err error) {
@@ -275,7 +279,7 @@ func (n *Node) reportFailure(err error) {
 }
 
 func markStateLoss(err error) error {
-	if errors.Is(err, wal.ErrCorrupt) || errors.Is(err, transport.ErrDataLoss) {
+	if errors.Is(err, wal.ErrCorrupt) {
 		return fmt.Errorf("%w: %w", ErrStateLost, err)
 	}
 	return err

@@ -21,6 +21,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/reconciler"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
+	"github.com/saltmarsh/weir/internal/peer/transport"
 	"github.com/saltmarsh/weir/internal/storage/datadir"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 	"github.com/saltmarsh/weir/internal/sys/wakeup"
@@ -33,6 +34,8 @@ type session struct {
 	*Cluster
 	identity *datadir.Identity
 	node     *node.Node
+	// witnessedPosition is node.Config.WitnessedPosition.
+	witnessedPosition uint64
 
 	// reconciled is the newest catalog that the node's replicas reflect, and nil before the first.
 	reconciled        atomic.Pointer[catalog.State]
@@ -49,13 +52,18 @@ type session struct {
 	dryRunNodes sync.Map
 }
 
-// runSessions runs the node, under a new ID whenever its disk has lost state, until ctx ends or it fails.
+// runSessions runs the node until ctx ends or it fails. It takes a new ID whenever its WAL is unusable. A WAL that is
+// merely old is kept, with suspect replicas, because it may be the best copy of a log.
 func (c *Cluster) runSessions(ctx context.Context) error {
+	var dataLoss *transport.DataLossError
 	for {
 		if err := c.member.WaitForMembership(ctx); err != nil {
 			return err
 		}
-		err := c.runSession(ctx)
+		err := c.runSession(ctx, dataLoss)
+		if dataLoss, _ = errors.AsType[*transport.DataLossError](err); dataLoss != nil {
+			continue
+		}
 		if !errors.Is(err, node.ErrStateLost) {
 			return err
 		}
@@ -70,11 +78,16 @@ func (c *Cluster) runSessions(ctx context.Context) error {
 	}
 }
 
-func (c *Cluster) runSession(ctx context.Context) error {
+// runSession opens the node and runs it. dataLoss is the error that ended the previous session, or nil.
+func (c *Cluster) runSession(ctx context.Context, dataLoss *transport.DataLossError) error {
 	s := &session{Cluster: c, identity: c.member.Identity()}
 	rollback, err := s.directory.CheckRollback(s.identity.DiskID)
 	if err != nil {
 		return err
+	}
+	if dataLoss != nil {
+		rollback.Evidence = dataLoss
+		s.witnessedPosition = dataLoss.WitnessedPosition
 	}
 	if rollback.Evidence != nil {
 		s.logger.Warn("the data directory may be an old copy", "reason", rollback.Evidence)
@@ -137,6 +150,7 @@ func (s *session) openNode(rollback datadir.RollbackCheck) (err error) {
 	config.Logger = cmp.Or(config.Logger, s.logger)
 	config.Peers = s.listPeers(state)
 	config.IsRollbackPossible = rollback.Evidence != nil
+	config.WitnessedPosition = s.witnessedPosition
 	config.CleanStopPosition = rollback.CleanStopPosition
 	config.FormerDirectories = s.listFormerDirectories()
 	config.GetClusterVersion = s.ClusterVersion

@@ -75,7 +75,7 @@ func (r *Raft) hasQuorumWithout(excluded Flags) bool {
 
 func (r *Raft) hasWon() bool {
 	if r.isUnanimous() {
-		return r.isLossAccepted || !r.mayHaveLostEveryCopy()
+		return r.isLossAccepted || !r.hasRestrictedQuorum()
 	}
 	// The candidate may have forgotten that it has already led this term.
 	if r.isRollbackPossible {
@@ -106,18 +106,11 @@ func (r *Raft) RecordAbstention(node ids.NodeID) {
 	}
 }
 
-// hasRestrictedQuorum reports whether the voters that may have lost entries form a quorum.
+// hasRestrictedQuorum reports whether the voters that may have lost entries form a quorum. A committed entry may then
+// be in no log: a current copy of a directory cannot be told from an old one.
 func (r *Raft) hasRestrictedQuorum() bool {
 	mayLackEntry := func(id ids.ReplicaID) bool { return !r.election.hasBallotWithout(id, FlagUnanimousOnly) }
 	return r.configuration().HasQuorum(mayLackEntry)
-}
-
-// mayHaveLostEveryCopy reports whether the ballots of a unanimous election leave open that a committed entry is in
-// no log. Several voters whose directories were merely copied show no sign of a loss, and confirm each other.
-func (r *Raft) mayHaveLostEveryCopy() bool {
-	isBelowFloor := slices.ContainsFunc(r.election.ballots, func(b ballot) bool { return b.flags.Has(FlagBelowFloor) })
-	isSoleVoter := !r.configuration().hasVoter(func(id ids.ReplicaID) bool { return id != r.id })
-	return r.hasRestrictedQuorum() && (isBelowFloor || isSoleVoter)
 }
 
 // isUnanimous reports whether every member that can hold a committed entry has granted its vote.

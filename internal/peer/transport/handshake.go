@@ -62,8 +62,7 @@ func (t *Transport) checkHello(h hello) (verdict, error) {
 		return verdictWrongNode, fmt.Errorf("%w: hello from node=%d to node=%d reached node=%d",
 			errRejected, h.From, h.To, t.config.Node)
 	case h.Witness.provesDataLoss(t.bootEpoch, t.startPosition):
-		err := fmt.Errorf("%w: node=%d witnessed WAL position=%d, but this node started at position=%d",
-			ErrDataLoss, h.From, h.Witness.Position, t.startPosition)
+		err := &DataLossError{Witness: h.From, WitnessedPosition: h.Witness.Position, StartPosition: t.startPosition}
 		t.stopForDataLoss(err)
 		return verdictDataLoss, err
 	}

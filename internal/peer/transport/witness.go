@@ -24,6 +24,19 @@ func (w witness) provesDataLoss(bootEpoch, startPosition uint64) bool {
 	return w.BootEpoch != bootEpoch && w.Position > startPosition
 }
 
+// DataLossError is an ErrDataLoss with its evidence.
+type DataLossError struct {
+	Witness                          ids.NodeID
+	WitnessedPosition, StartPosition uint64
+}
+
+func (e *DataLossError) Error() string {
+	return fmt.Sprintf("%v: node=%d witnessed WAL position=%d, but this node started at position=%d",
+		ErrDataLoss, e.Witness, e.WitnessedPosition, e.StartPosition)
+}
+
+func (e *DataLossError) Unwrap() error { return ErrDataLoss }
+
 // witnessRecord is the persisted form of one witness.
 type witnessRecord struct {
 	Node    ids.NodeID
