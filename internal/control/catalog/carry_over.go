@@ -37,7 +37,7 @@ func (s *State) BuildCarryOver(replaced *State) (delta Delta) {
 func (s *State) findSharedVersion(other *State) uint64 {
 	own := s.Log(ids.CatalogLog).Recoveries
 	others := other.Log(ids.CatalogLog).Recoveries
-	for len(own) > 0 && len(others) > 0 && own[0].Survivor == others[0].Survivor && own[0].Offset == others[0].Offset {
+	for len(own) > 0 && len(others) > 0 && own[0].updateChecksum(0) == others[0].updateChecksum(0) {
 		own = own[1:]
 		others = others[1:]
 	}

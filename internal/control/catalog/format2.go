@@ -198,6 +198,7 @@ func (r Recovery) toMessage() *catalogv1.Recovery {
 		Survivor: uint64(r.Survivor),
 		Dropped:  convertIntegers[uint64](r.Dropped),
 		Term:     r.Term,
+		Nonce:    r.Nonce,
 
 		KafkaConsumersStopped: r.KafkaConsumersStopped,
 	}
@@ -209,6 +210,7 @@ func parseRecovery(message *catalogv1.Recovery) Recovery {
 		Survivor: ids.ReplicaID(message.Survivor),
 		Dropped:  convertIntegers[ids.ReplicaID](message.Dropped),
 		Term:     message.Term,
+		Nonce:    message.Nonce,
 
 		KafkaConsumersStopped: message.KafkaConsumersStopped,
 	}

@@ -3,6 +3,8 @@ package catalog
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/ids"
@@ -27,6 +29,16 @@ type Recovery struct {
 	// KafkaConsumersStopped is the operator's statement that no Kafka consumer without leader epochs still holds an
 	// offset from before the recovery.
 	KafkaConsumersStopped bool
+	// Nonce tells apart recoveries of the same copy. It is 0 below cluster version 3.
+	Nonce uint64
+}
+
+// GenerateRecoveryNonce returns the Nonce of a recovery that is recorded on s.
+func (s *State) GenerateRecoveryNonce() uint64 {
+	if s.ClusterVersion() < ids.ClusterVersion3 {
+		return 0
+	}
+	return 1 + rand.Uint64N(math.MaxUint64)
 }
 
 // RequiresLeaderEpoch reports whether a Kafka client's offset without a leader epoch may be from another history.
@@ -76,9 +88,12 @@ func (l *Log) ComputeRecoveryGeneration() uint32 {
 	return points[len(points)-1].Generation
 }
 
-// updateChecksum adds the fields that tell apart the recoveries on two sides of a partition.
+// updateChecksum adds the fields that tell apart the recoveries on two sides of a partition, or of one copy.
 func (r Recovery) updateChecksum(checksum uint32) uint32 {
 	fields := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(r.Survivor)), r.Offset)
+	if r.Nonce != 0 {
+		fields = binary.AppendUvarint(fields, r.Nonce)
+	}
 	return crc32.Update(checksum, crc32.IEEETable, fields)
 }
 
@@ -120,7 +135,8 @@ func (p Position) IsAfter(other Position) bool {
 func (s *State) applyCatalogRecovery(recovery Recovery, logs *logTableEditor) {
 	// Each possible survivor skips to another range, in case both sides of a partition are recovered.
 	rangeCount := 2 + slices.Index(slices.Collect(s.Log(ids.CatalogLog).Replicas()), recovery.Survivor)
-	s.NextLogID += ids.LogID(rangeCount) * skippedLogIDs
+	// A random start within the range separates repeated recoveries of one copy.
+	s.NextLogID += ids.LogID(rangeCount)*skippedLogIDs + ids.LogID(recovery.Nonce%(skippedLogIDs/2))
 	s.NextNodeID += ids.NodeID(rangeCount) * skippedNodeIDs
 	for _, log := range logs.listLogs() {
 		changed := *log
@@ -130,4 +146,28 @@ func (s *State) applyCatalogRecovery(recovery Recovery, logs *logTableEditor) {
 		changed.NextGeneration += uint32(rangeCount) * skippedGenerations
 		logs.setLog(log.ID, &changed)
 	}
+}
+
+// RecoverFromCopy returns the first state of a new history, in which a new replica on host is the catalog's only voter.
+// A host whose disk s lacks gets a new node ID, and replaces the node with its name. s needs cluster version 2.
+func (s *State) RecoverFromCopy(host Node) *State {
+	var delta Delta
+	// The lost voters may have assigned the node IDs and generations that follow those of s.
+	host.ID = s.NextNodeID + skippedNodeIDs
+	host.State = NodeActive
+	if recorded := s.NodeByDisk(host.DiskID); recorded != nil {
+		host.ID = recorded.ID
+	}
+	if predecessor := s.NodeByName(host.Name); predecessor != nil && predecessor.ID != host.ID {
+		replaced := *predecessor
+		replaced.State = NodeReplaced
+		delta.PutNodes = []Node{replaced}
+	}
+	delta.PutNodes = append(delta.PutNodes, host)
+	log := *s.Log(ids.CatalogLog)
+	survivor := ids.NewReplicaID(host.ID, log.NextGeneration+skippedGenerations)
+	log.InitialVoters = []ids.ReplicaID{survivor}
+	delta.PutLogs = []Log{log}
+	delta.CatalogRecovery = &Recovery{Offset: s.Version, Survivor: survivor, Nonce: s.GenerateRecoveryNonce()}
+	return s.Apply(&delta)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/storage/datadir"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
 // ErrUnavailable means that the node is not a member yet, or that the catalog's leader did not respond.
@@ -70,6 +71,10 @@ type Cluster struct {
 
 	// isWaitingAfterRestore is true while checkSoleVoters waits. Clearing it ends the wait.
 	isWaitingAfterRestore atomic.Bool
+
+	// hasLostCatalog is true while handleStateLoss waits. recoveryMutex serialises the calls that end the wait.
+	hasLostCatalog atomic.Bool
+	recoveryMutex  iolock.Mutex
 
 	// stopping is set once the node hands over its logs.
 	stopping atomic.Bool

@@ -175,6 +175,7 @@ func (c *Cluster) dropOtherReplicas(
 		if state.IsReplicaRemoved(log, recovery.Survivor) {
 			return catalog.Delta{}, catalog.ErrLogNotFound
 		}
+		recovery.Nonce = state.GenerateRecoveryNonce()
 		recovered := state.Log(log).RecordRecovery(recovery)
 		// Lost nodes keep the cluster version from rising, so a recovery must not depend on it.
 		if state.ClusterVersion() < ids.ClusterVersion2 {
@@ -213,7 +214,9 @@ func (s *session) checkForceRequest(request *clusterv1.ForceSoleVoterRequest) er
 func (s *session) forceSoleVoter(ctx context.Context, log ids.LogID) error {
 	if log == ids.CatalogLog {
 		// Any node's copy may be newer than the surviving replica, and nodes have acted on their copies.
-		s.adoptNewestCopy(ctx, s.Catalog().NodeIDs())
+		if err := s.AdoptNewestCatalog(ctx); err != nil {
+			return err
+		}
 		if _, err := s.waitForPosition(ctx, s.Catalog().Position()); err != nil {
 			return err
 		}

@@ -40,6 +40,7 @@ func (s *session) recordCatalogRecovery(ctx context.Context, state *catalog.Stat
 			return false, nil
 		}
 	}
+	recovery.Nonce = state.GenerateRecoveryNonce()
 	encoded, err := (&catalog.Delta{CatalogRecovery: &recovery}).Encode(state.ClusterVersion())
 	if err != nil {
 		return false, err

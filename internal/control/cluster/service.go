@@ -144,6 +144,9 @@ func (v *service) FetchCatalog(
 		request.Recipient.GetClusterId() == state.ClusterID && state.Position().IsAfter(base) {
 		return v.cluster.catalog.GetChanges(base), nil
 	}
+	if v.cluster.Catalog().ClusterID == "" && request.Recipient.GetNodeId() == 0 {
+		return nil, status.Errorf(codes.NotFound, "node %s has no copy of the catalog", v.cluster.Name())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -67,12 +67,7 @@ func (c *Cluster) runSessions(ctx context.Context) error {
 		if !errors.Is(err, node.ErrStateLost) {
 			return err
 		}
-		if len(c.Catalog().NodeIDs()) == 1 {
-			return fmt.Errorf("the cluster has no other node to recover from: %w", err)
-		}
-		c.logger.Warn("this node's data is outdated or damaged; joining again under a new node ID", "node_id",
-			c.NodeID(), "reason", err)
-		if err := c.member.AbandonIdentity(); err != nil {
+		if err := c.handleStateLoss(ctx, err); err != nil {
 			return err
 		}
 	}

@@ -4,11 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
 	"golang.org/x/time/rate"
 
-	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/control/membership"
@@ -60,46 +58,12 @@ func (s *session) checkSoleVoters(ctx context.Context) error {
 // fetchCatalogOfOthers adopts the newest catalog within reach. It reports whether the catalog's leader or a majority
 // of its voters has answered, without this node. Any other node can be as far behind as the copy.
 func (s *session) fetchCatalogOfOthers(ctx context.Context) bool {
-	var calls sync.WaitGroup
-	for _, address := range s.config.Join {
-		calls.Go(func() { s.fetchCatalogAt(ctx, address) })
-	}
-	calls.Wait()
-	state := s.Catalog()
-	others := slices.DeleteFunc(slices.Clone(state.NodeIDs()), func(id ids.NodeID) bool {
-		return id == s.identity.NodeID
-	})
-	answered, _ := callClusterService(ctx, s.Cluster, others, pollTimeout, s.fetchCopy)
-	if s.Catalog() == state && !state.Log(ids.CatalogLog).MayHaveQuorumWithout(answered) {
+	answered, err := s.fetchReachableCopies(ctx)
+	if err == nil && !s.Catalog().Log(ids.CatalogLog).MayHaveQuorumWithout(answered) {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*catalogsync.AttemptTimeout)
 	defer cancel()
-	_, err := s.SyncCatalog(ctx)
+	_, err = s.SyncCatalog(ctx)
 	return err == nil
-}
-
-// fetchCopy adopts the catalog of client's node, which may be starting too. It asks for all changes since version 0,
-// because such a node answers with an error if it has none.
-func (s *session) fetchCopy(ctx context.Context, client catalogsync.NodeClient) (hasAnswered bool, err error) {
-	changes, err := client.FetchCatalog(ctx, &clusterv1.FetchCatalogRequest{Recipient: client.Recipient})
-	if err == nil {
-		err = s.catalog.ApplyChanges(catalog.Position{}, changes)
-	}
-	return err == nil, err
-}
-
-// fetchCatalogAt is fetchCopy for the node at address, if there is one.
-func (s *session) fetchCatalogAt(ctx context.Context, address string) {
-	connection, err := s.connections.get(address)
-	if err != nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, catalogsync.AttemptTimeout)
-	defer cancel()
-	recipient := &clusterv1.Recipient{ClusterId: s.identity.ClusterID}
-	_, _ = s.fetchCopy(ctx, catalogsync.NodeClient{
-		ClusterServiceClient: clusterv1.NewClusterServiceClient(connection),
-		Recipient:            recipient,
-	})
 }

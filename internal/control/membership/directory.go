@@ -150,3 +150,21 @@ func (m *Member) AbandonIdentity() error {
 	self.FormerDisks = formerDisks
 	return m.createIdentity(self)
 }
+
+// RecoverCatalog makes this node the only voter of a new history of the catalog, which continues from the cached copy.
+func (m *Member) RecoverCatalog() error {
+	m.identityMutex.Lock()
+	defer m.identityMutex.Unlock()
+	self := m.config.DescribeSelf()
+	state := m.config.Cache.State()
+	if self.ID != 0 && state.Node(self.ID) == nil {
+		return fmt.Errorf("%w: node %s has been removed from the cluster", catalog.ErrPrecondition, self.Name)
+	}
+	state = state.RecoverFromCopy(self)
+	// A running node's reconciler saves the state before it starts the replica.
+	if self.ID != 0 {
+		m.config.Cache.InstallState(state)
+		return nil
+	}
+	return m.adoptMembership(state, state.NodeByDisk(self.DiskID).ID)
+}

@@ -161,7 +161,7 @@ func planJoin(state *catalog.State, joiner catalog.Node) []catalog.Node {
 // CheckAbsent fails if recorded, which may be nil, still runs at an address other than joinerAddress.
 func (m *Member) CheckAbsent(ctx context.Context, recorded *catalog.Node, joinerAddress string) error {
 	if recorded != nil && recorded.Address != joinerAddress &&
-		m.identifyNode(ctx, recorded.Address).GetDiskId() == recorded.DiskID {
+		m.IdentifyNode(ctx, recorded.Address).GetDiskId() == recorded.DiskID {
 		return fmt.Errorf("node name %q %w: a running node at %s has it",
 			recorded.Name, catalog.ErrAlreadyExists, recorded.Address)
 	}

@@ -53,7 +53,7 @@ func (m *Member) checkNoClusterExists(ctx context.Context) error {
 	var group errgroup.Group
 	for _, address := range m.config.Join {
 		group.Go(func() error {
-			if other := m.identifyNode(ctx, address); other.GetClusterId() != "" {
+			if other := m.IdentifyNode(ctx, address); other.GetClusterId() != "" {
 				return fmt.Errorf("%w: node %q at %s belongs to cluster %s, which this node will join",
 					catalog.ErrAlreadyExists, other.Name, address, other.ClusterId)
 			}
@@ -81,8 +81,8 @@ func (m *Member) NewNotMemberError() error {
 	return errNotMember
 }
 
-// identifyNode returns nil if no node answers at address.
-func (m *Member) identifyNode(ctx context.Context, address string) *clusterv1.IdentifyResponse {
+// IdentifyNode returns nil if no node answers at address.
+func (m *Member) IdentifyNode(ctx context.Context, address string) *clusterv1.IdentifyResponse {
 	connection, err := m.config.Connect(address)
 	if err != nil {
 		return nil
@@ -96,7 +96,7 @@ func (m *Member) identifyNode(ctx context.Context, address string) *clusterv1.Id
 // WaitForMembership returns once the node has an ID and a catalog, by Init or by joining.
 func (m *Member) WaitForMembership(ctx context.Context) error {
 	logWaiting := rate.Sometimes{Interval: JoinLogInterval}
-	for startTime := time.Now(); m.Identity().NodeID == 0 || m.config.Cache.State().ClusterID == ""; {
+	for startTime := time.Now(); !m.isMember(); {
 		response, err := m.RequestJoin(ctx)
 		if err == nil {
 			return m.completeJoin(response)
@@ -113,6 +113,13 @@ func (m *Member) WaitForMembership(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// isMember waits for a running adoptMembership, which sets the identity before the catalog.
+func (m *Member) isMember() bool {
+	m.identityMutex.Lock()
+	defer m.identityMutex.Unlock()
+	return m.Identity().NodeID != 0 && m.config.Cache.State().ClusterID != ""
 }
 
 func (m *Member) completeJoin(response *clusterv1.JoinResponse) error {

@@ -23,6 +23,9 @@ const recoveryTimeout = 10 * time.Second
 func (s *Service) RecoverLog(
 	ctx context.Context, request *weirv1.RecoverLogRequest,
 ) (*weirv1.RecoverLogResponse, error) {
+	if response, err := s.recoverCatalogFromCopy(ctx, request); response != nil || err != nil {
+		return response, cluster.ConvertError(err)
+	}
 	state, log, err := s.readCatalogEntry(ctx, request.Log)
 	if err != nil {
 		return nil, err

@@ -44,6 +44,12 @@ func (s *Service) GetStatus(ctx context.Context,
 	surveyed := s.surveyNodes(ctx, state, allNodes)
 	s.confirmLeaders(ctx, surveyed)
 	response := buildStatus(surveyed, request.GetLogSearch())
+	if s.cluster.HasLostCatalog() {
+		response.Problems = slices.Insert(response.Problems, 0, &weirv1.Problem{
+			Severity: severityCritical, Cause: "waiting-for-node", Node: s.cluster.Name(),
+			Message: cluster.LostCatalogReason,
+		})
+	}
 	if s.cluster.IsWaitingAfterRestore() {
 		response.Problems = slices.Insert(response.Problems, 0, &weirv1.Problem{
 			Severity: severityCritical, Cause: "waiting-for-node", Node: s.cluster.Name(),

@@ -616,8 +616,10 @@ type Recovery struct {
 	Dropped               []uint64               `protobuf:"varint,3,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
 	Term                  uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	KafkaConsumersStopped bool                   `protobuf:"varint,5,opt,name=kafka_consumers_stopped,json=kafkaConsumersStopped,proto3" json:"kafka_consumers_stopped,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Set from cluster version 3 on.
+	Nonce         uint64 `protobuf:"varint,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -683,6 +685,13 @@ func (x *Recovery) GetKafkaConsumersStopped() bool {
 		return x.KafkaConsumersStopped
 	}
 	return false
+}
+
+func (x *Recovery) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 type Tombstone struct {
@@ -921,13 +930,14 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"recoveries\x18\r \x03(\v2\x19.weir.catalog.v1.RecoveryR\n" +
 	"recoveries\x12'\n" +
 	"\x0fpartition_count\x18\x0e \x01(\x03R\x0epartitionCount\x12)\n" +
-	"\x10settings_version\x18\x0f \x01(\x04R\x0fsettingsVersion\"\xa4\x01\n" +
+	"\x10settings_version\x18\x0f \x01(\x04R\x0fsettingsVersion\"\xba\x01\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\x04R\bsurvivor\x12\x18\n" +
 	"\adropped\x18\x03 \x03(\x04R\adropped\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x126\n" +
-	"\x17kafka_consumers_stopped\x18\x05 \x01(\bR\x15kafkaConsumersStopped\"/\n" +
+	"\x17kafka_consumers_stopped\x18\x05 \x01(\bR\x15kafkaConsumersStopped\x12\x14\n" +
+	"\x05nonce\x18\x06 \x01(\x04R\x05nonce\"/\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"_\n" +

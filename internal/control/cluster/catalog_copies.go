@@ -1,0 +1,91 @@
+package cluster
+
+// This file collects the other nodes' copies of the catalog, which needs no leader.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/sys/timer"
+)
+
+// AdoptNewestCatalog installs the newest copy on any reachable node. It fails if such a node does not send its copy.
+func (c *Cluster) AdoptNewestCatalog(ctx context.Context) error {
+	_, err := c.fetchReachableCopies(ctx)
+	return err
+}
+
+// fetchReachableCopies adopts the newest catalog at the join addresses and at those of the nodes that it learns of. It
+// returns the other nodes that answered, at whatever address.
+func (c *Cluster) fetchReachableCopies(ctx context.Context) (answered map[ids.NodeID]bool, err error) {
+	answered = map[ids.NodeID]bool{}
+	isCalled := map[string]bool{c.config.Address: true}
+	var mutex sync.Mutex
+	for previousCount := 0; previousCount < len(isCalled); {
+		previousCount = len(isCalled)
+		addresses := slices.Clone(c.config.Join)
+		state := c.Catalog()
+		for _, id := range state.NodeIDs() {
+			addresses = append(addresses, c.lookUpNode(state, id).Address)
+		}
+		var calls sync.WaitGroup
+		for _, address := range addresses {
+			if isCalled[address] {
+				continue
+			}
+			isCalled[address] = true
+			if len(isCalled)%callsPerBurst == 0 {
+				timer.Wait(ctx, burstInterval)
+			}
+			calls.Go(func() {
+				id, fetchErr := c.fetchCopy(ctx, address)
+				mutex.Lock()
+				defer mutex.Unlock()
+				err = errors.Join(err, fetchErr)
+				if id != 0 && id != c.NodeID() {
+					answered[id] = true
+				}
+			})
+		}
+		calls.Wait()
+	}
+	return answered, errors.Join(err, ctx.Err())
+}
+
+// fetchCopy adopts the catalog of the node at address, which may be starting, and returns that node's ID. It returns
+// 0 and no error if no node of this cluster is there.
+func (c *Cluster) fetchCopy(ctx context.Context, address string) (ids.NodeID, error) {
+	identity := c.member.IdentifyNode(ctx, address)
+	if identity.GetClusterId() != c.member.Identity().ClusterID {
+		return 0, nil
+	}
+	connection, err := c.connections.get(address)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	// The request is for all changes since version 0, because a node that does not lead fails if it has none.
+	request := &clusterv1.FetchCatalogRequest{Recipient: &clusterv1.Recipient{ClusterId: identity.ClusterId}}
+	changes, err := clusterv1.NewClusterServiceClient(connection).FetchCatalog(ctx, request)
+	if status.Code(err) == codes.NotFound {
+		return 0, nil
+	}
+	if err == nil {
+		err = c.catalog.ApplyChanges(catalog.Position{}, changes)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%w: node %s did not send its copy of the catalog; repeat the command or stop that node: %s",
+			catalog.ErrPrecondition, identity.Name, status.Convert(err).Message())
+	}
+	return ids.NodeID(identity.NodeId), nil
+}
