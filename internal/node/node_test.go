@@ -72,7 +72,7 @@ func TestSlowFollowerRecoversBySnapshot(t *testing.T) {
 	require.LessOrEqual(t, follower.pool.PeakReplicaBacklog().Bytes, follower.config.BacklogLimitBytes)
 }
 
-func TestOldCopyOfDirectoryReportsStateLoss(t *testing.T) {
+func TestOldCopyOfDirectoryStaysOpenAsSuspect(t *testing.T) {
 	c := startTestCluster(t)
 	id := c.appendRecords(0, 5, 10)
 	directory := c.configs[id].Directory
@@ -81,6 +81,7 @@ func TestOldCopyOfDirectoryReportsStateLoss(t *testing.T) {
 	require.NoError(t, os.CopyFS(backup, os.DirFS(directory)))
 	c.startNode(id)
 	c.checkHashes(c.appendRecords(5, 20, 10))
+	witnessedPosition := c.nodes[id].computeAnnouncedPosition()
 	c.stopNode(id)
 
 	config := c.configs[id]
@@ -89,13 +90,13 @@ func TestOldCopyOfDirectoryReportsStateLoss(t *testing.T) {
 	require.NoError(t, err)
 	c.nodes[id] = n
 	require.True(t, n.IsRollbackPossible())
-	select {
-	case err := <-n.Failed():
-		require.ErrorIs(t, err, ErrStateLost)
-	case <-time.After(testTimeout):
-		t.Fatal("the node did not report the loss")
-	}
-	c.stopNode(id)
+	require.Greater(t, n.computeAnnouncedPosition(), witnessedPosition)
+	require.NoError(t, n.CreateReplicas([]ReplicaSpec{{Log: testLog, Replica: c.voters[id-1], InitialVoters: c.voters}}))
+	require.True(t, n.ReplicaStatuses(testLog)[0].IsRollbackPossible)
+	// Without the third voter, only an election in which the copy counts could find a leader.
+	c.stopNode(id%3 + 1)
+	require.Never(t, func() bool { return n.Leader(testLog) != 0 }, time.Second, 10*time.Millisecond)
+	require.Empty(t, n.Failed())
 }
 
 func TestDamagedSegmentIsRepairedAndNeverServed(t *testing.T) {

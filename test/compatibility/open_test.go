@@ -25,7 +25,29 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 	}
 }
 
+// checkArchive opens the archive once per node. The extracted directories are copies, so each log needs a recovery,
+// which keeps the data of only one node.
 func checkArchive(t *testing.T, path string) {
+	for _, survivor := range []string{"n1", "n2", "n3"} {
+		t.Run(survivor, func(t *testing.T) { checkSurvivor(t, path, survivor) })
+	}
+}
+
+// recoverLog continues log from its replica on survivor, or from its only one, once every replica runs.
+func (c *testCluster) recoverLog(log, survivor string) {
+	waitUntil(c.t, func(t *assert.CollectT) {
+		description, err := c.Admin().DescribeLog(c.ctx, &weirv1.DescribeLogRequest{Name: log})
+		require.NoError(t, err)
+		require.Contains(t, description.Problem, "waiting for an operator")
+		if len(description.Replicas) == 1 {
+			survivor = ""
+		}
+	})
+	_, err := c.Admin().RecoverLog(c.ctx, &weirv1.RecoverLogRequest{Log: log, FromNode: survivor, Confirm: true})
+	require.NoError(c.t, err, log)
+}
+
+func checkSurvivor(t *testing.T, path, survivor string) {
 	directory := extractArchive(t, path)
 	encoded, err := os.ReadFile(filepath.Join(directory, answersFileName))
 	require.NoError(t, err)
@@ -36,11 +58,10 @@ func checkArchive(t *testing.T, path string) {
 	}
 
 	c := startCluster(t, directory)
-	// The extracted directories are copies, so the log with one replica waits for an operator.
-	waitUntil(t, func(t *assert.CollectT) {
-		_, err := c.Admin().RecoverLog(c.ctx, &weirv1.RecoverLogRequest{Log: "single", Confirm: true})
-		require.NoError(t, err)
-	})
+	c.recoverLog("_catalog", survivor)
+	for name := range expected.Contents.Logs {
+		c.recoverLog(name, survivor)
+	}
 	c.requireEqualReplicas()
 	// Equal node IDs show that no node gave up its directory as damaged.
 	require.Equal(t, expected.Contents, c.readContents())

@@ -175,10 +175,24 @@ func TestLostDiskCannotElectIncompleteLeader(t *testing.T) {
 	}
 }
 
+// An entry may have been committed on the two suspect voters alone.
+func TestSuspectQuorumElectsNoLeader(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	for _, r := range []*testReplica{c.replicas[1], c.replicas[2]} {
+		r.durable.IsRollbackPossible = true
+		r.restart()
+	}
+	c.advance(10 * time.Second)
+	for _, r := range c.replicas {
+		require.NotEqual(t, RoleLeader, r.Role())
+	}
+}
+
 func TestSuspicionEndsOnlyAfterCatchingUp(t *testing.T) {
 	c := newTestCluster(t, 3, Options{})
 	for _, r := range c.replicas {
 		r.durable.IsRollbackPossible = true
+		r.durable.IsLossAccepted = true
 		r.restart()
 	}
 	c.connect(1, 2)

@@ -83,15 +83,15 @@ func (s *Service) executeRecovery(ctx context.Context, plan *recoveryPlan) error
 		})
 }
 
-// acceptRestore starts the replicas of a restored directory. If this node is the catalog's only voter, it also recovers
-// each log whose only voter is here, the catalog first, so that clients learn that offsets may be used again.
+// acceptRestore starts the replicas of a restored directory, and recovers the catalog. If this node is its only voter, it
+// also recovers each log whose only voter is here, so that clients learn that offsets may be used again.
 func (s *Service) acceptRestore(ctx context.Context, state *catalog.State) error {
 	s.cluster.AcceptRestore()
 	soleLogs := slices.DeleteFunc(slices.Clone(state.LogsOn(s.cluster.NodeID())), func(log *catalog.Log) bool {
 		return len(log.Voters) > 1 || log.Moving || log.Deleting
 	})
 	if !slices.Contains(soleLogs, state.Log(ids.CatalogLog)) {
-		return nil
+		return s.recoverCatalogAfterStart(ctx)
 	}
 	isWaiting := func(view *logView) bool { return view.findWait().cause == causePossibleLoss }
 	for _, log := range soleLogs {
@@ -104,6 +104,20 @@ func (s *Service) acceptRestore(ctx context.Context, state *catalog.State) error
 		}
 	}
 	return nil
+}
+
+// recoverCatalogAfterStart waits until this node runs its replicas, and then recovers the catalog.
+func (s *Service) recoverCatalogAfterStart(ctx context.Context) error {
+	startCtx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	for !s.cluster.Ready() {
+		if !timer.Wait(startCtx, pollInterval) {
+			return cluster.ConvertError(fmt.Errorf("node %s has not started its replicas yet; repeat the command: %w",
+				s.cluster.Name(), startCtx.Err()))
+		}
+	}
+	_, err := s.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: catalog.CatalogLogName, Confirm: true})
+	return err
 }
 
 // waitForView surveys log until isExpected returns true, for at most recoveryTimeout.
