@@ -150,8 +150,11 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)
 - [history-4: a new reader of an existing log gets `ErrNotFound`](bug-history-4-outdated-route.md)
 - [journal-13: a snapshot does not converge while its source's fsyncs keep stalling](bug-journal-13-stalling-source.md)
+- [journal-1: two recoveries of one copy repeat log IDs and generations](bug-journal-1-repeated-recovery.md)
+- [journal-11: a cluster without a replica of the catalog cannot be recovered](bug-journal-11-lost-catalog-voter.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
 - [journal-27: `weir status` misjudges moves and recovery times](bug-journal-27-status-of-moves.md)
+- [journal-5: a restored majority continues without a recovery generation](bug-journal-5-restored-majority.md)
 - [journal-6: a leader follows the former limits after a raise](bug-journal-6-raised-limits.md)
 - [Added partitions kept a former retention](bug-kafka-groups-1-concurrent-extension.md)
 - [A commit reached another topic](bug-kafka-groups-10-commit-to-another-topic.md)
@@ -174,9 +177,13 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
 - [A leader with 5% packet loss sometimes handed over too late](bug-late-verdict-on-packet-loss.md)
 - [ledger-2: the parents of a new data directory are not durable](bug-ledger-2-created-parents.md)
+- [operator-1: a returning node destroys a recovered cluster](bug-operator-1-returning-node.md)
 - [operator-10: `weir verify` accepts missing segments](bug-operator-10-unlinked-segment.md)
+- [operator-11: a cluster that is copied to new addresses never starts](bug-operator-11-new-addresses.md)
 - [operator-12: an interrupted `log delete --force` never finishes](bug-operator-12-interrupted-deletion.md)
+- [operator-2: copies that were taken one node at a time cannot be restored](bug-operator-2-staggered-backups.md)
 - [operator-3: `log recover` continues from a damaged store](bug-operator-3-damaged-survivor.md)
+- [operator-4: restored nodes serve an old history of a log that has moved](bug-operator-4-forked-cluster.md)
 - [operator-5: `log recover` drops every cursor](bug-operator-5-lost-cursors.md)
 - [operator-6: `log recover` truncates a log whose majority has returned](bug-operator-6-returning-majority.md)
 - [operator-7: a returning volume deletes a log's only copy](bug-operator-7-returning-volume.md)
