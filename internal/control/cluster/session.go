@@ -61,7 +61,8 @@ func (c *Cluster) runSessions(ctx context.Context) error {
 			return err
 		}
 		err := c.runSession(ctx, dataLoss)
-		if dataLoss, _ = errors.AsType[*transport.DataLossError](err); dataLoss != nil {
+		dataLoss, _ = errors.AsType[*transport.DataLossError](err)
+		if dataLoss != nil {
 			continue
 		}
 		if !errors.Is(err, node.ErrStateLost) {
