@@ -122,6 +122,9 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 
 ## Bugs
 
+- [broker-1, broker-2: a refused change of a topic had taken effect](bug-broker-1-partial-topic-deletion.md)
+- [broker-3: kafka-python skips records after a node's restart](bug-broker-3-leader-without-address.md)
+- [broker-4: consumers skip the first records of a recreated topic (partly open)](bug-broker-4-recreated-topic.md)
 - [clients-1: a reader on a slow link discards its responses](bug-clients-1-slow-link.md)
 - [clients-2: a client resolves names only at a cut-off node](bug-clients-2-pinned-lookups.md)
 - [clients-3: a reader without a record skips what retention removes](bug-clients-3-skipped-records.md)
@@ -174,10 +177,10 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A Sarama consumer skips records after a forced recovery (open)](bug-kafka-log-8-sarama-truncation.md)
 - [The acknowledgement of a retry had no append time](bug-kafka-log-9-retry-append-time.md)
 - [ledger-1: the Go client appends to another cluster](bug-ledger-1-client-in-other-cluster.md)
-- [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
 - [A leader with 5% packet loss sometimes handed over too late](bug-late-verdict-on-packet-loss.md)
 - [ledger-2: the parents of a new data directory are not durable](bug-ledger-2-created-parents.md)
 - [operator-1: a returning node destroys a recovered cluster](bug-operator-1-returning-node.md)
+- [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
 - [operator-10: `weir verify` accepts missing segments](bug-operator-10-unlinked-segment.md)
 - [operator-11: a cluster that is copied to new addresses never starts](bug-operator-11-new-addresses.md)
 - [operator-12: an interrupted `log delete --force` never finishes](bug-operator-12-interrupted-deletion.md)

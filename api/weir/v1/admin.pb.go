@@ -1027,8 +1027,10 @@ type CreateLogsRequest struct {
 	IfAbsent bool `protobuf:"varint,4,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	// If not 0, the logs are partitions of a Kafka topic that has this many, and each name is TOPIC-INDEX.
 	PartitionCount uint32 `protobuf:"varint,5,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not 0, the call fails with NOT_FOUND unless partition 0 of that topic has this ID and is not being deleted.
+	FirstPartitionId uint64 `protobuf:"varint,6,opt,name=first_partition_id,json=firstPartitionId,proto3" json:"first_partition_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CreateLogsRequest) Reset() {
@@ -1096,6 +1098,13 @@ func (x *CreateLogsRequest) GetPartitionCount() uint32 {
 	return 0
 }
 
+func (x *CreateLogsRequest) GetFirstPartitionId() uint64 {
+	if x != nil {
+		return x.FirstPartitionId
+	}
+	return 0
+}
+
 type CreateLogsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CreatedCount  uint32                 `protobuf:"varint,1,opt,name=created_count,json=createdCount,proto3" json:"created_count,omitempty"`
@@ -1146,7 +1155,10 @@ type DeleteLogRequest struct {
 	// Deletes the log even if its unreachable replicas could still serve it. Their nodes archive its records on return.
 	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	// If not 0, the call fails with NOT_FOUND unless the log has this ID, so a delayed request spares a later log.
-	LogId         uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	LogId uint64 `protobuf:"varint,3,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	// If not empty, the log must be partition 0 of this Kafka topic, and the call deletes all its partitions. It fails
+	// with TIMEOUT if the deletion has begun and is not complete.
+	KafkaTopic    string `protobuf:"bytes,4,opt,name=kafka_topic,json=kafkaTopic,proto3" json:"kafka_topic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1200,6 +1212,13 @@ func (x *DeleteLogRequest) GetLogId() uint64 {
 		return x.LogId
 	}
 	return 0
+}
+
+func (x *DeleteLogRequest) GetKafkaTopic() string {
+	if x != nil {
+		return x.KafkaTopic
+	}
+	return ""
 }
 
 type DeleteLogResponse struct {
@@ -4308,19 +4327,22 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\tR\amessage\x12\x12\n" +
 	"\x04logs\x18\x05 \x03(\tR\x04logs\x12\x1b\n" +
-	"\tlog_count\x18\x06 \x01(\rR\blogCount\"\xc6\x01\n" +
+	"\tlog_count\x18\x06 \x01(\rR\blogCount\"\xf4\x01\n" +
 	"\x11CreateLogsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x120\n" +
 	"\bsettings\x18\x03 \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\x12\x1b\n" +
 	"\tif_absent\x18\x04 \x01(\bR\bifAbsent\x12'\n" +
-	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\"9\n" +
+	"\x0fpartition_count\x18\x05 \x01(\rR\x0epartitionCount\x12,\n" +
+	"\x12first_partition_id\x18\x06 \x01(\x04R\x10firstPartitionId\"9\n" +
 	"\x12CreateLogsResponse\x12#\n" +
-	"\rcreated_count\x18\x01 \x01(\rR\fcreatedCount\"S\n" +
+	"\rcreated_count\x18\x01 \x01(\rR\fcreatedCount\"t\n" +
 	"\x10DeleteLogRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x15\n" +
-	"\x06log_id\x18\x03 \x01(\x04R\x05logId\"\x13\n" +
+	"\x06log_id\x18\x03 \x01(\x04R\x05logId\x12\x1f\n" +
+	"\vkafka_topic\x18\x04 \x01(\tR\n" +
+	"kafkaTopic\"\x13\n" +
 	"\x11DeleteLogResponse\"e\n" +
 	"\x0fListLogsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1b\n" +

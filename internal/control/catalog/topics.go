@@ -65,6 +65,10 @@ func (s *State) AssignPartitions(logs []Log, partitionCount int) error {
 		if s.FindPartition(topic, index) != nil {
 			return fmt.Errorf("topic %q %w", topic, ErrAlreadyExists)
 		}
+		if leftover := s.FindPartition(topic, max(partitionCount, 1)); leftover != nil {
+			return fmt.Errorf("%w: topic %q would adopt the existing log %q; delete that log first",
+				ErrPrecondition, topic, leftover.Name)
+		}
 	}
 	return nil
 }

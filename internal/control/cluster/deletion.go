@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
@@ -18,25 +20,69 @@ import (
 // deletionInterval is how often the catalog's leader looks for deletions that their callers did not finish.
 const deletionInterval = 2 * time.Second
 
-// DeleteLog deletes log in two catalog changes. The first marks it, upon which its nodes delete their replicas. The
-// second frees its name, once so many nodes have durably confirmed the first that the others have no quorum. If
-// too few are reachable, the call changes nothing, unless isForced. It returns a catalog without the log.
-func (c *Cluster) DeleteLog(ctx context.Context, log *catalog.Log, isForced bool) (*catalog.State, error) {
-	reachable := c.probeReplicas(ctx, log)
-	state, err := c.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
-		if state.Log(log.ID) == nil {
-			return catalog.Delta{}, fmt.Errorf("%w: %q", catalog.ErrLogNotFound, log.Name)
+// maxConcurrentDeletions bounds the logs whose deletion one call finishes at a time.
+const maxConcurrentDeletions = 64
+
+// DeleteLogs deletes the logs that selectLogs returns for the catalog at the commit. A first catalog change marks them,
+// upon which their nodes delete their replicas. Another frees each name, once so many nodes have durably confirmed the
+// mark that the others have no quorum. If too few are reachable for any log, the call changes nothing, unless isForced.
+// More than catalog.MaxLogsPerDelta logs take several marks, from the last log on. It returns a catalog without the logs.
+// With an error, hasBegun tells whether a mark was committed.
+func (c *Cluster) DeleteLogs(
+	ctx context.Context, selectLogs func(*catalog.State) ([]*catalog.Log, error), isForced bool,
+) (state *catalog.State, hasBegun bool, err error) {
+	for remainingCount := 1; remainingCount > 0 && err == nil; {
+		var logs []*catalog.Log
+		reachable := map[ids.NodeID]bool{}
+		var probed []*catalog.Log
+		state, err = c.UpdateCatalog(ctx, func(state *catalog.State) (delta catalog.Delta, _ error) {
+			selected, err := selectLogs(state)
+			if err != nil {
+				return delta, err
+			}
+			if !slices.Equal(selected, probed) {
+				probed = selected
+				reachable = c.probeReplicas(ctx, selected...)
+			}
+			remainingCount = max(len(selected)-catalog.MaxLogsPerDelta, 0)
+			logs = selected[remainingCount:]
+			for index, log := range selected {
+				part, err := planDeletion(state, *log, reachable, isForced)
+				if err != nil {
+					return catalog.Delta{}, err
+				}
+				if index >= remainingCount {
+					delta.PutLogs = append(delta.PutLogs, part.PutLogs...)
+					delta.PutTombstones = append(delta.PutTombstones, part.PutTombstones...)
+					delta.DeleteLogs = append(delta.DeleteLogs, part.DeleteLogs...)
+				}
+			}
+			return delta, nil
+		})
+		if err == nil {
+			hasBegun = true
+			state, err = c.finishAllDeletions(ctx, state, logs, reachable, isForced)
 		}
-		if current := state.Log(log.ID); current != log {
-			log = current
-			reachable = c.probeReplicas(ctx, log)
-		}
-		return planDeletion(state, *log, reachable, isForced)
-	})
-	if err != nil {
+	}
+	return state, hasBegun, err
+}
+
+// finishAllDeletions calls finishDeletion for each of logs, and for the first one last.
+func (c *Cluster) finishAllDeletions(
+	ctx context.Context, marked *catalog.State, logs []*catalog.Log, reachable map[ids.NodeID]bool, isForced bool,
+) (*catalog.State, error) {
+	var deletions errgroup.Group
+	deletions.SetLimit(maxConcurrentDeletions)
+	for _, log := range logs[1:] {
+		deletions.Go(func() error {
+			_, err := c.finishDeletion(ctx, marked, log, reachable, isForced)
+			return err
+		})
+	}
+	if err := deletions.Wait(); err != nil {
 		return nil, err
 	}
-	return c.finishDeletion(ctx, state, log, reachable, isForced)
+	return c.finishDeletion(ctx, marked, logs[0], reachable, isForced)
 }
 
 func planDeletion(
@@ -62,13 +108,16 @@ func planDeletion(
 	return catalog.Delta{PutLogs: []catalog.Log{log}, PutTombstones: tombstones}, nil
 }
 
-// probeReplicas returns the set of reachable nodes that host a replica of log.
-func (c *Cluster) probeReplicas(ctx context.Context, log *catalog.Log) map[ids.NodeID]bool {
+// probeReplicas returns the set of reachable nodes that host a replica of logs.
+func (c *Cluster) probeReplicas(ctx context.Context, logs ...*catalog.Log) map[ids.NodeID]bool {
 	var nodes []ids.NodeID
-	for replica := range log.Replicas() {
-		nodes = append(nodes, replica.Node())
+	for _, log := range logs {
+		for replica := range log.Replicas() {
+			nodes = append(nodes, replica.Node())
+		}
 	}
-	reachable := c.ProbeNodes(ctx, nodes, catalogsync.AttemptTimeout)
+	slices.Sort(nodes)
+	reachable := c.ProbeNodes(ctx, slices.Compact(nodes), catalogsync.AttemptTimeout)
 	maps.DeleteFunc(reachable, func(_ ids.NodeID, isReachable bool) bool { return !isReachable })
 	return reachable
 }
@@ -77,7 +126,8 @@ func (c *Cluster) probeReplicas(ctx context.Context, log *catalog.Log) map[ids.N
 func (c *Cluster) finishDeletion(
 	ctx context.Context, marked *catalog.State, log *catalog.Log, reachable map[ids.NodeID]bool, isForced bool,
 ) (*catalog.State, error) {
-	confirmed, _ := callClusterService(ctx, c, slices.Collect(maps.Keys(reachable)), catalogsync.CatalogTimeout,
+	hosts := slices.DeleteFunc(slices.Collect(maps.Keys(reachable)), func(id ids.NodeID) bool { return log.ReplicaOn(id) == 0 })
+	confirmed, _ := callClusterService(ctx, c, hosts, catalogsync.CatalogTimeout,
 		func(ctx context.Context, client catalogsync.NodeClient) (bool, error) {
 			_, err := client.WaitForVersion(ctx, &clusterv1.WaitForVersionRequest{
 				Recipient: client.NewRecipient(marked.HistoryID()), Version: marked.Version, DeletedLogId: uint64(log.ID),

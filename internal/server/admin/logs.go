@@ -182,7 +182,7 @@ func mergeSettings(settings catalog.Settings, request *weirv1.UpdateLogRequest) 
 	})
 }
 
-// DeleteLog removes a log and its data; see cluster.Cluster.DeleteLog.
+// DeleteLog removes a log and its data; see cluster.Cluster.DeleteLogs.
 func (s *Service) DeleteLog(ctx context.Context, request *weirv1.DeleteLogRequest) (*weirv1.DeleteLogResponse, error) {
 	return &weirv1.DeleteLogResponse{}, cluster.ConvertError(s.deleteLog(ctx, request))
 }
@@ -199,15 +199,21 @@ func (s *Service) deleteLog(ctx context.Context, request *weirv1.DeleteLogReques
 	if err != nil {
 		return err
 	}
-	if request.LogId != 0 && ids.LogID(request.LogId) != log.ID {
-		return fmt.Errorf("%w: %q with log_id=%d", catalog.ErrLogNotFound, request.Name, request.LogId)
-	}
-	if err := state.CheckPartitionDeletion(log); err != nil {
-		return err
-	}
-	state, err = s.cluster.DeleteLog(ctx, log, request.Force)
+	id := cmp.Or(ids.LogID(request.LogId), log.ID)
+	state, hasBegun, err := s.cluster.DeleteLogs(ctx, func(state *catalog.State) ([]*catalog.Log, error) {
+		current := state.LogByName(request.Name)
+		if current == nil || current.ID != id {
+			return nil, fmt.Errorf("%w: %q with log_id=%d", catalog.ErrLogNotFound, request.Name, id)
+		}
+		if request.KafkaTopic != "" {
+			return selectDeletedPartitions(ctx, state, request.KafkaTopic, current)
+		}
+		return []*catalog.Log{current}, state.CheckPartitionDeletion(current)
+	}, request.Force)
 	if err == nil {
 		s.waitForPropagation(ctx, state)
+	} else if hasBegun && request.KafkaTopic != "" {
+		return reportIncompleteChange(err)
 	}
 	return err
 }

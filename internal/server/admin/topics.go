@@ -1,13 +1,16 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
 
@@ -30,7 +33,11 @@ func assignPartitions(
 			}
 			isAuthorized[topic] = true
 		}
-		if first := state.FindPartition(topic, 0); first != nil && request.Settings == nil {
+		first := state.FindPartition(topic, 0)
+		if id := ids.LogID(request.FirstPartitionId); id != 0 && (first == nil || first.ID != id || first.Deleting) {
+			return fmt.Errorf("%w: partition 0 of topic %q with first_partition_id=%d", catalog.ErrLogNotFound, topic, id)
+		}
+		if first != nil && request.Settings == nil {
 			logs[index].Settings = first.Settings
 		}
 	}
@@ -71,5 +78,34 @@ func (s *Service) updateTopic(ctx context.Context, request *weirv1.UpdateLogRequ
 			confirmations.Go(func() error { return s.confirmUpdate(ctx, log, request) })
 		}
 	}
-	return confirmations.Wait()
+	return reportIncompleteChange(confirmations.Wait())
+}
+
+// selectDeletedPartitions returns the logs of topic by index, with those of an addition that was interrupted. It spares
+// those that an earlier topic of the same name has left.
+func selectDeletedPartitions(
+	ctx context.Context, state *catalog.State, topic string, first *catalog.Log,
+) ([]*catalog.Log, error) {
+	if state.FindPartition(topic, 0) != first {
+		return nil, fmt.Errorf("%w: %q with kafka_topic=%q", catalog.ErrLogNotFound, first.Name, topic)
+	}
+	getIndex := func(log *catalog.Log) int {
+		_, index := log.Partition()
+		return index
+	}
+	count := state.CountPartitions(topic)
+	logs := slices.DeleteFunc(state.ListTopicLogs(topic), func(log *catalog.Log) bool {
+		return getIndex(log) >= count && log.ID < first.ID
+	})
+	slices.SortFunc(logs, func(a, b *catalog.Log) int { return cmp.Compare(getIndex(a), getIndex(b)) })
+	return logs, security.CheckAdminRight(ctx, logs)
+}
+
+// reportIncompleteChange turns an error after the commit of a topic's change into a timeout, the only error by which a
+// Kafka client knows that the change may have happened.
+func reportIncompleteChange(err error) error {
+	if err == nil {
+		return nil
+	}
+	return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "%v", err)
 }

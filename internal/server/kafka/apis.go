@@ -36,7 +36,7 @@ var apis = map[kmsg.Key]api{
 	kmsg.Produce: {maxVersion: 12},
 
 	kmsg.InitProducerID:       newAPI(0, 5, (*Server).initProducerID),
-	kmsg.Fetch:                newAPI(4, 12, (*Server).fetchRecords),
+	kmsg.Fetch:                newAPI(4, 13, (*Server).fetchRecords),
 	kmsg.ListOffsets:          newAPI(1, 6, (*Server).listOffsets),
 	kmsg.OffsetForLeaderEpoch: newAPI(2, 4, (*Server).findEpochOffsets),
 	kmsg.Metadata:             newAPI(0, 12, (*Server).getMetadata),

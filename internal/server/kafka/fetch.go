@@ -67,6 +67,8 @@ func (s *Server) fetchRecords(ctx context.Context, sender *call, request *kmsg.F
 }
 
 func (f *fetchCall) addTopic(sender *call, topic *kmsg.FetchRequestTopic) kmsg.FetchResponseTopic {
+	// From version 13 on, the ID keeps an offset from being used in a later topic of the same name.
+	name, topicErr := sender.resolveTopicName(f.state, &topic.Topic, topic.TopicID)
 	responses := make([]kmsg.FetchResponseTopicPartition, len(topic.Partitions))
 	for index, partition := range topic.Partitions {
 		response := &responses[index]
@@ -74,7 +76,8 @@ func (f *fetchCall) addTopic(sender *call, topic *kmsg.FetchRequestTopic) kmsg.F
 		response.Partition = partition.Partition
 		response.HighWatermark = -1
 		response.RecordBatches = []byte{} // librdkafka cannot parse null.
-		log, err := sender.findReadableLog(f.state, topic.Topic, partition.Partition, partition.CurrentLeaderEpoch)
+		log, err := sender.findReadableLog(f.state, name, partition.Partition, partition.CurrentLeaderEpoch)
+		err = cmp.Or(topicErr, err)
 		if err == nil {
 			err = epoch.CheckPresence(log, partition.CurrentLeaderEpoch)
 		}
@@ -96,7 +99,7 @@ func (f *fetchCall) addTopic(sender *call, topic *kmsg.FetchRequestTopic) kmsg.F
 		f.reads = append(f.reads, read)
 		f.responses = append(f.responses, response)
 	}
-	return kmsg.FetchResponseTopic{Topic: topic.Topic, Partitions: responses}
+	return kmsg.FetchResponseTopic{Topic: topic.Topic, TopicID: topic.TopicID, Partitions: responses}
 }
 
 // dropUnconfirmedPartitions fails the partitions whose end on this node may be below an acknowledged record.
@@ -178,15 +181,12 @@ func (f *fetchCall) addRecords(index int, result *node.ReadResult, leaderEpoch i
 	f.isFinal = f.isFinal || result.NextOffset < result.EndOffset
 }
 
+// failPartition names no leader, because the response has no field for its address before version 16.
 func (f *fetchCall) failPartition(index int, err error) {
 	f.isFinal = true
 	response := f.responses[index]
 	response.ErrorCode = convertReadError(err)
 	response.RecordBatches = response.RecordBatches[:0]
-	if leader, isKnown := findLeaderHint(f.node, f.state, f.reads[index].Log, err); isKnown {
-		response.CurrentLeader.LeaderID = int32(leader.Node)
-		response.CurrentLeader.LeaderEpoch = computeLeaderEpoch(f.state.Log(f.reads[index].Log), leader)
-	}
 }
 
 // convertReadError is convertError for a partition of a consumer's request. Java's consumer fails on a retriable code

@@ -109,7 +109,7 @@ func (c *call) planTopic(
 var errAssignment = fmt.Errorf("weir places replicas by itself: %w", kerr.InvalidReplicaAssignment)
 
 // planPartitions adds the logs that take topic from formerCount to count partitions, except those that an interrupted
-// attempt has created.
+// attempt has created. Only an attempt that takes several catalog changes can leave any.
 func (c *call) planPartitions(
 	state *catalog.State, plan *weirv1.CreateLogsRequest, topic string, formerCount, count int,
 ) error {
@@ -125,7 +125,7 @@ func (c *call) planPartitions(
 			return kerr.TopicAuthorizationFailed
 		case log == nil:
 			plan.Names = append(plan.Names, name)
-		case log.PartitionCount != count || log.Deleting:
+		case log.PartitionCount != count || log.Deleting || count-formerCount <= catalog.MaxLogsPerDelta:
 			return fmt.Errorf("partition %d needs the name of the existing log %q: %w",
 				index, name, kerr.InvalidTopicException)
 		}
@@ -175,7 +175,7 @@ func (c *call) planExtension(
 	if len(topic.Assignment) > 0 {
 		return nil, errAssignment
 	}
-	plan := &weirv1.CreateLogsRequest{ReplicaCount: uint32(first.ReplicaCount)}
+	plan := &weirv1.CreateLogsRequest{ReplicaCount: uint32(first.ReplicaCount), FirstPartitionId: uint64(first.ID)}
 	return plan, c.planPartitions(state, plan, topic.Topic, state.CountPartitions(topic.Topic), int(topic.Count))
 }
 
@@ -188,56 +188,23 @@ func (s *Server) deleteTopics(
 	for _, name := range request.TopicNames {
 		request.Topics = append(request.Topics, kmsg.DeleteTopicsRequestTopic{Topic: &name})
 	}
-	deleteLog := func(log *catalog.Log) error {
-		_, err := s.admin.DeleteLog(ctx, &weirv1.DeleteLogRequest{Name: log.Name, LogId: uint64(log.ID)})
-		return err
-	}
 	response := kmsg.NewPtrDeleteTopicsResponse()
 	for _, topic := range request.Topics {
 		name, err := sender.resolveTopicName(state, topic.Topic, topic.TopicID)
 		err = cmp.Or(catalogErr, err)
 		if err == nil {
 			topic.Topic = &name
-			err = sender.changePartitions(state, name, deleteLog)
+			err = sender.checkTopicAdmin(state, name)
+		}
+		if err == nil {
+			first := state.FindPartition(name, 0)
+			_, err = s.admin.DeleteLog(ctx, &weirv1.DeleteLogRequest{Name: first.Name, LogId: uint64(first.ID), KafkaTopic: name})
 		}
 		response.Topics = append(response.Topics, kmsg.DeleteTopicsResponseTopic{
 			Topic: topic.Topic, TopicID: topic.TopicID, ErrorCode: convertError(err), ErrorMessage: describeError(err),
 		})
 	}
 	return response
-}
-
-// changePartitions calls change for each log of topic, if the sender administers all of them. The logs on which
-// State.CountPartitions depends come last, so that a deletion that fails can be repeated.
-func (c *call) changePartitions(state *catalog.State, topic string, change func(*catalog.Log) error) error {
-	if err := c.checkTopicAdmin(state, topic); err != nil {
-		return err
-	}
-	// Each addition of partitions has a stage for its lowest one, and then one for the others.
-	var stages [][]*catalog.Log
-	nextAddition := 0
-	for index, log := range listPartitions(state, topic) {
-		switch {
-		case log == nil:
-		case index == nextAddition:
-			nextAddition = max(log.PartitionCount, 1)
-			stages = append(stages, []*catalog.Log{log}, nil)
-		default:
-			stages[len(stages)-1] = append(stages[len(stages)-1], log)
-		}
-	}
-	for _, logs := range slices.Backward(stages) {
-		errs := make([]error, len(logs))
-		calls := newCallGroup()
-		for index, log := range logs {
-			calls.start(func() { errs[index] = change(log) })
-		}
-		calls.wait()
-		if err := cmp.Or(errs...); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // checkTopicAdmin fails unless topic exists and the sender administers all its logs.

@@ -49,3 +49,17 @@ func TestOversizedProduceRequestGetsAResponse(t *testing.T) {
 		knownbug.ExpectFailure(t, "kafka-log-4", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
+
+// librdkafka and kafka-python keep their offset when a topic is created again.
+func TestOffsetOfAFormerTopicIsRefused(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		b := connectBroker(t, c, leader)
+		appendValues(c, leader, "old")
+		requireCode(t, nil, b.deleteTopic(topicName))
+		requireCode(t, nil, b.createTopic(topicName, 1, 3))
+		leader = c.FindLeader(topicName)
+		appendValues(c, leader, "new 1", "new 2")
+		result := connectBroker(t, c, leader).fetch(newFetchRequest(topicName, 1))
+		knownbug.ExpectFailure(t, "broker-4", func(t require.TestingT) { require.NotZero(t, result.ErrorCode) })
+	})
+}

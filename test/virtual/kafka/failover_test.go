@@ -68,7 +68,10 @@ func TestEveryNodeNamesTheSuccessorOfAFrozenLeader(t *testing.T) {
 		requireCode(t, kerr.NotLeaderForPartition, refusal.Topics[0].Partitions[0].ErrorCode)
 		require.Equal(t, former.LeaderEpoch, refusal.Topics[0].Partitions[0].CurrentLeader.LeaderEpoch)
 		require.Equal(t, leader.Name, refusal.Brokers[0].Host)
-		require.Equal(t, former.Leader, follower.fetch(newFetchRequest(topicName, 0)).CurrentLeader.LeaderID)
+		// kafka-python follows a leader that a Fetch response names, even if it has no address for it.
+		fetched := follower.fetch(newFetchRequest(topicName, 0))
+		requireCode(t, kerr.NotLeaderForPartition, fetched.ErrorCode)
+		require.EqualValues(t, -1, fetched.CurrentLeader.LeaderID)
 
 		leader.SetFrozen(true)
 		defer leader.SetFrozen(false)

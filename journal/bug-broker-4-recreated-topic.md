@@ -1,0 +1,21 @@
+# broker-4: consumers skip the first records of a recreated topic (partly open)
+
+Found by the independent test of the Kafka listener, from an earlier lead. A topic with 100 records was deleted and created again under
+running consumers, and got 300 records at once. librdkafka, franz-go and kafka-python continued at offset 100 without an error.
+
+## Cause
+
+Fetch ended at version 12, which names a topic only by its name.
+
+## Fix
+
+Fetch has version 13, with topic IDs. franz-go now reports `UNKNOWN_TOPIC_ID`. librdkafka and kafka-python still skipped 100 records.
+The case was not run against Kafka.
+
+## Cost
+
+A franz-go consumer must be restarted after its topic was recreated.
+
+## Tests
+
+`TestFetchByIDReachesNoLaterTopic`. `TestOffsetOfAFormerTopicIsRefused` is an expected failure for the rest.
