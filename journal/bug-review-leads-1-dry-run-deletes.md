@@ -16,5 +16,5 @@ The segments use space until then.
 
 ## Tests
 
-`TestFindStoredEndChangesNoFileAndCountsTheSegmentsAfterAGap`, `TestExtractRecordsKeepsTheSegmentsAfterAGap`,
+`TestFindStoredExtentChangesNoFileAndCountsTheSegmentsAfterAGap`, `TestExtractRecordsKeepsTheSegmentsAfterAGap`,
 `TestFailedSalvageKeepsTheSegments`.

@@ -46,6 +46,12 @@ func (n *Node) ArchiveReplicas(origins []archive.Origin) map[ids.LogID]error {
 
 func (n *Node) archiveReplica(origin archive.Origin) error {
 	id := archive.FormatID(origin.Log, origin.Replica)
+	// Only the WAL proves that the log's stores are those of origin.Replica.
+	if n.findHostedID(origin.Log) != origin.Replica {
+		if isComplete, err := n.archives.IsComplete(id); isComplete || err != nil {
+			return err
+		}
+	}
 	if err := n.archives.Create(origin, n.engine); err != nil {
 		return err
 	}

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
 // salvageIndexShift turns a replica's generation into an index beyond all that earlier replicas can have reached.
@@ -18,10 +20,24 @@ const salvageIndexShift = 40
 type StoredOffsets struct {
 	// Store is the end of the store, whose records are all committed.
 	Store uint64
+	// Extent is that of the same store.
+	Extent store.Extent
 	// Replica is the end that the replica reaches if all its entries commit, or 0 without a replica.
 	Replica uint64
 	// Stopped is nil unless damage keeps the replica from starting.
 	Stopped *StoppedReplica
+}
+
+// FindUnverifiedStart returns the store's first offset if neither a replica's state nor the retention of settings at
+// now explains why it has no earlier records, and otherwise 0. The files of those records may have been lost.
+func (o StoredOffsets) FindUnverifiedStart(settings catalog.Settings, now time.Time) uint64 {
+	start := o.Extent.Start
+	isBeyondSize := settings.RetentionBytes > 0 && o.Extent.End.Byte-start.Byte >= settings.RetentionBytes
+	isBeyondAge := settings.RetentionAge > 0 && now.Sub(time.Unix(0, start.Timestamp)) >= settings.RetentionAge
+	if o.Replica > 0 || isBeyondSize || isBeyondAge {
+		return 0
+	}
+	return start.Offset
 }
 
 // FindStoredOffsets returns how far a recovery could continue log on this node, with or without a replica of it.
@@ -44,8 +60,8 @@ func (n *Node) FindStoredOffsets(log ids.LogID) (offsets StoredOffsets, err erro
 			return offsets, err
 		}
 	}
-	end, err := n.engine.FindStoredEnd(log)
-	offsets.Store = end.Offset
+	offsets.Extent, err = n.engine.FindStoredExtent(log)
+	offsets.Store = offsets.Extent.End.Offset
 	return offsets, err
 }
 

@@ -103,6 +103,10 @@ func (s *session) reportRecords(
 	}
 	offsets, err := s.node.FindStoredOffsets(log)
 	response.NextOffset, response.ReplicaNextOffset = offsets.Store, offsets.Replica
+	// The system trims its own logs without a retention.
+	if entry := s.Catalog().Log(log); entry != nil && log != ids.CatalogLog && !catalog.IsInternalLog(entry.Name) {
+		response.UnverifiedFirstOffset = offsets.FindUnverifiedStart(entry.Settings, time.Now())
+	}
 	if stopped := offsets.Stopped; stopped != nil {
 		response.StoppedReplica = &clusterv1.StoppedReplica{
 			LastTerm: stopped.LastEntry.Term, LastIndex: stopped.LastEntry.Index, CheckpointOffset: stopped.CheckpointOffset,

@@ -69,7 +69,12 @@ func (s *Service) planRecovery(
 		}
 	}
 	plan.view = surveyed.viewLog(log)
-	return plan, cmp.Or(plan.checkNeed(plan.view), plan.checkDryRun(offsets), plan.chooseLongestHistory(candidates, offsets))
+	err = cmp.Or(plan.checkNeed(plan.view), plan.checkDryRun(offsets), plan.chooseLongestHistory(candidates, offsets))
+	if err != nil {
+		return nil, err
+	}
+	survivor := plan.Survivor.Node()
+	return plan, plan.checkFirstOffset(state.NodeName(survivor), offsets[survivor].GetUnverifiedFirstOffset())
 }
 
 func listUniqueNodeNames(state *catalog.State, nodes []ids.NodeID) (names []string) {
@@ -216,6 +221,26 @@ func (p *recoveryPlan) chooseLongestHistory(nodes []ids.NodeID, offsets storedOf
 			"if none will return, delete the log with --force", catalog.ErrPrecondition, log.Name)
 	}
 	return nil
+}
+
+// checkFirstOffset refuses a survivor whose store begins at firstOffset, unless a replica has trimmed that far. If the
+// operator has chosen it, Offset falls to the first missing record instead, so that the other replicas archive those.
+func (p *recoveryPlan) checkFirstOffset(nodeName string, firstOffset uint64) error {
+	var trimmedOffset uint64
+	for _, status := range p.view.replicas {
+		trimmedOffset = max(trimmedOffset, status.FirstOffset)
+	}
+	// A sole replica has no other copy that the recovery could drop.
+	if firstOffset <= trimmedOffset || len(slices.Collect(p.view.log.Replicas())) == 1 {
+		return nil
+	}
+	if p.isChosen {
+		p.Offset = min(p.Offset, trimmedOffset)
+		return nil
+	}
+	return fmt.Errorf("%w: the longest history of log %q, on %s, lacks offsets %d to %d, which its retention keeps; "+
+		"choose another node with --from, or that one to accept the loss",
+		catalog.ErrPrecondition, p.view.log.Name, nodeName, trimmedOffset, firstOffset-1)
 }
 
 // chooseNewestReplica returns the replica on the nodes of offsets that Raft would elect if none were damaged, or nil.

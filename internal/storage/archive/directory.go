@@ -19,6 +19,8 @@ const DirectoryName = "archives"
 
 const (
 	manifestSuffix = ".json"
+	// An empty file with pendingSuffix exists from before an archive's manifest until its stores have moved.
+	pendingSuffix = ".pending"
 	// The next two limits apply to the one archive that is open at a time.
 	writeBufferBytes = 4 << 20
 	maxOpenFiles     = 8
@@ -130,17 +132,39 @@ func (d *Directory) Create(origin Origin, source Source) error {
 		if err != nil {
 			return err
 		}
+		if err := vfs.WriteFileAtomic(d.fileSystem, d.getStorePath(id)+pendingSuffix, nil); err != nil {
+			return err
+		}
 		if err := d.saveManifest(id, manifest); err != nil {
 			return err
 		}
 	}
+	if err := d.moveStores(id, origin.Log, source); err != nil {
+		return err
+	}
+	if err := d.fileSystem.RemoveAll(d.getStorePath(id) + pendingSuffix); err != nil {
+		return err
+	}
+	return d.fileSystem.SyncDirectory(d.path)
+}
+
+// IsComplete reports whether a call of Create has finished the archive id. Any store of its log is then of a later replica.
+func (d *Directory) IsComplete(id string) (bool, error) {
+	_, err := d.fileSystem.Stat(d.getStorePath(id) + pendingSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return d.Contains(id), nil
+	}
+	return false, err
+}
+
+func (d *Directory) moveStores(id string, log ids.LogID, source Source) error {
 	if _, err := d.findManifest(id); errors.Is(err, ErrNotFound) {
 		return d.fileSystem.RemoveAll(d.getStorePath(id))
 	}
 	if err := vfs.CreateDirectory(d.fileSystem, d.getStorePath(id)); err != nil {
 		return err
 	}
-	return source.MoveStores(origin.Log, d.getStorePath(id))
+	return source.MoveStores(log, d.getStorePath(id))
 }
 
 func (d *Directory) extractRecords(id string, origin Origin, source Source) (Manifest, error) {

@@ -51,14 +51,14 @@ func createStoreWithGap(t *testing.T, h *history) *vfs.MemFS {
 	return fs
 }
 
-func TestFindStoredEndChangesNoFileAndCountsTheSegmentsAfterAGap(t *testing.T) {
+func TestFindStoredExtentChangesNoFileAndCountsTheSegmentsAfterAGap(t *testing.T) {
 	h := newHistory(t, 1, 300)
 	fs := createStoreWithGap(t, h)
 	n := startNode(t, fs)
 	expected := readStoreFiles(t, fs)
-	end, err := n.FindStoredEnd(testLog)
+	extent, err := n.FindStoredExtent(testLog)
 	require.NoError(t, err)
-	require.EqualValues(t, len(h.records), end.Offset)
+	require.EqualValues(t, len(h.records), extent.End.Offset)
 	require.Equal(t, expected, readStoreFiles(t, fs))
 }
 
@@ -100,7 +100,7 @@ func TestRestartKeepsAnImportThatThePrimaryStoreOverlaps(t *testing.T) {
 	n.applyUpTo(testLog, h, 290)
 	n.waitForTrim()
 	n.close()
-	end, err := startReplica(t, fs, h, 290).FindStoredEnd(testLog)
+	extent, err := startReplica(t, fs, h, 290).FindStoredExtent(testLog)
 	require.NoError(t, err)
-	require.Equal(t, source.getEnd(), end)
+	require.Equal(t, source.getEnd(), extent.End)
 }

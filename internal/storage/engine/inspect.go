@@ -54,22 +54,22 @@ func (e *Engine) checkClosed(id ids.LogID) (err error) {
 	return err
 }
 
-// FindStoredEnd returns the end of the frames that this node has of log id, which need not be open. It blocks on disk.
-func (e *Engine) FindStoredEnd(id ids.LogID) (end store.Position, err error) {
+// FindStoredExtent returns the extent of the store of log id that ends last. The log need not be open. It blocks on disk.
+func (e *Engine) FindStoredExtent(id ids.LogID) (extent store.Extent, err error) {
 	err = e.receive(id, func(log *appliedLog) error {
-		end = log.getImportStore().Extent().End
+		extent = log.getImportStore().Extent()
 		return nil
 	})
 	if !errors.Is(err, ErrUnknownLog) {
-		return end, err
+		return extent, err
 	}
 	err = e.inspectStores(id, func(_ *appliedState, v *view) error {
-		if v.extent.End.Byte > end.Byte {
-			end = v.extent.End
+		if v.extent.End.Byte > extent.End.Byte {
+			extent = v.extent
 		}
 		return nil
 	})
-	return end, err
+	return extent, err
 }
 
 // ExportClosed is Export for a log that is not open.

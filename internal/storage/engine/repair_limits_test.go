@@ -57,7 +57,7 @@ func TestFailedSalvageKeepsTheSegments(t *testing.T) {
 	makeStoreUnreadable(t, fs)
 	require.ErrorIs(t, n.InstallSalvage(t.Context(), testLog, saved), store.ErrCorrupt)
 	require.Equal(t, expected, listSegments(t, fs))
-	end, err := n.FindStoredEnd(testLog)
+	extent, err := n.FindStoredExtent(testLog)
 	require.NoError(t, err)
-	require.EqualValues(t, len(h.records), end.Offset)
+	require.EqualValues(t, len(h.records), extent.End.Offset)
 }

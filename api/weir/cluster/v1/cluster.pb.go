@@ -2135,9 +2135,11 @@ type FindStoredOffsetResponse struct {
 	// Set if the node's replica cannot start because of damage.
 	StoppedReplica *StoppedReplica `protobuf:"bytes,4,opt,name=stopped_replica,json=stoppedReplica,proto3" json:"stopped_replica,omitempty"`
 	// The nodes that the last dry run for these replicas has reached, unless this node has restarted since.
-	DryRunNodes   []string `protobuf:"bytes,5,rep,name=dry_run_nodes,json=dryRunNodes,proto3" json:"dry_run_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DryRunNodes []string `protobuf:"bytes,5,rep,name=dry_run_nodes,json=dryRunNodes,proto3" json:"dry_run_nodes,omitempty"`
+	// The first stored offset, if neither a replica nor retention explains the absence of earlier records. Otherwise 0.
+	UnverifiedFirstOffset uint64 `protobuf:"varint,6,opt,name=unverified_first_offset,json=unverifiedFirstOffset,proto3" json:"unverified_first_offset,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *FindStoredOffsetResponse) Reset() {
@@ -2203,6 +2205,13 @@ func (x *FindStoredOffsetResponse) GetDryRunNodes() []string {
 		return x.DryRunNodes
 	}
 	return nil
+}
+
+func (x *FindStoredOffsetResponse) GetUnverifiedFirstOffset() uint64 {
+	if x != nil {
+		return x.UnverifiedFirstOffset
+	}
+	return 0
 }
 
 type StoppedReplica struct {
@@ -2542,14 +2551,15 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x06repair\x18\x03 \x01(\bR\x06repair\x12&\n" +
 	"\x0fsource_node_ids\x18\x04 \x03(\rR\rsourceNodeIds\x12#\n" +
 	"\raccept_damage\x18\x05 \x01(\bR\facceptDamage\x12\"\n" +
-	"\rdry_run_nodes\x18\x06 \x03(\tR\vdryRunNodes\"\x98\x02\n" +
+	"\rdry_run_nodes\x18\x06 \x03(\tR\vdryRunNodes\"\xd0\x02\n" +
 	"\x18FindStoredOffsetResponse\x12\x1f\n" +
 	"\vnext_offset\x18\x01 \x01(\x04R\n" +
 	"nextOffset\x12.\n" +
 	"\x13replica_next_offset\x18\x02 \x01(\x04R\x11replicaNextOffset\x12*\n" +
 	"\x0edamaged_offset\x18\x03 \x01(\x04H\x00R\rdamagedOffset\x88\x01\x01\x12H\n" +
 	"\x0fstopped_replica\x18\x04 \x01(\v2\x1f.weir.cluster.v1.StoppedReplicaR\x0estoppedReplica\x12\"\n" +
-	"\rdry_run_nodes\x18\x05 \x03(\tR\vdryRunNodesB\x11\n" +
+	"\rdry_run_nodes\x18\x05 \x03(\tR\vdryRunNodes\x126\n" +
+	"\x17unverified_first_offset\x18\x06 \x01(\x04R\x15unverifiedFirstOffsetB\x11\n" +
 	"\x0f_damaged_offset\"y\n" +
 	"\x0eStoppedReplica\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +

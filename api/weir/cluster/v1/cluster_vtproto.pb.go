@@ -1974,6 +1974,11 @@ func (m *FindStoredOffsetResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnverifiedFirstOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedFirstOffset))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.DryRunNodes) > 0 {
 		for iNdEx := len(m.DryRunNodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DryRunNodes[iNdEx])
@@ -2953,6 +2958,9 @@ func (m *FindStoredOffsetResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UnverifiedFirstOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnverifiedFirstOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8318,6 +8326,25 @@ func (m *FindStoredOffsetResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) erro
 			}
 			m.DryRunNodes = append(m.DryRunNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedFirstOffset", wireType)
+			}
+			m.UnverifiedFirstOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedFirstOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14181,6 +14208,25 @@ func (m *FindStoredOffsetResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int
 			}
 			m.DryRunNodes = append(m.DryRunNodes, stringValue)
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedFirstOffset", wireType)
+			}
+			m.UnverifiedFirstOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnverifiedFirstOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,26 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+func TestRetentionOrAReplicaExplainsTheStartOfAStore(t *testing.T) {
+	now := time.Now()
+	offsets := StoredOffsets{Extent: store.Extent{
+		Start: store.Position{Byte: 1000, Offset: 7, Timestamp: now.Add(-time.Hour).UnixNano()},
+		End:   store.Position{Byte: 1500, Offset: 9},
+	}}
+	for settings, expected := range map[catalog.Settings]uint64{
+		{}: 7, {RetentionBytes: 501}: 7, {RetentionAge: 2 * time.Hour}: 7, {RetentionBytes: 500}: 0, {RetentionAge: time.Hour}: 0,
+	} {
+		require.Equal(t, expected, offsets.FindUnverifiedStart(settings, now), "settings=%+v", settings)
+	}
+	offsets.Replica = 9
+	require.Zero(t, offsets.FindUnverifiedStart(catalog.Settings{}, now))
+}

@@ -1,0 +1,22 @@
+# procedures-1: `log recover` keeps a store without its first segment
+
+Found by the independent test of the recovery procedures. The log began at offset 6,715, and the replica that had the earlier
+records was deleted without an archive.
+
+## Cause
+
+Without a WAL, a store begins at its first file, and the choice of the survivor compared only the ends.
+
+## Fix
+
+A store without a replica's state may begin above 0 only if the log's retention or another replica's first offset explains that.
+Otherwise the command refuses it. With `--from`, the reported offset is the first missing one, so the other replicas archive the rest.
+
+## Cost
+
+A store that was trimmed by a retention that has been raised since needs `--from`, and its consumers get an error. The system's own
+logs are not checked, because they are trimmed without a retention. Nor is a sole replica, which has no other copy to protect.
+
+## Tests
+
+`TestRecoveryRefusesAnInheritedStoreWithoutItsFirstSegment`, `TestRetentionOrAReplicaExplainsTheStartOfAStore`.
