@@ -13,6 +13,9 @@ Both conditions now apply to the sum of a node's transfers. Each recovering log 
 equally, and half by the remaining bytes. The follower's health hint carries rates down to 64 bytes/s in values that meant over
 200 GB/s, so a leader of v0.2.0 sets no limit for them.
 
+A recovery that waits for its turn does not know what it lacks. Counted as zero, those delayed the limit by 85 s, so they now count
+as the mean of the running ones.
+
 ## Cost
 
 None without the setting.

@@ -17,7 +17,7 @@ func (n *Node) reportRecoveryProgress() {
 	var total replica.RecoveryProgress
 	for _, progress := range list {
 		total.NodeBytesPerSecond += progress.RateShare
-		total.NodeRemainingBytes += progress.RemainingBytes
+		total.NodeRemainingBytes += progress.EstimatedBytes
 	}
 	for _, progress := range list {
 		if hosted := n.FindReplica(progress.Log); hosted != nil {

@@ -128,9 +128,12 @@ func (m *Manager) ListProgress() []Progress {
 	m.mutex.Lock()
 	for log, r := range m.recoveries {
 		if r.requested {
-			list = append(list, r.meter.computeProgress(log, m.readClock()))
+			progress := r.meter.computeProgress(log, m.readClock())
+			progress.IsTransferring = r.activeSource != 0
+			list = append(list, progress)
 		}
 	}
+	estimateRemainingBytes(list)
 	assignRateShares(list, m.totalTransfer.rate)
 	m.mutex.Unlock()
 	slices.SortFunc(list, func(a, b Progress) int { return cmp.Compare(a.Log, b.Log) })

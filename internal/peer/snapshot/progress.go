@@ -96,16 +96,34 @@ func (p *progressMeter) computeProgress(log ids.LogID, now time.Duration) Progre
 	return progress
 }
 
+// estimateRemainingBytes assumes that a waiting recovery lacks at least the mean of the running ones. Only a chunk tells
+// how far the source is ahead.
+func estimateRemainingBytes(list []Progress) {
+	var runningBytes, runningCount uint64
+	for i := range list {
+		if list[i].IsTransferring && list[i].ReceivedBytes > 0 {
+			runningBytes += list[i].RemainingBytes
+			runningCount++
+		}
+	}
+	for i := range list {
+		list[i].EstimatedBytes = list[i].RemainingBytes
+		if !list[i].IsTransferring || list[i].ReceivedBytes == 0 {
+			list[i].EstimatedBytes = max(list[i].RemainingBytes, runningBytes/max(runningCount, 1))
+		}
+	}
+}
+
 // assignRateShares divides totalRate, that of all transfers to a node, among list. Half goes by the remaining bytes,
 // which favours the busy logs, and half equally, so that no share is zero.
 func assignRateShares(list []Progress, totalRate float64) {
 	var totalBytes uint64
 	for i := range list {
-		totalBytes += list[i].RemainingBytes
+		totalBytes += list[i].EstimatedBytes
 	}
 	count := float64(len(list))
 	for i := range list {
-		weight := (float64(list[i].RemainingBytes) + 1) / (float64(totalBytes) + count)
+		weight := (float64(list[i].EstimatedBytes) + 1) / (float64(totalBytes) + count)
 		list[i].RateShare = totalRate * (weight + 1/count) / 2
 	}
 }

@@ -67,9 +67,22 @@ func TestStoppedTransferHasNoRateAndNoEstimate(t *testing.T) {
 }
 
 func TestRateSharesSumToTheRateOfTheNode(t *testing.T) {
-	list := []Progress{{RemainingBytes: 1 << 30}, {}, {}, {}}
+	list := []Progress{{EstimatedBytes: 1 << 30}, {}, {}, {}}
 	assignRateShares(list, 800)
 	for i, expected := range []float64{500, 100, 100, 100} {
 		require.InDelta(t, expected, list[i].RateShare, 0.01)
+	}
+}
+
+func TestWaitingRecoveriesAreEstimatedFromRunningOnes(t *testing.T) {
+	list := []Progress{
+		{IsTransferring: true, ReceivedBytes: 1, RemainingBytes: 100},
+		{IsTransferring: true, ReceivedBytes: 1, RemainingBytes: 300},
+		{},
+		{ReceivedBytes: 1, RemainingBytes: 900},
+	}
+	estimateRemainingBytes(list)
+	for i, expected := range []uint64{100, 300, 200, 900} {
+		require.Equal(t, expected, list[i].EstimatedBytes)
 	}
 }
