@@ -155,7 +155,9 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-13: a snapshot does not converge while its source's fsyncs keep stalling](bug-journal-13-stalling-source.md)
 - [journal-1: two recoveries of one copy repeat log IDs and generations](bug-journal-1-repeated-recovery.md)
 - [journal-11: a cluster without a replica of the catalog cannot be recovered](bug-journal-11-lost-catalog-voter.md)
+- [journal-14: logs wait at a failover for a follower with a full backlog (open)](bug-journal-14-reserve-at-failover.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
+- [journal-22: a live majority waits after torn writes or `chmod -R` (partly open)](bug-journal-22-waits-after-a-crash.md)
 - [journal-27: `weir status` misjudges moves and recovery times](bug-journal-27-status-of-moves.md)
 - [journal-5: a restored majority continues without a recovery generation](bug-journal-5-restored-majority.md)
 - [journal-6: a leader follows the former limits after a raise](bug-journal-6-raised-limits.md)

@@ -12,7 +12,7 @@ with an entry that it had never stored, and it could not campaign.
 A ballot names the last entry that is durable or committed. Any later entry has counted toward no commit on that voter.
 
 The wait for a voter whose *durable* log is ahead stays unbounded. If one restarted voter was rolled back without a trace, the hung
-disk has the only copy of an acknowledged append. Stopping the hung node ends the wait.
+disk has the only copy of an acknowledged append. The status names that node, and stopping it ends the wait.
 
 ## Cost
 
@@ -20,4 +20,5 @@ None.
 
 ## Tests
 
-`TestRestartedMajorityDoesNotWaitForAnEntryThatAHungDiskHasNotStored`.
+`TestRestartedMajorityDoesNotWaitForAnEntryThatAHungDiskHasNotStored` and
+`TestLogWithoutALeaderNamesAHungVoterOnlyIfItsLogIsAhead`.

@@ -69,6 +69,9 @@ check_mutation 'unanimous election ignores the learners' raft/ballots.go \
 	'return !r.hasRestrictedQuorum()' 'return true || !r.hasRestrictedQuorum()'
 check_mutation 'log continues after the loss of every copy' raft/ballots.go 'r.isLossAccepted ||' 'true ||'
 check_mutation 'learner refuses a shorter log' raft/election.go 'if m.Flags.Has(FlagUnanimousOnly) &&' 'if false &&'
+check_mutation 'learner votes for a log from before its demotion' raft/election.go \
+	'm.position().Reaches(Position{Term: r.log.termAt(index), Index: index})' 'index > 0'
+check_mutation 'loss of an outgoing majority is ignored' raft/ballots.go ' || hasMajority(c.OutgoingVoters, mayLackEntry)' ''
 check_mutation 'leader keeps the match of a lost write' raft/replication.go 'p.match = 0' '_ = p'
 check_mutation 'restarted voters decide alone' raft/raft.go 'isRestarted: true' 'isRestarted: false'
 check_mutation 'restarted voters overrule a longer log' raft/ballots.go 'return b.isAhead' 'return false'

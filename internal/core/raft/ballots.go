@@ -110,7 +110,9 @@ func (r *Raft) RecordAbstention(node ids.NodeID) {
 // be in no log: a current copy of a directory cannot be told from an old one.
 func (r *Raft) hasRestrictedQuorum() bool {
 	mayLackEntry := func(id ids.ReplicaID) bool { return !r.election.hasBallotWithout(id, FlagUnanimousOnly) }
-	return r.configuration().HasQuorum(mayLackEntry)
+	// A joint configuration may not be the committed one, so either half can have committed entries alone.
+	c := r.configuration()
+	return hasMajority(c.Voters, mayLackEntry) || hasMajority(c.OutgoingVoters, mayLackEntry)
 }
 
 // isUnanimous reports whether every member that can hold a committed entry has granted its vote.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 // rollBack restarts the replica without its entries above index, and leaves no trace of them.
@@ -57,6 +59,16 @@ func TestVoteFloorWaitsForTheHolderOfItsEntry(t *testing.T) {
 	require.Zero(t, c.replicas[2].VoteFloor())
 	c.replicas[2].restart()
 	require.Zero(t, c.replicas[2].VoteFloor(), "the log has reached the stored floor")
+}
+
+// Replica 2 never acknowledged the entry, but its disk looks as in TestVoteFloorWaitsForTheHolderOfItsEntry.
+func TestMajorityResumesAfterATornWriteThatWasNeverAcknowledged(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.connect(1, 2)
+	c.replicas[2].isStalled = true
+	require.Greater(t, c.replicas[1].propose(1), c.replicas[1].CommitIndex())
+	c.replicas[2].loseLastWrite(1)
+	knownbug.ExpectFailure(t, "journal-22", func(t require.TestingT) { require.NotZero(t, c.runElection(2, 3)) })
 }
 
 func TestVoteFloorOutlastsAPartialRepair(t *testing.T) {
@@ -232,13 +244,8 @@ func TestLearnerWithLongerLogDoesNotBlockSoleVoter(t *testing.T) {
 }
 
 func TestRestartedMajorityDoesNotYieldToLearnerThatMissedItsPromotion(t *testing.T) {
-	c := newTestCluster(t, 3, Options{})
-	learner := c.addReplica(4, Configuration{})
-	require.NoError(t, c.replicas[1].ProposeConfiguration(toIDs(1, 2, 3), toIDs(4)))
-	c.advance(time.Second)
-	c.connect(2, 3, 4)
-	require.NoError(t, c.replicas[1].ProposeConfiguration(toIDs(1, 2, 4), nil))
-	c.settle()
+	c := newClusterWithUncommittedPromotion(t)
+	learner := c.replicas[4]
 	// Only the learner keeps the first entry of the next leader.
 	c.filter = func(m *Message) bool {
 		return m.From != toID(1) && m.To != toID(1) && (!isAppend(m) || m.To == toID(4))

@@ -69,6 +69,11 @@ func (r *Raft) isUpToDate(m *Message) bool {
 	if m.Flags.Has(FlagUnanimousOnly) && !r.configuration().IsVoter(r.id) {
 		return true
 	}
+	// The same holds if the candidate's log promotes it. The outgoing voters then vouch for this log's later entries.
+	if c := r.configuration(); !c.IsVoter(r.id) && slices.Contains(c.Learners, r.id) {
+		index := max(r.log.newest.index, r.commit)
+		return m.position().Reaches(Position{Term: r.log.termAt(index), Index: index})
+	}
 	return m.position().Reaches(r.log.lastPosition())
 }
 

@@ -366,12 +366,6 @@ func TestFullWindowAtFailover(t *testing.T) {
 				c.stopNode(1)
 				c.dropMessage = nil
 				c.runFor(time.Second)
-				if hasBacklog && logCount == 4 {
-					// A known limit (docs/guarantees.md): these suffixes exceed the shared reserve, so apply must free
-					// room.
-					stalled.applyRate = 1000 * recordBytes
-					c.runFor(4 * time.Second)
-				}
 				for i := range ids.LogID(logCount) {
 					status := c.findLeader(firstLog + i).replica.Status()
 					require.Equal(t, status.LastIndex, status.CommitIndex)

@@ -10,6 +10,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 func (c *testCluster) getStallCause() StallCause {
@@ -98,4 +99,45 @@ func TestLogsCommitAfterARestartWithLowerLimits(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Node 3 applies nothing and has a full pool. The uncommitted entries of all logs together exceed its reserve.
+func TestManyFullWindowsCommitAtFailover(t *testing.T) {
+	const logCount = 16
+	limits := createTestLimits()
+	limits.NodeBacklog.Bytes = 8 << 20
+	c := startCluster(t, limits, logCount)
+	stalled := c.getNode(3)
+	stalled.applyRate, stalled.transferRate = 0, 0
+	writer := c.startLoad(firstLog, logCount, 4000)
+	c.runFor(1100 * time.Millisecond)
+	writer.isStopped = true
+	c.dropMessage = func(m *raft.Message) bool { return m.To.Node() == 3 && len(m.Entries) > 0 }
+	c.runFor(limits.CheckpointInterval)
+	c.dropMessage = func(m *raft.Message) bool {
+		return m.Type == raft.MessageAppendResponse || (m.To.Node() == 3 && len(m.Entries) > 0)
+	}
+	writer = c.startLoad(firstLog, logCount, 16_000)
+	c.runFor(300 * time.Millisecond)
+	writer.isStopped = true
+	c.stopNode(1)
+	c.dropMessage = nil
+	c.runFor(5 * time.Second)
+
+	countUncommittedLogs := func() (count int) {
+		for i := range ids.LogID(logCount) {
+			status := c.findLeader(firstLog + i).replica.Status()
+			require.Equal(t, status.CommitIndex < status.LastIndex, status.StallCause == StallNoCommit)
+			if status.CommitIndex < status.LastIndex {
+				count++
+			}
+		}
+		return count
+	}
+	uncommittedCount := countUncommittedLogs()
+	knownbug.ExpectFailure(t, "journal-14", func(t require.TestingT) { require.Zero(t, uncommittedCount) })
+
+	stalled.applyRate = 1000 * recordBytes
+	c.runFor(5 * time.Second)
+	require.Zero(t, countUncommittedLogs())
 }

@@ -18,6 +18,8 @@ type logView struct {
 	replicas []*weirv1.ReplicaStatus
 	// leader is nil if no replica claims to lead. newest has the highest commit index, or is nil.
 	leader, newest *weirv1.ReplicaStatus
+	// hungNodes names the replicas' nodes whose fsyncs outlast the default timeout of an append.
+	hungNodes []string
 }
 
 func (v *survey) viewLog(log *catalog.Log) *logView {
@@ -32,6 +34,9 @@ func (v *survey) viewLog(log *catalog.Log) *logView {
 			continue
 		}
 		view.replicas = append(view.replicas, status)
+		if fromMilliseconds(v.nodes[id.Node()].GetFsyncDelayMs()) >= weirv1.DefaultAppendTimeout {
+			view.hungNodes = append(view.hungNodes, status.Node)
+		}
 		if status.Role == string(replica.RoleLeader) && status.Term >= view.leader.GetTerm() {
 			view.leader = status
 		}

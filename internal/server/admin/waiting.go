@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -52,7 +53,9 @@ func (v *logView) findWait() logWait {
 	slices.Sort(causes)
 	reason := ", because " + strings.Join(causes, " and ")
 	switch {
-	case v.isAvailable() || v.isDiverged() || len(causes) == 0:
+	case v.isAvailable() || v.isDiverged():
+	case len(causes) == 0:
+		return v.findWaitForHungDisk()
 	case len(awaitedNodes) > 0:
 		return logWait{
 			cause: "waiting-for-node",
@@ -68,6 +71,29 @@ func (v *logView) findWait() logWait {
 		}
 	}
 	return logWait{}
+}
+
+// findWaitForHungDisk names the voter with the longest log if its disk hangs. Restarted voters do not overrule it,
+// because that log may reveal a rollback of theirs.
+func (v *logView) findWaitForHungDisk() logWait {
+	var longest *weirv1.ReplicaStatus
+	var longestPosition raft.Position
+	for _, status := range v.replicas {
+		position := raft.Position{Term: status.LastTerm, Index: status.LastIndex}
+		isBetter := !longestPosition.Reaches(position) ||
+			(position == longestPosition && !slices.Contains(v.hungNodes, status.Node))
+		if isBetter && status.Role != string(replica.RoleLearner) {
+			longest, longestPosition = status, position
+		}
+	}
+	if v.leader != nil || longest == nil || !slices.Contains(v.hungNodes, longest.Node) {
+		return logWait{}
+	}
+	return logWait{
+		cause:       "waiting-for-node",
+		description: "waiting for " + longest.Node + ", whose hung disk has entries that the other replicas lack",
+		advice:      "fix that disk, or stop the node so that a majority of the others can continue",
+	}
 }
 
 // waitingLogs groups logs by their logView.findWait.

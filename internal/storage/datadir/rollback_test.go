@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 // clockTick outlasts one step of the kernel's clock for file times.
@@ -149,6 +150,14 @@ func TestChmodIsHarmlessOnlyAfterACleanStop(t *testing.T) {
 	require.False(t, n.start(), "after a later write and crash")
 	n.runScript("chmod -R g-w data")
 	require.True(t, n.start())
+}
+
+func TestChmodAfterACrashIsNoRestore(t *testing.T) {
+	n := startTestNode(t, vfs.OS)
+	n.writeWAL()
+	n.runScript("chmod -R g+rw data")
+	isSuspect := n.start()
+	knownbug.ExpectFailure(t, "journal-22", func(t require.TestingT) { require.False(t, isSuspect) })
 }
 
 func TestEvidenceOutlastsWritesAndAJoin(t *testing.T) {
