@@ -59,6 +59,7 @@ type Node struct {
 	engine     *engine.Engine
 	archives   *archive.Directory
 	transport  *transport.Transport
+	peers      peerSets
 	monitor    atomic.Pointer[liveness.Monitor]
 	// suspicionTimes maps the ID of a peer to the time.Time from which it is suspected.
 	suspicionTimes sync.Map
@@ -233,7 +234,7 @@ func (n *Node) start() {
 	})
 	n.connectShards()
 	n.background.Go(n.RunLoop)
-	n.transport.SetPeers(n.config.Peers)
+	n.SetPeers(n.config.Peers)
 	n.background.Go(n.monitorLinks)
 	n.background.Go(n.persistWitnesses)
 	n.background.Go(func() { n.repeat(diskSpaceInterval, n.measureDiskSpace) })

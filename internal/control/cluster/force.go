@@ -91,9 +91,16 @@ func (s *session) reportRecords(
 	response := &clusterv1.FindStoredOffsetResponse{DryRunNodes: s.updateDryRunNodes(log, request.DryRunNodes)}
 	if request.Repair {
 		var sources []ids.NodeID
+		addresses := map[ids.NodeID]string{}
 		for _, id := range request.SourceNodeIds {
 			sources = append(sources, ids.NodeID(id))
+			if source := s.lookUpNode(s.Catalog(), ids.NodeID(id)); source != nil {
+				addresses[source.ID] = source.PeerAddress
+			}
 		}
+		// A node that has joined again has no replica of the log whose store it has inherited.
+		removePeers := s.node.AddTemporaryPeers(addresses)
+		defer removePeers()
 		err := s.node.RepairRecords(ctx, log, sources...)
 		if offset, isDamage := node.FindDamagedOffset(err); isDamage && request.AcceptDamage {
 			response.DamagedOffset = &offset

@@ -89,6 +89,28 @@ func TestNewReplicaKeepsTheSegmentsAfterAGapUntilAPeerSendsFrames(t *testing.T) 
 	startReplica(t, fs.CrashClone(nil), h, 300).requireHistory(testLog, h)
 }
 
+func TestNewReplicaCatchesUpOnAStoreWithoutItsFirstSegment(t *testing.T) {
+	h := newHistory(t, 1, 300)
+	fs := vfs.NewMemFS()
+	n := startReplica(t, fs, h, 300)
+	n.waitForTrim()
+	n.close()
+	require.NoError(t, fs.RemoveAll("/wal"))
+	require.NoError(t, fs.Remove(listSegments(t, fs)[0]))
+	expected := listSegments(t, fs)
+	n = startReplica(t, fs, h, 0)
+
+	source := startReplica(t, vfs.NewMemFS(), h, 200)
+	require.ErrorIs(t, n.install(source), ErrIncompleteSnapshot)
+	require.Equal(t, expected, listSegments(t, fs), "the source lacks the last records")
+
+	source.applyUpTo(testLog, h, 300)
+	require.ErrorIs(t, n.install(source), ErrIncompleteSnapshot)
+	n.pull(source, math.MaxInt)
+	require.NoError(t, n.install(source))
+	n.requireHistory(testLog, h)
+}
+
 func TestRestartKeepsAnImportThatThePrimaryStoreOverlaps(t *testing.T) {
 	h := newHistory(t, 1, 300)
 	h.addTrim(t)

@@ -222,7 +222,12 @@ func (im *importer) installCheckpoint(
 		}
 		err := im.installState(log, state, firstKeyOffset)
 		// No further transfer would replace the imported bytes that are wrong.
-		if !isSalvage && (errors.Is(err, store.ErrDiverged) || errors.Is(err, store.ErrCorrupt)) {
+		isUnusable := errors.Is(err, store.ErrDiverged) || errors.Is(err, store.ErrCorrupt)
+		// Nor would it supply the records before an inherited store. The source has everything that is discarded.
+		imported := log.getImportStore().Extent()
+		lacksFirstRecords := errors.Is(err, ErrIncompleteSnapshot) &&
+			imported.Start.Offset > state.sequencer.FirstOffset() && imported.End.Byte <= state.extent.End.Byte
+		if !isSalvage && (isUnusable || lacksFirstRecords) {
 			err = errors.Join(err, im.discardUnapplied(log))
 		}
 		return err

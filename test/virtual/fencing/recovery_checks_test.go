@@ -106,6 +106,34 @@ func TestRecoveryRepairsTheLastSegmentOfAnInheritedStore(t *testing.T) {
 	})
 }
 
+func TestRecoveryRepairsFromANodeThatSharesNoLog(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		intact, inheritor := f.Nodes[0], f.Nodes[1]
+		expected := []string{"shared", strings.Repeat("x", 100_000), "last"}
+		f.appendWithoutKey(expected[1])
+		time.Sleep(checkpointTime)
+		intact.Stop()
+		f.appendValues(inheritor, testLog, "last")
+		time.Sleep(checkpointTime)
+		f.Nodes[2].Stop()
+		f.loseWALs(inheritor)
+		for _, path := range inheritor.Disk.ListFiles(virtual.DataDirectory) {
+			if info, _ := inheritor.Disk.Files().Stat(path); filepath.Ext(path) == ".seg" && info.Size > 100_000 {
+				require.NoError(t, inheritor.Disk.FlipBit(path, 50_000))
+			}
+		}
+		intact.Start()
+		time.Sleep(healTime)
+		// The catalog keeps one voter, so the new ID of inheritor has no replica.
+		require.NoError(t, f.tryRecovery(intact, catalogLog))
+		time.Sleep(healTime)
+		require.NoError(t, f.tryRecovery(intact, testLog))
+		values, err := f.readValues(intact, testLog)
+		require.NoError(t, err)
+		require.Equal(t, expected, values)
+	})
+}
+
 func TestRecoveryRefusesToOmitANodeThatItsDryRunReached(t *testing.T) {
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
 		f.CreateLogs(5, "wide")
