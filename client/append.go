@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/record"
 )
 
 const (
@@ -129,21 +130,42 @@ func (b *Batch) validate() (requestBytes int, err error) {
 		return 0, fmt.Errorf("%w: idempotency key %q is not UTF-8", ErrInvalid, b.IdempotencyKey)
 	}
 	requestBytes = len(b.IdempotencyKey)
+	elementCount := len(b.Records)
 	for index := range b.Records {
-		record := &b.Records[index]
-		requestBytes += fieldOverheadBytes + len(record.Key) + len(record.Value)
-		for _, header := range record.Headers {
+		source := &b.Records[index]
+		if source.NullValue && len(source.Value) > 0 {
+			return 0, fmt.Errorf("%w: a record with null_value has a value of %d bytes", ErrInvalid, len(source.Value))
+		}
+		elementCount += len(source.Headers)
+		requestBytes += fieldOverheadBytes + len(source.Key) + len(source.Value)
+		for _, header := range source.Headers {
 			if !utf8.ValidString(header.Key) {
 				return 0, fmt.Errorf("%w: header key %q is not UTF-8", ErrInvalid, header.Key)
 			}
 			requestBytes += fieldOverheadBytes + len(header.Key) + len(header.Value)
 		}
 	}
+	if elementCount > weirv1.MaxRequestElements {
+		return 0, fmt.Errorf("%w: the append has %d records and headers, the limit is %d",
+			ErrInvalid, elementCount, weirv1.MaxRequestElements)
+	}
 	if requestBytes > maxRequestBytes {
 		return 0, fmt.Errorf("%w: the append's %d bytes exceed the message limit of %d",
 			ErrInvalid, requestBytes, maxRequestBytes)
 	}
 	return requestBytes, nil
+}
+
+// computeRecordBytes returns the size that a node compares with its limit.
+func (b *Batch) computeRecordBytes() int {
+	records := make([]record.Record, len(b.Records))
+	for index, source := range b.Records {
+		records[index] = record.Record{Key: source.Key, Value: source.Value, HasNullValue: source.NullValue}
+		for _, header := range source.Headers {
+			records[index].Headers.Add(header.Key, header.Value)
+		}
+	}
+	return record.BatchSize(records)
 }
 
 // placeholderBatch takes the place of an orphaned append. It consumes the sequence number and stores nothing, because

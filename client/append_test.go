@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"testing"
 	"time"
@@ -23,19 +24,45 @@ func TestPipelinedAppendsKeepOrder(t *testing.T) {
 	})
 }
 
+func requireInvalidAppendsAreRefused(t *testing.T, c *client.Client) {
+	for name, batch := range map[string]client.Batch{
+		"empty":               {},
+		"above server limit":  {Records: []client.Record{{Value: make([]byte, weirv1.DefaultMaxAppendBytes+1)}}},
+		"above message limit": {Records: []client.Record{{Value: make([]byte, weirv1.MaxMessageBytes)}}},
+		"above element limit": {Records: make([]client.Record, weirv1.MaxRequestElements+1)},
+		"binary header key":   {Records: []client.Record{{Headers: []client.Header{{Key: "\xff"}}}}},
+		"null with a value":   {Records: []client.Record{{Value: []byte("a"), NullValue: true}}},
+	} {
+		_, err := c.AppendBatch(t.Context(), testLog, batch)
+		require.ErrorIs(t, err, client.ErrInvalid, name)
+	}
+}
+
 func TestInvalidAppendsDoNotAffectOthers(t *testing.T) {
+	t.Parallel()
+	cluster := &testCluster{Cluster: clienttest.Start(t, 3)}
+	cluster.CreateLogs(testLog)
+	c := connectClient(t, cluster)
+	requireInvalidAppendsAreRefused(t, c)
+	requireStoredInOrder(t, cluster, submitNumbers(t, c, 10)())
+}
+
+func TestInvalidAppendIsRefusedAlthoughAResultIsLost(t *testing.T) {
 	bubble.RunParallel(t, func(t *testing.T) {
 		cluster, c := startCluster(t)
-		for name, batch := range map[string]client.Batch{
-			"empty":               {},
-			"above server limit":  {Records: []client.Record{{Value: make([]byte, weirv1.DefaultMaxAppendBytes+1)}}},
-			"above message limit": {Records: []client.Record{{Value: make([]byte, weirv1.MaxMessageBytes)}}},
-			"binary header key":   {Records: []client.Record{{Headers: []client.Header{{Key: "\xff"}}}}},
-		} {
-			_, err := c.AppendBatch(t.Context(), testLog, batch)
-			require.ErrorIs(t, err, client.ErrInvalid, name)
-		}
-		requireStoredInOrder(t, cluster, submitNumbers(t, c, 10)())
+		isLost := false
+		cluster.SetInterceptor(func(string, *weirv1.StreamAppend) clienttest.Fault {
+			isLost = !isLost
+			return clienttest.Fault{DropResult: isLost}
+		})
+		requireInvalidAppendsAreRefused(t, c)
+	})
+}
+
+func TestLongestAppendTimeoutDoesNotOverflow(t *testing.T) {
+	bubble.RunParallel(t, func(t *testing.T) {
+		_, c := startCluster(t, client.WithAppendTimeout(math.MaxInt64))
+		appendValue(t, c, "stored")
 	})
 }
 

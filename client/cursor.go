@@ -33,12 +33,12 @@ func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64)
 	}
 	cached, _ := logRoute.fencingTokens.LoadAndDelete(name)
 	cachedToken, _ := cached.(uint64)
-	type response = *weirv1.SetCursorResponse
-	result, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (response, error) {
-		return weirv1.SendCursorUpdate(cachedToken, func(token *uint64) (response, error) {
-			request.FencingToken = token
-			return selected.session.service.SetCursor(ctx, request)
-		})
+	result, err := updateCursor(ctx, c, log, cachedToken, func(
+		ctx context.Context, service weirv1.LogServiceClient, token *uint64, producer *weirv1.Producer,
+	) (*weirv1.SetCursorResponse, error) {
+		request.FencingToken = token
+		request.Producer = producer
+		return service.SetCursor(ctx, request)
 	})
 	if err == nil {
 		logRoute.fencingTokens.Store(name, result.FencingToken)
@@ -83,10 +83,11 @@ func (c *Client) ListCursors(ctx context.Context, log string) ([]Cursor, error) 
 // DeleteCursor removes the cursor name if it exists. It is ordered with other updates as SetCursor is.
 func (c *Client) DeleteCursor(ctx context.Context, log, name string) error {
 	c.getProducer(log).route.fencingTokens.Delete(name)
-	type response = *weirv1.DeleteCursorResponse
-	_, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (response, error) {
-		return weirv1.SendCursorUpdate(0, func(token *uint64) (response, error) {
-			return selected.session.service.DeleteCursor(ctx, &weirv1.DeleteCursorRequest{Log: log, Name: name, FencingToken: token})
+	_, err := updateCursor(ctx, c, log, 0, func(
+		ctx context.Context, service weirv1.LogServiceClient, token *uint64, producer *weirv1.Producer,
+	) (*weirv1.DeleteCursorResponse, error) {
+		return service.DeleteCursor(ctx, &weirv1.DeleteCursorRequest{
+			Log: log, Name: name, FencingToken: token, Producer: producer,
 		})
 	})
 	return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"math"
 	"net"
 	"strings"
 	"time"
@@ -108,6 +109,9 @@ func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)
 	return func(c *config) { c.dial = dial }
 }
 
+// maxAppendTimeout keeps a deadline, and StreamAppend.timeout_ms, from overflowing.
+const maxAppendTimeout = math.MaxUint32 * time.Millisecond
+
 func newConfig(options []Option) (config, error) {
 	c := config{
 		appendTimeout:  weirv1.DefaultAppendTimeout,
@@ -123,6 +127,7 @@ func newConfig(options []Option) (config, error) {
 	if strings.ContainsFunc(c.token, func(character rune) bool { return character <= ' ' || character > '~' }) {
 		return c, fmt.Errorf("%w: the token must be printable ASCII without whitespace; trim the final newline of a token file", ErrInvalid)
 	}
+	c.appendTimeout = min(c.appendTimeout, maxAppendTimeout)
 	const minSilenceTimeout = 2 * weirv1.AppendHeartbeatInterval
 	switch {
 	case c.appendTimeout <= 0:

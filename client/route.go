@@ -21,7 +21,8 @@ type route struct {
 	// origins has its own mutex.
 	origins offsetOrigins
 	// fencingTokens maps a cursor's name to the token from its latest update.
-	fencingTokens sync.Map
+	fencingTokens   sync.Map
+	cursorProducers cursorProducers
 
 	mutex sync.Mutex
 	logID uint64

@@ -72,6 +72,8 @@ type session struct {
 	batchPeriod, responseTime time.Duration
 	// isNodeBusy means that the latest response had a batch period, overload or many clients; see also recordDial.
 	isNodeBusy bool
+	// maxAppendBytes is the node's limit, or 0 if it has named none.
+	maxAppendBytes int
 	// nextSendTime is when the batch interval allows the next write.
 	nextSendTime time.Duration
 	// isSending is true while sendBatches uses encoder without the mutex.
@@ -136,6 +138,13 @@ func (s *session) enqueueAttempt(sent attempt, envelope *appendEnvelope, now tim
 	if s.ended {
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s: disconnected", s.node.address)
 	}
+	// The node would refuse the append too, but the loss of that answer would leave its outcome unknown.
+	if s.maxAppendBytes > 0 && sent.pending.bufferBytes > int64(s.maxAppendBytes) {
+		if sizeBytes := sent.pending.batch.computeRecordBytes(); sizeBytes > s.maxAppendBytes {
+			return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID, "the append's records take %d bytes, the limit is %d",
+				sizeBytes, s.maxAppendBytes)
+		}
+	}
 	if s.unsentBytes >= maxUnsentBytes ||
 		(s.unsentBytes >= congestedBytes && now-s.firstEnqueueTime >= congestedDelay) {
 		return s.congestion
@@ -173,6 +182,7 @@ func (s *session) recordResponse(response *weirv1.AppendStreamResponse) {
 		s.answered = make(chan struct{})
 	}
 	s.isConnected = true
+	s.maxAppendBytes = max(s.maxAppendBytes, int(response.MaxAppendBytes))
 	s.batchPeriod = min(time.Duration(response.BatchPeriodMs)*time.Millisecond, weirv1.MaxBatchPeriod)
 	s.isNodeBusy = s.batchPeriod > 0 || response.IsOverloaded || response.HasManyClients
 	s.hasManyClients.Store(response.HasManyClients)

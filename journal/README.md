@@ -132,6 +132,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [clients-5: `weir read` continues in another log of the same name](bug-clients-5-recreated-log.md)
 - [clients-6: `append` on a returned key overwrites the value](bug-clients-6-slice-capacity.md)
 - [clients-7: an interrupted `weir read --cursor` does not store its cursor](bug-clients-7-interrupted-read.md)
+- [clients-8: the only request with a key gets `duplicate: true`](bug-clients-8-false-duplicate-flag.md)
 - [clients-9: a reader with short timeouts does not resume](bug-clients-9-short-polls.md)
 - [core-1: a log at its key limit refuses new keys for a whole window](bug-core-1-keys-busy.md)
 - [Archives lost cursors and null values](bug-design-review-archive-contents.md)
@@ -152,6 +153,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [history-1: a follower with a hung disk blocks an election](bug-history-1-hung-voter.md)
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)
 - [history-4: a new reader of an existing log gets `ErrNotFound`](bug-history-4-outdated-route.md)
+- [journal-10: a delayed plain request takes effect late (open)](bug-journal-10-plain-requests.md)
 - [journal-13: a snapshot does not converge while its source's fsyncs keep stalling](bug-journal-13-stalling-source.md)
 - [journal-1: two recoveries of one copy repeat log IDs and generations](bug-journal-1-repeated-recovery.md)
 - [journal-11: a cluster without a replica of the catalog cannot be recovered](bug-journal-11-lost-catalog-voter.md)
@@ -161,6 +163,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-27: `weir status` misjudges moves and recovery times](bug-journal-27-status-of-moves.md)
 - [journal-5: a restored majority continues without a recovery generation](bug-journal-5-restored-majority.md)
 - [journal-6: a leader follows the former limits after a raise](bug-journal-6-raised-limits.md)
+- [journal-9: a retried cursor update takes effect twice](bug-journal-9-cursor-retry.md)
 - [Added partitions kept a former retention](bug-kafka-groups-1-concurrent-extension.md)
 - [A commit reached another topic](bug-kafka-groups-10-commit-to-another-topic.md)
 - [The name of a partition resolved as a topic](bug-kafka-groups-2-partition-as-topic.md)
@@ -213,3 +216,4 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [storage-7: a kill on Btrfs looks like a restore](bug-storage-7-fallocate-times.md)
 - [storage-8: one damaged byte makes a log of one replica unrecoverable](bug-storage-8-damaged-key.md)
 - [wal-1: a torn write during recovery hides a damaged last write](bug-wal-1-torn-replacement.md)
+- [An oversized append got `ErrTimeout`](bug-weakened-tests-oversized-append.md)

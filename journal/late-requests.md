@@ -36,8 +36,7 @@ Forgetting a token costs one refusal, so the table is bounded and not durable. A
 commit. The response carries the next token, so a consumer's steady state is one call per update, as before. A
 forwarded update of a client that sends no token costs two round trips between the nodes.
 
-Not covered: a call that retries after an unknown outcome can take effect twice while it runs. Only a concurrent writer
-of the same cursor can tell.
+The token does not keep a call that retries from taking effect twice. [A producer does](bug-journal-9-cursor-retry.md).
 
 ## Appends: the send time on the receiver's clock
 

@@ -6,8 +6,8 @@ Three tests failed under the race detector, while the tests in virtual time satu
 
 | Test | What happened |
 |---|---|
-| `TestInvalidAppendsDoNotAffectOthers` | An attempt of 1 MiB went unanswered for too long. The refusal of the next attempt then correctly became a timeout. |
-| `TestForwardedAppendIsNotProposedAfterItsDeadline` | A plain gRPC timeout starts again at the first node. By reading the code: a slow first hop moves that node's deadline beyond the test's delivery. Not reproduced. |
+| `TestInvalidAppendsDoNotAffectOthers` | An attempt of 1 MiB went unanswered for too long. The refusal of the next attempt then became a timeout. [Fixed since](bug-weakened-tests-oversized-append.md). |
+| `TestForwardedAppendIsNotProposedAfterItsDeadline` | A plain gRPC timeout starts again at the first node. A slow first hop moves that node's deadline beyond the test's delivery. [Reproduced since](bug-journal-10-plain-requests.md). |
 | `TestRecoverContinuesATrimmedLogThatLostItsWAL` | A new log had no leader yet. Reproduced with 16 packages on 6 cores. |
 
 On 2 cores, four fault scenarios failed beside other packages. In `s3-small-limits` the median latency was 108 ms before the fault,

@@ -88,7 +88,8 @@ func (n *node) AppendStream(stream weirv1.LogService_AppendStreamServer) error {
 			return err
 		}
 		results = append(results, n.processAppends(ctx, request.GetAppends(), lateResults)...)
-		if err := stream.Send(&weirv1.AppendStreamResponse{Results: results}); err != nil {
+		response := &weirv1.AppendStreamResponse{Results: results, MaxAppendBytes: weirv1.DefaultMaxAppendBytes}
+		if err := stream.Send(response); err != nil {
 			return err
 		}
 		request = nil

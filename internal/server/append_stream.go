@@ -477,7 +477,9 @@ func (a *appendStream) buildResponse(results []node.AppendResult) *responseStora
 	storage.response.AnswersProbe = a.hasProbe.Swap(false)
 	storage.response.LedLogIds = nil
 	storage.response.ClusterId = ""
+	storage.response.MaxAppendBytes = 0
 	if !a.hasNamedCluster.Load() {
+		storage.response.MaxAppendBytes = uint32(a.service.maxAppendBytes)
 		storage.response.ClusterId = a.service.cluster.Catalog().ClusterID
 		a.hasNamedCluster.Store(storage.response.ClusterId != "")
 	}

@@ -21,7 +21,7 @@ func (s *logService) SetCursor(
 		}
 		nextToken, err := updateCursor(ctx, localNode, node.CursorUpdate{
 			Log: log, Name: request.Name, Offset: &request.Offset, FencingToken: request.FencingToken,
-			RecoveryGeneration: request.RecoveryGeneration,
+			RecoveryGeneration: request.RecoveryGeneration, Producer: request.Producer,
 		})
 		return &weirv1.SetCursorResponse{FencingToken: nextToken}, err
 	}
@@ -33,7 +33,9 @@ func (s *logService) DeleteCursor(
 	ctx context.Context, request *weirv1.DeleteCursorRequest,
 ) (*weirv1.DeleteCursorResponse, error) {
 	callLocal := func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.DeleteCursorResponse, error) {
-		update := node.CursorUpdate{Log: log, Name: request.Name, FencingToken: request.FencingToken}
+		update := node.CursorUpdate{
+			Log: log, Name: request.Name, FencingToken: request.FencingToken, Producer: request.Producer,
+		}
 		_, err := updateCursor(ctx, localNode, update)
 		return &weirv1.DeleteCursorResponse{}, err
 	}

@@ -70,7 +70,6 @@ type fakeMember struct {
 	submissionCount atomic.Int64
 }
 
-// newFixture must be called in a bubble.
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{members: make(map[ids.NodeID]*fakeMember), offsets: make(map[string]uint64)}
 	f.sockets = network.New(0).StartProcess(testHost)

@@ -14,35 +14,69 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/sys/socket/sockettest"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual/bubble"
 )
 
 // delayForwarding passes what the other nodes send to node 1 through the returned Delayer.
 func (f *fixture) delayForwarding(t *testing.T) *sockettest.Delayer {
 	delayer := &sockettest.Delayer{}
+	f.members[1].connection = f.connectThrough(t, 1, delayer)
+	return delayer
+}
+
+func (f *fixture) connectThrough(t *testing.T, member ids.NodeID, delayer *sockettest.Delayer) *grpc.ClientConn {
 	dial := func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := f.sockets.Dial(ctx, address)
 		return delayer.Wrap(connection), err
 	}
-	f.members[1].connection = f.connect(t, f.state.Node(1).Address, grpc.WithContextDialer(dial))
-	return delayer
+	return f.connect(t, f.state.Node(member).Address, grpc.WithContextDialer(dial))
+}
+
+// countProposalsOfLateAppend delivers a forwarded append just after its caller's deadline. firstHopDelay passes before the
+// forwarding node receives it.
+func countProposalsOfLateAppend(t *testing.T, firstHopDelay time.Duration, hasSendTime bool) int {
+	const timeout = 300 * time.Millisecond
+	f := newFixture(t)
+	delayer := f.delayForwarding(t)
+	var firstHop sockettest.Delayer
+	caller := weirv1.NewLogServiceClient(f.connectThrough(t, 2, &firstHop))
+	_, err := caller.Append(t.Context(), newAppendRequest("first"))
+	require.NoError(t, err)
+	request := newAppendRequest("delayed")
+	if hasSendTime {
+		request.SendTime = f.members[2].server.logs.clock.readTime()
+	}
+
+	delayer.Start()
+	if firstHopDelay > 0 {
+		firstHop.Start()
+		time.AfterFunc(firstHopDelay, firstHop.Deliver)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	_, err = caller.Append(ctx, request)
+	require.Error(t, err)
+	delayer.Deliver()
+	return f.getAppendCount() - 1
 }
 
 func TestForwardedAppendIsNotProposedAfterItsDeadline(t *testing.T) {
-	bubble.RunParallel(t, func(t *testing.T) {
-		const timeout = 300 * time.Millisecond
-		f := newFixture(t)
-		delayer := f.delayForwarding(t)
-		_, err := f.members[2].client.Append(t.Context(), newAppendRequest("first"))
-		require.NoError(t, err)
-
-		delayer.Start()
-		ctx, cancel := context.WithTimeout(t.Context(), timeout)
-		defer cancel()
-		_, err = f.members[2].client.Append(ctx, newAppendRequest("delayed"))
-		require.Error(t, err)
-		delayer.Deliver()
-		require.Equal(t, 1, f.getAppendCount())
+	t.Run("real time", func(t *testing.T) {
+		t.Parallel()
+		require.Zero(t, countProposalsOfLateAppend(t, 0, true))
+	})
+	t.Run("prompt first hop", func(t *testing.T) {
+		bubble.RunParallel(t, func(t *testing.T) { require.Zero(t, countProposalsOfLateAppend(t, 0, false)) })
+	})
+	t.Run("delayed first hop", func(t *testing.T) {
+		bubble.RunParallel(t, func(t *testing.T) { require.Zero(t, countProposalsOfLateAppend(t, 150*time.Millisecond, true)) })
+	})
+	t.Run("delayed first hop without a send time", func(t *testing.T) {
+		bubble.RunParallel(t, func(t *testing.T) {
+			count := countProposalsOfLateAppend(t, 150*time.Millisecond, false)
+			knownbug.ExpectFailure(t, "journal-10", func(t require.TestingT) { require.Zero(t, count) })
+		})
 	})
 }
 

@@ -149,7 +149,7 @@ type Error struct {
 	NextOffset uint64 `protobuf:"varint,5,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
 	// With OFFSET_OUT_OF_RANGE: the lowest offset that retention has kept.
 	FirstOffset uint64 `protobuf:"varint,6,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
-	// With PRODUCER_EXPIRED: a Producer.begin_index that a new producer can use.
+	// With PRODUCER_EXPIRED, and the refusal of a fencing token: a Producer.begin_index that a new producer can use.
 	CommitIndex uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// With CONDITION_FAILED of a cursor update: the cursor's current fencing token.
 	FencingToken uint64 `protobuf:"fixed64,8,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`

@@ -246,8 +246,11 @@ type Producer struct {
 	BeginIndex uint64 `protobuf:"varint,4,opt,name=begin_index,json=beginIndex,proto3" json:"begin_index,omitempty"`
 	// The lowest sequence that the producer may still retry. The log forgets the results below it.
 	FirstUnacknowledged uint64 `protobuf:"varint,5,opt,name=first_unacknowledged,json=firstUnacknowledged,proto3" json:"first_unacknowledged,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Makes a repeated sequence report duplicate only if its idempotency key was stored under another one. A node sets it
+	// for its own attempts of a forwarded append. It has no effect below cluster version 3.
+	KeepsDuplicateFlag bool `protobuf:"varint,6,opt,name=keeps_duplicate_flag,json=keepsDuplicateFlag,proto3" json:"keeps_duplicate_flag,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Producer) Reset() {
@@ -313,6 +316,13 @@ func (x *Producer) GetFirstUnacknowledged() uint64 {
 		return x.FirstUnacknowledged
 	}
 	return 0
+}
+
+func (x *Producer) GetKeepsDuplicateFlag() bool {
+	if x != nil {
+		return x.KeepsDuplicateFlag
+	}
+	return false
 }
 
 // NodeTime is a reading of one node process's monotonic clock. It is compared only with other readings of that clock.
@@ -709,9 +719,11 @@ type AppendStreamResponse struct {
 	HasManyClients bool `protobuf:"varint,7,opt,name=has_many_clients,json=hasManyClients,proto3" json:"has_many_clients,omitempty"`
 	// The node's cluster, in the first response after the node has joined one. A node before v0.3.0 sends none. A node
 	// refuses every call whose header weir-cluster-id names another cluster.
-	ClusterId     string `protobuf:"bytes,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId string `protobuf:"bytes,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// In the first response: the size above which the node refuses an append's records. See GetRoutesResponse.
+	MaxAppendBytes uint32 `protobuf:"varint,9,opt,name=max_append_bytes,json=maxAppendBytes,proto3" json:"max_append_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AppendStreamResponse) Reset() {
@@ -798,6 +810,13 @@ func (x *AppendStreamResponse) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *AppendStreamResponse) GetMaxAppendBytes() uint32 {
+	if x != nil {
+		return x.MaxAppendBytes
+	}
+	return 0
 }
 
 type AppendResult struct {
@@ -1416,8 +1435,11 @@ type SetCursorRequest struct {
 	LogId uint64 `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	// The recovery_generation of the response that supplied offset. See ReadRequest.
 	RecoveryGeneration *uint32 `protobuf:"varint,6,opt,name=recovery_generation,json=recoveryGeneration,proto3,oneof" json:"recovery_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Optional. A repeat of its epoch and sequence returns the first result and changes nothing. It has no effect below
+	// cluster version 3.
+	Producer      *Producer `protobuf:"bytes,7,opt,name=producer,proto3" json:"producer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetCursorRequest) Reset() {
@@ -1490,6 +1512,13 @@ func (x *SetCursorRequest) GetRecoveryGeneration() uint32 {
 		return *x.RecoveryGeneration
 	}
 	return 0
+}
+
+func (x *SetCursorRequest) GetProducer() *Producer {
+	if x != nil {
+		return x.Producer
+	}
+	return nil
 }
 
 type SetCursorResponse struct {
@@ -1735,7 +1764,8 @@ type DeleteCursorRequest struct {
 	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// See SetCursorRequest.
-	FencingToken  *uint64 `protobuf:"fixed64,3,opt,name=fencing_token,json=fencingToken,proto3,oneof" json:"fencing_token,omitempty"`
+	FencingToken  *uint64   `protobuf:"fixed64,3,opt,name=fencing_token,json=fencingToken,proto3,oneof" json:"fencing_token,omitempty"`
+	Producer      *Producer `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1789,6 +1819,13 @@ func (x *DeleteCursorRequest) GetFencingToken() uint64 {
 		return *x.FencingToken
 	}
 	return 0
+}
+
+func (x *DeleteCursorRequest) GetProducer() *Producer {
+	if x != nil {
+		return x.Producer
+	}
+	return nil
 }
 
 type DeleteCursorResponse struct {
@@ -2296,14 +2333,15 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x14timestamp_unix_nanos\x18\x05 \x01(\x03R\x12timestampUnixNanos\x12\"\n" +
 	"\n" +
 	"null_value\x18\x06 \x01(\bH\x00R\tnullValue\x88\x01\x01B\r\n" +
-	"\v_null_value\"\xa0\x01\n" +
+	"\v_null_value\"\xd2\x01\n" +
 	"\bProducer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vbegin_index\x18\x04 \x01(\x04R\n" +
 	"beginIndex\x121\n" +
-	"\x14first_unacknowledged\x18\x05 \x01(\x04R\x13firstUnacknowledged\"D\n" +
+	"\x14first_unacknowledged\x18\x05 \x01(\x04R\x13firstUnacknowledged\x120\n" +
+	"\x14keeps_duplicate_flag\x18\x06 \x01(\bR\x12keepsDuplicateFlag\"D\n" +
 	"\bNodeTime\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12\x1d\n" +
 	"\n" +
@@ -2336,7 +2374,7 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\fsend_time_ms\x18\b \x01(\x04R\n" +
 	"sendTimeMs\x12/\n" +
 	"\x13recovery_generation\x18\t \x01(\rR\x12recoveryGenerationB\x12\n" +
-	"\x10_expected_offset\"\xc4\x02\n" +
+	"\x10_expected_offset\"\xee\x02\n" +
 	"\x14AppendStreamResponse\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.weir.v1.AppendResultR\aresults\x12 \n" +
 	"\fnode_time_ms\x18\x02 \x01(\x04R\n" +
@@ -2347,7 +2385,8 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x0fbatch_period_ms\x18\x06 \x01(\rR\rbatchPeriodMs\x12(\n" +
 	"\x10has_many_clients\x18\a \x01(\bR\x0ehasManyClients\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\b \x01(\tR\tclusterId\"\x89\x01\n" +
+	"cluster_id\x18\b \x01(\tR\tclusterId\x12(\n" +
+	"\x10max_append_bytes\x18\t \x01(\rR\x0emaxAppendBytes\"\x89\x01\n" +
 	"\fAppendResult\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x16\n" +
@@ -2404,14 +2443,15 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1f\n" +
 	"\vlag_records\x18\x03 \x01(\x04R\n" +
 	"lagRecords\x12/\n" +
-	"\x13recovery_generation\x18\x04 \x01(\rR\x12recoveryGeneration\"\xf1\x01\n" +
+	"\x13recovery_generation\x18\x04 \x01(\rR\x12recoveryGeneration\"\xa0\x02\n" +
 	"\x10SetCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12(\n" +
 	"\rfencing_token\x18\x04 \x01(\x06H\x00R\ffencingToken\x88\x01\x01\x12\x15\n" +
 	"\x06log_id\x18\x05 \x01(\x04R\x05logId\x124\n" +
-	"\x13recovery_generation\x18\x06 \x01(\rH\x01R\x12recoveryGeneration\x88\x01\x01B\x10\n" +
+	"\x13recovery_generation\x18\x06 \x01(\rH\x01R\x12recoveryGeneration\x88\x01\x01\x12-\n" +
+	"\bproducer\x18\a \x01(\v2\x11.weir.v1.ProducerR\bproducerB\x10\n" +
 	"\x0e_fencing_tokenB\x16\n" +
 	"\x14_recovery_generation\"8\n" +
 	"\x11SetCursorResponse\x12#\n" +
@@ -2425,11 +2465,12 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x12ListCursorsRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\"@\n" +
 	"\x13ListCursorsResponse\x12)\n" +
-	"\acursors\x18\x01 \x03(\v2\x0f.weir.v1.CursorR\acursors\"w\n" +
+	"\acursors\x18\x01 \x03(\v2\x0f.weir.v1.CursorR\acursors\"\xa6\x01\n" +
 	"\x13DeleteCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
-	"\rfencing_token\x18\x03 \x01(\x06H\x00R\ffencingToken\x88\x01\x01B\x10\n" +
+	"\rfencing_token\x18\x03 \x01(\x06H\x00R\ffencingToken\x88\x01\x01\x12-\n" +
+	"\bproducer\x18\x04 \x01(\v2\x11.weir.v1.ProducerR\bproducerB\x10\n" +
 	"\x0e_fencing_token\"\x16\n" +
 	"\x14DeleteCursorResponse\"&\n" +
 	"\x10GetRoutesRequest\x12\x12\n" +
@@ -2541,42 +2582,44 @@ var file_weir_v1_log_proto_depIdxs = []int32{
 	2,  // 10: weir.v1.ReadResponse.records:type_name -> weir.v1.StoredRecord
 	2,  // 11: weir.v1.TailResponse.records:type_name -> weir.v1.StoredRecord
 	2,  // 12: weir.v1.LookupKeyResponse.records:type_name -> weir.v1.StoredRecord
-	17, // 13: weir.v1.GetCursorResponse.cursor:type_name -> weir.v1.Cursor
-	17, // 14: weir.v1.ListCursorsResponse.cursors:type_name -> weir.v1.Cursor
-	28, // 15: weir.v1.GetRoutesResponse.routes:type_name -> weir.v1.Route
-	4,  // 16: weir.v1.GetRoutesResponse.node_time:type_name -> weir.v1.NodeTime
-	35, // 17: weir.v1.Route.error:type_name -> weir.v1.Error
-	34, // 18: weir.v1.AppendOutcomes.missed_counts_by_log:type_name -> weir.v1.AppendOutcomes.MissedCountsByLogEntry
-	31, // 19: weir.v1.ReportOutcomesRequest.outcomes:type_name -> weir.v1.AppendOutcomes
-	5,  // 20: weir.v1.LogService.Append:input_type -> weir.v1.AppendRequest
-	7,  // 21: weir.v1.LogService.AppendStream:input_type -> weir.v1.AppendStreamRequest
-	11, // 22: weir.v1.LogService.Read:input_type -> weir.v1.ReadRequest
-	13, // 23: weir.v1.LogService.Tail:input_type -> weir.v1.TailRequest
-	15, // 24: weir.v1.LogService.LookupKey:input_type -> weir.v1.LookupKeyRequest
-	18, // 25: weir.v1.LogService.SetCursor:input_type -> weir.v1.SetCursorRequest
-	20, // 26: weir.v1.LogService.GetCursor:input_type -> weir.v1.GetCursorRequest
-	22, // 27: weir.v1.LogService.ListCursors:input_type -> weir.v1.ListCursorsRequest
-	24, // 28: weir.v1.LogService.DeleteCursor:input_type -> weir.v1.DeleteCursorRequest
-	26, // 29: weir.v1.LogService.GetRoutes:input_type -> weir.v1.GetRoutesRequest
-	29, // 30: weir.v1.LogService.Tunnel:input_type -> weir.v1.TunnelRequest
-	32, // 31: weir.v1.LogService.ReportOutcomes:input_type -> weir.v1.ReportOutcomesRequest
-	6,  // 32: weir.v1.LogService.Append:output_type -> weir.v1.AppendResponse
-	9,  // 33: weir.v1.LogService.AppendStream:output_type -> weir.v1.AppendStreamResponse
-	12, // 34: weir.v1.LogService.Read:output_type -> weir.v1.ReadResponse
-	14, // 35: weir.v1.LogService.Tail:output_type -> weir.v1.TailResponse
-	16, // 36: weir.v1.LogService.LookupKey:output_type -> weir.v1.LookupKeyResponse
-	19, // 37: weir.v1.LogService.SetCursor:output_type -> weir.v1.SetCursorResponse
-	21, // 38: weir.v1.LogService.GetCursor:output_type -> weir.v1.GetCursorResponse
-	23, // 39: weir.v1.LogService.ListCursors:output_type -> weir.v1.ListCursorsResponse
-	25, // 40: weir.v1.LogService.DeleteCursor:output_type -> weir.v1.DeleteCursorResponse
-	27, // 41: weir.v1.LogService.GetRoutes:output_type -> weir.v1.GetRoutesResponse
-	30, // 42: weir.v1.LogService.Tunnel:output_type -> weir.v1.TunnelResponse
-	33, // 43: weir.v1.LogService.ReportOutcomes:output_type -> weir.v1.ReportOutcomesResponse
-	32, // [32:44] is the sub-list for method output_type
-	20, // [20:32] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	3,  // 13: weir.v1.SetCursorRequest.producer:type_name -> weir.v1.Producer
+	17, // 14: weir.v1.GetCursorResponse.cursor:type_name -> weir.v1.Cursor
+	17, // 15: weir.v1.ListCursorsResponse.cursors:type_name -> weir.v1.Cursor
+	3,  // 16: weir.v1.DeleteCursorRequest.producer:type_name -> weir.v1.Producer
+	28, // 17: weir.v1.GetRoutesResponse.routes:type_name -> weir.v1.Route
+	4,  // 18: weir.v1.GetRoutesResponse.node_time:type_name -> weir.v1.NodeTime
+	35, // 19: weir.v1.Route.error:type_name -> weir.v1.Error
+	34, // 20: weir.v1.AppendOutcomes.missed_counts_by_log:type_name -> weir.v1.AppendOutcomes.MissedCountsByLogEntry
+	31, // 21: weir.v1.ReportOutcomesRequest.outcomes:type_name -> weir.v1.AppendOutcomes
+	5,  // 22: weir.v1.LogService.Append:input_type -> weir.v1.AppendRequest
+	7,  // 23: weir.v1.LogService.AppendStream:input_type -> weir.v1.AppendStreamRequest
+	11, // 24: weir.v1.LogService.Read:input_type -> weir.v1.ReadRequest
+	13, // 25: weir.v1.LogService.Tail:input_type -> weir.v1.TailRequest
+	15, // 26: weir.v1.LogService.LookupKey:input_type -> weir.v1.LookupKeyRequest
+	18, // 27: weir.v1.LogService.SetCursor:input_type -> weir.v1.SetCursorRequest
+	20, // 28: weir.v1.LogService.GetCursor:input_type -> weir.v1.GetCursorRequest
+	22, // 29: weir.v1.LogService.ListCursors:input_type -> weir.v1.ListCursorsRequest
+	24, // 30: weir.v1.LogService.DeleteCursor:input_type -> weir.v1.DeleteCursorRequest
+	26, // 31: weir.v1.LogService.GetRoutes:input_type -> weir.v1.GetRoutesRequest
+	29, // 32: weir.v1.LogService.Tunnel:input_type -> weir.v1.TunnelRequest
+	32, // 33: weir.v1.LogService.ReportOutcomes:input_type -> weir.v1.ReportOutcomesRequest
+	6,  // 34: weir.v1.LogService.Append:output_type -> weir.v1.AppendResponse
+	9,  // 35: weir.v1.LogService.AppendStream:output_type -> weir.v1.AppendStreamResponse
+	12, // 36: weir.v1.LogService.Read:output_type -> weir.v1.ReadResponse
+	14, // 37: weir.v1.LogService.Tail:output_type -> weir.v1.TailResponse
+	16, // 38: weir.v1.LogService.LookupKey:output_type -> weir.v1.LookupKeyResponse
+	19, // 39: weir.v1.LogService.SetCursor:output_type -> weir.v1.SetCursorResponse
+	21, // 40: weir.v1.LogService.GetCursor:output_type -> weir.v1.GetCursorResponse
+	23, // 41: weir.v1.LogService.ListCursors:output_type -> weir.v1.ListCursorsResponse
+	25, // 42: weir.v1.LogService.DeleteCursor:output_type -> weir.v1.DeleteCursorResponse
+	27, // 43: weir.v1.LogService.GetRoutes:output_type -> weir.v1.GetRoutesResponse
+	30, // 44: weir.v1.LogService.Tunnel:output_type -> weir.v1.TunnelResponse
+	33, // 45: weir.v1.LogService.ReportOutcomes:output_type -> weir.v1.ReportOutcomesResponse
+	34, // [34:46] is the sub-list for method output_type
+	22, // [22:34] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_weir_v1_log_proto_init() }

@@ -51,7 +51,7 @@ func (s *AppliedState) Apply(index, term uint64, data []byte, result Result) Eff
 	case CommandAppend:
 		return s.applyAppend(index, &payload, result)
 	case CommandSetCursor, CommandDeleteCursor:
-		s.executeCursorCommand(&payload)
+		s.sequenceCursorCommand(index, &payload)
 	case CommandTrim:
 		s.trim(result.Offset)
 	default:

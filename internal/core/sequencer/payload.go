@@ -35,13 +35,15 @@ const (
 
 // getPayloadVersion returns the version that introduced the command and flags, with which a payload is written.
 func (c Command) getPayloadVersion(flags uint16) byte {
-	if c <= CommandAdvanceTime && flags&(flagCountsRecords|flagBatchHash) == 0 {
+	isCursorCommand := c == CommandSetCursor || c == CommandDeleteCursor
+	switch {
+	case flags&(flagBatchHash|flagKeepsOutcome) != 0, isCursorCommand && flags&flagProducer != 0:
+		return payloadVersion
+	case c <= CommandAdvanceTime && flags&flagCountsRecords == 0:
 		return 1
-	}
-	if flags&flagBatchHash == 0 {
+	default:
 		return 2
 	}
-	return payloadVersion
 }
 
 // Payload layout, little endian. The optional sections follow the base in this order, then the body.
@@ -68,7 +70,9 @@ const (
 	// flagCountsRecords is Producer.CountsRecords. Its section is the identity.
 	flagCountsRecords = 1 << 3
 	flagBatchHash     = 1 << 4
-	knownFlags        = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash
+	// flagKeepsOutcome is Producer.KeepsOutcome. It has no section.
+	flagKeepsOutcome = 1 << 5
+	knownFlags       = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash | flagKeepsOutcome
 
 	// MaxHeaderBytes is the most that AppendHeader adds.
 	MaxHeaderBytes = baseBytes + keyBytes + producerBytes + offsetBytes + identityBytes + batchHashBytes
@@ -92,6 +96,9 @@ type Producer struct {
 	// CountsRecords selects Kafka's numbering: Sequence is that of the append's first record, each record consumes one
 	// number, and 0 follows 2^31-1. FirstUnacknowledged and BeginIndex are then zero.
 	CountsRecords bool
+	// KeepsOutcome makes the log remember whether the append stored its records or repeated a key, for OutcomeRetried.
+	// It needs ids.ClusterVersion3.
+	KeepsOutcome bool
 }
 
 // KeyHash is the hash of an idempotency key. The zero value means no key.
@@ -138,14 +145,21 @@ func AppendHeader(destination []byte, header *Header) []byte {
 
 // EncodeSetCursor returns the payload that moves the cursor name to offset.
 func EncodeSetCursor(name string, offset uint64) []byte {
-	return append(appendHeader(nil, CommandSetCursor, &Header{
-		HasExpectedOffset: true, ExpectedOffset: offset,
-	}), name...)
+	return EncodeCursorUpdate(name, &offset, Producer{})
 }
 
 // EncodeDeleteCursor returns the payload that removes the cursor name.
-func EncodeDeleteCursor(name string) []byte {
-	return append(appendHeader(nil, CommandDeleteCursor, &Header{}), name...)
+func EncodeDeleteCursor(name string) []byte { return EncodeCursorUpdate(name, nil, Producer{}) }
+
+// EncodeCursorUpdate returns the payload that moves the cursor name to offset, or removes it if offset is nil. A
+// producer that is not zero needs ids.ClusterVersion3.
+func EncodeCursorUpdate(name string, offset *uint64, producer Producer) []byte {
+	if offset == nil {
+		return append(appendHeader(nil, CommandDeleteCursor, &Header{Producer: producer}), name...)
+	}
+	return append(appendHeader(nil, CommandSetCursor, &Header{
+		Producer: producer, HasExpectedOffset: true, ExpectedOffset: *offset,
+	}), name...)
 }
 
 // EncodeTrim returns the payload that removes the records below offset.
@@ -166,6 +180,9 @@ func appendHeader(data []byte, command Command, header *Header) []byte {
 	}
 	if header.Producer.CountsRecords {
 		flags |= flagCountsRecords
+	}
+	if header.Producer.KeepsOutcome {
+		flags |= flagKeepsOutcome
 	}
 	if header.Identity.HasBatchHash {
 		flags |= flagBatchHash
@@ -234,6 +251,7 @@ func (p *Payload) Decode(data []byte) error {
 		producer.ID, producer.Epoch, producer.Sequence = order.Uint64(rest), order.Uint32(rest[8:]), order.Uint64(rest[12:])
 		producer.FirstUnacknowledged, producer.BeginIndex = order.Uint64(rest[20:]), order.Uint64(rest[28:])
 		producer.CountsRecords = flags&flagCountsRecords != 0
+		producer.KeepsOutcome = flags&flagKeepsOutcome != 0
 		rest = rest[producerBytes:]
 	}
 	if flags&flagOffset != 0 {

@@ -150,7 +150,9 @@ func (t *producerTable) recordResult(
 		return
 	}
 	outcome := result.Outcome
-	if outcome == OutcomeStored {
+	if outcome == OutcomeStored && header.Producer.KeepsOutcome {
+		outcome = OutcomeRetried
+	} else if outcome == OutcomeStored {
 		outcome = OutcomeDuplicate
 	}
 	if !state.history.lastRun.tryExtend(outcome, result.Offset) {

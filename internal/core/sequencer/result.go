@@ -36,11 +36,14 @@ const (
 	// OutcomePossibleDuplicate means that the log cannot tell the append of a producer with CountsRecords from one that
 	// it has stored. This attempt stored nothing, and neither would a retry.
 	OutcomePossibleDuplicate
+	// OutcomeRetried replaces OutcomeDuplicate if an attempt with the same sequence number and Producer.KeepsOutcome
+	// stored the records.
+	OutcomeRetried
 )
 
 var outcomeNames = [...]string{
 	"none", "stored", "duplicate", "condition failed", "key conflict", "sequence gap", "producer fenced",
-	"producer expired", "executed", "trimmed", "cursor limit", "invalid", "possible duplicate",
+	"producer expired", "executed", "trimmed", "cursor limit", "invalid", "possible duplicate", "retried",
 }
 
 // String returns the outcome in words.

@@ -211,7 +211,7 @@ func (s *State) Sequence(index, term uint64, data []byte) Result {
 		}
 		return result
 	case CommandSetCursor, CommandDeleteCursor:
-		return s.executeCursorCommand(&payload)
+		return s.sequenceCursorCommand(index, &payload)
 	case CommandTrim:
 		s.trim(min(payload.ExpectedOffset, s.getTrimLimit()))
 		return Result{Outcome: OutcomeTrimmed, Offset: s.firstOffset}

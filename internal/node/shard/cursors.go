@@ -22,6 +22,8 @@ type CursorUpdate struct {
 	FencingToken *uint64
 	// RecoveryGeneration, if not nil, is the one in which the caller obtained Offset.
 	RecoveryGeneration *uint32
+	// Producer, if not nil, makes a retry take no second effect.
+	Producer *weirv1.Producer
 }
 
 // UpdateCursor commits update, and returns the fencing token for the cursor's next update.
@@ -65,13 +67,15 @@ func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration
 	}
 	key := cursorKey{log: update.Log, name: update.Name}
 	nextToken, err := s.cursorFence.admitUpdate(key, hosted.replica.Core().Term(), update.FencingToken)
-	if err != nil {
-		return err
+	if refusal := weirv1.ExtractError(err); refusal != nil {
+		refusal.CommitIndex = hosted.replica.Core().CommitIndex()
+		return refusal
 	}
-	data := sequencer.EncodeDeleteCursor(update.Name)
-	if update.Offset != nil {
-		data = sequencer.EncodeSetCursor(update.Name, *update.Offset)
+	var producer sequencer.Producer
+	if s.set.config.GetClusterVersion() >= ids.ClusterVersion3 {
+		producer = convertProducer(update.Producer)
 	}
+	data := sequencer.EncodeCursorUpdate(update.Name, update.Offset, producer)
 	reservation, isAdmitted := s.set.admitCommand(owner.startTime, update.Log, len(data))
 	if !isAdmitted {
 		return errOverloaded

@@ -196,16 +196,15 @@ func (s *appendStream) sendAppend(
 	ctx context.Context, log ids.LogID, request *weirv1.AppendRequest,
 ) (*weirv1.AppendResponse, error) {
 	deadline, _ := ctx.Deadline()
-	timeoutMs := time.Until(deadline).Milliseconds()
-	if timeoutMs <= 0 || request.SizeVT() > maxStreamedAppendBytes {
+	if request.SizeVT() > maxStreamedAppendBytes {
 		return nil, errNotStreamed
 	}
 	message := &weirv1.StreamAppend{
 		LogId: uint64(log), Records: request.Records, IdempotencyKey: request.IdempotencyKey,
 		ExpectedOffset: request.ExpectedOffset, Producer: request.Producer,
-		RecoveryGeneration: request.RecoveryGeneration, TimeoutMs: uint32(min(timeoutMs, math.MaxUint32)),
+		RecoveryGeneration: request.RecoveryGeneration,
 	}
-	waiter := s.queueAppend(message)
+	waiter := s.queueAppend(message, deadline)
 	if waiter == nil {
 		return nil, errNotStreamed
 	}
@@ -221,17 +220,22 @@ func (s *appendStream) sendAppend(
 	}
 }
 
-// queueAppend completes message and returns the channel of its result, or nil if the stream accepts no append.
-func (s *appendStream) queueAppend(message *weirv1.StreamAppend) <-chan streamResult {
+// queueAppend completes message and returns the channel of its result, or nil if the stream accepts no append or
+// deadline has passed.
+func (s *appendStream) queueAppend(message *weirv1.StreamAppend, deadline time.Time) <-chan streamResult {
 	waiter := make(chan streamResult, 1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.results == nil || s.leaderTimeMs == 0 {
+	// One reading serves both fields, or a pause between two would extend the deadline.
+	now := time.Now()
+	timeoutMs := deadline.Sub(now).Milliseconds()
+	if s.results == nil || s.leaderTimeMs == 0 || timeoutMs <= 0 {
 		return nil
 	}
 	s.lastRequestID++
 	message.RequestId = s.lastRequestID
-	message.SendTimeMs = s.leaderTimeMs + uint64(time.Since(s.responseTime).Milliseconds())
+	message.SendTimeMs = s.leaderTimeMs + uint64(now.Sub(s.responseTime).Milliseconds())
+	message.TimeoutMs = uint32(min(timeoutMs, math.MaxUint32))
 	s.results[message.RequestId] = waiter
 	s.unsent = append(s.unsent, message)
 	return waiter

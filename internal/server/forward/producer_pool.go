@@ -81,6 +81,7 @@ func (p *producerPool) acquire(log ids.LogID) (*pooledProducer, *weirv1.Producer
 	pooled.epoch++
 	producer := &weirv1.Producer{
 		Id: pooled.id, Epoch: pooled.epoch, Sequence: weirv1.FirstSequence, BeginIndex: owner.beginIndex,
+		KeepsDuplicateFlag: true,
 	}
 	pooled.isRegistering = p.registrations.NeedsRegistration(p.getTime(), pooled.registeredUntil)
 	if pooled.isRegistering {

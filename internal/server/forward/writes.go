@@ -38,7 +38,7 @@ func Append(
 		}
 		if !needsRetry {
 			if err == nil && request.IdempotencyKey == "" {
-				response.Duplicate = false // The earlier attempt belongs to this request.
+				response.Duplicate = false // The earlier attempt belongs to this request. With a key, the log tells.
 			}
 			return response, err
 		}

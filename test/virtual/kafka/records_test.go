@@ -51,6 +51,9 @@ func TestNullValuesCrossInterfaces(t *testing.T) {
 		require.NoError(t, err)
 		_, err = c.Client.Append(t.Context(), topicName, client.Record{NullValue: true, Value: []byte("v")})
 		require.ErrorContains(t, err, "null_value")
+		_, err = c.Nodes[0].Logs.Append(t.Context(),
+			&weirv1.AppendRequest{Log: topicName, Records: []*weirv1.Record{{NullValue: true, Value: []byte("v")}}})
+		require.ErrorContains(t, err, "null_value")
 
 		records := consumeRecords(t, c, topicName, 3)
 		require.Nil(t, records[1].Value)

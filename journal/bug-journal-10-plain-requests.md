@@ -1,0 +1,14 @@
+# journal-10: a delayed plain request takes effect late (open)
+
+- **Found by** the design in [late-requests.md](late-requests.md), and reproduced by holding a connection's writes.
+- **Cause:** a request without `send_time` or `fencing_token` does not state its age.
+- **No fix is possible on the node alone.** A proxy can hold the first bytes of a connection for any time. The node then receives
+  exactly what a caller sends who rewinds a cursor, or reuses a key after its window, and both must succeed. Requiring the fields
+  would break every plain client.
+- **What holds:** a node closes a silent gRPC connection after 50 s, so on a direct connection a held append cannot outlive the default
+  window (`TestPlainKeyedAppendIsNotStoredAfterTheDefaultWindow`). An idle HTTP connection closes after 2 minutes. The HTTP manual now
+  describes `fencingToken`.
+- **The former failure of `TestForwardedAppendIsNotProposedAfterItsDeadline`** is reproduced by this bug: a delay before the first
+  node moves its deadline. With a send time the test holds, also in real time. By reading, a forwarder also took the timeout and
+  the send time of its hop from two readings of the clock; it now takes one.
+- **Tests, expected to fail:** `TestDelayedPlainCursorUpdateHasNoEffect`, `TestPlainKeyedAppendIsNotStoredAfterAShortWindow`.
