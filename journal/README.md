@@ -138,6 +138,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Archives lost cursors and null values](bug-design-review-archive-contents.md)
 - [Damage in the last segment ended a store without a WAL](bug-design-review-damaged-last-segment.md)
 - [The design review's leads about Kafka](bug-design-review-kafka.md)
+- [A decommissioning finished before the node had made its archive](bug-design-review-pending-archive.md)
 - [A log update was confirmed by another log, or accepted during a deletion](bug-design-review-update-by-name.md)
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
 - [flow-5: a long recovery ignores retention and fills the disk](bug-flow-5-recovery-ignores-retention.md)
@@ -164,6 +165,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-5: a restored majority continues without a recovery generation](bug-journal-5-restored-majority.md)
 - [journal-6: a leader follows the former limits after a raise](bug-journal-6-raised-limits.md)
 - [journal-9: a retried cursor update takes effect twice](bug-journal-9-cursor-retry.md)
+- [journal-7: a former majority keeps acknowledging after a forced operation (open)](bug-journal-7-former-majority.md)
+- [journal-8: forced operations are not recorded at cluster version 1 (open)](bug-journal-8-cluster-version-1.md)
 - [Added partitions kept a former retention](bug-kafka-groups-1-concurrent-extension.md)
 - [A commit reached another topic](bug-kafka-groups-10-commit-to-another-topic.md)
 - [The name of a partition resolved as a topic](bug-kafka-groups-2-partition-as-topic.md)

@@ -21,3 +21,4 @@ Inspection reads the last segment twice. A torn write with a valid frame after i
 ## Tests
 
 `TestRecoveryDoesNotEndAnInheritedStoreAtDamageInItsLastSegment`, `TestRecoveryRepairsTheLastSegmentOfAnInheritedStore`.
+`TestRecoveryCountsTheRecordsAfterAnUnindexedDamagedHeader` is expected to fail.

@@ -11,10 +11,14 @@ The majority was checked once, before a verification of unbounded length.
 The plan is checked again on the catalog on which the recovery commits, and the survivor refuses a request that arrives after its
 log has continued.
 
+A majority that returns after that check is still dropped, and archives its records. No order of steps prevents that: a further
+check needs a further commit, during which the majority can return as well.
+
 ## Cost
 
 A second survey of the nodes.
 
 ## Tests
 
-`TestRecoveryRefusesAMajorityThatReturnsBeforeItCommits`.
+`TestRecoveryRefusesAMajorityThatReturnsBeforeItCommits`. `TestRecoveryKeepsTheRecordsOfAMajorityThatReturnsDuringItsCommit` is
+expected to fail.

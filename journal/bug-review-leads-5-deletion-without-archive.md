@@ -15,7 +15,8 @@ majority that returned within the probe's second still got an ordinary deletion.
 
 ## Cost
 
-`--force` leaves archives even if every replica is reachable.
+`--force` leaves archives even if every replica is reachable. It could then no longer free a full disk, so it is refused there if an
+ordinary deletion would succeed (`TestNeedlessForceIsRefusedOnAFullDisk`).
 
 ## Tests
 

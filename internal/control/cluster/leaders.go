@@ -39,7 +39,7 @@ func (s *session) reconcileLeaders(ctx context.Context, position catalog.Positio
 	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
 	defer cancel()
 	state, err := s.waitForPosition(ctx, position)
-	response.HasArchives = len(s.node.Archives().ListManifests()) > 0
+	response.HasArchives = s.isArchivePending.Load() || len(s.node.Archives().ListManifests()) > 0
 	if err != nil {
 		return response
 	}

@@ -40,6 +40,8 @@ type session struct {
 	// reconciled is the newest catalog that the node's replicas reflect, and nil before the first.
 	reconciled        atomic.Pointer[catalog.State]
 	reconciledChanged wakeup.Signal
+	// isArchivePending is reconciler.Config.IsArchivePending.
+	isArchivePending atomic.Bool
 	// startCatalog has every replica that was placed before the session. See confirmReplicas.
 	startCatalog atomic.Pointer[catalog.State]
 	// polledAt is when the node last found its catalog current.
@@ -99,6 +101,7 @@ func (c *Cluster) runSession(ctx context.Context, dataLoss *transport.DataLossEr
 	if err := s.directory.RemoveCleanStop(); err != nil {
 		return errors.Join(err, s.node.Close())
 	}
+	s.isArchivePending.Store(true) // The reconciler has not looked at the stores yet.
 	c.session.Store(s)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, job := range []func(context.Context) error{
@@ -217,6 +220,7 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 		FetchStartCatalog: s.fetchStartCatalog,
 		CheckReplacement:  s.checkReplacement,
 		IsNameReused:      s.isNameReused,
+		IsArchivePending:  &s.isArchivePending,
 		IsOutdated:        s.isOutdated,
 		IsNewReplica:      s.isNewReplica,
 		ListPeers:         s.listPeers,

@@ -38,13 +38,20 @@ func (r *reconciler) archiveReplicas(state *catalog.State) {
 	if r.isHistoryReplaced(state) {
 		origins = append(origins, r.listRevivedReplicas(state)...)
 	}
+	r.updateArchivePending(len(origins))
 	r.archiveErrors = r.Node.ArchiveReplicas(origins)
+	r.updateArchivePending(len(r.archiveErrors))
 	if hasOtherHistory && len(r.archiveErrors) == 0 {
 		r.replicaHistoryID = state.HistoryID()
 	}
 	for _, origin := range origins {
 		delete(r.started, origin.Log)
 	}
+}
+
+// updateArchivePending sets IsArchivePending, given the number of replicas that are still to be archived.
+func (r *reconciler) updateArchivePending(replicaCount int) {
+	r.IsArchivePending.Store(replicaCount > 0 || (len(r.Identity.FormerDisks) > 0 && !r.hasRemovedOrphans))
 }
 
 // isHistoryReplaced reports whether a forced recovery of the catalog lies between the durable copy and state.

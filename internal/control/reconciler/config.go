@@ -3,6 +3,7 @@ package reconciler
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -29,6 +30,8 @@ type Config struct {
 	IsOutdated        func(*catalog.State) bool
 	IsNewReplica      func(ids.LogID, ids.ReplicaID) bool
 	ListPeers         func(*catalog.State) map[ids.NodeID]string
+	// IsArchivePending is set while a store awaits its archive, or the decision on one. It is cleared after the archive is listed.
+	IsArchivePending *atomic.Bool
 	// OnReconciled takes each catalog that the node's replicas reflect.
 	OnReconciled func(*catalog.State)
 }

@@ -39,6 +39,7 @@ func (r *reconciler) removeUnusedFiles() error {
 		return errors.Join(slices.Collect(maps.Values(errs))...)
 	}
 	r.hasRemovedOrphans = true
+	r.updateArchivePending(len(r.archiveErrors))
 	return r.Node.RemoveOrphans()
 }
 

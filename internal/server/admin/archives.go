@@ -8,6 +8,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/record"
@@ -90,6 +91,24 @@ func (s *Service) requireNoArchives(ctx context.Context, name string) error {
 			catalog.ErrPrecondition, name, count)
 	}
 	return nil
+}
+
+// checkArchiveSpace refuses to force the deletion of log if that is needless and a replica's disk is full. The archive
+// would free no space there, and could not even be deleted until its manifest fits.
+func (s *Service) checkArchiveSpace(ctx context.Context, state *catalog.State, log *catalog.Log) error {
+	reachable := map[ids.NodeID]bool{}
+	var fullNode ids.NodeID
+	for id, status := range s.surveyLogs(ctx, state, []*catalog.Log{log}).nodes {
+		reachable[id] = true
+		if status.DiskFreeBytes < health.ReservedDiskBytes {
+			fullNode = id
+		}
+	}
+	if fullNode == 0 || log.Deleting || log.MayHaveQuorumWithout(reachable) {
+		return nil
+	}
+	return fmt.Errorf("%w: log %q was not deleted: the disk of %s is too full for its archive; "+
+		"enough replicas answer, so delete it without --force", catalog.ErrPrecondition, log.Name, state.NodeName(fullNode))
 }
 
 func (b *statusBuilder) addArchives(nodeName string, archives []*weirv1.Archive) {

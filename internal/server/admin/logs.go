@@ -199,6 +199,11 @@ func (s *Service) deleteLog(ctx context.Context, request *weirv1.DeleteLogReques
 	if err != nil {
 		return err
 	}
+	if request.Force {
+		if err := s.checkArchiveSpace(ctx, state, log); err != nil {
+			return err
+		}
+	}
 	id := cmp.Or(ids.LogID(request.LogId), log.ID)
 	state, hasBegun, err := s.cluster.DeleteLogs(ctx, func(state *catalog.State) ([]*catalog.Log, error) {
 		current := state.LogByName(request.Name)

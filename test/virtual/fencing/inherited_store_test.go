@@ -12,6 +12,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -50,6 +51,26 @@ func TestRecoveryRefusesAnInheritedStoreWithoutItsFirstSegment(t *testing.T) {
 		require.Zero(t, response.NextOffset)
 		time.Sleep(healTime)
 		require.Contains(t, f.exportArchives(testLog), []string{"shared"})
+	})
+}
+
+func TestRecoveryCountsTheRecordsAfterAnUnindexedDamagedHeader(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		holder := f.createUnreplicatedLog()
+		f.appendValues(holder, unreplicatedLog, "later")
+		time.Sleep(checkpointTime)
+		description, err := holder.Admin.DescribeLog(t.Context(), &weirv1.DescribeLogRequest{Name: unreplicatedLog})
+		require.NoError(t, err)
+		f.restartWithoutFiles(holder, "/wal/")
+		for _, path := range holder.Disk.ListFiles(virtual.DataDirectory) {
+			if isSegment, _ := filepath.Match(fmt.Sprintf("%x-*.seg", description.Id), filepath.Base(path)); isSegment {
+				require.NoError(t, holder.Disk.FlipBit(path, 20))
+			}
+		}
+		preview, _ := holder.Admin.RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: unreplicatedLog})
+		knownbug.ExpectFailure(t, "design-review", func(t require.TestingT) {
+			require.EqualValues(t, 2, preview.GetNextOffset())
+		})
 	})
 }
 

@@ -1,0 +1,22 @@
+# journal-8: forced operations are not recorded at cluster version 1 (open)
+
+Known from [the work on fencing](fencing.md). During an upgrade from v0.1.0, a forced deletion leaves no archive, and a recovery tells
+no consumer.
+
+## Cause
+
+The catalog format of v0.1.0 has no field for either, and the lost nodes keep the cluster version from rising.
+
+## Fix
+
+Not tried. A node of v0.1.0 deletes its replica whatever the others record. Refusing the operations would block the upgrade, because a
+lost node is removed only after its logs are recovered or deleted. Upgraded nodes could archive every deleted log at this version, but
+ordinary deletions would then free no space.
+
+## Cost
+
+None.
+
+## Tests
+
+`TestForcedDeletionIsRecordedAtClusterVersion1` is expected to fail.
