@@ -4,17 +4,20 @@ Found by the independent test of storage. Retained records stayed unreadable bes
 
 ## Cause
 
+Replicas cut their segments at different positions, so one can store expired records that its peers have removed.
 The scrub ended at the first range that no peer had.
 
 ## Fix
 
-Partial: the original script still fails, because damage that begins in expired records is not repaired.
-The scrub now verifies the retained frames, and continues after damage that it cannot repair.
+If the peers begin at a later position that precedes every retained record, the scrub repairs from there, which also proves
+that the position is in the local history. It then copies the rest of that segment to a new one, and trims the damaged front.
+It also continues after any other damage that it cannot repair. That alone was the first attempt, and left the damage in place.
 
 ## Cost
 
-None known.
+One copy of up to a segment, which needs that much free space.
 
 ## Tests
 
-`TestScrubContinuesAfterDamageThatNoSourceHas`.
+`TestScrubRemovesDamagedExpiredRecordsThatNoSourceHas`, `TestScrubKeepsDamagedRecordsThatOnlyTheSourceHasRemoved`,
+`TestScrubTakesNoStartOfAnotherHistory` and `TestScrubContinuesAfterDamageThatNoSourceHas`.

@@ -125,11 +125,13 @@ func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, req
 }
 
 // FetchChunk returns the verified chunk of log at position from, out of the first of sources that has it.
+// If none has, it returns the earliest chunk of those whose retention has removed that position.
 // It is the fetch function of engine.Engine.Scrub, and blocks.
 func (m *Manager) FetchChunk(
 	ctx context.Context, log ids.LogID, sources []ids.NodeID, from store.Position,
 ) (store.Chunk, error) {
 	failures := []error{fmt.Errorf("no source has log=%d at position=%d", log, from.Byte)}
+	var later *store.Chunk
 	for _, source := range sources {
 		var fetched store.Chunk
 		request := pullRequest{SingleChunk: true, Log: log, From: from}
@@ -141,11 +143,17 @@ func (m *Manager) FetchChunk(
 		})
 		if err == nil && (fetched.Start != from || len(fetched.Frames) == 0) {
 			err = store.ErrTrimmed
+			if fetched.Start.Byte > from.Byte && (later == nil || fetched.Start.Byte < later.Start.Byte) {
+				later = &fetched
+			}
 		}
 		if err == nil {
 			return fetched, nil
 		}
 		failures = append(failures, fmt.Errorf("node=%d: %w", source, err))
+	}
+	if later != nil {
+		return *later, nil
 	}
 	return store.Chunk{}, errors.Join(failures...)
 }

@@ -246,7 +246,8 @@ func (j *checkpointJob) captureState() bool {
 	j.primary = log.primary
 	j.index = log.state.index
 	j.start = log.state.extent.Start
-	if j.index > j.durableIndex {
+	// A scrub can advance the start without an entry.
+	if j.index > j.durableIndex || j.start.Byte > j.primary.Extent().Start.Byte {
 		j.checkpoint = new(log.state.createCheckpoint())
 		j.end = log.state.extent.End
 	}

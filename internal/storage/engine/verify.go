@@ -79,8 +79,8 @@ func (e *Engine) ComputeHash(ctx context.Context, id ids.LogID, nextOffset uint6
 type ChunkSource func(from store.Position) (store.Chunk, error)
 
 // Scrub verifies the log's retained bytes with reads of class, and overwrites each damaged range from the first of
-// sources that has it in the same history. It returns the number of bytes that it rewrote, and a *DamageError if
-// damage remains.
+// sources that has it in the same history. It removes damaged, expired frames that the sources have removed. It returns
+// the number of bytes that it rewrote, and a *DamageError if damage remains.
 func (e *Engine) Scrub(
 	ctx context.Context, id ids.LogID, class iosched.Class, sources ...ChunkSource,
 ) (repairedBytes uint64, err error) {
@@ -140,7 +140,10 @@ func (r *scrubRun) finish(err error) (repairedBytes uint64, _ error) {
 // scrubView continues after damage that it cannot repair, because a source may have the later records.
 func (r *scrubRun) scrubView(ctx context.Context, v *view) error {
 	var lastRepair *store.Position
-	return r.engine.verifyFrames(ctx, r.class, v, v.extent.End, func(start store.Position, cause error) (store.Position, error) {
+	// expiredDamage ends with the removal of the frames before retainedStart.
+	var expiredDamage *DamageError
+	var retainedStart store.Position
+	err := r.engine.verifyFrames(ctx, r.class, v, v.extent.End, func(start store.Position, cause error) (store.Position, error) {
 		if len(r.sources) > 0 && (lastRepair == nil || *lastRepair != start) {
 			r.engine.options.Logger.Warn("repairing damaged frames from another replica",
 				"log", v.store.Name().Log, "error", cause)
@@ -150,12 +153,28 @@ func (r *scrubRun) scrubView(ctx context.Context, v *view) error {
 				return start, nil
 			}
 			cause = errors.Join(cause, err)
+			if next, isSkipped := r.skipExpiredDamage(v, err); isSkipped {
+				expiredDamage, retainedStart = &DamageError{Offset: start.Offset, cause: cause}, next
+				return next, nil
+			}
 		}
-		if r.damage == nil || start.Offset < r.damage.Offset {
-			r.damage = &DamageError{Offset: start.Offset, cause: cause}
-		}
+		r.recordDamage(&DamageError{Offset: start.Offset, cause: cause})
 		return v.store.SkipDamage(start, v.extent.End, v.firstOffset)
 	})
+	if err != nil || expiredDamage == nil {
+		return err
+	}
+	if err := r.trimBefore(ctx, v.store, retainedStart); err != nil {
+		expiredDamage.cause = errors.Join(expiredDamage.cause, err)
+		r.recordDamage(expiredDamage)
+	}
+	return ctx.Err()
+}
+
+func (r *scrubRun) recordDamage(damage *DamageError) {
+	if r.damage == nil || damage.Offset < r.damage.Offset {
+		r.damage = damage
+	}
 }
 
 func (r *scrubRun) repairFromSources(v *view, start store.Position) (err error) {
@@ -206,6 +225,9 @@ func (v *view) repairChunk(from store.Position, source ChunkSource) (end store.P
 	chunk, err := source(from)
 	if err != nil {
 		return from, 0, err
+	}
+	if chunk.Start.Byte > from.Byte {
+		return from, 0, &laterStartError{start: chunk.Start}
 	}
 	if chunk.Start != from || len(chunk.Frames) == 0 {
 		return from, 0, fmt.Errorf("the other replica has no frame at position %+v", from)

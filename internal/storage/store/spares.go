@@ -51,15 +51,20 @@ func (p *recycledFilePool) add(path string) error {
 	if usage, err := p.fs.Usage(p.path); err != nil || usage.FreeBytes < minSpareFreeBytes {
 		return ignoreMissing(p.fs.Remove(path))
 	}
-	p.mutex.Lock()
-	sparePath := filepath.Join(p.path, fmt.Sprintf("%x%s", p.nextNumber, spareSuffix))
-	p.nextNumber++
-	p.mutex.Unlock()
+	sparePath := p.allocatePath()
 	if err := p.fs.Rename(path, sparePath); err != nil {
 		return ignoreMissing(p.fs.Remove(path))
 	}
 	p.insert(sparePath, uint64(info.Size))
 	return nil
+}
+
+// allocatePath returns an unused path of a spare file.
+func (p *recycledFilePool) allocatePath() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.nextNumber++
+	return filepath.Join(p.path, fmt.Sprintf("%x%s", p.nextNumber-1, spareSuffix))
 }
 
 // adopt schedules the removal of fileName if it is a spare of an earlier process. It runs before any add.
