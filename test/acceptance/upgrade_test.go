@@ -32,8 +32,8 @@ import (
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
-// firstReleaseCommit is v0.1.0.
-const firstReleaseCommit = "2779beb"
+// firstReleaseCommit is v0.1.0, and secondReleaseCommit is v0.2.0, the first with a Kafka listener.
+const firstReleaseCommit, secondReleaseCommit = "2779beb", "73651c4"
 
 var (
 	upgradeLogs = flag.String("upgrade-logs", "100", "number of logs during the rolling upgrade")
@@ -128,9 +128,17 @@ func appendThroughEachNode(t *testing.T, cluster *devcluster.Cluster, log string
 }
 
 func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
+	for _, commit := range []string{firstReleaseCommit, secondReleaseCommit} {
+		t.Run(commit, func(t *testing.T) { checkRollingUpgrade(t, commit) })
+	}
+}
+
+func checkRollingUpgrade(t *testing.T, commit string) {
 	const loadDuration = 45 * time.Second
-	releasedBinary := buildCommit(t, firstReleaseCommit)
-	cluster, environment := startClusterOf(t, devcluster.Options{Binary: releasedBinary, NodeCount: 5, Secure: true})
+	releasedBinary := buildCommit(t, commit)
+	hasKafka := commit != firstReleaseCommit
+	cluster, environment := startClusterOf(t,
+		devcluster.Options{Binary: releasedBinary, NodeCount: 5, Secure: true, Kafka: hasKafka})
 	operator, err := client.New(cluster.Addresses(), cluster.ClientOptions()...)
 	require.NoError(t, err)
 	defer operator.Close()
@@ -151,6 +159,10 @@ func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
 	var publishers sync.WaitGroup
 	defer publishers.Wait()
 	publishers.Go(func() { appendThroughEachNode(t, cluster, "forwarded", loadDuration) })
+	requireExactDelivery := func() {}
+	if hasKafka {
+		requireExactDelivery = startKafkaLoad(t, cluster, loadDuration)
+	}
 	for _, node := range cluster.Nodes {
 		// A retry on another node would hide a failure to forward between two versions. Each mix of versions therefore
 		// also serves unary calls, which are not retried, while no node stops.
@@ -162,8 +174,9 @@ func TestRollingUpgradeMissesNoDeadline(t *testing.T) {
 		require.NoError(t, node.WaitUntilReady(t.Context()))
 		waitUntilHealthy(0)
 	}
-	waitUntilHealthy(ids.ClusterVersion2)
+	waitUntilHealthy(ids.MaxClusterVersion)
 	require.Less(t, time.Since(startTime), loadDuration, "the load ended before the upgrade")
 	requireNoMiss()
+	requireExactDelivery()
 	runner.requireSuccess(releasedBinary, "verify")
 }
