@@ -66,7 +66,7 @@ func WithSilenceTimeout(timeout time.Duration) Option {
 // WithBatchInterval sets the minimum average time between two writes of appends to one node. An append
 // that follows a pause of this length, or the node's last answer, is sent at once. The default is 200µs and
 // the maximum is 100ms; 0 gives the lowest latency and costs more CPU time.
-// Any other value is raised, up to 16ms, while that node's appends take more than 3ms.
+// With any other value, a busy node also makes the client send together with its other publishers, every 2 to 8ms.
 // journal/client-batching.md has the measurements.
 func WithBatchInterval(interval time.Duration) Option {
 	return func(c *config) { c.batchInterval = interval }

@@ -62,8 +62,9 @@ func (c *Client) NewReader(log string, start Position) *Reader {
 
 // Next waits for a record, and returns all that have arrived. When ctx ends it returns ErrTimeout. It returns
 // ErrOffsetOutOfRange if retention has removed the next record or the log ends before it, ErrNotFound if the log was
-// deleted, even if another log now has its name, and ErrCertificate if a node that it needs is not trusted. The reader
-// stays usable after an error, and the end of ctx discards nothing that is under way.
+// deleted, even if another log now has its name, and ErrCertificate if a node that it needs is not trusted. Next may
+// be called again after an error, and repeats one whose cause lasts, such as a forced recovery that removed records
+// which it had returned. The end of ctx discards nothing that is under way.
 func (r *Reader) Next(ctx context.Context) ([]StoredRecord, error) {
 	if r.stream != nil {
 		r.stream.recycleBatches(r.returnedBatches)

@@ -134,6 +134,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [clients-7: an interrupted `weir read --cursor` does not store its cursor](bug-clients-7-interrupted-read.md)
 - [clients-8: the only request with a key gets `duplicate: true`](bug-clients-8-false-duplicate-flag.md)
 - [clients-9: a reader with short timeouts does not resume](bug-clients-9-short-polls.md)
+- [Twelve contradictions between the documents](bug-contradictions-of-the-docs.md)
 - [core-1: a log at its key limit refuses new keys for a whole window](bug-core-1-keys-busy.md)
 - [Archives lost cursors and null values](bug-design-review-archive-contents.md)
 - [Damage in the last segment ended a store without a WAL](bug-design-review-damaged-last-segment.md)
@@ -141,24 +142,24 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A decommissioning finished before the node had made its archive](bug-design-review-pending-archive.md)
 - [A log update was confirmed by another log, or accepted during a deletion](bug-design-review-update-by-name.md)
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
-- [flow-5: a long recovery ignores retention and fills the disk](bug-flow-5-recovery-ignores-retention.md)
-- [flow-6: `--throttle-writers` does nothing over many logs](bug-flow-6-throttle-over-many-logs.md)
-- [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)
-- [guards-3: a valid token gets 401 instead of 503](bug-guards-3-unchecked-token.md)
 - [flow-1: a follower of a log with many idempotency keys installs snapshots forever](bug-flow-1-keyed-snapshot-loop.md)
 - [flow-2: a leader with a hung disk stays while a follower needs its WAL](bug-flow-2-hung-leader.md)
 - [flow-3: logs never commit after a restart with a lower backlog limit](bug-flow-3-lowered-backlog-limit.md)
 - [flow-4: `weir status` exits with 0 for a log that cannot commit](bug-flow-4-stalled-log-status.md)
+- [flow-5: a long recovery ignores retention and fills the disk](bug-flow-5-recovery-ignores-retention.md)
+- [flow-6: `--throttle-writers` does nothing over many logs](bug-flow-6-throttle-over-many-logs.md)
+- [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)
+- [guards-3: a valid token gets 401 instead of 503](bug-guards-3-unchecked-token.md)
 - [guards-8: a malformed HTTP request deletes a log or gets 500](bug-guards-8-unclean-path.md)
-- [history-2: a move to a hung disk blocks later repairs](bug-history-2-stalled-move.md)
 - [history-1: a follower with a hung disk blocks an election](bug-history-1-hung-voter.md)
+- [history-2: a move to a hung disk blocks later repairs](bug-history-2-stalled-move.md)
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)
 - [history-4: a new reader of an existing log gets `ErrNotFound`](bug-history-4-outdated-route.md)
 - [journal-10: a delayed plain request takes effect late (open)](bug-journal-10-plain-requests.md)
-- [journal-13: a snapshot does not converge while its source's fsyncs keep stalling](bug-journal-13-stalling-source.md)
 - [journal-1: two recoveries of one copy repeat log IDs and generations](bug-journal-1-repeated-recovery.md)
 - [journal-11: a cluster without a replica of the catalog cannot be recovered](bug-journal-11-lost-catalog-voter.md)
 - [journal-14: logs wait at a failover for a follower with a full backlog (open)](bug-journal-14-reserve-at-failover.md)
+- [journal-13: a snapshot does not converge while its source's fsyncs keep stalling](bug-journal-13-stalling-source.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
 - [journal-22: a live majority waits after torn writes or `chmod -R` (partly open)](bug-journal-22-waits-after-a-crash.md)
 - [journal-27: `weir status` misjudges moves and recovery times](bug-journal-27-status-of-moves.md)
@@ -184,11 +185,11 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A Fetch response exceeded `max_bytes`](bug-kafka-log-7-fetch-max-bytes.md)
 - [A Sarama consumer skips records after a forced recovery (open)](bug-kafka-log-8-sarama-truncation.md)
 - [The acknowledgement of a retry had no append time](bug-kafka-log-9-retry-append-time.md)
-- [ledger-1: the Go client appends to another cluster](bug-ledger-1-client-in-other-cluster.md)
 - [A leader with 5% packet loss sometimes handed over too late](bug-late-verdict-on-packet-loss.md)
+- [ledger-1: the Go client appends to another cluster](bug-ledger-1-client-in-other-cluster.md)
 - [ledger-2: the parents of a new data directory are not durable](bug-ledger-2-created-parents.md)
-- [operator-1: a returning node destroys a recovered cluster](bug-operator-1-returning-node.md)
 - [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
+- [operator-1: a returning node destroys a recovered cluster](bug-operator-1-returning-node.md)
 - [operator-10: `weir verify` accepts missing segments](bug-operator-10-unlinked-segment.md)
 - [operator-11: a cluster that is copied to new addresses never starts](bug-operator-11-new-addresses.md)
 - [operator-12: an interrupted `log delete --force` never finishes](bug-operator-12-interrupted-deletion.md)

@@ -234,7 +234,7 @@ type ReplicaStatus struct {
 	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	// "replicating", "paused", "recovering", "uncertain", "suspect" or "unreachable".
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	// Committed and not yet applied.
+	// The appends that the replica holds beyond its last checkpoint.
 	BacklogBytes   uint64 `protobuf:"varint,4,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	BacklogEntries uint64 `protobuf:"varint,5,opt,name=backlog_entries,json=backlogEntries,proto3" json:"backlog_entries,omitempty"`
 	// The leader's commit point minus this replica's applied point.

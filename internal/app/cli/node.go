@@ -35,7 +35,7 @@ func newNodeListCommand(options *globalOptions) *cobra.Command {
 func newNodeDrainCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain NAME",
-		Short: "Move leaders off a node and give it no new replicas, for maintenance",
+		Short: "Move leaders off a node and place new replicas elsewhere if possible, for maintenance",
 		Args:  cobra.ExactArgs(1),
 	}
 	shouldCancel := command.Flags().Bool("cancel", false, "return the node to service")

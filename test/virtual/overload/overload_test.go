@@ -113,7 +113,7 @@ func TestColdStartOnDisksOfThreeMegabytesPerSecond(t *testing.T) {
 	const diskBytesPerSecond, recordBytes, measuredSeconds = 3e6, 1024, 20
 	peakRate := computePeakRate(diskBytesPerSecond, recordBytes)
 	offerLoad := func(t *testing.T, rate int) loadgen.Statistics {
-		busy, _ := runScenario(t, scenario{
+		busy, quiet := runScenario(t, scenario{
 			speed: disk.Speed{SyncLatency: time.Millisecond, BytesPerSecond: diskBytesPerSecond},
 			load: loadgen.Config{
 				Logs: 30, Rate: rate, RecordBytes: recordBytes, Duration: (startupSeconds + measuredSeconds) * time.Second,
@@ -121,6 +121,9 @@ func TestColdStartOnDisksOfThreeMegabytesPerSecond(t *testing.T) {
 		})
 		later := sumFrom(busy, startupSeconds)
 		t.Logf("rate=%d goodput=%d timedOut=%d", rate, later.Acknowledged/measuredSeconds, later.TimedOut)
+		assert.LessOrEqual(t, 100*(later.TimedOut+later.Failed), later.Busy)
+		laterQuiet := sumFrom(quiet, startupSeconds)
+		assert.Less(t, 100*laterQuiet.CountMissed(), laterQuiet.Offered)
 		return later
 	}
 	t.Run("below the peak", func(t *testing.T) {
