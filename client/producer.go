@@ -352,7 +352,8 @@ func (p *producer) handleTimer() {
 			}
 		}
 		if pending.inFlight {
-			stallTime := pending.sendTime + p.getStallTimeout()
+			// A retry would only queue behind an attempt that a slow link still carries.
+			stallTime := max(pending.sendTime, time.Duration(p.target.session.transmitTime.Load())) + p.getStallTimeout()
 			stalled = stalled || now >= stallTime
 			wakeTime = min(wakeTime, stallTime)
 		}

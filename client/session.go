@@ -52,6 +52,9 @@ type session struct {
 	hasNamedCluster atomic.Bool
 	// hasManyClients is that of the latest response.
 	hasManyClients atomic.Bool
+	// transmitTime is the latest time.Duration at which the node responded while a probe had been on its way for the
+	// silence timeout. The appends before that probe were then still being transmitted.
+	transmitTime atomic.Int64
 	// recentBytes is the size of the sent appends, and decays within about lateTicks while none is overdue.
 	recentBytes atomic.Int64
 	clock       nodeClock
@@ -226,6 +229,9 @@ func (s *session) handleResponse(receiver *responseReceiver) {
 	now := s.node.client.getTime()
 	isFirst := !s.isConnected
 	s.clock.addReading(response.otherFields.NodeTimeMs, now)
+	if s.isProbing && s.probeAge >= s.node.client.config.silenceTimeout && !isFirst && !response.otherFields.IsOverloaded {
+		s.transmitTime.Store(int64(now))
+	}
 	s.recordResponse(&response.otherFields)
 	for index := range response.results {
 		answered = append(answered, s.attempts.remove(response.results[index].RequestId))
