@@ -189,6 +189,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A leader with 5% packet loss sometimes handed over too late](bug-late-verdict-on-packet-loss.md)
 - [ledger-1: the Go client appends to another cluster](bug-ledger-1-client-in-other-cluster.md)
 - [ledger-2: the parents of a new data directory are not durable](bug-ledger-2-created-parents.md)
+- [ledger-3: a leader that missed a raised window keeps using the former one](bug-ledger-3-stale-key-window.md)
 - [maintenance-1: a decommissioned node evicts its successor](bug-maintenance-1-decommissioned-node-rejoins.md)
 - [operator-1: a returning node destroys a recovered cluster](bug-operator-1-returning-node.md)
 - [operator-10: `weir verify` accepts missing segments](bug-operator-10-unlinked-segment.md)
