@@ -13,6 +13,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
@@ -78,6 +79,58 @@ func TestRollbackWithoutTraceYieldsToAReachableVoter(t *testing.T) {
 		c.VerifyReplicas()
 		c.Network.SetInterface(leader.Name, network.Conditions{}, network.Conditions{})
 		c.WaitUntilHealthy()
+	})
+}
+
+// requireNoLoss fails if testLog is served without lastValue, which is at offset 1.
+func requireNoLoss(ctx context.Context, t require.TestingT, node *Node) {
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	if page, err := node.Logs.Read(ctx, &weirv1.ReadRequest{Log: testLog}); err == nil {
+		require.Len(t, page.Records, 2)
+	}
+}
+
+// The lagging follower gets no message of the log from either holder, and only heartbeats from the other follower.
+func TestRollbackWithoutTraceIsWitnessedByAnotherFollower(t *testing.T) {
+	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		c.CreateLogs(3, testLog)
+		appendAtOffset(t, c, "first", 0)
+		time.Sleep(20 * time.Second)
+		nodes := c.FindReplicas(testLog)
+		leader, follower, lagging := nodes[0], nodes[1], nodes[2]
+		backup := follower.Disk.Clone()
+		c.Network.SetLink(leader.Name, lagging.Name, network.Conditions{IsDropping: true})
+		_, err := leader.Logs.Append(t.Context(), &weirv1.AppendRequest{
+			Log: testLog, Records: []*weirv1.Record{{Value: []byte(lastValue)}},
+		})
+		require.NoError(t, err)
+		time.Sleep(110 * time.Millisecond)
+		leader.LosePower()
+		follower.Kill()
+		follower.Disk = backup
+		follower.Start()
+		time.Sleep(10 * time.Second)
+		requireNoLoss(t.Context(), t, lagging)
+		c.Network.Heal()
+		leader.Start()
+		appendAtOffset(t, c, "after the restart", 2)
+	})
+}
+
+// test/model shows that no rule can pass this test and still continue after a plain restart.
+func TestRollbackWithoutTraceOrWitnessLosesNoAppend(t *testing.T) {
+	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+		leader, follower, lagging := startLogWithLaggingNode(t, c)
+		backup := follower.Disk.Clone()
+		appendAtOffset(t, c, lastValue, 1)
+		leader.Kill()
+		follower.Kill()
+		follower.Disk = backup
+		follower.Start()
+		lagging.Start()
+		time.Sleep(10 * time.Second)
+		knownbug.ExpectFailure(t, "journal-4", func(check require.TestingT) { requireNoLoss(t.Context(), check, lagging) })
 	})
 }
 

@@ -14,6 +14,8 @@ type ballot struct {
 	flags Flags
 	// isAhead is true if the member's log is more up to date than the candidate's.
 	isAhead bool
+	// isCommitAhead is true if the member knows of a committed entry that the candidate lacks.
+	isCommitAhead bool
 }
 
 func (e *electionState) findBallot(voter ids.ReplicaID) *ballot {
@@ -40,6 +42,7 @@ func (r *Raft) resetBallots() {
 
 func (r *Raft) recordBallot(m *Message) {
 	received := ballot{voter: m.From, flags: m.Flags, isAhead: !r.log.lastPosition().Reaches(m.position())}
+	received.isCommitAhead = m.Commit > r.log.last || (received.isAhead && m.Index <= m.Commit)
 	if earlier := r.election.findBallot(m.From); earlier != nil {
 		*earlier = received
 		return
@@ -84,19 +87,21 @@ func (r *Raft) hasWon() bool {
 	if r.hasQuorumWithout(FlagReject | FlagUnanimousOnly | FlagRestarted) {
 		return true
 	}
-	// A rollback can leave no trace on a restarted voter's disk. Only another voter's log then reveals it.
-	return r.hasQuorumWithout(FlagReject|FlagUnanimousOnly) && !r.configuration().hasVoter(r.mayBeAhead)
+	// A rollback can leave no trace on a restarted voter's disk. Only another member's log then reveals it.
+	return r.hasQuorumWithout(FlagReject|FlagUnanimousOnly) &&
+		!slices.ContainsFunc(r.configuration().Members(), r.mayBeAhead)
 }
 
-// mayBeAhead reports whether voter is reachable and has not shown that the candidate's log reaches its own.
-func (r *Raft) mayBeAhead(voter ids.ReplicaID) bool {
-	if !r.isAvailable(voter) {
+// mayBeAhead reports whether member is reachable and has not shown that the candidate's log reaches its own. A learner
+// cannot campaign with a longer log, so only its committed entries count.
+func (r *Raft) mayBeAhead(member ids.ReplicaID) bool {
+	if !r.isAvailable(member) {
 		return false
 	}
-	if b := r.election.findBallot(voter); b != nil {
-		return b.isAhead
+	if b := r.election.findBallot(member); b != nil {
+		return b.isCommitAhead || (b.isAhead && r.configuration().IsVoter(member))
 	}
-	return !slices.Contains(r.election.pendingVoters, voter) && !slices.Contains(r.election.abstainers, voter.Node())
+	return !slices.Contains(r.election.pendingVoters, member) && !slices.Contains(r.election.abstainers, member.Node())
 }
 
 // RecordAbstention states that node runs no replica of the log and will not answer. It holds until there is a leader.

@@ -257,6 +257,21 @@ func TestRestartedMajorityDoesNotYieldToLearnerThatMissedItsPromotion(t *testing
 	require.Equal(t, 1, c.runElection(1, 2, 3, 4))
 }
 
+func TestRestartedMajorityYieldsToTheCommitOfReachableLearner(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	learner := c.addReplica(4, Configuration{})
+	require.NoError(t, c.replicas[1].ProposeConfiguration(toIDs(1, 2, 3), toIDs(4)))
+	c.advance(time.Second)
+	c.connect(1, 2, 4)
+	index := c.replicas[1].propose(1)
+	c.advance(time.Second)
+	require.Equal(t, index, learner.CommitIndex())
+	c.replicas[1].restart()
+	c.replicas[2].rollBack(index - 1)
+	require.Zero(t, c.runElection(2, 3, 4))
+	require.Equal(t, 1, c.runElection(1, 2, 3, 4))
+}
+
 func TestRestartedMajorityYieldsToReachableVoter(t *testing.T) {
 	c := newClusterWithLaggingVoter(t)
 	c.replicas[1].restart()

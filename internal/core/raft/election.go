@@ -206,12 +206,13 @@ func (r *Raft) sendBallot(messageType MessageType, to ids.ReplicaID, flags Flags
 	m.Term = term
 	m.Sequence = nonce
 	m.Flags = flags
+	m.Index = r.commit
 	// A learner cannot campaign, so a candidate whose log promotes it must not wait for its longer log to win.
 	if c := r.configuration(); c.IsVoter(r.id) || !slices.Contains(c.Learners, r.id) {
 		// An entry that waits for this disk has counted toward no commit, and a hung disk could never campaign with it.
 		m.Index = max(r.writes.durable, r.commit)
-		m.LogTerm = r.log.termAt(m.Index)
 	}
+	m.LogTerm = r.log.termAt(m.Index)
 	r.host.Send(m)
 }
 

@@ -74,7 +74,8 @@ const (
 	FlagDeferrable
 	// FlagRestarted marks the vote of a replica that has not caught up with a leader since it started.
 	FlagRestarted
-	// FlagBelowFloor marks a vote for a log that does not reach the voter's floor. Only appends have FlagUrgent.
+	// FlagBelowFloor marks a vote for a log that does not reach the voter's floor, for candidates of v0.2.0. Only
+	// appends have FlagUrgent.
 	FlagBelowFloor = FlagUrgent
 )
 
@@ -99,7 +100,7 @@ type Message struct {
 	Term  uint64
 
 	// Index and LogTerm name one entry; see the message types. A vote or pre-vote response names the voter's last
-	// that is durable or committed.
+	// that is durable or committed, and a learner's last that is committed.
 	Index   uint64
 	LogTerm uint64
 	// Commit is the sender's commit index.

@@ -19,7 +19,7 @@
 //
 // # Witnessed WAL positions
 //
-// Every frame of Raft messages carries the sender's durable WAL position, and the receiver records the
+// Every frame of Raft messages, and every heartbeat, carries the sender's durable WAL position. The receiver records the
 // highest before it delivers the frame. Handshakes return that record. A node that started below a position
 // that one of its earlier processes announced has lost acknowledged writes: its peers refuse it, and its
 // own transport stops and reports ErrDataLoss. No message or heartbeat passes in either direction until

@@ -115,6 +115,9 @@ func (r *laneReader) handleFrame(kind frameType, body []byte) error {
 			return err
 		}
 		t.witnesses.record(p.id, witness{BootEpoch: r.bootEpoch, Position: position})
+		if len(messages) == 0 {
+			return nil
+		}
 		p.delivering[r.lane].Add(1)
 		t.config.Handler.HandleMessages(p.id, r.lane, messages)
 		p.delivering[r.lane].Add(-1)

@@ -102,6 +102,9 @@ func (o *Outbox) queueFrame(frame *openFrame) {
 	t := o.transport
 	if p := t.findPeer(frame.node); p != nil {
 		binary.LittleEndian.PutUint64(frame.buffer[frameHeaderBytes:], t.config.DurablePosition())
+		if !t.hasSentMessages.Load() {
+			t.hasSentMessages.Store(true)
+		}
 		sealFrame(frame.buffer)
 		p.links[frame.lane].enqueue(frame.buffer)
 	} else {

@@ -116,7 +116,7 @@ func (t *Transport) Refusals() <-chan struct{} { return t.refusals }
 // SendHeartbeat queues payload on LaneControl without blocking. It becomes the peer's PeerSample.Heartbeat.
 func (t *Transport) SendHeartbeat(to ids.NodeID, payload []byte) {
 	if p := t.findPeer(to); p != nil {
-		p.links[LaneControl].enqueue(appendFrame(nil, frameHeartbeat, payload))
+		p.links[LaneControl].enqueue(appendFrame(t.encodePositionFrame(), frameHeartbeat, payload))
 	}
 }
 

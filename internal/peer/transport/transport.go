@@ -39,6 +39,11 @@ type Transport struct {
 	answeredPeers map[ids.NodeID]bool
 	started       bool
 
+	// heartbeatPosition is the WAL position that heartbeats announce. It advances only after hasSentMessages, because
+	// idle peers would otherwise keep persisting the positions that each other's witness tables have caused.
+	heartbeatPosition atomic.Uint64
+	hasSentMessages   atomic.Bool
+
 	droppedFrames, linkResets atomic.Uint64
 	medianRoundTrip           atomic.Int64
 	// laneQueuedBytes sums link.queuedBytes over the peers.

@@ -94,7 +94,16 @@ func decodeWitnesses(encoded []byte) (map[ids.NodeID]witness, error) {
 	return entries, nil
 }
 
+// encodePositionFrame returns a frame without messages, whose WAL position covers those sent to any peer. With it, two
+// followers witness each other.
+func (t *Transport) encodePositionFrame() []byte {
+	if t.hasSentMessages.Swap(false) {
+		t.heartbeatPosition.Store(t.config.DurablePosition())
+	}
+	return appendFrame(nil, frameMessages, binary.LittleEndian.AppendUint64(nil, t.heartbeatPosition.Load()))
+}
+
 // EncodeWitnesses returns the WAL positions that this node has witnessed, for Config.Witnesses after a
-// restart. The owner persists the result periodically, when it differs from the previous one. Heartbeats
-// announce no position, so the result is constant while all logs are idle.
+// restart. The owner persists the result periodically, when it differs from the previous one. It is
+// constant while all logs are idle.
 func (t *Transport) EncodeWitnesses() []byte { return t.witnesses.encode() }

@@ -61,6 +61,31 @@ func TestOldDiskIsDetectedByWitnessThatReturnsLate(t *testing.T) {
 	}
 }
 
+func TestHeartbeatAnnouncesThePositionOfMessagesToAnotherPeer(t *testing.T) {
+	sender := newTestNode(t, 1, withPosition(10))
+	leader := newTestNode(t, 2)
+	follower := newTestNode(t, 3)
+	sender.setPeerNodes(leader, follower)
+	leader.setPeerNodes(sender)
+	follower.setPeerNodes(sender)
+	sender.position.Store(100)
+	sender.deliverMessage(t, leader, raft.MessageAppendResponse, 1)
+	waitUntil(t, "the follower has witnessed the position", func() bool {
+		sender.SendHeartbeat(3, nil)
+		return follower.witnesses.find(1).Position == 100
+	})
+	require.Empty(t, follower.listMessages())
+
+	// No message vouches for this write, so it must not make the peers write.
+	sender.position.Store(200)
+	waitUntil(t, "a later heartbeat has arrived", func() bool {
+		sender.SendHeartbeat(3, []byte("later"))
+		heartbeat := follower.findPeer(1).heartbeat.Load()
+		return heartbeat != nil && string(*heartbeat) == "later"
+	})
+	require.EqualValues(t, 100, follower.witnesses.find(1).Position)
+}
+
 func TestIntactDiskPassesAfterRestartAndReconnection(t *testing.T) {
 	witnessNode := startWitness(t)
 	intact := newTestNode(t, 1, withPosition(100))
