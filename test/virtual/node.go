@@ -126,8 +126,9 @@ func (n *Node) startProcess(settings config.Node) {
 	n.exitErr = nil
 	host := daemon.Host{
 		FS: p.mount, Network: p.sockets, Seed: n.random.Uint64(), ThreadCount: n.ThreadCount,
-		Exit:  func() { n.handleExit(p, nil) },
-		Abort: func() { n.handleExit(p, errStopTimeout) },
+		LookupHost: n.cluster.Network.LookupHost,
+		Exit:       func() { n.handleExit(p, nil) },
+		Abort:      func() { n.handleExit(p, errStopTimeout) },
 	}
 	logger := slog.New(processHandler{Handler: n.logger.Handler(), ended: p.ended})
 	n.goroutines.Go(func() { n.handleExit(p, daemon.RunOnHost(ctx, host, settings, logger)) })

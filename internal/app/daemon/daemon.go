@@ -42,6 +42,8 @@ var ErrTerminated = errors.New("termination requested")
 type Host struct {
 	FS      vfs.FS
 	Network socket.Network
+	// LookupHost is that of cluster.Config.
+	LookupHost func(ctx context.Context, host string) ([]string, error)
 	// Descriptors limits the node's open files and connections.
 	Descriptors filelimit.Budget
 	// Seed, ThreadCount, HeapUsagePercent and IsStarved are those of node.Config.
@@ -79,6 +81,7 @@ func Run(ctx context.Context, settings config.Node, logger *slog.Logger) (err er
 		FS:               vfs.WithDescriptorRetry(vfs.OS, logger),
 		Descriptors:      descriptors,
 		Network:          socket.OS,
+		LookupHost:       net.DefaultResolver.LookupHost,
 		ThreadCount:      threadCount,
 		HeapUsagePercent: heapUsage.GetPercent,
 		IsStarved:        goruntime.StartStarvationMeter(ctx),
@@ -173,6 +176,7 @@ func RunOnHost(ctx context.Context, host Host, settings config.Node, logger *slo
 
 func (h Host) applyTo(config *cluster.Config) {
 	config.FS = h.FS
+	config.LookupHost = h.LookupHost
 	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(h.dialGRPC))
 	config.Node.Network = h.Network
 	config.Node.MaxStoreFiles = h.Descriptors.StoreFiles

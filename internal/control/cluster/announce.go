@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"net"
 	"slices"
 
 	"golang.org/x/time/rate"
@@ -12,6 +13,9 @@ import (
 	"github.com/saltmarsh/weir/internal/control/membership"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
+
+// lookupTimeout limits the resolution of one name.
+const lookupTimeout = 2 * catalogsync.AttemptTimeout
 
 // repeatJoin records this member's attributes and adopts the catalog of the answer. It reaches the cluster
 // through the join addresses even if every address in the local copy is outdated.
@@ -55,6 +59,26 @@ func (c *Cluster) listJoinAddresses() []string {
 				addresses = append(addresses, member.Address)
 			}
 		}
+	}
+	return addresses
+}
+
+// resolveAddress returns one address for each host that the name in address stands for, because a connection by name
+// reaches only the first that accepts. It returns address itself unless there are several.
+func (c *Cluster) resolveAddress(ctx context.Context, address string) []string {
+	name, port, err := net.SplitHostPort(address)
+	if err != nil || c.config.LookupHost == nil {
+		return []string{address}
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	hosts, err := c.config.LookupHost(ctx, name)
+	if err != nil || len(hosts) < 2 {
+		return []string{address}
+	}
+	addresses := make([]string, len(hosts))
+	for index, host := range hosts {
+		addresses[index] = net.JoinHostPort(host, port)
 	}
 	return addresses
 }

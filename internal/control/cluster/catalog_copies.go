@@ -19,9 +19,16 @@ import (
 )
 
 // AdoptNewestCatalog installs the newest copy on any reachable node. It fails if such a node does not send its copy.
-func (c *Cluster) AdoptNewestCatalog(ctx context.Context) error {
-	_, err := c.fetchReachableCopies(ctx)
-	return err
+// It returns the sorted names of the unreachable nodes.
+func (c *Cluster) AdoptNewestCatalog(ctx context.Context) (unreachableNames []string, err error) {
+	answered, err := c.fetchReachableCopies(ctx)
+	for _, member := range c.Catalog().Nodes() {
+		if !answered[member.ID] && member.State != catalog.NodeReplaced && member.Name != c.Name() {
+			unreachableNames = append(unreachableNames, member.Name)
+		}
+	}
+	slices.Sort(unreachableNames)
+	return unreachableNames, err
 }
 
 // fetchReachableCopies adopts the newest catalog at the join addresses and at those of the nodes that it learns of. It
@@ -29,10 +36,11 @@ func (c *Cluster) AdoptNewestCatalog(ctx context.Context) error {
 func (c *Cluster) fetchReachableCopies(ctx context.Context) (answered map[ids.NodeID]bool, err error) {
 	answered = map[ids.NodeID]bool{}
 	isCalled := map[string]bool{c.config.Address: true}
+	joinAddresses := slices.Collect(c.member.ResolveAddresses(ctx, c.config.Join))
 	var mutex sync.Mutex
 	for previousCount := 0; previousCount < len(isCalled); {
 		previousCount = len(isCalled)
-		addresses := slices.Clone(c.config.Join)
+		addresses := slices.Clone(joinAddresses)
 		state := c.Catalog()
 		for _, id := range state.NodeIDs() {
 			addresses = append(addresses, c.lookUpNode(state, id).Address)

@@ -42,6 +42,8 @@ type Config struct {
 	KafkaAddress string
 	// Join lists the gRPC addresses of nodes that may be members. It may include this node.
 	Join []string
+	// LookupHost returns the addresses of a host in Join. If it is nil, each host is dialed by its name.
+	LookupHost func(ctx context.Context, host string) ([]string, error)
 	// RepairAfter is how long a node may be unreachable before its replicas are replaced.
 	RepairAfter time.Duration
 	// DialOptions apply to connections to other nodes. Without transport credentials they are plaintext.
@@ -114,7 +116,7 @@ func Open(config Config) (*Cluster, error) {
 	c.durableCopy = &catalogsync.DurableCopy{Directory: directory, Cache: c.catalog, Logger: c.logger}
 	c.metrics = newMetrics(c)
 	c.member, err = membership.Load(membership.Config{
-		Name: config.Name, Join: config.Join, ListJoinAddresses: c.listJoinAddresses,
+		Name: config.Name, Join: config.Join, ListJoinAddresses: c.listJoinAddresses, ResolveAddress: c.resolveAddress,
 		Directory: directory, Cache: c.catalog, DurableCopy: c.durableCopy, Client: c.Client, Logger: c.logger,
 		Connect: c.connections.get, DescribeSelf: c.describeSelf, IsServing: func() bool { return c.Node() != nil },
 	})

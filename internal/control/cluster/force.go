@@ -225,7 +225,7 @@ func (s *session) checkForceRequest(request *clusterv1.ForceSoleVoterRequest) er
 func (s *session) forceSoleVoter(ctx context.Context, log ids.LogID) error {
 	if log == ids.CatalogLog {
 		// Any node's copy may be newer than the surviving replica, and nodes have acted on their copies.
-		if err := s.AdoptNewestCatalog(ctx); err != nil {
+		if _, err := s.AdoptNewestCatalog(ctx); err != nil {
 			return err
 		}
 		if _, err := s.waitForPosition(ctx, s.Catalog().Position()); err != nil {
@@ -280,23 +280,28 @@ func (s *session) fetchStartCatalog(ctx context.Context) {
 		}
 	}
 	slices.Sort(addresses)
-	var calls sync.WaitGroup
-	for _, address := range slices.Compact(addresses) {
+	fetchFrom := func(address string) {
 		connection, err := s.connections.get(address)
 		if err != nil || address == s.config.Address {
-			continue
+			return
 		}
 		client := catalogsync.NodeClient{
 			ClusterServiceClient: clusterv1.NewClusterServiceClient(connection),
 			Recipient:            &clusterv1.Recipient{ClusterId: state.ClusterID},
 		}
+		if s.FetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_LINEARIZABLE) == nil {
+			cancel()
+			return
+		}
+		// A node that does not lead answers with its copy, if that is newer.
+		_ = s.FetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
+	}
+	var calls sync.WaitGroup
+	for _, address := range slices.Compact(addresses) {
 		calls.Go(func() {
-			if s.FetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_LINEARIZABLE) == nil {
-				cancel()
-				return
+			for _, resolved := range s.resolveAddress(ctx, address) {
+				calls.Go(func() { fetchFrom(resolved) })
 			}
-			// A node that does not lead answers with its copy, if that is newer.
-			_ = s.FetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
 		})
 	}
 	calls.Wait()

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -21,11 +22,13 @@ type Config struct {
 	// Join lists the gRPC addresses of nodes that may be members. ListJoinAddresses adds those in the catalog.
 	Join              []string
 	ListJoinAddresses func() []string
-	Directory         *datadir.Directory
-	Cache             *catalogsync.Cache
-	DurableCopy       *catalogsync.DurableCopy
-	Client            *catalogsync.Client
-	Logger            *slog.Logger
+	// ResolveAddress returns the addresses of all nodes that one join address names.
+	ResolveAddress func(ctx context.Context, address string) []string
+	Directory      *datadir.Directory
+	Cache          *catalogsync.Cache
+	DurableCopy    *catalogsync.DurableCopy
+	Client         *catalogsync.Client
+	Logger         *slog.Logger
 	// Connect returns a shared connection.
 	Connect      func(address string) (*grpc.ClientConn, error)
 	DescribeSelf func() catalog.Node

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -48,10 +49,23 @@ func (m *Member) Init(ctx context.Context, tokens ...catalog.Token) (string, err
 	return state.ClusterID, nil
 }
 
+// ResolveAddresses yields the addresses of all nodes that addresses name. It resolves each name when it is reached.
+func (m *Member) ResolveAddresses(ctx context.Context, addresses []string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, address := range addresses {
+			for _, resolved := range m.config.ResolveAddress(ctx, address) {
+				if !yield(resolved) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // checkNoClusterExists fails if a node at a join address belongs to a cluster.
 func (m *Member) checkNoClusterExists(ctx context.Context) error {
 	var group errgroup.Group
-	for _, address := range m.config.Join {
+	for address := range m.ResolveAddresses(ctx, m.config.Join) {
 		group.Go(func() error {
 			if other := m.IdentifyNode(ctx, address); other.GetClusterId() != "" {
 				return fmt.Errorf("%w: node %q at %s belongs to cluster %s, which this node will join",
@@ -142,9 +156,8 @@ func (m *Member) RequestJoin(ctx context.Context) (*clusterv1.JoinResponse, erro
 		MaxClusterVersion: uint32(ids.MaxClusterVersion), MemoryLimitBytes: self.MemoryLimitBytes,
 		KafkaAddress: self.KafkaAddress, FormerDiskIds: slices.Collect(maps.Values(m.Identity().FormerDisks)),
 	}
-	addresses := m.config.ListJoinAddresses()
 	lastErr := errors.New("--join names no other node")
-	for _, address := range addresses {
+	for address := range m.ResolveAddresses(ctx, m.config.ListJoinAddresses()) {
 		if request.NodeId == 0 && m.Identity().NodeID != 0 {
 			return nil, errors.New("this node was initialized meanwhile")
 		}

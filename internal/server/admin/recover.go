@@ -23,9 +23,15 @@ const recoveryTimeout = 10 * time.Second
 func (s *Service) RecoverLog(
 	ctx context.Context, request *weirv1.RecoverLogRequest,
 ) (*weirv1.RecoverLogResponse, error) {
-	if response, err := s.recoverCatalogFromCopy(ctx, request); response != nil || err != nil {
-		return response, cluster.ConvertError(err)
+	if request.Log == catalog.CatalogLogName && s.cluster.Catalog().ClusterID != "" {
+		return s.recoverCatalog(ctx, request)
 	}
+	return s.recoverFromReplica(ctx, request)
+}
+
+func (s *Service) recoverFromReplica(
+	ctx context.Context, request *weirv1.RecoverLogRequest,
+) (*weirv1.RecoverLogResponse, error) {
 	state, log, err := s.readCatalogEntry(ctx, request.Log)
 	if err != nil {
 		return nil, err

@@ -7,19 +7,37 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// recoverCatalogFromCopy is RecoverLog for a catalog of which no replica runs on a reachable node. It returns nil and
-// no error if one does, or if the request is for another log.
+// recoverCatalog is RecoverLog for the catalog, of which every node has a copy that may be the newest.
+func (s *Service) recoverCatalog(
+	ctx context.Context, request *weirv1.RecoverLogRequest,
+) (*weirv1.RecoverLogResponse, error) {
+	unreachableNames, err := s.cluster.AdoptNewestCatalog(ctx)
+	if err != nil {
+		return nil, cluster.ConvertError(err)
+	}
+	response, err := s.recoverCatalogFromCopy(ctx, request)
+	if response == nil && err == nil {
+		response, err = s.recoverFromReplica(ctx, request)
+	}
+	if err != nil {
+		return nil, cluster.ConvertError(err)
+	}
+	names := slices.Concat(unreachableNames, response.UnreachableNodes)
+	response.UnreachableNodes = slices.Compact(slices.Sorted(slices.Values(names)))
+	return response, nil
+}
+
+// recoverCatalogFromCopy recovers a catalog of which no replica runs on a reachable node. It returns nil and no error
+// if one does, or may after AcceptRestore.
 func (s *Service) recoverCatalogFromCopy(
 	ctx context.Context, request *weirv1.RecoverLogRequest,
 ) (*weirv1.RecoverLogResponse, error) {
-	if request.Log != catalog.CatalogLogName || s.cluster.Catalog().ClusterID == "" || s.cluster.IsWaitingAfterRestore() {
+	if s.cluster.IsWaitingAfterRestore() {
 		return nil, nil
-	}
-	if err := s.cluster.AdoptNewestCatalog(ctx); err != nil {
-		return nil, err
 	}
 	state, log, err := s.readCatalogEntry(ctx, request.Log)
 	if err != nil {

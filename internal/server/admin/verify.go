@@ -41,13 +41,27 @@ type verification struct {
 
 // Verify checks that each log has all its voters, that each has applied what was committed when the call
 // began, and that their stored records agree. It waits for lagging replicas as long as they make progress.
+// Without names it also checks the catalog, which CheckedCount leaves out.
 func (s *Service) Verify(ctx context.Context, request *weirv1.VerifyRequest) (*weirv1.VerifyResponse, error) {
 	state, err := s.readCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}
-	logs := state.Logs()
-	if len(request.Logs) > 0 {
+	response := &weirv1.VerifyResponse{}
+	var logs []*catalog.Log
+	if len(request.Logs) == 0 {
+		// The local copy may lack logs.
+		if _, err := s.cluster.SyncCatalog(ctx); err != nil {
+			response.Failures = append(response.Failures, &weirv1.VerifyFailure{
+				Log: catalog.CatalogLogName, Message: "the list of logs may be incomplete: " + err.Error(),
+			})
+		} else {
+			logs = append(logs, s.cluster.Catalog().Log(ids.CatalogLog))
+		}
+		userLogs := s.cluster.Catalog().Logs()
+		logs = append(logs, userLogs...)
+		response.CheckedCount = uint32(len(userLogs))
+	} else {
 		names := slices.Compact(slices.Sorted(slices.Values(request.Logs)))
 		logs = make([]*catalog.Log, len(names))
 		for i, name := range names {
@@ -56,6 +70,7 @@ func (s *Service) Verify(ctx context.Context, request *weirv1.VerifyRequest) (*w
 				return nil, err
 			}
 		}
+		response.CheckedCount = uint32(len(logs))
 	}
 	all := make([]*verification, len(logs))
 	for i, log := range logs {
@@ -66,7 +81,6 @@ func (s *Service) Verify(ctx context.Context, request *weirv1.VerifyRequest) (*w
 		s.waitForReplicas(ctx, pending)
 		pending = s.compareHashes(ctx, selectVerifications(pending, true))
 	}
-	response := &weirv1.VerifyResponse{CheckedCount: uint32(len(all))}
 	for _, failed := range selectVerifications(all, false) {
 		response.Failures = append(response.Failures, &weirv1.VerifyFailure{
 			Log: failed.log.Name, Message: failed.failure,
@@ -96,7 +110,7 @@ func (s *Service) waitForReplicas(ctx context.Context, pending []*verification) 
 		surveyed := s.surveyLogs(ctx, state, logs)
 		for _, v := range pending {
 			view := surveyed.viewLog(v.log)
-			v.failure = v.checkReplicas(view)
+			v.failure = cmp.Or(v.checkReplicas(view), checkRollbackMarks(surveyed, v.log))
 			for _, status := range view.replicas {
 				key := replicaKey{v.log.ID, ids.ReplicaID(status.ReplicaId)}
 				position := status.AppliedIndex + status.Recovery.GetReceivedBytes()
@@ -142,6 +156,17 @@ func (v *verification) checkReplicas(view *logView) string {
 			return fmt.Sprintf("the replica on %s is not a voter", status.Node)
 		}
 		v.target.FirstOffset = min(max(v.target.FirstOffset, status.FirstOffset), v.target.EndOffset)
+	}
+	return ""
+}
+
+// checkRollbackMarks returns why a replica of log would be suspect after a restart, or "".
+func checkRollbackMarks(surveyed *survey, log *catalog.Log) string {
+	for _, id := range log.VoterNodes() {
+		if surveyed.nodes[id].GetRollbackPossible() {
+			return fmt.Sprintf("the data directory of %s may be an old copy, and not all its replicas are confirmed",
+				surveyed.state.NodeName(id))
+		}
 	}
 	return ""
 }

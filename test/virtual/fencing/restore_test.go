@@ -13,6 +13,7 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
+	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 type backupSet map[*virtual.Node]*disk.Disk
@@ -232,5 +233,30 @@ func TestCatalogIsRecoveredOnANodeWithoutAReplica(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.requireValues(testLog, "shared", "recovered")
 		require.Len(t, f.FindReplicas(catalogLog), 3)
+	})
+}
+
+func TestCatalogRecoveryOmitsNoCopySilently(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
+		var names []string
+		for index := range 300 {
+			names = append(names, fmt.Sprintf("log-%0100d", index))
+		}
+		f.CreateLogs(1, names...)
+		voters := f.FindReplicas(catalogLog)
+		survivor := voters[2]
+		holder := f.ListOthers(voters...)[0]
+		killNodes(voters[:2]...)
+		time.Sleep(healTime)
+		// This rate admits the node's identity, but not its catalog.
+		f.Network.SetLink(holder.Name, survivor.Name, network.Conditions{BytesPerSecond: 3000})
+		require.ErrorContains(t, f.tryRecovery(survivor, catalogLog), "did not send its copy")
+
+		holder.Kill()
+		time.Sleep(time.Minute)
+		request := &weirv1.RecoverLogRequest{Log: catalogLog}
+		response, err := survivor.Admin.RecoverLog(f.newContext(time.Minute), request)
+		require.NoError(t, err)
+		require.Equal(t, virtual.ListNames(f.ListOthers(survivor)...), response.UnreachableNodes)
 	})
 }

@@ -13,10 +13,11 @@ type Network struct {
 	BaseDelay   time.Duration
 	BufferBytes int
 
-	mutex  sync.Mutex
-	random *rand.Rand
-	hosts  map[string]*host
-	links  map[[2]string]*hop
+	mutex   sync.Mutex
+	random  *rand.Rand
+	hosts   map[string]*host
+	aliases map[string][]string
+	links   map[[2]string]*hop
 	// pipes has the pipes of the connections of which at least one end is open.
 	pipes map[*pipe]struct{}
 }
@@ -36,6 +37,7 @@ func New(seed uint64) *Network {
 		BufferBytes: 4 << 20,
 		random:      rand.New(rand.NewPCG(seed, 0)),
 		hosts:       map[string]*host{},
+		aliases:     map[string][]string{},
 		links:       map[[2]string]*hop{},
 		pipes:       map[*pipe]struct{}{},
 	}

@@ -87,12 +87,8 @@ func (p *Process) Listen(address string) (net.Listener, error) {
 	return nil, wrapError("listen", socketAddress(address), err)
 }
 
-// Dial connects to address in one round trip. It retransmits while either direction is blocked.
-func (p *Process) Dial(ctx context.Context, address string) (net.Conn, error) {
-	hostName, _, err := net.SplitHostPort(address)
-	if err != nil {
-		return nil, err
-	}
+// dialHost connects to address in one round trip. It retransmits while either direction is blocked.
+func (p *Process) dialHost(ctx context.Context, hostName, address string) (net.Conn, error) {
 	n := p.network
 	n.mutex.Lock()
 	outbound := n.findRoute(p.host, n.getHost(hostName))

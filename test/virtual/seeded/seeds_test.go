@@ -60,6 +60,7 @@ var actions = []action{
 	{"add-or-remove-node", 2, (*scenario).addOrRemoveNode},
 	{"recreate-log", 3, (*scenario).recreateLog},
 	{"force-recovery", 2, (*scenario).forceRecovery},
+	{"restore-cluster", 1, (*scenario).restoreCluster},
 	{"revoke-token", 3, (*scenario).revokeToken},
 }
 
