@@ -143,6 +143,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A decommissioning finished before the node had made its archive](bug-design-review-pending-archive.md)
 - [A log update was confirmed by another log, or accepted during a deletion](bug-design-review-update-by-name.md)
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
+- [field-2: a node never joins through a DNS name of several addresses](bug-field-2-join-name.md)
 - [flow-1: a follower of a log with many idempotency keys installs snapshots forever](bug-flow-1-keyed-snapshot-loop.md)
 - [flow-2: a leader with a hung disk stays while a follower needs its WAL](bug-flow-2-hung-leader.md)
 - [flow-3: logs never commit after a restart with a lower backlog limit](bug-flow-3-lowered-backlog-limit.md)
@@ -164,6 +165,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
 - [journal-22: a live majority waits after torn writes or `chmod -R` (partly open)](bug-journal-22-waits-after-a-crash.md)
 - [journal-27: `weir status` misjudges moves and recovery times](bug-journal-27-status-of-moves.md)
+- [journal-29: `weir verify` passes for what it has not checked](bug-journal-29-early-verify.md)
+- [journal-4: a block-level rollback loses appends (open)](bug-journal-4-untraced-rollback.md)
 - [journal-5: a restored majority continues without a recovery generation](bug-journal-5-restored-majority.md)
 - [journal-6: a leader follows the former limits after a raise](bug-journal-6-raised-limits.md)
 - [journal-9: a retried cursor update takes effect twice](bug-journal-9-cursor-retry.md)

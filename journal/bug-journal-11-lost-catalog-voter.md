@@ -11,7 +11,8 @@ Joining needed the catalog's leader, and a recovery needed a running replica.
 The catalog's only voter waits with its directory unchanged. `weir log recover _catalog --yes` collects the copies of all running nodes, and begins a new
 history with a new replica on the node that it calls. That also works on a node that never had a replica.
 
-The design review had noticed that a catalog recovery ignored failed fetches. It now fails if a node identifies itself and sends no copy.
+The design review had noticed that a catalog recovery ignored failed fetches. It now fails if a node identifies itself and sends no copy,
+and it names the nodes that do not answer.
 
 ## Cost
 
@@ -19,4 +20,4 @@ None in availability. It needs cluster version 2. If every copy of the catalog i
 
 ## Tests
 
-`TestCatalogIsRecoveredAfterItsOnlyVoterLostItsWAL`, `TestCatalogIsRecoveredOnANodeWithoutAReplica`.
+`TestCatalogIsRecoveredAfterItsOnlyVoterLostItsWAL`, `TestCatalogIsRecoveredOnANodeWithoutAReplica`, `TestCatalogRecoveryOmitsNoCopySilently`.

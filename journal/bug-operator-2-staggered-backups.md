@@ -18,4 +18,4 @@ the log to continue by itself. It was replaced by one that runs the command, and
 
 ## Tests
 
-`TestStaggeredBackupsKeepRecordsAndCursors`, `TestClusterIsRestoredAsDocumented`.
+`TestStaggeredBackupsKeepRecordsAndCursors`, `TestClusterIsRestoredAsDocumented`, and the action `restore-cluster` of `test/virtual/seeded`.

@@ -1,7 +1,6 @@
 package fencing
 
 import (
-	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -12,22 +11,25 @@ import (
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
+// A log of one replica keeps the node's rollback mark in force until its recovery.
 func TestVerifiedNodeIsNotSuspectAfterACrash(t *testing.T) {
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
-		restored := f.Nodes[0]
-		restored.Kill()
-		require.NoError(t, restored.Disk.RestoreFiles(restored.Disk.Clone(), false))
+		restored := f.createUnreplicatedLog()
+		others := f.ListOthers(restored)
+		f.restoreNodes(f.backUpNodes(backupSet{}, restored), restored)
+		time.Sleep(healTime)
+		verifyLog := func() string {
+			request := &weirv1.VerifyRequest{Logs: []string{testLog}}
+			response, err := others[0].Admin.Verify(f.newContext(time.Minute), request)
+			require.NoError(t, err)
+			return fmt.Sprint(response.Failures)
+		}
+		require.Contains(t, verifyLog(), "not all its replicas are confirmed")
+		f.recoverLogs(restored, unreplicatedLog)
+		require.Equal(t, "[]", verifyLog())
+		killNodes(restored, others[1])
 		restored.Start()
-		f.WaitUntil("the verification", func(ctx context.Context) error {
-			response, err := f.Nodes[1].Admin.Verify(ctx, &weirv1.VerifyRequest{Logs: []string{testLog}})
-			if len(response.GetFailures()) > 0 {
-				return fmt.Errorf("failures=%v", response.Failures)
-			}
-			return err
-		})
-		killNodes(restored, f.Nodes[2])
-		restored.Start()
-		f.appendValues(f.Nodes[1], testLog, "served by a majority")
+		f.appendValues(others[0], testLog, "served by a majority")
 	})
 }
 
