@@ -111,7 +111,8 @@ func TestReportsWorkWithoutAMajority(t *testing.T) {
 		defer cancel()
 		verified, err := c.getAdmin().Verify(ctx, &weirv1.VerifyRequest{})
 		require.NoError(t, err)
-		require.Len(t, verified.Failures, 1)
+		require.Len(t, verified.Failures, 2)
+		require.Equal(t, []string{"_catalog", "payments"}, []string{verified.Failures[0].Log, verified.Failures[1].Log})
 
 		c.nodes[1].stop()
 		c.waitForStatus(func(t *assert.CollectT, status *weirv1.GetStatusResponse) {
