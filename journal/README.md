@@ -210,6 +210,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [procedures-2: a later replica's segments enter an old archive](bug-procedures-2-mixed-archive.md)
 - [procedures-3: `weir verify` accepts a segment that was replaced](bug-procedures-3-replaced-segment.md)
 - [procedures-4: `log recover` cannot repair an inherited store](bug-procedures-4-repair-without-peer.md)
+- [procedures-5: a former majority on v0.2.0 never stops once the cluster version is 3](bug-procedures-5-removed-older-nodes.md)
 - [procedures-6: an inherited store without its first segment never catches up](bug-procedures-6-inherited-store-without-front.md)
 - [review-leads-1: a dry run of `log recover` deletes segments](bug-review-leads-1-dry-run-deletes.md)
 - [review-leads-2: `--replicas 1` keeps a damaged replica](bug-review-leads-2-damaged-last-replica.md)

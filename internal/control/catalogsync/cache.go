@@ -18,6 +18,8 @@ type Cache struct {
 	state atomic.Pointer[catalog.State]
 	// Changed is broadcast after each change of State.
 	Changed wakeup.Signal
+	// preUpgrade is the last state before a rise of the cluster version, until DurableCopy has saved it.
+	preUpgrade atomic.Pointer[catalog.State]
 
 	mutex sync.Mutex
 	// history has the encoded deltas that lead up to state.
@@ -40,6 +42,9 @@ func (c *Cache) InstallState(state *catalog.State) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if current := c.state.Load(); current.ClusterID == "" || state.Position().IsAfter(current.Position()) {
+		if current.ClusterID != "" && state.ClusterVersion() > current.ClusterVersion() {
+			c.preUpgrade.Store(current)
+		}
 		c.history = nil
 		c.historyBytes = 0
 		c.state.Store(state)
@@ -61,6 +66,9 @@ func (c *Cache) ApplyDeltas(base catalog.Position, encoded [][]byte) error {
 	if err != nil {
 		return err
 	}
+	if next.ClusterVersion() > current.ClusterVersion() {
+		c.preUpgrade.Store(findPreUpgradeState(current, encoded))
+	}
 	for _, data := range encoded {
 		c.history = append(c.history, slices.Clone(data))
 		c.historyBytes += len(data)
@@ -72,6 +80,19 @@ func (c *Cache) ApplyDeltas(base catalog.Position, encoded [][]byte) error {
 	c.state.Store(next)
 	c.Changed.Broadcast()
 	return nil
+}
+
+// findPreUpgradeState applies to state those of the valid, encoded deltas that precede a rise of its cluster version.
+func findPreUpgradeState(state *catalog.State, encoded [][]byte) *catalog.State {
+	var deltas []*catalog.Delta
+	for _, data := range encoded {
+		delta, err := catalog.DecodeDelta(data)
+		if err != nil || delta.ClusterVersion > state.ClusterVersion() {
+			break
+		}
+		deltas = append(deltas, delta)
+	}
+	return state.Apply(deltas...)
 }
 
 // ApplyChanges applies the result of GetChanges(base) on another node.

@@ -69,6 +69,7 @@ func (c *Client) FetchChanges(ctx context.Context, client NodeClient, mode clust
 	changes, err := client.FetchCatalog(ctx,
 		&clusterv1.FetchCatalogRequest{
 			Recipient: client.NewRecipient(base.HistoryID), Version: base.Version, Mode: mode,
+			MaxClusterVersion: uint32(ids.MaxClusterVersion),
 		})
 	if err != nil {
 		return err

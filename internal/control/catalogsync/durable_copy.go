@@ -27,12 +27,21 @@ type DurableCopy struct {
 	// base is the position of the whole state on disk, and baseBytes its size. If baseBytes is 0, base is unknown.
 	base      catalog.Position
 	baseBytes int64
+	// loadedPreUpgrade caches the result of LoadPreUpgradeState.
+	loadedPreUpgrade *catalog.State
 }
 
 // Save makes state durable.
 func (d *DurableCopy) Save(state *catalog.State) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if preUpgrade := d.Cache.preUpgrade.Load(); preUpgrade != nil {
+		if err := d.Directory.SavePreUpgradeCatalog(preUpgrade.Encode()); err != nil {
+			return err
+		}
+		d.Cache.preUpgrade.CompareAndSwap(preUpgrade, nil)
+		d.loadedPreUpgrade = nil
+	}
 	if deltas := d.Cache.listDeltas(d.base, state.Position()); deltas != nil {
 		changes := state.EncodeChanges(d.base, deltas)
 		if vfs.AlignUp(int64(len(changes))) <= d.baseBytes/changesDivisor {
@@ -74,6 +83,16 @@ func (d *DurableCopy) Load() (*catalog.State, error) {
 		return base, nil
 	}
 	return state, err
+}
+
+// LoadPreUpgradeState returns the last state that this node had before the latest rise of the cluster version.
+func (d *DurableCopy) LoadPreUpgradeState() (state *catalog.State, err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.loadedPreUpgrade == nil {
+		d.loadedPreUpgrade, err = decodeCatalog(d.Directory.LoadPreUpgradeCatalog())
+	}
+	return d.loadedPreUpgrade, err
 }
 
 func (d *DurableCopy) loadBase() (*catalog.State, error) {

@@ -83,7 +83,9 @@ func (c *Cluster) fetchCopy(ctx context.Context, address string) (ids.NodeID, er
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	// The request is for all changes since version 0, because a node that does not lead fails if it has none.
-	request := &clusterv1.FetchCatalogRequest{Recipient: &clusterv1.Recipient{ClusterId: identity.ClusterId}}
+	request := &clusterv1.FetchCatalogRequest{
+		Recipient: &clusterv1.Recipient{ClusterId: identity.ClusterId}, MaxClusterVersion: uint32(ids.MaxClusterVersion),
+	}
 	changes, err := clusterv1.NewClusterServiceClient(connection).FetchCatalog(ctx, request)
 	if status.Code(err) == codes.NotFound {
 		return 0, nil

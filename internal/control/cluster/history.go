@@ -60,6 +60,21 @@ func (s *session) exchangeCatalogs(ctx context.Context, client catalogsync.NodeC
 	return err
 }
 
+// findPreUpgradeState returns the last catalog of an earlier cluster version if the sender of request cannot decode
+// the current one, or else nil. That catalog tells the sender that it was removed, because the version has risen
+// without it. It is an unchanged state of the history, so the sender may pass it on.
+func (c *Cluster) findPreUpgradeState(request *clusterv1.FetchCatalogRequest) *catalog.State {
+	supported := max(ids.ClusterVersion(request.MaxClusterVersion), ids.ClusterVersion2)
+	if supported >= c.ClusterVersion() || request.Mode == clusterv1.FetchCatalogRequest_MODE_LINEARIZABLE {
+		return nil
+	}
+	state, err := c.durableCopy.LoadPreUpgradeState()
+	if err != nil || state.ClusterID != request.Recipient.GetClusterId() {
+		return nil
+	}
+	return state
+}
+
 func (v *service) InstallCatalog(
 	_ context.Context, request *clusterv1.InstallCatalogRequest,
 ) (*clusterv1.InstallCatalogResponse, error) {

@@ -139,6 +139,9 @@ func (v *service) FetchCatalog(
 ) (*clusterv1.FetchCatalogResponse, error) {
 	s, err := v.getSession(request.Recipient)
 	base := catalog.Position{HistoryID: request.Recipient.GetCatalogHistoryId(), Version: request.Version}
+	if state := v.cluster.findPreUpgradeState(request); state != nil && state.Position().IsAfter(base) {
+		return &clusterv1.FetchCatalogResponse{State: state.Encode()}, nil
+	}
 	// A starting node has a copy too, by which another starting node can tell that its own is old.
 	if state := v.cluster.Catalog(); err != nil && request.Mode == clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED &&
 		request.Recipient.GetClusterId() == state.ClusterID && state.Position().IsAfter(base) {

@@ -26,6 +26,16 @@ func (d *Directory) SaveCatalogChanges(encoded []byte) error {
 	return d.replaceFile(catalogChangesFileName, encoded)
 }
 
+// LoadPreUpgradeCatalog returns the argument of the last SavePreUpgradeCatalog.
+func (d *Directory) LoadPreUpgradeCatalog() ([]byte, error) {
+	return d.readFile(preUpgradeCatalogFileName)
+}
+
+// SavePreUpgradeCatalog replaces the last catalog of an earlier cluster version, durably and atomically.
+func (d *Directory) SavePreUpgradeCatalog(encoded []byte) error {
+	return d.replaceFile(preUpgradeCatalogFileName, encoded)
+}
+
 // SaveCatalog replaces the copy of the catalog durably. After an interrupted call, the old copy may exist only as the
 // previous one.
 func (d *Directory) SaveCatalog(encoded []byte) error {

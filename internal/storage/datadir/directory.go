@@ -12,14 +12,15 @@ import (
 
 // The files at the top level of a data directory.
 const (
-	lockFileName            = "lock"
-	IdentityFileName        = "identity.json"
-	stampFileName           = "identity.stamp"
-	CatalogFileName         = "catalog"
-	catalogChangesFileName  = "catalog.changes"
-	previousCatalogFileName = "catalog.previous"
-	cleanStopFileName       = "clean-stop"
-	nodeDirectoryPrefix     = "node-"
+	lockFileName              = "lock"
+	IdentityFileName          = "identity.json"
+	stampFileName             = "identity.stamp"
+	CatalogFileName           = "catalog"
+	catalogChangesFileName    = "catalog.changes"
+	previousCatalogFileName   = "catalog.previous"
+	preUpgradeCatalogFileName = "catalog.upgrade"
+	cleanStopFileName         = "clean-stop"
+	nodeDirectoryPrefix       = "node-"
 )
 
 // Directory is a locked data directory.

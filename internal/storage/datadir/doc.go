@@ -7,6 +7,7 @@
 //	catalog           the copy of the catalog
 //	catalog.changes   the changes since catalog was written, if it is large
 //	catalog.previous  the former catalog, from which a node finds its peers if catalog is damaged
+//	catalog.upgrade   the last catalog before the cluster version rose, for removed nodes with an older program
 //	node-DISKID/      the WAL and the logs
 //
 // It also decides whether the WAL may have been put back from a copy. A restore can reproduce a file's content, inode

@@ -442,10 +442,12 @@ type FetchCatalogRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	// The version that the caller has.
-	Version       uint64                   `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Mode          FetchCatalogRequest_Mode `protobuf:"varint,3,opt,name=mode,proto3,enum=weir.cluster.v1.FetchCatalogRequest_Mode" json:"mode,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version uint64                   `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Mode    FetchCatalogRequest_Mode `protobuf:"varint,3,opt,name=mode,proto3,enum=weir.cluster.v1.FetchCatalogRequest_Mode" json:"mode,omitempty"`
+	// The highest cluster version that the caller supports. 0 means at most 2.
+	MaxClusterVersion uint32 `protobuf:"varint,4,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FetchCatalogRequest) Reset() {
@@ -497,6 +499,13 @@ func (x *FetchCatalogRequest) GetMode() FetchCatalogRequest_Mode {
 		return x.Mode
 	}
 	return FetchCatalogRequest_MODE_UNSPECIFIED
+}
+
+func (x *FetchCatalogRequest) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
 }
 
 type FetchCatalogResponse struct {
@@ -2417,11 +2426,12 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0fformer_disk_ids\x18\r \x03(\tR\rformerDiskIds\"=\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\xed\x01\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\x9d\x02\n" +
 	"\x13FetchCatalogRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12=\n" +
-	"\x04mode\x18\x03 \x01(\x0e2).weir.cluster.v1.FetchCatalogRequest.ModeR\x04mode\"C\n" +
+	"\x04mode\x18\x03 \x01(\x0e2).weir.cluster.v1.FetchCatalogRequest.ModeR\x04mode\x12.\n" +
+	"\x13max_cluster_version\x18\x04 \x01(\rR\x11maxClusterVersion\"C\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11MODE_LINEARIZABLE\x10\x01\x12\x0e\n" +
