@@ -153,6 +153,12 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)
 - [guards-3: a valid token gets 401 instead of 503](bug-guards-3-unchecked-token.md)
 - [guards-8: a malformed HTTP request deletes a log or gets 500](bug-guards-8-unclean-path.md)
+- [guards-4, guards-9: connections without a token exceed the memory limit and evict publishers](bug-guards-4-9-anonymous-connections.md)
+- [guards-2: lookups of a frequent key take twice the memory limit](bug-guards-2-frequent-key.md)
+- [guards-5: the refusal of one long name exceeds the memory limit](bug-guards-5-long-name.md)
+- [guards-7: queued Kafka requests are outside every budget](bug-guards-7-queued-kafka-requests.md)
+- [guards-6: idle streams of a revoked token never end](bug-guards-6-idle-revoked-calls.md)
+- [journal-20: stuck readers make every read busy](bug-journal-20-stuck-readers.md)
 - [history-1: a follower with a hung disk blocks an election](bug-history-1-hung-voter.md)
 - [history-2: a move to a hung disk blocks later repairs](bug-history-2-stalled-move.md)
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)

@@ -26,7 +26,10 @@ func addFraming(transport credentials.TransportCredentials) credentials.Transpor
 	return &framing.Credentials{
 		TransportCredentials: transport, Pool: weirv1.BufferPool, MaxMessageBytes: weirv1.MaxMessageBytes,
 		OnConnect: func(netConn net.Conn, connection *framing.Connection) {
-			netConn.(*connlimit.Connection).Framing = connection
+			limited := netConn.(*connlimit.Connection)
+			limited.Framing = connection
+			connection.SetObserver(limited)
+			limited.MarkIdle(false)
 		},
 	}
 }
@@ -75,7 +78,11 @@ func (a *appendStream) sendResponse(response *weirv1.AppendStreamResponse) error
 	if err := a.caller.CheckResponse(a.service.cluster.Catalog(), response); err != nil {
 		return err
 	}
-	return a.connection.Framing.Send(encodeFramedResponse(response))
+	message := encodeFramedResponse(response)
+	write := &connlimit.PendingWrite{Budget: a.service.responses, SizeBytes: len(*message)}
+	a.call.BeginWrite(write)
+	defer a.call.EndWrite(write)
+	return a.connection.Framing.Send(message)
 }
 
 func encodeFramedResponse(response *weirv1.AppendStreamResponse) *[]byte {

@@ -56,6 +56,7 @@ type appendStream struct {
 	caller     security.Caller
 	stream     grpc.BidiStreamingServer[weirv1.AppendStreamRequest, weirv1.AppendStreamResponse]
 	connection *connlimit.Connection
+	call       *connlimit.Call
 	// hasResponded is set by each response, and cleared by the heartbeatSweeper.
 	hasResponded atomic.Bool
 	// hasProbe is true from the arrival of a probe until the next response.
@@ -104,6 +105,7 @@ func (s *logService) AppendStream(
 		pendingAppends: semaphore.NewWeighted(maxPendingAppends),
 		responseDue:    make(chan struct{}, 1),
 		connection:     connlimit.FindConnection(stream.Context()),
+		call:           connlimit.FindCall(stream.Context()),
 		isVersioned:    len(metadata.ValueFromIncomingContext(stream.Context(), weirv1.StreamVersionHeader)) > 0,
 	}
 	defer call.discardResults()
@@ -163,7 +165,9 @@ func (a *appendStream) receiveAppends() error {
 			return a.waitForPendingAppends()
 		}
 		if err == nil {
+			takenBytes := a.call.TakeMessage(receiver.decoder.UndecodedBytes())
 			err = a.handleRequest(&receiver)
+			a.connection.ReleaseMessage(takenBytes)
 		}
 		if err != nil {
 			return err
@@ -179,12 +183,10 @@ type requestReceiver struct {
 
 // handleRequest handles the request that receiver.decoder has received.
 func (a *appendStream) handleRequest(receiver *requestReceiver) (err error) {
-	requestBytes := receiver.decoder.UndecodedBytes()
-	if requestBytes == 0 {
+	if receiver.decoder.UndecodedBytes() == 0 {
 		a.wakeSender()
 	}
 	receiver.batch, err = a.submitRequest(a.stream.Context(), &receiver.decoder, receiver.batch)
-	a.connection.ReleaseMessage(requestBytes)
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/server/security"
 )
 
@@ -21,6 +22,9 @@ const maxLoggedRequestBytes = 4096
 func (s *Server) logAdministrativeChange(ctx context.Context, fullMethodName string, request any, callErr error) {
 	if !security.IsAdministrativeChange(fullMethodName) {
 		return
+	}
+	if creation, isCreation := request.(*weirv1.CreateLogsRequest); isCreation {
+		request = shortenNames(creation)
 	}
 	encoded, _ := json.Marshal(request) // No request has a field that JSON cannot represent.
 	if len(encoded) > maxLoggedRequestBytes {
@@ -36,4 +40,17 @@ func (s *Server) logAdministrativeChange(ctx context.Context, fullMethodName str
 		entry.Add("error", status.Convert(callErr).Message())
 	}
 	_ = s.config.Logger.Handler().Handle(ctx, entry) // There is nowhere else to report a failure to log.
+}
+
+// shortenNames omits the names beyond maxEncodedNameBytes, because JSON can take six times their size.
+func shortenNames(request *weirv1.CreateLogsRequest) *weirv1.CreateLogsRequest {
+	const maxEncodedNameBytes = 1 << 20
+	sizeBytes := 0
+	for index, name := range request.Names {
+		sizeBytes += len(name)
+		if sizeBytes > maxEncodedNameBytes {
+			return &weirv1.CreateLogsRequest{Names: request.Names[:index]}
+		}
+	}
+	return request
 }

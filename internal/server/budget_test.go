@@ -1,7 +1,6 @@
 package server
 
 import (
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -68,7 +67,7 @@ func TestUnreceivedUnaryResponsesOfLargeRecordsAreBounded(t *testing.T) {
 		requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_BUSY, err)
 
 		require.NoError(t, connection.Close())
-		require.Eventually(t, func() bool { runtime.GC(); return budget.usedBytes.Load() == 0 }, waitTimeout, waitInterval)
+		require.Eventually(t, func() bool { return budget.usedBytes.Load() == 0 }, waitTimeout, waitInterval)
 	})
 }
 
@@ -126,5 +125,21 @@ func TestOnlyTailsThatAreBehindWaitForACatchUpSlot(t *testing.T) {
 		require.Empty(t, behind)
 		<-slots
 		require.Equal(t, uint64(1), <-behind)
+	})
+}
+
+// gRPC would queue 64 KiB of heartbeats for the stream.
+func TestUnreadAppendStreamQueuesOneChargedResponse(t *testing.T) {
+	bubble.RunParallel(t, func(t *testing.T) {
+		f := newFixture(t)
+		stream, err := weirv1.NewLogServiceClient(dialWithSmallWindow(t, f)).AppendStream(t.Context())
+		require.NoError(t, err)
+		budget := f.members[1].server.responses
+		// Each refusal takes over 50 bytes, so they fill the client's window.
+		for range 2000 {
+			require.NoError(t, stream.Send(&weirv1.AppendStreamRequest{Appends: []*weirv1.StreamAppend{{}}}))
+			time.Sleep(time.Millisecond)
+		}
+		require.Greater(t, budget.usedBytes.Load(), int64(1000*resultBytes))
 	})
 }

@@ -2,11 +2,11 @@ package server
 
 import (
 	"context"
-	"net/http"
 	"slices"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -31,8 +31,10 @@ const (
 type callLimiter struct {
 	guard    *security.Guard
 	requests *requestBudget
-	limits   [security.ClassCount]int64
-	counts   [security.ClassCount]atomic.Int64
+	// responses and listings are charged for the responses of gRPC calls.
+	responses, listings *responseBudget
+	limits              [security.ClassCount]int64
+	counts              [security.ClassCount]atomic.Int64
 }
 
 func newCallLimiter(guard *security.Guard, memoryBytes int64) *callLimiter {
@@ -49,8 +51,8 @@ func newCallLimiter(guard *security.Guard, memoryBytes int64) *callLimiter {
 }
 
 // beginCall returns a BUSY error, or else the caller calls endCall.
-func (l *callLimiter) beginCall(connection *connlimit.Connection, class security.Class, weight int64) error {
-	if err := connection.AdmitCaller(class); err != nil {
+func (l *callLimiter) beginCall(call *connlimit.Call, caller security.Caller, class security.Class, weight int64) error {
+	if err := call.Admit(class, caller); err != nil {
 		return err
 	}
 	count := l.counts[class].Add(weight)
@@ -63,18 +65,23 @@ func (l *callLimiter) beginCall(connection *connlimit.Connection, class security
 
 func (l *callLimiter) endCall(class security.Class, weight int64) { l.counts[class].Add(-weight) }
 
-// limitRoute wraps the handler of an HTTP route.
-func (l *callLimiter) limitRoute(pattern string, next http.Handler) http.Handler {
-	class := security.ClassifyRoute(pattern)
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		address, _ := request.Context().Value(http.LocalAddrContextKey).(connlimit.Address)
-		if err := l.beginCall(address.Connection, class, 1); err != nil {
-			writeRefusal(writer, err)
-			return
-		}
-		defer l.endCall(class, 1)
-		next.ServeHTTP(writer, request)
-	})
+// computeMaxCalls returns the sum of the limits.
+func (l *callLimiter) computeMaxCalls() (sum int64) {
+	for _, limit := range l.limits {
+		sum += limit
+	}
+	return sum
+}
+
+// trackGRPCCall is a tap.ServerInHandle. gRPC runs it directly after it has read the headers of the stream, and
+// interrupts the stream's reads and writes when the returned context ends.
+func trackGRPCCall(ctx context.Context, info *tap.Info) (context.Context, error) {
+	connection := connlimit.FindConnection(ctx)
+	if security.IsAnonymousMethod(info.FullMethodName) && !connection.HasRoomForAnonymousCall() {
+		return ctx, newBusyError("the connection has too many unauthenticated calls")
+	}
+	ctx, _ = connection.BeginCall(ctx)
+	return ctx, nil
 }
 
 // limitedRegistrar wraps the unary handlers of each service. An interceptor would run only after decoding.
@@ -100,25 +107,44 @@ func (l *callLimiter) limitMethod(fullMethodName string, next grpc.MethodHandler
 	) (any, error) {
 		connection := connlimit.FindConnection(ctx)
 		class := l.guard.ClassifyCall(ctx, fullMethodName)
-		if err := l.beginCall(connection, class, 1); err != nil {
+		call := connlimit.FindCall(ctx)
+		if err := l.beginCall(call, l.guard.GetCaller(ctx), class, 1); err != nil {
 			return nil, err
 		}
 		var encoded encodedRequest
 		var reservedBytes int64
+		var takenBytes int
 		defer func() {
-			connection.ReleaseMessage(len(encoded))
+			connection.ReleaseMessage(takenBytes)
 			l.requests.release(reservedBytes)
 			l.endCall(class, 1)
 		}()
 		decode := func(request any) error {
 			err := receive(&encoded)
 			if err == nil {
+				takenBytes = call.TakeMessage(len(encoded))
 				reservedBytes, err = l.requests.decodeRequest(encoded, request.(proto.Message))
 			}
 			return err
 		}
-		return next(service, ctx, decode, interceptor)
+		response, err := next(service, ctx, decode, interceptor)
+		if budget := l.findResponseBudget(response); err == nil && budget != nil {
+			return &queuedResponse{budget: budget, call: call, message: response}, nil
+		}
+		return response, err
 	}
+}
+
+// findResponseBudget returns nil for a unary response that is small enough to count as a part of its call.
+func (l *callLimiter) findResponseBudget(response any) *responseBudget {
+	switch response.(type) {
+	case *weirv1.ReadResponse, *weirv1.LookupKeyResponse:
+		return l.responses
+	}
+	if findLargeListing(response) != nil {
+		return l.listings
+	}
+	return nil
 }
 
 // countStream is the grpc.StreamServerInterceptor that follows authentication.
@@ -129,8 +155,9 @@ func (l *callLimiter) countStream(
 	if info.FullMethod == weirv1.LogService_AppendStream_FullMethodName {
 		weight = appendStreamWeight
 	}
-	class := l.guard.ClassifyCall(stream.Context(), info.FullMethod)
-	if err := l.beginCall(connlimit.FindConnection(stream.Context()), class, weight); err != nil {
+	ctx := stream.Context()
+	class := l.guard.ClassifyCall(ctx, info.FullMethod)
+	if err := l.beginCall(connlimit.FindCall(ctx), l.guard.GetCaller(ctx), class, weight); err != nil {
 		return err
 	}
 	defer l.endCall(class, weight)
@@ -141,6 +168,7 @@ func (l *callLimiter) countStream(
 func (l *callLimiter) limitStreamRequests(
 	service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler,
 ) error {
+	stream = &chargedStream{ServerStream: stream, budget: l.responses, call: connlimit.FindCall(stream.Context())}
 	// An append stream counts and decodes its requests in parts.
 	if info.FullMethod != weirv1.LogService_AppendStream_FullMethodName {
 		limitBytes := maxStreamRequestBytes
@@ -165,7 +193,7 @@ func (s limitedStream) RecvMsg(request any) error {
 	if err := s.ServerStream.RecvMsg(&encoded); err != nil {
 		return err
 	}
-	defer connlimit.FindConnection(s.Context()).ReleaseMessage(len(encoded))
+	defer connlimit.FindConnection(s.Context()).ReleaseMessage(connlimit.FindCall(s.Context()).TakeMessage(len(encoded)))
 	if len(encoded) > s.limitBytes {
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_INVALID,
 			"the request has %d bytes, the limit is %d", len(encoded), s.limitBytes)

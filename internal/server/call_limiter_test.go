@@ -17,11 +17,11 @@ func TestEachClassOfCallersHasItsOwnLimit(t *testing.T) {
 	limiter := newCallLimiter(nil, 128<<20)
 	for class := range security.ClassCount {
 		for range limiter.limits[class] {
-			require.NoError(t, limiter.beginCall(nil, class, 1))
+			require.NoError(t, limiter.beginCall(nil, security.Caller{}, class, 1))
 		}
-		requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_BUSY, limiter.beginCall(nil, class, 1))
+		requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_BUSY, limiter.beginCall(nil, security.Caller{}, class, 1))
 		limiter.endCall(class, 1)
-		require.NoError(t, limiter.beginCall(nil, class, 1))
+		require.NoError(t, limiter.beginCall(nil, security.Caller{}, class, 1))
 	}
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"net"
 
 	"google.golang.org/grpc"
@@ -60,26 +61,48 @@ func (s encodedSize) SizeVT() int { return int(s) }
 func (g *Gateway) ChargeResponse(deltaBytes int) { g.server.responses.release(-deltaBytes) }
 
 // LimitedListener bounds its connections, and the bytes that they have received and not released.
-type LimitedListener struct{ limiter *connlimit.Listener }
-
-// LimitListener applies the limits of the gRPC listener to listener.
-func (g *Gateway) LimitListener(listener net.Listener) LimitedListener {
-	config := &g.server.config
-	limitBytes := budget.GatewayReceivedRequests.ComputeBytes(config.MemoryBytes)
-	return LimitedListener{connlimit.NewListener(listener, g.maxConnections, limitBytes, config.Logger)}
+type LimitedListener struct {
+	limiter   *connlimit.Listener
+	responses *responseBudget
 }
 
-// AcceptSocket returns the next connection. A newer one may displace it until AdmitClient.
+// LimitListener applies the limits of the gRPC listener to listener, until ctx ends.
+func (g *Gateway) LimitListener(ctx context.Context, listener net.Listener) LimitedListener {
+	limitBytes := budget.GatewayReceivedRequests.ComputeBytes(g.server.config.MemoryBytes)
+	return LimitedListener{g.server.limitListener(ctx, listener, g.maxConnections, limitBytes, 0), g.server.responses}
+}
+
+// AcceptSocket returns the next connection. A newer one may displace it until AdmitClient. The listener closes it if
+// that takes long, and after its token is revoked.
 func (l LimitedListener) AcceptSocket() (Socket, error) {
-	connection, err := l.limiter.Accept()
+	accepted, err := l.limiter.Accept()
 	if err != nil {
 		return Socket{}, err
 	}
-	return Socket{connection.(*connlimit.Connection)}, nil
+	connection := accepted.(*connlimit.Connection)
+	_, call := connection.BeginCall(context.Background())
+	return Socket{Connection: connection, call: call, responses: l.responses}, nil
 }
 
-// Socket is a net.Conn from a LimitedListener.
-type Socket struct{ *connlimit.Connection }
+// Socket is a net.Conn from a LimitedListener. Its reader charges the bytes that it keeps with HoldBytes.
+type Socket struct {
+	*connlimit.Connection
+	call      *connlimit.Call
+	responses *responseBudget
+}
 
 // AdmitClient counts the connection as that of an authenticated client, or fails at the limit. It may be repeated.
-func (s Socket) AdmitClient() error { return s.AdmitCaller(security.ClassClient) }
+func (s Socket) AdmitClient(caller security.Caller) error {
+	return s.call.Admit(security.ClassClient, caller)
+}
+
+// ChargeWrite charges sizeBytes to the memory of responses until the call of release.
+func (s Socket) ChargeWrite(sizeBytes int) (release func()) {
+	write := &connlimit.PendingWrite{Budget: s.responses, SizeBytes: sizeBytes}
+	s.responses.usedBytes.Add(int64(sizeBytes))
+	s.call.BeginWrite(write)
+	return func() {
+		s.call.EndWrite(write)
+		s.responses.release(sizeBytes)
+	}
+}

@@ -75,7 +75,7 @@ func (h *heartbeatSweeper) run(ctx context.Context) {
 }
 
 // sweepStreams uses the short interval for a connection with unprocessed bytes, because the client's request for a
-// heartbeat may be waiting behind them.
+// heartbeat may be waiting behind them. The heartbeat of a revoked token ends its stream.
 func (h *heartbeatSweeper) sweepStreams() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -85,7 +85,7 @@ func (h *heartbeatSweeper) sweepStreams() {
 		} else {
 			*silence += sweepInterval
 			if *silence >= weirv1.IdleHeartbeatInterval-sweepInterval ||
-				stream.connection.GetHeldBytes() > 0 {
+				stream.connection.GetHeldBytes() > 0 || stream.caller.CheckRevocation(stream.service.cluster.Catalog()) != nil {
 				stream.wakeSender()
 			}
 		}

@@ -23,6 +23,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/server/connlimit"
 	"github.com/saltmarsh/weir/internal/server/statuspage"
 )
 
@@ -33,13 +34,13 @@ const maxConcurrentScrapes = 16
 func (s *Server) newHTTPHandler(listenAddress net.Addr) http.Handler {
 	mux := http.NewServeMux()
 	for pattern, handler := range s.newHTTPRoutes() {
-		mux.Handle(pattern, s.requireAuthorization(pattern, s.calls.limitRoute(pattern, handler)))
+		mux.Handle(pattern, s.admitRequests(pattern, handler))
 	}
 	handler := http.NewCrossOriginProtection().Handler(refuseFormContentTypes(requireCleanPath(mux)))
 	if host, _, _ := net.SplitHostPort(listenAddress.String()); s.guard == nil && config.IsLoopbackHost(host) {
 		handler = requireLoopbackHost(handler)
 	}
-	return handler
+	return trackHTTPCalls(handler)
 }
 
 // ListHTTPPatterns returns the http.ServeMux pattern of every route.
@@ -112,7 +113,8 @@ func (s *Server) newGateway() http.Handler {
 		request = request.WithContext(request.Context()) // A shallow copy: net/http keeps the original body.
 		request.Body = io.NopCloser(body)
 		request.ContentLength = body.Size()
-		gateway.ServeHTTP(&budgetWriter{ResponseWriter: writer, budget: s.responses}, request)
+		call := connlimit.FindCall(request.Context())
+		gateway.ServeHTTP(&budgetWriter{ResponseWriter: writer, budget: s.responses, call: call}, request)
 	})
 }
 

@@ -13,18 +13,29 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
+	"github.com/saltmarsh/weir/internal/server/connlimit"
+	"github.com/saltmarsh/weir/internal/server/security"
 )
 
-// requireAuthorization checks a request's token before its body is read. A refusal has the form of the
+// admitRequests checks a request's token and the limit on calls before its body is read. A refusal has the form of the
 // gateway's errors.
-func (s *Server) requireAuthorization(pattern string, next http.Handler) http.Handler {
+func (s *Server) admitRequests(pattern string, next http.Handler) http.Handler {
+	class := security.ClassifyRoute(pattern)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		err := s.guard.AuthorizeRoute(request.Context(), pattern, request.Header.Values("Authorization"))
+		caller, err := s.guard.AuthorizeRoute(request.Context(), pattern, request.Header.Values("Authorization"))
+		weight := int64(1)
+		if request.ProtoMajor > 1 && class == security.ClassClient {
+			weight = http2CallWeight
+		}
 		if err == nil {
-			next.ServeHTTP(writer, request)
+			err = s.calls.beginCall(connlimit.FindCall(request.Context()), caller, class, weight)
+		}
+		if err != nil {
+			writeRefusal(writer, err)
 			return
 		}
-		writeRefusal(writer, err)
+		defer s.calls.endCall(class, weight)
+		next.ServeHTTP(writer, request)
 	})
 }
 

@@ -55,7 +55,7 @@ func checkPathFields(body io.Reader, message proto.Message) error {
 	for name, pathValue := range routed.pathParameters {
 		bodyValue := reflected.Get(reflected.Descriptor().Fields().ByTextName(name)).String()
 		if bodyValue != "" && bodyValue != pathValue {
-			return fmt.Errorf("field %q is %q in the body and %q in the path", name, bodyValue, pathValue)
+			return fmt.Errorf("field %q is %.256q in the body and %.256q in the path", name, bodyValue, pathValue)
 		}
 	}
 	return nil

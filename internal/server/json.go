@@ -54,7 +54,7 @@ func (m *jsonMarshaler) NewDecoder(body io.Reader) runtime.Decoder {
 			return io.EOF
 		}
 		if err := m.UnmarshalOptions.Unmarshal(content, message.(proto.Message)); err != nil {
-			return err
+			return fmt.Errorf("%.1024s", err.Error()) // It quotes a token of any size.
 		}
 		return checkPathFields(body, message.(proto.Message))
 	})
@@ -68,6 +68,23 @@ func (m *jsonMarshaler) Marshal(message any) ([]byte, error) {
 	return m.JSONPb.Marshal(message)
 }
 
+// maxCopiedResponseBytes is the size below which a response gets its own copy of its records. They alias their whole
+// append, which a client that does not read would keep in memory without a charge.
+const maxCopiedResponseBytes = 256 << 10
+
+// copyRecordData moves the keys and values of records, which have at most sizeBytes, to a new buffer.
+func copyRecordData(records []*weirv1.StoredRecord, sizeBytes int) {
+	buffer := make([]byte, 0, sizeBytes-recordMessageBytes*len(records))
+	for _, stored := range records {
+		for _, field := range []*[]byte{&stored.Key, &stored.Value} {
+			if *field != nil {
+				buffer = append(buffer, *field...)
+				*field = buffer[len(buffer)-len(*field):]
+			}
+		}
+	}
+}
+
 // writeRecordsJSON writes message if it holds records. It does so in pieces, which stay in the CPU's cache and which
 // the client receives while the next is encoded.
 func (b *responseBudget) writeRecordsJSON(_ context.Context, writer http.ResponseWriter, message proto.Message) error {
@@ -79,6 +96,9 @@ func (b *responseBudget) writeRecordsJSON(_ context.Context, writer http.Respons
 	heldBytes := recordMessageBytes * len(records)
 	for _, stored := range records {
 		heldBytes += len(stored.Key) + len(stored.Value) + 2*len(getHeaderFields(stored))
+	}
+	if heldBytes < maxCopiedResponseBytes {
+		copyRecordData(records, heldBytes)
 	}
 	b.usedBytes.Add(int64(heldBytes))
 	defer b.release(heldBytes)

@@ -143,7 +143,7 @@ func (s *logService) GetRoutes(
 	for _, name := range request.Logs {
 		route := &weirv1.Route{Log: name}
 		response.Routes = append(response.Routes, route)
-		if err := caller.CheckAnyRight(name); err != nil {
+		if err := cmp.Or(checkStringSize("logs", name), caller.CheckAnyRight(name)); err != nil {
 			route.Error = convertError(state, err)
 		} else if log := state.LogByName(name); log != nil {
 			route.LogId = uint64(log.ID)

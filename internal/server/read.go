@@ -89,6 +89,9 @@ func (s *logService) newReadRequest(log ids.LogID, request *weirv1.ReadRequest) 
 }
 
 func (s *logService) Read(ctx context.Context, request *weirv1.ReadRequest) (*weirv1.ReadResponse, error) {
+	if err := s.responses.checkRoom(encodedSize(0)); err != nil {
+		return nil, err
+	}
 	// A response that another node reads is queued here too.
 	request.MaxBytes = uint32(s.responses.reserve(int(min(cmp.Or(request.MaxBytes, defaultReadBytes), maxReadBytes))))
 	defer s.responses.release(int(request.MaxBytes))
@@ -137,6 +140,9 @@ func (s *logService) Tail(request *weirv1.TailRequest, stream grpc.ServerStreami
 	defer s.tailStreamCount.Add(-1)
 	if s.tailStreamCount.Add(1) > maxTailStreams {
 		return newBusyError("the node is serving %d tail streams, which is its limit", maxTailStreams)
+	}
+	if err := s.responses.checkRoom(encodedSize(0)); err != nil {
+		return err
 	}
 	ctx := stream.Context()
 	err := s.tailLog(request, stream)

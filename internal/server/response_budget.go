@@ -2,8 +2,6 @@ package server
 
 import (
 	"net/http"
-	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +9,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/budget"
+	"github.com/saltmarsh/weir/internal/server/connlimit"
 )
 
 const (
@@ -21,14 +20,13 @@ const (
 	// A read returns at least one record, however large, so the use can pass the budget. Past these multiples of
 	// it, responses above 2*minReadBytes are refused, and then all.
 	largeResponseFactor, anyResponseFactor = 2, 6
-	// minTrackedBytes is the smallest capacity of a buffer whose release gRPC reports.
-	minTrackedBytes = 1<<10 + 1
 	// httpWriteTimeout limits the writing of one response to an HTTP client.
 	httpWriteTimeout = time.Minute
 )
 
 // responseBudget bounds the memory of read responses, from the read until the socket has taken them. Nobody waits
-// for it, so stuck readers make the responses of others smaller and do not block them.
+// for it, so stuck readers make the responses of others smaller and do not block them. Once others are refused,
+// package connlimit closes the connections of stuck readers.
 type responseBudget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
@@ -66,71 +64,21 @@ func (b *responseBudget) checkRoom(response sizedMessage) error {
 		usedBytes, sizeBytes)
 }
 
-// queuedResponse is the charge for one encoded response. It is the mem.BufferPool of the response's buffer,
-// which is how gRPC reports that it has written or dropped it.
-type queuedResponse struct {
-	mem.NopBufferPool
-	budget *responseBudget
-	// message is set only on the way from a Tail handler to the codec.
-	message   sizedMessage
-	sizeBytes int
-	encoded   mem.BufferSlice
-	// written, if not nil, is closed by Put.
-	written     chan struct{}
-	releaseOnce sync.Once
+// ComputeExcessBytes implements connlimit.ResponseBudget.
+func (b *responseBudget) ComputeExcessBytes() int64 {
+	if !b.isExhausted() {
+		return 0
+	}
+	return b.usedBytes.Load() - b.limitBytes
 }
 
-// Put implements mem.BufferPool.
-func (q *queuedResponse) Put(*[]byte) {
-	q.encoded.Free()
-	q.release()
-	if q.written != nil {
-		close(q.written)
-	}
-}
-
-func (q *queuedResponse) release() { q.releaseOnce.Do(func() { q.budget.release(q.sizeBytes) }) }
-
-func (q *queuedResponse) encode(message any) (mem.BufferSlice, error) {
-	encoded, err := weirv1.Codec{}.Marshal(message)
-	if err != nil {
-		return nil, err
-	}
-	data := encoded[0].ReadOnlyData()
-	if cap(data) < minTrackedBytes {
-		data = append(make([]byte, 0, minTrackedBytes), data...)
-	}
-	q.message = nil
-	q.encoded = encoded
-	q.sizeBytes = cap(data)
-	q.budget.usedBytes.Add(int64(q.sizeBytes))
-	if q.written == nil {
-		// gRPC does not free what a closed connection had queued, and a unary handler has returned by then.
-		runtime.AddCleanup(&data, (*queuedResponse).release, q)
-	}
-	return mem.BufferSlice{mem.NewBuffer(&data, q)}, nil
-}
-
-// budgetCodec charges encoded responses to budget, or to listings.
-type budgetCodec struct {
-	weirv1.Codec
-	budget, listings *responseBudget
-}
+// budgetCodec encodes a queuedResponse, and leaves the decoding of an encodedRequest to its handler.
+type budgetCodec struct{ weirv1.Codec }
 
 // Marshal implements encoding.CodecV2.
 func (c budgetCodec) Marshal(message any) (mem.BufferSlice, error) {
-	switch typed := message.(type) {
-	case *queuedResponse:
-		return typed.encode(typed.message)
-	case *weirv1.ReadResponse, *weirv1.LookupKeyResponse:
-		return (&queuedResponse{budget: c.budget}).encode(message)
-	case *weirv1.AppendStreamResponse:
-		if len(typed.Results) > maxFreeResults {
-			return (&queuedResponse{budget: c.budget}).encode(message)
-		}
-	}
-	if findLargeListing(message) != nil {
-		return (&queuedResponse{budget: c.listings}).encode(message)
+	if queued, isQueued := message.(*queuedResponse); isQueued {
+		return queued.encode()
 	}
 	return c.Codec.Marshal(message)
 }
@@ -148,6 +96,7 @@ func (c budgetCodec) Unmarshal(data mem.BufferSlice, message any) error {
 type budgetWriter struct {
 	http.ResponseWriter
 	budget      *responseBudget
+	call        *connlimit.Call
 	hasDeadline bool
 }
 
@@ -157,6 +106,9 @@ func (w *budgetWriter) Write(body []byte) (int, error) {
 	sizeBytes := 2 * len(body)
 	w.budget.usedBytes.Add(int64(sizeBytes))
 	defer w.budget.release(sizeBytes)
+	write := &connlimit.PendingWrite{Budget: w.budget, SizeBytes: sizeBytes}
+	w.call.BeginWrite(write)
+	defer w.call.EndWrite(write)
 	if !w.hasDeadline {
 		// The writers of net/http support deadlines, and it clears this one after the request.
 		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(httpWriteTimeout))

@@ -50,6 +50,9 @@ const (
 	// maxConnectionStreams exceeds maxTailStreams, so that readers cannot block the other calls of a client.
 	maxConnectionStreams = maxTailStreams + maxUnaryCalls
 
+	// clientListenerCount counts the gRPC, HTTP and Kafka listeners.
+	clientListenerCount = 3
+
 	// handshakeTimeout is how long a new connection may occupy a slot without completing its handshake.
 	handshakeTimeout = 10 * time.Second
 	// drainTimeout is how long calls in progress may continue once the server stops.
@@ -134,9 +137,11 @@ func New(config Config) *Server {
 	}
 	server.calls = newCallLimiter(server.guard, config.MemoryBytes)
 	server.listings = newListingLimiter(budget.Listings.ComputeBytes(config.MemoryBytes))
+	server.calls.responses, server.calls.listings = server.responses, &server.listings.responses
 	server.grpcServer = grpc.NewServer(
 		grpc.Creds(addFraming(transport)),
-		grpc.ForceServerCodecV2(budgetCodec{budget: server.responses, listings: &server.listings.responses}),
+		grpc.ForceServerCodecV2(budgetCodec{}),
+		grpc.InTapHandle(trackGRPCCall),
 		grpc.MaxRecvMsgSize(weirv1.MaxMessageBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.InitialWindowSize(streamWindowBytes),
@@ -173,14 +178,17 @@ func (s *Server) GRPCServer() grpc.ServiceRegistrar {
 // Serve serves until ctx ends or a listener fails, and then closes both listeners. Call it once.
 func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Listener) error {
 	defer close(s.stopped)
-	grpcLimiter := connlimit.NewListener(grpcListener, s.computeConnectionLimit(s.config.MaxGRPCConnections),
-		budget.ReceivedRequests.ComputeBytes(s.config.MemoryBytes), s.config.Logger)
+	group, ctx := errgroup.WithContext(ctx)
+	grpcLimiter := s.limitListener(ctx, grpcListener, s.computeConnectionLimit(s.config.MaxGRPCConnections),
+		budget.ReceivedRequests.ComputeBytes(s.config.MemoryBytes), s.calls.computeMaxCalls())
 	grpcLimiter.SingleConnectionLimitBytes = weirv1.MaxMessageBytes + streamWindowBytes
 	grpcListener = grpcLimiter
-	httpListener = connlimit.NewListener(httpListener, s.computeConnectionLimit(s.config.MaxHTTPConnections),
-		0, s.config.Logger)
+	httpListener = s.limitListener(ctx, httpListener, s.computeConnectionLimit(s.config.MaxHTTPConnections), 0,
+		2*s.calls.limits[security.ClassClient]/http2CallWeight)
 	httpServer := &http.Server{
 		Handler:           s.newHTTPHandler(httpListener.Addr()),
+		HTTP2:             &http2Limits,
+		ConnState:         reportIdleConnection,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: handshakeTimeout,
 		WriteTimeout:      httpWriteTimeout,
@@ -193,7 +201,6 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 		httpServer.TLSConfig = s.config.Certificates.NewHTTPConfig()
 		serveHTTP = func(listener net.Listener) error { return httpServer.ServeTLS(listener, "", "") }
 	}
-	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		if err := s.grpcServer.Serve(grpcListener); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
 			return fmt.Errorf("serve gRPC: %w", err)
@@ -225,6 +232,17 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 	return group.Wait()
 }
 
+// limitListener returns a limited listener, whose time limits apply until ctx ends.
+func (s *Server) limitListener(
+	ctx context.Context, listener net.Listener, maxConnections int, limitBytes, maxCalls int64,
+) *connlimit.Listener {
+	limited := connlimit.NewListener(listener, maxConnections, limitBytes, s.config.Logger)
+	limited.AnonymousLimitBytes = budget.AnonymousRequests.ComputeBytes(s.config.MemoryBytes) / clientListenerCount
+	limited.MaxCalls = maxCalls
+	go limited.RunSweeps(ctx, s.config.Cluster.Catalog)
+	return limited
+}
+
 // computeConnectionLimit returns the connections that a listener has memory for, up to descriptorLimit if that is set.
 func (s *Server) computeConnectionLimit(descriptorLimit int) int {
 	limit := int((s.config.MemoryBytes - budget.BaseBytes) / budget.BytesPerConnection)
@@ -248,6 +266,9 @@ func (s *Server) interceptUnaryCall(
 	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
 ) (any, error) {
 	if err := s.checkCallerCluster(ctx); err != nil {
+		return nil, err
+	}
+	if err := checkRequestStrings(request); err != nil {
 		return nil, err
 	}
 	ctx, err := s.guard.AuthorizeCall(ctx, info.FullMethod, request)

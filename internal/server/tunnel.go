@@ -40,7 +40,7 @@ func (s *logService) Tunnel(stream weirv1.LogService_TunnelServer) error {
 		return err
 	}
 	if !hasMemberAt(s.cluster.Catalog(), first.Address) {
-		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "no member has address=%q", first.Address)
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "no member has address=%.256q", first.Address)
 	}
 	dialContext, cancel := context.WithTimeout(stream.Context(), tunnelDialTimeout)
 	connection, err := s.dial(dialContext, first.Address)

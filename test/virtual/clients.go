@@ -75,3 +75,17 @@ func (c *Cluster) NewHTTPClient(host string) *http.Client {
 	}
 	return &http.Client{Transport: transport}
 }
+
+// DialHTTP2 returns a TLS connection from host to address that has negotiated HTTP/2. The cluster must be secure.
+func (c *Cluster) DialHTTP2(host, address string) net.Conn {
+	sockets := c.Network.StartProcess(host)
+	c.t.Cleanup(sockets.Exit)
+	socket, err := sockets.Dial(c.t.Context(), address)
+	require.NoError(c.t, err)
+	config := c.access.tlsConfig.Clone()
+	config.ServerName, _, _ = net.SplitHostPort(address)
+	config.NextProtos = []string{"h2"}
+	connection := tls.Client(socket, config)
+	require.NoError(c.t, connection.HandshakeContext(c.t.Context()))
+	return connection
+}

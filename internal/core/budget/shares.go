@@ -22,6 +22,7 @@ const (
 	PeerQueues
 	Inbox
 	RunningReads
+	AnonymousRequests
 	ReceivedRequests
 	DecodedRequests
 	HTTPBodies
@@ -73,26 +74,27 @@ type Definition struct {
 }
 
 var definitions = [ShareCount]Definition{
-	EntryCache:       {1, 4, Shrinkable, "Entry cache", "Durable payloads are evicted, and read back from the WAL"},
-	Undurable:        {1, 16, Nested, "Payloads that wait for the WAL", "Replicas withhold credit"},
-	Uncommitted:      {1, 16, Nested, "Admitted appends; half as much may wait for credit", "`BUSY`"},
-	ExtraWriteBuffer: {3, 32, Nested, "What the write buffer borrows while the cache has room", "Apply waits"},
-	WriteBuffer:      {1, 32, Shrinkable, "Write buffer of the segments", "Apply waits"},
-	Keys:             {5, 16, Retained, "Idempotency keys", "A new key gets `BUSY`"},
-	Producers:        {1, 8, Retained, "Producers and their results", "A new producer gets `BUSY`"},
-	Cursors:          {1, 32, Retained, "Cursors", "A new cursor gets `BUSY`"},
-	Backlog:          {1, 4, Transient, "Metadata of the backlog, at 192 bytes per entry", "Replicas withhold credit"},
-	WALFrame:         {1, 16, Transient, "One group commit, up to 64 MiB", "The rest waits for the next one"},
-	WALLoads:         {1, 64, Transient, "Entries read back for followers, up to 16 MiB", "The follower waits"},
-	PeerQueues:       {1, 16, Transient, "Unsent replication frames", "The leader waits for that peer"},
-	Inbox:            {1, 256, Transient, "Received messages of each shard and lane, up to 4 MiB", "The peer waits"},
-	RunningReads:     {1, 16, Transient, "Reads in progress", "The next read waits"},
-	ReceivedRequests: {1, 16, Transient, "Received gRPC requests", "Connections pause"},
-	DecodedRequests:  {1, 16, Transient, "Decoded requests", "A large request gets `BUSY`"},
-	HTTPBodies:       {1, 32, Transient, "Large HTTP request bodies", "`BUSY`"},
-	Responses:        {1, 32, Transient, "Read responses and append results", "Pages shrink, and later `BUSY`"},
-	Listings:         {1, 32, Transient, "Statuses, routes and listings", "`BUSY` from twice that"},
-	Tunnels:          {1, 32, Transient, "Clients' tunnels to other nodes", "A new tunnel is refused"},
+	EntryCache:        {1, 4, Shrinkable, "Entry cache", "Durable payloads are evicted, and read back from the WAL"},
+	Undurable:         {1, 16, Nested, "Payloads that wait for the WAL", "Replicas withhold credit"},
+	Uncommitted:       {1, 16, Nested, "Admitted appends; half as much may wait for credit", "`BUSY`"},
+	ExtraWriteBuffer:  {3, 32, Nested, "What the write buffer borrows while the cache has room", "Apply waits"},
+	WriteBuffer:       {1, 32, Shrinkable, "Write buffer of the segments", "Apply waits"},
+	Keys:              {5, 16, Retained, "Idempotency keys", "A new key gets `BUSY`"},
+	Producers:         {1, 8, Retained, "Producers and their results", "A new producer gets `BUSY`"},
+	Cursors:           {1, 32, Retained, "Cursors", "A new cursor gets `BUSY`"},
+	Backlog:           {1, 4, Transient, "Metadata of the backlog, at 192 bytes per entry", "Replicas withhold credit"},
+	WALFrame:          {1, 16, Transient, "One group commit, up to 64 MiB", "The rest waits for the next one"},
+	WALLoads:          {1, 64, Transient, "Entries read back for followers, up to 16 MiB", "The follower waits"},
+	PeerQueues:        {1, 16, Transient, "Unsent replication frames", "The leader waits for that peer"},
+	Inbox:             {1, 256, Transient, "Received messages of each shard and lane, up to 4 MiB", "The peer waits"},
+	RunningReads:      {1, 16, Transient, "Reads in progress", "The next read waits"},
+	ReceivedRequests:  {1, 16, Transient, "Received gRPC requests", "Connections pause"},
+	AnonymousRequests: {1, 64, Transient, "Bytes received without a credential, a third for each listener", "Connections pause"},
+	DecodedRequests:   {1, 16, Transient, "Decoded requests", "A large request gets `BUSY`"},
+	HTTPBodies:        {1, 32, Transient, "Large HTTP request bodies", "`BUSY`"},
+	Responses:         {1, 32, Transient, "Read responses and append results", "Pages shrink, and later `BUSY`"},
+	Listings:          {1, 32, Transient, "Statuses, routes and listings", "`BUSY` from twice that"},
+	Tunnels:           {1, 32, Transient, "Clients' tunnels to other nodes", "A new tunnel is refused"},
 
 	GatewayReceivedRequests: {1, 16, Transient, "Received Kafka requests", "Connections pause"},
 	GatewayDecodedRequests:  {1, 32, Transient, "Decoded Kafka requests", "A large request is refused"},

@@ -1,8 +1,8 @@
 package reader
 
 import (
-	"bytes"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
@@ -47,18 +47,15 @@ func (reader *Reader) LookupKey(
 
 // searchView searches the view's tail, which is newest first, and the store if that was the tail's last page.
 func (l *keyLookup) searchView(ctx context.Context, view *shard.LogView) error {
-	var found []record.Stored
 	for i := range view.Tail {
-		found = found[:0]
-		if err := l.reader.scanTail(ctx, &shard.LogView{
-			Log: view.Log, Tail: view.Tail[i : i+1],
-		}, func(stored record.Stored) bool {
-			if stored.Offset < l.beforeOffset && bytes.Equal(stored.Key, l.key) {
-				found = append(found, stored)
-			}
-			return true
-		}); err != nil {
+		entry, batch, err := l.reader.takeBatch(ctx, view.Log, view.Tail[i:i+1])
+		if err != nil {
 			return err
+		}
+		query := record.KeyQuery{Key: l.key, Until: l.beforeOffset, MaxRecords: max(l.limit-len(l.matches), 1)}
+		found, _, err := query.AppendMatches(nil, batch, entry.Result.Offset, entry.Result.Timestamp)
+		if err != nil {
+			return fmt.Errorf("log=%d index=%d: %w", view.Log, entry.Index, err)
 		}
 		slices.Reverse(found)
 		l.beforeOffset = view.Tail[i].Result.Offset
@@ -70,7 +67,7 @@ func (l *keyLookup) searchView(ctx context.Context, view *shard.LogView) error {
 	if len(view.Tail) == LookupPageEntries {
 		return nil
 	}
-	return l.reader.readDisk(ctx, defaultReadBytes, func() error {
+	return l.reader.readDisk(ctx, l.reader.lookupBytes, func() error {
 		applied, err := l.reader.config.Store.LookupKey(view.Log, l.key, min(l.beforeOffset, view.AppliedOffset),
 			l.limit-len(l.matches), maxReadBytes-l.sizeBytes)
 		if err == nil {

@@ -196,18 +196,11 @@ func (reader *Reader) collectRecords(
 // payloads from the WAL, one chunk at a time.
 func (reader *Reader) scanTail(ctx context.Context, view *shard.LogView, visit func(stored record.Stored) bool) error {
 	for i := range view.Tail {
-		if view.Tail[i].IsEvicted() {
-			if err := reader.readDisk(ctx, defaultReadBytes, func() error { return reader.loadPayloads(view.Log, view.Tail[i:]) }); err != nil {
-				return err
-			}
+		entry, batch, err := reader.takeBatch(ctx, view.Log, view.Tail[i:])
+		if err != nil {
+			return err
 		}
-		entry := view.Tail[i]
-		view.Tail[i].Data = nil
-		var payload sequencer.Payload
-		if err := payload.Decode(entry.Data); err != nil {
-			return fmt.Errorf("log=%d index=%d: %w", view.Log, entry.Index, err)
-		}
-		iterator := record.NewIterator(payload.Body)
+		iterator := record.NewIterator(batch)
 		for offset := entry.Result.Offset; iterator.Next(); offset++ {
 			if !visit(record.Stored{Record: iterator.Record(), Offset: offset, Timestamp: entry.Result.Timestamp}) {
 				return nil
@@ -218,6 +211,25 @@ func (reader *Reader) scanTail(ctx context.Context, view *shard.LogView, visit f
 		}
 	}
 	return nil
+}
+
+// takeBatch returns tail[0] and its records, and drops the reference of tail to them. If they are evicted, it also loads
+// the payloads of some later entries.
+func (reader *Reader) takeBatch(
+	ctx context.Context, log ids.LogID, tail []checkpoint.CommittedEntry,
+) (entry checkpoint.CommittedEntry, batch []byte, err error) {
+	if tail[0].IsEvicted() {
+		if err := reader.readDisk(ctx, defaultReadBytes, func() error { return reader.loadPayloads(log, tail) }); err != nil {
+			return entry, nil, err
+		}
+	}
+	entry = tail[0]
+	tail[0].Data = nil
+	var payload sequencer.Payload
+	if err := payload.Decode(entry.Data); err != nil {
+		return entry, nil, fmt.Errorf("log=%d index=%d: %w", log, entry.Index, err)
+	}
+	return entry, payload.Body, nil
 }
 
 // loadPayloads fills in the payloads of a non-empty prefix of tail.

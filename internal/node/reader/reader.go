@@ -47,10 +47,14 @@ type Config struct {
 type Reader struct {
 	config     Config
 	readBudget *semaphore.Weighted
+	// lookupBytes is the charge for a search of the store.
+	lookupBytes int
 }
 
 // New returns a Reader.
 func New(config Config) *Reader {
 	budgetBytes := max(budget.RunningReads.ComputeBytes(config.MemoryLimit), maxReadBytes)
-	return &Reader{config: config, readBudget: semaphore.NewWeighted(budgetBytes)}
+	// A lookup holds five appends at a time, and its result. A low memory limit implies smaller appends.
+	lookupBytes := int(min(6*defaultReadBytes, budgetBytes/2))
+	return &Reader{config: config, readBudget: semaphore.NewWeighted(budgetBytes), lookupBytes: lookupBytes}
 }

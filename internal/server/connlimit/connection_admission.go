@@ -32,12 +32,15 @@ func (l *Listener) removeConnection(connection *Connection) {
 	l.anonymous.Remove(connection.anonymousElement) // A second removal does nothing.
 }
 
+func (l *Listener) listConnections() []*Connection {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Collect(maps.Keys(l.connections))
+}
+
 // CloseConnections closes all accepted connections.
 func (l *Listener) CloseConnections() {
-	l.mutex.Lock()
-	connections := slices.Collect(maps.Keys(l.connections))
-	l.mutex.Unlock()
-	for _, connection := range connections {
+	for _, connection := range l.listConnections() {
 		_ = connection.Close()
 	}
 }
@@ -59,7 +62,12 @@ func (c *Connection) AdmitCaller(class security.Class) error {
 			"the node has %d client connections, which is its limit", clientLimit)
 	}
 	l.anonymous.Remove(c.anonymousElement)
-	c.isAdmitted.Store(true)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if wasAdmitted := c.isAdmitted.Swap(true); !wasAdmitted {
+		l.heldBytes.Add(c.heldBytes)
+		c.addAnonymousBytes(-c.anonymousBytes)
+	}
 	return nil
 }
 

@@ -4,7 +4,9 @@ import (
 	"container/list"
 	"context"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/peer"
 
+	"github.com/saltmarsh/weir/internal/server/security"
 	"github.com/saltmarsh/weir/internal/sys/framing"
 	"github.com/saltmarsh/weir/internal/sys/socket"
 )
@@ -31,8 +34,8 @@ const (
 	PausePollInterval = 5 * time.Millisecond
 	// evictionDelay is how long the budget stays exceeded before the connections that hold most are closed.
 	evictionDelay = time.Second
-	// minChargedReadBytes exempts reads that hold only HTTP/2 control frames, which no message accounts for.
-	minChargedReadBytes = 512
+	// uncheckedReadBytes are received between two checks of the budget, so that HTTP/2 control frames rarely wait.
+	uncheckedReadBytes = 512
 )
 
 // Listener is a listener that bounds its connections, and the bytes that they have received and whose
@@ -45,11 +48,17 @@ type Listener struct {
 	// SingleConnectionLimitBytes, if higher, applies to a connection that holds nearly everything, so that the largest
 	// message fits.
 	SingleConnectionLimitBytes int64
-	logger                     *slog.Logger
-	warnings                   rate.Sometimes
+	// AnonymousLimitBytes is the budget of the connections that are not admitted, beyond their freeAnonymousBytes.
+	AnonymousLimitBytes int64
+	// MaxCalls, unless zero, is the number of calls that need no charge.
+	MaxCalls int64
+	logger   *slog.Logger
+	warnings rate.Sometimes
 
-	leases    receiveLeases
-	heldBytes atomic.Int64
+	leases receiveLeases
+	// heldBytes is the sum over the admitted connections, and anonymousBytes that over the others.
+	heldBytes, anonymousBytes atomic.Int64
+	callCount                 atomic.Int64
 	// excessTime is when a reader first saw heldBytes above limitBytes. It is nil while the limit is kept.
 	excessTime atomic.Pointer[time.Time]
 
@@ -74,7 +83,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		connection := &Connection{Conn: netConn, limiter: l}
+		connection := l.newConnection(netConn)
 		if l.limitBytes > 0 {
 			connection.Conn = socket.Wrap(netConn)
 			connection.reader = newSocketReader(netConn, connection.computeReadBytes)
@@ -87,6 +96,12 @@ func (l *Listener) Accept() (net.Conn, error) {
 		if excess != connection {
 			return connection, nil
 		}
+	}
+}
+
+func (l *Listener) newConnection(netConn net.Conn) *Connection {
+	return &Connection{
+		Conn: netConn, limiter: l, released: make(chan struct{}, 1), calls: make(map[uint32]*Call), expectsRequest: true,
 	}
 }
 
@@ -115,7 +130,7 @@ func (l *Listener) tryAcquireLease(reader *Connection) bool {
 
 // waitForBudget returns once reader may receive more.
 func (l *Listener) waitForBudget(reader *Connection) {
-	for !l.isWithinBudget(reader) {
+	for reader.isAdmitted.Load() && !l.isWithinBudget(reader) {
 		if excessTime := new(time.Now()); l.excessTime.CompareAndSwap(nil, excessTime) {
 			time.AfterFunc(evictionDelay, func() { l.evictLargestConnections(excessTime) })
 		}
@@ -145,7 +160,7 @@ func (l *Listener) evictLargestConnections(excessTime *time.Time) {
 func (l *Listener) findLargest() (largest *Connection, largestBytes int64) {
 	l.mutex.Lock()
 	for connection := range l.connections {
-		if heldBytes := connection.GetHeldBytes(); heldBytes > largestBytes {
+		if heldBytes := connection.GetHeldBytes(); heldBytes > largestBytes && connection.isAdmitted.Load() {
 			largest = connection
 			largestBytes = heldBytes
 		}
@@ -160,10 +175,17 @@ type Connection struct {
 	limiter *Listener
 	// anonymousElement is the connection's element of limiter.anonymous, until isAdmitted.
 	anonymousElement *list.Element
-	isAdmitted       atomic.Bool
+	// anonymousSweepCount is the age of an anonymous connection. The mutex of limiter guards it.
+	anonymousSweepCount int
+	// isAdmitted is set under both mutexes.
+	isAdmitted atomic.Bool
+	// released is signalled when anonymousBytes falls.
+	released chan struct{}
 	// reader is nil if the limiter does not bound the bytes.
-	reader   *socketReader
-	hasLease atomic.Bool
+	reader *socketReader
+	// bufferedBytes is the charge for the buffer of reader. Both fields belong to the goroutine that reads.
+	bufferedBytes, uncheckedBytes int
+	hasLease                      atomic.Bool
 	// hasPaused is set by pauseReading, and cleared by TakePauseFlag.
 	hasPaused atomic.Bool
 	// FollowsRedirects is set once the client has opened an append stream, for which it must find leaders by itself.
@@ -176,6 +198,17 @@ type Connection struct {
 	mutex     sync.Mutex
 	heldBytes int64
 	isClosed  bool
+	// calls is keyed by stream ID.
+	calls        map[uint32]*Call
+	lastStreamID uint32
+	// anonymousBytes is 0 once isAdmitted. chargedSweepCount is the time for which it has exceeded freeAnonymousBytes.
+	anonymousBytes    int64
+	chargedSweepCount int
+	expectsRequest    bool
+	// lastCaller is that of the latest admitted call, and revokedSweepCount the time since its revocation.
+	lastCaller        security.Caller
+	revokedSweepCount int
+	isOfNode          bool
 }
 
 // Address lets a call find its connection.
@@ -202,17 +235,31 @@ func (c *Connection) SyscallConn() (syscall.RawConn, error) { return socket.Find
 
 // Read implements net.Conn.
 func (c *Connection) Read(buffer []byte) (int, error) {
+	if !c.isAdmitted.Load() {
+		return c.readAnonymously(buffer)
+	}
+	return c.readSocket(buffer)
+}
+
+// readSocket charges only its own buffer. The layer that keeps the bytes charges them again.
+func (c *Connection) readSocket(buffer []byte) (int, error) {
 	if c.reader == nil {
 		return c.Conn.Read(buffer)
 	}
-	// ReleaseMessage releases more than a message took, so heldBytes does not bound a queue that never empties.
 	for c.waitingStreamCount.Load() > 0 {
 		c.pauseReading()
 	}
 	count, receivedBytes, err := c.reader.read(buffer)
-	if receivedBytes >= minChargedReadBytes {
+	c.uncheckedBytes += receivedBytes
+	if c.uncheckedBytes >= uncheckedReadBytes {
+		c.uncheckedBytes = 0
+		c.bufferedBytes = receivedBytes
 		c.addHeldBytes(int64(receivedBytes))
 		c.limiter.waitForBudget(c)
+	}
+	if c.bufferedBytes > 0 && len(c.reader.unread) == 0 {
+		c.addHeldBytes(-int64(c.bufferedBytes))
+		c.bufferedBytes = 0
 	}
 	return count, err
 }
@@ -226,23 +273,24 @@ func (c *Connection) pauseReading() {
 func (c *Connection) TakePauseFlag() bool { return c != nil && c.hasPaused.Swap(false) }
 
 func (c *Connection) computeReadBytes() int {
+	if !c.isAdmitted.Load() {
+		return freeAnonymousBytes
+	}
 	if c.limiter.isExhausted() && !c.hasLease.Load() {
 		return minShareBytes
 	}
 	return int(min(max(c.limiter.limitBytes/socketReadDivisor, minShareBytes), readBufferBytes))
 }
 
-// ReleaseMessage reports that a call has finished with a message of sizeBytes. c may be nil. It releases more than
-// that, to cover framing, headers, TLS and the messages of cancelled calls.
+// ReleaseMessage ends a charge of sizeBytes for a message with which a call has finished. c may be nil.
 func (c *Connection) ReleaseMessage(sizeBytes int) {
-	const overheadDivisor = 16
 	if c != nil {
 		c.hasLease.Store(false)
-		c.addHeldBytes(-int64(sizeBytes + sizeBytes/overheadDivisor + minChargedReadBytes))
+		c.addHeldBytes(-int64(sizeBytes))
 	}
 }
 
-// HoldBytes charges the connection for memory other than received bytes, or ends such a charge. c may be nil.
+// HoldBytes charges the connection for memory, or ends such a charge. c may be nil.
 func (c *Connection) HoldBytes(deltaBytes int64) {
 	if c != nil {
 		c.addHeldBytes(deltaBytes)
@@ -273,12 +321,16 @@ func (c *Connection) GetHeldBytes() int64 {
 func (c *Connection) addHeldBytes(deltaBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.addHeldBytesLocked(deltaBytes)
+}
+
+func (c *Connection) addHeldBytesLocked(deltaBytes int64) {
 	deltaBytes = max(deltaBytes, -c.heldBytes)
 	if deltaBytes == 0 || (c.isClosed && deltaBytes > 0) {
 		return
 	}
 	c.heldBytes += deltaBytes
-	if l := c.limiter; l.heldBytes.Add(deltaBytes) <= l.limitBytes && l.excessTime.Load() != nil {
+	if l := c.limiter; c.isAdmitted.Load() && l.heldBytes.Add(deltaBytes) <= l.limitBytes && l.excessTime.Load() != nil {
 		l.excessTime.Store(nil)
 	}
 }
@@ -287,8 +339,13 @@ func (c *Connection) addHeldBytes(deltaBytes int64) {
 func (c *Connection) Close() error {
 	c.mutex.Lock()
 	c.isClosed = true
+	c.addHeldBytesLocked(-c.heldBytes)
+	c.addAnonymousBytes(-c.anonymousBytes)
+	calls := slices.Collect(maps.Values(c.calls))
 	c.mutex.Unlock()
-	c.addHeldBytes(-c.GetHeldBytes())
+	for _, call := range calls {
+		call.End()
+	}
 	c.limiter.removeConnection(c)
 	return c.Conn.Close()
 }

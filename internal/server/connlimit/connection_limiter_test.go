@@ -1,7 +1,6 @@
 package connlimit
 
 import (
-	"io"
 	"log/slog"
 	"net"
 	"testing"
@@ -31,7 +30,10 @@ func startLimiter(t *testing.T, maxConnections int, limitBytes int64) (limiter *
 				defer connection.Close()
 				_ = connection.(*Connection).AdmitCaller(security.ClassClient)
 				if _, err := connection.Write([]byte{1}); err == nil {
-					_, _ = io.Copy(io.Discard, connection)
+					buffer := make([]byte, 32<<10)
+					for count := 0; err == nil; count, err = connection.Read(buffer) {
+						connection.(*Connection).HoldBytes(int64(count))
+					}
 				}
 			}(connection)
 		}
@@ -84,6 +86,8 @@ func TestLoneConnectionSurvivesAnExcessThatOthersCaused(t *testing.T) {
 	other := &Connection{limiter: limiter}
 	require.Nil(t, limiter.addConnection(lone))
 	require.Nil(t, limiter.addConnection(other))
+	lone.isAdmitted.Store(true)
+	other.isAdmitted.Store(true)
 	lone.addHeldBytes(2 * limitBytes)
 	other.addHeldBytes(limitBytes / 2)
 	excessTime := new(time.Now())

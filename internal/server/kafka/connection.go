@@ -24,6 +24,10 @@ const (
 	smallFrameBytes = 8 << 10
 	// maxPendingRequests is the number of unanswered requests at which a connection stops reading.
 	maxPendingRequests = 128
+	// exchangeBytes is the memory of any queued request, besides its client ID and its body.
+	exchangeBytes = 1 << 10
+	// unreservedBodyBytes is the largest body that Gateway.ReserveRequest does not charge.
+	unreservedBodyBytes = 4 << 10
 	// flushBytes is the size at which responses are written although more are ready.
 	flushBytes = 32 << 10
 
@@ -39,6 +43,8 @@ var outputBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // exchange is a request whose response has not been sent.
 type exchange struct {
 	header requestHeader
+	// heldBytes is charged to the connection, with exchangeBytes, until the request is answered.
+	heldBytes int
 	// ready is closed once buildResponse does not block. It is nil if buildResponse may always block.
 	ready <-chan struct{}
 	// buildResponse is called once, even if the connection has ended. It returns nil if there is no response.
@@ -82,6 +88,7 @@ func (s *Server) serveConnection(ctx context.Context, socket server.Socket) {
 		if err := c.answerRequest(ctx, pending); err != nil {
 			cancel(err)
 		}
+		socket.HoldBytes(-int64(exchangeBytes + pending.heldBytes))
 	}
 	_ = c.flush() // The connection ends either way.
 	if err := context.Cause(ctx); errors.Is(err, errProtocol) {
@@ -107,12 +114,13 @@ func (c *connection) readRequests(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%w: %w", errProtocol, err)
 		}
+		c.socket.HoldBytes(int64(exchangeBytes + pending.heldBytes))
 		c.exchanges <- pending
 	}
 	return nil
 }
 
-// readFrame returns a request in a buffer from weirv1.BufferPool.
+// readFrame returns a request in a buffer from weirv1.BufferPool. The connection is charged for its length.
 func (c *connection) readFrame() (*[]byte, error) {
 	if _, err := io.ReadFull(c.stream, c.lengthBuffer[:]); err != nil {
 		return nil, err
@@ -120,21 +128,34 @@ func (c *connection) readFrame() (*[]byte, error) {
 	sizeBytes := int(binary.BigEndian.Uint32(c.lengthBuffer[:]))
 	limitBytes := smallFrameBytes
 	if c.session.isAuthenticated {
+		// Without authentication, the first request admits the connection.
+		if err := c.socket.AdmitClient(c.session.caller); err != nil {
+			return nil, fmt.Errorf("%w: %w", errProtocol, err)
+		}
 		limitBytes = c.server.getMaxProduceBytes()
 	}
 	if sizeBytes > limitBytes {
 		return nil, fmt.Errorf("%w: it has %d bytes, the limit is %d", errProtocol, sizeBytes, limitBytes)
 	}
 	frame := weirv1.BufferPool.Get(min(sizeBytes, smallFrameBytes))
-	_, err := io.ReadFull(c.stream, *frame)
+	_, err := io.ReadFull(chargedReader{c}, *frame)
 	for err == nil && len(*frame) < sizeBytes {
 		grown := weirv1.BufferPool.Get(min(sizeBytes, 2*len(*frame)))
 		receivedBytes := copy(*grown, *frame)
 		weirv1.BufferPool.Put(frame)
 		frame = grown
-		_, err = io.ReadFull(c.stream, (*frame)[receivedBytes:])
+		_, err = io.ReadFull(chargedReader{c}, (*frame)[receivedBytes:])
 	}
 	return frame, err
+}
+
+// chargedReader charges its connection for the bytes that it returns.
+type chargedReader struct{ connection *connection }
+
+func (r chargedReader) Read(buffer []byte) (int, error) {
+	count, err := r.connection.stream.Read(buffer)
+	r.connection.socket.HoldBytes(int64(count))
+	return count, err
 }
 
 // answerRequest lets the responses that are ready together share one write.
@@ -192,8 +213,7 @@ func (c *connection) flush() error {
 		return nil
 	}
 	c.output = nil
-	c.server.config.Gateway.ChargeResponse(cap(*output))
-	defer c.server.config.Gateway.ChargeResponse(-cap(*output))
+	defer c.socket.ChargeWrite(cap(*output))()
 	_ = c.socket.SetWriteDeadline(time.Now().Add(writeTimeout)) // It fails only on a closed socket.
 	_, err := c.stream.Write(*output)
 	*output = (*output)[:0]

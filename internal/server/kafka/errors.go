@@ -74,5 +74,5 @@ func describeError(err error) *string {
 	}
 	// The message may quote a client's string, and the field's length is an int16.
 	const maxMessageBytes = 512
-	return new(strings.ToValidUTF8(message[:min(len(message), maxMessageBytes)], ""))
+	return new(strings.Clone(strings.ToValidUTF8(message[:min(len(message), maxMessageBytes)], "")))
 }

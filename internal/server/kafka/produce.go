@@ -75,6 +75,11 @@ func (c *connection) startProduce(
 	if err := request.ReadFrom(body); err != nil {
 		return nil, err
 	}
+	// The response keeps the names.
+	nameBytes := 0
+	for _, topic := range request.Topics {
+		nameBytes += len(topic.Topic)
+	}
 	pending := &produceCall{
 		startTime: startTime, partitions: make([]producedPartition, partitionCount), done: make(chan struct{}),
 	}
@@ -100,7 +105,7 @@ func (c *connection) startProduce(
 		}
 		return &pending.response, nil
 	}
-	return &exchange{header: header, ready: pending.done, buildResponse: waitForResponse}, nil
+	return &exchange{header: header, heldBytes: nameBytes, ready: pending.done, buildResponse: waitForResponse}, nil
 }
 
 // countResults adds the results of a request to the cluster's status.

@@ -82,7 +82,11 @@ func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange
 		return c.startProduce(ctx, &sender, header, produceRequest, body)
 	}
 	sender.clientID = string(clientID)
-	return c.server.prepareHandler(ctx, sender, header, request, body)
+	pending, err := c.server.prepareHandler(ctx, sender, header, request, body)
+	if err == nil {
+		pending.heldBytes = len(clientID) + min(len(body), unreservedBodyBytes)
+	}
+	return pending, err
 }
 
 func (c *connection) admitCall(sender *call) error {
@@ -92,10 +96,7 @@ func (c *connection) admitCall(sender *call) error {
 	if sender.node == nil {
 		return errNotMember
 	}
-	if err := sender.caller.CheckRevocation(c.server.config.Cluster.Catalog()); err != nil {
-		return err
-	}
-	return c.socket.AdmitClient()
+	return sender.caller.CheckRevocation(c.server.config.Cluster.Catalog())
 }
 
 func newAnsweredExchange(header requestHeader, response kmsg.Response) *exchange {

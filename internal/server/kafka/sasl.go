@@ -81,7 +81,7 @@ func (c *connection) verifyCredentials(ctx context.Context, message []byte) erro
 	if err != nil {
 		return err
 	}
-	if err := c.socket.AdmitClient(); err != nil {
+	if err := c.socket.AdmitClient(caller); err != nil {
 		return err
 	}
 	c.session.caller = caller

@@ -82,7 +82,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	limited := s.config.Gateway.LimitListener(listener)
+	limited := s.config.Gateway.LimitListener(ctx, listener)
 	for {
 		socket, err := limited.AcceptSocket()
 		switch {

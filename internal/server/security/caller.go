@@ -62,7 +62,7 @@ func (c Caller) checkRight(right catalog.Right, logName string) error {
 	case logName == "":
 		return c.newDenial("lacks the %s right on the whole cluster", right)
 	default:
-		return c.newDenial("lacks the %s right on log %q", right, logName)
+		return c.newDenial("lacks the %s right on log %.256q", right, logName)
 	}
 }
 

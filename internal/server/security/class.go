@@ -39,8 +39,7 @@ func ClassifyRoute(pattern string) Class {
 // only its method tells a node from a client.
 func (g *Guard) ClassifyCall(ctx context.Context, fullMethodName string) Class {
 	switch {
-	// The health service authenticates a call only once it has the request.
-	case publicEndpoints[fullMethodName] || fullMethodName == grpc_health_v1.Health_List_FullMethodName:
+	case IsAnonymousMethod(fullMethodName):
 		return ClassAnonymous
 	case g == nil && isNodeMethod(fullMethodName):
 		return ClassNode
@@ -50,6 +49,12 @@ func (g *Guard) ClassifyCall(ctx context.Context, fullMethodName string) Class {
 	default:
 		return ClassClient
 	}
+}
+
+// IsAnonymousMethod reports whether a gRPC method reads its request without a credential.
+func IsAnonymousMethod(fullMethodName string) bool {
+	// The health service authenticates a call only once it has the request.
+	return publicEndpoints[fullMethodName] || fullMethodName == grpc_health_v1.Health_List_FullMethodName
 }
 
 func isNodeMethod(fullMethodName string) bool {

@@ -3,6 +3,7 @@ package security
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -103,16 +104,17 @@ func (g *Guard) AuthorizeCall(ctx context.Context, fullMethodName string, reques
 	return ctx, caller.CheckRevocation(g.source.Catalog())
 }
 
-// AuthorizeRoute checks an HTTP request, by its route's pattern and its Authorization headers.
-func (g *Guard) AuthorizeRoute(ctx context.Context, pattern string, authorization []string) error {
+// AuthorizeRoute checks an HTTP request, by its route's pattern and its Authorization headers. It returns the zero
+// Caller if the request needs no token.
+func (g *Guard) AuthorizeRoute(ctx context.Context, pattern string, authorization []string) (Caller, error) {
 	if g == nil || publicEndpoints[pattern] {
-		return nil
+		return Caller{}, nil
 	}
 	caller, err := g.authenticateToken(ctx, authorization)
 	if err != nil {
-		return err
+		return Caller{}, err
 	}
-	return findHTTPRule(pattern)(caller, nil)
+	return caller, findHTTPRule(pattern)(caller, nil)
 }
 
 // InterceptStream is a grpc.StreamServerInterceptor. The stream checks each request against the method's
@@ -136,10 +138,16 @@ func (g *Guard) InterceptStream(
 		}
 		checkRequest = requireNode
 	}
-	return handler(service, &guardedStream{
+	err = handler(service, &guardedStream{
 		ServerStream: stream, ctx: context.WithValue(stream.Context(), callerKey{}, caller),
 		source: g.source, caller: caller, checkRequest: checkRequest,
 	})
+	// For an append stream, this error would mean that its unanswered appends were not stored.
+	isRevoked := errors.Is(context.Cause(stream.Context()), ErrUnknownToken)
+	if isRevoked && info.FullMethod != weirv1.LogService_AppendStream_FullMethodName {
+		return ErrUnknownToken
+	}
+	return err
 }
 
 // ForwardToken adds the token of the incoming call in ctx, if any, to the outgoing calls of ctx.
@@ -239,7 +247,7 @@ func (g *Guard) authenticateToken(ctx context.Context, authorization []string) (
 	return Caller{}, ErrUnknownToken
 }
 
-// guardedStream needs no timer for revocation, because the long-lived streams send heartbeats.
+// guardedStream checks each message. Package connlimit cancels a stream of a revoked token that has none.
 type guardedStream struct {
 	grpc.ServerStream
 	ctx          context.Context

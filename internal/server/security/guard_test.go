@@ -46,14 +46,19 @@ func (s *staleSource) SyncCatalog(context.Context) (*catalog.State, error) {
 	return s.state, s.synchronizationErr
 }
 
+func authorizeHeaders(t *testing.T, guard *Guard, headers []string) error {
+	_, err := guard.AuthorizeRoute(t.Context(), "/v1/", headers)
+	return err
+}
+
 func TestTokenNewerThanTheLocalCatalog(t *testing.T) {
 	source := newStaleSource()
 	guard := NewGuard(source)
 	source.synchronizationErr = errors.New("no leader")
-	require.Equal(t, errNoCatalog, guard.AuthorizeRoute(t.Context(), "/v1/", []string{"Bearer secret"}))
+	require.Equal(t, errNoCatalog, authorizeHeaders(t, guard, []string{"Bearer secret"}))
 	source.synchronizationErr = nil
 	for range 2 {
-		require.NoError(t, guard.AuthorizeRoute(t.Context(), "/v1/", []string{"bearer  secret"}))
+		require.NoError(t, authorizeHeaders(t, guard, []string{"bearer  secret"}))
 	}
 	require.Equal(t, 2, source.synchronizationCount)
 }
@@ -63,7 +68,7 @@ func authorizeForOneSecond(t *testing.T, guard *Guard, secret string, expectedEr
 	results := make([]error, 1000)
 	var calls sync.WaitGroup
 	for index := range results {
-		calls.Go(func() { results[index] = guard.AuthorizeRoute(t.Context(), "/v1/", []string{"Bearer " + secret}) })
+		calls.Go(func() { results[index] = authorizeHeaders(t, guard, []string{"Bearer " + secret}) })
 		time.Sleep(time.Millisecond)
 	}
 	calls.Wait()
@@ -87,7 +92,7 @@ func TestTokenIsNeverCalledUnknownWithoutASynchronization(t *testing.T) {
 		guard := NewGuard(source)
 		authorizeForOneSecond(t, guard, "secret", errNoCatalog)
 		source.synchronizationErr = nil
-		require.NoError(t, guard.AuthorizeRoute(t.Context(), "/v1/", []string{"Bearer secret"}))
+		require.NoError(t, authorizeHeaders(t, guard, []string{"Bearer secret"}))
 	})
 }
 
@@ -101,7 +106,7 @@ func TestMalformedAuthorizationIsRefused(t *testing.T) {
 	for _, headers := range [][]string{
 		nil, {""}, {"Bearer"}, {"Bearer "}, {"secret"}, {"Basic secret"}, {"Bearer secret", "Bearer secret"},
 	} {
-		require.Equal(t, errNoToken, guard.AuthorizeRoute(t.Context(), "/v1/", headers), "headers=%q", headers)
+		require.Equal(t, errNoToken, authorizeHeaders(t, guard, headers), "headers=%q", headers)
 	}
 }
 

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"sync"
 
@@ -39,7 +38,9 @@ type frameRun struct {
 func (v view) listCandidates(keys []keyEntry, keyHash uint32) (candidates []uint64) {
 	for _, entry := range keys {
 		for at := v.start.Byte + entry.fileOffset(); entry.keyHash() == keyHash && at < v.limit; at += keyOffsetModulus {
-			candidates = append(candidates, at)
+			if len(candidates) == 0 || candidates[len(candidates)-1] != at {
+				candidates = append(candidates, at)
+			}
 		}
 	}
 	slices.Sort(candidates)
@@ -82,7 +83,8 @@ func (k *keySearch) readPending() error {
 	errs := make([]error, len(pending))
 	for low := 0; low < len(pending) && !k.isFull; low += maxConcurrentFrames {
 		high := min(low+maxConcurrentFrames, len(pending))
-		read := func(i int) { matches[i], errs[i] = pending[i].readMatches(k.key) }
+		query := record.KeyQuery{Key: k.key, Until: k.Until, MaxRecords: max(k.MaxRecords-len(k.records), 1)}
+		read := func(i int) { matches[i], errs[i] = pending[i].readMatches(query) }
 		var group sync.WaitGroup
 		for i := low + 1; i < high; i++ {
 			group.Go(func() { read(i) })
@@ -96,6 +98,7 @@ func (k *keySearch) readPending() error {
 			for _, match := range slices.Backward(matches[i]) {
 				k.add(match)
 			}
+			matches[i] = nil
 		}
 	}
 	return nil
@@ -164,22 +167,18 @@ func (r frameRun) scanFrames(visit frameVisitor) error {
 	return nil
 }
 
-// readMatches returns the run's records with key, oldest first.
-func (r frameRun) readMatches(key []byte) (found []record.Stored, err error) {
+// readMatches returns the run's last query.MaxRecords matches, oldest first.
+func (r frameRun) readMatches(query record.KeyQuery) (found []record.Stored, err error) {
 	lastByte := r.candidates[len(r.candidates)-1]
 	var recordErr error
 	err = r.scanFrames(func(start Position, f frame) bool {
 		if _, isCandidate := slices.BinarySearch(r.candidates, start.Byte); !isCandidate {
 			return start.Byte < lastByte
 		}
-		matches := collector{Query: Query{Until: math.MaxUint64, MaxRecords: math.MaxInt, MaxBytes: math.MaxInt}}
-		recordErr = matches.addFrame(f, key)
-		for _, match := range matches.records {
-			// The copy outlives the scan's buffer.
-			decoded, _ := record.DecodeBatch(record.Append(nil, match.Record))
-			match.Record = decoded[0]
-			found = append(found, match)
-		}
+		var recordCount int
+		found, recordCount, recordErr = query.AppendMatches(found, f.records(), f.offset(), f.timestamp())
+		recordErr = f.checkRecordCount(uint64(recordCount), recordErr)
+		found = found[max(len(found)-query.MaxRecords, 0):]
 		return recordErr == nil && start.Byte < lastByte
 	})
 	return found, errors.Join(recordErr, err)

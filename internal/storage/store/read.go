@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -50,14 +49,13 @@ func (c *collector) add(r record.Stored) {
 	}
 }
 
-// addFrame adds the records of f that are selected and fit. Only those that have key are selected, unless it is nil.
-func (c *collector) addFrame(f frame, key []byte) error {
+// addFrame adds the records of f that are selected and fit.
+func (c *collector) addFrame(f frame) error {
 	records := record.NewIterator(f.records())
 	offset := f.offset()
 	timestamp := f.timestamp()
 	for remainingBytes := records.RemainingBytes(); records.Next(); offset, remainingBytes = offset+1, records.RemainingBytes() {
-		if (key == nil || bytes.Equal(records.Key(), key)) &&
-			c.admitRecord(offset, remainingBytes-records.RemainingBytes()) {
+		if c.admitRecord(offset, remainingBytes-records.RemainingBytes()) {
 			c.records = append(c.records, record.Stored{})
 			added := &c.records[len(c.records)-1]
 			added.Offset = offset
@@ -65,7 +63,12 @@ func (c *collector) addFrame(f frame, key []byte) error {
 			records.LoadRecord(&added.Record)
 		}
 	}
-	if count := offset - f.offset(); records.Err() != nil || count != uint64(f.recordCount()) {
+	return f.checkRecordCount(offset-f.offset(), records.Err())
+}
+
+// checkRecordCount judges an iteration over the records of f that ended with decodingErr after count records.
+func (f frame) checkRecordCount(count uint64, decodingErr error) error {
+	if decodingErr != nil || count != uint64(f.recordCount()) {
 		return fmt.Errorf("%w: frame at offset %d has %d valid records, expected %d",
 			ErrCorrupt, f.offset(), count, f.recordCount())
 	}
@@ -116,7 +119,7 @@ func (s *Store) collectRecords(result *collector, from, limit Position) (Positio
 			return false
 		}
 		last = start
-		recordErr = result.addFrame(f, nil)
+		recordErr = result.addFrame(f)
 		return recordErr == nil
 	})
 	if result.isBulk && result.isFull {

@@ -88,13 +88,14 @@ func (s *segment) readSectionBody(end Position, section int, buffer *scratchBuff
 	return body, nil
 }
 
-// findKeys returns the entries of a sealed segment that have keyHash, in stream order.
+// findKeys returns the distinct entries of a sealed segment that have keyHash, in stream order.
 func (s *segment) findKeys(end Position, keyHash uint32) (keys []keyEntry, err error) {
 	buffer := acquireScratchBuffer()
 	defer buffer.release()
 	body, err := s.readSectionBody(end, getBucket(keyHash), buffer)
 	for ; len(body) >= 8; body = body[8:] {
-		if key := keyEntry(binary.LittleEndian.Uint64(body)); key.keyHash() == keyHash {
+		if key := keyEntry(binary.LittleEndian.Uint64(body)); key.keyHash() == keyHash &&
+			(len(keys) == 0 || keys[len(keys)-1] != key) {
 			keys = append(keys, key)
 		}
 	}

@@ -39,11 +39,15 @@ type Connection struct {
 	// closeOnce closes closed.
 	closeOnce sync.Once
 	handler   atomic.Pointer[Handler]
+	// observer may be nil.
+	observer Observer
 
 	// The reader owns these fields. gRPC has yet to read unreadHeader and unreadBytes of the current frame.
 	header       [HeaderBytes]byte
 	unreadHeader []byte
 	unreadBytes  int
+	// dataStreamID is the stream of the current frame if that has data for observer, and otherwise 0.
+	dataStreamID uint32
 
 	// writeLock has an element from the first byte of a frame or message to its last.
 	writeLock chan struct{}

@@ -25,6 +25,9 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	}
 	count, err := c.Conn.Read(buffer[:min(len(buffer), c.unreadBytes)])
 	c.unreadBytes -= count
+	if c.dataStreamID != 0 {
+		c.observer.HoldStreamBytes(c.dataStreamID, count)
+	}
 	return count, err
 }
 
@@ -36,7 +39,11 @@ func (c *Connection) readHeader() error {
 	c.unreadBytes = int(binary.BigEndian.Uint32(c.header[:]) >> 8)
 	if c.unreadBytes > 0 || c.header[typeOffset] != frameType {
 		c.unreadHeader = c.header[:]
-		return nil
+		c.dataStreamID = 0
+		if c.observer != nil && c.header[typeOffset] == frameData {
+			c.dataStreamID = getStreamID(&c.header)
+		}
+		return c.observeHeader()
 	}
 	sizeBytes := binary.BigEndian.Uint32(c.header[lengthOffset:])
 	if c.header[versionOffset] != Version || int64(sizeBytes) > int64(c.config.MaxMessageBytes) {
@@ -54,10 +61,18 @@ func (c *Connection) readMessage(sizeBytes int) error {
 		return err
 	}
 	var payload mem.BufferSlice
-	defer func() { payload.Free() }()
+	defer func() {
+		if c.observer != nil {
+			c.observer.ReleaseMessage(payload.Len())
+		}
+		payload.Free()
+	}()
 	for remainingBytes := sizeBytes; remainingBytes > 0; remainingBytes -= chunkBytes {
 		chunk := c.config.Pool.Get(min(remainingBytes, chunkBytes))
 		payload = append(payload, mem.NewBuffer(chunk, c.config.Pool))
+		if c.observer != nil {
+			c.observer.HoldBytes(int64(len(*chunk)))
+		}
 		if _, err := io.ReadFull(c.Conn, *chunk); err != nil {
 			return err
 		}

@@ -11,6 +11,9 @@ type frameScanner struct {
 	// headerBytes is the part of the current header that has passed, and payloadBytes the part of the payload that
 	// has not.
 	headerBytes, payloadBytes int
+	header                    [HeaderBytes]byte
+	// onHeader, if not nil, is called for each complete header.
+	onHeader func(header *[HeaderBytes]byte)
 }
 
 func (s *frameScanner) isBetweenFrames() bool { return s.headerBytes == 0 }
@@ -23,6 +26,10 @@ func (s *frameScanner) scanFrame(data []byte) (count int) {
 		}
 		if s.headerBytes < typeOffset {
 			s.payloadBytes = s.payloadBytes<<8 | int(data[count])
+		}
+		s.header[s.headerBytes] = data[count]
+		if s.headerBytes == HeaderBytes-1 && s.onHeader != nil {
+			s.onHeader(&s.header)
 		}
 		count++
 	}

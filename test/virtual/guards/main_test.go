@@ -1,0 +1,10 @@
+package guards
+
+import (
+	"os"
+	"testing"
+
+	"github.com/saltmarsh/weir/test/machine"
+)
+
+func TestMain(m *testing.M) { os.Exit(machine.RunShared(m.Run)) }
