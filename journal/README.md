@@ -158,6 +158,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [guards-5: the refusal of one long name exceeds the memory limit](bug-guards-5-long-name.md)
 - [guards-7: queued Kafka requests are outside every budget](bug-guards-7-queued-kafka-requests.md)
 - [guards-6: idle streams of a revoked token never end](bug-guards-6-idle-revoked-calls.md)
+- [journal-25: a cut-off node accepts a revoked token, and deleted records stay in reused files (open)](bug-journal-25-revocation-and-reuse.md)
+- [journal-21: memory outside every budget, and shares above the limit (partly open)](bug-journal-21-uncharged-memory.md)
 - [journal-20: stuck readers make every read busy](bug-journal-20-stuck-readers.md)
 - [history-1: a follower with a hung disk blocks an election](bug-history-1-hung-voter.md)
 - [history-2: a move to a hung disk blocks later repairs](bug-history-2-stalled-move.md)

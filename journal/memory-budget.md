@@ -40,7 +40,7 @@ is 40 MiB of cache at the default limit, and was left.
 ## Not changed
 
 The collector's pacing and forced collections, and the connection limiter's leases and eviction, have their own evidence in `memory.md`.
-The limiter's count still releases 1/16 too much.
+The limiter's count [has since become exact](bug-journal-21-uncharged-memory.md).
 
 ## A node that stayed short of memory
 

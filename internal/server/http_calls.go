@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/saltmarsh/weir/internal/server/connlimit"
+	"github.com/saltmarsh/weir/internal/server/security"
 )
 
 // http2CallWeight is the number of calls for which an HTTP/2 request counts. It has no connection of its own, whose
@@ -16,6 +17,11 @@ const http2CallWeight = 4
 // of 1 MiB, and as much of the bodies that no handler reads.
 var http2Limits = http.HTTP2Config{
 	MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 128 << 10, MaxReceiveBufferPerStream: 128 << 10,
+}
+
+// computeMaxHTTPCalls returns the HTTP/2 requests that the limits admit, and a quarter more for refusals.
+func (l *callLimiter) computeMaxHTTPCalls() int64 {
+	return l.limits[security.ClassClient]/http2CallWeight*5/4 + l.limits[security.ClassAnonymous]
 }
 
 // trackHTTPCalls makes each request a connlimit.Call.

@@ -184,7 +184,7 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 	grpcLimiter.SingleConnectionLimitBytes = weirv1.MaxMessageBytes + streamWindowBytes
 	grpcListener = grpcLimiter
 	httpListener = s.limitListener(ctx, httpListener, s.computeConnectionLimit(s.config.MaxHTTPConnections), 0,
-		2*s.calls.limits[security.ClassClient]/http2CallWeight)
+		s.calls.computeMaxHTTPCalls())
 	httpServer := &http.Server{
 		Handler:           s.newHTTPHandler(httpListener.Addr()),
 		HTTP2:             &http2Limits,

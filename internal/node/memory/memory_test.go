@@ -7,6 +7,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/sys/goruntime"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 const memoryBytes = budget.DefaultMemoryBytes
@@ -31,6 +32,26 @@ func TestSharesFitTheMemoryLimit(t *testing.T) {
 			limitBytes)
 		require.LessOrEqual(t, sumShares(budget.Nested, limitBytes, 100), budget.EntryCache.ComputeBytes(limitBytes))
 	}
+}
+
+func sumUnshrinkableShares() int64 {
+	return sumShares(budget.Transient, memoryBytes, 100) + sumShares(budget.Shrinkable, memoryBytes, 0)
+}
+
+func TestSharesWithoutKafkaAndTunnelsFitThreeQuarters(t *testing.T) {
+	sumBytes := sumUnshrinkableShares()
+	for _, share := range []budget.Share{
+		budget.Tunnels, budget.GatewayReceivedRequests, budget.GatewayDecodedRequests, budget.ConsumerGroups,
+	} {
+		sumBytes -= share.ComputeBytes(memoryBytes)
+	}
+	require.Less(t, sumBytes, int64(memoryBytes*3/4))
+}
+
+func TestAllSharesFitThreeQuarters(t *testing.T) {
+	knownbug.ExpectFailure(t, "journal-21", func(t require.TestingT) {
+		require.Less(t, sumUnshrinkableShares(), int64(memoryBytes*3/4))
+	})
 }
 
 func TestSharesFallAtOnceAndRecoverSlowly(t *testing.T) {
