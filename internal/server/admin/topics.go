@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -44,6 +45,21 @@ func assignPartitions(
 	return nil
 }
 
+type commitDeadlineKey struct{}
+
+// WithCommitDeadline returns a context in which UpdateLog changes a Kafka topic only on a catalog from before deadline.
+func WithCommitDeadline(ctx context.Context, deadline time.Time) context.Context {
+	return context.WithValue(ctx, commitDeadlineKey{}, deadline)
+}
+
+// checkCommitDeadline belongs in the function that builds a delta, which commits only if no other one is first.
+func checkCommitDeadline(ctx context.Context) error {
+	if deadline, isSet := ctx.Value(commitDeadlineKey{}).(time.Time); isSet && time.Now().After(deadline) {
+		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_TIMEOUT, "the change missed its deadline by %v", time.Since(deadline))
+	}
+	return nil
+}
+
 // updateTopic changes all partitions of request.KafkaTopic in one delta, so that it misses none that is added meanwhile.
 func (s *Service) updateTopic(ctx context.Context, request *weirv1.UpdateLogRequest) error {
 	if !request.Confirm || request.ReplicaCount != nil || request.KafkaConsumersStopped {
@@ -66,7 +82,10 @@ func (s *Service) updateTopic(ctx context.Context, request *weirv1.UpdateLogRequ
 				delta.PutLogs = append(delta.PutLogs, changed)
 			}
 		}
-		return delta, security.CheckAdminRight(ctx, logs)
+		if err := security.CheckAdminRight(ctx, logs); err != nil || delta.IsEmpty() {
+			return delta, err
+		}
+		return delta, checkCommitDeadline(ctx)
 	})
 	if err != nil {
 		return err

@@ -11,15 +11,19 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/errgroup"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/server/admin"
 )
 
 const (
 	retentionAgeConfig   = "retention.ms"
 	retentionBytesConfig = "retention.bytes"
 	unlimitedRetention   = "-1"
+	// maxConcurrentUpdates bounds the topics that one request changes at a time. All share its changeDeadline.
+	maxConcurrentUpdates = 16
 )
 
 // fixedConfigs are the topic configurations that have one possible value.
@@ -120,25 +124,32 @@ func describeRetention(name string, limit uint64) topicConfig {
 func (s *Server) alterConfigs(
 	ctx context.Context, sender *call, request *kmsg.IncrementalAlterConfigsRequest,
 ) *kmsg.IncrementalAlterConfigsResponse {
-	state, catalogErr := s.fetchLatestCatalog(ctx)
-	ctx, cancel := sender.beginChange(ctx)
+	state, catalogErr := s.fetchChangeBase(ctx, sender)
+	ctx, cancel := sender.beginChange(admin.WithCommitDeadline(ctx, sender.changeDeadline))
 	defer cancel()
 	response := kmsg.NewPtrIncrementalAlterConfigsResponse()
-	for _, resource := range request.Resources {
-		plan, err := planUpdate(&resource)
-		err = cmp.Or(err, catalogErr)
-		if err == nil {
-			err = sender.checkTopicAdmin(state, plan.KafkaTopic)
-		}
-		if err == nil && !request.ValidateOnly {
-			plan.Name = state.FindPartition(plan.KafkaTopic, 0).Name
-			_, err = s.admin.UpdateLog(ctx, plan)
-		}
-		response.Resources = append(response.Resources, kmsg.IncrementalAlterConfigsResponseResource{
-			ResourceType: resource.ResourceType, ResourceName: resource.ResourceName,
-			ErrorCode: convertError(err), ErrorMessage: describeError(err),
+	response.Resources = make([]kmsg.IncrementalAlterConfigsResponseResource, len(request.Resources))
+	var updates errgroup.Group
+	updates.SetLimit(maxConcurrentUpdates)
+	for index, resource := range request.Resources {
+		updates.Go(func() error {
+			plan, err := planUpdate(&resource)
+			err = cmp.Or(err, catalogErr)
+			if err == nil {
+				err = sender.checkTopicAdmin(state, plan.KafkaTopic)
+			}
+			if err == nil && !request.ValidateOnly {
+				plan.Name = state.FindPartition(plan.KafkaTopic, 0).Name
+				_, err = s.admin.UpdateLog(ctx, plan)
+			}
+			response.Resources[index] = kmsg.IncrementalAlterConfigsResponseResource{
+				ResourceType: resource.ResourceType, ResourceName: resource.ResourceName,
+				ErrorCode: convertError(err), ErrorMessage: describeError(err),
+			}
+			return nil
 		})
 	}
+	_ = updates.Wait() // No goroutine returns an error.
 	return response
 }
 

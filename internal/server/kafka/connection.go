@@ -58,8 +58,9 @@ type connection struct {
 	stream    net.Conn
 	exchanges chan *exchange
 
-	// session and lengthBuffer belong to the reader.
+	// session, readGap and lengthBuffer belong to the reader.
 	session      session
+	readGap      readGap
 	lengthBuffer [frameLengthBytes]byte
 	// output holds the responses that are not yet written, and is nil without any. It belongs to the writer.
 	output *[]byte
@@ -108,6 +109,7 @@ func (c *connection) readRequests(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		readTime := time.Now()
 		pending, err := c.startExchange(ctx, *frame)
 		c.socket.ReleaseMessage(len(*frame))
 		weirv1.BufferPool.Put(frame)
@@ -116,6 +118,7 @@ func (c *connection) readRequests(ctx context.Context) error {
 		}
 		c.socket.HoldBytes(int64(exchangeBytes + pending.heldBytes))
 		c.exchanges <- pending
+		c.readGap.recordInterval(readTime, time.Now())
 	}
 	return nil
 }

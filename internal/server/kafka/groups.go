@@ -50,7 +50,7 @@ func newGroupAPI[Request kmsg.Request, Response kmsg.Response](
 }
 
 func (c *call) describeGroupClient() group.Client {
-	return group.Client{Rights: c.caller, ID: c.clientID, Host: c.clientHost}
+	return group.Client{Rights: c.caller, ID: c.clientID, Host: c.clientHost, ChangeDeadline: c.changeDeadline}
 }
 
 func (s *Server) findCoordinators(

@@ -18,6 +18,7 @@ import (
 	"github.com/saltmarsh/weir/internal/server"
 	"github.com/saltmarsh/weir/internal/server/kafka/batch"
 	"github.com/saltmarsh/weir/internal/server/kafka/group"
+	"github.com/saltmarsh/weir/internal/sys/socket"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
@@ -53,6 +54,7 @@ type Server struct {
 	decompressors chan *batch.Decompressor
 	// decodingBytes has a unit acquired for each byte that kmsg is decoding.
 	decodingBytes *semaphore.Weighted
+	pauses        pauseDetector
 	producerIDs   producerIDSource
 	warnings      rate.Sometimes
 }
@@ -81,13 +83,15 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer connections.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	connections.Go(func() { s.pauses.probeUntilDone(ctx) })
+	listener = socket.SetKeepalive(listener, keepalive)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	limited := s.config.Gateway.LimitListener(ctx, listener)
 	for {
-		socket, err := limited.AcceptSocket()
+		accepted, err := limited.AcceptSocket()
 		switch {
 		case err == nil:
-			connections.Go(func() { s.serveConnection(ctx, socket) })
+			connections.Go(func() { s.serveConnection(ctx, accepted) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):

@@ -37,10 +37,22 @@ func (s *Server) fetchLatestCatalog(ctx context.Context) (*catalog.State, error)
 	return state, nil
 }
 
+// fetchChangeBase is fetchLatestCatalog for a request that changes topics. The result is from before the sender's
+// changeDeadline, so the IDs in it are those of no later topic.
+func (s *Server) fetchChangeBase(ctx context.Context, sender *call) (*catalog.State, error) {
+	ctx, cancel := context.WithDeadline(ctx, sender.changeDeadline)
+	defer cancel()
+	state, err := s.fetchLatestCatalog(ctx)
+	if time.Now().After(sender.changeDeadline) {
+		return state, cmp.Or(err, errLateChange)
+	}
+	return state, err
+}
+
 func (s *Server) createTopics(
 	ctx context.Context, sender *call, request *kmsg.CreateTopicsRequest,
 ) *kmsg.CreateTopicsResponse {
-	state, catalogErr := s.fetchLatestCatalog(ctx)
+	state, catalogErr := s.fetchChangeBase(ctx, sender)
 	ctx, cancel := sender.beginChange(ctx)
 	defer cancel()
 	response := kmsg.NewPtrCreateTopicsResponse()
@@ -147,7 +159,7 @@ func (s *Server) createLogs(ctx context.Context, plan *weirv1.CreateLogsRequest)
 func (s *Server) createPartitions(
 	ctx context.Context, sender *call, request *kmsg.CreatePartitionsRequest,
 ) *kmsg.CreatePartitionsResponse {
-	state, catalogErr := s.fetchLatestCatalog(ctx)
+	state, catalogErr := s.fetchChangeBase(ctx, sender)
 	ctx, cancel := sender.beginChange(ctx)
 	defer cancel()
 	response := kmsg.NewPtrCreatePartitionsResponse()
@@ -182,7 +194,7 @@ func (c *call) planExtension(
 func (s *Server) deleteTopics(
 	ctx context.Context, sender *call, request *kmsg.DeleteTopicsRequest,
 ) *kmsg.DeleteTopicsResponse {
-	state, catalogErr := s.fetchLatestCatalog(ctx)
+	state, catalogErr := s.fetchChangeBase(ctx, sender)
 	ctx, cancel := sender.beginChange(ctx)
 	defer cancel()
 	for _, name := range request.TopicNames {

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -127,7 +128,7 @@ func (s *Service) deleteGroup(ctx context.Context, client Client, name string) e
 	defer deletion.releaseGroup()
 	reserveGroup := deletion.reserveGroupAfter(func(g *group) error {
 		topics = g.OffsetTopics
-		return g.checkDeletion()
+		return cmp.Or(client.checkChangeDeadline(), g.checkDeletion())
 	})
 	if err := s.accessGroup(client, catalog.RightCursor, name, reserveGroup); err != nil {
 		return err

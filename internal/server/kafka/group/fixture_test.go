@@ -162,13 +162,17 @@ type consumer struct {
 	instanceID *string
 	memberID   string
 	generation int32
+	// changeDeadline is that of each request.
+	changeDeadline time.Time
 }
 
 func newConsumer(t *testing.T, service *Service) *consumer {
 	return &consumer{t: t, service: service, group: testGroup, topic: testTopic, generation: -1}
 }
 
-func (c *consumer) getClient() Client { return Client{Rights: &c.rights, ID: "test"} }
+func (c *consumer) getClient() Client {
+	return Client{Rights: &c.rights, ID: "test", ChangeDeadline: c.changeDeadline}
+}
 
 // startJoin returns once the request waits or has its answer. finishJoin waits for that answer.
 func (c *consumer) startJoin(ctx context.Context) (finishJoin func() error) {
@@ -233,6 +237,23 @@ func (c *consumer) fetchOffset() (int64, error) {
 	})
 	result := response.Topics[0].Partitions[0]
 	return result.Offset, kerr.ErrorForCode(result.ErrorCode)
+}
+
+func (c *consumer) deleteGroup() error {
+	request := &kmsg.DeleteGroupsRequest{Groups: []string{c.group}}
+	return kerr.ErrorForCode(c.service.DeleteGroups(c.t.Context(), c.getClient(), request).Groups[0].ErrorCode)
+}
+
+func (c *consumer) deleteOffset() error {
+	response := c.service.OffsetDelete(c.t.Context(), c.getClient(), &kmsg.OffsetDeleteRequest{
+		Group: c.group, Topics: []kmsg.OffsetDeleteRequestTopic{
+			{Topic: c.topic, Partitions: make([]kmsg.OffsetDeleteRequestTopicPartition, 1)},
+		},
+	})
+	if response.ErrorCode != 0 {
+		return kerr.ErrorForCode(response.ErrorCode)
+	}
+	return kerr.ErrorForCode(response.Topics[0].Partitions[0].ErrorCode)
 }
 
 func (c *consumer) requireOffset(expected int64) {

@@ -198,6 +198,8 @@ func (s *Service) Heartbeat(_ context.Context, client Client, request *kmsg.Hear
 	return &kmsg.HeartbeatResponse{ErrorCode: GetErrorCode(err)}
 }
 
+func lacksMemberID(leaving kmsg.LeaveGroupRequestMember) bool { return leaving.MemberID == "" }
+
 // LeaveGroup removes members. A static member may be named by its instance ID alone.
 func (s *Service) LeaveGroup(
 	_ context.Context, client Client, request *kmsg.LeaveGroupRequest,
@@ -212,6 +214,10 @@ func (s *Service) LeaveGroup(
 	}
 	response := &kmsg.LeaveGroupResponse{}
 	err := s.accessGroup(client, catalog.RightCursor, request.Group, func(g *group, _ int) error {
+		// A later member can have the same instance ID.
+		if err := client.checkChangeDeadline(); err != nil && slices.ContainsFunc(members, lacksMemberID) {
+			return err
+		}
 		for _, leaving := range members {
 			id := newIdentity(leaving.MemberID, leaving.InstanceID, 0)
 			if id.memberID == "" {

@@ -48,11 +48,17 @@ func (s *Service) OffsetCommit(
 	}
 	s.fetchFirstOffsets(ctx, earliestCursors)
 	id := newIdentity(request.MemberID, request.InstanceID, request.Generation)
+	// No generation fences a commit from outside the group, such as a reset of its offsets.
+	isDecided := id.generation >= 0
 	// The response has only the errors of the cursors.
 	_ = s.updateCursors(ctx, client, request.Group, cursors, func(g *group, freeBytes int) error {
 		if err := g.checkCommit(id, time.Now()); err != nil {
 			return err
 		}
+		if err := client.checkChangeDeadline(); err != nil && !isDecided {
+			return err
+		}
+		isDecided = true
 		return g.addOffsetTopics(topics, freeBytes)
 	})
 	response := &kmsg.OffsetCommitResponse{}
@@ -183,6 +189,9 @@ func (s *Service) OffsetDelete(
 	var deletion offsetDeletion
 	defer deletion.releaseGroup()
 	err := s.updateCursors(ctx, client, request.Group, cursors, deletion.reserveGroupAfter(func(g *group) error {
+		if err := client.checkChangeDeadline(); err != nil {
+			return err
+		}
 		if g.isDead() {
 			return kerr.GroupIDNotFound
 		}

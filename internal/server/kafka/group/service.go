@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"golang.org/x/sync/semaphore"
@@ -69,6 +70,16 @@ type Client struct {
 	Rights
 	ID   string
 	Host string
+	// ChangeDeadline, unless it is zero, is when the sender may have given up on an administrative request.
+	ChangeDeadline time.Time
+}
+
+// checkChangeDeadline returns an error that clients retry. It belongs in the change that decides the request.
+func (c Client) checkChangeDeadline() error {
+	if !c.ChangeDeadline.IsZero() && time.Now().After(c.ChangeDeadline) {
+		return kerr.CoordinatorLoadInProgress
+	}
+	return nil
 }
 
 // Service answers the requests about groups. It is safe for concurrent use, and retains no part of a request.

@@ -1,0 +1,66 @@
+package kafka
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+// The requests wait at a node that is cut off for less than the timeout of a catalog call.
+func TestChangeThatWaitedForTheCatalogHasNoEffect(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		leader := c.FindLeader("_catalog")
+		isolated := c.ListOthers(leader)[0]
+		requireCode(t, nil, connectBroker(t, c, leader).createTopic("a", 1, 3, "retention.ms", "5000"))
+		altering, deleting := connectBroker(t, c, isolated), connectBroker(t, c, isolated)
+		update, deletion := newUnlimitedRetentionRequest("a"), &kmsg.DeleteTopicsRequest{TopicNames: []string{"a"}}
+		c.Isolate(isolated)
+		altering.sendRequest(update)
+		deleting.sendRequest(deletion)
+		time.Sleep(3050 * time.Millisecond)
+		c.Network.Heal()
+		response, err := altering.receiveResponse(update)
+		require.NoError(t, err)
+		requireCode(t, kerr.RequestTimedOut, response.(*kmsg.IncrementalAlterConfigsResponse).Resources[0].ErrorCode)
+		response, err = deleting.receiveResponse(deletion)
+		require.NoError(t, err)
+		requireCode(t, kerr.RequestTimedOut, response.(*kmsg.DeleteTopicsResponse).Topics[0].ErrorCode)
+		require.Equal(t, map[string]uint64{"a": 5000}, listRetentionsByLog(t, c))
+	})
+}
+
+func TestWaitBehindALongPollExpiresADeletionButNoCommit(t *testing.T) {
+	runWithTopic(t, virtual.Options{NodeCount: 3}, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
+		requireCode(t, nil, connectBroker(t, c, c.Nodes[0]).createTopic("a", 3, 3))
+		request := &kmsg.FindCoordinatorRequest{Version: 3, CoordinatorKey: "ledger"}
+		coordinator := c.FindNode(connectBroker(t, c, c.Nodes[0]).call(request).(*kmsg.FindCoordinatorResponse).Host)
+		b := connectBroker(t, c, coordinator)
+		poll := newFetchRequest("a", 0)
+		poll.MinBytes, poll.MaxWaitMillis = 1, 5000
+		for _, partition := range b.getMetadata("a").Topics[0].Partitions {
+			if partition.Leader == b.getMetadata().ControllerID {
+				poll.Topics[0].Partitions[0].Partition = partition.Partition
+			}
+		}
+		commit := &kmsg.OffsetCommitRequest{Version: 8, Group: "ledger", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{
+			{Topic: "a", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{LeaderEpoch: -1}}},
+		}}
+		requests := []kmsg.Request{poll, commit, &kmsg.DeleteTopicsRequest{TopicNames: []string{"a"}}}
+		for _, request := range requests {
+			b.sendRequest(request)
+		}
+		var responses []kmsg.Response
+		for _, request := range requests {
+			response, err := b.receiveResponse(request)
+			require.NoError(t, err)
+			responses = append(responses, response)
+		}
+		requireCode(t, nil, responses[1].(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode)
+		requireCode(t, kerr.RequestTimedOut, responses[2].(*kmsg.DeleteTopicsResponse).Topics[0].ErrorCode)
+	})
+}
