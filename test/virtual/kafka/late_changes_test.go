@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 // The requests wait at a node that is cut off for less than the timeout of a catalog call.
@@ -19,7 +20,8 @@ func TestChangeThatWaitedForTheCatalogHasNoEffect(t *testing.T) {
 		requireCode(t, nil, connectBroker(t, c, leader).createTopic("a", 1, 3, "retention.ms", "5000"))
 		altering, deleting := connectBroker(t, c, isolated), connectBroker(t, c, isolated)
 		update, deletion := newUnlimitedRetentionRequest("a"), &kmsg.DeleteTopicsRequest{TopicNames: []string{"a"}}
-		c.Isolate(isolated)
+		c.Network.SetLinks(virtual.ListNames(isolated), virtual.ListNames(c.ListOthers(isolated)...),
+			network.Conditions{IsHolding: true})
 		altering.sendRequest(update)
 		deleting.sendRequest(deletion)
 		time.Sleep(3050 * time.Millisecond)

@@ -169,10 +169,12 @@ func TestConsumerLearnsThatAnotherRecoveryReplacedItsHistory(t *testing.T) {
 func TestCommitOfANegativeOffsetDeletesTheCursor(t *testing.T) {
 	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
 		committer := c.NewKafkaClient("consumer")
-		requireCode(t, nil, commitOffset(t, committer, 0, -1))
-		requireCode(t, nil, commitOffset(t, committer, -1, -1))
-		list, err := leader.Logs.ListCursors(t.Context(), &weirv1.ListCursorsRequest{Log: topicName})
-		require.NoError(t, err)
-		require.Empty(t, list.Cursors)
+		for _, offset := range []int64{-1, -3} {
+			requireCode(t, nil, commitOffset(t, committer, 0, -1))
+			requireCode(t, nil, commitOffset(t, committer, offset, -1))
+			list, err := leader.Logs.ListCursors(t.Context(), &weirv1.ListCursorsRequest{Log: topicName})
+			require.NoError(t, err)
+			require.Empty(t, list.Cursors, "offset=%d", offset)
+		}
 	})
 }
