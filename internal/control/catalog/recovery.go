@@ -3,9 +3,9 @@ package catalog
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -29,16 +29,21 @@ type Recovery struct {
 	// KafkaConsumersStopped is the operator's statement that no Kafka consumer without leader epochs still holds an
 	// offset from before the recovery.
 	KafkaConsumersStopped bool
-	// Nonce tells apart recoveries of the same copy. It is 0 below cluster version 3.
+	// Nonce tells apart recoveries of the same copy, and orders them by time. It is 0 below cluster version 3.
 	Nonce uint64
 }
 
-// GenerateRecoveryNonce returns the Nonce of a recovery that is recorded on s.
+// nonceRandomBits is the number of random bits of a Nonce, below its time in Unix milliseconds.
+const nonceRandomBits = 20
+
+// GenerateRecoveryNonce returns the Nonce of a recovery that is recorded on s. It is above s.HistoryID, even if the
+// clock is behind.
 func (s *State) GenerateRecoveryNonce() uint64 {
 	if s.ClusterVersion() < ids.ClusterVersion3 {
 		return 0
 	}
-	return 1 + rand.Uint64N(math.MaxUint64)
+	milliseconds := max(uint64(max(time.Now().UnixMilli(), 0)), s.HistoryID()>>nonceRandomBits+1)
+	return milliseconds<<nonceRandomBits | rand.Uint64N(1<<nonceRandomBits)
 }
 
 // RequiresLeaderEpoch reports whether a Kafka client's offset without a leader epoch may be from another history.
@@ -116,6 +121,10 @@ func (s *State) HistoryID() uint64 {
 		return 0
 	}
 	last := log.Recoveries[len(log.Recoveries)-1]
+	// A restored copy may lack recoveries, so their count does not show which history the operator has chosen last.
+	if last.Nonce != 0 {
+		return last.Nonce
+	}
 	return uint64(len(log.Recoveries))<<32 | uint64(last.updateChecksum(0))
 }
 

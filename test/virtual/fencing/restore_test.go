@@ -260,3 +260,30 @@ func TestCatalogRecoveryOmitsNoCopySilently(t *testing.T) {
 		require.Equal(t, virtual.ListNames(f.ListOthers(survivor)...), response.UnreachableNodes)
 	})
 }
+
+func TestLatestRecoveryReplacesAHistoryWithMoreRecoveries(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		restored, lost := f.Nodes[:2], f.Nodes[2]
+		backups := f.backUpNodes(backupSet{}, f.Nodes...)
+		killNodes(restored...)
+		time.Sleep(healTime)
+		f.recoverLogs(lost, catalogLog, testLog)
+		time.Sleep(healTime)
+		lost.Stop()
+		original := lost.Disk
+		lost.Disk = disk.New()
+		f.restoreNodes(backupSet{lost: original}, lost)
+		f.recoverLogs(lost, catalogLog)
+		f.appendValues(lost, testLog, "earlier")
+		lost.Kill()
+
+		f.restoreNodes(backups, restored...)
+		f.recoverLogs(restored[0], catalogLog, testLog)
+		f.appendValues(restored[0], testLog, "latest")
+		lost.Start()
+		time.Sleep(time.Minute)
+		f.requireValues(testLog, "shared", "latest")
+		require.Contains(t, f.exportArchives(testLog), []string{"shared", "earlier"})
+		f.deleteArchives()
+	})
+}
