@@ -33,9 +33,11 @@ type Client struct {
 	binding         clusterBinding
 	producers       sync.Map // Log name to *producer.
 	logNames        sync.Map // Log ID to name.
-	hasOutcomes     signal
-	registrations   weirv1.RegistrationPolicy
-	closed          atomic.Bool
+	// slowDownlinkExpiry is the time.Duration until which every path counts as too slow for the client's reads.
+	slowDownlinkExpiry atomic.Int64
+	hasOutcomes        signal
+	registrations      weirv1.RegistrationPolicy
+	closed             atomic.Bool
 
 	// Every append writes bufferedBytes and reads the fields above, so they must not share a cache line.
 	_             cpu.CacheLinePad

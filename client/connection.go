@@ -65,7 +65,7 @@ func (s *session) dial(ctx context.Context, address string) (net.Conn, error) {
 	}
 	s.recordDial()
 	context.AfterFunc(s.lifetime, func() { _ = netConn.Close() })
-	observed := &observedConnection{Conn: socket.Wrap(netConn), hasReceived: &s.hasReceived}
+	observed := &observedConnection{Conn: socket.Wrap(netConn), receivedBytes: &s.receivedBytes}
 	observed.reader = bufio.NewReaderSize(observed.Conn, readBufferBytes)
 	// The descriptor of any other connection from WithDialer may lie below a layer that must see every write.
 	if _, isTCP := netConn.(*net.TCPConn); isTCP {
@@ -81,18 +81,18 @@ func (s *session) recordDial() {
 	s.isNodeBusy = !s.isProbeLate()
 }
 
-// observedConnection sets hasReceived. On a slow link, a heartbeat can wait for long behind the response of a read.
+// observedConnection counts receivedBytes. On a slow link, a heartbeat can wait for long behind the response of a read.
 type observedConnection struct {
 	net.Conn
-	reader      *bufio.Reader
-	rawSocket   syscall.RawConn
-	hasReceived *atomic.Bool
+	reader        *bufio.Reader
+	rawSocket     syscall.RawConn
+	receivedBytes *atomic.Int64
 }
 
 // Read implements net.Conn.
 func (c *observedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.reader.Read(buffer)
-	c.hasReceived.Store(true)
+	c.receivedBytes.Add(int64(count))
 	return count, err
 }
 

@@ -40,6 +40,9 @@ func (n *node) runTrials() {
 			n.toleranceShift.Store(0)
 		}
 		current := n.session.Load()
+		if current != nil && current.keepsPath() {
+			continue
+		}
 		if current != nil && current.relay != nil && now >= toDirect.nextTime {
 			n.tryPath(current, nil)
 			toDirect.postpone(c.getTime())
@@ -57,6 +60,25 @@ func (n *node) runTrials() {
 			}
 		}
 	}
+}
+
+// recordLateness notes that the client's own reads delay s. That shows a limit of all paths if s is already relayed.
+func (s *session) recordLateness() {
+	c := s.node.client
+	now := c.getTime()
+	if s.isDownloading() && (s.relay != nil || int64(now) < c.slowDownlinkExpiry.Load()) {
+		c.slowDownlinkExpiry.Store(int64(now + pathMemory))
+	}
+}
+
+// keepsPath reports whether s stays although it is late or relayed, because a change would discard the responses under
+// way. A trial receives no such load, and would always pass. Only waiting appends are worth one change.
+func (s *session) keepsPath() bool {
+	c := s.node.client
+	s.mutex.Lock()
+	hasAppends := !s.attempts.isEmpty()
+	s.mutex.Unlock()
+	return s.isDownloading() && (!hasAppends || int64(c.getTime()) < c.slowDownlinkExpiry.Load())
 }
 
 // trialSchedule is an exponential backoff.
@@ -118,7 +140,7 @@ func (n *node) tryPath(current, relay *session) (isReplaced bool) {
 	}
 	hasPassed := candidate.waitForAnswer(connected, timeout)
 	if hasPassed && current != nil {
-		hasPassed = candidate.carriesInTime(int(min(current.recentBytes.Load(), maxTrialBytes)))
+		hasPassed = candidate.carriesInTime(int(min(current.recentBytes.Load(), maxTrialBytes))) && !current.keepsPath()
 	}
 	isReplaced = hasPassed && (n.publishSession(current, candidate) || n.publishSession(nil, candidate))
 	if !isReplaced {

@@ -44,8 +44,10 @@ type session struct {
 	// framing is set before the first response if the node offers it.
 	framing atomic.Pointer[framing.Connection]
 	wakeup  signal
-	// The watchdog clears hasReceived, which any byte sets, and hasResponse, which the append stream sets.
-	hasReceived, hasResponse atomic.Bool
+	// receivedBytes counts every byte of the connection.
+	receivedBytes atomic.Int64
+	// The append stream sets hasResponse, and the watchdog clears it.
+	hasResponse atomic.Bool
 	// isLate is true from a late probe until one is answered in time, or the session is idle.
 	isLate atomic.Bool
 	// hasNamedCluster means that a response had a cluster ID.
@@ -93,6 +95,8 @@ type session struct {
 	// what the node has put down to its own load.
 	isProbing bool
 	probeAge  time.Duration
+	// probeStartBytes is receivedBytes at the latest probe, and queuedBytes what arrived before the latest answer to one.
+	probeStartBytes, queuedBytes int64
 	// callCount counts the unary calls and the readers that wait for the node.
 	callCount int
 }
@@ -180,6 +184,7 @@ func (s *session) recordResponse(response *weirv1.AppendStreamResponse) {
 	}
 	if s.isProbing && (response.AnswersProbe || !s.isConnected || s.hasOldNode()) {
 		s.isProbing = false
+		s.queuedBytes = s.receivedBytes.Load() - s.probeStartBytes
 		s.isLate.Store(s.isProbeLate())
 		close(s.answered)
 		s.answered = make(chan struct{})

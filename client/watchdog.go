@@ -44,6 +44,13 @@ func (s *session) isProbeLate() bool {
 	return s.probeAge >= s.node.getLateness()*time.Duration(s.getDelayFactor())
 }
 
+// isDownloading reports whether the answers to probes queue behind the responses of reads.
+func (s *session) isDownloading() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queuedBytes >= minTrialBytes || (s.isProbing && s.receivedBytes.Load()-s.probeStartBytes >= minTrialBytes)
+}
+
 // beginCall keeps the session watched until endCall, so that a call fails when its node becomes silent.
 func (s *session) beginCall() {
 	s.mutex.Lock()
@@ -73,6 +80,7 @@ func (s *session) requestProbe(sizeBytes int) (answered <-chan struct{}) {
 	if !s.isProbing {
 		s.isProbing = true
 		s.probeAge = 0
+		s.probeStartBytes = s.receivedBytes.Load()
 		s.unsentProbeBytes = sizeBytes
 		s.startWatchdog()
 		s.wakeup.notify()
@@ -87,6 +95,8 @@ type watchdog struct {
 	// silence is the time since any byte arrived, and ticksSinceResponse that since a response of the append stream.
 	silence            time.Duration
 	ticksSinceResponse int
+	// receivedBytes is that of the session at the previous tick.
+	receivedBytes int64
 	// tickRequestID is the next request ID as of the previous tick. An unanswered attempt below it is overdue.
 	tickRequestID uint64
 	// overdueTicks counts the consecutive ticks with an overdue attempt since the last probe.
@@ -143,7 +153,9 @@ func (w *watchdog) handleTick() {
 		w.overdueTicks = 0
 		s.recentBytes.Add(-s.recentBytes.Load() / lateTicks)
 	}
-	hasReceived := s.hasReceived.Swap(false)
+	receivedBytes := s.receivedBytes.Load()
+	hasReceived := receivedBytes != w.receivedBytes
+	w.receivedBytes = receivedBytes
 	hasResponse := s.hasResponse.Swap(false)
 	w.silence += s.node.getWatchdogInterval()
 	if hasReceived || progress.isIdle {
@@ -158,6 +170,9 @@ func (w *watchdog) handleTick() {
 		s.isLate.Load() {
 		w.overdueTicks = 0
 		s.requestProbe(1)
+	}
+	if progress.isLate {
+		s.recordLateness()
 	}
 	current := s.node.session.Load()
 	if current == s && (progress.hasOverdueAttempt || progress.isLate) {

@@ -2,6 +2,7 @@ package paths
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -105,4 +106,38 @@ func TestClientResolvesNamesBeyondAnIsolatedNode(t *testing.T) {
 		_, err = publisher.Append(t.Context(), newLog, client.Record{})
 		require.NoError(t, err)
 	})
+}
+
+// Each path is late behind its own responses, and a change of path discards them.
+func TestReaderKeepsItsPathIfAllAreEquallySlow(t *testing.T) {
+	const recordCount, bytesPerSecond = 60, 250_000
+	const transferTime = recordCount * time.Second
+	// Appends may change the path once, which loses up to a response and a send buffer.
+	for appendCount, timeout := range map[int]time.Duration{0: transferTime * 11 / 10, 1000: 2 * transferTime} {
+		t.Run(fmt.Sprint("appendCount=", appendCount), func(t *testing.T) {
+			virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+				c.CreateLogs(3, testLog)
+				for range recordCount {
+					appendRecord(c, testLog, make([]byte, bytesPerSecond))
+				}
+				c.Network.SetInterface("consumer", network.Conditions{}, network.Conditions{BytesPerSecond: bytesPerSecond})
+				consumer := c.NewClient("consumer")
+				reader := consumer.NewReader(testLog, client.Position{})
+				defer reader.Close()
+				reader.ReuseRecords = true
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				go func() {
+					for index := 0; index < appendCount && ctx.Err() == nil; index++ {
+						_, _ = consumer.Append(ctx, testLog, client.Record{}) // Its result waits behind the responses.
+					}
+				}()
+				for count := 0; count < recordCount; {
+					records, err := reader.Next(ctx)
+					require.NoError(t, err, "count=%d", count)
+					count += len(records)
+				}
+			})
+		})
+	}
 }
