@@ -232,6 +232,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [storage-3: on full disks, a deleted log returns after a restart](bug-storage-3-deleted-log-returns.md)
 - [storage-4: key lookups miss records after the repair of over 4 GiB](bug-storage-4-long-segment.md)
 - [storage-5: a power loss on slow disks needs `log recover`](bug-storage-5-unwritten-extent.md)
+- [storage-6: on Btrfs, a full disk ends every node](bug-storage-6-copy-on-write.md)
 - [storage-7: a kill on Btrfs looks like a restore](bug-storage-7-fallocate-times.md)
 - [storage-8: one damaged byte makes a log of one replica unrecoverable](bug-storage-8-damaged-key.md)
 - [wal-1: a torn write during recovery hides a damaged last write](bug-wal-1-torn-replacement.md)

@@ -40,6 +40,9 @@ func (osFS) Open(path string, flags Flags) (File, error) {
 	if flags&NoReadahead != 0 {
 		osFile{file}.disableReadahead()
 	}
+	if flags&NoCopyOnWrite != 0 {
+		osFile{file}.disableCopyOnWrite()
+	}
 	return osFile{file}, nil
 }
 
@@ -112,8 +115,7 @@ func (osFS) Usage(directory string) (Usage, error) {
 	if err := unix.Statfs(directory, &stat); err != nil {
 		return Usage{}, &fs.PathError{Op: "statfs", Path: directory, Err: err}
 	}
-	blockBytes := int64(stat.Bsize) //nolint:unconvert // The type of Bsize depends on the platform.
-	return Usage{FreeBytes: int64(stat.Bavail) * blockBytes}, nil
+	return Usage{FreeBytes: computeFreeBytes(&stat)}, nil
 }
 
 type osFile struct{ *os.File }

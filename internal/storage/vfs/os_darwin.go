@@ -21,6 +21,10 @@ func (osFile) Prefetch(_, _ int64) {}
 
 func (osFile) disableReadahead() {}
 
+func (osFile) disableCopyOnWrite() {}
+
+func computeFreeBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail) * int64(stat.Bsize) }
+
 func readBirthTime(_ string, stat *unix.Stat_t) int64 { return stat.Btim.Nano() }
 
 func (f osFile) FindUnwrittenOffset(int64) (int64, bool) { return 0, false }

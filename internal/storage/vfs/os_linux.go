@@ -52,6 +52,29 @@ func (f osFile) disableReadahead() {
 	_ = f.callSystem("fadvise", func(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) })
 }
 
+// disableCopyOnWrite ignores a failure, after which overwrites merely need space. It leaves a file with contents
+// alone, because the call would have no effect but a new change time.
+func (f osFile) disableCopyOnWrite() {
+	const noCopyOnWriteAttribute = 0x00800000 // FS_NOCOW_FL
+	if sizeBytes, err := f.Size(); err != nil || sizeBytes > 0 {
+		return
+	}
+	_ = f.callSystem("ioctl", func(fd int) error {
+		var stat unix.Statfs_t
+		if err := unix.Fstatfs(fd, &stat); err != nil || uint32(stat.Type) != unix.BTRFS_SUPER_MAGIC {
+			return err
+		}
+		attributes, err := unix.IoctlGetUint32(fd, unix.FS_IOC_GETFLAGS)
+		if err != nil {
+			return err
+		}
+		return unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, int(attributes|noCopyOnWriteAttribute))
+	})
+}
+
+// computeFreeBytes uses Frsize, the unit of the block counts. Bsize is the preferred size of a transfer.
+func computeFreeBytes(stat *unix.Statfs_t) int64 { return int64(stat.Bavail * uint64(stat.Frsize)) }
+
 // readBirthTime returns 0 if the kernel or the file system does not report the birth time.
 func readBirthTime(path string, _ *unix.Stat_t) int64 {
 	var stat unix.Statx_t

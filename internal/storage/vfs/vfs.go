@@ -38,6 +38,9 @@ const (
 	// NoReadahead makes a buffered read fetch only the pages that it asks for. The kernel's readahead grows to
 	// requests of several MiB, and an fsync waits behind each.
 	NoReadahead
+	// NoCopyOnWrite makes later writes to a file that is still empty replace its blocks in place, so that an overwrite
+	// needs no space. Only Btrfs needs and supports it.
+	NoCopyOnWrite
 )
 
 func (f Flags) isWritable() bool { return f&(ReadWrite|Create|Truncate) != 0 }

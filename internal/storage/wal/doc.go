@@ -19,8 +19,9 @@
 //     segment is retired, so a record that discards others (a truncation, a deletion) outlives them.
 //   - An entry stays until it is overwritten, its log is deleted, or it is both released and covered by a
 //     durable checkpoint. Live records in the oldest segment are copied forward when they pin too much.
-//   - Space is allocated before it is used, so a full disk delays a batch and never fails it.
-//   - A failed write or fsync fails the WAL for good and is never retried.
+//   - Space is allocated before it is used, so a full disk delays a batch and never fails it. Where an overwrite
+//     needs space, as after a snapshot of the file system, the write is repeated until it has some.
+//   - Any other failed write, and every failed fsync, fails the WAL for good and is never retried.
 //
 // # The last write
 //

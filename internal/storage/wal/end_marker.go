@@ -80,7 +80,7 @@ type endMarkerFile struct {
 
 // openEndMarkerFile durably stores marker. It overwrites an existing file, which works on a full disk too.
 func openEndMarkerFile(options *Options, salt uint64, marker endMarker) (*endMarkerFile, error) {
-	file, err := options.FS.Open(filepath.Join(options.Directory, endMarkerFileName), vfs.Create)
+	file, err := options.FS.Open(filepath.Join(options.Directory, endMarkerFileName), vfs.Create|vfs.NoCopyOnWrite)
 	if err != nil {
 		return nil, markUnreadable(err)
 	}

@@ -3,6 +3,7 @@ package wal
 import (
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -217,6 +218,35 @@ func TestBatchWaitsForSpaceWhenReserveIsExhausted(t *testing.T) {
 		require.Zero(t, w.PendingBytes())
 		require.False(t, w.IsFull())
 	})
+}
+
+func TestOverwriteThatNeedsSpaceWaitsForIt(t *testing.T) {
+	for _, name := range []string{"segment-", endMarkerFileName} {
+		synctest.Test(t, func(t *testing.T) {
+			fileSystem := vfs.NewMemFS()
+			w, _ := openWAL(t, newTestOptions(fileSystem))
+			synctest.Wait()
+			fileSystem.SetHook(func(operation vfs.Operation, path string) error {
+				if operation == vfs.OpWrite && strings.Contains(path, name) {
+					return vfs.ErrNoSpace
+				}
+				return nil
+			})
+			results := make(chan error, 1)
+			w.Submit(makeEntryBatch(1, 1, 1, 10), func(err error) { results <- err })
+			time.Sleep(time.Minute)
+			require.Empty(t, results, name)
+			require.True(t, w.IsFull())
+
+			fileSystem.SetHook(nil)
+			require.NoError(t, <-results)
+			time.Sleep(time.Second)
+			require.False(t, w.IsFull())
+			_, recovered := openWAL(t, newTestOptions(fileSystem.CrashClone(nil)))
+			require.Len(t, recovered.Logs[1].Entries, 1)
+			require.False(t, recovered.IsRollbackPossible)
+		})
+	}
 }
 
 // Retiring a segment takes a frame, for which there must be room although no batch fits.

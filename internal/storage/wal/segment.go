@@ -13,7 +13,7 @@ import (
 const (
 	metadataFileName  = "metadata"
 	segmentNameFormat = "segment-%06d"
-	segmentFlags      = vfs.ReadWrite | vfs.Direct | vfs.Recycled
+	segmentFlags      = vfs.ReadWrite | vfs.Direct | vfs.Recycled | vfs.NoCopyOnWrite
 )
 
 // segment is one file of the WAL, either in use or spare.

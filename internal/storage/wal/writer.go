@@ -224,12 +224,33 @@ func (w *writer) waitForSegment(size frameSize) error {
 			}
 			continue
 		}
-		select {
-		case <-time.After(spaceRetryInterval):
-		case <-w.stop:
+		if !w.waitToRetry() {
 			return fmt.Errorf("stopped while waiting for space: payloadBytes=%d: %w", size.payloadBytes, vfs.ErrNoSpace)
 		}
 	}
+}
+
+// waitToRetry returns false if the WAL stops before the next attempt on a full disk is due.
+func (w *writer) waitToRetry() bool {
+	select {
+	case <-time.After(spaceRetryInterval):
+		return true
+	case <-w.stop:
+		return false
+	}
+}
+
+// repeatOverwrite calls overwrite until it has space. Recovery does not wait, because nothing could stop it.
+func (w *writer) repeatOverwrite(overwrite func() error) error {
+	err := overwrite()
+	if isNoSpace(err) && w.marker != nil {
+		wasWaiting := w.isWaitingForSpace.Swap(true)
+		defer w.isWaitingForSpace.Store(wasWaiting)
+		for isNoSpace(err) && w.waitToRetry() {
+			err = overwrite()
+		}
+	}
+	return err
 }
 
 // maybeRotate activates a segment with room for a frame of size, unless the disk is full. The segment starts with an
@@ -267,7 +288,7 @@ func (w *writer) writeFrame(batches []*Batch, size frameSize) error {
 	if w.marker == nil {
 		return nil
 	}
-	return w.marker.write(w.buildEndMarker())
+	return w.repeatOverwrite(func() error { return w.marker.write(w.buildEndMarker()) })
 }
 
 // persistFrame is the part of writeFrame that changes the segment.
@@ -294,7 +315,9 @@ func (w *writer) persistFrame(batches []*Batch, size frameSize) (frameHeader, er
 		return header, err
 	}
 	blocks := w.encodeFrame(&header, batches, size)
-	writeBlocks := func() error { return w.active.writeBlocks(blocks, int64(header.offset)) }
+	writeBlocks := func() error {
+		return w.repeatOverwrite(func() error { return w.active.writeBlocks(blocks, int64(header.offset)) })
+	}
 	err = w.options.Scheduler.RunCommit(int64(len(blocks)), writeBlocks, func() error { return w.syncFrame(needsMarkerSync) })
 	if err != nil {
 		return header, err
@@ -317,7 +340,7 @@ func (w *writer) prepareEndMarker(isIdle bool) (needsSync bool, err error) {
 	}
 	needsSync = w.marker.isSyncDue(w.buildEndMarker(), isIdle)
 	if needsSync {
-		if err := w.marker.writeBothCopies(w.buildEndMarker()); err != nil {
+		if err := w.repeatOverwrite(func() error { return w.marker.writeBothCopies(w.buildEndMarker()) }); err != nil {
 			return false, err
 		}
 	}

@@ -1,0 +1,12 @@
+package vfs
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestFreeBytesCountsFragments(t *testing.T) {
+	require.EqualValues(t, 10*4096, computeFreeBytes(&unix.Statfs_t{Bavail: 10, Frsize: 4096, Bsize: 1 << 20}))
+}
