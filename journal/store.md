@@ -86,5 +86,3 @@ tailing readers to the disk.
 ## Known limits
 
 - A lookup reads every retained segment until it has enough records, so a miss is linear in the number of segments.
-- Handles are closed when more than 8,192 are open. Linux reports a writeback error to a later fsync through a new
-  handle only while the inode stays cached. If the error is lost, checksums and the scrub find the damage.

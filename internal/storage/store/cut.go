@@ -20,7 +20,7 @@ func (s *Store) CutSegment(ctx context.Context, class iosched.Class, start Posit
 		return err
 	}
 	// After a crash, the copy is removed like any spare file.
-	copied := &file{cache: &s.directory.files, path: s.directory.spares.allocatePath()}
+	copied := &file{cache: &s.directory.files, path: s.directory.spares.allocatePath(), writeback: &writebackResult{}}
 	err = s.explainError(v.copyFrames(ctx, class, start, copied), v)
 	copied.close()
 	if err == nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"container/list"
 	"errors"
 	"fmt"
@@ -28,11 +29,37 @@ type sharedHandle struct {
 	referenceCount atomic.Int32
 	// inode is that of the path after Open.
 	inode uint64
+	// writeback is set when the cache displaces the handle.
+	writeback *writebackResult
+	isWritten atomic.Bool
+}
+
+// writebackResult keeps the write error that a displaced handle has reported. The kernel forgets such an error once no
+// handle keeps the inode in memory.
+type writebackResult struct {
+	// mutex is held during a check, which hides the error from handles that are opened later.
+	mutex iolock.Mutex
+	err   error
+}
+
+func (r *writebackResult) check(handle vfs.File) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.err = cmp.Or(r.err, handle.CheckWriteback())
+}
+
+func (r *writebackResult) getError() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.err
 }
 
 // release ignores the error of Close, because only Sync says whether data is durable.
 func (h *sharedHandle) release() {
 	if h != nil && h.referenceCount.Add(-1) == 0 {
+		if h.writeback != nil && h.isWritten.Load() {
+			h.writeback.check(h.File)
+		}
 		_ = h.Close()
 	}
 }
@@ -44,6 +71,8 @@ type file struct {
 	path  string
 	// flags is added to those of every Open.
 	flags vfs.Flags
+	// writeback is nil for an index, which is rebuilt after a lost write.
+	writeback *writebackResult
 
 	// pathMutex orders opening against removal and close.
 	pathMutex iolock.Mutex
@@ -89,7 +118,9 @@ func (f *file) acquire(flags vfs.Flags) (*sharedHandle, error) {
 	f.cache.mutex.Lock()
 	f.handle, f.element = handle, f.cache.open.PushFront(f)
 	if f.cache.open.Len() > f.cache.maxCount {
-		evicted = f.cache.open.Back().Value.(*file).detachHandle()
+		displaced := f.cache.open.Back().Value.(*file)
+		evicted = displaced.detachHandle()
+		evicted.writeback = displaced.writeback
 	}
 	f.cache.mutex.Unlock()
 	evicted.release()
@@ -137,6 +168,17 @@ func (f *file) use(flags vfs.Flags, operation func(vfs.File) error) error {
 		return err
 	}
 	defer handle.release()
+	return operation(handle.File)
+}
+
+// write calls operation with the handle, and creates the file if necessary.
+func (f *file) write(operation func(vfs.File) error) error {
+	handle, err := f.acquire(vfs.Create)
+	if err != nil {
+		return err
+	}
+	defer handle.release()
+	handle.isWritten.Store(true)
 	return operation(handle.File)
 }
 
@@ -192,7 +234,7 @@ func (f *file) prefetch(offset, lengthBytes uint64) {
 
 // writeAt creates the file if necessary.
 func (f *file) writeAt(data []byte, offset uint64) error {
-	return f.use(vfs.Create, func(handle vfs.File) error {
+	return f.write(func(handle vfs.File) error {
 		_, err := handle.WriteAt(data, int64(offset))
 		return err
 	})
@@ -228,9 +270,17 @@ func (f *file) shrink(size uint64) error {
 	return f.use(vfs.ReadWrite, func(handle vfs.File) error { return handle.Truncate(int64(size)) })
 }
 
+// runCheck returns the write error that check reports for the handle, or that a displaced handle has reported.
+func (f *file) runCheck(check func(vfs.File) error) error {
+	if err := f.use(vfs.ReadWrite, check); err != nil || f.writeback == nil {
+		return err
+	}
+	return f.writeback.getError()
+}
+
 // sync does nothing for a missing file.
 func (f *file) sync() error {
-	if err := ignoreMissing(f.use(vfs.ReadWrite, vfs.File.Sync)); err != nil {
+	if err := ignoreMissing(f.runCheck(vfs.File.Sync)); err != nil {
 		return fmt.Errorf("sync %s: %w", f.path, err)
 	}
 	return nil

@@ -95,7 +95,7 @@ func (s *segment) appendBlocks(blocks [][]byte, fileOffset uint64, lastBlock []b
 		directory.spares.reuse(s.data.path, s.expectedBytes)
 		s.expectedBytes = 0
 	}
-	if err := s.direct.use(vfs.Create, func(handle vfs.File) error { return handle.AppendBlocks(blocks, int64(fileOffset)) }); err != nil {
+	if err := s.direct.write(func(handle vfs.File) error { return handle.AppendBlocks(blocks, int64(fileOffset)) }); err != nil {
 		return err
 	}
 	s.lastBlock = append(s.lastBlock[:0], lastBlock...)

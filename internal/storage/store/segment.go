@@ -75,10 +75,11 @@ type segment struct {
 func (s *Store) newSegment(start Position) *segment {
 	path := s.directory.getSegmentPath(s.name, start)
 	files := &s.directory.files
+	writeback := &writebackResult{}
 	return &segment{
 		store: s, start: start, end: start, recentStart: start,
-		data:   &file{cache: files, path: path + dataSuffix, flags: vfs.NoReadahead},
-		direct: &file{cache: files, path: path + dataSuffix, flags: vfs.Direct},
+		data:   &file{cache: files, path: path + dataSuffix, flags: vfs.NoReadahead, writeback: writeback},
+		direct: &file{cache: files, path: path + dataSuffix, flags: vfs.Direct, writeback: writeback},
 		blocks: &file{cache: files, path: path + blocksSuffix},
 		sealed: &file{cache: files, path: path + sealedSuffix},
 	}

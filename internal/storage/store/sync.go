@@ -155,7 +155,7 @@ func (b *SyncBatch) syncFileSystem() (isDone bool, err error) {
 	}
 	// Repairs go through the page cache, and so do all writes where the file system ignores O_DIRECT.
 	for _, dirty := range b.dirty {
-		if err := dirty.direct.use(vfs.ReadWrite, vfs.File.CheckWriteback); err != nil && !isRemoved(err) {
+		if err := dirty.direct.runCheck(vfs.File.CheckWriteback); err != nil && !isRemoved(err) {
 			return false, fmt.Errorf("sync %s: %w", dirty.direct.path, err)
 		}
 	}

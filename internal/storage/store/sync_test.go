@@ -37,6 +37,29 @@ func TestSharedSyncReportsWritebackErrorOfEveryFile(t *testing.T) {
 	}
 }
 
+// Linux forgets a writeback error when it drops the inode, which it may do once the last handle is closed.
+func TestSyncReportsWritebackErrorOfADisplacedHandle(t *testing.T) {
+	for _, storeCount := range []int{minSharedSyncFiles - 1, minSharedSyncFiles} {
+		fs := vfs.NewMemFS()
+		directory, stores := openStores(t, Options{FS: fs, BufferBytes: 1 << 20, MaxOpenFiles: 1}, storeCount)
+		batch := directory.NewSyncBatch()
+		for index, s := range stores {
+			newModel(1, 10).writeFrames(t, s, 0, 10)
+			require.NoError(t, batch.Add(s))
+			if index == 0 {
+				fs.SetHook(func(_ vfs.Operation, path string) error {
+					if path == s.getActive().data.path {
+						return syscall.EIO
+					}
+					return nil
+				})
+			}
+		}
+		fs.SetHook(nil)
+		require.ErrorIs(t, batch.Sync(), syscall.EIO, "storeCount=%d", storeCount)
+	}
+}
+
 // MemFS and FaultFS have no device cache, so no crash test notices a missing flush.
 func TestSharedSyncEndsWithDeviceFlush(t *testing.T) {
 	fs := vfs.NewMemFS()

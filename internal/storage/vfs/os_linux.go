@@ -11,7 +11,9 @@ const openDirectFlag = unix.O_DIRECT
 func (f osFile) Sync() error { return f.callSystem("fdatasync", unix.Fdatasync) }
 
 func (f osFile) CheckWriteback() error {
-	return f.callSystem("sync_file_range", func(fd int) error { return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WAIT_AFTER) })
+	return f.callSystem("sync_file_range", func(fd int) error {
+		return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	})
 }
 
 // syncFileSystem accepts the file systems on which a File.Sync flushes the one device that holds all files.

@@ -114,7 +114,8 @@ type File interface {
 	FindUnwrittenOffset(start int64) (offset int64, isFound bool)
 	// Sync makes the contents and length durable (fdatasync), including writes through other handles.
 	Sync() error
-	// CheckWriteback returns the error of an earlier write that only Sync would report otherwise. It starts no I/O.
+	// CheckWriteback returns the error of an earlier write that only Sync would report otherwise. It writes the dirty
+	// pages, but makes nothing durable.
 	CheckWriteback() error
 	// AppendBlocks writes the concatenation of buffers at offset rounded down to BlockBytes. It declares that the
 	// file has the bytes before offset already, and that its bytes from offset on are no longer needed.
