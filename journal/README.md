@@ -169,10 +169,12 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-10: a delayed plain request takes effect late (open)](bug-journal-10-plain-requests.md)
 - [journal-1: two recoveries of one copy repeat log IDs and generations](bug-journal-1-repeated-recovery.md)
 - [journal-11: a cluster without a replica of the catalog cannot be recovered](bug-journal-11-lost-catalog-voter.md)
+- [journal-12: a shorter retention frees nothing on a full disk (open)](bug-journal-12-retention-on-a-full-disk.md)
 - [journal-14: logs wait at a failover for a follower with a full backlog (open)](bug-journal-14-reserve-at-failover.md)
 - [journal-13: a snapshot does not converge while its source's fsyncs keep stalling](bug-journal-13-stalling-source.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
 - [journal-22: a live majority waits after torn writes or `chmod -R` (partly open)](bug-journal-22-waits-after-a-crash.md)
+- [journal-26: a write error can be lost with over 8,192 open files](bug-journal-26-lost-write-error.md)
 - [journal-27: `weir status` misjudges moves and recovery times](bug-journal-27-status-of-moves.md)
 - [journal-29: `weir verify` passes for what it has not checked](bug-journal-29-early-verify.md)
 - [journal-4: a block-level rollback loses appends (open)](bug-journal-4-untraced-rollback.md)
@@ -235,5 +237,6 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [storage-6: on Btrfs, a full disk ends every node](bug-storage-6-copy-on-write.md)
 - [storage-7: a kill on Btrfs looks like a restore](bug-storage-7-fallocate-times.md)
 - [storage-8: one damaged byte makes a log of one replica unrecoverable](bug-storage-8-damaged-key.md)
+- [storage-9: a lowered retention is exceeded several times over (open)](bug-storage-9-lowered-retention.md)
 - [wal-1: a torn write during recovery hides a damaged last write](bug-wal-1-torn-replacement.md)
 - [An oversized append got `ErrTimeout`](bug-weakened-tests-oversized-append.md)

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 const testKeyWindow = 10 * time.Second
@@ -221,6 +222,26 @@ func TestRetentionIsNeverEarlyAndNotMuchLate(t *testing.T) {
 		}
 		l.restart()
 	}
+}
+
+func TestLoweredRetentionIsNotExceededMuch(t *testing.T) {
+	const keptCount, valueBytes = 100, 10_000
+	body := string(make([]byte, valueBytes))
+	maxRetainedCount := 0
+	// The excess depends on the distance from the last mark.
+	for recordCount := 5000; recordCount < 5400; recordCount += 80 {
+		l := createTestLog(t)
+		for range recordCount {
+			l.commitAppend(Header{}, body)
+		}
+		plan := l.state.PlanMaintenance(Policy{Retention: Retention{MaxBytes: keptCount * valueBytes}}, l.term, l.now)
+		require.Equal(t, CommandTrim, plan.Command)
+		l.commit(EncodeTrim(plan.Operand))
+		retainedCount := recordCount - int(l.state.FirstOffset())
+		require.GreaterOrEqual(t, retainedCount, keptCount)
+		maxRetainedCount = max(maxRetainedCount, retainedCount)
+	}
+	knownbug.ExpectFailure(t, "storage-9", func(t require.TestingT) { require.LessOrEqual(t, maxRetainedCount, keptCount*5/4) })
 }
 
 // The model remembers every result, and the state must agree with it across restarts.

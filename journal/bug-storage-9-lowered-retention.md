@@ -1,0 +1,21 @@
+# storage-9: a lowered retention is exceeded several times over (open)
+
+Found by the independent test of storage. A log of 50 MB kept up to 4 MB after its limit fell to 1 MB.
+
+## Cause
+
+A trim stops only at one of at most 48 marks, which are about a sixteenth of the former size or age apart. The excess ends once
+the new limit's worth of records has been appended, or its age has passed.
+
+## Fix
+
+None was tried. An exact trim needs a new replicated command with the record bytes at a position between two marks, which the leader
+would have to scan its store for. The store has no log time, so that would not fix a lowered age.
+
+## Cost
+
+None.
+
+## Tests
+
+`TestLoweredRetentionIsNotExceededMuch` is expected to fail.
