@@ -11,6 +11,9 @@ with an entry that it had never stored, and it could not campaign.
 
 A ballot names the last entry that is durable or committed. Any later entry has counted toward no commit on that voter.
 
+A disk that hung while its node opened the stores had the same effect, because an unstarted replica did not answer. It now abstains if
+the candidate's log reaches the one in its WAL, unless its directory is suspect or its log has diverged.
+
 The wait for a voter whose *durable* log is ahead stays unbounded. If one restarted voter was rolled back without a trace, the hung
 disk has the only copy of an acknowledged append. The status names that node, and stopping it ends the wait.
 
@@ -20,5 +23,6 @@ None.
 
 ## Tests
 
-`TestRestartedMajorityDoesNotWaitForAnEntryThatAHungDiskHasNotStored` and
+`TestRestartedMajorityDoesNotWaitForAnEntryThatAHungDiskHasNotStored`,
+`TestRestartedMajorityResumesWhileTheStartOfANodeHangs`, `TestRestartedMajorityWaitsForAnUnstartedReplicaThatIsAhead` and
 `TestLogWithoutALeaderNamesAHungVoterOnlyIfItsLogIsAhead`.

@@ -218,8 +218,8 @@ func (n *Node) openTransport(witnesses []byte) error {
 
 func (n *Node) start() {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	for log := range n.recovered {
-		n.MarkUnstarted(log)
+	for log, state := range n.recovered {
+		n.MarkUnstarted(log, n.findAwaitedPosition(log, state))
 	}
 	n.Reader = n.newReader()
 	n.measureDiskSpace()

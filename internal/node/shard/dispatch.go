@@ -86,7 +86,7 @@ func (s *shard) dispatchInputs(batch *inputs) {
 			if hosted := s.replicas[messages[i].Log]; hosted != nil {
 				prefetch.Object(hosted)
 				s.dispatched = append(s.dispatched, dispatchedInput{hosted: hosted, message: &messages[i]})
-			} else if !s.unstartedLogs[messages[i].Log] {
+			} else {
 				s.sendAbstention(&messages[i])
 			}
 		}
@@ -112,10 +112,12 @@ func (s *shard) dispatchInputs(batch *inputs) {
 	}
 }
 
-// sendAbstention answers a request for the vote of a replica that this node lacks or cannot start.
+// sendAbstention answers a request for the vote of a replica that this node lacks, cannot start, or has not
+// started yet and whose log is not ahead.
 func (s *shard) sendAbstention(request *raft.Message) {
 	response, isNeeded := raft.NewAbstention(request)
-	if isNeeded {
+	candidate := raft.Position{Term: request.LogTerm, Index: request.Index}
+	if isNeeded && candidate.Reaches(s.unstartedLogs[request.Log]) {
 		s.outbox.Send(&response)
 	}
 }

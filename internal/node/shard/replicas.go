@@ -5,12 +5,16 @@ import (
 	"slices"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-// MarkUnstarted makes candidates of log wait for a replica that may yet start. It must precede Connect.
-func (set *Set) MarkUnstarted(log ids.LogID) { set.findShard(log).unstartedLogs[log] = true }
+// MarkUnstarted makes candidates of log wait for a replica that may yet start, unless their logs reach awaited. It must
+// precede Connect.
+func (set *Set) MarkUnstarted(log ids.LogID, awaited raft.Position) {
+	set.findShard(log).unstartedLogs[log] = awaited
+}
 
 // ClearUnstarted undoes MarkUnstarted.
 func (set *Set) ClearUnstarted(log ids.LogID) {

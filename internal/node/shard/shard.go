@@ -24,8 +24,8 @@ type shard struct {
 	inputs    *inputs
 	isStopped bool
 	replicas  map[ids.LogID]*HostedReplica
-	// unstartedLogs have a recovered replica that may yet start. Candidates wait for its answer.
-	unstartedLogs map[ids.LogID]bool
+	// unstartedLogs have a recovered replica that may yet start. Candidates behind the position wait for it.
+	unstartedLogs map[ids.LogID]raft.Position
 	// dirty lists the replicas that had an input in this iteration.
 	dirty       []*HostedReplica
 	dispatched  []dispatchedInput
@@ -70,7 +70,7 @@ func newShard(set *Set, cacheBytes int64) *shard {
 		inputs:        &inputs{},
 		cache:         entrycache.New(cacheBytes),
 		replicas:      make(map[ids.LogID]*HostedReplica),
-		unstartedLogs: make(map[ids.LogID]bool),
+		unstartedLogs: make(map[ids.LogID]raft.Position),
 		peerEvents:    peerEvents{peers: make(map[ids.NodeID]*peerReplicas)},
 		batch:         wal.NewBatch(),
 		batchSequence: 1,
