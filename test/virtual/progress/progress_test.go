@@ -111,7 +111,9 @@ func checkLog(t *testing.T, c *virtual.Cluster, observer, victim *virtual.Node, 
 	status := response.Logs[0]
 	assert.Equal(t, appendErr != nil, status.Health == "unavailable", "appendErr=%v status=%v", appendErr, status)
 	if appendErr != nil {
-		assert.Contains(t, status.Problem, "waiting for "+victim.Name, "log=%s appendErr=%v", log, appendErr)
+		// The description only explains a failure.
+		description, _ := observer.Admin.DescribeLog(t.Context(), &weirv1.DescribeLogRequest{Name: log})
+		assert.Contains(t, status.Problem, "waiting for "+victim.Name, "appendErr=%v log=%v", appendErr, description)
 	}
 }
 
