@@ -229,6 +229,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [review-leads-4: `log recover --yes` omits a paused node](bug-review-leads-4-omitted-node.md)
 - [review-leads-5: a majority that returns during `log delete --force` archives nothing](bug-review-leads-5-deletion-without-archive.md)
 - [A stale node created a group log with one replica](bug-review-leads-6-group-log-replicas.md)
+- [stalls-1: a disk that hangs while its WAL is idle looks healthy](bug-stalls-1-hung-seal.md)
 - [storage-1: damage in expired records blocks repairs](bug-storage-1-expired-damage.md)
 - [storage-2: outside ext4 and XFS, a node with a corrupt WAL never starts](bug-storage-2-rejoin-without-syncfs.md)
 - [storage-3: on full disks, a deleted log returns after a restart](bug-storage-3-deleted-log-returns.md)

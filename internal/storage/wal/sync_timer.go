@@ -33,6 +33,13 @@ func (t *syncTimer) stop(startTime time.Duration) time.Duration {
 	return duration
 }
 
+// observe makes write count as the group commit in progress, but not toward the average. Batches wait behind it too.
+func (t *syncTimer) observe(write func() error) error {
+	t.start()
+	defer t.startTime.Store(0)
+	return write()
+}
+
 func (t *syncTimer) computeDelay() time.Duration {
 	delay := time.Duration(t.average.Load())
 	if startTime := t.startTime.Load(); startTime != 0 {

@@ -191,6 +191,20 @@ func TestBatchesShareAnFsyncAndHungFsyncIsVisible(t *testing.T) {
 	})
 }
 
+func TestHungFsyncOfASealIsVisible(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := vfs.NewFaultFS(vfs.NewMemFS())
+		w, _ := openWAL(t, newTestOptions(fileSystem))
+		require.NoError(t, w.Write(makeEntryBatch(1, 1, 1, 100)))
+		fileSystem.SetFaults(vfs.Faults{FsyncDelay: time.Hour})
+		defer fileSystem.SetFaults(vfs.Faults{})
+		time.Sleep(sealDelay + time.Second)
+		w.Submit(makeEntryBatch(1, 2, 1, 100), func(error) {})
+		time.Sleep(4 * time.Second)
+		require.InDelta(t, 5*time.Second, w.SyncDelay(), float64(time.Millisecond))
+	})
+}
+
 func TestFailedFsyncIsFatalAndNotRetried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem := vfs.NewMemFS()

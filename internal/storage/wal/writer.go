@@ -79,7 +79,7 @@ func (w *writer) writeUntilStopped() error {
 			select {
 			case <-w.wakeWriter.Pending():
 			case <-sealTimer.C:
-				err = w.maybeSeal()
+				err = w.syncTimer.observe(w.maybeSeal)
 			}
 		}
 		if err != nil {
