@@ -135,8 +135,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [clients-7: an interrupted `weir read --cursor` does not store its cursor](bug-clients-7-interrupted-read.md)
 - [clients-8: the only request with a key gets `duplicate: true`](bug-clients-8-false-duplicate-flag.md)
 - [clients-9: a reader with short timeouts does not resume](bug-clients-9-short-polls.md)
-- [Twelve contradictions between the documents](bug-contradictions-of-the-docs.md)
 - [A large append is sent again while it is still being transmitted](bug-clients-lead-slow-uplink.md)
+- [Twelve contradictions between the documents](bug-contradictions-of-the-docs.md)
 - [core-1: a log at its key limit refuses new keys for a whole window](bug-core-1-keys-busy.md)
 - [Archives lost cursors and null values](bug-design-review-archive-contents.md)
 - [Damage in the last segment ended a store without a WAL](bug-design-review-damaged-last-segment.md)
@@ -152,37 +152,37 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [flow-5: a long recovery ignores retention and fills the disk](bug-flow-5-recovery-ignores-retention.md)
 - [flow-6: `--throttle-writers` does nothing over many logs](bug-flow-6-throttle-over-many-logs.md)
 - [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)
-- [guards-3: a valid token gets 401 instead of 503](bug-guards-3-unchecked-token.md)
-- [guards-8: a malformed HTTP request deletes a log or gets 500](bug-guards-8-unclean-path.md)
-- [guards-4, guards-9: connections without a token exceed the memory limit and evict publishers](bug-guards-4-9-anonymous-connections.md)
 - [guards-2: lookups of a frequent key take twice the memory limit](bug-guards-2-frequent-key.md)
+- [guards-3: a valid token gets 401 instead of 503](bug-guards-3-unchecked-token.md)
+- [guards-4, guards-9: connections without a token exceed the memory limit and evict publishers](bug-guards-4-9-anonymous-connections.md)
 - [guards-5: the refusal of one long name exceeds the memory limit](bug-guards-5-long-name.md)
-- [guards-7: queued Kafka requests are outside every budget](bug-guards-7-queued-kafka-requests.md)
 - [guards-6: idle streams of a revoked token never end](bug-guards-6-idle-revoked-calls.md)
-- [journal-25: a cut-off node accepts a revoked token, and deleted records stay in reused files (open)](bug-journal-25-revocation-and-reuse.md)
-- [journal-21: memory outside every budget, and shares above the limit (partly open)](bug-journal-21-uncharged-memory.md)
-- [journal-20: stuck readers make every read busy](bug-journal-20-stuck-readers.md)
+- [guards-7: queued Kafka requests are outside every budget](bug-guards-7-queued-kafka-requests.md)
+- [guards-8: a malformed HTTP request deletes a log or gets 500](bug-guards-8-unclean-path.md)
 - [history-1: a follower with a hung disk blocks an election](bug-history-1-hung-voter.md)
 - [history-2: a move to a hung disk blocks later repairs](bug-history-2-stalled-move.md)
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)
 - [history-4: a new reader of an existing log gets `ErrNotFound`](bug-history-4-outdated-route.md)
-- [journal-10: a delayed plain request takes effect late (open)](bug-journal-10-plain-requests.md)
 - [journal-1: two recoveries of one copy repeat log IDs and generations](bug-journal-1-repeated-recovery.md)
+- [journal-10: a delayed plain request takes effect late (open)](bug-journal-10-plain-requests.md)
 - [journal-11: a cluster without a replica of the catalog cannot be recovered](bug-journal-11-lost-catalog-voter.md)
 - [journal-12: a shorter retention frees nothing on a full disk (open)](bug-journal-12-retention-on-a-full-disk.md)
-- [journal-14: logs wait at a failover for a follower with a full backlog (open)](bug-journal-14-reserve-at-failover.md)
 - [journal-13: a snapshot does not converge while its source's fsyncs keep stalling](bug-journal-13-stalling-source.md)
+- [journal-14: logs wait at a failover for a follower with a full backlog (open)](bug-journal-14-reserve-at-failover.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
+- [journal-20: stuck readers make every read busy](bug-journal-20-stuck-readers.md)
+- [journal-21: memory outside every budget, and shares above the limit (partly open)](bug-journal-21-uncharged-memory.md)
 - [journal-22: a live majority waits after torn writes or `chmod -R` (partly open)](bug-journal-22-waits-after-a-crash.md)
+- [journal-25: a cut-off node accepts a revoked token, and deleted records stay in reused files (open)](bug-journal-25-revocation-and-reuse.md)
 - [journal-26: a write error can be lost with over 8,192 open files](bug-journal-26-lost-write-error.md)
 - [journal-27: `weir status` misjudges moves and recovery times](bug-journal-27-status-of-moves.md)
 - [journal-29: `weir verify` passes for what it has not checked](bug-journal-29-early-verify.md)
 - [journal-4: a block-level rollback loses appends (open)](bug-journal-4-untraced-rollback.md)
 - [journal-5: a restored majority continues without a recovery generation](bug-journal-5-restored-majority.md)
 - [journal-6: a leader follows the former limits after a raise](bug-journal-6-raised-limits.md)
-- [journal-9: a retried cursor update takes effect twice](bug-journal-9-cursor-retry.md)
 - [journal-7: a former majority keeps acknowledging after a forced operation (open)](bug-journal-7-former-majority.md)
 - [journal-8: forced operations are not recorded at cluster version 1 (open)](bug-journal-8-cluster-version-1.md)
+- [journal-9: a retried cursor update takes effect twice](bug-journal-9-cursor-retry.md)
 - [Added partitions kept a former retention](bug-kafka-groups-1-concurrent-extension.md)
 - [A commit reached another topic](bug-kafka-groups-10-commit-to-another-topic.md)
 - [The name of a partition resolved as a topic](bug-kafka-groups-2-partition-as-topic.md)
@@ -222,7 +222,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [procedures-3: `weir verify` accepts a segment that was replaced](bug-procedures-3-replaced-segment.md)
 - [procedures-4: `log recover` cannot repair an inherited store](bug-procedures-4-repair-without-peer.md)
 - [procedures-5: a former majority on v0.2.0 never stops once the cluster version is 3](bug-procedures-5-removed-older-nodes.md)
-- [procedures-6: an inherited store without its first segment never catches up](bug-procedures-6-inherited-store-without-front.md)
+- [procedures-6: a replica on an inherited store without its first segment never catches up](bug-procedures-6-inherited-store-without-front.md)
+- [`log recover` was refused just after a recovery of the catalog](bug-recovery-refused-after-catalog.md)
 - [review-leads-1: a dry run of `log recover` deletes segments](bug-review-leads-1-dry-run-deletes.md)
 - [review-leads-2: `--replicas 1` keeps a damaged replica](bug-review-leads-2-damaged-last-replica.md)
 - [review-leads-3: a node without its catalog files deletes what it must archive](bug-review-leads-3-lost-catalog-files.md)

@@ -123,7 +123,9 @@ func (s *Service) recheckPlan(ctx context.Context, state *catalog.State, plan *r
 	}
 	errChanged := fmt.Errorf("%w: the replicas of log %q have changed or returned during the recovery; repeat the command",
 		catalog.ErrPrecondition, log.Name)
-	if log.NextGeneration != planned.NextGeneration || len(log.Recoveries) != len(planned.Recoveries) ||
+	// A recovery of the catalog skips generations, which concerns only a survivor that is a new replica.
+	isSurvivorIDUsed := plan.Survivor.Generation() >= planned.NextGeneration && log.NextGeneration != planned.NextGeneration
+	if isSurvivorIDUsed || len(log.Recoveries) != len(planned.Recoveries) ||
 		!slices.Equal(slices.Collect(log.Replicas()), slices.Collect(planned.Replicas())) {
 		return errChanged
 	}
