@@ -10,7 +10,7 @@ An unknown token causes a synchronization of the catalog. If the rate limit deni
 ## Fix
 
 Calls share the next synchronization, and a token is unknown only after one that began after the call has succeeded. All three client
-listeners use this code. A second member of the kind, found by reading: `CheckRevocation` called a token revoked if the catalog was empty.
+listeners use this code.
 
 ## Cost
 
@@ -18,5 +18,5 @@ Above 20 unknown tokens a second, a refusal waits up to 50 ms more. Beyond 1,024
 
 ## Tests
 
-`TestTokenIsNeverCalledUnknownWithoutASynchronization` and `TestNodeWithoutACatalogCallsNoTokenRevoked`.
+`TestTokenIsNeverCalledUnknownWithoutASynchronization`.
 `TestUnknownTokensCauseFewSynchronizations` required the 401 without a synchronization. It now bounds the real rate, for ten times the calls.

@@ -237,11 +237,10 @@ func (g *Guard) authenticateToken(ctx context.Context, authorization []string) (
 		return Caller{token: token}, nil
 	}
 	isCurrent := g.synchronizer.synchronize(ctx)
-	state := g.source.Catalog()
-	if token := state.TokenByHash(hash); token != nil {
+	if token := g.source.Catalog().TokenByHash(hash); token != nil {
 		return Caller{token: token}, nil
 	}
-	if !isCurrent || state.ClusterID == "" {
+	if !isCurrent {
 		return Caller{}, errNoCatalog
 	}
 	return Caller{}, ErrUnknownToken

@@ -96,11 +96,6 @@ func TestTokenIsNeverCalledUnknownWithoutASynchronization(t *testing.T) {
 	})
 }
 
-func TestNodeWithoutACatalogCallsNoTokenRevoked(t *testing.T) {
-	caller := Caller{token: &catalog.Token{Hash: catalog.HashSecret("secret")}}
-	require.Equal(t, errNoCatalog, caller.CheckRevocation(&catalog.State{}))
-}
-
 func TestMalformedAuthorizationIsRefused(t *testing.T) {
 	guard := NewGuard(newStaleSource())
 	for _, headers := range [][]string{

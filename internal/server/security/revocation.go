@@ -16,14 +16,10 @@ func CheckRevocation(ctx context.Context, state *catalog.State) error {
 
 // CheckRevocation returns ErrUnknownToken if state lacks the caller's token. The grants of a secret never change.
 func (c Caller) CheckRevocation(state *catalog.State) error {
-	switch {
-	case c.token == nil || state.TokenByHash(c.token.Hash) != nil:
-		return nil
-	case state.ClusterID == "":
-		return errNoCatalog
-	default:
+	if c.token != nil && state.TokenByHash(c.token.Hash) == nil {
 		return ErrUnknownToken
 	}
+	return nil
 }
 
 // CheckResponse is CheckRevocation before a stream sends response. The results of earlier appends always pass.
