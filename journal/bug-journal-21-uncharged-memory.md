@@ -21,7 +21,9 @@ Three more members have only the measurements below:
 
 By reading, a small HTTP response also kept its whole append in memory. It now gets a copy.
 
-The cost is a map entry and a context for each call, and a few more counter updates for each message. It was not measured.
+The cost is a map entry and a context for each call, and a few more counter updates for each message. With 128 publishers in a
+closed loop on one node, streamed and unary appends each fell by about 5% (three runs of 4 s; one run of the baseline was disturbed and
+left out). HTTP and Kafka were not measured.
 
 ## Peak memory
 
