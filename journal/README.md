@@ -187,6 +187,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A commit reached another topic](bug-kafka-groups-10-commit-to-another-topic.md)
 - [The name of a partition resolved as a topic](bug-kafka-groups-2-partition-as-topic.md)
 - [Deleting one log hid other partitions](bug-kafka-groups-4-hidden-partitions.md)
+- [A group needed rights on a deleted topic](bug-kafka-groups-5-former-topic.md)
 - [A reset to the earliest offset moved a group to the end](bug-kafka-groups-6-reset-to-earliest.md)
 - [A topic change planned on a stale catalog](bug-kafka-groups-7-stale-catalog.md)
 - [A token added a partition to a foreign topic](bug-kafka-groups-8-foreign-partition.md)

@@ -6,7 +6,15 @@
 
 **Cause.** Nothing kept members out between the check and the deletion of the cursors. OffsetDelete had the same gap.
 
-**Fix.** Both reserve the group, and joins and commits get a retriable error meanwhile. The reservation is not stored. After a
-timeout or a change of coordinator, the retry can still be refused although the first attempt deleted offsets.
+**First attempt.** Both requests reserved the group in memory. After a timeout or a change of coordinator, some offsets could be gone for good
+while the retry was refused.
 
-**Test.** `TestJoinCannotInterruptADeletion`. `TestDeletionIsAtomicAcrossAChangeOfCoordinator` is an expected failure for the rest.
+**Fix.** The coordinator stores the decision, with the IDs of the logs, before it deletes a cursor. Any commit or fetch of offsets in that topic
+first finishes the deletion, so joins need not wait. As in Kafka, a retry can get `NON_EMPTY_GROUP` after an attempt with an unknown outcome has
+taken effect. That attempt then precedes the join, and has deleted every offset.
+
+**Cost.** One more append to the group log, in format 2. Below cluster version 3 the decision stays in memory. A deletion in an unavailable
+partition keeps the group from committing in that topic.
+
+**Tests.** `TestJoinCannotInterruptADeletion`, `TestDeletionIsAtomicAcrossAChangeOfCoordinator`, `TestDeletionThatWasNotStoredKeepsTheOffset` and
+`TestDeletionKeepsFormatVersion1BeforeClusterVersion3`.

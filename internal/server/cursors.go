@@ -33,6 +33,9 @@ func (s *logService) DeleteCursor(
 	ctx context.Context, request *weirv1.DeleteCursorRequest,
 ) (*weirv1.DeleteCursorResponse, error) {
 	callLocal := func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.DeleteCursorResponse, error) {
+		if err := s.checkLogID(request.Log, log, ids.LogID(request.LogId)); err != nil {
+			return nil, err
+		}
 		update := node.CursorUpdate{
 			Log: log, Name: request.Name, FencingToken: request.FencingToken, Producer: request.Producer,
 		}
@@ -66,6 +69,9 @@ func (s *logService) ListCursors(
 	ctx context.Context, request *weirv1.ListCursorsRequest,
 ) (*weirv1.ListCursorsResponse, error) {
 	callLocal := func(ctx context.Context, localNode Node, log ids.LogID) (*weirv1.ListCursorsResponse, error) {
+		if err := s.checkLogID(request.Log, log, ids.LogID(request.LogId)); err != nil {
+			return nil, err
+		}
 		cursors, err := localNode.ListCursors(ctx, log)
 		return &weirv1.ListCursorsResponse{Cursors: cursors}, err
 	}

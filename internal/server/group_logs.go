@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -35,8 +36,8 @@ func (g *GroupLogs) FindInternalLeader(ctx context.Context, name string) (ids.No
 }
 
 // FetchCursor implements group.Logs.
-func (g *GroupLogs) FetchCursor(ctx context.Context, log, name string) (*uint64, uint32, error) {
-	list, err := g.logs.ListCursors(ctx, &weirv1.ListCursorsRequest{Log: log})
+func (g *GroupLogs) FetchCursor(ctx context.Context, log *catalog.Log, name string) (*uint64, uint32, error) {
+	list, err := g.logs.ListCursors(ctx, &weirv1.ListCursorsRequest{Log: log.Name, LogId: uint64(log.ID)})
 	if err != nil {
 		return nil, 0, err
 	}
@@ -49,20 +50,23 @@ func (g *GroupLogs) FetchCursor(ctx context.Context, log, name string) (*uint64,
 }
 
 // FetchFirstOffset implements group.Logs.
-func (g *GroupLogs) FetchFirstOffset(ctx context.Context, log string) (uint64, uint32, error) {
-	page, err := g.logs.Read(ctx, &weirv1.ReadRequest{Log: log, Limit: 1})
+func (g *GroupLogs) FetchFirstOffset(ctx context.Context, log *catalog.Log) (uint64, uint32, error) {
+	page, err := g.logs.Read(ctx, &weirv1.ReadRequest{Log: log.Name, LogId: uint64(log.ID), Limit: 1})
 	return page.GetFirstOffset(), page.GetRecoveryGeneration(), err
 }
 
 // UpdateCursor implements group.Logs.
 func (g *GroupLogs) UpdateCursor(
-	ctx context.Context, log, name string, offset *uint64, generation uint32, token uint64,
+	ctx context.Context, log *catalog.Log, name string, offset *uint64, generation uint32, token uint64,
 ) (err error) {
 	if offset == nil {
-		_, err = g.logs.DeleteCursor(ctx, &weirv1.DeleteCursorRequest{Log: log, Name: name, FencingToken: &token})
+		request := &weirv1.DeleteCursorRequest{Log: log.Name, LogId: uint64(log.ID), Name: name, FencingToken: &token}
+		_, err = g.logs.DeleteCursor(ctx, request)
 	} else {
-		request := &weirv1.SetCursorRequest{Log: log, Name: name, Offset: *offset, FencingToken: &token}
-		request.RecoveryGeneration = &generation
+		request := &weirv1.SetCursorRequest{
+			Log: log.Name, LogId: uint64(log.ID), Name: name, Offset: *offset, FencingToken: &token,
+			RecoveryGeneration: &generation,
+		}
 		_, err = g.logs.SetCursor(ctx, request)
 	}
 	return err

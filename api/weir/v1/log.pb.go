@@ -1672,8 +1672,10 @@ func (x *GetCursorResponse) GetLogId() uint64 {
 }
 
 type ListCursorsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Log           string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Log   string                 `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	// See SetCursorRequest.
+	LogId         uint64 `protobuf:"varint,2,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1713,6 +1715,13 @@ func (x *ListCursorsRequest) GetLog() string {
 		return x.Log
 	}
 	return ""
+}
+
+func (x *ListCursorsRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
 }
 
 type ListCursorsResponse struct {
@@ -1766,6 +1775,7 @@ type DeleteCursorRequest struct {
 	// See SetCursorRequest.
 	FencingToken  *uint64   `protobuf:"fixed64,3,opt,name=fencing_token,json=fencingToken,proto3,oneof" json:"fencing_token,omitempty"`
 	Producer      *Producer `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
+	LogId         uint64    `protobuf:"varint,5,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1826,6 +1836,13 @@ func (x *DeleteCursorRequest) GetProducer() *Producer {
 		return x.Producer
 	}
 	return nil
+}
+
+func (x *DeleteCursorRequest) GetLogId() uint64 {
+	if x != nil {
+		return x.LogId
+	}
+	return 0
 }
 
 type DeleteCursorResponse struct {
@@ -2461,16 +2478,18 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"S\n" +
 	"\x11GetCursorResponse\x12'\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x0f.weir.v1.CursorR\x06cursor\x12\x15\n" +
-	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"&\n" +
+	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"=\n" +
 	"\x12ListCursorsRequest\x12\x10\n" +
-	"\x03log\x18\x01 \x01(\tR\x03log\"@\n" +
+	"\x03log\x18\x01 \x01(\tR\x03log\x12\x15\n" +
+	"\x06log_id\x18\x02 \x01(\x04R\x05logId\"@\n" +
 	"\x13ListCursorsResponse\x12)\n" +
-	"\acursors\x18\x01 \x03(\v2\x0f.weir.v1.CursorR\acursors\"\xa6\x01\n" +
+	"\acursors\x18\x01 \x03(\v2\x0f.weir.v1.CursorR\acursors\"\xbd\x01\n" +
 	"\x13DeleteCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
 	"\rfencing_token\x18\x03 \x01(\x06H\x00R\ffencingToken\x88\x01\x01\x12-\n" +
-	"\bproducer\x18\x04 \x01(\v2\x11.weir.v1.ProducerR\bproducerB\x10\n" +
+	"\bproducer\x18\x04 \x01(\v2\x11.weir.v1.ProducerR\bproducer\x12\x15\n" +
+	"\x06log_id\x18\x05 \x01(\x04R\x05logIdB\x10\n" +
 	"\x0e_fencing_token\"\x16\n" +
 	"\x14DeleteCursorResponse\"&\n" +
 	"\x10GetRoutesRequest\x12\x12\n" +

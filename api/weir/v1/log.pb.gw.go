@@ -328,6 +328,8 @@ func local_request_LogService_GetCursor_0(ctx context.Context, marshaler runtime
 	return msg, metadata, err
 }
 
+var filter_LogService_ListCursors_0 = &utilities.DoubleArray{Encoding: map[string]int{"log": 0}, Base: []int{1, 1, 0}, Check: []int{0, 1, 2}}
+
 func request_LogService_ListCursors_0(ctx context.Context, marshaler runtime.Marshaler, client LogServiceClient, req *http.Request, pathParams map[string]string) (proto.Message, runtime.ServerMetadata, error) {
 	var (
 		protoReq ListCursorsRequest
@@ -341,6 +343,12 @@ func request_LogService_ListCursors_0(ctx context.Context, marshaler runtime.Mar
 	protoReq.Log, err = runtime.String(val)
 	if err != nil {
 		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "log", err)
+	}
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_LogService_ListCursors_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
 	}
 	if req.Body != nil {
 		_, _ = io.Copy(io.Discard, req.Body)
@@ -362,6 +370,12 @@ func local_request_LogService_ListCursors_0(ctx context.Context, marshaler runti
 	protoReq.Log, err = runtime.String(val)
 	if err != nil {
 		return nil, metadata, status.Errorf(codes.InvalidArgument, "type mismatch, parameter: %s, error: %v", "log", err)
+	}
+	if err := req.ParseForm(); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
+	}
+	if err := runtime.PopulateQueryParameters(&protoReq, req.Form, filter_LogService_ListCursors_0); err != nil {
+		return nil, metadata, status.Errorf(codes.InvalidArgument, "%v", err)
 	}
 	msg, err := server.ListCursors(ctx, &protoReq)
 	return msg, metadata, err

@@ -22,22 +22,11 @@ func newGroupService(config Config) *group.Service {
 			return nil
 		},
 		Logs:           config.Gateway.NewGroupLogs(admin.New(config.Cluster).CreateInternalLog),
-		ListPartitions: func(topic string) []string { return listPartitionLogs(config.Cluster.Catalog(), topic) },
+		ListPartitions: func(topic string) []*catalog.Log { return listPartitions(config.Cluster.Catalog(), topic) },
 		MaxAppendBytes: config.MaxAppendBytes,
 		LimitBytes:     int(config.GroupBytes),
 		Logger:         config.Logger,
 	})
-}
-
-func listPartitionLogs(state *catalog.State, topic string) (names []string) {
-	for index := range state.CountPartitions(topic) {
-		if log := state.FindPartition(topic, index); log != nil {
-			names = append(names, log.Name)
-		} else {
-			names = append(names, "")
-		}
-	}
-	return names
 }
 
 // newGroupAPI describes a request that group.Service answers.

@@ -26,11 +26,19 @@ func (s *Server) getMetadata(ctx context.Context, sender *call, request *kmsg.Me
 	response := kmsg.NewPtrMetadataResponse()
 	response.Topics = sender.selectTopics(state, request)
 	isUnknown := func(topic kmsg.MetadataResponseTopic) bool {
-		return topic.ErrorCode == kerr.UnknownTopicOrPartition.Code
+		return topic.ErrorCode == kerr.UnknownTopicOrPartition.Code || topic.ErrorCode == kerr.UnknownTopicID.Code
 	}
 	if slices.ContainsFunc(response.Topics, isUnknown) {
-		state = s.synchronizeCatalog(ctx)
+		syncCtx, cancel := context.WithTimeout(ctx, synchronizeTimeout)
+		defer cancel()
+		var catalogErr error
+		state, catalogErr = s.fetchLatestCatalog(syncCtx)
 		response.Topics = sender.selectTopics(state, request)
+		for index, topic := range response.Topics {
+			if catalogErr != nil && isUnknown(topic) {
+				response.Topics[index].ErrorCode = kerr.LeaderNotAvailable.Code // The topic may exist.
+			}
+		}
 	}
 	partitions := make([][]*catalog.Log, len(response.Topics))
 	for index, topic := range response.Topics {
@@ -57,16 +65,6 @@ func (s *Server) getMetadata(ctx context.Context, sender *call, request *kmsg.Me
 	response.ClusterID = &state.ClusterID
 	response.ControllerID = int32(s.config.Cluster.NodeID()) // Any node serves administrative requests.
 	return response
-}
-
-// synchronizeCatalog returns the latest catalog or, if that is unavailable, the local copy.
-func (s *Server) synchronizeCatalog(ctx context.Context) *catalog.State {
-	ctx, cancel := context.WithTimeout(ctx, synchronizeTimeout)
-	defer cancel()
-	if state, err := s.config.Cluster.SyncCatalog(ctx); err == nil {
-		return state
-	}
-	return s.config.Cluster.Catalog()
 }
 
 // selectTopics returns the distinct topics of request, without their partitions.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -41,5 +42,31 @@ func TestCommitOfTheEarliestOffsetMovesTheCursorToTheStart(t *testing.T) {
 		response, err := leader.Logs.GetCursor(t.Context(), &weirv1.GetCursorRequest{Log: topicName, Name: "ledger"})
 		require.NoError(t, err)
 		require.Zero(t, response.Cursor.Offset)
+	})
+}
+
+func TestCursorCallWithALogIDReachesNoLaterLog(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		routes, err := leader.Logs.GetRoutes(t.Context(), &weirv1.GetRoutesRequest{Logs: []string{topicName}})
+		require.NoError(t, err)
+		formerID := routes.Routes[0].LogId
+		requireCode(t, nil, connectBroker(t, c, leader).deleteTopic(topicName))
+		c.CreateLogs(3, topicName)
+		_, err = leader.Logs.ListCursors(t.Context(), &weirv1.ListCursorsRequest{Log: topicName, LogId: formerID})
+		require.Equal(t, weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, weirv1.ExtractError(err).GetCode())
+		_, err = leader.Logs.DeleteCursor(t.Context(), &weirv1.DeleteCursorRequest{Log: topicName, Name: "ledger", LogId: formerID})
+		require.Equal(t, weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, weirv1.ExtractError(err).GetCode())
+	})
+}
+
+func TestStaleNodeCallsNoTopicUnknown(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		leader := c.FindLeader("_catalog")
+		stale := c.ListOthers(leader)[0]
+		c.Isolate(stale)
+		b := connectBroker(t, c, leader)
+		requireCode(t, nil, b.createTopic("a", 1, 3))
+		requireCode(t, kerr.LeaderNotAvailable, connectBroker(t, c, stale).getMetadata("a").Topics[0].ErrorCode)
+		requireCode(t, kerr.UnknownTopicOrPartition, b.getMetadata("b").Topics[0].ErrorCode)
 	})
 }

@@ -109,50 +109,37 @@ func (g *group) fillDescription(description *kmsg.DescribeGroupsResponseGroup) {
 func (s *Service) DeleteGroups(
 	ctx context.Context, client Client, request *kmsg.DeleteGroupsRequest,
 ) *kmsg.DeleteGroupsResponse {
-	response := &kmsg.DeleteGroupsResponse{}
-	for _, name := range listDistinctNames(request.Groups) {
-		if ctx.Err() != nil {
-			break
+	catalogErr := s.synchronizeCatalog(ctx)
+	names := listDistinctNames(request.Groups)
+	topics, errs := make([][]string, len(names)), make([]error, len(names))
+	// All deletions are decided first, because they share client.ChangeDeadline.
+	for index, name := range names {
+		errs[index] = ctx.Err()
+		if errs[index] != nil {
+			continue
 		}
-		err := s.deleteGroup(ctx, client, name)
+		errs[index] = s.accessGroup(client, catalog.RightCursor, name, func(g *group, _ int) error {
+			if err := cmp.Or(client.checkChangeDeadline(), g.checkDeletion(), catalogErr); err != nil {
+				return err
+			}
+			for _, topic := range g.OffsetTopics {
+				partitions := s.config.ListPartitions(topic)
+				g.beginDeletion(topic, partitions, partitions)
+			}
+			topics[index] = slices.Collect(maps.Keys(g.deletions))
+			return nil
+		})
+	}
+	response := &kmsg.DeleteGroupsResponse{}
+	for index, name := range names {
+		if errs[index] == nil {
+			errs[index] = s.finishDeletions(ctx, name, topics[index])
+		}
 		response.Groups = append(response.Groups, kmsg.DeleteGroupsResponseGroup{
-			Group: name, ErrorCode: GetErrorCode(err),
+			Group: name, ErrorCode: GetErrorCode(errs[index]),
 		})
 	}
 	return response
-}
-
-func (s *Service) deleteGroup(ctx context.Context, client Client, name string) error {
-	var topics []string
-	var deletion offsetDeletion
-	defer deletion.releaseGroup()
-	reserveGroup := deletion.reserveGroupAfter(func(g *group) error {
-		topics = g.OffsetTopics
-		return cmp.Or(client.checkChangeDeadline(), g.checkDeletion())
-	})
-	if err := s.accessGroup(client, catalog.RightCursor, name, reserveGroup); err != nil {
-		return err
-	}
-	if err := s.synchronizeCatalog(ctx); err != nil {
-		return err
-	}
-	cursors := s.findCursors(client, catalog.RightCursor, s.listAllPartitions(topics))
-	if err := s.updateCursors(ctx, client, name, cursors, reserveGroup); err != nil {
-		return err
-	}
-	for _, cursor := range cursors {
-		if cursor.err != nil && !isUnknownPartition(cursor) {
-			return cursor.err
-		}
-	}
-	return s.accessGroup(client, catalog.RightCursor, name, func(g *group, _ int) error {
-		if err := deletion.checkReservation(g); err != nil {
-			return err
-		}
-		g.OffsetTopics = nil
-		g.needsStore = true
-		return nil
-	})
 }
 
 func (g *group) checkDeletion() error {

@@ -19,7 +19,7 @@ const (
 
 // partitionCursor is a group's cursor in one partition, during one request.
 type partitionCursor struct {
-	log string
+	log *catalog.Log
 	// offset is nil for a cursor that does not exist or is to be deleted.
 	offset *uint64
 	// recoveryGeneration names the history to which offset belongs.
@@ -32,7 +32,7 @@ type partitionCursor struct {
 
 // topicAccess finds the cursors of one topic for one client.
 type topicAccess struct {
-	logs []string
+	logs []*catalog.Log
 	// err is not nil if the client lacks the right.
 	err error
 }
@@ -48,7 +48,7 @@ func (a topicAccess) findCursor(partition int32) *partitionCursor {
 	switch {
 	case a.err != nil:
 		return &partitionCursor{err: a.err}
-	case partition < 0 || int(partition) >= len(a.logs) || a.logs[partition] == "":
+	case partition < 0 || int(partition) >= len(a.logs) || a.logs[partition] == nil:
 		return &partitionCursor{err: kerr.UnknownTopicOrPartition}
 	}
 	return &partitionCursor{log: a.logs[partition]}
@@ -111,14 +111,13 @@ func (s *Service) fetchFirstOffsets(ctx context.Context, cursors []*partitionCur
 // The first round only collects the fencing tokens. So check runs after each token is issued and before it is used,
 // and any update that a later generation makes in between invalidates the token.
 func (s *Service) updateCursors(
-	ctx context.Context, client Client, name string, cursors []*partitionCursor,
-	check func(g *group, freeBytes int) error,
+	ctx context.Context, name string, cursors []*partitionCursor, check func() error,
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, StorageTimeout)
 	defer cancel()
 	pending := slices.Clone(cursors)
 	for {
-		if err := s.accessGroup(client, catalog.RightCursor, name, check); err != nil {
+		if err := check(); err != nil {
 			for _, cursor := range pending {
 				cursor.err = err
 			}

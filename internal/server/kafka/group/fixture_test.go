@@ -58,8 +58,8 @@ func (c *fakeCluster) startService() *Service {
 	service := New(Config{
 		Cluster: c, Logs: c, LocalNode: func() Node { return c }, MaxAppendBytes: 1024, LimitBytes: testLimitBytes,
 		Logger: slog.New(slog.DiscardHandler),
-		ListPartitions: func(topic string) []string {
-			return map[string][]string{testTopic: {testTopic + "-0"}}[topic]
+		ListPartitions: func(topic string) []*catalog.Log {
+			return map[string][]*catalog.Log{testTopic: {{Name: testTopic + "-0"}}}[topic]
 		},
 	})
 	c.t.Cleanup(service.Close)
@@ -116,21 +116,23 @@ func (c *fakeCluster) Trim(_ context.Context, _ ids.LogID, offset uint64) error 
 	return nil
 }
 
-func (c *fakeCluster) FetchCursor(_ context.Context, log, name string) (*uint64, uint32, error) {
+func (c *fakeCluster) FetchCursor(_ context.Context, log *catalog.Log, name string) (*uint64, uint32, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.cursors[log+"/"+name], 0, c.cursorErr
+	return c.cursors[log.Name+"/"+name], 0, c.cursorErr
 }
 
-func (c *fakeCluster) FetchFirstOffset(context.Context, string) (uint64, uint32, error) {
+func (c *fakeCluster) FetchFirstOffset(context.Context, *catalog.Log) (uint64, uint32, error) {
 	return testFirstOffset, 0, nil
 }
 
-func (c *fakeCluster) UpdateCursor(_ context.Context, log, name string, offset *uint64, _ uint32, token uint64) error {
+func (c *fakeCluster) UpdateCursor(
+	_ context.Context, log *catalog.Log, name string, offset *uint64, _ uint32, token uint64,
+) error {
 	c.runBeforeWrite()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	key := log + "/" + name
+	key := log.Name + "/" + name
 	if current := c.tokens[key] + 1; token != current {
 		return &weirv1.Error{Code: weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED, FencingToken: current}
 	}
@@ -139,13 +141,40 @@ func (c *fakeCluster) UpdateCursor(_ context.Context, log, name string, offset *
 	return nil
 }
 
+// partlyAvailableLogs times out on the cursors of unavailableLog.
+type partlyAvailableLogs struct {
+	Logs
+	unavailableLog string
+}
+
+func (l partlyAvailableLogs) FetchCursor(ctx context.Context, log *catalog.Log, name string) (*uint64, uint32, error) {
+	if log.Name == l.unavailableLog {
+		return nil, 0, context.DeadlineExceeded
+	}
+	return l.Logs.FetchCursor(ctx, log, name)
+}
+
+func (l partlyAvailableLogs) UpdateCursor(
+	ctx context.Context, log *catalog.Log, name string, offset *uint64, generation uint32, token uint64,
+) error {
+	if log.Name == l.unavailableLog {
+		return context.DeadlineExceeded
+	}
+	return l.Logs.UpdateCursor(ctx, log, name, offset, generation, token)
+}
+
 // fakeRights has every right on the logs whose names start with prefix.
 type fakeRights struct {
 	prefix        string
 	revocationErr error
+	// unreadablePrefix, unless it is empty, excludes logs from the read right.
+	unreadablePrefix string
 }
 
-func (r *fakeRights) HasRight(_ catalog.Right, log string) bool {
+func (r *fakeRights) HasRight(right catalog.Right, log string) bool {
+	if right == catalog.RightRead && r.unreadablePrefix != "" && strings.HasPrefix(log, r.unreadablePrefix) {
+		return false
+	}
 	return strings.HasPrefix(log, r.prefix)
 }
 func (r *fakeRights) HasRightOnAnyLog(catalog.Right) bool  { return true }

@@ -44,13 +44,14 @@ func (s *Service) joinGroup(
 	if err != nil {
 		return nil, err
 	}
-	if !s.hasTopicRight(client, catalog.RightCursor, joining.Topics...) {
+	if !s.hasTopicRight(client, catalog.RightCursor, joining.Topics...) ||
+		!s.hasTopicRight(client, catalog.RightRead, joining.Topics...) {
 		return nil, kerr.GroupAuthorizationFailed
 	}
 	destination := joining.joinWaiter
 	err = s.accessGroup(client, catalog.RightCursor, request.Group, func(g *group, freeBytes int) error {
-		if g.isDeletingOffsets.Load() {
-			return kerr.CoordinatorLoadInProgress
+		if !s.hasGroupRight(client, catalog.RightRead, g) {
+			return kerr.GroupAuthorizationFailed
 		}
 		memberID := strings.Clone(request.MemberID)
 		previousID := memberID
@@ -83,7 +84,7 @@ func (s *Service) joinGroup(
 // removeAbandonedMember removes a member that never learned its ID, and so would hold partitions without reading them.
 func (s *Service) removeAbandonedMember(name string, abandoned *member) {
 	// After an error, the member's session expires instead.
-	_ = s.selectCoordinator(name).updateGroup(strings.Clone(name), func(g *group, _ int) error {
+	_ = s.updateGroup(name, func(g *group, _ int) error {
 		for memberID, m := range g.Members {
 			if m == abandoned {
 				g.removeMember(memberID, time.Now())

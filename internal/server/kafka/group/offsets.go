@@ -29,14 +29,14 @@ func (s *Service) OffsetCommit(
 	var topics []string
 	for _, topic := range request.Topics {
 		access := s.accessTopic(client, catalog.RightCursor, topic.Topic)
-		if access.logs != nil {
+		if len(access.logs) > 0 {
 			topics = append(topics, strings.Clone(topic.Topic))
 		}
 		for _, partition := range topic.Partitions {
 			cursor := access.findCursor(partition.Partition)
 			cursor.offset = new(uint64(partition.Offset))
 			if cursor.err == nil {
-				cursor.recoveryGeneration, cursor.err = s.findRecoveryGeneration(cursor.log, partition.LeaderEpoch)
+				cursor.recoveryGeneration, cursor.err = findRecoveryGeneration(cursor.log, partition.LeaderEpoch)
 			}
 			if partition.Offset == earliestOffset {
 				earliestCursors = append(earliestCursors, cursor)
@@ -50,8 +50,7 @@ func (s *Service) OffsetCommit(
 	id := newIdentity(request.MemberID, request.InstanceID, request.Generation)
 	// No generation fences a commit from outside the group, such as a reset of its offsets.
 	isDecided := id.generation >= 0
-	// The response has only the errors of the cursors.
-	_ = s.updateCursors(ctx, client, request.Group, cursors, func(g *group, freeBytes int) error {
+	checkCommit := func(g *group, freeBytes int) error {
 		if err := g.checkCommit(id, time.Now()); err != nil {
 			return err
 		}
@@ -59,8 +58,18 @@ func (s *Service) OffsetCommit(
 			return err
 		}
 		isDecided = true
+		if g.selectDeletions(topics) != nil {
+			return errPendingDeletion
+		}
 		return g.addOffsetTopics(topics, freeBytes)
+	}
+	// The response has only the errors of the cursors.
+	err := s.updateCursors(ctx, request.Group, cursors, func() error {
+		return s.accessGroup(client, catalog.RightCursor, request.Group, checkCommit)
 	})
+	if errors.Is(err, errPendingDeletion) {
+		_ = s.finishDeletions(ctx, request.Group, topics) // The client's retry finds out.
+	}
 	response := &kmsg.OffsetCommitResponse{}
 	for _, topic := range request.Topics {
 		result := kmsg.OffsetCommitResponseTopic{Topic: topic.Topic}
@@ -77,8 +86,7 @@ func (s *Service) OffsetCommit(
 
 // findRecoveryGeneration returns the generation of a committed offset. The log's leader checks it, so an outdated
 // catalog lets no offset of a replaced history pass.
-func (s *Service) findRecoveryGeneration(logName string, offsetEpoch int32) (uint32, error) {
-	log := cmp.Or(s.config.Cluster.Catalog().LogByName(logName), &catalog.Log{})
+func findRecoveryGeneration(log *catalog.Log, offsetEpoch int32) (uint32, error) {
 	return epoch.FindGeneration(log, offsetEpoch), epoch.CheckPresence(log, offsetEpoch)
 }
 
@@ -86,23 +94,21 @@ func (s *Service) findRecoveryGeneration(logName string, offsetEpoch int32) (uin
 func (s *Service) OffsetFetch(
 	ctx context.Context, client Client, request *kmsg.OffsetFetchRequest,
 ) *kmsg.OffsetFetchResponse {
-	topics := request.Topics
-	groupErr := s.accessGroup(client, catalog.RightMonitor, request.Group, func(g *group, _ int) error {
-		if request.Topics == nil {
-			topics = s.listAllPartitions(g.OffsetTopics)
-		}
-		return nil
-	})
+	topics, groupErr := s.selectFetchedTopics(ctx, client, request)
 	cursors := s.findCursors(client, catalog.RightRead, topics)
-	if groupErr == nil && slices.ContainsFunc(cursors, isUnknownPartition) {
-		// "No offset" makes a consumer start at the end, so an outdated catalog must not cause that answer.
-		groupErr = s.synchronizeCatalog(ctx)
-		cursors = s.findCursors(client, catalog.RightRead, topics)
-	}
 	if groupErr == nil {
 		s.fetchCursors(ctx, request.Group, cursors)
 		// Clients repeat the request after an error of the group, but give up after one of a partition.
 		groupErr = findTransientError(cursors)
+	}
+	if groupErr == nil && slices.ContainsFunc(cursors, isUnknownPartition) {
+		// "No offset" makes a consumer start at the end, so an outdated catalog must not cause that answer.
+		groupErr = s.synchronizeCatalog(ctx)
+		if groupErr == nil {
+			cursors = s.findCursors(client, catalog.RightRead, topics)
+			s.fetchCursors(ctx, request.Group, cursors)
+			groupErr = findTransientError(cursors)
+		}
 	}
 	if s.isRevoked(client) {
 		groupErr = kerr.GroupAuthorizationFailed
@@ -122,6 +128,34 @@ func (s *Service) OffsetFetch(
 		}
 	}
 	return response
+}
+
+// selectFetchedTopics returns the partitions that request asks for, once no deletion of their offsets is unfinished.
+func (s *Service) selectFetchedTopics(
+	ctx context.Context, client Client, request *kmsg.OffsetFetchRequest,
+) ([]kmsg.OffsetFetchRequestTopic, error) {
+	var names []string
+	for _, topic := range request.Topics {
+		names = append(names, topic.Topic)
+	}
+	hasDeletion := false
+	err := s.accessGroup(client, catalog.RightMonitor, request.Group, func(g *group, _ int) error {
+		if request.Topics == nil {
+			names = g.OffsetTopics
+		}
+		hasDeletion = g.selectDeletions(names) != nil
+		return nil
+	})
+	if err == nil && hasDeletion {
+		err = s.finishDeletions(ctx, request.Group, names)
+	}
+	if err != nil || request.Topics != nil {
+		return request.Topics, err
+	}
+	if err := s.synchronizeCatalog(ctx); err != nil {
+		return nil, err
+	}
+	return s.listAllPartitions(names), nil
 }
 
 func (s *Service) synchronizeCatalog(ctx context.Context) error {
@@ -178,6 +212,7 @@ func (s *Service) findCursors(
 func (s *Service) OffsetDelete(
 	ctx context.Context, client Client, request *kmsg.OffsetDeleteRequest,
 ) *kmsg.OffsetDeleteResponse {
+	catalogErr := s.synchronizeCatalog(ctx)
 	topicCursors := make([][]*partitionCursor, len(request.Topics))
 	for index, topic := range request.Topics {
 		access := s.accessTopic(client, catalog.RightCursor, topic.Topic)
@@ -185,11 +220,9 @@ func (s *Service) OffsetDelete(
 			topicCursors[index] = append(topicCursors[index], access.findCursor(partition.Partition))
 		}
 	}
-	cursors := slices.Concat(topicCursors...)
-	var deletion offsetDeletion
-	defer deletion.releaseGroup()
-	err := s.updateCursors(ctx, client, request.Group, cursors, deletion.reserveGroupAfter(func(g *group) error {
-		if err := client.checkChangeDeadline(); err != nil {
+	var topics []string
+	err := s.accessGroup(client, catalog.RightCursor, request.Group, func(g *group, _ int) error {
+		if err := cmp.Or(client.checkChangeDeadline(), catalogErr); err != nil {
 			return err
 		}
 		if g.isDead() {
@@ -199,15 +232,26 @@ func (s *Service) OffsetDelete(
 			return kerr.NonEmptyGroup
 		}
 		for index, topic := range request.Topics {
-			if g.isSubscribed(topic.Topic) {
-				for _, cursor := range topicCursors[index] {
+			var deleted []*catalog.Log
+			isSubscribed := g.isSubscribed(topic.Topic)
+			for _, cursor := range topicCursors[index] {
+				if isSubscribed {
 					cursor.err = kerr.GroupSubscribedToTopic
+				} else if cursor.err == nil {
+					deleted = append(deleted, cursor.log)
 				}
+			}
+			if deleted != nil {
+				g.beginDeletion(topic.Topic, deleted, s.config.ListPartitions(topic.Topic))
+				topics = append(topics, topic.Topic)
 			}
 		}
 		return nil
-	}))
-	response := &kmsg.OffsetDeleteResponse{ErrorCode: GetErrorCode(cmp.Or(err, findTransientError(cursors)))}
+	})
+	if err == nil {
+		err = s.finishDeletions(ctx, request.Group, topics)
+	}
+	response := &kmsg.OffsetDeleteResponse{ErrorCode: GetErrorCode(err)}
 	if response.ErrorCode != 0 {
 		return response
 	}

@@ -1,44 +1,18 @@
 package group
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/saltmarsh/weir/internal/control/catalog"
 )
 
 // testFirstOffset is the first offset of each partition of a fakeCluster.
 const testFirstOffset = 3
-
-func TestJoinCannotInterruptADeletion(t *testing.T) {
-	deletions := map[string]func(*consumer) int16{
-		"DeleteGroups": func(c *consumer) int16 {
-			request := &kmsg.DeleteGroupsRequest{Groups: []string{testGroup}}
-			return c.service.DeleteGroups(c.t.Context(), c.getClient(), request).Groups[0].ErrorCode
-		},
-		"OffsetDelete": func(c *consumer) int16 {
-			request := &kmsg.OffsetDeleteRequest{Group: testGroup, Topics: []kmsg.OffsetDeleteRequestTopic{
-				{Topic: testTopic, Partitions: make([]kmsg.OffsetDeleteRequestTopicPartition, 1)},
-			}}
-			return c.service.OffsetDelete(c.t.Context(), c.getClient(), request).Topics[0].Partitions[0].ErrorCode
-		},
-	}
-	for name, deleteOffsets := range deletions {
-		t.Run(name, func(t *testing.T) {
-			runWithMember(t, func(t *testing.T, cluster *fakeCluster, first *consumer) {
-				require.NoError(t, first.commitOffset(5))
-				require.NoError(t, first.sendLeave())
-				var joinErr error
-				cluster.beforeWrite = func() { joinErr = newConsumer(t, first.service).sendJoin() }
-				require.NoError(t, kerr.ErrorForCode(deleteOffsets(first)))
-				require.ErrorIs(t, joinErr, kerr.CoordinatorLoadInProgress)
-				first.requireOffset(noOffset)
-				addMember(t, newConsumer(t, first.service))
-			})
-		})
-	}
-}
 
 func TestCommitOfTheEarliestOffsetStoresTheFirstOffset(t *testing.T) {
 	runWithMember(t, func(t *testing.T, _ *fakeCluster, first *consumer) {
@@ -46,5 +20,47 @@ func TestCommitOfTheEarliestOffsetStoresTheFirstOffset(t *testing.T) {
 		first.requireOffset(testFirstOffset)
 		require.NoError(t, first.commitOffset(-1))
 		first.requireOffset(noOffset)
+	})
+}
+
+// staleCluster lacks testTopic until its catalog is synchronized.
+type staleCluster struct {
+	*fakeCluster
+	isSynchronized bool
+}
+
+func (c *staleCluster) SyncCatalog(ctx context.Context) (*catalog.State, error) {
+	c.isSynchronized = true
+	return c.fakeCluster.SyncCatalog(ctx)
+}
+
+func runWithStaleCatalog(t *testing.T, test func(*testing.T, *consumer)) {
+	runWithMember(t, func(t *testing.T, cluster *fakeCluster, first *consumer) {
+		require.NoError(t, first.commitOffset(5))
+		require.NoError(t, first.sendLeave())
+		stale, listPartitions := &staleCluster{fakeCluster: cluster}, first.service.config.ListPartitions
+		first.service.config.Cluster = stale
+		first.service.config.ListPartitions = func(topic string) []*catalog.Log {
+			if !stale.isSynchronized {
+				return nil
+			}
+			return listPartitions(topic)
+		}
+		test(t, first)
+	})
+}
+
+func TestStaleCatalogHidesNoOffset(t *testing.T) {
+	runWithStaleCatalog(t, func(t *testing.T, first *consumer) {
+		response := first.service.OffsetFetch(t.Context(), first.getClient(), &kmsg.OffsetFetchRequest{Group: testGroup})
+		require.Len(t, response.Topics, 1)
+		require.EqualValues(t, 5, response.Topics[0].Partitions[0].Offset)
+	})
+	runWithStaleCatalog(t, func(_ *testing.T, first *consumer) { first.requireOffset(5) })
+}
+
+func TestStaleCatalogWaivesNoRight(t *testing.T) {
+	runWithStaleCatalog(t, func(t *testing.T, first *consumer) {
+		require.ErrorIs(t, joinWithOtherRights(t, first.service), kerr.GroupAuthorizationFailed)
 	})
 }

@@ -30,17 +30,20 @@ type Cluster interface {
 	NodeID() ids.NodeID
 }
 
-// Logs reaches the leader of any log, with this node's own rights.
+// Logs reaches the leader of any log, with this node's own rights. A call fails rather than reach a later log of the
+// same name.
 type Logs interface {
 	// FindInternalLeader creates the log if it is absent.
 	FindInternalLeader(ctx context.Context, log string) (ids.NodeID, error)
 	// FetchCursor returns nil if the cursor does not exist. generation is the log's recovery generation.
-	FetchCursor(ctx context.Context, log, name string) (offset *uint64, generation uint32, err error)
+	FetchCursor(ctx context.Context, log *catalog.Log, name string) (offset *uint64, generation uint32, err error)
 	// FetchFirstOffset returns the offset of the oldest record, or the end of an empty log.
-	FetchFirstOffset(ctx context.Context, log string) (offset uint64, generation uint32, err error)
+	FetchFirstOffset(ctx context.Context, log *catalog.Log) (offset uint64, generation uint32, err error)
 	// UpdateCursor deletes the cursor if offset is nil. See weirv1.SetCursorRequest for fencingToken.
 	// generation is the recovery generation in which the client obtained offset.
-	UpdateCursor(ctx context.Context, log, name string, offset *uint64, generation uint32, fencingToken uint64) error
+	UpdateCursor(
+		ctx context.Context, log *catalog.Log, name string, offset *uint64, generation uint32, fencingToken uint64,
+	) error
 }
 
 // Config holds a Service's dependencies and limits. All fields are required.
@@ -49,9 +52,9 @@ type Config struct {
 	// LocalNode returns nil until the process has joined a cluster.
 	LocalNode func() Node
 	Logs      Logs
-	// ListPartitions returns the log name of each partition of topic, or nil if the topic does not exist.
-	// A partition whose log was deleted has the empty name.
-	ListPartitions func(topic string) []string
+	// ListPartitions returns the log of each partition of topic, or none if the topic does not exist.
+	// A partition whose log was deleted is nil.
+	ListPartitions func(topic string) []*catalog.Log
 	MaxAppendBytes int
 	// LimitBytes bounds the memory of the groups that the node coordinates. Each group log has an equal share.
 	LimitBytes int
@@ -124,6 +127,10 @@ func (s *Service) selectCoordinator(name string) *coordinator {
 	return s.coordinators[crc32.ChecksumIEEE([]byte(name))%logCount]
 }
 
+func (s *Service) updateGroup(name string, change func(g *group, freeBytes int) error) error {
+	return s.selectCoordinator(name).updateGroup(strings.Clone(name), change)
+}
+
 // accessGroup is coordinator.updateGroup for a client that needs right on every topic of the group.
 func (s *Service) accessGroup(
 	client Client, right catalog.Right, name string, change func(g *group, freeBytes int) error,
@@ -131,11 +138,25 @@ func (s *Service) accessGroup(
 	if catalog.ValidateName("group", name) != nil {
 		return kerr.InvalidGroupID
 	}
-	return s.selectCoordinator(name).updateGroup(strings.Clone(name), func(g *group, freeBytes int) error {
+	isAbsent := func(topic string) bool { return len(s.config.ListPartitions(topic)) == 0 }
+	mayNeedNoRight := false
+	changeIfAllowed := func(g *group, freeBytes int) error {
 		if !s.hasGroupRight(client, right, g) {
+			mayNeedNoRight = slices.ContainsFunc(g.OffsetTopics, isAbsent)
 			return kerr.GroupAuthorizationFailed
 		}
 		return change(g, freeBytes)
+	}
+	if err := s.updateGroup(name, changeIfAllowed); !mayNeedNoRight {
+		return err
+	}
+	// The offsets of a deleted topic were deleted with it, but an outdated catalog also lacks a new topic.
+	if err := s.synchronizeCatalog(context.Background()); err != nil {
+		return err
+	}
+	return s.updateGroup(name, func(g *group, freeBytes int) error {
+		g.removeOffsetTopics(isAbsent)
+		return changeIfAllowed(g, freeBytes)
 	})
 }
 
@@ -159,7 +180,7 @@ func (s *Service) hasTopicRight(client Client, right catalog.Right, topics ...st
 			continue
 		}
 		logs := s.config.ListPartitions(topic)
-		if logs == nil || slices.ContainsFunc(logs, func(name string) bool { return name != "" && lacksRight(name) }) {
+		if len(logs) == 0 || slices.ContainsFunc(logs, func(log *catalog.Log) bool { return log != nil && lacksRight(log.Name) }) {
 			return false
 		}
 	}

@@ -3,7 +3,6 @@ package group
 import (
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -26,6 +25,7 @@ const (
 	// The memory of a group or member, and of a topic name or protocol, without its variable parts.
 	objectOverheadBytes  = 512
 	elementOverheadBytes = 48
+	logIDBytes           = 8
 )
 
 // group is one consumer group. The exported fields of group and member are stored.
@@ -37,13 +37,13 @@ type group struct {
 	LeaderID     string
 	// Members is indexed by member ID.
 	Members map[string]*member
-	// OffsetTopics is sorted, and includes every topic for which the group has committed an offset.
+	// OffsetTopics is sorted, and includes every topic in which the group has a committed offset.
 	OffsetTopics []string
 
+	// deletions is indexed by topic. See storedGroup.
+	deletions map[string]offsetDeletion
 	// phaseDeadline is when phaseJoining or phaseSyncing ends without the members that have not answered.
 	phaseDeadline time.Time
-	// isDeletingOffsets is set while an offsetDeletion has reserved the group. It is cleared without the lock.
-	isDeletingOffsets atomic.Bool
 	// needsStore means that the group must be stored before any of replies is sent.
 	needsStore bool
 	// replies holds the answers to waiting requests. Each is called once, with nil or the error that replaces it.
@@ -116,7 +116,9 @@ func queueReply[Response any](g *group, slot *waiter[Response], response Respons
 func newGroup() *group { return &group{Phase: phaseEmpty, Members: map[string]*member{}} }
 
 // isDead reports whether the group has nothing worth keeping.
-func (g *group) isDead() bool { return len(g.Members) == 0 && len(g.OffsetTopics) == 0 }
+func (g *group) isDead() bool {
+	return len(g.Members) == 0 && len(g.OffsetTopics) == 0 && len(g.deletions) == 0
+}
 
 func (g *group) listMemberIDs() []string { return slices.Sorted(maps.Keys(g.Members)) }
 
@@ -172,9 +174,6 @@ func (g *group) renewSession(id identity, now time.Time) (*member, error) {
 
 // checkCommit allows the members of the current generation, and anyone who claims no membership of an empty group.
 func (g *group) checkCommit(id identity, now time.Time) error {
-	if g.isDeletingOffsets.Load() {
-		return kerr.CoordinatorLoadInProgress
-	}
 	if id.generation < 0 && len(g.Members) == 0 {
 		return nil
 	}
@@ -198,6 +197,12 @@ func (g *group) addOffsetTopics(topics []string, freeBytes int) error {
 	return nil
 }
 
+func (g *group) removeOffsetTopics(isRemoved func(topic string) bool) {
+	formerCount := len(g.OffsetTopics)
+	g.OffsetTopics = slices.DeleteFunc(slices.Clone(g.OffsetTopics), isRemoved) // Requests keep the former slice.
+	g.needsStore = g.needsStore || len(g.OffsetTopics) < formerCount
+}
+
 func (g *group) isSubscribed(topic string) bool {
 	for _, m := range g.Members {
 		if _, isFound := slices.BinarySearch(m.Topics, topic); isFound {
@@ -211,6 +216,9 @@ func (g *group) computeBytes() int {
 	total := objectOverheadBytes + len(g.ProtocolType) + computeNameBytes(g.OffsetTopics)
 	for _, m := range g.Members {
 		total += m.computeBytes()
+	}
+	for topic, deletion := range g.deletions {
+		total += objectOverheadBytes + len(topic) + logIDBytes*len(deletion.Logs)
 	}
 	return total
 }

@@ -17,10 +17,12 @@ import (
 )
 
 // A group is stored as consecutive records whose key is its name, since it may exceed the size of one append. Each
-// value is formatVersion, a byte of flags and a part of the group's JSON, compressed with Snappy. The last complete
+// value is its version, a byte of flags and a part of the group's JSON, compressed with Snappy. The last complete
 // sequence of a name counts.
 const (
-	formatVersion = 1
+	// formatVersion is that of a group with an offsetDeletion. Any other is stored in formatVersion1.
+	formatVersion  = 2
+	formatVersion1 = 1
 
 	flagFirstPart   = 1
 	flagLastPart    = 2
@@ -29,6 +31,13 @@ const (
 	recordOverheadBytes = 256
 	minCompactionBytes  = 256 << 10
 )
+
+// storedGroup is the JSON of a group. Deletions are stored only from ids.ClusterVersion3 on: an earlier coordinator
+// would accept commits without finishing them.
+type storedGroup struct {
+	*group
+	Deletions map[string]offsetDeletion `json:",omitempty"`
+}
 
 // Node is the part of *node.Node that keeps the group logs.
 type Node interface {
@@ -53,6 +62,7 @@ type groupLog struct {
 	// writtenBytes is the size of the records that were loaded, or stored since the last compaction began.
 	writtenBytes   int
 	maxAppendBytes int
+	cluster        Cluster
 	// uncompactedNames lists the groups that may have no record at or after compactionOffset.
 	uncompactedNames []string
 	compactionOffset uint64
@@ -75,9 +85,9 @@ func (l *groupLog) loadGroups(ctx context.Context) (map[string]*group, error) {
 			return nil, err
 		}
 		for _, record := range page.Records {
-			if len(record.Value) < partHeaderBytes || record.Value[0] != formatVersion {
-				return nil, fmt.Errorf("the record at offset=%d does not have format version %d",
-					record.Offset, formatVersion)
+			if len(record.Value) < partHeaderBytes || record.Value[0] < formatVersion1 || record.Value[0] > formatVersion {
+				return nil, fmt.Errorf("the record at offset=%d does not have format version %d or %d",
+					record.Offset, formatVersion1, formatVersion)
 			}
 			flags := record.Value[1]
 			if flags&flagFirstPart != 0 {
@@ -105,7 +115,9 @@ func decodeGroups(encodedGroups map[string][]byte) (map[string]*group, error) {
 		g := newGroup()
 		text, err := snappy.Decode(nil, encoded)
 		if err == nil {
-			err = json.Unmarshal(text, g)
+			stored := storedGroup{group: g}
+			err = json.Unmarshal(text, &stored)
+			g.deletions = stored.Deletions
 		}
 		if err != nil {
 			return nil, fmt.Errorf("decode group %q: %w", name, err)
@@ -119,7 +131,11 @@ func decodeGroups(encodedGroups map[string][]byte) (map[string]*group, error) {
 
 // storeGroup fails if another coordinator has written to the log. After any error, l must not be used again.
 func (l *groupLog) storeGroup(ctx context.Context, name string, g *group) error {
-	text, err := json.Marshal(g)
+	stored, version := storedGroup{group: g}, byte(formatVersion1)
+	if len(g.deletions) > 0 && l.cluster.Catalog().ClusterVersion() >= ids.ClusterVersion3 {
+		stored.Deletions, version = g.deletions, formatVersion
+	}
+	text, err := json.Marshal(stored)
 	if err != nil {
 		return err
 	}
@@ -132,7 +148,7 @@ func (l *groupLog) storeGroup(ctx context.Context, name string, g *group) error 
 		}
 		result, err := l.node.Append(ctx, node.Append{
 			Log: l.log, ExpectedOffset: new(l.nextOffset), RecoveryGeneration: l.recoveryGeneration,
-			Records: []*weirv1.Record{{Key: []byte(name), Value: append([]byte{formatVersion, flags}, part...)}},
+			Records: []*weirv1.Record{{Key: []byte(name), Value: append([]byte{version, flags}, part...)}},
 		})
 		if err == nil {
 			err = result.Err
