@@ -195,7 +195,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Java's producer stored records twice after a freeze](bug-kafka-log-1-java-duplicates.md)
 - [Kafka clients stayed on a node that had lost the leader](bug-kafka-log-2-isolated-node.md)
 - [A different batch was acknowledged as a retry](bug-kafka-log-3-false-retry.md)
-- [A default franz-go producer hangs after a burst (open)](bug-kafka-log-4-oversized-produce.md)
+- [A default franz-go producer hung after a burst](bug-kafka-log-4-oversized-produce.md)
 - [Fetch reported an end below acknowledged records](bug-kafka-log-5-stale-fetch.md)
 - [KafkaJS drops records and then fails every send (open)](bug-kafka-log-6-kafkajs-rewind.md)
 - [A Fetch response exceeded `max_bytes`](bug-kafka-log-7-fetch-max-bytes.md)

@@ -58,10 +58,12 @@ type connection struct {
 	stream    net.Conn
 	exchanges chan *exchange
 
-	// session, readGap and lengthBuffer belong to the reader.
-	session      session
-	readGap      readGap
-	lengthBuffer [frameLengthBytes]byte
+	// session, readGap, droppedBatches and lengthBuffer belong to the reader.
+	session session
+	readGap readGap
+	// droppedBatches are missing from the last frame.
+	droppedBatches []droppedBatch
+	lengthBuffer   [frameLengthBytes]byte
 	// output holds the responses that are not yet written, and is nil without any. It belongs to the writer.
 	output *[]byte
 	// gaps belongs to the writer.
@@ -137,28 +139,40 @@ func (c *connection) readFrame() (*[]byte, error) {
 		}
 		limitBytes = c.server.getMaxProduceBytes()
 	}
-	if sizeBytes > limitBytes {
-		return nil, fmt.Errorf("%w: it has %d bytes, the limit is %d", errProtocol, sizeBytes, limitBytes)
+	if sizeBytes <= limitBytes {
+		frame := weirv1.BufferPool.Get(min(sizeBytes, smallFrameBytes))
+		*frame = (*frame)[:0]
+		return extendFrame(frame, sizeBytes, sizeBytes, c.stream, c.socket.HoldBytes)
 	}
-	frame := weirv1.BufferPool.Get(min(sizeBytes, smallFrameBytes))
-	_, err := io.ReadFull(chargedReader{c}, *frame)
-	for err == nil && len(*frame) < sizeBytes {
-		grown := weirv1.BufferPool.Get(min(sizeBytes, 2*len(*frame)))
-		receivedBytes := copy(*grown, *frame)
-		weirv1.BufferPool.Put(frame)
-		frame = grown
-		_, err = io.ReadFull(chargedReader{c}, (*frame)[receivedBytes:])
+	if c.session.isAuthenticated && sizeBytes <= maxWireBytes {
+		trimmer := produceTrimmer{
+			source: io.LimitedReader{R: c.stream, N: int64(sizeBytes)}, holdBytes: c.socket.HoldBytes, limitBytes: limitBytes,
+		}
+		err := trimmer.trimRequest()
+		c.droppedBatches = trimmer.dropped
+		return trimmer.frame, err
 	}
-	return frame, err
+	return nil, fmt.Errorf("%w: it has %d bytes, the limit is %d", errProtocol, sizeBytes, limitBytes)
 }
 
-// chargedReader charges its connection for the bytes that it returns.
-type chargedReader struct{ connection *connection }
-
-func (r chargedReader) Read(buffer []byte) (int, error) {
-	count, err := r.connection.stream.Read(buffer)
-	r.connection.socket.HoldBytes(int64(count))
-	return count, err
+// extendFrame reads from source until frame has sizeBytes, and charges each byte to holdBytes. It replaces frame by
+// buffers of up to maxBytes from weirv1.BufferPool, as the bytes arrive.
+func extendFrame(frame *[]byte, sizeBytes, maxBytes int, source io.Reader, holdBytes func(int64)) (*[]byte, error) {
+	for receivedBytes := len(*frame); receivedBytes < sizeBytes; receivedBytes = len(*frame) {
+		if receivedBytes == cap(*frame) {
+			grown := weirv1.BufferPool.Get(min(maxBytes, max(2*receivedBytes, smallFrameBytes)))
+			copy(*grown, *frame)
+			weirv1.BufferPool.Put(frame)
+			frame = grown
+		}
+		count, err := source.Read((*frame)[receivedBytes:min(sizeBytes, cap(*frame))])
+		holdBytes(int64(count))
+		*frame = (*frame)[:receivedBytes+count]
+		if err != nil && len(*frame) < sizeBytes {
+			return frame, err
+		}
+	}
+	return frame, nil
 }
 
 // answerRequest lets the responses that are ready together share one write.

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,7 +86,8 @@ func (c *connection) startProduce(
 	}
 	pending.pendingCount.Store(int64(partitionCount))
 	pending.CompleteAppends(nil) // This completes a request without partitions.
-	c.server.submitPartitions(ctx, sender, request, pending)
+	c.server.submitPartitions(ctx, sender, request, c.droppedBatches, pending)
+	c.droppedBatches = nil
 	needsResponse := request.Acks != 0
 	waitForResponse := func(ctx context.Context) (kmsg.Response, error) {
 		defer c.socket.HoldBytes(-heldBytes)
@@ -141,7 +143,7 @@ func (q *appendQueue) submit() {
 
 // submitPartitions gives each partition of request an element of pending.partitions, and eventually a result.
 func (s *Server) submitPartitions(
-	ctx context.Context, sender *call, request *kmsg.ProduceRequest, pending *produceCall,
+	ctx context.Context, sender *call, request *kmsg.ProduceRequest, dropped []droppedBatch, pending *produceCall,
 ) {
 	state := s.config.Cluster.Catalog()
 	refusal := checkProduceRequest(state, request)
@@ -162,6 +164,10 @@ func (s *Server) submitPartitions(
 				next.Log, err = sender.findPartition(state, catalog.RightAppend, topic.Topic, partition.Partition)
 			}
 			pending.partitions[next.RequestID] = producedPartition{log: next.Log, response: &responses[index]}
+			if len(dropped) > 0 && dropped[0].index == int(next.RequestID) {
+				err = cmp.Or(err, s.explainDrop(dropped[0]))
+				dropped = dropped[1:]
+			}
 			if err == nil {
 				err = s.queueAppend(ctx, queue, next, partition.Records)
 			}

@@ -36,7 +36,7 @@ type call struct {
 	node *node.Node
 }
 
-// getMaxProduceBytes returns the size limit of a Produce request.
+// getMaxProduceBytes returns how much of a Produce request the node keeps. See produceTrimmer.
 func (s *Server) getMaxProduceBytes() int {
 	return int(min(s.config.BufferBytes/2, weirv1.MaxMessageBytes))
 }

@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"bytes"
+	"io"
 	"reflect"
 	"testing"
 
@@ -9,6 +11,7 @@ import (
 )
 
 // FuzzRequest requires that no frame causes a panic, and that the scan of a Produce request agrees with kmsg.
+// A trimmed request must keep its limit and its partitions, and be charged for its size.
 func FuzzRequest(f *testing.F) {
 	for key, served := range apis {
 		for _, version := range []int16{served.minVersion, served.maxVersion / 2, served.maxVersion} {
@@ -22,6 +25,14 @@ func FuzzRequest(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
+		heldBytes := int64(0)
+		trimmer := produceTrimmer{
+			source: io.LimitedReader{R: bytes.NewReader(frame), N: int64(len(frame))}, limitBytes: max(len(frame)-1, 0),
+			holdBytes: func(deltaBytes int64) { heldBytes += deltaBytes },
+		}
+		trimErr := trimmer.trimRequest()
+		require.Len(t, *trimmer.frame, int(heldBytes))
+		require.LessOrEqual(t, len(*trimmer.frame), trimmer.limitBytes)
 		_, _, request, body, err := parseHeader(frame)
 		if err != nil {
 			return
@@ -36,6 +47,13 @@ func FuzzRequest(f *testing.F) {
 		count, err := countProducedPartitions(body, produce)
 		if err != nil || produce.ReadFrom(body) != nil {
 			return
+		}
+		if trimErr == nil {
+			_, _, _, trimmedBody, err := parseHeader(*trimmer.frame)
+			require.NoError(t, err)
+			trimmedCount, err := countProducedPartitions(trimmedBody, produce)
+			require.NoError(t, err)
+			require.Equal(t, count, trimmedCount)
 		}
 		for _, topic := range produce.Topics {
 			count -= len(topic.Partitions)

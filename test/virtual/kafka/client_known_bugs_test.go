@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
@@ -37,16 +36,6 @@ func TestUnvalidatedFetchBeyondARecoveryIsRefused(t *testing.T) {
 		request.Topics[0].Partitions[0].CurrentLeaderEpoch = b.getMetadata(topicName).Topics[0].Partitions[0].LeaderEpoch
 		result := b.fetch(request)
 		knownbug.ExpectFailure(t, "kafka-log-8", func(t require.TestingT) { require.NotZero(t, result.ErrorCode) })
-	})
-}
-
-// franz-go sends up to 100 MiB by default, and repeats a request whose connection was closed.
-func TestOversizedProduceRequestGetsAResponse(t *testing.T) {
-	runWithLeader(t, func(t *testing.T, b broker) {
-		request := newProduceRequest(topicName, 0, make([]byte, weirv1.MaxMessageBytes))
-		b.sendRequest(request)
-		_, err := b.receiveResponse(request)
-		knownbug.ExpectFailure(t, "kafka-log-4", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 
