@@ -186,6 +186,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [Added partitions kept a former retention](bug-kafka-groups-1-concurrent-extension.md)
 - [A commit reached another topic](bug-kafka-groups-10-commit-to-another-topic.md)
 - [The name of a partition resolved as a topic](bug-kafka-groups-2-partition-as-topic.md)
+- [An unavailable partition stops a starting consumer (open)](bug-kafka-groups-3-unavailable-partition.md)
 - [Deleting one log hid other partitions](bug-kafka-groups-4-hidden-partitions.md)
 - [A group needed rights on a deleted topic](bug-kafka-groups-5-former-topic.md)
 - [A reset to the earliest offset moved a group to the end](bug-kafka-groups-6-reset-to-earliest.md)
@@ -197,7 +198,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A different batch was acknowledged as a retry](bug-kafka-log-3-false-retry.md)
 - [A default franz-go producer hung after a burst](bug-kafka-log-4-oversized-produce.md)
 - [Fetch reported an end below acknowledged records](bug-kafka-log-5-stale-fetch.md)
-- [KafkaJS drops records and then fails every send (open)](bug-kafka-log-6-kafkajs-rewind.md)
+- [KafkaJS drops records and then fails every send (partly open)](bug-kafka-log-6-kafkajs-rewind.md)
 - [A Fetch response exceeded `max_bytes`](bug-kafka-log-7-fetch-max-bytes.md)
 - [A Sarama consumer skips records after a forced recovery (open)](bug-kafka-log-8-sarama-truncation.md)
 - [The acknowledgement of a retry had no append time](bug-kafka-log-9-retry-append-time.md)
