@@ -11,8 +11,11 @@ leader commits.
 ## Fix
 
 The leader reports a stall cause: its replicating voters form no quorum, an entry has waited 2 s for a commit, or appends have been
-refused for lack of credit for 2 s without any commit. Such a log is unavailable, with the cause `stalled`. For a leader of v0.2.0,
+refused for lack of credit for 2 s without any being admitted. Such a log is unavailable, with the cause `stalled`. For a leader of v0.2.0,
 the status discounts the replicas that have a transfer.
+
+In the first version, any commit ended both periods. The independent test of this fix (progress-1) showed that trims, which need no
+credit, then hid a log that refused every append.
 
 `weir log recover` keeps its own test for a majority, because a stalled log has lost nothing.
 
@@ -22,5 +25,6 @@ None.
 
 ## Tests
 
-`TestLeaderReportsWhyItCannotCommit`, `TestStatusIsUnavailableWhileALogWithALeaderCannotCommit` and
+`TestLeaderReportsWhyItCannotCommit`, `TestTrimsDoNotHideALackOfCredit`,
+`TestStatusIsUnavailableWhileALogWithALeaderCannotCommit` and
 `TestLogWhoseQuorumNeedsARecoveringReplicaIsUnavailable`.

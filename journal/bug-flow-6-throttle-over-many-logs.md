@@ -9,12 +9,15 @@ Each log decided alone. Its transfer had to exceed 64 KiB/s and lack a whole bac
 
 ## Fix
 
-Both conditions now apply to the sum of a node's transfers. Each recovering log reports a share of the node's rate: half is divided
-equally, and half by the remaining bytes. The follower's health hint carries rates down to 64 bytes/s in values that meant over
+Both conditions now apply to the sum of a node's transfers. Each recovering log reports a share of the node's rate, in
+proportion to its write rate and at least an equal part. The follower's health hint carries rates down to 64 bytes/s in values that meant over
 200 GB/s, so a leader of v0.2.0 sets no limit for them.
 
 A recovery that waits for its turn does not know what it lacks. Counted as zero, those delayed the limit by 85 s, so they now count
 as the mean of the running ones.
+
+The first version divided the rate by count and remaining bytes. The independent test of this fix (progress-2) showed that idle logs then
+kept their shares, and 85% of a load far below the rate was refused. The write rate now comes from the leader's commit index.
 
 ## Cost
 
@@ -22,5 +25,5 @@ None without the setting.
 
 ## Tests
 
-`TestWritersOfManyLogsAreThrottledUntilTheirNodeCatchesUp`, `TestRateSharesSumToTheRateOfTheNode` and
+`TestWritersOfManyLogsAreThrottledUntilTheirNodeCatchesUp`, `TestIdleRecoveriesDoNotThrottleALogThatIsSlowerThanTheNode` and
 `TestRateHintCoversSmallSharesAndKeepsItsFormerValues`.

@@ -65,6 +65,8 @@ type Node struct {
 	suspicionTimes sync.Map
 	snapshots      *snapshot.Manager
 	metrics        *metrics
+	// recoveryWriteRate sums the write rates of the recovering logs between two calls of reportRecoveryProgress.
+	recoveryWriteRate atomic.Int64
 
 	// positionBase is constant after Open; see computeAnnouncedPosition.
 	positionBase uint64

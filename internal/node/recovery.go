@@ -14,16 +14,18 @@ const progressInterval = time.Second
 
 func (n *Node) reportRecoveryProgress() {
 	list := n.snapshots.ListProgress()
-	var total replica.RecoveryProgress
+	total := replica.RecoveryProgress{
+		NodeRecoveryCount: len(list), NodeBytesPerSecond: n.snapshots.GetTotalRate(),
+		NodeWriteRate: float64(n.recoveryWriteRate.Swap(0)),
+	}
 	for _, progress := range list {
-		total.NodeBytesPerSecond += progress.RateShare
 		total.NodeRemainingBytes += progress.EstimatedBytes
 	}
 	for _, progress := range list {
 		if hosted := n.FindReplica(progress.Log); hosted != nil {
 			reported := total
-			reported.BytesPerSecond, reported.PositionByte = progress.RateShare, progress.PositionByte
-			hosted.Post(func(r *replica.Replica) { r.OnRecoveryProgress(reported) })
+			reported.PositionByte = progress.PositionByte
+			hosted.Post(func(r *replica.Replica) { n.recoveryWriteRate.Add(int64(r.OnRecoveryProgress(reported))) })
 		}
 	}
 }

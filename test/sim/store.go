@@ -150,7 +150,7 @@ func (h *host) pullSnapshot() {
 	if h.hasFaults && h.drawBoolean(0.3) {
 		duration = h.drawDuration(time.Second)
 		h.replica.OnRecoveryProgress(replica.RecoveryProgress{
-			PositionByte: checkpoint.Index, BytesPerSecond: slowTransferBytesPerSecond,
+			PositionByte: checkpoint.Index, NodeRecoveryCount: 1,
 			NodeBytesPerSecond: slowTransferBytesPerSecond, NodeRemainingBytes: slowTransferBytesPerSecond,
 		})
 	}

@@ -171,6 +171,7 @@ func (r *Replica) tryPropose(now time.Duration, request *waitingAppend, payload 
 	})
 	r.updateAccount()
 	r.recovery.throttle.consume(size)
+	r.stall.isRefusing = false
 	r.admission.refused.Remove(&payload.Producer)
 	return refusal{}
 }

@@ -39,6 +39,7 @@ type testMember struct {
 	recovery       *SnapshotRequest
 	importedBytes  uint64
 	remainingBytes uint64
+	writeRate      float64
 }
 
 func (m *testMember) start() {
@@ -251,16 +252,15 @@ func (m *testMember) transfer(bytesPerSecond int64) {
 		m.drive(func(r *Replica) { r.OnSnapshotReady(source.createCheckpoint(), keys) })
 	} else if m.Now()%time.Second == 0 {
 		m.drive(func(r *Replica) {
-			progress := RecoveryProgress{
-				PositionByte: m.importedBytes, BytesPerSecond: float64(bytesPerSecond),
-				NodeBytesPerSecond: float64(m.node.transferRate),
-			}
+			progress := RecoveryProgress{PositionByte: m.importedBytes, NodeBytesPerSecond: float64(m.node.transferRate)}
 			for _, member := range m.node.members {
 				if member.recovery != nil {
+					progress.NodeRecoveryCount++
 					progress.NodeRemainingBytes += member.remainingBytes
+					progress.NodeWriteRate += member.writeRate
 				}
 			}
-			r.OnRecoveryProgress(progress)
+			m.writeRate = r.OnRecoveryProgress(progress)
 		})
 	}
 }

@@ -19,6 +19,7 @@ type recoveryState struct {
 	rateHint uint8
 	// importedByte is the stream position that the running transfer has reached, or zero.
 	importedByte uint64
+	writes       writeRateMeter
 
 	// installing is the argument of OnSnapshotReady during that call.
 	installing      *checkpoint.Checkpoint

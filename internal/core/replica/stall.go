@@ -28,70 +28,64 @@ const (
 	StallNoCredit StallCause = "its leader or its quorum is at the backlog limit and frees none of it"
 )
 
-// stallState belongs to one term and one sequenced index.
+// stallState belongs to one term. Its two periods are separate, because control entries commit without credit.
 type stallState struct {
-	term, sequencedIndex uint64
-	// startTime is when the first entry or refusal for lack of credit occurred, if isStarted.
-	startTime time.Duration
-	isStarted bool
-	// refusalTime is the time of the last such refusal.
-	refusalTime time.Duration
+	term uint64
+	// waitTime is when an entry began to wait after sequencedIndex, if isWaiting.
+	sequencedIndex uint64
+	waitTime       time.Duration
+	isWaiting      bool
+	// These are the times of the refusals for lack of credit since the last admitted append, if isRefusing.
+	firstRefusalTime, lastRefusalTime time.Duration
+	isRefusing                        bool
 }
 
-// observeProgress ends a leader's stall once an entry is sequenced, and starts one while an entry waits for that.
+// observeProgress ends a leader's wait once an entry is sequenced, and starts one while an entry remains.
 func (r *Replica) observeProgress(now time.Duration) {
-	if s := &r.stall; s.term != r.core.Term() || s.sequencedIndex != r.sequencedIndex {
-		*s = stallState{term: r.core.Term(), sequencedIndex: r.sequencedIndex}
+	s := &r.stall
+	if s.term != r.core.Term() {
+		*s = stallState{term: r.core.Term()}
 	}
-	if r.hasUnsequencedEntries() {
-		r.stall.start(now)
+	if !s.isWaiting || s.sequencedIndex != r.sequencedIndex {
+		s.sequencedIndex, s.waitTime = r.sequencedIndex, now
 	}
-}
-
-func (s *stallState) start(now time.Duration) {
-	if !s.isStarted {
-		s.startTime, s.isStarted = now, true
-	}
+	s.isWaiting = r.sequencedIndex < r.core.LastIndex()
 }
 
 func (s *stallState) recordRefusal(now time.Duration, cause Cause) {
-	if cause == CauseBacklog || cause == CauseQuorumCredit {
-		s.start(now)
-		s.refusalTime = now
+	if cause != CauseBacklog && cause != CauseQuorumCredit {
+		return
 	}
+	if !s.isRefusing {
+		s.firstRefusalTime, s.isRefusing = now, true
+	}
+	s.lastRefusalTime = now
 }
 
-func (r *Replica) hasUnsequencedEntries() bool { return r.sequencedIndex < r.core.LastIndex() }
-
-// computeStallDuration returns for how long a leader has had work and completed none. Refusals count only while they
-// recur, because credit returns without any sign to an idle log.
-func (r *Replica) computeStallDuration(now time.Duration) time.Duration {
-	switch s := &r.stall; {
-	case !s.isStarted:
-	case r.hasUnsequencedEntries():
-		return now - s.startTime
-	case now-s.refusalTime < reportedStallDuration:
-		return s.refusalTime - s.startTime
+// findCause returns why the leader has completed no append for at least minDuration, or "". Refusals count only while
+// they recur, because credit returns without any sign to an idle log.
+func (s *stallState) findCause(now, minDuration time.Duration) StallCause {
+	switch {
+	case s.isWaiting && now-s.waitTime >= minDuration:
+		return StallNoCommit
+	case s.isRefusing && now-s.lastRefusalTime < reportedStallDuration &&
+		s.lastRefusalTime-s.firstRefusalTime >= minDuration:
+		return StallNoCredit
 	}
-	return 0
+	return ""
 }
 
 func (r *Replica) findStallCause(hasQuorum bool) StallCause {
-	switch {
-	case !hasQuorum:
+	if !hasQuorum {
 		return StallNoQuorum
-	case r.computeStallDuration(r.host.Now()) < reportedStallDuration:
-		return ""
-	case r.hasUnsequencedEntries():
-		return StallNoCommit
 	}
-	return StallNoCredit
+	return r.stall.findCause(r.host.Now(), reportedStallDuration)
 }
 
 // shouldStepDown reports whether the leader's disk stops a log whose healthy followers form a quorum. A transfer cannot
 // end that: it waits for a commit, for which a follower may need entries from this disk.
 func (r *Replica) shouldStepDown(now time.Duration) bool {
-	if r.computeStallDuration(now) < stepDownStallDuration {
+	if r.stall.findCause(now, stepDownStallDuration) == "" {
 		return false
 	}
 	if local := r.getLocalHealth(); local.State != health.Degraded || local.Cause == health.CauseNetwork {

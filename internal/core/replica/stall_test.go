@@ -56,6 +56,26 @@ func TestLeaderReportsWhyItCannotCommit(t *testing.T) {
 	}
 }
 
+func TestTrimsDoNotHideALackOfCredit(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	c.setSettings(Settings{Retention: sequencer.Retention{MaxAge: 15 * time.Second}})
+	writer := c.startLoad(firstLog, 1, 1000)
+	c.runFor(16 * time.Second)
+	for _, node := range c.nodes {
+		node.applyRate = 0
+	}
+	c.runFor(5 * time.Second)
+	writer.resetCounts()
+	leader := c.findLeader(firstLog).replica
+	firstOffset := leader.Status().FirstOffset
+	for range 50 {
+		c.runFor(100 * time.Millisecond)
+		require.Equal(t, StallNoCredit, c.getStallCause())
+	}
+	require.Zero(t, writer.counts[CodeOK])
+	require.Greater(t, leader.Status().FirstOffset, firstOffset)
+}
+
 func TestHungLeaderIsReplacedWhileAFollowerNeedsItsWAL(t *testing.T) {
 	c, leader := startLaggingFollower(t, 4*recordBytes)
 	leader.node.fsyncDelay = time.Hour

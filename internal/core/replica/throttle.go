@@ -23,6 +23,10 @@ const (
 
 	// minThrottledBytesPerSecond is the rate below which a node's transfers count as stopped.
 	minThrottledBytesPerSecond = 64 << 10
+	// maxWriteSampleInterval is the gap between two reports of progress beyond which they belong to different recoveries.
+	maxWriteSampleInterval = 5 * time.Second
+	// defaultEntryBytes stands for the mean size of an entry on a replica without records.
+	defaultEntryBytes = 1 << 10
 
 	// throttleShare is the part of the transfer rate R that writers get. Catch-up of S bytes then takes
 	// at most 4S/R. A log whose writers are slower than that is not affected.
@@ -55,32 +59,74 @@ func decodeRateHint(hint uint8) (bytesPerSecond float64) {
 // RecoveryProgress describes a replica's snapshot transfer, and all those of its node. They share a disk and a link.
 type RecoveryProgress struct {
 	// PositionByte is the transfer's position in the stream.
-	PositionByte uint64
-	// BytesPerSecond is the log's share of NodeBytesPerSecond.
-	BytesPerSecond, NodeBytesPerSecond float64
-	NodeRemainingBytes                 uint64
+	PositionByte       uint64
+	NodeRecoveryCount  int
+	NodeRemainingBytes uint64
+	NodeBytesPerSecond float64
+	// NodeWriteRate is the sum of the last results of OnRecoveryProgress.
+	NodeWriteRate float64
 }
 
-// OnRecoveryProgress is called about once a second during a transfer.
-func (r *Replica) OnRecoveryProgress(progress RecoveryProgress) {
-	if r.recovery.request.TargetIndex == 0 {
+// writeRateMeter estimates a log's write rate from its leader's commit index, which a recovery also knows while it waits
+// for its turn.
+type writeRateMeter struct {
+	time           time.Duration
+	commitIndex    uint64
+	bytesPerSecond float64
+	isMeasured     bool
+}
+
+func (m *writeRateMeter) recordSample(now time.Duration, commitIndex uint64, entryBytes float64) {
+	elapsed := now - m.time
+	if m.commitIndex == 0 || commitIndex < m.commitIndex || elapsed <= 0 || elapsed > maxWriteSampleInterval {
+		*m = writeRateMeter{time: now, commitIndex: commitIndex}
 		return
 	}
+	rate := float64(commitIndex-m.commitIndex) * entryBytes / elapsed.Seconds()
+	if m.isMeasured {
+		rate = (rate + m.bytesPerSecond) / 2
+	}
+	*m = writeRateMeter{time: now, commitIndex: commitIndex, bytesPerSecond: rate, isMeasured: true}
+}
+
+// computeRateShare divides the node's transfer rate among its recovering logs in proportion to their write rates, so
+// that no limit binds while the writers together are slower. An equal part is the minimum, from which a log can grow.
+func (p *RecoveryProgress) computeRateShare(writeRate float64) float64 {
+	share := 1.0
+	if writeRate < p.NodeWriteRate {
+		share = max(writeRate/p.NodeWriteRate, 1/float64(p.NodeRecoveryCount))
+	}
+	return share * p.NodeBytesPerSecond
+}
+
+// OnRecoveryProgress is called about once a second during a transfer. It returns the log's estimated write rate in
+// bytes per second.
+func (r *Replica) OnRecoveryProgress(progress RecoveryProgress) (writeRate float64) {
+	if r.recovery.request.TargetIndex == 0 {
+		return 0
+	}
+	entryBytes := float64(defaultEntryBytes)
+	if totalBytes := r.state.TotalBytes(); totalBytes > 0 {
+		entryBytes = float64(totalBytes) / float64(r.sequencedIndex)
+	}
+	writes := &r.recovery.writes
+	writes.recordSample(r.host.Now(), r.core.LeaderCommitIndex(), entryBytes)
 	var hint uint8
 	switch {
 	case progress.NodeBytesPerSecond < minThrottledBytesPerSecond:
 		// A stopped transfer gains nothing from slower writers.
-	case progress.NodeRemainingBytes <= uint64(r.limits.ReplicaBacklog.Bytes):
+	case progress.NodeRemainingBytes <= uint64(r.limits.ReplicaBacklog.Bytes) || !writes.isMeasured:
 		// Near the end the rate follows the writers. Lifting the limit here would let them pull away again.
 		hint = r.recovery.rateHint
 	default:
-		hint = encodeRateHint(progress.BytesPerSecond)
+		hint = encodeRateHint(progress.computeRateShare(writes.bytesPerSecond))
 	}
 	if hint != r.recovery.rateHint || progress.PositionByte != r.recovery.importedByte {
 		r.recovery.rateHint = hint
 		r.recovery.importedByte = progress.PositionByte
 		r.core.ReportStatus()
 	}
+	return writes.bytesPerSecond
 }
 
 // updateThrottle limits a leader's writers to a share of the slowest long transfer.

@@ -36,3 +36,22 @@ func TestWritersOfManyLogsAreThrottledUntilTheirNodeCatchesUp(t *testing.T) {
 		require.Zero(t, status.WriteLimit, "log=%d", member.log)
 	}
 }
+
+func TestIdleRecoveriesDoNotThrottleALogThatIsSlowerThanTheNode(t *testing.T) {
+	const logCount = 20
+	limits := createTestLimits()
+	limits.ThrottleWriters = true
+	limits.CheckpointInterval = time.Second
+	c := startCluster(t, limits, logCount)
+	c.stopNode(3)
+	writer := c.startLoad(firstLog, logCount, 4000)
+	c.runFor(5 * time.Second)
+	writer.isStopped = true
+	c.runFor(2 * time.Second)
+	writer = c.startLoad(firstLog, 1, 200)
+	c.getNode(3).transferRate = 800 * recordBytes
+	c.startNode(3)
+	c.runFor(15 * time.Second)
+	require.Positive(t, c.findLeader(firstLog).replica.Status().WriteLimit)
+	require.Zero(t, writer.countFailures(), "counts=%v", writer.counts)
+}

@@ -73,12 +73,10 @@ type Progress struct {
 	PositionByte uint64
 	// TransferRate (R) and WriteRate (W) are in bytes per second, and zero until measured.
 	TransferRate, WriteRate float64
-	// Only ListProgress sets the next three fields. IsTransferring is false while the recovery waits for its turn.
+	// Only ListProgress sets the next two fields. IsTransferring is false while the recovery waits for its turn.
 	IsTransferring bool
 	// EstimatedBytes is RemainingBytes, corrected for that wait.
 	EstimatedBytes uint64
-	// RateShare is the log's part of the rate of all transfers to this node.
-	RateShare float64
 	// TimeLeft is RemainingBytes / (R - W) if HasTimeLeft, which needs both rates, and R > W.
 	TimeLeft    time.Duration
 	HasTimeLeft bool

@@ -134,7 +134,6 @@ func (m *Manager) ListProgress() []Progress {
 		}
 	}
 	estimateRemainingBytes(list)
-	assignRateShares(list, m.totalTransfer.rate)
 	m.mutex.Unlock()
 	slices.SortFunc(list, func(a, b Progress) int { return cmp.Compare(a.Log, b.Log) })
 	return list
@@ -193,4 +192,11 @@ func (m *Manager) measureTotalRate() {
 	} else {
 		m.totalTransfer.recordValue(now, m.receivedBytes.Load())
 	}
+}
+
+// GetTotalRate returns the bytes per second of all transfers to this node, or 0 until that is measured.
+func (m *Manager) GetTotalRate() float64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.totalTransfer.rate
 }

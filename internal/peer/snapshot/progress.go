@@ -113,17 +113,3 @@ func estimateRemainingBytes(list []Progress) {
 		}
 	}
 }
-
-// assignRateShares divides totalRate, that of all transfers to a node, among list. Half goes by the remaining bytes,
-// which favours the busy logs, and half equally, so that no share is zero.
-func assignRateShares(list []Progress, totalRate float64) {
-	var totalBytes uint64
-	for i := range list {
-		totalBytes += list[i].EstimatedBytes
-	}
-	count := float64(len(list))
-	for i := range list {
-		weight := (float64(list[i].EstimatedBytes) + 1) / (float64(totalBytes) + count)
-		list[i].RateShare = totalRate * (weight + 1/count) / 2
-	}
-}

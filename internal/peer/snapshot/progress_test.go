@@ -66,14 +66,6 @@ func TestStoppedTransferHasNoRateAndNoEstimate(t *testing.T) {
 	require.False(t, progress.HasTimeLeft)
 }
 
-func TestRateSharesSumToTheRateOfTheNode(t *testing.T) {
-	list := []Progress{{EstimatedBytes: 1 << 30}, {}, {}, {}}
-	assignRateShares(list, 800)
-	for i, expected := range []float64{500, 100, 100, 100} {
-		require.InDelta(t, expected, list[i].RateShare, 0.01)
-	}
-}
-
 func TestWaitingRecoveriesAreEstimatedFromRunningOnes(t *testing.T) {
 	list := []Progress{
 		{IsTransferring: true, ReceivedBytes: 1, RemainingBytes: 100},
