@@ -85,7 +85,9 @@ func (r *Replica) findStallCause(hasQuorum bool) StallCause {
 // shouldStepDown reports whether the leader's disk stops a log whose healthy followers form a quorum. A transfer cannot
 // end that: it waits for a commit, for which a follower may need entries from this disk.
 func (r *Replica) shouldStepDown(now time.Duration) bool {
-	if r.stall.findCause(now, stepDownStallDuration) == "" {
+	// Without a waiting entry, a transfer works as soon as the followers need no read.
+	cause := r.stall.findCause(now, stepDownStallDuration)
+	if cause == "" || (cause == StallNoCredit && r.hasFollowerQuorum(isAnyFollower)) {
 		return false
 	}
 	if local := r.getLocalHealth(); local.State != health.Degraded || local.Cause == health.CauseNetwork {

@@ -85,6 +85,19 @@ func TestHungLeaderIsReplacedWhileAFollowerNeedsItsWAL(t *testing.T) {
 	require.Equal(t, ids.NodeID(2), c.findLeader(firstLog).node.id)
 }
 
+func TestLackOfCreditOnEveryReplicaCausesNoElection(t *testing.T) {
+	c := startCluster(t, createTestLimits(), 1)
+	for _, node := range c.nodes {
+		node.applyRate = 0
+	}
+	c.startLoad(firstLog, 1, 1000)
+	c.runFor(5 * time.Second)
+	require.Equal(t, StallNoCredit, c.getStallCause())
+	c.getNode(1).fsyncDelay = 200 * time.Millisecond
+	c.runFor(5 * time.Second)
+	require.Zero(t, c.eventCounts[EventElection])
+}
+
 func TestLogsCommitAfterARestartWithLowerLimits(t *testing.T) {
 	const logCount = 4
 	for name, lowerLimits := range map[string]func(*credit.Limits){
