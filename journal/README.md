@@ -122,6 +122,11 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 
 ## Bugs
 
+- [backups-1: a restore discards a WAL because one log has changed its replicas](bug-backups-1-discarded-wal.md)
+- [backups-2: a restore deletes a log that moved between two copies](bug-backups-2-moved-log.md)
+- [backups-3: a recovered log waits again after a restart](bug-backups-3-recovered-log-waits.md)
+- [backups-4: v0.2.0 discards the WAL of a node that has been suspect](bug-backups-4-downgrade.md)
+- [backups-6: an earlier recovery beats a later one of a copy of v0.2.0 (open)](bug-backups-6-version-2-recovery.md)
 - [broker-1, broker-2: a refused change of a topic had taken effect](bug-broker-1-partial-topic-deletion.md)
 - [broker-3: kafka-python skips records after a node's restart](bug-broker-3-leader-without-address.md)
 - [broker-4: consumers skip the first records of a recreated topic (partly open)](bug-broker-4-recreated-topic.md)

@@ -31,13 +31,8 @@ func (n *Node) SaveDeletionMarks(marks map[ids.LogID]ids.ReplicaID) error {
 	if maps.Equal(marks, n.DeletionMarks()) {
 		return nil
 	}
-	var value []byte
-	for log, replica := range marks {
-		// It fails only for types without a fixed size.
-		value, _ = binary.Append(value, binary.LittleEndian, deletionMark{Log: log, Replica: replica})
-	}
 	batch := wal.NewBatch()
-	batch.SetValue(deletionMarksKey, value)
+	batch.SetValue(deletionMarksKey, encodeReplicas(marks))
 	if err := n.wal.Write(batch); err != nil {
 		return err
 	}
@@ -45,12 +40,22 @@ func (n *Node) SaveDeletionMarks(marks map[ids.LogID]ids.ReplicaID) error {
 	return nil
 }
 
-func (n *Node) loadDeletionMarks(value []byte) {
+func (n *Node) loadDeletionMarks(value []byte) { n.deletionMarks.Store(new(decodeReplicas(value))) }
+
+func encodeReplicas(marks map[ids.LogID]ids.ReplicaID) (value []byte) {
+	for log, replica := range marks {
+		// It fails only for types without a fixed size.
+		value, _ = binary.Append(value, binary.LittleEndian, deletionMark{Log: log, Replica: replica})
+	}
+	return value
+}
+
+func decodeReplicas(value []byte) map[ids.LogID]ids.ReplicaID {
 	decoded := make([]deletionMark, len(value)/binary.Size(deletionMark{}))
 	_, _ = binary.Decode(value, binary.LittleEndian, decoded) // It fails only if value is shorter than decoded.
 	marks := map[ids.LogID]ids.ReplicaID{}
 	for _, mark := range decoded {
 		marks[mark.Log] = mark.Replica
 	}
-	n.deletionMarks.Store(&marks)
+	return marks
 }

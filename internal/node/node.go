@@ -68,6 +68,8 @@ type Node struct {
 	// recoveryWriteRate sums the write rates of the recovering logs between two calls of reportRecoveryProgress.
 	recoveryWriteRate atomic.Int64
 
+	// confirmedReplicas are exempt from the rollback mark. lifecycleMutex guards it.
+	confirmedReplicas map[ids.LogID]ids.ReplicaID
 	// positionBase is constant after Open; see computeAnnouncedPosition.
 	positionBase uint64
 	// recoveredCatalogPosition is constant after Open.

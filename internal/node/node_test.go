@@ -91,6 +91,9 @@ func TestOldCopyOfDirectoryStaysOpenAsSuspect(t *testing.T) {
 	c.nodes[id] = n
 	require.True(t, n.IsRollbackPossible())
 	require.Greater(t, n.computeAnnouncedPosition(), witnessedPosition)
+	// v0.2.0 would announce less, so it must refuse this directory and no other.
+	require.EqualValues(t, 2, n.transport.EncodeWitnesses()[0])
+	require.EqualValues(t, 1, c.nodes[id%3+1].transport.EncodeWitnesses()[0])
 	require.NoError(t, n.CreateReplicas([]ReplicaSpec{{Log: testLog, Replica: c.voters[id-1], InitialVoters: c.voters}}))
 	require.True(t, n.ReplicaStatuses(testLog)[0].IsRollbackPossible)
 	// Without the third voter, only an election in which the copy counts could find a leader.

@@ -63,8 +63,13 @@ func (n *Node) maybeClearRollbackMark() {
 	}
 	n.lifecycleMutex.Lock()
 	defer n.lifecycleMutex.Unlock()
+	statuses := n.ReplicaStatuses()
+	if n.ctx.Err() != nil {
+		return
+	}
 	if !n.hasAllReplicas || n.hasStoppedReplicas() ||
-		slices.ContainsFunc(n.ReplicaStatuses(), func(status ReplicaStatus) bool { return status.IsRollbackPossible }) || n.ctx.Err() != nil {
+		slices.ContainsFunc(statuses, func(status ReplicaStatus) bool { return status.IsRollbackPossible }) {
+		n.narrowRollbackMark(statuses)
 		return
 	}
 	batch := wal.NewBatch()

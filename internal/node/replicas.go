@@ -129,7 +129,7 @@ func (n *Node) buildReplicaConfig(spec ReplicaSpec) (replica.Config, error) {
 	config.Diverged = n.divergenceMarks[spec.Log] == spec.Replica
 	state := n.recovered[spec.Log]
 	// A replica without state may have lost all of it, if the directory is a copy from before its creation.
-	config.IsRollbackPossible = n.isRollbackPossible.Load() && !spec.IsNew
+	config.IsRollbackPossible = n.isRollbackPossible.Load() && !spec.IsNew && n.confirmedReplicas[spec.Log] != spec.Replica
 	if state == nil {
 		return config, nil
 	}

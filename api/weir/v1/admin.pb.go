@@ -2002,7 +2002,7 @@ type Archive struct {
 	Node  string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	Log   string `protobuf:"bytes,3,opt,name=log,proto3" json:"log,omitempty"`
 	LogId uint64 `protobuf:"varint,4,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
-	// "log-recovery", "catalog-recovery" or "forced-deletion".
+	// "log-recovery", "catalog-recovery", "forced-deletion" or "restore".
 	Cause string `protobuf:"bytes,5,opt,name=cause,proto3" json:"cause,omitempty"`
 	// The archive has the records from first_offset up to, and not including, next_offset.
 	FirstOffset uint64 `protobuf:"varint,6,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`

@@ -55,6 +55,12 @@ func (s *session) isOutdated(state *catalog.State) bool {
 	return minPosition.IsAfter(state.Position())
 }
 
+// isUnconfirmed reports whether the directory may be a copy, and the catalog's leader has yet to vouch for state.
+func (s *session) isUnconfirmed(state *catalog.State) bool {
+	confirmed := s.startCatalog.Load()
+	return s.node.IsRollbackPossible() && (confirmed == nil || confirmed.Position().IsAfter(state.Position()))
+}
+
 // isNewReplica reports whether replica is known to have been placed after the session began.
 func (s *session) isNewReplica(log ids.LogID, replica ids.ReplicaID) bool {
 	state := s.startCatalog.Load()

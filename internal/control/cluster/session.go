@@ -222,6 +222,7 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 		IsNameReused:      s.isNameReused,
 		IsArchivePending:  &s.isArchivePending,
 		IsOutdated:        s.isOutdated,
+		IsUnconfirmed:     s.isUnconfirmed,
 		IsNewReplica:      s.isNewReplica,
 		ListPeers:         s.listPeers,
 		OnReconciled: func(state *catalog.State) {

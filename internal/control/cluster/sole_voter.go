@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"golang.org/x/time/rate"
@@ -11,7 +10,6 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/control/membership"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/internal/node"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
@@ -26,8 +24,8 @@ func (c *Cluster) IsWaitingAfterRestore() bool { return c.isWaitingAfterRestore.
 // AcceptRestore ends that wait. The node's sole voters start, and wait for their forced recovery.
 func (c *Cluster) AcceptRestore() { c.isWaitingAfterRestore.Store(false) }
 
-// checkSoleVoters returns node.ErrStateLost if a suspect directory is a copy from before a log gained other voters.
-// Its old catalog lists no witness, so the node first waits for the catalog of other nodes.
+// checkSoleVoters waits for the catalog of other nodes if a suspect directory has the only voter of a log. It may be a
+// copy from before that log gained other voters, which its own catalog does not list.
 func (s *session) checkSoleVoters(ctx context.Context) error {
 	soleLogs := slices.DeleteFunc(slices.Clone(s.Catalog().LogsOn(s.identity.NodeID)), func(log *catalog.Log) bool {
 		return len(log.Voters) > 1 || log.Moving
@@ -42,14 +40,6 @@ func (s *session) checkSoleVoters(ctx context.Context) error {
 		logWaiting.Do(func() { s.logger.Warn(RestoreWaitReason) })
 		if !timer.Wait(ctx, 2*catalogsync.RetryDelay) {
 			return ctx.Err()
-		}
-	}
-	for _, log := range soleLogs {
-		// This node would have saved the change before it carried it out.
-		if newest := s.Catalog().Log(log.ID); newest != nil && !newest.Moving &&
-			!slices.Equal(newest.Voters, log.Voters) {
-			return fmt.Errorf("%w: the directory is from before log %q changed its replicas",
-				node.ErrStateLost, log.Name)
 		}
 	}
 	return nil

@@ -28,6 +28,9 @@ func (r *reconciler) archiveReplicas(state *catalog.State) {
 		if hasOtherHistory && (origin == nil || log == ids.CatalogLog) {
 			origin = r.findHistoryRemoval(state, log, replica)
 		}
+		if origin == nil && r.saved != nil && r.Node.IsRollbackPossible() {
+			origin = findMovedSoleVoter(r.saved.Log(log), state, replica)
+		}
 		if origin != nil {
 			origins = append(origins, *origin)
 		}
@@ -87,6 +90,16 @@ func inferRecovery(former *catalog.Log, state *catalog.State, replica ids.Replic
 		return nil
 	}
 	return &archive.Origin{Log: former.ID, LogName: former.Name, Replica: replica, Cause: archive.CauseLogRecovery}
+}
+
+// findMovedSoleVoter returns nil unless replica, in a restored directory, is the only voter of former and has moved away
+// in state. The target of that move may have been restored to before it. former may be nil.
+func findMovedSoleVoter(former *catalog.Log, state *catalog.State, replica ids.ReplicaID) *archive.Origin {
+	if former == nil || former.ID == ids.CatalogLog || !slices.Equal(former.Voters, []ids.ReplicaID{replica}) ||
+		state.IsLogDeleted(former.ID) || !state.IsReplicaRemoved(former.ID, replica) {
+		return nil
+	}
+	return &archive.Origin{Log: former.ID, LogName: former.Name, Replica: replica, Cause: archive.CauseRestore}
 }
 
 func findDropped(log *catalog.Log, matches func(ids.ReplicaID) bool) *archive.Origin {

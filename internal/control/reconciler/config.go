@@ -34,4 +34,6 @@ type Config struct {
 	IsArchivePending *atomic.Bool
 	// OnReconciled takes each catalog that the node's replicas reflect.
 	OnReconciled func(*catalog.State)
+	// IsUnconfirmed reports whether state may be a restored copy, like the directory.
+	IsUnconfirmed func(state *catalog.State) bool
 }

@@ -163,7 +163,8 @@ func (r *reconciler) reconcileState(ctx context.Context, state *catalog.State) e
 	}
 	for log, replica := range r.Node.HostedReplicas() {
 		// A deleted log need not wait for the durable copy, and deleting it may be what frees the disk.
-		isRemoved := r.saved.IsReplicaRemoved(log, replica) || state.IsLogDeleted(log)
+		// After a restore of the cluster, the target of a move may lack the records. Its recovery archives them.
+		isRemoved := (r.saved.IsReplicaRemoved(log, replica) && !r.IsUnconfirmed(state)) || state.IsLogDeleted(log)
 		if isRemoved && r.archiveErrors[log] == nil {
 			if err := r.Node.DeleteReplica(log); err != nil {
 				return fmt.Errorf("delete replica %v of log %d: %w", replica, log, err)

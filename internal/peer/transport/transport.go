@@ -68,7 +68,7 @@ func New(config Config) (*Transport, error) {
 		config:        config,
 		bootEpoch:     rand.Uint64(),
 		startPosition: config.DurablePosition(),
-		witnesses:     witnessTable{entries: witnesses},
+		witnesses:     witnessTable{entries: witnesses, version: getWitnessVersion(config.Witnesses)},
 		connections:   newConnectionRegistry(),
 		ready:         make(chan struct{}),
 		answered:      make(chan struct{}, 1),

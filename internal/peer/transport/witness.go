@@ -10,7 +10,24 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
-const witnessFormatVersion = 1
+// Both versions of the witness table have the same layout; see RaiseWitnessFormat.
+const (
+	firstWitnessFormatVersion = 1
+	witnessFormatVersion      = 2
+)
+
+// RaiseWitnessFormat returns encoded, which may be empty, in the version that v0.2.0 refuses. A node needs it once it
+// announces more than its WAL's position, because that release would take its peers' witnesses for a loss of data.
+func RaiseWitnessFormat(encoded []byte) []byte {
+	return append([]byte{max(getWitnessVersion(encoded), witnessFormatVersion)}, encoded[min(len(encoded), 1):]...)
+}
+
+func getWitnessVersion(encoded []byte) byte {
+	if len(encoded) == 0 {
+		return firstWitnessFormatVersion
+	}
+	return encoded[0]
+}
 
 // witness is the highest durable WAL position that a node has announced, and the process that announced it.
 type witness struct {
@@ -47,6 +64,8 @@ type witnessRecord struct {
 type witnessTable struct {
 	mutex   sync.Mutex
 	entries map[ids.NodeID]witness
+	// version is that of Config.Witnesses, or 0.
+	version byte
 }
 
 func (w *witnessTable) find(node ids.NodeID) witness {
@@ -66,7 +85,7 @@ func (w *witnessTable) record(node ids.NodeID, announced witness) {
 func (w *witnessTable) encode() []byte {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	encoded := []byte{witnessFormatVersion}
+	encoded := []byte{max(w.version, firstWitnessFormatVersion)}
 	for _, node := range slices.Sorted(maps.Keys(w.entries)) {
 		// binary.Append fails only for types without a fixed size.
 		encoded, _ = binary.Append(encoded, binary.LittleEndian, witnessRecord{node, w.entries[node]})
@@ -79,7 +98,7 @@ func decodeWitnesses(encoded []byte) (map[ids.NodeID]witness, error) {
 	if len(encoded) == 0 {
 		return entries, nil
 	}
-	if encoded[0] != witnessFormatVersion {
+	if encoded[0] < firstWitnessFormatVersion || encoded[0] > witnessFormatVersion {
 		return nil, fmt.Errorf("witness table has format version=%d, expected %d", encoded[0], witnessFormatVersion)
 	}
 	for rest := encoded[1:]; len(rest) > 0; {

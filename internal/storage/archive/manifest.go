@@ -21,6 +21,7 @@ type Cause string
 const (
 	CauseLogRecovery     Cause = "log-recovery"
 	CauseCatalogRecovery Cause = "catalog-recovery"
+	CauseRestore         Cause = "restore"
 	CauseForcedDeletion  Cause = "forced-deletion"
 )
 

@@ -118,5 +118,8 @@ func (b *Batch) DeleteValue(key string) { b.addRecord(record{kind: kindDeleteVal
 // SetRollbackMark sets Recovered.IsRollbackPossible for later calls of Open.
 func (b *Batch) SetRollbackMark() { b.SetValue(rollbackMarkKey, nil) }
 
+// NarrowRollbackMark is SetRollbackMark with Recovered.RollbackExceptions, which new evidence of a rollback empties.
+func (b *Batch) NarrowRollbackMark(exceptions []byte) { b.SetValue(rollbackMarkKey, exceptions) }
+
 // ClearRollbackMark resets Recovered.IsRollbackPossible for later calls of Open.
 func (b *Batch) ClearRollbackMark() { b.DeleteValue(rollbackMarkKey) }

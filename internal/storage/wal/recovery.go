@@ -90,7 +90,7 @@ func (r *recovery) run() error {
 	if err := r.resumeWriting(verdict); err != nil {
 		return err
 	}
-	_, r.result.IsRollbackPossible = r.result.Values[rollbackMarkKey]
+	r.result.RollbackExceptions, r.result.IsRollbackPossible = r.result.Values[rollbackMarkKey]
 	delete(r.result.Values, rollbackMarkKey)
 	return r.index.finishReplay(r.result)
 }

@@ -1,0 +1,93 @@
+package fencing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+func TestRestoreKeepsTheWALIfOneLogHasGainedVoters(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		holder := f.createUnreplicatedLog()
+		require.NoError(t, f.Client.SetCursor(f.newContext(callTimeout), unreplicatedLog, "ledger", 1))
+		f.CreateLogs(1, "grown")
+		f.moveSoleReplica("grown", holder)
+		backups := f.backUpNodes(backupSet{}, holder)
+		request := &weirv1.UpdateLogRequest{Name: "grown", ReplicaCount: new(uint32(3))}
+		_, err := holder.Admin.UpdateLog(f.newContext(time.Minute), request)
+		require.NoError(t, err)
+		f.VerifyReplicas()
+		f.appendValues(holder, "grown", "replicated")
+		f.restoreNodes(backups, holder)
+		f.recoverLogs(holder, unreplicatedLog)
+		cursors, err := f.Client.ListCursors(f.newContext(3*callTimeout), unreplicatedLog)
+		require.NoError(t, err)
+		require.Len(t, cursors, 1)
+		f.requireValues(unreplicatedLog, "only")
+		f.WaitUntilHealthy()
+		f.VerifyReplicas()
+		f.requireValues("grown", "replicated")
+	})
+}
+
+func (f fixture) moveSoleReplica(log string, target *virtual.Node) {
+	if source := f.FindLeader(log); source != target {
+		request := &weirv1.MoveReplicaRequest{Log: log, FromNode: source.Name, ToNode: target.Name}
+		_, err := f.Admin().MoveReplica(f.newContext(time.Minute), request)
+		require.NoError(f.t, err)
+	}
+	f.VerifyReplicas()
+}
+
+func TestRestoreArchivesASoleReplicaThatMovedBetweenTheCopies(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
+		// The catalog keeps its majority, so it needs no recovery.
+		voters := f.FindReplicas(catalogLog)
+		source, target := f.ListOthers(voters...)[0], voters[0]
+		f.createUnreplicatedLog()
+		f.moveSoleReplica(unreplicatedLog, source)
+		backups := f.backUpNodes(backupSet{}, source, target)
+		f.moveSoleReplica(unreplicatedLog, target)
+		f.restoreNodes(backups, source, target)
+		require.Equal(t, [][]string{{"only"}}, f.exportArchives(unreplicatedLog))
+	})
+}
+
+func TestRestoreArchivesALogWhoseReplicasAllMovedBetweenTheCopies(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 7}, func(t *testing.T, f fixture) {
+		others := f.ListOthers(f.FindReplicas(testLog)...)
+		backups := f.backUpNodes(backupSet{}, f.ListOthers(others[0])...)
+		f.moveReplicas(others[1:])
+		time.Sleep(healTime)
+		f.backUpNodes(backups, others[0])
+		f.restoreNodes(backups, f.Nodes...)
+		f.recoverLogs(others[0], catalogLog)
+		time.Sleep(healTime)
+		require.Contains(t, f.exportArchives(testLog), []string{"shared"})
+	})
+}
+
+func TestRecoveredLogSurvivesARestartWhileAnotherWaits(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		f.CreateLogs(3, "waiting")
+		f.restoreNodes(f.backUpNodes(backupSet{}, f.Nodes...), f.Nodes...)
+		f.recoverLogs(f.Nodes[0], catalogLog, testLog)
+		time.Sleep(time.Minute)
+		killNodes(f.Nodes...)
+		backups := backupSet{}
+		for _, node := range f.Nodes {
+			backups[node] = node.Disk.Clone()
+			node.Start()
+		}
+		f.appendValues(f.Nodes[0], testLog, "restarted")
+		require.Error(t, f.tryAppend(f.Nodes[0], "waiting", "unnoticed"))
+
+		// The confirmations in a copy do not outlast its restore.
+		f.restoreNodes(backups, f.Nodes...)
+		require.Error(t, f.tryAppend(f.Nodes[0], testLog, "second history"))
+	})
+}
