@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
-	"golang.org/x/sync/errgroup"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
@@ -22,8 +22,6 @@ const (
 	retentionAgeConfig   = "retention.ms"
 	retentionBytesConfig = "retention.bytes"
 	unlimitedRetention   = "-1"
-	// maxConcurrentUpdates bounds the topics that one request changes at a time. All share its changeDeadline.
-	maxConcurrentUpdates = 16
 )
 
 // fixedConfigs are the topic configurations that have one possible value.
@@ -124,33 +122,34 @@ func describeRetention(name string, limit uint64) topicConfig {
 func (s *Server) alterConfigs(
 	ctx context.Context, sender *call, request *kmsg.IncrementalAlterConfigsRequest,
 ) *kmsg.IncrementalAlterConfigsResponse {
-	state, catalogErr := s.fetchChangeBase(ctx, sender)
-	ctx, cancel := sender.beginChange(admin.WithCommitDeadline(ctx, sender.changeDeadline))
-	defer cancel()
 	response := kmsg.NewPtrIncrementalAlterConfigsResponse()
-	response.Resources = make([]kmsg.IncrementalAlterConfigsResponseResource, len(request.Resources))
-	var updates errgroup.Group
-	updates.SetLimit(maxConcurrentUpdates)
-	for index, resource := range request.Resources {
-		updates.Go(func() error {
-			plan, err := planUpdate(&resource)
-			err = cmp.Or(err, catalogErr)
-			if err == nil {
-				err = sender.checkTopicAdmin(state, plan.KafkaTopic)
-			}
-			if err == nil && !request.ValidateOnly {
-				plan.Name = state.FindPartition(plan.KafkaTopic, 0).Name
-				_, err = s.admin.UpdateLog(ctx, plan)
-			}
-			response.Resources[index] = kmsg.IncrementalAlterConfigsResponseResource{
-				ResourceType: resource.ResourceType, ResourceName: resource.ResourceName,
-				ErrorCode: convertError(err), ErrorMessage: describeError(err),
-			}
-			return nil
+	for _, resource := range request.Resources {
+		err := s.alterResource(ctx, sender, &resource, request.ValidateOnly)
+		response.Resources = append(response.Resources, kmsg.IncrementalAlterConfigsResponseResource{
+			ResourceType: resource.ResourceType, ResourceName: resource.ResourceName,
+			ErrorCode: convertError(err), ErrorMessage: describeError(err),
 		})
 	}
-	_ = updates.Wait() // No goroutine returns an error.
 	return response
+}
+
+// alterResource has a deadline for its commit, because no ID shows that a later request has set the same configuration.
+func (s *Server) alterResource(
+	ctx context.Context, sender *call, resource *kmsg.IncrementalAlterConfigsRequestResource, isValidation bool,
+) error {
+	plan, err := planUpdate(resource)
+	if err != nil {
+		return err
+	}
+	state, err := s.fetchChangeBase(ctx, sender)
+	if err := cmp.Or(err, sender.checkTopicAdmin(state, plan.KafkaTopic)); err != nil || isValidation {
+		return err
+	}
+	ctx, cancel := sender.beginChange(admin.WithCommitDeadline(ctx, time.Now().Add(sender.age.computeTimeLeft())))
+	defer cancel()
+	plan.Name = state.FindPartition(plan.KafkaTopic, 0).Name
+	_, err = s.admin.UpdateLog(ctx, plan)
+	return err
 }
 
 func planUpdate(resource *kmsg.IncrementalAlterConfigsRequestResource) (*weirv1.UpdateLogRequest, error) {

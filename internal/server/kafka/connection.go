@@ -66,8 +66,9 @@ type connection struct {
 	lengthBuffer   [frameLengthBytes]byte
 	// output holds the responses that are not yet written, and is nil without any. It belongs to the writer.
 	output *[]byte
-	// gaps belongs to the writer.
-	gaps gapTracker
+	// gaps and catalogOutage belong to the writer.
+	catalogOutage readGap
+	gaps          gapTracker
 }
 
 func (s *Server) serveConnection(ctx context.Context, socket server.Socket) {

@@ -39,7 +39,7 @@ func newGroupAPI[Request kmsg.Request, Response kmsg.Response](
 }
 
 func (c *call) describeGroupClient() group.Client {
-	return group.Client{Rights: c.caller, ID: c.clientID, Host: c.clientHost, ChangeDeadline: c.changeDeadline}
+	return group.Client{Rights: c.caller, ID: c.clientID, Host: c.clientHost, IsLate: c.age.isLate}
 }
 
 func (s *Server) findCoordinators(

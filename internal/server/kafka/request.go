@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kbin"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -28,10 +27,8 @@ type requestHeader struct {
 type call struct {
 	session
 	clientID string
-	// arrivalTime is the earliest time at which the request may have arrived. Produce has none.
-	arrivalTime time.Time
-	// changeDeadline is when the sender may have given up on an administrative request.
-	changeDeadline time.Time
+	// age is not set for Produce.
+	age requestAge
 	// node is the local node, and not nil.
 	node *node.Node
 }
@@ -86,7 +83,7 @@ func (c *connection) startExchange(ctx context.Context, frame []byte) (*exchange
 	if produceRequest, isProduce := request.(*kmsg.ProduceRequest); isProduce {
 		return c.startProduce(ctx, &sender, header, produceRequest, body)
 	}
-	sender.arrivalTime = c.findEarliestArrival()
+	sender.age = c.newRequestAge()
 	sender.clientID = string(clientID)
 	pending, err := c.server.prepareHandler(ctx, sender, header, request, body)
 	if err == nil {
@@ -118,10 +115,9 @@ func (s *Server) prepareHandler(
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", header.key.Name(), err)
 	}
-	queueTime := time.Now()
+	sender.age.timeout = selectChangeTimeout(request)
 	runHandler := func(ctx context.Context) (kmsg.Response, error) {
 		defer release()
-		sender.changeDeadline = sender.arrivalTime.Add(computeMaxChangeDelay(request, time.Since(queueTime)))
 		if err := errors.Join(ctx.Err(), sender.caller.CheckRevocation(s.config.Cluster.Catalog())); err != nil {
 			return nil, err
 		}

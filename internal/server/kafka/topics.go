@@ -37,14 +37,20 @@ func (s *Server) fetchLatestCatalog(ctx context.Context) (*catalog.State, error)
 	return state, nil
 }
 
-// fetchChangeBase is fetchLatestCatalog for a request that changes topics. The result is from before the sender's
-// changeDeadline, so the IDs in it are those of no later topic.
+// fetchChangeBase is fetchLatestCatalog for a request that changes topics. The result is from before the sender may have
+// given up, so the IDs in it are those of no later topic.
 func (s *Server) fetchChangeBase(ctx context.Context, sender *call) (*catalog.State, error) {
-	ctx, cancel := context.WithDeadline(ctx, sender.changeDeadline)
+	startTime, timeLeft := time.Now(), sender.age.computeTimeLeft()
+	if timeLeft <= 0 {
+		return s.config.Cluster.Catalog(), errLateChange
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeLeft)
 	defer cancel()
 	state, err := s.fetchLatestCatalog(ctx)
-	if time.Now().After(sender.changeDeadline) {
-		return state, cmp.Or(err, errLateChange)
+	if err != nil {
+		sender.age.catalogOutage.recordInterval(startTime, time.Now())
+	} else if time.Since(startTime) > timeLeft {
+		err = errLateChange
 	}
 	return state, err
 }

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -24,19 +25,22 @@ func TestChangeThatWaitedForTheCatalogHasNoEffect(t *testing.T) {
 			network.Conditions{IsHolding: true})
 		altering.sendRequest(update)
 		deleting.sendRequest(deletion)
+		deleting.sendRequest(deletion)
 		time.Sleep(3050 * time.Millisecond)
 		c.Network.Heal()
 		response, err := altering.receiveResponse(update)
 		require.NoError(t, err)
 		requireCode(t, kerr.RequestTimedOut, response.(*kmsg.IncrementalAlterConfigsResponse).Resources[0].ErrorCode)
-		response, err = deleting.receiveResponse(deletion)
-		require.NoError(t, err)
-		requireCode(t, kerr.RequestTimedOut, response.(*kmsg.DeleteTopicsResponse).Topics[0].ErrorCode)
+		for range 2 {
+			response, err = deleting.receiveResponse(deletion)
+			require.NoError(t, err)
+			requireCode(t, kerr.RequestTimedOut, response.(*kmsg.DeleteTopicsResponse).Topics[0].ErrorCode)
+		}
 		require.Equal(t, map[string]uint64{"a": 5000}, listRetentionsByLog(t, c))
 	})
 }
 
-func TestWaitBehindALongPollExpiresADeletionButNoCommit(t *testing.T) {
+func TestWaitBehindALongPollEndsOnlyAShorterTimeout(t *testing.T) {
 	runWithTopic(t, virtual.Options{NodeCount: 3}, func(t *testing.T, c *virtual.Cluster, _ *virtual.Node) {
 		requireCode(t, nil, connectBroker(t, c, c.Nodes[0]).createTopic("a", 3, 3))
 		request := &kmsg.FindCoordinatorRequest{Version: 3, CoordinatorKey: "ledger"}
@@ -52,7 +56,8 @@ func TestWaitBehindALongPollExpiresADeletionButNoCommit(t *testing.T) {
 		commit := &kmsg.OffsetCommitRequest{Version: 8, Group: "ledger", Generation: -1, Topics: []kmsg.OffsetCommitRequestTopic{
 			{Topic: "a", Partitions: []kmsg.OffsetCommitRequestTopicPartition{{LeaderEpoch: -1}}},
 		}}
-		requests := []kmsg.Request{poll, commit, &kmsg.DeleteTopicsRequest{TopicNames: []string{"a"}}}
+		requests := []kmsg.Request{poll, commit, &kmsg.DeleteTopicsRequest{TopicNames: []string{"a"}, TimeoutMillis: 4000},
+			&kmsg.DeleteTopicsRequest{TopicNames: []string{"a"}, TimeoutMillis: 30000}}
 		for _, request := range requests {
 			b.sendRequest(request)
 		}
@@ -64,5 +69,35 @@ func TestWaitBehindALongPollExpiresADeletionButNoCommit(t *testing.T) {
 		}
 		requireCode(t, nil, responses[1].(*kmsg.OffsetCommitResponse).Topics[0].Partitions[0].ErrorCode)
 		requireCode(t, kerr.RequestTimedOut, responses[2].(*kmsg.DeleteTopicsResponse).Topics[0].ErrorCode)
+		requireCode(t, nil, responses[3].(*kmsg.DeleteTopicsResponse).Topics[0].ErrorCode)
+	})
+}
+
+func TestChangesThatKeepProgressingDoNotExpire(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		names := virtual.ListNames(c.Nodes...)
+		c.Network.SetLinks(names, names, network.Conditions{Delay: 20 * time.Millisecond})
+		b := connectBroker(t, c, c.Nodes[0])
+		creation, update := &kmsg.CreateTopicsRequest{}, &kmsg.IncrementalAlterConfigsRequest{}
+		for index := range 60 {
+			creation.Topics = []kmsg.CreateTopicsRequestTopic{{
+				Topic: fmt.Sprint("topic", index), NumPartitions: 1, ReplicationFactor: 1,
+				Configs: []kmsg.CreateTopicsRequestTopicConfig{{Name: "retention.ms", Value: new("5000")}},
+			}}
+			b.sendRequest(creation)
+			update.Resources = append(update.Resources, newUnlimitedRetentionRequest(creation.Topics[0].Topic).Resources...)
+		}
+		startTime := time.Now()
+		for range update.Resources {
+			response, err := b.receiveResponse(creation)
+			require.NoError(t, err)
+			requireCode(t, nil, response.(*kmsg.CreateTopicsResponse).Topics[0].ErrorCode)
+		}
+		require.Greater(t, time.Since(startTime), 4*time.Second)
+		startTime = time.Now()
+		for _, result := range b.call(update).(*kmsg.IncrementalAlterConfigsResponse).Resources {
+			requireCode(t, nil, result.ErrorCode)
+		}
+		require.Greater(t, time.Since(startTime), 4*time.Second)
 	})
 }

@@ -112,7 +112,7 @@ func (s *Service) DeleteGroups(
 	catalogErr := s.synchronizeCatalog(ctx)
 	names := listDistinctNames(request.Groups)
 	topics, errs := make([][]string, len(names)), make([]error, len(names))
-	// All deletions are decided first, because they share client.ChangeDeadline.
+	// All deletions are decided first, so that one with an unavailable partition makes no other late.
 	for index, name := range names {
 		errs[index] = ctx.Err()
 		if errs[index] != nil {

@@ -191,8 +191,7 @@ type consumer struct {
 	instanceID *string
 	memberID   string
 	generation int32
-	// changeDeadline is that of each request.
-	changeDeadline time.Time
+	isLate     bool
 }
 
 func newConsumer(t *testing.T, service *Service) *consumer {
@@ -200,7 +199,7 @@ func newConsumer(t *testing.T, service *Service) *consumer {
 }
 
 func (c *consumer) getClient() Client {
-	return Client{Rights: &c.rights, ID: "test", ChangeDeadline: c.changeDeadline}
+	return Client{Rights: &c.rights, ID: "test", IsLate: func() bool { return c.isLate }}
 }
 
 // startJoin returns once the request waits or has its answer. finishJoin waits for that answer.

@@ -2,7 +2,6 @@ package group
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -11,11 +10,11 @@ import (
 
 func TestLateAdministrativeRequestChangesNoOffset(t *testing.T) {
 	runWithMember(t, func(t *testing.T, _ *fakeCluster, first *consumer) {
-		first.changeDeadline = time.Now().Add(-time.Millisecond)
+		first.isLate = true
 		require.NoError(t, first.commitOffset(5))
 		require.NoError(t, first.sendLeave())
 		late := newConsumer(t, first.service)
-		late.changeDeadline = first.changeDeadline
+		late.isLate = true
 		require.ErrorIs(t, late.deleteGroup(), kerr.CoordinatorLoadInProgress)
 		require.ErrorIs(t, late.deleteOffset(), kerr.CoordinatorLoadInProgress)
 		require.ErrorIs(t, late.commitOffset(1), kerr.CoordinatorLoadInProgress)
@@ -28,7 +27,7 @@ func TestLateRemovalOfAnInstanceKeepsItsMember(t *testing.T) {
 		static := newConsumer(t, first.service)
 		static.instanceID = new("instance")
 		addMember(t, static, first)
-		first.changeDeadline = time.Now().Add(-time.Millisecond)
+		first.isLate = true
 		response := first.service.LeaveGroup(t.Context(), first.getClient(), &kmsg.LeaveGroupRequest{
 			Version: 3, Group: testGroup, Members: []kmsg.LeaveGroupRequestMember{{InstanceID: static.instanceID}},
 		})

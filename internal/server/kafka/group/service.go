@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"golang.org/x/sync/semaphore"
@@ -73,13 +72,13 @@ type Client struct {
 	Rights
 	ID   string
 	Host string
-	// ChangeDeadline, unless it is zero, is when the sender may have given up on an administrative request.
-	ChangeDeadline time.Time
+	// IsLate reports whether the sender may have given up on an administrative request.
+	IsLate func() bool
 }
 
 // checkChangeDeadline returns an error that clients retry. It belongs in the change that decides the request.
 func (c Client) checkChangeDeadline() error {
-	if !c.ChangeDeadline.IsZero() && time.Now().After(c.ChangeDeadline) {
+	if c.IsLate() {
 		return kerr.CoordinatorLoadInProgress
 	}
 	return nil
