@@ -174,6 +174,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-12: a shorter retention frees nothing on a full disk (open)](bug-journal-12-retention-on-a-full-disk.md)
 - [journal-13: a snapshot does not converge while its source's fsyncs keep stalling](bug-journal-13-stalling-source.md)
 - [journal-14: logs wait at a failover for a follower with a full backlog (open)](bug-journal-14-reserve-at-failover.md)
+- [Records were missing under a retention of 120 s (not reproduced)](bug-journal-3-early-removal.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
 - [journal-20: stuck readers make every read busy](bug-journal-20-stuck-readers.md)
 - [journal-21: memory outside every budget, and shares above the limit (partly open)](bug-journal-21-uncharged-memory.md)

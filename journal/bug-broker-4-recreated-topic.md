@@ -10,7 +10,15 @@ Fetch ended at version 12, which names a topic only by its name.
 ## Fix
 
 Fetch has version 13, with topic IDs. franz-go now reports `UNKNOWN_TOPIC_ID`. librdkafka and kafka-python still skipped 100 records.
-The case was not run against Kafka.
+
+Apache Kafka does the same. A consumer is spared only if it happens to fetch while the new topic is shorter than its offset, or if it notices the new ID.
+
+| Of four runs, those in which the consumer skipped records without an error | weir | Apache Kafka 4.1.0 |
+|---|---|---|
+| librdkafka | 2 | 2 |
+| kafka-python | 2 | 4 |
+| KafkaJS | 0; once it read the first records last | 3; likewise |
+| Java, franz-go | 0 | 0 |
 
 ## Cost
 
