@@ -61,9 +61,11 @@ func (c *Client) GetCursor(ctx context.Context, log, name string) (Cursor, error
 	})
 	if err == nil {
 		logRoute := &c.getProducer(log).route
-		logID := cmp.Or(response.LogId, logRoute.getLogID())
-		logRoute.origins.positions.add(response.GetCursor().GetOffset(), logID)
-		logRoute.recordGeneration(logID, response.GetCursor().GetRecoveryGeneration())
+		// A v0.2.0 node sends no log ID, and the route's may be that of a deleted log.
+		if response.LogId != 0 {
+			logRoute.origins.positions.add(response.GetCursor().GetOffset(), response.LogId)
+		}
+		logRoute.recordGeneration(cmp.Or(response.LogId, logRoute.getLogID()), response.GetCursor().GetRecoveryGeneration())
 	}
 	return convertCursor(response.GetCursor()), err
 }

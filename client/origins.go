@@ -18,7 +18,7 @@ type offsetOrigins struct {
 	positions returnedOffsets
 	// lookupEnds has the last offset of each page of a key lookup.
 	lookupEnds returnedOffsets
-	// pageLogID is the ID of the log that answered the latest Read, or 0.
+	// pageLogID is the ID of the log of the latest Read or removed reader, or 0.
 	pageLogID atomic.Uint64
 
 	mutex sync.Mutex
@@ -30,7 +30,14 @@ type offsetOrigins struct {
 func (o *offsetOrigins) addReader(reader *Reader) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.readers = append(slices.DeleteFunc(o.readers, func(other *Reader) bool { return other.hasEnded.Load() }), reader)
+	o.readers = slices.DeleteFunc(o.readers, func(other *Reader) bool {
+		hasEnded := other.hasEnded.Load()
+		if hasEnded {
+			o.recordRemovedReader(other)
+		}
+		return hasEnded
+	})
+	o.readers = append(o.readers, reader)
 }
 
 func (o *offsetOrigins) removeReader(reader *Reader) {
@@ -41,7 +48,17 @@ func (o *offsetOrigins) removeReader(reader *Reader) {
 		return
 	}
 	o.readers = slices.Delete(o.readers, index, index+1)
-	if position := reader.position.Load(); position != nil && position.nextOffset != nil && !reader.hasEnded.Load() {
+	o.recordRemovedReader(reader)
+}
+
+// recordRemovedReader keeps the log of reader, because the application may still store any offset that it returned.
+func (o *offsetOrigins) recordRemovedReader(reader *Reader) {
+	position := reader.position.Load()
+	if position == nil {
+		return
+	}
+	o.pageLogID.Store(position.logID)
+	if position.nextOffset != nil && !reader.hasEnded.Load() {
 		o.positions.add(*position.nextOffset, position.logID)
 	}
 }

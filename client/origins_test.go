@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/test/virtual/bubble"
 )
@@ -132,5 +134,57 @@ func TestKeyLookupDoesNotContinueInRecreatedLog(t *testing.T) {
 		records, err = c.LookupKey(t.Context(), testLog, testKey, 0)
 		require.NoError(t, err)
 		require.Len(t, records, 5)
+	})
+}
+
+func TestSetCursorChecksAClosedOrReplacedReader(t *testing.T) {
+	closeReader := func(_ *client.Client, reader *client.Reader) { reader.Close() }
+	replaceReader := func(c *client.Client, _ *client.Reader) { c.NewReader(testLog, client.Position{}) }
+	for name, testCase := range map[string]struct {
+		receivesError bool
+		removeReader  func(*client.Client, *client.Reader)
+	}{
+		"closed":               {false, closeReader},
+		"closed after error":   {true, closeReader},
+		"replaced after error": {true, replaceReader},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.RunParallel(t, func(t *testing.T) {
+				cluster, c := startCluster(t)
+				appendKeyedRecords(t, cluster, 3)
+				reader := openReader(t, c, client.Position{})
+				recreateLog(t, cluster, 5)
+				if testCase.receivesError {
+					_, err := reader.Next(t.Context())
+					require.ErrorIs(t, err, client.ErrNotFound)
+				}
+				testCase.removeReader(c, reader)
+				require.ErrorIs(t, c.SetCursor(t.Context(), testLog, "ledger", 2), client.ErrNotFound)
+				require.NoError(t, c.SetCursor(t.Context(), testLog, "ledger", 2), "the deletion is reported once")
+			})
+		})
+	}
+}
+
+// The GetCursorResponse of v0.2.0 has no log_id.
+func TestCursorWithoutLogIDIsNotAttributedToAStaleRoute(t *testing.T) {
+	removeLogID := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		response, err := handler(ctx, request)
+		if cursor, isCursor := response.(*weirv1.GetCursorResponse); isCursor && err == nil {
+			cursor.LogId = 0
+		}
+		return response, err
+	}
+	bubble.RunParallel(t, func(t *testing.T) {
+		cluster := startNodes(t, 1, grpc.ChainUnaryInterceptor(removeLogID))
+		cluster.CreateLogs(testLog)
+		c := connectClient(t, cluster)
+		_, err := c.ListCursors(t.Context(), testLog)
+		require.NoError(t, err)
+		recreateLog(t, cluster, 5)
+		require.NoError(t, connectClient(t, cluster).SetCursor(t.Context(), testLog, "ledger", 2))
+		cursor, err := c.GetCursor(t.Context(), testLog, "ledger")
+		require.NoError(t, err)
+		openReader(t, c, client.AtOffset(cursor.Offset))
 	})
 }
