@@ -65,9 +65,8 @@ func (n *node) runTrials() {
 // recordLateness notes that the client's own reads delay s. That shows a limit of all paths if s is already relayed.
 func (s *session) recordLateness() {
 	c := s.node.client
-	now := c.getTime()
-	if s.isDownloading() && (s.relay != nil || int64(now) < c.slowDownlinkExpiry.Load()) {
-		c.slowDownlinkExpiry.Store(int64(now + pathMemory))
+	if s.relay != nil && s.isDownloading() {
+		c.slowDownlinkExpiry.Store(int64(c.getTime() + pathMemory))
 	}
 }
 
@@ -152,6 +151,10 @@ func (n *node) tryPath(current, relay *session) (isReplaced bool) {
 			n.toleranceShift.Store(min(n.toleranceShift.Load()+1, maxToleranceShift))
 		}
 		current.retire()
+		if relay == nil {
+			// The trial had no download, so the client must be free to leave the direct path again.
+			n.client.slowDownlinkExpiry.Store(0)
+		}
 	}
 	return true
 }

@@ -3,6 +3,8 @@ package paths
 import (
 	"context"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -140,4 +142,54 @@ func TestReaderKeepsItsPathIfAllAreEquallySlow(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestClientLeavesASlowLinkOnceTheOtherPathsHaveRecovered(t *testing.T) {
+	const recordBytes = 50_000
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		c.CreateLogs(3, testLog)
+		for range 200 {
+			appendRecord(c, testLog, make([]byte, recordBytes))
+		}
+		leader := c.FindLeader(testLog)
+		limitFollowers := func(bytesPerSecond int64) {
+			for _, follower := range c.ListOthers(leader) {
+				c.Network.SetLink(follower.Name, "consumer", network.Conditions{BytesPerSecond: bytesPerSecond})
+			}
+		}
+		c.Network.SetLink(leader.Name, "consumer", network.Conditions{BytesPerSecond: 300_000})
+		limitFollowers(1_000_000)
+		consumer := c.NewClient("consumer")
+		ctx, cancel := context.WithCancel(t.Context())
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		defer cancel()
+		calls.Go(func() {
+			for ctx.Err() == nil {
+				reader := consumer.NewReader(testLog, client.Position{})
+				for count := 0; count < 200 && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+					records, _ := reader.Next(ctx)
+					count += len(records)
+				}
+				reader.Close()
+			}
+		})
+		var failureCount atomic.Int32
+		appendFor := func(duration time.Duration, countsFailures bool) {
+			for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+				calls.Go(func() {
+					if _, err := consumer.Append(t.Context(), testLog, client.Record{}); err != nil && countsFailures {
+						failureCount.Add(1)
+					}
+				})
+			}
+		}
+		appendFor(8*time.Second, false)
+		limitFollowers(0)
+		appendFor(2*time.Second, false)
+		appendFor(15*time.Second, true)
+		cancel()
+		calls.Wait()
+		require.Zero(t, failureCount.Load())
+	})
 }
