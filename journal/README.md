@@ -131,6 +131,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [broker-3: kafka-python skips records after a node's restart](bug-broker-3-leader-without-address.md)
 - [broker-4: consumers skip the first records of a recreated topic (partly open)](bug-broker-4-recreated-topic.md)
 - [broker-5: a delayed DeleteTopics or AlterConfigs destroyed later records](bug-broker-5-late-administration.md)
+- [callers-1: readers on a shared slow link are closed forever](bug-callers-1-slow-readers.md)
+- [callers-2: a client stays on a limited link after the other paths have recovered](bug-callers-2-limited-link.md)
 - [callers-3: a cursor from a v0.2.0 node makes an existing log absent](bug-callers-3-cursor-without-log-id.md)
 - [callers-4: `SetCursor` after `Close` stores an offset in a recreated log](bug-callers-4-closed-reader.md)
 - [clients-1: a reader on a slow link discards its responses](bug-clients-1-slow-link.md)

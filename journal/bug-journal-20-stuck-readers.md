@@ -10,7 +10,7 @@ A response is charged until the socket has taken it, and gRPC has no time limit 
 ## Fix
 
 Each call registers its unsent responses: reads, tails, append results, listings and tunnels, by gRPC, framing, HTTP and Kafka. While
-their budget refuses large responses, the node closes the connections with the most bytes that are older than 5 s. A closed connection
+their budget refuses large responses, the node closes the connections with the most bytes that have made [no progress](bug-callers-1-slow-readers.md) for 5 s. A closed connection
 now releases its responses at once, and not at a later collection.
 
 ## Cost

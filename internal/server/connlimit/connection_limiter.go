@@ -209,6 +209,8 @@ type Connection struct {
 	lastCaller        security.Caller
 	revokedSweepCount int
 	isOfNode          bool
+	// acknowledgedBytes is that of the socket at the latest sweep that found a pending write.
+	acknowledgedBytes int64
 }
 
 // Address lets a call find its connection.

@@ -4,7 +4,13 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/saltmarsh/weir/internal/sys/socket"
 )
+
+// minBacklogBytes in the queue of a socket, one HTTP/2 frame, mean that responses wait for the socket. With less, they
+// wait for the flow control of their own streams.
+const minBacklogBytes = 16 << 10
 
 // ResponseBudget is a budget to which unsent responses are charged.
 type ResponseBudget interface {
@@ -19,7 +25,9 @@ type PendingWrite struct {
 	// OnDiscard, if not nil, is called if the call ends before EndWrite.
 	OnDiscard func()
 
-	sweepCount int
+	// blockedSweepCount counts the sweeps that found no backlog in the socket. stalledSweepCount counts those since
+	// the client last acknowledged a byte.
+	blockedSweepCount, stalledSweepCount int
 }
 
 // BeginWrite registers write until EndWrite. call may be nil.
@@ -48,18 +56,35 @@ func (call *Call) EndWrite(write *PendingWrite) {
 	call.writes = slices.DeleteFunc(call.writes, func(other *PendingWrite) bool { return other == write })
 }
 
-// stuckWrites holds, for each budget and connection, the bytes that have waited for stuckWriteSweeps.
+// stuckWrites holds, for each budget and connection, the bytes that were blocked or stalled for stuckWriteSweeps.
+// Responses that wait only for a slow link are not stuck: their readers would reconnect, and none would ever finish.
 type stuckWrites map[ResponseBudget]map[*Connection]int64
 
-// addCall counts one more sweep for the writes of call. It requires the mutex of the call's connection.
-func (s stuckWrites) addCall(call *Call) {
-	for _, write := range call.writes {
-		write.sweepCount++
-		if write.sweepCount > stuckWriteSweeps {
+// addConnection counts one more sweep for the writes of c. It requires the mutex of c.
+func (s stuckWrites) addConnection(c *Connection) {
+	var writes []*PendingWrite
+	for _, call := range c.calls {
+		writes = append(writes, call.writes...)
+	}
+	if len(writes) == 0 {
+		return
+	}
+	info, _ := socket.ReadTCPInfo(c.Conn) // Without statistics, the age of a write decides.
+	hasProgress := info.AcknowledgedBytes != c.acknowledgedBytes
+	c.acknowledgedBytes = info.AcknowledgedBytes
+	for _, write := range writes {
+		if info.QueuedBytes < minBacklogBytes {
+			write.blockedSweepCount++
+		}
+		write.stalledSweepCount++
+		if hasProgress {
+			write.stalledSweepCount = 0
+		}
+		if max(write.blockedSweepCount, write.stalledSweepCount) > stuckWriteSweeps {
 			if s[write.Budget] == nil {
 				s[write.Budget] = make(map[*Connection]int64)
 			}
-			s[write.Budget][call.connection] += int64(write.SizeBytes)
+			s[write.Budget][c] += int64(write.SizeBytes)
 		}
 	}
 }

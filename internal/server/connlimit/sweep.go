@@ -22,7 +22,7 @@ const (
 	revokedCallSweeps = int(3 * time.Second / SweepInterval)
 	// canceledCallSweeps follow the cancellation of a call. If it has not ended by then, its connection is closed.
 	canceledCallSweeps = int(time.Second / SweepInterval)
-	// stuckWriteSweeps is the age of a response whose reader counts as stuck.
+	// stuckWriteSweeps is the time without progress after which a response's reader counts as stuck.
 	stuckWriteSweeps = int(5 * time.Second / SweepInterval)
 
 	// Anonymous connections have 1/anonymousConnectionDivisor of the connections, and at least minAnonymousConnections.
@@ -74,8 +74,8 @@ func (l *Listener) listExcessAnonymousConnections() (excess []*Connection) {
 func (c *Connection) sweep(state *catalog.State, stuck stuckWrites) (shouldClose bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	stuck.addConnection(c)
 	for _, call := range c.calls {
-		stuck.addCall(call)
 		shouldClose = call.sweep(state) || shouldClose
 	}
 	if c.anonymousBytes > freeAnonymousBytes {

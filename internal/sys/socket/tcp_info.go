@@ -13,6 +13,8 @@ type TCPInfo struct {
 	SentCount, RetransmittedCount uint32
 	// RoundTrip is a moving average, which includes queueing. MinRoundTrip is the lowest of the last minutes.
 	RoundTrip, MinRoundTrip time.Duration
+	// AcknowledgedBytes is the total that the receiver has acknowledged. QueuedBytes are written and not acknowledged.
+	AcknowledgedBytes, QueuedBytes int64
 }
 
 // ReadTCPInfo returns the zero TCPInfo and false if connection is closed or has no statistics. A connection that is

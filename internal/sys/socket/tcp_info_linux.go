@@ -16,6 +16,8 @@ func readKernelTCPInfo(socket syscall.RawConn) (result TCPInfo, found bool) {
 				SentCount: info.Data_segs_out, RetransmittedCount: info.Total_retrans - info.Dsack_dups,
 				RoundTrip: time.Duration(info.Rtt) * time.Microsecond, MinRoundTrip: time.Duration(min(info.Min_rtt,
 					info.Rtt)) * time.Microsecond,
+				AcknowledgedBytes: int64(info.Bytes_acked),
+				QueuedBytes:       int64(info.Notsent_bytes) + max(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked), 0),
 			}
 			found = true
 		}

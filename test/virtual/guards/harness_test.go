@@ -63,7 +63,11 @@ type rawClient struct {
 
 // connectRaw returns a client whose streams can receive windowBytes. secret may be empty.
 func connectRaw(c *virtual.Cluster, address, secret string, windowBytes uint32) *rawClient {
-	connection := c.DialHTTP2(virtual.ClientHost, address)
+	return connectRawFrom(c, virtual.ClientHost, address, secret, windowBytes)
+}
+
+func connectRawFrom(c *virtual.Cluster, host, address, secret string, windowBytes uint32) *rawClient {
+	connection := c.DialHTTP2(host, address)
 	r := &rawClient{
 		framer: http2.NewFramer(connection, nil), secret: secret, nextStreamID: 1,
 		settings: make(chan map[http2.SettingID]uint32, 1),

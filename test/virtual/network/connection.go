@@ -252,5 +252,7 @@ func (c *connection) RemoteAddr() net.Addr { return c.outbound.receiver.address 
 func (c *connection) TCPInfo() socket.TCPInfo {
 	c.process.network.mutex.Lock()
 	defer c.process.network.mutex.Unlock()
-	return c.outbound.info
+	info := c.outbound.info
+	info.QueuedBytes = int64(c.outbound.unsentBytes)
+	return info
 }

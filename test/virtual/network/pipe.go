@@ -113,6 +113,7 @@ func (p *pipe) sendSegment(now time.Time) {
 	if errors.Is(sent.err, syscall.ECONNRESET) && p.resetTime.IsZero() {
 		p.resetTime = sent.arrivalTime
 	}
+	p.info.AcknowledgedBytes += int64(sent.sizeBytes)
 	p.info.SentCount += uint32(packetCount + lossCount)
 	p.info.RetransmittedCount += uint32(lossCount)
 	p.info.RoundTrip += (roundTrip + p.sendTime.Sub(now) - p.info.RoundTrip) / 8
