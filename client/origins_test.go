@@ -150,7 +150,9 @@ func TestSetCursorChecksAClosedOrReplacedReader(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.RunParallel(t, func(t *testing.T) {
-				cluster, c := startCluster(t)
+				cluster := startNodes(t, 3)
+				cluster.CreateLogs(testLog)
+				c := connectClient(t, cluster)
 				appendKeyedRecords(t, cluster, 3)
 				reader := openReader(t, c, client.Position{})
 				recreateLog(t, cluster, 5)
