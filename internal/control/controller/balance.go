@@ -21,6 +21,8 @@ const (
 	maxSearchedLogs     = 10_000
 	// maxOutgoingMovesPerNode bounds the balancing moves away from one node, whose logs' replicas are the sources.
 	maxOutgoingMovesPerNode = 2 * maxBalanceMovesPerNode
+	// minClusterMoveLimit is the lowest limit on the moves in progress in the cluster; see hasMoveCapacity.
+	minClusterMoveLimit = 64
 )
 
 type replicaBalanceState struct {
@@ -52,7 +54,7 @@ func (p *replicaPlanner) planBalance() {
 	balancer := placement.NewBalancer(p.placer, state.hasBegun)
 	hasImbalance := false
 	searchedCount := 0
-	for limit := sampledLogCount; searchedCount < min(limit, len(state.unsearched)); searchedCount++ {
+	for limit := sampledLogCount; searchedCount < min(limit, len(state.unsearched)) && p.hasMoveCapacity(); searchedCount++ {
 		index := state.unsearched[searchedCount]
 		if index >= len(entries) || p.isDeltaFull() {
 			continue
@@ -101,6 +103,12 @@ func (p *replicaPlanner) balanceLog(balancer *placement.Balancer, entry *catalog
 		p.replicaBalance.hasBegun = true
 	}
 	return true
+}
+
+// hasMoveCapacity limits balancing to one move in progress per node of the cluster, or to minClusterMoveLimit.
+// The limits of each node alone let all nodes open connections and start copies in the same round.
+func (p *replicaPlanner) hasMoveCapacity() bool {
+	return p.activeMoveCount < max(minClusterMoveLimit, len(p.nodes))
 }
 
 // canMove requires that the voters which stay are caught up, and that those which leave are neither paused nor

@@ -24,6 +24,8 @@ type replicaPlanner struct {
 	unhealthyNodes []ids.NodeID
 	// drainedNodes are healthy, and get a replica only if its log would otherwise have too few.
 	drainedNodes []ids.NodeID
+	// activeMoveCount omits the moves that wait for an unavailable voter, which would block all balancing.
+	activeMoveCount int
 }
 
 func (r *round) planReplicas() {
@@ -64,6 +66,10 @@ func (p *replicaPlanner) isDeltaFull() bool {
 
 // countMove counts the unfinished copies of moved, which is the present or the planned entry of log.
 func (p *replicaPlanner) countMove(moved *catalog.Log, log *logHistory) {
+	isUnavailable := func(voter ids.ReplicaID) bool { return !p.getNode(voter.Node()).isAvailable }
+	if !slices.ContainsFunc(moved.Voters, isUnavailable) {
+		p.activeMoveCount++
+	}
 	for _, voter := range moved.Voters {
 		if !log.isCurrent(voter) {
 			p.getNode(voter.Node()).incomingCount++

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 // setZipfLoads gives the logs totalLoad appends per second, in an order that seed selects.
@@ -79,6 +80,8 @@ func TestSixtyNodesBalanceAZipfLoad(t *testing.T) {
 	// The other nodes in the group of the busiest log have little left to lead.
 	require.Greater(t, leaderLoads[0], 0.7)
 	require.Greater(t, leaderLoads[5], 0.8)
+	knownbug.ExpectFailure(t, "uneven-load", func(t require.TestingT) { require.Less(t, replicaLoads[59], 1.5) })
+	knownbug.ExpectFailure(t, "uneven-load", func(t require.TestingT) { require.Greater(t, leaderLoads[0], 0.85) })
 	m.run(3 * time.Minute)
 	require.Zero(t, m.moveCount+m.transferCount)
 }
