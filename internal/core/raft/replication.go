@@ -232,6 +232,8 @@ func (r *Raft) CheckQuorumCredit(size int) bool {
 	}
 	for i := range r.leading.followers {
 		p := &r.leading.followers[i]
+		// A replica that started after the first probe has not seen it, and ProbeInterval exceeds an append's wait.
+		p.probeDue = p.probeDue || (!p.creditReported && !p.creditRequested)
 		p.creditRequested = !hasCredit(p)
 	}
 	return false

@@ -256,3 +256,16 @@ func TestOnlyTheFollowerThatTheLastCommitDidNotNeedIsDeferrable(t *testing.T) {
 		}, isDeferrable)
 	}
 }
+
+func TestRequiredFollowerThatNeverReportedCreditIsProbedAtOnce(t *testing.T) {
+	c := newTestCluster(t, 3, Options{})
+	c.connect(1, 2)
+	leader := c.campaign(2)
+	require.True(t, leader.CheckQuorumCredit(1))
+	c.connect(2, 3)
+	c.setSuspected(2, 1, true)
+	c.settle()
+	require.False(t, leader.CheckQuorumCredit(1))
+	c.settle()
+	require.True(t, leader.CheckQuorumCredit(1))
+}
