@@ -179,6 +179,14 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-13: a snapshot does not converge while its source's fsyncs keep stalling](bug-journal-13-stalling-source.md)
 - [journal-14: logs wait at a failover for a follower with a full backlog (open)](bug-journal-14-reserve-at-failover.md)
 - [Records were missing under a retention of 120 s (not reproduced)](bug-journal-3-early-removal.md)
+- [journal-15: a hand-over misses deadlines when all fsyncs are slow (open)](bug-journal-15-slow-fsyncs-everywhere.md)
+- [journal-16: logs with live idempotency keys resume late (open)](bug-journal-16-start-with-keys.md)
+- [journal-17: logs stalled during a large repair (not reproduced)](bug-journal-17-stall-during-a-repair.md)
+- [journal-18: balancing has no cluster-wide limit](bug-journal-18-moves-at-once.md)
+- [journal-19: publishers that restart together miss their deadlines (open)](bug-journal-19-publishers-restart.md)
+- [journal-23: deadlines are missed while no majority is fast (open)](bug-journal-23-no-fast-majority.md)
+- [journal-24: an overload of large appends reaches quiet logs (open)](bug-journal-24-quiet-logs.md)
+- [journal-28: without a page cache, each WAL entry is one disk request (open)](bug-journal-28-no-page-cache.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
 - [journal-20: stuck readers make every read busy](bug-journal-20-stuck-readers.md)
 - [journal-21: memory outside every budget, and shares above the limit (partly open)](bug-journal-21-uncharged-memory.md)
@@ -253,4 +261,6 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [storage-8: one damaged byte makes a log of one replica unrecoverable](bug-storage-8-damaged-key.md)
 - [storage-9: a lowered retention is exceeded several times over (open)](bug-storage-9-lowered-retention.md)
 - [wal-1: a torn write during recovery hides a damaged last write](bug-wal-1-torn-replacement.md)
+- [Tests that were weakened or failed at random (partly open)](bug-weakened-tests.md)
+- [A new log with a live majority answered `busy`](bug-weakened-tests-new-log-busy.md)
 - [An oversized append got `ErrTimeout`](bug-weakened-tests-oversized-append.md)

@@ -61,6 +61,12 @@ func TestGroupCommitsAreSpacedOnlyUnderLoad(t *testing.T) {
 		mutex.Unlock()
 		// The median ignores the writes that no shard makes, such as those of checkpoints.
 		require.Greater(t, sample[sampleCount/2], cyclePeriod*9/10)
+		// The median has no upper bound: a cycle without entries for this node writes nothing, and one that ends without
+		// a new input delays the next by cycleSyncLatency.
+		periodicCount := len(slices.DeleteFunc(sample, func(interval time.Duration) bool {
+			return (interval - cyclePeriod).Abs() > cyclePeriod/20
+		}))
+		require.Greater(t, periodicCount, sampleCount/10)
 		result := waitForResult()
 		require.NoError(t, result.CheckCorrectness())
 		require.Zero(t, result.CountMissed())

@@ -187,6 +187,18 @@ func (c *testCluster) describeLog(name string) *weirv1.DescribeLogResponse {
 	return description
 }
 
+// waitForLeader returns the node name of the log's leader. CreateLogs may return before there is one.
+func (c *testCluster) waitForLeader(name string) (leader string) {
+	c.t.Helper()
+	c.waitUntil(func(t *assert.CollectT) {
+		description, err := c.getAdmin().DescribeLog(c.t.Context(), &weirv1.DescribeLogRequest{Name: name})
+		require.NoError(t, err)
+		leader = description.Leader
+		require.NotEmpty(t, leader)
+	})
+	return leader
+}
+
 // callLeader repeats call on the log's leader until it succeeds.
 func (c *testCluster) callLeader(
 	name string, call func(ctx context.Context, leader *node.Node, request node.ReadRequest) error,

@@ -333,7 +333,7 @@ func TestRecoverKeepsTheRecordsOfASoleReplicaThatLostItsWAL(t *testing.T) {
 	bubble.RunParallel(t, func(t *testing.T) {
 		c := startCluster(t, 3, time.Hour)
 		c.createLogs(1, "payments")
-		leader := c.describeLog("payments").Leader
+		leader := c.waitForLeader("payments")
 		holder := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.config.Name == leader })]
 		var values []string
 		for round := range 2 {
@@ -429,7 +429,7 @@ func TestRecoverContinuesATrimmedLogThatLostItsWAL(t *testing.T) {
 	bubble.RunParallel(t, func(t *testing.T) {
 		c := startCluster(t, 3, time.Hour)
 		c.createLogs(1, "payments")
-		leader := c.describeLog("payments").Leader
+		leader := c.waitForLeader("payments")
 		holder := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.config.Name == leader })]
 		local := holder.member.Node()
 		log := holder.member.Catalog().LogByName("payments").ID

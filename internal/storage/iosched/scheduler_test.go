@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 // unlimitedShare is the demand of a consumer that takes all that it gets.
@@ -40,6 +42,17 @@ func TestClassesDivideWindowByWeightWhateverTheirConcurrency(t *testing.T) {
 		for class := range workerCounts {
 			totalShare += m.diskShares[class]
 			totalWeight += policies[class].weight
+		}
+		checkShares := func(t require.TestingT) {
+			for class := range workerCounts {
+				require.InDelta(t, policies[class].weight/totalWeight, m.diskShares[class]/totalShare, 0.06,
+					"class=%v", class)
+			}
+		}
+		if s.diskModel == diskModels["in turns"] {
+			knownbug.ExpectFailure(t, "uneven-disk-shares", checkShares)
+		} else {
+			checkShares(t)
 		}
 		for class := range workerCounts {
 			// A window of few requests favours the low weights, because each class may have one in flight.

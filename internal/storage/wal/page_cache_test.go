@@ -10,11 +10,13 @@ import (
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
-// readCountingFS counts the reads that reach the disk, and can make the page cache return zeros.
+// readCountingFS counts all reads and the direct ones, and can make the page cache return zeros.
 type readCountingFS struct {
 	vfs.FS
+	readCount       atomic.Int64
 	directReadCount atomic.Int64
 	isCacheStale    atomic.Bool
 }
@@ -34,6 +36,7 @@ func (f *readCountingFS) Open(path string, flags vfs.Flags) (vfs.File, error) {
 }
 
 func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.fileSystem.readCount.Add(1)
 	if f.isDirect {
 		f.fileSystem.directReadCount.Add(1)
 	} else if f.fileSystem.isCacheStale.Load() {
@@ -43,9 +46,9 @@ func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return f.File.ReadAt(buffer, offset)
 }
 
-func TestInterleavedLogsAreReadThroughThePageCache(t *testing.T) {
-	const logCount, entryCount, entryBytes = 200, 40, 1000
-	fileSystem := &readCountingFS{FS: vfs.NewMemFS()}
+// writeInterleavedLogs writes entries of entryBytes. readEntries reads them back log by log, as after a restart.
+func writeInterleavedLogs(t *testing.T, fileSystem vfs.FS, entryBytes int) (readEntries func()) {
+	const logCount, entryCount = 200, 40
 	w, _ := openWAL(t, Options{FS: fileSystem, Directory: testDirectory, MinSegmentBytes: 16 << 20})
 	for index := uint64(1); index <= entryCount; index++ {
 		batch := NewBatch()
@@ -54,13 +57,29 @@ func TestInterleavedLogsAreReadThroughThePageCache(t *testing.T) {
 		}
 		require.NoError(t, w.Write(batch))
 	}
-	checkEntries := func() {
+	return func() {
 		for log := range ids.LogID(logCount) {
 			entries, err := w.ReadEntries(log+1, 1, entryCount+1, 1<<20)
 			require.NoError(t, err)
 			require.Equal(t, makeEntries(1, entryCount, entryBytes), entries)
 		}
 	}
+}
+
+// If the page cache retains nothing, every buffered read is a disk request.
+func TestInterleavedLogsAreReadInFewRequestsWithoutAPageCache(t *testing.T) {
+	const entryBytes, maxRequestCount = 1000, 1000 // The WAL has 8,000 entries in 2,000 pages.
+	fileSystem := &readCountingFS{FS: vfs.NewMemFS()}
+	writeInterleavedLogs(t, fileSystem, entryBytes)()
+	knownbug.ExpectFailure(t, "journal-28", func(t require.TestingT) {
+		require.Less(t, fileSystem.readCount.Load(), int64(maxRequestCount))
+	})
+}
+
+func TestInterleavedLogsAreReadThroughThePageCache(t *testing.T) {
+	const entryBytes = 1000
+	fileSystem := &readCountingFS{FS: vfs.NewMemFS()}
+	checkEntries := writeInterleavedLogs(t, fileSystem, entryBytes)
 	fileSystem.directReadCount.Store(0)
 	checkEntries()
 	// Only the chunk that may still be written is read directly.

@@ -1,0 +1,44 @@
+# Tests that were weakened or failed at random (partly open)
+
+Found by a review of the history up to v0.2.0. Most had been loosened, isolated or moved into virtual time after a failure.
+
+| Test | Problem | State |
+|---|---|---|
+| `TestSlowLeaderIsReplacedAndNamed/loss=5%` | Failed 1 of 100. | [The cause is reduced](bug-late-verdict-on-packet-loss.md); a late verdict stays possible. |
+| `TestColdStartOnDisksOfThreeMegabytesPerSecond` | Failed 1 of 89, and had lost two assertions. | Both are restored; that on quiet logs omits the first 3 s. The random failure was not diagnosed. |
+| `hung-disk-replaced`, `one-log-slow` | Failed beside other scenarios. | Not diagnosed. `one-log-slow` failed once more, with 20 elections on a loaded machine. |
+| `TestManyProducersOnManyLogsKeepTheMemoryLimit` | One failure is unexplained. | Not reached. |
+| `TestInvalidAppendsDoNotAffectOthers` | Moved into virtual time. | [Fixed](bug-weakened-tests-oversized-append.md), and in real time again. |
+| `TestForwardedAppendIsNotProposedAfterItsDeadline` | The same. | [Explained](bug-journal-10-plain-requests.md). It holds in real time with a send time. |
+| `TestRecoverContinuesATrimmedLogThatLostItsWAL` | Read the leader before there was one. | It waits for a leader, as does one other test with that set-up. |
+| The lost-write tests | Waited past a `busy`. | [Fixed](bug-weakened-tests-new-log-busy.md), with its own tests. They still wait, because they run in real time. |
+| `ExpectNoMiss`, `Run.Target` | CI allows 49% of timeouts, and enforces no target. | Not reached. |
+| `TestFullWindowAtFailover` | Resumed apply in one case. | It no longer does. [The bug is open](bug-journal-14-reserve-at-failover.md), with an expected failure. |
+| `TestSixtyNodesBalanceAZipfLoad` | Bounds went from 1.5 and 0.85 to 1.55 and 0.7. | The former are expected failures: see `uneven-load` below. |
+| `test/sim/loss.go`, `shouldSuspect` | Excludes too many combinations of faults. | Not reached. |
+| The sum of memory shares | The bound rose. | [The former is an expected failure](bug-journal-21-uncharged-memory.md). |
+| `TestGroupCommitsAreSpacedOnlyUnderLoad` | Lost its upper bound. | It has another, which is weaker than the original: see below. |
+| `TestClassesDivideWindowByWeightWhateverTheirConcurrency` | ±0.06 became 80% of the share. | Restored on four disk models, and an expected failure on the fifth: see `uneven-disk-shares`. |
+| `test/virtual/seeded` | Draws no retention, key lookup, full disk, clock step, `EIO` or mixed versions. | Not reached. |
+
+## uneven-load (open)
+
+On 60 nodes with a Zipf load, the busiest has 1.51 times the mean replica load, and the idlest leader 0.79 of the mean. The busiest log alone is
+3.4 times a node's share, and leaves little for the others in its group. [Earlier attempts](placement-groups.md#the-busiest-node) broke the even
+replica counts. No other was made.
+
+## uneven-disk-shares (open)
+
+On a disk that serves requests in turns, snapshots get 0.42 of the background bandwidth instead of 0.5. The window holds few requests there,
+and each class may have one in flight. No fix was tried.
+
+## The intervals of group commits
+
+With a period of 2 ms, their median was 2.28 ms or more in 18 of 30 runs, and up to 3.4 ms. The lower quartile was 1.97 to 2.04 ms.
+
+- A cycle that ends without a new input starts no other, although it submits the writes that it held. Their completion starts the next one,
+  0.5 ms later. A trial that counted held writes as an input left 2 such runs of 30. It was not kept, because it only changes the speed.
+- Intervals of 4 ms remain in that trial. They are presumably cycles in which no entry reached the node.
+
+The mean exceeds the original bound of 2.5 ms in many runs, but not in all, so that bound can be neither required nor expected to fail. The test now
+requires that a tenth of the intervals are within 5% of the period. In 60 runs, 25 to 63% were.
