@@ -135,6 +135,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [callers-2: a client stays on a limited link after the other paths have recovered](bug-callers-2-limited-link.md)
 - [callers-3: a cursor from a v0.2.0 node makes an existing log absent](bug-callers-3-cursor-without-log-id.md)
 - [callers-4: `SetCursor` after `Close` stores an offset in a recreated log](bug-callers-4-closed-reader.md)
+- [callers-5: the second holder of an offset continues in a recreated log (open)](bug-callers-5-shared-offset.md)
 - [clients-1: a reader on a slow link discards its responses](bug-clients-1-slow-link.md)
 - [clients-2: a client resolves names only at a cut-off node](bug-clients-2-pinned-lookups.md)
 - [clients-3: a reader without a record skips what retention removes](bug-clients-3-skipped-records.md)
