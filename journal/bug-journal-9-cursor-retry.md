@@ -8,4 +8,5 @@
   misses a writer that restores the earlier one.
 - **Cost:** 200 bytes per log for each concurrent update of a client, until it has been idle for 10 minutes. A log without memory for
   producers answers a client's first update with `busy`, which it retries. Below cluster version 3 the bug remains.
-- **Test:** `TestRetriedCursorUpdateTakesEffectOnce`.
+- **Test:** `TestRetriedCursorUpdateTakesEffectOnce`. The sequence also stops the Go client's late updates, so the seeded mutation of
+  the fencing token now reverts both. `TestFencingTokenEndsWithTheNextUpdateOrTerm` covers the token alone.

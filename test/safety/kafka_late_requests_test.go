@@ -1,6 +1,7 @@
 package safety
 
 import (
+	"context"
 	"encoding/binary"
 	"io"
 	"net"
@@ -46,6 +47,13 @@ func TestKafkaChangesThatWaitedInAFrozenNodeHaveNoEffect(t *testing.T) {
 	startKafkaCall(t, address, &kmsg.FindCoordinatorRequest{CoordinatorKey: groupName})()
 	require.NoError(t, node.Signal(syscall.SIGSTOP))
 	t.Cleanup(node.Kill)
+	// The signal takes effect only once a thread of the process has been scheduled to handle it.
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := node.FetchHTTP(ctx, "/metrics")
+		return err != nil
+	}, callTimeout, time.Millisecond)
 	waitForDeletion := startKafkaCall(t, address, &kmsg.DeleteTopicsRequest{TopicNames: []string{"deleted"}})
 	waitForUpdate := startKafkaCall(t, address, &kmsg.IncrementalAlterConfigsRequest{
 		Resources: []kmsg.IncrementalAlterConfigsRequestResource{{

@@ -44,7 +44,9 @@ check_mutation 'recovery deletes the former majority' control/reconciler/archive
 	'r.Node.ArchiveReplicas(origins)' 'nil' force-recovery
 check_mutation 'replaced catalog history goes on' control/cluster/history.go \
 	'if err != nil || term == 0 ||' 'if true ||' force-recovery
-check_mutation 'late cursor update is applied' node/shard/cursor_fence.go 'expectedToken != nil &&' 'false &&' late-requests
+# The producer's sequence also stops the client's late updates, so both protections are reverted.
+check_mutation 'late cursor update is applied' node/shard/cursors.go \
+	'nextToken, err := s.cursorFence' 'update.FencingToken, update.Producer = nil, nil; nextToken, err := s.cursorFence' late-requests
 check_mutation 'late append is proposed' server/send_time.go 'if request.SendTime == nil {' 'if true {' late-requests
 check_mutation 'restarted node trusts its old tokens' server/security/revocation.go \
 	'g.source.RefreshCatalog(context.WithoutCancel(ctx))' '' revoke-token
