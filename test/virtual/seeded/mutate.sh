@@ -51,7 +51,7 @@ check_mutation 'late append is proposed' server/send_time.go 'if request.SendTim
 check_mutation 'restarted node trusts its old tokens' server/security/revocation.go \
 	'g.source.RefreshCatalog(context.WithoutCancel(ctx))' '' revoke-token
 check_mutation 'token is checked only on arrival' server/security/revocation.go \
-	'case c.token == nil ||' 'case true ||' revoke-token
+	'if c.token != nil &&' 'if false &&' revoke-token
 
 echo "| Reverted protection | Lowest failing seed of $seed_count | Failed check |"
 echo '|---|---|---|'
