@@ -93,6 +93,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 ## Measurements
 
 - [The baseline](baseline.md)
+- [What the fixes of v0.3.0 cost](cost-of-the-fixes.md)
 - [Speed targets on one machine](speed-targets.md)
 - [Measuring weir beside its peers and the hardware](peers.md)
 - [The rate on 60 machines, against its targets](sixty-machines.md)

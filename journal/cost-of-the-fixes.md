@@ -1,0 +1,18 @@
+# What the fixes of v0.3.0 cost
+
+Three nodes and the load generator on one machine of 32 cores, 2,000 logs, 40,000 appends/s of 1 KiB for 30 s:
+
+```sh
+weir dev &
+weir bench --logs 2000 --rate 40000 --duration 30s --verify
+```
+
+The two commits ran in turn, three times each. Every run acknowledged all 1,200,000 appends, and read all of them back.
+
+| Commit | p50, ms | p99, ms | p99.9, ms | CPU time of the nodes, s |
+|---|---|---|---|---|
+| 73651c4 (v0.2.0) | 2.15, 1.97, 2.13 | 5.1, 4.8, 4.9 | 11.7, 9.1, 8.9 | 134, 118, 124 |
+| 63eb711 | 2.48, 2.30, 2.69 | 6.2, 5.9, 6.5 | 11.4, 11.5, 11.1 | 135, 130, 138 |
+
+By the medians, p50 rose by 17%, p99 by 28% and the CPU time by 8%. The CPU time includes the creation of the logs and the reading.
+The cost was neither attributed to single fixes nor tuned. The exact charging of each call (journal-21) took about 5% of a closed loop's rate.
