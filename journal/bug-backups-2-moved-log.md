@@ -8,13 +8,17 @@ A finished move was taken as proof that the target has the records.
 
 ## Fix
 
-A suspect directory deletes no moved replica until the catalog's leader has answered. If the catalog is recovered first, its new history archives the replica. A moved
-sole replica is archived in any case.
+A suspect directory deletes no moved replica until the catalog's leader has answered. If the catalog is recovered first, its new history archives the replica. After that, a
+suspect replica is deleted only if its log has a leader and has had no recovery since the copy. Otherwise it is archived.
+
+The first fix archived only a replica that was the sole voter in the restored catalog. A second independent test (copies-1) lost a
+log that was moving or shrinking at the copy, and a log of three whose targets were all copies was lost too.
 
 ## Cost
 
-More archives. The log itself continues from the target's copy. If the catalog keeps its majority, a replica of a larger log is still deleted, although all targets may be older copies.
+More archives. The log itself continues from the target's copy. A log that is between two leaders at the check leaves a needless archive.
 
 ## Tests
 
-`TestRestoreArchivesASoleReplicaThatMovedBetweenTheCopies`, `TestRestoreArchivesALogWhoseReplicasAllMovedBetweenTheCopies`.
+`TestRestoreArchivesASoleReplicaThatMovedBetweenTheCopies`, `TestRestoreArchivesALogWhoseReplicasAllMovedBetweenTheCopies`,
+`TestRestoreArchivesMovedReplicasOnlyIfAllTargetsAreCopies`.

@@ -225,6 +225,9 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 		IsUnconfirmed:     s.isUnconfirmed,
 		IsNewReplica:      s.isNewReplica,
 		ListPeers:         s.listPeers,
+		FindLeaders: func(ctx context.Context, logs []*catalog.Log) map[ids.LogID]node.Leadership {
+			return s.FindLeaders(ctx, s.node, logs, nil)
+		},
 		OnReconciled: func(state *catalog.State) {
 			s.reconciled.Store(state)
 			s.reconciledChanged.Broadcast()

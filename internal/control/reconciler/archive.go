@@ -16,8 +16,9 @@ import (
 
 // archiveReplicas archives the replicas that forced operations up to state have removed, and sets r.archiveErrors.
 // state need not be durable, because an archived replica cannot start again.
-func (r *reconciler) archiveReplicas(state *catalog.State) {
+func (r *reconciler) archiveReplicas(ctx context.Context, state *catalog.State) {
 	var origins []archive.Origin
+	remaining := map[ids.LogID]ids.ReplicaID{}
 	// The WAL tells the history of the replicas even if the durable copy of the catalog was lost.
 	hasOtherHistory := r.isHistoryReplaced(state) || (r.replicaHistoryID != state.HistoryID() && !r.IsOutdated(state))
 	for log, replica := range r.Node.HostedReplicas() {
@@ -28,13 +29,14 @@ func (r *reconciler) archiveReplicas(state *catalog.State) {
 		if hasOtherHistory && (origin == nil || log == ids.CatalogLog) {
 			origin = r.findHistoryRemoval(state, log, replica)
 		}
-		if origin == nil && r.saved != nil && r.Node.IsRollbackPossible() {
-			origin = findMovedSoleVoter(r.saved.Log(log), state, replica)
-		}
 		if origin != nil {
 			origins = append(origins, *origin)
+		} else {
+			remaining[log] = replica
 		}
 	}
+	r.isMoveDeferred = r.IsUnconfirmed(state)
+	origins = append(origins, r.listUnprovenMoves(ctx, state, remaining)...)
 	if !r.hasRemovedOrphans {
 		origins = append(origins, r.listDroppedStores(state)...)
 	}
@@ -90,16 +92,6 @@ func inferRecovery(former *catalog.Log, state *catalog.State, replica ids.Replic
 		return nil
 	}
 	return &archive.Origin{Log: former.ID, LogName: former.Name, Replica: replica, Cause: archive.CauseLogRecovery}
-}
-
-// findMovedSoleVoter returns nil unless replica, in a restored directory, is the only voter of former and has moved away
-// in state. The target of that move may have been restored to before it. former may be nil.
-func findMovedSoleVoter(former *catalog.Log, state *catalog.State, replica ids.ReplicaID) *archive.Origin {
-	if former == nil || former.ID == ids.CatalogLog || !slices.Equal(former.Voters, []ids.ReplicaID{replica}) ||
-		state.IsLogDeleted(former.ID) || !state.IsReplicaRemoved(former.ID, replica) {
-		return nil
-	}
-	return &archive.Origin{Log: former.ID, LogName: former.Name, Replica: replica, Cause: archive.CauseRestore}
 }
 
 func findDropped(log *catalog.Log, matches func(ids.ReplicaID) bool) *archive.Origin {
@@ -186,7 +178,7 @@ func (r *reconciler) carryOverChanges(ctx context.Context, state *catalog.State)
 			return nil, catalogsync.ErrOtherHistory
 		}
 		// next may have forced removals that state lacks.
-		r.archiveReplicas(next)
+		r.archiveReplicas(ctx, next)
 		state = next
 	}
 	return state, nil

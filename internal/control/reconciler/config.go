@@ -30,6 +30,7 @@ type Config struct {
 	IsOutdated        func(*catalog.State) bool
 	IsNewReplica      func(ids.LogID, ids.ReplicaID) bool
 	ListPeers         func(*catalog.State) map[ids.NodeID]string
+	FindLeaders       func(context.Context, []*catalog.Log) map[ids.LogID]node.Leadership
 	// IsArchivePending is set while a store awaits its archive, or the decision on one. It is cleared after the archive is listed.
 	IsArchivePending *atomic.Bool
 	// OnReconciled takes each catalog that the node's replicas reflect.

@@ -48,6 +48,10 @@ type reconciler struct {
 	inheritedHistoryIDs map[ids.LogID]uint64
 	// archiveErrors has the logs whose records could not be archived yet. Their files must not be reused or removed.
 	archiveErrors map[ids.LogID]error
+	// initial is the durable copy at the start of Run, or nil.
+	initial *catalog.State
+	// isMoveDeferred means that the last archiveReplicas has not decided on the moved replicas, so none may be deleted.
+	isMoveDeferred bool
 }
 
 // Run reconciles until ctx ends. It returns node.ErrStateLost if the node's ID has no further use.
@@ -64,11 +68,12 @@ func Run(ctx context.Context, config Config) error {
 			r.saved = saved
 		}
 	}
+	r.initial = r.saved
 	r.FetchStartCatalog(ctx)
 	for {
 		changed := r.Cache.Changed.Next()
 		state := r.Cache.State()
-		r.archiveReplicas(state)
+		r.archiveReplicas(ctx, state)
 		if err := r.checkMembership(state); err != nil && len(r.archiveErrors) == 0 {
 			return err
 		}
@@ -164,7 +169,7 @@ func (r *reconciler) reconcileState(ctx context.Context, state *catalog.State) e
 	for log, replica := range r.Node.HostedReplicas() {
 		// A deleted log need not wait for the durable copy, and deleting it may be what frees the disk.
 		// After a restore of the cluster, the target of a move may lack the records. Its recovery archives them.
-		isRemoved := (r.saved.IsReplicaRemoved(log, replica) && !r.IsUnconfirmed(state)) || state.IsLogDeleted(log)
+		isRemoved := (r.saved.IsReplicaRemoved(log, replica) && !r.isMoveDeferred) || state.IsLogDeleted(log)
 		if isRemoved && r.archiveErrors[log] == nil {
 			if err := r.Node.DeleteReplica(log); err != nil {
 				return fmt.Errorf("delete replica %v of log %d: %w", replica, log, err)

@@ -49,6 +49,8 @@ func (v *logView) findWait() logWait {
 		}
 		voterCount = max(voterCount, int(status.VoterCount))
 	}
+	// The configuration of a restored replica may have voters that the catalog has removed since.
+	voterCount = min(voterCount, len(v.replicas))
 	slices.Sort(awaitedNodes)
 	slices.Sort(causes)
 	reason := ", because " + strings.Join(causes, " and ")

@@ -1,6 +1,8 @@
 package fencing
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,6 +70,52 @@ func TestRestoreArchivesALogWhoseReplicasAllMovedBetweenTheCopies(t *testing.T) 
 		f.recoverLogs(others[0], catalogLog)
 		time.Sleep(healTime)
 		require.Contains(t, f.exportArchives(testLog), []string{"shared"})
+	})
+}
+
+func TestRestoreArchivesMovedReplicasOnlyIfAllTargetsAreCopies(t *testing.T) {
+	for _, areTargetsRestored := range []bool{true, false} {
+		t.Run(fmt.Sprint("areTargetsRestored=", areTargetsRestored), func(t *testing.T) {
+			runFixture(t, virtual.Options{NodeCount: 11}, func(t *testing.T, f fixture) {
+				// The catalog keeps its majority, so it needs no recovery.
+				catalogNodes, sources := f.separateLogFromCatalog()
+				targets := f.ListOthers(slices.Concat(catalogNodes, sources)...)[:3]
+				restored := sources[:1:1]
+				if areTargetsRestored {
+					restored = append(restored, targets...)
+				}
+				backups := f.backUpNodes(backupSet{}, restored...)
+				f.moveReplicas(targets)
+				time.Sleep(healTime)
+				f.restoreNodes(backups, restored...)
+				time.Sleep(healTime)
+				if areTargetsRestored {
+					require.Equal(t, [][]string{{"shared"}}, f.exportArchives(testLog))
+					return
+				}
+				f.WaitUntilHealthy()
+				require.Empty(t, f.listArchives())
+				f.requireValues(testLog, "shared")
+			})
+		})
+	}
+}
+
+func TestRestoredReplicaOfAShrunkLogWaitsForAnOperator(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		backups := f.backUpNodes(backupSet{}, f.Nodes...)
+		request := &weirv1.UpdateLogRequest{Name: testLog, ReplicaCount: new(uint32(1)), Confirm: true}
+		_, err := f.Admin().UpdateLog(f.newContext(time.Minute), request)
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		holders := f.FindReplicas(testLog)
+		require.Len(t, holders, 1)
+		f.restoreNodes(backups, holders...)
+		require.True(t, slices.ContainsFunc(f.fetchStatus().Problems, func(problem *weirv1.Problem) bool {
+			return problem.Cause == "possible-loss"
+		}))
+		f.recoverLogs(holders[0], testLog)
+		f.requireValues(testLog, "shared")
 	})
 }
 
