@@ -148,6 +148,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [clients-9: a reader with short timeouts does not resume](bug-clients-9-short-polls.md)
 - [A large append is sent again while it is still being transmitted](bug-clients-lead-slow-uplink.md)
 - [Twelve contradictions between the documents](bug-contradictions-of-the-docs.md)
+- [copies-2: `log recover --possible-loss` omitted a log that shrank after the copy](bug-copies-2-shrunk-log.md)
 - [core-1: a log at its key limit refuses new keys for a whole window](bug-core-1-keys-busy.md)
 - [Archives lost cursors and null values](bug-design-review-archive-contents.md)
 - [Damage in the last segment ended a store without a WAL](bug-design-review-damaged-last-segment.md)

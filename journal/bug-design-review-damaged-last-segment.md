@@ -11,8 +11,12 @@ Without a checkpoint, the first invalid frame of the last segment counted as a t
 Inspection continues at the next position in the block index, or after a frame whose header continues the stream. If a valid frame
 follows, the invalid one is damage: the recovery repairs it, or needs `--from` and reports its offset.
 
-A destroyed header in the last 4 MiB, which have no index yet, still ends the store. A search for the next valid checksum was
-rejected: it can find a frame inside a record, or another log's frame in a reused file.
+The last 4 MiB have no index yet. There, a damaged header is rebuilt from its neighbours, and the next valid frame counts if it
+names the resulting hash.
+
+Damage to both the header and the content or timestamp, such as a lost sector, still ends the store, because no hash links the two sides.
+The next valid checksum alone can be that of a frame inside a record, or of another log in a reused file, even at the same offset
+(`TestFrameOfAFormerUseOrInsideARecordIsNoSuccessor`). Telling them apart needs a new frame format with a secret seed per store.
 
 ## Cost
 
@@ -20,5 +24,6 @@ Inspection reads the last segment twice. A torn write with a valid frame after i
 
 ## Tests
 
-`TestRecoveryDoesNotEndAnInheritedStoreAtDamageInItsLastSegment`, `TestRecoveryRepairsTheLastSegmentOfAnInheritedStore`.
-`TestRecoveryCountsTheRecordsAfterAnUnindexedDamagedHeader` is expected to fail.
+`TestRecoveryDoesNotEndAnInheritedStoreAtDamageInItsLastSegment`, `TestRecoveryRepairsTheLastSegmentOfAnInheritedStore`,
+`TestRecoveryCountsTheRecordsAfterAnUnindexedDamagedHeader`, `TestSuccessorIsFoundAfterAnyBitFlipInAHeader`.
+`TestRecoveryCountsTheRecordsAfterAnUnindexedDestroyedFrame` is expected to fail.

@@ -1,9 +1,15 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 )
+
+// successorSearchBytes exceeds the size of two frames.
+const successorSearchBytes = 16 << 20
 
 // listUnopened returns the segment starts of a store that is not open, in stream order.
 func (d *Directory) listUnopened(name Name) []Position {
@@ -29,8 +35,8 @@ func (d *Directory) FindExtent(name Name) (Extent, error) {
 }
 
 // findLastRun returns the start of the last run of valid frames in the file of the segment at start. After an invalid
-// frame, it continues only at a position that the block file or that frame's header has. A search for a valid checksum
-// could find a frame inside a record, or one of the file's former use.
+// frame, it continues only at a position that the block file, that frame's header or the hash chain has. A valid checksum
+// alone could be that of a frame inside a record, or of one from the file's former use.
 func (s *Store) findLastRun(start Position) (runStart Position, found bool, err error) {
 	current := s.newSegment(start)
 	defer current.close()
@@ -54,12 +60,51 @@ func (s *Store) findLastRun(start Position) (runStart Position, found bool, err 
 			from = indexed[next]
 			continue
 		}
+		data, err := current.readAt(make([]byte, min(fileEnd-end.Byte, successorSearchBytes)), end.Byte-start.Byte)
+		if err != nil && !errors.Is(err, ErrCorrupt) {
+			return runStart, false, err
+		}
+		if successorEnd, isLinked := findSuccessorEnd(data, end); isLinked {
+			from, runStart, found = successorEnd, successorEnd, true
+			continue
+		}
 		from, err = current.skipFrame(end)
 		if from == end || err != nil {
 			return runStart, found, err
 		}
 	}
 	return runStart, found, nil
+}
+
+// findSuccessorEnd returns the end of the first valid frame after the invalid one that begins data, at start, if the hash
+// chain links the two.
+func findSuccessorEnd(data []byte, start Position) (end Position, isLinked bool) {
+	for index := frameHeaderSize; index+frameHeaderSize <= len(data); index++ {
+		successor := frame(data[index:])
+		// Each record takes at least one byte.
+		if successor.offset() <= start.Offset || successor.offset()-start.Offset > uint64(index) ||
+			getFrameSize(successor) > uint64(len(successor)) {
+			continue
+		}
+		successor = successor[:getFrameSize(successor)]
+		if successor.verifyChecksum() == nil {
+			end = successor.end(Position{Byte: start.Byte + uint64(index), Offset: successor.offset()})
+			return end, isPredecessor(data[:index], start, successor)
+		}
+	}
+	return start, false
+}
+
+// isPredecessor reports whether damaged is the frame between start and successor: with the header fields that those
+// two imply, it has the hash that successor expects, or it needs none of them and records that hash.
+func isPredecessor(damaged frame, start Position, successor frame) bool {
+	rebuilt := slices.Clone(damaged)
+	binary.LittleEndian.PutUint64(rebuilt[8:], start.Hash)
+	binary.LittleEndian.PutUint64(rebuilt[16:], start.Offset)
+	binary.LittleEndian.PutUint32(rebuilt[32:], uint32(len(damaged)))
+	binary.LittleEndian.PutUint32(rebuilt[36:], uint32(successor.offset()-start.Offset))
+	return xxh3.Hash(rebuilt[8:]) == successor.previousHash() ||
+		(slices.Equal(rebuilt, damaged) && damaged.hash() == successor.previousHash())
 }
 
 // skipFrame returns the unverified end of the frame at start, or start if no header there continues the stream.

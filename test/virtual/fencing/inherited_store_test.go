@@ -54,23 +54,37 @@ func TestRecoveryRefusesAnInheritedStoreWithoutItsFirstSegment(t *testing.T) {
 	})
 }
 
-func TestRecoveryCountsTheRecordsAfterAnUnindexedDamagedHeader(t *testing.T) {
-	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
-		holder := f.createUnreplicatedLog()
-		f.appendValues(holder, unreplicatedLog, "later")
-		time.Sleep(checkpointTime)
-		description, err := holder.Admin.DescribeLog(t.Context(), &weirv1.DescribeLogRequest{Name: unreplicatedLog})
-		require.NoError(t, err)
-		f.restartWithoutFiles(holder, "/wal/")
-		for _, path := range holder.Disk.ListFiles(virtual.DataDirectory) {
-			if isSegment, _ := filepath.Match(fmt.Sprintf("%x-*.seg", description.Id), filepath.Base(path)); isSegment {
-				require.NoError(t, holder.Disk.FlipBit(path, 20))
+// previewAfterDamage stores two appends, removes the WAL, flips a bit at each of fileOffsets of the segment, and
+// returns the next offset of a recovery.
+func (f fixture) previewAfterDamage(fileOffsets ...int64) uint64 {
+	holder := f.createUnreplicatedLog()
+	f.appendValues(holder, unreplicatedLog, "later")
+	time.Sleep(checkpointTime)
+	description, err := holder.Admin.DescribeLog(f.t.Context(), &weirv1.DescribeLogRequest{Name: unreplicatedLog})
+	require.NoError(f.t, err)
+	f.restartWithoutFiles(holder, "/wal/")
+	for _, path := range holder.Disk.ListFiles(virtual.DataDirectory) {
+		if isSegment, _ := filepath.Match(fmt.Sprintf("%x-*.seg", description.Id), filepath.Base(path)); isSegment {
+			for _, fileOffset := range fileOffsets {
+				require.NoError(f.t, holder.Disk.FlipBit(path, fileOffset))
 			}
 		}
-		preview, _ := holder.Admin.RecoverLog(t.Context(), &weirv1.RecoverLogRequest{Log: unreplicatedLog})
-		knownbug.ExpectFailure(t, "design-review", func(t require.TestingT) {
-			require.EqualValues(t, 2, preview.GetNextOffset())
-		})
+	}
+	preview, _ := holder.Admin.RecoverLog(f.t.Context(), &weirv1.RecoverLogRequest{Log: unreplicatedLog})
+	return preview.GetNextOffset()
+}
+
+func TestRecoveryCountsTheRecordsAfterAnUnindexedDamagedHeader(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		require.EqualValues(t, 2, f.previewAfterDamage(20))
+		require.ErrorContains(t, f.tryRecovery(f.Nodes[0], unreplicatedLog), "--from")
+	})
+}
+
+func TestRecoveryCountsTheRecordsAfterAnUnindexedDestroyedFrame(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		nextOffset := f.previewAfterDamage(4, 20, 44)
+		knownbug.ExpectFailure(t, "design-review", func(t require.TestingT) { require.EqualValues(t, 2, nextOffset) })
 	})
 }
 
