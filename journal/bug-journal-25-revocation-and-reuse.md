@@ -1,6 +1,6 @@
-# journal-25: a cut-off node accepts a revoked token, and deleted records stay in reused files (open)
+# journal-25: a cut-off node accepts a revoked token, and deleted records stay in reused files (partly open)
 
-Recorded in [revocation-and-input.md](revocation-and-input.md) and [speed-review.md](speed-review.md). Both are now reproduced by tests
+Recorded in [revocation-and-input.md](revocation-and-input.md) and [speed-review.md](speed-review.md). What is open has tests
 that are expected to fail.
 
 ## The revoked token
@@ -12,6 +12,15 @@ operator can stop them. Test: `TestCutOffNodeRefusesARevokedToken`.
 
 ## The reused file
 
-The file of a trimmed segment becomes another log's next segment. Its old records stay beyond the new end until they are overwritten or
-that segment is removed. No request returns them, but a copy of the data directory has them. A fix would truncate such a file once it is
-sealed or idle, also after a restart. That changes the store's write path, and was not tried. Test: `TestReusedFileKeepsNoRecordOfADeletedLog`.
+The file of a trimmed segment became any log's next segment. Its old records stayed beyond the new end until they were overwritten or
+that segment was removed, also after their log was deleted. No request returned them, but a copy of the data directory had them.
+
+A file is now reused only by its own log, so a deletion removes all of a log's records, also after a crash. A minute after the reuse,
+the part that has not been overwritten is truncated. Tests: `TestReusedFileKeepsNoRecordOfADeletedLog` and
+`TestReusedFileKeepsNoTrimmedRecord`.
+
+The cost is that fewer files are reused: only if the log begins a segment within 10 s of its trim. The effect on throughput was not measured.
+
+If the node stops within that minute, the log's own expired records stay until the segment is overwritten or removed. Open does not
+truncate, because it cannot tell old content from frames after damage, which may be the only copy.
+`TestReusedFileKeepsNoTrimmedRecordAfterARestart` is expected to fail.

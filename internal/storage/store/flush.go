@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -92,7 +93,9 @@ func (s *segment) appendBlocks(blocks [][]byte, fileOffset uint64, lastBlock []b
 	directory := s.store.directory
 	if s.expectedBytes > 0 {
 		// Only the first attempt may replace the file, because even a failed write leaves a handle open.
-		directory.spares.reuse(s.data.path, s.expectedBytes)
+		if directory.spares.reuse(s.store.name.Log, s.data.path, s.expectedBytes) {
+			time.AfterFunc(oldContentLifetime, s.truncateOldContent)
+		}
 		s.expectedBytes = 0
 	}
 	if err := s.direct.write(func(handle vfs.File) error { return handle.AppendBlocks(blocks, int64(fileOffset)) }); err != nil {

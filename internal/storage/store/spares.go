@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
 
@@ -17,12 +18,15 @@ const (
 	spareSuffix = ".spare"
 	// spareLifetime is how long a file waits for reuse.
 	spareLifetime = 10 * time.Second
+	// oldContentLifetime is how long a segment may overwrite a reused file before the rest is truncated.
+	oldContentLifetime = time.Minute
 	// minSpareFreeBytes is the free space below which trimmed segments are removed at once.
 	minSpareFreeBytes = 1 << 30
 )
 
 // recycledFilePool keeps the files of trimmed segments for new ones. An overwrite needs no allocation and no discard,
-// which together cost more than the write itself. The old frames fail the hash chain of the new segment.
+// which together cost more than the write itself. The old frames fail the hash chain of the new segment. A file stays
+// with its log, so that its old frames do not outlast the deletion of that log.
 type recycledFilePool struct {
 	fs   vfs.FS
 	path string
@@ -37,13 +41,14 @@ type recycledFilePool struct {
 }
 
 type spareFile struct {
+	log       ids.LogID
 	path      string
 	sizeBytes uint64
 	addTime   time.Time
 }
 
-// add takes the closed file at path, and removes it unless it is worth keeping.
-func (p *recycledFilePool) add(path string) error {
+// add takes the closed file of log at path, and removes it unless it is worth keeping.
+func (p *recycledFilePool) add(log ids.LogID, path string) error {
 	info, err := p.fs.Stat(path)
 	if err != nil {
 		return ignoreMissing(err)
@@ -55,7 +60,7 @@ func (p *recycledFilePool) add(path string) error {
 	if err := p.fs.Rename(path, sparePath); err != nil {
 		return ignoreMissing(p.fs.Remove(path))
 	}
-	p.insert(sparePath, uint64(info.Size))
+	p.insert(log, sparePath, uint64(info.Size))
 	return nil
 }
 
@@ -73,28 +78,29 @@ func (p *recycledFilePool) adopt(fileName string) {
 		if number, err := strconv.ParseUint(text, 16, 63); err == nil {
 			p.nextNumber = max(p.nextNumber, number+1)
 			// A size of zero matches no segment.
-			p.insert(filepath.Join(p.path, fileName), 0)
+			p.insert(0, filepath.Join(p.path, fileName), 0)
 		}
 	}
 }
 
-func (p *recycledFilePool) insert(path string, sizeBytes uint64) {
+func (p *recycledFilePool) insert(log ids.LogID, path string, sizeBytes uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.files = append(p.files, spareFile{path, sizeBytes, time.Now()})
+	p.files = append(p.files, spareFile{log, path, sizeBytes, time.Now()})
 	if p.timer == nil && !p.isClosed {
 		p.timer = time.AfterFunc(spareLifetime, p.removeExpired)
 	}
 }
 
-// reuse moves the spare whose size is nearest to expectedBytes to path, if it is within a factor of two. That
+// reuse moves the spare of log whose size is nearest to expectedBytes to path, if it is within a factor of two. That
 // bounds the space that a segment wastes.
-func (p *recycledFilePool) reuse(path string, expectedBytes uint64) {
+func (p *recycledFilePool) reuse(log ids.LogID, path string, expectedBytes uint64) (isReused bool) {
 	p.mutex.Lock()
 	bestIndex := -1
 	bestRatio := 2.0
 	for i, spare := range p.files {
-		if ratio := float64(max(spare.sizeBytes, expectedBytes)) / float64(min(spare.sizeBytes, expectedBytes)); ratio <= bestRatio {
+		ratio := float64(max(spare.sizeBytes, expectedBytes)) / float64(min(spare.sizeBytes, expectedBytes))
+		if spare.log == log && ratio <= bestRatio {
 			bestIndex = i
 			bestRatio = ratio
 		}
@@ -106,8 +112,10 @@ func (p *recycledFilePool) reuse(path string, expectedBytes uint64) {
 	}
 	p.mutex.Unlock()
 	if bestIndex >= 0 && p.fs.Rename(best.path, path) != nil {
-		p.insert(best.path, best.sizeBytes)
+		p.insert(log, best.path, best.sizeBytes)
+		return false
 	}
+	return bestIndex >= 0
 }
 
 // removeExpired ignores errors, because the next OpenDirectory finds the files that stay behind.
@@ -140,5 +148,16 @@ func (p *recycledFilePool) close() {
 
 // recycle removes the indexes of a trimmed, closed segment and passes its file to the pool.
 func (s *segment) recycle() error {
-	return errors.Join(s.sealed.unlink(), s.blocks.unlink(), s.store.directory.spares.add(s.data.path))
+	return errors.Join(s.sealed.unlink(), s.blocks.unlink(), s.store.directory.spares.add(s.store.name.Log, s.data.path))
+}
+
+// truncateOldContent removes what the frames of s have not overwritten of a reused file. It ignores an error, after
+// which that content stays until s is removed.
+func (s *segment) truncateOldContent() {
+	s.store.flushMutex.Lock()
+	defer s.store.flushMutex.Unlock()
+	s.store.mutex.RLock()
+	writtenBytes := s.buffer.start
+	s.store.mutex.RUnlock()
+	_ = s.data.shrink(vfs.AlignUp(writtenBytes))
 }

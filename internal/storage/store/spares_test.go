@@ -20,6 +20,13 @@ func trimEverything(t testing.TB, s *Store) {
 	require.NoError(t, s.RemoveBefore(start))
 }
 
+// assignSpareFiles lets s reuse the spare files of other logs.
+func assignSpareFiles(s *Store) {
+	for index := range s.directory.spares.files {
+		s.directory.spares.files[index].log = s.name.Log
+	}
+}
+
 func countFiles(t testing.TB, fs vfs.FS) int {
 	names, err := fs.List(testPath)
 	require.NoError(t, err)
@@ -60,6 +67,7 @@ func TestFirstSegmentGetsNoSpareFile(t *testing.T) {
 	_, stores := openStores(t, Options{FS: fs, BufferBytes: 1 << 20}, 2)
 	newModel(1, 10).writeFrames(t, stores[0], 0, 10)
 	trimEverything(t, stores[0])
+	assignSpareFiles(stores[1])
 	newModel(2, 10).writeFrames(t, stores[1], 0, 10)
 	syncStores(t, stores...)
 	require.Equal(t, 2, countFiles(t, fs))
@@ -92,6 +100,7 @@ func TestLookupNeverReturnsFrameOfReusedFile(t *testing.T) {
 		if operation == vfs.OpRead && filepath.Ext(path) == dataSuffix {
 			fs.SetHook(nil)
 			trimEverything(t, stores[0])
+			assignSpareFiles(stores[1])
 			write(stores[1], "foreign")
 			require.Empty(t, stores[0].directory.spares.files)
 		}
@@ -111,6 +120,7 @@ func TestRepeatedFirstWriteKeepsItsFile(t *testing.T) {
 		m.writeFrames(t, s, 0, 20)
 		trimEverything(t, s)
 	}
+	assignSpareFiles(stores[0])
 	m.writeFrames(t, stores[0], 20, 40)
 	fs.SetHook(func(operation vfs.Operation, _ string) error {
 		if operation == vfs.OpWrite {
