@@ -178,7 +178,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-1: two recoveries of one copy repeat log IDs and generations](bug-journal-1-repeated-recovery.md)
 - [journal-10: a delayed plain request takes effect late (open)](bug-journal-10-plain-requests.md)
 - [journal-11: a cluster without a replica of the catalog cannot be recovered](bug-journal-11-lost-catalog-voter.md)
-- [journal-12: a shorter retention frees nothing on a full disk (open)](bug-journal-12-retention-on-a-full-disk.md)
+- [journal-12: a shorter retention frees nothing on a full disk (partly open)](bug-journal-12-retention-on-a-full-disk.md)
 - [journal-13: a snapshot does not converge while its source's fsyncs keep stalling](bug-journal-13-stalling-source.md)
 - [journal-14: logs wait at a failover for a follower with a full backlog (open)](bug-journal-14-reserve-at-failover.md)
 - [Records were missing under a retention of 120 s (not reproduced)](bug-journal-3-early-removal.md)
@@ -194,7 +194,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-20: stuck readers make every read busy](bug-journal-20-stuck-readers.md)
 - [journal-21: memory outside every budget, and shares above the limit (partly open)](bug-journal-21-uncharged-memory.md)
 - [journal-22: a live majority waits after torn writes or `chmod -R` (partly open)](bug-journal-22-waits-after-a-crash.md)
-- [journal-25: a cut-off node accepts a revoked token, and deleted records stay in reused files (open)](bug-journal-25-revocation-and-reuse.md)
+- [journal-25: a cut-off node accepts a revoked token, and deleted records stay in reused files (partly open)](bug-journal-25-revocation-and-reuse.md)
 - [journal-26: a write error can be lost with over 8,192 open files](bug-journal-26-lost-write-error.md)
 - [journal-27: `weir status` misjudges moves and recovery times](bug-journal-27-status-of-moves.md)
 - [journal-29: `weir verify` passes for what it has not checked](bug-journal-29-early-verify.md)

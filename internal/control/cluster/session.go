@@ -40,6 +40,8 @@ type session struct {
 	// reconciled is the newest catalog that the node's replicas reflect, and nil before the first.
 	reconciled        atomic.Pointer[catalog.State]
 	reconciledChanged wakeup.Signal
+	// retentionCatalog is the newest catalog whose retention the replicas follow. It is set before reconciled.
+	retentionCatalog atomic.Pointer[catalog.State]
 	// isArchivePending is reconciler.Config.IsArchivePending.
 	isArchivePending atomic.Bool
 	// startCatalog has every replica that was placed before the session. See confirmReplicas.
@@ -228,8 +230,9 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 		FindLeaders: func(ctx context.Context, logs []*catalog.Log) map[ids.LogID]node.Leadership {
 			return s.FindLeaders(ctx, s.node, logs, nil)
 		},
-		OnReconciled: func(state *catalog.State) {
-			s.reconciled.Store(state)
+		OnReconciled: func(saved, newest *catalog.State) {
+			s.retentionCatalog.Store(newest)
+			s.reconciled.Store(saved)
 			s.reconciledChanged.Broadcast()
 		},
 	})

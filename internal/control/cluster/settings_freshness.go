@@ -58,6 +58,7 @@ func (s *session) areSettingsCurrent(id ids.LogID, startTime time.Time) bool {
 		return false
 	}
 	log := reconciled.Log(id)
+	settings := reconciled.SelectSettings(id, s.retentionCatalog.Load())
 	checkedCount := 0
 	for _, node := range log.VoterNodes() {
 		if node == s.identity.NodeID || s.catalogChecks.checkPeer(node, startTime) {
@@ -67,7 +68,7 @@ func (s *session) areSettingsCurrent(id ids.LogID, startTime time.Time) bool {
 	// The catalog is read last, so that it has what those checks have fetched.
 	newest := s.Catalog().Log(id)
 	return checkedCount > len(log.Voters)/2 &&
-		newest != nil && newest.Settings == log.Settings && slices.Equal(newest.Voters, log.Voters)
+		newest != nil && newest.Settings == settings && slices.Equal(newest.Voters, log.Voters)
 }
 
 // followPeerCatalogs adopts the copies of the peers that areSettingsCurrent needs.

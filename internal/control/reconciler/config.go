@@ -33,8 +33,9 @@ type Config struct {
 	FindLeaders       func(context.Context, []*catalog.Log) map[ids.LogID]node.Leadership
 	// IsArchivePending is set while a store awaits its archive, or the decision on one. It is cleared after the archive is listed.
 	IsArchivePending *atomic.Bool
-	// OnReconciled takes each catalog that the node's replicas reflect.
-	OnReconciled func(*catalog.State)
+	// OnReconciled takes each durable catalog that the node's replicas reflect. Their settings are the result of
+	// saved.SelectSettings with newest.
+	OnReconciled func(saved, newest *catalog.State)
 	// IsUnconfirmed reports whether state may be a restored copy, like the directory.
 	IsUnconfirmed func(state *catalog.State) bool
 }

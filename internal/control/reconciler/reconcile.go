@@ -37,8 +37,8 @@ type reconciler struct {
 	// saveIdleTime is the pause that the last save has caused.
 	saveIdleTime time.Duration
 	peers        map[ids.NodeID]string
-	// started has the catalog entry with which each replica was last started or updated.
-	started           map[ids.LogID]*catalog.Log
+	// started has the arguments with which each replica was last started or updated.
+	started           map[ids.LogID]startedReplica
 	hasRemovedOrphans bool
 	// savedPosition is the catalog position of the durable copy, and recordedPosition that in the WAL.
 	savedPosition, recordedPosition catalog.Position
@@ -54,11 +54,16 @@ type reconciler struct {
 	isMoveDeferred bool
 }
 
+type startedReplica struct {
+	log      *catalog.Log
+	settings catalog.Settings
+}
+
 // Run reconciles until ctx ends. It returns node.ErrStateLost if the node's ID has no further use.
 func Run(ctx context.Context, config Config) error {
 	position := catalog.Position(config.Node.RecoveredCatalogPosition())
 	r := &reconciler{
-		Config: config, started: map[ids.LogID]*catalog.Log{}, inheritedHistoryIDs: map[ids.LogID]uint64{},
+		Config: config, started: map[ids.LogID]startedReplica{}, inheritedHistoryIDs: map[ids.LogID]uint64{},
 		recordedPosition: position, replicaHistoryID: position.HistoryID,
 	}
 	// A node whose disk is full must still start the replicas that its durable copy has.
@@ -178,7 +183,7 @@ func (r *reconciler) reconcileState(ctx context.Context, state *catalog.State) e
 		}
 	}
 	r.reconciled = r.saved
-	r.OnReconciled(r.saved)
+	r.OnReconciled(r.saved, state)
 	if err := errors.Join(saveErr, archiveErr); err != nil {
 		return err
 	}
@@ -190,7 +195,8 @@ func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]i
 	var specs []node.ReplicaSpec
 	for _, log := range r.saved.LogsOn(r.Identity.NodeID) {
 		replica := log.ReplicaOn(r.Identity.NodeID)
-		if r.started[log.ID] == log || newest.IsLogDeleted(log.ID) ||
+		settings := r.saved.SelectSettings(log.ID, newest)
+		if r.started[log.ID] == (startedReplica{log: log, settings: settings}) || newest.IsLogDeleted(log.ID) ||
 			hosted[log.ID].Generation() > replica.Generation() {
 			continue
 		}
@@ -202,7 +208,7 @@ func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]i
 			continue
 		}
 		spec := node.ReplicaSpec{
-			Log: log.ID, Replica: replica, Settings: log.Settings, IsNew: r.IsNewReplica(log.ID, replica),
+			Log: log.ID, Replica: replica, Settings: settings, IsNew: r.IsNewReplica(log.ID, replica),
 		}
 		spec.RecoveryPoints = log.ListRecoveryPoints()
 		if slices.Contains(log.InitialVoters, replica) {
@@ -222,7 +228,7 @@ func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]i
 		return fmt.Errorf("start %d replicas: %w", len(specs), err)
 	}
 	for _, spec := range specs {
-		r.started[spec.Log] = r.saved.Log(spec.Log)
+		r.started[spec.Log] = startedReplica{log: r.saved.Log(spec.Log), settings: spec.Settings}
 	}
 	return nil
 }

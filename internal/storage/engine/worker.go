@@ -3,10 +3,13 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/core/raft"
+	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/storage/store"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 )
@@ -40,8 +43,10 @@ func (a *applier) runApplyWorker() {
 func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err error) {
 	log := next.log
 	// The wait comes before the lock, so that it blocks neither checkpoints nor snapshots.
-	if err := a.waitForSpace(log); err != nil {
-		return false, err
+	if slices.ContainsFunc(next.Entries, storesRecords) {
+		if err := a.waitForSpace(log); err != nil {
+			return false, err
+		}
 	}
 	log.stateMutex.Lock()
 	defer log.stateMutex.Unlock()
@@ -88,6 +93,11 @@ func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err e
 	log.isAhead = false
 	log.publishView(log.primary, state)
 	return state.extent.Start != before.Start, nil
+}
+
+// storesRecords reports whether entry needs disk space. A trim does not, so it can free a full disk.
+func storesRecords(entry checkpoint.CommittedEntry) bool {
+	return entry.Result.Outcome == sequencer.OutcomeStored
 }
 
 func (a *applier) explainLoadError(log *appliedLog, err error) error {

@@ -2,6 +2,7 @@ package fencing
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,36 +15,73 @@ import (
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
+const largeValueBytes = 1_000_000
+
+// appendLargeValue returns once the value is in a file and a trim may remove it.
+func (f fixture) appendLargeValue(t *testing.T) {
+	f.appendWithoutKey(strings.Repeat("x", largeValueBytes))
+	time.Sleep(replica.DefaultKeyWindow + checkpointTime) // A live key would keep its record.
+	require.True(t, f.hasLargeSegment())
+}
+
+func (f fixture) hasLargeSegment() bool {
+	return slices.ContainsFunc(f.Nodes, func(node *virtual.Node) bool {
+		return slices.ContainsFunc(node.Disk.ListFiles(virtual.DataDirectory), func(path string) bool {
+			info, _ := node.Disk.Files().Stat(path)
+			return filepath.Ext(path) == ".seg" && info.Size > largeValueBytes
+		})
+	})
+}
+
+func (f fixture) setDisksFull(isFull bool) {
+	for _, node := range f.Nodes {
+		f.setFaults(node, &weirv1.Faults{DiskFull: &isFull})
+	}
+	time.Sleep(healTime)
+}
+
+func (f fixture) trySetRetention(retention time.Duration) error {
+	request := &weirv1.UpdateLogRequest{Name: testLog, RetentionMs: new(uint64(retention.Milliseconds())), Confirm: true}
+	_, err := f.Nodes[0].Admin.UpdateLog(f.newContext(time.Minute), request)
+	return err
+}
+
 func TestLoweredRetentionFreesAFullDisk(t *testing.T) {
 	runFixture(t, virtual.Options{Configure: enableFaults}, func(t *testing.T, f fixture) {
-		const valueBytes = 1_000_000
-		node := f.Nodes[0]
-		hasRecordFile := func() bool {
-			for _, path := range node.Disk.ListFiles(virtual.DataDirectory) {
-				if info, _ := node.Disk.Files().Stat(path); filepath.Ext(path) == ".seg" && info.Size > valueBytes {
-					return true
-				}
-			}
-			return false
-		}
-		setDisksFull := func(isFull bool) {
-			for _, node := range f.Nodes {
-				f.setFaults(node, &weirv1.Faults{DiskFull: &isFull})
-			}
-			time.Sleep(healTime)
-		}
-		f.appendWithoutKey(strings.Repeat("x", valueBytes))
-		time.Sleep(replica.DefaultKeyWindow + checkpointTime) // A live key would keep its record.
-		require.True(t, hasRecordFile())
-		setDisksFull(true)
-		request := &weirv1.UpdateLogRequest{Name: testLog, RetentionMs: new(uint64(1000)), Confirm: true}
-		_, err := node.Admin.UpdateLog(f.newContext(time.Minute), request)
+		f.appendLargeValue(t)
+		f.setDisksFull(true)
+		require.NoError(t, f.trySetRetention(time.Second))
 		time.Sleep(checkpointTime)
-		isFreed := !hasRecordFile()
+		require.False(t, f.hasLargeSegment())
+	})
+}
+
+func TestRevertedRetentionRemovesNothingOnAFullDisk(t *testing.T) {
+	runFixture(t, virtual.Options{Configure: enableFaults}, func(t *testing.T, f fixture) {
+		const retention = 5 * time.Minute
+		f.appendLargeValue(t)
+		f.setDisksFull(true)
+		// No node can save either change, and the second restores the settings of the saved catalog.
+		require.ErrorContains(t, f.trySetRetention(retention), "the change is recorded")
+		require.ErrorContains(t, f.trySetRetention(0), "the change is recorded")
+		time.Sleep(retention)
+		f.setDisksFull(false)
+		f.requireValues(testLog, "shared", strings.Repeat("x", largeValueBytes))
+	})
+}
+
+func TestLoweredRetentionFreesAFullDiskWithBufferedRecords(t *testing.T) {
+	runFixture(t, virtual.Options{Configure: enableFaults}, func(t *testing.T, f fixture) {
+		f.appendLargeValue(t)
+		f.appendWithoutKey(strings.Repeat("y", largeValueBytes/10))
+		f.setDisksFull(true)
+		err := f.trySetRetention(time.Second)
+		time.Sleep(checkpointTime)
+		isFreed := !f.hasLargeSegment()
 		knownbug.ExpectFailure(t, "journal-12", func(t require.TestingT) { require.True(t, isFreed, "error=%v", err) })
 
-		setDisksFull(false)
+		f.setDisksFull(false)
 		time.Sleep(checkpointTime)
-		require.False(t, hasRecordFile())
+		require.False(t, f.hasLargeSegment())
 	})
 }
