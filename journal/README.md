@@ -163,6 +163,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [flow-4: `weir status` exits with 0 for a log that cannot commit](bug-flow-4-stalled-log-status.md)
 - [flow-5: a long recovery ignores retention and fills the disk](bug-flow-5-recovery-ignores-retention.md)
 - [flow-6: `--throttle-writers` does nothing over many logs](bug-flow-6-throttle-over-many-logs.md)
+- [groups-1, groups-4: the fix of kafka-log-6 stored KafkaJS batches twice](bug-groups-1-rewound-duplicate.md)
 - [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)
 - [guards-2: lookups of a frequent key take twice the memory limit](bug-guards-2-frequent-key.md)
 - [guards-3: a valid token gets 401 instead of 503](bug-guards-3-unchecked-token.md)
@@ -181,23 +182,23 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-12: a shorter retention frees nothing on a full disk (partly open)](bug-journal-12-retention-on-a-full-disk.md)
 - [journal-13: a snapshot does not converge while its source's fsyncs keep stalling](bug-journal-13-stalling-source.md)
 - [journal-14: logs wait at a failover for a follower with a full backlog (open)](bug-journal-14-reserve-at-failover.md)
-- [Records were missing under a retention of 120 s (not reproduced)](bug-journal-3-early-removal.md)
 - [journal-15: a hand-over misses deadlines when all fsyncs are slow (open)](bug-journal-15-slow-fsyncs-everywhere.md)
-- [journal-16: logs with live idempotency keys resume late (open)](bug-journal-16-start-with-keys.md)
-- [journal-17: logs stalled during a large repair (not reproduced)](bug-journal-17-stall-during-a-repair.md)
+- [journal-16: logs with live idempotency keys resume late after a power loss (open)](bug-journal-16-start-with-keys.md)
+- [journal-17: logs with a majority stalled for 9.1 s during a large repair (not reproduced)](bug-journal-17-stall-during-a-repair.md)
 - [journal-18: balancing has no cluster-wide limit](bug-journal-18-moves-at-once.md)
 - [journal-19: publishers that restart together miss their deadlines (open)](bug-journal-19-publishers-restart.md)
-- [journal-23: deadlines are missed while no majority is fast (open)](bug-journal-23-no-fast-majority.md)
-- [journal-24: an overload of large appends reaches quiet logs (open)](bug-journal-24-quiet-logs.md)
-- [journal-28: without a page cache, each WAL entry is one disk request (open)](bug-journal-28-no-page-cache.md)
 - [A salvaged log stored a Kafka producer's records twice](bug-journal-2-salvaged-producer-clock.md)
 - [journal-20: stuck readers make every read busy](bug-journal-20-stuck-readers.md)
 - [journal-21: memory outside every budget, and shares above the limit (partly open)](bug-journal-21-uncharged-memory.md)
 - [journal-22: a live majority waits after torn writes or `chmod -R` (partly open)](bug-journal-22-waits-after-a-crash.md)
 - [journal-25: a cut-off node accepts a revoked token, and deleted records stay in reused files (partly open)](bug-journal-25-revocation-and-reuse.md)
+- [journal-23: deadlines are missed while no majority is fast (open)](bug-journal-23-no-fast-majority.md)
+- [journal-24: an overload of large appends reaches quiet logs (open)](bug-journal-24-quiet-logs.md)
 - [journal-26: a write error can be lost with over 8,192 open files](bug-journal-26-lost-write-error.md)
 - [journal-27: `weir status` misjudges moves and recovery times](bug-journal-27-status-of-moves.md)
+- [journal-28: without a page cache, each WAL entry is one disk request (open)](bug-journal-28-no-page-cache.md)
 - [journal-29: `weir verify` passes for what it has not checked](bug-journal-29-early-verify.md)
+- [journal-3: records were missing under a retention of 120 s (not reproduced)](bug-journal-3-early-removal.md)
 - [journal-4: a block-level rollback loses appends (open)](bug-journal-4-untraced-rollback.md)
 - [journal-5: a restored majority continues without a recovery generation](bug-journal-5-restored-majority.md)
 - [journal-6: a leader follows the former limits after a raise](bug-journal-6-raised-limits.md)
@@ -219,7 +220,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A different batch was acknowledged as a retry](bug-kafka-log-3-false-retry.md)
 - [A default franz-go producer hung after a burst](bug-kafka-log-4-oversized-produce.md)
 - [Fetch reported an end below acknowledged records](bug-kafka-log-5-stale-fetch.md)
-- [KafkaJS drops records and then fails every send (partly open)](bug-kafka-log-6-kafkajs-rewind.md)
+- [KafkaJS drops records and then fails every send (open)](bug-kafka-log-6-kafkajs-rewind.md)
 - [A Fetch response exceeded `max_bytes`](bug-kafka-log-7-fetch-max-bytes.md)
 - [A Sarama consumer skips records after a forced recovery (open)](bug-kafka-log-8-sarama-truncation.md)
 - [The acknowledgement of a retry had no append time](bug-kafka-log-9-retry-append-time.md)
@@ -264,6 +265,6 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [storage-8: one damaged byte makes a log of one replica unrecoverable](bug-storage-8-damaged-key.md)
 - [storage-9: a lowered retention is exceeded several times over (open)](bug-storage-9-lowered-retention.md)
 - [wal-1: a torn write during recovery hides a damaged last write](bug-wal-1-torn-replacement.md)
-- [Tests that were weakened or failed at random (partly open)](bug-weakened-tests.md)
 - [A new log with a live majority answered `busy`](bug-weakened-tests-new-log-busy.md)
 - [An oversized append got `ErrTimeout`](bug-weakened-tests-oversized-append.md)
+- [Tests that were weakened or failed at random (partly open)](bug-weakened-tests.md)

@@ -19,4 +19,5 @@ None was tried. Timeouts that follow the fsync delay would change the rules of e
 
 ## Tests
 
-`TestMovingALeaderOnEquallySlowDisksMissesNoAppend` is expected to fail. It requires that nothing is lost.
+`TestMovingALeaderOnEquallySlowDisksMissesNoAppend` is expected to fail. It requires that nothing is lost. One run in CI missed
+no append, so the bug now counts as fixed only if six runs in a row miss none.

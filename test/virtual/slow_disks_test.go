@@ -12,16 +12,24 @@ import (
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
 
-// expectMissedAppends requires a correct history, and marks its missed appends as the bug with bugID.
-func expectMissedAppends(t *testing.T, bugID string, result *loadgen.Result) {
-	t.Helper()
-	require.NoError(t, result.CheckCorrectness())
-	knownbug.ExpectFailure(t, bugID, func(t require.TestingT) { require.Zero(t, result.CountMissed()) })
+// expectMissedAppends requires correct histories of runCase, and marks missed appends as the bug with bugID. The order
+// of goroutines can spare one run, so the bug counts as fixed only if maxRunCount runs miss nothing.
+func expectMissedAppends(t *testing.T, bugID string, options Options, runCase func(*testing.T, *Cluster) *loadgen.Result) {
+	const maxRunCount = 6
+	hasMissed := false
+	for runIndex := 0; runIndex < maxRunCount && !hasMissed && !t.Failed(); runIndex++ {
+		Run(t, options, func(t *testing.T, c *Cluster) {
+			result := runCase(t, c)
+			require.NoError(t, result.CheckCorrectness())
+			hasMissed = result.CountMissed() > 0
+		})
+	}
+	knownbug.ExpectFailure(t, bugID, func(t require.TestingT) { require.False(t, hasMissed, "appends were missed") })
 }
 
 func TestMovingALeaderOnEquallySlowDisksMissesNoAppend(t *testing.T) {
 	t.Parallel()
-	Run(t, Options{NodeCount: 4}, func(t *testing.T, c *Cluster) {
+	expectMissedAppends(t, "journal-15", Options{NodeCount: 4}, func(t *testing.T, c *Cluster) *loadgen.Result {
 		load := loadgen.Config{Logs: 1, Rate: 100, RecordBytes: 100, Duration: 20 * time.Second, Verify: true}
 		waitForResult := c.StartLoad(load)
 		replicas := c.FindReplicas(load.FormatLogName(0))
@@ -33,13 +41,13 @@ func TestMovingALeaderOnEquallySlowDisksMissesNoAppend(t *testing.T) {
 			Log: load.FormatLogName(0), FromNode: replicas[0].Name, ToNode: c.ListOthers(replicas...)[0].Name,
 		})
 		require.NoError(t, err)
-		expectMissedAppends(t, "journal-15", waitForResult())
+		return waitForResult()
 	})
 }
 
 func TestSlowDiskDuringAnotherNodesCatchUpMissesNoAppend(t *testing.T) {
 	t.Parallel()
-	Run(t, Options{}, func(t *testing.T, c *Cluster) {
+	expectMissedAppends(t, "journal-23", Options{}, func(t *testing.T, c *Cluster) *loadgen.Result {
 		restarted, slow := c.Nodes[0], c.Nodes[1]
 		waitForResult := c.StartLoad(loadgen.Config{
 			Logs: 12, Rate: 100, RecordBytes: 4096, Duration: 18 * time.Second, Verify: true,
@@ -51,6 +59,6 @@ func TestSlowDiskDuringAnotherNodesCatchUpMissesNoAppend(t *testing.T) {
 		time.Sleep(60 * time.Millisecond) // The node opens its WAL at full speed.
 		restarted.Disk.SetSpeed(disk.Speed{BytesPerSecond: 1e6})
 		slow.Disk.SetSpeed(disk.Speed{SyncLatency: 400 * time.Millisecond})
-		expectMissedAppends(t, "journal-23", waitForResult())
+		return waitForResult()
 	})
 }

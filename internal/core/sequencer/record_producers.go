@@ -153,7 +153,7 @@ func (t *recordProducerTable) checkUnknown(producer *Producer, minTimestamp uint
 func (t *recordProducerTable) checkRecordSequence(state *recordProducerState, payload *Payload) Result {
 	header := &payload.Header
 	distance := (state.nextSequence - header.Producer.Sequence) % recordSequenceCount
-	if distance == 0 || t.isNewAfterRewind(state, payload) {
+	if distance == 0 {
 		return Result{}
 	}
 	if distance < uint64(header.RecordCount) || distance > recordSequenceCount/2 {
@@ -179,21 +179,6 @@ func (t *recordProducerTable) mayBeRepeatedBy(state *recordProducerState, payloa
 	if payload.Identity.MinTimestamp < state.history.minNewTimestamp {
 		return true
 	}
-	return t.repeatsLastRecord(state, payload)
-}
-
-// isNewAfterRewind reports whether payload has new records under the sequence of the newest append. KafkaJS reuses that
-// sequence after another partition of its request has failed, and cannot continue after a refusal. No append is stored
-// beyond that sequence, so no retry of one can become the next append.
-func (t *recordProducerTable) isNewAfterRewind(state *recordProducerState, payload *Payload) bool {
-	newest := &state.history.batches[0]
-	return payload.Identity.HasBatchHash && newest.batchHash != 0 &&
-		uint64(newest.firstSequence) == payload.Producer.Sequence &&
-		payload.Identity.MinTimestamp > state.history.maxTimestamp && !t.repeatsLastRecord(state, payload)
-}
-
-// repeatsLastRecord reports whether payload contains the last record of a remembered append.
-func (t *recordProducerTable) repeatsLastRecord(state *recordProducerState, payload *Payload) bool {
 	batches := t.listBatches(state)
 	for iterator := record.NewIterator(payload.Body); iterator.Next(); {
 		hash := HashRecord(new(iterator.Record()))

@@ -213,19 +213,3 @@ func TestRenumberingAndEvictionNeverStoreTwice(t *testing.T) {
 func TestRecordProducerBytesCoverTheHeap(t *testing.T) {
 	requireProducerBytesCoverTheHeap(t, func(l *testLog, id uint64) { l.commitRecords(Producer{ID: id}, timedRecord{}) })
 }
-
-func TestNewRecordsMayReuseOnlyTheNewestSequence(t *testing.T) {
-	l := createTestLog(t)
-	rewound := Producer{ID: 1, Sequence: 1}
-	l.requireRecords(OutcomeStored, Producer{ID: 1}, timedRecord{"a", 1})
-	l.requireRecords(OutcomeStored, rewound, timedRecord{"b", 2})
-	l.requireRecords(OutcomePossibleDuplicate, Producer{ID: 1}, timedRecord{"c", 3})
-	l.requireRecords(OutcomePossibleDuplicate, rewound, timedRecord{"c", 2})
-	l.requireRecords(OutcomePossibleDuplicate, rewound, timedRecord{"a", 3})
-	l.requireRecords(OutcomeStored, rewound, timedRecord{"c", 3}, timedRecord{"d", 3})
-	l.restart()
-	require.EqualValues(t, 1, l.commitRecords(rewound, timedRecord{"b", 4}).Offset)
-	require.EqualValues(t, 2, l.commitRecords(rewound, timedRecord{"c", 4}, timedRecord{"d", 4}).Offset)
-	l.requireRecords(OutcomeStored, Producer{ID: 1, Sequence: 3}, timedRecord{"e", 5})
-	require.EqualValues(t, 5, l.state.NextOffset())
-}
