@@ -215,6 +215,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A topic change planned on a stale catalog](bug-kafka-groups-7-stale-catalog.md)
 - [A token added a partition to a foreign topic](bug-kafka-groups-8-foreign-partition.md)
 - [A refused DeleteGroups had deleted the offsets](bug-kafka-groups-9-refused-deletion.md)
+- [An unfinished deletion deleted later offsets](bug-groups-2-unfinished-deletion.md)
 - [Java's producer stored records twice after a freeze](bug-kafka-log-1-java-duplicates.md)
 - [Kafka clients stayed on a node that had lost the leader](bug-kafka-log-2-isolated-node.md)
 - [A different batch was acknowledged as a retry](bug-kafka-log-3-false-retry.md)

@@ -13,8 +13,8 @@ while the retry was refused.
 first finishes the deletion, so joins need not wait. As in Kafka, a retry can get `NON_EMPTY_GROUP` after an attempt with an unknown outcome has
 taken effect. That attempt then precedes the join, and has deleted every offset.
 
-**Cost.** One more append to the group log, in format 2. Below cluster version 3 the decision stays in memory. A deletion in an unavailable
-partition keeps the group from committing in that topic.
+**Cost.** One more append to the group log, in format 2. Below cluster version 3 the decision stays in memory, until its request ends. A partition that becomes
+unavailable during a deletion keeps the group from committing in that topic. See also [the regressions of this fix](bug-groups-2-unfinished-deletion.md).
 
 **Tests.** `TestJoinCannotInterruptADeletion`, `TestDeletionIsAtomicAcrossAChangeOfCoordinator`, `TestDeletionThatWasNotStoredKeepsTheOffset` and
 `TestDeletionKeepsFormatVersion1BeforeClusterVersion3`.

@@ -9,11 +9,16 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 )
 
-const classicGroupType = "classic"
+const (
+	classicGroupType = "classic"
+	// maxConcurrentDecisions bounds the groups whose cursors one DeleteGroups request reads at once.
+	maxConcurrentDecisions = 32
+)
 
 // ListGroups lists the groups that this node coordinates and the client may see.
 func (s *Service) ListGroups(
@@ -111,35 +116,52 @@ func (s *Service) DeleteGroups(
 ) *kmsg.DeleteGroupsResponse {
 	catalogErr := s.synchronizeCatalog(ctx)
 	names := listDistinctNames(request.Groups)
-	topics, errs := make([][]string, len(names)), make([]error, len(names))
-	// All deletions are decided first, so that one with an unavailable partition makes no other late.
-	for index, name := range names {
-		errs[index] = ctx.Err()
-		if errs[index] != nil {
-			continue
+	check := func(g *group) (map[string][]*partitionCursor, error) {
+		if err := cmp.Or(client.checkChangeDeadline(), g.checkDeletion(), catalogErr); err != nil {
+			return nil, err
 		}
-		errs[index] = s.accessGroup(client, catalog.RightCursor, name, func(g *group, _ int) error {
-			if err := cmp.Or(client.checkChangeDeadline(), g.checkDeletion(), catalogErr); err != nil {
-				return err
-			}
-			for _, topic := range g.OffsetTopics {
-				partitions := s.config.ListPartitions(topic)
-				g.beginDeletion(topic, partitions, partitions)
-			}
-			topics[index] = slices.Collect(maps.Keys(g.deletions))
-			return nil
-		})
+		return s.listGroupCursors(g), nil
 	}
+	decisions, errs := make([]deletionDecision, len(names)), make([]error, len(names))
+	// All deletions are decided first, and concurrently, so that one with an unavailable partition makes no other late.
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentDecisions)
+	for index, name := range names {
+		if errs[index] = ctx.Err(); errs[index] == nil {
+			calls.Go(func() error {
+				decisions[index], errs[index] = s.decideDeletion(ctx, client, name, check)
+				return nil
+			})
+		}
+	}
+	_ = calls.Wait() // No goroutine returns an error.
 	response := &kmsg.DeleteGroupsResponse{}
 	for index, name := range names {
 		if errs[index] == nil {
-			errs[index] = s.finishDeletions(ctx, name, topics[index])
+			errs[index] = s.executeDeletion(ctx, name, decisions[index])
 		}
 		response.Groups = append(response.Groups, kmsg.DeleteGroupsResponseGroup{
 			Group: name, ErrorCode: GetErrorCode(errs[index]),
 		})
 	}
 	return response
+}
+
+// listGroupCursors returns, by topic, a cursor for each partition in which g may have an offset.
+func (s *Service) listGroupCursors(g *group) map[string][]*partitionCursor {
+	topicCursors := map[string][]*partitionCursor{}
+	for topic := range g.deletions {
+		topicCursors[topic] = nil
+	}
+	for _, topic := range g.OffsetTopics {
+		topicCursors[topic] = nil
+		for _, log := range s.config.ListPartitions(topic) {
+			if log != nil {
+				topicCursors[topic] = append(topicCursors[topic], &partitionCursor{log: log})
+			}
+		}
+	}
+	return topicCursors
 }
 
 func (g *group) checkDeletion() error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -18,27 +19,97 @@ import (
 // and the topic's offsets are neither committed nor fetched until some request has finished it. It is immutable.
 type offsetDeletion struct {
 	// ID distinguishes it from an earlier deletion, whose request may still be running.
-	ID   uint64
-	Logs []ids.LogID
-	// IsWholeTopic means that Logs has every partition.
+	ID uint64
+	// Offsets has each cursor's offset before the decision, or nil if it was absent. A cursor with another offset was
+	// set later, as the native API does without the coordinator, and is kept.
+	Offsets map[ids.LogID]*uint64
+	// IsWholeTopic means that Offsets has every partition.
 	IsWholeTopic bool
+}
+
+// deletionDecision is what one request has decided for one group.
+type deletionDecision struct {
+	// deletions is indexed by topic.
+	deletions map[string]offsetDeletion
+	// isStored is false below ids.ClusterVersion3. See storedGroup.
+	isStored bool
 }
 
 var (
 	errPendingDeletion  = fmt.Errorf("offsets of the topic are being deleted: %w", kerr.CoordinatorLoadInProgress)
 	errReplacedDeletion = errors.New("another request has finished or extended the deletion")
+	errCursorChanged    = errors.New("the cursor was set after the deletion read it")
 )
 
-// beginDeletion decides to delete the cursors in deleted, which are some of the partitions of topic.
-func (g *group) beginDeletion(topic string, deleted, partitions []*catalog.Log) {
-	deletion := offsetDeletion{ID: rand.Uint64(), Logs: slices.Clone(g.deletions[topic].Logs)}
-	for _, log := range deleted {
-		if log != nil {
-			deletion.Logs = append(deletion.Logs, log.ID)
+// decideDeletion deletes nothing yet. It calls check, reads the cursors that check returns by topic, and decides to
+// delete them if check still allows it. check may exclude a cursor by setting its error. After an error of a cursor's
+// log, nothing is decided.
+func (s *Service) decideDeletion(
+	ctx context.Context, client Client, name string, check func(g *group) (map[string][]*partitionCursor, error),
+) (decision deletionDecision, err error) {
+	var topicCursors map[string][]*partitionCursor
+	err = s.accessGroup(client, catalog.RightCursor, name, func(g *group, _ int) (err error) {
+		topicCursors, err = check(g)
+		return err
+	})
+	if err != nil {
+		return decision, err
+	}
+	cursors := slices.Concat(slices.Collect(maps.Values(topicCursors))...)
+	cursors = slices.DeleteFunc(cursors, hasError)
+	s.fetchCursors(ctx, name, cursors)
+	for _, cursor := range cursors {
+		if cursor.err != nil && !isUnknownPartition(cursor) {
+			return decision, errors.Join(kerr.CoordinatorLoadInProgress, cursor.err)
 		}
 	}
-	slices.Sort(deletion.Logs)
-	deletion.Logs = slices.Compact(deletion.Logs)
+	err = s.accessGroup(client, catalog.RightCursor, name, func(g *group, _ int) error {
+		if _, err := check(g); err != nil {
+			return err
+		}
+		for topic, cursors := range topicCursors {
+			deleted := slices.DeleteFunc(slices.Clone(cursors), hasError)
+			// A topic without cursors no longer exists, and is only removed from the group.
+			if len(deleted) > 0 || len(cursors) == 0 {
+				g.beginDeletion(topic, deleted, s.config.ListPartitions(topic))
+			}
+		}
+		decision.deletions = g.selectDeletions(slices.Collect(maps.Keys(topicCursors)))
+		decision.isStored = canStoreDeletions(s.config.Cluster)
+		return nil
+	})
+	return decision, err
+}
+
+func hasError(cursor *partitionCursor) bool { return cursor.err != nil }
+
+// executeDeletion carries out decision. A decision that is not stored ends with the call, even after an error: another
+// coordinator would accept commits without finishing it.
+func (s *Service) executeDeletion(ctx context.Context, name string, decision deletionDecision) error {
+	if decision.isStored {
+		return s.finishDeletions(ctx, name, slices.Collect(maps.Keys(decision.deletions)))
+	}
+	err := s.deleteCursors(ctx, name, decision.deletions)
+	if err != nil {
+		// An error unloads the group, which also drops the deletions.
+		_ = s.updateGroup(name, func(g *group, _ int) error {
+			maps.DeleteFunc(g.deletions, func(topic string, deletion offsetDeletion) bool {
+				return deletion.ID == decision.deletions[topic].ID
+			})
+			g.needsStore = true // The cluster version may have risen since the decision.
+			return nil
+		})
+	}
+	return err
+}
+
+// beginDeletion decides to delete the cursors in deleted, which are in some of the partitions of topic.
+func (g *group) beginDeletion(topic string, deleted []*partitionCursor, partitions []*catalog.Log) {
+	deletion := offsetDeletion{ID: rand.Uint64(), Offsets: map[ids.LogID]*uint64{}}
+	maps.Copy(deletion.Offsets, g.deletions[topic].Offsets)
+	for _, cursor := range deleted {
+		deletion.Offsets[cursor.log.ID] = cursor.offset
+	}
 	deletion.IsWholeTopic = !slices.ContainsFunc(partitions, func(log *catalog.Log) bool {
 		return log != nil && !deletion.includesLog(log)
 	})
@@ -50,7 +121,7 @@ func (g *group) beginDeletion(topic string, deleted, partitions []*catalog.Log) 
 }
 
 func (d offsetDeletion) includesLog(log *catalog.Log) bool {
-	_, isFound := slices.BinarySearch(d.Logs, log.ID)
+	_, isFound := d.Offsets[log.ID]
 	return isFound
 }
 
@@ -98,6 +169,8 @@ func (s *Service) finishDeletions(ctx context.Context, name string, topics []str
 
 // deleteCursors carries out deletions, and removes them from the group.
 func (s *Service) deleteCursors(ctx context.Context, name string, deletions map[string]offsetDeletion) error {
+	ctx, cancel := context.WithTimeout(ctx, StorageTimeout)
+	defer cancel()
 	cursors, isComplete := s.findDeletedCursors(deletions)
 	if !isComplete {
 		// Another coordinator may have decided on a later catalog than this node has.
@@ -107,13 +180,20 @@ func (s *Service) deleteCursors(ctx context.Context, name string, deletions map[
 		cursors, _ = s.findDeletedCursors(deletions)
 	}
 	err := s.updateCursors(ctx, name, cursors, func() error {
-		return s.updateGroup(name, func(g *group, _ int) error { return g.checkDeletions(deletions) })
+		if err := s.updateGroup(name, func(g *group, _ int) error { return g.checkDeletions(deletions) }); err != nil {
+			return err
+		}
+		s.excludeChangedCursors(ctx, name, cursors, deletions)
+		return nil
 	})
 	if err != nil {
 		return err
 	}
+	var keptLogs []*catalog.Log
 	for _, cursor := range cursors {
-		if cursor.err != nil && !isUnknownPartition(cursor) {
+		if errors.Is(cursor.err, errCursorChanged) {
+			keptLogs = append(keptLogs, cursor.log)
+		} else if cursor.err != nil && !isUnknownPartition(cursor) {
 			// A definite error would deny a deletion that is decided.
 			return errors.Join(kerr.CoordinatorLoadInProgress, cursor.err)
 		}
@@ -125,9 +205,33 @@ func (s *Service) deleteCursors(ctx context.Context, name string, deletions map[
 		for topic := range deletions {
 			delete(g.deletions, topic)
 		}
-		g.removeOffsetTopics(func(topic string) bool { return deletions[topic].IsWholeTopic })
+		g.removeOffsetTopics(func(topic string) bool {
+			return deletions[topic].IsWholeTopic && !slices.ContainsFunc(keptLogs, deletions[topic].includesLog)
+		})
 		g.needsStore = true
 		return nil
+	})
+}
+
+// excludeChangedCursors gives errCursorChanged to the cursors that were set after deletions read them. It reads each
+// after its fencing token was issued, so a later update invalidates the token.
+func (s *Service) excludeChangedCursors(
+	ctx context.Context, name string, cursors []*partitionCursor, deletions map[string]offsetDeletion,
+) {
+	expectedOffsets := map[ids.LogID]*uint64{}
+	for _, deletion := range deletions {
+		maps.Copy(expectedOffsets, deletion.Offsets)
+	}
+	pending := slices.DeleteFunc(slices.Clone(cursors), func(c *partitionCursor) bool {
+		return c.fencingToken == 0 || c.isUpdated
+	})
+	s.callForEach(ctx, pending, func(cursor *partitionCursor) error {
+		offset, _, err := s.config.Logs.FetchCursor(ctx, cursor.log, name)
+		expected := expectedOffsets[cursor.log.ID]
+		if err == nil && offset != nil && (expected == nil || *offset != *expected) {
+			return errCursorChanged
+		}
+		return err
 	})
 }
 
@@ -135,7 +239,7 @@ func (s *Service) deleteCursors(ctx context.Context, name string, deletions map[
 func (s *Service) findDeletedCursors(deletions map[string]offsetDeletion) (cursors []*partitionCursor, isComplete bool) {
 	expectedCount := 0
 	for topic, deletion := range deletions {
-		expectedCount += len(deletion.Logs)
+		expectedCount += len(deletion.Offsets)
 		for _, log := range s.config.ListPartitions(topic) {
 			if log != nil && deletion.includesLog(log) {
 				cursors = append(cursors, &partitionCursor{log: log})

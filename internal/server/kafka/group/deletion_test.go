@@ -32,6 +32,71 @@ func (c *fakeCluster) runAfterWrites(writeCount int, action func()) {
 	}
 }
 
+func (c *fakeCluster) setClusterVersion2() {
+	version2 := &catalog.Delta{ClusterVersion: ids.ClusterVersion2}
+	for _, log := range c.state.Logs() {
+		version2.PutLogs = append(version2.PutLogs, *log)
+	}
+	c.state = new(catalog.State).Apply(version2)
+}
+
+// interruptDeletion makes the partition unavailable from the decision of deleteOffset until its response.
+func interruptDeletion(t *testing.T, cluster *fakeCluster, service *Service, deleteOffset func() error) {
+	cluster.beforeWrite = func() {
+		service.config.Logs = partlyAvailableLogs{Logs: cluster, unavailableLog: testTopic + "-0"}
+	}
+	require.ErrorIs(t, deleteOffset(), kerr.CoordinatorLoadInProgress)
+	service.config.Logs = cluster
+}
+
+// setCursor bypasses the coordinator, as the native API does.
+func (c *fakeCluster) setCursor(offset uint64) {
+	const key = testTopic + "-0/" + testGroup
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.tokens[key]++
+	c.cursors[key] = &offset
+}
+
+func TestUnstoredDeletionEndsWithItsRequest(t *testing.T) {
+	runWithDeletion(t, func(t *testing.T, cluster *fakeCluster, first *consumer, deleteOffset func() error) {
+		cluster.setClusterVersion2()
+		interruptDeletion(t, cluster, first.service, deleteOffset)
+		// The offset is the one that the deletion read, so a comparison cannot protect it.
+		require.NoError(t, newConsumer(t, cluster.startService()).commitOffset(5))
+		first.requireOffset(5)
+	})
+}
+
+func TestUnfinishedDeletionKeepsALaterCursor(t *testing.T) {
+	runWithDeletion(t, func(t *testing.T, cluster *fakeCluster, first *consumer, deleteOffset func() error) {
+		interruptDeletion(t, cluster, first.service, deleteOffset)
+		cluster.setCursor(12)
+		newConsumer(t, cluster.startService()).requireOffset(12)
+		require.NoError(t, deleteOffset())
+		first.requireOffset(noOffset)
+	})
+}
+
+func TestDeletionKeepsACursorThatIsSetBeforeAnyOfItsWrites(t *testing.T) {
+	for writeCount := range 3 {
+		runWithDeletion(t, func(t *testing.T, cluster *fakeCluster, first *consumer, deleteOffset func() error) {
+			cluster.runAfterWrites(writeCount, func() { cluster.setCursor(12) })
+			require.NoError(t, deleteOffset())
+			first.requireOffset(12)
+		})
+	}
+}
+
+func TestDeletionInAnUnavailablePartitionDecidesNothing(t *testing.T) {
+	runWithDeletion(t, func(t *testing.T, cluster *fakeCluster, first *consumer, deleteOffset func() error) {
+		first.service.config.Logs = partlyAvailableLogs{Logs: cluster, unavailableLog: testTopic + "-0"}
+		require.ErrorIs(t, deleteOffset(), kerr.CoordinatorLoadInProgress)
+		first.service.config.Logs = cluster
+		first.requireOffset(5)
+	})
+}
+
 // The writes of a deletion are its decision, the request for a fencing token, the cursor's deletion and its end.
 func TestJoinCannotInterruptADeletion(t *testing.T) {
 	for _, writeCount := range []int{1, 2} {
@@ -56,8 +121,7 @@ func TestJoinCannotInterruptADeletion(t *testing.T) {
 func TestDeletionIsAtomicAcrossAChangeOfCoordinator(t *testing.T) {
 	for _, isCommitFirst := range []bool{false, true} {
 		runWithDeletion(t, func(t *testing.T, cluster *fakeCluster, first *consumer, deleteOffset func() error) {
-			first.service.config.Logs = partlyAvailableLogs{Logs: cluster, unavailableLog: testTopic + "-0"}
-			require.ErrorIs(t, deleteOffset(), kerr.CoordinatorLoadInProgress)
+			interruptDeletion(t, cluster, first.service, deleteOffset)
 			successor := newConsumer(t, cluster.startService())
 			addMember(t, successor)
 			if isCommitFirst {
@@ -83,11 +147,7 @@ func TestDeletionThatWasNotStoredKeepsTheOffset(t *testing.T) {
 
 func TestDeletionKeepsFormatVersion1BeforeClusterVersion3(t *testing.T) {
 	runWithDeletion(t, func(t *testing.T, cluster *fakeCluster, first *consumer, deleteOffset func() error) {
-		version2 := &catalog.Delta{ClusterVersion: ids.ClusterVersion2}
-		for _, log := range cluster.state.Logs() {
-			version2.PutLogs = append(version2.PutLogs, *log)
-		}
-		cluster.state = new(catalog.State).Apply(version2)
+		cluster.setClusterVersion2()
 		require.NoError(t, deleteOffset())
 		first.requireOffset(noOffset)
 		for _, stored := range cluster.records {

@@ -220,36 +220,31 @@ func (s *Service) OffsetDelete(
 			topicCursors[index] = append(topicCursors[index], access.findCursor(partition.Partition))
 		}
 	}
-	var topics []string
-	err := s.accessGroup(client, catalog.RightCursor, request.Group, func(g *group, _ int) error {
+	decision, err := s.decideDeletion(ctx, client, request.Group, func(g *group) (map[string][]*partitionCursor, error) {
 		if err := cmp.Or(client.checkChangeDeadline(), catalogErr); err != nil {
-			return err
+			return nil, err
 		}
 		if g.isDead() {
-			return kerr.GroupIDNotFound
+			return nil, kerr.GroupIDNotFound
 		}
 		if len(g.Members) > 0 && g.ProtocolType != consumerProtocolType {
-			return kerr.NonEmptyGroup
+			return nil, kerr.NonEmptyGroup
 		}
+		deleted := map[string][]*partitionCursor{}
 		for index, topic := range request.Topics {
-			var deleted []*catalog.Log
 			isSubscribed := g.isSubscribed(topic.Topic)
 			for _, cursor := range topicCursors[index] {
 				if isSubscribed {
 					cursor.err = kerr.GroupSubscribedToTopic
 				} else if cursor.err == nil {
-					deleted = append(deleted, cursor.log)
+					deleted[topic.Topic] = append(deleted[topic.Topic], cursor)
 				}
 			}
-			if deleted != nil {
-				g.beginDeletion(topic.Topic, deleted, s.config.ListPartitions(topic.Topic))
-				topics = append(topics, topic.Topic)
-			}
 		}
-		return nil
+		return deleted, nil
 	})
 	if err == nil {
-		err = s.finishDeletions(ctx, request.Group, topics)
+		err = s.executeDeletion(ctx, request.Group, decision)
 	}
 	response := &kmsg.OffsetDeleteResponse{ErrorCode: GetErrorCode(err)}
 	if response.ErrorCode != 0 {

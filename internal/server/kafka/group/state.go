@@ -22,10 +22,9 @@ const (
 
 	consumerProtocolType = "consumer"
 
-	// The memory of a group or member, and of a topic name or protocol, without its variable parts.
+	// The memory of a group or member, and of a topic name, protocol or offset, without its variable parts.
 	objectOverheadBytes  = 512
 	elementOverheadBytes = 48
-	logIDBytes           = 8
 )
 
 // group is one consumer group. The exported fields of group and member are stored.
@@ -218,7 +217,7 @@ func (g *group) computeBytes() int {
 		total += m.computeBytes()
 	}
 	for topic, deletion := range g.deletions {
-		total += objectOverheadBytes + len(topic) + logIDBytes*len(deletion.Logs)
+		total += objectOverheadBytes + len(topic) + elementOverheadBytes*len(deletion.Offsets)
 	}
 	return total
 }

@@ -39,6 +39,10 @@ type storedGroup struct {
 	Deletions map[string]offsetDeletion `json:",omitempty"`
 }
 
+func canStoreDeletions(cluster Cluster) bool {
+	return cluster.Catalog().ClusterVersion() >= ids.ClusterVersion3
+}
+
 // Node is the part of *node.Node that keeps the group logs.
 type Node interface {
 	Leader(log ids.LogID) ids.NodeID
@@ -132,7 +136,7 @@ func decodeGroups(encodedGroups map[string][]byte) (map[string]*group, error) {
 // storeGroup fails if another coordinator has written to the log. After any error, l must not be used again.
 func (l *groupLog) storeGroup(ctx context.Context, name string, g *group) error {
 	stored, version := storedGroup{group: g}, byte(formatVersion1)
-	if len(g.deletions) > 0 && l.cluster.Catalog().ClusterVersion() >= ids.ClusterVersion3 {
+	if len(g.deletions) > 0 && canStoreDeletions(l.cluster) {
 		stored.Deletions, version = g.deletions, formatVersion
 	}
 	text, err := json.Marshal(stored)
