@@ -127,7 +127,8 @@ func (s *Service) DeleteGroups(
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentDecisions)
 	for index, name := range names {
-		if errs[index] = ctx.Err(); errs[index] == nil {
+		errs[index] = ctx.Err()
+		if errs[index] == nil {
 			calls.Go(func() error {
 				decisions[index], errs[index] = s.decideDeletion(ctx, client, name, check)
 				return nil
