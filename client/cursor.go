@@ -21,14 +21,21 @@ type Cursor struct {
 
 // SetCursor stores offset under name. An update that returned an error may still take effect, but never after an update
 // that began later, from any client. It returns ErrOffsetOutOfRange if the log ends before offset, and ErrNotFound if
-// the log from which the client has read was deleted, even if another log now has its name.
+// the log from which the client has read was deleted, even if another log now has its name. An offset that the client
+// has returned from both logs may be refused once for each name, unless the consumer began again with GetCursor.
 func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64) error {
 	logRoute := &c.getProducer(log).route
 	request := &weirv1.SetCursorRequest{Log: log, Name: name, Offset: offset}
 	var source *Reader
 	if offset > 0 {
-		request.LogId, request.RecoveryGeneration, source = logRoute.origins.findCursorOrigin(offset)
-		request.RecoveryGeneration = cmp.Or(request.RecoveryGeneration,
+		origin, isAmbiguous := logRoute.origins.resolveCursorOrigin(name, offset)
+		if isAmbiguous {
+			return convertFailure(weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND,
+				"offset=%d of cursor %q may belong to a deleted log that had the name %q", offset, name, log))
+		}
+		source = origin.source
+		request.LogId = origin.logID
+		request.RecoveryGeneration = cmp.Or(origin.generation,
 			logRoute.getReadGeneration(cmp.Or(request.LogId, logRoute.getLogID())))
 	}
 	cached, _ := logRoute.fencingTokens.LoadAndDelete(name)
@@ -42,10 +49,10 @@ func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64)
 	})
 	if err == nil {
 		logRoute.fencingTokens.Store(name, result.FencingToken)
+		logRoute.origins.recordCursorLog(name, request.LogId)
 	} else if errors.Is(err, ErrNotFound) {
 		// The application now knows of the deletion. Without a reader to close, it could not say so otherwise.
-		logRoute.origins.pageLogID.CompareAndSwap(request.LogId, 0)
-		logRoute.origins.positions.remove(offset, request.LogId)
+		logRoute.origins.recordCursorRefusal(name, offset, request.LogId)
 	}
 	if source != nil {
 		source.recordFailure(err)
@@ -59,12 +66,16 @@ func (c *Client) GetCursor(ctx context.Context, log, name string) (Cursor, error
 	response, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (*weirv1.GetCursorResponse, error) {
 		return selected.session.service.GetCursor(ctx, &weirv1.GetCursorRequest{Log: log, Name: name})
 	})
+	logRoute := &c.getProducer(log).route
+	// A v0.2.0 node sends no log ID, and the route's may be that of a deleted log.
+	if err == nil && response.LogId != 0 {
+		logRoute.origins.recordOffsets(response.LogId, response.GetCursor().GetOffset(), 0)
+		logRoute.origins.positions.add(response.GetCursor().GetOffset(), response.LogId)
+		logRoute.origins.recordCursorLog(name, response.LogId)
+	} else if err == nil || errors.Is(err, ErrNotFound) {
+		logRoute.origins.recordCursorRestart(name)
+	}
 	if err == nil {
-		logRoute := &c.getProducer(log).route
-		// A v0.2.0 node sends no log ID, and the route's may be that of a deleted log.
-		if response.LogId != 0 {
-			logRoute.origins.positions.add(response.GetCursor().GetOffset(), response.LogId)
-		}
 		logRoute.recordGeneration(cmp.Or(response.LogId, logRoute.getLogID()), response.GetCursor().GetRecoveryGeneration())
 	}
 	return convertCursor(response.GetCursor()), err

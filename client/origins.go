@@ -4,13 +4,25 @@ package client
 // name can belong to a new log at any time, so the client remembers the offsets that it has returned.
 
 import (
+	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 )
 
-// maxReturnedOffsets is the number of paging loops of one log name that a client follows at one time.
-const maxReturnedOffsets = 16
+// maxReturnedRanges is the number of logs of one name that a client tells apart.
+const maxReturnedRanges = 4
+
+// returnedRange includes every offset that the application has received from one log.
+type returnedRange struct {
+	logID                uint64
+	minOffset, maxOffset uint64
+	// firstTick is the tick of the log's first response, and lastTick that of its latest records.
+	firstTick, lastTick uint64
+}
+
+func (r returnedRange) includesOffset(offset uint64) bool {
+	return r.minOffset <= offset && offset <= r.maxOffset
+}
 
 // offsetOrigins holds the sources of the application's offsets for one log name.
 type offsetOrigins struct {
@@ -18,10 +30,16 @@ type offsetOrigins struct {
 	positions returnedOffsets
 	// lookupEnds has the last offset of each page of a key lookup.
 	lookupEnds returnedOffsets
-	// pageLogID is the ID of the log of the latest Read or removed reader, or 0.
-	pageLogID atomic.Uint64
 
 	mutex sync.Mutex
+	// pageLogID is the ID of the log of the latest Read or removed reader, or 0.
+	pageLogID uint64
+	// tick is a logical clock that orders responses.
+	tick uint64
+	// ranges is ordered by firstTick.
+	ranges []returnedRange
+	// cursors is indexed by cursor name.
+	cursors map[string]*cursorHistory
 	// readers holds the open readers, oldest first.
 	readers []*Reader
 }
@@ -57,71 +75,74 @@ func (o *offsetOrigins) recordRemovedReader(reader *Reader) {
 	if position == nil {
 		return
 	}
-	o.pageLogID.Store(position.logID)
+	o.pageLogID = position.logID
 	if position.nextOffset != nil && !reader.hasEnded.Load() {
 		o.positions.add(*position.nextOffset, position.logID)
 	}
 }
 
-// findCursorOrigin returns the log of offset, or 0, and its recovery generation if a reader, source, supplies that.
-// Among several candidates it selects the oldest reader, so that an ambiguous update is refused.
-func (o *offsetOrigins) findCursorOrigin(offset uint64) (logID uint64, generation *uint32, source *Reader) {
+// recordPage notes the result of a Read that has the recordCount records before nextOffset.
+func (o *offsetOrigins) recordPage(logID, nextOffset uint64, recordCount int) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	logID = o.positions.findLogID(&offset)
-	for _, reader := range o.readers {
-		position := reader.position.Load()
-		switch {
-		case position == nil:
-		case position.nextOffset != nil && *position.nextOffset == offset:
-			return position.logID, position.generation, reader
-		case logID == 0 || (source == nil && logID == position.logID):
-			logID, generation, source = position.logID, position.generation, reader
+	o.pageLogID = logID
+	o.extendRange(logID, nextOffset, recordCount)
+	o.positions.add(nextOffset, logID)
+}
+
+// recordLog notes that the log logID has answered a reader.
+func (o *offsetOrigins) recordLog(logID uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.ensureRange(logID)
+}
+
+// recordOffsets notes that the application receives nextOffset and the recordCount records before it.
+func (o *offsetOrigins) recordOffsets(logID, nextOffset uint64, recordCount int) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.extendRange(logID, nextOffset, recordCount)
+}
+
+func (o *offsetOrigins) extendRange(logID, nextOffset uint64, recordCount int) {
+	extended := o.ensureRange(logID)
+	extended.minOffset = min(extended.minOffset, nextOffset-uint64(recordCount))
+	extended.maxOffset = max(extended.maxOffset, nextOffset)
+	if recordCount > 0 {
+		o.tick++
+		extended.lastTick = o.tick
+	}
+}
+
+// ensureRange adds an empty range if logID has none.
+func (o *offsetOrigins) ensureRange(logID uint64) *returnedRange {
+	if existing := o.findRange(logID); existing != nil {
+		return existing
+	}
+	if len(o.ranges) == maxReturnedRanges {
+		// The next log is deleted too, so it can stand for the offsets of both.
+		o.ranges[1].minOffset = min(o.ranges[0].minOffset, o.ranges[1].minOffset)
+		o.ranges[1].maxOffset = max(o.ranges[0].maxOffset, o.ranges[1].maxOffset)
+		o.ranges = slices.Delete(o.ranges, 0, 1)
+	}
+	o.tick++
+	o.ranges = append(o.ranges, returnedRange{logID: logID, minOffset: math.MaxUint64, firstTick: o.tick, lastTick: o.tick})
+	return &o.ranges[len(o.ranges)-1]
+}
+
+func (o *offsetOrigins) findRange(logID uint64) *returnedRange {
+	for index := range o.ranges {
+		if o.ranges[index].logID == logID {
+			return &o.ranges[index]
 		}
 	}
-	if logID == 0 {
-		logID = o.pageLogID.Load()
-	}
-	return logID, generation, source
+	return nil
 }
 
-// returnedOffsets holds the latest offsets that the application has received and has not yet passed back.
-type returnedOffsets struct {
-	mutex sync.Mutex
-	// entries is oldest first, and has each offset at most once.
-	entries []returnedOffset
-}
-
-type returnedOffset struct{ offset, logID uint64 }
-
-// add ignores offset 0, which is the start of every log.
-func (r *returnedOffsets) add(offset, logID uint64) {
-	if offset == 0 {
-		return
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.entries = slices.DeleteFunc(r.entries, func(entry returnedOffset) bool { return entry.offset == offset })
-	if len(r.entries) == maxReturnedOffsets {
-		r.entries = slices.Delete(r.entries, 0, 1)
-	}
-	r.entries = append(r.entries, returnedOffset{offset, logID})
-}
-
-func (r *returnedOffsets) remove(offset, logID uint64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.entries = slices.DeleteFunc(r.entries, func(entry returnedOffset) bool { return entry == returnedOffset{offset, logID} })
-}
-
-// findLogID returns 0 if offset is nil or unknown.
-func (r *returnedOffsets) findLogID(offset *uint64) uint64 {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, entry := range r.entries {
-		if offset != nil && entry.offset == *offset {
-			return entry.logID
-		}
+// getFirstTick returns 0 if logID has no range.
+func (o *offsetOrigins) getFirstTick(logID uint64) uint64 {
+	if found := o.findRange(logID); found != nil {
+		return found.firstTick
 	}
 	return 0
 }

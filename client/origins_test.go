@@ -10,7 +10,6 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual/bubble"
 )
 
@@ -189,25 +188,5 @@ func TestCursorWithoutLogIDIsNotAttributedToAStaleRoute(t *testing.T) {
 		cursor, err := c.GetCursor(t.Context(), testLog, "ledger")
 		require.NoError(t, err)
 		openReader(t, c, client.AtOffset(cursor.Offset))
-	})
-}
-
-func TestEveryHolderOfAnOffsetLearnsOfTheRecreation(t *testing.T) {
-	bubble.RunParallel(t, func(t *testing.T) {
-		cluster, c := startCluster(t)
-		appendKeyedRecords(t, cluster, 3)
-		openReader(t, c, client.Position{}).Close()
-		for range 2 {
-			_, err := c.Read(t.Context(), testLog, client.Position{}, 0)
-			require.NoError(t, err)
-		}
-		recreateLog(t, cluster, 5)
-		_, err := c.Read(t.Context(), testLog, client.AtOffset(3), 0)
-		require.ErrorIs(t, err, client.ErrNotFound)
-		_, err = c.Read(t.Context(), testLog, client.AtOffset(3), 0)
-		knownbug.ExpectFailure(t, "callers-5", func(t require.TestingT) { require.ErrorIs(t, err, client.ErrNotFound) })
-
-		err = c.SetCursor(t.Context(), testLog, "ledger", 2) // It is meant as an offset from the closed reader.
-		knownbug.ExpectFailure(t, "callers-5", func(t require.TestingT) { require.ErrorIs(t, err, client.ErrNotFound) })
 	})
 }

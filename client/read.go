@@ -57,7 +57,7 @@ type Page struct {
 
 // Read returns up to limit records, or about 1 MiB, from start. A limit of 0 selects 1,000. The result
 // reflects every append that was acknowledged before the call. At the end of the log it has no records. It returns
-// ErrNotFound, once, if the client returned the offset of start for a log that has since been deleted.
+// ErrNotFound once for each time that the client returned the offset of start for a log that has since been deleted.
 func (c *Client) Read(ctx context.Context, log string, start Position, limit int) (Page, error) {
 	response, err := c.fetchPage(ctx, log, start, limit)
 	if err != nil {
@@ -88,11 +88,10 @@ func (c *Client) fetchPage(ctx context.Context, log string, start Position, limi
 		return response, checkRoute(logRoute, selected, pinnedLogID, err)
 	})
 	if err == nil || errors.Is(err, ErrNotFound) {
-		origins.positions.remove(request.GetFrom(), pinnedLogID)
+		origins.positions.release(request.GetFrom(), pinnedLogID, err != nil)
 	}
 	if err == nil {
-		origins.positions.add(response.NextOffset, request.LogId)
-		origins.pageLogID.Store(request.LogId)
+		origins.recordPage(request.LogId, response.NextOffset, len(response.Records))
 		logRoute.recordGeneration(request.LogId, response.RecoveryGeneration)
 	}
 	logRoute.recordRecoveryError(err)
@@ -124,7 +123,7 @@ func (c *Client) lookupKey(ctx context.Context, request *weirv1.LookupKeyRequest
 	}
 	response, err := callUnary(ctx, c, request.Log, lookUp)
 	if err == nil || errors.Is(err, ErrNotFound) {
-		pageEnds.remove(request.GetBeforeOffset(), pinnedLogID)
+		pageEnds.release(request.GetBeforeOffset(), pinnedLogID, err != nil)
 	}
 	records := convertRecords(response.GetRecords())
 	if len(records) > 0 {

@@ -29,6 +29,8 @@ type Reader struct {
 	awaitsStartTime bool
 	// startLogID is the log for which the client returned the offset of start, or 0.
 	startLogID uint64
+	// isStartReleased means that the reader no longer counts as a holder of the offset of start.
+	isStartReleased atomic.Bool
 	// hasEnded means that the application has been told that the position's log was deleted or recovered.
 	hasEnded atomic.Bool
 	lifetime context.Context
@@ -102,8 +104,14 @@ func (r *Reader) recordFailure(err error) {
 	if (isDeleted || failure.RecoveryGeneration != 0) && r.position.Load() != nil {
 		r.hasEnded.Store(true)
 	}
-	if isDeleted && r.startLogID != 0 {
-		r.route.origins.positions.remove(*r.start.offset, r.startLogID)
+	if isDeleted {
+		r.releaseStart(true)
+	}
+}
+
+func (r *Reader) releaseStart(isDeleted bool) {
+	if r.startLogID != 0 && !r.isStartReleased.Swap(true) {
+		r.route.origins.positions.release(*r.start.offset, r.startLogID, isDeleted)
 	}
 }
 
@@ -129,6 +137,7 @@ func (r *Reader) acceptResponses(responses tailResponses) ([]StoredRecord, error
 			records = append(records, batch.records...)
 		}
 	}
+	r.route.origins.recordOffsets(previous.logID, responses.nextOffset, len(records))
 	r.position.Store(&readerPosition{
 		logID: previous.logID, nextOffset: new(responses.nextOffset), generation: new(responses.generation),
 	})

@@ -88,7 +88,8 @@ func (r *Reader) finishOpening() (tailResponses, error) {
 		r.position.Store(&readerPosition{
 			logID: request.LogId, nextOffset: request.From, generation: request.RecoveryGeneration,
 		})
-		r.route.origins.positions.remove(request.GetFrom(), r.startLogID)
+		r.route.origins.recordLog(request.LogId)
+		r.releaseStart(false)
 	}
 	if opening.err == nil {
 		r.stream = opening.stream

@@ -5,5 +5,5 @@
 - **Cause:** of a closed reader the client kept only the end of its last batch, and nothing once `Next` had reported the deletion.
 - **Fix:** a closed or replaced reader leaves its log's ID, as a `Read` does, for offsets that have no other source.
 - **Cost:** the first `SetCursor` with such an offset after a recreation gets `ErrNotFound`, even if it is meant for the new log.
-- **Limit:** an offset is a plain number. Once the client has read from the new log, one from the middle of a closed reader's batch counts as the new log's.
+- **Limit:** once the client had read from the new log, an offset from the middle of a closed reader's batch counted as the new log's. See [callers-5](bug-callers-5-shared-offset.md).
 - **Test:** `TestSetCursorChecksAClosedOrReplacedReader`.

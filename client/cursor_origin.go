@@ -1,0 +1,146 @@
+package client
+
+// This file tells to which log the offset of a SetCursor belongs. It may be that of any record that the application has
+// received. A cursor's name stands for one consumer, so each name learns of a deletion separately.
+
+import (
+	"cmp"
+	"slices"
+)
+
+// cursorHistory is what the consumer with one cursor name has learned.
+type cursorHistory struct {
+	// deletedTick is the firstTick of the latest log whose deletion a SetCursor has reported to it.
+	deletedTick uint64
+	// refusedOffset is the offset of that SetCursor until a later one succeeds, and otherwise 0.
+	refusedOffset uint64
+	// restartTick is the tick of its latest GetCursor that named no log.
+	restartTick uint64
+	// logID is the latest log that is known to have the cursor, or 0.
+	logID uint64
+}
+
+// cursorOrigin is the log of the offset of one SetCursor.
+type cursorOrigin struct {
+	// logID is 0 for the log that has the name now.
+	logID uint64
+	// generation is the recovery generation of the offset if a reader, source, supplies that.
+	generation *uint32
+	source     *Reader
+	// isPosition means that a reader or a page of the log ended exactly at the offset.
+	isPosition bool
+}
+
+// resolveCursorOrigin returns isAmbiguous if offset may belong to a deleted log that origin does not name. The caller
+// must then report that deletion.
+func (o *offsetOrigins) resolveCursorOrigin(name string, offset uint64) (origin cursorOrigin, isAmbiguous bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	history := o.getCursorHistory(name)
+	candidates := o.listCandidateLogs(history, offset)
+	origin = o.selectCursorOrigin(candidates, offset)
+	if origin.logID == 0 && o.getFirstTick(o.pageLogID) > history.deletedTick {
+		origin.logID = o.pageLogID
+	}
+	// A consumer that has been told may still be storing the rest of its batch.
+	if history.refusedOffset != 0 && history.refusedOffset != offset && len(candidates) == 0 {
+		isAmbiguous = slices.ContainsFunc(o.ranges, func(log returnedRange) bool { return log.includesOffset(offset) })
+	}
+	originTick := o.getFirstTick(origin.logID)
+	for _, other := range candidates {
+		// Once every consumer of a log has been told, a position in another log is that of one that started again.
+		if other.logID == origin.logID || (origin.isPosition && !o.hasConsumer(other.logID)) {
+			continue
+		}
+		isAmbiguous = true
+		history.deletedTick = max(history.deletedTick, min(originTick, other.firstTick))
+		if origin.source != nil && originTick < other.firstTick {
+			origin.source.hasEnded.Store(true)
+		}
+	}
+	if isAmbiguous {
+		history.refusedOffset = offset
+	}
+	return origin, isAmbiguous
+}
+
+// listCandidateLogs returns the logs from which the consumer with history may have offset, oldest first.
+func (o *offsetOrigins) listCandidateLogs(history *cursorHistory, offset uint64) (candidates []returnedRange) {
+	for _, log := range o.ranges {
+		if !log.includesOffset(offset) || log.firstTick <= history.deletedTick {
+			continue
+		}
+		candidates = slices.DeleteFunc(candidates, func(earlier returnedRange) bool {
+			hasRestarted := earlier.lastTick <= history.restartTick && history.restartTick < log.lastTick
+			return hasRestarted || log.logID == history.logID
+		})
+		candidates = append(candidates, log)
+	}
+	return candidates
+}
+
+// selectCursorOrigin prefers the oldest of several readers, so that an ambiguous update is refused.
+func (o *offsetOrigins) selectCursorOrigin(candidates []returnedRange, offset uint64) (origin cursorOrigin) {
+	for _, log := range candidates {
+		if o.positions.hasOffset(offset, log.logID) {
+			origin = cursorOrigin{logID: log.logID, isPosition: true}
+		}
+	}
+	for _, reader := range o.readers {
+		position := reader.position.Load()
+		switch {
+		case position == nil:
+		case position.nextOffset != nil && *position.nextOffset == offset:
+			return cursorOrigin{logID: position.logID, generation: position.generation, source: reader, isPosition: true}
+		case origin.logID == 0 || (origin.source == nil && origin.logID == position.logID):
+			origin.logID, origin.generation, origin.source = position.logID, position.generation, reader
+		}
+	}
+	if origin.logID == 0 && len(candidates) > 0 {
+		origin.logID = candidates[len(candidates)-1].logID
+	}
+	return origin
+}
+
+// hasConsumer reports whether a reader or the holder of a position has not been told of a deletion of logID.
+func (o *offsetOrigins) hasConsumer(logID uint64) bool {
+	return o.positions.hasHolder(logID) || slices.ContainsFunc(o.readers, func(reader *Reader) bool {
+		position := reader.position.Load()
+		return position != nil && position.logID == logID && !reader.hasEnded.Load()
+	})
+}
+
+// recordCursorLog notes that the log logID, which is 0 if unknown, has the cursor name.
+func (o *offsetOrigins) recordCursorLog(name string, logID uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	history := o.getCursorHistory(name)
+	history.logID = cmp.Or(logID, history.logID)
+	history.refusedOffset = 0
+}
+
+// recordCursorRestart notes that the consumer of the cursor name has asked where to start.
+func (o *offsetOrigins) recordCursorRestart(name string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.getCursorHistory(name).restartTick = o.tick
+}
+
+// recordCursorRefusal notes that the consumer of the cursor name is told of the deletion of logID.
+func (o *offsetOrigins) recordCursorRefusal(name string, offset, logID uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	history := o.getCursorHistory(name)
+	history.deletedTick = max(history.deletedTick, o.getFirstTick(logID))
+	history.refusedOffset = offset
+}
+
+func (o *offsetOrigins) getCursorHistory(name string) *cursorHistory {
+	if o.cursors == nil {
+		o.cursors = map[string]*cursorHistory{}
+	}
+	if o.cursors[name] == nil {
+		o.cursors[name] = &cursorHistory{}
+	}
+	return o.cursors[name]
+}
