@@ -4,20 +4,21 @@ Known from [the work on fencing](fencing.md). Those records end in archives, not
 
 ## Cause
 
-Only the catalog tells a replica that it was dropped, and it travels on the gRPC port.
+Only the catalog tells a replica that it was dropped, and it travelled only on the gRPC port.
 
 ## Fix
 
 None is possible during a partition: the majority cannot tell it from the loss of the other nodes, which it must survive. A lease from
 the catalog would stop every log whenever the catalog is unavailable.
 
-A partition that heals only on the peer port could be handled, with the catalog's position in heartbeats and a transfer of the catalog
-over a peer stream. That was not tried.
+A partition that heals only on the peer port is fixed. A node that has not reached the catalog's leader for 8 s asks one peer a second
+for a newer catalog over a peer stream. The catalog's leader asks the peers that do not answer over gRPC.
 
 ## Cost
 
-None.
+A new kind of stream request, from cluster version 3 on, and one probe a second from the catalog's leader.
 
 ## Tests
 
+`TestFormerMajorityStopsOnceThePeerPortHasHealed` shows the fix.
 `TestFormerMajorityAcknowledgesNothingAfterARecovery` is expected to fail. It requires the records in the archives.

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"context"
 	"encoding/binary"
 
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/wal"
 )
 
@@ -30,4 +32,9 @@ func decodeCatalogPosition(recovered *wal.Recovered) (position CatalogPosition) 
 	// It fails only if there is no value.
 	_, _ = binary.Decode(recovered.Values[catalogPositionKey], binary.LittleEndian, &position)
 	return position
+}
+
+// FetchCatalog returns the encoded catalog of the peer source if it is after base, and otherwise no bytes.
+func (n *Node) FetchCatalog(ctx context.Context, source ids.NodeID, base CatalogPosition) ([]byte, error) {
+	return n.snapshots.FetchCatalog(ctx, source, base.HistoryID, base.Version)
 }

@@ -68,6 +68,8 @@ type Config struct {
 	GetClusterVersion func() ids.ClusterVersion
 	// AreSettingsCurrent, if not nil, is replica.Host.AreSettingsCurrent. It is goroutine-safe and does not block.
 	AreSettingsCurrent func(log ids.LogID, startTime time.Time) bool
+	// EncodeNewerCatalog, if not nil, returns the node's catalog if it is after the given position, and otherwise nil.
+	EncodeNewerCatalog func(historyID, version uint64) []byte
 	// ThrottleWriters sets credit.Limits.ThrottleWriters.
 	ThrottleWriters bool
 	FaultInjection  bool

@@ -235,6 +235,7 @@ func (n *Node) start() {
 	n.snapshots = snapshot.New(snapshot.Config{
 		Transport: n.transport, Store: snapshotStore{n.engine, n}, PeerStatus: n.monitor.Load().Peer, GetHealth: n.getHealth,
 		Node: n.config.NodeID, Scheduler: n.disk, GetMoveRateLimit: n.getMoveRateLimit, Logger: n.config.Logger,
+		EncodeNewerCatalog: n.config.EncodeNewerCatalog,
 	})
 	n.connectShards()
 	n.background.Go(n.RunLoop)

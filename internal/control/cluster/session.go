@@ -109,7 +109,7 @@ func (c *Cluster) runSession(ctx context.Context, dataLoss *transport.DataLossEr
 	for _, job := range []func(context.Context) error{
 		s.followCatalog, s.trimCatalogLog, s.reconcileReplicas, s.announceAttributes, s.runController,
 		s.confirmReplicas, s.reinstateNode, s.finishDeletions, s.compareReplicas, s.followPeerCatalogs,
-		s.collectAbstentions, s.verifyLastReplicas,
+		s.collectAbstentions, s.verifyLastReplicas, s.followPeerPorts,
 	} {
 		group.Go(func() error { return job(ctx) })
 	}
@@ -156,6 +156,7 @@ func (s *session) openNode(rollback datadir.RollbackCheck) (err error) {
 	config.FormerDirectories = s.listFormerDirectories()
 	config.GetClusterVersion = s.ClusterVersion
 	config.AreSettingsCurrent = s.areSettingsCurrent
+	config.EncodeNewerCatalog = s.encodeNewerCatalog
 	s.node, err = node.Open(config)
 	return err
 }

@@ -43,6 +43,8 @@ type Config struct {
 	// GetMoveRateLimit returns the bytes per second by which the moves from this node may together gain on the writers
 	// of their logs, or 0 for no limit.
 	GetMoveRateLimit func() float64
+	// EncodeNewerCatalog, if not nil, returns the node's catalog if it is after the given position, and otherwise nil.
+	EncodeNewerCatalog func(historyID, version uint64) []byte
 	// ProgressTimeout is how long a transfer may move no bytes before it changes source. The default is 3 s.
 	ProgressTimeout time.Duration
 	// Logger defaults to slog.Default.

@@ -13,7 +13,7 @@ import (
 
 const protocolVersion = 1
 
-// pullRequest is the only frame that a receiver sends. The source answers it with any number of replyChunk
+// pullRequest is the only frame that a snapshot's receiver sends. The source answers it with any number of replyChunk
 // and replyWait frames and then one frame of another kind, after which the stream is free for the next.
 type pullRequest struct {
 	Version uint8
@@ -66,8 +66,8 @@ type replyHeader struct {
 	ChunkBytes uint32
 }
 
-// encodeFixed encodes a pullRequest or a replyHeader.
-func encodeFixed[T pullRequest | replyHeader](value T) []byte {
+// encodeFixed encodes a request or a replyHeader.
+func encodeFixed[T pullRequest | catalogRequest | replyHeader](value T) []byte {
 	// binary.Append fails only for types without a fixed size.
 	encoded, _ := binary.Append(nil, binary.LittleEndian, &value)
 	return encoded

@@ -63,6 +63,9 @@ func (m *Manager) serveStream(stream *transport.Stream) error {
 		if err != nil {
 			return err
 		}
+		if len(body) > 0 && body[0] == catalogRequestVersion {
+			return m.serveCatalog(stream, body)
+		}
 		request, err := decodeRequest(body)
 		if err != nil {
 			return err

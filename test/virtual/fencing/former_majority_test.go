@@ -2,15 +2,19 @@ package fencing
 
 import (
 	"bytes"
+	"fmt"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
+	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 func TestFormerMajorityAcknowledgesNothingAfterARecovery(t *testing.T) {
@@ -24,6 +28,33 @@ func TestFormerMajorityAcknowledgesNothingAfterARecovery(t *testing.T) {
 		f.healPartition()
 		require.Equal(t, [][]string{{"late"}, {"late"}}, f.exportArchives(testLog))
 	})
+}
+
+func TestFormerMajorityStopsOnceThePeerPortHasHealed(t *testing.T) {
+	for _, logs := range [][]string{{testLog}, {catalogLog, testLog}} {
+		t.Run(fmt.Sprint(logs), func(t *testing.T) {
+			// Of three nodes, the former majority has the catalog's majority too.
+			nodeCount := map[int]int{1: 5, 2: 3}[len(logs)]
+			runFixture(t, virtual.Options{NodeCount: nodeCount}, func(t *testing.T, f fixture) {
+				replicas := f.FindReplicas(testLog)
+				f.Isolate(replicas[:2]...)
+				time.Sleep(healTime)
+				f.recoverLogs(replicas[2], logs...)
+				f.appendValues(replicas[0], testLog, "late")
+				conditions := network.Conditions{RefusedPort: strconv.Itoa(config.DefaultBasePort)}
+				for _, former := range replicas[:2] {
+					for _, other := range f.ListOthers(replicas[:2]...) {
+						f.Network.ResetConnections(former.Name, other.Name)
+						f.Network.SetLinks([]string{former.Name}, []string{other.Name}, conditions)
+					}
+				}
+				time.Sleep(healTime)
+				require.Error(t, f.tryAppend(replicas[0], testLog, "lost"))
+				f.healPartition()
+				require.Equal(t, [][]string{{"late"}, {"late"}}, f.exportArchives(testLog))
+			})
+		})
+	}
 }
 
 func TestRecoveryKeepsTheRecordsOfAMajorityThatReturnsDuringItsCommit(t *testing.T) {

@@ -2,6 +2,7 @@ package network
 
 import (
 	"math/rand/v2"
+	"strings"
 	"time"
 )
 
@@ -29,6 +30,8 @@ type Conditions struct {
 	IsHolding bool
 	// IsRefusing fails new connections with ECONNREFUSED.
 	IsRefusing bool
+	// RefusedPort, if not empty, is IsRefusing for that port alone.
+	RefusedPort string
 }
 
 // hop is a link, or one direction of a host's interface.
@@ -54,7 +57,11 @@ func (r *route) isDropping() bool {
 
 func (r *route) isHolding() bool { return r.hasCondition(func(h *hop) bool { return h.IsHolding }) }
 
-func (r *route) isRefusing() bool { return r.hasCondition(func(h *hop) bool { return h.IsRefusing }) }
+func (r *route) isRefusing(address socketAddress) bool {
+	return r.hasCondition(func(h *hop) bool {
+		return h.IsRefusing || strings.HasSuffix(string(address), ":"+h.RefusedPort)
+	})
+}
 
 func (r *route) sumDelays() time.Duration { return r.hops[0].Delay + r.hops[1].Delay + r.hops[2].Delay }
 

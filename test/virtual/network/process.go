@@ -122,7 +122,7 @@ func (p *Process) tryConnect(address socketAddress, outbound, inbound route) (*c
 		return nil, net.ErrClosed
 	case p.isFrozen || outbound.isDropping() || outbound.isHolding() || inbound.isDropping() || inbound.isHolding():
 		return nil, nil
-	case l == nil || outbound.isRefusing():
+	case l == nil || outbound.isRefusing(address):
 		return nil, syscall.ECONNREFUSED
 	}
 	p.host.lastPort++
