@@ -8,7 +8,11 @@ At cluster version 2 a recovery has no nonce, so its history ID is below that of
 
 ## Why it is open
 
-Nodes of v0.2.0 may still be members. They would drop a nonce and compute another history ID. No other fix has been tried.
+The absent members may still run v0.2.0, and the recovering node cannot know. Three designs were rejected without being built:
+
+- A nonce at version 2. Nodes of v0.2.0 drop it and compute another history ID, so the two releases refuse each other's requests.
+- A recovery that raises the cluster version. A former majority of v0.2.0 cannot decode that catalog, so it would never stop.
+- A higher ID in the old format. Its upper half is the number of recoveries, so passing a nonce takes about 400 million of them.
 
 ## Test
 

@@ -9,14 +9,18 @@ The catalog format of v0.1.0 has no field for either, and the lost nodes keep th
 
 ## Fix
 
-Not tried. A node of v0.1.0 deletes its replica whatever the others record. Refusing the operations would block the upgrade, because a
+Partial: an upgraded node archives the replica of each log whose deletion it learns of at its start, since the deletion may have been
+forced for lack of that node. A node that kept running, cut off or not, still deletes it.
+
+A node of v0.1.0 deletes its replica whatever the others record. Refusing the operations would block the upgrade, because a
 lost node is removed only after its logs are recovered or deleted. Upgraded nodes could archive every deleted log at this version, but
 ordinary deletions would then free no space.
 
 ## Cost
 
-None.
+At cluster version 1, an ordinary deletion leaves an archive on each node that was down.
 
 ## Tests
 
+`TestUnrecordedDeletionIsArchivedByANodeThatWasDown` shows the fix.
 `TestForcedDeletionIsRecordedAtClusterVersion1` is expected to fail.

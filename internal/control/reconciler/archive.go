@@ -24,7 +24,7 @@ func (r *reconciler) archiveReplicas(ctx context.Context, state *catalog.State) 
 	for log, replica := range r.Node.HostedReplicas() {
 		origin := findForcedRemoval(state, log, replica)
 		if r.saved != nil && r.saved.ClusterVersion() < ids.ClusterVersion2 && origin == nil {
-			origin = inferRecovery(r.saved.Log(log), state, replica)
+			origin = r.inferForcedRemoval(r.saved.Log(log), state, replica)
 		}
 		if hasOtherHistory && (origin == nil || log == ids.CatalogLog) {
 			origin = r.findHistoryRemoval(state, log, replica)
@@ -79,8 +79,17 @@ func findForcedRemoval(state *catalog.State, id ids.LogID, replica ids.ReplicaID
 	return nil
 }
 
-// inferRecovery replaces findForcedRemoval at cluster version 1, which records no recovery. A recovery, unlike a move,
-// removes all voters of former but one without retiring them first. former may be nil.
+// inferForcedRemoval replaces findForcedRemoval at cluster version 1, which records no forced operation. A deletion that
+// the node learns of at its start may have been forced because the node was down. former may be nil.
+func (r *reconciler) inferForcedRemoval(former *catalog.Log, state *catalog.State, replica ids.ReplicaID) *archive.Origin {
+	if former != nil && r.reconciled == nil && state.IsLogDeleted(former.ID) {
+		return &archive.Origin{Log: former.ID, LogName: former.Name, Replica: replica, Cause: archive.CauseForcedDeletion}
+	}
+	return inferRecovery(former, state, replica)
+}
+
+// inferRecovery tells a recovery from a move: it removes all voters of former but one without retiring them first.
+// former may be nil.
 func inferRecovery(former *catalog.Log, state *catalog.State, replica ids.ReplicaID) *archive.Origin {
 	if former == nil || state.IsLogDeleted(former.ID) || !state.IsReplicaRemoved(former.ID, replica) {
 		return nil

@@ -19,3 +19,13 @@ func TestUnrecordedRecoveryIsToldFromAMove(t *testing.T) {
 	require.False(t, isArchived(former.KeepOnly(former.Voters[2])))
 	require.False(t, isArchived(former.StartMove([]ids.NodeID{1, 2, 4}).FinishMove()))
 }
+
+func TestUnrecordedDeletionIsArchivedByANodeThatWasDown(t *testing.T) {
+	former := catalog.NewLog(2, "payments", []ids.NodeID{1, 2, 3})
+	saved := catalog.NewState("cluster", catalog.Node{Name: "n1"}).Apply(&catalog.Delta{PutLogs: []catalog.Log{former}})
+	deleted := saved.Apply(&catalog.Delta{DeleteLogs: []ids.LogID{former.ID}})
+	starting, running := &reconciler{}, &reconciler{reconciled: saved}
+	require.NotNil(t, starting.inferForcedRemoval(&former, deleted, former.Voters[2]))
+	require.Nil(t, starting.inferForcedRemoval(&former, saved, former.Voters[2]))
+	require.Nil(t, running.inferForcedRemoval(&former, deleted, former.Voters[2]))
+}
