@@ -17,9 +17,13 @@ func TestMalformedRequestClosesItsStream(t *testing.T) {
 	leader, _, receiver := startCluster(t, nodeSetup{})
 	newLogWriter(testLog).appendRecords(10, 1024, leader)
 	valid := encodeFixed(pullRequest{Version: protocolVersion, Log: testLog})
+	catalogBody := encodeFixed(catalogRequest{Version: catalogRequestVersion})
 	for name, body := range map[string][]byte{
 		"empty": nil, "truncated": valid[:len(valid)-1], "trailing bytes": append(valid, 0),
 		"unknown version": encodeFixed(pullRequest{Version: protocolVersion + 1, Log: testLog}),
+
+		"truncated catalog request": catalogBody[:len(catalogBody)-1],
+		"oversized catalog request": append(catalogBody, 0),
 	} {
 		stream, err := receiver.transport.DialStream(t.Context(), leaderID)
 		require.NoError(t, err)
