@@ -21,4 +21,4 @@ More archives. The log itself continues from the target's copy. A log that is be
 ## Tests
 
 `TestRestoreArchivesASoleReplicaThatMovedBetweenTheCopies`, `TestRestoreArchivesALogWhoseReplicasAllMovedBetweenTheCopies`,
-`TestRestoreArchivesMovedReplicasOnlyIfAllTargetsAreCopies`.
+`TestRestoreArchivesMovedReplicasOnlyIfAllTargetsAreCopies`, `TestRestoreArchivesAReplicaWhoseLogMovedBackAsASoleReplica`.

@@ -101,6 +101,21 @@ func TestRestoreArchivesMovedReplicasOnlyIfAllTargetsAreCopies(t *testing.T) {
 	}
 }
 
+func TestRestoreArchivesAReplicaWhoseLogMovedBackAsASoleReplica(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		holder := f.Nodes[0]
+		backups := f.backUpNodes(backupSet{}, holder)
+		request := &weirv1.UpdateLogRequest{Name: testLog, ReplicaCount: new(uint32(1)), Confirm: true}
+		_, err := f.Admin().UpdateLog(f.newContext(time.Minute), request)
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		f.moveSoleReplica(testLog, f.Nodes[1])
+		f.moveSoleReplica(testLog, holder)
+		f.restoreNodes(backups, holder)
+		require.Equal(t, [][]string{{"shared"}}, f.exportArchives(testLog))
+	})
+}
+
 func TestRestoredReplicaOfAShrunkLogWaitsForAnOperator(t *testing.T) {
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		backups := f.backUpNodes(backupSet{}, f.Nodes...)
