@@ -6,24 +6,31 @@ Found by the design review, by reading. `log recover` dropped the records after 
 
 Without a checkpoint, the first invalid frame of the last segment counted as a torn write.
 
+## Failed attempts
+
+The first fixes continued only where the block index, an intact header or a rebuilt one linked a later frame to the stream. A lost sector
+in the last 4 MiB, which have no index, leaves no such link. They also only reported damage: once `--from` had accepted it, the log's
+next appends overwrote the intact frames.
+
+A valid checksum alone can be that of a frame inside a record, or of another log in a file that v0.2.0 reused. A frame format with a
+secret seed, or an end marker after each flush, would tell them apart. Neither was built, because they do nothing for stored data.
+
 ## Fix
 
-Inspection continues at the next position in the block index, or after a frame whose header continues the stream. If a valid frame
-follows, the invalid one is damage: the recovery repairs it, or needs `--from` and reports its offset.
-
-The last 4 MiB have no index yet. There, a damaged header is rebuilt from its neighbours, and the next valid frame counts if it
-names the resulting hash.
-
-Damage to both the header and the content or timestamp, such as a lost sector, still ends the store, because no hash links the two sides.
-The next valid checksum alone can be that of a frame inside a record, or of another log in a reused file, even at the same offset
-(`TestFrameOfAFormerUseOrInsideARecordIsNoSuccessor`). Telling them apart needs a new frame format with a secret seed per store.
+The frames need no proof if the log never serves them. Inspection searches the rest of the file for valid frames whose offset and timestamp
+can follow the stream. If there is one, the invalid frame is damage. A repair from another replica proves the link by its hash chain.
+Otherwise the recovery needs `--from`, reports the damaged offset, and copies each later run of frames to an archive before the log
+continues from the damage. The archive of a store that is not the survivor gets the same copies, so `archive export --from` reaches them.
 
 ## Cost
 
-Inspection reads the last segment twice. A torn write with a valid frame after it counts as damage once the WAL is lost.
+A recovery reads the last segment of its survivor once more, and fails if the copy does not fit on the disk. A torn write with a valid frame
+after it counts as damage once the WAL is lost. So does a foreign frame with a fitting offset and timestamp, which then raises the offset of the
+dry run and appears in the archive. An archive with gaps counts their offsets as records.
 
 ## Tests
 
 `TestRecoveryDoesNotEndAnInheritedStoreAtDamageInItsLastSegment`, `TestRecoveryRepairsTheLastSegmentOfAnInheritedStore`,
-`TestRecoveryCountsTheRecordsAfterAnUnindexedDamagedHeader`, `TestSuccessorIsFoundAfterAnyBitFlipInAHeader`.
-`TestRecoveryCountsTheRecordsAfterAnUnindexedDestroyedFrame` is expected to fail.
+`TestRecoveryCountsTheRecordsAfterAnUnindexedDestroyedFrame`, `TestRecoveryArchivesTheRecordsAfterDestroyedFrames`,
+`TestRecoveryRepairsDestroyedFramesOfAnInheritedStore`, `TestArchiveOfAnInheritedStoreHasTheRecordsAfterDestroyedFrames` and
+`TestFrameOfAFormerUseOrInsideARecordNeverJoinsTheStream`.

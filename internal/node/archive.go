@@ -61,3 +61,27 @@ func (n *Node) archiveReplica(origin archive.Origin) error {
 	}
 	return n.deleteReplica(origin.Log)
 }
+
+// archiveUnlinkedRecords copies the intact records that damage separates from the end of the local replica of log, before
+// a forced recovery uses their offsets again. The catalog needs no records.
+func (n *Node) archiveUnlinkedRecords(log ids.LogID, logName string) error {
+	if log == ids.CatalogLog {
+		return nil
+	}
+	offsets, err := n.FindStoredOffsets(log)
+	if err != nil {
+		return err
+	}
+	endOffset := max(offsets.Store, offsets.Replica)
+	records, err := n.engine.FindUnlinkedRecords(log, endOffset)
+	if err != nil || len(records.Extents()) == 0 {
+		return err
+	}
+	origin := archive.Origin{Log: log, LogName: logName, Cause: archive.CauseLogRecovery, SharedOffset: endOffset}
+	id, err := n.archives.CopyUnlinked(origin, records)
+	if err == nil {
+		n.config.Logger.Warn("archived the intact records after the damage at which a recovered log ends; see 'weir archive'",
+			"archive", id, "log", logName, "damaged_offset", endOffset)
+	}
+	return err
+}

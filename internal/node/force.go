@@ -81,12 +81,15 @@ func (n *Node) FindForcedTerm(ctx context.Context, log ids.LogID) (uint64, error
 
 // ForceSoleVoter makes the local replica the only voter of log, which may lose acknowledged appends; see
 // raft.Raft.ForceSoleVoter. A replica whose entries end before its store does continues after the store's records.
-func (n *Node) ForceSoleVoter(ctx context.Context, log ids.LogID, settings catalog.Settings) error {
+func (n *Node) ForceSoleVoter(ctx context.Context, log ids.LogID, logName string, settings catalog.Settings) error {
 	if err := n.restartDamagedReplica(log); err != nil {
 		return fmt.Errorf("start the damaged replica of log=%d: %w", log, err)
 	}
 	if err := n.salvageRecords(ctx, log, settings); err != nil {
 		return fmt.Errorf("adopt the stored records of log=%d: %w", log, err)
+	}
+	if err := n.archiveUnlinkedRecords(log, logName); err != nil {
+		return fmt.Errorf("archive the records after the damage of log=%d: %w", log, err)
 	}
 	defer n.saveDivergenceMark(log)
 	return n.ModifyReplica(log, func(r *replica.Replica) {

@@ -238,7 +238,7 @@ func (s *session) forceSoleVoter(ctx context.Context, log ids.LogID) error {
 	}
 	s.logger.Warn("forcing this replica to be the only voter of its log; acknowledged records may be lost", "log_id",
 		log)
-	err := s.node.ForceSoleVoter(ctx, log, entry.Settings)
+	err := s.node.ForceSoleVoter(ctx, log, entry.Name, entry.Settings)
 	if err != nil || log != ids.CatalogLog {
 		return err
 	}

@@ -167,13 +167,18 @@ func (d *Directory) moveStores(id string, log ids.LogID, source Source) error {
 	return source.MoveStores(log, d.getStorePath(id))
 }
 
-func (d *Directory) extractRecords(id string, origin Origin, source Source) (Manifest, error) {
-	manifest := Manifest{Origin: origin}
+// createStores returns the empty store directory of the archive id, which has no manifest.
+func (d *Directory) createStores(id string) (*store.Directory, error) {
 	// Without a manifest, the directory holds only the output of an interrupted call.
 	if err := d.fileSystem.RemoveAll(d.getStorePath(id)); err != nil {
-		return manifest, err
+		return nil, err
 	}
-	stores, err := d.openStores(id)
+	return d.openStores(id)
+}
+
+func (d *Directory) extractRecords(id string, origin Origin, source Source) (Manifest, error) {
+	manifest := Manifest{Origin: origin}
+	stores, err := d.createStores(id)
 	if err != nil {
 		return manifest, err
 	}

@@ -8,5 +8,5 @@
 //  3. The replica's store files are moved to the directory. The caller then deletes the replica.
 //
 // A manifest is never removed. It is the durable proof that its replica must not start again, so an archive
-// without records has one too, and Delete leaves it.
+// without records has one too, and Delete leaves it. CopyUnlinked creates an archive without step 3.
 package archive

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"maps"
 	"math"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
@@ -72,7 +73,7 @@ func (e *Engine) ExtractRecords(
 	if err != nil {
 		return nil, nil, err
 	}
-	extents, keys, err := e.syncClosedStores(id, &state)
+	extents, keys, err := e.syncClosedStores(id, &state, destination)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -86,11 +87,7 @@ func (e *Engine) ExtractRecords(
 		return nil, nil, err
 	}
 	extents[replayedGeneration] = replayed.Extent()
-	batch := destination.NewSyncBatch()
-	if err := batch.Add(replayed); err != nil {
-		return nil, nil, err
-	}
-	return extents, state.sequencer.Cursors(), errors.Join(batch.Sync(), destination.Sync())
+	return extents, state.sequencer.Cursors(), replayed.Sync()
 }
 
 // ListClosedLogs returns the logs that have files and are not open.
@@ -133,9 +130,13 @@ func (e *Engine) loadDurableState(id ids.LogID) (appliedState, error) {
 }
 
 // syncClosedStores makes the stores of log id durable. It returns their extents by generation, and the keys of state.
-func (e *Engine) syncClosedStores(id ids.LogID, state *appliedState) (map[uint64]store.Extent, []sequencer.Key, error) {
+// It also copies the unlinked runs of a store without a checkpoint to destination, because no index leads a read to them.
+func (e *Engine) syncClosedStores(
+	id ids.LogID, state *appliedState, destination *store.Directory,
+) (map[uint64]store.Extent, []sequencer.Key, error) {
 	extents := map[uint64]store.Extent{}
 	var keys []sequencer.Key
+	unlinkedExtents := map[uint64]store.Extent{}
 	for generation, start := range e.directory.ListStores(id) {
 		name := store.Name{Log: id, Generation: generation}
 		extents[generation] = store.Extent{Start: start, End: start}
@@ -157,11 +158,15 @@ func (e *Engine) syncClosedStores(id ids.LogID, state *appliedState) (map[uint64
 		}
 		extents[generation] = opened.Extent()
 		err = e.syncStore(opened)
+		if err == nil && !state.coversStore(name) {
+			err = copyUnlinkedRuns(opened, destination, unlinkedExtents)
+		}
 		opened.Close()
 		if err != nil {
 			return nil, nil, err
 		}
 	}
+	maps.Copy(extents, unlinkedExtents)
 	return extents, keys, nil
 }
 

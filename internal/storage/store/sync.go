@@ -107,6 +107,15 @@ func (b *SyncBatch) Sync() error {
 	return nil
 }
 
+// Sync makes the frames of s and the names of its files durable, in a batch of its own.
+func (s *Store) Sync() error {
+	batch := s.directory.NewSyncBatch()
+	if err := batch.Add(s); err != nil {
+		return err
+	}
+	return errors.Join(batch.Sync(), s.directory.Sync())
+}
+
 func (b *SyncBatch) syncFiles() error {
 	if len(b.dirty) >= minSharedSyncFiles && b.directory.CanShareSync() {
 		if isDone, err := b.syncFileSystem(); isDone || err != nil {

@@ -1,6 +1,7 @@
 package fencing
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -12,7 +13,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/app/config"
-	"github.com/saltmarsh/weir/test/knownbug"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -83,8 +84,115 @@ func TestRecoveryCountsTheRecordsAfterAnUnindexedDamagedHeader(t *testing.T) {
 
 func TestRecoveryCountsTheRecordsAfterAnUnindexedDestroyedFrame(t *testing.T) {
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
-		nextOffset := f.previewAfterDamage(4, 20, 44)
-		knownbug.ExpectFailure(t, "design-review", func(t require.TestingT) { require.EqualValues(t, 2, nextOffset) })
+		require.EqualValues(t, 2, f.previewAfterDamage(4, 20, 44))
+		require.ErrorContains(t, f.tryRecovery(f.Nodes[0], unreplicatedLog), "--from")
+	})
+}
+
+// destroyBlocks zeroes 4 KiB at each of fileOffsets of the segments of node that exceed them.
+func (f fixture) destroyBlocks(node *virtual.Node, fileOffsets ...int64) {
+	for _, path := range node.Disk.ListFiles(virtual.DataDirectory) {
+		if info, _ := node.Disk.Files().Stat(path); filepath.Ext(path) != ".seg" || info.Size <= slices.Max(fileOffsets) {
+			continue
+		}
+		file, err := node.Disk.Files().Open(path, vfs.ReadWrite)
+		require.NoError(f.t, err)
+		for _, fileOffset := range fileOffsets {
+			_, err = file.WriteAt(make([]byte, vfs.BlockBytes), fileOffset)
+			require.NoError(f.t, err)
+		}
+		require.NoError(f.t, errors.Join(file.Sync(), file.Close()))
+	}
+}
+
+// The blocks at these file offsets hold the frame boundaries after the first and the fourth of createLargeValues.
+const firstBoundaryBlock, fourthBoundaryBlock = 24 * vfs.BlockBytes, 97 * vfs.BlockBytes
+
+func createLargeValues() (values []string) {
+	for _, letter := range "abcdefg" {
+		values = append(values, strings.Repeat(string(letter), 100_000))
+	}
+	return values
+}
+
+func TestRecoveryArchivesTheRecordsAfterDestroyedFrames(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		holder := f.createUnreplicatedLog()
+		values := createLargeValues()
+		for _, value := range values {
+			records := []*weirv1.Record{{Value: []byte(value)}}
+			_, err := holder.Logs.Append(t.Context(), &weirv1.AppendRequest{Log: unreplicatedLog, Records: records})
+			require.NoError(t, err)
+		}
+		time.Sleep(checkpointTime)
+		f.restartWithoutFiles(holder, "/wal/")
+		f.destroyBlocks(holder, firstBoundaryBlock, fourthBoundaryBlock)
+		require.ErrorContains(t, f.tryRecovery(holder, unreplicatedLog), "damage at offset 1")
+
+		request := &weirv1.RecoverLogRequest{Log: unreplicatedLog, FromNode: holder.Name, Confirm: true}
+		response, err := holder.Admin.RecoverLog(f.newContext(time.Minute), request)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, response.NextOffset)
+		f.appendValues(holder, unreplicatedLog, "later")
+		time.Sleep(checkpointTime)
+		holder.Stop()
+		holder.Start()
+		time.Sleep(healTime)
+		f.requireValues(unreplicatedLog, "only", "later")
+		require.Equal(t, [][]string{{values[2], values[5], values[6]}}, f.exportArchives(unreplicatedLog))
+		f.deleteArchives()
+	})
+}
+
+func TestRecoveryRepairsDestroyedFramesOfAnInheritedStore(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas := f.FindReplicas(testLog)
+		values := createLargeValues()[:2] // More would be indexed.
+		for _, value := range values {
+			f.appendWithoutKey(value)
+		}
+		time.Sleep(checkpointTime)
+		replicas[2].Stop()
+		f.appendValues(replicas[0], testLog, "last")
+		time.Sleep(checkpointTime)
+		f.loseWALs(replicas[:2]...)
+		for _, node := range replicas[:2] {
+			f.destroyBlocks(node, firstBoundaryBlock)
+		}
+		replicas[2].Start()
+		time.Sleep(healTime)
+		require.NoError(t, f.tryRecovery(replicas[2], testLog))
+		f.requireValues(testLog, slices.Concat([]string{"shared"}, values, []string{"last"})...)
+	})
+}
+
+func TestArchiveOfAnInheritedStoreHasTheRecordsAfterDestroyedFrames(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas := f.FindReplicas(testLog)
+		time.Sleep(checkpointTime)
+		replicas[2].Stop()
+		values := createLargeValues()
+		for _, value := range values {
+			f.appendWithoutKey(value)
+		}
+		time.Sleep(checkpointTime)
+		f.loseWALs(replicas[:2]...)
+		for _, node := range replicas[:2] {
+			f.destroyBlocks(node, firstBoundaryBlock)
+		}
+		replicas[2].Start()
+		time.Sleep(healTime)
+		request := &weirv1.RecoverLogRequest{Log: testLog, FromNode: replicas[2].Name, Confirm: true}
+		_, err := replicas[2].Admin.RecoverLog(f.newContext(time.Minute), request)
+		require.NoError(t, err)
+		time.Sleep(healTime)
+		archives := f.listArchives()
+		require.Len(t, archives, 2)
+		for _, archive := range archives {
+			page, err := f.Admin().ReadArchive(t.Context(), &weirv1.ReadArchiveRequest{Node: archive.Node, Id: archive.Id, From: 3})
+			require.NoError(t, err)
+			require.Equal(t, values[2:], listValues(page.Records))
+		}
 	})
 }
 

@@ -1,0 +1,66 @@
+package engine
+
+// This file passes the valid frames that follow damage at the end of a store to archives.
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/store"
+)
+
+// UnlinkedRecords holds results of store.Store.ListUnlinkedRuns. Each run becomes one store of an archive.
+type UnlinkedRecords struct {
+	source *store.Store
+	runs   []store.Run
+	// firstGeneration names the store of the first run.
+	firstGeneration uint64
+}
+
+func findUnlinkedRecords(source *store.Store, fromOffset uint64) (UnlinkedRecords, error) {
+	runs, err := source.ListUnlinkedRuns()
+	runs = slices.DeleteFunc(runs, func(run store.Run) bool { return run.End.Offset <= fromOffset })
+	return UnlinkedRecords{source: source, runs: runs, firstGeneration: replayedGeneration + 1}, err
+}
+
+// FindUnlinkedRecords returns the runs of the open log id that have records from fromOffset on. Later appends to the log
+// overwrite them.
+func (e *Engine) FindUnlinkedRecords(id ids.LogID, fromOffset uint64) (records UnlinkedRecords, err error) {
+	err = e.receive(id, func(log *appliedLog) (err error) {
+		records, err = findUnlinkedRecords(log.getImportStore(), fromOffset)
+		return err
+	})
+	return records, err
+}
+
+// Extents returns the extents of the stores that CopyTo writes, by generation.
+func (u UnlinkedRecords) Extents() map[uint64]store.Extent {
+	extents := map[uint64]store.Extent{}
+	for index, run := range u.runs {
+		extents[u.firstGeneration+uint64(index)] = run.Extent
+	}
+	return extents
+}
+
+// CopyTo durably writes the records to new stores in destination.
+func (u UnlinkedRecords) CopyTo(destination *store.Directory) error {
+	for index, run := range u.runs {
+		name := store.Name{Log: u.source.Name().Log, Generation: u.firstGeneration + uint64(index)}
+		if err := u.source.CopyRun(run, destination, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyUnlinkedRuns copies the runs of source to destination, and adds them to the extents of earlier calls.
+func copyUnlinkedRuns(source *store.Store, destination *store.Directory, extents map[uint64]store.Extent) error {
+	records, err := findUnlinkedRecords(source, 0)
+	if err != nil {
+		return err
+	}
+	records.firstGeneration += uint64(len(extents))
+	maps.Copy(extents, records.Extents())
+	return records.CopyTo(destination)
+}

@@ -1,0 +1,150 @@
+package store
+
+// This file finds the valid frames that follow an invalid one. A run is a sequence of frames that the hash chain links.
+// Nothing links a run to the frames before destroyed ones, so it could also be the content of a record, or of another log
+// in a file that v0.2.0 reused. A run therefore joins the stream only through Repair, and is otherwise only copied.
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Run is a run of valid frames in the file of one segment. After an invalid frame, Start.Timestamp is a lower bound.
+type Run struct {
+	Extent
+	segmentStart Position
+}
+
+// openSegmentFile returns a segment, which the caller must close, whose reads see the whole file of the one at start.
+func (s *Store) openSegmentFile(start Position) (opened *segment, fileEnd uint64, err error) {
+	opened = s.newSegment(start)
+	fileSize, err := opened.data.getSize()
+	opened.buffer = writeBuffer{start: fileSize, end: fileSize}
+	return opened, start.Byte + fileSize, err
+}
+
+// listRuns returns the runs in the file of the segment at segmentStart, from position from on the stream.
+func (s *Store) listRuns(segmentStart, from Position) (runs []Run, err error) {
+	current, fileEnd, err := s.openSegmentFile(segmentStart)
+	defer current.close()
+	linkedEnd := from
+	for start, found := from, true; found && err == nil; {
+		var end Position
+		end, err = current.findRunEnd(start, fileEnd)
+		if err != nil {
+			break
+		}
+		if end != start {
+			runs = append(runs, Run{Extent{Start: start, End: end}, segmentStart})
+		}
+		if start == from {
+			linkedEnd = end
+		}
+		start, found, err = current.findNextRun(linkedEnd, end, fileEnd)
+	}
+	return runs, err
+}
+
+func (s *segment) findRunEnd(start Position, fileEnd uint64) (Position, error) {
+	end, err := s.scan(start, fileEnd, nil)
+	return end, ignoreCorrupt(err)
+}
+
+func ignoreCorrupt(err error) error {
+	if errors.Is(err, ErrCorrupt) {
+		return nil
+	}
+	return err
+}
+
+// findNextRun returns the start of the first run after the invalid frame at position invalid whose offset and timestamp
+// can follow linkedEnd. That excludes the log's trimmed frames in a reused file.
+func (s *segment) findNextRun(linkedEnd, invalid Position, fileEnd uint64) (start Position, found bool, err error) {
+	buffer := acquireScratchBuffer()
+	defer buffer.release()
+	for windowByte := invalid.Byte; windowByte < fileEnd; windowByte += scanBufferSize {
+		data, err := s.readAt(buffer.resize(scanBufferSize+frameHeaderSize-1), windowByte-s.start.Byte)
+		if err != nil {
+			return start, false, err
+		}
+		for index := range len(data) - frameHeaderSize + 1 {
+			header := frame(data[index:])
+			isInvalidFrame := windowByte+uint64(index) == invalid.Byte
+			if header[40] != formatVersion && !isInvalidFrame {
+				continue
+			}
+			start = Position{
+				Byte: windowByte + uint64(index), Offset: header.offset(), Timestamp: linkedEnd.Timestamp, Hash: header.previousHash(),
+			}
+			if isInvalidFrame {
+				// If only the content is damaged, the header leads past any frame inside its records.
+				start.Byte += getFrameSize(header)
+				start.Offset = invalid.Offset + uint64(header.recordCount())
+				start.Hash = header.hash()
+			}
+			// Each record takes at least one byte.
+			if start.Offset <= linkedEnd.Offset || start.Offset-linkedEnd.Offset > start.Byte-linkedEnd.Byte {
+				continue
+			}
+			if found, err := s.hasFrameAt(start, fileEnd); found || err != nil {
+				return start, found, err
+			}
+		}
+	}
+	return start, false, nil
+}
+
+func (s *segment) hasFrameAt(start Position, fileEnd uint64) (found bool, err error) {
+	_, err = s.scan(start, fileEnd, func(Position, frame) bool {
+		found = true
+		return false
+	})
+	return found, ignoreCorrupt(err)
+}
+
+// ListUnlinkedRuns returns the runs that follow an invalid frame or a gap, in the last segment that has frames and in
+// all later files. It reads those files whole.
+func (s *Store) ListUnlinkedRuns() (unlinked []Run, err error) {
+	s.writeMutex.Lock()
+	end := s.getActive().end
+	var connected []Position
+	for _, current := range s.segments[s.findSegment(func(p Position) bool { return p.Byte >= end.Byte }):] {
+		connected = append(connected, current.start)
+	}
+	starts := slices.Concat(connected, s.unconnected)
+	s.writeMutex.Unlock()
+	for _, start := range starts {
+		runs, err := s.listRuns(start, start)
+		if ignoreCorrupt(err) != nil {
+			return nil, err
+		}
+		unlinked = append(unlinked, runs...)
+	}
+	return slices.DeleteFunc(unlinked, func(run Run) bool { return slices.Contains(connected, run.Start) }), nil
+}
+
+// CopyRun durably writes a result of ListUnlinkedRuns to the new store called name in destination.
+func (s *Store) CopyRun(run Run, destination *Directory, name Name) error {
+	source, _, err := s.openSegmentFile(run.segmentStart)
+	defer source.close()
+	if err != nil {
+		return err
+	}
+	copied, err := destination.Open(name, Extent{Start: run.Start, End: run.Start})
+	if err != nil {
+		return err
+	}
+	defer copied.Close()
+	buffer := make([]byte, bulkReadBytes)
+	for from := run.Start; from.Byte < run.End.Byte; {
+		frames, _, _, err := source.readFrames(from, run.End.Byte, buffer, nil)
+		if err == nil {
+			from, err = copied.Write(Chunk{Start: from, Frames: frames})
+		}
+		if err != nil {
+			return fmt.Errorf("copy offsets %d to %d: %w", run.Start.Offset, run.End.Offset-1, err)
+		}
+	}
+	return copied.Sync()
+}
