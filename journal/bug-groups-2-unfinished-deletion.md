@@ -11,8 +11,13 @@ version 3 the decision was in one coordinator's memory, and another's commit wro
 **Fix.** A deletion reads every cursor first, so an unavailable partition fails it with nothing decided. The decision holds those offsets. A cursor
 is read again after its fencing token is issued, and kept if it has another offset. A decision that is not stored is dropped when its request ends.
 
-**Cost.** Two reads per cursor. If a fault interrupts a stored deletion, a `weir cursor set` to the very offset that it read is still deleted,
-since a cursor has no version.
+**Second fix.** That still deleted a cursor that was set to the very offset that the deletion had read. A cursor now has a revision, the index of the entry
+that last set it, and the deletion compares that too. From cluster version 3, the leader flags each update (payload version 3), so all replicas begin to keep
+revisions at the same entry (state version 3). The fencing token could not serve: a change of leader replaces it, and that is the usual interruption.
 
-**Tests.** `TestUnstoredDeletionEndsWithItsRequest`, `TestUnfinishedDeletionKeepsALaterCursor`, `TestDeletionKeepsACursorThatIsSetBeforeAnyOfItsWrites`
-and `TestDeletionInAnUnavailablePartitionDecidesNothing`.
+**Cost.** Two reads per cursor, and 32 more bytes of memory for each. A leader that has not yet learned of cluster version 3 sets no revision, so for that
+moment of an upgrade only offsets are compared.
+
+**Tests.** `TestUnstoredDeletionEndsWithItsRequest`, `TestUnfinishedDeletionKeepsALaterCursor`, `TestDeletionKeepsACursorThatIsSetBeforeAnyOfItsWrites`,
+`TestDeletionInAnUnavailablePartitionDecidesNothing`, `TestUnfinishedDeletionKeepsACursorThatIsSetToTheSameOffset`,
+`TestCursorRevisionChangesWithEachUpdateAndSurvivesARestore` and `TestCursorRevisionChangesOnlyWithAnUpdate`.

@@ -36,17 +36,16 @@ func (g *GroupLogs) FindInternalLeader(ctx context.Context, name string) (ids.No
 }
 
 // FetchCursor implements group.Logs.
-func (g *GroupLogs) FetchCursor(ctx context.Context, log *catalog.Log, name string) (*uint64, uint32, error) {
+func (g *GroupLogs) FetchCursor(ctx context.Context, log *catalog.Log, name string) (*weirv1.Cursor, error) {
 	list, err := g.logs.ListCursors(ctx, &weirv1.ListCursorsRequest{Log: log.Name, LogId: uint64(log.ID)})
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	index := slices.IndexFunc(list.Cursors, func(cursor *weirv1.Cursor) bool { return cursor.Name == name })
 	if index < 0 {
-		return nil, 0, nil
+		return nil, nil
 	}
-	cursor := list.Cursors[index]
-	return new(cursor.Offset), cursor.RecoveryGeneration, nil
+	return list.Cursors[index], nil
 }
 
 // FetchFirstOffset implements group.Logs.

@@ -1360,8 +1360,10 @@ type Cursor struct {
 	LagRecords uint64 `protobuf:"varint,3,opt,name=lag_records,json=lagRecords,proto3" json:"lag_records,omitempty"`
 	// The log's recovery generation, in which offset is valid. See ReadRequest.
 	RecoveryGeneration uint32 `protobuf:"varint,4,opt,name=recovery_generation,json=recoveryGeneration,proto3" json:"recovery_generation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Changes with every update, even one to the same offset. It is 0 if the last update was below cluster version 3.
+	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cursor) Reset() {
@@ -1418,6 +1420,13 @@ func (x *Cursor) GetLagRecords() uint64 {
 func (x *Cursor) GetRecoveryGeneration() uint32 {
 	if x != nil {
 		return x.RecoveryGeneration
+	}
+	return 0
+}
+
+func (x *Cursor) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -2454,13 +2463,14 @@ const file_weir_v1_log_proto_rawDesc = "" +
 	"\x06log_id\x18\x05 \x01(\x04R\x05logIdB\x10\n" +
 	"\x0e_before_offset\"D\n" +
 	"\x11LookupKeyResponse\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.weir.v1.StoredRecordR\arecords\"\x86\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.weir.v1.StoredRecordR\arecords\"\xa2\x01\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1f\n" +
 	"\vlag_records\x18\x03 \x01(\x04R\n" +
 	"lagRecords\x12/\n" +
-	"\x13recovery_generation\x18\x04 \x01(\rR\x12recoveryGeneration\"\xa0\x02\n" +
+	"\x13recovery_generation\x18\x04 \x01(\rR\x12recoveryGeneration\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\"\xa0\x02\n" +
 	"\x10SetCursorRequest\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\tR\x03log\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

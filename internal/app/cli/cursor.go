@@ -51,11 +51,11 @@ func newCursorListCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result := &weirv1.ListCursorsResponse{}
+		result := []map[string]any{}
 		for _, cursor := range cursors {
-			result.Cursors = append(result.Cursors, convertCursor(cursor))
+			result = append(result, convertCursor(cursor))
 		}
-		return options.printResult(command, result, func(text *textOutput) {
+		return options.printResult(command, map[string]any{"cursors": result}, func(text *textOutput) {
 			text.addRow("CURSOR", "OFFSET", "LAG RECORDS")
 			for _, cursor := range cursors {
 				text.addRow(cursor.Name, cursor.Offset, cursor.LagRecords)
@@ -75,9 +75,9 @@ func newCursorDeleteCommand(options *globalOptions) *cobra.Command {
 	})
 }
 
-func convertCursor(cursor client.Cursor) *weirv1.Cursor {
-	return &weirv1.Cursor{
-		Name: cursor.Name, Offset: cursor.Offset, LagRecords: cursor.LagRecords,
-		RecoveryGeneration: cursor.RecoveryGeneration,
+func convertCursor(cursor client.Cursor) map[string]any {
+	return map[string]any{
+		"name": cursor.Name, "offset": cursor.Offset, "lag_records": cursor.LagRecords,
+		"recovery_generation": cursor.RecoveryGeneration,
 	}
 }

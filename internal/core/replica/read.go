@@ -131,3 +131,6 @@ func (r *Replica) getUnappliedEntry(position int) checkpoint.CommittedEntry {
 
 // Cursors returns a copy of the committed cursors.
 func (r *Replica) Cursors() map[string]uint64 { return r.state.Cursors() }
+
+// CursorRevision returns the revision of the cursor name, in the same state as Cursors.
+func (r *Replica) CursorRevision(name string) uint64 { return r.state.CursorRevision(name) }

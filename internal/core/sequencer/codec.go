@@ -46,7 +46,10 @@ func (s *logState) encode(data []byte) []byte {
 	data = s.producers.encode(data, version)
 	data = appendVarints(data, uint64(len(s.cursors)))
 	for _, name := range slices.Sorted(maps.Keys(s.cursors)) {
-		data = append(appendVarints(data, s.cursors[name], uint64(len(name))), name...)
+		data = append(appendVarints(data, s.cursors[name].offset, uint64(len(name))), name...)
+		if version >= 3 {
+			data = appendVarints(data, s.cursors[name].revision)
+		}
 	}
 	if version >= 2 {
 		data = appendVarints(data, s.producers.quotaBytes,
@@ -243,10 +246,14 @@ func (s *logState) decode(data []byte) error {
 		}
 	}
 	for range d.readCount(MaxCursors) {
-		offset := d.readUint()
+		cursor := cursorState{offset: d.readUint()}
 		nameBytes := d.readCount(MaxCursorNameBytes)
-		s.setCursor(string(d.data[:nameBytes]), offset)
+		name := string(d.data[:nameBytes])
 		d.data = d.data[nameBytes:]
+		if version >= 3 {
+			cursor.revision = d.readUint()
+		}
+		s.setCursor(name, cursor)
 	}
 	if version >= 2 {
 		s.producers.quotaBytes = d.readUint()

@@ -4,7 +4,7 @@ package sequencer
 func (s *logState) sequenceCursorCommand(index uint64, payload *Payload) Result {
 	owner, result := s.producers.check(payload, index, s.logTime)
 	if result.Outcome == OutcomeNone {
-		result = s.executeCursorCommand(payload)
+		result = s.executeCursorCommand(index, payload)
 		s.producers.recordResult(owner, payload, result, s.stampTerm, s.logTime)
 	}
 	return result

@@ -7,7 +7,7 @@ import (
 )
 
 func TestRepeatedCursorCommandHasNoEffectAfterARestore(t *testing.T) {
-	deletion := EncodeCursorUpdate("ledger", nil, Producer{ID: 7, Epoch: 1})
+	deletion := EncodeCursorUpdate("ledger", nil, Header{Producer: Producer{ID: 7, Epoch: 1}})
 	require.EqualValues(t, 3, deletion[0], "v0.2.0 would ignore the producer")
 	var state State
 	var applied AppliedState

@@ -37,7 +37,7 @@ const (
 func (c Command) getPayloadVersion(flags uint16) byte {
 	isCursorCommand := c == CommandSetCursor || c == CommandDeleteCursor
 	switch {
-	case flags&(flagBatchHash|flagKeepsOutcome) != 0, isCursorCommand && flags&flagProducer != 0:
+	case flags&(flagBatchHash|flagKeepsOutcome|flagSetsRevision) != 0, isCursorCommand && flags&flagProducer != 0:
 		return payloadVersion
 	case c <= CommandAdvanceTime && flags&flagCountsRecords == 0:
 		return 1
@@ -72,7 +72,10 @@ const (
 	flagBatchHash     = 1 << 4
 	// flagKeepsOutcome is Producer.KeepsOutcome. It has no section.
 	flagKeepsOutcome = 1 << 5
-	knownFlags       = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash | flagKeepsOutcome
+	// flagSetsRevision is Header.SetsRevision. It has no section.
+	flagSetsRevision = 1 << 6
+	knownFlags       = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash | flagKeepsOutcome |
+		flagSetsRevision
 
 	// MaxHeaderBytes is the most that AppendHeader adds.
 	MaxHeaderBytes = baseBytes + keyBytes + producerBytes + offsetBytes + identityBytes + batchHashBytes
@@ -118,7 +121,9 @@ type Header struct {
 	Producer          Producer
 	Key               KeyHash
 	HasExpectedOffset bool
-	ExpectedOffset    uint64
+	// SetsRevision makes a CommandSetCursor give the cursor a revision. It needs ids.ClusterVersion3.
+	SetsRevision   bool
+	ExpectedOffset uint64
 	// Identity is set only with Producer.CountsRecords, which excludes a key and an expected offset.
 	Identity BatchIdentity
 }
@@ -145,21 +150,21 @@ func AppendHeader(destination []byte, header *Header) []byte {
 
 // EncodeSetCursor returns the payload that moves the cursor name to offset.
 func EncodeSetCursor(name string, offset uint64) []byte {
-	return EncodeCursorUpdate(name, &offset, Producer{})
+	return EncodeCursorUpdate(name, &offset, Header{})
 }
 
 // EncodeDeleteCursor returns the payload that removes the cursor name.
-func EncodeDeleteCursor(name string) []byte { return EncodeCursorUpdate(name, nil, Producer{}) }
+func EncodeDeleteCursor(name string) []byte { return EncodeCursorUpdate(name, nil, Header{}) }
 
-// EncodeCursorUpdate returns the payload that moves the cursor name to offset, or removes it if offset is nil. A
-// producer that is not zero needs ids.ClusterVersion3.
-func EncodeCursorUpdate(name string, offset *uint64, producer Producer) []byte {
+// EncodeCursorUpdate returns the payload that moves the cursor name to offset, or removes it if offset is nil. header
+// may have Producer and SetsRevision, both of which need ids.ClusterVersion3.
+func EncodeCursorUpdate(name string, offset *uint64, header Header) []byte {
 	if offset == nil {
-		return append(appendHeader(nil, CommandDeleteCursor, &Header{Producer: producer}), name...)
+		return append(appendHeader(nil, CommandDeleteCursor, &Header{Producer: header.Producer}), name...)
 	}
-	return append(appendHeader(nil, CommandSetCursor, &Header{
-		Producer: producer, HasExpectedOffset: true, ExpectedOffset: *offset,
-	}), name...)
+	header.HasExpectedOffset = true
+	header.ExpectedOffset = *offset
+	return append(appendHeader(nil, CommandSetCursor, &header), name...)
 }
 
 // EncodeTrim returns the payload that removes the records below offset.
@@ -183,6 +188,9 @@ func appendHeader(data []byte, command Command, header *Header) []byte {
 	}
 	if header.Producer.KeepsOutcome {
 		flags |= flagKeepsOutcome
+	}
+	if header.SetsRevision {
+		flags |= flagSetsRevision
 	}
 	if header.Identity.HasBatchHash {
 		flags |= flagBatchHash
@@ -241,6 +249,7 @@ func (p *Payload) Decode(data []byte) error {
 	*p = Payload{}
 	p.Command, p.RecordCount = command, order.Uint32(data[4:])
 	p.Timestamp, p.stamp = int64(order.Uint64(data[8:])), time.Duration(order.Uint64(data[16:]))
+	p.SetsRevision = flags&flagSetsRevision != 0
 	rest := data[baseBytes:]
 	if flags&flagKey != 0 {
 		p.Key, p.payloadHash, p.keyWindowSeconds = KeyHash(rest), order.Uint64(rest[16:]), order.Uint32(rest[24:])

@@ -37,6 +37,8 @@ func NewSalvagedState(records StoredRecords, index uint64, keyWindow time.Durati
 	}}
 	if earlier := records.Earlier; earlier != nil {
 		state.cursors, state.cursorNameBytes = earlier.cursors, earlier.cursorNameBytes
+		// Only state version 3 encodes their revisions.
+		state.producers.recordProducers.isVersion3 = earlier.producers.recordProducers.isVersion3
 	}
 	return state
 }

@@ -13,7 +13,7 @@ const (
 	// MaxCursorNameBytes is the longest cursor name.
 	MaxCursorNameBytes = 255
 	// cursorOverheadBytes is the memory of an element of logState.cursors without its name.
-	cursorOverheadBytes = 56
+	cursorOverheadBytes = 72
 )
 
 // logState is what State and AppliedState have in common: everything except the idempotency keys.
@@ -34,7 +34,7 @@ type logState struct {
 	lastKeyExpiry uint32
 	keyCutoff     keyCutoff
 	producers     producerTable
-	cursors       map[string]uint64
+	cursors       map[string]cursorState
 	// cursorNameBytes is the total length of the keys of cursors.
 	cursorNameBytes int
 }
@@ -53,16 +53,20 @@ func (s *logState) RetainedBytes() uint64 { return s.end.bytes - s.firstBytes }
 
 // Cursor returns the offset of the cursor name.
 func (s *logState) Cursor(name string) (offset uint64, found bool) {
-	offset, found = s.cursors[name]
-	return offset, found
+	cursor, found := s.cursors[name]
+	return cursor.offset, found
 }
 
-// Cursors returns a copy of all cursors, or nil if there is none.
+// Cursors returns the offsets of all cursors, or nil if there is none.
 func (s *logState) Cursors() map[string]uint64 {
 	if len(s.cursors) == 0 {
 		return nil
 	}
-	return maps.Clone(s.cursors)
+	offsets := make(map[string]uint64, len(s.cursors))
+	for name, cursor := range s.cursors {
+		offsets[name] = cursor.offset
+	}
+	return offsets
 }
 
 // IsKeyLive reports whether key belongs to this state: its append is included and it has not expired.
@@ -103,7 +107,7 @@ func (s *logState) createKey(payload *Payload, offset uint64) Key {
 	return Key{Hash: payload.Key, PayloadHash: payload.payloadHash, Offset: offset, ExpirySeconds: s.lastKeyExpiry}
 }
 
-func (s *logState) executeCursorCommand(payload *Payload) Result {
+func (s *logState) executeCursorCommand(index uint64, payload *Payload) Result {
 	if len(payload.Body) == 0 || len(payload.Body) > MaxCursorNameBytes || payload.ExpectedOffset > s.end.offset {
 		return Result{Outcome: OutcomeInvalid, Offset: s.end.offset}
 	}
@@ -120,18 +124,23 @@ func (s *logState) executeCursorCommand(payload *Payload) Result {
 	if !exists && len(s.cursors) >= MaxCursors {
 		return Result{Outcome: OutcomeCursorLimit}
 	}
-	s.setCursor(name, payload.ExpectedOffset)
+	cursor := cursorState{offset: payload.ExpectedOffset}
+	if payload.SetsRevision {
+		cursor.revision = index
+		s.producers.recordProducers.isVersion3 = true
+	}
+	s.setCursor(name, cursor)
 	return Result{Outcome: OutcomeExecuted, Offset: payload.ExpectedOffset}
 }
 
-func (s *logState) setCursor(name string, offset uint64) {
+func (s *logState) setCursor(name string, cursor cursorState) {
 	if s.cursors == nil {
-		s.cursors = make(map[string]uint64)
+		s.cursors = make(map[string]cursorState)
 	}
 	if _, exists := s.cursors[name]; !exists {
 		s.cursorNameBytes += len(name)
 	}
-	s.cursors[name] = offset
+	s.cursors[name] = cursor
 }
 
 // executeControl executes the commands that have no result.

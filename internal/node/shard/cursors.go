@@ -1,8 +1,8 @@
 package shard
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -71,11 +71,11 @@ func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration
 		refusal.CommitIndex = hosted.replica.Core().CommitIndex()
 		return refusal
 	}
-	var producer sequencer.Producer
+	var header sequencer.Header
 	if s.set.config.GetClusterVersion() >= ids.ClusterVersion3 {
-		producer = convertProducer(update.Producer)
+		header = sequencer.Header{Producer: convertProducer(update.Producer), SetsRevision: true}
 	}
-	data := sequencer.EncodeCursorUpdate(update.Name, update.Offset, producer)
+	data := sequencer.EncodeCursorUpdate(update.Name, update.Offset, header)
 	reservation, isAdmitted := s.set.admitCommand(owner.startTime, update.Log, len(data))
 	if !isAdmitted {
 		return errOverloaded
@@ -86,20 +86,19 @@ func (s *shard) proposeCursorUpdate(update *CursorUpdate, deadline time.Duration
 
 // ListCursors returns the cursors of log in name order. It is linearizable.
 func (set *Set) ListCursors(ctx context.Context, log ids.LogID) ([]*weirv1.Cursor, error) {
-	var offsets map[string]uint64
-	var nextOffset uint64
+	var cursors []*weirv1.Cursor
 	generation := set.GetRecoveryPoints(log).GetGeneration()
 	if err := set.InspectReplica(ctx, log, true, func(r *replica.Replica) {
-		offsets = r.Cursors()
-		nextOffset = r.Position().NextOffset
+		nextOffset := r.Position().NextOffset
+		for name, offset := range r.Cursors() {
+			cursors = append(cursors, &weirv1.Cursor{
+				Name: name, Offset: offset, LagRecords: nextOffset - offset, RecoveryGeneration: generation,
+				Revision: r.CursorRevision(name),
+			})
+		}
 	}); err != nil {
 		return nil, err
 	}
-	cursors := make([]*weirv1.Cursor, 0, len(offsets))
-	for _, name := range slices.Sorted(maps.Keys(offsets)) {
-		cursors = append(cursors, &weirv1.Cursor{
-			Name: name, Offset: offsets[name], LagRecords: nextOffset - offsets[name], RecoveryGeneration: generation,
-		})
-	}
+	slices.SortFunc(cursors, func(a, b *weirv1.Cursor) int { return cmp.Compare(a.Name, b.Name) })
 	return cursors, nil
 }

@@ -59,6 +59,27 @@ func TestCursorCallWithALogIDReachesNoLaterLog(t *testing.T) {
 	})
 }
 
+// An unfinished deletion keeps a cursor whose revision has changed, so only an update may change it.
+func TestCursorRevisionChangesOnlyWithAnUpdate(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		follower := c.ListOthers(leader)[0]
+		fetchRevision := func() uint64 {
+			response, err := follower.Logs.ListCursors(t.Context(), &weirv1.ListCursorsRequest{Log: topicName})
+			require.NoError(t, err)
+			return response.Cursors[0].GetRevision()
+		}
+		operator := c.NewClient("operator")
+		require.NoError(t, operator.SetCursor(t.Context(), topicName, "ledger", 0))
+		revision := fetchRevision()
+		c.Isolate(leader)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, revision, fetchRevision())
+		c.Network.Heal()
+		require.NoError(t, operator.SetCursor(t.Context(), topicName, "ledger", 0))
+		require.NotEqual(t, revision, fetchRevision())
+	})
+}
+
 func TestStaleNodeCallsNoTopicUnknown(t *testing.T) {
 	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
 		leader := c.FindLeader("_catalog")

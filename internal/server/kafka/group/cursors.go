@@ -24,6 +24,8 @@ type partitionCursor struct {
 	offset *uint64
 	// recoveryGeneration names the history to which offset belongs.
 	recoveryGeneration uint32
+	// revision is that of a fetched cursor; see weirv1.Cursor.
+	revision uint64
 	// fencingToken is 0, which is never current, until the log's leader has refused an update.
 	fencingToken uint64
 	isUpdated    bool
@@ -89,8 +91,13 @@ func convertCursorError(err error) error {
 func (s *Service) fetchCursors(ctx context.Context, name string, cursors []*partitionCursor) {
 	ctx, cancel := context.WithTimeout(ctx, StorageTimeout)
 	defer cancel()
-	s.callForEach(ctx, cursors, func(cursor *partitionCursor) (err error) {
-		cursor.offset, cursor.recoveryGeneration, err = s.config.Logs.FetchCursor(ctx, cursor.log, name)
+	s.callForEach(ctx, cursors, func(cursor *partitionCursor) error {
+		stored, err := s.config.Logs.FetchCursor(ctx, cursor.log, name)
+		if stored != nil {
+			cursor.offset = new(stored.Offset)
+			cursor.recoveryGeneration = stored.RecoveryGeneration
+			cursor.revision = stored.Revision
+		}
 		return err
 	})
 }

@@ -20,12 +20,15 @@ import (
 type offsetDeletion struct {
 	// ID distinguishes it from an earlier deletion, whose request may still be running.
 	ID uint64
-	// Offsets has each cursor's offset before the decision, or nil if it was absent. A cursor with another offset was
+	// Offsets has each cursor's value before the decision, or nil if it was absent. A cursor with another value was
 	// set later, as the native API does without the coordinator, and is kept.
-	Offsets map[ids.LogID]*uint64
+	Offsets map[ids.LogID]*cursorValue
 	// IsWholeTopic means that Offsets has every partition.
 	IsWholeTopic bool
 }
+
+// cursorValue identifies the last update of a cursor. See weirv1.Cursor.
+type cursorValue struct{ Offset, Revision uint64 }
 
 // deletionDecision is what one request has decided for one group.
 type deletionDecision struct {
@@ -105,10 +108,13 @@ func (s *Service) executeDeletion(ctx context.Context, name string, decision del
 
 // beginDeletion decides to delete the cursors in deleted, which are in some of the partitions of topic.
 func (g *group) beginDeletion(topic string, deleted []*partitionCursor, partitions []*catalog.Log) {
-	deletion := offsetDeletion{ID: rand.Uint64(), Offsets: map[ids.LogID]*uint64{}}
+	deletion := offsetDeletion{ID: rand.Uint64(), Offsets: map[ids.LogID]*cursorValue{}}
 	maps.Copy(deletion.Offsets, g.deletions[topic].Offsets)
 	for _, cursor := range deleted {
-		deletion.Offsets[cursor.log.ID] = cursor.offset
+		deletion.Offsets[cursor.log.ID] = nil
+		if cursor.offset != nil {
+			deletion.Offsets[cursor.log.ID] = &cursorValue{Offset: *cursor.offset, Revision: cursor.revision}
+		}
 	}
 	deletion.IsWholeTopic = !slices.ContainsFunc(partitions, func(log *catalog.Log) bool {
 		return log != nil && !deletion.includesLog(log)
@@ -218,7 +224,7 @@ func (s *Service) deleteCursors(ctx context.Context, name string, deletions map[
 func (s *Service) excludeChangedCursors(
 	ctx context.Context, name string, cursors []*partitionCursor, deletions map[string]offsetDeletion,
 ) {
-	expectedOffsets := map[ids.LogID]*uint64{}
+	expectedOffsets := map[ids.LogID]*cursorValue{}
 	for _, deletion := range deletions {
 		maps.Copy(expectedOffsets, deletion.Offsets)
 	}
@@ -226,9 +232,9 @@ func (s *Service) excludeChangedCursors(
 		return c.fencingToken == 0 || c.isUpdated
 	})
 	s.callForEach(ctx, pending, func(cursor *partitionCursor) error {
-		offset, _, err := s.config.Logs.FetchCursor(ctx, cursor.log, name)
+		stored, err := s.config.Logs.FetchCursor(ctx, cursor.log, name)
 		expected := expectedOffsets[cursor.log.ID]
-		if err == nil && offset != nil && (expected == nil || *offset != *expected) {
+		if err == nil && stored != nil && (expected == nil || *expected != cursorValue{stored.Offset, stored.Revision}) {
 			return errCursorChanged
 		}
 		return err

@@ -78,6 +78,14 @@ func TestUnfinishedDeletionKeepsALaterCursor(t *testing.T) {
 	})
 }
 
+func TestUnfinishedDeletionKeepsACursorThatIsSetToTheSameOffset(t *testing.T) {
+	runWithDeletion(t, func(t *testing.T, cluster *fakeCluster, first *consumer, deleteOffset func() error) {
+		interruptDeletion(t, cluster, first.service, deleteOffset)
+		cluster.setCursor(5)
+		first.requireOffset(5)
+	})
+}
+
 func TestDeletionKeepsACursorThatIsSetBeforeAnyOfItsWrites(t *testing.T) {
 	for writeCount := range 3 {
 		runWithDeletion(t, func(t *testing.T, cluster *fakeCluster, first *consumer, deleteOffset func() error) {

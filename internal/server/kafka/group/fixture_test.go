@@ -116,10 +116,14 @@ func (c *fakeCluster) Trim(_ context.Context, _ ids.LogID, offset uint64) error 
 	return nil
 }
 
-func (c *fakeCluster) FetchCursor(_ context.Context, log *catalog.Log, name string) (*uint64, uint32, error) {
+func (c *fakeCluster) FetchCursor(_ context.Context, log *catalog.Log, name string) (*weirv1.Cursor, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.cursors[log.Name+"/"+name], 0, c.cursorErr
+	key := log.Name + "/" + name
+	if c.cursors[key] == nil {
+		return nil, c.cursorErr
+	}
+	return &weirv1.Cursor{Offset: *c.cursors[key], Revision: c.tokens[key]}, c.cursorErr
 }
 
 func (c *fakeCluster) FetchFirstOffset(context.Context, *catalog.Log) (uint64, uint32, error) {
@@ -147,9 +151,9 @@ type partlyAvailableLogs struct {
 	unavailableLog string
 }
 
-func (l partlyAvailableLogs) FetchCursor(ctx context.Context, log *catalog.Log, name string) (*uint64, uint32, error) {
+func (l partlyAvailableLogs) FetchCursor(ctx context.Context, log *catalog.Log, name string) (*weirv1.Cursor, error) {
 	if log.Name == l.unavailableLog {
-		return nil, 0, context.DeadlineExceeded
+		return nil, context.DeadlineExceeded
 	}
 	return l.Logs.FetchCursor(ctx, log, name)
 }

@@ -25,13 +25,3 @@ func TestUnavailablePartitionHidesNoOtherOffset(t *testing.T) {
 		})
 	})
 }
-
-func TestUnfinishedDeletionKeepsACursorThatIsSetToTheSameOffset(t *testing.T) {
-	runWithDeletion(t, func(t *testing.T, cluster *fakeCluster, first *consumer, deleteOffset func() error) {
-		interruptDeletion(t, cluster, first.service, deleteOffset)
-		cluster.setCursor(5)
-		offset, err := first.fetchOffset()
-		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "groups-2", func(t require.TestingT) { require.EqualValues(t, 5, offset) })
-	})
-}

@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"golang.org/x/sync/semaphore"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
 )
@@ -34,9 +35,9 @@ type Cluster interface {
 type Logs interface {
 	// FindInternalLeader creates the log if it is absent.
 	FindInternalLeader(ctx context.Context, log string) (ids.NodeID, error)
-	// FetchCursor returns nil if the cursor does not exist. generation is the log's recovery generation.
-	FetchCursor(ctx context.Context, log *catalog.Log, name string) (offset *uint64, generation uint32, err error)
-	// FetchFirstOffset returns the offset of the oldest record, or the end of an empty log.
+	// FetchCursor returns nil if the cursor does not exist.
+	FetchCursor(ctx context.Context, log *catalog.Log, name string) (*weirv1.Cursor, error)
+	// FetchFirstOffset returns the offset of the oldest record, or the end of an empty log, and its recovery generation.
 	FetchFirstOffset(ctx context.Context, log *catalog.Log) (offset uint64, generation uint32, err error)
 	// UpdateCursor deletes the cursor if offset is nil. See weirv1.SetCursorRequest for fencingToken.
 	// generation is the recovery generation in which the client obtained offset.
