@@ -1,4 +1,4 @@
-# journal-12: a shorter retention frees nothing on a full disk (partly open)
+# journal-12: a shorter retention frees nothing on a full disk
 
 Known from [the work on checkpoints](checkpoints.md). If the disks were full, `weir log update` reported that the replicas had not
 confirmed the change, and no file was removed.
@@ -15,16 +15,22 @@ A replica follows the retention of the newest catalog, saved or not, as a deleti
 equals that of a majority's catalogs, and a change is still confirmed only once it is saved. Entries that store no record are applied
 without waiting for space.
 
-The third cause is open, and no fix was tried. A node refuses appends below 64 MiB and then writes its buffers, so it takes another
-program that fills the disk within seconds. A trim then also waits behind the appends that cannot be applied. Removing segments before
-the checkpoint would leave, after a crash, a checkpoint whose records and idempotency keys are missing. Deleting the log works.
+The third cause needs another program that fills the disk within seconds of an append. Removing segments without a checkpoint would
+leave, after a crash, a checkpoint whose records and idempotency keys are missing. Three changes avoid that:
+
+- A checkpoint that retains no record is written although the flush has failed. The buffered frames go with their segments.
+- Otherwise the last durable checkpoint is written again with a later start, and the segments before that are removed. The start passes
+  neither the committed trim, nor that checkpoint's end, nor its oldest live key. This needs no apply.
+- An apply worker no longer waits in place for space, and the appends before a committed trim may use the rest of the write buffers.
 
 ## Cost
 
-None.
+One more WAL write for each trim of a stalled log. Until a replica has applied the trim, no snapshot from it is complete, and v0.2.0 may not
+open its checkpoint. The segments from that checkpoint's oldest live key, or its end, stay until the later records can be written or have
+all expired.
 
 ## Tests
 
-`TestLoweredRetentionFreesAFullDisk`, `TestRevertedRetentionRemovesNothingOnAFullDisk` and
-`TestTrimRemovesSegmentsWhileAnotherLogCannotFlush`. `TestLoweredRetentionFreesAFullDiskWithBufferedRecords` is expected to fail. It
-requires the removal once there is space.
+`TestLoweredRetentionFreesAFullDisk`, `TestRevertedRetentionRemovesNothingOnAFullDisk`, `TestTrimRemovesSegmentsWhileAnotherLogCannotFlush`,
+`TestLoweredRetentionFreesAFullDiskWithBufferedRecords`, `TestTrimRemovesSegmentsBehindRecordsThatCannotBeWritten` and
+`TestTrimOfAllRecordsPassesTheStalledAppendsOfManyLogs`.

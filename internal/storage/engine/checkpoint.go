@@ -59,6 +59,8 @@ type checkpointJob struct {
 	log           *appliedLog
 	durableIndex  uint64
 	importedBytes uint64
+	// stalledTrimOffset is 0, or the argument of removeTrimmedSegments.
+	stalledTrimOffset uint64
 
 	primary *store.Store
 	index   uint64
@@ -168,6 +170,7 @@ func (c *checkpointer) takeCheckpointJobs() (jobs []*checkpointJob) {
 			if log.canCheckpoint() {
 				jobs = append(jobs, &checkpointJob{
 					log: log, durableIndex: log.durableIndex, importedBytes: log.importedBytes,
+					stalledTrimOffset: log.takeStalledTrimOffset(),
 				})
 				log.needsCheckpoint = false
 				log.hasPriority = false
@@ -204,6 +207,11 @@ func (c *checkpointer) syncJobs(jobs []*checkpointJob) error {
 	batch := c.directory.NewSyncBatch()
 	synced := jobs[:0]
 	for _, job := range jobs {
+		if job.stalledTrimOffset > 0 {
+			if err := c.removeTrimmedSegments(job.log, job.stalledTrimOffset); err != nil {
+				return err
+			}
+		}
 		if !job.captureState() {
 			c.finishCheckpoint(job)
 		} else if err := job.addStores(batch); isOutOfResources(err) {
@@ -231,6 +239,7 @@ func (c *checkpointer) retryCheckpoint(job *checkpointJob) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	job.log.isCheckpointing = false
+	job.log.requestStalledTrim()
 	c.logChanged.Broadcast()
 	time.AfterFunc(checkpointRetryInterval, func() { c.RequestCheckpoint(job.log.id) })
 }
@@ -266,7 +275,11 @@ func (j *checkpointJob) addStores(batch *store.SyncBatch) error {
 			return err
 		}
 	}
-	return batch.Add(j.primary)
+	err := batch.Add(j.primary)
+	if isOutOfResources(err) && j.checkpoint != nil && j.start == j.end {
+		return nil // The checkpoint vouches for no frame, and those that cannot be written go with their segments.
+	}
+	return err
 }
 
 // takeSyncedJobs waits for work. It returns nil once the engine has stopped.
@@ -321,6 +334,16 @@ func (c *checkpointer) commitCheckpoints(jobs []*checkpointJob) error {
 		return nil
 	}
 	return c.options.WAL.Write(batch)
+}
+
+// rewriteCheckpoint durably replaces the checkpoint from which state was decoded, and returns the new one.
+func (t *logTable) rewriteCheckpoint(id ids.LogID, replicaID ids.ReplicaID, state *appliedState) (checkpoint.Checkpoint, error) {
+	saved := state.createCheckpoint()
+	saved.Store = append(saved.Store, state.lastBlock...)
+	saved.Store[0] = storeStateVersion
+	batch := wal.NewBatch()
+	batch.AddCheckpoint(id, replicaID, saved.Index, checkpoint.Append(nil, &saved))
+	return saved, t.options.WAL.Write(batch)
 }
 
 // removeObsoleteFiles removes trimmed segments, and a staged store that apply has overtaken.

@@ -20,5 +20,5 @@
 //   - Files are removed only after a durable WAL record has stopped referring to them.
 //   - No checkpoint is in flight while a snapshot is installed or a log is deleted.
 //   - A failed fsync is never retried. It stops the engine through Options.OnFailure.
-//   - A full disk stalls apply and checkpoints, and loses nothing.
+//   - A full disk stalls apply and checkpoints, and loses nothing. A committed trim still removes files.
 package engine

@@ -46,13 +46,9 @@ func (r *scrubRun) trimBefore(ctx context.Context, primary *store.Store, start s
 			return err
 		}
 		defer r.engine.RequestCheckpoint(id)
-		log.stateMutex.Lock()
-		defer log.stateMutex.Unlock()
-		if log.isAhead {
+		if !log.publishStart(primary.PlanTrim(log.view.Load().firstOffset)) {
 			return ErrUnknownLog
 		}
-		log.state.extent.Start = primary.PlanTrim(log.state.sequencer.FirstOffset())
-		log.publishView(primary, &log.state)
 		return nil
 	})
 }

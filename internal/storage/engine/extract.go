@@ -117,9 +117,9 @@ func (e *Engine) closeLog(id ids.LogID) error {
 	return nil
 }
 
-func (e *Engine) loadDurableState(id ids.LogID) (appliedState, error) {
+func (t *logTable) loadDurableState(id ids.LogID) (appliedState, error) {
 	var saved checkpoint.Checkpoint
-	encoded, err := e.options.WAL.ReadCheckpoint(id)
+	encoded, err := t.options.WAL.ReadCheckpoint(id)
 	if err == nil && encoded != nil {
 		saved, err = checkpoint.Decode(encoded)
 	}

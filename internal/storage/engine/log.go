@@ -66,6 +66,11 @@ type appliedLog struct {
 	needsCheckpoint, hasPriority           bool
 	tasks                                  []task
 	durableIndex                           uint64
+	// committedFirstOffset is the result of the last submitted trim, applied or not, or 0.
+	committedFirstOffset uint64
+	// stalledTrim is the last request for removeTrimmedSegments. needsStalledTrim means that no checkpoint has taken it.
+	stalledTrim      stalledTrim
+	needsStalledTrim bool
 	// dirtyBytes estimates the backlog that the next checkpoint frees.
 	dirtyBytes uint64
 	// importedBytes counts all imported bytes, syncedImportBytes those that are durable, and
@@ -77,7 +82,7 @@ type appliedLog struct {
 
 func (l *appliedLog) publishView(source *store.Store, state *appliedState) {
 	l.view.Store(&view{
-		store: source, index: state.index, firstOffset: state.sequencer.FirstOffset(), extent: state.extent,
+		store: source, index: state.index, firstOffset: state.getFirstStoredOffset(), extent: state.extent,
 		samples: state.samples,
 	})
 }

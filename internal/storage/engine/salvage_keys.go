@@ -9,7 +9,6 @@ import (
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
-	"github.com/saltmarsh/weir/internal/storage/wal"
 )
 
 // dropUnreadableKeys makes loadKeys begin after the last segment whose keys are unreadable, and returns its result.
@@ -69,11 +68,7 @@ func (e *Engine) DropUnreadableKeys(
 			return saved, err
 		}
 	}
-	saved.Store = append(state.encode(), state.lastBlock...)
-	saved.Store[0] = storeStateVersion
-	batch := wal.NewBatch()
-	batch.AddCheckpoint(id, replicaID, saved.Index, checkpoint.Append(nil, &saved))
-	return saved, e.options.WAL.Write(batch)
+	return e.rewriteCheckpoint(id, replicaID, &state)
 }
 
 func (e *Engine) logDroppedKeys(id ids.LogID, state *appliedState) {

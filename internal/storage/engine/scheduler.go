@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
@@ -85,6 +86,8 @@ type applier struct {
 	scheduler    scheduler
 	delay        delayEstimator
 	applyReady   sync.Cond
+	// isStalled means that the last call of waitForSpace found the disk full.
+	isStalled atomic.Bool
 }
 
 // Submit queues task without blocking; Listener.OnApplied follows. Entries that a snapshot covers are skipped.
@@ -93,7 +96,9 @@ func (a *applier) Submit(id ids.LogID, submitted checkpoint.ApplyTask) {
 		return
 	}
 	now := time.Now()
+	trimmedOffset := findTrimmedOffset(submitted.Entries)
 	a.updateLog(id, func(log *appliedLog) {
+		log.committedFirstOffset = max(log.committedFirstOffset, trimmedOffset)
 		log.tasks = append(log.tasks, task{ApplyTask: submitted, submitTime: now})
 		a.delay.addTask(now)
 		a.scheduleApply(log)
@@ -222,6 +227,11 @@ func (a *applier) finishSlice(applied slice, needsCheckpoint bool) {
 			a.mutex.Lock()
 		}
 	}
+	a.releaseLog(log)
+}
+
+// releaseLog ends a worker's use of log, and schedules its further work. It requires a.mutex.
+func (a *applier) releaseLog(log *appliedLog) {
 	log.isApplying = false
 	a.scheduleApply(log)
 	a.checkpointer.scheduleCheckpoint(log)

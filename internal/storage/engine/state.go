@@ -104,6 +104,18 @@ func (s *appliedState) createCheckpoint() checkpoint.Checkpoint {
 	}
 }
 
+// advanceStart never lowers extent.Start, which removeTrimmedSegments may have moved beyond the applied trims.
+func (s *appliedState) advanceStart(start store.Position) {
+	if start.Byte > s.extent.Start.Byte {
+		s.extent.Start = start
+	}
+}
+
+// getFirstStoredOffset returns the lowest offset that neither an applied trim nor removeTrimmedSegments has removed.
+func (s *appliedState) getFirstStoredOffset() uint64 {
+	return max(s.sequencer.FirstOffset(), s.extent.Start.Offset)
+}
+
 // applyEntry advances s over entry, whose payload is data, and appends its frame, if any, to frames.
 func (s *appliedState) applyEntry(frames []byte, entry *checkpoint.CommittedEntry, data []byte) []byte {
 	if entry.Index != s.index+1 {
@@ -144,7 +156,7 @@ func (s *appliedState) loadKeys(source *store.Store) ([]sequencer.Key, error) {
 
 // loadKeysFrom is loadKeys without the keys below firstOffset.
 func (s *appliedState) loadKeysFrom(source *store.Store, firstOffset uint64) ([]sequencer.Key, error) {
-	firstOffset = max(firstOffset, s.firstKeyOffset, s.sequencer.FirstOffset())
+	firstOffset = max(firstOffset, s.firstKeyOffset, s.getFirstStoredOffset())
 	if !s.sequencer.IsKeyLive(&s.lastKey) {
 		return nil, nil
 	}

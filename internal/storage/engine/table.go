@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
@@ -99,24 +98,6 @@ func (t *logTable) checkOpen(log *appliedLog) error {
 		return ErrUnknownLog
 	}
 	return nil
-}
-
-// waitForSpace returns once the store of log may buffer another slice. On a full disk the worker waits in place,
-// because every log would fail alike.
-func (t *logTable) waitForSpace(log *appliedLog) error {
-	for hasWarned := false; ; hasWarned = true {
-		err := log.primary.WaitForSpace()
-		if !isOutOfResources(err) {
-			return err
-		}
-		if !hasWarned {
-			t.options.Logger.Warn("apply is stalled until the write succeeds", "log", log.id, "error", err)
-		}
-		time.Sleep(writeRetryInterval)
-		if err := t.checkOpen(log); err != nil {
-			return err
-		}
-	}
 }
 
 // logRemovalError only logs, because the next Open removes the files that stay behind.

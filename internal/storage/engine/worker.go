@@ -21,6 +21,9 @@ const (
 	maxIdleBufferBytes = 4 * maxSliceBytes
 )
 
+// errApplyStalled means that a slice has not begun, because the disk is full.
+var errApplyStalled = errors.New("apply is stalled until the write succeeds")
+
 func (a *applier) runApplyWorker() {
 	var buffer []byte
 	for {
@@ -29,6 +32,10 @@ func (a *applier) runApplyWorker() {
 			return
 		}
 		hasTrimmed, err := a.applySlice(next, &buffer)
+		if errors.Is(err, errApplyStalled) {
+			a.postponeApply(next.log)
+			continue
+		}
 		if err != nil && !errors.Is(err, ErrUnknownLog) {
 			_ = a.fail(fmt.Errorf("apply log %d: %w", next.log.id, err))
 		}
@@ -88,11 +95,40 @@ func (a *applier) applySlice(next slice, buffer *[]byte) (hasTrimmed bool, err e
 		}
 	}
 	if state.sequencer.FirstOffset() != firstOffset {
-		state.extent.Start = log.primary.PlanTrim(state.sequencer.FirstOffset())
+		state.advanceStart(log.primary.PlanTrim(state.sequencer.FirstOffset()))
 	}
 	log.isAhead = false
 	log.publishView(log.primary, state)
 	return state.extent.Start != before.Start, nil
+}
+
+// waitForSpace returns once the store of log may buffer another slice, or with errApplyStalled. On a full disk, only the
+// entries before a committed trim get the rest of the buffers, because that trim may free the disk.
+func (a *applier) waitForSpace(log *appliedLog) error {
+	err := log.primary.WaitForSpace()
+	isStalled := isOutOfResources(err)
+	if a.isStalled.CompareAndSwap(!isStalled, isStalled) && isStalled {
+		a.options.Logger.Warn("apply is stalled until the write succeeds", "log", log.id, "error", err)
+	}
+	if !isStalled {
+		return err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if log.committedFirstOffset > log.state.sequencer.FirstOffset() && !log.primary.IsBufferFull() {
+		return nil
+	}
+	return errApplyStalled
+}
+
+// postponeApply gives up a slice that has not begun, so that its worker can apply the trims of other logs.
+func (a *applier) postponeApply(log *appliedLog) {
+	time.AfterFunc(writeRetryInterval, func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		log.requestStalledTrim()
+		a.releaseLog(log)
+	})
 }
 
 // storesRecords reports whether entry needs disk space. A trim does not, so it can free a full disk.

@@ -258,6 +258,9 @@ func (s *Store) WaitForSpace() error {
 	return w.err
 }
 
+// IsBufferFull reports whether s has reached its own limit of buffered bytes, or all stores theirs.
+func (s *Store) IsBufferFull() bool { return s.directory.writeback.isFull(s) }
+
 func (w *writeback) isFull(s *Store) bool {
 	return w.usedBytes.Load() >= w.limitBytes.Load() || s.BufferedBytes() >= maxStoreBufferBytes
 }

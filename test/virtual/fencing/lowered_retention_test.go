@@ -11,7 +11,6 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/replica"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -75,13 +74,12 @@ func TestLoweredRetentionFreesAFullDiskWithBufferedRecords(t *testing.T) {
 		f.appendLargeValue(t)
 		f.appendWithoutKey(strings.Repeat("y", largeValueBytes/10))
 		f.setDisksFull(true)
-		err := f.trySetRetention(time.Second)
-		time.Sleep(checkpointTime)
-		isFreed := !f.hasLargeSegment()
-		knownbug.ExpectFailure(t, "journal-12", func(t require.TestingT) { require.True(t, isFreed, "error=%v", err) })
-
-		f.setDisksFull(false)
+		require.NoError(t, f.trySetRetention(time.Second))
 		time.Sleep(checkpointTime)
 		require.False(t, f.hasLargeSegment())
+
+		f.setDisksFull(false)
+		f.appendValues(f.Nodes[0], testLog, "later")
+		f.requireValues(testLog, "later")
 	})
 }
