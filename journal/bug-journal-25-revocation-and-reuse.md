@@ -1,7 +1,7 @@
 # journal-25: a cut-off node accepts a revoked token, and deleted records stay in reused files (partly open)
 
-Recorded in [revocation-and-input.md](revocation-and-input.md) and [speed-review.md](speed-review.md). What is open has tests
-that are expected to fail.
+Recorded in [revocation-and-input.md](revocation-and-input.md) and [speed-review.md](speed-review.md). What is open has a test
+that is expected to fail.
 
 ## The revoked token
 
@@ -21,6 +21,8 @@ the part that has not been overwritten is truncated. Tests: `TestReusedFileKeeps
 
 The cost is that fewer files are reused: only if the log begins a segment within 10 s of its trim. The effect on throughput was not measured.
 
-If the node stops within that minute, the log's own expired records stay until the segment is overwritten or removed. Open does not
-truncate, because it cannot tell old content from frames after damage, which may be the only copy.
-`TestReusedFileKeepsNoTrimmedRecordAfterARestart` is expected to fail.
+If the node stopped within that minute, the log's own expired records stayed. Open could not truncate, because frames after damage may be
+the only copy. Trimmed frames have lower offsets than the segment, however, and
+[those after damage](bug-design-review-damaged-last-segment.md) have higher ones. A minute after Open, each file that is longer than its
+frames is therefore searched, and truncated unless it has one of the latter. That costs a `stat` for each segment and one read of the old
+content. Tests: `TestReusedFileKeepsNoTrimmedRecordAfterARestart` and `TestReusedFileKeepsTheFramesAfterDamageAfterARestart`.

@@ -66,6 +66,8 @@ type Directory struct {
 	// isDirty means that a file was created since the last Sync began.
 	isDirty   atomic.Bool
 	syncMutex iolock.Mutex
+	// formerContentMutex lets truncateFormerContent read one file at a time, although all stores open together.
+	formerContentMutex iolock.Mutex
 
 	mutex sync.Mutex
 	// unopened holds the segment starts of the stores that are on disk and not open, by log and generation.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/saltmarsh/weir/internal/record"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
-	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 const removedMarker = "deleted!"
@@ -70,10 +69,53 @@ func TestReusedFileKeepsNoTrimmedRecordAfterARestart(t *testing.T) {
 		fs := vfs.NewMemFS()
 		extent := openStoreWithReusedFile(t, fs).Extent()
 		fs = fs.CrashClone(nil)
-		openStores(t, Options{FS: fs}, 1, extent)
+		_, stores := openStores(t, Options{FS: fs}, 1, extent)
+		time.Sleep(oldContentLifetime + time.Second)
+		require.Zero(t, countRemovedMarkers(t, fs))
+		requireIntactFrames(t, stores[0], extent)
+	})
+}
+
+func requireIntactFrames(t *testing.T, s *Store, extent Extent) {
+	for from := extent.Start; from != extent.End; {
+		var err error
+		from, err = s.Verify(from, extent.End, make([]byte, 1<<20))
+		require.NoError(t, err)
+	}
+}
+
+func TestReusedFileThatGrowsOrEndsAfterARestartKeepsNoTrimmedRecord(t *testing.T) {
+	for _, isEnded := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			fs := vfs.NewMemFS()
+			s := openStoreWithReusedFile(t, fs)
+			if isEnded {
+				s.EndSegmentAt(s.Extent().End)
+				writeSyncedValue(t, s, []byte("next segment"))
+			}
+			fs = fs.CrashClone(nil)
+			_, stores := openStores(t, Options{FS: fs}, 1, s.Extent())
+			writeSyncedValue(t, stores[0], make([]byte, 5000))
+			time.Sleep(oldContentLifetime + time.Second)
+			require.Zero(t, countRemovedMarkers(t, fs), "isEnded=%v", isEnded)
+			requireIntactFrames(t, stores[0], stores[0].Extent())
+		})
+	}
+}
+
+func TestReusedFileKeepsTheFramesAfterDamageAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMemFS()
+		s := openStoreWithReusedFile(t, fs)
+		writeSyncedValue(t, s, []byte("only copy"))
+		require.NoError(t, s.getActive().data.writeAt(make([]byte, vfs.BlockBytes), 0))
+		extent := s.Extent()
+		s.Close()
+		_, stores := openStores(t, Options{FS: fs}, 1, Extent{Start: extent.Start, End: extent.Start})
 		time.Sleep(time.Hour)
-		markerCount := countRemovedMarkers(t, fs)
-		knownbug.ExpectFailure(t, "journal-25", func(t require.TestingT) { require.Zero(t, markerCount) })
+		extents := listUnlinkedExtents(t, stores[0])
+		require.Len(t, extents, 1)
+		require.Equal(t, extent.End, extents[0].End)
 	})
 }
 
@@ -87,8 +129,6 @@ func TestReusedFileKeepsNoTrimmedRecord(t *testing.T) {
 		writeSyncedValue(t, s, []byte("later"))
 		extent := s.Extent()
 		_, stores := openStores(t, Options{FS: fs.CrashClone(nil)}, 1, extent)
-		end, err := stores[0].Verify(extent.Start, extent.End, make([]byte, 1<<20))
-		require.NoError(t, err)
-		require.Equal(t, extent.End, end)
+		requireIntactFrames(t, stores[0], extent)
 	})
 }

@@ -161,3 +161,44 @@ func (s *segment) truncateOldContent() {
 	s.store.mutex.RUnlock()
 	_ = s.data.shrink(vfs.AlignUp(writtenBytes))
 }
+
+// truncateFormerContent does for the files that Open has found what the timers of an earlier process may not have done.
+// ends has the end of each of segments after Open.
+func (d *Directory) truncateFormerContent(segments []*segment, ends []Position) {
+	d.formerContentMutex.Lock()
+	defer d.formerContentMutex.Unlock()
+	for index, current := range segments {
+		if current.hasOnlyOldContentAfter(ends[index]) {
+			current.truncateOldContent()
+		}
+	}
+}
+
+// scheduleTruncation plans truncateFormerContent for s, which has just been opened.
+func (s *Store) scheduleTruncation() {
+	// The first segment of a stream never gets a reused file.
+	segments := slices.DeleteFunc(slices.Clone(s.segments), func(current *segment) bool { return current.start.Byte == 0 })
+	var ends []Position
+	for _, current := range segments {
+		ends = append(ends, current.end)
+	}
+	if len(segments) > 0 {
+		s.truncationTimer = time.AfterFunc(oldContentLifetime, func() { s.directory.truncateFormerContent(segments, ends) })
+	}
+}
+
+// hasOnlyOldContentAfter reports whether the file has blocks beyond position from, and in them no run that the segment
+// lacks. Such a run follows damage, and may be the only copy of its records. An error keeps the content too.
+func (s *segment) hasOnlyOldContentAfter(from Position) bool {
+	if s.data.isClosed.Load() {
+		return false
+	}
+	info, err := s.store.directory.options.FS.Stat(s.data.path)
+	if err != nil || uint64(info.Size) <= vfs.AlignUp(from.Byte-s.start.Byte) {
+		return false
+	}
+	runs, err := s.store.listRuns(s.start, from)
+	s.store.mutex.RLock()
+	defer s.store.mutex.RUnlock()
+	return err == nil && (len(runs) == 0 || runs[len(runs)-1].End.Byte <= s.end.Byte)
+}

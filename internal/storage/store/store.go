@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
@@ -23,6 +24,8 @@ type Store struct {
 	name      Name
 	// isInspection marks a result of Directory.Inspect.
 	isInspection bool
+	// truncationTimer is nil, or that of scheduleTruncation.
+	truncationTimer *time.Timer
 
 	// maintenanceMutex is held by the calls that seal, truncate or remove files.
 	maintenanceMutex iolock.Mutex
@@ -66,7 +69,11 @@ func (d *Directory) Open(name Name, extent Extent) (*Store, error) {
 
 func (d *Directory) openStore(name Name, extent Extent, lastBlock []byte) (*Store, error) {
 	s := &Store{directory: d, name: name}
-	return s.loadSegments(d.takeUnopened(name), extent, lastBlock)
+	if _, err := s.loadSegments(d.takeUnopened(name), extent, lastBlock); err != nil {
+		return nil, err
+	}
+	s.scheduleTruncation()
+	return s, nil
 }
 
 // loadSegments returns s with the segments at starts, or closes it.
@@ -114,6 +121,9 @@ func (s *Store) detachSegments() []*segment {
 	s.mutex.Lock()
 	s.isClosed = true
 	s.mutex.Unlock()
+	if s.truncationTimer != nil {
+		s.truncationTimer.Stop()
+	}
 	s.discardSegments(s.segments)
 	detached := slices.Clone(s.segments)
 	for _, start := range s.unconnected {
