@@ -20,7 +20,7 @@ leave, after a crash, a checkpoint whose records and idempotency keys are missin
 
 - A checkpoint that retains no record is written although the flush has failed. The buffered frames go with their segments.
 - Otherwise the last durable checkpoint is written again with a later start, and the segments before that are removed. The start passes
-  neither the committed trim, nor that checkpoint's end, nor its oldest live key. This needs no apply.
+  neither the committed trim, nor that checkpoint's end, nor its oldest live key. The replica announces the trim, so this needs no apply.
 - An apply worker no longer waits in place for space, and the appends before a committed trim may use the rest of the write buffers.
 
 ## Cost
@@ -32,5 +32,5 @@ all expired.
 ## Tests
 
 `TestLoweredRetentionFreesAFullDisk`, `TestRevertedRetentionRemovesNothingOnAFullDisk`, `TestTrimRemovesSegmentsWhileAnotherLogCannotFlush`,
-`TestLoweredRetentionFreesAFullDiskWithBufferedRecords`, `TestTrimRemovesSegmentsBehindRecordsThatCannotBeWritten` and
-`TestTrimOfAllRecordsPassesTheStalledAppendsOfManyLogs`.
+`TestLoweredRetentionFreesAFullDiskWithBufferedRecords`, `TestLoweredRetentionFreesAFullDiskWithUnappliedRecords`,
+`TestTrimRemovesSegmentsBehindRecordsThatCannotBeWritten` and `TestTrimOfAllRecordsPassesTheStalledAppendsOfManyLogs`.

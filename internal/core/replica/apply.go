@@ -35,6 +35,8 @@ type applyState struct {
 	appliedIndex, appliedOffset uint64
 	checkpointIndex             uint64
 	compactedIndex              uint64
+	// trimIndex is that of the last sequenced trim until its EventTrimDurable, and otherwise 0.
+	trimIndex uint64
 
 	task []checkpoint.CommittedEntry
 	// taskBytes is the payload that task refers to. Evicting it frees no memory, so the part that the core has
@@ -62,6 +64,10 @@ func (r *Replica) submitApplyTask(now time.Duration) {
 	a := &r.apply
 	// A checkpoint must not cover entries that the WAL may yet lose, so apply follows the local disk.
 	lastIndex := min(r.sequencedIndex, r.core.DurableIndex())
+	if a.appliedIndex < a.trimIndex && a.trimIndex <= lastIndex && !r.recovery.isInstalling {
+		a.trimIndex = 0
+		r.host.Notify(EventTrimDurable)
+	}
 	if lastIndex <= a.appliedIndex || a.isApplying || r.recovery.isInstalling {
 		return
 	}

@@ -70,6 +70,8 @@ func (r *Replica) sequenceEntry(entry *raft.Entry) {
 	switch result.Outcome {
 	case sequencer.OutcomeStored:
 		decided.keys = computeKeyFilter(entry.Data)
+	case sequencer.OutcomeTrimmed:
+		r.apply.trimIndex = entry.Index
 	case sequencer.OutcomeInvalid:
 		r.requireKnownPayload(entry)
 	}

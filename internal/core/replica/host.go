@@ -162,4 +162,7 @@ const (
 	EventSnapshotInstalled
 	// EventConfigurationChanged means that a configuration entry has committed.
 	EventConfigurationChanged
+	// EventTrimDurable means that the trim to Position().FirstOffset is committed and locally durable. It may be far
+	// from being applied.
+	EventTrimDurable
 )

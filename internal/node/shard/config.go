@@ -65,6 +65,7 @@ type WAL interface {
 // Engine is the part of *engine.Engine that shards use.
 type Engine interface {
 	Submit(log ids.LogID, task checkpoint.ApplyTask)
+	AnnounceTrim(log ids.LogID, firstOffset uint64)
 	RequestCheckpoint(log ids.LogID)
 	RequestPriorityCheckpoint(log ids.LogID)
 	FinishInstall(log ids.LogID, isAccepted bool)

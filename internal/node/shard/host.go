@@ -158,6 +158,10 @@ func (h *HostedReplica) Notify(event replica.Event) {
 		metrics.Pauses.Inc()
 	case replica.EventSnapshotInstalled:
 		metrics.SnapshotsInstalled.Inc()
+	case replica.EventTrimDurable:
+		if h.replica != nil {
+			h.shard.set.services.Engine.AnnounceTrim(h.log, h.replica.Position().FirstOffset)
+		}
 	case replica.EventConfigurationChanged:
 	}
 }

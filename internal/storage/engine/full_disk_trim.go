@@ -3,10 +3,7 @@ package engine
 // This file lets a committed trim free a full disk, on which earlier records can be neither applied nor written.
 
 import (
-	"slices"
-
-	"github.com/saltmarsh/weir/internal/core/checkpoint"
-	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -15,14 +12,9 @@ type stalledTrim struct {
 	firstOffset, durableIndex uint64
 }
 
-// findTrimmedOffset returns the first offset after the last trim among entries, or 0.
-func findTrimmedOffset(entries []checkpoint.CommittedEntry) uint64 {
-	for index := range slices.Backward(entries) {
-		if result := &entries[index].Result; result.Outcome == sequencer.OutcomeTrimmed {
-			return result.Offset
-		}
-	}
-	return 0
+// AnnounceTrim reports, without blocking, a committed and locally durable trim to firstOffset that is yet to be submitted.
+func (a *applier) AnnounceTrim(id ids.LogID, firstOffset uint64) {
+	a.updateLog(id, func(log *appliedLog) { log.committedFirstOffset = firstOffset })
 }
 
 // requestStalledTrim makes the next checkpoint of l call removeTrimmedSegments, unless an earlier one had the same input.

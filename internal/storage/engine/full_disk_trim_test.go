@@ -60,8 +60,13 @@ func failStoreWrites(fs *vfs.MemFS) {
 	})
 }
 
-// submitRange submits the entries of h in (low, high] as small tasks.
+// submitRange submits the entries of h in (low, high] as small tasks, and announces their trims.
 func (n *testNode) submitRange(log ids.LogID, h *history, low, high uint64) {
+	for _, entry := range h.entries[low:high] {
+		if entry.Result.Outcome == sequencer.OutcomeTrimmed {
+			n.AnnounceTrim(log, entry.Result.Offset)
+		}
+	}
 	for ; low < high; low += 16 {
 		n.Submit(log, h.getTask(low, min(low+16, high)))
 	}

@@ -66,7 +66,7 @@ type appliedLog struct {
 	needsCheckpoint, hasPriority           bool
 	tasks                                  []task
 	durableIndex                           uint64
-	// committedFirstOffset is the result of the last submitted trim, applied or not, or 0.
+	// committedFirstOffset is the argument of the last AnnounceTrim, or 0.
 	committedFirstOffset uint64
 	// stalledTrim is the last request for removeTrimmedSegments. needsStalledTrim means that no checkpoint has taken it.
 	stalledTrim      stalledTrim

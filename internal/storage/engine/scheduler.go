@@ -96,9 +96,7 @@ func (a *applier) Submit(id ids.LogID, submitted checkpoint.ApplyTask) {
 		return
 	}
 	now := time.Now()
-	trimmedOffset := findTrimmedOffset(submitted.Entries)
 	a.updateLog(id, func(log *appliedLog) {
-		log.committedFirstOffset = max(log.committedFirstOffset, trimmedOffset)
 		log.tasks = append(log.tasks, task{ApplyTask: submitted, submitTime: now})
 		a.delay.addTask(now)
 		a.scheduleApply(log)

@@ -83,3 +83,27 @@ func TestLoweredRetentionFreesAFullDiskWithBufferedRecords(t *testing.T) {
 		f.requireValues(testLog, "later")
 	})
 }
+
+func TestLoweredRetentionFreesAFullDiskWithUnappliedRecords(t *testing.T) {
+	runFixture(t, virtual.Options{Configure: enableFaults}, func(t *testing.T, f fixture) {
+		f.appendLargeValue(t)
+		limitApply := func(bytesPerSecond uint64) {
+			for _, node := range f.Nodes {
+				f.setFaults(node, &weirv1.Faults{ApplyBytesPerSecond: &bytesPerSecond})
+			}
+		}
+		limitApply(largeValueBytes / 2)
+		for range 5 {
+			f.appendWithoutKey(strings.Repeat("y", largeValueBytes))
+		}
+		f.setDisksFull(true)
+		limitApply(0)
+		require.NoError(t, f.trySetRetention(time.Second))
+		time.Sleep(checkpointTime)
+		require.False(t, f.hasLargeSegment())
+
+		f.setDisksFull(false)
+		f.appendValues(f.Nodes[0], testLog, "later")
+		f.requireValues(testLog, "later")
+	})
+}
