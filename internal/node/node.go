@@ -76,7 +76,8 @@ type Node struct {
 	recoveredCatalogPosition CatalogPosition
 	deletionMarks            atomic.Pointer[map[ids.LogID]ids.ReplicaID]
 
-	damagedLogs chan ids.LogID
+	damagedLogs  chan ids.LogID
+	markRequests chan ids.LogID
 	// budgetPercent is below 100 while memory is short; see resizeBudgets.
 	budgetPercent atomic.Int64
 
@@ -109,14 +110,15 @@ type Node struct {
 func Open(config Config) (*Node, error) {
 	config = config.withDefaults()
 	n := &Node{
-		config:      config,
-		startTime:   time.Now().Add(-time.Second),
-		failures:    make(chan error, 1),
-		fileSystem:  config.FS,
-		disk:        iosched.New(),
-		damagedLogs: make(chan ids.LogID, repairQueueLength),
-		pool:        credit.NewPool(config.deriveLimits()),
-		admission:   admission.NewShared(config.deriveLimits().UncommittedBytes),
+		config:       config,
+		startTime:    time.Now().Add(-time.Second),
+		failures:     make(chan error, 1),
+		fileSystem:   config.FS,
+		disk:         iosched.New(),
+		damagedLogs:  make(chan ids.LogID, repairQueueLength),
+		markRequests: make(chan ids.LogID, markQueueLength),
+		pool:         credit.NewPool(config.deriveLimits()),
+		admission:    admission.NewShared(config.deriveLimits().UncommittedBytes),
 	}
 	if config.FaultInjection {
 		n.faultFS = config.FS.(*vfs.FaultFS)
@@ -246,6 +248,7 @@ func (n *Node) start() {
 	n.background.Go(func() { n.repeat(progressInterval, n.reportRecoveryProgress) })
 	n.background.Go(n.scrubReplicas)
 	n.background.Go(n.repairDamagedLogs)
+	n.background.Go(n.serveMarkRequests)
 	n.background.Go(func() { n.repeat(healthInterval, n.resizeBudgets) })
 	if len(n.config.FormerDirectories) > 0 {
 		n.background.Go(n.scrubInheritedReplicas)

@@ -28,6 +28,7 @@ func (n *Node) newShardSet() *shard.Set {
 		GetClusterVersion:  n.config.GetClusterVersion,
 		AreSettingsCurrent: n.config.AreSettingsCurrent,
 		OnLeadership:       n.config.OnLeadership,
+		OnMarkGaps:         n.queueMarkRequest,
 		EntryCacheBytes:    n.pool.Limits().EntryCacheBytes,
 		StartTime:          n.startTime,
 	})

@@ -165,4 +165,6 @@ const (
 	// EventTrimDurable means that the trim to Position().FirstOffset is committed and locally durable. It may be far
 	// from being applied.
 	EventTrimDurable
+	// EventMarkGaps asks the host to answer BuildMarkRequest with InsertMarks.
+	EventMarkGaps
 )

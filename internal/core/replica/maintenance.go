@@ -21,6 +21,7 @@ type maintenanceState struct {
 	proposedIndex uint64
 	// hasRefusedKey means that an append got CauseKeys since that entry.
 	hasRefusedKey bool
+	markRequest   markRequestState
 }
 
 // requestMaintenancePlan is called when the sequencer has advanced, which may have made a trim due.
@@ -57,6 +58,7 @@ func (r *Replica) runMaintenance(now time.Duration) {
 	if r.hasExpiringState() && !r.canEnforceQuotas() {
 		m.planTime = min(m.planTime, now+versionPollInterval)
 	}
+	r.requestMarks(now)
 	r.scheduleTick(m.planTime)
 }
 
@@ -69,16 +71,19 @@ func (r *Replica) buildPolicy() sequencer.Policy {
 	return policy
 }
 
-func (r *Replica) proposeControl(now time.Duration, data []byte) {
+func (r *Replica) proposeControl(now time.Duration, data []byte) (isProposed bool) {
 	var payload sequencer.Payload
 	_ = payload.Decode(data) // It was just encoded.
 	payload.Stamp(data, r.host.WallClock(), now, 0)
 	// The core refuses during a transfer. The next plan tries again.
-	if index, err := r.core.Propose(raft.EntryControl, data); err == nil {
-		r.maintenance.proposedIndex = index
-		r.maintenance.hasRefusedKey = false
-		r.needsCoreFlush = true
+	index, err := r.core.Propose(raft.EntryControl, data)
+	if err != nil {
+		return false
 	}
+	r.maintenance.proposedIndex = index
+	r.maintenance.hasRefusedKey = false
+	r.needsCoreFlush = true
+	return true
 }
 
 // FindExpiredOffset is sequencer.State.FindExpiredOffset on a leader.

@@ -260,6 +260,7 @@ func (r *Replica) SetSettings(settings Settings) {
 	if settings != r.settings {
 		r.settings = settings
 		r.maintenance.planTime = 0
+		r.maintenance.markRequest = markRequestState{}
 	}
 }
 

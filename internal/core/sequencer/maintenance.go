@@ -61,10 +61,7 @@ func (p *maintenancePlanner) scheduleEntry(dueTime time.Duration) {
 func (p *maintenancePlanner) planTrim(retention Retention) {
 	trimLimit := p.getTrimLimit()
 	for i := 0; i <= len(p.marks); i++ {
-		candidate := p.end
-		if i < len(p.marks) {
-			candidate = p.marks[i]
-		}
+		candidate := p.getMark(i)
 		if candidate.offset == p.firstOffset || candidate.offset > trimLimit {
 			return
 		}

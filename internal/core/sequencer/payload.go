@@ -30,6 +30,8 @@ const (
 	CommandSetProducerQuota
 	// CommandShortenKeys makes all idempotency keys expire within a number of seconds.
 	CommandShortenKeys
+	// CommandInsertMarks adds offsets at which the log can be trimmed.
+	CommandInsertMarks
 	commandLimit
 )
 
@@ -37,7 +39,8 @@ const (
 func (c Command) getPayloadVersion(flags uint16) byte {
 	isCursorCommand := c == CommandSetCursor || c == CommandDeleteCursor
 	switch {
-	case flags&(flagBatchHash|flagKeepsOutcome|flagSetsRevision) != 0, isCursorCommand && flags&flagProducer != 0:
+	case flags&(flagBatchHash|flagKeepsOutcome|flagSetsRevision) != 0, isCursorCommand && flags&flagProducer != 0,
+		c == CommandInsertMarks:
 		return payloadVersion
 	case c <= CommandAdvanceTime && flags&flagCountsRecords == 0:
 		return 1
@@ -134,7 +137,7 @@ type Payload struct {
 	Command Command
 	// Timestamp is the leader's wall clock in Unix nanoseconds. Records get Result.Timestamp instead.
 	Timestamp int64
-	// Body holds the encoded records of an append, or the name of a cursor.
+	// Body holds the encoded records of an append, the name of a cursor, or the boundaries of new marks.
 	Body []byte
 
 	stamp            time.Duration

@@ -35,6 +35,14 @@ type mark struct {
 	logTime time.Duration
 }
 
+// getMark returns the end of the log for the index after the last mark.
+func (s *logState) getMark(index int) mark {
+	if index == len(s.marks) {
+		return s.end
+	}
+	return s.marks[index]
+}
+
 // maybeAddMark runs before each append is stored.
 func (s *logState) maybeAddMark() {
 	if s.end.offset == s.firstOffset {

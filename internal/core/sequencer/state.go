@@ -150,6 +150,8 @@ func (s *logState) executeControl(payload *Payload) {
 		s.producers.setQuota(payload.ExpectedOffset, s.logTime)
 	case CommandShortenKeys:
 		s.shortenKeys(payload.ExpectedOffset)
+	case CommandInsertMarks:
+		s.insertMarks(payload.Body)
 	default:
 	}
 }

@@ -227,14 +227,40 @@ func TestRetentionIsNeverEarlyAndNotMuchLate(t *testing.T) {
 func TestLoweredRetentionIsNotExceededMuch(t *testing.T) {
 	const keptCount, valueBytes = 100, 10_000
 	body := string(make([]byte, valueBytes))
-	maxRetainedCount := 0
-	// The excess depends on the distance from the last mark.
+	policy := Policy{Retention: Retention{MaxBytes: keptCount * valueBytes}}
+	// The excess after the first trim depends on the distance from the last mark.
 	for recordCount := 5000; recordCount < 5400; recordCount += 80 {
 		l := createTestLog(t)
 		for range recordCount {
 			l.commitAppend(Header{}, body)
 		}
-		plan := l.state.PlanMaintenance(Policy{Retention: Retention{MaxBytes: keptCount * valueBytes}}, l.term, l.now)
+		l.commit(EncodeTrim(l.state.PlanMaintenance(policy, l.term, l.now).Operand))
+		var boundaries []Boundary
+		for _, gap := range l.state.FindMarkGaps(policy.Retention.MaxBytes) {
+			for size := gap.SpacingBytes; size < gap.KeptBytes+gap.SpacingBytes; size += gap.SpacingBytes {
+				offset := (gap.End.Bytes - size) / valueBytes
+				boundaries = append(boundaries, Boundary{Offset: offset, Bytes: offset * valueBytes})
+			}
+		}
+		l.commit(EncodeInsertMarks(boundaries))
+		l.restart()
+		l.commit(EncodeTrim(l.state.PlanMaintenance(policy, l.term, l.now).Operand))
+		retainedCount := recordCount - int(l.state.FirstOffset())
+		require.GreaterOrEqual(t, retainedCount, keptCount)
+		require.LessOrEqual(t, retainedCount, keptCount*5/4)
+	}
+}
+
+func TestLoweredAgeIsNotExceededMuch(t *testing.T) {
+	const keptCount = 100
+	maxRetainedCount := 0
+	for recordCount := 5000; recordCount < 5400; recordCount += 80 {
+		l := createTestLog(t)
+		for range recordCount {
+			l.now += time.Second
+			l.commitAppend(Header{}, "value")
+		}
+		plan := l.state.PlanMaintenance(Policy{Retention: Retention{MaxAge: keptCount * time.Second}}, l.term, l.now)
 		require.Equal(t, CommandTrim, plan.Command)
 		l.commit(EncodeTrim(plan.Operand))
 		retainedCount := recordCount - int(l.state.FirstOffset())
@@ -242,6 +268,30 @@ func TestLoweredRetentionIsNotExceededMuch(t *testing.T) {
 		maxRetainedCount = max(maxRetainedCount, retainedCount)
 	}
 	knownbug.ExpectFailure(t, "storage-9", func(t require.TestingT) { require.LessOrEqual(t, maxRetainedCount, keptCount*5/4) })
+}
+
+func TestInsertedMarksStayOrderedAndBoundedAndExpireNothingEarly(t *testing.T) {
+	const recordCount, valueBytes = 2000, 100
+	rapid.Check(t, func(t *rapid.T) {
+		l := createTestLog(t)
+		for range recordCount {
+			l.commitAppend(Header{}, string(make([]byte, valueBytes)))
+			l.now += time.Second
+		}
+		l.commit(EncodeTrim(rapid.Uint64Range(0, recordCount).Draw(t, "trimOffset")))
+		var boundaries []Boundary
+		for _, offset := range rapid.SliceOfN(rapid.Uint64Range(0, recordCount+10), 100, 100).Draw(t, "offsets") {
+			boundaries = append(boundaries, Boundary{Offset: offset}, Boundary{Offset: offset, Bytes: offset * valueBytes})
+		}
+		l.commit(EncodeInsertMarks(boundaries))
+		l.restart()
+		for index, current := range l.state.marks {
+			require.Greater(t, current.offset, l.state.FirstOffset())
+			require.True(t, current.isBefore(l.state.getMark(index+1)))
+			require.Equal(t, current.offset*valueBytes, current.bytes)
+			require.GreaterOrEqual(t, current.logTime, time.Duration(current.offset-1)*time.Second)
+		}
+	})
 }
 
 // The model remembers every result, and the state must agree with it across restarts.

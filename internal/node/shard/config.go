@@ -30,6 +30,8 @@ type Config struct {
 	GetClusterVersion  func() ids.ClusterVersion
 	AreSettingsCurrent func(log ids.LogID, startTime time.Time) bool
 	OnLeadership       func(ids.LogID)
+	// OnMarkGaps receives replica.EventMarkGaps. It must not block.
+	OnMarkGaps func(ids.LogID)
 	// EntryCacheBytes is the initial limit of all entry caches together.
 	EntryCacheBytes int64
 	// StartTime is the zero of the monotonic clock.

@@ -162,6 +162,8 @@ func (h *HostedReplica) Notify(event replica.Event) {
 		if h.replica != nil {
 			h.shard.set.services.Engine.AnnounceTrim(h.log, h.replica.Position().FirstOffset)
 		}
+	case replica.EventMarkGaps:
+		h.shard.set.config.OnMarkGaps(h.log)
 	case replica.EventConfigurationChanged:
 	}
 }
