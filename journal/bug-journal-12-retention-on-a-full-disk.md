@@ -1,4 +1,4 @@
-# journal-12: a shorter retention frees nothing on a full disk
+# journal-12: a shorter retention frees nothing on a full disk (partly open)
 
 Known from [the work on checkpoints](checkpoints.md). If the disks were full, `weir log update` reported that the replicas had not
 confirmed the change, and no file was removed.
@@ -23,6 +23,10 @@ leave, after a crash, a checkpoint whose records and idempotency keys are missin
   neither the committed trim, nor that checkpoint's end, nor its oldest live key. The replica announces the trim, so this needs no apply.
 - An apply worker no longer waits in place for space, and the appends before a committed trim may use the rest of the write buffers.
 
+A run on real processes showed what stays open. A follower whose disk filled first lacks entries, and so never receives the trim. Its snapshot
+needs space before it frees any. Removing its segments on the source's word was rejected: if a forced recovery then chose that replica, its state
+would retain records that it lacks, and no new replica could copy it.
+
 ## Cost
 
 One more WAL write for each trim of a stalled log. Until a replica has applied the trim, no snapshot from it is complete, and v0.2.0 may not
@@ -34,3 +38,4 @@ all expired.
 `TestLoweredRetentionFreesAFullDisk`, `TestRevertedRetentionRemovesNothingOnAFullDisk`, `TestTrimRemovesSegmentsWhileAnotherLogCannotFlush`,
 `TestLoweredRetentionFreesAFullDiskWithBufferedRecords`, `TestLoweredRetentionFreesAFullDiskWithUnappliedRecords`,
 `TestTrimRemovesSegmentsBehindRecordsThatCannotBeWritten` and `TestTrimOfAllRecordsPassesTheStalledAppendsOfManyLogs`.
+`TestLoweredRetentionFreesTheFullDiskOfALaggingFollower` is expected to fail.

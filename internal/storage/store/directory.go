@@ -64,8 +64,10 @@ type Directory struct {
 	sharedSync sharedSync
 
 	// isDirty means that a file was created since the last Sync began.
-	isDirty   atomic.Bool
+	isDirty atomic.Bool
+	// syncMutex guards syncErr, the first failure of Sync.
 	syncMutex iolock.Mutex
+	syncErr   error
 	// formerContentMutex lets truncateFormerContent read one file at a time, although all stores open together.
 	formerContentMutex iolock.Mutex
 

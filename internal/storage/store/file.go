@@ -34,9 +34,11 @@ type sharedHandle struct {
 	isWritten atomic.Bool
 }
 
-// writebackResult keeps the write error that a displaced handle has reported. The kernel forgets such an error once no
-// handle keeps the inode in memory.
+// writebackResult keeps the write error that a sync or a displaced handle has reported. The kernel reports such an error
+// only once, and forgets it when no handle keeps the inode in memory.
 type writebackResult struct {
+	// syncMutex is held during runCheck, so that no concurrent call succeeds before a failure is kept.
+	syncMutex iolock.Mutex
 	// mutex is held during a check, which hides the error from handles that are opened later.
 	mutex iolock.Mutex
 	err   error
@@ -48,9 +50,11 @@ func (r *writebackResult) check(handle vfs.File) {
 	r.err = cmp.Or(r.err, handle.CheckWriteback())
 }
 
-func (r *writebackResult) getError() error {
+// keepFirstError returns the earlier error if there is one, and otherwise err.
+func (r *writebackResult) keepFirstError(err error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.err = cmp.Or(r.err, err)
 	return r.err
 }
 
@@ -270,12 +274,15 @@ func (f *file) shrink(size uint64) error {
 	return f.use(vfs.ReadWrite, func(handle vfs.File) error { return handle.Truncate(int64(size)) })
 }
 
-// runCheck returns the write error that check reports for the handle, or that a displaced handle has reported.
+// runCheck returns the write error that check reports for the handle, or that an earlier call or a displaced handle has
+// reported.
 func (f *file) runCheck(check func(vfs.File) error) error {
-	if err := f.use(vfs.ReadWrite, check); err != nil || f.writeback == nil {
-		return err
+	if f.writeback == nil {
+		return f.use(vfs.ReadWrite, check)
 	}
-	return f.writeback.getError()
+	f.writeback.syncMutex.Lock()
+	defer f.writeback.syncMutex.Unlock()
+	return f.use(vfs.ReadWrite, func(handle vfs.File) error { return f.writeback.keepFirstError(check(handle)) })
 }
 
 // sync does nothing for a missing file.

@@ -182,14 +182,14 @@ func (b *SyncBatch) syncFileSystem() (isDone bool, err error) {
 
 func isRemoved(err error) bool { return errors.Is(err, ErrClosed) || errors.Is(err, fs.ErrNotExist) }
 
-// Sync makes the files that were created before the call durable.
+// Sync makes the files that were created before the call durable. After a failure, every later call fails too.
 func (d *Directory) Sync() error {
 	d.syncMutex.Lock()
 	defer d.syncMutex.Unlock()
-	if !d.isDirty.Swap(false) {
-		return nil
+	if d.syncErr == nil && d.isDirty.Swap(false) {
+		d.syncErr = d.options.FS.SyncDirectory(d.options.Path)
 	}
-	return d.options.FS.SyncDirectory(d.options.Path)
+	return d.syncErr
 }
 
 // needsSeal requires mutex. A short segment whose whole index is in memory needs no file for it: only

@@ -11,6 +11,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/replica"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -105,5 +106,25 @@ func TestLoweredRetentionFreesAFullDiskWithUnappliedRecords(t *testing.T) {
 		f.setDisksFull(false)
 		f.appendValues(f.Nodes[0], testLog, "later")
 		f.requireValues(testLog, "later")
+	})
+}
+
+func TestLoweredRetentionFreesTheFullDiskOfALaggingFollower(t *testing.T) {
+	runFixture(t, virtual.Options{Configure: enableFaults}, func(t *testing.T, f fixture) {
+		f.appendLargeValue(t)
+		f.setFaults(f.ListOthers(f.FindLeader(testLog))[1], &weirv1.Faults{DiskFull: new(true)})
+		time.Sleep(healTime)
+		f.appendWithoutKey("missed")
+		require.NoError(t, f.trySetRetention(time.Minute))
+		for range 6 {
+			f.appendWithoutKey(strings.Repeat("y", largeValueBytes/100))
+			time.Sleep(time.Minute / 2)
+		}
+		isFreed := !f.hasLargeSegment()
+		knownbug.ExpectFailure(t, "journal-12", func(t require.TestingT) { require.True(t, isFreed) })
+
+		f.setDisksFull(false)
+		time.Sleep(checkpointTime)
+		require.False(t, f.hasLargeSegment())
 	})
 }
