@@ -172,16 +172,35 @@ func TestEvidenceOutlastsWritesAndAJoin(t *testing.T) {
 	}
 }
 
+func (n *testNode) saveStampOfVersion1() {
+	info, err := vfs.OS.Stat(n.JoinPath(IdentityFileName))
+	require.NoError(n.t, err)
+	stamp := fmt.Appendf(nil, "v1 inode=%d ctime=%d\n", info.Inode, info.ChangeTimeNanos)
+	require.NoError(n.t, n.replaceFile(stampFileName, stamp))
+}
+
+// v0.1.0 changes only its WAL when it stops or starts.
+func TestChmodAfterACleanStopOfVersion1IsNoRestore(t *testing.T) {
+	isSuspectAfter := func(script string) bool {
+		n := startTestNode(t, vfs.OS)
+		n.saveStampOfVersion1()
+		n.runScript("cp -a data backup")
+		n.writeWAL()
+		n.runScript(script)
+		return n.start()
+	}
+	require.True(t, isSuspectAfter("cp -a backup/. data"))
+	isSuspect := isSuspectAfter("chmod -R g+rw data")
+	knownbug.ExpectFailure(t, "upgrades-3", func(t require.TestingT) { require.False(t, isSuspect) })
+}
+
 func TestStampOfVersion1IsAcceptedUnlessTheWALWasRestored(t *testing.T) {
 	for script, expected := range map[string]bool{
 		"cp -a data backup": false, "touch -t 200001010000 data/node-disk/wal/segment": true,
 	} {
 		n := startTestNode(t, vfs.OS)
 		n.runScript("chmod -R g+rw data")
-		info, err := vfs.OS.Stat(n.JoinPath(IdentityFileName))
-		require.NoError(t, err)
-		stamp := fmt.Appendf(nil, "v1 inode=%d ctime=%d\n", info.Inode, info.ChangeTimeNanos)
-		require.NoError(t, n.replaceFile(stampFileName, stamp))
+		n.saveStampOfVersion1()
 		n.runScript(script)
 		require.Equal(t, expected, n.start(), script)
 	}

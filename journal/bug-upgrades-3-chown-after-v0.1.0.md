@@ -1,0 +1,23 @@
+# upgrades-3: `chown -R` during an upgrade from v0.1.0 stops every log (open)
+
+Found by the independent test of upgrades. After a clean stop of v0.1.0 and `chown -R` on all nodes, the catalog and every log waited for a
+forced recovery. v0.2.0 resumed, because it let a majority of suspect replicas confirm each other, which loses appends after a restore.
+
+## Cause
+
+v0.1.0 records no clean stop, so its directory is judged by change times, [as after a crash](bug-journal-22-waits-after-a-crash.md).
+
+## Failed attempt
+
+Any file that v0.1.0 creates anew at a start would reveal a restore by its inode or birth time. To find one, a directory was copied after a
+clean stop, took 51 more appends under v0.1.0, and was restored with `cp -a copy/. data`. Every name, inode, birth time and modification time
+equalled that at the first stop. Only the change times differed, as after `chown -R`. A rule that accepts one accepts the other, and loses
+those appends.
+
+## Cost
+
+None.
+
+## Test
+
+`TestChmodAfterACleanStopOfVersion1IsNoRestore` is expected to fail, and requires that the restore is detected.
