@@ -26,17 +26,20 @@ type Cursor struct {
 func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64) error {
 	logRoute := &c.getProducer(log).route
 	request := &weirv1.SetCursorRequest{Log: log, Name: name, Offset: offset}
-	var source *Reader
+	var origin cursorOrigin
 	if offset > 0 {
-		origin, isAmbiguous := logRoute.origins.resolveCursorOrigin(name, offset)
+		var isAmbiguous bool
+		origin, isAmbiguous = logRoute.origins.resolveCursorOrigin(name, offset)
 		if isAmbiguous {
 			return convertFailure(weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND,
 				"offset=%d of cursor %q may belong to a deleted log that had the name %q", offset, name, log))
 		}
-		source = origin.source
 		request.LogId = origin.logID
-		request.RecoveryGeneration = cmp.Or(origin.generation,
-			logRoute.getReadGeneration(cmp.Or(request.LogId, logRoute.getLogID())))
+		generation := cmp.Or(origin.generation, logRoute.getReadGeneration(cmp.Or(request.LogId, logRoute.getLogID())))
+		request.RecoveryGeneration = selectEarlierGeneration(generation, origin.earliestGeneration)
+		if request.RecoveryGeneration != generation {
+			origin.source = nil // A refusal says nothing about the reader.
+		}
 	}
 	cached, _ := logRoute.fencingTokens.LoadAndDelete(name)
 	cachedToken, _ := cached.(uint64)
@@ -50,13 +53,8 @@ func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64)
 	if err == nil {
 		logRoute.fencingTokens.Store(name, result.FencingToken)
 		logRoute.origins.recordCursorLog(name, request.LogId)
-	} else if errors.Is(err, ErrNotFound) {
-		// The application now knows of the deletion. Without a reader to close, it could not say so otherwise.
-		logRoute.origins.recordCursorRefusal(name, offset, request.LogId)
 	}
-	if source != nil {
-		source.recordFailure(err)
-	}
+	logRoute.origins.recordCursorFailure(name, offset, origin, err)
 	logRoute.recordRecoveryError(err)
 	return err
 }
@@ -67,16 +65,18 @@ func (c *Client) GetCursor(ctx context.Context, log, name string) (Cursor, error
 		return selected.session.service.GetCursor(ctx, &weirv1.GetCursorRequest{Log: log, Name: name})
 	})
 	logRoute := &c.getProducer(log).route
+	history := readHistory{cmp.Or(response.GetLogId(), logRoute.getLogID()), response.GetCursor().GetRecoveryGeneration()}
 	// A v0.2.0 node sends no log ID, and the route's may be that of a deleted log.
 	if err == nil && response.LogId != 0 {
-		logRoute.origins.recordOffsets(response.LogId, response.GetCursor().GetOffset(), 0)
-		logRoute.origins.positions.add(response.GetCursor().GetOffset(), response.LogId)
+		logRoute.origins.recordOffsets(history, response.GetCursor().GetOffset(), 0)
+		logRoute.origins.positions.add(response.GetCursor().GetOffset(), history)
 		logRoute.origins.recordCursorLog(name, response.LogId)
 	} else if err == nil || errors.Is(err, ErrNotFound) {
 		logRoute.origins.recordCursorRestart(name)
 	}
 	if err == nil {
-		logRoute.recordGeneration(cmp.Or(response.LogId, logRoute.getLogID()), response.GetCursor().GetRecoveryGeneration())
+		logRoute.recordGeneration(history.logID, history.generation)
+		logRoute.origins.recordCursorGeneration(name, history)
 	}
 	return convertCursor(response.GetCursor()), err
 }

@@ -1,11 +1,14 @@
 package client
 
 // This file tells to which log the offset of a SetCursor belongs. It may be that of any record that the application has
-// received. A cursor's name stands for one consumer, so each name learns of a deletion separately.
+// received. A cursor's name stands for one consumer, so each name learns of a deletion or recovery separately.
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 // cursorHistory is what the consumer with one cursor name has learned.
@@ -18,6 +21,14 @@ type cursorHistory struct {
 	restartTick uint64
 	// logID is the latest log that is known to have the cursor, or 0.
 	logID uint64
+	// refusedReaderTick is the addedTick of the latest reader whose history a SetCursor has reported as void, at
+	// refusalTick. It may be another consumer's reader, so it ends only for this name.
+	refusedReaderTick, refusalTick uint64
+	// replacedReaderTick becomes refusedReaderTick once a reader was added after refusalTick. The readers up to it are
+	// no source of this name's offsets.
+	replacedReaderTick uint64
+	// reported is the latest generation that GetCursor or a refusal has reported to it.
+	reported readHistory
 }
 
 // cursorOrigin is the log of the offset of one SetCursor.
@@ -27,6 +38,8 @@ type cursorOrigin struct {
 	// generation is the recovery generation of the offset if a reader, source, supplies that.
 	generation *uint32
 	source     *Reader
+	// earliestGeneration is the earliest one from which the consumer may have the offset, or nil.
+	earliestGeneration *uint32
 	// isPosition means that a reader or a page of the log ended exactly at the offset.
 	isPosition bool
 }
@@ -38,7 +51,10 @@ func (o *offsetOrigins) resolveCursorOrigin(name string, offset uint64) (origin 
 	defer o.mutex.Unlock()
 	history := o.getCursorHistory(name)
 	candidates := o.listCandidateLogs(history, offset)
-	origin = o.selectCursorOrigin(candidates, offset)
+	if o.lastReaderTick > history.refusalTick {
+		history.replacedReaderTick = history.refusedReaderTick
+	}
+	origin = o.selectCursorOrigin(history, candidates, offset)
 	if origin.logID == 0 && o.getFirstTick(o.pageLogID) > history.deletedTick {
 		origin.logID = o.pageLogID
 	}
@@ -49,19 +65,38 @@ func (o *offsetOrigins) resolveCursorOrigin(name string, offset uint64) (origin 
 	originTick := o.getFirstTick(origin.logID)
 	for _, other := range candidates {
 		// Once every consumer of a log has been told, a position in another log is that of one that started again.
-		if other.logID == origin.logID || (origin.isPosition && !o.hasConsumer(other.logID)) {
+		isOther := func(source readHistory) bool { return source.logID == other.logID }
+		if other.logID == origin.logID || (origin.isPosition && !o.hasConsumer(isOther)) {
 			continue
 		}
 		isAmbiguous = true
 		history.deletedTick = max(history.deletedTick, min(originTick, other.firstTick))
 		if origin.source != nil && originTick < other.firstTick {
-			origin.source.hasEnded.Store(true)
+			o.recordRefusedReader(history, origin.source)
 		}
 	}
 	if isAmbiguous {
 		history.refusedOffset = offset
 	}
+	origin.earliestGeneration = o.findEarliestGeneration(history, origin, offset)
 	return origin, isAmbiguous
+}
+
+// findEarliestGeneration applies the rules for the logs of a name to the generations of the log of origin.
+func (o *offsetOrigins) findEarliestGeneration(history *cursorHistory, origin cursorOrigin, offset uint64) (earliest *uint32) {
+	log := o.findRange(origin.logID)
+	if log == nil {
+		return nil
+	}
+	for _, returned := range log.generations {
+		isReplaced := history.reported.logID == log.logID &&
+			ids.CountRecoveries(returned.generation) < ids.CountRecoveries(history.reported.generation)
+		isReturned := func(source readHistory) bool { return source == readHistory{log.logID, returned.generation} }
+		if offset <= returned.maxOffset && !isReplaced && (!origin.isPosition || o.hasConsumer(isReturned)) {
+			earliest = selectEarlierGeneration(earliest, &returned.generation)
+		}
+	}
+	return earliest
 }
 
 // listCandidateLogs returns the logs from which the consumer with history may have offset, oldest first.
@@ -80,16 +115,18 @@ func (o *offsetOrigins) listCandidateLogs(history *cursorHistory, offset uint64)
 }
 
 // selectCursorOrigin prefers the oldest of several readers, so that an ambiguous update is refused.
-func (o *offsetOrigins) selectCursorOrigin(candidates []returnedRange, offset uint64) (origin cursorOrigin) {
+func (o *offsetOrigins) selectCursorOrigin(
+	history *cursorHistory, candidates []returnedRange, offset uint64,
+) (origin cursorOrigin) {
 	for _, log := range candidates {
-		if o.positions.hasOffset(offset, log.logID) {
+		if o.positions.containsEntry(func(entry returnedOffset) bool { return entry.offset == offset && entry.logID == log.logID }) {
 			origin = cursorOrigin{logID: log.logID, isPosition: true}
 		}
 	}
 	for _, reader := range o.readers {
 		position := reader.position.Load()
 		switch {
-		case position == nil:
+		case position == nil, reader.addedTick <= history.replacedReaderTick:
 		case position.nextOffset != nil && *position.nextOffset == offset:
 			return cursorOrigin{logID: position.logID, generation: position.generation, source: reader, isPosition: true}
 		case origin.logID == 0 || (origin.source == nil && origin.logID == position.logID):
@@ -102,12 +139,21 @@ func (o *offsetOrigins) selectCursorOrigin(candidates []returnedRange, offset ui
 	return origin
 }
 
-// hasConsumer reports whether a reader or the holder of a position has not been told of a deletion of logID.
-func (o *offsetOrigins) hasConsumer(logID uint64) bool {
-	return o.positions.hasHolder(logID) || slices.ContainsFunc(o.readers, func(reader *Reader) bool {
+// hasConsumer reports whether a matching history has a reader or the holder of a position that has not been told of
+// its end.
+func (o *offsetOrigins) hasConsumer(isMatch func(readHistory) bool) bool {
+	isHolder := func(entry returnedOffset) bool { return entry.holderCount > 0 && isMatch(entry.readHistory) }
+	return o.positions.containsEntry(isHolder) || slices.ContainsFunc(o.readers, func(reader *Reader) bool {
 		position := reader.position.Load()
-		return position != nil && position.logID == logID && !reader.hasEnded.Load()
+		return position != nil && isMatch(position.getHistory()) && !reader.hasEnded.Load()
 	})
+}
+
+// recordCursorGeneration notes that GetCursor reports a generation to the consumer of the cursor name.
+func (o *offsetOrigins) recordCursorGeneration(name string, reported readHistory) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.getCursorHistory(name).reported = reported
 }
 
 // recordCursorLog notes that the log logID, which is 0 if unknown, has the cursor name.
@@ -126,13 +172,28 @@ func (o *offsetOrigins) recordCursorRestart(name string) {
 	o.getCursorHistory(name).restartTick = o.tick
 }
 
-// recordCursorRefusal notes that the consumer of the cursor name is told of the deletion of logID.
-func (o *offsetOrigins) recordCursorRefusal(name string, offset, logID uint64) {
+// recordCursorFailure notes whether err tells the consumer of the cursor name that origin was deleted or recovered.
+func (o *offsetOrigins) recordCursorFailure(name string, offset uint64, origin cursorOrigin, err error) {
+	if !voidsOffsets(err) {
+		return
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	history := o.getCursorHistory(name)
-	history.deletedTick = max(history.deletedTick, o.getFirstTick(logID))
+	if origin.source != nil {
+		o.recordRefusedReader(history, origin.source)
+	}
+	if failure, _ := errors.AsType[*Error](err); failure.RecoveryGeneration != 0 {
+		history.reported = readHistory{origin.logID, failure.RecoveryGeneration}
+		return
+	}
+	history.deletedTick = max(history.deletedTick, o.getFirstTick(origin.logID))
 	history.refusedOffset = offset
+}
+
+func (o *offsetOrigins) recordRefusedReader(history *cursorHistory, reader *Reader) {
+	history.refusedReaderTick = reader.addedTick
+	history.refusalTick = o.tick
 }
 
 func (o *offsetOrigins) getCursorHistory(name string) *cursorHistory {

@@ -18,6 +18,17 @@ type returnedRange struct {
 	minOffset, maxOffset uint64
 	// firstTick is the tick of the log's first response, and lastTick that of its latest records.
 	firstTick, lastTick uint64
+	generations         []returnedGeneration
+}
+
+// returnedGeneration has the highest offset that the application has received in one recovery generation.
+type returnedGeneration struct {
+	generation uint32
+	maxOffset  uint64
+}
+
+func (r returnedRange) findGeneration(generation uint32) int {
+	return slices.IndexFunc(r.generations, func(other returnedGeneration) bool { return other.generation == generation })
 }
 
 func (r returnedRange) includesOffset(offset uint64) bool {
@@ -34,8 +45,10 @@ type offsetOrigins struct {
 	mutex sync.Mutex
 	// pageLogID is the ID of the log of the latest Read or removed reader, or 0.
 	pageLogID uint64
-	// tick is a logical clock that orders responses.
+	// tick is a logical clock that orders responses and new readers.
 	tick uint64
+	// lastReaderTick is the addedTick of the latest reader.
+	lastReaderTick uint64
 	// ranges is ordered by firstTick.
 	ranges []returnedRange
 	// cursors is indexed by cursor name.
@@ -55,6 +68,9 @@ func (o *offsetOrigins) addReader(reader *Reader) {
 		}
 		return hasEnded
 	})
+	o.tick++
+	reader.addedTick = o.tick
+	o.lastReaderTick = o.tick
 	o.readers = append(o.readers, reader)
 }
 
@@ -77,17 +93,17 @@ func (o *offsetOrigins) recordRemovedReader(reader *Reader) {
 	}
 	o.pageLogID = position.logID
 	if position.nextOffset != nil && !reader.hasEnded.Load() {
-		o.positions.add(*position.nextOffset, position.logID)
+		o.positions.add(*position.nextOffset, position.getHistory())
 	}
 }
 
 // recordPage notes the result of a Read that has the recordCount records before nextOffset.
-func (o *offsetOrigins) recordPage(logID, nextOffset uint64, recordCount int) {
+func (o *offsetOrigins) recordPage(history readHistory, nextOffset uint64, recordCount int) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.pageLogID = logID
-	o.extendRange(logID, nextOffset, recordCount)
-	o.positions.add(nextOffset, logID)
+	o.pageLogID = history.logID
+	o.extendRange(history, nextOffset, recordCount)
+	o.positions.add(nextOffset, history)
 }
 
 // recordLog notes that the log logID has answered a reader.
@@ -98,16 +114,22 @@ func (o *offsetOrigins) recordLog(logID uint64) {
 }
 
 // recordOffsets notes that the application receives nextOffset and the recordCount records before it.
-func (o *offsetOrigins) recordOffsets(logID, nextOffset uint64, recordCount int) {
+func (o *offsetOrigins) recordOffsets(history readHistory, nextOffset uint64, recordCount int) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.extendRange(logID, nextOffset, recordCount)
+	o.extendRange(history, nextOffset, recordCount)
 }
 
-func (o *offsetOrigins) extendRange(logID, nextOffset uint64, recordCount int) {
-	extended := o.ensureRange(logID)
+func (o *offsetOrigins) extendRange(history readHistory, nextOffset uint64, recordCount int) {
+	extended := o.ensureRange(history.logID)
 	extended.minOffset = min(extended.minOffset, nextOffset-uint64(recordCount))
 	extended.maxOffset = max(extended.maxOffset, nextOffset)
+	index := extended.findGeneration(history.generation)
+	if index < 0 {
+		index = len(extended.generations)
+		extended.generations = append(extended.generations, returnedGeneration{generation: history.generation})
+	}
+	extended.generations[index].maxOffset = max(extended.generations[index].maxOffset, nextOffset)
 	if recordCount > 0 {
 		o.tick++
 		extended.lastTick = o.tick

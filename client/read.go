@@ -77,21 +77,22 @@ func (c *Client) Read(ctx context.Context, log string, start Position, limit int
 func (c *Client) fetchPage(ctx context.Context, log string, start Position, limit int) (*weirv1.ReadResponse, error) {
 	logRoute := &c.getProducer(log).route
 	origins := &logRoute.origins
-	pinnedLogID := origins.positions.findLogID(start.offset)
+	held := origins.positions.findEntry(start.offset)
+	pinnedLogID := held.logID
 	request := &weirv1.ReadRequest{
 		Log: log, From: start.offset, FromTimeUnixNanos: start.unixNanos, Limit: clampLimit(limit),
 	}
 	response, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (*weirv1.ReadResponse, error) {
 		request.LogId = cmp.Or(pinnedLogID, selected.logID)
-		request.RecoveryGeneration = cmp.Or(start.generation, logRoute.getReadGeneration(request.LogId))
+		request.RecoveryGeneration = cmp.Or(start.generation, logRoute.getStartGeneration(request.LogId, held))
 		response, err := selected.session.service.Read(ctx, request)
 		return response, checkRoute(logRoute, selected, pinnedLogID, err)
 	})
-	if err == nil || errors.Is(err, ErrNotFound) {
-		origins.positions.release(request.GetFrom(), pinnedLogID, err != nil)
+	if err == nil || voidsOffsets(err) {
+		origins.positions.release(held, err != nil)
 	}
 	if err == nil {
-		origins.recordPage(request.LogId, response.NextOffset, len(response.Records))
+		origins.recordPage(readHistory{request.LogId, response.RecoveryGeneration}, response.NextOffset, len(response.Records))
 		logRoute.recordGeneration(request.LogId, response.RecoveryGeneration)
 	}
 	logRoute.recordRecoveryError(err)
@@ -115,7 +116,8 @@ func (c *Client) LookupKeyBefore(
 func (c *Client) lookupKey(ctx context.Context, request *weirv1.LookupKeyRequest) ([]StoredRecord, error) {
 	logRoute := &c.getProducer(request.Log).route
 	pageEnds := &logRoute.origins.lookupEnds
-	pinnedLogID := pageEnds.findLogID(request.BeforeOffset)
+	held := pageEnds.findEntry(request.BeforeOffset)
+	pinnedLogID := held.logID
 	lookUp := func(ctx context.Context, selected target) (*weirv1.LookupKeyResponse, error) {
 		request.LogId = cmp.Or(pinnedLogID, selected.logID)
 		response, err := selected.session.service.LookupKey(ctx, request)
@@ -123,11 +125,11 @@ func (c *Client) lookupKey(ctx context.Context, request *weirv1.LookupKeyRequest
 	}
 	response, err := callUnary(ctx, c, request.Log, lookUp)
 	if err == nil || errors.Is(err, ErrNotFound) {
-		pageEnds.release(request.GetBeforeOffset(), pinnedLogID, err != nil)
+		pageEnds.release(held, err != nil)
 	}
 	records := convertRecords(response.GetRecords())
 	if len(records) > 0 {
-		pageEnds.add(records[len(records)-1].Offset, request.LogId)
+		pageEnds.add(records[len(records)-1].Offset, readHistory{logID: request.LogId})
 	}
 	return records, err
 }

@@ -118,6 +118,19 @@ func TestReaderDoesNotContinueInRecreatedLog(t *testing.T) {
 	})
 }
 
+func TestEndedContextStopsAReaderWithBufferedRecords(t *testing.T) {
+	runWithRecords(t, func(t *testing.T, cluster *testCluster, c *client.Client) {
+		reader := openReader(t, c, client.Position{})
+		appendKeyedRecords(t, cluster, 1)
+		time.Sleep(time.Second)
+		_, err := pollReader(t, reader, 0)
+		require.ErrorIs(t, err, client.ErrTimeout)
+		records, err := reader.Next(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, 3, records[0].Offset)
+	})
+}
+
 func TestCloseInterruptsNext(t *testing.T) {
 	bubble.RunParallel(t, func(t *testing.T) {
 		_, c := startCluster(t)

@@ -27,11 +27,13 @@ type Reader struct {
 	position atomic.Pointer[readerPosition]
 	// awaitsStartTime means that start is a time, and that no record has matched it.
 	awaitsStartTime bool
-	// startLogID is the log for which the client returned the offset of start, or 0.
-	startLogID uint64
+	// heldStart is the offset of start if the client returned it, and otherwise zero.
+	heldStart returnedOffset
+	// addedTick is the tick of offsetOrigins at the reader's creation.
+	addedTick uint64
 	// isStartReleased means that the reader no longer counts as a holder of the offset of start.
-	isStartReleased atomic.Bool
-	// hasEnded means that the application has been told that the position's log was deleted or recovered.
+	isStartReleased bool
+	// hasEnded means that Next has reported that the position's log was deleted or recovered.
 	hasEnded atomic.Bool
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -51,12 +53,20 @@ type readerPosition struct {
 	generation *uint32
 }
 
+// getHistory takes an unknown generation for the first, so that every recovery is checked.
+func (p *readerPosition) getHistory() readHistory {
+	if p.generation == nil {
+		return readHistory{logID: p.logID}
+	}
+	return readHistory{logID: p.logID, generation: *p.generation}
+}
+
 // NewReader returns a reader of log that begins at start. The caller must close it.
 func (c *Client) NewReader(log string, start Position) *Reader {
 	reader := &Reader{
 		client: c, route: &c.getProducer(log).route, start: start, awaitsStartTime: start.unixNanos != nil,
 	}
-	reader.startLogID = reader.route.origins.positions.findLogID(start.offset)
+	reader.heldStart = reader.route.origins.positions.findEntry(start.offset)
 	reader.lifetime, reader.cancel = context.WithCancel(c.lifetime)
 	reader.route.origins.addReader(reader)
 	return reader
@@ -96,22 +106,17 @@ func (r *Reader) Close() {
 
 // recordFailure notes whether err, which the application gets, says that the reader's offsets are void.
 func (r *Reader) recordFailure(err error) {
-	failure, isFailure := errors.AsType[*Error](err)
-	if !isFailure {
+	if !voidsOffsets(err) {
 		return
 	}
-	isDeleted := errors.Is(err, ErrNotFound)
-	if (isDeleted || failure.RecoveryGeneration != 0) && r.position.Load() != nil {
-		r.hasEnded.Store(true)
-	}
-	if isDeleted {
-		r.releaseStart(true)
-	}
+	r.hasEnded.Store(r.position.Load() != nil)
+	r.releaseStart(true)
 }
 
-func (r *Reader) releaseStart(isDeleted bool) {
-	if r.startLogID != 0 && !r.isStartReleased.Swap(true) {
-		r.route.origins.positions.release(*r.start.offset, r.startLogID, isDeleted)
+func (r *Reader) releaseStart(isVoid bool) {
+	if !r.isStartReleased {
+		r.isStartReleased = true
+		r.route.origins.positions.release(r.heldStart, isVoid)
 	}
 }
 
@@ -137,7 +142,7 @@ func (r *Reader) acceptResponses(responses tailResponses) ([]StoredRecord, error
 			records = append(records, batch.records...)
 		}
 	}
-	r.route.origins.recordOffsets(previous.logID, responses.nextOffset, len(records))
+	r.route.origins.recordOffsets(readHistory{previous.logID, responses.generation}, responses.nextOffset, len(records))
 	r.position.Store(&readerPosition{
 		logID: previous.logID, nextOffset: new(responses.nextOffset), generation: new(responses.generation),
 	})

@@ -30,6 +30,30 @@ func (r *route) getReadGeneration(logID uint64) *uint32 {
 	return new(r.readHistory.generation)
 }
 
+// getStartGeneration is getReadGeneration for a read from start, which is zero for an unknown offset. It returns the
+// earlier generation, because the application may have learned of a recovery through another consumer.
+func (r *route) getStartGeneration(logID uint64, start returnedOffset) *uint32 {
+	generation := r.getReadGeneration(logID)
+	if start.logID == 0 {
+		return generation
+	}
+	return selectEarlierGeneration(generation, &start.generation)
+}
+
+// selectEarlierGeneration ignores a nil argument, and prefers first.
+func selectEarlierGeneration(first, second *uint32) *uint32 {
+	if first == nil || (second != nil && ids.CountRecoveries(*second) < ids.CountRecoveries(*first)) {
+		return second
+	}
+	return first
+}
+
+// voidsOffsets reports whether err tells of a deletion or recovery of the log from which the caller has read.
+func voidsOffsets(err error) bool {
+	failure, isFailure := errors.AsType[*Error](err)
+	return isFailure && (errors.Is(err, ErrNotFound) || failure.RecoveryGeneration != 0)
+}
+
 // recordGeneration records the generation of a response. Only the first sets that of the application's offsets: another
 // goroutine may hold an offset from before a recovery, and must still learn of it.
 func (r *route) recordGeneration(logID uint64, generation uint32) {

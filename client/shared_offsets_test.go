@@ -102,6 +102,21 @@ func TestEveryCursorLearnsOfTheRecreation(t *testing.T) {
 	}
 }
 
+func TestRefusalOfOneCursorEndsNoReaderOfAnother(t *testing.T) {
+	runWithRecords(t, func(t *testing.T, cluster *testCluster, c *client.Client) {
+		openReader(t, c, client.Position{})
+		recreateLog(t, cluster, 3)
+		other := openReader(t, c, client.Position{})
+		require.ErrorIs(t, c.SetCursor(t.Context(), testLog, "audit", 2), client.ErrNotFound)
+		other.Close()
+		openReader(t, c, client.Position{})
+		require.NoError(t, c.SetCursor(t.Context(), testLog, "audit", 2))
+		for range 3 {
+			require.ErrorIs(t, c.SetCursor(t.Context(), testLog, "ledger", 3), client.ErrNotFound)
+		}
+	})
+}
+
 func TestRestOfABatchIsRefusedAfterTheFirstRefusal(t *testing.T) {
 	runWithRecords(t, func(t *testing.T, cluster *testCluster, c *client.Client) {
 		require.NoError(t, readPage(t, c, 0))

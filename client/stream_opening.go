@@ -52,7 +52,7 @@ func (r *Reader) waitForStream(ctx context.Context) (tailResponses, error) {
 
 func (r *Reader) startOpening() *streamOpening {
 	request := &weirv1.TailRequest{Log: r.route.log, From: r.start.offset, FromTimeUnixNanos: r.start.unixNanos}
-	pinnedLogID, generation := r.startLogID, r.start.generation
+	pinnedLogID, generation := r.heldStart.logID, r.start.generation
 	if position := r.position.Load(); position != nil {
 		pinnedLogID, generation = position.logID, position.generation
 		if position.nextOffset != nil {
@@ -67,7 +67,7 @@ func (r *Reader) startOpening() *streamOpening {
 		defer close(opening.done)
 		opening.err = r.client.callLeader(r.lifetime, request.Log, &opening.lastFailure, func(selected target) (err error) {
 			request.LogId = cmp.Or(pinnedLogID, selected.logID)
-			request.RecoveryGeneration = cmp.Or(generation, r.route.getReadGeneration(request.LogId))
+			request.RecoveryGeneration = cmp.Or(generation, r.route.getStartGeneration(request.LogId, r.heldStart))
 			opening.stream, err = openTailStream(r.lifetime, selected.session, request)
 			if err == nil {
 				opening.responses, err = opening.stream.takeResponses(r.lifetime)
@@ -89,7 +89,7 @@ func (r *Reader) finishOpening() (tailResponses, error) {
 			logID: request.LogId, nextOffset: request.From, generation: request.RecoveryGeneration,
 		})
 		r.route.origins.recordLog(request.LogId)
-		r.releaseStart(false)
+		r.releaseStart(voidsOffsets(opening.err))
 	}
 	if opening.err == nil {
 		r.stream = opening.stream

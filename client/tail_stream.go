@@ -168,8 +168,8 @@ func (s *tailStream) takeResponses(ctx context.Context) (tailResponses, error) {
 	defer s.session.endCall()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for !s.hasResponse {
-		if s.err != nil {
+	for !s.hasResponse || ctx.Err() != nil {
+		if s.err != nil && !s.hasResponse {
 			return tailResponses{}, s.err
 		}
 		if ctx.Err() != nil {
