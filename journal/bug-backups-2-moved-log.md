@@ -14,6 +14,12 @@ suspect replica is deleted only if its log has a leader and has had no recovery 
 The first fix archived only a replica that was the sole voter in the restored catalog. A second independent test (copies-1) lost a
 log that was moving or shrinking at the copy, and a log of three whose targets were all copies was lost too.
 
+A review of that fix found two more cases, in which the store was deleted as one without a replica:
+
+- The node had a new ID since the copy. It gave up the old one, with its WAL, while the decision was deferred. It now decides first.
+- The copy had no usable WAL. Such a store now stays until its log has a leader, and is archived if a recovery comes first.
+  A node that is down during that recovery still deletes it.
+
 ## Cost
 
 More archives. The log itself continues from the target's copy. A log that is between two leaders at the check leaves a needless archive.
@@ -21,4 +27,5 @@ More archives. The log itself continues from the target's copy. A log that is be
 ## Tests
 
 `TestRestoreArchivesASoleReplicaThatMovedBetweenTheCopies`, `TestRestoreArchivesALogWhoseReplicasAllMovedBetweenTheCopies`,
-`TestRestoreArchivesMovedReplicasOnlyIfAllTargetsAreCopies`, `TestRestoreArchivesAReplicaWhoseLogMovedBackAsASoleReplica`.
+`TestRestoreArchivesMovedReplicasOnlyIfAllTargetsAreCopies`, `TestRestoreArchivesAReplicaWhoseLogMovedBackAsASoleReplica`,
+`TestRestoreArchivesAMovedReplicaOfARemovedNode`, `TestRestoreWithoutAWALKeepsAMovedStoreUntilItsLogIsIntact`.

@@ -35,7 +35,8 @@ func (r *reconciler) archiveReplicas(ctx context.Context, state *catalog.State) 
 			remaining[log] = replica
 		}
 	}
-	r.isMoveDeferred = r.IsUnconfirmed(state)
+	// A replaced node ID is given up together with its WAL, so that decision cannot be deferred.
+	r.isMoveDeferred = r.IsUnconfirmed(state) && r.CheckReplacement(state) == nil
 	origins = append(origins, r.listUnprovenMoves(ctx, state, remaining)...)
 	if !r.hasRemovedOrphans {
 		origins = append(origins, r.listDroppedStores(state)...)
@@ -82,7 +83,7 @@ func findForcedRemoval(state *catalog.State, id ids.LogID, replica ids.ReplicaID
 // inferForcedRemoval replaces findForcedRemoval at cluster version 1, which records no forced operation. A deletion that
 // the node learns of at its start may have been forced because the node was down. former may be nil.
 func (r *reconciler) inferForcedRemoval(former *catalog.Log, state *catalog.State, replica ids.ReplicaID) *archive.Origin {
-	if former != nil && r.reconciled == nil && state.IsLogDeleted(former.ID) {
+	if former != nil && (r.reconciled == nil || r.archiveErrors[former.ID] != nil) && state.IsLogDeleted(former.ID) {
 		return &archive.Origin{Log: former.ID, LogName: former.Name, Replica: replica, Cause: archive.CauseForcedDeletion}
 	}
 	return inferRecovery(former, state, replica)
@@ -113,7 +114,8 @@ func findDropped(log *catalog.Log, matches func(ids.ReplicaID) bool) *archive.Or
 	}
 }
 
-// listDroppedStores returns the dropped replicas of former node IDs whose stored records this node has inherited.
+// listDroppedStores returns the dropped replicas of former node IDs whose stored records this node has inherited, and
+// the inherited stores of moved logs that have been recovered since the start of Run.
 func (r *reconciler) listDroppedStores(state *catalog.State) (origins []archive.Origin) {
 	// Each former ID has passed its store on to the next.
 	isInherited := func(replica ids.ReplicaID) bool { return r.Identity.FormerDisks[replica.Node()] != "" }
@@ -123,6 +125,10 @@ func (r *reconciler) listDroppedStores(state *catalog.State) (origins []archive.
 			continue
 		}
 		origin := findDropped(log, isInherited)
+		if origin == nil && id != ids.CatalogLog && len(log.Recoveries) > 0 &&
+			log.ComputeRecoveryGeneration() != r.computeInitialGeneration(id) {
+			origin = &archive.Origin{Log: id, LogName: log.Name, Replica: r.getUnknownReplica(), Cause: archive.CauseRestore}
+		}
 		if origin == nil {
 			continue
 		}

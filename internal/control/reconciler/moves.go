@@ -4,9 +4,11 @@ package reconciler
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/archive"
 )
@@ -34,7 +36,12 @@ func (r *reconciler) listUnprovenMoves(
 	}
 	// Until the catalog's leader has answered, it may need this node's replica, which starts only after this call.
 	if len(logs) > 0 && !r.isMoveDeferred {
-		logs = r.removeIntactLogs(ctx, logs, hosted)
+		logs = r.removeIntactLogs(ctx, logs, func(id ids.LogID) uint32 {
+			if r.initial != nil && r.initial.IsReplicaRemoved(id, hosted[id]) {
+				return 0 // Any recovery may have followed the move.
+			}
+			return r.computeInitialGeneration(id)
+		})
 	}
 	for _, log := range logs {
 		origins = append(origins,
@@ -43,9 +50,9 @@ func (r *reconciler) listUnprovenMoves(
 	return origins
 }
 
-// removeIntactLogs returns logs without those that have a leader, and no recovery since their hosted replica was a member.
+// removeIntactLogs returns logs without those that have a leader, and the expected recovery generation.
 func (r *reconciler) removeIntactLogs(
-	ctx context.Context, logs []*catalog.Log, hosted map[ids.LogID]ids.ReplicaID,
+	ctx context.Context, logs []*catalog.Log, getExpectedGeneration func(ids.LogID) uint32,
 ) []*catalog.Log {
 	leaders := r.FindLeaders(ctx, logs)
 	// A recovery commits to the catalog before its survivor leads, so newest has each one that leaders depend on.
@@ -58,10 +65,39 @@ func (r *reconciler) removeIntactLogs(
 		if current == nil || log.ReplicaOn(leaders[log.ID].Node) == 0 {
 			return false
 		}
-		var expectedGeneration uint32
-		if r.initial != nil && r.initial.Log(log.ID) != nil && !r.initial.IsReplicaRemoved(log.ID, hosted[log.ID]) {
-			expectedGeneration = r.initial.Log(log.ID).ComputeRecoveryGeneration()
-		}
-		return current.ComputeRecoveryGeneration() == expectedGeneration
+		return current.ComputeRecoveryGeneration() == getExpectedGeneration(log.ID)
 	})
+}
+
+// computeInitialGeneration returns the recovery generation of log id at the start of Run, or 0 if that is unknown.
+func (r *reconciler) computeInitialGeneration(id ids.LogID) uint32 {
+	if r.initial == nil || r.initial.Log(id) == nil {
+		return 0
+	}
+	return r.initial.Log(id).ComputeRecoveryGeneration()
+}
+
+// checkMovedOrphans fails while an inherited store belongs to a log that moved away before the start of Run and is not
+// intact. The WAL that could tell whether the directory is a copy is lost. See listDroppedStores for a recovered log.
+func (r *reconciler) checkMovedOrphans(ctx context.Context) error {
+	if len(r.Identity.FormerDisks) == 0 {
+		return nil
+	}
+	var logs []*catalog.Log
+	for _, id := range r.Node.ListUnhostedLogs() {
+		if _, wasListed := r.inheritedHistoryIDs[id]; !wasListed && id != ids.CatalogLog &&
+			r.saved.Log(id) != nil && !r.saved.IsLogDeleted(id) {
+			logs = append(logs, r.saved.Log(id))
+		}
+	}
+	if len(logs) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogsync.AttemptTimeout)
+	defer cancel()
+	logs = r.removeIntactLogs(ctx, logs, r.computeInitialGeneration)
+	if len(logs) > 0 {
+		return fmt.Errorf("keeping the stored records of the moved log %q until it has a leader", logs[0].Name)
+	}
+	return nil
 }

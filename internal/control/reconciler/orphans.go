@@ -3,6 +3,7 @@ package reconciler
 // This file disposes of the stored records that belong to no replica.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -16,7 +17,7 @@ import (
 // removeUnusedFiles waits until the catalog has no former node ID of this directory. It then deletes their
 // subdirectories and, once per session, the files of replicas whose deletion a crash interrupted, or that no new
 // replica inherited.
-func (r *reconciler) removeUnusedFiles() error {
+func (r *reconciler) removeUnusedFiles(ctx context.Context) error {
 	hasFormerID := false
 	for id := range r.Identity.FormerDisks {
 		hasFormerID = hasFormerID || r.saved.Node(id) != nil
@@ -38,6 +39,9 @@ func (r *reconciler) removeUnusedFiles() error {
 	if len(errs) > 0 {
 		return errors.Join(slices.Collect(maps.Values(errs))...)
 	}
+	if err := r.checkMovedOrphans(ctx); err != nil {
+		return err
+	}
 	r.hasRemovedOrphans = true
 	r.updateArchivePending(len(r.archiveErrors))
 	return r.Node.RemoveOrphans()
@@ -50,10 +54,8 @@ func (r *reconciler) listUnprovenOrphans() (origins []archive.Origin) {
 	if len(r.Identity.FormerDisks) == 0 {
 		return nil
 	}
-	// No replica has generation 0.
-	unknownReplica := ids.NewReplicaID(r.Identity.NodeID, 0)
 	for _, id := range r.Node.ListUnhostedLogs() {
-		origin := archive.Origin{Log: id, Replica: unknownReplica}
+		origin := archive.Origin{Log: id, Replica: r.getUnknownReplica()}
 		switch tombstone := r.saved.FindTombstone(id); {
 		case tombstone != nil:
 			origin.LogName, origin.Cause = tombstone.Name, archive.CauseForcedDeletion
@@ -66,6 +68,9 @@ func (r *reconciler) listUnprovenOrphans() (origins []archive.Origin) {
 	}
 	return origins
 }
+
+// getUnknownReplica returns the replica ID for the archive of a store without one. No replica has generation 0.
+func (r *reconciler) getUnknownReplica() ids.ReplicaID { return ids.NewReplicaID(r.Identity.NodeID, 0) }
 
 // findLogName returns the name of log id in the first of states that has it, or a placeholder. A state may be nil.
 func findLogName(id ids.LogID, states ...*catalog.State) string {

@@ -146,7 +146,11 @@ func (r *reconciler) reconcileState(ctx context.Context, state *catalog.State) e
 	if archiveErr != nil && r.isHistoryReplaced(state) {
 		return archiveErr // Only the durable copy tells which replicas belong to the replaced history.
 	}
-	saveErr := r.saveCatalog(state)
+	var saveErr error
+	// At cluster version 1, the retry of an archive needs the durable copy from before the removal.
+	if archiveErr == nil || r.saved == nil || r.saved.ClusterVersion() >= ids.ClusterVersion2 {
+		saveErr = r.saveCatalog(state)
+	}
 	if r.saved == nil {
 		return saveErr
 	}
@@ -187,7 +191,7 @@ func (r *reconciler) reconcileState(ctx context.Context, state *catalog.State) e
 	if err := errors.Join(saveErr, archiveErr); err != nil {
 		return err
 	}
-	return r.removeUnusedFiles()
+	return r.removeUnusedFiles(ctx)
 }
 
 // startReplicas starts or updates the replicas that the durable catalog assigns to this node.

@@ -3,6 +3,7 @@ package fencing
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -153,4 +154,64 @@ func TestRecoveredLogSurvivesARestartWhileAnotherWaits(t *testing.T) {
 		f.restoreNodes(backups, f.Nodes...)
 		require.Error(t, f.tryAppend(f.Nodes[0], testLog, "second history"))
 	})
+}
+
+// moveSoleReplicaAfterBackups moves a new log from source, which has no replica of the catalog, to target.
+func (f fixture) moveSoleReplicaAfterBackups() (source, target *virtual.Node, backups backupSet) {
+	source = f.ListOthers(f.FindReplicas(catalogLog)...)[0]
+	target = f.ListOthers(source)[2]
+	f.createUnreplicatedLog()
+	f.moveSoleReplica(unreplicatedLog, source)
+	time.Sleep(checkpointTime)
+	f.appendValues(source, unreplicatedLog, "in the WAL")
+	backups = f.backUpNodes(backupSet{}, source, target)
+	f.moveSoleReplica(unreplicatedLog, target)
+	return source, target, backups
+}
+
+func TestRestoreArchivesAMovedReplicaOfARemovedNode(t *testing.T) {
+	for name, removeNode := range map[string]func(fixture, *virtual.Node){
+		"decommissioned": func(f fixture, node *virtual.Node) { require.NoError(f.t, f.tryDecommissioning(node)) },
+		"replaced":       func(f fixture, node *virtual.Node) { f.restartWithoutFiles(node, "/") },
+		"lost its WAL":   func(f fixture, node *virtual.Node) { f.restartWithoutFiles(node, "/wal/") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
+				source, target, backups := f.moveSoleReplicaAfterBackups()
+				f.moveReplicas(f.ListOthers(source))
+				target.Stop() // The controller cannot move the log again.
+				removeNode(f, source)
+				time.Sleep(healTime)
+				f.restoreNodes(backups, source, target)
+				time.Sleep(time.Minute)
+				require.Equal(t, [][]string{{"only", "in the WAL"}}, f.exportArchives(unreplicatedLog))
+			})
+		})
+	}
+}
+
+func TestRestoreWithoutAWALKeepsAMovedStoreUntilItsLogIsIntact(t *testing.T) {
+	for _, isTargetRestored := range []bool{true, false} {
+		t.Run(fmt.Sprint("isTargetRestored=", isTargetRestored), func(t *testing.T) {
+			runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
+				source, target, backups := f.moveSoleReplicaAfterBackups()
+				for _, path := range backups[source].ListFiles(virtual.DataDirectory) {
+					if strings.Contains(path, "/wal/") {
+						require.NoError(t, backups[source].RemoveFile(path))
+					}
+				}
+				if !isTargetRestored {
+					f.restoreNodes(backups, source)
+					f.WaitUntilHealthy()
+					require.NoError(t, f.tryDecommissioning(source))
+					return
+				}
+				f.restoreNodes(backups, source, target)
+				time.Sleep(time.Minute)
+				f.recoverLogs(target, unreplicatedLog)
+				time.Sleep(healTime)
+				require.Equal(t, [][]string{{"only"}}, f.exportArchives(unreplicatedLog))
+			})
+		})
+	}
 }

@@ -1,0 +1,68 @@
+package fencing
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	catalogv1 "github.com/saltmarsh/weir/api/weir/catalog/v1"
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/internal/storage/datadir"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+// lowerClusterVersion stops all nodes and sets version in their catalogs. It rises again once all of them run.
+func (f fixture) lowerClusterVersion(version ids.ClusterVersion) {
+	const checksumBytes, headerBytes = 4, 5
+	time.Sleep(checkpointTime)
+	for _, node := range f.Nodes {
+		node.Stop()
+		path := filepath.Join(virtual.DataDirectory, datadir.CatalogFileName)
+		content, err := vfs.ReadFile(node.Disk.Files(), path)
+		require.NoError(f.t, err)
+		state := &catalogv1.State{}
+		require.NoError(f.t, proto.Unmarshal(content[headerBytes:], state))
+		state.ClusterVersion = uint32(version)
+		content, err = proto.MarshalOptions{}.MarshalAppend(content[:headerBytes], state)
+		require.NoError(f.t, err)
+		binary.BigEndian.PutUint32(content, crc32.Checksum(content[checksumBytes:], crc32.MakeTable(crc32.Castagnoli)))
+		require.NoError(f.t, vfs.WriteFileAtomic(node.Disk.Files(), path, content))
+	}
+}
+
+func TestFailedArchiveIsRepeatedAtClusterVersion1(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		holder := f.createUnreplicatedLog()
+		f.lowerClusterVersion(ids.ClusterVersion1)
+		holder.Start()
+		// A stopped node keeps the version from rising.
+		others := f.ListOthers(holder)[:3]
+		for _, node := range others {
+			node.Start()
+		}
+		time.Sleep(healTime)
+		holder.Stop()
+		time.Sleep(healTime)
+		_, err := others[0].Admin.DeleteLog(f.newContext(time.Minute), &weirv1.DeleteLogRequest{Name: unreplicatedLog, Force: true})
+		require.NoError(t, err)
+		holder.Disk.Files().SetHook(func(_ vfs.Operation, path string) error {
+			if strings.Contains(path, "/archives/") {
+				return vfs.ErrNoSpace
+			}
+			return nil
+		})
+		holder.Start()
+		time.Sleep(healTime)
+		holder.Disk.Files().SetHook(nil)
+		time.Sleep(healTime)
+		require.Equal(t, [][]string{{"only"}}, f.exportArchives(unreplicatedLog))
+	})
+}
