@@ -64,15 +64,10 @@ func (n *Node) archiveReplica(origin archive.Origin) error {
 
 // archiveUnlinkedRecords copies the intact records that damage separates from the end of the local replica of log, before
 // a forced recovery uses their offsets again. The catalog needs no records.
-func (n *Node) archiveUnlinkedRecords(log ids.LogID, logName string) error {
+func (n *Node) archiveUnlinkedRecords(log ids.LogID, logName string, endOffset uint64) error {
 	if log == ids.CatalogLog {
 		return nil
 	}
-	offsets, err := n.FindStoredOffsets(log)
-	if err != nil {
-		return err
-	}
-	endOffset := max(offsets.Store, offsets.Replica)
 	records, err := n.engine.FindUnlinkedRecords(log, endOffset)
 	if err != nil || len(records.Extents()) == 0 {
 		return err

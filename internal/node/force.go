@@ -24,6 +24,8 @@ type StoredOffsets struct {
 	Extent store.Extent
 	// Replica is the end that the replica reaches if all its entries commit, or 0 without a replica.
 	Replica uint64
+	// IsSoleVoter means that the replica is its own quorum, so no other leader can have replaced its durable entries.
+	IsSoleVoter bool
 	// Stopped is nil unless damage keeps the replica from starting.
 	Stopped *StoppedReplica
 }
@@ -52,9 +54,11 @@ func (n *Node) FindStoredOffsets(log ids.LogID) (offsets StoredOffsets, err erro
 	}
 	if n.findHostedID(log) != 0 {
 		// Any other replica that does not run is archived, or the catalog no longer lists it.
-		if len(n.ReplicaStatuses(log)) == 0 && offsets.Stopped == nil {
+		statuses := n.ReplicaStatuses(log)
+		if len(statuses) == 0 && offsets.Stopped == nil {
 			return offsets, nil
 		}
+		offsets.IsSoleVoter = len(statuses) > 0 && isSoleVoter(&statuses[0].Status)
 		offsets.Replica, err = n.engine.FindReplayedOffset(log)
 		if err != nil {
 			return offsets, err
@@ -65,6 +69,10 @@ func (n *Node) FindStoredOffsets(log ids.LogID) (offsets StoredOffsets, err erro
 	return offsets, err
 }
 
+func isSoleVoter(status *replica.Status) bool {
+	return status.Configuration.Equal(raft.Configuration{Voters: []ids.ReplicaID{status.ID}})
+}
+
 // FindForcedTerm returns the term of the local replica of log if it is the only voter and the term follows a call of
 // ForceSoleVoter, and otherwise 0.
 func (n *Node) FindForcedTerm(ctx context.Context, log ids.LogID) (uint64, error) {
@@ -72,8 +80,7 @@ func (n *Node) FindForcedTerm(ctx context.Context, log ids.LogID) (uint64, error
 	if err := n.InspectReplica(ctx, log, false, func(r *replica.Replica) { status = r.Status() }); err != nil {
 		return 0, err
 	}
-	soleVoter := raft.Configuration{Voters: []ids.ReplicaID{status.ID}}
-	if !raft.IsForcedTerm(status.Term) || !status.Configuration.Equal(soleVoter) {
+	if !raft.IsForcedTerm(status.Term) || !isSoleVoter(&status) {
 		return 0, nil
 	}
 	return status.Term, nil
@@ -81,14 +88,26 @@ func (n *Node) FindForcedTerm(ctx context.Context, log ids.LogID) (uint64, error
 
 // ForceSoleVoter makes the local replica the only voter of log, which may lose acknowledged appends; see
 // raft.Raft.ForceSoleVoter. A replica whose entries end before its store does continues after the store's records.
-func (n *Node) ForceSoleVoter(ctx context.Context, log ids.LogID, logName string, settings catalog.Settings) error {
+// It fails if the log would continue before minOffset, because consumers would not learn of the reused offsets.
+func (n *Node) ForceSoleVoter(
+	ctx context.Context, log ids.LogID, logName string, settings catalog.Settings, minOffset uint64,
+) error {
 	if err := n.restartDamagedReplica(log); err != nil {
 		return fmt.Errorf("start the damaged replica of log=%d: %w", log, err)
 	}
 	if err := n.salvageRecords(ctx, log, settings); err != nil {
 		return fmt.Errorf("adopt the stored records of log=%d: %w", log, err)
 	}
-	if err := n.archiveUnlinkedRecords(log, logName); err != nil {
+	offsets, err := n.FindStoredOffsets(log)
+	if err != nil {
+		return err
+	}
+	endOffset := max(offsets.Store, offsets.Replica)
+	if endOffset < minOffset {
+		return fmt.Errorf("%w: the records of log %q end at offset %d, before the planned offset %d; repeat the command",
+			catalog.ErrPrecondition, logName, endOffset, minOffset)
+	}
+	if err := n.archiveUnlinkedRecords(log, logName, endOffset); err != nil {
 		return fmt.Errorf("archive the records after the damage of log=%d: %w", log, err)
 	}
 	defer n.saveDivergenceMark(log)

@@ -28,15 +28,22 @@ const (
 	startCatalogTimeout = time.Second
 )
 
+// DryRun is what a recovery without confirmation has shown to the operator.
+type DryRun struct {
+	// NodeNames are the nodes that it has reached.
+	NodeNames []string
+	Offset    uint64
+}
+
 // FindStoredOffsets returns the ends of the records that each of nodes has of log. It fails unless all of them answer.
-// A dry run passes the names of the nodes that it has reached, which each of nodes then returns to later calls.
+// Unless dryRun is empty, each of nodes returns it to later calls.
 func (c *Cluster) FindStoredOffsets(
-	ctx context.Context, log ids.LogID, nodes []ids.NodeID, dryRunNames []string, timeout time.Duration,
+	ctx context.Context, log ids.LogID, nodes []ids.NodeID, dryRun DryRun, timeout time.Duration,
 ) (map[ids.NodeID]*clusterv1.FindStoredOffsetResponse, error) {
 	offsets, errs := callClusterService(ctx, c, nodes, timeout,
 		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.FindStoredOffsetResponse, error) {
 			request := &clusterv1.FindStoredOffsetRequest{
-				Recipient: client.Recipient, LogId: uint64(log), DryRunNodes: dryRunNames,
+				Recipient: client.Recipient, LogId: uint64(log), DryRunNodes: dryRun.NodeNames, DryRunOffset: dryRun.Offset,
 			}
 			for {
 				// A node that is still opening its files may have the longest history.
@@ -88,7 +95,8 @@ func (s *session) reportRecords(
 	ctx context.Context, request *clusterv1.FindStoredOffsetRequest,
 ) (*clusterv1.FindStoredOffsetResponse, error) {
 	log := ids.LogID(request.LogId)
-	response := &clusterv1.FindStoredOffsetResponse{DryRunNodes: s.updateDryRunNodes(log, request.DryRunNodes)}
+	dryRun := s.updateDryRun(request)
+	response := &clusterv1.FindStoredOffsetResponse{DryRunNodes: dryRun.NodeNames, DryRunOffset: dryRun.Offset}
 	if request.Repair {
 		var sources []ids.NodeID
 		addresses := map[ids.NodeID]string{}
@@ -110,6 +118,7 @@ func (s *session) reportRecords(
 	}
 	offsets, err := s.node.FindStoredOffsets(log)
 	response.NextOffset, response.ReplicaNextOffset = offsets.Store, offsets.Replica
+	response.IsSoleVoter = offsets.IsSoleVoter
 	// The system trims its own logs without a retention.
 	if entry := s.Catalog().Log(log); entry != nil && log != ids.CatalogLog && !catalog.IsInternalLog(entry.Name) {
 		response.UnverifiedFirstOffset = offsets.FindUnverifiedStart(entry.Settings, time.Now())
@@ -122,19 +131,20 @@ func (s *session) reportRecords(
 	return response, err
 }
 
-// updateDryRunNodes returns the nodes that the last dry run for log has reached, which are names unless that is empty.
-func (s *session) updateDryRunNodes(log ids.LogID, names []string) (current []string) {
-	key := dryRunKey{log: log}
-	if entry := s.Catalog().Log(log); entry != nil {
+// updateDryRun returns the last dry run for the log of request, which is that of request if it has one.
+func (s *session) updateDryRun(request *clusterv1.FindStoredOffsetRequest) DryRun {
+	key := dryRunKey{log: ids.LogID(request.LogId)}
+	if entry := s.Catalog().Log(key.log); entry != nil {
 		key.recoveryCount = len(entry.Recoveries)
 	}
-	for _, name := range names {
-		current = append(current, strings.Clone(name)) // A decoded name aliases its request.
+	current := DryRun{Offset: request.DryRunOffset}
+	for _, name := range request.DryRunNodes {
+		current.NodeNames = append(current.NodeNames, strings.Clone(name)) // A decoded name aliases its request.
 	}
-	if len(current) > 0 {
-		s.dryRunNodes.Store(key, current)
-	} else if stored, found := s.dryRunNodes.Load(key); found {
-		current = stored.([]string)
+	if len(current.NodeNames) > 0 {
+		s.dryRuns.Store(key, current)
+	} else if stored, found := s.dryRuns.Load(key); found {
+		current = stored.(DryRun)
 	}
 	return current
 }
@@ -238,7 +248,11 @@ func (s *session) forceSoleVoter(ctx context.Context, log ids.LogID) error {
 	}
 	s.logger.Warn("forcing this replica to be the only voter of its log; acknowledged records may be lost", "log_id",
 		log)
-	err := s.node.ForceSoleVoter(ctx, log, entry.Name, entry.Settings)
+	var minOffset uint64
+	if log != ids.CatalogLog && len(entry.Recoveries) > 0 {
+		minOffset = entry.Recoveries[len(entry.Recoveries)-1].Offset
+	}
+	err := s.node.ForceSoleVoter(ctx, log, entry.Name, entry.Settings, minOffset)
 	if err != nil || log != ids.CatalogLog {
 		return err
 	}

@@ -52,8 +52,8 @@ type session struct {
 	verifications verifications
 	// lastReport is the last report to the controller.
 	lastReport controller.ReportBaseline
-	// dryRunNodes maps a dryRunKey to node names. See updateDryRunNodes.
-	dryRunNodes sync.Map
+	// dryRuns maps a dryRunKey to a DryRun. See updateDryRun.
+	dryRuns sync.Map
 }
 
 // runSessions runs the node until ctx ends or it fails. It takes a new ID whenever its WAL is unusable. A WAL that is

@@ -49,6 +49,9 @@ func (s *Service) recoverFromReplica(
 	plan, err := s.planRecovery(ctx, state, log, request)
 	if err == nil && request.Confirm {
 		err = s.executeRecovery(ctx, plan)
+	} else if err == nil && plan.isChosen {
+		// The confirmation will accept any damage. Without another source, the verification changes nothing.
+		err = s.verifySurvivor(ctx, plan, []ids.NodeID{plan.Survivor.Node()})
 	}
 	if err != nil {
 		return nil, cluster.ConvertError(err)
@@ -69,19 +72,26 @@ func (s *Service) recoverFromReplica(
 	return response, nil
 }
 
-// executeRecovery verifies and repairs the survivor of plan, and makes it the only voter. It lowers plan.Offset to any
-// damage that the operator accepts, so that the other replicas archive their copies of those records.
+// verifySurvivor verifies the survivor of plan, and repairs it from sources. It lowers plan.Offset to any damage that the
+// operator accepts, so that the other replicas archive their copies of those records.
+func (s *Service) verifySurvivor(ctx context.Context, plan *recoveryPlan, sources []ids.NodeID) error {
+	log := plan.view.log.ID
+	damagedOffset, err := s.cluster.RepairSurvivor(ctx, log, plan.Survivor.Node(), sources, plan.isChosen)
+	if log == ids.CatalogLog {
+		return nil // The catalog needs no records.
+	}
+	if damagedOffset != nil {
+		plan.Offset = min(plan.Offset, *damagedOffset)
+	}
+	return err
+}
+
+// executeRecovery verifies and repairs the survivor of plan, and makes it the only voter.
 func (s *Service) executeRecovery(ctx context.Context, plan *recoveryPlan) error {
 	log := plan.view.log.ID
-	// The recovery archives the other replicas, after which they can repair nothing. The catalog needs no records.
-	damagedOffset, err := s.cluster.RepairSurvivor(ctx, log, plan.Survivor.Node(), plan.reachableNodes, plan.isChosen)
-	if log != ids.CatalogLog {
-		if err != nil {
-			return err
-		}
-		if damagedOffset != nil {
-			plan.Offset = min(plan.Offset, *damagedOffset)
-		}
+	// The recovery archives the other replicas, after which they can repair nothing.
+	if err := s.verifySurvivor(ctx, plan, plan.reachableNodes); err != nil {
+		return err
 	}
 	return s.cluster.ForceSoleVoter(ctx, log, plan.Recovery, plan.view.findLastEntry(plan.Survivor),
 		func(state *catalog.State) error {

@@ -12,6 +12,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/cluster"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -21,6 +22,8 @@ import (
 type recoveryPlan struct {
 	catalog.Recovery
 	view *logView
+	// endOffset is the survivor's findEndOffset.
+	endOffset uint64
 	// isChosen means that the operator has named the survivor's node.
 	isChosen bool
 	// reachableNodes and unreachableNames divide the nodes that may hold records of the log.
@@ -52,11 +55,7 @@ func (s *Service) planRecovery(
 	plan.unreachableNames = slices.DeleteFunc(listUniqueNodeNames(state, holders), func(name string) bool {
 		return slices.Contains(reachableNames, name)
 	})
-	var dryRunNames []string
-	if !request.Confirm && !plan.isChosen {
-		dryRunNames = reachableNames
-	}
-	offsets, err := s.cluster.FindStoredOffsets(ctx, log.ID, candidates, dryRunNames, recoveryTimeout)
+	offsets, err := s.cluster.FindStoredOffsets(ctx, log.ID, candidates, cluster.DryRun{}, recoveryTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -69,12 +68,27 @@ func (s *Service) planRecovery(
 		}
 	}
 	plan.view = surveyed.viewLog(log)
-	err = cmp.Or(plan.checkNeed(plan.view), plan.checkDryRun(offsets), plan.chooseLongestHistory(candidates, offsets))
+	err = cmp.Or(plan.checkNeed(plan.view), plan.chooseLongestHistory(candidates, offsets))
 	if err != nil {
 		return nil, err
 	}
 	survivor := plan.Survivor.Node()
-	return plan, plan.checkFirstOffset(state.NodeName(survivor), offsets[survivor].GetUnverifiedFirstOffset())
+	plan.endOffset = findEndOffset(offsets[survivor])
+	err = plan.checkFirstOffset(state.NodeName(survivor), offsets[survivor].GetUnverifiedFirstOffset())
+	if err != nil || plan.isChosen {
+		return plan, err
+	}
+	if request.Confirm {
+		return plan, plan.checkDryRun(offsets)
+	}
+	dryRun := cluster.DryRun{NodeNames: reachableNames, Offset: plan.Offset}
+	_, err = s.cluster.FindStoredOffsets(ctx, log.ID, candidates, dryRun, recoveryTimeout)
+	return plan, err
+}
+
+// findEndOffset returns the end of the records that a node has in its store and its entries together.
+func findEndOffset(response *clusterv1.FindStoredOffsetResponse) uint64 {
+	return max(response.GetNextOffset(), response.GetReplicaNextOffset())
 }
 
 func listUniqueNodeNames(state *catalog.State, nodes []ids.NodeID) (names []string) {
@@ -100,15 +114,21 @@ func (p *recoveryPlan) checkNeed(view *logView) error {
 	return nil
 }
 
-// checkDryRun refuses to leave out a node whose history the operator has seen considered.
+// checkDryRun refuses to leave out a node whose history the operator has seen considered, or to lose more than the
+// operator has seen.
 func (p *recoveryPlan) checkDryRun(offsets storedOffsetsByNode) error {
 	for _, response := range offsets {
 		for _, name := range response.DryRunNodes {
-			if !p.isChosen && slices.Contains(p.unreachableNames, name) {
+			if slices.Contains(p.unreachableNames, name) {
 				return fmt.Errorf("%w: node %s reported its records of log %q to the last run without --yes, and does "+
 					"not answer now; bring it back, or run the command without --yes again to see the loss without it",
 					catalog.ErrPrecondition, name, p.view.log.Name)
 			}
+		}
+		if p.Offset < response.DryRunOffset {
+			return fmt.Errorf("%w: records of log %q from offset %d on may be lost, but the last run without --yes reported "+
+				"offset %d; run the command without --yes again to accept that",
+				catalog.ErrPrecondition, p.view.log.Name, p.Offset, response.DryRunOffset)
 		}
 	}
 	return nil
@@ -147,7 +167,13 @@ func (s *Service) recheckPlan(ctx context.Context, state *catalog.State, plan *r
 	if hasChanged {
 		return errChanged
 	}
-	return nil
+	// The last entry tells nothing about a store, and that of a chosen survivor may advance.
+	survivor := plan.Survivor.Node()
+	offsets, err := s.cluster.FindStoredOffsets(ctx, log.ID, []ids.NodeID{survivor}, cluster.DryRun{}, recoveryTimeout)
+	if err == nil && findEndOffset(offsets[survivor]) < min(plan.Offset, plan.endOffset) {
+		return errChanged
+	}
+	return err
 }
 
 // findLastEntry returns the zero position unless the replica id is running.
@@ -207,6 +233,9 @@ func (p *recoveryPlan) chooseLongestHistory(nodes []ids.NodeID, offsets storedOf
 	p.Survivor = ids.ReplicaID(best.GetReplicaId())
 	p.Offset = max(best.GetNextOffset(), offsets[p.Survivor.Node()].GetNextOffset())
 	endOffset := max(p.Offset, offsets[p.Survivor.Node()].GetReplicaNextOffset())
+	if offsets[p.Survivor.Node()].GetIsSoleVoter() {
+		p.Offset = endOffset
+	}
 	for _, id := range nodes {
 		// The catalog continues from its newest copy, so it needs no store.
 		if storedOffset := offsets[id].NextOffset; storedOffset > endOffset && log.ID != ids.CatalogLog {
@@ -215,6 +244,7 @@ func (p *recoveryPlan) chooseLongestHistory(nodes []ids.NodeID, offsets storedOf
 			endOffset = storedOffset
 		}
 	}
+	p.excludeReusedOffsets()
 	if p.view.isDiverged() {
 		p.Offset = 0 // The histories may differ anywhere.
 	}
@@ -223,6 +253,20 @@ func (p *recoveryPlan) chooseLongestHistory(nodes []ids.NodeID, offsets storedOf
 			"if none will return, delete the log with --force", catalog.ErrPrecondition, log.Name)
 	}
 	return nil
+}
+
+// excludeReusedOffsets lowers Offset to that of each recovery of the survivor that a restored copy of it may precede. The
+// log has had other records than the copy from there on. Each recovery that the copy follows may have forced one term.
+func (p *recoveryPlan) excludeReusedOffsets() {
+	isSuspect := slices.ContainsFunc(p.view.replicas, func(status *weirv1.ReplicaStatus) bool {
+		return ids.ReplicaID(status.ReplicaId) == p.Survivor && status.State == stateSuspect
+	})
+	forceCount, _ := raft.SplitCompactTerm(raft.CompactTerm(p.view.findLastEntry(p.Survivor).Term))
+	for index, earlier := range p.view.log.Recoveries {
+		if isSuspect && index >= int(forceCount) && earlier.Survivor == p.Survivor {
+			p.Offset = min(p.Offset, earlier.Offset)
+		}
+	}
 }
 
 // checkFirstOffset refuses a survivor whose store begins at firstOffset, unless a replica has trimmed that far. If the

@@ -175,12 +175,14 @@ func (*IdentifyRequest) Descriptor() ([]byte, []int) {
 type IdentifyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the node belongs to no cluster.
-	ClusterId     string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	NodeId        uint32 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	DiskId        string `protobuf:"bytes,4,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeId    uint32 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Name      string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	DiskId    string `protobuf:"bytes,4,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// The highest cluster version that the node supports, or 0 if that is below 3.
+	MaxClusterVersion uint32 `protobuf:"varint,5,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *IdentifyResponse) Reset() {
@@ -239,6 +241,13 @@ func (x *IdentifyResponse) GetDiskId() string {
 		return x.DiskId
 	}
 	return ""
+}
+
+func (x *IdentifyResponse) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
 }
 
 type JoinRequest struct {
@@ -2056,7 +2065,9 @@ type FindStoredOffsetRequest struct {
 	// With repair: damage that remains is reported in damaged_offset and is no failure.
 	AcceptDamage bool `protobuf:"varint,5,opt,name=accept_damage,json=acceptDamage,proto3" json:"accept_damage,omitempty"`
 	// The nodes that a dry run has reached. Unless it is empty, it replaces the list that the node returns.
-	DryRunNodes   []string `protobuf:"bytes,6,rep,name=dry_run_nodes,json=dryRunNodes,proto3" json:"dry_run_nodes,omitempty"`
+	DryRunNodes []string `protobuf:"bytes,6,rep,name=dry_run_nodes,json=dryRunNodes,proto3" json:"dry_run_nodes,omitempty"`
+	// With dry_run_nodes: the offset that the dry run reports.
+	DryRunOffset  uint64 `protobuf:"varint,7,opt,name=dry_run_offset,json=dryRunOffset,proto3" json:"dry_run_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2133,6 +2144,13 @@ func (x *FindStoredOffsetRequest) GetDryRunNodes() []string {
 	return nil
 }
 
+func (x *FindStoredOffsetRequest) GetDryRunOffset() uint64 {
+	if x != nil {
+		return x.DryRunOffset
+	}
+	return 0
+}
+
 type FindStoredOffsetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The offset after the last stored record.
@@ -2147,8 +2165,12 @@ type FindStoredOffsetResponse struct {
 	DryRunNodes []string `protobuf:"bytes,5,rep,name=dry_run_nodes,json=dryRunNodes,proto3" json:"dry_run_nodes,omitempty"`
 	// The first stored offset, if neither a replica nor retention explains the absence of earlier records. Otherwise 0.
 	UnverifiedFirstOffset uint64 `protobuf:"varint,6,opt,name=unverified_first_offset,json=unverifiedFirstOffset,proto3" json:"unverified_first_offset,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// With dry_run_nodes: the offset that the dry run has reported.
+	DryRunOffset uint64 `protobuf:"varint,7,opt,name=dry_run_offset,json=dryRunOffset,proto3" json:"dry_run_offset,omitempty"`
+	// Whether all entries up to replica_next_offset are committed, because the replica is its own only voter.
+	IsSoleVoter   bool `protobuf:"varint,8,opt,name=is_sole_voter,json=isSoleVoter,proto3" json:"is_sole_voter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FindStoredOffsetResponse) Reset() {
@@ -2221,6 +2243,20 @@ func (x *FindStoredOffsetResponse) GetUnverifiedFirstOffset() uint64 {
 		return x.UnverifiedFirstOffset
 	}
 	return 0
+}
+
+func (x *FindStoredOffsetResponse) GetDryRunOffset() uint64 {
+	if x != nil {
+		return x.DryRunOffset
+	}
+	return 0
+}
+
+func (x *FindStoredOffsetResponse) GetIsSoleVoter() bool {
+	if x != nil {
+		return x.IsSoleVoter
+	}
+	return false
 }
 
 type StoppedReplica struct {
@@ -2401,13 +2437,14 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12,\n" +
 	"\x12catalog_history_id\x18\x03 \x01(\x04R\x10catalogHistoryId\"\x11\n" +
-	"\x0fIdentifyRequest\"w\n" +
+	"\x0fIdentifyRequest\"\xa7\x01\n" +
 	"\x10IdentifyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x17\n" +
-	"\adisk_id\x18\x04 \x01(\tR\x06diskId\"\xaf\x03\n" +
+	"\adisk_id\x18\x04 \x01(\tR\x06diskId\x12.\n" +
+	"\x13max_cluster_version\x18\x05 \x01(\rR\x11maxClusterVersion\"\xaf\x03\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -2554,14 +2591,15 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\"\x18\n" +
-	"\x16ForceSoleVoterResponse\"\xf3\x01\n" +
+	"\x16ForceSoleVoterResponse\"\x99\x02\n" +
 	"\x17FindStoredOffsetRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12\x16\n" +
 	"\x06repair\x18\x03 \x01(\bR\x06repair\x12&\n" +
 	"\x0fsource_node_ids\x18\x04 \x03(\rR\rsourceNodeIds\x12#\n" +
 	"\raccept_damage\x18\x05 \x01(\bR\facceptDamage\x12\"\n" +
-	"\rdry_run_nodes\x18\x06 \x03(\tR\vdryRunNodes\"\xd0\x02\n" +
+	"\rdry_run_nodes\x18\x06 \x03(\tR\vdryRunNodes\x12$\n" +
+	"\x0edry_run_offset\x18\a \x01(\x04R\fdryRunOffset\"\x9a\x03\n" +
 	"\x18FindStoredOffsetResponse\x12\x1f\n" +
 	"\vnext_offset\x18\x01 \x01(\x04R\n" +
 	"nextOffset\x12.\n" +
@@ -2569,7 +2607,9 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0edamaged_offset\x18\x03 \x01(\x04H\x00R\rdamagedOffset\x88\x01\x01\x12H\n" +
 	"\x0fstopped_replica\x18\x04 \x01(\v2\x1f.weir.cluster.v1.StoppedReplicaR\x0estoppedReplica\x12\"\n" +
 	"\rdry_run_nodes\x18\x05 \x03(\tR\vdryRunNodes\x126\n" +
-	"\x17unverified_first_offset\x18\x06 \x01(\x04R\x15unverifiedFirstOffsetB\x11\n" +
+	"\x17unverified_first_offset\x18\x06 \x01(\x04R\x15unverifiedFirstOffset\x12$\n" +
+	"\x0edry_run_offset\x18\a \x01(\x04R\fdryRunOffset\x12\"\n" +
+	"\ris_sole_voter\x18\b \x01(\bR\visSoleVoterB\x11\n" +
 	"\x0f_damaged_offset\"y\n" +
 	"\x0eStoppedReplica\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +

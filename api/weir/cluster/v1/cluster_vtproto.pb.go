@@ -133,6 +133,11 @@ func (m *IdentifyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.DiskId) > 0 {
 		i -= len(m.DiskId)
 		copy(dAtA[i:], m.DiskId)
@@ -1882,6 +1887,11 @@ func (m *FindStoredOffsetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DryRunOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DryRunOffset))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.DryRunNodes) > 0 {
 		for iNdEx := len(m.DryRunNodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DryRunNodes[iNdEx])
@@ -1978,6 +1988,21 @@ func (m *FindStoredOffsetResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSoleVoter {
+		i--
+		if m.IsSoleVoter {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.DryRunOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DryRunOffset))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.UnverifiedFirstOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnverifiedFirstOffset))
@@ -2255,6 +2280,9 @@ func (m *IdentifyResponse) SizeVT() (n int) {
 	l = len(m.DiskId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2938,6 +2966,9 @@ func (m *FindStoredOffsetRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.DryRunOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DryRunOffset))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2969,6 +3000,12 @@ func (m *FindStoredOffsetResponse) SizeVT() (n int) {
 	}
 	if m.UnverifiedFirstOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnverifiedFirstOffset))
+	}
+	if m.DryRunOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DryRunOffset))
+	}
+	if m.IsSoleVoter {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3378,6 +3415,25 @@ func (m *IdentifyResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.DiskId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
+			}
+			m.MaxClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8168,6 +8224,25 @@ func (m *FindStoredOffsetRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error
 			}
 			m.DryRunNodes = append(m.DryRunNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DryRunOffset", wireType)
+			}
+			m.DryRunOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DryRunOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8372,6 +8447,45 @@ func (m *FindStoredOffsetResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) erro
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DryRunOffset", wireType)
+			}
+			m.DryRunOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DryRunOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSoleVoter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSoleVoter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9248,6 +9362,25 @@ func (m *IdentifyResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 			}
 			m.DiskId = stringValue
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxClusterVersion", wireType)
+			}
+			m.MaxClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14065,6 +14198,25 @@ func (m *FindStoredOffsetRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int)
 			}
 			m.DryRunNodes = append(m.DryRunNodes, stringValue)
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DryRunOffset", wireType)
+			}
+			m.DryRunOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DryRunOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14273,6 +14425,45 @@ func (m *FindStoredOffsetResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DryRunOffset", wireType)
+			}
+			m.DryRunOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DryRunOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSoleVoter", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSoleVoter = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
