@@ -112,6 +112,9 @@ func (r *recovery) runTurn(ctx context.Context, request Request) error {
 			m.installBytes.Release(weight)
 		}
 	}
+	if unusable, isUnusable := errors.AsType[*engine.UnusableImportError](err); isUnusable {
+		err = errors.Join(err, r.discardReplaceableImport(ctx, request, source, unusable))
+	}
 	if err == nil {
 		clear(r.failureCounts)
 		return nil
@@ -174,9 +177,10 @@ func (r *recovery) installCheckpoint(log ids.LogID, checkpoint checkpoint.Checkp
 	m.mutex.Unlock()
 	// The replica may cancel the recovery as a result of this very installation, so only Close aborts it.
 	err := m.config.Store.Install(m.ctx, log, checkpoint)
+	_, isUnusable := errors.AsType[*engine.UnusableImportError](err)
 	// After a forced recovery, inherited bytes of the former history may begin beyond the end of the new one.
 	if errors.Is(err, store.ErrDiverged) ||
-		(errors.Is(err, engine.ErrIncompleteSnapshot) && raft.IsForcedTerm(checkpoint.Term)) {
+		(errors.Is(err, engine.ErrIncompleteSnapshot) && !isUnusable && raft.IsForcedTerm(checkpoint.Term)) {
 		// The imported bytes are unusable, and no later chunk would replace them.
 		err = errors.Join(err, m.config.Store.DiscardImport(log))
 	}
@@ -190,4 +194,20 @@ func (r *recovery) installCheckpoint(log ids.LogID, checkpoint checkpoint.Checkp
 	defer m.mutex.Unlock()
 	r.requested = r.requested && (r.request.TargetIndex > checkpoint.Index || r.requestCount != requestCount)
 	return err
+}
+
+// discardReplaceableImport discards the imported bytes once source, or else another one of request, has sent an intact
+// copy of each frame. Without that copy, the next transfer could not finish either.
+func (r *recovery) discardReplaceableImport(
+	ctx context.Context, request Request, source ids.NodeID, unusable *engine.UnusableImportError,
+) error {
+	sources := append([]ids.NodeID{source}, request.Sources...)
+	for from := unusable.From; from.Byte < unusable.EndByte; {
+		chunk, err := r.manager.FetchChunk(ctx, request.Log, sources, from)
+		if err != nil {
+			return err
+		}
+		from = chunk.End
+	}
+	return r.manager.config.Store.DiscardImport(request.Log)
 }

@@ -101,11 +101,15 @@ func TestNewReplicaCatchesUpOnAStoreWithoutItsFirstSegment(t *testing.T) {
 	n = startReplica(t, fs, h, 0)
 
 	source := startReplica(t, vfs.NewMemFS(), h, 200)
-	require.ErrorIs(t, n.install(source), ErrIncompleteSnapshot)
+	err := n.install(source)
+	require.ErrorIs(t, err, ErrIncompleteSnapshot)
+	require.NotErrorAs(t, err, new(*UnusableImportError))
 	require.Equal(t, expected, listSegments(t, fs), "the source lacks the last records")
 
 	source.applyUpTo(testLog, h, 300)
-	require.ErrorIs(t, n.install(source), ErrIncompleteSnapshot)
+	require.ErrorAs(t, n.install(source), new(*UnusableImportError))
+	require.Equal(t, expected, listSegments(t, fs), "the records of the source may be damaged")
+	require.NoError(t, n.DiscardImport(testLog))
 	n.pull(source, math.MaxInt)
 	require.NoError(t, n.install(source))
 	n.requireHistory(testLog, h)

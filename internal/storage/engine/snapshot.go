@@ -221,18 +221,35 @@ func (im *importer) installCheckpoint(
 			firstKeyOffset = log.state.sequencer.NextOffset()
 		}
 		err := im.installState(log, state, firstKeyOffset)
+		if isSalvage {
+			return err
+		}
 		// No further transfer would replace the imported bytes that are wrong.
-		isUnusable := errors.Is(err, store.ErrDiverged) || errors.Is(err, store.ErrCorrupt)
-		// Nor would it supply the records before an inherited store. The source has everything that is discarded.
+		if errors.Is(err, store.ErrDiverged) {
+			return errors.Join(err, im.discardUnapplied(log))
+		}
+		// Nor would it replace damaged ones, or supply the records before an inherited store.
 		imported := log.getImportStore().Extent()
 		lacksFirstRecords := errors.Is(err, ErrIncompleteSnapshot) &&
 			imported.Start.Offset > state.sequencer.FirstOffset() && imported.End.Byte <= state.extent.End.Byte
-		if !isSalvage && (isUnusable || lacksFirstRecords) {
-			err = errors.Join(err, im.discardUnapplied(log))
+		if errors.Is(err, store.ErrCorrupt) || lacksFirstRecords {
+			return &UnusableImportError{From: log.view.Load().extent.End, EndByte: state.extent.End.Byte, cause: err}
 		}
 		return err
 	})
 }
+
+// UnusableImportError means that Install cannot succeed before a call of DiscardImport. Some of the imported frames may
+// be the only intact copy, so the caller first checks that other replicas can supply the stream from From to EndByte.
+type UnusableImportError struct {
+	From    store.Position
+	EndByte uint64
+	cause   error
+}
+
+func (e *UnusableImportError) Error() string { return e.cause.Error() }
+
+func (e *UnusableImportError) Unwrap() error { return e.cause }
 
 // waitForImportSync makes the imported bytes durable in a batch of checkpoints. Thousands of small recoveries then
 // share a few syncs, and installState usually finds nothing left to sync.

@@ -1,6 +1,7 @@
 package fencing
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -223,5 +224,50 @@ func TestLaterStoreOfARecoveredLogStaysOutOfItsArchive(t *testing.T) {
 		f.restartWithoutFiles(holder, "/wal/")
 		require.ElementsMatch(t, expectedFiles, listArchiveFiles())
 		require.Equal(t, [][]string{{"former"}, {"former"}}, f.exportArchives(testLog))
+	})
+}
+
+// findSegmentValue returns the segment of node that contains value and its file offset, or an empty path.
+func (f fixture) findSegmentValue(node *virtual.Node, value string) (path string, fileOffset int64) {
+	for _, path := range node.Disk.ListFiles(virtual.DataDirectory) {
+		if filepath.Ext(path) != ".seg" {
+			continue
+		}
+		content, err := vfs.ReadFile(node.Disk.Files(), path)
+		require.NoError(f.t, err)
+		if index := bytes.Index(content, []byte(value)); index >= 0 {
+			return path, int64(index)
+		}
+	}
+	return "", 0
+}
+
+func TestIncompleteInheritedStoreStaysWhileItHasTheOnlyIntactCopy(t *testing.T) {
+	const value = "in the second segment"
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		f.fillSegment()
+		f.appendWithoutKey(value)
+		f.appendWithoutKey(strings.Repeat("x", 100_000))
+		time.Sleep(checkpointTime)
+		inheritor := f.Nodes[2]
+		// All replicas have the value at the same file offset.
+		_, fileOffset := f.findSegmentValue(inheritor, value)
+		flipOtherCopies := func() {
+			for _, node := range f.ListOthers(inheritor) {
+				path, _ := f.findSegmentValue(node, value[1:])
+				require.NoError(t, node.Disk.FlipBit(path, fileOffset))
+			}
+		}
+		flipOtherCopies()
+		inheritor.Stop()
+		firstSegment, _ := f.findSegmentValue(inheritor, "shared")
+		require.NoError(t, inheritor.Disk.RemoveFile(firstSegment))
+		f.loseWALs(inheritor)
+		path, _ := f.findSegmentValue(inheritor, value)
+		require.NotEmpty(t, path)
+
+		flipOtherCopies()
+		f.WaitUntilHealthy()
+		f.VerifyReplicas()
 	})
 }
