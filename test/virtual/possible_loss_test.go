@@ -35,6 +35,22 @@ func eraseLastWrite(t *testing.T, node *Node) {
 	}
 }
 
+// refuseFramesAfterLastValue keeps lastValue in the last frame of the WAL. If a periodic frame followed it, its damage
+// would be a corrupt WAL, which is another fault than an unreadable last write.
+func refuseFramesAfterLastValue(node *Node) {
+	node.ObserveWrites(func(write disk.Write) {
+		if !strings.Contains(write.Path, "/wal/") || !bytes.Contains(write.Data, []byte(lastValue)) {
+			return
+		}
+		node.Disk.Files().SetHook(func(operation vfs.Operation, path string) error {
+			if operation == vfs.OpWrite && path == write.Path {
+				return vfs.ErrNoSpace
+			}
+			return nil
+		})
+	})
+}
+
 // listPossibleLosses returns the logs that wait for an operator, and the messages that say so.
 func listPossibleLosses(t *testing.T, c *Cluster) (logs []string, messages string) {
 	status, err := c.Admin().GetStatus(t.Context(), &weirv1.GetStatusRequest{})
@@ -77,12 +93,17 @@ func TestLogWaitsForAnOperatorIfEveryCopyOfAnAppendMayBeLost(t *testing.T) {
 				holders := c.FindReplicas(testLog)
 				time.Sleep(10 * time.Second)
 				backup := holders[0].Disk.Clone()
+				for _, node := range holders {
+					refuseFramesAfterLastValue(node)
+				}
 				appendAtOffset(t, c, lastValue, 1)
 				time.Sleep(10 * time.Millisecond)
 				for _, node := range c.Nodes {
 					test.stop(node)
 				}
 				for _, node := range holders {
+					node.ObserveWrites(func(disk.Write) {})
+					node.Disk.Files().SetHook(nil)
 					damageOrRestore(t, node, test.damage, backup)
 				}
 				restartNodes(c.Nodes)
