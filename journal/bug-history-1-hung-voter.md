@@ -1,4 +1,4 @@
-# history-1: a follower with a hung disk blocks an election
+# history-1: a follower with a hung disk blocks an election (open)
 
 Found by the independent history check. Two restarted nodes elected no leader in 40 s while the third node's fsync hung.
 
@@ -26,3 +26,4 @@ None.
 `TestRestartedMajorityDoesNotWaitForAnEntryThatAHungDiskHasNotStored`,
 `TestRestartedMajorityResumesWhileTheStartOfANodeHangs`, `TestRestartedMajorityWaitsForAnUnstartedReplicaThatIsAhead` and
 `TestLogWithoutALeaderNamesAHungVoterOnlyIfItsLogIsAhead`.
+`TestRestartedMajorityResumesBesideAHungVoterThatIsAhead` is expected to fail.

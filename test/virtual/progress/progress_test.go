@@ -17,6 +17,7 @@ import (
 	"github.com/saltmarsh/weir/client"
 	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/internal/app/loadgen"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -150,28 +151,44 @@ func TestRestartedMajorityResumesWhileTheStartOfANodeHangs(t *testing.T) {
 	})
 }
 
+// restartBehindHungVoter creates log and restarts its nodes. It returns the one whose disk hangs and whose log is ahead.
+func restartBehindHungVoter(t *testing.T, c *virtual.Cluster, log string) *virtual.Node {
+	c.CreateLogs(3, log)
+	require.NoError(t, appendProbe(t, c, log))
+	c.VerifyReplicas()
+	nodes := c.FindReplicas(log)
+	// The leader stores an append before it notices that its followers are gone.
+	nodes[1].SetFrozen(true)
+	nodes[2].SetFrozen(true)
+	require.Error(t, appendProbe(t, c, log))
+	for _, node := range nodes {
+		node.Kill()
+	}
+	startWithHungDisk(t, nodes[0])
+
+	nodes[1].Start()
+	nodes[2].Start()
+	time.Sleep(resumeTimeout)
+	return nodes[0]
+}
+
+func TestRestartedMajorityResumesBesideAHungVoterThatIsAhead(t *testing.T) {
+	t.Parallel()
+	const log = "payments"
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		restartBehindHungVoter(t, c, log)
+		err := appendProbe(t, c, log)
+		knownbug.ExpectFailure(t, "history-1", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
 func TestRestartedMajorityWaitsForAnUnstartedReplicaThatIsAhead(t *testing.T) {
 	t.Parallel()
 	const log = "payments"
 	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
-		c.CreateLogs(3, log)
-		require.NoError(t, appendProbe(t, c, log))
-		c.VerifyReplicas()
-		nodes := c.FindReplicas(log)
-		// The leader stores an append before it notices that its followers are gone.
-		nodes[1].SetFrozen(true)
-		nodes[2].SetFrozen(true)
+		hung := restartBehindHungVoter(t, c, log)
 		require.Error(t, appendProbe(t, c, log))
-		for _, node := range nodes {
-			node.Kill()
-		}
-		startWithHungDisk(t, nodes[0])
-
-		nodes[1].Start()
-		nodes[2].Start()
-		time.Sleep(resumeTimeout)
-		require.Error(t, appendProbe(t, c, log))
-		nodes[0].Kill()
+		hung.Kill()
 		time.Sleep(resumeTimeout)
 		require.NoError(t, appendProbe(t, c, log))
 	})
