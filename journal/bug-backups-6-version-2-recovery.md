@@ -6,6 +6,12 @@ Found by the independent test of the restore procedure. The returning nodes repl
 
 At cluster version 2 a recovery has no nonce, so its history ID is below that of any recovery with one.
 
+## Partial fix
+
+If every member answers and supports version 3, as in the documented restore of a cluster, the controller would raise the version a moment
+later anyway. The survivor now commits three deltas at once: the recovery, the rise, and the recovery again with a nonce. The first
+remains as the catalog that tells former nodes of v0.2.0 of their removal. The question delays a recovery at version 2 by up to 1.5 s.
+
 ## Why it is open
 
 The absent members may still run v0.2.0, and the recovering node cannot know. Three designs were rejected without being built:
@@ -16,4 +22,4 @@ The absent members may still run v0.2.0, and the recovering node cannot know. Th
 
 ## Test
 
-`TestLaterRecoveryOfACopyAtClusterVersion2Wins` is expected to fail.
+`TestLaterRestoreOfAllCopiesAtClusterVersion2Wins` shows the fix. `TestLaterRecoveryOfACopyAtClusterVersion2Wins` is expected to fail.

@@ -167,10 +167,24 @@ func (c *Cluster) WaitForNodes(
 
 // ProbeNodes returns those of nodes that answer under their own identity within timeout.
 func (c *Cluster) ProbeNodes(ctx context.Context, nodes []ids.NodeID, timeout time.Duration) map[ids.NodeID]bool {
-	reachable, _ := callClusterService(ctx, c, nodes, timeout, func(ctx context.Context, client catalogsync.NodeClient) (bool, error) {
-		response, err := client.Identify(ctx, &clusterv1.IdentifyRequest{})
-		return response.GetClusterId() == client.Recipient.ClusterId &&
-			response.GetNodeId() == client.Recipient.NodeId, err
-	})
+	reachable := map[ids.NodeID]bool{}
+	for id, identity := range c.identifyNodes(ctx, nodes, timeout) {
+		reachable[id] = identity != nil
+	}
 	return reachable
+}
+
+// identifyNodes returns the answers of nodes that arrive within timeout. That of a node with another identity is nil.
+func (c *Cluster) identifyNodes(
+	ctx context.Context, nodes []ids.NodeID, timeout time.Duration,
+) map[ids.NodeID]*clusterv1.IdentifyResponse {
+	identities, _ := callClusterService(ctx, c, nodes, timeout,
+		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.IdentifyResponse, error) {
+			response, err := client.Identify(ctx, &clusterv1.IdentifyRequest{})
+			if response.GetClusterId() != client.Recipient.ClusterId || response.GetNodeId() != client.Recipient.NodeId {
+				return nil, err
+			}
+			return response, err
+		})
+	return identities
 }

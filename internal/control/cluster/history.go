@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"context"
+	"slices"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
@@ -41,12 +42,34 @@ func (s *session) recordCatalogRecovery(ctx context.Context, state *catalog.Stat
 		}
 	}
 	recovery.Nonce = state.GenerateRecoveryNonce()
-	encoded, err := (&catalog.Delta{CatalogRecovery: &recovery}).Encode(state.ClusterVersion())
-	if err != nil {
-		return false, err
+	deltas := []*catalog.Delta{{CatalogRecovery: &recovery}}
+	// Without a nonce, this history loses to each earlier one that has one. The first delta remains as the catalog for
+	// former nodes of cluster version 2; see findPreUpgradeState.
+	if recovery.Nonce == 0 && s.isSupportedByAll(ctx, state, ids.ClusterVersion3) {
+		deltas = append(deltas, &catalog.Delta{ClusterVersion: ids.ClusterVersion3})
+		repeated := recovery
+		repeated.Nonce = state.Apply(deltas...).GenerateRecoveryNonce()
+		deltas = append(deltas, &catalog.Delta{CatalogRecovery: &repeated})
 	}
-	_, err = s.appendDelta(ctx, state.Position(), encoded)
+	if ctx.Err() != nil {
+		return false, ctx.Err() // A node may have had no time to answer.
+	}
+	encoded := make([][]byte, len(deltas))
+	for index, delta := range deltas {
+		encoded[index], err = delta.Encode(state.ClusterVersion())
+		if err != nil {
+			return false, err
+		}
+	}
+	_, err = s.appendDelta(ctx, state.Position(), encoded...)
 	return true, err
+}
+
+// isSupportedByAll reports whether every node of state that can still run answers now and supports version.
+func (s *session) isSupportedByAll(ctx context.Context, state *catalog.State, version ids.ClusterVersion) bool {
+	nodes := slices.DeleteFunc(state.NodeIDs(), func(id ids.NodeID) bool { return state.Node(id).State == catalog.NodeReplaced })
+	identities := s.identifyNodes(ctx, nodes, catalogsync.AttemptTimeout)
+	return !slices.ContainsFunc(nodes, func(id ids.NodeID) bool { return identities[id].GetMaxClusterVersion() < uint32(version) })
 }
 
 // exchangeCatalogs makes this node and the one of client, which follows the history otherID, both follow the later one.

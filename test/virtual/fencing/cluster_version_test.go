@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -64,5 +65,34 @@ func TestFailedArchiveIsRepeatedAtClusterVersion1(t *testing.T) {
 		holder.Disk.Files().SetHook(nil)
 		time.Sleep(healTime)
 		require.Equal(t, [][]string{{"only"}}, f.exportArchives(unreplicatedLog))
+	})
+}
+
+func TestLaterRestoreOfAllCopiesAtClusterVersion2Wins(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(_ *testing.T, f fixture) {
+		founders := slices.Clone(f.Nodes)
+		f.lowerClusterVersion(ids.ClusterVersion2)
+		backups := f.backUpNodes(backupSet{}, founders...)
+		added := f.AddNode()
+		added.Start()
+		time.Sleep(healTime)
+		killNodes(founders...)
+		f.recoverLogs(added, catalogLog)
+		time.Sleep(healTime)
+
+		added.Kill()
+		f.restoreNodes(backups, founders...)
+		f.recoverLogs(founders[0], catalogLog, testLog)
+		f.appendValues(founders[0], testLog, "later")
+		time.Sleep(healTime)
+		f.createLog(founders[0], "orders", 3)
+		f.appendValues(founders[0], "orders", "later")
+		added.Start()
+		time.Sleep(time.Minute)
+		for log, expected := range map[string][]string{testLog: {"shared", "later"}, "orders": {"later"}} {
+			values, err := f.readValues(founders[0], log)
+			require.NoError(f.t, err, "log=%s", log)
+			require.Equal(f.t, expected, values)
+		}
 	})
 }
