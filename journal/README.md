@@ -164,6 +164,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [flow-5: a long recovery ignores retention and fills the disk](bug-flow-5-recovery-ignores-retention.md)
 - [flow-6: `--throttle-writers` does nothing over many logs](bug-flow-6-throttle-over-many-logs.md)
 - [groups-1, groups-4: the fix of kafka-log-6 stored KafkaJS batches twice](bug-groups-1-rewound-duplicate.md)
+- [An unfinished deletion deleted later offsets (groups-2, groups-3)](bug-groups-2-unfinished-deletion.md)
 - [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)
 - [guards-2: lookups of a frequent key take twice the memory limit](bug-guards-2-frequent-key.md)
 - [guards-3: a valid token gets 401 instead of 503](bug-guards-3-unchecked-token.md)
@@ -191,9 +192,9 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-20: stuck readers make every read busy](bug-journal-20-stuck-readers.md)
 - [journal-21: memory outside every budget, and shares above the limit (partly open)](bug-journal-21-uncharged-memory.md)
 - [journal-22: a live majority waits after torn writes or `chmod -R` (partly open)](bug-journal-22-waits-after-a-crash.md)
-- [journal-25: a cut-off node accepts a revoked token, and deleted records stay in reused files (partly open)](bug-journal-25-revocation-and-reuse.md)
 - [journal-23: deadlines are missed while no majority is fast (open)](bug-journal-23-no-fast-majority.md)
 - [journal-24: an overload of large appends reaches quiet logs (open)](bug-journal-24-quiet-logs.md)
+- [journal-25: a cut-off node accepts a revoked token, and deleted records stay in reused files (partly open)](bug-journal-25-revocation-and-reuse.md)
 - [journal-26: a write error can be lost with over 8,192 open files](bug-journal-26-lost-write-error.md)
 - [journal-27: `weir status` misjudges moves and recovery times](bug-journal-27-status-of-moves.md)
 - [journal-28: without a page cache, each WAL entry is one disk request (open)](bug-journal-28-no-page-cache.md)
@@ -215,7 +216,6 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A topic change planned on a stale catalog](bug-kafka-groups-7-stale-catalog.md)
 - [A token added a partition to a foreign topic](bug-kafka-groups-8-foreign-partition.md)
 - [A refused DeleteGroups had deleted the offsets](bug-kafka-groups-9-refused-deletion.md)
-- [An unfinished deletion deleted later offsets](bug-groups-2-unfinished-deletion.md)
 - [Java's producer stored records twice after a freeze](bug-kafka-log-1-java-duplicates.md)
 - [Kafka clients stayed on a node that had lost the leader](bug-kafka-log-2-isolated-node.md)
 - [A different batch was acknowledged as a retry](bug-kafka-log-3-false-retry.md)
