@@ -10,6 +10,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/budget"
 	"github.com/saltmarsh/weir/internal/core/credit"
+	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
@@ -67,7 +68,7 @@ type Config struct {
 	// block. The default returns ids.MaxClusterVersion.
 	GetClusterVersion func() ids.ClusterVersion
 	// AreSettingsCurrent, if not nil, is replica.Host.AreSettingsCurrent. It is goroutine-safe and does not block.
-	AreSettingsCurrent func(log ids.LogID, startTime time.Time) bool
+	AreSettingsCurrent func(log ids.LogID, configuration raft.Configuration, startTime time.Time) bool
 	// EncodeNewerCatalog, if not nil, returns the node's catalog if it is after the given position, and otherwise nil.
 	EncodeNewerCatalog func(historyID, version uint64) []byte
 	// ThrottleWriters sets credit.Limits.ThrottleWriters.

@@ -269,6 +269,6 @@ func (h *host) restoreStore(checkpoint checkpoint.Checkpoint) {
 	h.store.state = state
 }
 
-func (h *host) AreSettingsCurrent() bool { return true }
+func (h *host) AreSettingsCurrent(raft.Configuration) bool { return true }
 
 func (h *host) ClusterVersion() ids.ClusterVersion { return ids.MaxClusterVersion }

@@ -4,12 +4,12 @@ package cluster
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/sys/timer"
 	"github.com/saltmarsh/weir/internal/sys/wakeup"
@@ -50,25 +50,24 @@ func (c *catalogChecks) listRequestedPeers() (peers []ids.NodeID) {
 }
 
 // areSettingsCurrent reports whether the local replica of id has every change of settings that ConfirmSettings
-// accepted before startTime, which is not before its election. It does not block. Only a majority of the log's voters
-// proves that: a relay, or a deposed leader of the catalog, may have missed the change too.
-func (s *session) areSettingsCurrent(id ids.LogID, startTime time.Time) bool {
+// accepted before startTime, which is not before its election. It does not block. Only a quorum of the replica's
+// configuration proves that: a relay, a deposed leader of the catalog or a former voter may have missed the change too.
+func (s *session) areSettingsCurrent(id ids.LogID, configuration raft.Configuration, startTime time.Time) bool {
 	reconciled := s.reconciled.Load()
 	if reconciled == nil || reconciled.Log(id) == nil {
 		return false
 	}
-	log := reconciled.Log(id)
 	settings := reconciled.SelectSettings(id, s.retentionCatalog.Load())
-	checkedCount := 0
-	for _, node := range log.VoterNodes() {
-		if node == s.identity.NodeID || s.catalogChecks.checkPeer(node, startTime) {
-			checkedCount++
-		}
-	}
+	isChecked := configuration.HasQuorum(func(voter ids.ReplicaID) bool {
+		return voter.Node() == s.identity.NodeID || s.catalogChecks.checkPeer(voter.Node(), startTime)
+	})
 	// The catalog is read last, so that it has what those checks have fetched.
 	newest := s.Catalog().Log(id)
-	return checkedCount > len(log.Voters)/2 &&
-		newest != nil && newest.Settings == settings && slices.Equal(newest.Voters, log.Voters)
+	if !isChecked || newest == nil || newest.Settings != settings {
+		return false
+	}
+	// Other voters than the catalog's show that the node has missed a move.
+	return newest.Moving || configuration.Equal(raft.Configuration{Voters: newest.Voters, Learners: configuration.Learners})
 }
 
 // followPeerCatalogs adopts the copies of the peers that areSettingsCurrent needs.

@@ -185,6 +185,23 @@ func TestReplicaCountChanges(t *testing.T) {
 	}
 }
 
+func TestShrinkingLogRemovesUnreachableNodesFirst(t *testing.T) {
+	for index := range 3 {
+		m := newModel(t, 6, 3, 1)
+		log := *m.state.Logs()[0]
+		kept := log.Voters[index]
+		m.logs[log.ID].leader = kept.Node()
+		m.unreachable = map[ids.NodeID]bool{}
+		for _, voter := range log.Voters {
+			m.unreachable[voter.Node()] = voter != kept
+		}
+		log.ReplicaCount = 1
+		m.state = m.state.Apply(&catalog.Delta{PutLogs: []catalog.Log{log}})
+		m.run(time.Second)
+		require.Equal(t, []ids.ReplicaID{kept}, m.state.Log(log.ID).Voters)
+	}
+}
+
 func TestPausedReplicasLeaveOnlyAnUnhealthyNode(t *testing.T) {
 	m := newModel(t, 4, 1, 40)
 	m.paused[2] = true

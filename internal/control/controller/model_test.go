@@ -33,6 +33,8 @@ type model struct {
 	baselines  map[ids.NodeID]*ReportBaseline
 	// On a slow node, leaders move away by themselves.
 	down, slow, hung, paused, suspect map[ids.NodeID]bool
+	// unreachable nodes replicate, but do not answer the controller.
+	unreachable map[ids.NodeID]bool
 	// pauseCounts is reported for every replica on a node.
 	pauseCounts map[ids.NodeID]uint32
 	// hidesSlowness makes slow nodes report that they are healthy.
@@ -97,7 +99,7 @@ func (m *model) run(duration time.Duration) {
 	for end := m.now + duration; m.now < end; m.now += time.Second {
 		reports := Reports{}
 		for _, id := range m.state.NodeIDs() {
-			if !m.down[id] {
+			if !m.down[id] && !m.unreachable[id] {
 				reports[id] = &clusterv1.ReconcileLeadersResponse{Healthy: !m.slow[id] || m.hidesSlowness}
 			}
 		}
@@ -149,7 +151,9 @@ func (m *model) stepLog(entry *catalog.Log, reports Reports) {
 			report.CurrentVoters = append(report.CurrentVoters, uint64(voter))
 		}
 	}
-	reports[log.leader].Logs = append(reports[log.leader].Logs, report)
+	if !m.unreachable[log.leader] {
+		reports[log.leader].Logs = append(reports[log.leader].Logs, report)
+	}
 }
 
 func (m *model) executePlan(plan Plan) {

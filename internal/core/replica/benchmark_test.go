@@ -321,6 +321,6 @@ func BenchmarkAppendPath(b *testing.B) {
 	}
 }
 
-func (m *benchmarkMember) AreSettingsCurrent() bool { return true }
+func (m *benchmarkMember) AreSettingsCurrent(raft.Configuration) bool { return true }
 
 func (m *benchmarkMember) ClusterVersion() ids.ClusterVersion { return ids.MaxClusterVersion }

@@ -21,8 +21,9 @@ type Host interface {
 	WallClock() int64
 	// ClusterVersion limits the formats that the replica may propose or send. It may be lower after a restart.
 	ClusterVersion() ids.ClusterVersion
-	// AreSettingsCurrent is false while the node may have missed a change of the log's Settings.
-	AreSettingsCurrent() bool
+	// AreSettingsCurrent is false while the node may have missed a change of the log's Settings that a quorum of
+	// configuration has.
+	AreSettingsCurrent(configuration raft.Configuration) bool
 	// GetHealth returns the latest known health of a peer or of the local node. It is called on the hot path.
 	// While the node of a replica's leader is not healthy, the host calls Flush several times a second.
 	GetHealth(node ids.NodeID) health.Report

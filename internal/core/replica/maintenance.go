@@ -44,12 +44,13 @@ func (r *Replica) runMaintenance(now time.Duration) {
 	}
 	plan := r.state.PlanMaintenance(r.buildPolicy(), r.core.Term(), now)
 	dependsOnSettings := plan.Command == sequencer.CommandTrim || plan.Command == sequencer.CommandShortenKeys
+	configuration, _ := r.core.Configuration()
 	switch {
 	case plan.Command == 0:
 		m.planTime = NoDeadline
 	case plan.Delay > 0:
 		m.planTime = now + plan.Delay
-	case dependsOnSettings && !r.host.AreSettingsCurrent():
+	case dependsOnSettings && !r.host.AreSettingsCurrent(configuration):
 		m.planTime = now + maintenanceInterval
 	default:
 		m.planTime = now + maintenanceInterval

@@ -265,6 +265,6 @@ func (m *testMember) transfer(bytesPerSecond int64) {
 	}
 }
 
-func (m *testMember) AreSettingsCurrent() bool { return true }
+func (m *testMember) AreSettingsCurrent(raft.Configuration) bool { return true }
 
 func (m *testMember) ClusterVersion() ids.ClusterVersion { return ids.MaxClusterVersion }

@@ -28,7 +28,7 @@ type Config struct {
 	MaxAppendBytes     int
 	ThreadCount        int
 	GetClusterVersion  func() ids.ClusterVersion
-	AreSettingsCurrent func(log ids.LogID, startTime time.Time) bool
+	AreSettingsCurrent func(log ids.LogID, configuration raft.Configuration, startTime time.Time) bool
 	OnLeadership       func(ids.LogID)
 	// OnMarkGaps receives replica.EventMarkGaps. It must not block.
 	OnMarkGaps func(ids.LogID)

@@ -79,12 +79,12 @@ func (h *HostedReplica) ClusterVersion() ids.ClusterVersion {
 	return h.shard.set.config.GetClusterVersion()
 }
 
-func (h *HostedReplica) AreSettingsCurrent() bool {
+func (h *HostedReplica) AreSettingsCurrent(configuration raft.Configuration) bool {
 	if term := h.replica.Term(); term != h.settingsTerm {
 		h.settingsTerm, h.settingsCheckTime = term, time.Now()
 	}
 	areCurrent := h.shard.set.config.AreSettingsCurrent
-	return (areCurrent == nil || areCurrent(h.log, h.settingsCheckTime)) && h.pendingUpdateCount.Load() == 0
+	return (areCurrent == nil || areCurrent(h.log, configuration, h.settingsCheckTime)) && h.pendingUpdateCount.Load() == 0
 }
 
 func (h *HostedReplica) GetHealth(node ids.NodeID) health.Report { return h.shard.health.Find(node) }

@@ -3,18 +3,15 @@ package fencing
 import (
 	"bytes"
 	"fmt"
-	"strconv"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
-	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 func TestFormerMajorityAcknowledgesNothingAfterARecovery(t *testing.T) {
@@ -41,13 +38,7 @@ func TestFormerMajorityStopsOnceThePeerPortHasHealed(t *testing.T) {
 				time.Sleep(healTime)
 				f.recoverLogs(replicas[2], logs...)
 				f.appendValues(replicas[0], testLog, "late")
-				conditions := network.Conditions{RefusedPort: strconv.Itoa(config.DefaultBasePort)}
-				for _, former := range replicas[:2] {
-					for _, other := range f.ListOthers(replicas[:2]...) {
-						f.Network.ResetConnections(former.Name, other.Name)
-						f.Network.SetLinks([]string{former.Name}, []string{other.Name}, conditions)
-					}
-				}
+				f.refuseCalls(replicas[:2], f.ListOthers(replicas[:2]...))
 				time.Sleep(healTime)
 				require.Error(t, f.tryAppend(replicas[0], testLog, "lost"))
 				f.healPartition()
