@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -144,6 +145,32 @@ func (s *logService) Tail(request *weirv1.TailRequest, stream grpc.ServerStreami
 	if err := s.responses.checkRoom(encodedSize(0)); err != nil {
 		return err
 	}
+	for {
+		position := proto.CloneOf(request)
+		initialGeneration := position.RecoveryGeneration
+		err := s.serveTail(position, stream)
+		// advancePosition replaces the pointer before each response.
+		isBound := position.LogId == request.LogId || position.RecoveryGeneration != initialGeneration
+		if isBound || weirv1.ExtractError(err).GetCode() != weirv1.ErrorCode_ERROR_CODE_NOT_FOUND {
+			return err
+		}
+		// Only this node's catalog chose the ID, and the name may belong to a later log.
+		s.cluster.RefreshCatalog(stream.Context())
+		if log := s.cluster.Catalog().LogByName(request.Log); log != nil && uint64(log.ID) == position.LogId {
+			if log.Deleting {
+				return err
+			}
+			return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+				"this node's entry for log %q is outdated, and the catalog is unavailable", request.Log)
+		}
+	}
+}
+
+// serveTail serves a stream locally or through the leader, and keeps its position in request. It returns only on an
+// error.
+func (s *logService) serveTail(
+	request *weirv1.TailRequest, stream grpc.ServerStreamingServer[weirv1.TailResponse],
+) error {
 	ctx := stream.Context()
 	err := s.tailLog(request, stream)
 	_, isNotLeader := errors.AsType[*node.NotLeaderError](err)

@@ -66,18 +66,40 @@ func TestReaderWithShortTimeoutsFollowsANewLeader(t *testing.T) {
 	})
 }
 
+// recreateLogWithout creates testLog, isolates outdated, and then replaces the log by one with a record.
+func recreateLogWithout(c *virtual.Cluster, outdated *virtual.Node) {
+	c.CreateLogs(3, testLog)
+	c.WaitUntilHealthy()
+	c.Isolate(outdated)
+	c.WaitUntil("the log is deleted", func(ctx context.Context) error {
+		_, err := c.Admin().DeleteLog(ctx, &weirv1.DeleteLogRequest{Name: testLog})
+		return err
+	})
+	c.CreateLogs(3, testLog)
+	appendRecord(c, testLog, nil)
+}
+
+func TestNewTailAtAnOutdatedNodeReadsTheRecreatedLog(t *testing.T) {
+	// Node 0 serves the administrative calls.
+	for index := 1; index < 4; index++ {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			virtual.Run(t, virtual.Options{NodeCount: 4}, func(t *testing.T, c *virtual.Cluster) {
+				recreateLogWithout(c, c.Nodes[index])
+				stream, err := c.Nodes[index].Logs.Tail(t.Context(), &weirv1.TailRequest{Log: testLog, From: new(uint64(0))})
+				require.NoError(t, err)
+				time.Sleep(100 * time.Millisecond)
+				c.Network.Heal()
+				response, err := stream.Recv()
+				require.NoError(t, err)
+				require.Len(t, response.Records, 1)
+			})
+		})
+	}
+}
+
 func TestNewReaderIgnoresTheRouteOfAnOutdatedNode(t *testing.T) {
 	virtual.Run(t, virtual.Options{NodeCount: 4}, func(t *testing.T, c *virtual.Cluster) {
-		c.CreateLogs(3, testLog)
-		c.WaitUntilHealthy()
-		outdated := c.Nodes[3]
-		c.Isolate(outdated)
-		c.WaitUntil("the log is deleted", func(ctx context.Context) error {
-			_, err := c.Admin().DeleteLog(ctx, &weirv1.DeleteLogRequest{Name: testLog})
-			return err
-		})
-		c.CreateLogs(3, testLog)
-		appendRecord(c, testLog, nil)
+		recreateLogWithout(c, c.Nodes[3])
 		for range 4 {
 			consumer := c.NewClient("consumer")
 			for range 2 * len(c.Nodes) {
