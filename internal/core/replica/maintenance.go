@@ -16,7 +16,7 @@ const versionPollInterval = 10 * time.Second
 
 // maintenanceState is reset with each term. The zero value plans at once.
 type maintenanceState struct {
-	planTime time.Duration
+	termStartTime, planTime time.Duration
 	// proposedIndex is the last control entry of this leader.
 	proposedIndex uint64
 	// hasRefusedKey means that an append got CauseKeys since that entry.
@@ -64,7 +64,9 @@ func (r *Replica) runMaintenance(now time.Duration) {
 }
 
 func (r *Replica) buildPolicy() sequencer.Policy {
-	policy := sequencer.Policy{Retention: r.settings.Retention, NeedsKeyMemory: r.maintenance.hasRefusedKey}
+	policy := sequencer.Policy{
+		Retention: r.settings.Retention, NeedsKeyMemory: r.maintenance.hasRefusedKey, TermStartTime: r.maintenance.termStartTime,
+	}
 	if r.canEnforceQuotas() {
 		policy.KeyWindow = r.settings.KeyWindow
 		policy.ProducerQuotaBytes = r.computeProducerQuota()

@@ -171,10 +171,15 @@ func TestFullKeyBudgetRefusesUntilKeysExpire(t *testing.T) {
 
 func TestRetentionBySizeThenAge(t *testing.T) {
 	c := startCluster(t, createTestLimits(), 1)
-	c.setSettings(Settings{Retention: sequencer.Retention{MaxBytes: 1000 * recordBytes, MaxAge: time.Minute}})
+	retention := sequencer.Retention{MaxBytes: 1000 * recordBytes, MaxAge: time.Minute}
+	c.setSettings(Settings{Retention: retention})
 	writer := c.startLoad(firstLog, 1, 500)
 	c.runFor(10 * time.Second)
+	require.Positive(t, c.findLeader(firstLog).replica.Position().FirstOffset)
+	// A log whose records wait for their age still has entries that advance its time.
+	c.setSettings(Settings{Retention: sequencer.Retention{MaxBytes: retention.MaxBytes}})
 	c.requireConvergence(writer)
+	c.setSettings(Settings{Retention: retention})
 	position := c.findLeader(firstLog).replica.Position()
 	require.GreaterOrEqual(t, position.NextOffset-position.FirstOffset, uint64(1000))
 	require.Less(t, position.NextOffset-position.FirstOffset, uint64(1200))

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// firstStampInterval is the result of computeStampInterval in a new term, unless the retention age is short.
+const firstStampInterval = time.Minute
+
 // Policy is what a leader enforces through control entries. A zero field is not enforced.
 type Policy struct {
 	Retention Retention
@@ -14,6 +17,8 @@ type Policy struct {
 	NeedsKeyMemory bool
 	// ProducerQuotaBytes is the operand of CommandSetProducerQuota. It needs payload version 2.
 	ProducerQuotaBytes uint64
+	// TermStartTime is the leader's monotonic clock at its election.
+	TermStartTime time.Duration
 }
 
 // Maintenance is the next control entry that a leader must propose.
@@ -29,14 +34,15 @@ type Maintenance struct {
 type maintenancePlanner struct {
 	*State
 	// currentTime is the log time that an entry proposed now would have.
-	currentTime time.Duration
-	plan        Maintenance
+	currentTime   time.Duration
+	stampInterval time.Duration
+	plan          Maintenance
 }
 
 // PlanMaintenance returns what the leader of term must propose to enforce policy and to free expired state.
 // now is that leader's monotonic clock.
 func (s *State) PlanMaintenance(policy Policy, term uint64, now time.Duration) Maintenance {
-	planner := maintenancePlanner{State: s, currentTime: s.computeCurrentTime(term, now)}
+	planner := maintenancePlanner{State: s, currentTime: s.computeCurrentTime(term, now), stampInterval: s.computeStampInterval(policy)}
 	// Of the commands that are due, the last one planned wins. Trims come first, because they can be due every time.
 	planner.planTrim(policy.Retention)
 	if policy.NeedsKeyMemory {
@@ -51,8 +57,19 @@ func (s *State) PlanMaintenance(policy Policy, term uint64, now time.Duration) M
 	return planner.plan
 }
 
+// computeStampInterval returns the longest time without an entry while something waits to expire. Log time loses the part
+// of a term after its last entry, so one is due whenever the length of the term has doubled.
+func (s *State) computeStampInterval(policy Policy) time.Duration {
+	interval := firstStampInterval
+	if maxAge := policy.Retention.MaxAge; maxAge > 0 {
+		interval = min(interval, max(maxAge/marksPerRetention, minMarkInterval))
+	}
+	return max(interval, s.stamp-policy.TermStartTime)
+}
+
 // scheduleEntry plans an entry that advances log time to dueTime, unless an earlier one is planned.
 func (p *maintenancePlanner) scheduleEntry(dueTime time.Duration) {
+	dueTime = min(dueTime, p.logTime+p.stampInterval)
 	if delay := max(dueTime-p.currentTime, 0); p.plan.Command == 0 || delay < p.plan.Delay {
 		p.plan = Maintenance{Command: CommandAdvanceTime, Delay: delay}
 	}
