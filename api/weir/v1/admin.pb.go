@@ -1426,12 +1426,14 @@ type DescribeLogResponse struct {
 	FirstOffset  uint64           `protobuf:"varint,6,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
 	ReplicaCount uint32           `protobuf:"varint,7,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	Settings     *LogSettings     `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
-	// Why the log is unavailable or degraded, if it is.
+	// Why the log is unavailable or degraded, if it is. Never empty if catalog_unconfirmed is set.
 	Problem string `protobuf:"bytes,9,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The offset at which each forced recovery began, oldest first.
 	RecoveryOffsets []uint64 `protobuf:"varint,10,rep,packed,name=recovery_offsets,json=recoveryOffsets,proto3" json:"recovery_offsets,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The catalog's leader did not answer, so the ID, the settings and the set of replicas may be outdated.
+	CatalogUnconfirmed bool `protobuf:"varint,11,opt,name=catalog_unconfirmed,json=catalogUnconfirmed,proto3" json:"catalog_unconfirmed,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DescribeLogResponse) Reset() {
@@ -1532,6 +1534,13 @@ func (x *DescribeLogResponse) GetRecoveryOffsets() []uint64 {
 		return x.RecoveryOffsets
 	}
 	return nil
+}
+
+func (x *DescribeLogResponse) GetCatalogUnconfirmed() bool {
+	if x != nil {
+		return x.CatalogUnconfirmed
+	}
+	return false
 }
 
 type UpdateLogRequest struct {
@@ -4353,7 +4362,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x04logs\x18\x01 \x03(\v2\f.weir.v1.LogR\x04logs\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"(\n" +
 	"\x12DescribeLogRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xe5\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x96\x03\n" +
 	"\x13DescribeLogResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x1f\n" +
@@ -4366,7 +4375,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\bsettings\x18\b \x01(\v2\x14.weir.v1.LogSettingsR\bsettings\x12\x18\n" +
 	"\aproblem\x18\t \x01(\tR\aproblem\x12)\n" +
 	"\x10recovery_offsets\x18\n" +
-	" \x03(\x04R\x0frecoveryOffsets\"\xa3\x03\n" +
+	" \x03(\x04R\x0frecoveryOffsets\x12/\n" +
+	"\x13catalog_unconfirmed\x18\v \x01(\bR\x12catalogUnconfirmed\"\xa3\x03\n" +
 	"\x10UpdateLogRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\rreplica_count\x18\x02 \x01(\rH\x00R\freplicaCount\x88\x01\x01\x12,\n" +

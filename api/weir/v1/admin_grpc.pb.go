@@ -56,9 +56,10 @@ type AdminServiceClient interface {
 	CreateLogs(ctx context.Context, in *CreateLogsRequest, opts ...grpc.CallOption) (*CreateLogsResponse, error)
 	// DeleteLog removes a log and its data. It succeeds once too few of the log's replicas are left to serve it.
 	DeleteLog(ctx context.Context, in *DeleteLogRequest, opts ...grpc.CallOption) (*DeleteLogResponse, error)
-	// ListLogs returns logs in name order.
+	// ListLogs returns logs in name order. It fails with UNAVAILABLE without the catalog's leader.
 	ListLogs(ctx context.Context, in *ListLogsRequest, opts ...grpc.CallOption) (*ListLogsResponse, error)
-	// DescribeLog returns a log's settings and the state of each replica.
+	// DescribeLog returns a log's settings and the state of each replica. Without the catalog's leader, it sets
+	// catalog_unconfirmed, or fails with UNAVAILABLE if the called node does not know the log.
 	DescribeLog(ctx context.Context, in *DescribeLogRequest, opts ...grpc.CallOption) (*DescribeLogResponse, error)
 	// UpdateLog changes the settings that the request sets.
 	UpdateLog(ctx context.Context, in *UpdateLogRequest, opts ...grpc.CallOption) (*UpdateLogResponse, error)
@@ -88,15 +89,16 @@ type AdminServiceClient interface {
 	InjectPowerLoss(ctx context.Context, in *InjectPowerLossRequest, opts ...grpc.CallOption) (*InjectPowerLossResponse, error)
 	// InitCluster founds a cluster on the called node.
 	InitCluster(ctx context.Context, in *InitClusterRequest, opts ...grpc.CallOption) (*InitClusterResponse, error)
-	// ListNodes returns the nodes in the catalog.
+	// ListNodes returns the nodes in the catalog. It fails with UNAVAILABLE without the catalog's leader.
 	ListNodes(ctx context.Context, in *ListNodesRequest, opts ...grpc.CallOption) (*ListNodesResponse, error)
 	// DrainNode starts or cancels draining a node.
 	DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*DrainNodeResponse, error)
-	// DecommissionNode starts to move every replica off a node, and then removes it from the cluster.
+	// DecommissionNode starts to move every replica off a node, and then removes it from the cluster. That is
+	// complete when ListNodes omits the node.
 	DecommissionNode(ctx context.Context, in *DecommissionNodeRequest, opts ...grpc.CallOption) (*DecommissionNodeResponse, error)
 	// CreateToken returns a new secret, of which the cluster stores only a hash.
 	CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*CreateTokenResponse, error)
-	// ListTokens returns the names and grants of the tokens.
+	// ListTokens returns the names and grants of the tokens. It fails with UNAVAILABLE without the catalog's leader.
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	// RevokeToken deletes a token.
 	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
@@ -361,9 +363,10 @@ type AdminServiceServer interface {
 	CreateLogs(context.Context, *CreateLogsRequest) (*CreateLogsResponse, error)
 	// DeleteLog removes a log and its data. It succeeds once too few of the log's replicas are left to serve it.
 	DeleteLog(context.Context, *DeleteLogRequest) (*DeleteLogResponse, error)
-	// ListLogs returns logs in name order.
+	// ListLogs returns logs in name order. It fails with UNAVAILABLE without the catalog's leader.
 	ListLogs(context.Context, *ListLogsRequest) (*ListLogsResponse, error)
-	// DescribeLog returns a log's settings and the state of each replica.
+	// DescribeLog returns a log's settings and the state of each replica. Without the catalog's leader, it sets
+	// catalog_unconfirmed, or fails with UNAVAILABLE if the called node does not know the log.
 	DescribeLog(context.Context, *DescribeLogRequest) (*DescribeLogResponse, error)
 	// UpdateLog changes the settings that the request sets.
 	UpdateLog(context.Context, *UpdateLogRequest) (*UpdateLogResponse, error)
@@ -393,15 +396,16 @@ type AdminServiceServer interface {
 	InjectPowerLoss(context.Context, *InjectPowerLossRequest) (*InjectPowerLossResponse, error)
 	// InitCluster founds a cluster on the called node.
 	InitCluster(context.Context, *InitClusterRequest) (*InitClusterResponse, error)
-	// ListNodes returns the nodes in the catalog.
+	// ListNodes returns the nodes in the catalog. It fails with UNAVAILABLE without the catalog's leader.
 	ListNodes(context.Context, *ListNodesRequest) (*ListNodesResponse, error)
 	// DrainNode starts or cancels draining a node.
 	DrainNode(context.Context, *DrainNodeRequest) (*DrainNodeResponse, error)
-	// DecommissionNode starts to move every replica off a node, and then removes it from the cluster.
+	// DecommissionNode starts to move every replica off a node, and then removes it from the cluster. That is
+	// complete when ListNodes omits the node.
 	DecommissionNode(context.Context, *DecommissionNodeRequest) (*DecommissionNodeResponse, error)
 	// CreateToken returns a new secret, of which the cluster stores only a hash.
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
-	// ListTokens returns the names and grants of the tokens.
+	// ListTokens returns the names and grants of the tokens. It fails with UNAVAILABLE without the catalog's leader.
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	// RevokeToken deletes a token.
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)

@@ -12,6 +12,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/client"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 const (
@@ -43,9 +44,18 @@ type clientAction func(ctx context.Context, cluster *client.Client, arguments []
 // adminAction is a clientAction that needs only the admin service.
 type adminAction func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error
 
-// setClientAction makes command run action with a client, and adds the flag --timeout to it.
+// setClientAction is setTimedAction for an action that needs a client.
 func (o *globalOptions) setClientAction(
 	command *cobra.Command, defaultTimeout time.Duration, action clientAction,
+) *cobra.Command {
+	return setTimedAction(command, defaultTimeout, func(ctx context.Context, arguments []string) error {
+		return o.runAtMember(func(cluster *client.Client) error { return action(ctx, cluster, arguments) })
+	})
+}
+
+// setTimedAction makes command run action, and adds the flag --timeout to it.
+func setTimedAction(
+	command *cobra.Command, defaultTimeout time.Duration, action func(ctx context.Context, arguments []string) error,
 ) *cobra.Command {
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "time limit of the command; 0 means none")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -58,7 +68,7 @@ func (o *globalOptions) setClientAction(
 			ctx, cancel = context.WithTimeout(ctx, *timeout)
 			defer cancel()
 		}
-		return o.runAtMember(func(cluster *client.Client) error { return action(ctx, cluster, arguments) })
+		return action(ctx, arguments)
 	}
 	return command
 }
@@ -89,6 +99,39 @@ func (o *globalOptions) runAtMember(action func(*client.Client) error) error {
 	return refusal
 }
 
+// runQuery calls query, which must change nothing, at each server in turn until one is not unavailable, as a server is
+// that cannot reach the catalog's leader.
+func (o *globalOptions) runQuery(query func(weirv1.AdminServiceClient) error) error {
+	var failure error
+	for index := range o.servers {
+		cluster, err := o.newClientOf(o.servers[index:])
+		if err != nil {
+			return err
+		}
+		err = query(cluster.Admin())
+		_ = cluster.Close()
+		if status.Code(err) != codes.Unavailable {
+			return err
+		}
+		if failure == nil || isUnavailableResponse(err) {
+			failure = err
+		}
+	}
+	return failure
+}
+
+// isUnavailableResponse distinguishes a server's UNAVAILABLE from the failure to reach a server.
+func isUnavailableResponse(err error) bool {
+	return weirv1.ExtractError(err).GetCode() == weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE
+}
+
+// setQueryAction is setAdminAction for an action that runQuery may repeat.
+func (o *globalOptions) setQueryAction(command *cobra.Command, action adminAction) *cobra.Command {
+	return setTimedAction(command, defaultCallTimeout, func(ctx context.Context, arguments []string) error {
+		return o.runQuery(func(admin weirv1.AdminServiceClient) error { return action(ctx, admin, arguments) })
+	})
+}
+
 // setAdminAction is setClientAction for an adminAction.
 func (o *globalOptions) setAdminAction(
 	command *cobra.Command, defaultTimeout time.Duration, action adminAction,
@@ -98,22 +141,27 @@ func (o *globalOptions) setAdminAction(
 	})
 }
 
-// waitWithProgress calls poll until it returns an empty progress message or an error, and prints each new
-// message on the command's error stream.
-func waitWithProgress(ctx context.Context, command *cobra.Command, poll func() (progress string, err error)) error {
-	for lastProgress := ""; ; {
-		progress, err := poll()
-		if err != nil || progress == "" {
+// progressPoll returns what an operation still waits for, or "" if the responses of admin prove that it is complete.
+type progressPoll func(admin weirv1.AdminServiceClient) (progress string, err error)
+
+// waitWithProgress calls poll until the operation is complete, poll fails or no server answers. It prints each new
+// progress message on the command's error stream.
+func (o *globalOptions) waitWithProgress(ctx context.Context, command *cobra.Command, poll progressPoll) error {
+	for lastProgress := ""; ctx.Err() == nil; timer.Wait(ctx, progressInterval) {
+		var progress string
+		err := o.runQuery(func(admin weirv1.AdminServiceClient) (err error) {
+			progress, err = poll(admin)
+			return err
+		})
+		if isUnavailableResponse(err) {
+			progress = "waiting: " + describeError(err)
+		} else if err != nil || progress == "" {
 			return err
 		}
 		if progress != lastProgress {
 			command.PrintErrln(progress)
 			lastProgress = progress
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("stopped waiting, and the operation continues in the cluster: %w", ctx.Err())
-		case <-time.After(progressInterval):
-		}
 	}
+	return fmt.Errorf("stopped waiting, and the operation continues in the cluster: %w", ctx.Err())
 }

@@ -63,20 +63,20 @@ func (o *credentialOptions) load() (tlsConfig *tls.Config, token string, err err
 	return tlsConfig, token, nil
 }
 
+// readToken reads the token file only once, because it may be a pipe.
 func (o *credentialOptions) readToken() (string, error) {
-	token := o.token
-	if token == "" && o.tokenPath != "" {
+	if o.token == "" && o.tokenPath != "" {
 		content, err := pemfile.ReadText(o.tokenPath)
 		if err != nil {
 			// The path is left out, because it may be a secret that was given to the wrong flag.
 			return "", fmt.Errorf("--token-file: %w", cmp.Or(errors.Unwrap(err), err))
 		}
-		token = strings.TrimSpace(string(content))
+		o.token = strings.TrimSpace(string(content))
 	}
-	if strings.ContainsFunc(token, func(character rune) bool { return character <= ' ' || character > '~' }) {
+	if strings.ContainsFunc(o.token, func(character rune) bool { return character <= ' ' || character > '~' }) {
 		return "", errors.New("the token must be one word of printable ASCII characters")
 	}
-	return token, nil
+	return o.token, nil
 }
 
 // findConnectionHint returns advice for a connection error whose usual cause is a TLS setting or the wrong

@@ -104,6 +104,9 @@ func newLogDeleteCommand(options *globalOptions) *cobra.Command {
 			return err
 		}
 		_, err = admin.DeleteLog(ctx, &weirv1.DeleteLogRequest{Name: name, LogId: log.Id, Force: *isForced})
+		if log.CatalogUnconfirmed && weirv1.ExtractError(err).GetCode() == weirv1.ErrorCode_ERROR_CODE_NOT_FOUND {
+			return fmt.Errorf("log %q was not deleted: the server reported the outdated log_id=%d; repeat the command", name, log.Id)
+		}
 		if err != nil {
 			return err
 		}
@@ -114,7 +117,7 @@ func newLogDeleteCommand(options *globalOptions) *cobra.Command {
 func newLogListCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List logs", Args: cobra.NoArgs}
 	prefix := command.Flags().String("prefix", "", "list only names that start with this")
-	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {
+	return options.setQueryAction(command, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {
 		allPages := &weirv1.ListLogsResponse{}
 		for request := (&weirv1.ListLogsRequest{Prefix: *prefix}); ; {
 			page, err := admin.ListLogs(ctx, request)
@@ -174,7 +177,7 @@ func newLogUpdateCommand(options *globalOptions) *cobra.Command {
 			return err
 		}
 		if *shouldWait && request.ReplicaCount != nil {
-			if _, err := waitForReplicas(ctx, command, admin, request.Name, flags.replicaCount); err != nil {
+			if _, err := options.waitForReplicas(ctx, command, request.Name, flags.replicaCount); err != nil {
 				return err
 			}
 		}

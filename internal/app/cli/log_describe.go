@@ -14,7 +14,7 @@ func newLogDescribeCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use: "describe NAME", Short: "Show a log's leader, offsets and replicas", Args: cobra.ExactArgs(1),
 	}
-	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
+	return options.setQueryAction(command, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
 		log, err := admin.DescribeLog(ctx, &weirv1.DescribeLogRequest{Name: arguments[0]})
 		if err != nil {
 			return err

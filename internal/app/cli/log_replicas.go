@@ -12,6 +12,9 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
 
+var errCatalogUnconfirmed = weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+	"the server described the log without an answer from the catalog's leader")
+
 func addWaitFlag(command *cobra.Command) *bool {
 	return command.Flags().Bool("wait", true,
 		"wait for the operation and show its progress; it continues if the command is interrupted")
@@ -27,13 +30,16 @@ func addRequiredFlag(command *cobra.Command, name, usage string) *string {
 // waitForReplicas waits until a log has a leader and exactly replicaCount replicas, all of them voters, and returns
 // their nodes. A replicaCount of 0 selects the log's own setting. During a move, a log lists the old and the new
 // replica.
-func waitForReplicas(
-	ctx context.Context, command *cobra.Command, admin weirv1.AdminServiceClient, name string, replicaCount int,
+func (o *globalOptions) waitForReplicas(
+	ctx context.Context, command *cobra.Command, name string, replicaCount int,
 ) (nodes []string, err error) {
-	err = waitWithProgress(ctx, command, func() (string, error) {
+	err = o.waitWithProgress(ctx, command, func(admin weirv1.AdminServiceClient) (string, error) {
 		log, err := admin.DescribeLog(ctx, &weirv1.DescribeLogRequest{Name: name})
 		if err != nil {
 			return "", err
+		}
+		if log.CatalogUnconfirmed {
+			return "", errCatalogUnconfirmed
 		}
 		expectedCount := cmp.Or(replicaCount, int(log.ReplicaCount))
 		isComplete := len(log.Replicas) == expectedCount && log.Leader != ""
@@ -73,13 +79,17 @@ func newLogMoveCommand(options *globalOptions) *cobra.Command {
 			return options.printMessage(command, request, "moving the replica of %s from %s to %s",
 				request.Log, *fromNode, *toNode)
 		}
-		nodes, err := waitForReplicas(ctx, command, admin, request.Log, 0)
+		nodes, err := options.waitForReplicas(ctx, command, request.Log, 0)
 		if err != nil {
 			return err
 		}
 		if slices.Contains(nodes, *fromNode) {
 			return fmt.Errorf("the controller moved the replica of %s back to %s, as it does if a move leaves a log in fewer zones",
 				request.Log, *fromNode)
+		}
+		if !slices.Contains(nodes, *toNode) {
+			return fmt.Errorf("log %s has its replicas on %s and none on %s: a repair or another move changed the destination",
+				request.Log, strings.Join(nodes, ", "), *toNode)
 		}
 		return options.printMessage(command, request, "moved the replica of %s from %s to %s",
 			request.Log, *fromNode, *toNode)

@@ -2,8 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +15,7 @@ func newNodeCommand(options *globalOptions) *cobra.Command {
 
 func newNodeListCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the nodes of the cluster", Args: cobra.NoArgs}
-	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {
+	return options.setQueryAction(command, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {
 		response, err := admin.ListNodes(ctx, &weirv1.ListNodesRequest{})
 		if err != nil {
 			return err
@@ -51,14 +49,8 @@ func newNodeDrainCommand(options *globalOptions) *cobra.Command {
 		if !*shouldWait {
 			return options.printMessage(command, request, "%s is draining", request.Node)
 		}
-		err := waitWithProgress(ctx, command, func() (string, error) {
-			status, err := admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
-			for _, node := range status.GetNodes() {
-				if node.Node.GetName() == request.Node && node.LeaderCount > 0 {
-					return fmt.Sprintf("waiting: %s leads %d logs", request.Node, node.LeaderCount), nil
-				}
-			}
-			return "", err
+		err := options.waitWithProgress(ctx, command, func(admin weirv1.AdminServiceClient) (string, error) {
+			return pollDrain(ctx, admin, request.Node)
 		})
 		if err != nil {
 			return err
@@ -82,13 +74,8 @@ func newNodeDecommissionCommand(options *globalOptions) *cobra.Command {
 		if !*shouldWait {
 			return options.printMessage(command, request, "%s is being decommissioned", request.Node)
 		}
-		err := waitWithProgress(ctx, command, func() (string, error) {
-			response, err := admin.ListNodes(ctx, &weirv1.ListNodesRequest{})
-			index := slices.IndexFunc(response.GetNodes(), func(node *weirv1.Node) bool { return node.Name == request.Node })
-			if index < 0 {
-				return "", err
-			}
-			return fmt.Sprintf("waiting: %s holds %d replicas", request.Node, response.Nodes[index].ReplicaCount), nil
+		err := options.waitWithProgress(ctx, command, func(admin weirv1.AdminServiceClient) (string, error) {
+			return pollDecommissioning(ctx, admin, request.Node)
 		})
 		if err != nil {
 			return err

@@ -63,7 +63,7 @@ func formatGrant(grant *weirv1.Grant) string {
 
 func newTokenListCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the tokens and their grants", Args: cobra.NoArgs}
-	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {
+	return options.setQueryAction(command, func(ctx context.Context, admin weirv1.AdminServiceClient, _ []string) error {
 		response, err := admin.ListTokens(ctx, &weirv1.ListTokensRequest{})
 		if err != nil {
 			return err

@@ -83,7 +83,7 @@ func (c *Controller) PlanRound(now time.Duration, state *catalog.State, reports 
 	r.wakeSample()
 	r.examineLogs()
 	r.planReplicas()
-	r.planNodeRemovals(reports)
+	r.planNodeRemovals()
 	r.planLeaders()
 	r.planClusterVersion(reports)
 	r.plan.Quiet = r.isQuiet()
@@ -147,13 +147,12 @@ func (r *round) isQuiet() bool {
 
 // planNodeRemovals removes the decommissioning and replaced nodes that host no replica. An operator erases a
 // decommissioned node, so that also stays while it has archives, or may have inherited the store of a replica.
-func (r *round) planNodeRemovals(reports Reports) {
+func (r *round) planNodeRemovals() {
 	for _, node := range r.nodes {
 		if !node.IsLeaving() || len(r.state.LogsOn(node.ID)) > 0 {
 			continue
 		}
-		if node.State == catalog.NodeReplaced ||
-			(!reports[node.ID].GetHasArchives() && len(r.state.FindReplacedIDs(node.Name)) == 0) {
+		if node.State == catalog.NodeReplaced || (!node.hasArchives && len(r.state.FindReplacedIDs(node.Name)) == 0) {
 			r.plan.Delta.DeleteNodes = append(r.plan.Delta.DeleteNodes, node.ID)
 		}
 	}

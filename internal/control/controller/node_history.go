@@ -29,6 +29,9 @@ type nodeHistory struct {
 	// The replicas of isLost nodes must be replaced.
 	isAvailable, isStable, isLost bool
 
+	// hasArchives is from the node's last report, until the node has been unreachable for repairAfter.
+	hasArchives bool
+
 	unreachableSince, unhealthySince, recoveredAt time.Duration
 	holdDown                                      time.Duration
 
@@ -133,7 +136,11 @@ func (r *round) recordNodes(reports Reports) {
 
 		node.isAvailable = node.State == catalog.NodeActive && node.isReachable
 		node.isStable = node.isAvailable && node.isHealthy && r.now-node.recoveredAt >= node.holdDown
-		node.isLost = node.IsLeaving() || r.now-node.unreachableSince >= r.repairAfter
+		isDead := r.now-node.unreachableSince >= r.repairAfter
+		node.isLost = node.IsLeaving() || isDead
+		if report != nil || isDead {
+			node.hasArchives = report.GetHasArchives()
+		}
 		node.incomingCount = 0
 		node.outgoingCount = 0
 		node.transferCount = 0

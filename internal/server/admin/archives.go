@@ -80,7 +80,10 @@ func (s *Service) DeleteArchive(
 
 // requireNoArchives fails if the named node is reachable and has an archive.
 func (s *Service) requireNoArchives(ctx context.Context, name string) error {
-	state := s.cluster.Catalog()
+	state, err := s.readConfirmedCatalog(ctx)
+	if err != nil {
+		return err
+	}
 	member := state.NodeByName(name)
 	if member == nil {
 		return nil

@@ -39,7 +39,7 @@ func queryNamedNode[Request, Response any](ctx context.Context, s *Service, name
 		response, err := query(local)
 		return response, cluster.ConvertError(err)
 	}
-	target, err := s.cluster.Catalog().FindNode(name)
+	target, err := s.resolveNode(ctx, name)
 	if err != nil {
 		return nil, cluster.ConvertError(err)
 	}
@@ -99,17 +99,17 @@ func (s *Service) parseFaults(ctx context.Context, requested *weirv1.Faults) (fa
 		}
 		faults.ApplyLog = log.ID
 	}
-	faults.DropFrom, err = findNodeIDs(s.cluster.Catalog(), requested.DropFrom)
+	faults.DropFrom, err = s.findNodeIDs(ctx, requested.DropFrom)
 	if err == nil {
-		faults.DropTo, err = findNodeIDs(s.cluster.Catalog(), requested.DropTo)
+		faults.DropTo, err = s.findNodeIDs(ctx, requested.DropTo)
 	}
 	return faults, err
 }
 
-func findNodeIDs(state *catalog.State, names []string) ([]ids.NodeID, error) {
+func (s *Service) findNodeIDs(ctx context.Context, names []string) ([]ids.NodeID, error) {
 	nodes := make([]ids.NodeID, len(names))
 	for i, name := range names {
-		member, err := state.FindNode(name)
+		member, err := s.resolveNode(ctx, name)
 		if err != nil {
 			return nil, err
 		}

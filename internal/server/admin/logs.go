@@ -50,13 +50,10 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 	if err != nil {
 		return 0, err
 	}
-	isAbsent := func(state *catalog.State, name string) bool { return state.LogByName(name) == nil }
 	state, err := s.cluster.SyncCatalog(ctx)
 	if err != nil {
 		// Finding that there is nothing to do needs no majority of the catalog.
-		local := s.cluster.Catalog()
-		if request.IfAbsent &&
-			!slices.ContainsFunc(request.Names, func(name string) bool { return isAbsent(local, name) }) {
+		if request.IfAbsent && s.areLogsAvailable(ctx, request.Names) {
 			err = nil
 		}
 		return 0, err
@@ -94,6 +91,21 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 	nodes := slices.DeleteFunc(state.NodeIDs(), func(id ids.NodeID) bool { return !reachable[id] })
 	s.cluster.WaitForNodes(ctx, nodes, state.Position(), firstLog, creationTimeout)
 	return createdCount, nil
+}
+
+// areLogsAvailable reports whether each of names is a log with a leader and a majority, which a deletion does not
+// leave. An entry in the local catalog alone does not prove that the log still exists.
+func (s *Service) areLogsAvailable(ctx context.Context, names []string) bool {
+	state := s.cluster.Catalog()
+	logs := make([]*catalog.Log, len(names))
+	for index, name := range names {
+		logs[index] = state.LogByName(name)
+		if logs[index] == nil || logs[index].Deleting {
+			return false
+		}
+	}
+	surveyed := s.surveyLogs(ctx, state, logs)
+	return !slices.ContainsFunc(logs, func(log *catalog.Log) bool { return !surveyed.viewLog(log).isAvailable() })
 }
 
 func validateLogNames(names []string) error {
@@ -287,7 +299,7 @@ func (s *Service) confirmUpdate(ctx context.Context, former *catalog.Log, reques
 
 // ListLogs returns one page of logs in name order.
 func (s *Service) ListLogs(ctx context.Context, request *weirv1.ListLogsRequest) (*weirv1.ListLogsResponse, error) {
-	state, err := s.readCatalog(ctx)
+	state, err := s.readConfirmedCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -313,14 +325,10 @@ func (s *Service) ListLogs(ctx context.Context, request *weirv1.ListLogsRequest)
 	return response, nil
 }
 
-// readCatalogEntry returns the result of readCatalog, and its log called name.
+// readCatalogEntry is resolveLog for a caller that accepts an outdated entry.
 func (s *Service) readCatalogEntry(ctx context.Context, name string) (*catalog.State, *catalog.Log, error) {
-	state, err := s.readCatalog(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	log, err := findLog(state, name)
-	return state, log, err
+	local, log, err := s.resolveLog(ctx, name)
+	return local.state, log, err
 }
 
 // findLog is State.FindLog that also accepts the name of the catalog's own log.
@@ -336,15 +344,19 @@ func findLog(state *catalog.State, name string) (*catalog.Log, error) {
 func (s *Service) DescribeLog(
 	ctx context.Context, request *weirv1.DescribeLogRequest,
 ) (*weirv1.DescribeLogResponse, error) {
-	state, log, err := s.readCatalogEntry(ctx, request.Name)
+	local, log, err := s.resolveLog(ctx, request.Name)
 	if err != nil {
 		return nil, err
 	}
-	view := s.surveyLogs(ctx, state, []*catalog.Log{log}).viewLog(log)
+	view := s.surveyLogs(ctx, local.state, []*catalog.Log{log}).viewLog(log)
 	response := &weirv1.DescribeLogResponse{
 		Name: log.Name, Id: uint64(log.ID), ReplicaCount: uint32(log.ReplicaCount), Settings: cluster.ConvertSettings(log.Settings),
 		Leader: view.leader.GetNode(), NextOffset: view.newest.GetNextOffset(), FirstOffset: view.newest.GetFirstOffset(),
 		Replicas: view.replicas, Problem: view.describeProblem(), RecoveryOffsets: log.ListRecoveryOffsets(),
+	}
+	if !local.isConfirmed {
+		response.CatalogUnconfirmed = true
+		response.Problem = strings.TrimPrefix(response.Problem+"; "+unconfirmedCatalogReason, "; ")
 	}
 	return response, nil
 }

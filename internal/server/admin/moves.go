@@ -48,21 +48,22 @@ func (s *Service) MoveReplica(
 func (s *Service) TransferLeader(
 	ctx context.Context, request *weirv1.TransferLeaderRequest,
 ) (*weirv1.TransferLeaderResponse, error) {
-	state, log, err := s.readCatalogEntry(ctx, request.Log)
+	local, log, err := s.resolveLog(ctx, request.Log)
 	if err != nil {
 		return nil, err
 	}
-	target, err := state.FindNode(request.ToNode)
+	target, err := local.state.FindNode(request.ToNode)
 	if err == nil && !slices.Contains(log.VoterNodes(), target.ID) {
 		err = fmt.Errorf("%w: log %q has no replica on %s", catalog.ErrPrecondition, log.Name, target.Name)
 	}
 	if err != nil {
-		return nil, cluster.ConvertError(err)
+		return nil, local.convertAbsence(err)
 	}
 	for start := time.Now(); ; {
-		view := s.surveyLogs(ctx, state, []*catalog.Log{log}).viewLog(log)
+		view := s.surveyLogs(ctx, local.state, []*catalog.Log{log}).viewLog(log)
 		leader := ids.ReplicaID(view.leader.GetReplicaId()).Node()
-		if leader == target.ID {
+		// A leader that is cut off from its majority may have been replaced.
+		if leader == target.ID && view.isAvailable() {
 			return &weirv1.TransferLeaderResponse{}, nil
 		}
 		// A transfer holds back appends while it waits for its target, so a target that cannot take over is not tried.

@@ -32,7 +32,7 @@ func (s *Service) InitCluster(ctx context.Context, _ *weirv1.InitClusterRequest)
 
 // ListNodes returns the nodes in name order.
 func (s *Service) ListNodes(ctx context.Context, _ *weirv1.ListNodesRequest) (*weirv1.ListNodesResponse, error) {
-	state, err := s.readCatalog(ctx)
+	state, err := s.readConfirmedCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -50,17 +50,6 @@ func New(member *cluster.Cluster) *Service {
 	return &Service{cluster: member, Outcomes: outcomes.NewWindow(), Exit: func() { os.Exit(1) }}
 }
 
-// readCatalog returns the newest catalog or, if its leader does not answer soon, the local copy.
-func (s *Service) readCatalog(ctx context.Context) (*catalog.State, error) {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
-	if _, err := s.cluster.SyncCatalog(ctx); err != nil && s.cluster.Catalog().ClusterID == "" {
-		return nil, cluster.ConvertError(err)
-	}
-	state := s.cluster.Catalog()
-	return state, security.CheckRevocation(ctx, state)
-}
-
 // commitChange is Cluster.UpdateCatalog for a caller whose token must be in the version that the change follows.
 func (s *Service) commitChange(
 	ctx context.Context, build func(*catalog.State) (catalog.Delta, error),

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	grpcstatus "google.golang.org/grpc/status"
@@ -80,7 +79,7 @@ func (s *Service) confirmLeaders(ctx context.Context, surveyed *survey) {
 			}
 		}
 	}
-	maps.Copy(surveyed.replicas, s.surveyNodes(ctx, surveyed.state, logsByNode).replicas)
+	surveyed.updateReplicas(s.surveyNodes(ctx, surveyed.state, logsByNode).replicas)
 }
 
 // logList collects the logs that a problem affects.

@@ -74,6 +74,17 @@ func (s *Service) surveyNodes(ctx context.Context, state *catalog.State, logsByN
 	return result
 }
 
+// updateReplicas adopts later statuses from nodes that v has. A node's LeaderCount includes the logs that it has begun
+// to lead since, which v no longer shows as leaderless.
+func (v *survey) updateReplicas(later map[replicaKey]*weirv1.ReplicaStatus) {
+	for key, status := range later {
+		if key.log != ids.CatalogLog && status.Role == string(replica.RoleLeader) && v.replicas[key].GetRole() != status.Role {
+			v.nodes[key.replica.Node()].LeaderCount++
+		}
+		v.replicas[key] = status
+	}
+}
+
 // hasAgreedLeader reports whether a replica of log leads, and all that answered name the same leader.
 func (v *survey) hasAgreedLeader(log *catalog.Log) (hasLeader bool) {
 	var first *weirv1.ReplicaStatus

@@ -94,7 +94,7 @@ func (s *Service) CreateToken(
 
 // ListTokens returns the names and grants of the tokens.
 func (s *Service) ListTokens(ctx context.Context, _ *weirv1.ListTokensRequest) (*weirv1.ListTokensResponse, error) {
-	state, err := s.readCatalog(ctx)
+	state, err := s.readConfirmedCatalog(ctx)
 	if err != nil {
 		return nil, err
 	}

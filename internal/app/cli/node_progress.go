@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+)
+
+// fetchNode returns the node called name, or nil if the current catalog lacks it.
+func fetchNode(ctx context.Context, admin weirv1.AdminServiceClient, name string) (*weirv1.Node, error) {
+	response, err := admin.ListNodes(ctx, &weirv1.ListNodesRequest{})
+	for _, node := range response.GetNodes() {
+		if node.Name == name {
+			return node, nil
+		}
+	}
+	return nil, err
+}
+
+// pollDecommissioning is the progressPoll for the decommissioning of the node called name.
+func pollDecommissioning(ctx context.Context, admin weirv1.AdminServiceClient, name string) (string, error) {
+	node, err := fetchNode(ctx, admin, name)
+	if node == nil {
+		return "", err
+	}
+	if node.State != string(catalog.NodeDecommissioning) {
+		return "", fmt.Errorf("%s is %s and a member of the cluster: its decommissioning was cancelled, or it has joined again",
+			name, node.State)
+	}
+	return fmt.Sprintf("waiting: %s holds %d replicas", name, node.ReplicaCount), nil
+}
+
+// pollDrain is the progressPoll for the drain of the node called name.
+func pollDrain(ctx context.Context, admin weirv1.AdminServiceClient, name string) (string, error) {
+	// Unlike GetStatus, this call fails at a server whose catalog may be outdated.
+	node, err := fetchNode(ctx, admin, name)
+	switch {
+	case err != nil:
+		return "", err
+	case node == nil:
+		return "", nil // The node has been decommissioned.
+	case node.State == string(catalog.NodeActive):
+		return "", fmt.Errorf("%s is active: its drain was cancelled", name)
+	}
+	status, err := admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
+	if err != nil {
+		return "", err
+	}
+	return describeDrainProgress(status, name), nil
+}
+
+// describeDrainProgress returns "" if status shows that other nodes lead all logs with a replica on the node called
+// name. The node's LeaderCount is not enough: it is also 0 while the node is unreachable or starting.
+func describeDrainProgress(status *weirv1.GetStatusResponse, name string) string {
+	index := slices.IndexFunc(status.Nodes, func(node *weirv1.NodeStatus) bool { return node.Node.GetName() == name })
+	switch {
+	case index < 0 || status.CatalogLeader == "":
+		return "waiting: the server's catalog may be outdated"
+	case status.Nodes[index].LeaderCount > 0:
+		return fmt.Sprintf("waiting: %s leads %d logs", name, status.Nodes[index].LeaderCount)
+	case int(status.UnavailableLogCount) > len(status.Logs):
+		return fmt.Sprintf("waiting: %s may lead some of %d unavailable logs", name, status.UnavailableLogCount)
+	}
+	for _, log := range status.Logs {
+		if log.Health == "unavailable" && slices.Contains(log.Nodes, name) {
+			return fmt.Sprintf("waiting: %s may lead log %s, which is unavailable", name, log.Name)
+		}
+	}
+	return ""
+}

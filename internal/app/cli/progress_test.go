@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+)
+
+// fakeAdmin accepts every change and has fixed responses. Without nodes, it cannot reach the catalog's leader.
+type fakeAdmin struct {
+	nodes       []*weirv1.Node
+	status      *weirv1.GetStatusResponse
+	description *weirv1.DescribeLogResponse
+}
+
+func (f fakeAdmin) handleCall(_ any, stream grpc.ServerStream) error {
+	switch method, _ := grpc.MethodFromServerStream(stream); method {
+	case weirv1.AdminService_ListNodes_FullMethodName:
+		if f.nodes == nil {
+			return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no leader of the catalog answered")
+		}
+		return stream.SendMsg(&weirv1.ListNodesResponse{Nodes: f.nodes})
+	case weirv1.AdminService_GetStatus_FullMethodName:
+		return stream.SendMsg(f.status)
+	case weirv1.AdminService_DescribeLog_FullMethodName:
+		return stream.SendMsg(f.description)
+	default:
+		return stream.SendMsg(&emptypb.Empty{})
+	}
+}
+
+// cancellingWriter cancels a command at its first progress message.
+type cancellingWriter struct{ cancel context.CancelFunc }
+
+func (w cancellingWriter) Write(message []byte) (int, error) {
+	w.cancel()
+	return len(message), nil
+}
+
+// runUntilProgress returns the result, the error or the first progress message of commandLine.
+func runUntilProgress(t *testing.T, commandLine string, servers []fakeAdmin) string {
+	arguments := strings.Fields(commandLine)
+	for _, fake := range servers {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		server := grpc.NewServer(grpc.UnknownServiceHandler(fake.handleCall))
+		t.Cleanup(server.Stop)
+		go func() { _ = server.Serve(listener) }()
+		arguments = append(arguments, "--servers", listener.Addr().String())
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var output strings.Builder
+	root := NewRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(&output)
+	root.SetErr(io.MultiWriter(&output, cancellingWriter{cancel}))
+	if err := root.ExecuteContext(ctx); err != nil {
+		output.WriteString("error: " + err.Error())
+	}
+	return output.String()
+}
+
+func newDescribingServer(isUnconfirmed bool, nodeName string) fakeAdmin {
+	return fakeAdmin{description: &weirv1.DescribeLogResponse{
+		ReplicaCount: 1, Leader: nodeName, CatalogUnconfirmed: isUnconfirmed,
+		Replicas: []*weirv1.ReplicaStatus{{Node: nodeName, VoterCount: 1}},
+	}}
+}
+
+// newDrainingServer reports n1 as draining and unreachable, and a leaderless log on each of nodeNames.
+func newDrainingServer(unavailableLogCount uint32, nodeNames ...string) fakeAdmin {
+	node := &weirv1.Node{Name: "n1", State: "draining"}
+	status := &weirv1.GetStatusResponse{
+		CatalogLeader: "n2", Nodes: []*weirv1.NodeStatus{{Node: node}}, UnavailableLogCount: unavailableLogCount,
+	}
+	for _, name := range nodeNames {
+		status.Logs = append(status.Logs, &weirv1.LogStatus{Name: "orders", Health: "unavailable", Nodes: []string{name}})
+	}
+	return fakeAdmin{nodes: []*weirv1.Node{node}, status: status}
+}
+
+func TestCommandsReportOnlyProvenResults(t *testing.T) {
+	const move = "log move orders --from n1 --to n2"
+	active := fakeAdmin{nodes: []*weirv1.Node{{Name: "n1", State: "active"}}, status: &weirv1.GetStatusResponse{}}
+	for name, test := range map[string]struct {
+		commandLine    string
+		servers        []fakeAdmin
+		expectedOutput string
+	}{
+		"listing at a later server":         {"node list", []fakeAdmin{{}, active}, "active"},
+		"decommissioning without a catalog": {"node decommission n4", []fakeAdmin{{}}, "waiting: no leader"},
+		"decommissioning at a later server": {"node decommission n4", []fakeAdmin{{}, active}, "n4 has left"},
+		"cancelled decommissioning":         {"node decommission n1", []fakeAdmin{active}, "error: n1 is active"},
+		"cancelled drain":                   {"node drain n1", []fakeAdmin{active}, "error: n1 is active"},
+		"drain with a leaderless log":       {"node drain n1", []fakeAdmin{newDrainingServer(1, "n1")}, "may lead log"},
+		"drain with unlisted logs":          {"node drain n1", []fakeAdmin{newDrainingServer(2, "n3")}, "may lead some"},
+		"drain with an unrelated log":       {"node drain n1", []fakeAdmin{newDrainingServer(1, "n3")}, "leads no logs"},
+		"move to another destination":       {move, []fakeAdmin{newDescribingServer(false, "n3")}, "none on n2"},
+		"complete move":                     {move, []fakeAdmin{newDescribingServer(false, "n2")}, "moved the replica"},
+		"move with an outdated catalog": {
+			move, []fakeAdmin{newDescribingServer(true, "n2"), {description: &weirv1.DescribeLogResponse{}}}, "waiting:",
+		},
+		"update with an outdated catalog": {
+			"log update orders --replicas 1", []fakeAdmin{newDescribingServer(true, "n2")}, "waiting:",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Contains(t, runUntilProgress(t, test.commandLine, test.servers), test.expectedOutput)
+		})
+	}
+}
