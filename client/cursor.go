@@ -35,7 +35,8 @@ func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64)
 				"offset=%d of cursor %q may belong to a deleted log that had the name %q", offset, name, log))
 		}
 		request.LogId = origin.logID
-		generation := cmp.Or(origin.generation, logRoute.getReadGeneration(cmp.Or(request.LogId, logRoute.getLogID())))
+		entry := logRoute.origins.positions.findEntry(&offset)
+		generation := cmp.Or(origin.generation, logRoute.getOffsetGeneration(cmp.Or(request.LogId, logRoute.getLogID()), entry))
 		request.RecoveryGeneration = selectEarlierGeneration(generation, origin.earliestGeneration)
 		if request.RecoveryGeneration != generation {
 			origin.source = nil // A refusal says nothing about the reader.
@@ -86,8 +87,10 @@ func (c *Client) ListCursors(ctx context.Context, log string) ([]Cursor, error) 
 	response, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (*weirv1.ListCursorsResponse, error) {
 		return selected.session.service.ListCursors(ctx, &weirv1.ListCursorsRequest{Log: log})
 	})
+	logRoute := &c.getProducer(log).route
 	var cursors []Cursor
 	for _, message := range response.GetCursors() {
+		logRoute.recordGeneration(logRoute.getLogID(), message.RecoveryGeneration)
 		cursors = append(cursors, convertCursor(message))
 	}
 	return cursors, err

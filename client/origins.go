@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 // maxReturnedRanges is the number of logs of one name that a client tells apart.
@@ -159,6 +161,16 @@ func (o *offsetOrigins) findRange(logID uint64) *returnedRange {
 		}
 	}
 	return nil
+}
+
+func (o *offsetOrigins) isBeyondEarlierGenerations(entry returnedOffset) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	log := o.findRange(entry.logID)
+	return log != nil && !slices.ContainsFunc(log.generations, func(other returnedGeneration) bool {
+		isLater := ids.CountRecoveries(other.generation) > ids.CountRecoveries(entry.generation)
+		return other.generation != entry.generation && !isLater && other.maxOffset >= entry.offset
+	})
 }
 
 // getFirstTick returns 0 if logID has no range.

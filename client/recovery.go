@@ -30,10 +30,18 @@ func (r *route) getReadGeneration(logID uint64) *uint32 {
 	return new(r.readHistory.generation)
 }
 
-// getStartGeneration is getReadGeneration for a read from start, which is zero for an unknown offset. It returns the
+// getOffsetGeneration is getReadGeneration, unless entry is an offset that no earlier generation of logID has reached.
+func (r *route) getOffsetGeneration(logID uint64, entry returnedOffset) *uint32 {
+	if entry.logID == logID && r.origins.isBeyondEarlierGenerations(entry) {
+		return &entry.generation
+	}
+	return r.getReadGeneration(logID)
+}
+
+// getStartGeneration is getOffsetGeneration for a read from start, which is zero for an unknown offset. It returns the
 // earlier generation, because the application may have learned of a recovery through another consumer.
 func (r *route) getStartGeneration(logID uint64, start returnedOffset) *uint32 {
-	generation := r.getReadGeneration(logID)
+	generation := r.getOffsetGeneration(logID, start)
 	if start.logID == 0 {
 		return generation
 	}

@@ -74,3 +74,32 @@ func TestEveryHolderOfAnOffsetLearnsOfTheRecovery(t *testing.T) {
 		require.NoError(t, shared.SetCursor(f.newContext(3*callTimeout), testLog, "billing", 2))
 	})
 }
+
+func TestPageEndFromAfterARecoveryIsNotRefused(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		shared := f.replaceReadHistory(func(shared *client.Client) {
+			_, err := shared.Read(f.newContext(3*callTimeout), testLog, client.Position{}, 1)
+			require.NoError(t, err)
+		})
+		ctx := f.newContext(3 * callTimeout)
+		for _, offset := range []uint64{1, 3} {
+			page, err := shared.Read(ctx, testLog, client.AtOffset(offset), 2)
+			require.NoError(t, err)
+			require.NoError(t, shared.SetCursor(ctx, testLog, "billing", page.NextOffset))
+		}
+		_, err := shared.Read(ctx, testLog, client.AtOffset(2), 0) // No page ended here.
+		requireRecoveryError(t, err)
+	})
+}
+
+func TestListedCursorIsCheckedAgainstALaterRecovery(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		shared := f.replaceReadHistory(func(shared *client.Client) {
+			require.NoError(t, shared.SetCursor(f.newContext(3*callTimeout), testLog, "billing", 2))
+			_, err := shared.ListCursors(f.newContext(3*callTimeout), testLog)
+			require.NoError(t, err)
+		})
+		_, err := shared.Read(f.newContext(3*callTimeout), testLog, client.AtOffset(2), 0)
+		requireRecoveryError(t, err)
+	})
+}
