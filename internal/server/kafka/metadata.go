@@ -67,10 +67,14 @@ func (s *Server) getMetadata(ctx context.Context, sender *call, request *kmsg.Me
 	return response
 }
 
+func listsAllTopics(request *kmsg.MetadataRequest) bool {
+	return request.Topics == nil || (request.Version == 0 && len(request.Topics) == 0)
+}
+
 // selectTopics returns the distinct topics of request, without their partitions.
 func (c *call) selectTopics(state *catalog.State, request *kmsg.MetadataRequest) (topics []kmsg.MetadataResponseTopic) {
 	requested := request.Topics
-	isListing := requested == nil || (request.Version == 0 && len(requested) == 0)
+	isListing := listsAllTopics(request)
 	if isListing {
 		for _, log := range state.Logs() {
 			if topic, index := log.Partition(); index == 0 {

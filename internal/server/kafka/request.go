@@ -118,6 +118,11 @@ func (s *Server) prepareHandler(
 	sender.age.timeout = selectChangeTimeout(request)
 	runHandler := func(ctx context.Context) (kmsg.Response, error) {
 		defer release()
+		endHandler, err := s.admitHandler(ctx, &sender, request)
+		if err != nil {
+			return nil, err
+		}
+		defer endHandler()
 		if err := errors.Join(ctx.Err(), sender.caller.CheckRevocation(s.config.Cluster.Catalog())); err != nil {
 			return nil, err
 		}

@@ -54,6 +54,7 @@ type Server struct {
 	decompressors chan *batch.Decompressor
 	// decodingBytes has a unit acquired for each byte that kmsg is decoding.
 	decodingBytes *semaphore.Weighted
+	admission     admissionQueues
 	pauses        pauseDetector
 	producerIDs   producerIDSource
 	warnings      rate.Sometimes
@@ -67,6 +68,7 @@ func New(config Config) *Server {
 		groups:        newGroupService(config),
 		admin:         weirv1.NewAdminServiceClient(config.Gateway.Services),
 		decompressors: make(chan *batch.Decompressor, decompressorCount),
+		admission:     newAdmissionQueues(config.BufferBytes),
 		warnings:      rate.Sometimes{Interval: 10 * time.Second},
 	}
 	s.decodingBytes = semaphore.NewWeighted(int64(s.getMaxRequestBytes()))

@@ -186,10 +186,10 @@ func (s *Server) createPartitions(
 func (c *call) planExtension(
 	state *catalog.State, topic *kmsg.CreatePartitionsRequestTopic,
 ) (*weirv1.CreateLogsRequest, error) {
-	first, err := c.findTopic(state, topic.Topic)
-	if err != nil {
+	if err := c.checkTopicAdmin(state, topic.Topic); err != nil {
 		return nil, err
 	}
+	first := state.FindPartition(topic.Topic, 0)
 	if len(topic.Assignment) > 0 {
 		return nil, errAssignment
 	}

@@ -54,6 +54,23 @@ func TestEveryRequestNeedsAToken(t *testing.T) {
 	})
 }
 
+func TestValidationOfAddedPartitionsNeedsTheRightOnExistingOnes(t *testing.T) {
+	runWithTopic(t, virtual.Options{IsSecure: true}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		token, err := c.Admin().CreateToken(t.Context(), &weirv1.CreateTokenRequest{Name: "other", Grants: []*weirv1.Grant{
+			{Right: weirv1.Right_RIGHT_READ, LogPrefix: topicName}, {Right: weirv1.Right_RIGHT_ADMIN, LogPrefix: topicName + "-"},
+		}})
+		require.NoError(t, err)
+		b := connectBroker(t, c, leader)
+		requireCode(t, nil, b.authenticate(token.Secret))
+		for _, isValidation := range []bool{false, true} {
+			response := b.call(&kmsg.CreatePartitionsRequest{
+				ValidateOnly: isValidation, Topics: []kmsg.CreatePartitionsRequestTopic{{Topic: topicName, Count: 2}},
+			})
+			requireCode(t, kerr.TopicAuthorizationFailed, response.(*kmsg.CreatePartitionsResponse).Topics[0].ErrorCode)
+		}
+	})
+}
+
 func TestRights(t *testing.T) {
 	runWithTopic(t, virtual.Options{IsSecure: true}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
 		c.CreateLogs(3, "secret")

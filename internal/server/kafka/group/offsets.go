@@ -131,6 +131,18 @@ func (s *Service) OffsetFetch(
 	return response
 }
 
+// CountOffsetPartitions returns the number of cursors that an OffsetFetch for all topics of the group reads.
+func (s *Service) CountOffsetPartitions(client Client, name string) (count int) {
+	// The OffsetFetch reports the error.
+	_ = s.accessGroup(client, catalog.RightMonitor, name, func(g *group, _ int) error {
+		for _, topic := range g.OffsetTopics {
+			count += s.config.Cluster.Catalog().CountPartitions(topic)
+		}
+		return nil
+	})
+	return count
+}
+
 // fetchOffsets returns the error of the group. Clients repeat the request after that, but give up after any error of a
 // partition other than UNSTABLE_OFFSET_COMMIT.
 func (s *Service) fetchOffsets(
