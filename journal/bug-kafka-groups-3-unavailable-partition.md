@@ -32,7 +32,8 @@ The first version kept the group's error. librdkafka abandons all partitions of 
 a cooperative member never read four healthy partitions. A member now gets `UNSTABLE_OFFSET_COMMIT` for the one partition. With the usual offset of -1 beside that
 error, librdkafka applied `auto.offset.reset` after a change of assignment, and skipped 18 of 60 records. With -1000, its own value for "stored offset", it asks again.
 
-**Cost.** Two rebalances for each outage that a starting member meets. Reading begins after about 5 s.
+**Cost.** Two rebalances for each outage that a starting member meets. Reading begins after about 5 s. The restart of a static member can now
+cause them too. By reasoning, a running member that commits to an unavailable partition before it rejoins can delay a rebalance up to its timeout.
 
 **What remains.** A consumer that assigns its own partitions has no assignment to edit. That of a custom assignor may repeat its partitions in opaque data.
 A complete fix makes the group log the only store of offsets, which ends their equivalence to cursors.
