@@ -4,11 +4,13 @@ import (
 	"context"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/control/catalog"
+	"github.com/saltmarsh/weir/internal/control/controller"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
 // CreateInternalLog creates, if it is absent, a log for which catalog.IsInternalLog holds. It gets as many replicas as
-// the cluster allows.
+// the catalog.
 func (s *Service) CreateInternalLog(ctx context.Context, name string) error {
 	state, err := s.cluster.SyncCatalog(ctx)
 	if err != nil {
@@ -18,12 +20,21 @@ func (s *Service) CreateInternalLog(ctx context.Context, name string) error {
 	if err := state.RequireClusterVersion("an internal log", ids.ClusterVersion2); err != nil {
 		return err
 	}
-	request := &weirv1.CreateLogsRequest{Names: []string{name}, IfAbsent: true}
-	for _, replicaCount := range []int{1, 3, 5} {
-		if replicaCount <= state.CountStayingNodes() {
-			request.ReplicaCount = uint32(replicaCount)
+	replicaCount := uint32(controller.CatalogReplicaCount(state.CountStayingNodes()))
+	_, err = s.createLogs(ctx, &weirv1.CreateLogsRequest{Names: []string{name}, ReplicaCount: replicaCount, IfAbsent: true})
+	return err
+}
+
+// shrinkInternalLogs returns changed copies of the internal logs that have more replicas than nodeCount, and the number
+// of replicas that they lose. The cluster's size chose their counts, so they must not keep it from shrinking.
+func shrinkInternalLogs(state *catalog.State, nodeCount int) (logs []catalog.Log, removedCount int) {
+	for _, log := range state.Logs() {
+		if catalog.IsInternalLog(log.Name) && log.ReplicaCount > nodeCount {
+			changed := *log
+			changed.ReplicaCount = controller.CatalogReplicaCount(nodeCount)
+			logs = append(logs, changed)
+			removedCount += log.ReplicaCount - changed.ReplicaCount
 		}
 	}
-	_, err = s.createLogs(ctx, request)
-	return err
+	return logs, removedCount
 }

@@ -93,26 +93,38 @@ func (s *Service) DecommissionNode(
 	if err := s.requireNoArchives(ctx, request.Node); err != nil {
 		return nil, cluster.ConvertError(err)
 	}
-	return &weirv1.DecommissionNodeResponse{}, s.updateNode(ctx, request.Node, func(state *catalog.State, member *catalog.Node) error {
-		if member.State == catalog.NodeDecommissioning {
-			return nil
+	return &weirv1.DecommissionNodeResponse{}, s.updateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+		member, err := state.FindNode(request.Node)
+		if err != nil || member.State == catalog.NodeDecommissioning {
+			return catalog.Delta{}, err
 		}
-		member.State = catalog.NodeDecommissioning
 		remainingCount := state.CountStayingNodes() - 1
-		if remainingCount == 0 {
-			return fmt.Errorf("%w: %s is the last node", catalog.ErrPrecondition, member.Name)
+		if err := checkDecommissioning(state, member.Name, remainingCount); err != nil {
+			return catalog.Delta{}, err
 		}
-		replacedIDs := state.FindReplacedIDs(member.Name)
-		for _, log := range state.Logs() {
-			if !log.MayHaveQuorumWithout(replacedIDs) {
-				return fmt.Errorf("%w: %s has joined again and may hold the only copy of log %q; "+
-					"run 'weir log recover' or delete the log first", catalog.ErrPrecondition, member.Name, log.Name)
-			}
-			if log.ReplicaCount > remainingCount {
-				return fmt.Errorf("%w: log %q has %d replicas, and only %d nodes would remain; add a node first",
-					catalog.ErrPrecondition, log.Name, log.ReplicaCount, remainingCount)
-			}
-		}
-		return state.CheckTotalCapacity(0, member.ID)
+		changed := *member
+		changed.State = catalog.NodeDecommissioning
+		logs, removedCount := shrinkInternalLogs(state, remainingCount)
+		delta := catalog.Delta{PutNodes: []catalog.Node{changed}, PutLogs: logs}
+		return delta, state.CheckTotalCapacity(-removedCount, member.ID)
 	})
+}
+
+// checkDecommissioning returns an ErrPrecondition if remainingCount nodes cannot replace the node called name.
+func checkDecommissioning(state *catalog.State, name string, remainingCount int) error {
+	if remainingCount == 0 {
+		return fmt.Errorf("%w: %s is the last node", catalog.ErrPrecondition, name)
+	}
+	replacedIDs := state.FindReplacedIDs(name)
+	for _, log := range state.Logs() {
+		if !log.MayHaveQuorumWithout(replacedIDs) {
+			return fmt.Errorf("%w: %s has joined again and may hold the only copy of log %q; "+
+				"run 'weir log recover' or delete the log first", catalog.ErrPrecondition, name, log.Name)
+		}
+		if log.ReplicaCount > remainingCount && !catalog.IsInternalLog(log.Name) {
+			return fmt.Errorf("%w: log %q has %d replicas, and only %d nodes would remain; add a node first",
+				catalog.ErrPrecondition, log.Name, log.ReplicaCount, remainingCount)
+		}
+	}
+	return nil
 }

@@ -1,6 +1,8 @@
 package kafka
 
 import (
+	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -31,6 +33,34 @@ func TestStaleNodeGivesAGroupLogAllItsReplicas(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 5, response.Logs[0].ReplicaCount)
 	})
+}
+
+func TestGroupLogShrinksWithTheCluster(t *testing.T) {
+	for nodeCount, expectedCount := range map[int]int{5: 3, 3: 1} {
+		t.Run(fmt.Sprint("nodeCount=", nodeCount), func(t *testing.T) {
+			virtual.Run(t, virtual.Options{NodeCount: nodeCount}, func(t *testing.T, c *virtual.Cluster) {
+				c.CreateLogs(expectedCount, topicName)
+				committer := c.NewKafkaClient("consumer")
+				requireCode(t, nil, commitOffset(t, committer, 0, -1))
+
+				leaving := c.Nodes[nodeCount-1]
+				_, err := c.Admin().DecommissionNode(t.Context(), &weirv1.DecommissionNodeRequest{Node: leaving.Name})
+				require.NoError(t, err)
+				c.WaitUntil("the node is removed", func(ctx context.Context) error {
+					response, err := c.Admin().ListNodes(ctx, &weirv1.ListNodesRequest{})
+					if len(response.GetNodes()) == nodeCount {
+						return fmt.Errorf("nodes=%v", response.Nodes)
+					}
+					return err
+				})
+				response, err := c.Admin().ListLogs(t.Context(), &weirv1.ListLogsRequest{Prefix: "_kafka-groups-"})
+				require.NoError(t, err)
+				require.Len(t, response.Logs[0].Nodes, expectedCount)
+				c.WaitUntilHealthy()
+				requireCode(t, nil, commitOffset(t, committer, 0, -1))
+			})
+		})
+	}
 }
 
 func TestCommitOfTheEarliestOffsetMovesTheCursorToTheStart(t *testing.T) {
