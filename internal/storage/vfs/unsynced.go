@@ -7,7 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
+
+	"github.com/saltmarsh/weir/internal/sys/iolock"
 )
 
 // maxSavedBytes bounds the old contents that are kept for one file between syncs.
@@ -17,7 +18,7 @@ const maxSavedBytes = 16 << 20
 // durable exactly the changes that were complete when the sync began.
 type unsyncedChanges struct {
 	// mutex is acquired before any fileState.mutex.
-	mutex sync.Mutex
+	mutex iolock.Mutex
 	// files holds the files that are open or have unsynced changes.
 	files map[string]*fileState
 	// creations holds, by parent directory, the paths whose directory entry is not durable.
@@ -29,7 +30,8 @@ type fileState struct {
 	path        string
 	handleCount int
 
-	mutex                  sync.Mutex
+	// mutex is held during a write.
+	mutex                  iolock.Mutex
 	sizeBytes, syncedBytes int64
 	// shrinkCount tells a sync that the file was truncated since it began.
 	shrinkCount int
