@@ -20,6 +20,7 @@ func (h *coreHost) IsCongested(node ids.NodeID, isCatchUp bool) bool {
 
 func (h *coreHost) WriteEntries(entries []raft.Entry) uint64 {
 	h.recovery.isPaused = false
+	h.recovery.rateHint = 0
 	return h.host.WriteEntries(entries)
 }
 

@@ -15,7 +15,8 @@ type recoveryState struct {
 	leader  ids.ReplicaID
 	// isPaused lasts from a request until the next entry arrives, so that several rounds count as one pause.
 	isPaused bool
-	// rateHint is the health hint that carries the rate of a long transfer, or zero.
+	// rateHint is the health hint that carries the rate of a long transfer, or zero. It lasts as long as isPaused:
+	// between two rounds, unlimited writers would undo the gain of the first.
 	rateHint uint8
 	// importedByte is the stream position that the running transfer has reached, or zero.
 	importedByte uint64
@@ -46,7 +47,6 @@ func (r *Replica) updateRecovery() {
 	state.request = request
 	state.leader = leader
 	if request.TargetIndex == 0 {
-		state.rateHint = 0
 		state.importedByte = 0
 		r.host.CancelRecovery()
 		return
@@ -65,7 +65,6 @@ func (r *Replica) updateRecovery() {
 func (r *Replica) OnSnapshotReady(checkpoint checkpoint.Checkpoint, keys sequencer.KeySuffix) {
 	// The transfer has ended. Flush starts another if the leader still asks for one.
 	r.recovery.request = raft.SnapshotRequest{}
-	r.recovery.rateHint = 0
 	r.recovery.importedByte = 0
 	if checkpoint.Index <= r.apply.appliedIndex || r.recovery.isInstalling || r.isLeader() ||
 		r.core.IsForeignTerm(checkpoint.Term) {

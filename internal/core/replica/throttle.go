@@ -37,7 +37,8 @@ const (
 
 func (r *Replica) getHealthHint() uint8 {
 	switch {
-	case r.recovery.rateHint != 0:
+	// No entry ends the pause of a log that has become idle.
+	case r.recovery.rateHint != 0 && r.host.Now()-r.recovery.writes.time <= maxWriteSampleInterval:
 		return r.recovery.rateHint
 	case r.recovery.request.TargetIndex > 0 || r.getLocalHealth().State != health.Healthy || r.isBacklogged():
 		return hintSlow

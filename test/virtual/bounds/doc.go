@@ -1,0 +1,3 @@
+// Package bounds checks the promises of docs/guarantees.md whose bounds depend on the machine's speed. The scenarios of
+// test/fault enforce those only at full size.
+package bounds

@@ -1,0 +1,30 @@
+package bounds
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/app/loadgen"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+// runUnderLoad calls action one second into load, which must outlast it.
+func runUnderLoad(t *testing.T, c *virtual.Cluster, load loadgen.Config, action func()) *loadgen.Result {
+	t.Helper()
+	waitForResult := c.StartLoad(load)
+	startTime := time.Now()
+	time.Sleep(time.Second)
+	action()
+	t.Logf("elapsed=%v", time.Since(startTime))
+	require.Less(t, time.Since(startTime), load.Duration, "the action outlasted the load")
+	return waitForResult()
+}
+
+// requireNoMiss is runUnderLoad for a load that must miss no append.
+func requireNoMiss(t *testing.T, c *virtual.Cluster, load loadgen.Config, action func()) {
+	t.Helper()
+	result := runUnderLoad(t, c, load, action)
+	require.Zero(t, result.CountMissed(), "busy=%d timedOut=%d", result.Busy, result.TimedOut)
+}
