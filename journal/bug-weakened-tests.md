@@ -6,13 +6,13 @@ Found by a review of the history up to v0.2.0. Most had been loosened, isolated 
 |---|---|---|
 | `TestSlowLeaderIsReplacedAndNamed/loss=5%` | Failed 1 of 100. | [The cause is reduced](bug-late-verdict-on-packet-loss.md); a late verdict stays possible. |
 | `TestColdStartOnDisksOfThreeMegabytesPerSecond` | Failed 1 of 89, and had lost two assertions. | Both are restored; that on quiet logs omits the first 3 s. The random failure was not diagnosed. |
-| `hung-disk-replaced`, `one-log-slow` | Failed beside other scenarios. | Not diagnosed. `one-log-slow` failed once more, with 20 elections on a loaded machine. |
+| `hung-disk-replaced`, `one-log-slow` | Failed beside other scenarios. | The first is [fixed](bug-flakes-3-checkpoint-waits-for-window.md). The second is open: see below. |
 | `TestManyProducersOnManyLogsKeepTheMemoryLimit` | One failure is unexplained. | Not reached. |
 | `TestInvalidAppendsDoNotAffectOthers` | Moved into virtual time. | [Fixed](bug-weakened-tests-oversized-append.md), and in real time again. |
 | `TestForwardedAppendIsNotProposedAfterItsDeadline` | The same. | [Explained](bug-journal-10-plain-requests.md). It holds in real time with a send time. |
 | `TestRecoverContinuesATrimmedLogThatLostItsWAL` | Read the leader before there was one. | It waits for a leader, as does one other test with that set-up. |
 | The lost-write tests | Waited past a `busy`. | [Fixed](bug-weakened-tests-new-log-busy.md), with its own tests. They still wait, because they run in real time. |
-| `ExpectNoMiss`, `Run.Target` | CI allows 49% of timeouts, and enforces no target. | Not reached. |
+| `ExpectNoMiss`, `Run.Target` | CI allows 49% of timeouts, and enforces no target. | Unchanged, but `test/virtual/bounds` now enforces the bounds that docs/guarantees.md promises. It found [flakes-1](bug-flakes-1-throttle-between-rounds.md) and [uneven-low-load](bug-flakes-2-low-load-balance.md). The CPU time of a restart has no test in CI. |
 | `TestFullWindowAtFailover` | Resumed apply in one case. | It no longer does. [The bug is open](bug-journal-14-reserve-at-failover.md), with an expected failure. |
 | `TestSixtyNodesBalanceAZipfLoad` | Bounds went from 1.5 and 0.85 to 1.55 and 0.7. | The former are expected failures: see `uneven-load` below. |
 | `test/sim/loss.go`, `shouldSuspect` | Excludes too many combinations of faults. | Not reached. |
@@ -20,6 +20,12 @@ Found by a review of the history up to v0.2.0. Most had been loosened, isolated 
 | `TestGroupCommitsAreSpacedOnlyUnderLoad` | Lost its upper bound. | It has another, which is weaker than the original: see below. |
 | `TestClassesDivideWindowByWeightWhateverTheirConcurrency` | ±0.06 became 80% of the share. | Restored on four disk models, and an expected failure on the fifth: see `uneven-disk-shares`. |
 | `test/virtual/seeded` | Draws no retention, key lookup, full disk, clock step, `EIO` or mixed versions. | Not reached. |
+
+## Elections in `one-log-slow` (open)
+
+It twice had 15 to 20 elections on a loaded machine. 45 runs had none: 15 on a busy machine, 24 on one or two cores beside 2 to 10 busy loops,
+and 6 with a sudden burst of 48 loops on two cores. Stopping one node for 300 ms gave 11 elections in both of two runs. So the likely cause is a pause
+above the 200 ms of `failureDelay` while the nodes do not both count as starved. Peers cannot tell that from a freeze, which must cost at most 400 ms.
 
 ## uneven-load (open)
 

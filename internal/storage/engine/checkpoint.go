@@ -59,6 +59,7 @@ type checkpointJob struct {
 	log           *appliedLog
 	durableIndex  uint64
 	importedBytes uint64
+	hasPriority   bool
 	// stalledTrimOffset is 0, or the argument of removeTrimmedSegments.
 	stalledTrimOffset uint64
 
@@ -92,7 +93,7 @@ func (c *checkpointer) RequestCheckpoint(id ids.LogID) {
 }
 
 // RequestPriorityCheckpoint is RequestCheckpoint for a log that needs its credit back soon. The checkpoint is
-// scheduled like a large one, whatever its size.
+// scheduled like a large one, whatever its size, and its sync does not wait for the disk scheduler.
 func (c *checkpointer) RequestPriorityCheckpoint(id ids.LogID) {
 	c.updateLog(id, func(log *appliedLog) {
 		log.needsCheckpoint = true
@@ -169,7 +170,7 @@ func (c *checkpointer) takeCheckpointJobs() (jobs []*checkpointJob) {
 			log.isInSyncQueue = false
 			if log.canCheckpoint() {
 				jobs = append(jobs, &checkpointJob{
-					log: log, durableIndex: log.durableIndex, importedBytes: log.importedBytes,
+					log: log, durableIndex: log.durableIndex, importedBytes: log.importedBytes, hasPriority: log.hasPriority,
 					stalledTrimOffset: log.takeStalledTrimOffset(),
 				})
 				log.needsCheckpoint = false
@@ -207,6 +208,9 @@ func (c *checkpointer) syncJobs(jobs []*checkpointJob) error {
 	batch := c.directory.NewSyncBatch()
 	synced := jobs[:0]
 	for _, job := range jobs {
+		if job.hasPriority {
+			batch.PrioritizeSyncs()
+		}
 		if job.stalledTrimOffset > 0 {
 			if err := c.removeTrimmedSegments(job.log, job.stalledTrimOffset); err != nil {
 				return err

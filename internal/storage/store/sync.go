@@ -39,7 +39,9 @@ func (d *Directory) CanShareSync() bool {
 
 // SyncBatch makes the frames of several stores durable together. One goroutine owns it.
 type SyncBatch struct {
-	directory       *Directory
+	directory *Directory
+	// class is that of the syncs. The writes are always iosched.Apply.
+	class           iosched.Class
 	dirty, unsealed []segmentVersion
 	// indexed holds the segments whose index files have unsynced writes.
 	indexed     []*segment
@@ -53,7 +55,11 @@ type segmentVersion struct {
 }
 
 // NewSyncBatch returns an empty batch.
-func (d *Directory) NewSyncBatch() *SyncBatch { return &SyncBatch{directory: d} }
+func (d *Directory) NewSyncBatch() *SyncBatch { return &SyncBatch{directory: d, class: iosched.Apply} }
+
+// PrioritizeSyncs lets the syncs start without a wait for the disk scheduler. The minimum share of apply grows with the bytes
+// of the WAL, so it covers the writes, but not the syncs of a log whose backlog limit allows few bytes between two.
+func (b *SyncBatch) PrioritizeSyncs() { b.class = iosched.WAL }
 
 // Add flushes s and adds the frames written before the call to the batch. Its errors are those of Store.Flush.
 func (b *SyncBatch) Add(s *Store) error {
@@ -126,14 +132,14 @@ func (b *SyncBatch) syncFiles() error {
 	var indexSyncs sync.WaitGroup
 	defer indexSyncs.Wait()
 	for _, indexed := range b.indexed {
-		b.directory.waitToSync(1)
+		b.waitToSync(1)
 		for _, indexFile := range []*file{indexed.blocks, indexed.sealed} {
 			// An index that is lost after an error is rebuilt.
 			indexSyncs.Go(func() { _ = indexFile.sync() })
 		}
 	}
 	for _, dirty := range b.dirty {
-		b.directory.waitToSync(1)
+		b.waitToSync(1)
 		err := dirty.direct.sync()
 		// A closed file belongs to a segment that was removed, or to a store that vouches for nothing any more.
 		if err != nil && !errors.Is(err, ErrClosed) {
@@ -145,8 +151,8 @@ func (b *SyncBatch) syncFiles() error {
 
 // waitToSync returns once the disk scheduler allows a sync of fileCount files to start. The sync does not count as
 // in flight, because a slow one mostly waits, and writes can pass it.
-func (d *Directory) waitToSync(fileCount int) {
-	request := d.options.Scheduler.Submit(iosched.Apply, int64(fsyncCostBytes+fileCount*vfs.BlockBytes))
+func (b *SyncBatch) waitToSync(fileCount int) {
+	request := b.directory.options.Scheduler.Submit(b.class, int64(fsyncCostBytes+fileCount*vfs.BlockBytes))
 	<-request.Granted()
 	request.Finish()
 }
@@ -154,7 +160,7 @@ func (d *Directory) waitToSync(fileCount int) {
 // syncFileSystem replaces an inode write and a cache flush for each file by about one of each for all.
 func (b *SyncBatch) syncFileSystem() (isDone bool, err error) {
 	d := b.directory
-	d.waitToSync(len(b.dirty))
+	b.waitToSync(len(b.dirty))
 	startTime := time.Now()
 	if err := d.options.FS.SyncAll(d.options.Path); errors.Is(err, errors.ErrUnsupported) {
 		d.sharedSync.isUnsupported.Store(true)
