@@ -14,7 +14,7 @@ The cells have the records read of 140 during the outage, and of 170 after it.
 | An error of the group, as before | 0, 170 | 0, 170 | 0, 170 | 0, 170 |
 | `UNSTABLE_OFFSET_COMMIT`: each repeats the whole request | 0, 170 | 0, 170 | 0, 170 | 0, 170 |
 | `LEADER_NOT_AVAILABLE`: each fails, or drops the partition | 0, 170 | 140, 140 | Exits | 140, 140 |
-| The fix | 140, 170 | 140, 170 | 140, 170 | 140, 170 |
+| Withholding, below | 140, 170 | 140, 170 | 140, 170 | 140, 170 |
 
 KafkaJS throws at any error of a partition, already in Metadata, and so never reached the coordinator.
 
@@ -24,7 +24,7 @@ KafkaJS throws at any error of a partition, already in Metadata, and so never re
 | The cursor of a surviving replica | It may precede an acknowledged commit or reset, and no replica may survive. |
 | A copy of each offset in the group log | `weir cursor set` and forced recoveries would leave it wrong, and every commit would need a second append. |
 
-**Fix.** When a member's OffsetFetch times out on one of its partitions, the coordinator stores that partition as withheld, rebalances, and removes it from the
+**A fix that was undone: withholding (825a358).** When a member's OffsetFetch times out on one of its partitions, the coordinator stores that partition as withheld, rebalances, and removes it from the
 leader's assignments. Heartbeats make it read that offset again, and it rebalances once it can. No offset is guessed or copied, and a withheld partition has no
 reader. A request from another client ID or host withholds nothing, so that a monitor causes no rebalance.
 
@@ -32,11 +32,22 @@ The first version kept the group's error. librdkafka abandons all partitions of 
 a cooperative member never read four healthy partitions. A member now gets `UNSTABLE_OFFSET_COMMIT` for the one partition. With the usual offset of -1 beside that
 error, librdkafka applied `auto.offset.reset` after a change of assignment, and skipped 18 of 60 records. With -1000, its own value for "stored offset", it asks again.
 
-**Cost.** Two rebalances for each outage that a starting member meets. Reading begins after about 5 s. The restart of a static member can now
+**Its cost.** Two rebalances for each outage that a starting member meets. Reading begins after about 5 s. The restart of a static member can now
 cause them too. By reasoning, a running member that commits to an unavailable partition before it rejoins can delay a rebalance up to its timeout.
 
-**What remains.** A consumer that assigns its own partitions has no assignment to edit. That of a custom assignor may repeat its partitions in opaque data.
-A complete fix makes the group log the only store of offsets, which ends their equivalence to cursors.
+It could not help a consumer that assigns its own partitions, which has no assignment to edit, or a custom assignor, which may repeat its partitions in opaque data.
 
-**Tests.** `TestGroupReadsAroundAnUnavailablePartitionAndThenFromItsOffset` and `internal/server/kafka/group/withholding_test.go`.
-`TestUnavailablePartitionHidesNoOtherOffset` is an expected failure.
+**Why it was undone.** The independent test of the fix found three faults, each worse than the bug. c7de5a7, from before the fix, has none of them.
+
+| Find | Symptom | Cause |
+|---|---|---|
+| assignments-1 | A running librdkafka member with `auto.offset.reset=latest` skipped 381 acknowledged records. | It had a position but no commit in an idle partition. Withholding discarded that position, and the partition came back at its end. Its own `committed()` was enough, and so was a monitor with the same host and default client ID. |
+| assignments-2 | Java members with auto-commit read no healthy partition for 47 s of a 60 s outage, instead of 1 s. | Their commit before the join includes the unavailable partition, so the rebalance did not finish. |
+| assignments-5 | A cooperative librdkafka member never read its seven healthy partitions, even after the outage, and kcat exited. | The coordinator changed after the rebalance, and the repeated OffsetFetch got `NOT_COORDINATOR` after a change of assignment. |
+
+The wrong guesses were that only a starting member sends OffsetFetch, and that a rebalance costs only time. The request does not name its member, and a revoked
+partition loses any position that was not committed.
+
+**What remains.** The whole bug. A complete fix makes the group log the only store of offsets, which ends their equivalence to cursors.
+
+**Test.** `TestUnavailablePartitionHidesNoOtherOffset`, an expected failure.

@@ -10,8 +10,7 @@
 //   - Every request is checked against a state that includes all that was stored when the request began.
 //   - A commit obtains the cursor's fencing token first, checks its generation second, and updates the cursor with that
 //     token third. However long it is delayed, it cannot overwrite a commit of a later generation.
-//   - A partition that is withheld from the assignments is stored with them, so that any coordinator can release it.
 //
-// Clocks only decide when a member is removed or a partition is withheld. A group has no goroutine, clock or I/O, and
-// belongs to the holder of its coordinator's lock. See journal/kafka-groups.md.
+// Clocks only decide when a member is removed. A group has no goroutine, clock or I/O, and belongs to the holder of its
+// coordinator's lock. See journal/kafka-groups.md.
 package group

@@ -17,7 +17,6 @@ func TestUnavailablePartitionHidesNoOtherOffset(t *testing.T) {
 			return []*catalog.Log{{Name: topic + "-0"}, {Name: topic + "-1"}}
 		}
 		first.service.config.Logs = partlyAvailableLogs{Logs: cluster, unavailableLog: testTopic + "-1"}
-		require.NoError(t, first.sendLeave()) // A consumer that assigns its partitions by hand is no member.
 		response := first.service.OffsetFetch(t.Context(), first.getClient(), &kmsg.OffsetFetchRequest{
 			Group: testGroup, Topics: []kmsg.OffsetFetchRequestTopic{{Topic: testTopic, Partitions: []int32{0, 1}}},
 		})

@@ -191,7 +191,6 @@ func (s *Service) SyncGroup(
 func (s *Service) Heartbeat(_ context.Context, client Client, request *kmsg.HeartbeatRequest) *kmsg.HeartbeatResponse {
 	err := s.accessGroup(client, catalog.RightCursor, request.Group, func(g *group, _ int) error {
 		_, err := g.renewSession(newIdentity(request.MemberID, request.InstanceID, request.Generation), time.Now())
-		s.startProbe(request.Group, g)
 		if err == nil && g.Phase == phaseJoining {
 			return kerr.RebalanceInProgress
 		}

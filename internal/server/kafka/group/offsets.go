@@ -18,10 +18,6 @@ import (
 // noOffset stands for an absent cursor in an OffsetFetch response.
 const noOffset = -1
 
-// unknownOffset accompanies UNSTABLE_OFFSET_COMMIT. If its assignment changed during the request, librdkafka starts at
-// that offset. This is its RD_KAFKA_OFFSET_STORED, which makes it ask again, whereas noOffset would make it skip.
-const unknownOffset = -1000
-
 // earliestOffset is what KafkaJS commits for the first offset of a partition.
 const earliestOffset = -2
 
@@ -98,17 +94,20 @@ func findRecoveryGeneration(log *catalog.Log, offsetEpoch int32) (uint32, error)
 func (s *Service) OffsetFetch(
 	ctx context.Context, client Client, request *kmsg.OffsetFetchRequest,
 ) *kmsg.OffsetFetchResponse {
-	topics, membership, groupErr := s.selectFetchedTopics(ctx, client, request)
+	topics, groupErr := s.selectFetchedTopics(ctx, client, request)
 	cursors := s.findCursors(client, catalog.RightRead, topics)
 	if groupErr == nil {
-		groupErr = s.fetchOffsets(ctx, client, request, cursors, membership)
+		s.fetchCursors(ctx, request.Group, cursors)
+		// Clients repeat the request after an error of the group, but give up after one of a partition.
+		groupErr = findTransientError(cursors)
 	}
 	if groupErr == nil && slices.ContainsFunc(cursors, isUnknownPartition) {
 		// "No offset" makes a consumer start at the end, so an outdated catalog must not cause that answer.
 		groupErr = s.synchronizeCatalog(ctx)
 		if groupErr == nil {
 			cursors = s.findCursors(client, catalog.RightRead, topics)
-			groupErr = s.fetchOffsets(ctx, client, request, cursors, membership)
+			s.fetchCursors(ctx, request.Group, cursors)
+			groupErr = findTransientError(cursors)
 		}
 	}
 	if s.isRevoked(client) {
@@ -143,47 +142,32 @@ func (s *Service) CountOffsetPartitions(client Client, name string) (count int) 
 	return count
 }
 
-// fetchOffsets returns the error of the group. Clients repeat the request after that, but give up after any error of a
-// partition other than UNSTABLE_OFFSET_COMMIT.
-func (s *Service) fetchOffsets(
-	ctx context.Context, client Client, request *kmsg.OffsetFetchRequest, cursors []*partitionCursor, membership fetchMembership,
-) error {
-	if membership.isMember && request.Topics != nil {
-		s.fetchMemberOffsets(ctx, client, request, cursors, membership.withheld)
-	} else {
-		s.fetchCursors(ctx, request.Group, cursors)
-	}
-	return findTransientError(cursors)
-}
-
 // selectFetchedTopics returns the partitions that request asks for, once no deletion of their offsets is unfinished.
 func (s *Service) selectFetchedTopics(
 	ctx context.Context, client Client, request *kmsg.OffsetFetchRequest,
-) ([]kmsg.OffsetFetchRequestTopic, fetchMembership, error) {
+) ([]kmsg.OffsetFetchRequestTopic, error) {
 	var names []string
 	for _, topic := range request.Topics {
 		names = append(names, topic.Topic)
 	}
 	hasDeletion := false
-	var membership fetchMembership
 	err := s.accessGroup(client, catalog.RightMonitor, request.Group, func(g *group, _ int) error {
 		if request.Topics == nil {
 			names = g.OffsetTopics
 		}
 		hasDeletion = g.selectDeletions(names) != nil
-		membership = fetchMembership{isMember: len(g.listMembersOf(client)) > 0, withheld: g.Withheld}
 		return nil
 	})
 	if err == nil && hasDeletion {
 		err = s.finishDeletions(ctx, request.Group, names)
 	}
 	if err != nil || request.Topics != nil {
-		return request.Topics, membership, err
+		return request.Topics, err
 	}
 	if err := s.synchronizeCatalog(ctx); err != nil {
-		return nil, membership, err
+		return nil, err
 	}
-	return s.listAllPartitions(names), membership, nil
+	return s.listAllPartitions(names), nil
 }
 
 func (s *Service) synchronizeCatalog(ctx context.Context) error {
@@ -205,9 +189,6 @@ func describeCursor(partition int32, cursor *partitionCursor, groupErr error) km
 	}
 	result := kmsg.OffsetFetchResponseTopicPartition{
 		Partition: partition, Offset: noOffset, LeaderEpoch: epoch.Unknown, Metadata: new(""), ErrorCode: GetErrorCode(err),
-	}
-	if errors.Is(err, kerr.UnstableOffsetCommit) {
-		result.Offset = unknownOffset
 	}
 	if err == nil && cursor.offset != nil {
 		result.Offset = int64(*cursor.offset)

@@ -144,7 +144,6 @@ func (g *group) startGeneration(now time.Time) {
 	if len(g.Members) == 0 {
 		g.Phase = phaseEmpty
 		g.Protocol = ""
-		g.Withheld = nil
 		return
 	}
 	if g.Members[g.LeaderID] == nil {
@@ -200,7 +199,6 @@ func (g *group) syncMember(
 				assignee.Assignment = bytes.Clone(assignment.MemberAssignment)
 			}
 		}
-		g.excludeWithheldPartitions()
 		g.Phase = phaseStable
 		g.needsStore = true
 	}

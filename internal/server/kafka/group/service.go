@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"golang.org/x/sync/semaphore"
@@ -92,29 +91,22 @@ type Service struct {
 	coordinators [logCount]*coordinator
 	// cursorCalls has a unit acquired for each running call of Config.Logs about a cursor.
 	cursorCalls *semaphore.Weighted
-	// probes has the goroutines of startProbe, which end with lifetime.
-	probes   sync.WaitGroup
-	lifetime context.Context
-	cancel   context.CancelFunc
 }
 
 // New returns a Service, which the caller must close.
 func New(config Config) *Service {
 	s := &Service{config: config, cursorCalls: semaphore.NewWeighted(maxCursorCalls)}
-	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	for index := range s.coordinators {
 		s.coordinators[index] = newCoordinator(&s.config, logNamePrefix+strconv.Itoa(index))
 	}
 	return s
 }
 
-// Close answers the waiting requests with NOT_COORDINATOR, and stops the timers and probes.
+// Close answers the waiting requests with NOT_COORDINATOR, and stops the timers.
 func (s *Service) Close() {
 	for _, c := range s.coordinators {
 		c.close()
 	}
-	s.cancel()
-	s.probes.Wait()
 }
 
 // FindCoordinator returns the node that coordinates the group, or a *kerr.Error.

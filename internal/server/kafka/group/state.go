@@ -38,11 +38,7 @@ type group struct {
 	Members map[string]*member
 	// OffsetTopics is sorted, and includes every topic in which the group has a committed offset.
 	OffsetTopics []string
-	// Withheld is sorted, and has the unavailable partitions that no assignment may contain. It is replaced, not modified.
-	Withheld []topicPartition `json:",omitempty"`
 
-	// isProbing means that the offsets of Withheld are being read.
-	isProbing bool
 	// deletions is indexed by topic. See storedGroup.
 	deletions map[string]offsetDeletion
 	// phaseDeadline is when phaseJoining or phaseSyncing ends without the members that have not answered.
@@ -216,7 +212,7 @@ func (g *group) isSubscribed(topic string) bool {
 }
 
 func (g *group) computeBytes() int {
-	total := objectOverheadBytes + len(g.ProtocolType) + computeNameBytes(g.OffsetTopics) + computePartitionBytes(g.Withheld)
+	total := objectOverheadBytes + len(g.ProtocolType) + computeNameBytes(g.OffsetTopics)
 	for _, m := range g.Members {
 		total += m.computeBytes()
 	}

@@ -20,7 +20,7 @@ import (
 // value is its version, a byte of flags and a part of the group's JSON, compressed with Snappy. The last complete
 // sequence of a name counts.
 const (
-	// formatVersion is that of a group with an offsetDeletion or a withheld partition. Any other has formatVersion1.
+	// formatVersion is that of a group with an offsetDeletion. Any other is stored in formatVersion1.
 	formatVersion  = 2
 	formatVersion1 = 1
 
@@ -138,9 +138,6 @@ func (l *groupLog) storeGroup(ctx context.Context, name string, g *group) error 
 	stored, version := storedGroup{group: g}, byte(formatVersion1)
 	if len(g.deletions) > 0 && canStoreDeletions(l.cluster) {
 		stored.Deletions, version = g.deletions, formatVersion
-	}
-	if len(g.Withheld) > 0 {
-		version = formatVersion
 	}
 	text, err := json.Marshal(stored)
 	if err != nil {
