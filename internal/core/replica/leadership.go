@@ -146,6 +146,9 @@ func (r *Replica) maybeHandOver(now time.Duration) {
 	}
 	target := r.selectSuccessor(isEligible)
 	if target == 0 {
+		target = r.selectSuccessor(r.canReplaceUnwritable)
+	}
+	if target == 0 {
 		return
 	}
 	if err := r.TransferLeadership(target); err == nil {
@@ -195,6 +198,18 @@ func (r *Replica) canReplaceDegraded(follower *raft.FollowerStatus) bool {
 		return false
 	}
 	return r.isHealthy(follower) && r.computeBacklogPercent(follower.Applied) < slowBacklogPercent
+}
+
+// canReplaceUnwritable reports whether the leader's disk is full or stalled, and follower's node is only degraded.
+func (r *Replica) canReplaceUnwritable(follower *raft.FollowerStatus) bool {
+	peer := r.host.GetHealth(follower.ID.Node())
+	peerDelay := max(peer.FsyncDelay, peer.ApplyDelay)
+	if peer.State != health.Degraded || peer.IsDiskFull || peerDelay >= stepDownStallDuration {
+		return false
+	}
+	local := r.getLocalHealth()
+	return local.IsDiskFull ||
+		max(local.FsyncDelay, local.ApplyDelay) >= max(stepDownStallDuration, healthierRatio*peerDelay)
 }
 
 // hasSmallerBacklog compares what is unapplied, because a healthy follower holds up to a quarter of its limit between

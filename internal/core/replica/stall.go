@@ -82,7 +82,7 @@ func (r *Replica) findStallCause(hasQuorum bool) StallCause {
 	return r.stall.findCause(r.host.Now(), reportedStallDuration)
 }
 
-// shouldStepDown reports whether the leader's disk stops a log whose healthy followers form a quorum. A transfer cannot
+// shouldStepDown reports whether the leader's disk stops a log whose working followers form a quorum. A transfer cannot
 // end that: it waits for a commit, for which a follower may need entries from this disk.
 func (r *Replica) shouldStepDown(now time.Duration) bool {
 	// Without a waiting entry, a transfer works as soon as the followers need no read.
@@ -98,7 +98,7 @@ func (r *Replica) shouldStepDown(now time.Duration) bool {
 	return configuration.HasQuorum(func(id ids.ReplicaID) bool {
 		return slices.ContainsFunc(followers, func(f raft.FollowerStatus) bool {
 			return f.ID == id && f.Reachable && f.State == raft.FollowerReplicating &&
-				r.host.GetHealth(id.Node()).State == health.Healthy
+				(r.host.GetHealth(id.Node()).State == health.Healthy || r.canReplaceUnwritable(&f))
 		})
 	})
 }

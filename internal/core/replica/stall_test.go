@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/core/credit"
+	"github.com/saltmarsh/weir/internal/core/health"
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
@@ -83,6 +84,48 @@ func TestHungLeaderIsReplacedWhileAFollowerNeedsItsWAL(t *testing.T) {
 	c.runFor(3 * time.Second)
 	require.Equal(t, CodeOK, c.appendAndWait(encodeAppend(sequencer.Header{}, []byte("record"))).Code)
 	require.Equal(t, ids.NodeID(2), c.findLeader(firstLog).node.id)
+}
+
+func TestUnwritableLeaderIsReplacedByADegradedFollower(t *testing.T) {
+	for name, injectFault := range map[string]func(*testNode){
+		"full disk": func(node *testNode) { node.isDiskFull = true },
+		"hung disk": func(node *testNode) { node.fsyncDelay = time.Hour },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, createTestLimits(), 1)
+			writer := c.startLoad(firstLog, 1, 1000)
+			c.degradeFollowers()
+			injectFault(c.getNode(1))
+			c.runFor(2 * time.Second)
+			writer.resetCounts()
+			c.runFor(time.Second)
+			require.NotEqual(t, ids.NodeID(1), c.findLeader(firstLog).node.id)
+			require.Positive(t, writer.counts[CodeOK])
+			require.Zero(t, writer.countFailures(), "counts=%v", writer.counts)
+			require.Equal(t, 1, c.eventCounts[EventLeaderTransfer])
+		})
+	}
+}
+
+func TestHungLeaderIsReplacedWhileADegradedFollowerNeedsItsWAL(t *testing.T) {
+	c, leader := startLaggingFollower(t, 4*recordBytes)
+	leader.node.areLoadsHung = true
+	c.degradeFollowers()
+	leader.node.fsyncDelay = time.Hour
+	c.runFor(4 * time.Second)
+	require.Equal(t, CodeOK, c.appendAndWait(encodeAppend(sequencer.Header{}, []byte("record"))).Code)
+}
+
+// degradeFollowers gives nodes 2 and 3 disks that work, but are slower than those of the other nodes.
+func (c *testCluster) degradeFollowers() {
+	followers := []*testNode{c.getNode(2), c.getNode(3)}
+	for _, node := range followers {
+		node.fsyncDelay = 60 * time.Millisecond
+	}
+	c.runFor(2 * time.Second)
+	for _, node := range followers {
+		require.Equal(c.t, health.Degraded, node.verdict.State)
+	}
 }
 
 func TestLackOfCreditOnEveryReplicaCausesNoElection(t *testing.T) {
