@@ -9,7 +9,9 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -137,6 +139,18 @@ func CallNodes[Result any](ctx context.Context, nodes []ids.NodeID, timeout time
 	return results, errs
 }
 
+// QueryNode makes a call that changes nothing, and repeats it once if the node seems unavailable. A pooled connection
+// from before the node's power loss fails only at its next use.
+func QueryNode[Request, Response any](ctx context.Context,
+	call func(context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (Response, error) {
+	response, err := call(ctx, request)
+	if status.Code(err) == codes.Unavailable {
+		return call(ctx, request)
+	}
+	return response, err
+}
+
 // callClusterService is CallNodes for the ClusterService.
 func callClusterService[Result any](ctx context.Context, c *Cluster, nodes []ids.NodeID, timeout time.Duration,
 	call func(context.Context, catalogsync.NodeClient) (Result, error),
@@ -180,7 +194,7 @@ func (c *Cluster) identifyNodes(
 ) map[ids.NodeID]*clusterv1.IdentifyResponse {
 	identities, _ := callClusterService(ctx, c, nodes, timeout,
 		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.IdentifyResponse, error) {
-			response, err := client.Identify(ctx, &clusterv1.IdentifyRequest{})
+			response, err := QueryNode(ctx, client.Identify, &clusterv1.IdentifyRequest{})
 			if response.GetClusterId() != client.Recipient.ClusterId || response.GetNodeId() != client.Recipient.NodeId {
 				return nil, err
 			}

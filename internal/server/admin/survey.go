@@ -53,7 +53,7 @@ func (s *Service) surveyNodes(ctx context.Context, state *catalog.State, logsByN
 			if err != nil {
 				return nil, err
 			}
-			response, err := client.GetNodeStatus(ctx, &weirv1.GetNodeStatusRequest{LogIds: logsByNode[id]})
+			response, err := cluster.QueryNode(ctx, client.GetNodeStatus, &weirv1.GetNodeStatusRequest{LogIds: logsByNode[id]})
 			if actual := response.GetStatus().GetNode(); err == nil &&
 				(ids.NodeID(actual.GetId()) != id || actual.GetName() != state.NodeName(id)) {
 				err = fmt.Errorf("node %s with ID %d answers at its address", actual.GetName(), actual.GetId())

@@ -69,3 +69,23 @@ func TestStatusCountsAForwardedAppendOnce(t *testing.T) {
 		require.InDelta(t, 3.0/5, fetchStatus(t.Context(), t, c, "").Appends.AcknowledgedPerSecond, 0.001)
 	})
 }
+
+// The connection from before the power loss looks intact until its next use.
+func TestFirstStatusAfterAPeersPowerLossReachesThatPeer(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		followers := c.FindReplicas("_catalog")[1:]
+		requireReachableNodes := func() {
+			status, err := followers[0].Admin.GetStatus(t.Context(), &weirv1.GetStatusRequest{})
+			require.NoError(t, err)
+			for _, node := range status.Nodes {
+				require.True(t, node.Reachable, "node=%s error=%s", node.Node.Name, node.Error)
+			}
+		}
+		requireReachableNodes()
+		time.Sleep(100 * time.Millisecond)
+		followers[1].LosePower()
+		followers[1].Start()
+		time.Sleep(2 * time.Second)
+		requireReachableNodes()
+	})
+}
