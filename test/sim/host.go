@@ -24,6 +24,8 @@ type member struct {
 	isDeleted          bool
 	// missing is the position at which the disk has regained what an unreadable write or a rollback without trace took.
 	missing raft.Position
+	// witnesses can contradict the last rollback without trace.
+	witnesses []*node
 	// host is nil while the replica is not running.
 	host *host
 }

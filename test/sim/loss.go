@@ -133,8 +133,8 @@ func rollBackDisk(s *simulation, victim *node) {
 }
 
 // rollBackDiskWithoutTrace restores an old copy of a node's disk during an outage of all nodes, and no node notices.
-// That loses nothing while the nodes that can contradict the copy are reachable, so no node is suspected until the
-// victim has caught up.
+// That loses nothing while a node that can contradict the copy is reachable, so only the witnesses of each log are
+// exempt from suspicion until the victim has caught up.
 func rollBackDiskWithoutTrace(s *simulation, victim *node) {
 	isolateNode(s, choose(s, s.nodes...))
 	s.scheduleRestore(victim, func(backups []disk) {
@@ -146,20 +146,44 @@ func rollBackDiskWithoutTrace(s *simulation, victim *node) {
 		crashAllNodes(s, victim)
 		for i, m := range victim.members {
 			m.missing = raft.Position{Term: m.disk.hardState.Term + 1}
+			m.witnesses = m.selectWitnesses()
 			m.replaceDisk(backups[i])
 		}
 		s.untracedMembers = append(s.untracedMembers, victim.members...)
 	})
 }
 
-// pruneUntracedMembers removes the victims of rollBackDiskWithoutTrace that have caught up. Failure detection resumes
-// after the last one.
-func (s *simulation) pruneUntracedMembers() {
-	if len(s.untracedMembers) == 0 {
-		return
+// selectWitnesses returns the nodes of the other voter with the most up-to-date durable log and of one with the highest
+// term. They are usually the same.
+func (m *member) selectWitnesses() []*node {
+	var longest, latest *member
+	for _, other := range m.log.members {
+		if other == m || !slices.Contains(m.log.target, other.id) {
+			continue
+		}
+		if longest == nil || other.disk.getLastPosition().Reaches(longest.disk.getLastPosition()) {
+			longest = other
+		}
+		if latest == nil || other.disk.hardState.Term > latest.disk.hardState.Term {
+			latest = other
+		}
 	}
+	if latest.disk.hardState.Term == longest.disk.hardState.Term {
+		return []*node{longest.node}
+	}
+	return []*node{longest.node, latest.node}
+}
+
+func (s *simulation) isWitness(n *node) bool {
+	return slices.ContainsFunc(s.untracedMembers, func(m *member) bool { return slices.Contains(m.witnesses, n) })
+}
+
+// pruneUntracedMembers removes the victims of rollBackDiskWithoutTrace that have caught up. Their witnesses may then be
+// suspected again.
+func (s *simulation) pruneUntracedMembers() {
+	formerCount := len(s.untracedMembers)
 	s.untracedMembers = slices.DeleteFunc(s.untracedMembers, func(m *member) bool { return !m.hasMissingEntries() })
-	if len(s.untracedMembers) == 0 {
+	if len(s.untracedMembers) < formerCount {
 		s.scheduleDetection()
 	}
 }

@@ -138,7 +138,7 @@ func (s *simulation) scheduleDetection() {
 
 func (s *simulation) shouldSuspect(observer, peer *node) bool {
 	l := s.getLink(peer, observer)
-	return (!peer.isRunning() || l.isCut || l.isMisjudged) && len(s.untracedMembers) == 0
+	return (!peer.isRunning() || l.isCut || l.isMisjudged) && !s.isWitness(peer)
 }
 
 func (s *simulation) detect(observer, peer *node) {
