@@ -15,11 +15,11 @@ Found by a review of the history up to v0.2.0. Most had been loosened, isolated 
 | `ExpectNoMiss`, `Run.Target` | CI allows 49% of timeouts, and enforces no target. | Unchanged, but `test/virtual/bounds` now enforces the bounds that docs/guarantees.md promises. It found [flakes-1](bug-flakes-1-throttle-between-rounds.md) and [uneven-low-load](bug-flakes-2-low-load-balance.md). The CPU time of a restart has no test in CI. |
 | `TestFullWindowAtFailover` | Resumed apply in one case. | It no longer does. [The bug is open](bug-journal-14-reserve-at-failover.md), with an expected failure. |
 | `TestSixtyNodesBalanceAZipfLoad` | Bounds went from 1.5 and 0.85 to 1.55 and 0.7. | The former are expected failures: see `uneven-load` below. |
-| `test/sim/loss.go`, `shouldSuspect` | Excludes too many combinations of faults. | Not reached. |
+| `test/sim/loss.go`, `shouldSuspect` | Excludes too many combinations of faults. | `shouldSuspect` [exempts only the witnesses](seeded-coverage.md#the-simulators-exemption). A torn write beside a wiped disk stays excluded. |
 | The sum of memory shares | The bound rose. | [The former is an expected failure](bug-journal-21-uncharged-memory.md). |
 | `TestGroupCommitsAreSpacedOnlyUnderLoad` | Lost its upper bound. | It has another, which is weaker than the original: see below. |
 | `TestClassesDivideWindowByWeightWhateverTheirConcurrency` | ±0.06 became 80% of the share. | Restored on four disk models, and an expected failure on the fifth: see `uneven-disk-shares`. |
-| `test/virtual/seeded` | Draws no retention, key lookup, full disk, clock step, `EIO` or mixed versions. | Not reached. |
+| `test/virtual/seeded` | Drew no retention, key lookup, full disk, clock step, `EIO` or mixed versions. | [It draws all but mixed versions](seeded-coverage.md), and checks progress and restores. |
 
 ## Elections in `one-log-slow` (open)
 

@@ -63,7 +63,7 @@ operator would do it. A block-level rollback is drawn only while the other nodes
 and damaged, and the other holders are unreachable. Before the WAL kept the identity of its last write, 39 of 200 seeds
 failed.
 
-Not drawn: retention, key lookups, full disks, clock steps, `EIO`, mixed versions, and a second cluster at one address.
+Not drawn: mixed versions, and a second cluster at one address. Progress, retention and more faults [came later](seeded-coverage.md).
 
 ## Findings
 

@@ -31,7 +31,7 @@ func (d *Disk) RemoveFile(path string) error {
 }
 
 // RestoreFiles durably makes the files equal to those of backup, as "rsync -a --delete" does. With isInPlace, existing
-// files keep their inodes.
+// files keep their inodes. An unreadable block of backup becomes zeros.
 func (d *Disk) RestoreFiles(backup *Disk, isInPlace bool) error {
 	if err := d.restorePath(backup.Files(), "/", isInPlace); err != nil {
 		return err
@@ -63,7 +63,7 @@ func (d *Disk) restoreFile(backup vfs.FS, path string, info vfs.FileInfo, isInPl
 	if err == nil && current.Size == info.Size && current.ModifyTimeNanos == info.ModifyTimeNanos {
 		return nil
 	}
-	data, err := vfs.ReadFile(backup, path)
+	data, err := readAroundDamage(backup, path, info.Size)
 	if err == nil && !isInPlace {
 		err = d.Files().RemoveAll(path)
 	}
@@ -76,4 +76,14 @@ func (d *Disk) restoreFile(backup vfs.FS, path string, info vfs.FileInfo, isInPl
 	}
 	_, err = restored.WriteAt(data, 0)
 	return errors.Join(err, restored.Close(), d.Files().SetModifyTime(path, info.ModifyTimeNanos))
+}
+
+func readAroundDamage(files vfs.FS, path string, sizeBytes int64) ([]byte, error) {
+	source, err := files.Open(path, vfs.ReadOnly)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, sizeBytes)
+	_, err = vfs.ReadAroundDamage(source, data, 0, func(int64) {})
+	return data, errors.Join(err, source.Close())
 }

@@ -38,6 +38,8 @@ type Write struct {
 // Disk is goroutine-safe, but LosePower and the methods that change files require that it is not mounted.
 type Disk struct {
 	files atomic.Pointer[vfs.MemFS]
+	// capacityBytes is nil unless SetFull has limited it.
+	capacityBytes atomic.Pointer[int64]
 
 	mutex sync.Mutex
 	speed Speed

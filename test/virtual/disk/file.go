@@ -16,8 +16,11 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	f.mount.waitForDisk(len(data), false)
-	f.mount.announceChange()
-	count, err := runQuery(f.mount, func() (int, error) { return f.File.WriteAt(data, offset) })
+	count := 0
+	err := f.runExtension(offset+int64(len(data)), func() (err error) {
+		count, err = f.File.WriteAt(data, offset)
+		return err
+	})
 	if err == nil && f.mount.hooks.AfterWrite != nil {
 		f.mount.hooks.AfterWrite(Write{Path: f.path, Offset: offset, Data: data})
 	}
@@ -30,15 +33,15 @@ func (f *file) AppendBlocks(buffers [][]byte, offset int64) error {
 		sizeBytes += len(buffer)
 	}
 	f.mount.waitForDisk(sizeBytes, false)
-	return f.mount.runChange(func() error { return f.File.AppendBlocks(buffers, offset) })
+	return f.runExtension(vfs.AlignDown(offset)+int64(sizeBytes), func() error { return f.File.AppendBlocks(buffers, offset) })
 }
 
 func (f *file) Truncate(sizeBytes int64) error {
-	return f.mount.runChange(func() error { return f.File.Truncate(sizeBytes) })
+	return f.runExtension(sizeBytes, func() error { return f.File.Truncate(sizeBytes) })
 }
 
 func (f *file) Allocate(sizeBytes int64) error {
-	return f.mount.runChange(func() error { return f.File.Allocate(sizeBytes) })
+	return f.runExtension(sizeBytes, func() error { return f.File.Allocate(sizeBytes) })
 }
 
 func (f *file) Sync() error { return f.mount.runSync(f.File.Sync) }

@@ -178,5 +178,7 @@ func (m *Mount) Stat(path string) (vfs.FileInfo, error) {
 
 // Usage implements vfs.FS.
 func (m *Mount) Usage(directory string) (vfs.Usage, error) {
-	return runQuery(m, func() (vfs.Usage, error) { return m.files.Usage(directory) })
+	usage, err := runQuery(m, func() (vfs.Usage, error) { return m.files.Usage(directory) })
+	usage.FreeBytes = min(usage.FreeBytes, m.disk.computeFreeBytes())
+	return usage, err
 }

@@ -19,6 +19,7 @@ const (
 	appendInterval = 100 * time.Millisecond
 	readInterval   = 150 * time.Millisecond
 	cursorInterval = 150 * time.Millisecond
+	lookupInterval = 300 * time.Millisecond
 
 	maxBurstLength = 3
 	valueBytes     = 100
@@ -54,6 +55,7 @@ func (s *scenario) startClients() (stopClients func()) {
 		repeatCall(readInterval, func(*rand.Rand) { c.readNewRecords(ctx) })
 		repeatCall(readInterval, func(*rand.Rand) { c.followLog(ctx) })
 		repeatCall(cursorInterval, func(random *rand.Rand) { drawElement(random, c.readCursor, c.advanceCursor)(ctx) })
+		repeatCall(lookupInterval, func(random *rand.Rand) { c.lookUpKey(ctx, byte(random.IntN(recordKeyCount))) })
 		calls.Go(func() { c.pollBrokers(ctx, host) })
 		repeatCall(2*appendInterval, s.newUnaryPublisher(host).appendWithKey)
 	}
@@ -65,27 +67,44 @@ func (s *scenario) startClients() (stopClients func()) {
 }
 
 func (s *scenario) submitAppend(goClient *client.Client, writer *history.Writer, log *logState, calls *sync.WaitGroup) {
-	value := make([]byte, valueBytes)
-	operation := writer.AddAppend(log.index, s.getTime(), s.getTime(), value)
-	batch := client.Batch{Records: []client.Record{{Value: value}}}
+	operation, record := s.beginAppend(writer, log)
+	batch := client.Batch{Records: []client.Record{record}}
 	calls.Add(1)
 	goClient.AppendAsync(context.Background(), log.name, batch, func(result client.AppendResult, err error) {
 		defer calls.Done()
-		operation.EndTime = s.getTime()
-		operation.Offset = result.Offset
-		switch {
-		case err == nil:
-			operation.Outcome = history.Acknowledged
+		s.endAppend(operation, result, err)
+		if err == nil {
 			select {
 			case log.acknowledged <- struct{}{}:
 			default:
 			}
-		case errors.Is(err, client.ErrTimeout):
-			operation.Outcome = history.TimedOut
-		default:
-			operation.Outcome = history.Refused
 		}
 	})
+}
+
+// beginAppend records the start of an append to log, and returns the record to send.
+func (s *scenario) beginAppend(writer *history.Writer, log *logState) (*history.Append, client.Record) {
+	value := make([]byte, valueBytes)
+	operation := writer.AddAppend(log.index, s.getTime(), s.getTime(), value)
+	id := s.history.IdentifyValue(value)
+	log.appendsMutex.Lock()
+	defer log.appendsMutex.Unlock()
+	log.appends[id] = operation
+	return operation, client.Record{Key: []byte{computeRecordKey(id)}, Value: value}
+}
+
+// endAppend records the result of a Go client's append.
+func (s *scenario) endAppend(operation *history.Append, result client.AppendResult, err error) {
+	operation.EndTime = s.getTime()
+	operation.Offset = result.Offset
+	switch {
+	case err == nil:
+		operation.Outcome = history.Acknowledged
+	case errors.Is(err, client.ErrTimeout):
+		operation.Outcome = history.TimedOut
+	default:
+		operation.Outcome = history.Refused
+	}
 }
 
 // waitForAcknowledgement returns when a Go client's append to log is acknowledged, or after operationTimeout.

@@ -21,11 +21,16 @@ type consumer struct {
 func (c *consumer) recordRead(read history.Read, records []client.StoredRecord) {
 	read.Log = c.log.index
 	read.EndTime = c.getTime()
+	read.Records = c.identifyRecords(records)
+	c.history.AddRead(read)
+}
+
+func (c *consumer) identifyRecords(records []client.StoredRecord) (observations []history.Observation) {
 	for _, record := range records {
 		observation := history.Observation{Offset: record.Offset, ID: c.history.IdentifyValue(record.Value)}
-		read.Records = append(read.Records, observation)
+		observations = append(observations, observation)
 	}
-	c.history.AddRead(read)
+	return observations
 }
 
 func (c *consumer) readNewRecords(ctx context.Context) {
@@ -34,6 +39,11 @@ func (c *consumer) readNewRecords(ctx context.Context) {
 	c.requireKnownError(err)
 	if err == nil {
 		c.recordRead(history.Read{StartTime: startTime, EndOffset: page.EndOffset}, page.Records)
+	}
+	if page.FirstOffset > 0 {
+		c.log.trims = append(c.log.trims, trimObservation{
+			startTime: startTime, endTime: c.getTime(), firstOffset: page.FirstOffset, endOffset: page.EndOffset,
+		})
 	}
 	if !errors.Is(err, client.ErrTimeout) {
 		c.nextOffset.Store(min(page.NextOffset, page.EndOffset))

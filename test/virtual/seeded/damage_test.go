@@ -48,18 +48,22 @@ func (s *scenario) backUpDisks() {
 
 // damageDisk makes the disk of a stopped node lose synced data, in a way that leaves a trace.
 func (s *scenario) damageDisk(node *virtual.Node) {
-	require.False(s.t, s.hasDamagedDisk)
-	s.hasDamagedDisk = true
+	require.Nil(s.t, s.damagedNode)
+	s.damagedNode = node
 	kinds := []string{"empty", "restored", "restored in place"}
 	write := s.disks[node].lastWrite.Load()
 	if write != nil && measureFile(node, write.path) > write.offset {
-		kinds = append(kinds, "last write damaged", "last write damaged", "newest WAL file removed")
+		kinds = append(kinds, "last write damaged", "last write damaged", "last write unreadable", "newest WAL file removed")
 	}
 	paths := slices.DeleteFunc(node.Disk.ListFiles("/"), func(path string) bool { return measureFile(node, path) == 0 })
 	var path string
 	if len(paths) > 0 {
 		path = drawElement(s.random, paths...)
-		kinds = append(kinds, "any file damaged", "any file removed")
+		kinds = append(kinds, "any file damaged", "any file unreadable", "any file removed")
+	}
+	if node.Settings.FaultInjection {
+		// vfs.FaultFS reads a block before it overwrites it, so it could not repair one.
+		kinds = slices.DeleteFunc(kinds, func(kind string) bool { return strings.HasSuffix(kind, "unreadable") })
 	}
 	kind := drawElement(s.random, kinds...)
 	s.logEvent("damages the disk", "node", node.Name, "kind", kind, "last_write", write, "any_file", path)
@@ -70,10 +74,14 @@ func (s *scenario) damageDisk(node *virtual.Node) {
 		require.NoError(s.t, node.Disk.RestoreFiles(s.disks[node].backup, kind == "restored in place"))
 	case "last write damaged":
 		require.NoError(s.t, node.Disk.FlipBit(write.path, write.offset+int64(s.random.IntN(write.sizeBytes))))
+	case "last write unreadable":
+		require.NoError(s.t, node.Disk.Files().SetUnreadable(write.path, write.offset, 1))
 	case "newest WAL file removed":
 		require.NoError(s.t, node.Disk.RemoveFile(write.path))
 	case "any file damaged":
 		require.NoError(s.t, node.Disk.FlipBit(path, s.random.Int64N(measureFile(node, path))))
+	case "any file unreadable":
+		require.NoError(s.t, node.Disk.Files().SetUnreadable(path, s.random.Int64N(measureFile(node, path)), 1))
 	case "any file removed":
 		require.NoError(s.t, node.Disk.RemoveFile(path))
 	}
@@ -86,7 +94,7 @@ func measureFile(node *virtual.Node, path string) (sizeBytes int64) {
 }
 
 func (s *scenario) damageAnyDisk() {
-	if s.hasDamagedDisk {
+	if s.damagedNode != nil {
 		s.restoreHealth()
 	}
 	node := s.drawMember()

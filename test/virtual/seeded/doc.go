@@ -3,7 +3,11 @@
 //
 // A seed selects a cluster and a sequence of actions. Faults accumulate until an action heals them. At most one node at
 // a time has a disk that lost synced data, so every promise of docs/guarantees.md applies: no operator step may be
-// needed, and no node may exit by itself. Each run ends with a healthy cluster whose replicas are equal.
+// needed, and a node may exit only after a failed write. While faults last, a log with one faulty replica must take
+// appends, and the status must tell which logs take none. Each run ends with a healthy cluster whose replicas are equal.
+//
+// Other actions follow the restores, forced recoveries and forced deletions of docs/operations.md. Every acknowledged
+// record must then be in its log or in an archive, unless the action has erased all its copies.
 //
 //	go test ./test/virtual/seeded -seeds 10000 -timeout 0
 //	go test ./test/virtual/seeded -first-seed 1234 -seeds 1 -count 50

@@ -42,22 +42,12 @@ func (s *scenario) restartNode() {
 	s.startNode(node)
 }
 
-func (s *scenario) freezeNode() {
-	node := s.drawMember()
+func (s *scenario) freezeAnyNode() { s.freezeNode(s.drawMember()) }
+
+func (s *scenario) freezeNode(node *virtual.Node) {
+	s.recordFault(false, node)
 	s.logEvent("freezes", "node", node.Name)
 	node.SetFrozen(true)
-}
-
-func (s *scenario) slowDisk() {
-	node := s.drawMember()
-	speed := drawElement(s.random,
-		disk.Speed{SyncLatency: drawDuration(s.random, 0, 400*time.Millisecond)},
-		disk.Speed{SyncLatency: 20 * time.Millisecond, BytesPerSecond: 1 << 20},
-		disk.Speed{OperationsPerSecond: 50},
-		disk.Speed{SyncLatency: time.Hour},
-	)
-	s.logEvent("slows the disk", "node", node.Name, "speed", speed)
-	node.Disk.SetSpeed(speed)
 }
 
 func (s *scenario) drawBlockage() network.Conditions {
@@ -78,6 +68,7 @@ func (s *scenario) drawConditions() network.Conditions {
 
 // isolateNodes cuts nodes off from the other nodes, but not from the clients.
 func (s *scenario) isolateNodes(nodes []*virtual.Node) {
+	s.recordFault(false, nodes...)
 	s.separateHosts(virtual.ListNames(nodes...), virtual.ListNames(s.ListOthers(nodes...)...))
 }
 
@@ -88,8 +79,10 @@ func (s *scenario) separateHosts(side, otherSide []string) {
 }
 
 func (s *scenario) partitionNodes() {
-	names := virtual.ListNames(s.shuffleNodes(s.members)...)
+	nodes := s.shuffleNodes(s.members)
+	names := virtual.ListNames(nodes...)
 	sideLength := 1 + s.random.IntN(len(names)/2)
+	s.recordFault(false, nodes[:sideLength]...)
 	side := slices.Clip(names[:sideLength])
 	if s.drawBool() {
 		side = append(side, drawElement(s.random, clientHosts...))
@@ -102,7 +95,9 @@ func (s *scenario) drawHost() string {
 }
 
 func (s *scenario) degradeLink() {
-	hosts := []string{s.drawMember().Name, s.drawHost()}
+	node := s.drawMember()
+	s.recordFault(true, node)
+	hosts := []string{node.Name, s.drawHost()}
 	if s.drawBool() {
 		slices.Reverse(hosts)
 	}
@@ -112,11 +107,16 @@ func (s *scenario) degradeLink() {
 }
 
 func (s *scenario) degradeInterface() {
-	name := s.drawMember().Name
+	node := s.drawMember()
+	s.recordFault(true, node)
+	name := node.Name
 	conditions := s.drawConditions()
 	egress := drawElement(s.random, conditions, conditions, network.Conditions{})
 	ingress := drawElement(s.random, conditions, conditions, network.Conditions{})
 	s.logEvent("degrades an interface", "node", name, "egress", egress, "ingress", ingress)
+	if egress.IsRefusing || ingress.IsRefusing {
+		s.faults.refusingNames = append(s.faults.refusingNames, name)
+	}
 	s.Network.SetInterface(name, egress, ingress)
 }
 

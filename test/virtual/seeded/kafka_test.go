@@ -39,8 +39,8 @@ func (s *scenario) newKafkaPublisher(ctx context.Context, host string, calls *sy
 		}
 		log := drawElement(random, s.logs...)
 		for range 1 + random.IntN(maxBurstLength) {
-			record := &kgo.Record{Topic: log.name, Value: make([]byte, valueBytes)}
-			operation := writer.AddAppend(log.index, s.getTime(), s.getTime(), record.Value)
+			operation, content := s.beginAppend(writer, log)
+			record := &kgo.Record{Topic: log.name, Key: content.Key, Value: content.Value}
 			calls.Add(1)
 			producer.TryProduce(context.Background(), record, func(_ *kgo.Record, err error) {
 				defer calls.Done()

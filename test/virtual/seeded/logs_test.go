@@ -4,9 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/test/fault/history"
@@ -21,11 +20,22 @@ type logState struct {
 	name  string
 	// acknowledged gets a value, if a goroutine waits for one, whenever a publisher's append is acknowledged.
 	acknowledged chan struct{}
-	// periodStartTime begins the current history.Period, and contents has those that have ended.
+	// periodStartTime begins the current history.Period, and periods has those that have ended.
 	periodStartTime time.Duration
-	contents        []history.Contents
-	// recovery precedes the current period, or is nil.
-	recovery *history.Recovery
+	periods         []endedPeriod
+	// change precedes the current period, or is nil.
+	change *forcedChange
+	// maxFirstOffset is the end of the records that retention may have removed.
+	maxFirstOffset uint64
+	// isRetentionUnknown means that a change of the retention has failed, and may take effect at any time.
+	isRetentionUnknown bool
+	probeWriter        *history.Writer
+
+	appendsMutex sync.Mutex
+	appends      map[history.ID]*history.Append
+	// One goroutine of the consumer writes lookups, and another trims.
+	lookups []lookup
+	trims   []trimObservation
 }
 
 func (s *scenario) drawReplicaCount() uint32 {
@@ -41,41 +51,6 @@ func (s *scenario) createLog(ctx context.Context, node *virtual.Node, log *logSt
 		Settings: &weirv1.LogSettings{IdempotencyWindowMs: uint64(idempotencyWindow.Milliseconds())},
 	})
 	return err
-}
-
-// endPeriod reads the whole log. Until beginPeriod, no promise is checked for it.
-func (s *scenario) endPeriod(log *logState, timeout time.Duration) error {
-	return virtual.Retry(s.t.Context(), timeout, func(ctx context.Context) error {
-		period := history.Period{StartTime: log.periodStartTime, EndTime: s.getTime()}
-		ids, err := s.readRecords(ctx, log)
-		if err != nil {
-			return err
-		}
-		log.contents = append(log.contents, history.Contents{IDs: ids, Period: period, Recovery: log.recovery})
-		return nil
-	})
-}
-
-func (s *scenario) beginPeriod(log *logState, recovery *history.Recovery) {
-	s.logEvent("begins a period", "log", log.name)
-	log.periodStartTime = s.getTime()
-	log.recovery = recovery
-}
-
-func (s *scenario) readRecords(ctx context.Context, log *logState) (ids []history.ID, err error) {
-	for node := s.drawMember(); ; {
-		page, err := node.Logs.Read(ctx, &weirv1.ReadRequest{Log: log.name, From: new(uint64(len(ids)))})
-		if err != nil {
-			return nil, err
-		}
-		for _, record := range page.Records {
-			require.EqualValues(s.t, len(ids), record.Offset)
-			ids = append(ids, s.history.IdentifyValue(record.Value))
-		}
-		if uint64(len(ids)) >= page.EndOffset {
-			return ids, nil
-		}
-	}
 }
 
 // drawMajority returns a smallest majority of replicas that includes the first.
@@ -101,12 +76,18 @@ func (s *scenario) recreateLog() {
 		s.isolateNodes(majority)
 		node = minority[0]
 	}
+	s.replaceLog(node, log, &weirv1.DeleteLogRequest{Name: log.name, LogId: former.Id})
+	s.beginPeriod(log, nil)
+}
+
+// replaceLog sends deletion to node and creates log again. It heals the faults if they prevent that.
+func (s *scenario) replaceLog(node *virtual.Node, log *logState, deletion *weirv1.DeleteLogRequest) {
 	replaceLog := func(ctx context.Context) error {
-		_, deleteErr := node.Admin.DeleteLog(ctx, &weirv1.DeleteLogRequest{Name: log.name, LogId: former.Id})
+		_, deleteErr := node.Admin.DeleteLog(ctx, deletion)
 		createErr := s.createLog(ctx, node, log)
 		current, err := node.Admin.DescribeLog(ctx, &weirv1.DescribeLogRequest{Name: log.name})
-		if err != nil || current.Id == former.Id {
-			return errors.Join(fmt.Errorf("log ID %d has no successor", former.Id), deleteErr, createErr, err)
+		if err != nil || current.Id == deletion.LogId {
+			return errors.Join(fmt.Errorf("log ID %d has no successor", deletion.LogId), deleteErr, createErr, err)
 		}
 		return nil
 	}
@@ -116,70 +97,7 @@ func (s *scenario) recreateLog() {
 		s.healFaults()
 		s.WaitUntil("the log is replaced", replaceLog)
 	}
-	s.beginPeriod(log, nil)
-}
-
-// forceRecovery recovers a log while its majority is stopped or only cut off. That majority returns with its data.
-func (s *scenario) forceRecovery() {
-	s.restoreHealth()
-	log := s.drawLog()
-	majority, minority := s.drawMajority(s.shuffleNodes(s.FindReplicas(log.name)))
-	require.NoError(s.t, s.endPeriod(log, time.Minute), "read %s", log.name)
-	isMajorityStopped := s.drawBool()
-	if isMajorityStopped {
-		s.crashNodes(majority...)
-	} else {
-		s.isolateNodes(majority)
+	if !log.isRetentionUnknown {
+		log.maxFirstOffset = 0
 	}
-	s.sleepBetween(time.Second, 2*time.Second)
-	s.requestRecovery(minority[0], catalogLogName)
-	response := s.requestRecovery(minority[0], log.name)
-	former := log.contents[len(log.contents)-1].IDs
-	recovery := &history.Recovery{
-		KeptIDs:         former[:min(uint64(len(former)), response.GetNextOffset())],
-		FormerStartTime: log.periodStartTime,
-		IsArchived:      s.isArchived,
-	}
-	// A former majority serves until it meets the recovered log, so no promise holds while it may be running.
-	hasSingleHistory := isMajorityStopped && response.GetRecovered()
-	if hasSingleHistory {
-		s.beginPeriod(log, recovery)
-	}
-	s.sleepBetween(0, time.Second)
-	s.restoreHealth()
-	if !hasSingleHistory {
-		s.beginPeriod(log, recovery)
-	}
-}
-
-// requestRecovery returns nil if the node refuses, as it must for a log that has its majority.
-func (s *scenario) requestRecovery(node *virtual.Node, logName string) *weirv1.RecoverLogResponse {
-	ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
-	defer cancel()
-	response, err := node.Admin.RecoverLog(ctx, &weirv1.RecoverLogRequest{Log: logName, Confirm: true})
-	s.logEvent("has requested a recovery", "log", logName, "node", node.Name, "response", response, "error", err)
-	return response
-}
-
-// exportArchive records the contents of an archive and deletes it, which the cluster needs to be healthy again.
-func (s *scenario) exportArchive(ctx context.Context, archive *weirv1.Archive) error {
-	admin := s.members[0].Admin
-	request := &weirv1.ReadArchiveRequest{Node: archive.Node, Id: archive.Id}
-	// The manifest of a deleted archive reappears with an error if it is damaged.
-	for archive.Error == "" {
-		page, err := admin.ReadArchive(ctx, request)
-		if err != nil {
-			return err
-		}
-		if len(page.Records) == 0 {
-			break
-		}
-		for _, record := range page.Records {
-			s.isArchived[s.history.IdentifyValue(record.Value)] = true
-			request.From = record.Offset + 1
-		}
-	}
-	s.logEvent("has exported", "archive", archive)
-	_, err := admin.DeleteArchive(ctx, &weirv1.DeleteArchiveRequest{Node: archive.Node, Id: archive.Id})
-	return err
 }

@@ -7,7 +7,8 @@ cd "$(dirname "$0")/../../.."
 
 source_directory=internal
 source test/mutation.sh
-seed_count=${SEEDS:-100}
+# A run stops at its first failing seed. The rarest mutation fails about one seed in twenty.
+seed_count=${SEEDS:-250}
 go test -c -o "$work_directory/original.test" ./test/virtual/seeded
 
 # run_mutation NAME DIRECTORY ACTIONS prints a table row, and creates DIRECTORY/detected if a seed fails.
@@ -52,6 +53,28 @@ check_mutation 'restarted node trusts its old tokens' server/security/revocation
 	'g.source.RefreshCatalog(context.WithoutCancel(ctx))' '' revoke-token
 check_mutation 'token is checked only on arrival' server/security/revocation.go \
 	'if c.token != nil &&' 'if false &&' revoke-token
+check_mutation 'leader stays on a hung disk' core/replica/leadership.go 'isEligible = r.canReplaceDegraded' 'return' lasting-fault
+check_mutation 'status ignores full disks' server/admin/diagnosis.go \
+	'host.GetDiskFreeBytes() >= health.ReservedDiskBytes &&' 'health.ReservedDiskBytes > 0 &&' 'fill-disks|check-progress'
+check_mutation 'status needs a spare replica' server/admin/log_view.go \
+	'}) < v.getQuorumSize() {' '}) <= v.getQuorumSize() && v.getQuorumSize() > 1 {' lasting-fault
+check_mutation 'restore deletes a moved replica' control/reconciler/moves.go \
+	'if !r.Node.IsRollbackPossible() {' 'if r.isMoveDeferred = false; true {' restore-changed-cluster
+check_mutation 'forced deletion leaves no archive' control/reconciler/archive.go \
+	'tombstone != nil {' 'tombstone != nil && false {' force-deletion
+check_mutation 'retention removes young records' core/sequencer/maintenance.go \
+	'>= retention.MaxAge' '>= retention.MaxAge*9/10' 'change-retention|check-progress'
+check_mutation 'retention keeps too few bytes' core/sequencer/maintenance.go \
+	'>= retention.MaxBytes' '>= retention.MaxBytes*3/4' 'change-retention|check-progress'
+check_mutation 'lookup omits the newest record' storage/engine/read.go \
+	'From: v.firstOffset, Until: limit,' 'From: v.firstOffset, Until: limit - 1,' heal
+check_mutation 'removed retention stays in force' core/replica/replica.go 'r.settings = settings' \
+	'settings.Retention = cmp.Or(settings.Retention, r.settings.Retention); r.settings = settings' 'change-retention|check-progress'
+check_mutation 'log time follows the wall clock' core/replica/admission.go \
+	'r.host.WallClock(), now,' 'r.host.WallClock(), now+time.Duration(r.host.WallClock()-time.Now().UnixNano()),' \
+	'step-clock|change-retention|check-progress'
+check_mutation 'WAL ignores a failed fsync' storage/wal/writer.go \
+	'err := w.active.file.Sync()' '_ = w.active.file.Sync(); var err error' fail-disk-operations
 
 echo "| Reverted protection | Lowest failing seed of $seed_count | Failed check |"
 echo '|---|---|---|'

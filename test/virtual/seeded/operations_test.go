@@ -36,8 +36,10 @@ func (s *scenario) tryDescribeLog(log *logState) *weirv1.DescribeLogResponse {
 	return tryOperation(s, adminClient.DescribeLog, &weirv1.DescribeLogRequest{Name: log.name})
 }
 
-func (s *scenario) moveReplica() {
-	description := s.tryDescribeLog(s.drawLog())
+func (s *scenario) moveReplica() { s.moveReplicaOfLog(s.drawLog()) }
+
+func (s *scenario) moveReplicaOfLog(log *logState) {
+	description := s.tryDescribeLog(log)
 	if description == nil {
 		return
 	}

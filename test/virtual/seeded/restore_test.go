@@ -1,43 +1,173 @@
 package seeded
 
+// This file follows the procedures of "Copy and restore" and "A lost majority" in docs/operations.md.
+
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/test/fault/history"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
 
-// restoreCluster copies the members at once or in turn, restores the copies and recovers every log. One member may
-// keep its disk, and start with the others or after the recovery. Only what the restore has erased may be lost.
-func (s *scenario) restoreCluster() {
+// restoreBackup gives a stopped node the files of backup, on its own disk or on a new one.
+func (s *scenario) restoreBackup(node *virtual.Node, backup *disk.Disk) {
+	if s.drawBool() {
+		node.Disk = disk.New()
+	}
+	require.NoError(s.t, node.Disk.RestoreFiles(backup, false))
+}
+
+// replaceVolumes moves one member after another to a copy of its directory, which must need no recovery.
+func (s *scenario) replaceVolumes() {
 	s.restoreHealth()
+	for _, node := range s.shuffleNodes(s.members) {
+		node.Terminate()
+		backup := node.Disk.Clone()
+		node.Disk = disk.New()
+		require.NoError(s.t, node.Disk.RestoreFiles(backup, false))
+		s.restoreHealth()
+	}
+}
+
+// erasure tracks, for each log, what the directories that an operator keeps or copies hold.
+type erasure struct {
+	*scenario
+	logIDs  []uint64
+	changes []forcedChange
+}
+
+// beginErasure ends the period of every log. Every replica then has the records of those periods.
+func (s *scenario) beginErasure() *erasure {
+	s.restoreHealth()
+	e := &erasure{scenario: s}
 	for _, log := range s.logs {
 		require.NoError(s.t, s.endPeriod(log, time.Minute), "read %s", log.name)
+		endOffset := log.getLastPeriod().FirstOffset + uint64(len(log.getLastPeriod().IDs))
+		e.changes = append(e.changes, forcedChange{keptOffset: endOffset, trimmedOffset: log.maxFirstOffset})
+		e.logIDs = append(e.logIDs, s.describeSettledLog(log).Id)
 	}
-	nodes := s.shuffleNodes(s.members)
-	restoredCount := len(nodes) - s.random.IntN(2)
-	backups := map[*virtual.Node]*disk.Disk{}
-	for group := range slices.Chunk(nodes[:restoredCount], drawElement(s.random, 1, restoredCount)) {
-		for _, node := range group {
-			node.Stop()
+	s.WaitUntil("every replica has the records", s.CompareReplicas)
+	return e
+}
+
+// describeSettledLog waits until the replicas of log are not moving.
+func (s *scenario) describeSettledLog(log *logState) (description *weirv1.DescribeLogResponse) {
+	s.WaitUntil(log.name+" has no problem", func(ctx context.Context) (err error) {
+		description, err = s.members[0].Admin.DescribeLog(ctx, &weirv1.DescribeLogRequest{Name: log.name})
+		if description.GetProblem() != "" {
+			return errors.New(description.Problem)
 		}
+		return err
+	})
+	return description
+}
+
+// preserveRecords notes that the operator does not erase the records which nodes have applied, and still store after
+// endProcesses.
+func (e *erasure) preserveRecords(nodes []*virtual.Node, endProcesses func()) {
+	replicas := map[*virtual.Node][]*weirv1.ReplicaStatus{}
+	for _, node := range nodes {
+		replicas[node] = e.listHostedReplicas(node)
+	}
+	// A replica may apply a record before its own WAL has synced it.
+	time.Sleep(20 * time.Millisecond)
+	endProcesses()
+	for _, node := range nodes {
+		for _, replica := range replicas[node] {
+			if index := slices.Index(e.logIDs, replica.LogId); index >= 0 && hasStore(node, replica.LogId) {
+				e.logEvent("preserves", "replica", replica)
+				e.changes[index].erasedOffset = max(e.changes[index].erasedOffset, replica.AppliedOffset)
+			}
+		}
+	}
+}
+
+func hasStore(node *virtual.Node, logID uint64) bool {
+	pattern := fmt.Sprintf("/store/%x-", logID)
+	return slices.ContainsFunc(node.Disk.ListFiles("/"), func(path string) bool { return strings.Contains(path, pattern) })
+}
+
+// crashBeforeErasure crashes nodes. The operator then erases the directories of all members but kept.
+func (e *erasure) crashBeforeErasure(nodes, kept []*virtual.Node) {
+	if len(kept) > 0 {
+		// After a crash, the files of a replica that a move has just deleted may remain.
+		for _, log := range e.logs {
+			e.describeSettledLog(log)
+		}
+	}
+	e.preserveRecords(kept, func() { e.crashNodes(nodes...) })
+	for index := range e.changes {
+		e.changes[index].erasureTime = e.getTime()
+	}
+}
+
+func (e *erasure) beginPeriods() {
+	for index, log := range e.logs {
+		e.beginPeriod(log, &e.changes[index])
+	}
+}
+
+// changePlacement moves a replica of a log or changes their count, also to 1. The log may then continue from an empty
+// copy, with its records in an archive.
+func (e *erasure) changePlacement() {
+	log := e.drawLog()
+	e.changes[log.index].keptOffset = 0
+	if e.drawBool() {
+		e.moveReplicaOfLog(log)
+	} else {
+		replicaCount := drawElement(e.random, 1, e.drawReplicaCount())
+		request := &weirv1.UpdateLogRequest{Name: log.name, ReplicaCount: &replicaCount, Confirm: true}
+		tryOperation(e.scenario, adminClient.UpdateLog, request)
+	}
+	e.sleepBetween(0, 500*time.Millisecond)
+}
+
+// copyDisks copies nodes at once or in turn.
+func (e *erasure) copyDisks(nodes []*virtual.Node, changesPlacement bool) map[*virtual.Node]*disk.Disk {
+	backups := map[*virtual.Node]*disk.Disk{}
+	for group := range slices.Chunk(nodes, drawElement(e.random, 1, len(nodes))) {
+		e.preserveRecords(group, func() {
+			for _, node := range group {
+				node.Stop()
+			}
+		})
 		for _, node := range group {
 			backups[node] = node.Disk.Clone()
 		}
-		s.restoreHealth()
+		e.restoreHealth()
+		if changesPlacement {
+			e.changePlacement()
+		}
 	}
-	s.sleepBetween(0, 2*time.Second)
-	s.crashNodes(nodes...)
-	s.logEvent("restores the disks", "nodes", virtual.ListNames(nodes[:restoredCount]...))
-	for node, backup := range backups {
-		require.NoError(s.t, node.Disk.RestoreFiles(backup, false))
+	return backups
+}
+
+// restoreDisks copies restored, and later crashes all members and restores those copies. kept are the other members.
+func (e *erasure) restoreDisks(restored, kept []*virtual.Node, changesPlacement bool) {
+	backups := e.copyDisks(restored, changesPlacement)
+	e.sleepBetween(0, 2*time.Second)
+	e.crashBeforeErasure(e.members, kept)
+	e.logEvent("restores the disks", "nodes", virtual.ListNames(restored...))
+	for _, node := range restored {
+		e.restoreBackup(node, backups[node])
 	}
+}
+
+// restoreCluster restores copies of the members, and recovers every log by its name. One member may keep its disk, and
+// start with the others or after the recovery.
+func (s *scenario) restoreCluster() {
+	e := s.beginErasure()
+	nodes := s.shuffleNodes(s.members)
+	restoredCount := len(nodes) - s.random.IntN(2)
+	e.restoreDisks(nodes[:restoredCount], nodes[restoredCount:], false)
 	for _, node := range nodes[:drawElement(s.random, restoredCount, len(nodes))] {
 		s.startNode(node)
 	}
@@ -47,14 +177,68 @@ func (s *scenario) restoreCluster() {
 		_, err := nodes[0].Admin.GetNodeStatus(ctx, &weirv1.GetNodeStatusRequest{})
 		return err
 	})
-	restoreTime := s.getTime()
 	require.True(s.t, s.requestRecovery(nodes[0], catalogLogName).GetRecovered())
 	for _, log := range s.logs {
 		require.True(s.t, s.requestRecovery(nodes[0], log.name).GetRecovered(), log.name)
 	}
 	s.restoreHealth()
+	e.beginPeriods()
+}
+
+// restoreChangedCluster restores copies of two or more members, between and after which replicas have moved. It
+// recovers only what the status asks for, as "weir log recover --possible-loss" does.
+func (s *scenario) restoreChangedCluster() {
+	e := s.beginErasure()
+	nodes := s.shuffleNodes(s.members)
+	restoredCount := drawElement(s.random, len(nodes), 2+s.random.IntN(len(nodes)-1))
+	e.changePlacement()
+	e.restoreDisks(nodes[:restoredCount], nodes[restoredCount:], true)
+	s.healFaults()
+	s.sleepBetween(2*time.Second, 4*time.Second)
+	s.WaitUntil("the restored cluster is healthy", func(ctx context.Context) error {
+		status, _ := nodes[0].Admin.GetStatus(ctx, &weirv1.GetStatusRequest{}) // The next attempt repeats a failed call.
+		for _, problem := range status.GetProblems() {
+			for _, name := range problem.Logs {
+				if problem.Cause == "possible-loss" && s.requestRecovery(nodes[0], name) == nil {
+					return fmt.Errorf("the recovery of %s is refused: %v", name, problem)
+				}
+			}
+		}
+		return s.checkHealth(ctx)
+	})
 	for _, log := range s.logs {
-		keptIDs := log.contents[len(log.contents)-1].IDs
-		s.beginPeriod(log, &history.Recovery{KeptIDs: keptIDs, FormerStartTime: restoreTime, IsArchived: s.isArchived})
+		request := &weirv1.UpdateLogRequest{Name: log.name, ReplicaCount: new(s.drawReplicaCount())}
+		s.WaitUntil(log.name+" is replicated", func(ctx context.Context) error {
+			_, err := s.members[0].Admin.UpdateLog(ctx, request)
+			return err
+		})
+		s.describeSettledLog(log)
 	}
+	s.restoreHealth()
+	e.beginPeriods()
+}
+
+// replaceLostMajority erases the disks of a log's majority, recovers what has no majority left, and starts
+// replacements under the old names. It spares one replica of every log.
+func (s *scenario) replaceLostMajority() {
+	e := s.beginErasure()
+	lost, _ := s.drawMajority(s.shuffleNodes(s.FindReplicas(s.drawLog().name)))
+	isLost := func(node *virtual.Node) bool { return slices.Contains(lost, node) }
+	for _, log := range s.logs {
+		if len(slices.DeleteFunc(s.FindReplicas(log.name), isLost)) == 0 {
+			return
+		}
+	}
+	survivors := slices.DeleteFunc(s.shuffleNodes(s.members), isLost)
+	e.crashBeforeErasure(lost, survivors)
+	for _, node := range lost {
+		node.Disk = disk.New()
+	}
+	s.sleepBetween(2*time.Second, 3*time.Second)
+	s.requestRecovery(survivors[0], catalogLogName)
+	for _, log := range s.logs {
+		s.requestRecovery(survivors[0], log.name)
+	}
+	s.restoreHealth()
+	e.beginPeriods()
 }

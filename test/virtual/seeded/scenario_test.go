@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/test/fault/history"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
@@ -19,7 +20,8 @@ import (
 
 const logCount = 2
 
-// scenario is the run of one seed. The clients' goroutines use only history, startTime and the names of the logs.
+// scenario is the run of one seed. The clients' goroutines use only history, startTime, and the names and
+// recorded calls of the logs.
 type scenario struct {
 	*virtual.Cluster
 	t         *testing.T
@@ -36,8 +38,11 @@ type scenario struct {
 	// leavingNode, if not nil, is being decommissioned and is not among members.
 	leavingNode *virtual.Node
 	disks       map[*virtual.Node]*diskState
-	// hasDamagedDisk means that a disk has lost synced data since the cluster was last healthy.
-	hasDamagedDisk bool
+	faults      faultState
+	// damagedNode, if not nil, has a disk that has lost synced data since the cluster was last healthy.
+	damagedNode *virtual.Node
+	// hasRestartedNode means that a process has started since the cluster was last healthy.
+	hasRestartedNode bool
 }
 
 func newScenario(t *testing.T, c *virtual.Cluster, random *rand.Rand) *scenario {
@@ -46,7 +51,10 @@ func newScenario(t *testing.T, c *virtual.Cluster, random *rand.Rand) *scenario 
 		initialNodeCount: len(c.Nodes), disks: map[*virtual.Node]*diskState{}, isArchived: map[history.ID]bool{},
 	}
 	for index := range uint32(logCount) {
-		log := &logState{index: index, name: fmt.Sprintf("log-%d", index), acknowledged: make(chan struct{})}
+		log := &logState{
+			index: index, name: fmt.Sprintf("log-%d", index), acknowledged: make(chan struct{}),
+			appends: map[history.ID]*history.Append{}, probeWriter: s.history.AddWriter(valueBytes, true),
+		}
 		s.logs = append(s.logs, log)
 		s.WaitUntil("the log exists", func(ctx context.Context) error { return s.createLog(ctx, c.Nodes[0], log) })
 		s.FindLeader(log.name)
@@ -83,24 +91,41 @@ func (s *scenario) shuffleNodes(nodes []*virtual.Node) []*virtual.Node {
 	return nodes
 }
 
+// listActiveNodes returns the members and the leaving node.
+func (s *scenario) listActiveNodes() []*virtual.Node {
+	nodes := slices.Clone(s.members)
+	if s.leavingNode != nil {
+		nodes = append(nodes, s.leavingNode)
+	}
+	return nodes
+}
+
 // healFaults ends every fault and starts every member.
 func (s *scenario) healFaults() {
 	s.logEvent("heals all faults")
 	s.Network.Heal()
-	nodes := s.members
-	if s.leavingNode != nil {
-		nodes = append(slices.Clone(nodes), s.leavingNode)
-	}
-	for _, node := range nodes {
+	s.faults = faultState{}
+	for _, node := range s.listActiveNodes() {
 		node.LosePowerBeforeWrite(0)
 		node.SetFrozen(false)
 		node.Disk.SetSpeed(disk.DefaultSpeed)
+		node.Disk.SetFull(false)
 		s.startNode(node)
 	}
 }
 
+func (s *scenario) requireNoExit(node *virtual.Node) {
+	err := node.ExitError()
+	// A damaged or new directory lacks files, which the node cannot create on a full disk.
+	lacksFiles := node == s.damagedNode || s.disks[node].lastWrite.Load() == nil
+	if !lacksFiles || !errors.Is(err, vfs.ErrNoSpace) {
+		require.NoError(s.t, err, "%s exited", node.Name)
+	}
+}
+
 func (s *scenario) startNode(node *virtual.Node) {
-	require.NoError(s.t, node.ExitError(), "%s exited", node.Name)
+	s.requireNoExit(node)
+	s.hasRestartedNode = s.hasRestartedNode || !node.IsRunning()
 	node.Start()
 }
 
@@ -109,31 +134,33 @@ func (s *scenario) restoreHealth() {
 	s.healFaults()
 	s.finishDecommissioning()
 	s.waitForHealthyStatus()
-	if s.hasDamagedDisk {
+	if s.damagedNode != nil {
 		// Damage to stored records is repaired only once something has read them.
 		s.WaitUntil("the damage is repaired", s.CompareReplicas)
 		s.waitForHealthyStatus()
 	}
 	s.logEvent("finds the cluster healthy")
-	s.hasDamagedDisk = false
+	s.damagedNode = nil
+	s.hasRestartedNode = false
 }
 
-func (s *scenario) waitForHealthyStatus() {
-	s.WaitUntil("the cluster is healthy", func(ctx context.Context) error {
-		for _, node := range s.members {
-			require.NoError(s.t, node.ExitError(), "%s exited", node.Name)
+func (s *scenario) waitForHealthyStatus() { s.WaitUntil("the cluster is healthy", s.checkHealth) }
+
+// checkHealth exports the archives that the status lists, and returns an error unless that status is healthy.
+func (s *scenario) checkHealth(ctx context.Context) error {
+	for _, node := range s.members {
+		s.requireNoExit(node)
+	}
+	status, err := s.members[0].Admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
+	for _, node := range status.GetNodes() {
+		for _, archive := range node.Archives {
+			err = errors.Join(err, s.exportArchive(ctx, archive))
 		}
-		status, err := s.members[0].Admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
-		for _, node := range status.GetNodes() {
-			for _, archive := range node.Archives {
-				err = errors.Join(err, s.exportArchive(ctx, archive))
-			}
-		}
-		if err == nil && (status.Health != "healthy" || len(status.Nodes) != len(s.members)) {
-			return fmt.Errorf("health=%s nodeCount=%d problems=%v", status.Health, len(status.Nodes), status.Problems)
-		}
-		return err
-	})
+	}
+	if err == nil && (status.Health != "healthy" || len(status.Nodes) != len(s.members)) {
+		return fmt.Errorf("health=%s nodeCount=%d problems=%v", status.Health, len(status.Nodes), status.Problems)
+	}
+	return err
 }
 
 func (s *scenario) checkFinalState() {
@@ -142,12 +169,9 @@ func (s *scenario) checkFinalState() {
 	}
 	var acknowledgedCount, readCount int
 	for _, log := range s.logs {
-		for _, contents := range log.contents {
-			verdict := s.history.Check(map[uint32]history.Contents{log.index: contents})
-			require.Empty(s.t, verdict.Examples, "violations=%v period=%+v", verdict.Counts, contents.Period)
-			acknowledgedCount += verdict.AcknowledgedCount
-			readCount += verdict.ReadCount
-		}
+		logAcknowledgedCount, logReadCount := s.checkPeriods(log)
+		acknowledgedCount += logAcknowledgedCount
+		readCount += logReadCount
 	}
 	require.Positive(s.t, acknowledgedCount)
 	s.t.Logf("virtualSeconds=%.0f acknowledgedCount=%d readCount=%d",
@@ -160,11 +184,19 @@ func (s *scenario) logReplicasAfterFailure() {
 		return
 	}
 	for _, node := range s.Nodes {
-		ctx, cancel := context.WithTimeout(s.t.Context(), operationTimeout)
-		status, _ := node.Admin.GetNodeStatus(ctx, &weirv1.GetNodeStatusRequest{}) // The node may be down.
-		cancel()
-		for _, replica := range status.GetReplicas() {
+		for _, replica := range s.listHostedReplicas(node) {
 			s.logEvent("ends with", "replica", replica)
 		}
 	}
+}
+
+// listHostedReplicas returns nil if node does not answer.
+func (s *scenario) listHostedReplicas(node *virtual.Node) (replicas []*weirv1.ReplicaStatus) {
+	// The first call after a power loss finds a broken connection.
+	_ = virtual.Retry(s.t.Context(), operationTimeout/4, func(ctx context.Context) error {
+		status, err := node.Admin.GetNodeStatus(ctx, &weirv1.GetNodeStatusRequest{})
+		replicas = status.GetReplicas()
+		return err
+	})
+	return replicas
 }

@@ -42,7 +42,7 @@ var actions = []action{
 	{"crash-all", 2, (*scenario).crashAllNodes},
 	{"crash-before-write", 3, (*scenario).schedulePowerLoss},
 	{"restart", 4, (*scenario).restartNode},
-	{"freeze", 2, (*scenario).freezeNode},
+	{"freeze", 2, (*scenario).freezeAnyNode},
 	{"slow-disk", 2, (*scenario).slowDisk},
 	{"partition", 3, (*scenario).partitionNodes},
 	{"degrade-link", 3, (*scenario).degradeLink},
@@ -62,6 +62,16 @@ var actions = []action{
 	{"force-recovery", 2, (*scenario).forceRecovery},
 	{"restore-cluster", 1, (*scenario).restoreCluster},
 	{"revoke-token", 3, (*scenario).revokeToken},
+	{"lasting-fault", 4, (*scenario).injectLastingFault},
+	{"check-progress", 4, (*scenario).checkProgress},
+	{"fill-disks", 2, (*scenario).fillDisks},
+	{"fail-disk-operations", 2, (*scenario).failDiskOperations},
+	{"step-clock", 3, (*scenario).stepClock},
+	{"change-retention", 4, (*scenario).changeRetention},
+	{"force-deletion", 1, (*scenario).forceDeletion},
+	{"replace-volumes", 1, (*scenario).replaceVolumes},
+	{"replace-lost-majority", 1, (*scenario).replaceLostMajority},
+	{"restore-changed-cluster", 1, (*scenario).restoreChangedCluster},
 }
 
 func TestSeeds(t *testing.T) {
@@ -116,17 +126,21 @@ func drawOptions(random *rand.Rand, seed uint64) virtual.Options {
 	repairAfter := drawElement(random, 2*time.Second, 5*time.Minute, 5*time.Minute)
 	backlogLimitEntries := drawElement(random, 32, 100_000, 100_000)
 	memoryLimit := drawElement(random, 256*config.MiB, 256*config.MiB, config.GiB)
-	return virtual.Options{
+	options := virtual.Options{
 		NodeCount: drawElement(random, 3, 3, 4, 5, 5),
 		Zones:     drawElement(random, nil, []string{"a", "b", "c"}),
 		IsSecure:  random.IntN(6) == 0,
 		Seed:      seed,
-		Configure: func(settings *config.Node) {
-			settings.MemoryLimit = memoryLimit
-			settings.RepairAfter = repairAfter
-			settings.BacklogLimitEntries = backlogLimitEntries
-		},
 	}
+	// Only clock steps need fault injection, which wraps the node's disk and network.
+	hasFaultInjection := random.IntN(2) == 0
+	options.Configure = func(settings *config.Node) {
+		settings.FaultInjection = hasFaultInjection
+		settings.MemoryLimit = memoryLimit
+		settings.RepairAfter = repairAfter
+		settings.BacklogLimitEntries = backlogLimitEntries
+	}
+	return options
 }
 
 func drawElement[Element any](random *rand.Rand, elements ...Element) Element {

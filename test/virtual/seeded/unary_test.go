@@ -50,13 +50,12 @@ func (s *scenario) newUnaryPublisher(host string) *unaryPublisher {
 
 func (p *unaryPublisher) appendWithKey(random *rand.Rand) {
 	log := drawElement(random, p.logs...)
-	value := make([]byte, valueBytes)
-	operation := p.writer.AddAppend(log.index, p.getTime(), p.getTime(), value)
+	operation, record := p.beginAppend(p.writer, log)
 	operation.Outcome = history.Refused
 	for ; p.getTime() < operation.StartTime+keyedRetryDuration; time.Sleep(keyedRetryDelay) {
 		response, err := p.sendAttempt(random, &weirv1.AppendRequest{
-			Log: log.name, Records: []*weirv1.Record{{Value: value}},
-			IdempotencyKey: hex.EncodeToString(value[:history.MinValueBytes]),
+			Log: log.name, Records: []*weirv1.Record{{Key: record.Key, Value: record.Value}},
+			IdempotencyKey: hex.EncodeToString(record.Value[:history.MinValueBytes]),
 		})
 		operation.EndTime = p.getTime()
 		if err == nil {

@@ -1,0 +1,130 @@
+package seeded
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/test/fault/history"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+// forcedChange is a restore, a forced recovery or a forced deletion. Each acknowledged append from the period before it
+// on must afterwards be in the log or in an archive, unless the operator has erased it.
+type forcedChange struct {
+	// keptOffset is the end of the records that must be in the log itself.
+	keptOffset uint64
+	// The operator may have erased every copy of the records from erasedOffset on that were sent before erasureTime.
+	erasedOffset uint64
+	erasureTime  time.Duration
+	// trimmedOffset is the end of the records that retention may have removed before the change.
+	trimmedOffset uint64
+}
+
+// endedPeriod has the contents of a log at the end of a period, and the change that precedes the period, or nil.
+type endedPeriod struct {
+	history.Contents
+	change *forcedChange
+}
+
+func (log *logState) getLastPeriod() endedPeriod { return log.periods[len(log.periods)-1] }
+
+func containsCall(period history.Period, startTime, endTime time.Duration) bool {
+	return startTime >= period.StartTime && endTime < period.EndTime
+}
+
+func (log *logState) listAcknowledged(period history.Period) (operations []*history.Append) {
+	for _, operation := range log.appends {
+		if operation.Outcome == history.Acknowledged && containsCall(period, operation.StartTime, operation.EndTime) {
+			operations = append(operations, operation)
+		}
+	}
+	return operations
+}
+
+// endPeriod reads the whole log. If beginPeriod follows, no promise is checked for the calls between the two.
+func (s *scenario) endPeriod(log *logState, timeout time.Duration) error {
+	return virtual.Retry(s.t.Context(), timeout, func(ctx context.Context) error {
+		period := history.Period{StartTime: log.periodStartTime, EndTime: s.getTime()}
+		contents, err := s.readRecords(ctx, log)
+		if err != nil {
+			return err
+		}
+		require.LessOrEqual(s.t, contents.FirstOffset, log.maxFirstOffset, "a log without retention was trimmed")
+		contents.Period = period
+		log.periods = append(log.periods, endedPeriod{Contents: contents, change: log.change})
+		return nil
+	})
+}
+
+func (s *scenario) beginPeriod(log *logState, change *forcedChange) {
+	s.logEvent("begins a period", "log", log.name, "change", change)
+	log.periodStartTime = s.getTime()
+	log.change = change
+}
+
+func (s *scenario) readRecords(ctx context.Context, log *logState) (contents history.Contents, err error) {
+	request := &weirv1.ReadRequest{Log: log.name}
+	for node := s.drawMember(); ; {
+		page, err := node.Logs.Read(ctx, request)
+		if err != nil {
+			return contents, err
+		}
+		if request.From == nil {
+			contents.FirstOffset = page.FirstOffset
+			request.From = new(page.FirstOffset)
+		}
+		for _, record := range page.Records {
+			require.Equal(s.t, *request.From, record.Offset)
+			contents.IDs = append(contents.IDs, s.history.IdentifyValue(record.Value))
+			*request.From++
+		}
+		if *request.From >= page.EndOffset {
+			return contents, nil
+		}
+	}
+}
+
+// checkPeriods checks all calls on log, and returns how many acknowledgements and reads that covers.
+func (s *scenario) checkPeriods(log *logState) (acknowledgedCount, readCount int) {
+	var former history.Contents
+	for index, period := range log.periods {
+		// changeRetention ends a period without beginning another.
+		if index > 0 && log.periods[index-1].Period.StartTime != period.Period.StartTime {
+			former = log.periods[index-1].Contents
+		}
+		if period.change != nil {
+			period.Recovery = s.describeRecovery(log, former, period)
+		}
+		verdict := s.history.Check(map[uint32]history.Contents{log.index: period.Contents})
+		require.Empty(s.t, verdict.Examples, "violations=%v period=%+v", verdict.Counts, period.Period)
+		s.checkLookups(log, period.Contents)
+		s.checkTrims(log, period.Period)
+		acknowledgedCount += verdict.AcknowledgedCount
+		readCount += verdict.ReadCount
+	}
+	return acknowledgedCount, readCount
+}
+
+// describeRecovery returns what the change before period must have kept of former and of the later appends.
+func (s *scenario) describeRecovery(log *logState, former history.Contents, period endedPeriod) *history.Recovery {
+	change := period.change
+	recovery := &history.Recovery{FormerStartTime: former.Period.StartTime, IsArchived: maps.Clone(s.isArchived)}
+	if period.FirstOffset >= former.FirstOffset {
+		endOffset := min(change.keptOffset, former.FirstOffset+uint64(len(former.IDs)))
+		for offset := period.FirstOffset; offset < endOffset; offset++ {
+			recovery.KeptIDs = append(recovery.KeptIDs, former.IDs[offset-former.FirstOffset])
+		}
+	}
+	trimmedOffset := max(period.FirstOffset, change.trimmedOffset)
+	for id, operation := range log.appends {
+		isErased := operation.Offset >= change.erasedOffset && operation.StartTime < change.erasureTime
+		if isErased || operation.Offset < trimmedOffset {
+			recovery.IsArchived[id] = true
+		}
+	}
+	return recovery
+}

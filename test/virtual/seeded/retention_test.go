@@ -1,0 +1,92 @@
+package seeded
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/test/fault/history"
+)
+
+const (
+	// Both limits keep more than idempotencyWindow, for which live keys hold the records anyway.
+	retentionAge   = 7 * time.Second
+	retentionBytes = 28 << 10
+	// maxRecordBytes is the most that one record counts toward retentionBytes.
+	maxRecordBytes = valueBytes + 12
+)
+
+// trimObservation is the range of a log according to one read.
+type trimObservation struct {
+	startTime, endTime     time.Duration
+	firstOffset, endOffset uint64
+}
+
+// hasAgeLimit selects between retentionAge and retentionBytes.
+func (log *logState) hasAgeLimit() bool { return log.index%2 == 0 }
+
+// changeRetention gives a log a limit, or removes the one that it has.
+func (s *scenario) changeRetention() {
+	log := s.drawLog()
+	// The calls so far are checked against contents that the new limit has not trimmed.
+	if log.isRetentionUnknown || s.endPeriod(log, operationTimeout) != nil {
+		return
+	}
+	request := &weirv1.UpdateLogRequest{Name: log.name, Confirm: true, RetentionMs: new(uint64), RetentionBytes: new(uint64)}
+	hadLimit := log.mayTrim()
+	switch {
+	case hadLimit:
+	case log.hasAgeLimit():
+		*request.RetentionMs = uint64(retentionAge.Milliseconds())
+	default:
+		*request.RetentionBytes = retentionBytes
+	}
+	log.maxFirstOffset = math.MaxUint64
+	log.isRetentionUnknown = tryOperation(s, adminClient.UpdateLog, request) == nil
+	if hadLimit && !log.isRetentionUnknown && s.endPeriod(log, operationTimeout) == nil {
+		log.maxFirstOffset = log.getLastPeriod().FirstOffset
+	}
+}
+
+func (log *logState) mayTrim() bool { return log.maxFirstOffset == math.MaxUint64 }
+
+// stepClock shifts the wall clock of a node until its next restart, by up to a day in either direction.
+func (s *scenario) stepClock() {
+	node := s.drawMember()
+	if !node.Settings.FaultInjection {
+		return
+	}
+	if leader := s.FindNode(s.tryDescribeLog(s.drawLog()).GetLeader()); leader != nil {
+		node = leader
+	}
+	offset := drawDuration(s.random, -24*time.Hour, 24*time.Hour)
+	ctx, cancel := context.WithTimeout(s.t.Context(), operationTimeout)
+	defer cancel()
+	faults := &weirv1.Faults{ClockOffsetNanos: new(offset.Nanoseconds())}
+	_, err := node.Admin.SetFaults(ctx, &weirv1.SetFaultsRequest{Node: node.Name, Faults: faults})
+	s.logEvent("has stepped the clock", "node", node.Name, "offset", offset, "error", err)
+}
+
+// checkTrims requires that no read within period missed a record that was within the limit of log.
+func (s *scenario) checkTrims(log *logState, period history.Period) {
+	acknowledged := log.listAcknowledged(period)
+	for _, trim := range log.trims {
+		if !containsCall(period, trim.startTime, trim.endTime) {
+			continue
+		}
+		if !log.hasAgeLimit() {
+			require.GreaterOrEqual(s.t, (trim.endOffset-trim.firstOffset)*maxRecordBytes, uint64(retentionBytes),
+				"retention removed records within its size period=%+v read=%+v", period, trim)
+			continue
+		}
+		for _, operation := range acknowledged {
+			if operation.Offset < trim.firstOffset && trim.endTime < operation.StartTime+retentionAge {
+				require.Failf(s.t, "early removal", "retention removed a record within its age period=%+v read=%+v append=%+v",
+					period, trim, *operation)
+			}
+		}
+	}
+}
