@@ -79,11 +79,19 @@ func (p *connectionPool) get(address string) (*grpc.ClientConn, error) {
 	if connection := p.byAddress[address]; connection != nil {
 		return connection, nil
 	}
+	connection, err := p.dialAddress(address)
+	if err == nil {
+		p.byAddress[address] = connection
+	}
+	return connection, err
+}
+
+// dialAddress returns a connection outside the pool, which the caller must close.
+func (p *connectionPool) dialAddress(address string) (*grpc.ClientConn, error) {
 	connection, err := grpc.NewClient("passthrough:///"+address, p.options...)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %q: %w", address, err)
 	}
-	p.byAddress[address] = connection
 	return connection, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -164,7 +165,10 @@ func (s *Service) recheckPlan(ctx context.Context, state *catalog.State, plan *r
 		isSame := slices.Contains(plan.reachableNodes, id) && view.findLastEntry(hosted) == plan.view.findLastEntry(hosted)
 		hasChanged = hasChanged || (!isSame && !plan.isChosen)
 	}
-	if hasChanged {
+	lostNodes := slices.DeleteFunc(slices.Collect(maps.Keys(surveyed.errs)), func(id ids.NodeID) bool {
+		return slices.Contains(plan.reachableNodes, id)
+	})
+	if hasChanged || s.cluster.HasReturnedNode(ctx, lostNodes) {
 		return errChanged
 	}
 	// The last entry tells nothing about a store, and that of a chosen survivor may advance.

@@ -172,6 +172,20 @@ func TestRecoveryRefusesAMajorityThatReturnsBeforeItCommits(t *testing.T) {
 	})
 }
 
+func TestRecoveryRefusesAMajorityThatReturnsDuringAConnectionBackoff(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 8}, func(t *testing.T, f fixture) {
+		catalogNodes, replicas := f.separateLogFromCatalog()
+		replicas[0].Stop()
+		replicas[1].Stop()
+		_, err := catalogNodes[0].Admin.RecoverLog(f.newContext(time.Minute), &weirv1.RecoverLogRequest{Log: testLog})
+		require.NoError(t, err)
+		time.Sleep(healTime)
+		replicas[0].Start()
+		replicas[1].Start()
+		requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_FAILED_PRECONDITION, f.tryRecovery(catalogNodes[0], testLog))
+	})
+}
+
 func TestRecoveryKeepsTheCursorsOfASurvivorThatReceivesASnapshot(t *testing.T) {
 	options := virtual.Options{Configure: func(settings *config.Node) { settings.FaultInjection = true }}
 	runFixture(t, options, func(t *testing.T, f fixture) {

@@ -1,0 +1,34 @@
+package cluster
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
+	"github.com/saltmarsh/weir/internal/ids"
+)
+
+// redialTimeout is short because each recovered log waits for it while a lost node's host is silent.
+const redialTimeout = 100 * time.Millisecond
+
+// HasReturnedNode reports whether one of nodes answers on a new connection. A call on a pooled connection fails
+// without an attempt during its reconnection backoff, although the node may be back.
+func (c *Cluster) HasReturnedNode(ctx context.Context, nodes []ids.NodeID) bool {
+	state := c.Catalog()
+	answers, _ := CallNodes(ctx, nodes, redialTimeout, func(ctx context.Context, id ids.NodeID) (bool, error) {
+		member := c.lookUpNode(state, id)
+		if member == nil {
+			return false, nil
+		}
+		connection, err := c.connections.dialAddress(member.Address)
+		if err != nil {
+			return false, err
+		}
+		defer connection.Close()
+		response, err := clusterv1.NewClusterServiceClient(connection).Identify(ctx, &clusterv1.IdentifyRequest{})
+		return response.GetClusterId() == state.ClusterID && ids.NodeID(response.GetNodeId()) == id, err
+	})
+	return slices.Contains(slices.Collect(maps.Values(answers)), true)
+}
