@@ -12,6 +12,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 func TestCatalogGrowsWithTheCluster(t *testing.T) {
@@ -155,6 +156,20 @@ func TestDecommissioningSurvivesChangesOfController(t *testing.T) {
 	}
 	require.Nil(t, m.state.Node(1))
 	m.requireSettled(3)
+}
+
+func TestNewControllerKeepsAnUnreachableNodeWithArchives(t *testing.T) {
+	m := newModel(t, 4, 1, 1)
+	m.nodeWithArchives = 1
+	m.setNodeState(1, catalog.NodeDecommissioning)
+	m.run(10 * time.Second)
+	m.down[1] = true
+	m.run(2 * time.Second)
+	require.Zero(t, m.countReplicas(1))
+	require.NotNil(t, m.state.Node(1))
+	m.controller = New(testRepairAfter)
+	m.run(2 * time.Second)
+	knownbug.ExpectFailure(t, "upgrades-5", func(t require.TestingT) { require.NotNil(t, m.state.Node(1)) })
 }
 
 func TestDrainedNodeGetsTheReplicasThatNoOtherCanTake(t *testing.T) {

@@ -34,7 +34,8 @@ type model struct {
 	// On a slow node, leaders move away by themselves.
 	down, slow, hung, paused, suspect map[ids.NodeID]bool
 	// unreachable nodes replicate, but do not answer the controller.
-	unreachable map[ids.NodeID]bool
+	unreachable      map[ids.NodeID]bool
+	nodeWithArchives ids.NodeID
 	// pauseCounts is reported for every replica on a node.
 	pauseCounts map[ids.NodeID]uint32
 	// hidesSlowness makes slow nodes report that they are healthy.
@@ -100,7 +101,9 @@ func (m *model) run(duration time.Duration) {
 		reports := Reports{}
 		for _, id := range m.state.NodeIDs() {
 			if !m.down[id] && !m.unreachable[id] {
-				reports[id] = &clusterv1.ReconcileLeadersResponse{Healthy: !m.slow[id] || m.hidesSlowness}
+				reports[id] = &clusterv1.ReconcileLeadersResponse{
+					Healthy: !m.slow[id] || m.hidesSlowness, HasArchives: id == m.nodeWithArchives,
+				}
 			}
 		}
 		for _, log := range m.state.AllLogs() {
