@@ -22,7 +22,8 @@ type Cursor struct {
 // SetCursor stores offset under name. An update that returned an error may still take effect, but never after an update
 // that began later, from any client. It returns ErrOffsetOutOfRange if the log ends before offset, and ErrNotFound if
 // the log from which the client has read was deleted, even if another log now has its name. An offset that the client
-// has returned from both logs may be refused once for each name, unless the consumer began again with GetCursor.
+// has returned from both logs may be refused once for each name, unless the consumer began again with GetCursor. After a
+// refusal, so is every other offset that only the deleted log has returned, until GetCursor and a read have followed.
 func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64) error {
 	logRoute := &c.getProducer(log).route
 	request := &weirv1.SetCursorRequest{Log: log, Name: name, Offset: offset}

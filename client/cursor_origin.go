@@ -17,6 +17,8 @@ type cursorHistory struct {
 	deletedTick uint64
 	// refusedOffset is the offset of that SetCursor until a later one succeeds, and otherwise 0.
 	refusedOffset uint64
+	// refusedOffsetTick is the tick at which refusedOffset was refused.
+	refusedOffsetTick uint64
 	// restartTick is the tick of its latest GetCursor that named no log.
 	restartTick uint64
 	// logID is the latest log that is known to have the cursor, or 0.
@@ -58,8 +60,9 @@ func (o *offsetOrigins) resolveCursorOrigin(name string, offset uint64) (origin 
 	if origin.logID == 0 && o.getFirstTick(o.pageLogID) > history.deletedTick {
 		origin.logID = o.pageLogID
 	}
-	// A consumer that has been told may still be storing the rest of its batch.
-	if history.refusedOffset != 0 && history.refusedOffset != offset && len(candidates) == 0 {
+	// A consumer that has been told may still be storing the rest of its batch, until it calls GetCursor and reads.
+	hasRestarted := history.refusedOffsetTick < history.restartTick && history.restartTick < o.lastReadTick
+	if history.refusedOffset != 0 && history.refusedOffset != offset && len(candidates) == 0 && !hasRestarted {
 		isAmbiguous = slices.ContainsFunc(o.ranges, func(log returnedRange) bool { return log.includesOffset(offset) })
 	}
 	originTick := o.getFirstTick(origin.logID)
@@ -76,7 +79,7 @@ func (o *offsetOrigins) resolveCursorOrigin(name string, offset uint64) (origin 
 		}
 	}
 	if isAmbiguous {
-		history.refusedOffset = offset
+		o.recordRefusedOffset(history, offset)
 	}
 	origin.earliestGeneration = o.findEarliestGeneration(history, origin, offset)
 	return origin, isAmbiguous
@@ -169,6 +172,7 @@ func (o *offsetOrigins) recordCursorLog(name string, logID uint64) {
 func (o *offsetOrigins) recordCursorRestart(name string) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	o.tick++
 	o.getCursorHistory(name).restartTick = o.tick
 }
 
@@ -188,7 +192,12 @@ func (o *offsetOrigins) recordCursorFailure(name string, offset uint64, origin c
 		return
 	}
 	history.deletedTick = max(history.deletedTick, o.getFirstTick(origin.logID))
+	o.recordRefusedOffset(history, offset)
+}
+
+func (o *offsetOrigins) recordRefusedOffset(history *cursorHistory, offset uint64) {
 	history.refusedOffset = offset
+	history.refusedOffsetTick = o.tick
 }
 
 func (o *offsetOrigins) recordRefusedReader(history *cursorHistory, reader *Reader) {

@@ -18,7 +18,7 @@ const maxReturnedRanges = 4
 type returnedRange struct {
 	logID                uint64
 	minOffset, maxOffset uint64
-	// firstTick is the tick of the log's first response, and lastTick that of its latest records.
+	// firstTick is the tick since which the log counts as later than the others, and lastTick that of its latest records.
 	firstTick, lastTick uint64
 	generations         []returnedGeneration
 }
@@ -47,8 +47,10 @@ type offsetOrigins struct {
 	mutex sync.Mutex
 	// pageLogID is the ID of the log of the latest Read or removed reader, or 0.
 	pageLogID uint64
-	// tick is a logical clock that orders responses and new readers.
+	// tick is a logical clock that orders requests, responses and new readers.
 	tick uint64
+	// lastReadTick is the latest tick at which a read or stream began that has been answered.
+	lastReadTick uint64
 	// lastReaderTick is the addedTick of the latest reader.
 	lastReaderTick uint64
 	// ranges is ordered by firstTick.
@@ -108,11 +110,28 @@ func (o *offsetOrigins) recordPage(history readHistory, nextOffset uint64, recor
 	o.positions.add(nextOffset, history)
 }
 
-// recordLog notes that the log logID has answered a reader.
-func (o *offsetOrigins) recordLog(logID uint64) {
+// beginRead returns the requestTick for recordLog.
+func (o *offsetOrigins) beginRead() uint64 {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.ensureRange(logID)
+	o.tick++
+	return o.tick
+}
+
+// recordLog notes that the log logID has answered a read or stream that began at requestTick. The first response of a
+// deleted log can arrive after that of its successor, so it moves logID behind the logs that were known by then.
+func (o *offsetOrigins) recordLog(logID, requestTick uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.lastReadTick = max(o.lastReadTick, requestTick)
+	answered := *o.ensureRange(logID)
+	if last := o.ranges[len(o.ranges)-1]; last.logID == logID || last.firstTick > requestTick {
+		return
+	}
+	o.tick++
+	answered.firstTick = o.tick
+	o.ranges = slices.DeleteFunc(o.ranges, func(log returnedRange) bool { return log.logID == logID })
+	o.ranges = append(o.ranges, answered)
 }
 
 // recordOffsets notes that the application receives nextOffset and the recordCount records before it.

@@ -82,6 +82,7 @@ func (c *Client) fetchPage(ctx context.Context, log string, start Position, limi
 	request := &weirv1.ReadRequest{
 		Log: log, From: start.offset, FromTimeUnixNanos: start.unixNanos, Limit: clampLimit(limit),
 	}
+	requestTick := origins.beginRead()
 	response, err := callUnary(ctx, c, log, func(ctx context.Context, selected target) (*weirv1.ReadResponse, error) {
 		request.LogId = cmp.Or(pinnedLogID, selected.logID)
 		request.RecoveryGeneration = cmp.Or(start.generation, logRoute.getStartGeneration(request.LogId, held))
@@ -92,6 +93,7 @@ func (c *Client) fetchPage(ctx context.Context, log string, start Position, limi
 		origins.positions.release(held, err != nil)
 	}
 	if err == nil {
+		origins.recordLog(request.LogId, requestTick)
 		origins.recordPage(readHistory{request.LogId, response.RecoveryGeneration}, response.NextOffset, len(response.Records))
 		logRoute.recordGeneration(request.LogId, response.RecoveryGeneration)
 	}

@@ -3,7 +3,9 @@ package client_test
 // In these tests, several consumers share one client while their log is recreated.
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -178,4 +180,59 @@ func TestOffsetWithHoldersInBothLogsIsRefused(t *testing.T) {
 		err := readPage(t, c, 3) // It is meant as the continuation of the first page.
 		knownbug.ExpectFailure(t, "callers-5", func(t require.TestingT) { require.ErrorIs(t, err, client.ErrNotFound) })
 	})
+}
+
+func TestWriterThatBeginsWithGetCursorIsNotRefusedAgain(t *testing.T) {
+	runWithRecords(t, func(t *testing.T, cluster *testCluster, c *client.Client) {
+		require.NoError(t, readPage(t, c, 0))
+		recreateLog(t, cluster, 1)
+		require.ErrorIs(t, c.SetCursor(t.Context(), testLog, "ledger", 3), client.ErrNotFound)
+		requireNoCursor(t, c, "ledger")
+		require.NoError(t, readPage(t, c, 0))
+		appendKeyedRecords(t, cluster, 1)
+		require.NoError(t, c.SetCursor(t.Context(), testLog, "ledger", 2))
+	})
+}
+
+func TestRestOfABatchIsRefusedUnlessAReadFollowsGetCursor(t *testing.T) {
+	runWithRecords(t, func(t *testing.T, cluster *testCluster, c *client.Client) {
+		readBeyondBatch := func() { require.NoError(t, readPage(t, c, 4)) }
+		requireNoCursor(t, c, "ledger")
+		require.NoError(t, readPage(t, c, 0))
+		recreateLog(t, cluster, 5)
+		require.ErrorIs(t, c.SetCursor(t.Context(), testLog, "ledger", 1), client.ErrNotFound)
+		readBeyondBatch()
+		require.ErrorIs(t, c.SetCursor(t.Context(), testLog, "ledger", 2), client.ErrNotFound)
+		readBeyondBatch()
+		requireNoCursor(t, c, "ledger")
+		require.ErrorIs(t, c.SetCursor(t.Context(), testLog, "ledger", 3), client.ErrNotFound)
+	})
+}
+
+func TestLateFirstBatchOfADeletedLogVoidsNoLaterLog(t *testing.T) {
+	runWithRecords(t, func(t *testing.T, cluster *testCluster, c *client.Client) {
+		reader := c.NewReader(testLog, client.Position{})
+		expiredCtx, cancel := context.WithTimeout(t.Context(), 0)
+		defer cancel()
+		_, err := reader.Next(expiredCtx)
+		require.ErrorIs(t, err, client.ErrTimeout)
+		time.Sleep(time.Second)
+		recreateLog(t, cluster, 2)
+		openReader(t, c, client.Position{}).Close()
+		records, err := reader.Next(t.Context())
+		require.NoError(t, err)
+		require.Len(t, records, 3)
+		require.ErrorIs(t, c.SetCursor(t.Context(), testLog, "ledger", 3), client.ErrNotFound)
+		reader.Close()
+		require.NoError(t, c.SetCursor(t.Context(), testLog, "ledger", 1))
+
+		recreateLog(t, cluster, 3)
+		require.ErrorIs(t, c.SetCursor(t.Context(), testLog, "ledger", 2), client.ErrNotFound)
+	})
+}
+
+func requireNoCursor(t *testing.T, c *client.Client, name string) {
+	t.Helper()
+	_, err := c.GetCursor(t.Context(), testLog, name)
+	require.ErrorIs(t, err, client.ErrNotFound)
 }

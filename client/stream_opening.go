@@ -30,6 +30,10 @@ func (o *streamOpening) isDone() bool {
 	}
 }
 
+func (o *streamOpening) isAnsweredByLog() bool {
+	return o.err == nil || errors.Is(o.err, ErrOffsetOutOfRange)
+}
+
 // waitForStream sets r.stream and returns its first responses.
 func (r *Reader) waitForStream(ctx context.Context) (tailResponses, error) {
 	// A failure from before this call may no longer hold. It is returned only if there is no time to check that.
@@ -63,6 +67,7 @@ func (r *Reader) startOpening() *streamOpening {
 		request.MaxBytes = reusedResponseBytes
 	}
 	opening := &streamOpening{done: make(chan struct{}), request: request}
+	requestTick := r.route.origins.beginRead()
 	go func() {
 		defer close(opening.done)
 		opening.err = r.client.callLeader(r.lifetime, request.Log, &opening.lastFailure, func(selected target) (err error) {
@@ -74,6 +79,9 @@ func (r *Reader) startOpening() *streamOpening {
 			}
 			return checkRoute(r.route, selected, pinnedLogID, err)
 		})
+		if opening.isAnsweredByLog() {
+			r.route.origins.recordLog(request.LogId, requestTick)
+		}
 	}()
 	return opening
 }
@@ -84,11 +92,10 @@ func (r *Reader) finishOpening() (tailResponses, error) {
 	opening := r.opening
 	r.opening = nil
 	request := opening.request
-	if r.position.Load() == nil && (opening.err == nil || errors.Is(opening.err, ErrOffsetOutOfRange)) {
+	if r.position.Load() == nil && opening.isAnsweredByLog() {
 		r.position.Store(&readerPosition{
 			logID: request.LogId, nextOffset: request.From, generation: request.RecoveryGeneration,
 		})
-		r.route.origins.recordLog(request.LogId)
 		r.releaseStart(voidsOffsets(opening.err))
 	}
 	if opening.err == nil {
