@@ -37,11 +37,12 @@ cause them too. By reasoning, a running member that commits to an unavailable pa
 
 It could not help a consumer that assigns its own partitions, which has no assignment to edit, or a custom assignor, which may repeat its partitions in opaque data.
 
-**Why it was undone.** The independent test of the fix found three faults, each worse than the bug. c7de5a7, from before the fix, has none of them.
+**Why it was undone.** The independent test of the fix found three faults, each worse than the bug. Their scripts pass before the fix and after its removal,
+but the last fault also has [an older trigger](bug-assignments-5-abandoned-partitions.md).
 
 | Find | Symptom | Cause |
 |---|---|---|
-| assignments-1 | A running librdkafka member with `auto.offset.reset=latest` skipped 381 acknowledged records. | It had a position but no commit in an idle partition. Withholding discarded that position, and the partition came back at its end. Its own `committed()` was enough, and so was a monitor with the same host and default client ID. |
+| assignments-1 | A running librdkafka member with `auto.offset.reset=latest` skipped 381 acknowledged records. | It had a position but no commit in an idle partition. Withholding discarded that position, and the partition came back at its end. Its own `committed()` was enough, and so was a monitor with the same host and default client ID. The restart of a static member made another skip 126. |
 | assignments-2 | Java members with auto-commit read no healthy partition for 47 s of a 60 s outage, instead of 1 s. | Their commit before the join includes the unavailable partition, so the rebalance did not finish. |
 | assignments-5 | A cooperative librdkafka member never read its seven healthy partitions, even after the outage, and kcat exited. | The coordinator changed after the rebalance, and the repeated OffsetFetch got `NOT_COORDINATOR` after a change of assignment. |
 

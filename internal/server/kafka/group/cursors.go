@@ -2,7 +2,7 @@ package group
 
 import (
 	"context"
-	"slices"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"golang.org/x/sync/errgroup"
@@ -15,6 +15,8 @@ const (
 	// maxCursorCalls bounds the concurrent cursor calls of the node, and maxRequestCursorCalls those of one request.
 	maxCursorCalls        = 4096
 	maxRequestCursorCalls = 512
+	// roundTimeout is how long the cursors that have a fencing token wait for the others of their request.
+	roundTimeout = StorageTimeout / 5
 )
 
 // partitionCursor is a group's cursor in one partition, during one request.
@@ -61,19 +63,28 @@ func (s *Service) callForEach(ctx context.Context, cursors []*partitionCursor, c
 	var calls errgroup.Group
 	calls.SetLimit(maxRequestCursorCalls)
 	for _, cursor := range cursors {
-		if cursor.err == nil {
-			cursor.err = s.cursorCalls.Acquire(ctx, 1)
-		}
-		if cursor.err != nil {
-			continue
-		}
-		calls.Go(func() error {
-			defer s.cursorCalls.Release(1)
-			cursor.err = convertCursorError(call(cursor))
-			return nil
-		})
+		s.startCall(ctx, &calls, cursor, call, func() {})
 	}
 	_ = calls.Wait() // No goroutine returns an error.
+}
+
+// startCall runs call in calls unless cursor has an error. Either way it calls onDone once cursor has its result.
+func (s *Service) startCall(
+	ctx context.Context, calls *errgroup.Group, cursor *partitionCursor, call func(*partitionCursor) error, onDone func(),
+) {
+	if cursor.err == nil {
+		cursor.err = s.cursorCalls.Acquire(ctx, 1)
+	}
+	if cursor.err != nil {
+		onDone()
+		return
+	}
+	calls.Go(func() error {
+		defer onDone()
+		defer s.cursorCalls.Release(1)
+		cursor.err = convertCursorError(call(cursor))
+		return nil
+	})
 }
 
 func convertCursorError(err error) error {
@@ -112,39 +123,70 @@ func (s *Service) fetchFirstOffsets(ctx context.Context, cursors []*partitionCur
 	})
 }
 
-// updateCursors sets or deletes the cursors of a group while check allows it. An error of the group becomes that of
-// every cursor that is not yet updated, and is returned.
+// updateCursors sets or deletes the cursors of a group while check allows it. check receives the cursors of the next
+// round. Its error becomes that of every cursor that needs another round, and is returned.
 //
-// The first round only collects the fencing tokens. So check runs after each token is issued and before it is used,
-// and any update that a later generation makes in between invalidates the token.
+// A cursor's first round only collects its fencing token. So check runs after each token is issued and before it is
+// used, and any update that a later generation makes in between invalidates the token.
 func (s *Service) updateCursors(
-	ctx context.Context, name string, cursors []*partitionCursor, check func() error,
-) error {
+	ctx context.Context, name string, cursors []*partitionCursor, check func(round []*partitionCursor) error,
+) (groupErr error) {
 	ctx, cancel := context.WithTimeout(ctx, StorageTimeout)
 	defer cancel()
-	pending := slices.Clone(cursors)
-	for {
-		if err := check(); err != nil {
-			for _, cursor := range pending {
-				cursor.err = err
-			}
-			return err
-		}
-		s.callForEach(ctx, pending, func(cursor *partitionCursor) error {
-			err := s.config.Logs.UpdateCursor(
-				ctx, cursor.log, name, cursor.offset, cursor.recoveryGeneration, cursor.fencingToken)
-			if refusal := weirv1.ExtractError(err); refusal.GetCode() == weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED {
-				cursor.fencingToken = refusal.FencingToken
-				return nil
-			}
-			cursor.isUpdated = err == nil
-			return err
-		})
-		pending = slices.DeleteFunc(pending, func(c *partitionCursor) bool { return c.isUpdated || c.err != nil })
-		if len(pending) == 0 {
+	updateCursor := func(cursor *partitionCursor) error {
+		err := s.config.Logs.UpdateCursor(ctx, cursor.log, name, cursor.offset, cursor.recoveryGeneration, cursor.fencingToken)
+		if refusal := weirv1.ExtractError(err); refusal.GetCode() == weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED {
+			cursor.fencingToken = refusal.FencingToken
 			return nil
 		}
+		cursor.isUpdated = err == nil
+		return err
 	}
+	var calls errgroup.Group
+	calls.SetLimit(maxRequestCursorCalls)
+	running := runningUpdates{results: make(chan *partitionCursor, len(cursors))}
+	round := cursors
+	for {
+		if groupErr == nil {
+			groupErr = check(round)
+		}
+		running.count += len(round)
+		for _, cursor := range round {
+			if groupErr != nil {
+				cursor.err = groupErr
+			}
+			s.startCall(ctx, &calls, cursor, updateCursor, func() { running.results <- cursor })
+		}
+		round = running.collectRound()
+		if len(round) == 0 {
+			return groupErr
+		}
+	}
+}
+
+// runningUpdates has the calls of one updateCursors. A cursor belongs to its call until it is received from results.
+type runningUpdates struct {
+	results chan *partitionCursor
+	count   int
+}
+
+// collectRound returns the cursors that need another round, or none once all calls have ended. It waits for all calls,
+// so that one check decides the whole request. After roundTimeout, it leaves the slow ones to a later round.
+func (u *runningUpdates) collectRound() (round []*partitionCursor) {
+	timeout := time.After(roundTimeout)
+	hasTimedOut := false
+	for u.count > 0 && (!hasTimedOut || len(round) == 0 || len(u.results) > 0) {
+		select {
+		case cursor := <-u.results:
+			u.count--
+			if !cursor.isUpdated && cursor.err == nil {
+				round = append(round, cursor)
+			}
+		case <-timeout:
+			hasTimedOut = true
+		}
+	}
+	return round
 }
 
 // findTransientError returns the first error of cursors after which a client should repeat the whole request.

@@ -185,11 +185,11 @@ func (s *Service) deleteCursors(ctx context.Context, name string, deletions map[
 		}
 		cursors, _ = s.findDeletedCursors(deletions)
 	}
-	err := s.updateCursors(ctx, name, cursors, func() error {
+	err := s.updateCursors(ctx, name, cursors, func(round []*partitionCursor) error {
 		if err := s.updateGroup(name, func(g *group, _ int) error { return g.checkDeletions(deletions) }); err != nil {
 			return err
 		}
-		s.excludeChangedCursors(ctx, name, cursors, deletions)
+		s.excludeChangedCursors(ctx, name, round, deletions)
 		return nil
 	})
 	if err != nil {
@@ -228,9 +228,7 @@ func (s *Service) excludeChangedCursors(
 	for _, deletion := range deletions {
 		maps.Copy(expectedOffsets, deletion.Offsets)
 	}
-	pending := slices.DeleteFunc(slices.Clone(cursors), func(c *partitionCursor) bool {
-		return c.fencingToken == 0 || c.isUpdated
-	})
+	pending := slices.DeleteFunc(slices.Clone(cursors), func(c *partitionCursor) bool { return c.fencingToken == 0 })
 	s.callForEach(ctx, pending, func(cursor *partitionCursor) error {
 		stored, err := s.config.Logs.FetchCursor(ctx, cursor.log, name)
 		expected := expectedOffsets[cursor.log.ID]

@@ -64,7 +64,7 @@ func (s *Service) OffsetCommit(
 		return g.addOffsetTopics(topics, freeBytes)
 	}
 	// The response has only the errors of the cursors.
-	err := s.updateCursors(ctx, request.Group, cursors, func() error {
+	err := s.updateCursors(ctx, request.Group, cursors, func([]*partitionCursor) error {
 		return s.accessGroup(client, catalog.RightCursor, request.Group, checkCommit)
 	})
 	if errors.Is(err, errPendingDeletion) {
@@ -81,7 +81,26 @@ func (s *Service) OffsetCommit(
 		cursors = cursors[len(topic.Partitions):]
 		response.Topics = append(response.Topics, result)
 	}
+	moveStoredOffsetToFront(response.Topics)
 	return response
+}
+
+// moveStoredOffsetToFront keeps a partition's timeout from being the first result of a partial commit. franz-go takes
+// that for an error of the group, and repeats the same offsets instead of committing later ones.
+func moveStoredOffsetToFront(topics []kmsg.OffsetCommitResponseTopic) {
+	if len(topics) == 0 || len(topics[0].Partitions) == 0 ||
+		topics[0].Partitions[0].ErrorCode != kerr.CoordinatorLoadInProgress.Code {
+		return
+	}
+	for topicIndex, topic := range topics {
+		for index, partition := range topic.Partitions {
+			if partition.ErrorCode == 0 {
+				topic.Partitions[0], topic.Partitions[index] = partition, topic.Partitions[0]
+				topics[0], topics[topicIndex] = topic, topics[0]
+				return
+			}
+		}
+	}
 }
 
 // findRecoveryGeneration returns the generation of a committed offset. The log's leader checks it, so an outdated
