@@ -5,7 +5,7 @@ Found by a review of the history up to v0.2.0. Most had been loosened, isolated 
 | Test | Problem | State |
 |---|---|---|
 | `TestSlowLeaderIsReplacedAndNamed/loss=5%` | Failed 1 of 100. | [The cause is reduced](bug-late-verdict-on-packet-loss.md); a late verdict stays possible. |
-| `TestColdStartOnDisksOfThreeMegabytesPerSecond` | Failed 1 of 89, and had lost two assertions. | Both are restored; that on quiet logs omits the first 3 s. The random failure was not diagnosed. |
+| `TestColdStartOnDisksOfThreeMegabytesPerSecond` | Failed 1 of 89, and had lost two assertions. | Both are restored; that on quiet logs omits the first 3 s. The failure above the peak is [fixed](bug-flakes-4-cold-start.md). |
 | `hung-disk-replaced`, `one-log-slow` | Failed beside other scenarios. | The first is [fixed](bug-flakes-3-checkpoint-waits-for-window.md). The second is open: see below. |
 | `TestManyProducersOnManyLogsKeepTheMemoryLimit` | One failure is unexplained. | Not reached. |
 | `TestInvalidAppendsDoNotAffectOthers` | Moved into virtual time. | [Fixed](bug-weakened-tests-oversized-append.md), and in real time again. |

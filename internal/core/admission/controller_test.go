@@ -81,6 +81,16 @@ func TestColdStartFarAboveTheCapacityStopsTimingOut(t *testing.T) {
 	require.Greater(t, result.goodput, 2700)
 }
 
+func TestStartupAdmitsNoLargeBurstOnTopOfAQueue(t *testing.T) {
+	for _, duration := range []time.Duration{300 * time.Millisecond, 2 * time.Second} {
+		m := newModel(2400, 2*time.Millisecond)
+		m.offerLoad(4000, 200*time.Millisecond)
+		require.Zero(t, m.offerLoad(2500, duration).refusedCount)
+		m.offerLoad(100_000, 100*time.Millisecond)
+		assert.Less(t, m.serverFreeTime-m.now, time.Second, "duration=%v", duration)
+	}
+}
+
 func TestProbesFindAHigherBaseDelay(t *testing.T) {
 	m := newModel(40_000, 2*time.Millisecond)
 	m.offerLoad(120_000, 10*time.Second)

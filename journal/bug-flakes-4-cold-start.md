@@ -1,0 +1,26 @@
+# A cold start admitted more than a slow disk could commit (cold-start) (partly open)
+
+- **Found by** `TestColdStartOnDisksOfThreeMegabytesPerSecond`. Above the peak it failed 2 of about 100 runs: once on goodput, once on quiet logs.
+- **Cause:** Startup kept its limit of 2 MiB, or went to Steady's 4 MiB, until the mean delay showed a long queue. That mean trails the queue, and apply
+  had not yet taken its half of the disk. The excess reached into the measured seconds. In 3 of 20 runs, over 2,000 appends timed out.
+- **Fix:** once appends queue at a rate that cannot drain 2 MiB in time, the limit follows the capacity, from 512 KiB, and the state stays Startup.
+  An overload that begins there allows a queue of 200 ms instead of 700.
+- **Cost:** a node that has committed little, and whose last commits were slow, refuses a burst sooner.
+- **Test:** `TestStartupAdmitsNoLargeBurstOnTopOfAQueue`, for the first part. The second has only the runs below.
+
+| Goodput; the test needs 1,186 | Runs | Mean | Lowest | Verdict |
+|---|---|---|---|---|
+| Before | 60 | 1,237 | 1,188 | |
+| No probes; no reads for the comparison of replicas | 16 each | 1,232; 1,235 | 1,196; 1,213 | Not the cause |
+| 192 KiB more in an overload | 20 | 1,268 | 1,201 | 5 runs failed otherwise |
+| The lower limit at any queue, whatever the rate | 40 | 1,261 | 1,237 | The model refuses a quiet log |
+| The first part of the fix | 150 | 1,261 | 1,225 | See below |
+| **Both parts** | 30 | 1,274 | 1,236 | |
+
+## Open
+
+- `TestColdStartOnDisksWithSlowFsyncsAndLittleBandwidthTimesNothingOut` has little margin. Before, 0 of 428 runs failed, but four waits were above
+  1.94 s of the 2 s. With the first part alone, 5 of about 450 failed, which led to the second. With both, 1 of 478 had 6 timeouts.
+- Below the peak, the one failure did not recur in several hundred runs. The held bytes reach 84% of the limit when the first buffers of apply are written
+  together, because the capacity then decays to the offered rate. A decay only after a refusal gave 73%, and was not kept:
+  [an earlier trial](admission-parts.md#disks-of-3-mbs) made quiet logs time out.
