@@ -38,6 +38,9 @@ func computeRate(count uint64) float64 { return float64(count) / outcomes.Window
 // rankLogs returns all logs, the worst first.
 func (b *statusBuilder) rankLogs() (ranked []rankedLog) {
 	for _, log := range b.state.Logs() {
+		if b.deletedLogs[log.ID] {
+			continue
+		}
 		view := b.viewLog(log)
 		entry := rankedLog{view: view, missedCount: b.outcomes.MissedCountsByLog[log.Name]}
 		switch {

@@ -80,6 +80,10 @@ func (s *Service) confirmLeaders(ctx context.Context, surveyed *survey) {
 		}
 	}
 	surveyed.updateReplicas(s.surveyNodes(ctx, surveyed.state, logsByNode).replicas)
+	latest = s.cluster.Catalog()
+	for _, log := range doubtful {
+		surveyed.deletedLogs[log.ID] = !log.Deleting && latest.IsLogDeleted(log.ID)
+	}
 }
 
 // logList collects the logs that a problem affects.

@@ -29,6 +29,8 @@ type survey struct {
 	replicas map[replicaKey]*weirv1.ReplicaStatus
 	// newerLogs replaces the entries of state for logs whose replicas may have moved during the survey.
 	newerLogs map[ids.LogID]*catalog.Log
+	// deletedLogs has the logs of state whose deletion began during the survey.
+	deletedLogs map[ids.LogID]bool
 	// outcomes is the sum over the nodes that were asked for all their replicas.
 	outcomes weirv1.AppendOutcomes
 }
@@ -63,6 +65,7 @@ func (s *Service) surveyNodes(ctx context.Context, state *catalog.State, logsByN
 	result := &survey{
 		state: state, nodes: map[ids.NodeID]*weirv1.NodeStatus{}, errs: errs,
 		replicas: map[replicaKey]*weirv1.ReplicaStatus{}, newerLogs: map[ids.LogID]*catalog.Log{},
+		deletedLogs: map[ids.LogID]bool{},
 	}
 	for id, response := range responses {
 		result.nodes[id] = response.Status

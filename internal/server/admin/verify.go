@@ -41,7 +41,7 @@ type verification struct {
 
 // Verify checks that each log has all its voters, that each has applied what was committed when the call
 // began, and that their stored records agree. It waits for lagging replicas as long as they make progress.
-// Without names it also checks the catalog, which CheckedCount leaves out.
+// Without names it also checks the catalog, which CheckedCount leaves out, and skips logs that are deleted meanwhile.
 func (s *Service) Verify(ctx context.Context, request *weirv1.VerifyRequest) (*weirv1.VerifyResponse, error) {
 	state, err := s.readCatalog(ctx)
 	if err != nil {
@@ -82,6 +82,10 @@ func (s *Service) Verify(ctx context.Context, request *weirv1.VerifyRequest) (*w
 		pending = s.compareHashes(ctx, selectVerifications(pending, true))
 	}
 	for _, failed := range selectVerifications(all, false) {
+		if len(request.Logs) == 0 && s.cluster.Catalog().IsLogDeleted(failed.log.ID) {
+			response.CheckedCount--
+			continue
+		}
 		response.Failures = append(response.Failures, &weirv1.VerifyFailure{
 			Log: failed.log.Name, Message: failed.failure,
 		})
@@ -102,6 +106,13 @@ func (s *Service) waitForReplicas(ctx context.Context, pending []*verification) 
 	progressAt := time.Now()
 	for len(pending) > 0 {
 		state := s.cluster.Catalog()
+		isDeleted := func(v *verification) bool { return state.IsLogDeleted(v.log.ID) }
+		for _, v := range pending {
+			if isDeleted(v) {
+				v.failure = "the log has been deleted"
+			}
+		}
+		pending = slices.DeleteFunc(slices.Clone(pending), isDeleted)
 		logs := make([]*catalog.Log, len(pending))
 		for i, v := range pending {
 			v.log = cmp.Or(state.Log(v.log.ID), v.log)
