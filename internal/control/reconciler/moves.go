@@ -35,7 +35,12 @@ func (r *reconciler) listUnprovenMoves(
 		}
 	}
 	// Until the catalog's leader has answered, it may need this node's replica, which starts only after this call.
-	if len(logs) > 0 && !r.isMoveDeferred {
+	if r.isMoveDeferred {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, catalogsync.AttemptTimeout)
+		defer cancel()
+	}
+	if len(logs) > 0 {
 		logs = r.removeIntactLogs(ctx, logs, func(id ids.LogID) uint32 {
 			if r.initial != nil && r.initial.IsReplicaRemoved(id, hosted[id]) {
 				return 0 // Any recovery may have followed the move.
@@ -62,7 +67,9 @@ func (r *reconciler) removeIntactLogs(
 	}
 	return slices.DeleteFunc(logs, func(log *catalog.Log) bool {
 		current := newest.Log(log.ID)
-		if current == nil || log.ReplicaOn(leaders[log.ID].Node) == 0 {
+		// The other replicas may still name this node, which led the log before its restore.
+		leader := leaders[log.ID].Node
+		if current == nil || log.ReplicaOn(leader) == 0 || leader == r.Identity.NodeID {
 			return false
 		}
 		return current.ComputeRecoveryGeneration() == getExpectedGeneration(log.ID)

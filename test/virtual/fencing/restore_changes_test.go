@@ -117,6 +117,21 @@ func TestRestoreArchivesAReplicaWhoseLogMovedBackAsASoleReplica(t *testing.T) {
 	})
 }
 
+func TestRestoreArchivesNoReplicaOfAnIntactLogThatMovedBack(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
+		replicas := f.FindReplicas(testLog)
+		holder := replicas[0]
+		backups := f.backUpNodes(backupSet{}, holder)
+		f.moveReplicas(f.ListOthers(holder))
+		f.moveReplicas(replicas)
+		holder.Stop()
+		time.Sleep(healTime)
+		f.restoreNodes(backups, holder)
+		require.Empty(t, f.exportArchives(testLog))
+		f.WaitUntilHealthy()
+	})
+}
+
 func TestRestoredReplicaOfAShrunkLogWaitsForAnOperator(t *testing.T) {
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
 		backups := f.backUpNodes(backupSet{}, f.Nodes...)
