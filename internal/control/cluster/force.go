@@ -249,11 +249,17 @@ func (s *session) forceSoleVoter(ctx context.Context, log ids.LogID) error {
 	s.logger.Warn("forcing this replica to be the only voter of its log; acknowledged records may be lost", "log_id",
 		log)
 	var minOffset uint64
-	if log != ids.CatalogLog && len(entry.Recoveries) > 0 {
+	if log == ids.CatalogLog {
+		s.replacedHistoryID.Store(new(s.Catalog().HistoryID()))
+	} else if len(entry.Recoveries) > 0 {
 		minOffset = entry.Recoveries[len(entry.Recoveries)-1].Offset
 	}
 	err := s.node.ForceSoleVoter(ctx, log, entry.Name, entry.Settings, minOffset)
-	if err != nil || log != ids.CatalogLog {
+	if log != ids.CatalogLog {
+		return err
+	}
+	if err != nil {
+		s.replacedHistoryID.Store(nil)
 		return err
 	}
 	// A caller that asked before the election would spend its whole timeout on the lost voters.

@@ -36,10 +36,10 @@ func (s *session) recordCatalogRecovery(ctx context.Context, state *catalog.Stat
 	}
 	log := state.Log(ids.CatalogLog)
 	recovery := catalog.Recovery{Offset: state.Version, Survivor: log.ReplicaOn(s.identity.NodeID), Term: term}
-	for _, recorded := range log.Recoveries {
-		if recorded.Survivor == recovery.Survivor && raft.IsSameTermGeneration(recorded.Term, term) {
-			return false, nil
-		}
+	// A restored replica can reach the term of a recorded recovery once more.
+	replacedID := s.replacedHistoryID.Load()
+	if isRecoveryRecorded(log, recovery) && (replacedID == nil || *replacedID != state.HistoryID()) {
+		return false, nil
 	}
 	recovery.Nonce = state.GenerateRecoveryNonce()
 	deltas := []*catalog.Delta{{CatalogRecovery: &recovery}}
@@ -63,6 +63,19 @@ func (s *session) recordCatalogRecovery(ctx context.Context, state *catalog.Stat
 	}
 	_, err = s.appendDelta(ctx, state.Position(), encoded...)
 	return true, err
+}
+
+// isRecoveryRecorded reports whether log, the catalog's own, explains why recovery.Survivor is the only voter in the
+// forced term recovery.Term. A replica that remains after a move has inherited that term from the last recovery.
+func isRecoveryRecorded(log *catalog.Log, recovery catalog.Recovery) bool {
+	isSoleVoter := slices.Equal(log.Voters, []ids.ReplicaID{recovery.Survivor})
+	for index, recorded := range log.Recoveries {
+		isSuccessor := isSoleVoter && index == len(log.Recoveries)-1
+		if (recorded.Survivor == recovery.Survivor || isSuccessor) && raft.IsSameTermGeneration(recorded.Term, recovery.Term) {
+			return true
+		}
+	}
+	return false
 }
 
 // isSupportedByAll reports whether every node of state that can still run answers now and supports version.

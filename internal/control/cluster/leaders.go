@@ -41,6 +41,7 @@ func (s *session) reconcileLeaders(ctx context.Context, position catalog.Positio
 	state, err := s.waitForPosition(ctx, position)
 	response.HasArchives = s.isArchivePending.Load() || len(s.node.Archives().ListManifests()) > 0
 	if err != nil {
+		response.NeedsCatalog = position.IsAfter(s.Catalog().Position()) && !s.canRelay()
 		return response
 	}
 	for _, log := range s.node.ListDamagedLogs() {

@@ -132,6 +132,10 @@ func (s *session) runCall(
 	if err == nil && response.CatalogHistoryId != call.GetReconcile().GetRecipient().GetCatalogHistoryId() {
 		return nil, cmp.Or(s.exchangeCatalogs(ctx, client, response.CatalogHistoryId), catalogsync.ErrOtherHistory)
 	}
+	// Every address that the node knows may have changed. The next round repeats a failed transfer.
+	if response.GetNeedsCatalog() {
+		_ = s.exchangeCatalogs(ctx, client, response.CatalogHistoryId)
+	}
 	return response, err
 }
 

@@ -46,6 +46,8 @@ type session struct {
 	isArchivePending atomic.Bool
 	// startCatalog has every replica that was placed before the session. See confirmReplicas.
 	startCatalog atomic.Pointer[catalog.State]
+	// replacedHistoryID is the history that the last forced recovery of the catalog in this session is to end, or nil.
+	replacedHistoryID atomic.Pointer[uint64]
 	// polledAt is when the node last found its catalog current.
 	polledAt      atomic.Pointer[time.Time]
 	catalogChecks catalogChecks

@@ -1211,7 +1211,9 @@ type ReconcileLeadersResponse struct {
 	// For each peer's node ID, how long the node has suspected it, or 0. It is set only if base_report_id was 0.
 	PeerSuspicionNanos map[uint32]int64 `protobuf:"bytes,12,rep,name=peer_suspicion_nanos,json=peerSuspicionNanos,proto3" json:"peer_suspicion_nanos,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Whether the node has an archive with records, or a store that may become one.
-	HasArchives   bool `protobuf:"varint,13,opt,name=has_archives,json=hasArchives,proto3" json:"has_archives,omitempty"`
+	HasArchives bool `protobuf:"varint,13,opt,name=has_archives,json=hasArchives,proto3" json:"has_archives,omitempty"`
+	// Whether the node lacks the request's version and cannot fetch it.
+	NeedsCatalog  bool `protobuf:"varint,14,opt,name=needs_catalog,json=needsCatalog,proto3" json:"needs_catalog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1319,6 +1321,13 @@ func (x *ReconcileLeadersResponse) GetPeerSuspicionNanos() map[uint32]int64 {
 func (x *ReconcileLeadersResponse) GetHasArchives() bool {
 	if x != nil {
 		return x.HasArchives
+	}
+	return false
+}
+
+func (x *ReconcileLeadersResponse) GetNeedsCatalog() bool {
+	if x != nil {
+		return x.NeedsCatalog
 	}
 	return false
 }
@@ -2512,7 +2521,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x17ReconcileLeadersRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
-	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\xe5\x04\n" +
+	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\x8a\x05\n" +
 	"\x18ReconcileLeadersResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x121\n" +
 	"\x04logs\x18\x02 \x03(\v2\x1d.weir.cluster.v1.LeaderReportR\x04logs\x12&\n" +
@@ -2525,7 +2534,8 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	" \x01(\rR\x11maxClusterVersion\x12,\n" +
 	"\x12catalog_history_id\x18\v \x01(\x04R\x10catalogHistoryId\x12s\n" +
 	"\x14peer_suspicion_nanos\x18\f \x03(\v2A.weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntryR\x12peerSuspicionNanos\x12!\n" +
-	"\fhas_archives\x18\r \x01(\bR\vhasArchives\x1aE\n" +
+	"\fhas_archives\x18\r \x01(\bR\vhasArchives\x12#\n" +
+	"\rneeds_catalog\x18\x0e \x01(\bR\fneedsCatalog\x1aE\n" +
 	"\x17PeerSuspicionNanosEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\b\x10\tJ\x04\b\t\x10\n" +

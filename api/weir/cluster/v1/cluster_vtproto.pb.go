@@ -1018,6 +1018,16 @@ func (m *ReconcileLeadersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsCatalog {
+		i--
+		if m.NeedsCatalog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.HasArchives {
 		i--
 		if m.HasArchives {
@@ -2659,6 +2669,9 @@ func (m *ReconcileLeadersResponse) SizeVT() (n int) {
 		}
 	}
 	if m.HasArchives {
+		n += 2
+	}
+	if m.NeedsCatalog {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6025,6 +6038,26 @@ func (m *ReconcileLeadersResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) erro
 				}
 			}
 			m.HasArchives = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsCatalog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsCatalog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11995,6 +12028,26 @@ func (m *ReconcileLeadersResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int
 				}
 			}
 			m.HasArchives = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsCatalog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsCatalog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
