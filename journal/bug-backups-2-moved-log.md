@@ -18,7 +18,7 @@ A review of that fix found two more cases, in which the store was deleted as one
 
 - The node had a new ID since the copy. It gave up the old one, with its WAL, while the decision was deferred. It now decides first.
 - The copy had no usable WAL. Such a store now stays until its log has a leader, and is archived if a recovery comes first.
-  A node that is down during that recovery still deletes it.
+  A node that was down during the recovery compares its time, recorded from cluster version 3 on, with that of the store's last record.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# operator-6: `log recover` truncates a log whose majority has returned
+# operator-6: `log recover` truncates a log whose majority has returned (open)
 
 Found by the independent test of the operator's tools. 7,070 of 10,002 records remained.
 

@@ -36,6 +36,9 @@ type Recovery struct {
 // nonceRandomBits is the number of random bits of a Nonce, below its time in Unix milliseconds.
 const nonceRandomBits = 20
 
+// Time returns when the recovery was recorded, or the Unix epoch if it has no Nonce.
+func (r Recovery) Time() time.Time { return time.UnixMilli(int64(r.Nonce >> nonceRandomBits)) }
+
 // GenerateRecoveryNonce returns the Nonce of a recovery that is recorded on s. It is above s.HistoryID, even if the
 // clock is behind.
 func (s *State) GenerateRecoveryNonce() uint64 {

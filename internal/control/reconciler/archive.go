@@ -115,7 +115,7 @@ func findDropped(log *catalog.Log, matches func(ids.ReplicaID) bool) *archive.Or
 }
 
 // listDroppedStores returns the dropped replicas of former node IDs whose stored records this node has inherited, and
-// the inherited stores of moved logs that have been recovered since the start of Run.
+// the inherited stores of moved logs that have been recovered since.
 func (r *reconciler) listDroppedStores(state *catalog.State) (origins []archive.Origin) {
 	// Each former ID has passed its store on to the next.
 	isInherited := func(replica ids.ReplicaID) bool { return r.Identity.FormerDisks[replica.Node()] != "" }
@@ -125,8 +125,7 @@ func (r *reconciler) listDroppedStores(state *catalog.State) (origins []archive.
 			continue
 		}
 		origin := findDropped(log, isInherited)
-		if origin == nil && id != ids.CatalogLog && len(log.Recoveries) > 0 &&
-			log.ComputeRecoveryGeneration() != r.computeInitialGeneration(id) {
+		if origin == nil && id != ids.CatalogLog && r.isRecoveredAfterStore(log) {
 			origin = &archive.Origin{Log: id, LogName: log.Name, Replica: r.getUnknownReplica(), Cause: archive.CauseRestore}
 		}
 		if origin == nil {

@@ -84,6 +84,19 @@ func (r *reconciler) computeInitialGeneration(id ids.LogID) uint32 {
 	return r.initial.Log(id).ComputeRecoveryGeneration()
 }
 
+// isRecoveredAfterStore reports whether log has had a recovery since the start of Run, or since the last record of the
+// local store.
+func (r *reconciler) isRecoveredAfterStore(log *catalog.Log) bool {
+	if len(log.Recoveries) == 0 {
+		return false
+	}
+	if log.ComputeRecoveryGeneration() != r.computeInitialGeneration(log.ID) {
+		return true
+	}
+	offsets, err := r.Node.FindStoredOffsets(log.ID)
+	return err != nil || log.Recoveries[len(log.Recoveries)-1].Time().UnixNano() > offsets.Extent.End.Timestamp
+}
+
 // checkMovedOrphans fails while an inherited store belongs to a log that moved away before the start of Run and is not
 // intact. The WAL that could tell whether the directory is a copy is lost. See listDroppedStores for a recovered log.
 func (r *reconciler) checkMovedOrphans(ctx context.Context) error {

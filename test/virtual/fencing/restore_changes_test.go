@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -206,8 +207,12 @@ func TestRestoreArchivesAMovedReplicaOfARemovedNode(t *testing.T) {
 }
 
 func TestRestoreWithoutAWALKeepsAMovedStoreUntilItsLogIsIntact(t *testing.T) {
-	for _, isTargetRestored := range []bool{true, false} {
-		t.Run(fmt.Sprint("isTargetRestored=", isTargetRestored), func(t *testing.T) {
+	for name, test := range map[string]struct{ isTargetRestored, isSourceLate bool }{
+		"intact target":             {},
+		"restored target":           {isTargetRestored: true},
+		"return after the recovery": {isTargetRestored: true, isSourceLate: true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
 				source, target, backups := f.moveSoleReplicaAfterBackups()
 				for _, path := range backups[source].ListFiles(virtual.DataDirectory) {
@@ -215,18 +220,36 @@ func TestRestoreWithoutAWALKeepsAMovedStoreUntilItsLogIsIntact(t *testing.T) {
 						require.NoError(t, backups[source].RemoveFile(path))
 					}
 				}
-				if !isTargetRestored {
+				if !test.isTargetRestored {
 					f.restoreNodes(backups, source)
 					f.WaitUntilHealthy()
 					require.NoError(t, f.tryDecommissioning(source))
 					return
 				}
-				f.restoreNodes(backups, source, target)
+				source.Kill()
+				require.NoError(t, source.Disk.RestoreFiles(backups[source], false))
+				f.restoreNodes(backups, target)
+				if !test.isSourceLate {
+					source.Start()
+				}
 				time.Sleep(time.Minute)
 				f.recoverLogs(target, unreplicatedLog)
+				source.Start()
 				time.Sleep(healTime)
 				require.Equal(t, [][]string{{"only"}}, f.exportArchives(unreplicatedLog))
 			})
 		})
 	}
+}
+
+func TestLogThatIsCreatedRightAfterARestoreIsAvailable(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		f.restoreNodes(f.backUpNodes(backupSet{}, f.Nodes...), f.Nodes...)
+		f.recoverLogs(f.Nodes[0], catalogLog)
+		f.createLog(f.Nodes[0], "orders", 3)
+		err := f.tryAppend(f.Nodes[0], "orders", "first")
+		knownbug.ExpectFailure(t, "early-creation", func(t require.TestingT) { require.NoError(t, err) })
+		f.recoverLogs(f.Nodes[0], "orders")
+		f.appendValues(f.Nodes[0], "orders", "first")
+	})
 }
