@@ -12,6 +12,8 @@ The catalog format of v0.1.0 has no field for either, and the lost nodes keep th
 Partial: an upgraded node archives the replica of each log whose deletion it learns of at its start, since the deletion may have been
 forced for lack of that node. A node that kept running, cut off or not, still deletes it. The first version of this fix deleted the
 replica if its archive failed once, because the next durable catalog no longer showed the removal. That save now waits for the archive.
+It also missed a node that reached the others over a second after its start (trims-3, found by an independent test). The start now lasts
+until the catalog's leader has answered.
 
 A node of v0.1.0 deletes its replica whatever the others record. Refusing the operations would block the upgrade, because a
 lost node is removed only after its logs are recovered or deleted. Upgraded nodes could archive every deleted log at this version, but
@@ -23,5 +25,6 @@ At cluster version 1, an ordinary deletion leaves an archive on each node that w
 
 ## Tests
 
-`TestUnrecordedDeletionIsArchivedByANodeThatWasDown` and `TestFailedArchiveIsRepeatedAtClusterVersion1` show the fix.
+`TestUnrecordedDeletionIsArchivedByANodeThatWasDown`, `TestFailedArchiveIsRepeatedAtClusterVersion1` and
+`TestNodeThatReachesTheCatalogLateArchivesADeletionAtClusterVersion1` show the fix.
 `TestForcedDeletionIsRecordedAtClusterVersion1` is expected to fail.

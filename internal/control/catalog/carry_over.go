@@ -33,6 +33,20 @@ func (s *State) BuildCarryOver(replaced *State) (delta Delta) {
 	return delta
 }
 
+// KeepRevocations returns s with a TokenByHash that also refuses what previous has revoked. That covers the time until
+// the result of BuildCarryOver commits.
+func (s *State) KeepRevocations(previous *State) *State {
+	refused := slices.DeleteFunc(slices.Concat(previous.refusedTokens, previous.revokedTokens), func(hash string) bool {
+		return s.tokensByHash[hash] == nil
+	})
+	if len(refused) == 0 {
+		return s
+	}
+	next := s.Apply()
+	next.refusedTokens = refused
+	return next
+}
+
 // findSharedVersion returns the version at which the histories of s and other part.
 func (s *State) findSharedVersion(other *State) uint64 {
 	own := s.Log(ids.CatalogLog).Recoveries

@@ -42,6 +42,7 @@ func (s *State) Apply(deltas ...*Delta) *State {
 		clusterVersion: s.clusterVersion,
 		tombstones:     slices.Clip(s.tombstones),
 		revokedTokens:  slices.Clip(s.revokedTokens),
+		refusedTokens:  s.refusedTokens,
 	}
 	logs := newLogTableEditor(&next.logs)
 	for _, delta := range deltas {

@@ -28,6 +28,8 @@ type State struct {
 	tombstones     []Tombstone
 	// revokedTokens has the hashes of the tokens that were deleted at cluster version 2 or later. It only grows.
 	revokedTokens []string
+	// refusedTokens has the hashes that a replaced history has revoked. It is local to a node, and is not encoded.
+	refusedTokens []string
 
 	sortOnce   sync.Once
 	sortedLogs []*Log
@@ -184,7 +186,12 @@ func HashSecret(secret string) string {
 }
 
 // TokenByHash returns the token whose secret has the given HashSecret, or nil.
-func (s *State) TokenByHash(hash string) *Token { return s.tokensByHash[hash] }
+func (s *State) TokenByHash(hash string) *Token {
+	if slices.Contains(s.refusedTokens, hash) {
+		return nil
+	}
+	return s.tokensByHash[hash]
+}
 
 // TokenByName returns the token with the given name, or nil.
 func (s *State) TokenByName(name string) *Token {

@@ -22,6 +22,8 @@ type Cache struct {
 	preUpgrade atomic.Pointer[catalog.State]
 
 	mutex sync.Mutex
+	// replaced is the last state before InstallState changed the history, until DurableCopy has saved the present one.
+	replaced *catalog.State
 	// history has the encoded deltas that lead up to state.
 	history      [][]byte
 	historyBytes int
@@ -47,8 +49,27 @@ func (c *Cache) InstallState(state *catalog.State) {
 		}
 		c.history = nil
 		c.historyBytes = 0
-		c.state.Store(state)
+		if c.replaced == nil && current.ClusterID != "" && state.HistoryID() != current.HistoryID() {
+			c.replaced = current
+		}
+		c.state.Store(state.KeepRevocations(current))
 		c.Changed.Broadcast()
+	}
+}
+
+// LacksReplacedSettings reports whether State has lower settings than the node has yet to carry over from a replaced history.
+func (c *Cache) LacksReplacedSettings() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.replaced != nil && len(c.State().BuildCarryOver(c.replaced).PutLogs) > 0
+}
+
+// recordSavedState precedes each save. A node saves a new history only after its carry-over.
+func (c *Cache) recordSavedState(saved *catalog.State) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if saved.HistoryID() == c.State().HistoryID() {
+		c.replaced = nil
 	}
 }
 

@@ -35,6 +35,7 @@ type DurableCopy struct {
 func (d *DurableCopy) Save(state *catalog.State) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.Cache.recordSavedState(state)
 	if preUpgrade := d.Cache.preUpgrade.Load(); preUpgrade != nil {
 		if err := d.Directory.SavePreUpgradeCatalog(preUpgrade.Encode()); err != nil {
 			return err

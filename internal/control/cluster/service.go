@@ -158,6 +158,8 @@ func (v *service) FetchCatalog(
 	switch {
 	case base.HistoryID > s.Catalog().HistoryID():
 		return nil, ConvertError(catalogsync.ErrOtherHistory)
+	case request.Mode == clusterv1.FetchCatalogRequest_MODE_SETTINGS_CHECK && s.catalog.LacksReplacedSettings():
+		return nil, status.Errorf(codes.Unavailable, "node %s has yet to carry over the settings of a replaced catalog", s.Name())
 	case request.Mode == clusterv1.FetchCatalogRequest_MODE_LINEARIZABLE:
 		if err := s.readCatalogLog(ctx); err != nil {
 			return nil, convertLeaderError(err)

@@ -48,6 +48,8 @@ type session struct {
 	startCatalog atomic.Pointer[catalog.State]
 	// replacedHistoryID is the history that the last forced recovery of the catalog in this session is to end, or nil.
 	replacedHistoryID atomic.Pointer[uint64]
+	// hasCaughtUp means that the cache has had every change from before the session.
+	hasCaughtUp atomic.Bool
 	// polledAt is when the node last found its catalog current.
 	polledAt      atomic.Pointer[time.Time]
 	catalogChecks catalogChecks
@@ -111,7 +113,7 @@ func (c *Cluster) runSession(ctx context.Context, dataLoss *transport.DataLossEr
 	for _, job := range []func(context.Context) error{
 		s.followCatalog, s.trimCatalogLog, s.reconcileReplicas, s.announceAttributes, s.runController,
 		s.confirmReplicas, s.reinstateNode, s.finishDeletions, s.compareReplicas, s.followPeerCatalogs,
-		s.collectAbstentions, s.verifyLastReplicas, s.followPeerPorts,
+		s.collectAbstentions, s.verifyLastReplicas, s.followPeerPorts, s.confirmCatchUp,
 	} {
 		group.Go(func() error { return job(ctx) })
 	}
@@ -226,6 +228,7 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 		CheckReplacement:  s.checkReplacement,
 		IsNameReused:      s.isNameReused,
 		IsArchivePending:  &s.isArchivePending,
+		HasCaughtUp:       s.hasCaughtUp.Load,
 		IsOutdated:        s.isOutdated,
 		IsUnconfirmed:     s.isUnconfirmed,
 		IsNewReplica:      s.isNewReplica,

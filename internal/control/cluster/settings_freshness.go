@@ -87,7 +87,7 @@ func (s *session) followPeerCatalogs(ctx context.Context) error {
 
 func (s *session) checkPeerCatalog(ctx context.Context, client catalogsync.NodeClient) (struct{}, error) {
 	startTime := time.Now()
-	err := s.FetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_UNSPECIFIED)
+	err := s.FetchChanges(ctx, client, clusterv1.FetchCatalogRequest_MODE_SETTINGS_CHECK)
 	// A node that has nothing newer answers that it does not lead the catalog.
 	if err == nil || catalogsync.ExtractNotLeader(err) != nil {
 		s.catalogChecks.peerTimes.Store(ids.NodeID(client.Recipient.NodeId), startTime)

@@ -81,9 +81,9 @@ func findForcedRemoval(state *catalog.State, id ids.LogID, replica ids.ReplicaID
 }
 
 // inferForcedRemoval replaces findForcedRemoval at cluster version 1, which records no forced operation. A deletion that
-// the node learns of at its start may have been forced because the node was down. former may be nil.
+// the node learns of while it catches up may have been forced because the node was down. former may be nil.
 func (r *reconciler) inferForcedRemoval(former *catalog.Log, state *catalog.State, replica ids.ReplicaID) *archive.Origin {
-	if former != nil && (r.reconciled == nil || r.archiveErrors[former.ID] != nil) && state.IsLogDeleted(former.ID) {
+	if former != nil && (!r.hasSeenMissedChanges || r.archiveErrors[former.ID] != nil) && state.IsLogDeleted(former.ID) {
 		return &archive.Origin{Log: former.ID, LogName: former.Name, Replica: replica, Cause: archive.CauseForcedDeletion}
 	}
 	return inferRecovery(former, state, replica)

@@ -24,7 +24,7 @@ func TestUnrecordedDeletionIsArchivedByANodeThatWasDown(t *testing.T) {
 	former := catalog.NewLog(2, "payments", []ids.NodeID{1, 2, 3})
 	saved := catalog.NewState("cluster", catalog.Node{Name: "n1"}).Apply(&catalog.Delta{PutLogs: []catalog.Log{former}})
 	deleted := saved.Apply(&catalog.Delta{DeleteLogs: []ids.LogID{former.ID}})
-	starting, running := &reconciler{}, &reconciler{reconciled: saved}
+	starting, running := &reconciler{}, &reconciler{hasSeenMissedChanges: true}
 	require.NotNil(t, starting.inferForcedRemoval(&former, deleted, former.Voters[2]))
 	require.Nil(t, starting.inferForcedRemoval(&former, saved, former.Voters[2]))
 	require.Nil(t, running.inferForcedRemoval(&former, deleted, former.Voters[2]))

@@ -39,21 +39,45 @@ func (f fixture) lowerClusterVersion(version ids.ClusterVersion) {
 	}
 }
 
+// forceDeletionAtClusterVersion1 returns a stopped node with the only replica of a log that was deleted meanwhile.
+func (f fixture) forceDeletionAtClusterVersion1() *virtual.Node {
+	holder := f.createUnreplicatedLog()
+	f.lowerClusterVersion(ids.ClusterVersion1)
+	holder.Start()
+	// A stopped node keeps the version from rising.
+	others := f.ListOthers(holder)[:3]
+	for _, node := range others {
+		node.Start()
+	}
+	time.Sleep(healTime)
+	holder.Stop()
+	time.Sleep(healTime)
+	_, err := others[0].Admin.DeleteLog(f.newContext(time.Minute), &weirv1.DeleteLogRequest{Name: unreplicatedLog, Force: true})
+	require.NoError(f.t, err)
+	return holder
+}
+
+func TestNodeThatReachesTheCatalogLateArchivesADeletionAtClusterVersion1(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		holder := f.forceDeletionAtClusterVersion1()
+		f.Isolate(holder)
+		holder.Start()
+		time.Sleep(healTime)
+		f.healPartition()
+		require.Equal(t, [][]string{{"only"}}, f.exportArchives(unreplicatedLog))
+
+		f.createLog(holder, "wide", 5)
+		f.appendValues(holder, "wide", "deleted")
+		_, err := holder.Admin.DeleteLog(f.newContext(time.Minute), &weirv1.DeleteLogRequest{Name: "wide"})
+		require.NoError(t, err)
+		time.Sleep(healTime)
+		require.Empty(t, f.exportArchives("wide"))
+	})
+}
+
 func TestFailedArchiveIsRepeatedAtClusterVersion1(t *testing.T) {
 	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
-		holder := f.createUnreplicatedLog()
-		f.lowerClusterVersion(ids.ClusterVersion1)
-		holder.Start()
-		// A stopped node keeps the version from rising.
-		others := f.ListOthers(holder)[:3]
-		for _, node := range others {
-			node.Start()
-		}
-		time.Sleep(healTime)
-		holder.Stop()
-		time.Sleep(healTime)
-		_, err := others[0].Admin.DeleteLog(f.newContext(time.Minute), &weirv1.DeleteLogRequest{Name: unreplicatedLog, Force: true})
-		require.NoError(t, err)
+		holder := f.forceDeletionAtClusterVersion1()
 		holder.Disk.Files().SetHook(func(_ vfs.Operation, path string) error {
 			if strings.Contains(path, "/archives/") {
 				return vfs.ErrNoSpace

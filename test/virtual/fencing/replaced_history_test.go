@@ -1,13 +1,16 @@
 package fencing
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/app/config"
 	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/network"
 )
 
 func (f fixture) requireRetention(expected time.Duration) {
@@ -65,5 +68,48 @@ func TestNodeThatMissedACatalogRecoveryDoesNotRaiseRetention(t *testing.T) {
 		f.setRetention(f.Nodes[0], time.Hour)
 		f.healPartition()
 		f.requireRetention(time.Hour)
+	})
+}
+
+// refuseCallsTo ends all partitions, except that the other nodes cannot call the gRPC port of survivor.
+func (f fixture) refuseCallsTo(survivor *virtual.Node) {
+	for _, other := range f.ListOthers(survivor) {
+		f.Network.ResetConnections(other.Name, survivor.Name)
+		f.Network.SetLink(other.Name, survivor.Name, network.Conditions{RefusedPort: strconv.Itoa(config.DefaultBasePort)})
+		f.Network.SetLink(survivor.Name, other.Name, network.Conditions{})
+	}
+	time.Sleep(2 * healTime)
+}
+
+func TestRevokedTokenIsRefusedBeforeItsCarryOver(t *testing.T) {
+	runFixture(t, virtual.Options{IsSecure: true}, func(t *testing.T, f fixture) {
+		former, survivor := f.Nodes[0], f.Nodes[2]
+		request := &weirv1.CreateTokenRequest{Name: "leaked", Grants: []*weirv1.Grant{{Right: weirv1.Right_RIGHT_READ}}}
+		token, err := former.Admin.CreateToken(t.Context(), request)
+		require.NoError(t, err)
+		f.isolateAndRecover(survivor, catalogLog)
+		_, err = former.Admin.RevokeToken(f.newContext(time.Minute), &weirv1.RevokeTokenRequest{Name: "leaked"})
+		require.NoError(t, err)
+		f.refuseCallsTo(survivor)
+		_, err = former.Logs.Read(virtual.WithToken(f.newContext(callTimeout), token.Secret), &weirv1.ReadRequest{Log: testLog})
+		require.ErrorContains(t, err, "the token is unknown")
+	})
+}
+
+func TestLeaderDoesNotTrimBeforeARaisedRetentionIsCarriedOver(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		former, survivor := f.Nodes[0], f.Nodes[2]
+		f.setRetention(former, time.Minute)
+		f.isolateAndRecover(survivor, catalogLog)
+		f.setRetention(former, time.Hour)
+		time.Sleep(5 * time.Minute) // The record and its idempotency key pass the former retention.
+		f.refuseCallsTo(survivor)
+		request := &weirv1.TransferLeaderRequest{Log: testLog, ToNode: survivor.Name}
+		_, err := survivor.Admin.TransferLeader(f.newContext(time.Minute), request)
+		require.NoError(t, err)
+		time.Sleep(5 * time.Minute)
+		f.healPartition()
+		f.requireRetention(time.Hour)
+		f.requireValues(testLog, "shared")
 	})
 }

@@ -30,6 +30,8 @@ const (
 	FetchCatalogRequest_MODE_LINEARIZABLE FetchCatalogRequest_Mode = 1
 	// Like MODE_UNSPECIFIED, but any node that is itself following the catalog waits for a change.
 	FetchCatalogRequest_MODE_RELAY FetchCatalogRequest_Mode = 2
+	// Like MODE_UNSPECIFIED, but a node refuses while its catalog lacks settings that it had in a replaced history.
+	FetchCatalogRequest_MODE_SETTINGS_CHECK FetchCatalogRequest_Mode = 3
 )
 
 // Enum value maps for FetchCatalogRequest_Mode.
@@ -38,11 +40,13 @@ var (
 		0: "MODE_UNSPECIFIED",
 		1: "MODE_LINEARIZABLE",
 		2: "MODE_RELAY",
+		3: "MODE_SETTINGS_CHECK",
 	}
 	FetchCatalogRequest_Mode_value = map[string]int32{
-		"MODE_UNSPECIFIED":  0,
-		"MODE_LINEARIZABLE": 1,
-		"MODE_RELAY":        2,
+		"MODE_UNSPECIFIED":    0,
+		"MODE_LINEARIZABLE":   1,
+		"MODE_RELAY":          2,
+		"MODE_SETTINGS_CHECK": 3,
 	}
 )
 
@@ -2472,17 +2476,18 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0fformer_disk_ids\x18\r \x03(\tR\rformerDiskIds\"=\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"\x9d\x02\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\xb6\x02\n" +
 	"\x13FetchCatalogRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12=\n" +
 	"\x04mode\x18\x03 \x01(\x0e2).weir.cluster.v1.FetchCatalogRequest.ModeR\x04mode\x12.\n" +
-	"\x13max_cluster_version\x18\x04 \x01(\rR\x11maxClusterVersion\"C\n" +
+	"\x13max_cluster_version\x18\x04 \x01(\rR\x11maxClusterVersion\"\\\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11MODE_LINEARIZABLE\x10\x01\x12\x0e\n" +
 	"\n" +
-	"MODE_RELAY\x10\x02\"j\n" +
+	"MODE_RELAY\x10\x02\x12\x17\n" +
+	"\x13MODE_SETTINGS_CHECK\x10\x03\"j\n" +
 	"\x14FetchCatalogResponse\x12\x16\n" +
 	"\x06deltas\x18\x01 \x03(\fR\x06deltas\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12$\n" +
