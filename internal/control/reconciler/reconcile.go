@@ -144,7 +144,7 @@ func (r *reconciler) saveCatalog(state *catalog.State) error {
 func (r *reconciler) reconcileState(ctx context.Context, state *catalog.State) error {
 	state, err := r.carryOverChanges(ctx, state)
 	if err != nil {
-		return err
+		return errors.Join(err, r.startSharedReplicas(r.Cache.State()))
 	}
 	archiveErr := errors.Join(slices.Collect(maps.Values(r.archiveErrors))...)
 	if archiveErr != nil && r.isHistoryReplaced(state) {
@@ -158,11 +158,7 @@ func (r *reconciler) reconcileState(ctx context.Context, state *catalog.State) e
 	if r.saved == nil {
 		return saveErr
 	}
-	if peers := r.ListPeers(state); !maps.Equal(peers, r.peers) {
-		r.Node.SetPeers(peers)
-		r.peers = peers
-		r.PeerCount.Set(float64(len(peers)))
-	}
+	r.updatePeers(state)
 	hosted := r.Node.HostedReplicas()
 	// No catalog may remove a replica of another history before archiveReplicas has seen it.
 	isOutdated := r.IsOutdated(r.saved) || r.replicaHistoryID != state.HistoryID()
@@ -170,7 +166,7 @@ func (r *reconciler) reconcileState(ctx context.Context, state *catalog.State) e
 		r.Node.RecordCatalogPosition(node.CatalogPosition(r.savedPosition))
 		r.recordedPosition = r.savedPosition
 	}
-	if err := r.startReplicas(state, hosted, isOutdated); err != nil {
+	if err := r.startReplicas(r.saved.LogsOn(r.Identity.NodeID), state, hosted, isOutdated); err != nil {
 		return err
 	}
 	if isOutdated {
@@ -198,10 +194,41 @@ func (r *reconciler) reconcileState(ctx context.Context, state *catalog.State) e
 	return r.removeUnusedFiles(ctx)
 }
 
-// startReplicas starts or updates the replicas that the durable catalog assigns to this node.
-func (r *reconciler) startReplicas(newest *catalog.State, hosted map[ids.LogID]ids.ReplicaID, isOutdated bool) error {
+func (r *reconciler) updatePeers(state *catalog.State) {
+	if peers := r.ListPeers(state); !maps.Equal(peers, r.peers) {
+		r.Node.SetPeers(peers)
+		r.peers = peers
+		r.PeerCount.Set(float64(len(peers)))
+	}
+}
+
+// startSharedReplicas starts the hosted replicas that both state and the durable copy, of a replaced history, list.
+// Without a restart they would have kept running during the carry-over, with the settings of that copy.
+func (r *reconciler) startSharedReplicas(state *catalog.State) error {
+	if r.reconciled != nil || r.IsOutdated(r.saved) {
+		return nil
+	}
+	self, hosted := r.Identity.NodeID, r.Node.HostedReplicas()
+	logs := slices.DeleteFunc(slices.Clone(r.saved.LogsOn(self)), func(log *catalog.Log) bool {
+		current := state.Log(log.ID)
+		return current == nil || current.Deleting || current.ReplicaOn(self) != log.ReplicaOn(self) ||
+			hosted[log.ID] != log.ReplicaOn(self)
+	})
+	r.updatePeers(state)
+	if err := r.startReplicas(logs, r.saved, hosted, false); err != nil {
+		return err
+	}
+	r.reconciled = r.saved
+	r.OnReconciled(r.saved, r.saved)
+	return nil
+}
+
+// startReplicas starts or updates the replicas of logs, which the durable catalog assigns to this node.
+func (r *reconciler) startReplicas(
+	logs []*catalog.Log, newest *catalog.State, hosted map[ids.LogID]ids.ReplicaID, isOutdated bool,
+) error {
 	var specs []node.ReplicaSpec
-	for _, log := range r.saved.LogsOn(r.Identity.NodeID) {
+	for _, log := range logs {
 		replica := log.ReplicaOn(r.Identity.NodeID)
 		settings := r.saved.SelectSettings(log.ID, newest)
 		if r.started[log.ID] == (startedReplica{log: log, settings: settings}) || newest.IsLogDeleted(log.ID) ||

@@ -113,3 +113,21 @@ func TestLeaderDoesNotTrimBeforeARaisedRetentionIsCarriedOver(t *testing.T) {
 		f.requireValues(testLog, "shared")
 	})
 }
+
+func TestNodeWithAPendingCarryOverRestartsItsReplicas(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(_ *testing.T, f fixture) {
+		former, survivor := f.Nodes[0], f.Nodes[2]
+		f.setRetention(former, time.Minute)
+		f.isolateAndRecover(survivor, catalogLog)
+		f.setRetention(former, time.Hour)
+		f.refuseCallsTo(survivor)
+		for _, node := range f.ListOthers(survivor) {
+			node.Stop()
+			node.Start()
+			time.Sleep(2 * healTime)
+		}
+		f.appendValues(survivor, testLog, "restarted")
+		f.healPartition()
+		f.requireRetention(time.Hour)
+	})
+}
