@@ -47,6 +47,9 @@ func (s *State) KeepRevocations(previous *State) *State {
 	return next
 }
 
+// IsTokenRefused reports whether KeepRevocations has kept the revocation of the token with hash.
+func (s *State) IsTokenRefused(hash string) bool { return slices.Contains(s.refusedTokens, hash) }
+
 // findSharedVersion returns the version at which the histories of s and other part.
 func (s *State) findSharedVersion(other *State) uint64 {
 	own := s.Log(ids.CatalogLog).Recoveries

@@ -187,7 +187,7 @@ func HashSecret(secret string) string {
 
 // TokenByHash returns the token whose secret has the given HashSecret, or nil.
 func (s *State) TokenByHash(hash string) *Token {
-	if slices.Contains(s.refusedTokens, hash) {
+	if s.IsTokenRefused(hash) {
 		return nil
 	}
 	return s.tokensByHash[hash]

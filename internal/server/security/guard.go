@@ -240,7 +240,7 @@ func (g *Guard) authenticateToken(ctx context.Context, authorization []string) (
 	if token := g.source.Catalog().TokenByHash(hash); token != nil {
 		return Caller{token: token}, nil
 	}
-	if !isCurrent {
+	if !isCurrent && !g.source.Catalog().IsTokenRefused(hash) {
 		return Caller{}, errNoCatalog
 	}
 	return Caller{}, ErrUnknownToken

@@ -92,7 +92,7 @@ func TestRevokedTokenIsRefusedBeforeItsCarryOver(t *testing.T) {
 		require.NoError(t, err)
 		f.refuseCallsTo(survivor)
 		_, err = former.Logs.Read(virtual.WithToken(f.newContext(callTimeout), token.Secret), &weirv1.ReadRequest{Log: testLog})
-		require.ErrorContains(t, err, "the token is unknown")
+		requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, err)
 	})
 }
 
