@@ -123,6 +123,17 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 
 ## Bugs
 
+- [access-1: one consumer's refused cursor hides a deletion or recovery from another](bug-access-1-refusal-ends-other-reader.md)
+- [access-2: a repeated read continues in a recreated log](bug-access-2-repeated-read.md)
+- [access-3: `weir read` ignores SIGTERM while its output is slow](bug-access-3-ignored-cancellation.md)
+- [access-4: `Read` refuses the end of a page from after a recovery](bug-access-4-false-recovery-error.md)
+- [access-5: small Kafka requests with large responses exceed the memory limit](bug-access-5-kafka-listings-memory.md)
+- [assignments-3: an unavailable partition fails the other offsets of a commit (open)](bug-assignments-3-unavailable-commit.md)
+- [assignments-4: SetCursor keeps refusing offsets of a recreated log](bug-assignments-4-false-cursor-refusal.md)
+- [assignments-5: a cooperative librdkafka member never reads its partitions (open)](bug-assignments-5-abandoned-partitions.md)
+- [audit-1: a leader that missed a move and a raised retention removes records](bug-audit-1-missed-move.md)
+- [audit-2: an idle log never expired if its leader changed more often than its retention age](bug-audit-2-idle-log-never-expires.md)
+- [audit-3: a new `Tail` of an existing log gets `NOT_FOUND`](bug-audit-3-new-tail.md)
 - [backups-1: a restore discards a WAL because one log has changed its replicas](bug-backups-1-discarded-wal.md)
 - [backups-2: a restore deletes a log that moved between two copies](bug-backups-2-moved-log.md)
 - [backups-3: a recovered log waits again after a restart](bug-backups-3-recovered-log-waits.md)
@@ -155,14 +166,21 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [The design review's leads about Kafka](bug-design-review-kafka.md)
 - [A decommissioning finished before the node had made its archive](bug-design-review-pending-archive.md)
 - [A log update was confirmed by another log, or accepted during a deletion](bug-design-review-update-by-name.md)
+- [early-creation: a log that is created right after a restore waits for an operator (open)](bug-early-creation-after-a-restore.md)
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
 - [field-2: a node never joins through a DNS name of several addresses](bug-field-2-join-name.md)
+- [A recovery under `--throttle-writers` never ended (flakes-1)](bug-flakes-1-throttle-between-rounds.md)
+- [Leader load stays uneven at low rates (uneven-low-load) (open)](bug-flakes-2-low-load-balance.md)
+- [`hung-disk-replaced` got `busy` on a loaded machine (flakes-3)](bug-flakes-3-checkpoint-waits-for-window.md)
+- [A cold start admitted more than a slow disk could commit (cold-start) (partly open)](bug-flakes-4-cold-start.md)
+- [A test of an unreadable last write fails at random](bug-flaky-last-write-test.md)
 - [flow-1: a follower of a log with many idempotency keys installs snapshots forever](bug-flow-1-keyed-snapshot-loop.md)
 - [flow-2: a leader with a hung disk stays while a follower needs its WAL](bug-flow-2-hung-leader.md)
 - [flow-3: logs never commit after a restart with a lower backlog limit](bug-flow-3-lowered-backlog-limit.md)
 - [flow-4: `weir status` exits with 0 for a log that cannot commit](bug-flow-4-stalled-log-status.md)
 - [flow-5: a long recovery ignores retention and fills the disk](bug-flow-5-recovery-ignores-retention.md)
 - [flow-6: `--throttle-writers` does nothing over many logs](bug-flow-6-throttle-over-many-logs.md)
+- [A group log blocked the decommissioning of a fifth node](bug-group-log-blocks-decommissioning.md)
 - [groups-1, groups-4: the fix of kafka-log-6 stored KafkaJS batches twice](bug-groups-1-rewound-duplicate.md)
 - [An unfinished deletion deleted later offsets (groups-2, groups-3)](bug-groups-2-unfinished-deletion.md)
 - [guards-1: silent connections to the peer port keep a node out of its cluster](bug-guards-1-silent-peer-connections.md)
@@ -173,7 +191,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [guards-6: idle streams of a revoked token never end](bug-guards-6-idle-revoked-calls.md)
 - [guards-7: queued Kafka requests are outside every budget](bug-guards-7-queued-kafka-requests.md)
 - [guards-8: a malformed HTTP request deletes a log or gets 500](bug-guards-8-unclean-path.md)
-- [history-1: a follower with a hung disk blocks an election](bug-history-1-hung-voter.md)
+- [history-1: a follower with a hung disk blocks an election (open)](bug-history-1-hung-voter.md)
 - [history-2: a move to a hung disk blocks later repairs](bug-history-2-stalled-move.md)
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)
 - [history-4: a new reader of an existing log gets `ErrNotFound`](bug-history-4-outdated-route.md)
@@ -238,7 +256,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [operator-3: `log recover` continues from a damaged store](bug-operator-3-damaged-survivor.md)
 - [operator-4: restored nodes serve an old history of a log that has moved](bug-operator-4-forked-cluster.md)
 - [operator-5: `log recover` drops every cursor](bug-operator-5-lost-cursors.md)
-- [operator-6: `log recover` truncates a log whose majority has returned](bug-operator-6-returning-majority.md)
+- [operator-6: `log recover` truncates a log whose majority has returned (open)](bug-operator-6-returning-majority.md)
 - [operator-7: a returning volume deletes a log's only copy](bug-operator-7-returning-volume.md)
 - [operator-8: a decommissioning abandons a log's only copy](bug-operator-8-decommissioned-copy.md)
 - [operator-9: a lowered retention age removes records without `--yes`](bug-operator-9-unconfirmed-retention.md)
@@ -248,23 +266,36 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [procedures-4: `log recover` cannot repair an inherited store](bug-procedures-4-repair-without-peer.md)
 - [procedures-5: a former majority on v0.2.0 never stops once the cluster version is 3](bug-procedures-5-removed-older-nodes.md)
 - [procedures-6: a replica on an inherited store without its first segment never catches up](bug-procedures-6-inherited-store-without-front.md)
+- [`log recover` overlooked nodes that had returned up to 300 ms earlier](bug-recovery-during-a-backoff.md)
+- [recovery-offset: `log recover --yes` continues from an earlier offset than it has shown](bug-recovery-offset-below-its-plan.md)
 - [`log recover` was refused just after a recovery of the catalog](bug-recovery-refused-after-catalog.md)
+- [restored-offset: the recovery of a restored sole replica reports a wrong offset](bug-restored-offset-of-a-sole-replica.md)
 - [review-leads-1: a dry run of `log recover` deletes segments](bug-review-leads-1-dry-run-deletes.md)
 - [review-leads-2: `--replicas 1` keeps a damaged replica](bug-review-leads-2-damaged-last-replica.md)
 - [review-leads-3: a node without its catalog files deletes what it must archive](bug-review-leads-3-lost-catalog-files.md)
 - [review-leads-4: `log recover --yes` omits a paused node](bug-review-leads-4-omitted-node.md)
 - [review-leads-5: a majority that returns during `log delete --force` archives nothing](bug-review-leads-5-deletion-without-archive.md)
 - [A stale node created a group log with one replica](bug-review-leads-6-group-log-replicas.md)
+- [seeded-1: one full or hung disk stops a log whose other replicas are slower](bug-seeded-1-degraded-successor.md)
+- [seeded-2: the status calls a running node unreachable](bug-seeded-2-stale-connection.md)
 - [stalls-1: a disk that hangs while its WAL is idle looks healthy](bug-stalls-1-hung-seal.md)
 - [storage-1: damage in expired records blocks repairs](bug-storage-1-expired-damage.md)
 - [storage-2: outside ext4 and XFS, a node with a corrupt WAL never starts](bug-storage-2-rejoin-without-syncfs.md)
 - [storage-3: on full disks, a deleted log returns after a restart](bug-storage-3-deleted-log-returns.md)
 - [storage-4: key lookups miss records after the repair of over 4 GiB](bug-storage-4-long-segment.md)
 - [storage-5: a power loss on slow disks needs `log recover`](bug-storage-5-unwritten-extent.md)
-- [storage-6: on Btrfs, a full disk ends every node](bug-storage-6-copy-on-write.md)
+- [storage-6: on Btrfs, a full disk ends every node (partly open)](bug-storage-6-copy-on-write.md)
 - [storage-7: a kill on Btrfs looks like a restore](bug-storage-7-fallocate-times.md)
 - [storage-8: one damaged byte makes a log of one replica unrecoverable](bug-storage-8-damaged-key.md)
-- [storage-9: a lowered retention is exceeded several times over (open)](bug-storage-9-lowered-retention.md)
+- [storage-9: a lowered retention is exceeded several times over (partly open)](bug-storage-9-lowered-retention.md)
+- [trims-1, trims-2, trims-5: a recovered catalog takes effect before its carry-over](bug-trims-1-pending-carry-over.md)
+- [upgrades-1: a shrink after a restore is recorded as a recovery of the catalog](bug-upgrades-1-false-recovery.md)
+- [upgrades-2: a new address of the catalog's only voter cuts off the other node](bug-upgrades-2-address-change.md)
+- [upgrades-3: `chown -R` during an upgrade from v0.1.0 stops every log (open)](bug-upgrades-3-chown-after-v0.1.0.md)
+- [upgrades-4: a concurrent deletion fails `weir verify` and `weir status`](bug-upgrades-4-concurrent-deletion.md)
+- [upgrades-5: `weir node decommission` succeeded while the node had a log's only copy](bug-upgrades-5-early-decommissioning.md)
+- [upgrades-6: a restored node archives an intact log whose replica has left and returned](bug-upgrades-6-needless-archive.md)
+- [upgrades-7: `weir node drain` printed "leads no logs" for a node that led one](bug-upgrades-7-early-drain.md)
 - [wal-1: a torn write during recovery hides a damaged last write](bug-wal-1-torn-replacement.md)
 - [A new log with a live majority answered `busy`](bug-weakened-tests-new-log-busy.md)
 - [An oversized append got `ErrTimeout`](bug-weakened-tests-oversized-append.md)
