@@ -1,4 +1,4 @@
-# journal-12: a shorter retention frees nothing on a full disk (partly open)
+# journal-12: a shorter retention frees nothing on a full disk
 
 Known from [the work on checkpoints](checkpoints.md). If the disks were full, `weir log update` reported that the replicas had not
 confirmed the change, and no file was removed.
@@ -23,9 +23,10 @@ leave, after a crash, a checkpoint whose records and idempotency keys are missin
   neither the committed trim, nor that checkpoint's end, nor its oldest live key. The replica announces the trim, so this needs no apply.
 - An apply worker no longer waits in place for space, and the appends before a committed trim may use the rest of the write buffers.
 
-A run on real processes showed what stays open. A follower whose disk filled first lacks entries, and so never receives the trim. Its snapshot
-needs space before it frees any. Removing its segments on the source's word was rejected: if a forced recovery then chose that replica, its state
-would retain records that it lacks, and no new replica could copy it.
+A follower whose disk filled first lacks entries, and so never receives the trim. It now
+[learns it from its snapshot's source](bug-audit-4-snapshot-space.md). That was first rejected, because after a forced recovery its state
+would retain records that it lacks; a leader now repeats such a trim. A transfer no longer waits in place for space, and a pull without
+chunks names the trim too.
 
 ## Cost
 
@@ -38,4 +39,4 @@ all expired.
 `TestLoweredRetentionFreesAFullDisk`, `TestRevertedRetentionRemovesNothingOnAFullDisk`, `TestTrimRemovesSegmentsWhileAnotherLogCannotFlush`,
 `TestLoweredRetentionFreesAFullDiskWithBufferedRecords`, `TestLoweredRetentionFreesAFullDiskWithUnappliedRecords`,
 `TestTrimRemovesSegmentsBehindRecordsThatCannotBeWritten` and `TestTrimOfAllRecordsPassesTheStalledAppendsOfManyLogs`.
-`TestLoweredRetentionFreesTheFullDiskOfALaggingFollower` is expected to fail.
+`TestLoweredRetentionFreesTheFullDiskOfALaggingFollower` covers the follower.

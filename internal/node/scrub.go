@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
@@ -64,6 +65,16 @@ func (s snapshotStore) Export(log ids.LogID, from store.Position, buffer []byte)
 	}
 	s.node.reportDamage(log, err)
 	return chunk, err
+}
+
+// AnnounceSourceTrim skips a log without a retention. The system trims its own logs once later records or a saved catalog
+// supersede the earlier ones, which a forced recovery of this replica would still need.
+func (s snapshotStore) AnnounceSourceTrim(log ids.LogID, trim engine.SourceTrim) {
+	var hasRetention bool
+	err := s.node.InspectReplica(s.node.ctx, log, false, func(r *replica.Replica) { hasRetention = r.HasRetention() })
+	if err == nil && hasRetention {
+		s.Engine.AnnounceSourceTrim(log, trim)
+	}
 }
 
 func (s snapshotStore) Install(ctx context.Context, log ids.LogID, checkpoint checkpoint.Checkpoint) error {

@@ -59,6 +59,8 @@ type testCluster struct {
 	serial      int
 	nodes       []*testNode
 	eventCounts map[Event]int
+	// clusterVersion defaults to ids.MaxClusterVersion.
+	clusterVersion ids.ClusterVersion
 	// dropMessage, if set, selects messages to lose.
 	dropMessage func(*raft.Message) bool
 }

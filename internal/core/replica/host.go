@@ -24,6 +24,8 @@ type Host interface {
 	// AreSettingsCurrent is false while the node may have missed a change of the log's Settings that a quorum of
 	// configuration has.
 	AreSettingsCurrent(configuration raft.Configuration) bool
+	// GetFirstStoredOffset returns sequencer.Policy.FirstStoredOffset, or 0 if only applied trims remove records.
+	GetFirstStoredOffset() uint64
 	// GetHealth returns the latest known health of a peer or of the local node. It is called on the hot path.
 	// While the node of a replica's leader is not healthy, the host calls Flush several times a second.
 	GetHealth(node ids.NodeID) health.Report

@@ -26,10 +26,13 @@ type maintenanceState struct {
 
 // requestMaintenancePlan is called when the sequencer has advanced, which may have made a trim due.
 func (r *Replica) requestMaintenancePlan(now time.Duration) {
-	if r.hasExpiringState() || r.settings.Retention != (sequencer.Retention{}) {
+	if r.hasExpiringState() || r.HasRetention() {
 		r.maintenance.planTime = min(r.maintenance.planTime, now+maintenanceInterval)
 	}
 }
+
+// HasRetention reports whether the log has a limit of size or age.
+func (r *Replica) HasRetention() bool { return r.settings.Retention != (sequencer.Retention{}) }
 
 func (r *Replica) hasExpiringState() bool {
 	return r.state.KeyCount() > 0 || r.state.ProducerBytes() > minProducerQuotaBytes/2
@@ -66,6 +69,7 @@ func (r *Replica) runMaintenance(now time.Duration) {
 func (r *Replica) buildPolicy() sequencer.Policy {
 	policy := sequencer.Policy{
 		Retention: r.settings.Retention, NeedsKeyMemory: r.maintenance.hasRefusedKey, TermStartTime: r.maintenance.termStartTime,
+		FirstStoredOffset: r.host.GetFirstStoredOffset(),
 	}
 	if r.canEnforceQuotas() {
 		policy.KeyWindow = r.settings.KeyWindow

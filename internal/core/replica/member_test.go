@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -267,4 +268,8 @@ func (m *testMember) transfer(bytesPerSecond int64) {
 
 func (m *testMember) AreSettingsCurrent(raft.Configuration) bool { return true }
 
-func (m *testMember) ClusterVersion() ids.ClusterVersion { return ids.MaxClusterVersion }
+func (m *testMember) GetFirstStoredOffset() uint64 { return 0 }
+
+func (m *testMember) ClusterVersion() ids.ClusterVersion {
+	return cmp.Or(m.cluster.clusterVersion, ids.MaxClusterVersion)
+}

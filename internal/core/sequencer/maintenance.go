@@ -19,6 +19,9 @@ type Policy struct {
 	ProducerQuotaBytes uint64
 	// TermStartTime is the leader's monotonic clock at its election.
 	TermStartTime time.Duration
+	// FirstStoredOffset is where the leader's records begin. It exceeds the state's first offset if a forced recovery has
+	// lost the entry of a committed trim that a snapshot's source had announced.
+	FirstStoredOffset uint64
 }
 
 // Maintenance is the next control entry that a leader must propose.
@@ -44,7 +47,7 @@ type maintenancePlanner struct {
 func (s *State) PlanMaintenance(policy Policy, term uint64, now time.Duration) Maintenance {
 	planner := maintenancePlanner{State: s, currentTime: s.computeCurrentTime(term, now), stampInterval: s.computeStampInterval(policy)}
 	// Of the commands that are due, the last one planned wins. Trims come first, because they can be due every time.
-	planner.planTrim(policy.Retention)
+	planner.planTrim(policy.Retention, policy.FirstStoredOffset)
 	if policy.NeedsKeyMemory {
 		planner.planOldestKeyExpiry()
 	}
@@ -75,8 +78,12 @@ func (p *maintenancePlanner) scheduleEntry(dueTime time.Duration) {
 	}
 }
 
-func (p *maintenancePlanner) planTrim(retention Retention) {
+func (p *maintenancePlanner) planTrim(retention Retention, firstStoredOffset uint64) {
 	trimLimit := p.getTrimLimit()
+	if offset := min(firstStoredOffset, trimLimit); offset > p.firstOffset {
+		p.plan = Maintenance{Command: CommandTrim, Operand: offset}
+		return
+	}
 	for i := 0; i <= len(p.marks); i++ {
 		candidate := p.getMark(i)
 		if candidate.offset == p.firstOffset || candidate.offset > trimLimit {

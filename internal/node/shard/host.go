@@ -79,6 +79,10 @@ func (h *HostedReplica) ClusterVersion() ids.ClusterVersion {
 	return h.shard.set.config.GetClusterVersion()
 }
 
+func (h *HostedReplica) GetFirstStoredOffset() uint64 {
+	return h.shard.set.services.Engine.GetFirstStoredOffset(h.log)
+}
+
 func (h *HostedReplica) AreSettingsCurrent(configuration raft.Configuration) bool {
 	if term := h.replica.Term(); term != h.settingsTerm {
 		h.settingsTerm, h.settingsCheckTime = term, time.Now()

@@ -23,6 +23,7 @@ type Store interface {
 	ImportPosition(log ids.LogID) (store.Position, error)
 	PredictFileOffset(log ids.LogID, streamByte uint64) uint64
 	Import(ctx context.Context, log ids.LogID, chunk store.Chunk) (store.Position, error)
+	AnnounceSourceTrim(log ids.LogID, trim engine.SourceTrim)
 	TrimImport(ctx context.Context, log ids.LogID, firstOffset uint64) error
 	DiscardImport(log ids.LogID) error
 	Install(ctx context.Context, log ids.LogID, checkpoint checkpoint.Checkpoint) error

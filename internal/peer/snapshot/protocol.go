@@ -7,6 +7,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/peer/transport"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/iosched"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
@@ -43,7 +44,7 @@ type replyKind uint8
 
 const (
 	replyChunk      replyKind = iota + 1 // store.Chunk.Frames follow the frame, because they have their own checksums
-	replyWait                            // more follows; payload: none, or the first retained offset
+	replyWait                            // more follows; payload: none, or an engine.SourceTrim
 	replyContinue                        // the source has more; ask again
 	replyCheckpoint                      // payload: the checkpoint that the chunks so far cover
 	replyBehind                          // the source has not applied the target index
@@ -67,7 +68,7 @@ type replyHeader struct {
 }
 
 // encodeFixed encodes a request or a replyHeader.
-func encodeFixed[T pullRequest | catalogRequest | replyHeader](value T) []byte {
+func encodeFixed[T pullRequest | catalogRequest | replyHeader | engine.SourceTrim](value T) []byte {
 	// binary.Append fails only for types without a fixed size.
 	encoded, _ := binary.Append(nil, binary.LittleEndian, &value)
 	return encoded
@@ -83,16 +84,13 @@ func decodeRequest(body []byte) (pullRequest, error) {
 	return request, nil
 }
 
-// encodeFirstOffset returns the payload of the replyWait before the first chunk of a pull. v0.2.0 ignores it.
-func encodeFirstOffset(offset uint64) []byte { return binary.LittleEndian.AppendUint64(nil, offset) }
-
-// decodeFirstOffset returns 0 for the payload of any other replyWait.
-func decodeFirstOffset(payload []byte) uint64 {
-	var offset uint64
-	if _, err := binary.Decode(payload, binary.LittleEndian, &offset); err != nil {
-		return 0
+// decodeSourceTrim decodes the payload of the replyWait before a pull's first chunk or checkpoint, which v0.2.0 ignores.
+// It returns the zero value for any other replyWait.
+func decodeSourceTrim(payload []byte) (trim engine.SourceTrim) {
+	if _, err := binary.Decode(payload, binary.LittleEndian, &trim); err != nil {
+		return engine.SourceTrim{}
 	}
-	return offset
+	return trim
 }
 
 // decodeReply splits body. The payload aliases it.

@@ -101,8 +101,9 @@ func (m *Manager) readReplies(ctx context.Context, stream *transport.Stream, req
 			return header, payload, err
 		}
 		if header.Kind == replyWait {
-			if firstOffset := decodeFirstOffset(payload); firstOffset > 0 && !request.SingleChunk {
-				if err := m.config.Store.TrimImport(ctx, request.Log, firstOffset); err != nil {
+			if trim := decodeSourceTrim(payload); trim.FirstOffset > 0 && !request.SingleChunk {
+				m.config.Store.AnnounceSourceTrim(request.Log, trim)
+				if err := m.config.Store.TrimImport(ctx, request.Log, trim.FirstOffset); err != nil {
 					return replyHeader{}, nil, err
 				}
 			}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/checkpoint"
 	"github.com/saltmarsh/weir/internal/peer/transport"
+	"github.com/saltmarsh/weir/internal/storage/engine"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
 
@@ -89,14 +90,20 @@ type servedPull struct {
 	pacer     movePacer
 	// rateLimit is Config.GetMoveRateLimit as of the current round if the pull is a move, and otherwise 0.
 	rateLimit float64
-	// unsentFirstOffset is the log's first retained offset until the first chunk, and then 0.
-	unsentFirstOffset uint64
+	// unsentTrim is zero after the first chunk.
+	unsentTrim engine.SourceTrim
+	// hasReachedEnd means that position, with its hash, is the end of the checkpoint in the last reply.
+	hasReachedEnd bool
 }
 
 // serve sends all replies to the request. It returns an error only if the stream is unusable; a failed write
 // of a chunk shows as the failure of the last write.
 func (p *servedPull) serve() error {
 	kind, payload, err := p.sendAdmitted()
+	// A receiver with a full disk may hold all frames in memory, and so get no chunk.
+	if p.hasReachedEnd {
+		p.sendTrim(p.unsentTrim)
+	}
 	if errors.Is(err, store.ErrDiverged) {
 		kind = replyDiverged
 	} else if err != nil {
@@ -136,11 +143,13 @@ func (p *servedPull) sendRounds() (replyKind, []byte, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	p.unsentFirstOffset = status.FirstOffset
 	for {
 		saved, end, err := p.manager.config.Store.Snapshot(p.request.Log)
 		if err != nil {
 			return 0, nil, err
+		}
+		if chunkCount == 0 {
+			p.unsentTrim = engine.NewSourceTrim(status.FirstOffset, &saved, p.stream.Peer())
 		}
 		p.rateLimit = 0
 		if p.isMove(saved.Configuration) {
@@ -169,6 +178,7 @@ func (p *servedPull) sendRounds() (replyKind, []byte, error) {
 		case saved.Index < p.request.TargetIndex:
 			return replyBehind, nil, nil
 		}
+		p.hasReachedEnd = p.position == end
 		return replyCheckpoint, checkpoint.Append(nil, &saved), nil
 	}
 }
@@ -205,8 +215,8 @@ func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err
 			}
 		}
 		// The export has shown that the receiver's bytes do not contradict this stream.
-		firstOffset := p.unsentFirstOffset
-		p.unsentFirstOffset = 0
+		trim := p.unsentTrim
+		p.unsentTrim = engine.SourceTrim{}
 		p.position = chunk.End
 		p.pacer.recordChunk(&chunk, p.rateLimit)
 		header := replyHeader{
@@ -214,14 +224,18 @@ func (p *servedPull) sendChunk(endByte uint64, sizeBytes int) (skipped bool, err
 		}
 		p.manager.sentBytes.Add(uint64(len(chunk.Frames)))
 		return func() error {
-			if firstOffset > 0 {
-				// A failure shows in the next reply.
-				_ = p.writeReply(replyHeader{Kind: replyWait}, encodeFirstOffset(firstOffset))
-			}
+			p.sendTrim(trim)
 			return p.writeReply(header, chunk.Frames)
 		}, err
 	})
 	return skipped, err
+}
+
+func (p *servedPull) sendTrim(trim engine.SourceTrim) {
+	if trim.FirstOffset > 0 {
+		// A failure shows in the next reply.
+		_ = p.writeReply(replyHeader{Kind: replyWait}, encodeFixed(trim))
+	}
 }
 
 // exportChunk reads the next chunk once the disk scheduler allows it.

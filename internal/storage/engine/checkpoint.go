@@ -219,7 +219,7 @@ func (c *checkpointer) syncJobs(jobs []*checkpointJob) error {
 		if !job.captureState() {
 			c.finishCheckpoint(job)
 		} else if err := job.addStores(batch); isOutOfResources(err) {
-			c.retryCheckpoint(job)
+			c.retryCheckpoint(job, err)
 		} else if err != nil {
 			return err
 		} else {
@@ -239,10 +239,11 @@ func (c *checkpointer) syncJobs(jobs []*checkpointJob) error {
 }
 
 // retryCheckpoint abandons job, so that its log can be deleted meanwhile, and requests it again later.
-func (c *checkpointer) retryCheckpoint(job *checkpointJob) {
+func (c *checkpointer) retryCheckpoint(job *checkpointJob, cause error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	job.log.isCheckpointing = false
+	job.log.checkpointErr = cause
 	job.log.requestStalledTrim()
 	c.logChanged.Broadcast()
 	time.AfterFunc(checkpointRetryInterval, func() { c.RequestCheckpoint(job.log.id) })

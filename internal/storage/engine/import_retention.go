@@ -1,15 +1,54 @@
 package engine
 
-// This file applies retention to the bytes of a snapshot transfer, which may last far longer than its records.
+// This file applies retention to the receiver of a snapshot transfer, which may last far longer than its records.
 
 import (
 	"context"
 	"errors"
 	"fmt"
 
+	"github.com/saltmarsh/weir/internal/core/checkpoint"
+	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
 )
+
+// SourceTrim is a trim that the source of a snapshot has applied. Its layout is part of the snapshot protocol.
+type SourceTrim struct {
+	FirstOffset uint64
+	// Term and Receiver identify the source's history, because no hash links two streams across a gap. Receiver is the
+	// member of the source's configuration on the receiving node, or 0.
+	Term     uint64
+	Receiver ids.ReplicaID
+}
+
+// NewSourceTrim describes firstOffset for the node receiver. saved must have been captured after firstOffset was read.
+func NewSourceTrim(firstOffset uint64, saved *checkpoint.Checkpoint, receiver ids.NodeID) SourceTrim {
+	trim := SourceTrim{FirstOffset: firstOffset, Term: saved.Term}
+	for _, member := range saved.Configuration.Members() {
+		if member.Node() == receiver {
+			trim.Receiver = member
+		}
+	}
+	return trim
+}
+
+// AnnounceSourceTrim schedules the removal of the applied segments that trim has expired, so that the snapshot can use
+// their space. It ignores a source of another history, whose offsets name other records. It does not block.
+func (im *importer) AnnounceSourceTrim(id ids.LogID, trim SourceTrim) {
+	im.updateLog(id, func(log *appliedLog) {
+		applied := log.view.Load()
+		if applied == nil || trim.Receiver != log.replica || !raft.IsSameTermGeneration(applied.term, trim.Term) {
+			return
+		}
+		// A forced recovery of this replica may assign the offsets after its applied end again.
+		if firstOffset := min(trim.FirstOffset, applied.extent.End.Offset); firstOffset > applied.firstOffset {
+			log.committedFirstOffset = max(log.committedFirstOffset, firstOffset)
+			log.requestStalledTrim()
+			im.checkpointer.scheduleCheckpoint(log)
+		}
+	})
+}
 
 // TrimImport removes the imported segments below firstOffset, the first retained offset of a source on the same
 // stream. It keeps all that the log has applied. After an error, ImportPosition may be lower than before.
@@ -53,6 +92,12 @@ func (im *importer) trimPrimaryImport(ctx context.Context, log *appliedLog, firs
 	if !hasExpiredImports {
 		return nil
 	}
+	// The imports may have kept removeTrimmedSegments from removing the last applied segment, so it must run again.
+	defer im.updateLog(log.id, func(log *appliedLog) {
+		if !log.needsStalledTrim {
+			log.stalledTrim = stalledTrim{}
+		}
+	})
 	if log.getImportStore() != log.primary {
 		return im.truncatePrimary(log)
 	}

@@ -80,3 +80,50 @@ func TestPowerLossDuringTheTrimOfAnImportLosesOnlyProgress(t *testing.T) {
 		restarted.close()
 	}
 }
+
+// announceTrim passes the last trim of h to n, after modify has changed it, and waits for its effect.
+func (n *testNode) announceTrim(h *history, modify func(*SourceTrim)) {
+	saved, _, err := n.Snapshot(testLog)
+	require.NoError(n.t, err)
+	trim := SourceTrim{FirstOffset: h.sequencer.FirstOffset(), Term: saved.Term + 1, Receiver: testReplica}
+	modify(&trim)
+	n.AnnounceSourceTrim(testLog, trim)
+	n.waitForTrim()
+}
+
+func TestSourceTrimRemovesOnlyExpiredSegmentsOfTheSameHistory(t *testing.T) {
+	h := newHistory(t, 1, 600)
+	h.addTrim(t)
+	fs := vfs.NewMemFS()
+	receiver := startReplica(t, fs, h, 300)
+	receiver.waitForTrim()
+	segments := listSegments(t, fs)
+	receiver.announceTrim(h, func(trim *SourceTrim) { trim.Term += 1 << 62 })
+	receiver.announceTrim(h, func(trim *SourceTrim) { trim.Receiver++ })
+	require.Equal(t, segments, listSegments(t, fs))
+
+	clones := make(chan *vfs.MemFS, 1000)
+	fs.SetHook(func(operation vfs.Operation, _ string) error {
+		if operation != vfs.OpRead {
+			clones <- fs.CrashClone(rand.New(rand.NewPCG(1, uint64(len(clones)))))
+		}
+		return nil
+	})
+	receiver.announceTrim(h, func(*SourceTrim) {})
+	fs.SetHook(nil)
+	require.NotContains(t, listSegments(t, fs), segments[0])
+	clones <- fs.CrashClone(nil)
+	source := startReplica(t, vfs.NewMemFS(), h, h.getLastIndex())
+	for index := range len(clones) {
+		restarted := startReplica(t, <-clones, h, 300)
+		// Another leader may still have the entries.
+		if index%2 == 0 {
+			restarted.applyUpTo(testLog, h, h.getLastIndex())
+		} else {
+			restarted.pull(source, math.MaxInt)
+			require.NoError(t, restarted.install(source))
+		}
+		restarted.requireHistory(testLog, h)
+		restarted.close()
+	}
+}

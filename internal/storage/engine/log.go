@@ -17,7 +17,7 @@ import (
 // view is what readers see of a log. It is immutable.
 type view struct {
 	store       *store.Store
-	index       uint64
+	index, term uint64
 	firstOffset uint64
 	extent      store.Extent
 	samples     stateSamples
@@ -66,7 +66,7 @@ type appliedLog struct {
 	needsCheckpoint, hasPriority           bool
 	tasks                                  []task
 	durableIndex                           uint64
-	// committedFirstOffset is the argument of the last AnnounceTrim, or 0.
+	// committedFirstOffset comes from AnnounceTrim or AnnounceSourceTrim, or is 0.
 	committedFirstOffset uint64
 	// stalledTrim is the last request for removeTrimmedSegments. needsStalledTrim means that no checkpoint has taken it.
 	stalledTrim      stalledTrim
@@ -76,14 +76,16 @@ type appliedLog struct {
 	// importedBytes counts all imported bytes, syncedImportBytes those that are durable, and
 	// requestedImportBytes those for which a sync was requested.
 	importedBytes, syncedImportBytes, requestedImportBytes uint64
+	// checkpointErr is the cause of the last retryCheckpoint since waitForUnsyncedBytes began.
+	checkpointErr error
 	// installResult is nil until FinishInstall.
 	installResult *bool
 }
 
 func (l *appliedLog) publishView(source *store.Store, state *appliedState) {
 	l.view.Store(&view{
-		store: source, index: state.index, firstOffset: state.getFirstStoredOffset(), extent: state.extent,
-		samples: state.samples,
+		store: source, index: state.index, term: state.term, firstOffset: state.getFirstStoredOffset(),
+		extent: state.extent, samples: state.samples,
 	})
 }
 

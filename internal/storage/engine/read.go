@@ -41,6 +41,16 @@ func (e *Engine) Status(id ids.LogID) (Status, error) {
 	}, nil
 }
 
+// GetFirstStoredOffset returns Status.FirstOffset, or 0 unless the log is open. It takes no lock of a store.
+func (e *Engine) GetFirstStoredOffset(id ids.LogID) (offset uint64) {
+	e.updateLog(id, func(log *appliedLog) {
+		if v := log.view.Load(); v != nil {
+			offset = v.firstOffset
+		}
+	})
+	return offset
+}
+
 // readView calls read with the log's current view. If read fails because a trim or a snapshot removed
 // files under it, it is called again with the new view.
 func (e *Engine) readView(id ids.LogID, read func(*view) error) error {

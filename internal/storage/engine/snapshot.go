@@ -158,7 +158,18 @@ func (im *importer) countImport(ctx context.Context, log *appliedLog, byteCount 
 		log.needsCheckpoint = true
 		im.checkpointer.scheduleCheckpoint(log)
 	}
-	return im.waitUntil(ctx, log, func() bool { return log.importedBytes-log.syncedImportBytes < maxUnsyncedImportBytes })
+	return im.waitForUnsyncedBytes(ctx, log, maxUnsyncedImportBytes-1)
+}
+
+// waitForUnsyncedBytes waits until at most limitBytes of the imports are unsynced. It fails with a checkpoint that finds the
+// disk full, because only the next pull can announce a trim that frees it. It requires im.mutex.
+func (im *importer) waitForUnsyncedBytes(ctx context.Context, log *appliedLog, limitBytes uint64) error {
+	log.checkpointErr = nil
+	isSynced := func() bool { return log.importedBytes-log.syncedImportBytes <= limitBytes }
+	if err := im.waitUntil(ctx, log, func() bool { return isSynced() || log.checkpointErr != nil }); err != nil || isSynced() {
+		return err
+	}
+	return fmt.Errorf("sync the imported frames of log %d: %w", log.id, log.checkpointErr)
 }
 
 // DiscardImport drops the bytes beyond the applied position.
@@ -261,7 +272,7 @@ func (im *importer) waitForImportSync(ctx context.Context, log *appliedLog) erro
 		log.needsCheckpoint = true
 		im.checkpointer.scheduleCheckpoint(log)
 	}
-	return im.waitUntil(ctx, log, func() bool { return log.syncedImportBytes >= log.importedBytes })
+	return im.waitForUnsyncedBytes(ctx, log, 0)
 }
 
 // installState runs while the log is suspended. It passes on the keys from firstKeyOffset on.

@@ -11,7 +11,6 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/core/replica"
-	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -120,8 +119,7 @@ func TestLoweredRetentionFreesTheFullDiskOfALaggingFollower(t *testing.T) {
 			f.appendWithoutKey(strings.Repeat("y", largeValueBytes/100))
 			time.Sleep(time.Minute / 2)
 		}
-		isFreed := !f.hasLargeSegment()
-		knownbug.ExpectFailure(t, "journal-12", func(t require.TestingT) { require.True(t, isFreed) })
+		require.False(t, f.hasLargeSegment())
 
 		f.setDisksFull(false)
 		time.Sleep(checkpointTime)

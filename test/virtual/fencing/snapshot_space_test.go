@@ -1,0 +1,74 @@
+package fencing
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/virtual"
+)
+
+// startSnapshotWithoutSpace returns a follower that cannot write segments, and all of whose records have expired on the
+// other replicas. Its records end at offset 2.
+func (f fixture) startSnapshotWithoutSpace(t *testing.T) *virtual.Node {
+	f.appendLargeValue(t)
+	follower := f.ListOthers(f.FindLeader(testLog))[1]
+	follower.Stop()
+	require.True(t, f.hasFirstSegment(follower))
+	f.lowerSizeLimit(testLog)
+	f.appendRepeatedly(testLog, 100, largeValueBytes/2)
+	time.Sleep(10 * time.Minute)
+	follower.Disk.Files().SetHook(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OpWrite && filepath.Ext(path) == ".seg" && !strings.Contains(path, "/wal/") {
+			return vfs.ErrNoSpace
+		}
+		return nil
+	})
+	follower.Start()
+	time.Sleep(checkpointTime)
+	return follower
+}
+
+func (f fixture) hasFirstSegment(node *virtual.Node) bool {
+	path, _ := f.findSegmentValue(node, "shared")
+	return strings.HasSuffix(path, "-0-0-0-0.seg") // A later segment may reuse the file with its content.
+}
+
+func TestSnapshotFreesExpiredRecordsBeforeItNeedsSpace(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		follower := f.startSnapshotWithoutSpace(t)
+		require.False(t, f.hasFirstSegment(follower))
+		follower.LosePower()
+		follower.Disk.Files().SetHook(nil)
+		follower.Start()
+		f.WaitUntil("the replicas are equal", f.CompareReplicas)
+		require.Empty(t, f.listArchives())
+	})
+}
+
+func TestRecoveryFromAReplicaThatFreedExpiredRecordsGetsNewReplicas(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		follower := f.startSnapshotWithoutSpace(t)
+		require.False(t, f.hasFirstSegment(follower))
+		f.Isolate(follower)
+		follower.LosePower()
+		follower.Disk.Files().SetHook(nil)
+		follower.Start()
+		f.isolateAndRecover(follower, "_catalog", testLog)
+		f.appendValues(follower, testLog, "later")
+		f.healPartition()
+		f.waitForReplicas(follower, f.Nodes...)
+		f.VerifyReplicas()
+		for _, node := range f.Nodes {
+			page, err := node.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: testLog})
+			require.NoError(t, err)
+			require.EqualValues(t, 2, page.FirstOffset)
+			require.Equal(t, []string{"later"}, listValues(page.Records))
+		}
+	})
+}
