@@ -34,6 +34,9 @@ func (r *Replica) BuildMarkRequest() MarkRequest {
 
 func (r *Replica) requestMarks(now time.Duration) {
 	m := &r.maintenance
+	if r.host.ClusterVersion() < ids.ClusterVersion3 && len(r.state.FindMarkGaps(r.settings.Retention.MaxBytes)) > 0 {
+		m.planTime = min(m.planTime, now+versionPollInterval)
+	}
 	if len(r.BuildMarkRequest().Gaps) == 0 {
 		return
 	}
