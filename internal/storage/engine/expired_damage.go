@@ -22,17 +22,20 @@ func (e *laterStartError) Error() string {
 // chain reaches the frames of v.
 func (r *scrubRun) skipExpiredDamage(v *view, repairErr error) (start store.Position, isSkipped bool) {
 	later, isLater := errors.AsType[*laterStartError](repairErr)
-	if !isLater || later.start.Byte >= v.extent.End.Byte {
-		return start, false
-	}
-	log, err := r.engine.getLog(v.store.Name().Log)
-	if err != nil {
-		return start, false
-	}
-	if current := log.view.Load(); current.store != v.store || later.start.Offset > current.firstOffset {
+	if !isLater || !r.isExpiredBefore(v, later.start) {
 		return start, false
 	}
 	return later.start, r.repairFromSources(v, later.start) == nil
+}
+
+// isExpiredBefore reports whether v is of a primary store that has frames from start on, and retains none before it.
+func (r *scrubRun) isExpiredBefore(v *view, start store.Position) bool {
+	log, err := r.engine.getLog(v.store.Name().Log)
+	if err != nil || start.Byte >= v.extent.End.Byte {
+		return false
+	}
+	current := log.view.Load()
+	return current.store == v.store && start.Offset <= current.firstOffset
 }
 
 // trimBefore removes the expired frames before start from the primary store of an open log.

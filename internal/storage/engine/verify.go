@@ -158,8 +158,14 @@ func (r *scrubRun) scrubView(ctx context.Context, v *view) error {
 				return next, nil
 			}
 		}
-		r.recordDamage(&DamageError{Offset: start.Offset, cause: cause})
-		return v.store.SkipDamage(start, v.extent.End, v.firstOffset)
+		damage := &DamageError{Offset: start.Offset, cause: cause}
+		next, err := v.store.SkipDamage(start, v.extent.End, v.firstOffset)
+		if err == nil && r.isExpiredBefore(v, next) {
+			expiredDamage, retainedStart = damage, next
+		} else {
+			r.recordDamage(damage)
+		}
+		return next, err
 	})
 	if err != nil || expiredDamage == nil {
 		return err
