@@ -12,8 +12,8 @@ Each pull already named the source's first offset. The receiver now treats it as
 [journal-12](bug-journal-12-retention-on-a-full-disk.md): it writes its checkpoint again with a later start, and removes the segments
 before that. It keeps:
 
-- everything if the source is of another history. No hash links two streams across a gap, so the source's term must be of the same
-  generation, and its configuration must contain this replica;
+- everything if the source is of another history. No hash links two streams across a gap, so the source must be at a later entry
+  of the same generation of terms, and its configuration must contain this replica;
 - everything of a log without a retention. The catalog and the groups' offsets are trimmed because later records supersede the earlier
   ones, so a lagging replica's may be the best that a forced recovery finds;
 - the segments from its checkpoint's oldest live key, because a leader may still send it the entries in place of a snapshot.

@@ -16,15 +16,15 @@ import (
 // SourceTrim is a trim that the source of a snapshot has applied. Its layout is part of the snapshot protocol.
 type SourceTrim struct {
 	FirstOffset uint64
-	// Term and Receiver identify the source's history, because no hash links two streams across a gap. Receiver is the
+	// The next fields identify the source's history, because no hash links two streams across a gap. Receiver is the
 	// member of the source's configuration on the receiving node, or 0.
-	Term     uint64
-	Receiver ids.ReplicaID
+	Index, Term uint64
+	Receiver    ids.ReplicaID
 }
 
 // NewSourceTrim describes firstOffset for the node receiver. saved must have been captured after firstOffset was read.
 func NewSourceTrim(firstOffset uint64, saved *checkpoint.Checkpoint, receiver ids.NodeID) SourceTrim {
-	trim := SourceTrim{FirstOffset: firstOffset, Term: saved.Term}
+	trim := SourceTrim{FirstOffset: firstOffset, Index: saved.Index, Term: saved.Term}
 	for _, member := range saved.Configuration.Members() {
 		if member.Node() == receiver {
 			trim.Receiver = member
@@ -33,12 +33,17 @@ func NewSourceTrim(firstOffset uint64, saved *checkpoint.Checkpoint, receiver id
 	return trim
 }
 
+// canFollow reports whether the source's last applied entry can be a later one of the history of applied.
+func (t SourceTrim) canFollow(applied *view) bool {
+	return t.Index > applied.index && t.Term >= applied.term && raft.IsSameTermGeneration(t.Term, applied.term)
+}
+
 // AnnounceSourceTrim schedules the removal of the applied segments that trim has expired, so that the snapshot can use
 // their space. It ignores a source of another history, whose offsets name other records. It does not block.
 func (im *importer) AnnounceSourceTrim(id ids.LogID, trim SourceTrim) {
 	im.updateLog(id, func(log *appliedLog) {
 		applied := log.view.Load()
-		if applied == nil || trim.Receiver != log.replica || !raft.IsSameTermGeneration(applied.term, trim.Term) {
+		if applied == nil || trim.Receiver != log.replica || !trim.canFollow(applied) {
 			return
 		}
 		// A forced recovery of this replica may assign the offsets after its applied end again.

@@ -85,7 +85,7 @@ func TestPowerLossDuringTheTrimOfAnImportLosesOnlyProgress(t *testing.T) {
 func (n *testNode) announceTrim(h *history, modify func(*SourceTrim)) {
 	saved, _, err := n.Snapshot(testLog)
 	require.NoError(n.t, err)
-	trim := SourceTrim{FirstOffset: h.sequencer.FirstOffset(), Term: saved.Term + 1, Receiver: testReplica}
+	trim := SourceTrim{FirstOffset: h.sequencer.FirstOffset(), Index: h.getLastIndex(), Term: saved.Term + 1, Receiver: testReplica}
 	modify(&trim)
 	n.AnnounceSourceTrim(testLog, trim)
 	n.waitForTrim()
@@ -100,6 +100,8 @@ func TestSourceTrimRemovesOnlyExpiredSegmentsOfTheSameHistory(t *testing.T) {
 	segments := listSegments(t, fs)
 	receiver.announceTrim(h, func(trim *SourceTrim) { trim.Term += 1 << 62 })
 	receiver.announceTrim(h, func(trim *SourceTrim) { trim.Receiver++ })
+	receiver.announceTrim(h, func(trim *SourceTrim) { trim.Term -= 2 })
+	receiver.announceTrim(h, func(trim *SourceTrim) { trim.Index = 300 })
 	require.Equal(t, segments, listSegments(t, fs))
 
 	clones := make(chan *vfs.MemFS, 1000)
