@@ -39,6 +39,8 @@ func startKafkaLoad(t *testing.T, cluster *devcluster.Cluster, duration time.Dur
 		kgo.SeedBrokers(cluster.KafkaAddresses()...), kgo.DialTLSConfig(&tls.Config{RootCAs: authorities}),
 		kgo.SASL(plain.Auth{User: "weir", Pass: strings.TrimSpace(string(token))}.AsMechanism()),
 		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.MetadataMinAge(100 * time.Millisecond),
+		// A new client otherwise takes a node that stops during its first handshake for a wrong TLS setting.
+		kgo.AlwaysRetryEOF(),
 	}
 	producer, err := kgo.NewClient(options...)
 	require.NoError(t, err)
