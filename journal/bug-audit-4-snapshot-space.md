@@ -1,4 +1,4 @@
-# audit-4: a snapshot needs twice the retention
+# audit-4: a snapshot needs twice the retention (partly open)
 
 Found by the tester of histories. A node that was down for one retention filled its disk with the snapshot, and never recovered.
 
@@ -34,4 +34,5 @@ source runs v0.2.0. v0.2.0 may not open the checkpoint until the snapshot is ins
 ## Tests
 
 `TestSnapshotFreesExpiredRecordsBeforeItNeedsSpace`, `TestRecoveryFromAReplicaThatFreedExpiredRecordsGetsNewReplicas` and
-`TestSourceTrimRemovesOnlyExpiredSegmentsOfTheSameHistory`.
+`TestSourceTrimRemovesOnlyExpiredSegmentsOfTheSameHistory`. `TestSnapshotKeepsTheAppliedRecordsOfALogWithoutARetention` checks that limit.
+`TestSourceTrimRemovesRecordsWhoseKeysExpiredDuringTheOutage` is expected to fail: its fix must store the keys outside the segments.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 func measureSegmentBytes(t *testing.T, fs vfs.FS) (sizeBytes uint64) {
@@ -128,4 +129,16 @@ func TestSourceTrimRemovesOnlyExpiredSegmentsOfTheSameHistory(t *testing.T) {
 		restarted.requireHistory(testLog, h)
 		restarted.close()
 	}
+}
+
+func TestSourceTrimRemovesRecordsWhoseKeysExpiredDuringTheOutage(t *testing.T) {
+	h := newHistory(t, 1, 600)
+	h.addTrim(t)
+	receiver := startReplica(t, vfs.NewMemFS(), h, 300)
+	receiver.waitForTrim()
+	receiver.announceTrim(h, func(*SourceTrim) {})
+	status, err := receiver.Status(testLog)
+	require.NoError(t, err)
+	require.Greater(t, h.sequencer.FirstOffset(), status.NextOffset)
+	knownbug.ExpectFailure(t, "audit-4", func(t require.TestingT) { require.Zero(t, status.StoredBytes) })
 }

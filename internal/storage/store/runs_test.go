@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 // openWithoutCheckpoint returns a store whose only segment begins at start and has data, and the end of its inspection.
@@ -125,4 +126,16 @@ func TestFrameOfAFormerUseOrInsideARecordNeverJoinsTheStream(t *testing.T) {
 		require.ErrorIs(t, err, ErrDiverged)
 		inspected.Close()
 	}
+}
+
+func TestIntactRecordAfterDamageInItsIndexBlockIsReadable(t *testing.T) {
+	m := newModel(1, 20)
+	s, end := openWithoutCheckpoint(t, Position{}, m.stream)
+	file, err := s.directory.options.FS.Open(s.directory.getSegmentPath(s.name, Position{})+dataSuffix, vfs.ReadWrite)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte{^m.stream[frameHeaderSize]}, frameHeaderSize)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	_, err = s.Read(Query{From: m.positions[1].Offset, Until: end.Offset, MaxRecords: 1, MaxBytes: 1}, end)
+	knownbug.ExpectFailure(t, "space-2", func(t require.TestingT) { require.NotErrorIs(t, err, ErrCorrupt) })
 }

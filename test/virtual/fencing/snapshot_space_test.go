@@ -14,8 +14,8 @@ import (
 )
 
 // startSnapshotWithoutSpace returns a follower that cannot write segments, and all of whose records have expired on the
-// other replicas. Its records end at offset 2.
-func (f fixture) startSnapshotWithoutSpace(t *testing.T) *virtual.Node {
+// other replicas. Its records end at offset 2. Unless keepsLimit is set, the size limit is removed before it starts.
+func (f fixture) startSnapshotWithoutSpace(t *testing.T, keepsLimit bool) *virtual.Node {
 	f.appendLargeValue(t)
 	follower := f.ListOthers(f.FindLeader(testLog))[1]
 	follower.Stop()
@@ -23,6 +23,11 @@ func (f fixture) startSnapshotWithoutSpace(t *testing.T) *virtual.Node {
 	f.lowerSizeLimit(testLog)
 	f.appendRepeatedly(testLog, 100, largeValueBytes/2)
 	time.Sleep(10 * time.Minute)
+	if !keepsLimit {
+		request := &weirv1.UpdateLogRequest{Name: testLog, RetentionBytes: new(uint64(0))}
+		_, err := f.Admin().UpdateLog(f.newContext(time.Minute), request)
+		require.NoError(t, err)
+	}
 	follower.Disk.Files().SetHook(func(operation vfs.Operation, path string) error {
 		if operation == vfs.OpWrite && filepath.Ext(path) == ".seg" && !strings.Contains(path, "/wal/") {
 			return vfs.ErrNoSpace
@@ -41,7 +46,7 @@ func (f fixture) hasFirstSegment(node *virtual.Node) bool {
 
 func TestSnapshotFreesExpiredRecordsBeforeItNeedsSpace(t *testing.T) {
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
-		follower := f.startSnapshotWithoutSpace(t)
+		follower := f.startSnapshotWithoutSpace(t, true)
 		require.False(t, f.hasFirstSegment(follower))
 		follower.LosePower()
 		follower.Disk.Files().SetHook(nil)
@@ -51,9 +56,15 @@ func TestSnapshotFreesExpiredRecordsBeforeItNeedsSpace(t *testing.T) {
 	})
 }
 
+func TestSnapshotKeepsTheAppliedRecordsOfALogWithoutARetention(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		require.True(t, f.hasFirstSegment(f.startSnapshotWithoutSpace(t, false)))
+	})
+}
+
 func TestRecoveryFromAReplicaThatFreedExpiredRecordsGetsNewReplicas(t *testing.T) {
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
-		follower := f.startSnapshotWithoutSpace(t)
+		follower := f.startSnapshotWithoutSpace(t, true)
 		require.False(t, f.hasFirstSegment(follower))
 		f.Isolate(follower)
 		follower.LosePower()
