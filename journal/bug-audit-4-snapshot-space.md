@@ -19,7 +19,7 @@ before that. It keeps:
 - the segments from its checkpoint's oldest live key, because a leader may still send it the entries in place of a snapshot.
 
 A forced recovery may choose such a replica, which lacks the trim's entry. A leader whose records begin after its state's first offset
-therefore proposes that trim again.
+therefore [proposes that trim again](bug-expiry-1-partial-trim.md).
 
 ## Failed attempts
 
@@ -29,7 +29,7 @@ checkpoint could expire, and checkpoints were allowed beside unwritten imports. 
 ## Cost
 
 One WAL write for each pull that removes segments. The records of one idempotency window stay beside the snapshot, and all do if the
-source runs v0.2.0. v0.2.0 may not open the checkpoint until the snapshot is installed.
+cluster version is below 3.
 
 ## Tests
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/raft"
 	"github.com/saltmarsh/weir/internal/core/sequencer"
+	"github.com/saltmarsh/weir/internal/ids"
 )
 
 // maintenanceInterval is the least time between a leader's control entries. They bypass credit, so this
@@ -57,9 +58,9 @@ func (r *Replica) runMaintenance(now time.Duration) {
 		m.planTime = now + maintenanceInterval
 	default:
 		m.planTime = now + maintenanceInterval
-		r.proposeControl(now, sequencer.EncodeControl(plan.Command, plan.Operand))
+		r.proposeControl(now, plan.EncodePayload())
 	}
-	if r.hasExpiringState() && !r.canEnforceQuotas() {
+	if (r.hasExpiringState() && !r.canEnforceQuotas()) || r.host.GetFirstStoredOffset() > r.state.FirstOffset() {
 		m.planTime = min(m.planTime, now+versionPollInterval)
 	}
 	r.requestMarks(now)
@@ -69,7 +70,9 @@ func (r *Replica) runMaintenance(now time.Duration) {
 func (r *Replica) buildPolicy() sequencer.Policy {
 	policy := sequencer.Policy{
 		Retention: r.settings.Retention, NeedsKeyMemory: r.maintenance.hasRefusedKey, TermStartTime: r.maintenance.termStartTime,
-		FirstStoredOffset: r.host.GetFirstStoredOffset(),
+	}
+	if r.host.ClusterVersion() >= ids.ClusterVersion3 {
+		policy.FirstStoredOffset = r.host.GetFirstStoredOffset()
 	}
 	if r.canEnforceQuotas() {
 		policy.KeyWindow = r.settings.KeyWindow

@@ -20,7 +20,7 @@ type Policy struct {
 	// TermStartTime is the leader's monotonic clock at its election.
 	TermStartTime time.Duration
 	// FirstStoredOffset is where the leader's records begin. It exceeds the state's first offset if a forced recovery has
-	// lost the entry of a committed trim that a snapshot's source had announced.
+	// lost the entry of a committed trim that a snapshot's source had announced. It needs ids.ClusterVersion3.
 	FirstStoredOffset uint64
 }
 
@@ -29,8 +29,18 @@ type Maintenance struct {
 	// Command is zero if nothing will become due without another append.
 	Command Command
 	Operand uint64
+	// MarkBytes is Boundary.Bytes of the mark that CommandInsertMarks adds at the offset Operand.
+	MarkBytes uint64
 	// Delay is the time until the entry is due. The leader then plans again.
 	Delay time.Duration
+}
+
+// EncodePayload returns the payload of the planned entry.
+func (m Maintenance) EncodePayload() []byte {
+	if m.Command == CommandInsertMarks {
+		return EncodeInsertMarks([]Boundary{{Offset: m.Operand, Bytes: m.MarkBytes}})
+	}
+	return EncodeControl(m.Command, m.Operand)
 }
 
 // maintenancePlanner selects the earliest of the control entries that a state needs.
@@ -81,7 +91,7 @@ func (p *maintenancePlanner) scheduleEntry(dueTime time.Duration) {
 func (p *maintenancePlanner) planTrim(retention Retention, firstStoredOffset uint64) {
 	trimLimit := p.getTrimLimit()
 	if offset := min(firstStoredOffset, trimLimit); offset > p.firstOffset {
-		p.plan = Maintenance{Command: CommandTrim, Operand: offset}
+		p.planExactTrim(offset)
 		return
 	}
 	for i := 0; i <= len(p.marks); i++ {
@@ -99,6 +109,19 @@ func (p *maintenancePlanner) planTrim(retention Retention, firstStoredOffset uin
 		}
 		p.plan = Maintenance{Command: CommandTrim, Operand: candidate.offset}
 	}
+}
+
+// planExactTrim plans the next step of a trim to offset, which need not be a mark. A trim to the following mark could remove
+// unexpired records, so it inserts one. The earlier marks go first, because removeDensestMark spares only the lowest.
+func (p *maintenancePlanner) planExactTrim(offset uint64) {
+	next := p.getMark(0)
+	if next.offset <= offset {
+		p.plan = Maintenance{Command: CommandTrim, Operand: offset}
+		return
+	}
+	// The size is an estimate. Retention compares only the sizes of later marks with its limit.
+	meanRecordBytes := (next.bytes - p.firstBytes) / (next.offset - p.firstOffset)
+	p.plan = Maintenance{Command: CommandInsertMarks, Operand: offset, MarkBytes: p.firstBytes + meanRecordBytes*(offset-p.firstOffset)}
 }
 
 func (p *maintenancePlanner) planOldestKeyExpiry() {

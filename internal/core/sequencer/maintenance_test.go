@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ func (l *testLog) runIdleTerm(retention Retention, duration time.Duration) (entr
 		}
 		l.now += plan.Delay
 		if plan.Delay == 0 {
-			l.commit(EncodeControl(plan.Command, plan.Operand))
+			l.commit(plan.EncodePayload())
 			entryCount++
 		}
 	}
@@ -42,5 +43,25 @@ func TestIdleRecordsAndKeysExpireInShortTerms(t *testing.T) {
 			require.GreaterOrEqual(t, l.now, lifetime)
 			require.Zero(t, l.runIdleTerm(retention, lifetime), "nothing is left to expire")
 		}
+	}
+}
+
+func TestLeaderTrimsExactlyToItsFirstStoredOffset(t *testing.T) {
+	const recordCount = 300
+	for offset := uint64(1); offset <= recordCount; offset++ {
+		l := createTestLog(t)
+		for index := range recordCount {
+			l.commitAppend(Header{}, strings.Repeat("x", index%3*minMarkBytes))
+		}
+		require.Len(t, l.state.marks, maxMarks)
+		policy := Policy{FirstStoredOffset: offset}
+		for range 3 {
+			l.commitAppend(Header{}, "")
+			if plan := l.state.PlanMaintenance(policy, l.term, l.now); plan.Command != 0 {
+				l.commit(plan.EncodePayload())
+			}
+		}
+		require.Equal(t, offset, l.state.FirstOffset())
+		require.Zero(t, l.state.PlanMaintenance(policy, l.term, l.now))
 	}
 }

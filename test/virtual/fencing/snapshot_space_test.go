@@ -14,9 +14,8 @@ import (
 )
 
 // startSnapshotWithoutSpace returns a follower that cannot write segments, and all of whose records have expired on the
-// other replicas. Its records end at offset 2. Unless keepsLimit is set, the size limit is removed before it starts.
+// other replicas. Unless keepsLimit is set, the size limit is removed before it starts.
 func (f fixture) startSnapshotWithoutSpace(t *testing.T, keepsLimit bool) *virtual.Node {
-	f.appendLargeValue(t)
 	follower := f.ListOthers(f.FindLeader(testLog))[1]
 	follower.Stop()
 	require.True(t, f.hasFirstSegment(follower))
@@ -46,6 +45,7 @@ func (f fixture) hasFirstSegment(node *virtual.Node) bool {
 
 func TestSnapshotFreesExpiredRecordsBeforeItNeedsSpace(t *testing.T) {
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		f.appendLargeValue(t)
 		follower := f.startSnapshotWithoutSpace(t, true)
 		require.False(t, f.hasFirstSegment(follower))
 		follower.LosePower()
@@ -58,28 +58,52 @@ func TestSnapshotFreesExpiredRecordsBeforeItNeedsSpace(t *testing.T) {
 
 func TestSnapshotKeepsTheAppliedRecordsOfALogWithoutARetention(t *testing.T) {
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		f.appendLargeValue(t)
 		require.True(t, f.hasFirstSegment(f.startSnapshotWithoutSpace(t, false)))
 	})
 }
 
+// recoverFromSnapshotReceiver recovers testLog from a follower that has freed its first segment, and appends "later".
+func (f fixture) recoverFromSnapshotReceiver(t *testing.T) {
+	follower := f.startSnapshotWithoutSpace(t, true)
+	require.False(t, f.hasFirstSegment(follower))
+	f.Isolate(follower)
+	follower.LosePower()
+	follower.Disk.Files().SetHook(nil)
+	follower.Start()
+	f.isolateAndRecover(follower, "_catalog", testLog)
+	f.appendValues(follower, testLog, "later")
+	f.healPartition()
+	f.waitForReplicas(follower, f.Nodes...)
+	f.VerifyReplicas()
+}
+
 func TestRecoveryFromAReplicaThatFreedExpiredRecordsGetsNewReplicas(t *testing.T) {
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
-		follower := f.startSnapshotWithoutSpace(t, true)
-		require.False(t, f.hasFirstSegment(follower))
-		f.Isolate(follower)
-		follower.LosePower()
-		follower.Disk.Files().SetHook(nil)
-		follower.Start()
-		f.isolateAndRecover(follower, "_catalog", testLog)
-		f.appendValues(follower, testLog, "later")
-		f.healPartition()
-		f.waitForReplicas(follower, f.Nodes...)
-		f.VerifyReplicas()
+		f.appendLargeValue(t)
+		f.recoverFromSnapshotReceiver(t)
 		for _, node := range f.Nodes {
 			page, err := node.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: testLog})
 			require.NoError(t, err)
 			require.EqualValues(t, 2, page.FirstOffset)
 			require.Equal(t, []string{"later"}, listValues(page.Records))
+		}
+	})
+}
+
+func TestRecoveryFromAReplicaThatFreedSomeSegmentsKeepsTheOthers(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		const secondSegmentOffset = 69 // 68 large values fill a segment.
+		f.appendRepeatedly(testLog, secondSegmentOffset-2, largeValueBytes)
+		f.appendLargeValue(t)
+		f.appendValues(f.FindLeader(testLog), testLog, "keyed") // Its live key keeps the second segment.
+		time.Sleep(checkpointTime)
+		f.recoverFromSnapshotReceiver(t)
+		for _, node := range f.Nodes {
+			page, err := node.Logs.Read(t.Context(), &weirv1.ReadRequest{Log: testLog})
+			require.NoError(t, err)
+			require.EqualValues(t, secondSegmentOffset, page.FirstOffset)
+			require.Equal(t, []string{"keyed", "later"}, listValues(page.Records))
 		}
 	})
 }
