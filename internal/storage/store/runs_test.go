@@ -117,6 +117,7 @@ func TestFrameOfAFormerUseOrInsideARecordNeverJoinsTheStream(t *testing.T) {
 		s, inspectedEnd := openWithoutCheckpoint(t, Position{}, testCase.data)
 		require.NoError(t, s.AttachUnconnected())
 		require.Zero(t, s.Extent().End)
+		knownbug.ExpectFailure(t, "foreign-frames", func(t require.TestingT) { require.Zero(t, inspectedEnd) })
 
 		inspected, err := s.directory.Inspect(s.name, Extent{End: inspectedEnd})
 		require.NoError(t, err)
