@@ -736,6 +736,8 @@ type NodeStatus struct {
 	Archives []*Archive `protobuf:"bytes,19,rep,name=archives,proto3" json:"archives,omitempty"`
 	// The data directory may be an old copy. While this is set, a restart makes every replica of the node "suspect".
 	RollbackPossible bool `protobuf:"varint,20,opt,name=rollback_possible,json=rollbackPossible,proto3" json:"rollback_possible,omitempty"`
+	// The unavailable logs with a replica on the node. Only GetStatus sets it, from v0.3.0 on.
+	UnavailableLogCount *uint32 `protobuf:"varint,21,opt,name=unavailable_log_count,json=unavailableLogCount,proto3,oneof" json:"unavailable_log_count,omitempty"`
 	// Why the node is slower than its peers: "network", "fsync", "apply" or "disk-space". Empty if it is not.
 	DegradedCause string `protobuf:"bytes,30,opt,name=degraded_cause,json=degradedCause,proto3" json:"degraded_cause,omitempty"`
 	// The time within which half of the node's peers answer on the replication connections. 0 if it is unknown.
@@ -912,6 +914,13 @@ func (x *NodeStatus) GetRollbackPossible() bool {
 		return x.RollbackPossible
 	}
 	return false
+}
+
+func (x *NodeStatus) GetUnavailableLogCount() uint32 {
+	if x != nil && x.UnavailableLogCount != nil {
+		return *x.UnavailableLogCount
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetDegradedCause() string {
@@ -4304,7 +4313,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12#\n" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12#\n" +
-	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\xc0\x06\n" +
+	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\x93\a\n" +
 	"\n" +
 	"NodeStatus\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.weir.v1.NodeR\x04node\x12\x1c\n" +
@@ -4327,9 +4336,11 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x13packet_loss_percent\x18\x11 \x01(\rR\x11packetLossPercent\x12.\n" +
 	"\x13max_cluster_version\x18\x12 \x01(\rR\x11maxClusterVersion\x12,\n" +
 	"\barchives\x18\x13 \x03(\v2\x10.weir.v1.ArchiveR\barchives\x12+\n" +
-	"\x11rollback_possible\x18\x14 \x01(\bR\x10rollbackPossible\x12%\n" +
+	"\x11rollback_possible\x18\x14 \x01(\bR\x10rollbackPossible\x127\n" +
+	"\x15unavailable_log_count\x18\x15 \x01(\rH\x00R\x13unavailableLogCount\x88\x01\x01\x12%\n" +
 	"\x0edegraded_cause\x18\x1e \x01(\tR\rdegradedCause\x12\"\n" +
-	"\rround_trip_ms\x18\x1f \x01(\x01R\vroundTripMs\"\x9a\x01\n" +
+	"\rround_trip_ms\x18\x1f \x01(\x01R\vroundTripMsB\x18\n" +
+	"\x16_unavailable_log_count\"\x9a\x01\n" +
 	"\aProblem\x12\x1a\n" +
 	"\bseverity\x18\x01 \x01(\tR\bseverity\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x12\n" +
@@ -4779,6 +4790,7 @@ func file_weir_v1_admin_proto_init() {
 		return
 	}
 	file_weir_v1_log_proto_init()
+	file_weir_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[15].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[29].OneofWrappers = []any{}
 	file_weir_v1_admin_proto_msgTypes[41].OneofWrappers = []any{}

@@ -61,13 +61,19 @@ func describeDrainProgress(status *weirv1.GetStatusResponse, name string) string
 		return "waiting: the server's catalog may be outdated"
 	case status.Nodes[index].LeaderCount > 0:
 		return fmt.Sprintf("waiting: %s leads %d logs", name, status.Nodes[index].LeaderCount)
-	case int(status.UnavailableLogCount) > len(status.Logs):
-		return fmt.Sprintf("waiting: %s may lead some of %d unavailable logs", name, status.UnavailableLogCount)
 	}
 	for _, log := range status.Logs {
 		if log.Health == "unavailable" && slices.Contains(log.Nodes, name) {
 			return fmt.Sprintf("waiting: %s may lead log %s, which is unavailable", name, log.Name)
 		}
+	}
+	// status.Logs may be truncated. A server before v0.3.0 reports only the count of the whole cluster.
+	unavailableLogCount := status.UnavailableLogCount
+	if count := status.Nodes[index].UnavailableLogCount; count != nil {
+		unavailableLogCount = *count
+	}
+	if unavailableLogCount > 0 && int(status.UnavailableLogCount) > len(status.Logs) {
+		return fmt.Sprintf("waiting: %s may lead some of %d unavailable logs", name, unavailableLogCount)
 	}
 	return ""
 }

@@ -28,6 +28,11 @@ func (f fakeAdmin) handleCall(_ any, stream grpc.ServerStream) error {
 			return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no leader of the catalog answered")
 		}
 		return stream.SendMsg(&weirv1.ListNodesResponse{Nodes: f.nodes})
+	case weirv1.AdminService_Verify_FullMethodName:
+		if f.nodes == nil {
+			return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the catalog's leader did not answer")
+		}
+		return stream.SendMsg(&weirv1.VerifyResponse{CheckedCount: 1})
 	case weirv1.AdminService_GetStatus_FullMethodName:
 		return stream.SendMsg(f.status)
 	case weirv1.AdminService_DescribeLog_FullMethodName:
@@ -97,6 +102,7 @@ func TestCommandsReportOnlyProvenResults(t *testing.T) {
 		expectedOutput string
 	}{
 		"listing at a later server":         {"node list", []fakeAdmin{{}, active}, "active"},
+		"verification at a later server":    {"verify orders", []fakeAdmin{{}, active}, "verified 1 logs"},
 		"decommissioning without a catalog": {"node decommission n4", []fakeAdmin{{}}, "waiting: no leader"},
 		"decommissioning at a later server": {"node decommission n4", []fakeAdmin{{}, active}, "n4 has left"},
 		"cancelled decommissioning":         {"node decommission n1", []fakeAdmin{active}, "error: n1 is active"},
@@ -116,5 +122,13 @@ func TestCommandsReportOnlyProvenResults(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			require.Contains(t, runUntilProgress(t, test.commandLine, test.servers), test.expectedOutput)
 		})
+	}
+}
+
+func TestDrainWaitsOnlyForUnlistedLogsOfItsNode(t *testing.T) {
+	for count, expectedOutput := range []string{"leads no logs", "may lead some of 1 unavailable logs"} {
+		server := newDrainingServer(60, "n3")
+		server.status.Nodes[0].UnavailableLogCount = new(uint32(count))
+		require.Contains(t, runUntilProgress(t, "node drain n1", []fakeAdmin{server}), expectedOutput)
 	}
 }

@@ -17,8 +17,12 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 		Long: "Succeed only if every log has its full number of voters, each has applied what was committed when the\n" +
 			"command began, and their stored data agree, by hashes recomputed from the bytes on disk.",
 	}
-	return options.setAdminAction(command, 10*time.Minute, func(ctx context.Context, admin weirv1.AdminServiceClient, names []string) error {
-		response, err := admin.Verify(ctx, &weirv1.VerifyRequest{Logs: names})
+	return setTimedAction(command, 10*time.Minute, func(ctx context.Context, names []string) error {
+		var response *weirv1.VerifyResponse
+		err := options.runQuery(func(admin weirv1.AdminServiceClient) (err error) {
+			response, err = admin.Verify(ctx, &weirv1.VerifyRequest{Logs: names})
+			return err
+		})
 		if err != nil {
 			return err
 		}

@@ -104,6 +104,8 @@ type nodeFindings struct {
 	// hosted logs have a replica on the node, which is out of step in behind logs and distrusted in suspect logs.
 	hosted, behind, suspect logList
 	lagBytes                uint64
+	// unavailableLogCount counts the hosted logs whose health is logUnavailable.
+	unavailableLogCount uint32
 	// slowApply logs have a replica on the node whose apply has long been behind.
 	slowApply logList
 	// fullBudgets has, for each of credit.StateNames, the logs for which the node has little or no more memory.
@@ -131,7 +133,7 @@ func buildStatus(surveyed *survey, logSearch string) *weirv1.GetStatusResponse {
 	}
 	ranked := b.rankLogs()
 	for _, entry := range ranked {
-		b.addLog(entry.view)
+		b.addLog(entry.view, entry.health)
 	}
 	b.listLogs(ranked, logSearch)
 	b.addLogProblem(severityCritical, "diverged", b.diverged,
@@ -170,7 +172,7 @@ func buildStatus(surveyed *survey, logSearch string) *weirv1.GetStatusResponse {
 	return response
 }
 
-func (b *statusBuilder) addLog(view *logView) {
+func (b *statusBuilder) addLog(view *logView, health logHealth) {
 	if view.log.Deleting {
 		b.deleting.add(view.log)
 		return
@@ -199,6 +201,9 @@ func (b *statusBuilder) addLog(view *logView) {
 			continue
 		}
 		findings.hosted.add(view.log)
+		if health == logUnavailable {
+			findings.unavailableLogCount++
+		}
 		findings.lagBytes += status.LagBytes
 		for resource, name := range credit.StateNames {
 			if slices.Contains(status.FullBudgets, name) {
@@ -271,5 +276,6 @@ func (b *statusBuilder) addNode(member *catalog.Node) {
 	}
 	status.Node = convertNode(b.state, member, int(findings.hosted.count))
 	status.LagBytes = findings.lagBytes
+	status.UnavailableLogCount = new(findings.unavailableLogCount)
 	b.response.Nodes = append(b.response.Nodes, status)
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -149,4 +150,23 @@ func TestRecoveryEstimateUsesTheCurrentEndOfTheStream(t *testing.T) {
 		require.Equal(t, test.expectedBytes, test.recovery.RemainingBytes, name)
 		require.Equal(t, test.expectedSeconds, test.recovery.RemainingSeconds, name)
 	}
+}
+
+func TestStatusCountsTheUnavailableLogsOfEachNode(t *testing.T) {
+	bubble.RunParallel(t, func(t *testing.T) {
+		c := startCluster(t, 3, time.Hour)
+		names := make([]string, 4*maxListedLogs)
+		for index := range names {
+			names[index] = fmt.Sprint("log-", index)
+		}
+		c.createLogs(1, names...)
+		c.waitUntilHealthy()
+		c.nodes[2].stop()
+		c.waitForStatus(func(t *assert.CollectT, status *weirv1.GetStatusResponse) {
+			require.Greater(t, int(status.UnavailableLogCount), len(status.Logs))
+			for index, expectedCount := range []uint32{0, 0, status.UnavailableLogCount} {
+				require.Equal(t, &expectedCount, status.Nodes[index].UnavailableLogCount, "index=%d", index)
+			}
+		})
+	})
 }

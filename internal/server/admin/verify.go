@@ -43,7 +43,7 @@ type verification struct {
 // began, and that their stored records agree. It waits for lagging replicas as long as they make progress.
 // Without names it also checks the catalog, which CheckedCount leaves out, and skips logs that are deleted meanwhile.
 func (s *Service) Verify(ctx context.Context, request *weirv1.VerifyRequest) (*weirv1.VerifyResponse, error) {
-	state, err := s.readCatalog(ctx)
+	local, err := s.readCatalogCopy(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -65,9 +65,9 @@ func (s *Service) Verify(ctx context.Context, request *weirv1.VerifyRequest) (*w
 		names := slices.Compact(slices.Sorted(slices.Values(request.Logs)))
 		logs = make([]*catalog.Log, len(names))
 		for i, name := range names {
-			logs[i], err = findLog(state, name)
+			logs[i], err = findLog(local.state, name)
 			if err != nil {
-				return nil, err
+				return nil, local.convertAbsence(err)
 			}
 		}
 		response.CheckedCount = uint32(len(logs))

@@ -34,6 +34,7 @@ func TestIsolatedNodeReportsNothingAsAbsent(t *testing.T) {
 		assertUnavailable(f, isolated.Admin.ListLogs, &weirv1.ListLogsRequest{})
 		assertUnavailable(f, isolated.Admin.ListTokens, &weirv1.ListTokensRequest{})
 		assertUnavailable(f, isolated.Admin.DescribeLog, &weirv1.DescribeLogRequest{Name: "later"})
+		assertUnavailable(f, isolated.Admin.Verify, &weirv1.VerifyRequest{Logs: []string{"later"}})
 		assertUnavailable(f, isolated.Admin.RecoverLog, &weirv1.RecoverLogRequest{Log: "later"})
 		assertUnavailable(f, isolated.Admin.TransferLeader, &weirv1.TransferLeaderRequest{Log: testLog, ToNode: added.Name})
 		assertUnavailable(f, isolated.Admin.ReadArchive, &weirv1.ReadArchiveRequest{Node: added.Name})
