@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -167,17 +168,35 @@ func (o *globalOptions) newAppenderFactory(
 	case "grpc":
 		return func() (loadgen.Appender, error) { return loadgen.NewGRPCAppender(o.servers, secrets) }, nil
 	case "http":
-		ctx, cancel := context.WithTimeout(ctx, defaultCallTimeout)
-		defer cancel()
-		response, err := cluster.Admin().ListNodes(ctx, &weirv1.ListNodesRequest{})
-		var addresses []string
-		for _, node := range response.GetNodes() {
-			addresses = append(addresses, node.HttpAddress)
-		}
+		addresses, err := fetchHTTPAddresses(ctx, cluster.Admin())
 		return func() (loadgen.Appender, error) { return loadgen.NewHTTPAppender(addresses, secrets), nil }, err
 	default:
 		return nil, fmt.Errorf("--protocol=%q is not stream, grpc, http or kafka", protocol)
 	}
+}
+
+// fetchHTTPAddresses returns the addresses of all nodes or, without the catalog's leader, of the reachable ones.
+func fetchHTTPAddresses(ctx context.Context, admin weirv1.AdminServiceClient) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, defaultCallTimeout)
+	defer cancel()
+	var addresses []string
+	response, err := admin.ListNodes(ctx, &weirv1.ListNodesRequest{})
+	for _, node := range response.GetNodes() {
+		addresses = append(addresses, node.HttpAddress)
+	}
+	if !isUnavailableResponse(err) {
+		return addresses, err
+	}
+	status, statusErr := admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
+	for _, node := range status.GetNodes() {
+		if node.Reachable {
+			addresses = append(addresses, node.Node.HttpAddress)
+		}
+	}
+	if len(addresses) == 0 {
+		return nil, cmp.Or(statusErr, err)
+	}
+	return addresses, nil
 }
 
 func newBenchMergeCommand(options *globalOptions) *cobra.Command {

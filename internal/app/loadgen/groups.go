@@ -19,16 +19,14 @@ func (r *run) assignGroups(ctx context.Context) error {
 	groups := make([]string, len(r.logs))
 	copy(groups, r.config.Groups)
 	if r.config.isGroupedByPlacement() {
-		unaffected, err := r.listUnaffectedLogs(ctx)
-		if err == nil {
-			err = r.forEachLog(ctx, prepareConcurrency, func(ctx context.Context, index int) (err error) {
-				groups[index] = groupUnaffected
-				if !unaffected[r.logs[index].name] {
-					groups[index], err = r.findGroup(ctx, r.logs[index].name)
-				}
-				return err
-			})
-		}
+		unaffected := r.listUnaffectedLogs(ctx)
+		err := r.forEachLog(ctx, prepareConcurrency, func(ctx context.Context, index int) (err error) {
+			groups[index] = groupUnaffected
+			if !unaffected[r.logs[index].name] {
+				groups[index], err = r.findGroup(ctx, r.logs[index].name)
+			}
+			return err
+		})
 		if err != nil {
 			return fmt.Errorf("group logs: %w", err)
 		}
@@ -41,7 +39,8 @@ func (r *run) assignGroups(ctx context.Context) error {
 }
 
 // listUnaffectedLogs spares a large cluster most calls of findGroup, each of which asks every replica.
-func (r *run) listUnaffectedLogs(ctx context.Context) (map[string]bool, error) {
+// The result is incomplete if ListLogs fails, as it does without the catalog's leader. findGroup covers the rest.
+func (r *run) listUnaffectedLogs(ctx context.Context) map[string]bool {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	unaffected := map[string]bool{}
@@ -49,14 +48,14 @@ func (r *run) listUnaffectedLogs(ctx context.Context) (map[string]bool, error) {
 	for hasMore := len(r.config.GroupByNodes) > 0; hasMore; hasMore = request.PageToken != "" {
 		page, err := r.client.Admin().ListLogs(ctx, request)
 		if err != nil {
-			return nil, err
+			break
 		}
 		for _, log := range page.Logs {
 			unaffected[log.Name] = countCommonNodes(log.Nodes, r.config.GroupByNodes) == 0
 		}
 		request.PageToken = page.NextPageToken
 	}
-	return unaffected, nil
+	return unaffected
 }
 
 func (r *run) findGroup(ctx context.Context, log string) (string, error) {

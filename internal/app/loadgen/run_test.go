@@ -215,3 +215,14 @@ func TestInvalidConfig(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+// clienttest refuses ListLogs and answers DescribeLog, as does a node without the catalog's leader.
+func TestLogsAreGroupedByNodesWithoutAListing(t *testing.T) {
+	t.Parallel()
+	_, c := startCluster(t)
+	config := newTestConfig()
+	config.GroupByNodes = []string{"n2"}
+	result, err := Run(t.Context(), c, config)
+	require.NoError(t, err)
+	require.EqualValues(t, 100, result.Groups[groupUnaffected].Offered)
+}
