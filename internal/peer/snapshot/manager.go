@@ -50,7 +50,10 @@ type Manager struct {
 	mutex      sync.Mutex
 	recoveries map[ids.LogID]*recovery
 	sources    map[ids.NodeID]*sourceNode
-	// totalTransfer measures receivedBytes since there was last no recovery.
+	// importedBytes is the part of receivedBytes that the store accepted, most recently at importTime.
+	importedBytes uint64
+	importTime    time.Duration
+	// totalTransfer measures importedBytes since there was last no recovery, or the store last refused every chunk.
 	totalTransfer rateMeter
 }
 
@@ -188,9 +191,22 @@ func (m *Manager) measureTotalRate() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if now := m.readClock(); len(m.recoveries) == 0 {
-		m.totalTransfer = rateMeter{startTime: now, startValue: m.receivedBytes.Load()}
+		m.totalTransfer = rateMeter{startTime: now, startValue: m.importedBytes}
 	} else {
-		m.totalTransfer.recordValue(now, m.receivedBytes.Load())
+		m.totalTransfer.recordValue(now, m.importedBytes)
+	}
+}
+
+// recordImport notes the store's result for a chunk of byteCount bytes. If the store accepts nothing, as on a full
+// disk, the total rate becomes 0 at once: a rate that decays would throttle writers ever more for no gain.
+func (m *Manager) recordImport(byteCount int, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if now := m.readClock(); err == nil {
+		m.importedBytes += uint64(byteCount)
+		m.importTime = now
+	} else if now-m.importTime >= rateWindow {
+		m.totalTransfer = rateMeter{startTime: now, startValue: m.importedBytes}
 	}
 }
 

@@ -157,6 +157,7 @@ func (r *recovery) pullOnce(ctx context.Context, source ids.NodeID) (*checkpoint
 	}
 	return m.pullChunks(ctx, source, request, func(chunk store.Chunk, sourceTime time.Duration) error {
 		position, err := m.config.Store.Import(ctx, request.Log, chunk)
+		m.recordImport(len(chunk.Frames), err)
 		if err != nil {
 			return err
 		}

@@ -68,3 +68,27 @@ func TestRecoveryThatIsSlowerThanThrottledWritersEnds(t *testing.T) {
 		require.Equal(t, result.Busy, result.CountMissed())
 	})
 }
+
+func TestRecoveryOnAFullDiskThrottlesNoWriter(t *testing.T) {
+	t.Parallel()
+	virtual.Run(t, newRecoveryOptions(true), func(t *testing.T, c *virtual.Cluster) {
+		load := newRecoveryLoad(25 * time.Second)
+		result := runUnderLoad(t, c, load, func() {
+			follower := c.FindReplicas(load.FormatLogName(0))[1]
+			setFaults := func(faults *weirv1.Faults) {
+				_, err := follower.Admin.SetFaults(t.Context(), &weirv1.SetFaultsRequest{Node: follower.Name, Faults: faults})
+				require.NoError(t, err)
+			}
+			follower.Disk.SetSpeed(disk.Speed{BytesPerSecond: 1})
+			time.Sleep(3 * time.Second)
+			follower.Disk.SetSpeed(disk.Speed{SyncLatency: time.Millisecond})
+			setFaults(&weirv1.Faults{NetworkBytesPerSecond: new(uint64(loadBytesPerSecond / 2))})
+			time.Sleep(10 * time.Second)
+			setFaults(&weirv1.Faults{DiskFull: new(true)})
+		})
+		require.Positive(t, result.Busy)
+		for _, interval := range result.Seconds[18:] {
+			require.Zero(t, interval.CountMissed(), "second=%d", interval.Second)
+		}
+	})
+}
