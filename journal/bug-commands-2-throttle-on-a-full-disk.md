@@ -1,4 +1,4 @@
-# commands-4: a recovery on a full disk kept throttling the writers
+# commands-2: a recovery on a full disk kept throttling the writers
 
 **Found by** the independent test of commands.
 

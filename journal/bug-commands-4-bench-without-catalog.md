@@ -1,4 +1,4 @@
-# commands-3: `weir bench` needed the catalog's leader with some flags
+# commands-4: `weir bench` needed the catalog's leader with some flags
 
 **Found by** the independent test of commands.
 

@@ -1,4 +1,4 @@
-# commands-2: `weir verify NAME` called an existing log absent
+# commands-3: `weir verify NAME` called an existing log absent
 
 **Found by** the independent test of commands.
 
