@@ -11,6 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/store"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // salvageIndexShift turns a replica's generation into an index beyond all that earlier replicas can have reached.
@@ -110,10 +111,28 @@ func (n *Node) ForceSoleVoter(
 	if err := n.archiveUnlinkedRecords(log, logName, endOffset); err != nil {
 		return fmt.Errorf("archive the records after the damage of log=%d: %w", log, err)
 	}
-	defer n.saveDivergenceMark(log)
-	return n.ModifyReplica(log, func(r *replica.Replica) {
+	err = n.ModifyReplica(log, func(r *replica.Replica) {
 		r.ForceSoleVoter()
 	})
+	n.saveDivergenceMark(log)
+	if err == nil {
+		n.saveRollbackExemption(ctx, log)
+	}
+	return err
+}
+
+// saveRollbackExemption waits until the forced replica of log leads, and then updates the rollback mark, so that a
+// restart does not make it suspect again. After progressInterval it leaves that to the periodic update.
+func (n *Node) saveRollbackExemption(ctx context.Context, log ids.LogID) {
+	const pollInterval = 5 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, progressInterval)
+	defer cancel()
+	for n.IsRollbackPossible() && timer.Wait(ctx, pollInterval) {
+		if statuses := n.ReplicaStatuses(log); len(statuses) > 0 && statuses[0].Role == replica.RoleLeader {
+			n.maybeClearRollbackMark()
+			return
+		}
+	}
 }
 
 func (n *Node) salvageRecords(ctx context.Context, log ids.LogID, settings catalog.Settings) error {

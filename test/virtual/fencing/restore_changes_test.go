@@ -253,3 +253,16 @@ func TestLogThatIsCreatedRightAfterARestoreIsAvailable(t *testing.T) {
 		f.appendValues(f.Nodes[0], "orders", "first")
 	})
 }
+
+func TestRecoveredLogSurvivesAnImmediateRestart(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		holder := f.createUnreplicatedLog()
+		f.restoreNodes(f.backUpNodes(backupSet{}, holder), holder)
+		f.recoverLogs(holder, unreplicatedLog)
+		holder.Kill()
+		holder.Start()
+		time.Sleep(healTime)
+		require.NoError(t, f.tryAppend(holder, unreplicatedLog, "restarted"))
+		f.requireValues(unreplicatedLog, "only", "restarted")
+	})
+}
