@@ -13,6 +13,9 @@ records that no replica had, and the leader proposed the same trim for ever. The
 The leader trims to the last mark below that offset, inserts a mark at it, and trims again. Inserting needs cluster version 3, so a
 receiver frees nothing below that version.
 
+A receiver that was recovered without a restart also remembered the source's trim, and a full disk later removed more segments that
+the recovered log retained. It now forgets that trim when it has applied the recovery.
+
 ## Rejected designs
 
 Rounding up to the next mark can remove unexpired records: the source may have trimmed to a mark that the receiver lacks, and appends can
@@ -24,4 +27,5 @@ Reads from the start and new replicas wait for up to three control entries, whic
 
 ## Tests
 
-`TestLeaderTrimsExactlyToItsFirstStoredOffset` and `TestRecoveryFromAReplicaThatFreedSomeSegmentsKeepsTheOthers`.
+`TestLeaderTrimsExactlyToItsFirstStoredOffset`, `TestRecoveryFromAReplicaThatFreedSomeSegmentsKeepsTheOthers` and
+`TestSourceTrimRemovesNothingMoreAfterAForcedRecovery`. The second at first passed without the fix, because its segment began at a mark.

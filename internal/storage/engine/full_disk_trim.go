@@ -14,12 +14,13 @@ type stalledTrim struct {
 
 // AnnounceTrim reports, without blocking, a committed and locally durable trim to firstOffset that is yet to be submitted.
 func (a *applier) AnnounceTrim(id ids.LogID, firstOffset uint64) {
-	a.updateLog(id, func(log *appliedLog) { log.committedFirstOffset = firstOffset })
+	a.updateLog(id, func(log *appliedLog) { log.committedFirstOffset, log.sourceTrimTerm = firstOffset, 0 })
 }
 
 // requestStalledTrim makes the next checkpoint of l call removeTrimmedSegments, unless an earlier one had the same input.
 // It requires logTable.mutex.
 func (l *appliedLog) requestStalledTrim() {
+	l.dropStaleSourceTrim()
 	requested := stalledTrim{firstOffset: l.committedFirstOffset, durableIndex: l.durableIndex}
 	if requested.firstOffset > 0 && requested != l.stalledTrim {
 		l.stalledTrim = requested

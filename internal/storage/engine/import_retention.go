@@ -48,11 +48,21 @@ func (im *importer) AnnounceSourceTrim(id ids.LogID, trim SourceTrim) {
 		}
 		// A forced recovery of this replica may assign the offsets after its applied end again.
 		if firstOffset := min(trim.FirstOffset, applied.extent.End.Offset); firstOffset > applied.firstOffset {
+			log.dropStaleSourceTrim()
 			log.committedFirstOffset = max(log.committedFirstOffset, firstOffset)
+			log.sourceTrimTerm = trim.Term
 			log.requestStalledTrim()
 			im.checkpointer.scheduleCheckpoint(log)
 		}
 	})
+}
+
+// dropStaleSourceTrim forgets a source's trim once a forced recovery is applied, whose history may lack that trim.
+// It requires logTable.mutex.
+func (l *appliedLog) dropStaleSourceTrim() {
+	if l.sourceTrimTerm != 0 && !raft.IsSameTermGeneration(l.sourceTrimTerm, l.view.Load().term) {
+		l.committedFirstOffset, l.sourceTrimTerm = 0, 0
+	}
 }
 
 // TrimImport removes the imported segments below firstOffset, the first retained offset of a source on the same

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -141,4 +143,29 @@ func TestSourceTrimRemovesRecordsWhoseKeysExpiredDuringTheOutage(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, h.sequencer.FirstOffset(), status.NextOffset)
 	knownbug.ExpectFailure(t, "audit-4", func(t require.TestingT) { require.Zero(t, status.StoredBytes) })
+}
+
+func TestSourceTrimRemovesNothingMoreAfterAForcedRecovery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHistory(t, 1, 600)
+		h.addTrim(t)
+		fs := vfs.NewMemFS()
+		receiver := startReplica(t, fs, h, 300)
+		defer time.Sleep(time.Second) // The flusher ends after the close of its store.
+		defer receiver.close()
+		receiver.waitForTrim()
+		receiver.announceTrim(h, func(*SourceTrim) {}) // Live keys limit the removal.
+		expectedOffset := receiver.GetFirstStoredOffset(testLog)
+		for index := 300; index < len(h.entries); index++ {
+			h.entries[index].Term += 1 << 62
+		}
+		receiver.applyUpTo(testLog, h, 580)
+		receiver.waitForTrim()
+		failStoreWrites(fs)
+		receiver.submitRange(testLog, h, 580, 600)
+		receiver.waitForIndex(receiver.applied, testLog, 600)
+		receiver.RequestCheckpoint(testLog)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, expectedOffset, receiver.GetFirstStoredOffset(testLog))
+	})
 }

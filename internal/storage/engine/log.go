@@ -68,6 +68,8 @@ type appliedLog struct {
 	durableIndex                           uint64
 	// committedFirstOffset comes from AnnounceTrim or AnnounceSourceTrim, or is 0.
 	committedFirstOffset uint64
+	// sourceTrimTerm is SourceTrim.Term if AnnounceSourceTrim was the last to set committedFirstOffset, and otherwise 0.
+	sourceTrimTerm uint64
 	// stalledTrim is the last request for removeTrimmedSegments. needsStalledTrim means that no checkpoint has taken it.
 	stalledTrim      stalledTrim
 	needsStalledTrim bool

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/core/replica"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/test/virtual"
 )
@@ -93,9 +94,10 @@ func TestRecoveryFromAReplicaThatFreedExpiredRecordsGetsNewReplicas(t *testing.T
 
 func TestRecoveryFromAReplicaThatFreedSomeSegmentsKeepsTheOthers(t *testing.T) {
 	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
-		const secondSegmentOffset = 69 // 68 large values fill a segment.
-		f.appendRepeatedly(testLog, secondSegmentOffset-2, largeValueBytes)
-		f.appendLargeValue(t)
+		const secondSegmentOffset = 70 // 69 values of 980,000 bytes fill a segment, and end between two marks.
+		time.Sleep(replica.DefaultKeyWindow + checkpointTime)
+		// A pause after these appends would put a mark at secondSegmentOffset.
+		f.appendRepeatedly(testLog, secondSegmentOffset-1, 980_000)
 		f.appendValues(f.FindLeader(testLog), testLog, "keyed") // Its live key keeps the second segment.
 		time.Sleep(checkpointTime)
 		f.recoverFromSnapshotReceiver(t)
