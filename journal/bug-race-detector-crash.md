@@ -1,0 +1,15 @@
+# The race detector crashed in virtual time
+
+Found by one CI run: `internal/server/admin` ended with SIGSEGV in ThreadSanitizer's `SlotLock`, called from `runtime.(*timer).maybeRunChan`.
+Sixteen repeats passed.
+
+## Cause
+
+In Go 1.26.8, `unlockAndRun` uses one race context for all timers of a synctest bubble, and two threads can run expired channel timers at once.
+That is from reading the runtime. [Go issue 78156](https://github.com/golang/go/issues/78156) reports a similar crash.
+
+## Options
+
+- `GOMAXPROCS=1` would prevent it, but `test/virtual` already takes many minutes on ten threads.
+- An overlay of the runtime would tie CI to one patch release.
+- **Chosen:** `.ci/run` repeats the crashed packages once, and only if no test failed or panicked and no race was reported.
