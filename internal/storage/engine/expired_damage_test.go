@@ -100,3 +100,20 @@ func TestScrubTakesNoStartOfAnotherHistory(t *testing.T) {
 	n.waitForTrim()
 	require.Equal(t, expected, listSegments(t, fs))
 }
+
+func TestDamagedExpiredRecordHidesNoRetainedOneAfterARestart(t *testing.T) {
+	h := newTrimmedHistory(t, 1)
+	fs := vfs.NewMemFS()
+	n := startLongSegmentReplica(t, fs, h)
+	for _, appendCount := range []int{0, 0, 20, 0} {
+		n.close()
+		require.NoError(t, fs.SyncAll(storePath))
+		fs = fs.CrashClone(nil)
+		require.NoError(t, fs.SetUnreadable(listSegments(t, fs)[0], 0, 100))
+		h.addAppends(t, appendCount, 100)
+		n = startLongSegmentReplica(t, fs, h)
+		n.requireRetainedRecords(testLog, h)
+		_, err := n.ComputeHash(t.Context(), testLog, h.sequencer.NextOffset())
+		require.ErrorIs(t, err, store.ErrCorrupt, "a verification still reports the damage")
+	}
+}

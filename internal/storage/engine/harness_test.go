@@ -252,6 +252,15 @@ func startReplica(t testing.TB, fs vfs.FS, h *history, index uint64) *testNode {
 // requireHistory checks that log holds exactly the retained records of h, and returns its hash.
 func (n *testNode) requireHistory(log ids.LogID, h *history) uint64 {
 	n.t.Helper()
+	n.requireRetainedRecords(log, h)
+	hash, err := n.ComputeHash(context.Background(), log, h.sequencer.NextOffset())
+	require.NoError(n.t, err)
+	return hash
+}
+
+// requireRetainedRecords checks a read and a key lookup of log against h.
+func (n *testNode) requireRetainedRecords(log ids.LogID, h *history) {
+	n.t.Helper()
 	first := h.sequencer.FirstOffset()
 	next := h.sequencer.NextOffset()
 	records, err := n.Read(log, first, math.MaxUint64, math.MaxInt, math.MaxInt)
@@ -263,10 +272,6 @@ func (n *testNode) requireHistory(log ids.LogID, h *history) uint64 {
 	records, err = n.LookupKey(log, []byte("key-1"), next, math.MaxInt, math.MaxInt)
 	require.NoError(n.t, err)
 	require.Equal(n.t, expected, records)
-
-	hash, err := n.ComputeHash(context.Background(), log, next)
-	require.NoError(n.t, err)
-	return hash
 }
 
 // pull imports at most chunkCount chunks from source and returns the number of bytes.

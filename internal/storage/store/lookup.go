@@ -61,6 +61,12 @@ func (k *keySearch) searchSegment(v view) (needsMore bool, err error) {
 	}
 	matched := new(v)
 	loadStarts := sync.OnceValue(func() []Position { return k.store.loadStarts(v) })
+	if k.From > v.start.Offset {
+		// Damage in the expired blocks must not fail the lookup.
+		start := v.findScanStart(func(p Position) bool { return p.Offset > k.From }, loadStarts)
+		expiredCount, _ := slices.BinarySearch(candidates, start.Byte)
+		candidates = candidates[expiredCount:]
+	}
 	for len(candidates) > 0 && err == nil && !k.isFull {
 		lastByte := candidates[len(candidates)-1]
 		from := v.findScanStart(func(p Position) bool { return p.Byte > lastByte }, loadStarts)

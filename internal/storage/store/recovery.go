@@ -51,9 +51,18 @@ func (s *segment) isSealedAt(end Position) bool {
 	return err == nil
 }
 
+// endsSealedAt reports whether s is sealed at end, and its file reaches end and has no frame there.
+func (s *segment) endsSealedAt(end Position, fileEnd uint64) bool {
+	if end.Byte <= s.start.Byte || end.Byte > fileEnd || !s.isSealedAt(end) {
+		return false
+	}
+	hasFrame, err := s.hasFrameAt(end, fileEnd)
+	return err == nil && !hasFrame
+}
+
 // recoverActive finds the end of the last segment, at or before stream byte limit. It reads only the frames beyond
 // durable and the import mark, so its cost does not depend on the segment's length. If the file does not reach
-// durable, it closes the segment there and begins another.
+// durable, or ends there and is sealed, it closes the segment there and begins another.
 func (s *Store) recoverActive(durable Position, limit uint64, lastBlock []byte) error {
 	active := s.getActive()
 	fileSize, err := active.data.getSize()
@@ -66,7 +75,9 @@ func (s *Store) recoverActive(durable Position, limit uint64, lastBlock []byte) 
 	// While the buffer is empty and at the end of the file, all reads go to the file.
 	active.buffer = writeBuffer{start: fileSize, end: fileSize}
 	marked, hasMark := active.readImportMark(min(fileEnd, limit))
-	if !hasMark && !s.isInspection {
+	// The empty successor of a sealed segment has no file. The index must stay, because no rebuild passes damage.
+	isSealed := !hasMark && !s.isInspection && active.endsSealedAt(durable, fileEnd)
+	if !hasMark && !s.isInspection && !isSealed {
 		if err := active.sealed.shrink(0); err != nil {
 			return err
 		}
@@ -85,6 +96,12 @@ func (s *Store) recoverActive(durable Position, limit uint64, lastBlock []byte) 
 		}
 		active.end = durable
 		active.recentStart = durable
+	}
+	if isSealed {
+		active.setEnd(durable)
+		active.isSealed = true
+		s.beginSegment()
+		return nil
 	}
 	if hasMark && marked.Byte > active.end.Byte {
 		active.end = marked
