@@ -11,6 +11,6 @@ rebuild stopped at the damage. The new test also showed that a key lookup read t
 ## Fix
 
 A last segment stays sealed if its index ends at the checkpoint and no frame follows. A lookup skips the index blocks before the first
-retained offset. Damage within that offset's block remains [space-2](bug-space-2-records-behind-damage.md).
+retained offset. So does a read by time, which an independent test of this fix found missing (restarts-1). Damage within that offset's block remains [space-2](bug-space-2-records-behind-damage.md).
 
 The cost is one more attempt to read the index when a store opens. The test is `TestDamagedExpiredRecordHidesNoRetainedOneAfterARestart`.

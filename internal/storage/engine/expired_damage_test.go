@@ -113,7 +113,10 @@ func TestDamagedExpiredRecordHidesNoRetainedOneAfterARestart(t *testing.T) {
 		h.addAppends(t, appendCount, 100)
 		n = startLongSegmentReplica(t, fs, h)
 		n.requireRetainedRecords(testLog, h)
-		_, err := n.ComputeHash(t.Context(), testLog, h.sequencer.NextOffset())
+		offset, _, err := n.FindOffsetByTime(testLog, 0)
+		require.NoError(t, err)
+		require.Equal(t, h.sequencer.FirstOffset(), offset)
+		_, err = n.ComputeHash(t.Context(), testLog, h.sequencer.NextOffset())
 		require.ErrorIs(t, err, store.ErrCorrupt, "a verification still reports the damage")
 	}
 }

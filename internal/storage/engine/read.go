@@ -87,7 +87,7 @@ func (e *Engine) Read(id ids.LogID, from, limit uint64, maxRecords, maxBytes int
 // record has one, it returns the next offset and false.
 func (e *Engine) FindOffsetByTime(id ids.LogID, timestamp int64) (offset uint64, found bool, err error) {
 	err = e.readView(id, func(v *view) error {
-		position, err := v.store.SeekTime(timestamp, v.extent.End)
+		position, err := v.store.SeekTime(timestamp, v.firstOffset, v.extent.End)
 		offset = max(position.Offset, v.firstOffset)
 		found = offset < v.extent.End.Offset
 		return err

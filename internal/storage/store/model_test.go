@@ -115,7 +115,7 @@ func (m *model) checkReads(t testing.TB, s *Store, extent Extent, onError func(e
 		check(m.records[from:from+uint64(len(records))], records, err)
 
 		timestamp := m.records[from].Timestamp
-		position, err := s.SeekTime(timestamp, limit)
+		position, err := s.SeekTime(timestamp, 0, limit)
 		expected := first + uint64(slices.IndexFunc(m.records[first:], func(r record.Stored) bool { return r.Timestamp >= timestamp }))
 		if err == nil && expected < position.Offset && position.Offset <= s.Extent().Start.Offset {
 			err = ErrTrimmed

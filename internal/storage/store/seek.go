@@ -179,9 +179,11 @@ func (s *Store) isBuffered(offset uint64) bool {
 	return offset >= s.flushedEnd.Offset && s.flushedEnd.Byte >= active.start.Byte+active.buffer.start
 }
 
-// SeekTime returns the start of the first retained frame whose timestamp is at least timestamp, or limit.
-func (s *Store) SeekTime(timestamp int64, limit Position) (Position, error) {
-	return s.seek(limit, func(p Position) bool { return p.Timestamp >= timestamp }, func(Position) bool { return false })
+// SeekTime returns the start of the first frame that ends after firstOffset and whose timestamp is at least timestamp,
+// or limit.
+func (s *Store) SeekTime(timestamp int64, firstOffset uint64, limit Position) (Position, error) {
+	isMatch := func(p Position) bool { return p.Timestamp >= timestamp && p.Offset > firstOffset }
+	return s.seek(limit, isMatch, func(Position) bool { return false })
 }
 
 // CheckPosition returns ErrDiverged unless position, which is not beyond the store's end, is on the stream.
