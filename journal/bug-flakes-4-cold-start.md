@@ -1,9 +1,9 @@
-# A cold start admitted more than a slow disk could commit (cold-start) (partly open)
+# A cold start admitted more than a slow disk could commit (cold-start) (open)
 
 - **Found by** `TestColdStartOnDisksOfThreeMegabytesPerSecond`. Above the peak it failed 2 of about 100 runs: once on goodput, once on quiet logs.
 - **Cause:** Startup kept its limit of 2 MiB, or went to Steady's 4 MiB, until the mean delay showed a long queue. That mean trails the queue, and apply
   had not yet taken its half of the disk. The excess reached into the measured seconds. In 3 of 20 runs, over 2,000 appends timed out.
-- **Fix:** once appends queue at a rate that cannot drain 2 MiB in time, the limit follows the capacity, from 512 KiB, and the state stays Startup.
+- **Attempted fix (ba35f48):** once appends queue at a rate that cannot drain 2 MiB in time, the limit follows the capacity, from 512 KiB, and the state stays Startup.
   An overload that begins there allows a queue of 200 ms instead of 700.
 - **Cost:** a node that has committed little, and whose last commits were slow, refuses a burst sooner.
 - **Test:** `TestStartupAdmitsNoLargeBurstOnTopOfAQueue`, for the first part. The second has only the runs below.
@@ -17,7 +17,13 @@
 | The first part of the fix | 150 | 1,261 | 1,225 | See below |
 | **Both parts** | 30 | 1,274 | 1,236 | |
 
-## Open
+## Why it was undone (handover-2)
+
+An independent test raised the network delay to 70 ms during Startup, and then the load from 0.8 to 8 MB/s. The fix took the low rate for the capacity
+and the delay for a queue: 505 to 2,496 appends got `busy` in 5 of 5 runs, and none without it. Refusing a load that the node can carry is worse than
+timeouts in an overload. The test is now an expected failure.
+
+## Other observations with the fix
 
 - `TestColdStartOnDisksWithSlowFsyncsAndLittleBandwidthTimesNothingOut` has little margin. Before, 0 of 428 runs failed, but four waits were above
   1.94 s of the 2 s. With the first part alone, 5 of about 450 failed, which led to the second. With both, 1 of 478 had 6 timeouts.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/saltmarsh/weir/internal/core/sequencer"
 	"github.com/saltmarsh/weir/internal/ids"
+	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 // fillLimit admits appends to log until one is refused.
@@ -87,7 +88,9 @@ func TestStartupAdmitsNoLargeBurstOnTopOfAQueue(t *testing.T) {
 		m.offerLoad(4000, 200*time.Millisecond)
 		require.Zero(t, m.offerLoad(2500, duration).refusedCount)
 		m.offerLoad(100_000, 100*time.Millisecond)
-		assert.Less(t, m.serverFreeTime-m.now, time.Second, "duration=%v", duration)
+		knownbug.ExpectFailure(t, "cold-start", func(t require.TestingT) {
+			assert.Less(t, m.serverFreeTime-m.now, time.Second, "duration=%v", duration)
+		})
 	}
 }
 
