@@ -134,6 +134,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [audit-1: a leader that missed a move and a raised retention removes records](bug-audit-1-missed-move.md)
 - [audit-2: an idle log never expired if its leader changed more often than its retention age](bug-audit-2-idle-log-never-expires.md)
 - [audit-3: a new `Tail` of an existing log gets `NOT_FOUND`](bug-audit-3-new-tail.md)
+- [audit-4: a snapshot needs twice the retention (partly open)](bug-audit-4-snapshot-space.md)
 - [backups-1: a restore discards a WAL because one log has changed its replicas](bug-backups-1-discarded-wal.md)
 - [backups-2: a restore deletes a log that moved between two copies](bug-backups-2-moved-log.md)
 - [backups-3: a recovered log waits again after a restart](bug-backups-3-recovered-log-waits.md)
@@ -158,6 +159,10 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [clients-8: the only request with a key gets `duplicate: true`](bug-clients-8-false-duplicate-flag.md)
 - [clients-9: a reader with short timeouts does not resume](bug-clients-9-short-polls.md)
 - [A large append is sent again while it is still being transmitted](bug-clients-lead-slow-uplink.md)
+- [commands-1: `weir node drain` waited for logs of other nodes](bug-commands-1-drain-waits-for-other-logs.md)
+- [commands-2: a recovery on a full disk kept throttling the writers](bug-commands-2-throttle-on-a-full-disk.md)
+- [commands-3: `weir verify NAME` called an existing log absent](bug-commands-3-verify-absent-log.md)
+- [commands-4: `weir bench` needed the catalog's leader with some flags](bug-commands-4-bench-without-catalog.md)
 - [Twelve contradictions between the documents](bug-contradictions-of-the-docs.md)
 - [copies-2: `log recover --possible-loss` omitted a log that shrank after the copy](bug-copies-2-shrunk-log.md)
 - [core-1: a log at its key limit refuses new keys for a whole window](bug-core-1-keys-busy.md)
@@ -167,12 +172,15 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A decommissioning finished before the node had made its archive](bug-design-review-pending-archive.md)
 - [A log update was confirmed by another log, or accepted during a deletion](bug-design-review-update-by-name.md)
 - [early-creation: a log that is created right after a restore waits for an operator (open)](bug-early-creation-after-a-restore.md)
+- [early-restart: a restart right after `weir log recover` made a restored log wait again](bug-early-restart.md)
+- [expiry-1: a recovery from a partly freed replica never completes its trim](bug-expiry-1-partial-trim.md)
+- [expiry-2: after a restart, damage to an expired record hides the retained ones](bug-expiry-2-discarded-index.md)
 - [field-1: a node forwards calls to another cluster](bug-field-1-foreign-cluster.md)
 - [field-2: a node never joins through a DNS name of several addresses](bug-field-2-join-name.md)
 - [A recovery under `--throttle-writers` never ended (flakes-1)](bug-flakes-1-throttle-between-rounds.md)
 - [Leader load stays uneven at low rates (uneven-low-load) (open)](bug-flakes-2-low-load-balance.md)
 - [`hung-disk-replaced` got `busy` on a loaded machine (flakes-3)](bug-flakes-3-checkpoint-waits-for-window.md)
-- [A cold start admitted more than a slow disk could commit (cold-start) (partly open)](bug-flakes-4-cold-start.md)
+- [A cold start admitted more than a slow disk could commit (cold-start) (open)](bug-flakes-4-cold-start.md)
 - [A test of an unreadable last write fails at random](bug-flaky-last-write-test.md)
 - [flow-1: a follower of a log with many idempotency keys installs snapshots forever](bug-flow-1-keyed-snapshot-loop.md)
 - [flow-2: a leader with a hung disk stays while a follower needs its WAL](bug-flow-2-hung-leader.md)
@@ -180,6 +188,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [flow-4: `weir status` exits with 0 for a log that cannot commit](bug-flow-4-stalled-log-status.md)
 - [flow-5: a long recovery ignores retention and fills the disk](bug-flow-5-recovery-ignores-retention.md)
 - [flow-6: `--throttle-writers` does nothing over many logs](bug-flow-6-throttle-over-many-logs.md)
+- [foreign-frames: a foreign frame raises the end of a store without a WAL (open)](bug-foreign-frames-inflated-end.md)
 - [A group log blocked the decommissioning of a fifth node](bug-group-log-blocks-decommissioning.md)
 - [groups-1, groups-4: the fix of kafka-log-6 stored KafkaJS batches twice](bug-groups-1-rewound-duplicate.md)
 - [An unfinished deletion deleted later offsets (groups-2, groups-3)](bug-groups-2-unfinished-deletion.md)
@@ -191,6 +200,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [guards-6: idle streams of a revoked token never end](bug-guards-6-idle-revoked-calls.md)
 - [guards-7: queued Kafka requests are outside every budget](bug-guards-7-queued-kafka-requests.md)
 - [guards-8: a malformed HTTP request deletes a log or gets 500](bug-guards-8-unclean-path.md)
+- [handover-1: a hand-over to very slow followers fails appends (open)](bug-handover-1-slow-successor.md)
 - [history-1: a follower with a hung disk blocks an election (open)](bug-history-1-hung-voter.md)
 - [history-2: a move to a hung disk blocks later repairs](bug-history-2-stalled-move.md)
 - [history-3: a power loss during a slow fsync makes a directory suspect](bug-history-3-slow-fsync-suspect.md)
@@ -198,7 +208,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [journal-1: two recoveries of one copy repeat log IDs and generations](bug-journal-1-repeated-recovery.md)
 - [journal-10: a delayed plain request takes effect late (open)](bug-journal-10-plain-requests.md)
 - [journal-11: a cluster without a replica of the catalog cannot be recovered](bug-journal-11-lost-catalog-voter.md)
-- [journal-12: a shorter retention frees nothing on a full disk (partly open)](bug-journal-12-retention-on-a-full-disk.md)
+- [journal-12: a shorter retention frees nothing on a full disk](bug-journal-12-retention-on-a-full-disk.md)
 - [journal-13: a snapshot does not converge while its source's fsyncs keep stalling](bug-journal-13-stalling-source.md)
 - [journal-14: logs wait at a failover for a follower with a full backlog (open)](bug-journal-14-reserve-at-failover.md)
 - [journal-15: a hand-over misses deadlines when all fsyncs are slow (open)](bug-journal-15-slow-fsyncs-everywhere.md)
@@ -266,6 +276,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [procedures-4: `log recover` cannot repair an inherited store](bug-procedures-4-repair-without-peer.md)
 - [procedures-5: a former majority on v0.2.0 never stops once the cluster version is 3](bug-procedures-5-removed-older-nodes.md)
 - [procedures-6: a replica on an inherited store without its first segment never catches up](bug-procedures-6-inherited-store-without-front.md)
+- [The race detector crashed in virtual time](bug-race-detector-crash.md)
 - [`log recover` overlooked nodes that had returned up to 300 ms earlier](bug-recovery-during-a-backoff.md)
 - [recovery-offset: `log recover --yes` continues from an earlier offset than it has shown](bug-recovery-offset-below-its-plan.md)
 - [`log recover` was refused just after a recovery of the catalog](bug-recovery-refused-after-catalog.md)
@@ -278,6 +289,8 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [A stale node created a group log with one replica](bug-review-leads-6-group-log-replicas.md)
 - [seeded-1: one full or hung disk stops a log whose other replicas are slower](bug-seeded-1-degraded-successor.md)
 - [seeded-2: the status calls a running node unreachable](bug-seeded-2-stale-connection.md)
+- [space-1: damage in expired records blocks the move of a sole replica](bug-space-1-expired-damage-of-a-sole-replica.md)
+- [space-2: intact records after unrepaired damage are unreadable (open)](bug-space-2-records-behind-damage.md)
 - [stalls-1: a disk that hangs while its WAL is idle looks healthy](bug-stalls-1-hung-seal.md)
 - [storage-1: damage in expired records blocks repairs](bug-storage-1-expired-damage.md)
 - [storage-2: outside ext4 and XFS, a node with a corrupt WAL never starts](bug-storage-2-rejoin-without-syncfs.md)
@@ -289,6 +302,7 @@ at their time, and within a topic a later one can supersede an earlier one. The 
 - [storage-8: one damaged byte makes a log of one replica unrecoverable](bug-storage-8-damaged-key.md)
 - [storage-9: a lowered retention is exceeded several times over (partly open)](bug-storage-9-lowered-retention.md)
 - [trims-1, trims-2, trims-5: a recovered catalog takes effect before its carry-over](bug-trims-1-pending-carry-over.md)
+- [trims-4: a size limit that is lowered during an upgrade gets no marks](bug-trims-4-marks-after-upgrade.md)
 - [upgrades-1: a shrink after a restore is recorded as a recovery of the catalog](bug-upgrades-1-false-recovery.md)
 - [upgrades-2: a new address of the catalog's only voter cuts off the other node](bug-upgrades-2-address-change.md)
 - [upgrades-3: `chown -R` during an upgrade from v0.1.0 stops every log (open)](bug-upgrades-3-chown-after-v0.1.0.md)
