@@ -54,7 +54,7 @@ func (c *Client) SetCursor(ctx context.Context, log, name string, offset uint64)
 	})
 	if err == nil {
 		logRoute.fencingTokens.Store(name, result.FencingToken)
-		logRoute.origins.recordCursorLog(name, request.LogId)
+		logRoute.origins.recordCursorLog(name, request.LogId, offset)
 	}
 	logRoute.origins.recordCursorFailure(name, offset, origin, err)
 	logRoute.recordRecoveryError(err)
@@ -72,7 +72,7 @@ func (c *Client) GetCursor(ctx context.Context, log, name string) (Cursor, error
 	if err == nil && response.LogId != 0 {
 		logRoute.origins.recordOffsets(history, response.GetCursor().GetOffset(), 0)
 		logRoute.origins.positions.add(response.GetCursor().GetOffset(), history)
-		logRoute.origins.recordCursorLog(name, response.LogId)
+		logRoute.origins.recordCursorLog(name, response.LogId, response.GetCursor().GetOffset())
 	} else if err == nil || errors.Is(err, ErrNotFound) {
 		logRoute.origins.recordCursorRestart(name)
 	}

@@ -4,7 +4,6 @@ package client
 // received. A cursor's name stands for one consumer, so each name learns of a deletion or recovery separately.
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -23,6 +22,10 @@ type cursorHistory struct {
 	restartTick uint64
 	// logID is the latest log that is known to have the cursor, or 0.
 	logID uint64
+	// storedOffset is the cursor's latest known offset, and storedTick the latest tick at which logID had the cursor.
+	storedOffset, storedTick uint64
+	// firstTick is the first restartTick if the consumer began with that GetCursor, and otherwise 0.
+	firstTick uint64
 	// refusedReaderTick is the addedTick of the latest reader whose history a SetCursor has reported as void, at
 	// refusalTick. It may be another consumer's reader, so it ends only for this name.
 	refusedReaderTick, refusalTick uint64
@@ -110,7 +113,8 @@ func (o *offsetOrigins) listCandidateLogs(history *cursorHistory, offset uint64)
 		}
 		candidates = slices.DeleteFunc(candidates, func(earlier returnedRange) bool {
 			hasRestarted := earlier.lastTick <= history.restartTick && history.restartTick < log.lastTick
-			return hasRestarted || log.logID == history.logID
+			hasStayed := earlier.logID == history.logID && history.restartTick <= history.storedTick
+			return (hasRestarted && !hasStayed) || log.logID == history.logID
 		})
 		candidates = append(candidates, log)
 	}
@@ -130,6 +134,7 @@ func (o *offsetOrigins) selectCursorOrigin(
 		position := reader.position.Load()
 		switch {
 		case position == nil, reader.addedTick <= history.replacedReaderTick:
+		case o.belongsToAnotherConsumer(history, candidates, reader, offset):
 		case position.nextOffset != nil && *position.nextOffset == offset:
 			return cursorOrigin{logID: position.logID, generation: position.generation, source: reader, isPosition: true}
 		case origin.logID == 0 || (origin.source == nil && origin.logID == position.logID):
@@ -140,6 +145,23 @@ func (o *offsetOrigins) selectCursorOrigin(
 		origin.logID = candidates[len(candidates)-1].logID
 	}
 	return origin
+}
+
+// belongsToAnotherConsumer reports whether reader, which has a position, is in a deleted log that the consumer with
+// history has left. A GetCursor and a new reader do not prove that, because both may come from other goroutines.
+func (o *offsetOrigins) belongsToAnotherConsumer(
+	history *cursorHistory, candidates []returnedRange, reader *Reader, offset uint64,
+) bool {
+	log := o.findRange(reader.position.Load().logID)
+	hasRestarted := reader.addedTick < history.restartTick && history.restartTick < o.lastReaderTick
+	if log == nil || !hasRestarted || len(candidates) == 0 || candidates[0].firstTick <= log.firstTick {
+		return false
+	}
+	precedesConsumer := reader.addedTick < history.firstTick
+	isDeletionReported := log.firstTick <= history.deletedTick && history.refusedOffsetTick < history.restartTick
+	hasCursorInLaterLog := o.getFirstTick(history.logID) > log.firstTick
+	isBelowCursor := history.logID == log.logID && reader.addedTick <= history.storedTick && offset < history.storedOffset
+	return !log.includesOffset(offset) || precedesConsumer || isDeletionReported || hasCursorInLaterLog || isBelowCursor
 }
 
 // hasConsumer reports whether a matching history has a reader or the holder of a position that has not been told of
@@ -159,12 +181,16 @@ func (o *offsetOrigins) recordCursorGeneration(name string, reported readHistory
 	o.getCursorHistory(name).reported = reported
 }
 
-// recordCursorLog notes that the log logID, which is 0 if unknown, has the cursor name.
-func (o *offsetOrigins) recordCursorLog(name string, logID uint64) {
+// recordCursorLog notes that the log logID, which is 0 if unknown, has the cursor name at offset.
+func (o *offsetOrigins) recordCursorLog(name string, logID, offset uint64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	history := o.getCursorHistory(name)
-	history.logID = cmp.Or(logID, history.logID)
+	if logID != 0 {
+		history.logID = logID
+		history.storedTick = o.tick
+	}
+	history.storedOffset = offset
 	history.refusedOffset = 0
 }
 
@@ -173,7 +199,12 @@ func (o *offsetOrigins) recordCursorRestart(name string) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.tick++
-	o.getCursorHistory(name).restartTick = o.tick
+	isFirstCall := o.cursors[name] == nil
+	history := o.getCursorHistory(name)
+	history.restartTick = o.tick
+	if isFirstCall {
+		history.firstTick = o.tick
+	}
 }
 
 // recordCursorFailure notes whether err tells the consumer of the cursor name that origin was deleted or recovered.
