@@ -17,18 +17,25 @@ Every administrative read fell back to the local catalog without saying so, and 
 | `log delete` | The log is absent, because its ID was outdated | It asks for a repetition. |
 | `CreateLogs` with `if_absent` | A deleted log exists | Without the catalog, the log must have a leader and a majority. |
 | `TransferLeader` | A cut-off former leader leads | A majority must answer. |
-| Removal of a node | One missed report means no archives | The last report holds for `--repair-after`. |
+| Removal of a node | No report means no archives | It needs a report of none, or `--repair-after` without a report. |
+| `archive list` | Exit status 0 with unreachable nodes | Status 1, after the archives that it found. |
+| `node drain`, `node decommission` | The first server's `UNAVAILABLE` is final | They try each server. |
+
+The first fix kept the last report, which a new controller lacks. A fixer found two more gaps: a forced deletion or recovery after the last
+report, and a node with a hung disk that reports no archives before it has seen that operation. A forced operation now voids all reports,
+and a node says when its report is outdated. A record of the holders in the catalog was rejected: it closes neither gap, and changes a format.
 
 Two designs were rejected. A check in the command alone leaves programs that poll the API exposed. A `DescribeLog` that fails without the catalog
 is useless during the outages that it should explain.
 
 ## Cost and limits
 
-Listings fail after 5 s without the catalog's leader. A dead node with archives, or one that died while it started, is removed only after `--repair-after`.
+Listings fail after 5 s without the catalog's leader. A dead node that may have archives is removed only after `--repair-after`.
 
-A server of v0.2.0 still lists its copy. A new controller has no report from an unreachable node and removes it, since dead nodes must be removable.
-If that node runs again, it joins and reports its archives.
+A server of v0.2.0 still lists its copy. Each new controller starts that wait again, unless a peer knows how long the node has been gone.
+Dead nodes must be removable, so the wait ends, and the command then says that the node did not answer. If it runs again, it joins and reports its archives.
 
 ## Tests
 
-`test/virtual/fencing/outdated_catalog_test.go` and `TestCommandsReportOnlyProvenResults`.
+`test/virtual/fencing/outdated_catalog_test.go`, `TestDecommissioningWaitsForArchivesThatTheNodeCannotReport`,
+`TestNewControllerKeepsAnUnreachableNodeWithArchives` and `TestCommandsReportOnlyProvenResults`.

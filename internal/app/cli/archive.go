@@ -10,6 +10,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,45 +38,58 @@ func openArchives(dataDirectory string) (*archive.Directory, error) {
 	return archive.OpenDirectory(vfs.OS, filepath.Join(dataDirectory, archive.DirectoryName))
 }
 
-// fetchArchives returns the archives of the reachable nodes, and names the other nodes on the error stream.
-func fetchArchives(
-	ctx context.Context, command *cobra.Command, service weirv1.AdminServiceClient,
-) (archives []*weirv1.Archive, err error) {
-	status, err := service.GetStatus(ctx, &weirv1.GetStatusRequest{})
-	for _, member := range status.GetNodes() {
-		if !member.Reachable {
-			command.PrintErrf("node %s is unreachable and may have further archives\n", member.Node.GetName())
-		}
+// listArchives returns the archives of the reachable nodes of status.
+func listArchives(status *weirv1.GetStatusResponse) (archives []*weirv1.Archive) {
+	for _, member := range status.Nodes {
 		archives = append(archives, member.Archives...)
 	}
-	return archives, err
+	return archives
 }
 
-func findArchive(
-	ctx context.Context, command *cobra.Command, service weirv1.AdminServiceClient, id string,
-) (*weirv1.Archive, error) {
-	archives, err := fetchArchives(ctx, command, service)
+// checkArchivesComplete fails if the cluster may have archives that status omits.
+func checkArchivesComplete(status *weirv1.GetStatusResponse) error {
+	var unreachableNames []string
+	for _, member := range status.Nodes {
+		if !member.Reachable {
+			unreachableNames = append(unreachableNames, member.Node.GetName())
+		}
+	}
+	if len(unreachableNames) > 0 {
+		return fmt.Errorf("the list of archives may be incomplete: no answer from %s", strings.Join(unreachableNames, ", "))
+	}
+	if status.CatalogLeader == "" {
+		return errors.New("the list of archives may be incomplete: without the catalog's leader, the server may not know every node")
+	}
+	return nil
+}
+
+func findArchive(ctx context.Context, service weirv1.AdminServiceClient, id string) (*weirv1.Archive, error) {
+	status, err := service.GetStatus(ctx, &weirv1.GetStatusRequest{})
 	if err != nil {
 		return nil, err
 	}
+	archives := listArchives(status)
 	index := slices.IndexFunc(archives, func(candidate *weirv1.Archive) bool { return candidate.Id == id })
 	if index < 0 {
+		if err := checkArchivesComplete(status); err != nil {
+			return nil, fmt.Errorf("no reachable node has archive %q, but %w", id, err)
+		}
 		return nil, fmt.Errorf("no reachable node has archive %q; see 'weir archive list'", id)
 	}
 	return archives[index], nil
 }
 
 func newArchiveListCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List archives", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "list", Short: "List archives; fails if a node does not answer", Args: cobra.NoArgs}
 	dataDirectory := addDataDirectoryFlag(command)
 	return options.setAdminAction(command, defaultCallTimeout,
 		func(ctx context.Context, service weirv1.AdminServiceClient, _ []string) error {
 			if *dataDirectory == "" {
-				archives, err := fetchArchives(ctx, command, service)
+				status, err := service.GetStatus(ctx, &weirv1.GetStatusRequest{})
 				if err != nil {
 					return err
 				}
-				return options.printArchives(command, archives)
+				return errors.Join(options.printArchives(command, listArchives(status)), checkArchivesComplete(status))
 			}
 			directory, err := openArchives(*dataDirectory)
 			if err != nil {
@@ -108,7 +122,7 @@ func newArchiveExportCommand(options *globalOptions) *cobra.Command {
 	printsCursors := command.Flags().Bool("cursors", false, "print the replica's cursors instead of its records")
 	return options.setAdminAction(command, 0,
 		func(ctx context.Context, service weirv1.AdminServiceClient, arguments []string) error {
-			readPage, err := openArchive(ctx, command, service, *dataDirectory, arguments[0])
+			readPage, err := openArchive(ctx, service, *dataDirectory, arguments[0])
 			if err != nil {
 				return err
 			}
@@ -123,7 +137,7 @@ type archivePageReader func(from uint64) (*weirv1.ReadArchiveResponse, error)
 
 // openArchive reads the archive id from dataDirectory or, if that is empty, from the cluster.
 func openArchive(
-	ctx context.Context, command *cobra.Command, service weirv1.AdminServiceClient, dataDirectory, id string,
+	ctx context.Context, service weirv1.AdminServiceClient, dataDirectory, id string,
 ) (archivePageReader, error) {
 	if dataDirectory != "" {
 		directory, err := openArchives(dataDirectory)
@@ -131,7 +145,7 @@ func openArchive(
 			return admin.ReadArchivePage(directory, id, from)
 		}, err
 	}
-	found, err := findArchive(ctx, command, service, id)
+	found, err := findArchive(ctx, service, id)
 	return func(from uint64) (*weirv1.ReadArchiveResponse, error) {
 		return service.ReadArchive(ctx, &weirv1.ReadArchiveRequest{Node: found.Node, Id: id, From: from})
 	}, err
@@ -180,7 +194,7 @@ func newArchiveDeleteCommand(options *globalOptions) *cobra.Command {
 	isConfirmed := command.Flags().Bool("yes", false, "confirm the deletion")
 	return options.setAdminAction(command, defaultCallTimeout,
 		func(ctx context.Context, service weirv1.AdminServiceClient, arguments []string) error {
-			found, err := findArchive(ctx, command, service, arguments[0])
+			found, err := findArchive(ctx, service, arguments[0])
 			if err != nil {
 				return err
 			}

@@ -99,7 +99,7 @@ func (o *globalOptions) runAtMember(action func(*client.Client) error) error {
 	return refusal
 }
 
-// runQuery calls query, which must change nothing, at each server in turn until one is not unavailable, as a server is
+// runQuery calls query, which must be idempotent, at each server in turn until one is not unavailable, as a server is
 // that cannot reach the catalog's leader.
 func (o *globalOptions) runQuery(query func(weirv1.AdminServiceClient) error) error {
 	var failure error

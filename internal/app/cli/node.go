@@ -38,9 +38,13 @@ func newNodeDrainCommand(options *globalOptions) *cobra.Command {
 	}
 	shouldCancel := command.Flags().Bool("cancel", false, "return the node to service")
 	shouldWait := addWaitFlag(command)
-	return options.setAdminAction(command, defaultCallTimeout, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
+	return setTimedAction(command, defaultCallTimeout, func(ctx context.Context, arguments []string) error {
 		request := &weirv1.DrainNodeRequest{Node: arguments[0], Cancel: *shouldCancel}
-		if _, err := admin.DrainNode(ctx, request); err != nil {
+		err := options.runQuery(func(admin weirv1.AdminServiceClient) error {
+			_, err := admin.DrainNode(ctx, request)
+			return err
+		})
+		if err != nil {
 			return err
 		}
 		if request.Cancel {
@@ -49,7 +53,7 @@ func newNodeDrainCommand(options *globalOptions) *cobra.Command {
 		if !*shouldWait {
 			return options.printMessage(command, request, "%s is draining", request.Node)
 		}
-		err := options.waitWithProgress(ctx, command, func(admin weirv1.AdminServiceClient) (string, error) {
+		err = options.waitWithProgress(ctx, command, func(admin weirv1.AdminServiceClient) (string, error) {
 			return pollDrain(ctx, admin, request.Node)
 		})
 		if err != nil {
@@ -66,20 +70,30 @@ func newNodeDecommissionCommand(options *globalOptions) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	shouldWait := addWaitFlag(command)
-	return options.setAdminAction(command, 0, func(ctx context.Context, admin weirv1.AdminServiceClient, arguments []string) error {
+	return setTimedAction(command, 0, func(ctx context.Context, arguments []string) error {
 		request := &weirv1.DecommissionNodeRequest{Node: arguments[0]}
-		if _, err := admin.DecommissionNode(ctx, request); err != nil {
+		removal := &decommissioning{name: request.Node}
+		err := options.runQuery(func(admin weirv1.AdminServiceClient) error {
+			// A dead node may be gone before the first poll.
+			if err := removal.updateReachability(ctx, admin); err != nil {
+				return err
+			}
+			_, err := admin.DecommissionNode(ctx, request)
 			return err
-		}
-		if !*shouldWait {
-			return options.printMessage(command, request, "%s is being decommissioned", request.Node)
-		}
-		err := options.waitWithProgress(ctx, command, func(admin weirv1.AdminServiceClient) (string, error) {
-			return pollDecommissioning(ctx, admin, request.Node)
 		})
 		if err != nil {
 			return err
 		}
-		return options.printMessage(command, request, "%s has left the cluster and can be stopped", request.Node)
+		if !*shouldWait {
+			return options.printMessage(command, request, "%s is being decommissioned%s", request.Node, removal.formatArchiveWarning())
+		}
+		err = options.waitWithProgress(ctx, command, func(admin weirv1.AdminServiceClient) (string, error) {
+			return removal.pollProgress(ctx, admin)
+		})
+		if err != nil {
+			return err
+		}
+		return options.printMessage(command, request, "%s has left the cluster and can be stopped%s",
+			request.Node, removal.formatArchiveWarning())
 	})
 }

@@ -20,17 +20,52 @@ func fetchNode(ctx context.Context, admin weirv1.AdminServiceClient, name string
 	return nil, err
 }
 
-// pollDecommissioning is the progressPoll for the decommissioning of the node called name.
-func pollDecommissioning(ctx context.Context, admin weirv1.AdminServiceClient, name string) (string, error) {
-	node, err := fetchNode(ctx, admin, name)
+// decommissioning follows the removal of the node called name.
+type decommissioning struct {
+	name string
+	// isUnreachable is from the last status that listed the node.
+	isUnreachable bool
+}
+
+// updateReachability sets d.isUnreachable.
+func (d *decommissioning) updateReachability(ctx context.Context, admin weirv1.AdminServiceClient) error {
+	status, err := admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
+	for _, member := range status.GetNodes() {
+		if member.Node.GetName() == d.name {
+			d.isUnreachable = !member.Reachable
+		}
+	}
+	return err
+}
+
+// formatArchiveWarning returns the suffix of the command's result for a node that does not answer, or else "".
+func (d *decommissioning) formatArchiveWarning() string {
+	if !d.isUnreachable {
+		return ""
+	}
+	return "; it did not answer, so check it for archives before you erase it"
+}
+
+// pollProgress is the progressPoll of d.
+func (d *decommissioning) pollProgress(ctx context.Context, admin weirv1.AdminServiceClient) (string, error) {
+	node, err := fetchNode(ctx, admin, d.name)
 	if node == nil {
 		return "", err
 	}
 	if node.State != string(catalog.NodeDecommissioning) {
 		return "", fmt.Errorf("%s is %s and a member of the cluster: its decommissioning was cancelled, or it has joined again",
-			name, node.State)
+			d.name, node.State)
 	}
-	return fmt.Sprintf("waiting: %s holds %d replicas", name, node.ReplicaCount), nil
+	if node.ReplicaCount > 0 {
+		return fmt.Sprintf("waiting: %s holds %d replicas", d.name, node.ReplicaCount), nil
+	}
+	if err := d.updateReachability(ctx, admin); err != nil {
+		return "", err
+	}
+	if d.isUnreachable {
+		return fmt.Sprintf("waiting: %s does not answer; if it may have archives, it is removed after --repair-after", d.name), nil
+	}
+	return fmt.Sprintf("waiting: %s may hold a replica of the catalog, or archives; see 'weir archive list'", d.name), nil
 }
 
 // pollDrain is the progressPoll for the drain of the node called name.

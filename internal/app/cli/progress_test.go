@@ -14,11 +14,13 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 )
 
-// fakeAdmin accepts every change and has fixed responses. Without nodes, it cannot reach the catalog's leader.
+// fakeAdmin has fixed responses. Without nodes, it cannot reach the catalog's leader.
 type fakeAdmin struct {
 	nodes       []*weirv1.Node
 	status      *weirv1.GetStatusResponse
 	description *weirv1.DescribeLogResponse
+	// refusesChanges makes every change UNAVAILABLE.
+	refusesChanges bool
 }
 
 func (f fakeAdmin) handleCall(_ any, stream grpc.ServerStream) error {
@@ -38,6 +40,9 @@ func (f fakeAdmin) handleCall(_ any, stream grpc.ServerStream) error {
 	case weirv1.AdminService_DescribeLog_FullMethodName:
 		return stream.SendMsg(f.description)
 	default:
+		if f.refusesChanges {
+			return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no leader of the catalog answered")
+		}
 		return stream.SendMsg(&emptypb.Empty{})
 	}
 }
@@ -96,6 +101,9 @@ func newDrainingServer(unavailableLogCount uint32, nodeNames ...string) fakeAdmi
 func TestCommandsReportOnlyProvenResults(t *testing.T) {
 	const move = "log move orders --from n1 --to n2"
 	active := fakeAdmin{nodes: []*weirv1.Node{{Name: "n1", State: "active"}}, status: &weirv1.GetStatusResponse{}}
+	isolated := fakeAdmin{refusesChanges: true}
+	withUnreachableNode := newDrainingServer(0)
+	withLeader := fakeAdmin{status: &weirv1.GetStatusResponse{CatalogLeader: "n1"}}
 	for name, test := range map[string]struct {
 		commandLine    string
 		servers        []fakeAdmin
@@ -110,6 +118,13 @@ func TestCommandsReportOnlyProvenResults(t *testing.T) {
 		"drain with a leaderless log":       {"node drain n1", []fakeAdmin{newDrainingServer(1, "n1")}, "may lead log"},
 		"drain with unlisted logs":          {"node drain n1", []fakeAdmin{newDrainingServer(2, "n3")}, "may lead some"},
 		"drain with an unrelated log":       {"node drain n1", []fakeAdmin{newDrainingServer(1, "n3")}, "leads no logs"},
+		"drain begins at a later server":    {"node drain n1", []fakeAdmin{isolated, withUnreachableNode}, "leads no logs"},
+		"removal begins at a later server":  {"node decommission n4", []fakeAdmin{isolated, active}, "can be stopped\n"},
+		"removal of an unreachable node":    {"node decommission n1", []fakeAdmin{{nodes: []*weirv1.Node{}, status: withUnreachableNode.status}}, "check it for archives"},
+		"archives of an unreachable node":   {"archive list", []fakeAdmin{withUnreachableNode}, "error: the list of archives"},
+		"archives without a catalog":        {"archive list", []fakeAdmin{active}, "error: the list of archives"},
+		"export from an unreachable node":   {"archive export a", []fakeAdmin{withUnreachableNode}, "no answer from n1"},
+		"export of an absent archive":       {"archive export a", []fakeAdmin{withLeader}, "see 'weir archive list'"},
 		"move to another destination":       {move, []fakeAdmin{newDescribingServer(false, "n3")}, "none on n2"},
 		"complete move":                     {move, []fakeAdmin{newDescribingServer(false, "n2")}, "moved the replica"},
 		"move with an outdated catalog": {

@@ -71,6 +71,14 @@ func (l Log) RecordRecovery(recovery Recovery) Log {
 	return l.KeepOnly(recovery.Survivor)
 }
 
+// CountRecoveries returns the number of forced recoveries of log id, or 0 if s lacks that log.
+func (s *State) CountRecoveries(id ids.LogID) int {
+	if log := s.Log(id); log != nil {
+		return len(log.Recoveries)
+	}
+	return 0
+}
+
 // ListRecoveryOffsets returns the Offset of each recovery, oldest first.
 func (l *Log) ListRecoveryOffsets() []uint64 {
 	return convertAll(l.Recoveries, func(recovery Recovery) uint64 { return recovery.Offset })

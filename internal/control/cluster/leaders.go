@@ -39,6 +39,9 @@ func (s *session) reconcileLeaders(ctx context.Context, position catalog.Positio
 	ctx, cancel := context.WithTimeout(ctx, versionTimeout)
 	defer cancel()
 	state, err := s.waitForPosition(ctx, position)
+	// The reconciler archives before it sets retentionCatalog, so this order of reads misses no archive.
+	examined := s.retentionCatalog.Load()
+	response.ArchivesOutdated = examined == nil || position.IsAfter(examined.Position())
 	response.HasArchives = s.isArchivePending.Load() || len(s.node.Archives().ListManifests()) > 0
 	if err != nil {
 		response.NeedsCatalog = position.IsAfter(s.Catalog().Position()) && !s.canRelay()

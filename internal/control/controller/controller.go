@@ -109,7 +109,9 @@ func (r *round) adoptState(state *catalog.State) {
 	if state == r.state {
 		return
 	}
+	hasForcedOperation := state.TombstoneCount() != r.state.TombstoneCount()
 	for id := range state.ListChangedLogs(r.state) {
+		hasForcedOperation = hasForcedOperation || state.CountRecoveries(id) > r.state.CountRecoveries(id)
 		r.copysets.countLog(r.state.Log(id), -1)
 		r.copysets.countLog(state.Log(id), 1)
 		r.wakeDormantLog(id) // This needs the former entry.
@@ -120,6 +122,11 @@ func (r *round) adoptState(state *catalog.State) {
 	}
 	r.state = state
 	r.adoptNodes()
+	if hasForcedOperation {
+		for _, node := range r.nodes {
+			node.hasNoArchives = false
+		}
+	}
 }
 
 // isQuiet ignores the long hold-downs and the old pauses, because a large cluster always has some.
@@ -146,13 +153,15 @@ func (r *round) isQuiet() bool {
 }
 
 // planNodeRemovals removes the decommissioning and replaced nodes that host no replica. An operator erases a
-// decommissioned node, so that also stays while it has archives, or may have inherited the store of a replica.
+// decommissioned node, so that also stays while it may have archives, or may have inherited the store of a replica.
+// A dead node must be removable, so the wait for a report of its archives ends after repairAfter.
 func (r *round) planNodeRemovals() {
 	for _, node := range r.nodes {
 		if !node.IsLeaving() || len(r.state.LogsOn(node.ID)) > 0 {
 			continue
 		}
-		if node.State == catalog.NodeReplaced || (!node.hasArchives && len(r.state.FindReplacedIDs(node.Name)) == 0) {
+		mayHaveArchives := !node.hasNoArchives && r.now-min(node.archivesReportedAt, node.unreachableSince) < r.repairAfter
+		if node.State == catalog.NodeReplaced || (!mayHaveArchives && len(r.state.FindReplacedIDs(node.Name)) == 0) {
 			r.plan.Delta.DeleteNodes = append(r.plan.Delta.DeleteNodes, node.ID)
 		}
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/ids"
-	"github.com/saltmarsh/weir/test/knownbug"
 )
 
 func TestCatalogGrowsWithTheCluster(t *testing.T) {
@@ -169,7 +168,18 @@ func TestNewControllerKeepsAnUnreachableNodeWithArchives(t *testing.T) {
 	require.NotNil(t, m.state.Node(1))
 	m.controller = New(testRepairAfter)
 	m.run(2 * time.Second)
-	knownbug.ExpectFailure(t, "upgrades-5", func(t require.TestingT) { require.NotNil(t, m.state.Node(1)) })
+	require.NotNil(t, m.state.Node(1))
+	m.run(testRepairAfter)
+	require.Nil(t, m.state.Node(1))
+}
+
+func TestUnreachableNodeThatReportedNoArchivesIsRemovedAtOnce(t *testing.T) {
+	m := newModel(t, 4, 1, 1)
+	m.run(time.Second)
+	m.down[1] = true
+	m.setNodeState(1, catalog.NodeDecommissioning)
+	m.run(5 * time.Second)
+	require.Nil(t, m.state.Node(1))
 }
 
 func TestDrainedNodeGetsTheReplicasThatNoOtherCanTake(t *testing.T) {

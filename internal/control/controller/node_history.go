@@ -29,8 +29,10 @@ type nodeHistory struct {
 	// The replicas of isLost nodes must be replaced.
 	isAvailable, isStable, isLost bool
 
-	// hasArchives is from the node's last report, until the node has been unreachable for repairAfter.
-	hasArchives bool
+	// hasNoArchives means that the node's last report of its archives had none, and that no forced operation has
+	// followed it. archivesReportedAt is the time of that report, or else that at which the controller learned of the node.
+	hasNoArchives      bool
+	archivesReportedAt time.Duration
 
 	unreachableSince, unhealthySince, recoveredAt time.Duration
 	holdDown                                      time.Duration
@@ -79,7 +81,9 @@ func (r *round) adoptNodes() {
 	for _, entry := range r.state.Nodes() {
 		node := r.getNode(entry.ID)
 		if node.Node == nil {
-			node = &nodeHistory{hasFailed: true, unreachableSince: r.now, unhealthySince: r.now, holdDown: minHoldDown}
+			node = &nodeHistory{
+				hasFailed: true, unreachableSince: r.now, unhealthySince: r.now, archivesReportedAt: r.now, holdDown: minHoldDown,
+			}
 		}
 		node.Node = entry
 		node.successor = 0
@@ -138,8 +142,9 @@ func (r *round) recordNodes(reports Reports) {
 		node.isStable = node.isAvailable && node.isHealthy && r.now-node.recoveredAt >= node.holdDown
 		isDead := r.now-node.unreachableSince >= r.repairAfter
 		node.isLost = node.IsLeaving() || isDead
-		if report != nil || isDead {
-			node.hasArchives = report.GetHasArchives()
+		if report != nil && (report.HasArchives || !report.ArchivesOutdated) {
+			node.hasNoArchives = !report.HasArchives
+			node.archivesReportedAt = r.now
 		}
 		node.incomingCount = 0
 		node.outgoingCount = 0

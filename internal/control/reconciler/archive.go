@@ -57,7 +57,7 @@ func (r *reconciler) archiveReplicas(ctx context.Context, state *catalog.State) 
 
 // updateArchivePending sets IsArchivePending, given the number of replicas that are still to be archived.
 func (r *reconciler) updateArchivePending(replicaCount int) {
-	r.IsArchivePending.Store(replicaCount > 0 || (len(r.Identity.FormerDisks) > 0 && !r.hasRemovedOrphans))
+	r.IsArchivePending.Store(replicaCount > 0 || r.isMoveDeferred || (len(r.Identity.FormerDisks) > 0 && !r.hasRemovedOrphans))
 }
 
 // isHistoryReplaced reports whether a forced recovery of the catalog lies between the durable copy and state.

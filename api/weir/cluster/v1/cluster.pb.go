@@ -1217,9 +1217,11 @@ type ReconcileLeadersResponse struct {
 	// Whether the node has an archive with records, or a store that may become one.
 	HasArchives bool `protobuf:"varint,13,opt,name=has_archives,json=hasArchives,proto3" json:"has_archives,omitempty"`
 	// Whether the node lacks the request's version and cannot fetch it.
-	NeedsCatalog  bool `protobuf:"varint,14,opt,name=needs_catalog,json=needsCatalog,proto3" json:"needs_catalog,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsCatalog bool `protobuf:"varint,14,opt,name=needs_catalog,json=needsCatalog,proto3" json:"needs_catalog,omitempty"`
+	// Whether the node has yet to act on the request's version, which may have removals that has_archives omits.
+	ArchivesOutdated bool `protobuf:"varint,15,opt,name=archives_outdated,json=archivesOutdated,proto3" json:"archives_outdated,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReconcileLeadersResponse) Reset() {
@@ -1332,6 +1334,13 @@ func (x *ReconcileLeadersResponse) GetHasArchives() bool {
 func (x *ReconcileLeadersResponse) GetNeedsCatalog() bool {
 	if x != nil {
 		return x.NeedsCatalog
+	}
+	return false
+}
+
+func (x *ReconcileLeadersResponse) GetArchivesOutdated() bool {
+	if x != nil {
+		return x.ArchivesOutdated
 	}
 	return false
 }
@@ -2526,7 +2535,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x17ReconcileLeadersRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
-	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\x8a\x05\n" +
+	"\x0ebase_report_id\x18\x03 \x01(\x06R\fbaseReportId\"\xb7\x05\n" +
 	"\x18ReconcileLeadersResponse\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x121\n" +
 	"\x04logs\x18\x02 \x03(\v2\x1d.weir.cluster.v1.LeaderReportR\x04logs\x12&\n" +
@@ -2540,7 +2549,8 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x12catalog_history_id\x18\v \x01(\x04R\x10catalogHistoryId\x12s\n" +
 	"\x14peer_suspicion_nanos\x18\f \x03(\v2A.weir.cluster.v1.ReconcileLeadersResponse.PeerSuspicionNanosEntryR\x12peerSuspicionNanos\x12!\n" +
 	"\fhas_archives\x18\r \x01(\bR\vhasArchives\x12#\n" +
-	"\rneeds_catalog\x18\x0e \x01(\bR\fneedsCatalog\x1aE\n" +
+	"\rneeds_catalog\x18\x0e \x01(\bR\fneedsCatalog\x12+\n" +
+	"\x11archives_outdated\x18\x0f \x01(\bR\x10archivesOutdated\x1aE\n" +
 	"\x17PeerSuspicionNanosEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\b\x10\tJ\x04\b\t\x10\n" +
