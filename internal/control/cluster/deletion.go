@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -126,14 +127,7 @@ func (c *Cluster) probeReplicas(ctx context.Context, logs ...*catalog.Log) map[i
 func (c *Cluster) finishDeletion(
 	ctx context.Context, marked *catalog.State, log *catalog.Log, reachable map[ids.NodeID]bool, isForced bool,
 ) (*catalog.State, error) {
-	hosts := slices.DeleteFunc(slices.Collect(maps.Keys(reachable)), func(id ids.NodeID) bool { return log.ReplicaOn(id) == 0 })
-	confirmed, _ := callClusterService(ctx, c, hosts, catalogsync.CatalogTimeout,
-		func(ctx context.Context, client catalogsync.NodeClient) (bool, error) {
-			_, err := client.WaitForVersion(ctx, &clusterv1.WaitForVersionRequest{
-				Recipient: client.NewRecipient(marked.HistoryID()), Version: marked.Version, DeletedLogId: uint64(log.ID),
-			})
-			return true, err
-		})
+	confirmed := c.confirmDeletion(ctx, marked, log, reachable)
 	mayHaveQuorum := log.MayHaveQuorumWithout(confirmed)
 	if mayHaveQuorum && !isForced && marked.FindTombstone(log.ID) == nil {
 		return nil, fmt.Errorf("%w: the deletion of log %q has begun, but is not complete: %s",
@@ -152,6 +146,35 @@ func (c *Cluster) finishDeletion(
 		}
 		return delta, nil
 	})
+}
+
+// confirmDeletion returns the nodes of reachable that have durably deleted their replicas of log. It stops waiting once
+// the others have no quorum, because a node with a hung disk is reachable and never confirms.
+func (c *Cluster) confirmDeletion(
+	ctx context.Context, marked *catalog.State, log *catalog.Log, reachable map[ids.NodeID]bool,
+) map[ids.NodeID]bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mutex sync.Mutex
+	confirmed := map[ids.NodeID]bool{}
+	hosts := slices.DeleteFunc(slices.Collect(maps.Keys(reachable)), func(id ids.NodeID) bool { return log.ReplicaOn(id) == 0 })
+	callClusterService(ctx, c, hosts, catalogsync.CatalogTimeout,
+		func(ctx context.Context, client catalogsync.NodeClient) (bool, error) {
+			_, err := client.WaitForVersion(ctx, &clusterv1.WaitForVersionRequest{
+				Recipient: client.NewRecipient(marked.HistoryID()), Version: marked.Version, DeletedLogId: uint64(log.ID),
+			})
+			if err != nil {
+				return false, err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			confirmed[ids.NodeID(client.Recipient.NodeId)] = true
+			if !log.MayHaveQuorumWithout(confirmed) {
+				cancel()
+			}
+			return true, nil
+		})
+	return confirmed
 }
 
 // waitForDeletionMark reports whether the node has deleted its replica of log without saving the catalog at expected.

@@ -1,6 +1,7 @@
 package fencing
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/disk"
 )
 
 func (f fixture) tryDeletion(node *virtual.Node, isForced bool) error {
@@ -131,4 +133,22 @@ func TestDeletionIsAtomicUnderAPowerLossBeforeEveryWrite(t *testing.T) {
 		}
 		return hasLostPower
 	})
+}
+
+func TestDeletionDoesNotWaitForAMinorityWithAHungDisk(t *testing.T) {
+	for index := range 3 {
+		t.Run(fmt.Sprint("index=", index), func(t *testing.T) {
+			runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+				f.Nodes[index].Disk.SetSpeed(disk.Speed{SyncLatency: time.Hour})
+				_, err := f.Nodes[1].Admin.DeleteLog(f.newContext(5*time.Second), &weirv1.DeleteLogRequest{Name: testLog})
+				require.NoError(t, err)
+				for _, node := range f.Nodes {
+					require.ErrorContains(t, f.tryAppend(node, testLog, "late"), "NotFound", "node=%s", node.Name)
+				}
+				f.Nodes[index].Disk.SetSpeed(disk.DefaultSpeed)
+				f.WaitUntilHealthy()
+				require.Empty(t, f.listArchives())
+			})
+		})
+	}
 }
