@@ -8,6 +8,7 @@ import (
 	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
+	"github.com/saltmarsh/weir/internal/control/controller"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -84,6 +85,7 @@ func (m *Member) admitBatch(ctx context.Context, batch []*pendingJoin) {
 			checks.Go(func() { join.err = m.CheckAbsent(ctx, findPredecessor(state, &join.joiner), join.joiner.Address) })
 		}
 		checks.Wait()
+		former := state
 		names := map[string]catalog.Node{}
 		for _, join := range batch {
 			if join.maxClusterVersion < state.ClusterVersion() {
@@ -104,6 +106,7 @@ func (m *Member) admitBatch(ctx context.Context, batch []*pendingJoin) {
 				state = state.Apply(&catalog.Delta{PutNodes: nodes})
 			}
 		}
+		delta.PutLogs = controller.GrowInternalLogs(former, state.CountStayingNodes())
 		return delta, nil
 	})
 	var encoded []byte

@@ -8,6 +8,7 @@ import (
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/cluster"
+	"github.com/saltmarsh/weir/internal/control/controller"
 	"github.com/saltmarsh/weir/internal/ids"
 )
 
@@ -70,7 +71,9 @@ func (s *Service) updateNode(ctx context.Context, name string, change func(*cata
 		}
 		changed := *member
 		err = change(state, &changed)
-		return catalog.Delta{PutNodes: []catalog.Node{changed}}, err
+		delta := catalog.Delta{PutNodes: []catalog.Node{changed}}
+		delta.PutLogs = controller.GrowInternalLogs(state, state.Apply(&delta).CountStayingNodes())
+		return delta, err
 	})
 }
 
