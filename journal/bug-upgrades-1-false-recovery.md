@@ -15,8 +15,8 @@ history it was told to end.
 
 ## Cost
 
-That memory does not outlast a crash between the forced term and its record, in which case only the term counts. A recovery at cluster
-version 1 has no record to match, so the first later sole voter still records one.
+That memory does not outlast a crash between the forced term and its record, in which case only the term counts.
+A recovery at cluster version 1 needed [another fix](bug-unrecorded-recovery-and-shrink.md).
 
 ## Tests
 

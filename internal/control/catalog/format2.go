@@ -148,6 +148,7 @@ func (l *Log) fillMessage(message *catalogv1.Log) {
 		NextGeneration:         l.NextGeneration,
 		SettingsVersion:        l.SettingsVersion,
 		Deleting:               l.Deleting,
+		ShrinkTerm:             l.ShrinkTerm,
 		PartitionCount:         int64(l.PartitionCount),
 		Recoveries:             convertAll(l.Recoveries, Recovery.toMessage),
 		RetentionBytes:         l.Settings.RetentionBytes,
@@ -177,6 +178,7 @@ func parseLog(message *catalogv1.Log) Log {
 		Moving:         message.Moving,
 		NextGeneration: message.NextGeneration,
 		Deleting:       message.Deleting,
+		ShrinkTerm:     message.ShrinkTerm,
 		PartitionCount: int(message.PartitionCount),
 		Recoveries:     convertAll(message.Recoveries, parseRecovery),
 		Settings: Settings{

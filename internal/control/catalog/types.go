@@ -123,6 +123,9 @@ type Log struct {
 	Deleting bool
 	// Recoveries lists the log's forced recoveries, oldest first. It only grows.
 	Recoveries []Recovery
+	// ShrinkTerm is the Raft term in which the catalog's own log last began a move to one voter. It is 0 for a user log,
+	// and below cluster version 3.
+	ShrinkTerm uint64
 	// PartitionCount is 0 unless the log was created as a partition of a topic, which then got this many partitions.
 	PartitionCount int
 }

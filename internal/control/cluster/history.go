@@ -69,6 +69,10 @@ func (s *session) recordCatalogRecovery(ctx context.Context, state *catalog.Stat
 // forced term recovery.Term. A replica that remains after a move has inherited that term from the last recovery.
 func isRecoveryRecorded(log *catalog.Log, recovery catalog.Recovery) bool {
 	isSoleVoter := slices.Equal(log.Voters, []ids.ReplicaID{recovery.Survivor})
+	// A recovery at cluster version 1 has no record.
+	if isSoleVoter && len(log.Recoveries) == 0 {
+		return raft.IsSameTermGeneration(log.ShrinkTerm, recovery.Term)
+	}
 	for index, recorded := range log.Recoveries {
 		isSuccessor := isSoleVoter && index == len(log.Recoveries)-1
 		if (recorded.Survivor == recovery.Survivor || isSuccessor) && raft.IsSameTermGeneration(recorded.Term, recovery.Term) {

@@ -92,6 +92,9 @@ func (p *replicaPlanner) startMove(log *logHistory, target []ids.NodeID, limit i
 	moved := log.StartMove(target)
 	if log.ID == ids.CatalogLog {
 		moved.ReplicaCount = len(target)
+		if len(target) == 1 && p.state.ClusterVersion() >= ids.ClusterVersion3 {
+			moved.ShrinkTerm = log.report.GetTerm()
+		}
 	}
 	p.countMove(&moved, log)
 	p.plan.Delta.PutLogs = append(p.plan.Delta.PutLogs, moved)

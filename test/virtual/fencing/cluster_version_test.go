@@ -18,6 +18,7 @@ import (
 	"github.com/saltmarsh/weir/internal/storage/datadir"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/disk"
 )
 
 // lowerClusterVersion stops all nodes and sets version in their catalogs. It rises again once all of them run.
@@ -32,6 +33,12 @@ func (f fixture) lowerClusterVersion(version ids.ClusterVersion) {
 		state := &catalogv1.State{}
 		require.NoError(f.t, proto.Unmarshal(content[headerBytes:], state))
 		state.ClusterVersion = uint32(version)
+		if version == ids.ClusterVersion1 {
+			for _, member := range state.Nodes {
+				member.MemoryLimitBytes = 0
+				member.KafkaAddress = ""
+			}
+		}
 		content, err = proto.MarshalOptions{}.MarshalAppend(content[:headerBytes], state)
 		require.NoError(f.t, err)
 		binary.BigEndian.PutUint32(content, crc32.Checksum(content[checksumBytes:], crc32.MakeTable(crc32.Castagnoli)))
@@ -118,5 +125,38 @@ func TestLaterRestoreOfAllCopiesAtClusterVersion2Wins(t *testing.T) {
 			require.NoError(f.t, err, "log=%s", log)
 			require.Equal(f.t, expected, values)
 		}
+	})
+}
+
+func TestShrinkAfterARecoveryAtClusterVersion1IsNoRecovery(t *testing.T) {
+	virtual.Run(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster) {
+		f := fixture{Cluster: c, t: t}
+		f.lowerClusterVersion(ids.ClusterVersion1)
+		f.Nodes[0].Start()
+		time.Sleep(healTime)
+		f.recoverLogs(f.Nodes[0], catalogLog)
+		// The lost nodes keep the version from rising until the catalog has three voters again.
+		f.AddNode().Start()
+		f.AddNode().Start()
+		time.Sleep(healTime)
+		for _, lost := range f.Nodes[1:3] {
+			lost.Disk = disk.New()
+			lost.Start()
+		}
+		time.Sleep(3 * healTime)
+		require.Empty(t, f.describeLog(catalogLog).RecoveryOffsets)
+
+		for _, node := range f.Nodes[2:] {
+			require.NoError(t, f.tryDecommissioning(node))
+		}
+		time.Sleep(3 * healTime)
+		require.Len(t, f.describeLog(catalogLog).Replicas, 1)
+		require.Empty(t, f.describeLog(catalogLog).RecoveryOffsets)
+
+		voter := f.FindLeader(catalogLog)
+		f.restoreNodes(f.backUpNodes(backupSet{}, voter), voter)
+		f.recoverLogs(voter, catalogLog)
+		time.Sleep(healTime)
+		require.Len(t, f.describeLog(catalogLog).RecoveryOffsets, 1)
 	})
 }

@@ -470,8 +470,10 @@ type Log struct {
 	Recoveries             []*Recovery `protobuf:"bytes,13,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	PartitionCount         int64       `protobuf:"varint,14,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	SettingsVersion        uint64      `protobuf:"varint,15,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Set from cluster version 3 on.
+	ShrinkTerm    uint64 `protobuf:"varint,16,opt,name=shrink_term,json=shrinkTerm,proto3" json:"shrink_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Log) Reset() {
@@ -605,6 +607,13 @@ func (x *Log) GetPartitionCount() int64 {
 func (x *Log) GetSettingsVersion() uint64 {
 	if x != nil {
 		return x.SettingsVersion
+	}
+	return 0
+}
+
+func (x *Log) GetShrinkTerm() uint64 {
+	if x != nil {
+		return x.ShrinkTerm
 	}
 	return 0
 }
@@ -911,7 +920,7 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x05state\x18\b \x01(\tR\x05state\x12,\n" +
 	"\x12memory_limit_bytes\x18\t \x01(\x03R\x10memoryLimitBytes\x12#\n" +
 	"\rkafka_address\x18\n" +
-	" \x01(\tR\fkafkaAddress\"\xa8\x04\n" +
+	" \x01(\tR\fkafkaAddress\"\xc9\x04\n" +
 	"\x03Log\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -930,7 +939,9 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"recoveries\x18\r \x03(\v2\x19.weir.catalog.v1.RecoveryR\n" +
 	"recoveries\x12'\n" +
 	"\x0fpartition_count\x18\x0e \x01(\x03R\x0epartitionCount\x12)\n" +
-	"\x10settings_version\x18\x0f \x01(\x04R\x0fsettingsVersion\"\xba\x01\n" +
+	"\x10settings_version\x18\x0f \x01(\x04R\x0fsettingsVersion\x12\x1f\n" +
+	"\vshrink_term\x18\x10 \x01(\x04R\n" +
+	"shrinkTerm\"\xba\x01\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\x04R\bsurvivor\x12\x18\n" +
