@@ -60,6 +60,7 @@ func newLogRecoverCommand(options *globalOptions) *cobra.Command {
 }
 
 // recoverWaitingLogs calls recoverLog for each log with the cause possible-loss. One status names only some of them.
+// It then fails if logs with the cause missing-copy remain.
 func recoverWaitingLogs(ctx context.Context, admin weirv1.AdminServiceClient, recoverLog func(string) error) error {
 	for round := 0; ; round++ {
 		status, err := admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
@@ -67,10 +68,17 @@ func recoverWaitingLogs(ctx context.Context, admin weirv1.AdminServiceClient, re
 			return err
 		}
 		var names []string
+		var missingCopies []error
 		for _, problem := range status.Problems {
-			if problem.Cause == "possible-loss" {
+			switch problem.Cause {
+			case "possible-loss":
 				names = append(names, problem.Logs...)
+			case "missing-copy":
+				missingCopies = append(missingCopies, fmt.Errorf("%s (%s)", problem.Message, strings.Join(problem.Logs, ", ")))
 			}
+		}
+		if len(names) == 0 && len(missingCopies) > 0 {
+			return errors.Join(missingCopies...)
 		}
 		if len(names) == 0 && round == 0 {
 			return errors.New("'weir status' reports no log with the cause possible-loss")

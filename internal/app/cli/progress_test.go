@@ -127,6 +127,11 @@ func TestCommandsReportOnlyProvenResults(t *testing.T) {
 		"export of an absent archive":       {"archive export a", []fakeAdmin{withLeader}, "see 'weir archive list'"},
 		"move to another destination":       {move, []fakeAdmin{newDescribingServer(false, "n3")}, "none on n2"},
 		"complete move":                     {move, []fakeAdmin{newDescribingServer(false, "n2")}, "moved the replica"},
+		"restore without a copy of a log": {
+			"log recover --possible-loss --yes",
+			[]fakeAdmin{{status: &weirv1.GetStatusResponse{Problems: []*weirv1.Problem{{Cause: "missing-copy", Logs: []string{"orders"}}}}}},
+			"(orders)",
+		},
 		"move with an outdated catalog": {
 			move, []fakeAdmin{newDescribingServer(true, "n2"), {description: &weirv1.DescribeLogResponse{}}}, "waiting:",
 		},

@@ -65,6 +65,12 @@ func (v *logView) findWait() logWait {
 				", which may hold the only copy of acknowledged appends" + reason,
 			advice: "if that data is gone, 'weir log recover' accepts the loss",
 		}
+	case v.isMissingFromCopies():
+		return logWait{
+			cause: "missing-copy", 
+description: "waiting for an operator: no replica has any record, because each moved to its node after the copy that was restored there",
+			advice: "see 'weir archive list' or restore other copies; 'weir log recover NAME --yes' accepts an empty log",
+		}
 	case v.leader == nil && len(causes) > voterCount/2:
 		return logWait{
 			cause:       causePossibleLoss,
@@ -73,6 +79,15 @@ func (v *logView) findWait() logWait {
 		}
 	}
 	return logWait{}
+}
+
+// isMissingFromCopies reports whether every replica of a user log has moved to a node since the copy of that node. The
+// log may be far older than the copies, so an operator who restores them does not expect its loss.
+func (v *logView) isMissingFromCopies() bool {
+	return v.log.ID != ids.CatalogLog && len(v.replicas) == v.countReplicas(func(status *weirv1.ReplicaStatus) bool {
+		return status.State == stateSuspect && status.LastIndex == 0 &&
+			!slices.Contains(v.log.InitialVoters, ids.ReplicaID(status.ReplicaId))
+	})
 }
 
 // findWaitForHungDisk names the voter with the longest log if its disk hangs. Restarted voters do not overrule it,

@@ -186,7 +186,7 @@ func (s *scenario) restoreCluster() {
 }
 
 // restoreChangedCluster restores copies of two or more members, between and after which replicas have moved. It
-// recovers only what the status asks for, as "weir log recover --possible-loss" does.
+// recovers only what the status asks for.
 func (s *scenario) restoreChangedCluster() {
 	e := s.beginErasure()
 	nodes := s.shuffleNodes(s.members)
@@ -199,7 +199,7 @@ func (s *scenario) restoreChangedCluster() {
 		status, _ := nodes[0].Admin.GetStatus(ctx, &weirv1.GetStatusRequest{}) // The next attempt repeats a failed call.
 		for _, problem := range status.GetProblems() {
 			for _, name := range problem.Logs {
-				if problem.Cause == "possible-loss" && s.requestRecovery(nodes[0], name) == nil {
+				if (problem.Cause == "possible-loss" || problem.Cause == "missing-copy") && s.requestRecovery(nodes[0], name) == nil {
 					return fmt.Errorf("the recovery of %s is refused: %v", name, problem)
 				}
 			}
