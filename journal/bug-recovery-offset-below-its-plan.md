@@ -19,8 +19,8 @@ is checked before the commit, and by the survivor before it leads.
 
 ## Cost
 
-That dry run reads the whole log, and also reports damage that `--yes` could repair. The offset is in memory only, so nothing is compared if every
-reachable holder restarts in between, or with `--from`. A restart that lowers the known commit point needs another dry run.
+That dry run reads the whole log, and also reports damage that `--yes` could repair. [A later fix](bug-forgotten-dry-run.md) covers
+restarts and `--from`. A restart that lowers the known commit point needs another dry run.
 
 ## Tests
 

@@ -12,7 +12,7 @@ The nodes remember which of them a dry run reached, and the recovery refuses to 
 
 ## Cost
 
-The nodes hold that in memory only.
+A [file](bug-forgotten-dry-run.md) on each node that a dry run reaches.
 
 ## Tests
 

@@ -73,6 +73,8 @@ type Cluster struct {
 
 	// isWaitingAfterRestore is true while checkSoleVoters waits. Clearing it ends the wait.
 	isWaitingAfterRestore atomic.Bool
+	// suspectsNewReplicas is true from the evidence of a rollback until the session has its startCatalog.
+	suspectsNewReplicas atomic.Bool
 
 	// hasLostCatalog is true while handleStateLoss waits. recoveryMutex serialises the calls that end the wait.
 	hasLostCatalog atomic.Bool

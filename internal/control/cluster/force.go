@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -28,15 +27,8 @@ const (
 	startCatalogTimeout = time.Second
 )
 
-// DryRun is what a recovery without confirmation has shown to the operator.
-type DryRun struct {
-	// NodeNames are the nodes that it has reached.
-	NodeNames []string
-	Offset    uint64
-}
-
 // FindStoredOffsets returns the ends of the records that each of nodes has of log. It fails unless all of them answer.
-// Unless dryRun is empty, each of nodes returns it to later calls.
+// If dryRun has NodeNames, each of nodes returns it to later calls with the same IsChosen.
 func (c *Cluster) FindStoredOffsets(
 	ctx context.Context, log ids.LogID, nodes []ids.NodeID, dryRun DryRun, timeout time.Duration,
 ) (map[ids.NodeID]*clusterv1.FindStoredOffsetResponse, error) {
@@ -44,6 +36,7 @@ func (c *Cluster) FindStoredOffsets(
 		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.FindStoredOffsetResponse, error) {
 			request := &clusterv1.FindStoredOffsetRequest{
 				Recipient: client.Recipient, LogId: uint64(log), DryRunNodes: dryRun.NodeNames, DryRunOffset: dryRun.Offset,
+				IsChosen: dryRun.IsChosen,
 			}
 			for {
 				// A node that is still opening its files may have the longest history.
@@ -84,18 +77,12 @@ func (c *Cluster) RepairSurvivor(
 	return response.DamagedOffset, nil
 }
 
-// dryRunKey identifies a log between two of its recoveries.
-type dryRunKey struct {
-	log           ids.LogID
-	recoveryCount int
-}
-
 // reportRecords answers FindStoredOffsets and RepairSurvivor.
 func (s *session) reportRecords(
 	ctx context.Context, request *clusterv1.FindStoredOffsetRequest,
 ) (*clusterv1.FindStoredOffsetResponse, error) {
 	log := ids.LogID(request.LogId)
-	dryRun := s.updateDryRun(request)
+	dryRun := s.updateDryRun(ctx, request)
 	response := &clusterv1.FindStoredOffsetResponse{DryRunNodes: dryRun.NodeNames, DryRunOffset: dryRun.Offset}
 	if request.Repair {
 		var sources []ids.NodeID
@@ -129,24 +116,6 @@ func (s *session) reportRecords(
 		}
 	}
 	return response, err
-}
-
-// updateDryRun returns the last dry run for the log of request, which is that of request if it has one.
-func (s *session) updateDryRun(request *clusterv1.FindStoredOffsetRequest) DryRun {
-	key := dryRunKey{log: ids.LogID(request.LogId)}
-	if entry := s.Catalog().Log(key.log); entry != nil {
-		key.recoveryCount = len(entry.Recoveries)
-	}
-	current := DryRun{Offset: request.DryRunOffset}
-	for _, name := range request.DryRunNodes {
-		current.NodeNames = append(current.NodeNames, strings.Clone(name)) // A decoded name aliases its request.
-	}
-	if len(current.NodeNames) > 0 {
-		s.dryRuns.Store(key, current)
-	} else if stored, found := s.dryRuns.Load(key); found {
-		current = stored.(DryRun)
-	}
-	return current
 }
 
 // ForceSoleVoter rebuilds a log from recovery.Survivor, which is an existing replica or the log's next one. Every other

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,8 +55,7 @@ type session struct {
 	verifications verifications
 	// lastReport is the last report to the controller.
 	lastReport controller.ReportBaseline
-	// dryRuns maps a dryRunKey to a DryRun. See updateDryRun.
-	dryRuns sync.Map
+	dryRuns    dryRunTable
 }
 
 // runSessions runs the node until ctx ends or it fails. It takes a new ID whenever its WAL is unusable. A WAL that is
@@ -94,6 +92,7 @@ func (c *Cluster) runSession(ctx context.Context, dataLoss *transport.DataLossEr
 		s.witnessedPosition = dataLoss.WitnessedPosition
 	}
 	if rollback.Evidence != nil {
+		c.suspectsNewReplicas.Store(true)
 		s.logger.Warn("the data directory may be an old copy", "reason", rollback.Evidence)
 		if err := s.checkSoleVoters(ctx); err != nil {
 			return err
@@ -102,10 +101,14 @@ func (c *Cluster) runSession(ctx context.Context, dataLoss *transport.DataLossEr
 	if err := s.openNode(rollback); err != nil {
 		return err
 	}
+	c.suspectsNewReplicas.Store(s.node.IsRollbackPossible())
 	// In this order, a crash at any point leaves a file that explains a chown after the last stop.
 	hasStamp := s.renewStamp()
 	if err := s.directory.RemoveCleanStop(); err != nil {
 		return errors.Join(err, s.node.Close())
+	}
+	if err := s.loadDryRuns(); err != nil {
+		s.logger.Warn("ignoring the saved dry runs of recoveries", "file", dryRunsFileName, "error", err)
 	}
 	s.isArchivePending.Store(true) // The reconciler has not looked at the stores yet.
 	c.session.Store(s)
@@ -113,7 +116,7 @@ func (c *Cluster) runSession(ctx context.Context, dataLoss *transport.DataLossEr
 	for _, job := range []func(context.Context) error{
 		s.followCatalog, s.trimCatalogLog, s.reconcileReplicas, s.announceAttributes, s.runController,
 		s.confirmReplicas, s.reinstateNode, s.finishDeletions, s.compareReplicas, s.followPeerCatalogs,
-		s.collectAbstentions, s.verifyLastReplicas, s.followPeerPorts, s.confirmCatchUp,
+		s.collectAbstentions, s.verifyLastReplicas, s.followPeerPorts, s.confirmCatchUp, s.saveDryRuns,
 	} {
 		group.Go(func() error { return job(ctx) })
 	}

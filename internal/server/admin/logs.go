@@ -64,7 +64,7 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 	}
 	firstLog := state.NextLogID
 	probeTimeout := min(minProbeTimeout+time.Duration(len(names))*probeTimeoutPerLog, maxProbeTimeout)
-	reachable := s.cluster.ProbeNodes(ctx, state.NodeIDs(), probeTimeout)
+	reachable, suspecting := s.cluster.ProbeHosts(ctx, state.NodeIDs(), probeTimeout)
 	if len(names) > catalog.MaxLogsPerDelta {
 		// A trial refuses a call that does not fit before its first change.
 		if _, err := placeLogs(state, names, replicaCount, settings, reachable); err != nil {
@@ -79,7 +79,7 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 				logs, err = placeLogs(state, absent, replicaCount, settings, reachable)
 			}
 			if err == nil {
-				err = assignPartitions(ctx, state, logs, request)
+				err = cmp.Or(assignPartitions(ctx, state, logs, request), checkSuspectMajorities(logs, suspecting))
 			}
 			return catalog.Delta{PutLogs: logs}, err
 		})
@@ -91,6 +91,17 @@ func (s *Service) createLogs(ctx context.Context, request *weirv1.CreateLogsRequ
 	nodes := slices.DeleteFunc(state.NodeIDs(), func(id ids.NodeID) bool { return !reachable[id] })
 	s.cluster.WaitForNodes(ctx, nodes, state.Position(), firstLog, creationTimeout)
 	return createdCount, nil
+}
+
+// checkSuspectMajorities refuses a new log with a majority on the nodes of suspecting. It would wait for an operator.
+func checkSuspectMajorities(logs []catalog.Log, suspecting map[ids.NodeID]bool) error {
+	for _, log := range logs {
+		if !log.MayHaveQuorumWithout(suspecting) {
+			return fmt.Errorf("%w: log %q was not created, because restored nodes have yet to reach the catalog's leader",
+				cluster.ErrUnavailable, log.Name)
+		}
+	}
+	return nil
 }
 
 // areLogsAvailable reports whether each of names is a log with a leader and a majority, which a deletion does not

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -49,9 +50,8 @@ func (s *Service) recoverFromReplica(
 	plan, err := s.planRecovery(ctx, state, log, request)
 	if err == nil && request.Confirm {
 		err = s.executeRecovery(ctx, plan)
-	} else if err == nil && plan.isChosen {
-		// The confirmation will accept any damage. Without another source, the verification changes nothing.
-		err = s.verifySurvivor(ctx, plan, []ids.NodeID{plan.Survivor.Node()})
+	} else if err == nil {
+		err = s.recordDryRun(ctx, state, plan)
 	}
 	if err != nil {
 		return nil, cluster.ConvertError(err)
@@ -70,6 +70,20 @@ func (s *Service) recoverFromReplica(
 	}
 	response.Recovered = true
 	return response, nil
+}
+
+// recordDryRun completes plan.Offset, and leaves it on the nodes of plan.offsets for recoveryPlan.checkDryRun.
+func (s *Service) recordDryRun(ctx context.Context, state *catalog.State, plan *recoveryPlan) error {
+	if plan.isChosen {
+		// The confirmation will accept any damage. Without another source, the verification changes nothing.
+		if err := s.verifySurvivor(ctx, plan, []ids.NodeID{plan.Survivor.Node()}); err != nil {
+			return err
+		}
+	}
+	nodes := slices.Collect(maps.Keys(plan.offsets))
+	dryRun := cluster.DryRun{NodeNames: listUniqueNodeNames(state, nodes), Offset: plan.Offset, IsChosen: plan.isChosen}
+	_, err := s.cluster.FindStoredOffsets(ctx, plan.view.log.ID, nodes, dryRun, recoveryTimeout)
+	return err
 }
 
 // verifySurvivor verifies the survivor of plan, and repairs it from sources. It lowers plan.Offset to any damage that the
@@ -91,6 +105,9 @@ func (s *Service) executeRecovery(ctx context.Context, plan *recoveryPlan) error
 	log := plan.view.log.ID
 	// The recovery archives the other replicas, after which they can repair nothing.
 	if err := s.verifySurvivor(ctx, plan, plan.reachableNodes); err != nil {
+		return err
+	}
+	if err := plan.checkDryRun(); err != nil {
 		return err
 	}
 	return s.cluster.ForceSoleVoter(ctx, log, plan.Recovery, plan.view.findLastEntry(plan.Survivor),

@@ -23,6 +23,8 @@ import (
 type recoveryPlan struct {
 	catalog.Recovery
 	view *logView
+	// offsets has the answers of the nodes among which the survivor was chosen.
+	offsets storedOffsetsByNode
 	// endOffset is the survivor's findEndOffset.
 	endOffset uint64
 	// isChosen means that the operator has named the survivor's node.
@@ -56,7 +58,7 @@ func (s *Service) planRecovery(
 	plan.unreachableNames = slices.DeleteFunc(listUniqueNodeNames(state, holders), func(name string) bool {
 		return slices.Contains(reachableNames, name)
 	})
-	offsets, err := s.cluster.FindStoredOffsets(ctx, log.ID, candidates, cluster.DryRun{}, recoveryTimeout)
+	offsets, err := s.cluster.FindStoredOffsets(ctx, log.ID, candidates, cluster.DryRun{IsChosen: plan.isChosen}, recoveryTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -75,16 +77,8 @@ func (s *Service) planRecovery(
 	}
 	survivor := plan.Survivor.Node()
 	plan.endOffset = findEndOffset(offsets[survivor])
-	err = plan.checkFirstOffset(state.NodeName(survivor), offsets[survivor].GetUnverifiedFirstOffset())
-	if err != nil || plan.isChosen {
-		return plan, err
-	}
-	if request.Confirm {
-		return plan, plan.checkDryRun(offsets)
-	}
-	dryRun := cluster.DryRun{NodeNames: reachableNames, Offset: plan.Offset}
-	_, err = s.cluster.FindStoredOffsets(ctx, log.ID, candidates, dryRun, recoveryTimeout)
-	return plan, err
+	plan.offsets = offsets
+	return plan, plan.checkFirstOffset(state.NodeName(survivor), offsets[survivor].GetUnverifiedFirstOffset())
 }
 
 // findEndOffset returns the end of the records that a node has in its store and its entries together.
@@ -117,8 +111,8 @@ func (p *recoveryPlan) checkNeed(view *logView) error {
 
 // checkDryRun refuses to leave out a node whose history the operator has seen considered, or to lose more than the
 // operator has seen.
-func (p *recoveryPlan) checkDryRun(offsets storedOffsetsByNode) error {
-	for _, response := range offsets {
+func (p *recoveryPlan) checkDryRun() error {
+	for _, response := range p.offsets {
 		for _, name := range response.DryRunNodes {
 			if slices.Contains(p.unreachableNames, name) {
 				return fmt.Errorf("%w: node %s reported its records of log %q to the last run without --yes, and does "+

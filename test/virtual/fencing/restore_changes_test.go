@@ -1,6 +1,7 @@
 package fencing
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
-	"github.com/saltmarsh/weir/test/knownbug"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -247,10 +248,34 @@ func TestLogThatIsCreatedRightAfterARestoreIsAvailable(t *testing.T) {
 		f.restoreNodes(f.backUpNodes(backupSet{}, f.Nodes...), f.Nodes...)
 		f.recoverLogs(f.Nodes[0], catalogLog)
 		f.createLog(f.Nodes[0], "orders", 3)
-		err := f.tryAppend(f.Nodes[0], "orders", "first")
-		knownbug.ExpectFailure(t, "early-creation", func(t require.TestingT) { require.NoError(t, err) })
-		f.recoverLogs(f.Nodes[0], "orders")
-		f.appendValues(f.Nodes[0], "orders", "first")
+		require.NoError(t, f.tryAppend(f.Nodes[0], "orders", "first"))
+	})
+}
+
+func TestCreationIsRefusedWhileRestoredNodesAreStarting(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		backups := f.backUpNodes(backupSet{}, f.Nodes...)
+		killNodes(f.Nodes...)
+		f.restoreNodes(backups, f.Nodes[0])
+		f.recoverLogs(f.Nodes[0], catalogLog)
+		blocked, unblock := context.WithCancel(t.Context())
+		defer unblock()
+		for _, node := range f.Nodes[1:] {
+			require.NoError(t, node.Disk.RestoreFiles(backups[node], false))
+			node.Disk.Files().SetHook(func(_ vfs.Operation, path string) error {
+				if strings.Contains(path, "/wal/") {
+					<-blocked.Done()
+				}
+				return nil
+			})
+			node.Start()
+		}
+		time.Sleep(healTime)
+		_, err := f.Nodes[0].Admin.CreateLogs(t.Context(), &weirv1.CreateLogsRequest{Names: []string{"orders"}})
+		requireErrorCode(t, weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, err)
+		unblock()
+		f.createLog(f.Nodes[0], "orders", 3)
+		require.NoError(t, f.tryAppend(f.Nodes[0], "orders", "first"))
 	})
 }
 

@@ -185,8 +185,11 @@ type IdentifyResponse struct {
 	DiskId    string `protobuf:"bytes,4,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// The highest cluster version that the node supports, or 0 if that is below 3.
 	MaxClusterVersion uint32 `protobuf:"varint,5,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Whether a replica that is placed on the node now would be suspect: its directory may be an old copy, and the
+	// catalog's leader has yet to confirm its replicas.
+	SuspectsNewReplicas bool `protobuf:"varint,6,opt,name=suspects_new_replicas,json=suspectsNewReplicas,proto3" json:"suspects_new_replicas,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *IdentifyResponse) Reset() {
@@ -252,6 +255,13 @@ func (x *IdentifyResponse) GetMaxClusterVersion() uint32 {
 		return x.MaxClusterVersion
 	}
 	return 0
+}
+
+func (x *IdentifyResponse) GetSuspectsNewReplicas() bool {
+	if x != nil {
+		return x.SuspectsNewReplicas
+	}
+	return false
 }
 
 type JoinRequest struct {
@@ -2089,7 +2099,9 @@ type FindStoredOffsetRequest struct {
 	// The nodes that a dry run has reached. Unless it is empty, it replaces the list that the node returns.
 	DryRunNodes []string `protobuf:"bytes,6,rep,name=dry_run_nodes,json=dryRunNodes,proto3" json:"dry_run_nodes,omitempty"`
 	// With dry_run_nodes: the offset that the dry run reports.
-	DryRunOffset  uint64 `protobuf:"varint,7,opt,name=dry_run_offset,json=dryRunOffset,proto3" json:"dry_run_offset,omitempty"`
+	DryRunOffset uint64 `protobuf:"varint,7,opt,name=dry_run_offset,json=dryRunOffset,proto3" json:"dry_run_offset,omitempty"`
+	// Selects the dry runs for which the operator has named this node. They are kept apart from the others.
+	IsChosen      bool `protobuf:"varint,8,opt,name=is_chosen,json=isChosen,proto3" json:"is_chosen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2173,6 +2185,13 @@ func (x *FindStoredOffsetRequest) GetDryRunOffset() uint64 {
 	return 0
 }
 
+func (x *FindStoredOffsetRequest) GetIsChosen() bool {
+	if x != nil {
+		return x.IsChosen
+	}
+	return false
+}
+
 type FindStoredOffsetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The offset after the last stored record.
@@ -2183,7 +2202,7 @@ type FindStoredOffsetResponse struct {
 	DamagedOffset *uint64 `protobuf:"varint,3,opt,name=damaged_offset,json=damagedOffset,proto3,oneof" json:"damaged_offset,omitempty"`
 	// Set if the node's replica cannot start because of damage.
 	StoppedReplica *StoppedReplica `protobuf:"bytes,4,opt,name=stopped_replica,json=stoppedReplica,proto3" json:"stopped_replica,omitempty"`
-	// The nodes that the last dry run for these replicas has reached, unless this node has restarted since.
+	// The nodes that the last dry run for these replicas has reached.
 	DryRunNodes []string `protobuf:"bytes,5,rep,name=dry_run_nodes,json=dryRunNodes,proto3" json:"dry_run_nodes,omitempty"`
 	// The first stored offset, if neither a replica nor retention explains the absence of earlier records. Otherwise 0.
 	UnverifiedFirstOffset uint64 `protobuf:"varint,6,opt,name=unverified_first_offset,json=unverifiedFirstOffset,proto3" json:"unverified_first_offset,omitempty"`
@@ -2459,14 +2478,15 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12,\n" +
 	"\x12catalog_history_id\x18\x03 \x01(\x04R\x10catalogHistoryId\"\x11\n" +
-	"\x0fIdentifyRequest\"\xa7\x01\n" +
+	"\x0fIdentifyRequest\"\xdb\x01\n" +
 	"\x10IdentifyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x17\n" +
 	"\adisk_id\x18\x04 \x01(\tR\x06diskId\x12.\n" +
-	"\x13max_cluster_version\x18\x05 \x01(\rR\x11maxClusterVersion\"\xaf\x03\n" +
+	"\x13max_cluster_version\x18\x05 \x01(\rR\x11maxClusterVersion\x122\n" +
+	"\x15suspects_new_replicas\x18\x06 \x01(\bR\x13suspectsNewReplicas\"\xaf\x03\n" +
 	"\vJoinRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -2616,7 +2636,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\"\x18\n" +
-	"\x16ForceSoleVoterResponse\"\x99\x02\n" +
+	"\x16ForceSoleVoterResponse\"\xb6\x02\n" +
 	"\x17FindStoredOffsetRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12\x16\n" +
@@ -2624,7 +2644,8 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x0fsource_node_ids\x18\x04 \x03(\rR\rsourceNodeIds\x12#\n" +
 	"\raccept_damage\x18\x05 \x01(\bR\facceptDamage\x12\"\n" +
 	"\rdry_run_nodes\x18\x06 \x03(\tR\vdryRunNodes\x12$\n" +
-	"\x0edry_run_offset\x18\a \x01(\x04R\fdryRunOffset\"\x9a\x03\n" +
+	"\x0edry_run_offset\x18\a \x01(\x04R\fdryRunOffset\x12\x1b\n" +
+	"\tis_chosen\x18\b \x01(\bR\bisChosen\"\x9a\x03\n" +
 	"\x18FindStoredOffsetResponse\x12\x1f\n" +
 	"\vnext_offset\x18\x01 \x01(\x04R\n" +
 	"nextOffset\x12.\n" +
