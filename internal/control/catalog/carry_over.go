@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -17,11 +19,10 @@ func (s *State) BuildCarryOver(replaced *State) (delta Delta) {
 			delta.DeleteTokens = append(delta.DeleteTokens, hash)
 		}
 	}
-	sharedVersion := s.findSharedVersion(replaced)
+	firstVersion := s.findFirstUnsharedVersion(replaced)
 	for _, former := range replaced.Logs() {
 		log := s.Log(former.ID)
-		// The survivor of a recovery can have committed another delta for sharedVersion itself.
-		if log == nil || former.SettingsVersion < sharedVersion || len(delta.PutLogs) == MaxLogsPerDelta {
+		if log == nil || former.SettingsVersion < firstVersion || len(delta.PutLogs) == MaxLogsPerDelta {
 			continue
 		}
 		changed := *log
@@ -50,19 +51,27 @@ func (s *State) KeepRevocations(previous *State) *State {
 // IsTokenRefused reports whether KeepRevocations has kept the revocation of the token with hash.
 func (s *State) IsTokenRefused(hash string) bool { return slices.Contains(s.refusedTokens, hash) }
 
-// findSharedVersion returns the version at which the histories of s and other part.
-func (s *State) findSharedVersion(other *State) uint64 {
-	own := s.Log(ids.CatalogLog).Recoveries
-	others := other.Log(ids.CatalogLog).Recoveries
-	for len(own) > 0 && len(others) > 0 && own[0].updateChecksum(0) == others[0].updateChecksum(0) {
-		own = own[1:]
-		others = others[1:]
-	}
-	version := s.Version
-	for _, recovery := range slices.Concat(own, others) {
-		version = min(version, recovery.Offset)
+// findFirstUnsharedVersion returns the first version whose changes of settings may differ between s and other.
+func (s *State) findFirstUnsharedVersion(other *State) uint64 {
+	log, otherLog := s.Log(ids.CatalogLog), other.Log(ids.CatalogLog)
+	version := log.LimitSharedOffset(otherLog, s.Version)
+	// The survivor of a recovery can have committed another delta for version itself.
+	own, _ := log.SplitRecoveries(otherLog)
+	if len(own) > 0 && own[0].Offset == version && own[0].SettingsChecksum == computeSettingsChecksum(other.AllLogs(), version) {
+		return version + 1
 	}
 	return version
+}
+
+// computeSettingsChecksum covers the settings that those of logs got with version, in any order.
+func computeSettingsChecksum(logs []*Log, version uint64) (checksum uint32) {
+	for _, log := range logs {
+		if settings := log.Settings; log.SettingsVersion == version {
+			checksum += crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %d %d %d",
+				log.ID, settings.RetentionBytes, settings.RetentionAge, settings.IdempotencyWindow))
+		}
+	}
+	return checksum
 }
 
 // raiseTo returns the settings that keep every record and key that s or other keeps.

@@ -203,6 +203,7 @@ func (r Recovery) toMessage() *catalogv1.Recovery {
 		Nonce:    r.Nonce,
 
 		KafkaConsumersStopped: r.KafkaConsumersStopped,
+		SettingsChecksum:      r.SettingsChecksum,
 	}
 }
 
@@ -215,6 +216,7 @@ func parseRecovery(message *catalogv1.Recovery) Recovery {
 		Nonce:    message.Nonce,
 
 		KafkaConsumersStopped: message.KafkaConsumersStopped,
+		SettingsChecksum:      message.SettingsChecksum,
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	skippedLogIDs      = 1 << 22
 	skippedNodeIDs     = 1 << 12
 	skippedGenerations = 1 << 12
+	// skippedGenerationsWithNonce replaces skippedGenerations from cluster version 3 on.
+	skippedGenerationsWithNonce = 1 << 18
 )
 
 // Recovery records one forced recovery of a log.
@@ -31,6 +33,8 @@ type Recovery struct {
 	KafkaConsumersStopped bool
 	// Nonce tells apart recoveries of the same copy, and orders them by time. It is 0 below cluster version 3.
 	Nonce uint64
+	// SettingsChecksum is computeSettingsChecksum for the version Offset. It is 0 for a user log, and without a Nonce.
+	SettingsChecksum uint32
 }
 
 // nonceRandomBits is the number of random bits of a Nonce, below its time in Unix milliseconds.
@@ -124,6 +128,25 @@ func (l *Log) FindDropped(matches func(ids.ReplicaID) bool) (replica ids.Replica
 	return 0, 0
 }
 
+// SplitRecoveries returns the recoveries that follow the common ones in l and in other, which is the same log in
+// another history of the catalog.
+func (l *Log) SplitRecoveries(other *Log) (own, others []Recovery) {
+	own, others = l.Recoveries, other.Recoveries
+	for len(own) > 0 && len(others) > 0 && own[0].updateChecksum(0) == others[0].updateChecksum(0) {
+		own = own[1:]
+		others = others[1:]
+	}
+	return own, others
+}
+
+// LimitSharedOffset lowers offset to that of each recovery that only one of l and other has.
+func (l *Log) LimitSharedOffset(other *Log, offset uint64) uint64 {
+	for _, recovery := range slices.Concat(l.SplitRecoveries(other)) {
+		offset = min(offset, recovery.Offset)
+	}
+	return offset
+}
+
 // HistoryID identifies the sequence of deltas that Version counts. It is 0 until the first forced recovery of the
 // catalog, and rises with each. Of two histories, the one with the higher ID replaces the other.
 func (s *State) HistoryID() uint64 {
@@ -152,18 +175,34 @@ func (p Position) IsAfter(other Position) bool {
 	return p.HistoryID > other.HistoryID || (p.HistoryID == other.HistoryID && p.Version > other.Version)
 }
 
+// countSkippedNodeIDs returns rangeCount ranges of node IDs, and a random part of the next.
+func (r Recovery) countSkippedNodeIDs(rangeCount int) ids.NodeID {
+	return ids.NodeID(rangeCount)*skippedNodeIDs + ids.NodeID(r.Nonce%(skippedNodeIDs/2))
+}
+
+// countSkippedGenerations is countSkippedNodeIDs for the generations of replicas.
+func (r Recovery) countSkippedGenerations(rangeCount int) uint32 {
+	if r.Nonce == 0 {
+		return uint32(rangeCount) * skippedGenerations
+	}
+	return uint32(rangeCount)*skippedGenerationsWithNonce + uint32(r.Nonce%(skippedGenerationsWithNonce/2))
+}
+
 func (s *State) applyCatalogRecovery(recovery Recovery, logs *logTableEditor) {
 	// Each possible survivor skips to another range, in case both sides of a partition are recovered.
 	rangeCount := 2 + slices.Index(slices.Collect(s.Log(ids.CatalogLog).Replicas()), recovery.Survivor)
 	// A random start within the range separates repeated recoveries of one copy.
 	s.NextLogID += ids.LogID(rangeCount)*skippedLogIDs + ids.LogID(recovery.Nonce%(skippedLogIDs/2))
-	s.NextNodeID += ids.NodeID(rangeCount) * skippedNodeIDs
+	s.NextNodeID += recovery.countSkippedNodeIDs(rangeCount)
+	if recovery.Nonce != 0 {
+		recovery.SettingsChecksum = computeSettingsChecksum(logs.listLogs(), recovery.Offset)
+	}
 	for _, log := range logs.listLogs() {
 		changed := *log
 		if log.ID == ids.CatalogLog {
 			changed = log.RecordRecovery(recovery)
 		}
-		changed.NextGeneration += uint32(rangeCount) * skippedGenerations
+		changed.NextGeneration += recovery.countSkippedGenerations(rangeCount)
 		logs.setLog(log.ID, &changed)
 	}
 }
@@ -171,9 +210,10 @@ func (s *State) applyCatalogRecovery(recovery Recovery, logs *logTableEditor) {
 // RecoverFromCopy returns the first state of a new history, in which a new replica on host is the catalog's only voter.
 // A host whose disk s lacks gets a new node ID, and replaces the node with its name. s needs cluster version 2.
 func (s *State) RecoverFromCopy(host Node) *State {
-	var delta Delta
+	recovery := Recovery{Offset: s.Version, Nonce: s.GenerateRecoveryNonce()}
+	delta := Delta{CatalogRecovery: &recovery}
 	// The lost voters may have assigned the node IDs and generations that follow those of s.
-	host.ID = s.NextNodeID + skippedNodeIDs
+	host.ID = s.NextNodeID + recovery.countSkippedNodeIDs(1)
 	host.State = NodeActive
 	if recorded := s.NodeByDisk(host.DiskID); recorded != nil {
 		host.ID = recorded.ID
@@ -185,9 +225,8 @@ func (s *State) RecoverFromCopy(host Node) *State {
 	}
 	delta.PutNodes = append(delta.PutNodes, host)
 	log := *s.Log(ids.CatalogLog)
-	survivor := ids.NewReplicaID(host.ID, log.NextGeneration+skippedGenerations)
-	log.InitialVoters = []ids.ReplicaID{survivor}
+	recovery.Survivor = ids.NewReplicaID(host.ID, log.NextGeneration+recovery.countSkippedGenerations(1))
+	log.InitialVoters = []ids.ReplicaID{recovery.Survivor}
 	delta.PutLogs = []Log{log}
-	delta.CatalogRecovery = &Recovery{Offset: s.Version, Survivor: survivor, Nonce: s.GenerateRecoveryNonce()}
 	return s.Apply(&delta)
 }

@@ -19,3 +19,22 @@ func TestLaterRecoveryOfACopyAtClusterVersion2Wins(t *testing.T) {
 		require.True(check, later.Position().IsAfter(earlier.Position()))
 	})
 }
+
+func TestRecoveriesOfOneCopyAssignDifferentIDs(t *testing.T) {
+	copied := newVersion1State(t).Apply(&Delta{ClusterVersion: ids.ClusterVersion3})
+	first := copied.Apply(&Delta{CatalogRecovery: &Recovery{Offset: copied.Version, Nonce: 100}})
+	second := copied.Apply(&Delta{CatalogRecovery: &Recovery{Offset: copied.Version, Nonce: 200}})
+	require.NotEqual(t, first.NextNodeID, second.NextNodeID)
+	require.NotEqual(t, first.Log(ids.CatalogLog).NextGeneration, second.Log(ids.CatalogLog).NextGeneration)
+}
+
+func TestOtherDeltaForTheVersionOfARecoveryIsCarriedOver(t *testing.T) {
+	log := NewLog(2, "payments", []ids.NodeID{1})
+	shared := NewState("cluster", Node{Name: "n1"}).Apply(&Delta{PutLogs: []Log{log}})
+	setRetention := func(retentionBytes uint64) *State {
+		log.Settings.RetentionBytes = retentionBytes
+		return shared.Apply(&Delta{PutLogs: []Log{log}})
+	}
+	recovered := setRetention(1000).RecoverFromCopy(*shared.Nodes()[0])
+	require.Len(t, recovered.BuildCarryOver(setRetention(2000)).PutLogs, 1)
+}

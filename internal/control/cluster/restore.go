@@ -75,6 +75,12 @@ func (s *session) isNewReplica(log ids.LogID, replica ids.ReplicaID) bool {
 	return log >= state.NextLogID
 }
 
+// wasListedAtStart reports whether replica is known to have been a member of log after the session began.
+func (s *session) wasListedAtStart(log ids.LogID, replica ids.ReplicaID) bool {
+	state := s.startCatalog.Load()
+	return state != nil && state.Log(log) != nil && state.Log(log).ReplicaOn(replica.Node()) == replica
+}
+
 // ProbeHosts is ProbeNodes for the placement of new logs. It waits for up to catalogsync.AttemptTimeout until no node
 // would suspect a new replica. Those that still would are in suspecting, and not in reachable.
 func (c *Cluster) ProbeHosts(

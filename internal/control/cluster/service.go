@@ -269,6 +269,9 @@ func (v *service) ForceSoleVoter(
 func (v *service) FindStoredOffset(
 	ctx context.Context, request *clusterv1.FindStoredOffsetRequest,
 ) (*clusterv1.FindStoredOffsetResponse, error) {
+	if request.AcceptRestore {
+		v.cluster.AcceptRestore()
+	}
 	s, err := v.getSession(request.Recipient)
 	if err != nil {
 		return nil, err

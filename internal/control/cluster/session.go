@@ -235,6 +235,7 @@ func (s *session) reconcileReplicas(ctx context.Context) error {
 		IsOutdated:        s.isOutdated,
 		IsUnconfirmed:     s.isUnconfirmed,
 		IsNewReplica:      s.isNewReplica,
+		WasListedAtStart:  s.wasListedAtStart,
 		ListPeers:         s.listPeers,
 		FindLeaders: func(ctx context.Context, logs []*catalog.Log) map[ids.LogID]node.Leadership {
 			return s.FindLeaders(ctx, s.node, logs, nil)

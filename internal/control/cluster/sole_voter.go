@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	clusterv1 "github.com/saltmarsh/weir/api/weir/cluster/v1"
 	"github.com/saltmarsh/weir/internal/control/catalog"
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/control/membership"
@@ -23,6 +24,16 @@ func (c *Cluster) IsWaitingAfterRestore() bool { return c.isWaitingAfterRestore.
 
 // AcceptRestore ends that wait. The node's sole voters start, and wait for their forced recovery.
 func (c *Cluster) AcceptRestore() { c.isWaitingAfterRestore.Store(false) }
+
+// AcceptRestores calls AcceptRestore on each of nodes. A node that misses the call keeps waiting.
+func (c *Cluster) AcceptRestores(ctx context.Context, nodes []ids.NodeID) {
+	callClusterService(ctx, c, nodes, catalogsync.AttemptTimeout,
+		func(ctx context.Context, client catalogsync.NodeClient) (*clusterv1.FindStoredOffsetResponse, error) {
+			return client.FindStoredOffset(ctx, &clusterv1.FindStoredOffsetRequest{
+				Recipient: client.Recipient, LogId: uint64(ids.CatalogLog), AcceptRestore: true,
+			})
+		})
+}
 
 // checkSoleVoters waits for the catalog of other nodes if a suspect directory has the only voter of a log. It may be a
 // copy from before that log gained other voters, which its own catalog does not list.

@@ -160,7 +160,10 @@ func (m *Member) RecoverCatalog() error {
 	if self.ID != 0 && state.Node(self.ID) == nil {
 		return fmt.Errorf("%w: node %s has been removed from the cluster", catalog.ErrPrecondition, self.Name)
 	}
-	state = state.RecoverFromCopy(self)
+	state, err := m.applyCarryOver(state.RecoverFromCopy(self))
+	if err != nil {
+		return err
+	}
 	// A running node's reconciler saves the state before it starts the replica.
 	if self.ID != 0 {
 		m.config.Cache.InstallState(state)

@@ -113,7 +113,14 @@ func (m *Member) WaitForMembership(ctx context.Context) error {
 	for startTime := time.Now(); !m.isMember(); {
 		response, err := m.RequestJoin(ctx)
 		if err == nil {
-			return m.completeJoin(response)
+			state, decodeErr := catalog.DecodeState(response.State)
+			if decodeErr != nil {
+				return fmt.Errorf("join: %w", decodeErr)
+			}
+			err = m.commitCarryOver(ctx, state)
+			if err == nil {
+				return m.completeJoin(state, ids.NodeID(response.NodeId))
+			}
 		}
 		if status.Code(err) == codes.AlreadyExists {
 			return fmt.Errorf("join refused: %s", status.Convert(err).Message())
@@ -136,15 +143,11 @@ func (m *Member) isMember() bool {
 	return m.Identity().NodeID != 0 && m.config.Cache.State().ClusterID != ""
 }
 
-func (m *Member) completeJoin(response *clusterv1.JoinResponse) error {
-	state, err := catalog.DecodeState(response.State)
-	if err != nil {
-		return fmt.Errorf("join: %w", err)
-	}
+func (m *Member) completeJoin(state *catalog.State, id ids.NodeID) error {
 	m.identityMutex.Lock()
 	defer m.identityMutex.Unlock()
-	m.config.Logger.Info("joined the cluster", "cluster_id", state.ClusterID, "node_id", response.NodeId)
-	return m.adoptMembership(state, ids.NodeID(response.NodeId))
+	m.config.Logger.Info("joined the cluster", "cluster_id", state.ClusterID, "node_id", id)
+	return m.adoptMembership(state, id)
 }
 
 // RequestJoin asks the join addresses and the catalog's replicas in turn to record this node.

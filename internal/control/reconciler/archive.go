@@ -28,6 +28,8 @@ func (r *reconciler) archiveReplicas(ctx context.Context, state *catalog.State) 
 		}
 		if hasOtherHistory && (origin == nil || log == ids.CatalogLog) {
 			origin = r.findHistoryRemoval(state, log, replica)
+		} else if hasOtherHistory {
+			origin.SharedOffset = r.limitSharedOffset(state, origin)
 		}
 		if origin != nil {
 			origins = append(origins, *origin)
@@ -37,6 +39,7 @@ func (r *reconciler) archiveReplicas(ctx context.Context, state *catalog.State) 
 	}
 	// A replaced node ID is given up together with its WAL, so that decision cannot be deferred.
 	r.isMoveDeferred = r.IsUnconfirmed(state) && r.CheckReplacement(state) == nil
+	r.clearUnprovenSharedOffsets(ctx, state, origins)
 	origins = append(origins, r.listUnprovenMoves(ctx, state, remaining)...)
 	if !r.hasRemovedOrphans {
 		origins = append(origins, r.listDroppedStores(state)...)
@@ -131,6 +134,10 @@ func (r *reconciler) listDroppedStores(state *catalog.State) (origins []archive.
 		if origin == nil {
 			continue
 		}
+		// Without its WAL, a store that was dropped before the start of Run may be a copy, or of another history.
+		if historyID, wasListed := r.inheritedHistoryIDs[id]; !wasListed || historyID != state.HistoryID() {
+			origin.SharedOffset = 0
+		}
 		survivor := log.Recoveries[len(log.Recoveries)-1].Survivor
 		if survivor.Node() != r.Identity.NodeID && !isInherited(survivor) {
 			origins = append(origins, *origin)
@@ -143,7 +150,7 @@ func (r *reconciler) listDroppedStores(state *catalog.State) (origins []archive.
 // prove a deletion or a finished move, because the history of state may never have known it.
 func (r *reconciler) findHistoryRemoval(state *catalog.State, id ids.LogID, replica ids.ReplicaID) *archive.Origin {
 	log := state.Log(id)
-	if log != nil && log.ReplicaOn(replica.Node()) == replica {
+	if log != nil && log.ReplicaOn(replica.Node()) == replica && !r.isOtherSurvivor(state, log) {
 		return nil
 	}
 	origin := &archive.Origin{
@@ -153,6 +160,36 @@ func (r *reconciler) findHistoryRemoval(state *catalog.State, id ids.LogID, repl
 		_, origin.SharedOffset = log.FindDropped(func(dropped ids.ReplicaID) bool { return dropped == replica })
 	}
 	return origin
+}
+
+// findReplacedLog returns log id as of the history that state replaces, or nil if the durable copy does not have it.
+func (r *reconciler) findReplacedLog(state *catalog.State, id ids.LogID) *catalog.Log {
+	if !r.isHistoryReplaced(state) {
+		return nil
+	}
+	return r.saved.Log(id)
+}
+
+// isOtherSurvivor reports whether each history has its own recovery of log. A replica that both list is then two copies
+// of one survivor, which have the same terms and different entries.
+func (r *reconciler) isOtherSurvivor(state *catalog.State, log *catalog.Log) bool {
+	former := r.findReplacedLog(state, log.ID)
+	// A restored sole replica meets no other, and waits for a further recovery.
+	if former == nil || (len(log.Voters)+len(log.Retiring) == 1 && r.isSuspect(log.ID)) {
+		return false
+	}
+	own, others := log.SplitRecoveries(former)
+	return len(own) > 0 && len(others) > 0
+}
+
+// limitSharedOffset returns the SharedOffset for origin, a replica of the replaced history. The recoveries of that history
+// have used offsets again, which state does not know.
+func (r *reconciler) limitSharedOffset(state *catalog.State, origin *archive.Origin) uint64 {
+	log, former := state.Log(origin.Log), r.findReplacedLog(state, origin.Log)
+	if log == nil || former == nil || r.IsOutdated(r.saved) {
+		return 0
+	}
+	return log.LimitSharedOffset(former, origin.SharedOffset)
 }
 
 // listRevivedReplicas returns the replicas that this node deleted in the replaced history and that state still lists.

@@ -29,6 +29,7 @@ type Config struct {
 	IsNameReused      func(*catalog.State) bool
 	IsOutdated        func(*catalog.State) bool
 	IsNewReplica      func(ids.LogID, ids.ReplicaID) bool
+	WasListedAtStart  func(ids.LogID, ids.ReplicaID) bool
 	ListPeers         func(*catalog.State) map[ids.NodeID]string
 	FindLeaders       func(context.Context, []*catalog.Log) map[ids.LogID]node.Leadership
 	// IsArchivePending is set while a store awaits its archive, or the decision on one. It is cleared after the archive is listed.

@@ -1,6 +1,6 @@
 package reconciler
 
-// This file decides on the replicas that have moved away from a directory that may be a restored copy.
+// This file decides on the replicas that have moved away or been dropped from a directory that may be a restored copy.
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"github.com/saltmarsh/weir/internal/control/catalogsync"
 	"github.com/saltmarsh/weir/internal/ids"
 	"github.com/saltmarsh/weir/internal/storage/archive"
+	"github.com/saltmarsh/weir/internal/sys/timer"
 )
 
 // listUnprovenMoves returns the suspect replicas of hosted that have moved away in state, unless their log has a leader
@@ -26,7 +27,7 @@ func (r *reconciler) listUnprovenMoves(
 		if id == ids.CatalogLog || state.IsLogDeleted(id) || !state.IsReplicaRemoved(id, replica) {
 			continue
 		}
-		if statuses := r.Node.ReplicaStatuses(id); len(statuses) > 0 && !statuses[0].IsRollbackPossible {
+		if !r.isSuspect(id) {
 			continue
 		}
 		// The start of a later replica on this node deletes the hosted one, so that decision cannot be deferred.
@@ -53,6 +54,38 @@ func (r *reconciler) listUnprovenMoves(
 			archive.Origin{Log: log.ID, LogName: log.Name, Replica: hosted[log.ID], Cause: archive.CauseRestore})
 	}
 	return origins
+}
+
+// isSuspect reports whether the hosted replica of log id may be an old copy.
+func (r *reconciler) isSuspect(id ids.LogID) bool {
+	if !r.Node.IsRollbackPossible() {
+		return false
+	}
+	statuses := r.Node.ReplicaStatuses(id)
+	return len(statuses) == 0 || statuses[0].IsRollbackPossible
+}
+
+// clearUnprovenSharedOffsets makes origins keep all records of the suspect replicas that a recovery dropped before the
+// restore, unless their log has a leader. The restore may have lost the survivor of that recovery.
+func (r *reconciler) clearUnprovenSharedOffsets(ctx context.Context, state *catalog.State, origins []archive.Origin) {
+	var logs []*catalog.Log
+	indexes := map[ids.LogID]int{}
+	for index, origin := range origins {
+		if origin.SharedOffset > 0 && origin.Log != ids.CatalogLog && r.isSuspect(origin.Log) &&
+			!r.WasListedAtStart(origin.Log, origin.Replica) {
+			logs = append(logs, state.Log(origin.Log))
+			indexes[origin.Log] = index
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*catalogsync.AttemptTimeout)
+	defer cancel()
+	// The survivor of a recovery that has just been committed is about to lead.
+	for len(logs) > 0 && timer.Wait(ctx, catalogsync.RetryDelay) {
+		logs = r.removeIntactLogs(ctx, logs, func(id ids.LogID) uint32 { return state.Log(id).ComputeRecoveryGeneration() })
+	}
+	for _, log := range logs {
+		origins[indexes[log.ID]].SharedOffset = 0
+	}
 }
 
 // removeIntactLogs returns logs without those that have a leader, and the expected recovery generation.

@@ -19,8 +19,12 @@ import (
 // replica inherited.
 func (r *reconciler) removeUnusedFiles(ctx context.Context) error {
 	hasFormerID := false
-	for id := range r.Identity.FormerDisks {
-		hasFormerID = hasFormerID || r.saved.Node(id) != nil
+	for id, diskID := range r.Identity.FormerDisks {
+		// Another history of the catalog may have given the ID to another disk.
+		if member := r.saved.Node(id); member == nil || member.DiskID != diskID {
+			continue
+		}
+		hasFormerID = true
 		for _, log := range r.saved.LogsOn(id) {
 			r.inheritedHistoryIDs[log.ID] = r.saved.HistoryID()
 		}

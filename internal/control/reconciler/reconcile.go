@@ -107,10 +107,13 @@ func Run(ctx context.Context, config Config) error {
 // checkMembership returns node.ErrStateLost if this node's ID has no further use; see checkReplacement.
 // A removed node whose name another machine has stays idle instead.
 func (r *reconciler) checkMembership(state *catalog.State) error {
+	self := state.Node(r.Identity.NodeID)
+	if self != nil && self.DiskID != r.Identity.DiskID {
+		return fmt.Errorf("%w: another history of the catalog has given node ID %d to %s", node.ErrStateLost, self.ID, self.Name)
+	}
 	if err := cmp.Or(r.CheckReplacement(state), r.checkUnreportedArchives(state)); err != nil && !r.IsNameReused(state) {
 		return err
 	}
-	self := state.Node(r.Identity.NodeID)
 	if previous := r.reconciled; self == nil && (previous == nil || previous.Node(r.Identity.NodeID) != nil) {
 		r.Logger.Warn("this node has been decommissioned; stop it, or erase its data directory to join again")
 	}

@@ -58,6 +58,10 @@ func (s *Service) planRecovery(
 	plan.unreachableNames = slices.DeleteFunc(listUniqueNodeNames(state, holders), func(name string) bool {
 		return slices.Contains(reachableNames, name)
 	})
+	// A restored candidate may wait for the very majority that is lost.
+	if log.ID == ids.CatalogLog && request.Confirm {
+		s.cluster.AcceptRestores(ctx, candidates)
+	}
 	offsets, err := s.cluster.FindStoredOffsets(ctx, log.ID, candidates, cluster.DryRun{IsChosen: plan.isChosen}, recoveryTimeout)
 	if err != nil {
 		return nil, err

@@ -67,9 +67,9 @@ func (v *logView) findWait() logWait {
 		}
 	case v.isMissingFromCopies():
 		return logWait{
-			cause: "missing-copy", 
-description: "waiting for an operator: no replica has any record, because each moved to its node after the copy that was restored there",
-			advice: "see 'weir archive list' or restore other copies; 'weir log recover NAME --yes' accepts an empty log",
+			cause:       "missing-copy",
+			description: "waiting for an operator: no replica has any record, because each moved to its node after the copy that was restored there",
+			advice:      "see 'weir archive list' or restore other copies; 'weir log recover NAME --yes' accepts an empty log",
 		}
 	case v.leader == nil && len(causes) > voterCount/2:
 		return logWait{

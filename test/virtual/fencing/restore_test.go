@@ -287,3 +287,14 @@ func TestLatestRecoveryReplacesAHistoryWithMoreRecoveries(t *testing.T) {
 		f.deleteArchives()
 	})
 }
+
+func TestCatalogRecoveryEndsTheWaitOfOtherRestoredNodes(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(_ *testing.T, f fixture) {
+		f.CreateLogs(1, "first", "second", "third")
+		backups := f.backUpNodes(backupSet{}, f.Nodes...)
+		killNodes(f.Nodes...)
+		f.restoreNodes(backups, f.Nodes[:2]...)
+		f.recoverLogs(f.Nodes[0], catalogLog, testLog)
+		f.appendValues(f.Nodes[1], testLog, "recovered")
+	})
+}

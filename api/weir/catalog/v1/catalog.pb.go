@@ -626,9 +626,11 @@ type Recovery struct {
 	Term                  uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	KafkaConsumersStopped bool                   `protobuf:"varint,5,opt,name=kafka_consumers_stopped,json=kafkaConsumersStopped,proto3" json:"kafka_consumers_stopped,omitempty"`
 	// Set from cluster version 3 on.
-	Nonce         uint64 `protobuf:"varint,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nonce uint64 `protobuf:"varint,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Set with nonce, for a recovery of the catalog.
+	SettingsChecksum uint32 `protobuf:"varint,7,opt,name=settings_checksum,json=settingsChecksum,proto3" json:"settings_checksum,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -699,6 +701,13 @@ func (x *Recovery) GetKafkaConsumersStopped() bool {
 func (x *Recovery) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Recovery) GetSettingsChecksum() uint32 {
+	if x != nil {
+		return x.SettingsChecksum
 	}
 	return 0
 }
@@ -941,14 +950,15 @@ const file_weir_catalog_v1_catalog_proto_rawDesc = "" +
 	"\x0fpartition_count\x18\x0e \x01(\x03R\x0epartitionCount\x12)\n" +
 	"\x10settings_version\x18\x0f \x01(\x04R\x0fsettingsVersion\x12\x1f\n" +
 	"\vshrink_term\x18\x10 \x01(\x04R\n" +
-	"shrinkTerm\"\xba\x01\n" +
+	"shrinkTerm\"\xe7\x01\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\x04R\bsurvivor\x12\x18\n" +
 	"\adropped\x18\x03 \x03(\x04R\adropped\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x126\n" +
 	"\x17kafka_consumers_stopped\x18\x05 \x01(\bR\x15kafkaConsumersStopped\x12\x14\n" +
-	"\x05nonce\x18\x06 \x01(\x04R\x05nonce\"/\n" +
+	"\x05nonce\x18\x06 \x01(\x04R\x05nonce\x12+\n" +
+	"\x11settings_checksum\x18\a \x01(\rR\x10settingsChecksum\"/\n" +
 	"\tTombstone\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"_\n" +

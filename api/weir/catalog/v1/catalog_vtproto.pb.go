@@ -660,6 +660,11 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SettingsChecksum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettingsChecksum))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Nonce != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Nonce))
 		i--
@@ -1163,6 +1168,9 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.Nonce != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Nonce))
+	}
+	if m.SettingsChecksum != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettingsChecksum))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3330,6 +3338,25 @@ func (m *Recovery) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Nonce |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsChecksum", wireType)
+			}
+			m.SettingsChecksum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsChecksum |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5904,6 +5931,25 @@ func (m *Recovery) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Nonce |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsChecksum", wireType)
+			}
+			m.SettingsChecksum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsChecksum |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

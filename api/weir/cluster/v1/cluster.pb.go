@@ -2101,7 +2101,9 @@ type FindStoredOffsetRequest struct {
 	// With dry_run_nodes: the offset that the dry run reports.
 	DryRunOffset uint64 `protobuf:"varint,7,opt,name=dry_run_offset,json=dryRunOffset,proto3" json:"dry_run_offset,omitempty"`
 	// Selects the dry runs for which the operator has named this node. They are kept apart from the others.
-	IsChosen      bool `protobuf:"varint,8,opt,name=is_chosen,json=isChosen,proto3" json:"is_chosen,omitempty"`
+	IsChosen bool `protobuf:"varint,8,opt,name=is_chosen,json=isChosen,proto3" json:"is_chosen,omitempty"`
+	// The operator has confirmed a recovery of the catalog, so a restored node stops waiting for its majority.
+	AcceptRestore bool `protobuf:"varint,9,opt,name=accept_restore,json=acceptRestore,proto3" json:"accept_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2188,6 +2190,13 @@ func (x *FindStoredOffsetRequest) GetDryRunOffset() uint64 {
 func (x *FindStoredOffsetRequest) GetIsChosen() bool {
 	if x != nil {
 		return x.IsChosen
+	}
+	return false
+}
+
+func (x *FindStoredOffsetRequest) GetAcceptRestore() bool {
+	if x != nil {
+		return x.AcceptRestore
 	}
 	return false
 }
@@ -2636,7 +2645,7 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\"\x18\n" +
-	"\x16ForceSoleVoterResponse\"\xb6\x02\n" +
+	"\x16ForceSoleVoterResponse\"\xdd\x02\n" +
 	"\x17FindStoredOffsetRequest\x128\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1a.weir.cluster.v1.RecipientR\trecipient\x12\x15\n" +
 	"\x06log_id\x18\x02 \x01(\x04R\x05logId\x12\x16\n" +
@@ -2645,7 +2654,8 @@ const file_weir_cluster_v1_cluster_proto_rawDesc = "" +
 	"\raccept_damage\x18\x05 \x01(\bR\facceptDamage\x12\"\n" +
 	"\rdry_run_nodes\x18\x06 \x03(\tR\vdryRunNodes\x12$\n" +
 	"\x0edry_run_offset\x18\a \x01(\x04R\fdryRunOffset\x12\x1b\n" +
-	"\tis_chosen\x18\b \x01(\bR\bisChosen\"\x9a\x03\n" +
+	"\tis_chosen\x18\b \x01(\bR\bisChosen\x12%\n" +
+	"\x0eaccept_restore\x18\t \x01(\bR\racceptRestore\"\x9a\x03\n" +
 	"\x18FindStoredOffsetResponse\x12\x1f\n" +
 	"\vnext_offset\x18\x01 \x01(\x04R\n" +
 	"nextOffset\x12.\n" +

@@ -1,0 +1,96 @@
+package fencing
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/test/virtual"
+	"github.com/saltmarsh/weir/test/virtual/disk"
+)
+
+func TestSurvivorOfAReplacedRecoveryArchivesItsReusedOffsets(t *testing.T) {
+	for _, losesWAL := range []bool{false, true} {
+		t.Run(fmt.Sprint("losesWAL=", losesWAL), func(t *testing.T) {
+			runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+				survivor, restored := f.Nodes[2], f.Nodes[:2]
+				survivor.Stop()
+				f.appendValues(restored[0], testLog, "copied")
+				time.Sleep(checkpointTime)
+				backups := backupSet{}
+				for _, node := range restored {
+					node.Stop()
+					backups[node] = node.Disk
+					node.Disk = disk.New()
+				}
+				survivor.Start()
+				time.Sleep(healTime)
+				f.recoverLogs(survivor, catalogLog, testLog)
+				f.appendValues(survivor, testLog, "replaced", "later")
+				time.Sleep(checkpointTime)
+				survivor.Kill()
+
+				f.restoreNodes(backups, restored...)
+				f.recoverLogs(restored[0], catalogLog, testLog)
+				if losesWAL {
+					f.loseWALs(survivor)
+				}
+				survivor.Start()
+				time.Sleep(healTime)
+				f.requireValues(testLog, "shared", "copied")
+				require.Contains(t, slices.Concat(f.exportArchives(testLog)...), "replaced")
+			})
+		})
+	}
+}
+
+func TestDiskFromAnEarlierRestoreOfTheSameCopyIsArchived(t *testing.T) {
+	for name, index := range map[string]int{"survivor": 0, "replacement": 2} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+				returning := f.Nodes[index]
+				backups := f.backUpNodes(backupSet{}, f.Nodes[0])
+				restoreCopy := func(value string) {
+					killNodes(f.Nodes...)
+					f.restoreNodes(backups, f.Nodes[0])
+					f.recoverLogs(f.Nodes[0], catalogLog, testLog)
+					for _, node := range f.Nodes[1:] {
+						node.Disk = disk.New()
+						node.Start()
+						time.Sleep(healTime / 2)
+					}
+					f.appendValues(f.Nodes[0], testLog, value)
+					f.VerifyReplicas()
+				}
+				restoreCopy("first")
+				laterBackups := f.backUpNodes(backupSet{}, returning)
+				restoreCopy("second")
+
+				f.restoreNodes(laterBackups, returning)
+				time.Sleep(healTime)
+				require.Equal(t, [][]string{{"shared", "first"}}, f.exportArchives(testLog))
+				f.deleteArchives()
+				f.requireValues(testLog, "shared", "second")
+			})
+		})
+	}
+}
+
+func TestRestoreArchivesACopyWhoseDroppingRecoveryHasLostItsSurvivor(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas := f.FindReplicas(testLog)
+		survivor, dropped := replicas[0], replicas[1:]
+		backups := f.backUpNodes(backupSet{}, dropped[0])
+		killNodes(dropped...)
+		time.Sleep(healTime)
+		f.recoverLogs(survivor, testLog)
+		time.Sleep(healTime)
+		// One node remains that knows of the recovery, and the log has no leader.
+		killNodes(survivor, f.ListOthers(replicas...)[0])
+		f.restoreNodes(backups, dropped[0])
+		require.Equal(t, [][]string{{"shared"}}, f.exportArchives(testLog))
+	})
+}
