@@ -169,7 +169,8 @@ func (s *Server) submitPartitions(
 				dropped = dropped[1:]
 			}
 			if err == nil {
-				err = s.queueAppend(ctx, queue, next, partition.Records)
+				isOnlyPartition := partition.Partition == 0 && state.CountPartitions(topic.Topic) == 1
+				err = s.queueAppend(ctx, queue, next, partition.Records, isOnlyPartition)
 			}
 			if err != nil {
 				pending.CompleteAppends([]node.AppendResult{{RequestID: next.RequestID, Err: err}})
@@ -195,7 +196,7 @@ func checkProduceRequest(state *catalog.State, request *kmsg.ProduceRequest) err
 
 // queueAppend adds request with the batch in data. It submits the queue if that is full, or holds decompressed records.
 func (s *Server) queueAppend(
-	ctx context.Context, queue *appendQueue, request node.Append, data []byte,
+	ctx context.Context, queue *appendQueue, request node.Append, data []byte, isOnlyPartition bool,
 ) error {
 	var decompressor *batch.Decompressor
 	if batch.IsCompressed(data) {
@@ -216,6 +217,7 @@ func (s *Server) queueAppend(
 	queue.call.partitions[request.RequestID].sequence = uint32(parsed.Header().Producer.Sequence)
 	parsed.Header().Identity.HasBatchHash = parsed.Header().Producer.CountsRecords &&
 		queue.clusterVersion >= ids.ClusterVersion3
+	parsed.Header().Identity.IsOnlyPartition = isOnlyPartition && parsed.Header().Identity.HasBatchHash
 	request.Batch = parsed
 	queue.appends[queue.count] = request
 	queue.count++

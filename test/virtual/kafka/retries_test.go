@@ -53,3 +53,16 @@ func TestRetryOfAFormerLeadersBatchIsAcknowledgedAfterLaterBatches(t *testing.T)
 		require.EqualValues(t, 25, successor.listOffset(topicName, -1).Offset)
 	})
 }
+
+// When one partition of a request fails, KafkaJS also rewinds the sequences of the stored ones.
+func TestProducerContinuesAfterRewindingItsSequence(t *testing.T) {
+	runWithLeader(t, func(t *testing.T, b broker) {
+		requireCode(t, nil, b.produceBatch(newSequencedBatch(0, 0, "a")).ErrorCode)
+		next := newSequencedBatch(0, 0, "b")
+		next.FirstTimestamp++
+		require.EqualValues(t, 1, b.produceBatch(next).BaseOffset)
+		retry := newSequencedBatch(0, 1, "a")
+		retry.FirstTimestamp += 2
+		requireCode(t, kerr.UnknownServerError, b.produceBatch(retry).ErrorCode)
+	})
+}
