@@ -1,4 +1,4 @@
-# assignments-3: an unavailable partition fails the other offsets of a commit (open)
+# assignments-3: an unavailable partition fails the other offsets of a commit
 
 - **Found by** the independent test of Kafka assignments: with three of ten partitions unavailable, the auto-commits of Java, librdkafka and franz-go
   stored no offset of the other seven. They stayed at 4 or 8, of 90.
@@ -10,5 +10,7 @@
 - **Rejected, not built:** an independent sequence for each cursor. Every commit would check the group once per partition, and a rebalance could split one
   whose partitions are all healthy.
 - **Cost:** a commit with a slow partition can be stored in part, as its response says. The response still takes 5 s.
-- **What remains:** a request has 512 concurrent calls, so 512 unavailable partitions occupy all of them. A higher limit lets one group take the node's calls.
-- **Tests:** `internal/server/kafka/group/cursors_test.go`. `TestManyUnavailablePartitionsFailNoOtherCommit` is expected to fail.
+- **Not enough either:** a request has 512 concurrent calls, so 512 unavailable partitions occupied all of them. A higher limit lets one group take the node's calls.
+  A larger request now divides half of its timeout among its batches of 512 calls for tokens, and tries the slow partitions again after the others.
+- **Limit:** the node has 4,096 calls, so eight such commits at once can still delay other groups.
+- **Tests:** `internal/server/kafka/group/cursors_test.go`.

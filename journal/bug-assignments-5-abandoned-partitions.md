@@ -1,9 +1,13 @@
-# assignments-5: a cooperative librdkafka member never reads its partitions (open)
+# assignments-5: a cooperative librdkafka member never reads its partitions
 
 - **Found by** the independent test of Kafka assignments: a member reported `NOT_COORDINATOR`, kept its partitions, and read none of them.
-- **Cause:** librdkafka does not repeat an OffsetFetch that fails with an error of the group after its assignment has changed.
-- **Triggers:** [withholding a partition](bug-kafka-groups-3-unavailable-partition.md) added one, and was undone. The other is older: members join while two of five
-  nodes pause repeatedly. It hit 2 of 20 groups at c7de5a7.
-- **No fix was built.** A former coordinator has to answer `NOT_COORDINATOR`. `UNSTABLE_OFFSET_COMMIT` with the offset -1000 makes librdkafka ask again, but
-  sends no client to the new coordinator.
-- **Test:** none. The fault is a race inside librdkafka, and the node's answer is the one that the protocol prescribes.
+- **Cause:** librdkafka does not repeat an OffsetFetch that fails after its assignment has changed. `rd_kafka_assignment_apply_offsets` then drops each partition,
+  unless its error is `UNSTABLE_OFFSET_COMMIT`.
+- **A wrong guess:** that a response needs either that error or `NOT_COORDINATOR`, which sends the client to the new coordinator. It can have both.
+- **Fix:** the group keeps its retriable error. If the request asks for stable offsets, each partition gets `UNSTABLE_OFFSET_COMMIT` and the offset -1000, with which
+  librdkafka asks again. With -1 it [would skip records](bug-kafka-groups-3-unavailable-partition.md). Java and franz-go act on the group's error first.
+- **Reproduction:** freeze a partition's only node, and call `incremental_assign` for that partition and then for another. librdkafka 2.17 read 6 of 12 records
+  before the fix, and reads all from the committed offsets now.
+- **Limits, from librdkafka's source:** it still reports the error. It still drops the partitions if the connection breaks instead, as with any broker, or with
+  `isolation.level=read_uncommitted`, whose request resembles those of clients that do not know the error.
+- **Test:** `TestFailedFetchOfStableOffsetsMarksEachPartitionForRetry`.

@@ -2,6 +2,7 @@ package group
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -18,6 +19,9 @@ const (
 	// roundTimeout is how long the cursors that have a fencing token wait for the others of their request.
 	roundTimeout = StorageTimeout / 5
 )
+
+// errNoFencingToken marks the transient failure of a call for a cursor's first fencing token, which changes nothing.
+var errNoFencingToken = errors.New("the partition has issued no fencing token")
 
 // partitionCursor is a group's cursor in one partition, during one request.
 type partitionCursor struct {
@@ -130,18 +134,54 @@ func (s *Service) fetchFirstOffsets(ctx context.Context, cursors []*partitionCur
 // used, and any update that a later generation makes in between invalidates the token.
 func (s *Service) updateCursors(
 	ctx context.Context, name string, cursors []*partitionCursor, check func(round []*partitionCursor) error,
-) (groupErr error) {
+) error {
 	ctx, cancel := context.WithTimeout(ctx, StorageTimeout)
 	defer cancel()
-	updateCursor := func(cursor *partitionCursor) error {
-		err := s.config.Logs.UpdateCursor(ctx, cursor.log, name, cursor.offset, cursor.recoveryGeneration, cursor.fencingToken)
-		if refusal := weirv1.ExtractError(err); refusal.GetCode() == weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED {
-			cursor.fencingToken = refusal.FencingToken
-			return nil
-		}
-		cursor.isUpdated = err == nil
-		return err
+	if len(cursors) <= maxRequestCursorCalls {
+		return s.runUpdateRounds(ctx, name, cursors, StorageTimeout, check)
 	}
+	// Unavailable partitions could occupy all calls. So every cursor gets an attempt in the first half of the timeout,
+	// and the slow ones continue after the others have ended.
+	batchCount := (len(cursors) + maxRequestCursorCalls - 1) / maxRequestCursorCalls
+	groupErr := s.runUpdateRounds(ctx, name, cursors, StorageTimeout/time.Duration(2*batchCount), check)
+	var slowCursors []*partitionCursor
+	for _, cursor := range cursors {
+		if errors.Is(cursor.err, errNoFencingToken) {
+			cursor.err = groupErr
+			slowCursors = append(slowCursors, cursor)
+		}
+	}
+	if groupErr != nil || len(slowCursors) == 0 {
+		return groupErr
+	}
+	return s.runUpdateRounds(ctx, name, slowCursors, StorageTimeout, check)
+}
+
+// sendUpdate makes one call for cursor. If that has no fencing token yet, tokenTimeout limits the call.
+func (s *Service) sendUpdate(ctx context.Context, name string, cursor *partitionCursor, tokenTimeout time.Duration) error {
+	if cursor.fencingToken == 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, tokenTimeout)
+		defer cancel()
+	}
+	err := s.config.Logs.UpdateCursor(ctx, cursor.log, name, cursor.offset, cursor.recoveryGeneration, cursor.fencingToken)
+	if refusal := weirv1.ExtractError(err); refusal.GetCode() == weirv1.ErrorCode_ERROR_CODE_CONDITION_FAILED {
+		cursor.fencingToken = refusal.FencingToken
+		return nil
+	}
+	if cursor.fencingToken == 0 && GetErrorCode(convertCursorError(err)) == kerr.CoordinatorLoadInProgress.Code {
+		return errors.Join(errNoFencingToken, err)
+	}
+	cursor.isUpdated = err == nil
+	return err
+}
+
+// runUpdateRounds is updateCursors with one attempt to obtain each cursor's first fencing token.
+func (s *Service) runUpdateRounds(
+	ctx context.Context, name string, cursors []*partitionCursor, tokenTimeout time.Duration,
+	check func(round []*partitionCursor) error,
+) (groupErr error) {
+	updateCursor := func(cursor *partitionCursor) error { return s.sendUpdate(ctx, name, cursor, tokenTimeout) }
 	var calls errgroup.Group
 	calls.SetLimit(maxRequestCursorCalls)
 	running := runningUpdates{results: make(chan *partitionCursor, len(cursors))}

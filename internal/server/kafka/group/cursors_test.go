@@ -2,6 +2,7 @@ package group
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -16,12 +17,14 @@ import (
 type delayedTokenLogs struct {
 	Logs
 	delay time.Duration
+	// onlyLog, if not empty, limits the delay to one partition.
+	onlyLog string
 }
 
 func (l delayedTokenLogs) UpdateCursor(
 	ctx context.Context, log *catalog.Log, name string, offset *uint64, generation uint32, token uint64,
 ) error {
-	if log.Name != testTopic+"-0" && token == 0 {
+	if log.Name != testTopic+"-0" && token == 0 && (l.onlyLog == "" || l.onlyLog == log.Name) {
 		select {
 		case <-time.After(l.delay):
 		case <-ctx.Done():
@@ -95,5 +98,46 @@ func TestPartialCommitListsAStoredOffsetFirst(t *testing.T) {
 			{Topic: testTopic, Partitions: []kmsg.OffsetCommitResponseTopicPartition{{}, {Partition: 1, ErrorCode: code}}},
 			{Topic: "orders", Partitions: []kmsg.OffsetCommitResponseTopicPartition{{Partition: 1, ErrorCode: code}, {ErrorCode: code}}},
 		}, response.Topics)
+	})
+}
+
+// commitManyPartitions commits offset 5 in partitionCount partitions of logs, and lists partition 0 last.
+func (c *consumer) commitManyPartitions(logs Logs, partitionCount int32) (storedCount int32) {
+	var partitions []*catalog.Log
+	topic := kmsg.OffsetCommitRequestTopic{Topic: c.topic}
+	for index := range partitionCount {
+		partitions = append(partitions, &catalog.Log{Name: fmt.Sprint(c.topic, "-", index)})
+		topic.Partitions = append(topic.Partitions,
+			kmsg.OffsetCommitRequestTopicPartition{Partition: partitionCount - 1 - index, Offset: 5})
+	}
+	c.service.config.ListPartitions = func(string) []*catalog.Log { return partitions }
+	c.service.config.Logs = logs
+	response := c.service.OffsetCommit(c.t.Context(), c.getClient(), &kmsg.OffsetCommitRequest{
+		Group: c.group, MemberID: c.memberID, Generation: c.generation, Topics: []kmsg.OffsetCommitRequestTopic{topic},
+	})
+	for _, result := range response.Topics[0].Partitions {
+		if result.ErrorCode == 0 {
+			storedCount++
+		}
+	}
+	return storedCount
+}
+
+func TestManyUnavailablePartitionsFailNoOtherCommit(t *testing.T) {
+	for _, partitionCount := range []int32{1 + maxRequestCursorCalls, catalog.MaxPartitions} {
+		t.Run(fmt.Sprint(partitionCount), func(t *testing.T) {
+			runWithMember(t, func(t *testing.T, cluster *fakeCluster, first *consumer) {
+				logs := delayedTokenLogs{Logs: cluster, delay: time.Hour}
+				require.EqualValues(t, 1, first.commitManyPartitions(logs, partitionCount))
+				first.requireOffset(5)
+			})
+		})
+	}
+}
+
+func TestSlowPartitionOfALargeCommitGetsASecondAttempt(t *testing.T) {
+	runWithMember(t, func(t *testing.T, cluster *fakeCluster, first *consumer) {
+		logs := delayedTokenLogs{Logs: cluster, delay: 3 * time.Second, onlyLog: testTopic + "-1"}
+		require.EqualValues(t, 1+maxRequestCursorCalls, first.commitManyPartitions(logs, 1+maxRequestCursorCalls))
 	})
 }

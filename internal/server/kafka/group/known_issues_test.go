@@ -1,9 +1,7 @@
 package group
 
 import (
-	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kmsg"
@@ -24,26 +22,6 @@ func TestUnavailablePartitionHidesNoOtherOffset(t *testing.T) {
 		})
 		knownbug.ExpectFailure(t, "kafka-groups-3", func(t require.TestingT) {
 			require.EqualValues(t, 5, response.Topics[0].Partitions[0].Offset)
-		})
-	})
-}
-
-func TestManyUnavailablePartitionsFailNoOtherCommit(t *testing.T) {
-	runWithMember(t, func(t *testing.T, cluster *fakeCluster, first *consumer) {
-		var logs []*catalog.Log
-		topic := kmsg.OffsetCommitRequestTopic{Topic: testTopic}
-		for partition := range int32(1 + maxRequestCursorCalls) {
-			logs = append(logs, &catalog.Log{Name: fmt.Sprint(testTopic, "-", partition)})
-			topic.Partitions = append(topic.Partitions, kmsg.OffsetCommitRequestTopicPartition{Partition: partition, Offset: 5})
-		}
-		first.service.config.ListPartitions = func(string) []*catalog.Log { return logs }
-		first.service.config.Logs = delayedTokenLogs{Logs: cluster, delay: time.Hour}
-		response := first.service.OffsetCommit(t.Context(), first.getClient(), &kmsg.OffsetCommitRequest{
-			Group: testGroup, MemberID: first.memberID, Generation: first.generation,
-			Topics: []kmsg.OffsetCommitRequestTopic{topic},
-		})
-		knownbug.ExpectFailure(t, "assignments-3", func(t require.TestingT) {
-			require.Zero(t, response.Topics[0].Partitions[0].ErrorCode)
 		})
 	})
 }

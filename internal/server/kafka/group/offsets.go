@@ -21,6 +21,9 @@ const noOffset = -1
 // earliestOffset is what KafkaJS commits for the first offset of a partition.
 const earliestOffset = -2
 
+// storedOffset is librdkafka's value for an offset that it has yet to fetch.
+const storedOffset = -1000
+
 // OffsetCommit sets the group's cursors. A cursor has no metadata, so that is dropped.
 func (s *Service) OffsetCommit(
 	ctx context.Context, client Client, request *kmsg.OffsetCommitRequest,
@@ -138,6 +141,9 @@ func (s *Service) OffsetFetch(
 		for index, partition := range topic.Partitions {
 			fetched := describeCursor(partition, cursors[index], groupErr)
 			if request.Topics != nil || fetched.Offset != noOffset {
+				if request.RequireStable {
+					markForRetry(&fetched)
+				}
 				result.Partitions = append(result.Partitions, fetched)
 			}
 		}
@@ -147,6 +153,17 @@ func (s *Service) OffsetFetch(
 		}
 	}
 	return response
+}
+
+// markForRetry replaces the copy in fetched of a retriable error of the group. If its assignment has changed since the
+// request, librdkafka abandons a partition after any error but UNSTABLE_OFFSET_COMMIT. It then continues from the
+// offset in the response, so noOffset would make it apply auto.offset.reset.
+func markForRetry(fetched *kmsg.OffsetFetchResponseTopicPartition) {
+	switch fetched.ErrorCode {
+	case kerr.NotCoordinator.Code, kerr.CoordinatorLoadInProgress.Code, kerr.CoordinatorNotAvailable.Code:
+		fetched.ErrorCode = kerr.UnstableOffsetCommit.Code
+		fetched.Offset = storedOffset
+	}
 }
 
 // CountOffsetPartitions returns the number of cursors that an OffsetFetch for all topics of the group reads.

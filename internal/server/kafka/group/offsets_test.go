@@ -64,3 +64,26 @@ func TestStaleCatalogWaivesNoRight(t *testing.T) {
 		require.ErrorIs(t, joinWithOtherRights(t, first.service), kerr.GroupAuthorizationFailed)
 	})
 }
+
+func TestFailedFetchOfStableOffsetsMarksEachPartitionForRetry(t *testing.T) {
+	runWithMember(t, func(t *testing.T, cluster *fakeCluster, first *consumer) {
+		first.service.config.ListPartitions = listTwoPartitions
+		first.service.config.Logs = partlyAvailableLogs{Logs: cluster, unavailableLog: testTopic + "-1"}
+		for _, expected := range []struct {
+			requiresStable bool
+			errorCode      int16
+			offset         int64
+		}{{true, kerr.UnstableOffsetCommit.Code, -1000}, {false, kerr.CoordinatorLoadInProgress.Code, -1}} {
+			response := first.service.OffsetFetch(t.Context(), first.getClient(), &kmsg.OffsetFetchRequest{
+				Group: testGroup, RequireStable: expected.requiresStable,
+				Topics: []kmsg.OffsetFetchRequestTopic{{Topic: testTopic, Partitions: []int32{0, 1}}},
+			})
+			require.Equal(t, kerr.CoordinatorLoadInProgress.Code, response.ErrorCode)
+			require.Len(t, response.Topics[0].Partitions, 2)
+			for _, partition := range response.Topics[0].Partitions {
+				require.Equal(t, expected.errorCode, partition.ErrorCode)
+				require.Equal(t, expected.offset, partition.Offset)
+			}
+		}
+	})
+}
