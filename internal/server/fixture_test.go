@@ -170,6 +170,8 @@ func (m *fakeMember) ResolveLog(_ context.Context, name string) (*catalog.Log, e
 	return m.fixture.state.FindLog(name)
 }
 
+func (*fakeMember) FindTunnelHop(ids.NodeID) ids.NodeID { return 0 }
+
 func (m *fakeMember) Connection(id ids.NodeID) (*grpc.ClientConn, error) {
 	return m.fixture.members[id].connection, nil
 }

@@ -35,6 +35,7 @@ type logService struct {
 	stopping       <-chan struct{}
 	dial           func(context.Context, string) (net.Conn, error)
 	maxTunnels     int64
+	tunnelListener *tunnelListener
 
 	clock           nodeClock
 	forwarder       *forward.Forwarder
@@ -65,6 +66,7 @@ func newLogService(
 		stopping:        stopping,
 		dial:            cmp.Or(config.Network, socket.OS).Dial,
 		maxTunnels:      computeTunnelLimit(config),
+		tunnelListener:  newTunnelListener(),
 		notices:         cmp.Or(config.LeaderNotices, new(LeaderNotices)),
 		outcomes:        cmp.Or(config.Outcomes, outcomes.NewWindow()),
 		heartbeats:      heartbeatSweeper{threadCount: config.ThreadCount},

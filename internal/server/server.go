@@ -80,6 +80,7 @@ type Cluster interface {
 	ResolveLog(ctx context.Context, name string) (*catalog.Log, error)
 	NodeID() ids.NodeID
 	Connection(node ids.NodeID) (*grpc.ClientConn, error)
+	FindTunnelHop(target ids.NodeID) ids.NodeID
 	Ready() bool
 }
 
@@ -182,7 +183,6 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 	grpcLimiter := s.limitListener(ctx, grpcListener, s.computeConnectionLimit(s.config.MaxGRPCConnections),
 		budget.ReceivedRequests.ComputeBytes(s.config.MemoryBytes), s.calls.computeMaxCalls())
 	grpcLimiter.SingleConnectionLimitBytes = weirv1.MaxMessageBytes + streamWindowBytes
-	grpcListener = grpcLimiter
 	httpListener = s.limitListener(ctx, httpListener, s.computeConnectionLimit(s.config.MaxHTTPConnections), 0,
 		s.calls.computeMaxHTTPCalls())
 	httpServer := &http.Server{
@@ -201,12 +201,14 @@ func (s *Server) Serve(ctx context.Context, grpcListener, httpListener net.Liste
 		httpServer.TLSConfig = s.config.Certificates.NewHTTPConfig()
 		serveHTTP = func(listener net.Listener) error { return httpServer.ServeTLS(listener, "", "") }
 	}
-	group.Go(func() error {
-		if err := s.grpcServer.Serve(grpcListener); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
-			return fmt.Errorf("serve gRPC: %w", err)
-		}
-		return nil
-	})
+	for _, listener := range []net.Listener{grpcLimiter, grpcLimiter.ShareLimits(s.logs.tunnelListener)} {
+		group.Go(func() error {
+			if err := s.grpcServer.Serve(listener); err != nil && !errors.Is(err, grpc.ErrServerStopped) {
+				return fmt.Errorf("serve gRPC: %w", err)
+			}
+			return nil
+		})
+	}
 	group.Go(func() error {
 		if err := serveHTTP(httpListener); !errors.Is(err, http.ErrServerClosed) {
 			return fmt.Errorf("serve HTTP: %w", err)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"time"
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
@@ -19,6 +18,8 @@ const (
 	bufferBytesPerTunnel = 2 * weirv1.MaxTunnelDataBytes
 	connectionsPerTunnel = 8
 )
+
+var errNoTunnelHop = errors.New("no open connection leads to the member")
 
 func computeTunnelLimit(config Config) int64 {
 	limit := budget.Tunnels.ComputeBytes(config.MemoryBytes) / bufferBytesPerTunnel
@@ -39,17 +40,17 @@ func (s *logService) Tunnel(stream weirv1.LogService_TunnelServer) error {
 	if err != nil {
 		return err
 	}
-	if !hasMemberAt(s.cluster.Catalog(), first.Address) {
+	target := findMemberAt(s.cluster.Catalog(), first.Address)
+	if target == nil {
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_NOT_FOUND, "no member has address=%.256q", first.Address)
 	}
-	dialContext, cancel := context.WithTimeout(stream.Context(), tunnelDialTimeout)
-	connection, err := s.dial(dialContext, first.Address)
-	cancel()
+	// Returning closes the connection and the stream, which ends both goroutines.
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
+	connection, err := s.connectTunnel(ctx, target)
 	if err != nil {
 		return weirv1.Errorf(weirv1.ErrorCode_ERROR_CODE_UNAVAILABLE, "open a tunnel: %v", err)
 	}
-	// Returning closes the connection and the stream, which ends both goroutines.
-	defer connection.Close()
 	results := make(chan error, 2)
 	go func() { results <- copyTunnelRequests(connection, stream, first) }()
 	go func() { results <- copyTunnelResponses(stream, connection) }()
@@ -64,16 +65,42 @@ func (s *logService) Tunnel(stream weirv1.LogService_TunnelServer) error {
 	return err
 }
 
-func hasMemberAt(state *catalog.State, address string) bool {
-	for _, member := range state.Nodes() {
-		if member.Address == address {
-			return true
+// connectTunnel returns a connection to the gRPC server of target, which ends with ctx.
+func (s *logService) connectTunnel(ctx context.Context, target *catalog.Node) (io.ReadWriter, error) {
+	hopCount := countTunnelHops(ctx)
+	failure := errNoTunnelHop
+	if hopCount == 0 {
+		dialContext, cancel := context.WithTimeout(ctx, tunnelDialTimeout)
+		connection, err := s.dial(dialContext, target.Address)
+		cancel()
+		if err == nil {
+			context.AfterFunc(ctx, func() { _ = connection.Close() })
+			return connection, nil
 		}
+		failure = err
 	}
-	return false
+	if target.ID == s.cluster.NodeID() {
+		return s.tunnelListener.openConnection(ctx)
+	}
+	hop := s.cluster.FindTunnelHop(target.ID)
+	if hop == 0 || hopCount >= maxTunnelHops {
+		return nil, failure
+	}
+	return s.forwardTunnel(ctx, hop, target.Address)
 }
 
-func copyTunnelRequests(connection net.Conn, stream weirv1.LogService_TunnelServer, first *weirv1.TunnelRequest) error {
+func findMemberAt(state *catalog.State, address string) *catalog.Node {
+	var found *catalog.Node
+	for _, member := range state.Nodes() {
+		// A replaced member may have the address of its successor.
+		if member.Address == address && (found == nil || member.ID > found.ID) {
+			found = member
+		}
+	}
+	return found
+}
+
+func copyTunnelRequests(connection io.Writer, stream weirv1.LogService_TunnelServer, first *weirv1.TunnelRequest) error {
 	for request := first; ; {
 		_, err := connection.Write(request.Data)
 		if err != nil {
@@ -86,7 +113,7 @@ func copyTunnelRequests(connection net.Conn, stream weirv1.LogService_TunnelServ
 	}
 }
 
-func copyTunnelResponses(stream weirv1.LogService_TunnelServer, connection net.Conn) error {
+func copyTunnelResponses(stream weirv1.LogService_TunnelServer, connection io.Reader) error {
 	buffer := make([]byte, weirv1.MaxTunnelDataBytes)
 	for {
 		count, err := io.ReadAtLeast(connection, buffer, 1)

@@ -77,9 +77,24 @@ func NewListener(listener net.Listener, maxConnections int, limitBytes int64, lo
 }
 
 // Accept implements net.Listener. It closes a connection for each one beyond the limit; see addConnection.
-func (l *Listener) Accept() (net.Conn, error) {
+func (l *Listener) Accept() (net.Conn, error) { return l.acceptFrom(l.Listener) }
+
+// ShareLimits returns a listener for the connections of source, which count as those of l.
+func (l *Listener) ShareLimits(source net.Listener) net.Listener {
+	return secondaryListener{Listener: source, limiter: l}
+}
+
+type secondaryListener struct {
+	net.Listener
+	limiter *Listener
+}
+
+// Accept implements net.Listener.
+func (l secondaryListener) Accept() (net.Conn, error) { return l.limiter.acceptFrom(l.Listener) }
+
+func (l *Listener) acceptFrom(source net.Listener) (net.Conn, error) {
 	for {
-		netConn, err := l.Listener.Accept()
+		netConn, err := source.Accept()
 		if err != nil {
 			return nil, err
 		}
