@@ -75,7 +75,7 @@ func newNodeDecommissionCommand(options *globalOptions) *cobra.Command {
 		removal := &decommissioning{name: request.Node}
 		err := options.runQuery(func(admin weirv1.AdminServiceClient) error {
 			// A dead node may be gone before the first poll.
-			if err := removal.updateReachability(ctx, admin); err != nil {
+			if err := removal.updateHealth(ctx, admin); err != nil {
 				return err
 			}
 			_, err := admin.DecommissionNode(ctx, request)

@@ -23,27 +23,32 @@ func fetchNode(ctx context.Context, admin weirv1.AdminServiceClient, name string
 // decommissioning follows the removal of the node called name.
 type decommissioning struct {
 	name string
-	// isUnreachable is from the last status that listed the node.
-	isUnreachable bool
+	// isUnreachable and isDegraded are from the last status that listed the node.
+	isUnreachable, isDegraded bool
 }
 
-// updateReachability sets d.isUnreachable.
-func (d *decommissioning) updateReachability(ctx context.Context, admin weirv1.AdminServiceClient) error {
+// updateHealth sets d.isUnreachable and d.isDegraded.
+func (d *decommissioning) updateHealth(ctx context.Context, admin weirv1.AdminServiceClient) error {
 	status, err := admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
 	for _, member := range status.GetNodes() {
 		if member.Node.GetName() == d.name {
 			d.isUnreachable = !member.Reachable
+			d.isDegraded = member.DegradedCause != ""
 		}
 	}
 	return err
 }
 
-// formatArchiveWarning returns the suffix of the command's result for a node that does not answer, or else "".
+// formatArchiveWarning returns the suffix of the command's result for a node that may have been unable to report its
+// archives, or else "".
 func (d *decommissioning) formatArchiveWarning() string {
-	if !d.isUnreachable {
-		return ""
+	switch {
+	case d.isUnreachable:
+		return "; it did not answer, so check it for archives before you erase it"
+	case d.isDegraded:
+		return "; it was degraded, so check it for archives before you erase it"
 	}
-	return "; it did not answer, so check it for archives before you erase it"
+	return ""
 }
 
 // pollProgress is the progressPoll of d.
@@ -59,7 +64,7 @@ func (d *decommissioning) pollProgress(ctx context.Context, admin weirv1.AdminSe
 	if node.ReplicaCount > 0 {
 		return fmt.Sprintf("waiting: %s holds %d replicas", d.name, node.ReplicaCount), nil
 	}
-	if err := d.updateReachability(ctx, admin); err != nil {
+	if err := d.updateHealth(ctx, admin); err != nil {
 		return "", err
 	}
 	if d.isUnreachable {

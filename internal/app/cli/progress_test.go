@@ -132,6 +132,13 @@ func TestCommandsReportOnlyProvenResults(t *testing.T) {
 			[]fakeAdmin{{status: &weirv1.GetStatusResponse{Problems: []*weirv1.Problem{{Cause: "missing-copy", Logs: []string{"orders"}}}}}},
 			"(orders)",
 		},
+		"removal of a node with a hung disk": {
+			"node decommission n1",
+			[]fakeAdmin{{nodes: []*weirv1.Node{}, status: &weirv1.GetStatusResponse{
+				Nodes: []*weirv1.NodeStatus{{Node: active.nodes[0], Reachable: true, DegradedCause: "fsync"}},
+			}}},
+			"check it for archives",
+		},
 		"move with an outdated catalog": {
 			move, []fakeAdmin{newDescribingServer(true, "n2"), {description: &weirv1.DescribeLogResponse{}}}, "waiting:",
 		},

@@ -150,7 +150,7 @@ func (r *reconciler) listDroppedStores(state *catalog.State) (origins []archive.
 // prove a deletion or a finished move, because the history of state may never have known it.
 func (r *reconciler) findHistoryRemoval(state *catalog.State, id ids.LogID, replica ids.ReplicaID) *archive.Origin {
 	log := state.Log(id)
-	if log != nil && log.ReplicaOn(replica.Node()) == replica && !r.isOtherSurvivor(state, log) {
+	if log != nil && log.ReplicaOn(replica.Node()) == replica && !r.hasUndoneRecovery(state, log) {
 		return nil
 	}
 	origin := &archive.Origin{
@@ -170,16 +170,15 @@ func (r *reconciler) findReplacedLog(state *catalog.State, id ids.LogID) *catalo
 	return r.saved.Log(id)
 }
 
-// isOtherSurvivor reports whether each history has its own recovery of log. A replica that both list is then two copies
-// of one survivor, which have the same terms and different entries.
-func (r *reconciler) isOtherSurvivor(state *catalog.State, log *catalog.Log) bool {
+// hasUndoneRecovery reports whether the replaced history has a recovery of log that state lacks. Its survivor keeps
+// its replica ID, but has a forced term and entries that the log of state never had.
+func (r *reconciler) hasUndoneRecovery(state *catalog.State, log *catalog.Log) bool {
 	former := r.findReplacedLog(state, log.ID)
-	// A restored sole replica meets no other, and waits for a further recovery.
-	if former == nil || (len(log.Voters)+len(log.Retiring) == 1 && r.isSuspect(log.ID)) {
+	if former == nil {
 		return false
 	}
-	own, others := log.SplitRecoveries(former)
-	return len(own) > 0 && len(others) > 0
+	_, undone := log.SplitRecoveries(former)
+	return len(undone) > 0
 }
 
 // limitSharedOffset returns the SharedOffset for origin, a replica of the replaced history. The recoveries of that history

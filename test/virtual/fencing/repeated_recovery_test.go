@@ -94,3 +94,45 @@ func TestRestoreArchivesACopyWhoseDroppingRecoveryHasLostItsSurvivor(t *testing.
 		require.Equal(t, [][]string{{"shared"}}, f.exportArchives(testLog))
 	})
 }
+
+func TestSurvivorOfAnUndoneRecoveryIsArchived(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		survivor := f.Nodes[2]
+		f.isolateAndRecover(survivor, catalogLog, testLog)
+		f.appendValues(survivor, testLog, "undone")
+		killNodes(f.Nodes[1:]...)
+		f.healPartition()
+		f.recoverLogs(f.Nodes[0], catalogLog)
+		f.Nodes[1].Start()
+		f.appendValues(f.Nodes[0], testLog, "majority")
+		survivor.Start()
+		time.Sleep(healTime)
+		require.Equal(t, [][]string{{"shared", "undone"}}, f.exportArchives(testLog))
+		f.deleteArchives()
+		f.requireValues(testLog, "shared", "majority")
+	})
+}
+
+func TestSoleReplicaFromAnEarlierRestoreOfTheSameCopyIsArchived(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		holder := f.createUnreplicatedLog()
+		backups := f.backUpNodes(backupSet{}, f.Nodes...)
+		restoreCopies := func(value string) {
+			f.restoreNodes(backups, f.Nodes...)
+			f.recoverLogs(holder, catalogLog, testLog, unreplicatedLog)
+			f.appendValues(holder, unreplicatedLog, value)
+			f.WaitUntilHealthy()
+		}
+		restoreCopies("first")
+		laterBackups := f.backUpNodes(backupSet{}, holder)
+		restoreCopies("second")
+
+		f.restoreNodes(laterBackups, holder)
+		require.Equal(t, [][]string{{"only", "first"}}, f.exportArchives(unreplicatedLog))
+		require.ErrorContains(t, f.tryRecovery(holder, unreplicatedLog), "delete the log with --force")
+		_, err := f.readValues(holder, unreplicatedLog)
+		require.Error(t, err)
+		f.forceDeletion(unreplicatedLog)
+		require.Equal(t, [][]string{{"only", "first"}}, f.exportArchives(unreplicatedLog))
+	})
+}
