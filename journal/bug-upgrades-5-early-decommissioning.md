@@ -33,7 +33,8 @@ is useless during the outages that it should explain.
 Listings fail after 5 s without the catalog's leader. A dead node that may have archives is removed only after `--repair-after`.
 
 A server of v0.2.0 still lists its copy. Each new controller starts that wait again, unless a peer knows how long the node has been gone.
-Dead nodes must be removable, so the wait ends, and the command then says that the node did not answer or was degraded. If it runs again, it joins and reports its archives.
+Dead nodes must be removable, so the wait ends, and the command then says that the node did not answer, or had records that awaited an archive. A tester found that
+second case beside a hung disk (removals-3), and the status now reports it as `archives_pending`. If it runs again, it joins and reports its archives.
 
 ## Tests
 

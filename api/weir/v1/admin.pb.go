@@ -741,9 +741,11 @@ type NodeStatus struct {
 	// Why the node is slower than its peers: "network", "fsync", "apply" or "disk-space". Empty if it is not.
 	DegradedCause string `protobuf:"bytes,30,opt,name=degraded_cause,json=degradedCause,proto3" json:"degraded_cause,omitempty"`
 	// The time within which half of the node's peers answer on the replication connections. 0 if it is unknown.
-	RoundTripMs   float64 `protobuf:"fixed64,31,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RoundTripMs float64 `protobuf:"fixed64,31,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	// Whether the node may have records that await an archive, as beside a full or hung disk.
+	ArchivesPending bool `protobuf:"varint,32,opt,name=archives_pending,json=archivesPending,proto3" json:"archives_pending,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -935,6 +937,13 @@ func (x *NodeStatus) GetRoundTripMs() float64 {
 		return x.RoundTripMs
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetArchivesPending() bool {
+	if x != nil {
+		return x.ArchivesPending
+	}
+	return false
 }
 
 // Problem is one finding of GetStatus.
@@ -4313,7 +4322,7 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12#\n" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12#\n" +
-	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\x93\a\n" +
+	"\rcatalog_voter\x18\t \x01(\bR\fcatalogVoter\"\xbe\a\n" +
 	"\n" +
 	"NodeStatus\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.weir.v1.NodeR\x04node\x12\x1c\n" +
@@ -4339,7 +4348,8 @@ const file_weir_v1_admin_proto_rawDesc = "" +
 	"\x11rollback_possible\x18\x14 \x01(\bR\x10rollbackPossible\x127\n" +
 	"\x15unavailable_log_count\x18\x15 \x01(\rH\x00R\x13unavailableLogCount\x88\x01\x01\x12%\n" +
 	"\x0edegraded_cause\x18\x1e \x01(\tR\rdegradedCause\x12\"\n" +
-	"\rround_trip_ms\x18\x1f \x01(\x01R\vroundTripMsB\x18\n" +
+	"\rround_trip_ms\x18\x1f \x01(\x01R\vroundTripMs\x12)\n" +
+	"\x10archives_pending\x18  \x01(\bR\x0farchivesPendingB\x18\n" +
 	"\x16_unavailable_log_count\"\x9a\x01\n" +
 	"\aProblem\x12\x1a\n" +
 	"\bseverity\x18\x01 \x01(\tR\bseverity\x12\x14\n" +

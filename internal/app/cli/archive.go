@@ -50,6 +50,9 @@ func listArchives(status *weirv1.GetStatusResponse) (archives []*weirv1.Archive)
 func checkArchivesComplete(status *weirv1.GetStatusResponse) error {
 	var unreachableNames []string
 	for _, member := range status.Nodes {
+		if member.ArchivesPending {
+			return fmt.Errorf("the list of archives may be incomplete: %s may have records that await one", member.Node.GetName())
+		}
 		if !member.Reachable {
 			unreachableNames = append(unreachableNames, member.Node.GetName())
 		}
@@ -80,7 +83,7 @@ func findArchive(ctx context.Context, service weirv1.AdminServiceClient, id stri
 }
 
 func newArchiveListCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List archives; fails if a node does not answer", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "list", Short: "List archives; fails if the list may be incomplete", Args: cobra.NoArgs}
 	dataDirectory := addDataDirectoryFlag(command)
 	return options.setAdminAction(command, defaultCallTimeout,
 		func(ctx context.Context, service weirv1.AdminServiceClient, _ []string) error {

@@ -23,17 +23,17 @@ func fetchNode(ctx context.Context, admin weirv1.AdminServiceClient, name string
 // decommissioning follows the removal of the node called name.
 type decommissioning struct {
 	name string
-	// isUnreachable and isDegraded are from the last status that listed the node.
-	isUnreachable, isDegraded bool
+	// isUnreachable and hasPendingArchives are from the last status that listed the node.
+	isUnreachable, hasPendingArchives bool
 }
 
-// updateHealth sets d.isUnreachable and d.isDegraded.
+// updateHealth sets d.isUnreachable and d.hasPendingArchives.
 func (d *decommissioning) updateHealth(ctx context.Context, admin weirv1.AdminServiceClient) error {
 	status, err := admin.GetStatus(ctx, &weirv1.GetStatusRequest{})
 	for _, member := range status.GetNodes() {
 		if member.Node.GetName() == d.name {
 			d.isUnreachable = !member.Reachable
-			d.isDegraded = member.DegradedCause != ""
+			d.hasPendingArchives = member.ArchivesPending
 		}
 	}
 	return err
@@ -45,8 +45,8 @@ func (d *decommissioning) formatArchiveWarning() string {
 	switch {
 	case d.isUnreachable:
 		return "; it did not answer, so check it for archives before you erase it"
-	case d.isDegraded:
-		return "; it was degraded, so check it for archives before you erase it"
+	case d.hasPendingArchives:
+		return "; it had records that awaited an archive, so start it again and check it for archives before you erase it"
 	}
 	return ""
 }

@@ -103,6 +103,9 @@ func TestCommandsReportOnlyProvenResults(t *testing.T) {
 	active := fakeAdmin{nodes: []*weirv1.Node{{Name: "n1", State: "active"}}, status: &weirv1.GetStatusResponse{}}
 	isolated := fakeAdmin{refusesChanges: true}
 	withUnreachableNode := newDrainingServer(0)
+	withPendingArchive := fakeAdmin{nodes: []*weirv1.Node{}, status: &weirv1.GetStatusResponse{
+		CatalogLeader: "n2", Nodes: []*weirv1.NodeStatus{{Node: active.nodes[0], Reachable: true, ArchivesPending: true}},
+	}}
 	withLeader := fakeAdmin{status: &weirv1.GetStatusResponse{CatalogLeader: "n1"}}
 	for name, test := range map[string]struct {
 		commandLine    string
@@ -132,13 +135,8 @@ func TestCommandsReportOnlyProvenResults(t *testing.T) {
 			[]fakeAdmin{{status: &weirv1.GetStatusResponse{Problems: []*weirv1.Problem{{Cause: "missing-copy", Logs: []string{"orders"}}}}}},
 			"(orders)",
 		},
-		"removal of a node with a hung disk": {
-			"node decommission n1",
-			[]fakeAdmin{{nodes: []*weirv1.Node{}, status: &weirv1.GetStatusResponse{
-				Nodes: []*weirv1.NodeStatus{{Node: active.nodes[0], Reachable: true, DegradedCause: "fsync"}},
-			}}},
-			"check it for archives",
-		},
+		"removal with a pending archive": {"node decommission n1", []fakeAdmin{withPendingArchive}, "check it for archives"},
+		"listing with a pending archive": {"archive list", []fakeAdmin{withPendingArchive}, "records that await one"},
 		"move with an outdated catalog": {
 			move, []fakeAdmin{newDescribingServer(true, "n2"), {description: &weirv1.DescribeLogResponse{}}}, "waiting:",
 		},

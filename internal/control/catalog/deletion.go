@@ -21,9 +21,6 @@ func (s *State) FindTombstone(id ids.LogID) *Tombstone {
 	return &s.tombstones[index]
 }
 
-// TombstoneCount returns the number of tombstones.
-func (s *State) TombstoneCount() int { return len(s.tombstones) }
-
 // MayHaveQuorumWithout reports whether the log could commit an entry without its replicas on stoppedNodes.
 func (l *Log) MayHaveQuorumWithout(stoppedNodes map[ids.NodeID]bool) bool {
 	remainingCount := 0

@@ -83,6 +83,19 @@ func (s *State) CountRecoveries(id ids.LogID) int {
 	return 0
 }
 
+// HasForcedOperationSince reports whether s has a forced deletion or recovery that former lacks.
+func (s *State) HasForcedOperationSince(former *State) bool {
+	if len(s.tombstones) != len(former.tombstones) || s.HistoryID() != former.HistoryID() {
+		return true
+	}
+	for id := range s.ListChangedLogs(former) {
+		if s.CountRecoveries(id) > former.CountRecoveries(id) {
+			return true
+		}
+	}
+	return false
+}
+
 // ListRecoveryOffsets returns the Offset of each recovery, oldest first.
 func (l *Log) ListRecoveryOffsets() []uint64 {
 	return convertAll(l.Recoveries, func(recovery Recovery) uint64 { return recovery.Offset })

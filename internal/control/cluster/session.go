@@ -191,6 +191,16 @@ func (s *session) listPeers(state *catalog.State) map[ids.NodeID]string {
 	return peers
 }
 
+// HasPendingArchives reports whether this node may have records that it has yet to archive.
+func (c *Cluster) HasPendingArchives() bool {
+	s := c.session.Load()
+	if s == nil {
+		return true
+	}
+	examined := s.retentionCatalog.Load()
+	return examined == nil || s.isArchivePending.Load() || s.Catalog().HasForcedOperationSince(examined)
+}
+
 // waitForPosition returns the reconciled catalog once it has reached expected, and fails if it is of a later history.
 func (s *session) waitForPosition(ctx context.Context, expected catalog.Position) (*catalog.State, error) {
 	var state *catalog.State

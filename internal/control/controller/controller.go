@@ -109,9 +109,12 @@ func (r *round) adoptState(state *catalog.State) {
 	if state == r.state {
 		return
 	}
-	hasForcedOperation := state.TombstoneCount() != r.state.TombstoneCount()
+	if len(r.nodes) > 0 && state.HasForcedOperationSince(r.state) {
+		for _, node := range r.nodes {
+			node.hasNoArchives = false
+		}
+	}
 	for id := range state.ListChangedLogs(r.state) {
-		hasForcedOperation = hasForcedOperation || state.CountRecoveries(id) > r.state.CountRecoveries(id)
 		r.copysets.countLog(r.state.Log(id), -1)
 		r.copysets.countLog(state.Log(id), 1)
 		r.wakeDormantLog(id) // This needs the former entry.
@@ -122,11 +125,6 @@ func (r *round) adoptState(state *catalog.State) {
 	}
 	r.state = state
 	r.adoptNodes()
-	if hasForcedOperation {
-		for _, node := range r.nodes {
-			node.hasNoArchives = false
-		}
-	}
 }
 
 // isQuiet ignores the long hold-downs and the old pauses, because a large cluster always has some.

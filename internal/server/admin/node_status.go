@@ -55,6 +55,7 @@ func (s *Service) GetNodeStatus(
 		logs[i] = ids.LogID(id)
 	}
 	if len(logs) == 0 {
+		status.ArchivesPending = s.cluster.HasPendingArchives() // An archive is listed before it stops being pending.
 		status.Archives = ListArchives(local.Archives(), s.cluster.Name())
 	}
 	response := &weirv1.GetNodeStatusResponse{Status: status}

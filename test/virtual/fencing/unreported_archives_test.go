@@ -37,7 +37,9 @@ func TestDecommissioningWaitsForArchivesThatTheNodeCannotReport(t *testing.T) {
 		"hung disk": func(f fixture, holder *virtual.Node) {
 			holder.Disk.SetSpeed(disk.Speed{SyncLatency: time.Hour})
 			require.NoError(f.t, f.tryDeletion(f.Nodes[0], false)) // The holder blocks in the save of this catalog.
+			require.False(f.t, f.fetchStatus().Nodes[4].ArchivesPending)
 			f.forceDeletion(unreplicatedLog)
+			require.True(f.t, f.fetchStatus().Nodes[4].ArchivesPending)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
