@@ -49,6 +49,12 @@ but the last fault also has [an older trigger](bug-assignments-5-abandoned-parti
 The wrong guesses were that only a starting member sends OffsetFetch, and that a rebalance costs only time. The request does not name its member, and a revoked
 partition loses any position that was not committed.
 
+**Rejected by reasoning: withholding only from a group that was empty.** No member has a position then. The release still needs a rebalance, however, at which
+running members lose their uncommitted positions, as in assignments-1.
+
+**Running KafkaJS groups** stop too, because KafkaJS throws at a Metadata response with any partition that has no leader. It crashed and restarted with the same error on Apache
+Kafka 4.1.0. In one outage of 50 s each, healthy records were delayed by up to 86 s on weir and 34 s on Kafka, and none was skipped. The difference was not examined.
+
 **What remains.** The whole bug. A complete fix makes the group log the only store of offsets, which ends their equivalence to cursors.
 
 **Test.** `TestUnavailablePartitionHidesNoOtherOffset`, an expected failure.

@@ -66,9 +66,10 @@ type connection struct {
 	lengthBuffer   [frameLengthBytes]byte
 	// output holds the responses that are not yet written, and is nil without any. It belongs to the writer.
 	output *[]byte
-	// gaps and catalogOutage belong to the writer.
-	catalogOutage readGap
-	gaps          gapTracker
+	// gaps, acknowledgements and catalogOutage belong to the writer.
+	catalogOutage    readGap
+	gaps             gapTracker
+	acknowledgements acknowledgementTracker
 }
 
 func (s *Server) serveConnection(ctx context.Context, socket server.Socket) {
@@ -90,6 +91,7 @@ func (s *Server) serveConnection(ctx context.Context, socket server.Socket) {
 	}()
 	for pending := range c.exchanges {
 		if err := c.answerRequest(ctx, pending); err != nil {
+			_ = socket.Close() // cancel closes it only later, and no response may follow a missing one.
 			cancel(err)
 		}
 		socket.HoldBytes(-int64(exchangeBytes + pending.heldBytes))

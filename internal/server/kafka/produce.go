@@ -45,6 +45,8 @@ type producedPartition struct {
 	result node.AppendResult
 	// sequence is that of the first record.
 	sequence uint32
+	// producerTimestamp is the BatchIdentity.MaxTimestamp of an idempotent batch, and otherwise 0.
+	producerTimestamp uint64
 	// response points into produceCall.response.
 	response *kmsg.ProduceResponseTopicPartition
 }
@@ -89,12 +91,16 @@ func (c *connection) startProduce(
 	c.server.submitPartitions(ctx, sender, request, c.droppedBatches, pending)
 	c.droppedBatches = nil
 	needsResponse := request.Acks != 0
+	mayRewindSequences := request.Version <= maxKafkaJSProduceVersion
 	waitForResponse := func(ctx context.Context) (kmsg.Response, error) {
 		defer c.socket.HoldBytes(-heldBytes)
 		select {
 		case <-pending.done:
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		}
+		if mayRewindSequences {
+			c.acknowledgements.refuseFalseRetries(pending)
 		}
 		c.server.countResults(pending, time.Since(startTime))
 		for index := range pending.partitions {
@@ -215,6 +221,7 @@ func (s *Server) queueAppend(
 		return err
 	}
 	queue.call.partitions[request.RequestID].sequence = uint32(parsed.Header().Producer.Sequence)
+	queue.call.partitions[request.RequestID].producerTimestamp = parsed.Header().Identity.MaxTimestamp
 	parsed.Header().Identity.HasBatchHash = parsed.Header().Producer.CountsRecords &&
 		queue.clusterVersion >= ids.ClusterVersion3
 	parsed.Header().Identity.IsOnlyPartition = isOnlyPartition && parsed.Header().Identity.HasBatchHash

@@ -31,3 +31,16 @@ func TestFollowerWithoutALinkToTheLeaderNamesIt(t *testing.T) {
 		require.Equal(t, connectBroker(t, c, leader).getMetadata(topicName).Topics[0].Partitions[0].Leader, partition.Leader)
 	})
 }
+
+// The writer chooses at random between a ready response and the connection's end, so the test uses many connections.
+func TestNoResponseFollowsAnUnansweredRequest(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		c.Isolate(leader)
+		time.Sleep(4 * time.Second)
+		for range 100 {
+			b := connectBroker(t, c, leader)
+			b.sendRequest(&kmsg.MetadataRequest{Version: 12, Topics: []kmsg.MetadataRequestTopic{{Topic: new(topicName)}}})
+			b.requireClosure(newProduceRequest(topicName, 0, encodeBatch(newBatch("a"))))
+		}
+	})
+}

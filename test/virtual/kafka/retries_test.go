@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/saltmarsh/weir/test/virtual"
 )
@@ -64,5 +65,26 @@ func TestProducerContinuesAfterRewindingItsSequence(t *testing.T) {
 		retry := newSequencedBatch(0, 1, "a")
 		retry.FirstTimestamp += 2
 		requireCode(t, kerr.UnknownServerError, b.produceBatch(retry).ErrorCode)
+	})
+}
+
+// KafkaJS lowers its sequence when a request to a former leader times out, whatever the current one has acknowledged.
+func TestEqualBatchAfterAnAcknowledgementIsNoRetry(t *testing.T) {
+	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
+		batch := newSequencedBatch(0, 0, "increment")
+		newAttempt := func() *kmsg.ProduceRequest {
+			batch.FirstTimestamp++
+			request := newProduceRequest(topicName, 0, encodeBatch(batch))
+			request.Version = 7
+			return request
+		}
+		b := connectBroker(t, c, leader)
+		partlyFailing := newAttempt()
+		partlyFailing.Topics = append(partlyFailing.Topics, newProduceRequest("absent", 0, nil).Topics...)
+		requireCode(t, nil, b.produce(partlyFailing).ErrorCode)
+		requireCode(t, nil, b.produce(newAttempt()).ErrorCode)
+		requireCode(t, kerr.UnknownServerError, b.produce(newAttempt()).ErrorCode)
+		requireCode(t, nil, connectBroker(t, c, leader).produce(newAttempt()).ErrorCode)
+		require.EqualValues(t, 1, b.listOffset(topicName, -1).Offset)
 	})
 }

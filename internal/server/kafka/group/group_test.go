@@ -79,6 +79,18 @@ func TestStaticMemberRestartsWithoutRebalance(t *testing.T) {
 	})
 }
 
+// librdkafka clears its member ID at its session timeout, and then sends the commits that have waited for a coordinator.
+func TestStaticMemberWithoutAMemberIDIsNotFenced(t *testing.T) {
+	runWithMember(t, func(t *testing.T, _ *fakeCluster, first *consumer) {
+		static := newConsumer(t, first.service)
+		static.instanceID = new("pod-1")
+		addMember(t, static, first)
+		static.memberID = ""
+		require.ErrorIs(t, static.commitOffset(1), kerr.UnknownMemberID)
+		require.NoError(t, static.sendJoin())
+	})
+}
+
 func TestNewCoordinatorKeepsMembersAndOffsets(t *testing.T) {
 	runWithMember(t, func(t *testing.T, cluster *fakeCluster, first *consumer) {
 		require.NoError(t, first.commitOffset(5))

@@ -146,9 +146,9 @@ func (g *group) findInstance(instanceID string) string {
 	return ""
 }
 
-// findMember ignores id.generation.
+// findMember ignores id.generation. An empty id.memberID is unknown, not fenced: no other member has replaced it.
 func (g *group) findMember(id identity) (*member, error) {
-	if ownerID := g.findInstance(id.instanceID); ownerID != "" && ownerID != id.memberID {
+	if ownerID := g.findInstance(id.instanceID); ownerID != "" && id.memberID != "" && ownerID != id.memberID {
 		return nil, kerr.FencedInstanceID
 	}
 	m := g.Members[id.memberID]
