@@ -4,5 +4,5 @@
 - **Cause:** faa89d3 let a batch take the sequence that KafkaJS had rewound. The retry of the displaced batch then had the next sequence, and was stored
   again. The change also made replicas diverge from earlier builds of the unreleased cluster version 3 (groups-4).
 - **Fix:** faa89d3 is undone. The build before it showed neither bug.
-- **Cost:** [kafka-log-6](bug-kafka-log-6-kafkajs-rewind.md) was open again in full, until a fix that remembers the displaced batch.
-- **Test:** `TestRewindingProducerStoresNothingTwice`.
+- **Cost:** [kafka-log-6](bug-kafka-log-6-kafkajs-rewind.md) is open again in full.
+- **Test:** `TestProducerContinuesAfterRewindingItsSequence` fails as an unexpected success if a rewound sequence is accepted.

@@ -2,33 +2,34 @@
 
 - **Found by** the independent test of the Kafka listener, with sends to four partitions and leader transfers.
 - **Cause:** the retry in KafkaJS's `sendMessages.js` skips a broker that has answered, even if a failed partition has moved there. It also rewinds
-  the sequences of stored partitions, and the log refused other records under a used sequence.
-- **Tried in faa89d3, and undone:** a batch could reuse the newest batch's sequence. The retry of the displaced batch was then
-  [stored twice](bug-groups-1-rewound-duplicate.md).
-- **Fix of the later sends:** a batch may reuse the newest sequence, and the log keeps the hash of every batch whose acknowledgement the producer may have missed:
-  the displaced one, and the last of each recent term. It refuses those under any sequence, for as long as it knows the producer. It never acknowledges them,
-  because an equal batch may be a new send.
-- **Cost:** after its first reuse, a producer can never send a batch equal to one of those. It has at most 1,024 hashes, and is then refused as before.
-  Payload version 3 has one more flag, and state version 3 three more fields per producer.
-- **What remains:** records without a key in a topic with several partitions, as in the reported run. Each retry distributes those anew, so a log cannot know
-  that no other partition has them. No fix on the node reaches the dropped records, because it never receives the skipped retry.
-- **Limit, by reasoning:** a retry that a custom partitioner or added partitions regroup is not recognised.
-- **Tests:** `TestProducerContinuesAfterRewindingItsSequence`, and the sequencer's `reused_sequences_test.go`.
-  `TestProducerWithoutKeysContinuesInOneOfSeveralPartitions` is expected to fail.
+  the sequences of stored partitions, and the log refuses other records under a used sequence.
+- **Tried in faa89d3, and undone:** a batch could reuse the newest batch's sequence if its timestamps were later and it contained the last record of no
+  remembered batch. That [stored records twice](bug-groups-1-rewound-duplicate.md), which is worse than a refusal.
+- **No fix on the node** reaches the dropped records, because it never receives the skipped retry.
+- **Test:** `TestProducerContinuesAfterRewindingItsSequence`, an expected failure.
 
-KafkaJS 2.2.4 with 24 leader transfers on three nodes:
+KafkaJS 2.2.4 with 24 leader transfers on three nodes, two runs each:
 
 | Broker | Missing records of resolved sends | Later sends |
 |---|---|---|
-| weir, without keys | 3 | All fail |
-| weir, with keys | 12 | Succeed |
-| Apache Kafka 4.1.0, two runs | 12 and 11, and one duplicate | Succeed |
+| weir | 3, in the reported run | All fail |
+| weir at faa89d3 | 12 and 12 | Succeed |
+| Apache Kafka 4.1.0 | 12 and 11, and one duplicate | Succeed |
 
-Two variants failed with seven producers of up to 10 records per send, six partitions, 16 transfers and four kills:
+## A second fix, in 552638c, was undone too
 
-| Variant | Result |
+A batch could reuse the newest sequence, and the log then refused the hash of the displaced batch under any sequence. Records without a key were excluded in a topic
+with several partitions, because each retry distributes them anew: a variant that accepted them stored 13 in two partitions. With keys, the reported run continued
+without an error, and a model of the client's sequences found no duplicate.
+
+The independent test of the fix found what that model lacked:
+
+| Case | Result |
 |---|---|
-| The new batch must be at least as large as the displaced one, which needs no hash of the first record | A producer with keys still failed every send. |
-| A batch without keys is refused once, to end its retry, and the next is stored | Every producer continued, but 13 records in two runs were stored under a reused sequence although another partition had them. |
+| A send has one record with a key and one without. Its retry moves the latter, so the rest has another hash. | 21 of 30 producers stored a record twice in one partition. None did before the fix. |
+| A request that has timed out arrives late, after a freeze, and displaces a stored batch. | 180 sends failed, and none before the fix. By reasoning, the retry of the late batch can also be stored again. |
 
-Those runs also showed duplicates that no broker can prevent. If a partition moves after its acknowledgement, KafkaJS's retry sends the batch again under the next sequence.
+The wrong guesses were that a retry has the records of its batch, and that a late request has older timestamps than the stored one. A safe reuse needs the hash of
+every record that may be retried, including those of the displacing batch.
+
+KafkaJS also makes duplicates that no broker can prevent. If a partition moves after its acknowledgement, the retry sends the batch again under the next sequence.

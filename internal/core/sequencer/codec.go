@@ -89,22 +89,12 @@ func (t *recordProducerTable) encode(data []byte) []byte {
 			continue
 		}
 		terms := t.formerTerms.byProducer[p.id]
-		data = appendVarints(data, p.history.term, p.history.minNewTimestamp, p.history.firstRecordHash, uint64(len(terms)))
+		data = appendVarints(data, p.history.term, p.history.minNewTimestamp, uint64(len(terms)))
 		for _, term := range terms {
 			data = appendVarints(t.appendBatches(data, &term.batches), uint64(term.expirySeconds))
 		}
-		data = appendReuse(data, t.reuses.byProducer[p.id])
 	}
 	return data
-}
-
-func appendReuse(data []byte, reuse sequenceReuse) []byte {
-	var hasReused uint64
-	if reuse.hasReused {
-		hasReused = 1
-	}
-	data = appendVarints(data, hasReused, uint64(len(reuse.unconfirmedHashes)))
-	return appendVarints(data, reuse.unconfirmedHashes...)
 }
 
 func (t *recordProducerTable) appendBatches(data []byte, batches *batchWindow) []byte {
@@ -204,17 +194,6 @@ func (d *stateDecoder) readBatches(isVersion3 bool) (batches batchWindow) {
 	return batches
 }
 
-// readReuse adds producer id to table, unless its sequenceReuse is zero.
-func (d *stateDecoder) readReuse(table *sequenceReuseTable, id uint64) {
-	reuse := sequenceReuse{hasReused: d.readUint() != 0}
-	for range d.readCount(maxUnconfirmedHashes) {
-		reuse.unconfirmedHashes = append(reuse.unconfirmedHashes, d.readUint())
-	}
-	if len(reuse.unconfirmedHashes) > 0 {
-		table.setReuse(id, reuse)
-	}
-}
-
 // readRecordProducers fills an empty table.
 func (d *stateDecoder) readRecordProducers(table *recordProducerTable) error {
 	table.evictedID = d.readUint()
@@ -228,11 +207,9 @@ func (d *stateDecoder) readRecordProducers(table *recordProducerTable) error {
 		if table.isVersion3 {
 			p.history.term = d.readUint()
 			p.history.minNewTimestamp = d.readUint()
-			p.history.firstRecordHash = d.readUint()
 			for range d.readCount(maxFormerTerms) {
 				table.formerTerms.addTerm(p.id, formerTerm{batches: d.readBatches(true), expirySeconds: uint32(d.readUint())})
 			}
-			d.readReuse(&table.reuses, p.id)
 		}
 		if table.findSlot(p.id) != 0 {
 			return newRepeatedProducerError(p.id)

@@ -66,16 +66,14 @@ func deleteAndShrink[List any](lists map[uint64]List, id uint64, removedCount *i
 	return maps.Collect(maps.All(lists))
 }
 
-// advanceTerm prepares state for an append that is stored in term. It returns the term that it had to drop before its
-// expiry, or nil.
-func (t *formerTermTable) advanceTerm(state *recordProducerState, term uint64, logTime time.Duration) (dropped *formerTerm) {
+// advanceTerm prepares state for an append that is stored in term.
+func (t *formerTermTable) advanceTerm(state *recordProducerState, term uint64, logTime time.Duration) {
 	for len(t.byProducer[state.id]) > 0 && hasExpired(t.byProducer[state.id][0].expirySeconds, logTime) {
 		t.dropOldestTerms(state.id, 1)
 	}
 	history := &state.history
 	if history.term != term && history.batches != (batchWindow{}) {
 		if len(t.byProducer[state.id]) == maxFormerTerms {
-			dropped = &t.byProducer[state.id][0]
 			t.dropOldestTerms(state.id, 1)
 			history.markIncomplete()
 		}
@@ -83,5 +81,4 @@ func (t *formerTermTable) advanceTerm(state *recordProducerState, term uint64, l
 		t.addTerm(state.id, formerTerm{batches: history.batches, expirySeconds: expirySeconds})
 	}
 	history.term = term
-	return dropped
 }

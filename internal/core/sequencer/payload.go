@@ -39,7 +39,7 @@ const (
 func (c Command) getPayloadVersion(flags uint16) byte {
 	isCursorCommand := c == CommandSetCursor || c == CommandDeleteCursor
 	switch {
-	case flags&(flagBatchHash|flagKeepsOutcome|flagSetsRevision|flagOnlyPartition) != 0, isCursorCommand && flags&flagProducer != 0,
+	case flags&(flagBatchHash|flagKeepsOutcome|flagSetsRevision) != 0, isCursorCommand && flags&flagProducer != 0,
 		c == CommandInsertMarks:
 		return payloadVersion
 	case c <= CommandAdvanceTime && flags&flagCountsRecords == 0:
@@ -77,10 +77,8 @@ const (
 	flagKeepsOutcome = 1 << 5
 	// flagSetsRevision is Header.SetsRevision. It has no section.
 	flagSetsRevision = 1 << 6
-	// flagOnlyPartition is BatchIdentity.IsOnlyPartition. It has no section.
-	flagOnlyPartition = 1 << 7
-	knownFlags        = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash | flagKeepsOutcome |
-		flagSetsRevision | flagOnlyPartition
+	knownFlags       = flagKey | flagProducer | flagOffset | flagCountsRecords | flagBatchHash | flagKeepsOutcome |
+		flagSetsRevision
 
 	// MaxHeaderBytes is the most that AppendHeader adds.
 	MaxHeaderBytes = baseBytes + keyBytes + producerBytes + offsetBytes + identityBytes + batchHashBytes
@@ -200,9 +198,6 @@ func appendHeader(data []byte, command Command, header *Header) []byte {
 	if header.Identity.HasBatchHash {
 		flags |= flagBatchHash
 	}
-	if header.Identity.IsOnlyPartition {
-		flags |= flagOnlyPartition
-	}
 	if header.HasExpectedOffset {
 		flags |= flagOffset
 	}
@@ -279,7 +274,6 @@ func (p *Payload) Decode(data []byte) error {
 		p.Identity.MinTimestamp = order.Uint64(rest)
 		p.Identity.MaxTimestamp = order.Uint64(rest[8:])
 		p.Identity.LastRecordHash = order.Uint32(rest[16:])
-		p.Identity.IsOnlyPartition = flags&flagOnlyPartition != 0
 		rest = rest[identityBytes:]
 	}
 	if flags&flagBatchHash != 0 {

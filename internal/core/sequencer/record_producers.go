@@ -36,8 +36,6 @@ type BatchIdentity struct {
 	LastRecordHash uint32
 	// HasBatchHash selects payload version 3, whose header has a hash of all records. It needs ids.ClusterVersion3.
 	HasBatchHash bool
-	// IsOnlyPartition means that the log's topic has no other partition. It needs HasBatchHash.
-	IsOnlyPartition bool
 }
 
 // HashRecord returns a hash of the contents of source that is not zero.
@@ -77,8 +75,6 @@ type recordHistory struct {
 	term uint64
 	// minNewTimestamp is the lowest timestamp with which a new epoch can start.
 	minNewTimestamp uint64
-	// firstRecordHash is the hashPrefix of the first record of the newest append, if that has a batchHash.
-	firstRecordHash uint64
 }
 
 // markIncomplete records that the producer may still retry appends that the log has forgotten.
@@ -91,18 +87,17 @@ type recordProducerTable struct {
 	producerList[recordHistory]
 	// evictedID and evictedTimestamp are the highest ID and the highest maxTimestamp of the evicted producers.
 	evictedID, evictedTimestamp uint64
-	// isVersion3 is set by the first entry of payload version 3. Until then, formerTerms and reuses are empty, and term and
+	// isVersion3 is set by the first entry of payload version 3. Until then, formerTerms is empty, and term and
 	// minNewTimestamp of each history are zero.
 	isVersion3  bool
 	formerTerms formerTermTable
-	reuses      sequenceReuseTable
 }
 
 func (t *recordProducerTable) getMemoryBytes() int {
 	if !t.isVersion3 {
 		return t.count * version2RecordProducerMemoryBytes
 	}
-	return t.count*recordProducerMemoryBytes + t.formerTerms.termCount*formerTermMemoryBytes + t.reuses.getMemoryBytes()
+	return t.count*recordProducerMemoryBytes + t.formerTerms.termCount*formerTermMemoryBytes
 }
 
 // listBatches returns the appends that the log remembers of state. It may repeat some.
@@ -156,16 +151,13 @@ func (t *recordProducerTable) checkUnknown(producer *Producer, minTimestamp uint
 
 // checkRecordSequence decides an append in the epoch of state.
 func (t *recordProducerTable) checkRecordSequence(state *recordProducerState, payload *Payload) Result {
-	if t.reuses.mayBeRenumbered(payload) {
-		return Result{Outcome: OutcomePossibleDuplicate}
-	}
 	header := &payload.Header
 	distance := (state.nextSequence - header.Producer.Sequence) % recordSequenceCount
 	if distance == 0 {
 		return Result{}
 	}
 	if distance < uint64(header.RecordCount) || distance > recordSequenceCount/2 {
-		return Result{Outcome: t.checkReuse(state, payload, OutcomeSequenceGap)}
+		return Result{Outcome: OutcomeSequenceGap}
 	}
 	for _, batch := range t.listBatches(state) {
 		if batch.isRetriedBy(payload) {
@@ -175,7 +167,7 @@ func (t *recordProducerTable) checkRecordSequence(state *recordProducerState, pa
 	if t.isVersion3 {
 		state.history.markIncomplete()
 	}
-	return Result{Outcome: t.checkReuse(state, payload, OutcomePossibleDuplicate)}
+	return Result{Outcome: OutcomePossibleDuplicate}
 }
 
 // mayBeRepeatedBy reports whether the first append of a new epoch may contain stored records. A client retries in
@@ -216,13 +208,9 @@ func (t *recordProducerTable) recordResult(
 	if state.epoch != producer.Epoch {
 		*history = recordHistory{maxTimestamp: history.maxTimestamp}
 		t.formerTerms.dropOldestTerms(state.id, maxFormerTerms)
-		t.reuses.removeProducer(state.id)
 	}
 	if t.isVersion3 {
-		dropped := t.formerTerms.advanceTerm(state, term, logTime)
-		if dropped != nil && producer.Epoch == 0 {
-			t.reuses.addHash(state.id, dropped.batches[0].batchHash)
-		}
+		t.formerTerms.advanceTerm(state, term, logTime)
 	}
 	state.epoch = producer.Epoch
 	state.nextSequence = (producer.Sequence + uint64(header.RecordCount)) % recordSequenceCount
@@ -235,7 +223,6 @@ func (t *recordProducerTable) recordResult(
 	if header.Identity.HasBatchHash {
 		history.batches[0].batchHash = payload.batchHash
 		history.batches[0].timestamp = result.Timestamp
-		history.firstRecordHash = hashPrefix(payload, 1)
 	}
 }
 
@@ -244,7 +231,6 @@ func (t *recordProducerTable) evictOldest() {
 	t.evictedID = max(t.evictedID, state.id)
 	t.evictedTimestamp = max(t.evictedTimestamp, state.history.maxTimestamp)
 	t.formerTerms.dropOldestTerms(state.id, maxFormerTerms)
-	t.reuses.removeProducer(state.id)
 	t.removeOldest()
 }
 

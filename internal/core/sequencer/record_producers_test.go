@@ -20,16 +20,12 @@ type timedRecord struct {
 
 // commitRecords commits one attempt of a producer with CountsRecords.
 func (l *testLog) commitRecords(producer Producer, records ...timedRecord) Result {
-	return l.commitKeyedRecords(producer, nil, records...)
-}
-
-func (l *testLog) commitKeyedRecords(producer Producer, key []byte, records ...timedRecord) Result {
 	producer.CountsRecords = true
 	header := Header{RecordCount: uint32(len(records)), Producer: producer, Identity: BatchIdentity{HasBatchHash: true}}
 	var body []byte
 	var timestamps []uint64
 	for _, source := range records {
-		converted := record.Record{Key: key, Value: []byte(source.value)}
+		converted := record.Record{Value: []byte(source.value)}
 		body = record.Append(body, converted)
 		header.Identity.LastRecordHash = HashRecord(&converted)
 		timestamps = append(timestamps, source.timestamp)

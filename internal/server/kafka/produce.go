@@ -175,8 +175,7 @@ func (s *Server) submitPartitions(
 				dropped = dropped[1:]
 			}
 			if err == nil {
-				isOnlyPartition := partition.Partition == 0 && state.CountPartitions(topic.Topic) == 1
-				err = s.queueAppend(ctx, queue, next, partition.Records, isOnlyPartition)
+				err = s.queueAppend(ctx, queue, next, partition.Records)
 			}
 			if err != nil {
 				pending.CompleteAppends([]node.AppendResult{{RequestID: next.RequestID, Err: err}})
@@ -202,7 +201,7 @@ func checkProduceRequest(state *catalog.State, request *kmsg.ProduceRequest) err
 
 // queueAppend adds request with the batch in data. It submits the queue if that is full, or holds decompressed records.
 func (s *Server) queueAppend(
-	ctx context.Context, queue *appendQueue, request node.Append, data []byte, isOnlyPartition bool,
+	ctx context.Context, queue *appendQueue, request node.Append, data []byte,
 ) error {
 	var decompressor *batch.Decompressor
 	if batch.IsCompressed(data) {
@@ -224,7 +223,6 @@ func (s *Server) queueAppend(
 	queue.call.partitions[request.RequestID].producerTimestamp = parsed.Header().Identity.MaxTimestamp
 	parsed.Header().Identity.HasBatchHash = parsed.Header().Producer.CountsRecords &&
 		queue.clusterVersion >= ids.ClusterVersion3
-	parsed.Header().Identity.IsOnlyPartition = isOnlyPartition && parsed.Header().Identity.HasBatchHash
 	request.Batch = parsed
 	queue.appends[queue.count] = request
 	queue.count++

@@ -10,13 +10,9 @@ import (
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
-// The log cannot tell these records from a retry that another partition has stored.
-func TestProducerWithoutKeysContinuesInOneOfSeveralPartitions(t *testing.T) {
-	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
-		b := connectBroker(t, c, leader)
-		requireCode(t, nil, b.deleteTopic(topicName))
-		requireCode(t, nil, b.createTopic(topicName, 2, 3))
-		b = connectBroker(t, c, c.FindLeader(topicName+"-0"))
+// When one partition of a request fails, KafkaJS also rewinds the sequences of the stored ones.
+func TestProducerContinuesAfterRewindingItsSequence(t *testing.T) {
+	runWithLeader(t, func(t *testing.T, b broker) {
 		requireCode(t, nil, b.produceBatch(newSequencedBatch(0, 0, "a")).ErrorCode)
 		next := newSequencedBatch(0, 0, "b")
 		next.FirstTimestamp++

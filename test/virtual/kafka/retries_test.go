@@ -55,19 +55,6 @@ func TestRetryOfAFormerLeadersBatchIsAcknowledgedAfterLaterBatches(t *testing.T)
 	})
 }
 
-// When one partition of a request fails, KafkaJS also rewinds the sequences of the stored ones.
-func TestProducerContinuesAfterRewindingItsSequence(t *testing.T) {
-	runWithLeader(t, func(t *testing.T, b broker) {
-		requireCode(t, nil, b.produceBatch(newSequencedBatch(0, 0, "a")).ErrorCode)
-		next := newSequencedBatch(0, 0, "b")
-		next.FirstTimestamp++
-		require.EqualValues(t, 1, b.produceBatch(next).BaseOffset)
-		retry := newSequencedBatch(0, 1, "a")
-		retry.FirstTimestamp += 2
-		requireCode(t, kerr.UnknownServerError, b.produceBatch(retry).ErrorCode)
-	})
-}
-
 // KafkaJS lowers its sequence when a request to a former leader times out, whatever the current one has acknowledged.
 func TestEqualBatchAfterAnAcknowledgementIsNoRetry(t *testing.T) {
 	runWithTopic(t, virtual.Options{}, func(t *testing.T, c *virtual.Cluster, leader *virtual.Node) {
