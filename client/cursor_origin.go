@@ -24,8 +24,6 @@ type cursorHistory struct {
 	logID uint64
 	// storedOffset is the cursor's latest known offset, and storedTick the latest tick at which logID had the cursor.
 	storedOffset, storedTick uint64
-	// firstTick is the first restartTick if the consumer began with that GetCursor, and otherwise 0.
-	firstTick uint64
 	// refusedReaderTick is the addedTick of the latest reader whose history a SetCursor has reported as void, at
 	// refusalTick. It may be another consumer's reader, so it ends only for this name.
 	refusedReaderTick, refusalTick uint64
@@ -157,11 +155,10 @@ func (o *offsetOrigins) belongsToAnotherConsumer(
 	if log == nil || !hasRestarted || len(candidates) == 0 || candidates[0].firstTick <= log.firstTick {
 		return false
 	}
-	precedesConsumer := reader.addedTick < history.firstTick
 	isDeletionReported := log.firstTick <= history.deletedTick && history.refusedOffsetTick < history.restartTick
 	hasCursorInLaterLog := o.getFirstTick(history.logID) > log.firstTick
 	isBelowCursor := history.logID == log.logID && reader.addedTick <= history.storedTick && offset < history.storedOffset
-	return !log.includesOffset(offset) || precedesConsumer || isDeletionReported || hasCursorInLaterLog || isBelowCursor
+	return !log.includesOffset(offset) || isDeletionReported || hasCursorInLaterLog || isBelowCursor
 }
 
 // hasConsumer reports whether a matching history has a reader or the holder of a position that has not been told of
@@ -199,12 +196,7 @@ func (o *offsetOrigins) recordCursorRestart(name string) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.tick++
-	isFirstCall := o.cursors[name] == nil
-	history := o.getCursorHistory(name)
-	history.restartTick = o.tick
-	if isFirstCall {
-		history.firstTick = o.tick
-	}
+	o.getCursorHistory(name).restartTick = o.tick
 }
 
 // recordCursorFailure notes whether err tells the consumer of the cursor name that origin was deleted or recovered.

@@ -21,13 +21,13 @@ func storeOffset(t *testing.T, c *client.Client, offset uint64) error {
 	return c.SetCursor(t.Context(), testLog, "ledger", offset)
 }
 
-func TestNewConsumerIsNotRefusedBesideAReaderOfADeletedLog(t *testing.T) {
+func TestReaderThatPrecedesTheFirstGetCursorMayBeTheConsumers(t *testing.T) {
 	runWithRecords(t, func(t *testing.T, cluster *testCluster, c *client.Client) {
 		openReader(t, c, client.Position{})
+		requireNoCursor(t, c, "ledger")
 		recreateLog(t, cluster, 3)
-		startConsumer(t, c)
-		require.NoError(t, storeOffset(t, c, 3))
-		require.ErrorIs(t, c.SetCursor(t.Context(), testLog, "audit", 3), client.ErrNotFound)
+		openReader(t, c, client.Position{})
+		require.ErrorIs(t, storeOffset(t, c, 3), client.ErrNotFound)
 	})
 }
 

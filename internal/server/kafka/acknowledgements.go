@@ -10,9 +10,13 @@ import (
 // maxKafkaJSProduceVersion is the highest version that KafkaJS sends. Later ones need no acknowledgementTracker.
 const maxKafkaJSProduceVersion = 7
 
+// minRetryIntervalMs is the least time between two attempts if the first has timed out: KafkaJS's backoff of about
+// 300 ms, and a requestTimeout far below any practical one. The client may have ignored a late acknowledgement.
+const minRetryIntervalMs = 500
+
 // acknowledgementTracker keeps a new batch from passing for the retry of an equal one. KafkaJS lowers its sequence when
 // a request to a former leader times out, although the current leader has acknowledged later batches. A batch that was
-// created after such an acknowledgement is then a new send. The zero value is empty.
+// created just after such an acknowledgement is then a new send. The zero value is empty.
 type acknowledgementTracker struct {
 	// latest has up to maxTrackedLogs logs.
 	latest map[ids.LogID]acknowledgement
@@ -22,6 +26,8 @@ type acknowledgementTracker struct {
 type acknowledgement struct {
 	offset, producerTimestamp uint64
 	responseTime              time.Time
+	// hasRefusal means that a new send has shown that the producer received the acknowledgement.
+	hasRefusal bool
 }
 
 // refuseFalseRetries takes a connection's completed requests in order, and fails each duplicate that may be a new send.
@@ -31,8 +37,11 @@ func (t *acknowledgementTracker) refuseFalseRetries(completed *produceCall) {
 		partition := &completed.partitions[index]
 		latest, isTracked := t.latest[partition.log]
 		isLater := completed.startTime.After(latest.responseTime) && partition.producerTimestamp > latest.producerTimestamp
-		if isTracked && isLater && partition.result.Duplicate && partition.result.Offset <= latest.offset {
+		mayFollowTimeout := partition.producerTimestamp >= latest.producerTimestamp+minRetryIntervalMs && !latest.hasRefusal
+		if isTracked && isLater && !mayFollowTimeout && partition.result.Duplicate && partition.result.Offset <= latest.offset {
 			partition.result.Err = shard.ErrPossibleDuplicate
+			latest.hasRefusal = true
+			t.latest[partition.log] = latest
 		}
 		hasFailure = hasFailure || partition.result.Err != nil
 	}
@@ -42,7 +51,9 @@ func (t *acknowledgementTracker) refuseFalseRetries(completed *produceCall) {
 	now := time.Now()
 	for _, partition := range completed.partitions {
 		if partition.producerTimestamp != 0 {
-			t.recordAcknowledgement(partition.log, acknowledgement{partition.result.Offset, partition.producerTimestamp, now})
+			t.recordAcknowledgement(partition.log, acknowledgement{
+				offset: partition.result.Offset, producerTimestamp: partition.producerTimestamp, responseTime: now,
+			})
 		}
 	}
 }

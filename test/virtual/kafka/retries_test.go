@@ -70,6 +70,10 @@ func TestEqualBatchAfterAnAcknowledgementIsNoRetry(t *testing.T) {
 		partlyFailing.Topics = append(partlyFailing.Topics, newProduceRequest("absent", 0, nil).Topics...)
 		requireCode(t, nil, b.produce(partlyFailing).ErrorCode)
 		requireCode(t, nil, b.produce(newAttempt()).ErrorCode)
+		batch.FirstTimestamp += 1000 // This attempt may follow a timeout.
+		requireCode(t, nil, b.produce(newAttempt()).ErrorCode)
+		requireCode(t, kerr.UnknownServerError, b.produce(newAttempt()).ErrorCode)
+		batch.FirstTimestamp += 1000
 		requireCode(t, kerr.UnknownServerError, b.produce(newAttempt()).ErrorCode)
 		requireCode(t, nil, connectBroker(t, c, leader).produce(newAttempt()).ErrorCode)
 		require.EqualValues(t, 1, b.listOffset(topicName, -1).Offset)
