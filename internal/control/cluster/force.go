@@ -158,7 +158,14 @@ func (c *Cluster) ForceSoleVoter(
 func (c *Cluster) dropOtherReplicas(
 	ctx context.Context, log ids.LogID, recovery catalog.Recovery, recheck func(*catalog.State) error,
 ) error {
+	id := recovery.Survivor.Node()
 	state, err := c.UpdateCatalog(ctx, func(state *catalog.State) (catalog.Delta, error) {
+		// A node that learns of a history together with a recovery in it takes its replica for another copy of the survivor.
+		history := catalog.Position{HistoryID: state.HistoryID()}
+		if history.HistoryID != 0 && !c.WaitForNodes(ctx, []ids.NodeID{id}, history, 0, catalogsync.CatalogTimeout)[id] {
+			return catalog.Delta{}, fmt.Errorf("%w: node %s has not saved the recovered catalog; repeat the command",
+				ErrUnavailable, state.NodeName(id))
+		}
 		if err := recheck(state); err != nil {
 			return catalog.Delta{}, err
 		}
@@ -176,7 +183,6 @@ func (c *Cluster) dropOtherReplicas(
 	if err != nil {
 		return err
 	}
-	id := recovery.Survivor.Node()
 	if !c.WaitForNodes(ctx, []ids.NodeID{id}, state.Position(), 0, catalogsync.CatalogTimeout)[id] {
 		return fmt.Errorf("%w: node %s has not confirmed the recovery; repeat it", ErrUnavailable, state.NodeName(id))
 	}

@@ -150,7 +150,7 @@ func (r *reconciler) listDroppedStores(state *catalog.State) (origins []archive.
 // prove a deletion or a finished move, because the history of state may never have known it.
 func (r *reconciler) findHistoryRemoval(state *catalog.State, id ids.LogID, replica ids.ReplicaID) *archive.Origin {
 	log := state.Log(id)
-	if log != nil && log.ReplicaOn(replica.Node()) == replica && !r.hasUndoneRecovery(state, log) {
+	if log != nil && log.ReplicaOn(replica.Node()) == replica && !r.isOtherSurvivor(state, log, replica) {
 		return nil
 	}
 	origin := &archive.Origin{
@@ -170,15 +170,29 @@ func (r *reconciler) findReplacedLog(state *catalog.State, id ids.LogID) *catalo
 	return r.saved.Log(id)
 }
 
-// hasUndoneRecovery reports whether the replaced history has a recovery of log that state lacks. Its survivor keeps
-// its replica ID, but has a forced term and entries that the log of state never had.
-func (r *reconciler) hasUndoneRecovery(state *catalog.State, log *catalog.Log) bool {
+// isOtherSurvivor reports whether a recovery that only one of the two histories has separates the hosted replica from
+// log. A survivor keeps its replica ID, so both list it.
+func (r *reconciler) isOtherSurvivor(state *catalog.State, log *catalog.Log, replica ids.ReplicaID) bool {
 	former := r.findReplacedLog(state, log.ID)
 	if former == nil {
 		return false
 	}
-	_, undone := log.SplitRecoveries(former)
-	return len(undone) > 0
+	missed, undone := log.SplitRecoveries(former)
+	if len(undone) > 0 {
+		return true
+	}
+	// A restored sole replica meets no other. It waits for a further recovery, which accounts for those that it missed.
+	if len(log.Voters)+len(log.Retiring) == 1 && r.isSuspect(log.ID) {
+		return false
+	}
+	return slices.ContainsFunc(missed, func(recovery catalog.Recovery) bool {
+		if log.ID == ids.CatalogLog {
+			term, found := r.Node.FindHostedTerm(log.ID)
+			return recovery.Survivor == replica && found && term < recovery.Term
+		}
+		// From cluster version 3 on, the true survivor has saved the history of state before its recovery commits.
+		return recovery.Survivor == replica && recovery.Nonce != 0
+	})
 }
 
 // limitSharedOffset returns the SharedOffset for origin, a replica of the replaced history. The recoveries of that history

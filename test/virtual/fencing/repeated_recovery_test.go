@@ -3,11 +3,14 @@ package fencing
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
+	"github.com/saltmarsh/weir/internal/storage/vfs"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -134,5 +137,73 @@ func TestSoleReplicaFromAnEarlierRestoreOfTheSameCopyIsArchived(t *testing.T) {
 		require.Error(t, err)
 		f.forceDeletion(unreplicatedLog)
 		require.Equal(t, [][]string{{"only", "first"}}, f.exportArchives(unreplicatedLog))
+	})
+}
+
+func TestLaterDirectoryOfARestoredSurvivorIsArchived(t *testing.T) {
+	for _, isCopy := range []bool{false, true} {
+		t.Run(fmt.Sprint("isCopy=", isCopy), func(t *testing.T) {
+			runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+				survivor := f.Nodes[2]
+				time.Sleep(checkpointTime)
+				backups := f.backUpNodes(backupSet{}, f.Nodes...)
+				f.appendValues(survivor, testLog, "former")
+				f.VerifyReplicas()
+				killNodes(f.Nodes...)
+				laterDisk := survivor.Disk
+				for _, node := range f.Nodes {
+					node.Disk = disk.New()
+				}
+				f.restoreNodes(backups, f.Nodes...)
+				for _, log := range []string{catalogLog, testLog} {
+					request := &weirv1.RecoverLogRequest{Log: log, FromNode: survivor.Name, Confirm: true}
+					_, err := survivor.Admin.RecoverLog(f.newContext(time.Minute), request)
+					require.NoError(t, err)
+				}
+				f.appendValues(survivor, testLog, "restored")
+				f.WaitUntilHealthy()
+				f.VerifyReplicas()
+
+				survivor.Kill()
+				if isCopy {
+					require.NoError(t, survivor.Disk.RestoreFiles(laterDisk, false))
+				} else {
+					survivor.Disk = laterDisk
+				}
+				survivor.Start()
+				time.Sleep(healTime)
+				require.Equal(t, [][]string{{"shared", "former"}}, f.exportArchives(testLog))
+				f.deleteArchives()
+				f.requireValues(testLog, "shared", "restored")
+			})
+		})
+	}
+}
+
+func TestSurvivorThatHasNotSavedTheRecoveredCatalogIsNotArchived(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 5}, func(t *testing.T, f fixture) {
+		replicas := f.FindReplicas(testLog)
+		survivor, catalogHost := replicas[0], f.ListOthers(replicas...)[0]
+		killNodes(f.ListOthers(survivor, catalogHost)...)
+		time.Sleep(healTime)
+		survivor.Disk.Files().SetHook(func(_ vfs.Operation, path string) error {
+			if strings.Contains(path, "/catalog") {
+				return vfs.ErrNoSpace
+			}
+			return nil
+		})
+		recoverFrom := func(log string, node *virtual.Node) error {
+			request := &weirv1.RecoverLogRequest{Log: log, FromNode: node.Name, Confirm: true}
+			_, err := catalogHost.Admin.RecoverLog(f.newContext(time.Minute), request)
+			return err
+		}
+		require.NoError(t, recoverFrom(catalogLog, catalogHost))
+		require.Error(t, recoverFrom(testLog, survivor))
+		survivor.Disk.Files().SetHook(nil)
+		time.Sleep(healTime)
+		require.NoError(t, recoverFrom(testLog, survivor))
+		values, err := f.readValues(survivor, testLog)
+		require.NoError(t, err)
+		require.Equal(t, []string{"shared"}, values)
 	})
 }

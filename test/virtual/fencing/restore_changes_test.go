@@ -12,6 +12,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 )
 
@@ -249,6 +250,21 @@ func TestLogThatIsCreatedRightAfterARestoreIsAvailable(t *testing.T) {
 		f.recoverLogs(f.Nodes[0], catalogLog)
 		f.createLog(f.Nodes[0], "orders", 3)
 		require.NoError(t, f.tryAppend(f.Nodes[0], "orders", "first"))
+	})
+}
+
+func TestLogThatIsCreatedBeforeRestoredNodesStartIsAvailable(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		backups := f.backUpNodes(backupSet{}, f.Nodes...)
+		killNodes(f.Nodes...)
+		f.restoreNodes(backups, f.Nodes[0])
+		f.recoverLogs(f.Nodes[0], catalogLog)
+		f.createLog(f.Nodes[0], "orders", 3)
+		f.restoreNodes(backups, f.Nodes[1:]...)
+		err := f.tryAppend(f.Nodes[0], "orders", "first")
+		knownbug.ExpectFailure(t, "removals-4", func(t require.TestingT) { require.NoError(t, err) })
+		f.recoverLogs(f.Nodes[0], "orders")
+		f.appendValues(f.Nodes[0], "orders", "first")
 	})
 }
 
