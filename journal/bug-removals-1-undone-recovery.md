@@ -1,4 +1,4 @@
-# removals-1, removals-2: the survivor of an undone recovery served its records
+# removals-1, removals-2: the survivor of an undone recovery served its records (partly open)
 
 **Found by** the independent test of the fix of [restores-3](bug-restores-3-repeated-ids.md). Both bugs were older than that fix.
 
@@ -12,6 +12,8 @@
 **Fix.** A replica is archived whenever the replaced history has a recovery of its log that the present one lacks.
 
 **Cost.** If that was the log's last replica, the log must be deleted with `--force`, and its records published again from the archive.
-The rule needs the node's copy of the replaced catalog.
+
+**Open.** The rule needs the node's copy of the replaced catalog, so the loss remains without its `catalog` files. Comparing the replica's term with the
+log's recoveries was not tried. `TestSurvivorOfAnUndoneRecoveryIsArchivedWithoutItsCatalog` is expected to fail.
 
 **Tests.** `TestSurvivorOfAnUndoneRecoveryIsArchived`, `TestSoleReplicaFromAnEarlierRestoreOfTheSameCopyIsArchived`.

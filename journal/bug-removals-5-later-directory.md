@@ -10,7 +10,11 @@ directory were overwritten without an archive.
 **Fix.** A node archives a replica that the new history names as the survivor of a recovery that this directory has not seen. So that the true survivor never
 meets that rule, a recovery commits only after its node has saved the recovered catalog. The catalog's own survivor is told by its term.
 
+**Failed attempt.** Archiving always emptied the log in a second restore of the same copies beside a current node (removals-7). A suspect replica
+is now archived only if its log has a leader. Without one it stays, and can still diverge from replicas that return later.
+
 **Cost.** One call for each recovery after that of the catalog. A copy that merely precedes the recovery is archived whole too.
 The rule covers no recovery of a log without one of the catalog.
 
-**Tests.** `TestLaterDirectoryOfARestoredSurvivorIsArchived`, `TestSurvivorThatHasNotSavedTheRecoveredCatalogIsNotArchived`.
+**Tests.** `TestLaterDirectoryOfARestoredSurvivorIsArchived`, `TestSurvivorThatHasNotSavedTheRecoveredCatalogIsNotArchived`,
+`TestSecondRestoreBesideACurrentNodeKeepsTheSurvivorsCopy`.

@@ -39,7 +39,7 @@ func (r *reconciler) archiveReplicas(ctx context.Context, state *catalog.State) 
 	}
 	// A replaced node ID is given up together with its WAL, so that decision cannot be deferred.
 	r.isMoveDeferred = r.IsUnconfirmed(state) && r.CheckReplacement(state) == nil
-	r.clearUnprovenSharedOffsets(ctx, state, origins)
+	origins = r.adjustSuspectOrigins(ctx, state, origins)
 	origins = append(origins, r.listUnprovenMoves(ctx, state, remaining)...)
 	if !r.hasRemovedOrphans {
 		origins = append(origins, r.listDroppedStores(state)...)

@@ -65,14 +65,15 @@ func (r *reconciler) isSuspect(id ids.LogID) bool {
 	return len(statuses) == 0 || statuses[0].IsRollbackPossible
 }
 
-// clearUnprovenSharedOffsets makes origins keep all records of the suspect replicas that a recovery dropped before the
-// restore, unless their log has a leader. The restore may have lost the survivor of that recovery.
-func (r *reconciler) clearUnprovenSharedOffsets(ctx context.Context, state *catalog.State, origins []archive.Origin) {
+// adjustSuspectOrigins returns origins, changed for the suspect replicas that precede a recovery of a log without a
+// leader. The restore may have lost the survivor of that recovery. A copy of the survivor then stays a replica, and a copy
+// of a dropped replica archives all its records.
+func (r *reconciler) adjustSuspectOrigins(ctx context.Context, state *catalog.State, origins []archive.Origin) []archive.Origin {
 	var logs []*catalog.Log
 	indexes := map[ids.LogID]int{}
 	for index, origin := range origins {
-		if origin.SharedOffset > 0 && origin.Log != ids.CatalogLog && r.isSuspect(origin.Log) &&
-			!r.WasListedAtStart(origin.Log, origin.Replica) {
+		isDroppedCopy := origin.SharedOffset > 0 && origin.Log != ids.CatalogLog && !r.WasListedAtStart(origin.Log, origin.Replica)
+		if (isDroppedCopy || r.hasOnlyMissedRecoveries(state, origin)) && r.isSuspect(origin.Log) {
 			logs = append(logs, state.Log(origin.Log))
 			indexes[origin.Log] = index
 		}
@@ -83,9 +84,23 @@ func (r *reconciler) clearUnprovenSharedOffsets(ctx context.Context, state *cata
 	for len(logs) > 0 && timer.Wait(ctx, catalogsync.RetryDelay) {
 		logs = r.removeIntactLogs(ctx, logs, func(id ids.LogID) uint32 { return state.Log(id).ComputeRecoveryGeneration() })
 	}
+	isKept := map[ids.LogID]bool{}
 	for _, log := range logs {
 		origins[indexes[log.ID]].SharedOffset = 0
+		isKept[log.ID] = r.hasOnlyMissedRecoveries(state, origins[indexes[log.ID]])
 	}
+	return slices.DeleteFunc(origins, func(origin archive.Origin) bool { return isKept[origin.Log] })
+}
+
+// hasOnlyMissedRecoveries reports whether state lists the replica of origin, and has every recovery of its log that the
+// replaced history had.
+func (r *reconciler) hasOnlyMissedRecoveries(state *catalog.State, origin archive.Origin) bool {
+	log, former := state.Log(origin.Log), r.findReplacedLog(state, origin.Log)
+	if log == nil || former == nil || log.Deleting || log.ReplicaOn(origin.Replica.Node()) != origin.Replica {
+		return false
+	}
+	_, undone := log.SplitRecoveries(former)
+	return len(undone) == 0
 }
 
 // removeIntactLogs returns logs without those that have a leader, and the expected recovery generation.

@@ -11,6 +11,7 @@ import (
 
 	weirv1 "github.com/saltmarsh/weir/api/weir/v1"
 	"github.com/saltmarsh/weir/internal/storage/vfs"
+	"github.com/saltmarsh/weir/test/knownbug"
 	"github.com/saltmarsh/weir/test/virtual"
 	"github.com/saltmarsh/weir/test/virtual/disk"
 )
@@ -205,5 +206,39 @@ func TestSurvivorThatHasNotSavedTheRecoveredCatalogIsNotArchived(t *testing.T) {
 		values, err := f.readValues(survivor, testLog)
 		require.NoError(t, err)
 		require.Equal(t, []string{"shared"}, values)
+	})
+}
+
+func TestSecondRestoreBesideACurrentNodeKeepsTheSurvivorsCopy(t *testing.T) {
+	runFixture(t, virtual.Options{NodeCount: 4}, func(t *testing.T, f fixture) {
+		replicas := f.FindReplicas(testLog)
+		current := f.ListOthers(replicas...)[0]
+		_, err := f.Admin().DrainNode(t.Context(), &weirv1.DrainNodeRequest{Node: current.Name})
+		require.NoError(t, err)
+		time.Sleep(checkpointTime)
+		backups := f.backUpNodes(backupSet{}, f.Nodes...)
+		for _, restored := range [][]*virtual.Node{f.Nodes, replicas} {
+			f.restoreNodes(backups, restored...)
+			f.recoverLogs(replicas[0], catalogLog, testLog)
+			time.Sleep(healTime)
+			f.requireValues(testLog, "shared")
+		}
+	})
+}
+
+func TestSurvivorOfAnUndoneRecoveryIsArchivedWithoutItsCatalog(t *testing.T) {
+	runFixture(t, virtual.Options{}, func(t *testing.T, f fixture) {
+		survivor := f.Nodes[2]
+		f.isolateAndRecover(survivor, catalogLog, testLog)
+		f.appendValues(survivor, testLog, "undone")
+		killNodes(f.Nodes[1:]...)
+		f.healPartition()
+		f.recoverLogs(f.Nodes[0], catalogLog)
+		f.Nodes[1].Start()
+		f.restartWithoutFiles(survivor, "/catalog")
+		archived := f.exportArchives(testLog)
+		knownbug.ExpectFailure(t, "removals-1", func(t require.TestingT) {
+			require.Equal(t, [][]string{{"shared", "undone"}}, archived)
+		})
 	})
 }
