@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,8 @@ type LoadOptions struct {
 	IsUnordered bool
 	// HasRecordKeys gives each record a key of its own, for StartLookups.
 	HasRecordKeys bool
+	// HasIdempotencyKeys gives each append a random idempotency key.
+	HasIdempotencyKeys bool
 }
 
 // Load is an open-loop generator: operation i is due at i/rate seconds, whatever happened to earlier ones.
@@ -169,8 +172,12 @@ func (l *Load) SubmitAppend(log *Log, dueTime time.Duration) {
 	if l.HasRecordKeys {
 		request.records[0].Key = binary.LittleEndian.AppendUint64(nil, rand.Uint64())
 	}
+	batch := client.Batch{Records: request.records[:]}
+	if l.HasIdempotencyKeys {
+		batch.IdempotencyKey = strconv.FormatUint(rand.Uint64(), 16)
+	}
 	l.calls.Add(1)
-	l.Client.AppendAsync(request, log.Name, client.Batch{Records: request.records[:]}, request.callback)
+	l.Client.AppendAsync(request, log.Name, batch, request.callback)
 }
 
 func (a *appendRequest) recordOutcome(result client.AppendResult, err error) {

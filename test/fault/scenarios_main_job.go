@@ -32,7 +32,9 @@ func (r *Run) getRecoveryTimeout() time.Duration { return Select(r, time.Minute,
 
 // StartMainLoad starts the main job's appends and some leader reads on logs, and lets them warm up.
 func (r *Run) StartMainLoad(logs []*Log) *Load {
-	load := r.StartLoad(LoadOptions{Logs: logs, Rate: r.getMainRate(), ReadRate: Select(r, 50, 200)})
+	load := r.StartLoad(LoadOptions{
+		Logs: logs, Rate: r.getMainRate(), ReadRate: Select(r, 50, 200), HasIdempotencyKeys: r.HasIdempotencyKeys,
+	})
 	r.Sleep(Select(r, 500*time.Millisecond, 5*time.Second))
 	return load
 }
@@ -73,7 +75,9 @@ func runSteadyLoad(r *Run, nodeCount int) {
 	r.Target(idlePercent <= 2, "idle CPU <= 2% of a core", "%.1f%% on the busiest node", idlePercent)
 
 	countElections := r.TrackCounter(MetricElections)
-	load := r.StartLoad(LoadOptions{Logs: logs, Rate: r.getMainRate(), ReadRate: Select(r, 50, 200)})
+	load := r.StartLoad(LoadOptions{
+		Logs: logs, Rate: r.getMainRate(), ReadRate: Select(r, 50, 200), HasIdempotencyKeys: r.HasIdempotencyKeys,
+	})
 	r.Sleep(r.SelectDuration(2*time.Second, time.Minute))
 	r.StopLoads()
 	drainTime := r.WaitUntilCaughtUp(r.getRecoveryTimeout(), r.Cluster.Nodes...)
