@@ -1,10 +1,28 @@
-# space-2: intact records after unrepaired damage are unreadable (open)
+# space-2: intact records after unrepaired damage are unreadable (partly open)
 
 The tester of trims saw 1 to 3 intact records that were neither readable nor archived after `log recover --from` had accepted damage in an
 earlier segment.
 
-The likely cause is that a read scans from the previous block start of the index, and fails at a damaged frame on its way. The records from
-there to the next block start stay in the file, and a repair from another replica makes them readable again.
+## Cause
 
-No fix has been tried. One would search for the next run of frames, and serve it only if its hash chain reaches that block start.
-`TestIntactRecordAfterDamageInItsIndexBlockIsReadable` is expected to fail.
+A read scans from the previous block start of the index, and failed at a damaged frame on its way.
+
+## Fix
+
+A read by offset, time or key searches for the next run of frames, and uses it only if its hash chain reaches the next indexed position or
+the segment's end. That excludes frames inside a record or of another stream. A query whose answer could lie in the damaged frames still fails.
+The timestamp before such a run is unknown, so replication and read hints never get that position: it would look like a diverged history.
+
+## What stays open
+
+- Frames between two damaged ones of one block reach no known position, and cannot be told from [foreign frames](bug-foreign-frames-inflated-end.md).
+- The search ends at a read error, so it does not pass an unreadable sector.
+
+## Cost
+
+A read that begins in a damaged block scans the rest of that block, or of the segment if its index is lost too. No format changes.
+
+## Tests
+
+`TestIntactRecordAfterDamageInItsIndexBlockIsReadable`, `TestOnlyQueriesThatDependOnADamagedFrameFail` and
+`TestFramesOfAnotherStreamAfterDamageAreNotServed`. `TestIntactRecordBetweenTwoDamagedFramesIsReadable` is expected to fail.

@@ -117,7 +117,7 @@ func (s *Store) LookupKey(key []byte, query Query, limit Position) ([]record.Sto
 	}
 	if query.Until < limit.Offset {
 		// Start at the end of the frame that holds the last selected offset.
-		start, err := s.SeekOffset(query.Until-1, limit)
+		start, _, err := s.seekRecord(query.Until-1, limit)
 		if err != nil {
 			return nil, err
 		}
@@ -154,6 +154,9 @@ func (s *Store) findFrameEnd(start, limit Position) (Position, error) {
 		return start, err
 	}
 	end, err := v.scan(start, v.limit, func(p Position, _ frame) bool { return p == start })
+	if end != start {
+		return end, nil // Any error is that of the next frame.
+	}
 	return end, s.explainError(err, v)
 }
 
@@ -165,6 +168,14 @@ func (r frameRun) scanFrames(visit frameVisitor) error {
 	for from := r.from; from.Byte < r.view.limit; {
 		readBytes := min(max(lastByte, from.Byte)-from.Byte+minReadBytes, scanBufferSize)
 		_, end, isStopped, err := r.view.readFrames(from, r.view.limit, buffer[:readBytes], visit)
+		if errors.Is(err, ErrCorrupt) {
+			// Damage to frames without the key does not affect the result.
+			nextIndex, _ := slices.BinarySearch(r.candidates, end.Byte)
+			start, found := r.view.findLinkedRun(end)
+			if found && nextIndex < len(r.candidates) && start.Byte <= r.candidates[nextIndex] {
+				end, err = start, nil
+			}
+		}
 		if isStopped || err != nil {
 			return err
 		}

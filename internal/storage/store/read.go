@@ -30,6 +30,8 @@ type collector struct {
 	isFull  bool
 	// isBulk means that the query is large enough to bypass the page cache.
 	isBulk bool
+	// isAfterDamage means that the first position may have an inexact Timestamp, so it must not become a read hint.
+	isAfterDamage bool
 }
 
 // admitRecord reports whether the record at offset, of sizeBytes, is selected and fits. The caller then adds it.
@@ -83,7 +85,8 @@ func (s *Store) Read(query Query, limit Position) ([]record.Stored, error) {
 	if query.From >= result.Until {
 		return nil, nil
 	}
-	position, err := s.SeekOffset(query.From, limit)
+	position, isAfterDamage, err := s.seekRecord(query.From, limit)
+	result.isAfterDamage = isAfterDamage
 	for err == nil && !result.isFull && position.Offset < result.Until {
 		position, err = s.collectRecords(&result, position, limit)
 	}
@@ -122,7 +125,7 @@ func (s *Store) collectRecords(result *collector, from, limit Position) (Positio
 		recordErr = result.addFrame(f)
 		return recordErr == nil
 	})
-	if result.isBulk && result.isFull {
+	if result.isBulk && result.isFull && !result.isAfterDamage {
 		if result.From+uint64(len(result.records)) >= end.Offset {
 			last = end
 		}

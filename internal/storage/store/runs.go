@@ -2,7 +2,8 @@ package store
 
 // This file finds the valid frames that follow an invalid one. A run is a sequence of frames that the hash chain links.
 // Nothing links a run to the frames before destroyed ones, so it could also be the content of a record, or of another log
-// in a file that v0.2.0 reused. A run therefore joins the stream only through Repair, and is otherwise only copied.
+// in a file that v0.2.0 reused. A run is therefore served only if its hash chain reaches a known position of the stream.
+// Any other run joins the stream only through Repair, and is otherwise only copied.
 
 import (
 	"errors"
@@ -93,6 +94,47 @@ func (s *segment) findNextRun(linkedEnd, invalid Position, fileEnd uint64) (star
 		}
 	}
 	return start, false, nil
+}
+
+// findLinkedRun returns the start of the run after the invalid frame at position invalid whose hash chain reaches the
+// next known position of v, which proves that its frames belong to the stream. start.Timestamp is a lower bound.
+func (v view) findLinkedRun(invalid Position) (start Position, found bool) {
+	if v.store.isInspection {
+		return start, false // Its end may come from an unlinked run.
+	}
+	known := v.end
+	for _, position := range slices.Concat(v.store.loadStarts(v), v.marks) {
+		if position.Byte > invalid.Byte && position.Byte < known.Byte {
+			known = position
+		}
+	}
+	for end := invalid; end != known; {
+		var err error
+		start, found, err = v.findAdjacentRun(invalid, end, known.Byte)
+		if !found && err == nil {
+			start, found, err = v.findNextRun(invalid, end, known.Byte)
+		}
+		if found {
+			end, err = v.findRunEnd(start, known.Byte)
+		}
+		if !found || err != nil {
+			return start, false
+		}
+	}
+	return start, found
+}
+
+// findAdjacentRun returns the start of a run at the byte of position invalid, which findNextRun skips. The stream's
+// frames resume there if a run of foreign frames ends at a frame boundary.
+func (s *segment) findAdjacentRun(linkedEnd, invalid Position, fileEnd uint64) (start Position, found bool, err error) {
+	data, err := s.readAt(make([]byte, frameHeaderSize), invalid.Byte-s.start.Byte)
+	if err != nil || len(data) < frameHeaderSize {
+		return start, false, err
+	}
+	header := frame(data)
+	start = Position{Byte: invalid.Byte, Offset: header.offset(), Timestamp: linkedEnd.Timestamp, Hash: header.previousHash()}
+	found, err = s.hasFrameAt(start, fileEnd)
+	return start, found, err
 }
 
 func (s *segment) hasFrameAt(start Position, fileEnd uint64) (found bool, err error) {

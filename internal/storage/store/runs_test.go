@@ -138,5 +138,5 @@ func TestIntactRecordAfterDamageInItsIndexBlockIsReadable(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
 	_, err = s.Read(Query{From: m.positions[1].Offset, Until: end.Offset, MaxRecords: 1, MaxBytes: 1}, end)
-	knownbug.ExpectFailure(t, "space-2", func(t require.TestingT) { require.NotErrorIs(t, err, ErrCorrupt) })
+	require.NoError(t, err)
 }

@@ -146,6 +146,42 @@ func (s *Store) seek(limit Position, past isPast, isExact func(Position) bool) (
 	return position, s.explainError(err, v)
 }
 
+// resumeSeek continues a seek that failed with damageErr at position invalid. It returns damageErr unless the target
+// provably follows the damage. The result's Timestamp is a lower bound if its frame is the first after the damage.
+func (s *Store) resumeSeek(invalid, limit Position, past isPast, damageErr error) (Position, error) {
+	v, err := s.getViewAt(invalid, limit)
+	if err != nil {
+		return invalid, err
+	}
+	runStart, found := v.findLinkedRun(invalid)
+	if !found {
+		return invalid, s.explainError(damageErr, v)
+	}
+	// No damaged frame ends after damageEnd, in offset or in time.
+	damageEnd := limit
+	target, err := v.scan(runStart, v.limit, func(start Position, f frame) bool {
+		if start == runStart {
+			damageEnd = start
+			damageEnd.Timestamp = f.timestamp()
+		}
+		return !past(f.end(start))
+	})
+	if past(damageEnd) {
+		return invalid, s.explainError(damageErr, v)
+	}
+	return target, s.explainError(err, v)
+}
+
+// seekRecord is SeekOffset, but passes damage. If isAfterDamage is true, position is a result of resumeSeek.
+func (s *Store) seekRecord(offset uint64, limit Position) (position Position, isAfterDamage bool, err error) {
+	position, err = s.SeekOffset(offset, limit)
+	if !errors.Is(err, ErrCorrupt) {
+		return position, false, err
+	}
+	position, err = s.resumeSeek(position, limit, func(p Position) bool { return p.Offset > offset }, err)
+	return position, true, err
+}
+
 // SeekOffset returns the start of the frame that holds offset, or limit if offset is not below it.
 func (s *Store) SeekOffset(offset uint64, limit Position) (Position, error) {
 	position, err := s.seek(limit, func(p Position) bool { return p.Offset > offset }, func(p Position) bool { return p.Offset == offset })
@@ -183,7 +219,11 @@ func (s *Store) isBuffered(offset uint64) bool {
 // or limit.
 func (s *Store) SeekTime(timestamp int64, firstOffset uint64, limit Position) (Position, error) {
 	isMatch := func(p Position) bool { return p.Timestamp >= timestamp && p.Offset > firstOffset }
-	return s.seek(limit, isMatch, func(Position) bool { return false })
+	position, err := s.seek(limit, isMatch, func(Position) bool { return false })
+	if errors.Is(err, ErrCorrupt) {
+		return s.resumeSeek(position, limit, isMatch, err)
+	}
+	return position, err
 }
 
 // CheckPosition returns ErrDiverged unless position, which is not beyond the store's end, is on the stream.

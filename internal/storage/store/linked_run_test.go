@@ -1,0 +1,83 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/saltmarsh/weir/internal/record"
+	"github.com/saltmarsh/weir/test/knownbug"
+)
+
+const keyedFrameCount = 8
+
+// buildKeyedStream returns frames of one record each, whose key and timestamp equal its offset.
+func buildKeyedStream(value []byte) *model {
+	m := &model{positions: []Position{{}}}
+	for index := range keyedFrameCount {
+		records := record.Append(nil, record.Record{Key: []byte{byte(index)}, Value: value})
+		var end Position
+		m.stream, end = AppendFrame(m.stream, m.getEnd(), Batch{Timestamp: int64(index), RecordCount: 1, Records: records})
+		m.positions = append(m.positions, end)
+	}
+	return m
+}
+
+func readRecord(s *Store, offset uint64) ([]record.Stored, error) {
+	return s.Read(Query{From: offset, Until: offset + 1, MaxRecords: 1, MaxBytes: 1}, s.Extent().End)
+}
+
+func TestOnlyQueriesThatDependOnADamagedFrameFail(t *testing.T) {
+	m := buildKeyedStream([]byte("a"))
+	for damagedByte := m.positions[2].Byte; damagedByte < m.positions[3].Byte; damagedByte++ {
+		s, end := openWithoutCheckpoint(t, Position{}, m.stream)
+		require.NoError(t, s.getActive().data.writeAt([]byte{^m.stream[damagedByte]}, damagedByte))
+		for offset := range uint64(keyedFrameCount) {
+			records, readErr := readRecord(s, offset)
+			matches, lookupErr := s.LookupKey([]byte{byte(offset)}, Query{Until: offset + 1, MaxRecords: 9, MaxBytes: 999}, end)
+			if offset == 2 {
+				require.ErrorIs(t, readErr, ErrCorrupt)
+				require.ErrorIs(t, lookupErr, ErrCorrupt)
+			} else {
+				require.NoError(t, readErr)
+				require.NoError(t, lookupErr)
+				require.Equal(t, []byte{byte(offset)}, records[0].Key)
+				require.Equal(t, records, matches)
+			}
+			// The damaged frame's timestamp could equal that of its successor.
+			if position, err := s.SeekTime(int64(offset), 0, end); offset == 2 || offset == 3 {
+				require.ErrorIs(t, err, ErrCorrupt)
+			} else {
+				require.NoError(t, err)
+				require.Equal(t, m.positions[offset], position)
+			}
+			require.NotErrorIs(t, s.CheckPosition(m.positions[offset]), ErrDiverged)
+		}
+	}
+}
+
+func TestFramesOfAnotherStreamAfterDamageAreNotServed(t *testing.T) {
+	m, other := buildKeyedStream([]byte("a")), buildKeyedStream([]byte("b"))
+	s, _ := openWithoutCheckpoint(t, Position{}, m.stream)
+	require.NoError(t, s.getActive().data.writeAt(other.stream[m.positions[1].Byte:m.positions[4].Byte], m.positions[1].Byte))
+	for offset := uint64(1); offset < 4; offset++ {
+		_, err := readRecord(s, offset)
+		require.ErrorIs(t, err, ErrCorrupt)
+	}
+	records, err := readRecord(s, 4)
+	require.NoError(t, err)
+	require.Equal(t, []byte("a"), records[0].Value)
+}
+
+func TestIntactRecordBetweenTwoDamagedFramesIsReadable(t *testing.T) {
+	m := buildKeyedStream([]byte("a"))
+	s, _ := openWithoutCheckpoint(t, Position{}, m.stream)
+	for _, index := range []int{1, 3} {
+		require.NoError(t, s.getActive().data.writeAt(bytes.Repeat([]byte{0}, frameHeaderSize), m.positions[index].Byte))
+	}
+	_, err := readRecord(s, 4)
+	require.NoError(t, err)
+	_, err = readRecord(s, 2)
+	knownbug.ExpectFailure(t, "space-2", func(t require.TestingT) { require.NoError(t, err) })
+}
