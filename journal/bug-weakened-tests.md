@@ -13,7 +13,7 @@ Found by a review of the history up to v0.2.0. Most had been loosened, isolated 
 | `TestForwardedAppendIsNotProposedAfterItsDeadline` | The same. | [Explained](bug-journal-10-plain-requests.md). It holds in real time with a send time. |
 | `TestRecoverContinuesATrimmedLogThatLostItsWAL` | Read the leader before there was one. | It waits for a leader, as does one other test with that set-up. |
 | The lost-write tests | Waited past a `busy`. | [Fixed](bug-weakened-tests-new-log-busy.md), with its own tests. They still wait, because they run in real time. |
-| `ExpectNoMiss`, `Run.Target` | CI allows 49% of timeouts, and enforces no target. | Unchanged, but `test/virtual/bounds` now enforces the bounds that docs/guarantees.md promises. It found [flakes-1](bug-flakes-1-throttle-between-rounds.md) and [uneven-low-load](bug-flakes-2-low-load-balance.md). The CPU time of a restart has no test in CI. |
+| `ExpectNoMiss`, `Run.Target` | CI allows 49% of timeouts, and enforces no target. | Both now fail unless a probe saw the machine stall; `ExpectAtFullSize` holds the targets that depend on its speed. `test/virtual/bounds` also enforces the bounds that docs/guarantees.md promises. It found [flakes-1](bug-flakes-1-throttle-between-rounds.md) and [uneven-low-load](bug-flakes-2-low-load-balance.md). The CPU time of a restart has no test in CI. |
 | `TestFullWindowAtFailover` | Resumed apply in one case. | It no longer does. [The bug is open](bug-journal-14-reserve-at-failover.md), with an expected failure. |
 | `TestSixtyNodesBalanceAZipfLoad` | Bounds went from 1.5 and 0.85 to 1.55 and 0.7. | The former are expected failures: see `uneven-load` below. |
 | `test/sim/loss.go`, `shouldSuspect` | Excludes too many combinations of faults. | `shouldSuspect` [exempts only the witnesses](seeded-coverage.md#the-simulators-exemption). A torn write beside a wiped disk stays excluded. |

@@ -69,6 +69,9 @@ func (r *Run) StartCluster(settings Settings) {
 		fmt.Sprint("--max-append-bytes=", min(MiB, settings.MemoryLimitBytes/256)),
 	}
 	directory := r.CreateDirectory(r.Directories[0])
+	if !r.IsFullSize {
+		r.startStallProbes(r.CreateDirectory(r.Directories[0]))
+	}
 	for index := range settings.NodeCount {
 		if parent := r.Directories[index%len(r.Directories)]; parent != r.Directories[0] {
 			target, err := filepath.Abs(r.CreateDirectory(parent))

@@ -42,7 +42,7 @@ type Options struct {
 	Binary string
 	// Directories are assigned to the nodes in rotation. The run creates and deletes a subdirectory in each.
 	Directories []string
-	// IsFullSize selects the benchmark size and enforces the performance targets.
+	// IsFullSize selects the benchmark size and enforces all performance targets.
 	IsFullSize bool
 	// Duration, if not 0, replaces the duration of the scenario's main phase.
 	Duration time.Duration
@@ -78,6 +78,7 @@ type Run struct {
 	cleanups  []func()
 	settings  Settings
 	monitor   *monitor
+	stalls    stallDetector
 	loads     []*Load
 	// isExternal is true if the run did not start the nodes, and so cannot inspect their processes.
 	isExternal bool
@@ -91,7 +92,7 @@ type Run struct {
 // abortError is the panic value that ends a scenario.
 type abortError string
 
-// Execute runs scenario and returns its failures: broken promises and, at full size, missed targets.
+// Execute runs scenario and returns its failures: broken promises and missed targets.
 func Execute(ctx context.Context, scenario Scenario, options Options) []string {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -194,8 +195,18 @@ func (r *Run) Require(isMet bool, expectation, format string, arguments ...any) 
 	r.printResult(isMet, true, "FAIL", expectation, fmt.Sprintf(format, arguments...))
 }
 
-// Target reports a performance target, which must hold only at full size.
+// Target reports a bound on time that must hold at both sizes, unless the machine has stalled during a small run.
 func (r *Run) Target(isMet bool, expectation, format string, arguments ...any) {
+	measurement := fmt.Sprintf(format, arguments...)
+	if now := r.Now(); !isMet && !r.IsFullSize && r.stalls.hasStall(now, 0, now) {
+		r.printResult(isMet, false, "-", expectation, measurement+"; the machine has stalled")
+		return
+	}
+	r.printResult(isMet, true, "MISS", expectation, measurement)
+}
+
+// ExpectAtFullSize reports a target that depends on the speed of the machine, or that a small run is too short for.
+func (r *Run) ExpectAtFullSize(isMet bool, expectation, format string, arguments ...any) {
 	r.printResult(isMet, r.IsFullSize, Select(r, "-", "MISS"), expectation, fmt.Sprintf(format, arguments...))
 }
 

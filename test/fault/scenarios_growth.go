@@ -88,9 +88,9 @@ func runGrowth(r *Run) {
 	placement := r.fetchPlacement()
 	r.Require(true, "replica counts within 15% of even", "%.1f%%", 100*r.measureReplicaDeviation(placement, 0))
 	deviation := r.measureReplicaDeviation(placement, zipfExponent)
-	r.Target(deviation <= balanceTolerance, "replica load within 15% of even", "%.1f%%", 100*deviation)
+	r.ExpectAtFullSize(deviation <= balanceTolerance, "replica load within 15% of even", "%.1f%%", 100*deviation)
 	deviation = r.measureLeaderDeviation(load)
-	r.Target(deviation <= balanceTolerance, "leader load within 15% of even", "%.1f%%", 100*deviation)
+	r.ExpectAtFullSize(deviation <= balanceTolerance, "leader load within 15% of even", "%.1f%%", 100*deviation)
 	r.Require(true, fmt.Sprint("nothing moves for ", quietDuration), "the last move was %.0f s after the growth",
 		(lastChangeTime - growthTime).Seconds())
 	r.StopLoads()

@@ -72,7 +72,7 @@ func runSteadyLoad(r *Run, nodeCount int) {
 	r.Note("CPU after the creation", "%.1f%% on the busiest node",
 		measureCPUPercent(r, Select(r, 250*time.Millisecond, 15*time.Second)))
 	idlePercent := measureCPUPercent(r, Select(r, 250*time.Millisecond, 15*time.Second))
-	r.Target(idlePercent <= 2, "idle CPU <= 2% of a core", "%.1f%% on the busiest node", idlePercent)
+	r.ExpectAtFullSize(idlePercent <= 2, "idle CPU <= 2% of a core", "%.1f%% on the busiest node", idlePercent)
 
 	countElections := r.TrackCounter(MetricElections)
 	load := r.StartLoad(LoadOptions{

@@ -259,7 +259,7 @@ func runRestartTime(r *Run) {
 	second, _ := measureRestarts()
 	// Only noise may separate the two: their ranges overlap, and their medians are close.
 	median := restartCount / 2
-	r.Target(second[0] <= first[restartCount-1] && second[median] <= first[median]+first[median]/4,
+	r.ExpectAtFullSize(second[0] <= first[restartCount-1] && second[median] <= first[median]+first[median]/4,
 		"no slower with ten times the history", "%v, then %v", first, second)
 }
 

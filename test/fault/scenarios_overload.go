@@ -75,7 +75,7 @@ func runEveryoneSlow(r *Run) {
 
 	saturated := Window{From: endTime - duration/3, To: endTime}
 	goodput := MeasureGoodput(saturated.From, saturated.To, load, quietLoad)
-	r.Target(goodput >= 0.9*float64(capRate), "goodput >= 90% of the cap, in the last third",
+	r.ExpectAtFullSize(goodput >= 0.9*float64(capRate), "goodput >= 90% of the cap, in the last third",
 		"%.0f/s = %.0f%%; %s", goodput, 100*goodput/float64(capRate), Summarize(saturated, load).FormatLatency())
 	r.expectBusy(Summarize(Window{From: onsetTime, To: endTime}, load))
 	quiet := Summarize(Window{From: onsetTime, To: endTime}, quietLoad)
@@ -197,9 +197,9 @@ func runOverload(r *Run) {
 	r.Target(statistics.Shed == 0 &&
 		answeredCount*10 >= int64(statistics.Offered)*9, "the servers answer >= 90% of the offered load", "%d of %d; max send lag %v",
 		answeredCount, statistics.Offered, statistics.MaxSendLag.Round(time.Millisecond))
-	r.Target(goodput >= 0.9*shortPeak, "goodput >= 90% of the peak",
+	r.ExpectAtFullSize(goodput >= 0.9*shortPeak, "goodput >= 90% of the peak",
 		"%.0f/s = %.0f%% of %.0f/s", goodput, 100*goodput/shortPeak, shortPeak)
-	r.Target(goodput >= 0.9*sustainedPeak, "goodput >= 90% of the sustained peak",
+	r.ExpectAtFullSize(goodput >= 0.9*sustainedPeak, "goodput >= 90% of the sustained peak",
 		"%.0f%% of %.0f/s", 100*goodput/sustainedPeak, sustainedPeak)
 	r.Target(statistics.Late == 0, "acknowledged appends meet their deadline", "%d late", statistics.Late)
 	r.expectBusy(statistics)

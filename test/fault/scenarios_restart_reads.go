@@ -59,7 +59,7 @@ func runRestartDuringCatchUp(r *Run) {
 		r.RestartWithFaults(node, diskLimit)
 		r.waitUntilTransfersResume(node, logs)
 		elapsed := r.Now() - restartTime
-		r.Target(elapsed <= resumeTimeLimit, "every transfer resumes within 2 s of the restart after "+interruption.name,
+		r.ExpectAtFullSize(elapsed <= resumeTimeLimit, "every transfer resumes within 2 s of the restart after "+interruption.name,
 			"%.2f s", elapsed.Seconds())
 	}
 	r.ClearFaults(node)

@@ -140,7 +140,7 @@ func runPausedFollowerNeeded(r *Run) {
 	load.WaitForAcknowledgements(load.Rate / 10)
 	outage := r.Now() - failureTime
 	transferTime := time.Duration(float64(lagBytes) / float64(diskBytes) * float64(time.Second))
-	r.Target(outage <= transferTime*13/10+time.Second, "resumes within 1.3 x S/R + 1 s", "%.1f s; S/R is %.1f s for %s",
+	r.ExpectAtFullSize(outage <= transferTime*13/10+time.Second, "resumes within 1.3 x S/R + 1 s", "%.1f s; S/R is %.1f s for %s",
 		outage.Seconds(), transferTime.Seconds(), formatMiB(lagBytes))
 	r.Sleep(Select(r, time.Second, 5*time.Second))
 	r.ClearFaults(c)

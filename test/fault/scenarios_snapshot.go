@@ -135,7 +135,7 @@ func runInterruptedCatchUp(r *Run) {
 	pauseCount := r.TrackCounter(MetricPauses, u.c)
 	r.Sleep(Select(r, 0, 10*time.Second))
 	r.StopLoads()
-	r.Target(elapsed <= idealTime*13/10, "converges within 1.3 x S/(R - W)", "%.1f s = %.2f x %.1f s",
+	r.ExpectAtFullSize(elapsed <= idealTime*13/10, "converges within 1.3 x S/(R - W)", "%.1f s = %.2f x %.1f s",
 		elapsed.Seconds(), elapsed.Seconds()/idealTime.Seconds(), idealTime.Seconds())
 	r.Note("pauses after it converged", "%d", pauseCount())
 	r.ExpectNoMiss(u.load, Window{})
@@ -181,9 +181,9 @@ func runDivergingCatchUp(r *Run, isThrottled bool) {
 	lagChange := fmt.Sprintf("%s to %s in %.0f s",
 		formatMiB(initialLag), formatMiB(finalLag), (window.To - window.From).Seconds())
 	if isThrottled {
-		r.Target(share >= 0.65 && share <= 0.85, "the writers get about 0.75 R", "%.2f x %.1f MB/s",
+		r.ExpectAtFullSize(share >= 0.65 && share <= 0.85, "the writers get about 0.75 R", "%.2f x %.1f MB/s",
 			share, transferRate/1e6)
-		r.Target(finalLag < initialLag, "the lag shrinks", "%s", lagChange)
+		r.ExpectAtFullSize(finalLag < initialLag, "the lag shrinks", "%s", lagChange)
 		r.Require(Summarize(Window{}, u.load).Busy > 0, "the writers get busy", "%s", statistics.FormatOutcomes())
 	} else {
 		r.Note("the lag grows", "%s", lagChange)

@@ -111,7 +111,7 @@ func runSnapshotRate(r *Run) {
 
 	r.CheckError(c.Start(), "restart "+c.Name)
 	rate := r.measureTransferRate(c, log, sizeBytes)
-	r.Target(rate >= 0.7*diskRate, "snapshot transfer >= 70% of the disk's write rate", "%.0f%%: %.0f of %.0f MB/s, for %.2f GB",
+	r.ExpectAtFullSize(rate >= 0.7*diskRate, "snapshot transfer >= 70% of the disk's write rate", "%.0f%%: %.0f of %.0f MB/s, for %.2f GB",
 		100*rate/diskRate, rate/1e6, diskRate/1e6, float64(sizeBytes)/1e9)
 	if len(r.Directories) == 1 {
 		r.Note("the source reads from the same disk", "the transfer has %.0f%% of its copy rate of %.0f MB/s",

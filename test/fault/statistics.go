@@ -141,11 +141,11 @@ func MeasureGoodput(from, to time.Duration, loads ...*Load) float64 {
 	return float64(count) / (to - from).Seconds()
 }
 
-// ExpectNoMiss reports the missed deadlines while a majority is healthy. A timeout can result from a slow test
-// machine, so a test fails only if flow control refused an append or most appends were missed (I5).
+// ExpectNoMiss reports the missed deadlines while a majority is healthy. A small run tolerates one only near
+// a stall of the test machine, and only if flow control refused no append and most were acknowledged (I5).
 func (r *Run) ExpectNoMiss(load *Load, window Window) {
 	statistics := Summarize(window, load)
-	r.Target(statistics.CountMissed() == 0, "no missed deadline", "%s; max send lag %.0f ms",
+	r.ExpectAtFullSize(statistics.CountMissed() == 0, "no missed deadline", "%s; max send lag %.0f ms",
 		statistics.FormatOutcomes(), convertToMilliseconds(statistics.MaxSendLag))
 	if statistics.Busy > 0 {
 		r.Note("first busy error", "%v", *load.firstBusy.Load())
@@ -153,17 +153,34 @@ func (r *Run) ExpectNoMiss(load *Load, window Window) {
 	if !r.IsFullSize {
 		r.Require(statistics.Busy == 0 && statistics.Acknowledged > statistics.Offered/2,
 			"a healthy majority keeps accepting appends (I5)", "%s", statistics.FormatOutcomes())
+		unstalled := load.summarizeOutsideStalls(window)
+		r.Require(unstalled.CountMissed() == 0, "no missed deadline outside stalls of the machine", "%s; %d near stalls",
+			unstalled.FormatOutcomes(), statistics.Offered-unstalled.Offered)
 	}
+}
+
+// summarizeOutsideStalls omits the appends that were due within Deadline of a stall, because its queue outlasts it.
+func (l *Load) summarizeOutsideStalls(window Window) *Statistics {
+	statistics := newStatistics()
+	now := l.run.Now()
+	for operation := range l.run.filterOperations(window, l.writer.Appends()) {
+		if !l.run.stalls.hasStall(now, operation.DueTime-Deadline, operation.DueTime+Deadline) {
+			statistics.addOperation(operation)
+		}
+	}
+	return statistics
 }
 
 // ExpectLatency reports the p99 of statistics against limit.
 func (r *Run) ExpectLatency(statistics *Statistics, limit time.Duration, subject string) {
-	r.Target(statistics.Acknowledged > 0 && statistics.GetPercentile(99) <= limit,
+	r.ExpectAtFullSize(statistics.Acknowledged > 0 && statistics.GetPercentile(99) <= limit,
 		fmt.Sprintf("p99 <= %v, %s", limit, subject), "%s", statistics.FormatLatency())
 }
 
 // ExpectLongestWait reports the longest time from due time to acknowledgement in statistics against limit.
+// A small run adds two delays that are each too short to count as a stall.
 func (r *Run) ExpectLongestWait(statistics *Statistics, limit time.Duration, subject string) {
+	limit += Select(r, 2*minStallDuration, 0)
 	r.Target(statistics.CountMissed() == 0 &&
 		statistics.GetPercentile(100) <= limit, fmt.Sprintf("longest wait <= %v, %s", limit, subject), "%s; %s",
 		statistics.FormatLatency(), statistics.FormatOutcomes())
