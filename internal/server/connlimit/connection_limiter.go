@@ -52,8 +52,12 @@ type Listener struct {
 	AnonymousLimitBytes int64
 	// MaxCalls, unless zero, is the number of calls that need no charge.
 	MaxCalls int64
-	logger   *slog.Logger
-	warnings rate.Sometimes
+	// HeapUsage lowers the limits of clients while the node is short of memory.
+	HeapUsage HeapUsage
+	// MaxClientCalls, unless zero, is the limit on the calls of clients that HeapUsage lowers.
+	MaxClientCalls int64
+	logger         *slog.Logger
+	warnings       rate.Sometimes
 
 	leases receiveLeases
 	// heldBytes is the sum over the admitted connections, and anonymousBytes that over the others.
